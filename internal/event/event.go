@@ -1,0 +1,87 @@
+// Package event defines what phones write and what servers stamp. It knows nothing of medicine or sync.
+package event
+
+import "fmt"
+
+// A PhoneID names one enrolment. Zero is the author of writes that no phone made.
+type PhoneID uint32
+
+// BootBits is the width of a boot number.
+const BootBits = 48
+
+// An ID is an event's identity. Boot is random at each start of the app, and Counter counts from 1 within it.
+type ID struct {
+	Phone   PhoneID
+	Boot    uint64
+	Counter uint32
+}
+
+func (id ID) String() string {
+	return fmt.Sprintf("%08x-%012x-%d", uint32(id.Phone), id.Boot, id.Counter)
+}
+
+// MarshalText gives the form that users see.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *ID) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text), "%x-%x-%d", &id.Phone, &id.Boot, &id.Counter); err != nil {
+		return fmt.Errorf("%q is not an event id", text)
+	}
+	return nil
+}
+
+// An Entity is something that has a chart: a patient, a blood unit.
+type Entity struct {
+	Type string `json:"type"`
+	Key  string `json:"key"`
+}
+
+// Seen is what an author held of an event's entities when it wrote. It may claim too little, never too much.
+// An author's own earlier events are always taken as seen.
+type Seen struct {
+	All       Spans // it held every entry of those entities at these positions
+	Essential Spans // and, at these further positions, every entry of an essential kind
+}
+
+// An Event is one immutable write.
+type Event struct {
+	ID       ID
+	After    ID    // on a boot's first event, the last event on that disk; otherwise zero
+	Time     int64 // the author's clock, in Unix milliseconds
+	Kind     string
+	Entities []Entity // at least one, all different
+	Seen     Seen
+	Body     []byte // a JSON object, byte for byte; nil where only the index is held
+}
+
+// An Entry is an event with a server's stamp.
+type Entry struct {
+	Event
+	Position  Position
+	Stamped   int64    // the server's clock, in Unix seconds
+	Counts    []uint32 // for each entity, this entry's number in its chain for the term, from 1
+	Essential bool     // the kind was an essential one when the entry was stamped
+}
+
+// Saw reports whether the author of e held other when it wrote e. They must share an entity.
+func (e *Event) Saw(other *Entry) bool {
+	if e.ID.Phone == other.ID.Phone && e.ID.Boot == other.ID.Boot {
+		return other.ID.Counter < e.ID.Counter
+	}
+	return e.Seen.All.Has(other.Position) || other.Essential && e.Seen.Essential.Has(other.Position)
+}
+
+// A State is how far a write has got.
+type State string
+
+// The states of a write, in order. Only Safe is ever called saved.
+const (
+	Local   State = "local"
+	Stamped State = "stamped"
+	Safe    State = "safe"
+	Refused State = "refused"
+)
+
+// SafeCopies is how many phones hold a safe write.
+const SafeCopies = 3

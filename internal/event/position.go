@@ -1,0 +1,52 @@
+package event
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A Term is one stretch of one server's life: a number in the high 32 bits, a random tie-break in the low.
+type Term uint64
+
+// NewTerm joins a number and a tie-break.
+func NewTerm(number, tieBreak uint32) Term { return Term(number)<<32 | Term(tieBreak) }
+
+// Number is the term without its tie-break.
+func (t Term) Number() uint32 { return uint32(t >> 32) }
+
+func (t Term) String() string { return fmt.Sprintf("%d.%08x", t.Number(), uint32(t)) }
+
+// A Position is an entry's place in the ledger. Seq is dense from 1 within a term.
+type Position struct {
+	Term Term
+	Seq  uint32
+}
+
+// Compare orders positions by term, then by sequence number.
+func (p Position) Compare(q Position) int {
+	if p.Term != q.Term {
+		return cmp.Compare(p.Term, q.Term)
+	}
+	return cmp.Compare(p.Seq, q.Seq)
+}
+
+// Before reports whether p comes earlier than q.
+func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+
+// Span is the span that holds p alone.
+func (p Position) Span() Span { return Span{Term: p.Term, From: p.Seq, To: p.Seq} }
+
+func (p Position) String() string { return fmt.Sprintf("%s:%d", p.Term, p.Seq) }
+
+// MarshalText gives the form that users see, such as 2.9f3a41c7:1045.
+func (p Position) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (p *Position) UnmarshalText(text []byte) error {
+	var number, tieBreak uint32
+	if _, err := fmt.Sscanf(string(text), "%d.%x:%d", &number, &tieBreak, &p.Seq); err != nil {
+		return fmt.Errorf("%q is not a position, such as 2.9f3a41c7:1045", text)
+	}
+	p.Term = NewTerm(number, tieBreak)
+	return nil
+}

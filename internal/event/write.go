@@ -1,0 +1,127 @@
+package event
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+)
+
+// Limits on one write.
+const (
+	MaxBody      = 2 << 20 // bytes of JSON
+	MaxLine      = MaxBody + 64<<10
+	MaxName      = 256 // bytes in a type, key, kind or form token
+	MaxEntities  = 32
+	MaxSeenSpans = 16 // in each of Seen's two sets
+)
+
+// A Write is what a user asks to have recorded.
+type Write struct {
+	Entities []Entity
+	Kind     string
+	Body     []byte
+	// Form, if set, names one filling-in of a form. A phone records a form once, however often it is submitted.
+	Form string
+}
+
+// ParseWrite reads one line of JSON as a write. Unknown fields are ignored.
+func ParseWrite(line []byte) (Write, error) {
+	var in struct {
+		Entity
+		Kind string          `json:"kind"`
+		Also []Entity        `json:"also"`
+		Body json.RawMessage `json:"body"`
+		Form string          `json:"form"`
+	}
+	if !utf8.Valid(line) {
+		return Write{}, errors.New("the write is not UTF-8 text; save the file as UTF-8")
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(line, []byte("\ufeff")), &in); err != nil {
+		return Write{}, explainJSON(err)
+	}
+	w := Write{Entities: []Entity{in.Entity}, Kind: in.Kind, Body: in.Body, Form: in.Form}
+	for _, e := range in.Also {
+		if len(w.Entities) <= MaxEntities && !slices.Contains(w.Entities, e) {
+			w.Entities = append(w.Entities, e)
+		}
+	}
+	// In valid JSON a line break can only be white space, and exports keep one event to a line.
+	for i, c := range w.Body {
+		if c == '\n' || c == '\r' {
+			w.Body[i] = ' '
+		}
+	}
+	return w, w.Check()
+}
+
+func explainJSON(err error) error {
+	wrong, ok := errors.AsType[*json.UnmarshalTypeError](err)
+	switch {
+	case !ok:
+		return fmt.Errorf("the write is not valid JSON: %w", err)
+	case wrong.Field == "":
+		return fmt.Errorf("the write must be a JSON object, not a JSON %s", wrong.Value)
+	default:
+		return fmt.Errorf("%q cannot be a JSON %s", wrong.Field, wrong.Value)
+	}
+}
+
+// Check says why the write cannot be kept, if it cannot.
+func (w Write) Check() error {
+	if len(w.Entities) == 0 || len(w.Entities) > MaxEntities {
+		return fmt.Errorf("a write names 1 to %d entities", MaxEntities)
+	}
+	for i, e := range w.Entities {
+		if err := errors.Join(checkName("type", e.Type), checkName("key", e.Key)); err != nil {
+			return err
+		}
+		if slices.Contains(w.Entities[:i], e) {
+			return fmt.Errorf("%s %q is named twice", e.Type, e.Key)
+		}
+	}
+	if len(w.Form) > MaxName {
+		return checkName("form", w.Form)
+	}
+	if err := checkName("kind", w.Kind); err != nil {
+		return err
+	}
+	return checkBody(w.Body)
+}
+
+func checkName(field, value string) error {
+	switch {
+	case value == "":
+		return fmt.Errorf("%q is missing or empty", field)
+	case len(value) > MaxName:
+		return fmt.Errorf("%q is %d bytes; the limit is %d", field, len(value), MaxName)
+	case !utf8.ValidString(value):
+		return fmt.Errorf("%q is not UTF-8 text", field)
+	}
+	return nil
+}
+
+func checkBody(body []byte) error {
+	switch {
+	case len(body) > MaxBody:
+		return fmt.Errorf("the body is too large: %d bytes; the limit is %d (2 MiB)", len(body), MaxBody)
+	case len(body) == 0 || body[0] != '{' || !json.Valid(body) || !utf8.Valid(body):
+		return errors.New(`"body" must be a JSON object`)
+	case bytes.ContainsAny(body, "\r\n"):
+		return errors.New(`"body" must be on one line`)
+	}
+	return nil
+}
+
+// Check says why a server cannot stamp the event, if it cannot.
+func (e *Event) Check() error {
+	if e.ID.Counter == 0 || e.ID.Boot>>BootBits != 0 || e.After.Boot>>BootBits != 0 {
+		return errors.New("the event's id is malformed")
+	}
+	if len(e.Seen.All) > MaxSeenSpans || len(e.Seen.Essential) > MaxSeenSpans {
+		return errors.New("the event's record of what its author held is too long")
+	}
+	return Write{Entities: e.Entities, Kind: e.Kind, Body: e.Body}.Check()
+}

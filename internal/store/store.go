@@ -1,0 +1,45 @@
+// Package store says what the deciding code needs of a disk. Servers and phones use the same interface.
+package store
+
+import "errors"
+
+// Why a read can fail. Any other error is also treated as damage.
+var (
+	ErrMissing = errors.New("no such record")
+	ErrDamaged = errors.New("the record is damaged")
+)
+
+// A Store keeps values under keys of up to 255 arbitrary bytes. Every method is safe for concurrent use,
+// and none waits for a Sync that is under way. Values are never changed after Put or Get, by either side.
+type Store interface {
+	// Get returns exactly what was last put, or an error. It never returns damaged bytes.
+	Get(key string) ([]byte, error)
+	// Put is visible at once, and durable once a later Sync has returned nil. A crash before then
+	// keeps any subset of such puts, each whole or not at all.
+	Put(key string, value []byte)
+	// Delete is visible at once. It reaches the disk only after every earlier Put is durable,
+	// and a crash may undo it, even after a Sync.
+	Delete(key string)
+	// List returns every key with the length of its value.
+	List() map[string]int
+	// Sync makes earlier puts durable, and costs nothing if there are none. After an error,
+	// such as a full disk, they stay pending and visible, and the next Sync tries again.
+	Sync() error
+	// Damage describes what was found broken, and skipped, since the store was opened.
+	Damage() []string
+}
+
+// Overhead is the most that a store may use on disk for a record, beyond its key and value.
+const Overhead = 24
+
+// A Shelf keeps large files that can be recomputed. Nothing on it need survive a crash, and it checks
+// nothing: its reader does. Every method is safe for concurrent use. Names are safe as file names.
+type Shelf interface {
+	// Put does not keep data after it returns.
+	Put(name string, data []byte) error
+	// Read returns exactly n bytes from offset off.
+	Read(name string, off, n int) ([]byte, error)
+	Delete(name string)
+	// List returns every name with its file's length.
+	List() map[string]int
+}
