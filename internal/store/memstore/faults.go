@@ -1,0 +1,76 @@
+package memstore
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// Crash cuts the power and opens the store again. Any subset of the unsynced puts survives, recent
+// deletes may be undone, and damaged records are skipped and listed by Damage.
+func (s *Store) Crash(r *rand.Rand) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keep, undo := share(r), share(r)
+	lostPut := false
+	for _, c := range s.pending {
+		switch kept := r.Float64() < keep; {
+		case kept && (!c.deletes || !lostPut):
+			s.apply(c)
+		case !kept && !c.deletes:
+			lostPut = true
+		}
+	}
+	for _, c := range s.deleted {
+		if r.Float64() < undo {
+			s.synced[c.key] = c.value
+		}
+	}
+	s.damage = nil
+	for _, key := range slices.Sorted(maps.Keys(s.rotten)) {
+		delete(s.synced, key)
+		s.report(key)
+	}
+	clear(s.rotten)
+	s.visible, s.pending, s.deleted, s.dirty = maps.Clone(s.synced), nil, nil, false
+}
+
+// Corrupt damages up to n synced records, and returns their keys. Nothing shows until one is read,
+// or until the next Crash.
+func (s *Store) Corrupt(r *rand.Rand, n int) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keys := draw(r, s.synced, n)
+	for _, key := range keys {
+		s.rotten[key] = true
+	}
+	return keys
+}
+
+// SetFull fills or frees the disk. While it is full, a Sync with puts to write fails.
+func (s *Store) SetFull(full bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.full = full
+}
+
+// Clone returns an independent copy, unsynced changes included. Crash the copy to make an image of the disk.
+func (s *Store) Clone() *Store {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Store{
+		visible: maps.Clone(s.visible), synced: maps.Clone(s.synced), rotten: maps.Clone(s.rotten),
+		pending: slices.Clone(s.pending), deleted: slices.Clone(s.deleted), damage: slices.Clone(s.damage),
+		dirty: s.dirty,
+	}
+}
+
+// share draws a probability that is often exactly none or all.
+func share(r *rand.Rand) float64 { return []float64{0, 1, r.Float64()}[r.IntN(3)] }
+
+// draw picks up to n keys, whatever order the map has.
+func draw(r *rand.Rand, values map[string][]byte, n int) []string {
+	keys := slices.Sorted(maps.Keys(values))
+	r.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	return keys[:min(n, len(keys))]
+}
