@@ -1,0 +1,38 @@
+// Starts real Chromium with a profile of its own that trusts one site's authority, as an enrolled phone does.
+import { execFileSync } from "node:child_process";
+import { existsSync, mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { chromium } from "playwright-core";
+
+/** The size of a small phone's screen. */
+export const phoneScreen = { viewport: { width: 390, height: 780 }, hasTouch: true, isMobile: true };
+
+/**
+ * Opens the profile kept in the folder `home`, making it if need be. Certificate errors are never ignored.
+ * @param {string} home
+ * @param {string | undefined} authority The path of a PEM certificate to trust.
+ * @param {Parameters<typeof chromium.launchPersistentContext>[1]} [options]
+ */
+export function openProfile(home, authority, options = {}) {
+  if (authority) trust(home, authority);
+  const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" }).trim();
+  return chromium.launchPersistentContext(join(home, "profile"), {
+    executablePath,
+    env: { ...process.env, HOME: home },
+    args: ["--disable-gpu", "--disable-quic"],
+    ...options,
+  });
+}
+
+/**
+ * Installs an authority in the NSS database, which is where Chromium on Linux looks.
+ * @param {string} home
+ * @param {string} authority
+ */
+function trust(home, authority) {
+  const folder = join(home, ".pki", "nssdb");
+  if (existsSync(folder)) return;
+  mkdirSync(folder, { recursive: true });
+  execFileSync("certutil", ["-d", `sql:${folder}`, "-N", "--empty-password"]);
+  execFileSync("certutil", ["-d", `sql:${folder}`, "-A", "-t", "C,,", "-n", "site", "-i", authority]);
+}
