@@ -1,0 +1,11 @@
+/** The release that this service worker keeps. The server defines it. */
+declare const release: { version: string; paths: string[] };
+
+/** Defined by Go's wasm_exec.js. */
+declare class Go {
+  importObject: WebAssembly.Imports;
+  run(instance: WebAssembly.Instance): Promise<void>;
+}
+
+/** Calls a method of the Go app. The argument and the result are JSON. */
+type GoCall = (method: string, argument: string, done: (result: string, error: string) => void) => void;

@@ -1,0 +1,101 @@
+// Package web serves the phone app from inside the binary. A file's path in this folder is its path on the server.
+package web
+
+import (
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path"
+	"slices"
+)
+
+//go:generate go run ./build
+
+//go:embed app common
+var embedded embed.FS
+
+// Common serves /common/, the scripts that the console shares with the app.
+var Common = http.FileServerFS(embedded)
+
+// The files that are not served as they are.
+const (
+	modulePath        = "/app/built/lifeboat.wasm" // kept compressed, with .br after its name
+	serviceWorkerPath = "/sw.js"                   // at the root, so that it may control the root
+)
+
+// moved gives the files whose path on the server is not their path here.
+var moved = map[string]string{
+	"app/index.html":       "/",
+	"app/worker/sw.js":     serviceWorkerPath,
+	modulePath[1:] + ".br": modulePath,
+}
+
+// contentTypes lists what is served. The system's own table is not used, as on Windows it can be wrong for scripts.
+var contentTypes = map[string]string{
+	".html":        "text/html; charset=utf-8",
+	".js":          "text/javascript; charset=utf-8",
+	".css":         "text/css; charset=utf-8",
+	".svg":         "image/svg+xml",
+	".png":         "image/png",
+	".webmanifest": "application/manifest+json",
+	".br":          "application/wasm",
+}
+
+type file struct {
+	contentType string
+	data        []byte
+}
+
+// A release is one version of the app: all that a phone keeps so as to open with no server.
+type release struct {
+	Version string   `json:"version"`
+	Paths   []string `json:"paths"` // the module first: it is the one file that a phone may be told to wait for
+	files   map[string]file
+}
+
+// readRelease reads the app's files. The service worker is given their list and their hash, so its bytes change
+// whenever theirs do, which is how a browser learns of an update.
+func readRelease(folder fs.FS) (*release, error) {
+	r, hash := &release{files: map[string]file{}}, sha256.New()
+	err := fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
+		contentType, served := contentTypes[path.Ext(name)]
+		if err != nil || !served {
+			return err
+		}
+		data, err := fs.ReadFile(folder, name)
+		fmt.Fprintf(hash, "%s %d %s", name, len(data), data)
+		r.add(name, file{contentType, data})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.Version = fmt.Sprintf("%.6x", hash.Sum(nil))
+	list, err := json.Marshal(r)
+	worker := r.files[serviceWorkerPath]
+	worker.data = fmt.Appendf(nil, "const release = %s;\n%s", list, worker.data)
+	r.files[serviceWorkerPath] = worker
+	return r, err
+}
+
+func (r *release) add(name string, f file) {
+	served, ok := moved[name]
+	if !ok {
+		served = "/" + name
+	}
+	r.files[served] = f
+	switch {
+	case served == modulePath:
+		r.Paths = slices.Insert(r.Paths, 0, served)
+	case served != serviceWorkerPath:
+		r.Paths = append(r.Paths, served)
+	}
+}
+
+func (r *release) built() bool {
+	_, ok := r.files[modulePath]
+	return ok
+}
