@@ -1,0 +1,73 @@
+// Package clinic folds history into clinical state: who a patient is, how urgent, where, on what drugs, and who
+// holds each blood unit. It knows nothing of sync, reads no clock, and accepts any body.
+package clinic
+
+import (
+	"time"
+
+	"lifeboat/internal/event"
+)
+
+// The types of entity that have a clinical state.
+const (
+	PatientType = "patient"
+	UnitType    = "blood_unit"
+)
+
+// The kinds of event that the fold understands. docs/records.md lists their fields.
+const (
+	KindRegister      = "register"
+	KindTriage        = "triage"
+	KindAllergy       = "allergy"
+	KindVitals        = "vitals"
+	KindOrder         = "drug_order"
+	KindDose          = "drug_dose"
+	KindSurgery       = "surgery"
+	KindNote          = "note"
+	KindMove          = "move"
+	KindDischarge     = "discharge"
+	KindMerge         = "merge"
+	KindTransfusion   = "transfusion"
+	KindBloodReceive  = "blood_receive"
+	KindBloodHandover = "blood_handover"
+	KindBloodReturn   = "blood_return"
+	KindBloodDiscard  = "blood_discard"
+	KindCorrection    = "correction"
+	KindAcknowledge   = "acknowledge"
+)
+
+// EssentialKinds are the kinds that a rebuild fetches first, and that phones keep longest.
+var EssentialKinds = []string{
+	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,
+	KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard,
+	KindMerge, KindDischarge, KindCorrection,
+}
+
+// A Site is what the fold needs from whoever holds the history. Only Read is required.
+type Site struct {
+	// Read gives an entity's entries in history order, then any writes not yet stamped, with a zero Position.
+	// A nil Body is an entry that is known to be missing.
+	Read func(event.Entity) ([]event.Entry, error)
+	// Author names the phone that wrote an event.
+	Author func(event.ID) string
+	// Ward gives the ward of the phone that wrote an event.
+	Ward func(event.ID) string
+	// Zone is the time zone of the times in sentences. The default is UTC.
+	Zone *time.Location
+}
+
+func (s Site) author(id event.ID) string {
+	if s.Author == nil {
+		return ""
+	}
+	return s.Author(id)
+}
+
+// clock gives a time of day, such as 02:56.
+func (s Site) clock(ms int64) string {
+	t := time.UnixMilli(ms).UTC()
+	if s.Zone != nil {
+		t = t.In(s.Zone)
+	}
+	return t.Format("15:04")
+}

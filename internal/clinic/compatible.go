@@ -1,0 +1,87 @@
+package clinic
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Limits are a site's rules on how long blood may be out of the cold store.
+type Limits struct {
+	Return    time.Duration // it may go back to stock within this
+	Transfuse time.Duration // it must be transfused within this
+}
+
+// DefaultLimits are the usual 30 minutes and 4 hours.
+var DefaultLimits = Limits{Return: 30 * time.Minute, Transfuse: 4 * time.Hour}
+
+// Warnings lists the reasons not to give the unit, at a time in Unix milliseconds, to a patient of a blood group.
+// They are advice: the record of a transfusion is always kept.
+func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string {
+	warnings := []string{}
+	warn := func(when bool, text string) {
+		if when {
+			warnings = append(warnings, text)
+		}
+	}
+	mismatch := u.mismatch(patientGroup)
+	warn(mismatch != "", mismatch)
+	warn(u.Fate == FateTransfused, "This unit is already recorded as given"+around(" to ", strings.Join(u.Patients, " and "), "")+".")
+	warn(u.Fate == FateDiscarded, "This unit was discarded.")
+	warn(u.Expires != 0 && now > u.Expires, "This unit has expired.")
+	warn(u.LongestOut > limits.Return.Milliseconds(),
+		"This unit was out for over "+minutes(limits.Return)+" before it went back to stock.")
+	warn(u.OutSince != 0 && now-u.OutSince > limits.Transfuse.Milliseconds(),
+		"This unit has been out of the cold store for over "+minutes(limits.Transfuse)+".")
+	return warnings
+}
+
+func minutes(d time.Duration) string {
+	if d > time.Hour && d%time.Hour == 0 {
+		return strconv.Itoa(int(d/time.Hour)) + " hours"
+	}
+	return strconv.Itoa(int(d/time.Minute)) + " minutes"
+}
+
+// mismatch says why the unit's group may not suit the patient's, or nothing if it does.
+func (u *Unit) mismatch(patientGroup string) string {
+	unit, unitKnown := parseGroup(u.Group)
+	patient, patientKnown := parseGroup(patientGroup)
+	plasma := u.Product == "plasma" || u.Product == "platelets"
+	cells, both := !plasma, u.Product == "whole_blood"
+	switch {
+	case !unitKnown:
+		return "This unit's group is not recorded. Check its label."
+	case !patientKnown && (both || cells && unit != group{negative: true} || plasma && unit.antigens != antigenA|antigenB):
+		return "The patient's group is not known. Only O negative red cells and AB plasma suit everyone."
+	case !patientKnown:
+		return ""
+	case cells && unit.antigens&^patient.antigens != 0, (plasma || both) && patient.antigens&^unit.antigens != 0:
+		return "Not compatible: the unit is " + u.Group + " " + spaced(cmp.Or(u.Product, "red cells")) + " and the patient is " + patientGroup + "."
+	case u.Product != "plasma" && !unit.negative && !patient.positive:
+		return "RhD: the unit is " + u.Group + " and the patient is " + patientGroup + ". Give RhD negative if there is any."
+	}
+	return ""
+}
+
+const (
+	antigenA = 1 << iota
+	antigenB
+)
+
+// A group is an ABO type and what is known of RhD.
+type group struct {
+	antigens           int
+	positive, negative bool
+}
+
+// parseGroup reads forms such as O+, AB-, "A pos" and "b negative".
+func parseGroup(s string) (g group, ok bool) {
+	s = strings.ToUpper(strings.ReplaceAll(s, " ", ""))
+	rh := strings.TrimLeft(s, "ABO")
+	g.antigens, ok = map[string]int{"O": 0, "A": antigenA, "B": antigenB, "AB": antigenA | antigenB}[s[:len(s)-len(rh)]]
+	g.positive = rh == "+" || strings.HasPrefix(rh, "POS")
+	g.negative = rh == "-" || rh == "−" || strings.HasPrefix(rh, "NEG")
+	return g, ok && (rh == "" || g.positive || g.negative)
+}

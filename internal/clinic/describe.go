@@ -1,0 +1,133 @@
+package clinic
+
+import (
+	"cmp"
+	"strings"
+)
+
+// wordings puts each known kind in one line.
+var wordings = map[string]func(*Record) string{
+	KindRegister:      describeRegister,
+	KindVitals:        describeVitals,
+	KindOrder:         describeOrder,
+	KindDose:          describeDose,
+	KindSurgery:       describeSurgery,
+	KindAllergy:       describeAllergy,
+	KindTransfusion:   describeTransfusion,
+	KindTriage:        func(r *Record) string { return joined(" ", "Triage", category(r), bracketed(r.Field("scheme"))) },
+	KindNote:          func(r *Record) string { return cmp.Or(r.Field("text"), "Note") },
+	KindMove:          func(r *Record) string { return capital(whereabouts(r)) },
+	KindDischarge:     func(r *Record) string { return joined(" ", capital(whereabouts(r)), labelled("to", r.Field("to"))) },
+	KindBloodReceive:  func(r *Record) string { return joined(" ", "Received", r.Field("group"), spaced(r.Field("product"))) },
+	KindBloodHandover: func(r *Record) string { return joined(" ", "Handed over", labelled("to", r.Field("to"))) },
+	KindBloodReturn:   func(*Record) string { return "Back in stock" },
+	KindBloodDiscard:  func(r *Record) string { return joined(": ", "Discarded", r.Field("reason")) },
+	KindCorrection:    func(r *Record) string { return joined(": ", "Correction", r.Field("reason")) },
+	KindAcknowledge:   func(*Record) string { return "Alert acknowledged" },
+	KindMerge: func(r *Record) string {
+		from, into := r.Merged()
+		return joined(": ", "Merged "+from+" into "+into, r.Field("reason"))
+	},
+}
+
+// Describe puts the record in one line of plain text.
+func (r *Record) Describe() string {
+	if r.Missing {
+		return capital(noun(r.Kind).one) + " that has not arrived"
+	}
+	describe, ok := wordings[r.Kind]
+	if !ok {
+		describe = describeOther
+	}
+	return joined(". ", describe(r), r.Field("note"))
+}
+
+func describeRegister(r *Record) string {
+	var id Identity
+	id.Update(r)
+	return joined(": ", "Registered", joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, labelled("age", id.Age),
+		labelled("born", id.Born), labelled("group", id.BloodGroup), labelled("ward", r.Field("ward")), id.Complaint))
+}
+
+func describeAllergy(r *Record) string {
+	a := r.Allergy()
+	return joined(" ", "Allergy:", a.Substance, bracketed(joined(", ", a.Reaction, a.Severity)))
+}
+
+func describeVitals(r *Record) string {
+	return joined(": ", "Vitals", joined(", ",
+		labelled("pulse", r.Field("pulse")),
+		labelled("BP", joined("/", r.Field("systolic"), r.Field("diastolic"))),
+		labelled("resp", r.Field("resp")),
+		labelled("SpO2", r.Field("spo2")),
+		labelled("temp", r.Field("temp")),
+		labelled("GCS", r.Field("gcs")),
+		labelled("pain", r.Field("pain"))))
+}
+
+func describeOrder(r *Record) string {
+	if r.Field("stop") != "" {
+		return joined(": ", "Order stopped", joined(", ", r.Drug(), r.Field("reason")))
+	}
+	return joined(": ", "Ordered", joined(" ", r.Dose(), around("every ", r.Field("every_h"), " h")))
+}
+
+func describeDose(r *Record) string {
+	if r.Given() {
+		return joined(": ", "Given", r.Dose())
+	}
+	return joined(": ", "Not given", joined(" ", r.Dose(), bracketed(r.Field("reason"))))
+}
+
+func describeSurgery(r *Record) string {
+	title := "Surgery"
+	if r.Field("addendum_to") != "" {
+		title = "Surgery addendum"
+	}
+	return joined(": ", title, joined("; ",
+		joined(" ", r.Field("procedure"), bracketed(r.Field("side"))),
+		labelled("for", r.Field("indication")),
+		labelled("findings:", r.Field("findings")),
+		around("blood loss ", r.Field("blood_loss_ml"), " ml"),
+		labelled("packs left in:", r.Field("packs_left")),
+		labelled("planned return:", r.Field("planned_return")),
+		labelled("anaesthesia:", r.Field("anaesthesia")),
+		labelled("team:", r.Field("team"))))
+}
+
+func describeTransfusion(r *Record) string {
+	emergency := ""
+	if r.Field("emergency") == "true" {
+		emergency = "emergency release"
+	}
+	return joined(", ", joined(" ", "Transfused", labelled("unit", r.Key(UnitType)), labelled("into", r.Key(PatientType))),
+		around("", r.Field("volume_ml"), " ml"), emergency, labelled("reaction:", r.Field("reaction")))
+}
+
+// describeOther looks where free-text records and FHIR resources usually keep their gist.
+func describeOther(r *Record) string {
+	gist := r.Field("code", "vaccineCode", "type.0", "description", "category.0", "text")
+	value := cmp.Or(joined(" ", r.Field("valueQuantity.value"), r.Field("valueQuantity.unit")), r.Field("valueCodeableConcept"))
+	return joined(": ", capital(spaced(r.Kind)), joined(" ", gist, value))
+}
+
+// around wraps a value, unless it is empty.
+func around(prefix, value, suffix string) string {
+	if value == "" {
+		return ""
+	}
+	return prefix + value + suffix
+}
+
+func labelled(label, value string) string { return around(label+" ", value, "") }
+
+func bracketed(value string) string { return around("(", value, ")") }
+
+func spaced(name string) string { return strings.ReplaceAll(name, "_", " ") }
+
+func capital(s string) string {
+	if s == "" || s[0] < 'a' || s[0] > 'z' {
+		return s
+	}
+	return strings.ToUpper(s[:1]) + s[1:]
+}

@@ -1,0 +1,96 @@
+package clinic
+
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A history is the records of one chart, in order.
+type history []*Record
+
+func (s Site) read(entity event.Entity) (history, error) {
+	entries, err := s.Read(entity)
+	h := make(history, len(entries))
+	for i := range entries {
+		h[i] = NewRecord(&entries[i])
+	}
+	h.strike()
+	return h, err
+}
+
+// Timeline gives the records of an entity of any type, with corrections applied.
+func (s Site) Timeline(entity event.Entity) ([]*Record, error) {
+	h, err := s.read(entity)
+	return s.describe(h), err
+}
+
+// describe fills in what only a reader needs.
+func (s Site) describe(h history) []*Record {
+	for _, r := range h {
+		r.Author, r.Text = s.author(r.ID), r.Describe()
+	}
+	return h
+}
+
+// strike marks what corrections withdraw.
+func (h history) strike() {
+	var corrections Corrections
+	for _, r := range h {
+		corrections.Add(r)
+	}
+	struck := corrections.Struck()
+	for _, r := range h {
+		r.Struck = struck[r.ID]
+	}
+}
+
+// of gives the records of some kinds that stand.
+func (h history) of(kinds ...string) history {
+	found := history{}
+	for _, r := range h {
+		if r.stands() && slices.Contains(kinds, r.Kind) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// last gives the final record, or nil.
+func (h history) last() *Record {
+	if len(h) == 0 {
+		return nil
+	}
+	return h[len(h)-1]
+}
+
+// weave joins two histories by position, keeping the order within each. A record in both appears once.
+func weave(a, b history) history {
+	inA := make(map[event.ID]bool, len(a))
+	for _, r := range a {
+		inA[r.ID] = true
+	}
+	out := make(history, 0, len(a)+len(b))
+	for _, r := range b {
+		if inA[r.ID] {
+			continue
+		}
+		for len(a) > 0 && !r.before(a[0]) {
+			out, a = append(out, a[0]), a[1:]
+		}
+		out = append(out, r)
+	}
+	return append(out, a...)
+}
+
+// before orders by position, with unstamped writes last, as their one phone wrote them.
+func (r *Record) before(other *Record) bool {
+	stamped, otherStamped := r.Position.Seq != 0, other.Position.Seq != 0
+	switch {
+	case stamped && otherStamped:
+		return r.Position.Before(other.Position)
+	case !stamped && !otherStamped:
+		return r.ID.Boot == other.ID.Boot && r.ID.Counter < other.ID.Counter
+	}
+	return stamped
+}

@@ -1,0 +1,47 @@
+package clinic
+
+import (
+	"errors"
+	"strings"
+)
+
+const (
+	donationLength = 13
+	isbtAlphabet   = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ*"
+)
+
+// ParseDonation gives the 13 characters of an ISBT 128 donation number. It takes a scan ("=", the number and two
+// flag digits), or the number as typed from the label with its boxed check character. Spaces are ignored.
+func ParseDonation(input string) (string, error) {
+	s, scanned := strings.CutPrefix(strings.ToUpper(strings.Join(strings.Fields(input), "")), "=")
+	if len(s) < donationLength || strings.Trim(s[:donationLength], isbtAlphabet[:36]) != "" {
+		return "", errors.New("a donation number has 13 letters and digits")
+	}
+	number, rest := s[:donationLength], s[donationLength:]
+	flags := len(rest) >= 2 && strings.Trim(rest[:2], isbtAlphabet[:10]) == ""
+	switch {
+	case scanned && flags && len(rest) == 2:
+		return number, nil // the bar code has a check of its own
+	case scanned:
+		return "", errors.New("the scan is not a donation number; scan the bar code at the top left of the label")
+	case len(rest) != 1 && (len(rest) != 3 || !flags):
+		return "", errors.New("type the 13 characters of the number, then the one in the box beside it")
+	case rest[len(rest)-1] != CheckCharacter(number):
+		return "", errors.New("the number does not match its check character; read it from the label again")
+	}
+	return number, nil
+}
+
+// CheckCharacter is the ISO 7064 mod 37-2 check of a number in capitals and digits.
+func CheckCharacter(number string) byte {
+	sum := 0
+	for _, c := range number {
+		sum = (sum + max(strings.IndexRune(isbtAlphabet, c), 0)) * 2 % 37
+	}
+	return isbtAlphabet[(38-sum)%37]
+}
+
+// UnitKey is the key of one product made from a donation. It takes the product code as typed, or as scanned after "=<".
+func UnitKey(donation, productCode string) string {
+	return joined("-", donation, strings.ToUpper(strings.TrimPrefix(strings.TrimSpace(productCode), "=<")))
+}

@@ -1,0 +1,108 @@
+package clinic
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// A Doubt is what the holder of a chart knows of the history that it does not hold.
+type Doubt struct {
+	Rebuilding bool  // the server is still gathering records
+	Gaps       bool  // some records are missing whose chart is not known, and they may be this one's
+	Unheard    int   // how many phones have not been heard from
+	Offline    bool  // there is no server to ask
+	AsOf       int64 // when this copy was last known to be current, in Unix milliseconds; zero if never
+}
+
+// Lacks says in plain words what a chart may lack, allergies first.
+func (s Site) Lacks(timeline []*Record, d Doubt) string {
+	missing := slices.DeleteFunc(slices.Clone(timeline), func(r *Record) bool { return !r.Missing || r.Struck })
+	caveat := s.caveat(d)
+	if len(missing) == 0 {
+		return cmp.Or(caveat, "Nothing is missing from this chart.")
+	}
+	return joined(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
+}
+
+// allergyVerdict vouches for the allergies only if no missing record could add one, or restore one.
+func allergyVerdict(missing history, d Doubt) string {
+	doubtful := slices.ContainsFunc(missing, func(r *Record) bool {
+		return r.Kind == KindAllergy || r.Kind == KindMerge || r.Kind == KindCorrection
+	})
+	switch {
+	case doubtful || d.Rebuilding || d.Gaps:
+		return "Allergies may be incomplete."
+	case d.Offline || d.Unheard > 0:
+		return "No allergy is known to be missing."
+	}
+	return "Allergies complete."
+}
+
+func (s Site) caveat(d Doubt) string {
+	switch {
+	case d.Offline && d.AsOf == 0:
+		return "No server: this chart has only what was written on this phone."
+	case d.Offline:
+		return "No server: this chart is as of " + s.clock(d.AsOf) + ", and may lack anything written since."
+	case d.Rebuilding:
+		return "Records are still being gathered from the phones, so this chart may lack anything."
+	case d.Gaps:
+		return "Some records have not been found, and they may belong to this chart."
+	case d.Unheard == 1:
+		return "One phone has not been heard from, and may hold more."
+	case d.Unheard > 1:
+		return strconv.Itoa(d.Unheard) + " phones have not been heard from, and may hold more."
+	}
+	return ""
+}
+
+// listMissing names a single record, and counts several by kind.
+func (s Site) listMissing(missing history) string {
+	if len(missing) == 1 {
+		return "One " + noun(missing[0].Kind).one + " " + s.attribution(missing[0]) + " is missing."
+	}
+	counts, latest := map[name]int{}, missing[0].Time
+	for _, r := range missing {
+		counts[noun(r.Kind)]++
+		latest = max(latest, r.Time)
+	}
+	var parts []string
+	for _, n := range slices.SortedFunc(maps.Keys(counts), func(a, b name) int { return a.rank - b.rank }) {
+		word := n.many
+		if counts[n] == 1 {
+			word = n.one
+		}
+		parts = append(parts, strconv.Itoa(counts[n])+" "+word)
+	}
+	last := len(parts) - 1
+	list := joined(" and ", joined(", ", slices.Clone(parts[:last])...), parts[last])
+	return list + " are missing, the latest from " + s.clock(latest) + "."
+}
+
+// A name is what staff call a kind of record. Lower ranks matter more.
+type name struct {
+	rank      int
+	one, many string
+}
+
+var nouns = map[string]name{
+	KindAllergy:     {0, "allergy", "allergies"},
+	KindDose:        {1, "dose", "doses"},
+	KindOrder:       {2, "drug order", "drug orders"},
+	KindTransfusion: {3, "transfusion", "transfusions"},
+	KindTriage:      {4, "triage", "triages"},
+	KindSurgery:     {5, "surgery note", "surgery notes"},
+	KindCorrection:  {6, "correction", "corrections"},
+	KindMove:        {7, "move", "moves"},
+	KindVitals:      {8, "set of vitals", "sets of vitals"},
+	KindNote:        {9, "note", "notes"},
+}
+
+func noun(kind string) name {
+	if n, ok := nouns[kind]; ok {
+		return n
+	}
+	return name{len(nouns), "record", "records"}
+}

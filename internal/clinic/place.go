@@ -1,0 +1,53 @@
+package clinic
+
+import "cmp"
+
+// A Place is where a patient is.
+type Place struct {
+	Ward string `json:"ward"`
+	Bed  string `json:"bed,omitempty"`
+}
+
+// Place reads where a register or move event puts a patient.
+func (r *Record) Place() Place { return Place{Ward: r.Field("ward"), Bed: r.Field("bed")} }
+
+// then applies a change of place. One that names no ward stays in the ward.
+func (p Place) then(next Place) Place {
+	if next == (Place{}) {
+		return p
+	}
+	return Place{Ward: cmp.Or(next.Ward, p.Ward), Bed: next.Bed}
+}
+
+// firstPlace is where the patient was registered or, failing that, the ward of whoever wrote first.
+func (s Site) firstPlace(p person) (place Place) {
+	if s.Ward != nil && len(p.history) > 0 {
+		place.Ward = s.Ward(p.history[0].ID)
+	}
+	for _, r := range p.registrations() {
+		place = place.then(r.Place())
+	}
+	return place
+}
+
+// place follows moves and discharges. A patient is discharged only when no move is left that the discharge did not know of.
+func (in *inbox) place(w witness, place Place, changes history) (_ Place, discharged string) {
+	for _, r := range changes.of(KindMove) {
+		place = place.then(r.Place())
+	}
+	current := w.current(changes)
+	if current.differ(whereabouts) {
+		in.raise(AlertPlace, "Records disagree on where this patient is", current, whereabouts)
+	}
+	if len(current) > 0 && len(current.of(KindMove)) == 0 {
+		discharged = cmp.Or(current.last().Field("outcome"), "discharged")
+	}
+	return place, discharged
+}
+
+func whereabouts(r *Record) string {
+	if r.Kind == KindDischarge {
+		return joined(" ", "discharged", bracketed(r.Field("outcome")))
+	}
+	return joined(" ", "moved", labelled("to ward", r.Field("ward")), labelled("bed", r.Field("bed")))
+}

@@ -1,0 +1,127 @@
+package clinic
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/event"
+)
+
+// A Record is one line of a chart.
+type Record struct {
+	ID       event.ID        `json:"id"`
+	Position event.Position  `json:"position,omitzero"` // zero until it is stamped
+	Kind     string          `json:"kind"`
+	Entities []event.Entity  `json:"entities"`
+	Time     int64           `json:"time"` // when it was written, by its author's clock, in Unix milliseconds
+	Author   string          `json:"author"`
+	Text     string          `json:"text"`
+	Body     json.RawMessage `json:"body,omitempty"`
+	Struck   bool            `json:"struck,omitempty"`  // a correction withdrew it
+	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
+
+	entry *event.Entry
+}
+
+// NewRecord wraps an entry. It leaves Author and Text empty.
+func NewRecord(e *event.Entry) *Record {
+	return &Record{
+		ID: e.ID, Position: e.Position, Kind: e.Kind, Entities: e.Entities, Time: e.Time,
+		Body: e.Body, Missing: e.Body == nil, entry: e,
+	}
+}
+
+// Field gives the text at the first of the paths that has any. A path is a field's name, or names joined by dots.
+func (r *Record) Field(paths ...string) string {
+	for _, path := range paths {
+		if s := text(gjson.GetBytes(r.Body, path)); s != "" {
+			return s
+		}
+	}
+	return ""
+}
+
+// text reads any JSON value as words. Of an object it takes what FHIR would display.
+func text(v gjson.Result) string {
+	switch {
+	case v.IsObject():
+		return scalar(v.Get("text"))
+	case v.IsArray():
+		var parts []string
+		for _, item := range v.Array() {
+			parts = append(parts, scalar(item))
+		}
+		return joined(" ", parts...)
+	}
+	return scalar(v)
+}
+
+func scalar(v gjson.Result) string {
+	if v.Type == gjson.JSON {
+		return ""
+	}
+	return strings.TrimSpace(v.String())
+}
+
+// Number reads a field as a number, which may be written as text.
+func (r *Record) Number(path string) (n float64, ok bool) {
+	n, err := strconv.ParseFloat(r.Field(path), 64)
+	if err != nil || math.IsInf(n, 0) || math.IsNaN(n) {
+		return 0, false
+	}
+	return n, true
+}
+
+// Moment reads a field as a time in Unix milliseconds.
+func (r *Record) Moment(path string) (ms int64, ok bool) {
+	v := gjson.GetBytes(r.Body, path)
+	if v.Type == gjson.Number {
+		return v.Int(), true
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if t, err := time.Parse(layout, v.Str); err == nil {
+			return t.UnixMilli(), true
+		}
+	}
+	return 0, false
+}
+
+// At is when the care was given, which is earlier than Time for a record copied from paper.
+func (r *Record) At() int64 {
+	if ms, ok := r.Moment("at"); ok {
+		return ms
+	}
+	return r.Time
+}
+
+// Ref reads a field as the id of another event. It is zero if the field is not one.
+func (r *Record) Ref(path string) (id event.ID) {
+	if s := r.Field(path); s == "" || id.UnmarshalText([]byte(s)) != nil {
+		return event.ID{}
+	}
+	return id
+}
+
+// Key is the key of the first entity of a type that the record names, or empty.
+func (r *Record) Key(entityType string) string {
+	for _, e := range r.Entities {
+		if e.Type == entityType {
+			return e.Key
+		}
+	}
+	return ""
+}
+
+// stands reports whether the record counts towards state.
+func (r *Record) stands() bool { return !r.Struck && !r.Missing }
+
+// joined joins the parts that are not empty.
+func joined(separator string, parts ...string) string {
+	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), separator)
+}

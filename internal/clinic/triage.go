@@ -1,0 +1,53 @@
+package clinic
+
+import (
+	"slices"
+	"strings"
+)
+
+// A Triage is how urgent a patient is. The category is empty until the patient has been triaged.
+type Triage struct {
+	Scheme   string `json:"scheme,omitempty"`
+	Category string `json:"category"`
+	Time     int64  `json:"time,omitempty"`
+	Disputed bool   `json:"disputed,omitempty"` // concurrent triages differ, and this is the most urgent
+}
+
+// Triage reads a triage event.
+func (r *Record) Triage() Triage {
+	return Triage{Scheme: r.Field("scheme"), Category: category(r), Time: r.At()}
+}
+
+func category(r *Record) string { return strings.ToLower(r.Field("category")) }
+
+// urgency ranks a category. A patient with none, or with one that is not known, could be anything, and comes after red.
+func urgency(category string) int {
+	switch category {
+	case "red":
+		return 5
+	case "yellow":
+		return 3
+	case "green":
+		return 2
+	case "grey", "gray":
+		return 1
+	case "black":
+		return 0
+	}
+	return 4
+}
+
+// triage gives the most urgent of the triages that nobody has knowingly replaced.
+func (in *inbox) triage(w witness, triages history) Triage {
+	current := w.current(slices.DeleteFunc(triages, func(r *Record) bool { return category(r) == "" }))
+	var shown Triage
+	for i, r := range current {
+		if i == 0 || urgency(category(r)) >= urgency(shown.Category) {
+			shown = r.Triage()
+		}
+	}
+	if shown.Disputed = current.differ(category); shown.Disputed {
+		in.raise(AlertTriage, "Triages disagree", current, category)
+	}
+	return shown
+}

@@ -1,0 +1,104 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// What has become of a blood unit.
+const (
+	FateUnknown    = "unknown"
+	FateInStock    = "in_stock"
+	FateOut        = "out"
+	FateTransfused = "transfused"
+	FateDiscarded  = "discarded"
+)
+
+// A Unit is one bag of blood.
+type Unit struct {
+	Key      string   `json:"key"`
+	Group    string   `json:"group,omitempty"`
+	Product  string   `json:"product,omitempty"`
+	Expires  int64    `json:"expires,omitempty"`
+	Fate     string   `json:"fate"`
+	Holder   string   `json:"holder,omitempty"`   // a person or a place; once transfused, the patient's key
+	Patients []string `json:"patients,omitempty"` // more than one is a conflict
+	// OutSince is when it left the cold store, if it has not been back since.
+	OutSince int64 `json:"out_since,omitempty"`
+	// LongestOut is the longest that it was out before going back to stock, in milliseconds.
+	LongestOut int64     `json:"longest_out,omitempty"`
+	Alerts     []Alert   `json:"alerts"`
+	Timeline   []*Record `json:"timeline"`
+}
+
+// Unit folds a blood unit's chart.
+func (s Site) Unit(key string) (*Unit, error) {
+	entity := event.Entity{Type: UnitType, Key: key}
+	h, err := s.read(entity)
+	if err != nil {
+		return nil, err
+	}
+	u := &Unit{Key: key, Fate: FateUnknown, Timeline: s.describe(h)}
+	custody := h.of(KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard, KindTransfusion)
+	for _, r := range custody {
+		u.Apply(r)
+	}
+	in := s.inbox(entity, h)
+	if len(u.Patients) > 1 {
+		in.raise(AlertUnit, "Unit "+key+" is recorded as given to more than one patient", h.of(KindTransfusion),
+			func(r *Record) string { return r.Key(PatientType) })
+	} else if current := (witness{}).current(custody); current.differ(whose) {
+		in.raise(AlertHolder, "Records disagree on who has unit "+key, current, whose)
+	}
+	u.Alerts = in.alerts
+	return u, nil
+}
+
+// Apply takes the unit's next standing record. Nothing but a correction brings back a unit that was used or discarded.
+func (u *Unit) Apply(r *Record) {
+	fate, holder := custodyAfter(r)
+	switch r.Kind {
+	case KindBloodReceive:
+		u.Group, u.Product = cmp.Or(r.Field("group"), u.Group), cmp.Or(r.Field("product"), u.Product)
+		expires, _ := r.Moment("expires")
+		u.Expires = cmp.Or(expires, u.Expires)
+		if u.Fate != FateUnknown { // a receipt written offline can land after what followed it
+			return
+		}
+	case KindBloodHandover:
+		u.OutSince = cmp.Or(u.OutSince, r.At())
+	case KindBloodReturn:
+		if u.OutSince != 0 {
+			u.OutSince, u.LongestOut = 0, max(u.LongestOut, r.At()-u.OutSince)
+		}
+	case KindTransfusion:
+		if holder != "" && !slices.Contains(u.Patients, holder) {
+			u.Patients = append(u.Patients, holder)
+		}
+	}
+	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
+		u.Fate, u.Holder = fate, holder
+	}
+}
+
+// custodyAfter says where one record leaves a unit.
+func custodyAfter(r *Record) (fate, holder string) {
+	switch r.Kind {
+	case KindBloodReceive, KindBloodReturn:
+		return FateInStock, r.Field("holder")
+	case KindBloodHandover:
+		return FateOut, r.Field("to")
+	case KindBloodDiscard:
+		return FateDiscarded, ""
+	case KindTransfusion:
+		return FateTransfused, r.Key(PatientType)
+	}
+	return "", ""
+}
+
+func whose(r *Record) string {
+	fate, holder := custodyAfter(r)
+	return joined(" ", spaced(fate), bracketed(holder))
+}
