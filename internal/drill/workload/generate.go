@@ -1,0 +1,127 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"lifeboat/internal/event"
+)
+
+// LeadInS is how long before t = 0 the history gives way to the steady rate.
+const LeadInS = 600
+
+const (
+	settleS    = 5   // probes stop this long before an outage, so that none starts it with a write unanswered
+	busyS      = 300 // and are busy for this long after it,
+	probeShare = 0.3 // making this share of the writes
+)
+
+// Params describes a generated workload. The same Params always give the same events.
+type Params struct {
+	Seed         uint64
+	Events       int // spread over the history, before the lead-in
+	HistoryHours float64
+	WritesPerS   float64 // from the lead-in to RunS
+	RunS         float64
+	Phones       int
+	Wards        int
+	// Outages are the times, from and to, with no server. Probe phones are idle in them and busy after them.
+	Outages [][2]float64
+	// Able says whether a phone can write at a time. If it is nil, all can.
+	Able func(phone int, t float64) bool
+}
+
+// Probe picks the tenth of the phones that have no backlog after an outage, so that their writes time the server.
+// The pick drifts through the tens so as not to line up with wards or with a scenario's strides.
+func Probe(phone int) bool { return phone%10 == (phone/10+1)%10 }
+
+// Generate plays a field hospital's days: see the site type.
+func Generate(p Params) Source {
+	return func(yield func(Event, error) bool) {
+		g := generator{Params: p, random: rand.New(rand.NewPCG(p.Seed, 0x776f726b))}
+		g.site = newSite(g.random, p.Phones, p.Wards)
+		for phone := range p.Phones {
+			if Probe(phone) {
+				g.probes = append(g.probes, phone)
+			}
+		}
+		for t := range g.times {
+			t = math.Round(t*1000) / 1000
+			if phone, ok := g.author(t); ok && !yield(g.event(phone, t), nil) {
+				return
+			}
+		}
+	}
+}
+
+type generator struct {
+	Params
+	random *rand.Rand
+	site   *site
+	probes []int
+	line   int
+	text   []byte
+}
+
+// times yields Poisson arrivals: exactly Events of them in the history, then at the steady rate.
+func (g *generator) times(yield func(float64) bool) {
+	before := max(g.HistoryHours*3600-LeadInS, 1)
+	for left := g.Events; left > 0; left-- {
+		before *= math.Pow(g.random.Float64(), 1/float64(left)) // the earliest of the uniform draws that are left
+		if !yield(-LeadInS - before) {
+			return
+		}
+	}
+	for t := float64(-LeadInS); g.WritesPerS > 0; {
+		if t += g.random.ExpFloat64() / g.WritesPerS; t >= g.RunS || !yield(t) {
+			return
+		}
+	}
+}
+
+// author picks who writes at t. It fails only if no phone can.
+func (g *generator) author(t float64) (int, bool) {
+	idle := slices.ContainsFunc(g.Outages, func(o [2]float64) bool { return o[0]-settleS <= t && t < o[1] })
+	busy := slices.ContainsFunc(g.Outages, func(o [2]float64) bool { return o[1] <= t && t < o[1]+busyS })
+	can := func(phone int) bool { return (!idle || !Probe(phone)) && (g.Able == nil || g.Able(phone, t)) }
+	if busy && len(g.probes) > 0 && g.random.Float64() < probeShare {
+		if phone := pick(g.random, g.probes); can(phone) {
+			return phone, true
+		}
+	}
+	const draws = 16 // and then a search, for when hardly any phone can
+	phone := 0
+	for try := range draws + g.Phones {
+		if phone++; try < draws {
+			phone = g.random.IntN(g.Phones)
+		}
+		if can(phone % g.Phones) {
+			return phone % g.Phones, true
+		}
+	}
+	return 0, false
+}
+
+func (g *generator) event(phone int, t float64) Event {
+	w := g.site.write(phone, t)
+	b := strconv.AppendInt(append(g.text[:0], `{"phone":`...), int64(phone), 10)
+	b = strconv.AppendFloat(append(b, `,"t":`...), t, 'f', -1, 64)
+	b = appendEntity(append(b, ','), w.Entities[0])
+	b = append(append(append(b, `,"kind":"`...), w.Kind...), '"')
+	if len(w.Entities) > 1 {
+		b = append(appendEntity(append(b, `,"also":[{`...), w.Entities[1]), `}]`...)
+	}
+	g.text = append(append(append(b, `,"body":`...), w.Body...), '}')
+	g.line++
+	w.Body = slices.Clone(w.Body)
+	return Event{Line: g.line, Phone: phone, T: t, Write: w, Text: slices.Clone(g.text)}
+}
+
+func appendEntity(b []byte, e event.Entity) []byte {
+	b = append(append(b, `"type":"`...), e.Type...)
+	return append(append(append(b, `","key":"`...), e.Key...), '"')
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
