@@ -6,6 +6,7 @@ import (
 )
 
 // A Term is one stretch of one server's life: a number in the high 32 bits, a random tie-break in the low.
+// The tie-break's last four bits are the power of two that is the term's page size, so a position names its page.
 type Term uint64
 
 // NewTerm joins a number and a tie-break.

@@ -136,3 +136,12 @@ func (r *Reader) Entry() (e Entry) {
 	}
 	return e
 }
+
+// ReadEntries appends the entries in a stretch of canonical bytes.
+func ReadEntries(entries []Entry, canonical []byte) ([]Entry, error) {
+	r := NewReader(canonical)
+	for r.More() {
+		entries = append(entries, r.Entry())
+	}
+	return entries, r.Close()
+}

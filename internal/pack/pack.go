@@ -1,0 +1,51 @@
+// Package pack is the one place that turns Lifeboat's records and messages into CBOR and back.
+package pack
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+var decoder = must(cbor.DecOptions{
+	IndefLength:      cbor.IndefLengthForbidden,
+	TagsMd:           cbor.TagsForbidden,
+	MaxArrayElements: 1 << 17,
+}.DecMode())
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Encode gives the same bytes for equal values, provided that they hold no map.
+// It panics on a type that CBOR cannot express, which is a bug in the caller.
+func Encode(v any) []byte { return must(cbor.Marshal(v)) }
+
+// Decode reads exactly one value into v.
+func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+
+// version leads every stored record.
+const version = 1
+
+// Record encodes a value for a store, behind the format's version.
+func Record(v any) []byte { return append([]byte{version}, Encode(v)...) }
+
+// A Getter is the reading side of a store.
+type Getter interface {
+	Get(key string) ([]byte, error)
+}
+
+// Load reads what Record wrote.
+func Load(from Getter, key string, v any) error {
+	data, err := from.Get(key)
+	if err != nil {
+		return err
+	}
+	if len(data) == 0 || data[0] != version {
+		return fmt.Errorf("record %q is not in format %d", key, version)
+	}
+	return Decode(data[1:], v)
+}

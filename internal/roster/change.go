@@ -1,0 +1,98 @@
+// Package roster keeps a site's list of terms, phones and operator decisions. Each term has one signed log,
+// and the roster is the union of those logs, so any two copies merge.
+package roster
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/trust"
+)
+
+// A Change is one record of a term's log. Exactly one field is set, and the first of a log is an Opening.
+type Change struct {
+	Open         *Opening      `cbor:"1,keyasint,omitempty"`
+	Enrol        *Enrolment    `cbor:"2,keyasint,omitempty"`
+	Clone        *Clone        `cbor:"3,keyasint,omitempty"`
+	Revoke       event.PhoneID `cbor:"4,keyasint,omitempty"`
+	WriteOff     *WriteOff     `cbor:"5,keyasint,omitempty"`
+	RevokeServer *Revocation   `cbor:"6,keyasint,omitempty"`
+	Address      string        `cbor:"7,keyasint,omitempty"`
+}
+
+// An Opening names the server whose key signs the term's log and seals.
+type Opening struct {
+	_    struct{} `cbor:",toarray"`
+	Cert trust.Cert
+	Time int64 // Unix seconds
+}
+
+// An Enrolment admits a phone.
+type Enrolment struct {
+	_          struct{} `cbor:",toarray"`
+	Key        trust.Key
+	Name, Ward string
+	// Early is set for a new site's first phones and by an operator's override: no other phone need hold the record first.
+	Early bool
+}
+
+// A Clone gives a second device that carries a phone's key a line of its own in the roll call.
+type Clone struct {
+	_     struct{} `cbor:",toarray"`
+	Phone event.PhoneID
+	Boot  uint64 // a boot of the second device
+}
+
+// Line is the number of the clone's line.
+func (c Clone) Line() event.PhoneID { return shortID(pack.Encode(c)) }
+
+// A WriteOff is the operator's word, or its undoing, that a phone or a gap is not to be waited for.
+type WriteOff struct {
+	_    struct{} `cbor:",toarray"`
+	Line event.PhoneID
+	Gap  event.Spans
+	Undo bool
+}
+
+// A Revocation is the kit's word that a server is in the wrong hands, with all that it had validly signed by then.
+type Revocation struct {
+	_         struct{} `cbor:",toarray"`
+	Key       trust.Key
+	Positions event.Spans
+	Roster    Vector
+	Signature trust.Signature
+}
+
+// Sign completes the revocation with the site's root secret.
+func (r *Revocation) Sign(root trust.Secret) {
+	r.Signature = root.Sign(trust.ForRevocation, r.message())
+}
+
+func (r *Revocation) message() []byte {
+	return pack.Encode(Revocation{Key: r.Key, Positions: r.Positions, Roster: r.Roster})
+}
+
+// IDOf is the number that a phone with this key is known by.
+func IDOf(key trust.Key) event.PhoneID { return shortID(key[:]) }
+
+func shortID(b []byte) event.PhoneID {
+	sum := sha256.Sum256(append([]byte{'P'}, b...))
+	return max(1, event.PhoneID(binary.BigEndian.Uint32(sum[:])))
+}
+
+// A Member is one line of the roll call.
+type Member struct {
+	Line       event.PhoneID // differs from Phone only for a clone
+	Phone      event.PhoneID
+	Name, Ward string
+	Key        trust.Key
+	Revoked    bool
+	WrittenOff bool
+	Early      bool
+	Record     event.Position // the record that added the line, counting from 1 in its term's log
+}
+
+// A Vector says how much of a roster is held: for each term, records 1 to n.
+type Vector = event.Spans

@@ -1,0 +1,198 @@
+package roster
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/store"
+	"lifeboat/internal/trust"
+)
+
+// ErrForged is returned for a piece that no server of the site signed.
+var ErrForged = errors.New("the roster record is forged or damaged")
+
+const keyPrefix = "t"
+
+// A Piece is the end of one term's log. Its signature covers the hash of the whole log, so one check serves all of it.
+type Piece struct {
+	_         struct{} `cbor:",toarray"`
+	Term      event.Term
+	Skip      uint32 // how many records come before these
+	Records   [][]byte
+	Signature trust.Signature
+}
+
+type log struct {
+	server    trust.Key
+	records   [][]byte
+	head      event.Hash // head' = Link(head, SHA-256('R' ‖ record)), from the term's number
+	signature trust.Signature
+}
+
+// A Roster is the logs that one server or phone holds, and what they add up to.
+type Roster struct {
+	store store.Store
+	site  trust.Key
+	logs  map[event.Term]*log
+	terms []event.Term // ascending
+	state
+}
+
+// Load reads a roster from a store, trusting the store's checksums. What follows a damaged piece is left out,
+// to be fetched again.
+func Load(st store.Store, site trust.Key) *Roster {
+	r, _ := load(st, site, false)
+	return r
+}
+
+// Verify checks every signature of a stored roster.
+func Verify(st store.Store, site trust.Key) error {
+	_, err := load(st, site, true)
+	return err
+}
+
+func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
+	r := &Roster{store: st, site: site, logs: map[event.Term]*log{}}
+	var faults []error
+	for _, key := range slices.Sorted(maps.Keys(st.List())) {
+		if !strings.HasPrefix(key, keyPrefix) {
+			continue
+		}
+		var p Piece
+		err := pack.Load(st, key, &p)
+		if err == nil {
+			_, err = r.extend(p, verify)
+		}
+		if err != nil {
+			faults = append(faults, fmt.Errorf("roster of term %s: %w", p.Term, err))
+		}
+	}
+	r.refold()
+	return r, errors.Join(faults...)
+}
+
+// Merge adds what is new in the pieces, and stops at the first that does not check.
+func (r *Roster) Merge(pieces []Piece) error {
+	for _, p := range pieces {
+		if err := r.add(p, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Append signs a change into the log of a term that this server opened, or is opening with it.
+func (r *Roster) Append(term event.Term, secret trust.Secret, change Change) error {
+	l := r.logOf(term)
+	p := Piece{Term: term, Skip: uint32(len(l.records)), Records: [][]byte{pack.Encode(change)}}
+	head := link(l.head, p.Records)
+	p.Signature = secret.Sign(trust.ForRoster, head[:])
+	return r.add(p, false)
+}
+
+func (r *Roster) add(p Piece, verify bool) error {
+	added, err := r.extend(p, verify)
+	if added == 0 {
+		return err
+	}
+	end := p.Skip + uint32(len(p.Records))
+	key := binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(p.Term))
+	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, p.Skip), end)
+	r.store.Put(string(key), pack.Record(p))
+	r.foldNewest(p.Term, added)
+	return nil
+}
+
+// extend returns how many records were new.
+func (r *Roster) extend(p Piece, verify bool) (int, error) {
+	l := r.logOf(p.Term)
+	known := len(l.records) - int(p.Skip)
+	if known < 0 {
+		return 0, errors.New("earlier roster records are missing")
+	}
+	if known >= len(p.Records) {
+		return 0, nil
+	}
+	fresh := p.Records[known:]
+	if len(l.records) == 0 {
+		opening := decode(fresh[0]).Open
+		if opening == nil || p.Term.Number() == 0 || verify && !opening.Cert.From(r.site) {
+			return 0, ErrForged
+		}
+		l.server = opening.Cert.Key
+	}
+	head := link(l.head, fresh)
+	if verify && !l.server.Signed(trust.ForRoster, head[:], p.Signature) {
+		return 0, ErrForged
+	}
+	l.records, l.head, l.signature = append(l.records, fresh...), head, p.Signature
+	r.logs[p.Term] = l
+	if i, found := slices.BinarySearch(r.terms, p.Term); !found {
+		r.terms = slices.Insert(r.terms, i, p.Term)
+	}
+	return len(fresh), nil
+}
+
+func (r *Roster) logOf(term event.Term) *log {
+	if l := r.logs[term]; l != nil {
+		return l
+	}
+	l := &log{}
+	binary.BigEndian.PutUint64(l.head[:], uint64(term))
+	return l
+}
+
+func link(head event.Hash, records [][]byte) event.Hash {
+	for _, record := range records {
+		head = event.Link(head, sha256.Sum256(append([]byte{'R'}, record...)))
+	}
+	return head
+}
+
+// decode reads a record. One that this version cannot read changes nothing, but is kept and passed on.
+func decode(record []byte) (c Change) {
+	if pack.Decode(record, &c) != nil {
+		return Change{}
+	}
+	return c
+}
+
+// Vector says how much of each log is held.
+func (r *Roster) Vector() Vector {
+	v := make(Vector, len(r.terms))
+	for i, term := range r.terms {
+		v[i] = event.Span{Term: term, From: 1, To: uint32(len(r.logs[term].records))}
+	}
+	return v
+}
+
+// Beyond is what this roster holds and one with the given vector lacks.
+func (r *Roster) Beyond(have Vector) []Piece {
+	var pieces []Piece
+	for _, s := range r.Vector().Minus(have.FromStart()) {
+		l := r.logs[s.Term]
+		pieces = append(pieces, Piece{Term: s.Term, Skip: s.From - 1, Records: l.records[s.From-1:], Signature: l.signature})
+	}
+	return pieces
+}
+
+// Highest is the highest term known, or zero. On a phone it is the fence.
+func (r *Roster) Highest() event.Term {
+	if len(r.terms) == 0 {
+		return 0
+	}
+	return r.terms[len(r.terms)-1]
+}
+
+// ServerOf is the key of the server that opened a term.
+func (r *Roster) ServerOf(term event.Term) (trust.Key, bool) {
+	l := r.logOf(term)
+	return l.server, len(l.records) > 0
+}

@@ -1,0 +1,63 @@
+package run
+
+import (
+	"bytes"
+	"fmt"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+)
+
+// Open decodes a verified run. An entry's Body is nil where the run does not hold it.
+func (r *Run) Open() ([]event.Entry, error) {
+	span := r.Seal.Span()
+	entries, err := codec.DecodeIndex(r.Data[indexPart], span.First(), span.Len())
+	for _, place := range []int{essentialPart, restPart} {
+		if err == nil && len(r.Data[place]) > 0 {
+			err = codec.DecodeBodies(r.Data[place], ofPart(entries, place), MaxBodies)
+		}
+	}
+	if err == nil && r.Slice != nil {
+		err = r.openSlice(entries)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s to %d: %w", ErrForged, span.First(), span.To, err)
+	}
+	return entries, nil
+}
+
+// Audit is the deepest check of a run: its seal, its parts, and every chain whose entries it holds.
+func (r *Run) Audit(keys Sealers) error {
+	if err := r.Verify(keys); err != nil {
+		return err
+	}
+	entries, err := r.Open()
+	if err != nil || !r.Parts().Has(Whole|Paged) {
+		return err
+	}
+	_, err = r.withHeads(chainsOf(entries))
+	return err
+}
+
+// withHeads recomputes a whole page's heads, which never cross the air with it, and checks them against the seal.
+func (r Run) withHeads(c *chains) (Run, error) {
+	r.Data[headsPart], r.Data[authorsPart] = c.heads(Page)
+	return r, r.CheckParts()
+}
+
+// Refutes lists those of the given entries, which are the run's own from first to last, whose author's chain
+// is complete and does not match the sealed head.
+func (r *Run) Refutes(entries []event.Entry) []event.Position {
+	var wrong []event.Position
+	c := chainsOf(entries)
+	for chain := c.entities; chain < len(c.members); chain++ {
+		sealed := r.headOf(c, chain)
+		if sealed == nil || !c.complete(chain) || bytes.Equal(sealed, c.head(chain)) {
+			continue
+		}
+		for _, i := range c.members[chain] {
+			wrong = append(wrong, entries[i].Position)
+		}
+	}
+	return wrong
+}

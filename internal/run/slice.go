@@ -1,0 +1,82 @@
+package run
+
+import (
+	"bytes"
+	"errors"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+)
+
+// A Slice is the bodies of some whole chains of a page. A phone cuts it without asking, and the page's
+// sealed heads prove it.
+type Slice struct {
+	_      struct{} `cbor:",toarray"`
+	Chains ChainSet
+	Bodies []byte
+}
+
+// Cut keeps only some entities' charts and one author's writes of a whole page, whose open entries are given.
+func (r Run) Cut(entries []event.Entry, keep func(event.Entity) bool, author event.PhoneID) (Run, error) {
+	c := chainsOf(entries)
+	r, err := r.withHeads(c)
+	if err != nil {
+		return r, err
+	}
+	return r.sliceTo(c, c.pick(func(chain int) bool {
+		if chain < c.entities {
+			return keep(c.names[chain])
+		}
+		return c.authors[chain-c.entities] == author
+	})), nil
+}
+
+// Narrow drops the chains of a slice that can be of no use to a server that lacks only the given ones.
+func (r Run) Narrow(lacking ChainSet) (Run, error) {
+	entries, err := r.Open()
+	if err != nil || r.Slice == nil {
+		return r, err
+	}
+	c := chainsOf(entries)
+	has := make([]bool, len(entries)) // the server has an entry if it has any whole chain that the entry is in
+	for chain, members := range c.members {
+		for _, i := range members {
+			has[i] = has[i] || !lacking.has(chain)
+		}
+	}
+	return r.sliceTo(c, c.pick(func(chain int) (useful bool) {
+		if r.Slice.Chains.has(chain) {
+			for _, i := range c.members[chain] {
+				useful, has[i] = useful || !has[i], true
+			}
+		}
+		return useful
+	})), nil
+}
+
+func (r Run) sliceTo(c *chains, set ChainSet) Run {
+	entries := c.within(set)
+	if len(entries) == 0 {
+		return r.Only(Index)
+	}
+	r = r.Only(Index | Heads | Authors)
+	r.Slice = &Slice{Chains: set, Bodies: codec.EncodeBodies(entries, codec.Best)}
+	return r
+}
+
+func (r *Run) openSlice(entries []event.Entry) error {
+	c := chainsOf(entries)
+	sliced := c.within(r.Slice.Chains)
+	for _, e := range sliced {
+		e.Body = nil
+	}
+	if err := codec.DecodeBodies(r.Slice.Bodies, sliced, MaxBodies); err != nil {
+		return err
+	}
+	for chain := range c.members {
+		if r.Slice.Chains.has(chain) && !bytes.Equal(c.head(chain), r.headOf(c, chain)) {
+			return errors.New("a chain does not match its sealed head")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package stock
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/run"
+	"lifeboat/internal/store"
+)
+
+const keyPrefix = 'r'
+
+// An Item describes one stored run. All of it but Size is in the key, so a store's listing says what is held.
+type Item struct {
+	Key    string
+	Span   event.Span
+	Parts  run.Parts
+	Time   int64 // the last entry's stamp, in Unix seconds
+	Seal   uint64
+	Signer event.Term
+	Size   int // on disk
+}
+
+type keyFields struct {
+	Prefix byte
+	Span   event.Span
+	Parts  run.Parts
+	Time   int64
+	Seal   uint64
+	Signer event.Term
+}
+
+func keyOf(r *run.Run) string {
+	key, _ := binary.Append(nil, binary.BigEndian, keyFields{keyPrefix, r.Seal.Span(), r.Parts(), r.Seal.Time, r.Seal.ID(), r.Seal.Signer()})
+	if r.Slice != nil {
+		sum := sha256.Sum256(pack.Encode(r.Slice))
+		key = append(key, sum[:8]...)
+	}
+	return string(key)
+}
+
+func itemOf(key string, size int) (Item, bool) {
+	var f keyFields
+	if key == "" || key[0] != keyPrefix {
+		return Item{}, false
+	}
+	if _, err := binary.Decode([]byte(key), binary.BigEndian, &f); err != nil || !f.Span.Valid() {
+		return Item{}, false
+	}
+	return Item{Key: key, Span: f.Span, Parts: f.Parts, Time: f.Time, Seal: f.Seal, Signer: f.Signer, Size: len(key) + size + store.Overhead}, true
+}
+
+// replaces reports whether other adds nothing to it.
+func (it Item) replaces(other Item) bool {
+	switch {
+	case !it.Span.Covers(other.Span):
+		return false
+	case it.Parts.Has(run.Whole):
+		return it.Parts.Has(other.Parts & run.Paged)
+	case other.Parts.Has(run.Sliced):
+		return it.Key == other.Key
+	default:
+		return it.Seal == other.Seal && it.Parts.Has(other.Parts)
+	}
+}
+
+// Holdings is what a set of runs holds, by position.
+type Holdings struct {
+	_         struct{}    `cbor:",toarray"`
+	Index     event.Spans // entries are named
+	Essential event.Spans // and the essential bodies are held
+	Whole     event.Spans // and all bodies are held
+	Sliced    event.Spans // some charts are held
+	Paged     event.Spans // the run that names the entries is a page
+}
+
+// Sum adds up items, which must be in order.
+func Sum(items []Item) (h Holdings) {
+	for _, it := range items {
+		h.each(it.Parts, func(set *event.Spans) { *set = set.Extend(it.Span) })
+	}
+	return h
+}
+
+// With is the holdings with one more run.
+func (h Holdings) With(span event.Span, parts run.Parts) Holdings {
+	h.each(parts, func(set *event.Spans) { *set = set.Union(event.Spans{span}) })
+	return h
+}
+
+func (h *Holdings) each(parts run.Parts, add func(*event.Spans)) {
+	add(&h.Index)
+	if parts.Has(run.Essential) {
+		add(&h.Essential)
+	}
+	if parts.Has(run.Whole) {
+		add(&h.Whole)
+	}
+	if parts.Has(run.Sliced) {
+		add(&h.Sliced)
+	}
+	if parts.Has(run.Paged) {
+		add(&h.Paged)
+	}
+}

@@ -1,0 +1,120 @@
+package wire
+
+import (
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/trust"
+)
+
+// A Nonce makes a signature good for one connection.
+type Nonce [16]byte
+
+// Hello opens a connection. Its shape is the same in every version.
+type Hello struct {
+	_       struct{} `cbor:",toarray"`
+	Version int
+	Nonce   Nonce
+	Bound   bool // the client can read the TLS exporter, so both proofs cover it
+}
+
+// Challenge proves that the server was made with the kit.
+type Challenge struct {
+	_         struct{} `cbor:",toarray"`
+	Cert      trust.Cert
+	Nonce     Nonce
+	Term      event.Term // the highest that the server has opened since it started, or zero
+	Signature trust.Signature
+}
+
+// Transcript is what both sides sign.
+func Transcript(hello *Hello, challenge *Challenge, binding []byte) []byte {
+	if !hello.Bound {
+		binding = nil
+	}
+	return pack.Encode([]any{hello, challenge.Cert.Key, challenge.Nonce, challenge.Term, binding})
+}
+
+// Proof says who the client is.
+type Proof struct {
+	_         struct{} `cbor:",toarray"`
+	Phone     event.PhoneID
+	Boots     []uint64 // the latest on this disk, ending with the present one
+	Roster    roster.Vector
+	Join      *Join       // from a phone whose enrolment is not done yet
+	Mirror    *trust.Cert // from a spare or a copy, in place of Phone
+	Signature trust.Signature
+}
+
+// Message is what the client signs: the transcript, and the rest of the proof.
+func (p Proof) Message(transcript []byte) []byte {
+	p.Signature = trust.Signature{}
+	return pack.Encode([]any{transcript, p})
+}
+
+// Join asks for an enrolment.
+type Join struct {
+	_     struct{} `cbor:",toarray"`
+	Key   trust.Key
+	Token Token
+}
+
+// Refusal is the last message of a connection that the server ends.
+type Refusal struct {
+	_      struct{} `cbor:",toarray"`
+	Reason string
+}
+
+// AskRoster asks for the roster records that the server lacks.
+type AskRoster struct {
+	_    struct{} `cbor:",toarray"`
+	Have roster.Vector
+}
+
+// Roster carries roster records, either way. A phone acknowledges them.
+type Roster struct {
+	_      struct{} `cbor:",toarray"`
+	Pieces []roster.Piece
+}
+
+// Welcome admits the client, and comes again whenever the term changes. The client answers with a Report.
+type Welcome struct {
+	_      struct{}   `cbor:",toarray"`
+	Term   event.Term // zero while no term is open
+	Pieces []roster.Piece
+}
+
+// Report says what is on the client's disk, after it has durably recorded the term.
+type Report struct {
+	_     struct{} `cbor:",toarray"`
+	Term  event.Term
+	Stock *Stock // nil if nothing has changed since the last report on this connection
+	// Local counts the writes that have no receipt and have not been sent on this connection.
+	Local int
+	// Resent is set if any of those may have reached an earlier server.
+	Resent bool
+	// Stamped is the positions of the client's own writes that are not yet safe.
+	Stamped event.Spans
+	Sync    *Appetite // set when the client wants a copy of what is new
+}
+
+// Stock is the runs that a client holds.
+type Stock struct {
+	_        struct{} `cbor:",toarray"`
+	Holdings stock.Holdings
+	Duty     event.Spans // it will not drop these until it is released
+}
+
+// Appetite is how much a client can take.
+type Appetite struct {
+	_      struct{} `cbor:",toarray"`
+	Room   int64    // bytes for all runs
+	MaxAge int64    // seconds, or zero
+}
+
+// Ping checks that the other side is there. The server answers with its own.
+type Ping struct {
+	_          struct{} `cbor:",toarray"`
+	Rebuilding bool
+}
