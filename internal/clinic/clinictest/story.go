@@ -1,0 +1,103 @@
+// Package clinictest writes small histories for tests of the fold and of what is built on it.
+package clinictest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/event"
+)
+
+// A Story is a history in the making. A phone holds all of it when it writes, unless the phone is offline.
+type Story struct {
+	Entries []event.Entry
+	Now     time.Time // each write moves it on by a minute
+
+	term    event.Term
+	seq     uint32
+	written event.Spans
+	offline map[event.PhoneID]event.Spans
+}
+
+// New starts a story at 02:00 UTC.
+func New() *Story {
+	return &Story{
+		Now:     time.Date(2026, time.March, 1, 2, 0, 0, 0, time.UTC),
+		term:    event.NewTerm(1, 0),
+		offline: map[event.PhoneID]event.Spans{},
+	}
+}
+
+// Offline stops a phone from seeing anything more.
+func (s *Story) Offline(phone event.PhoneID) { s.offline[phone] = slices.Clone(s.written) }
+
+// NewTerm has a new server stamp what follows.
+func (s *Story) NewTerm() { s.term, s.seq = event.NewTerm(s.term.Number()+1, 0), 0 }
+
+// NextID is the id of the write that is n after the next one, if the phone makes it.
+func (s *Story) NextID(phone event.PhoneID, n int) event.ID {
+	return event.ID{Phone: phone, Boot: uint64(len(s.Entries) + n), Counter: 1}
+}
+
+// Write stamps an event on the entities with the given keys, separated by spaces. A key that starts with G is a
+// blood unit's, and any other a patient's. An empty body makes an entry that is known to be missing.
+func (s *Story) Write(phone event.PhoneID, keys, kind, body string, args ...any) event.ID {
+	seen, ok := s.offline[phone]
+	if !ok {
+		seen = slices.Clone(s.written)
+	}
+	s.seq++
+	e := event.Entry{
+		Event:    event.Event{ID: s.NextID(phone, 0), Time: s.Now.UnixMilli(), Kind: kind, Seen: event.Seen{All: seen}},
+		Position: event.Position{Term: s.term, Seq: s.seq},
+		Stamped:  s.Now.Unix(),
+	}
+	for key := range strings.FieldsSeq(keys) {
+		e.Entities = append(e.Entities, Entity(key))
+	}
+	if len(args) > 0 {
+		body = fmt.Sprintf(body, args...)
+	}
+	if body != "" {
+		e.Body = []byte(body)
+	}
+	s.Entries, s.written, s.Now = append(s.Entries, e), s.written.Extend(e.Position.Span()), s.Now.Add(time.Minute)
+	return e.ID
+}
+
+// Entity is the entity that Write takes a key for.
+func Entity(key string) event.Entity {
+	if strings.HasPrefix(key, "G") {
+		return event.Entity{Type: "blood_unit", Key: key}
+	}
+	return event.Entity{Type: "patient", Key: key}
+}
+
+// Read gives one entity's entries.
+func (s *Story) Read(entity event.Entity) ([]event.Entry, error) {
+	var entries []event.Entry
+	for _, e := range s.Entries {
+		if slices.Contains(e.Entities, entity) {
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
+}
+
+// History visits every entry whose body is held.
+func (s *Story) History(visit func(*event.Entry) error) error {
+	for i := range s.Entries {
+		if s.Entries[i].Body == nil {
+			continue
+		}
+		if err := visit(&s.Entries[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Author names a phone by its number.
+func (s *Story) Author(id event.ID) string { return fmt.Sprint("phone ", id.Phone) }

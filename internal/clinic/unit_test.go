@@ -1,0 +1,83 @@
+package clinic_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func unit(t *testing.T, s *clinictest.Story) *clinic.Unit {
+	t.Helper()
+	u, err := site(s).Unit("G1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return u
+}
+
+func TestAUnitsJourney(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "G1", "blood_receive", `{"group":"O-","holder":"fridge","expires":"2026-03-02"}`)
+	equal(t, "holder", unit(t, s).Holder, "fridge")
+	s.Write(1, "G1", "blood_handover", `{"to":"theatre"}`)
+	s.Now = s.Now.Add(40 * time.Minute)
+	s.Write(2, "G1", "blood_return", `{}`)
+	s.Offline(3)
+	s.Write(2, "G1", "blood_handover", `{"to":"ward 1"}`)
+	equal(t, "warnings a day later", unit(t, s).Warnings("A+", s.Now.Add(24*time.Hour).UnixMilli(), clinic.DefaultLimits), []string{
+		"This unit has expired.",
+		"This unit was out for over 30 minutes before it went back to stock.",
+		"This unit has been out of the cold store for over 4 hours.",
+	})
+	wrong := s.Write(2, "P G1", "transfusion", `{}`)
+	s.Write(3, "G1", "blood_handover", `{"to":"ward 2"}`)
+	u := unit(t, s)
+	equal(t, "state", []string{u.Fate, u.Holder, u.Alerts[0].Kind}, []string{"transfused", "P", "holder"})
+
+	s.Write(2, "P G1", "correction", `{"target":%q}`, wrong)
+	equal(t, "fate once corrected", unit(t, s).Fate, "out")
+}
+
+func TestEveryPairOfGroups(t *testing.T) {
+	takes := map[string]map[string]string{
+		"red_cells":   {"O": "O", "A": "A O", "B": "B O", "AB": "AB A B O"},
+		"plasma":      {"O": "AB A B O", "A": "A AB", "B": "B AB", "AB": "AB"},
+		"whole_blood": {"O": "O", "A": "A", "B": "B", "AB": "AB"},
+	}
+	groups := strings.Fields("O+ O- A+ A- B+ B- AB+ AB-")
+	abo := func(group string) string { return strings.TrimRight(group, "+-") }
+	for product, table := range takes {
+		for _, patient := range groups {
+			for _, donor := range groups {
+				rhd := product == "plasma" || strings.HasSuffix(patient, "+") || strings.HasSuffix(donor, "-")
+				want := rhd && slices.Contains(strings.Fields(table[abo(patient)]), abo(donor))
+				u := clinic.Unit{Group: donor, Product: product}
+				equal(t, donor+" "+product+" suits "+patient, len(u.Warnings(patient, 0, clinic.DefaultLimits)) == 0, want)
+			}
+		}
+	}
+	for _, donor := range append(groups, "", "O", "Z+") {
+		u := clinic.Unit{Group: donor}
+		equal(t, donor+" suits an untyped patient", len(u.Warnings("", 0, clinic.DefaultLimits)) == 0, donor == "O-")
+	}
+}
+
+func TestParseDonation(t *testing.T) {
+	for input, valid := range map[string]bool{
+		"G123498654321H": true, "g1234 98 654321 h": true, "G123498654321 00 H": true, "=G12349865432100": true,
+		"G123498654321": false, "G123498654312H": false, "G123498654321J": false, "=<E0336V00": false,
+		"=G123498654321": false, "G1234-8654321H": false, "G12é98654321H": false, "": false,
+	} {
+		number, err := clinic.ParseDonation(input)
+		equal(t, input+" is accepted", err == nil && number == "G123498654321", valid)
+	}
+}
+
+func TestUnknownPatientsGetAnAliasAndANumber(t *testing.T) {
+	key, alias, err := clinic.Unknown(strings.NewReader("\x00\x01\x1f\xff\x0a\x0b\x0c\x0d\xff\xff"))
+	equal(t, "drawn", []any{key, alias, err}, []any{"U-01YY-ABCD", "Willow Window", nil})
+}
