@@ -1,0 +1,24 @@
+// Package wardscope chooses the charts that a ward's phones keep. It is apart from clinic, which knows of no roster.
+package wardscope
+
+import (
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+)
+
+// Keep is a phone.Scope. It keeps every entity that is not a patient, and each patient who is registered in the
+// phone's ward or moves there. A patient registered with no ward belongs to the ward of the first author.
+func Keep(e *event.Entry, entity int, author, self roster.Member) bool {
+	if e.Entities[entity].Type != clinic.PatientType {
+		return true
+	}
+	if e.Kind == clinic.KindRegister || e.Kind == clinic.KindMove {
+		if ward := clinic.NewRecord(e).Place().Ward; ward != "" {
+			return ward == self.Ward
+		}
+	}
+	// Counts start again in each term, so after a server's restart a patient may be kept by one more ward.
+	first := entity < len(e.Counts) && e.Counts[entity] == 1
+	return (first || e.Kind == clinic.KindMerge) && author.Ward == self.Ward
+}

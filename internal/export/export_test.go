@@ -1,0 +1,142 @@
+package export_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/event"
+	"lifeboat/internal/export"
+)
+
+var update = flag.Bool("update", false, "rewrite the files in testdata")
+
+var gaps = export.Standing{State: "gaps", Detail: "3 events are missing.", Fingerprint: "00ff"}
+
+// story has every mapped kind, and bodies that are awkward for each format.
+func story() *clinictest.Story {
+	s := clinictest.New()
+	s.Write(1, "P-1", "register", `{ "name" : "أمينة <b>",	"sex":"F","born":"1990-04-02","ward":3, "n":1.50 }`)
+	s.Write(1, `=HYPERLINK("x")`, "register", `{"alias":"Mango River","born":"spring"}`)
+	s.Write(1, `=HYPERLINK("x") P-1`, "merge", `{"into":"P-1"}`)
+	s.Write(1, "P-1", "triage", `{"scheme":"START","category":"red"}`)
+	s.Write(2, "P-1", "vitals", `{"pulse":120,"temp":"37.5","spo2":"low"}`)
+	s.Write(2, "P-1", "allergy", `{"substance":"latex","reaction":"rash"}`)
+	s.Write(2, "P-1", "correction", `{"target":%q}`, s.Write(2, "P-1", "allergy", `{}`))
+	order := s.Write(1, "P-1", "drug_order", `{"drug":"ketamine","dose":"20 mg","route":"IV","every_h":4}`)
+	s.Write(2, "P-1", "drug_dose", `{"drug":"ketamine","dose":"20 mg","route":"IV","order":%q,"by":"Nurse Li"}`, order)
+	s.Write(2, "P-1", "drug_dose", `{"drug":"\u0000","dose":"NaN mg","given":false,"reason":"asleep","at":9e17}`)
+	s.Write(1, "P-1", "drug_order", `{"stop":%q}`, order)
+	s.Write(1, "P-1", "surgery", `{"procedure":"laparotomy","start":"2026-03-01T01:00:00Z","end":"2026-03-01T02:00:00Z"}`)
+	s.Write(1, "G1", "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	s.Write(1, "P-1 G1", "transfusion", `{"volume_ml":300}`)
+	s.Write(1, "G1", "drug_dose", `{}`)
+	s.Write(1, "P-1", "note", `{"text":"@SUM(A1),\n\"quoted\""}`)
+	s.Write(1, "P-1", "-observation", `{"resourceType":"Observation","code":{"text":"Height"}}`)
+	s.Write(1, "P-1", "discharge", `{"outcome":"home"}`)
+	return s
+}
+
+func write(t testing.TB, w io.Writer, name string, src export.Source) error {
+	t.Helper()
+	format, err := export.ParseFormat(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return format.Write(w, src, gaps)
+}
+
+func exported(t *testing.T, name string) []byte {
+	t.Helper()
+	var out bytes.Buffer
+	if err := write(t, &out, name, story()); err != nil {
+		t.Fatal(err)
+	}
+	return out.Bytes()
+}
+
+func TestLinesReadBackAsTheSameWrites(t *testing.T) {
+	lines := bytes.SplitAfter(exported(t, "jsonl"), []byte("\n"))
+	for i, e := range story().Entries {
+		got, err := event.ParseWrite(lines[i])
+		if want := (event.Write{Entities: e.Entities, Kind: e.Kind, Body: e.Body}); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("line %d, %s: read back as %+v, %v", i+1, lines[i], got, err)
+		}
+	}
+	const want = `{"type":"patient","key":"P-1","also":[{"type":"blood_unit","key":"G1"}],"kind":"transfusion","body":{"volume_ml":300},` +
+		`"id":"00000001-00000000000e-1","author":"phone 1","position":"1.00000000:15","time":1772331240000}` + "\n"
+	if string(lines[14]) != want {
+		t.Errorf("got  %swant %s", lines[14], want)
+	}
+}
+
+func TestCSVRunsNoFormulaAndCarriesItsStanding(t *testing.T) {
+	rows, err := csv.NewReader(bytes.NewReader(exported(t, "csv"))).ReadAll()
+	if err != nil || len(rows) != len(story().Entries)+1 {
+		t.Fatalf("%d rows, %v", len(rows), err)
+	}
+	for i, row := range rows[1:] {
+		for _, cell := range row {
+			if strings.IndexAny(cell, "=+-@") == 0 {
+				t.Errorf("row %d has the formula %q", i+1, cell)
+			}
+		}
+		if row[10] != string(story().Entries[i].Body) || row[11] != "gaps (may be incomplete)" || (row[9] == "true") != (i == 6) {
+			t.Errorf("row %d ends %q", i+1, row[9:])
+		}
+	}
+}
+
+// web/test/fhir.test.js checks the same file with an outside validator.
+func TestFHIRIsTheValidatedFile(t *testing.T) {
+	const path = "testdata/story.ndjson"
+	got := exported(t, "fhir")
+	if *update {
+		if err := os.WriteFile(path, got, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the export differs from %s (%v); if that is meant, run with -update, and validate it again", path, err)
+	}
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, io.ErrShortWrite }
+
+func TestFailuresAreReported(t *testing.T) {
+	for _, name := range []string{"jsonl", "csv", "fhir"} {
+		if err := write(t, fullDisk{}, name, story()); !errors.Is(err, io.ErrShortWrite) {
+			t.Errorf("%s to a full disk: %v", name, err)
+		}
+	}
+	if _, err := export.ParseFormat("xml"); err == nil {
+		t.Error("an unknown format was accepted")
+	}
+}
+
+func BenchmarkExport(b *testing.B) {
+	s, one := clinictest.New(), story().Entries
+	for len(s.Entries) < 100_000 {
+		s.Entries = append(s.Entries, one[3:6]...)
+		s.Entries = append(s.Entries, one[9], one[16])
+	}
+	for _, name := range []string{"jsonl", "csv", "fhir"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := write(b, io.Discard, name, s); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.N*len(s.Entries))/b.Elapsed().Seconds(), "events/s")
+		})
+	}
+}

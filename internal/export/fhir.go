@@ -1,0 +1,122 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+)
+
+// writeFHIR writes the standing, then each patient and blood unit as it is now, then each event with its provenance.
+func writeFHIR(w *bufio.Writer, src Source, standing Standing) error {
+	s, err := takeSurvey(src)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	meta, err := json.Marshal(object{"tag": list{coding(ownSystem+"standing", standing.State, standing.label())}})
+	if err != nil {
+		return err
+	}
+	emit := func(resources ...object) error {
+		for _, resource := range resources {
+			resource["meta"] = json.RawMessage(meta)
+			if err := encoder.Encode(pruned(resource)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := emit(outcome(standing)); err != nil {
+		return err
+	}
+	for _, entity := range s.entities {
+		resources, err := s.entityResources(entity)
+		if err != nil {
+			return err
+		}
+		if err := emit(resources...); err != nil {
+			return err
+		}
+	}
+	return eachRecord(src, func(r *clinic.Record) error {
+		r.Struck, r.Author = s.struck[r.ID], src.Author(r.ID)
+		resource := s.eventResource(r)
+		return emit(resource, provenance(r, resource))
+	})
+}
+
+func outcome(standing Standing) object {
+	issue := object{"severity": "warning", "code": "incomplete", "details": concept(standing.Detail), "diagnostics": "fingerprint " + standing.Fingerprint}
+	if standing.Complete {
+		issue["severity"], issue["code"] = "information", "informational"
+	}
+	return object{"resourceType": "OperationOutcome", "id": "standing", "issue": list{issue}}
+}
+
+// A survey is what must be known of the whole history before its first resource can be written.
+type survey struct {
+	entities []event.Entity                 // patients and units, in order of first mention
+	chains   map[event.Entity][]event.Entry // of each, only the entries of surveyedKinds
+	struck   map[event.ID]bool
+	orders   map[event.ID]bool // every order, and whether it was stopped
+}
+
+var surveyedKinds = []string{
+	clinic.KindRegister, clinic.KindMerge, clinic.KindMove, clinic.KindDischarge, clinic.KindCorrection, clinic.KindTransfusion,
+	clinic.KindBloodReceive, clinic.KindBloodHandover, clinic.KindBloodReturn, clinic.KindBloodDiscard,
+}
+
+func takeSurvey(src Source) (*survey, error) {
+	s := &survey{chains: map[event.Entity][]event.Entry{}, orders: map[event.ID]bool{}}
+	var corrections clinic.Corrections
+	stops := map[event.ID]event.ID{}
+	err := src.History(func(e *event.Entry) error {
+		r := clinic.NewRecord(e)
+		corrections.Add(r)
+		s.keep(e)
+		if isOrder(r) {
+			s.orders[r.ID] = false
+		} else if r.Kind == clinic.KindOrder {
+			stops[r.ID] = r.Ref("stop")
+		}
+		return nil
+	})
+	s.struck = corrections.Struck()
+	for stop, order := range stops {
+		if _, known := s.orders[order]; known && !s.struck[stop] {
+			s.orders[order] = true
+		}
+	}
+	return s, err
+}
+
+func isOrder(r *clinic.Record) bool {
+	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
+}
+
+func (s *survey) keep(e *event.Entry) {
+	for _, entity := range e.Entities {
+		if entity.Type != clinic.PatientType && entity.Type != clinic.UnitType {
+			continue
+		}
+		chain, known := s.chains[entity]
+		if !known {
+			s.entities = append(s.entities, entity)
+		}
+		if slices.Contains(surveyedKinds, e.Kind) {
+			kept := *e
+			kept.Body = bytes.Clone(e.Body) // or it would keep its whole page in memory
+			chain = append(chain, kept)
+		}
+		s.chains[entity] = chain
+	}
+}
+
+func (s *survey) site() clinic.Site {
+	return clinic.Site{Read: func(e event.Entity) ([]event.Entry, error) { return s.chains[e], nil }}
+}
