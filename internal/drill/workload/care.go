@@ -10,9 +10,9 @@ var routine = []struct {
 	share float64
 	write func(*site, *patient) string
 }{
-	{0.33, (*site).vitals},
-	{0.37, (*site).note},
-	{0.23, (*site).dose},
+	{0.28, (*site).vitals},
+	{0.44, (*site).note},
+	{0.21, (*site).dose},
 	{0.04, (*site).order},
 	{0.012, (*site).triage},
 	{0.010, (*site).move},
@@ -86,7 +86,7 @@ func (s *site) vitals(p *patient) string {
 }
 
 func (s *site) note(*patient) string {
-	s.body.prose("text", "sentence", 1+int(s.random.ExpFloat64()*4.45))
+	s.body.prose("text", "sentence", 1+int(s.random.ExpFloat64()*3.85))
 	return "note"
 }
 

@@ -5,9 +5,9 @@ import "bytes"
 // How often, in a thousand words, someone typing with gloves on departs from the phrase as it is written.
 // Without this a grammar's text packs far tighter than people's does.
 const (
-	clipped  = 110 // "dressing" as "dress"
-	squeezed = 60  // "dressing" as "drssng"
-	mistyped = 90
+	clipped  = 130 // "dressing" as "dress"
+	squeezed = 80  // "dressing" as "drssng"
+	mistyped = 110
 	shouted  = 20
 	skipped  = 30
 )

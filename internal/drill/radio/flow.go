@@ -1,0 +1,151 @@
+package radio
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	sendPackets = 96      // a sender's buffer: it blocks with this many packets waiting to enter the queue
+	windowBytes = 4 << 20 // or with this much that the receiver has not read
+	readBytes   = 17 << 10
+
+	firstResend  = 200 * time.Millisecond // TCP's wait after a lost packet, which then doubles
+	firstRedial  = time.Second            // and after an unanswered attempt to connect
+	longestRetry = 2 * time.Minute
+)
+
+// A flow is one direction of a connection. Once it is killed it carries nothing, not even the news of a close.
+type flow struct {
+	link *link
+	up   bool
+	ctx  context.Context
+	kill context.CancelFunc
+
+	unsent  []packet
+	arrived []packet
+	unread  int // bytes, anywhere between the two ends
+	room    chan struct{}
+	mail    chan struct{}
+}
+
+func newFlow(l *link, up bool) *flow {
+	f := &flow{link: l, up: up, room: make(chan struct{}, 1), mail: make(chan struct{}, 1)}
+	f.ctx, f.kill = context.WithCancel(l.network.ctx)
+	return f
+}
+
+// pumpIn sends all that one end writes, and then its close.
+func (f *flow) pumpIn(from net.Conn) {
+	buffer := make([]byte, readBytes)
+	for {
+		n, err := from.Read(buffer)
+		if n > 0 {
+			f.send(bytes.Clone(buffer[:n]))
+		}
+		if err != nil {
+			_ = from.Close() // it has failed or been closed already
+			f.send(nil)
+			return
+		}
+	}
+}
+
+// pumpOut hands what arrives to the other end.
+func (f *flow) pumpOut(to net.Conn) {
+	defer f.kill()
+	for {
+		data, closed := f.receive()
+		if f.ctx.Err() != nil {
+			return
+		}
+		if len(data) > 0 {
+			if _, err := to.Write(data); err != nil {
+				return
+			}
+		}
+		if closed {
+			_ = to.Close() // there is nobody to tell
+			return
+		}
+	}
+}
+
+// send waits for a path and for room, then gives the channel some data, or a control packet if data is nil.
+func (f *flow) send(data []byte) {
+	var packets []packet
+	for piece := range slices.Chunk(data, packetBytes) {
+		packets = append(packets, packet{flow: f, data: piece})
+	}
+	if data == nil {
+		packets = []packet{{flow: f}}
+	}
+	f.retry(firstResend, f.link.passable)
+	f.await(f.room, func() bool {
+		if len(f.unsent) >= sendPackets || f.unread >= windowBytes {
+			return false
+		}
+		f.unread += len(data)
+		f.link.channel.submit(f, packets)
+		return true
+	})
+}
+
+func (f *flow) arrive(p packet) {
+	if !f.up && f.link.station.dropReplies {
+		f.kill()
+	}
+	f.arrived = append(f.arrived, p)
+	signal(f.mail)
+}
+
+// receive waits for packets, and says whether the last was a control packet. Its result is void if the flow is dead.
+func (f *flow) receive() (data []byte, control bool) {
+	var packets []packet
+	f.await(f.mail, func() bool {
+		packets, f.arrived = f.arrived, nil
+		return len(packets) > 0
+	})
+	for _, p := range packets {
+		data, control = append(data, p.data...), p.data == nil
+	}
+	f.retry(firstResend, f.link.passable)
+	f.link.network.with(func() { f.unread -= len(data) })
+	signal(f.room)
+	return data, control
+}
+
+// await calls try, under the lock, at each signal until it succeeds or the flow dies.
+func (f *flow) await(wake <-chan struct{}, try func() bool) {
+	for !f.settled(try) {
+		select {
+		case <-wake:
+		case <-f.ctx.Done():
+		}
+	}
+}
+
+// retry is like await, but backs off as TCP does: nobody tells a sender that its path is back.
+func (f *flow) retry(wait time.Duration, try func() bool) {
+	for ; !f.settled(try); wait = min(2*wait, longestRetry) {
+		select {
+		case <-time.After(wait):
+		case <-f.ctx.Done():
+		}
+	}
+}
+
+func (f *flow) settled(try func() bool) (done bool) {
+	f.link.network.with(func() { done = f.ctx.Err() != nil || try() })
+	return done
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,82 @@
+package radio
+
+import (
+	"context"
+	"net"
+)
+
+// A Station is one phone's radio.
+type Station struct {
+	network   *Network
+	channel   *Channel
+	slowMbitS float64
+	links     map[*link]bool
+	counters  Counters
+
+	side                             int
+	offline, blackholed, dropReplies bool
+}
+
+// AddStation adds a station. If slowMbitS is not zero, its packets hold the whole channel at that rate.
+func (c *Channel) AddStation(slowMbitS float64) *Station {
+	return &Station{network: c.network, channel: c, slowMbitS: slowMbitS, links: map[*link]bool{}}
+}
+
+// Dial connects to a host, and fits http.Transport's DialContext. If nothing answers, it waits for ctx.
+func (s *Station) Dial(ctx context.Context, _, address string) (net.Conn, error) {
+	conn, near := net.Pipe()
+	if err := s.open(ctx, near, address); err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Relay lets another process use the station: whatever connects to l is carried to the host at address.
+// It returns when l is closed.
+func (s *Station) Relay(l net.Listener, address string) error {
+	for {
+		near, err := l.Accept()
+		if err != nil {
+			return err
+		}
+		go s.open(s.network.ctx, near, address) //nolint:errcheck // a failure closes near, which tells the caller
+	}
+}
+
+// SetOffline turns the radio off or on. The station's connections fail at once, but their servers are not told.
+func (s *Station) SetOffline(offline bool) {
+	s.network.with(func() {
+		if s.offline = offline; offline {
+			s.dropLinks()
+		}
+	})
+}
+
+// Roam moves the station to another channel. Its connections fail, as in SetOffline.
+func (s *Station) Roam(to *Channel, slowMbitS float64) {
+	s.network.with(func() {
+		s.channel, s.slowMbitS = to, slowMbitS
+		s.dropLinks()
+	})
+}
+
+func (s *Station) dropLinks() {
+	for l := range s.links {
+		l.sever()
+		_ = l.near.Close() // it may be closed already
+	}
+}
+
+// SetBlackholed silently loses all the station's packets, or stops doing so. A connection that is still open then
+// goes on at its next retransmission.
+func (s *Station) SetBlackholed(on bool) { s.network.with(func() { s.blackholed = on }) }
+
+// SetDropReplies loses what is sent to the station, while what it sends still arrives. A connection that has lost
+// a reply never hears anything again, so that the reply is truly lost, and not just late.
+func (s *Station) SetDropReplies(on bool) { s.network.with(func() { s.dropReplies = on }) }
+
+// SetSide puts the station on one side of a partition. It reaches only the hosts on that side.
+func (s *Station) SetSide(side int) { s.network.with(func() { s.side = side }) }
+
+// Counters is the station's traffic so far.
+func (s *Station) Counters() Counters { return s.network.read(&s.counters) }

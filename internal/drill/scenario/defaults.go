@@ -1,0 +1,87 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+const (
+	defaultMaxMB   = 16
+	defaultQueueKB = 256
+	defaultTailS   = 600 // the run goes on for this long after its last step
+	maxPhones      = 100_000
+)
+
+// blank has the defaults of the fields in which zero means something.
+func blank() *Scenario {
+	return &Scenario{
+		Name: "drill", Seed: 1, LeadInS: 10, Events: 20_000, HistoryHours: 72, WritesPerS: 5, Custody: true,
+		Phones: Phones{Count: 24, Wards: 6},
+		Sync:   Sync{PeriodS: 300, JitterS: 30, ScreenOnShare: 1},
+		Server: Server{Cores: 2, MemoryMiB: 1024},
+	}
+}
+
+func (s *Scenario) fillDefaults() {
+	for i := range s.Retention {
+		r := &s.Retention[i]
+		r.Phones, r.Scope, r.MaxMB = r.Phones.orAll(), cmp.Or(r.Scope, "site"), cmp.Or(r.MaxMB, defaultMaxMB)
+	}
+	for i := range s.Shifts {
+		h := &s.Shifts[i]
+		h.Phones, h.Hours, h.OffShift = h.Phones.orAll(), cmp.Or(h.Hours, 12), cmp.Or(h.OffShift, Dozing)
+	}
+	if len(s.Channels) == 0 {
+		s.Channels = []Channel{{MbitS: 20, RTTMs: 5}}
+	}
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		c.Name, c.Phones = cmp.Or(c.Name, fmt.Sprint("channel-", i)), c.Phones.orAll()
+		c.QueueKB, c.ServerLink = cmp.Or(c.QueueKB, defaultQueueKB), cmp.Or(c.ServerLink, "wired")
+	}
+	s.fillTimeline()
+}
+
+func (s *Scenario) fillTimeline() {
+	slices.SortStableFunc(s.Timeline, func(a, b Step) int { return cmp.Compare(a.AtS, b.AtS) })
+	latest, started, end := FirstServer, 1, 0.0
+	for i := range s.Timeline {
+		step := &s.Timeline[i]
+		if step.Do == ServerStarts {
+			if step.Server == "" && step.Disk != "own" {
+				step.Server = string(rune('A' + started))
+			}
+			latest, started = cmp.Or(step.Server, latest), started+1
+		}
+		s.fillStep(step, latest)
+		end = max(end, step.AtS+step.ForS)
+	}
+	s.RunS = cmp.Or(s.RunS, end+defaultTailS)
+}
+
+func (s *Scenario) fillStep(step *Step, latestServer string) {
+	switch step.Do {
+	case ServerStarts:
+		step.Server = latestServer
+		step.Disk, step.Address = cmp.Or(step.Disk, "blank"), cmp.Or(step.Address, "same")
+	case ServerDies:
+		step.Server, step.Disk = cmp.Or(step.Server, latestServer), cmp.Or(step.Disk, "destroyed")
+	case ServerBackup, ServerDiskFull:
+		step.Server = cmp.Or(step.Server, latestServer)
+	case ChannelDown, ChannelDegraded:
+		step.Channel = cmp.Or(step.Channel, s.Channels[0].Name)
+	case PhoneCorrupted:
+		step.Mode, step.Amount = cmp.Or(step.Mode, "bit_flips"), cmp.Or(step.Amount, 1)
+	case ForeignPhones:
+		step.Count = cmp.Or(step.Count, 1)
+	case ChartReads:
+		step.PerS = cmp.Or(step.PerS, 1)
+	case PhoneJoins: // newcomers may be numbered on from the site's own phones
+		for _, r := range step.Phones.strides {
+			if r.to < maxPhones {
+				s.Phones.Count = max(s.Phones.Count, r.to+1)
+			}
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+)
+
+const (
+	drawnSteps = 10
+	drawnQuiet = 400 // seconds with no fault at the end, in which every phone gets to sync
+)
+
+// Draw makes a small site and a schedule of faults from a seed. One story happens to the servers, and a few
+// mishaps to the phones and the radio around it. It ends with a live server and a quiet spell, so it can be judged.
+func Draw(seed uint64) *Scenario {
+	d := &draw{Scenario: blank(), random: rand.New(rand.NewPCG(seed, 0x64726177))}
+	d.Name, d.Seed, d.LeadInS = fmt.Sprint("drawn-", seed), seed, 2
+	d.site()
+	d.unharmed = d.random.Perm(d.Phones.Count)
+	d.outage = oneOf(d, 3.0, 20, 120)
+	oneOf(d, serverStories...)(d)
+	for range 1 + d.random.IntN(4) {
+		if len(d.Timeline) <= drawnSteps-2 { // no mishap takes more than two steps
+			oneOf(d, mishaps...)(d)
+		}
+	}
+	for _, step := range d.Timeline {
+		d.RunS = max(d.RunS, step.AtS+step.ForS+drawnQuiet)
+	}
+	return must(d.complete())
+}
+
+type draw struct {
+	*Scenario
+	random   *rand.Rand
+	outage   float64 // when the first replacement starts; the first server's trouble comes at 0
+	unharmed []int
+}
+
+func oneOf[T any](d *draw, choices ...T) T { return choices[d.random.IntN(len(choices))] }
+
+func (d *draw) site() {
+	d.Phones = Phones{Count: 6 + d.random.IntN(11), Wards: 1 + d.random.IntN(3)}
+	d.Events, d.HistoryHours, d.WritesPerS = 200+d.random.IntN(2400), oneOf(d, 1.0, 6, 24), oneOf(d, 1.0, 2)
+	d.Custody = d.random.IntN(4) > 0
+	d.Sync = Sync{PeriodS: oneOf(d, 30.0, 120, 300), JitterS: 10, ScreenOnShare: oneOf(d, 1, 1, 1, 0.5)}
+	d.Server.FsyncMs, d.Server.PageSize = oneOf(d, 0.0, 5, 20), oneOf(d, 64, 256, 1024)
+	for range 2 {
+		d.Retention = append(d.Retention, Retention{
+			Phones: d.some(), Scope: oneOf(d, "site", "ward", "touched"),
+			MaxMB: oneOf(d, 0.25, 1, 16), MaxAgeH: oneOf(d, 0, 0, 0.5),
+		})
+	}
+	for _, c := range []Channel{{Name: "north", Phones: d.some()}, {Name: "south", Phones: All}} {
+		c.MbitS, c.RTTMs, c.Loss = oneOf(d, 2.0, 20, 20), oneOf(d, 2.0, 5, 40), oneOf(d, 0, 0.005, 0.05)
+		c.QueueKB, c.ContentionPenalty, c.ServerLink = oneOf(d, 32.0, 256), 0.004, oneOf(d, "wired", "wifi")
+		c.SlowPhones = []SlowPhones{{Phones: Select(d.random.IntN(d.Phones.Count)), MbitS: 1}}
+		d.Channels = append(d.Channels, c)
+	}
+}
+
+func (d *draw) add(steps ...Step) { d.Timeline = append(d.Timeline, steps...) }
+
+// some selects up to half of the phones.
+func (d *draw) some() Selector {
+	return Select(d.random.Perm(d.Phones.Count)[:1+d.random.IntN(d.Phones.Count/2)]...)
+}
+
+// victim takes a phone that no other mishap will destroy.
+func (d *draw) victim() Selector {
+	phone := d.unharmed[0]
+	d.unharmed = d.unharmed[1:]
+	return Select(phone)
+}
+
+// moment is a time close to the first death or the first rebuild, where faults do most harm, or between them.
+func (d *draw) moment() float64 {
+	near := oneOf(d, 0, d.outage/2, d.outage, d.outage)
+	return near + float64(d.random.IntN(17)-8)/4
+}
+
+func (d *draw) spell() float64 { return oneOf(d, 1.0, 3, 8) }
