@@ -105,6 +105,16 @@ func (r *Roster) Members() []Member { return slices.Clone(r.members) }
 // Size is how many lines there are.
 func (r *Roster) Size() int { return len(r.members) }
 
+// Phones is how many enrolments are not revoked.
+func (r *Roster) Phones() (n int) {
+	for i := range r.members {
+		if m := &r.members[i]; m.Line == m.Phone && !m.Revoked {
+			n++
+		}
+	}
+	return n
+}
+
 // Member finds a line.
 func (r *Roster) Member(line event.PhoneID) (Member, bool) {
 	if i, ok := r.byLine[line]; ok {

@@ -1,0 +1,112 @@
+package phone
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/store"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
+)
+
+// Errors that hosts tell apart.
+var (
+	ErrNotEnrolled = errors.New("this phone has not joined a site")
+	ErrEnrolled    = errors.New("this phone has already joined a site")
+	ErrRefused     = errors.New("the server refused this phone")
+	errMirror      = errors.New("a mirror takes no writes")
+)
+
+// An identity cannot be fetched again, so it is kept twice.
+var identityKeys = []string{"pi0", "pi1"}
+
+type identity struct {
+	_      struct{} `cbor:",toarray"`
+	Site   trust.Key
+	Secret trust.Secret
+	URL    string
+	Token  *wire.Token // until the enrolment is done
+}
+
+// Create gives a store an identity. The enrolment happens on the next connection.
+// An enrolment that was begun and not done keeps its key, so that it can be finished.
+func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
+	id, err := loadIdentity(st)
+	if err == nil && id.Token == nil {
+		return ErrEnrolled
+	}
+	if err != nil || id.Site != inv.Site {
+		if id.Secret, err = trust.NewSecret(random); err != nil {
+			return err
+		}
+	}
+	identity{Site: inv.Site, Secret: id.Secret, URL: inv.URL, Token: &inv.Token}.save(st)
+	return nil
+}
+
+func (id identity) save(st store.Store) {
+	for _, key := range identityKeys {
+		st.Put(key, pack.Record(id))
+	}
+}
+
+func loadIdentity(st store.Store) (identity, error) {
+	var found []identity
+	for _, key := range identityKeys {
+		var id identity
+		if pack.Load(st, key, &id) == nil {
+			found = append(found, id)
+		}
+	}
+	if len(found) == 0 {
+		return identity{}, ErrNotEnrolled
+	}
+	if len(found) < len(identityKeys) {
+		found[0].save(st)
+	}
+	return found[0], nil
+}
+
+// SiteOf is the site that a phone's store belongs to. It changes nothing but a damaged copy of the identity.
+func SiteOf(st store.Store) (trust.Key, error) {
+	id, err := loadIdentity(st)
+	return id.Site, err
+}
+
+const (
+	stateKey = "ps"
+	maxBoots = 8
+)
+
+// state is what a phone remembers besides its runs, roster and outbox.
+type state struct {
+	_     struct{} `cbor:",toarray"`
+	Boots []uint64
+	Duty  event.Spans
+	AsOf  int64 // the server's time at the last complete sync
+}
+
+func (p *Phone) saveState() { p.store.Put(stateKey, pack.Record(p.state)) }
+
+// startBoot adds a boot to the disk's lineage. It forgets the oldest that does not mark this device as a clone.
+func (p *Phone) startBoot(boot uint64) {
+	if err := pack.Load(p.store, stateKey, &p.state); err != nil {
+		p.state = state{Duty: p.stock.Holdings().Whole} // it may have promised to keep any of it
+	}
+	line := p.self().Line
+	p.state.Boots = append(p.state.Boots, boot)
+	if len(p.state.Boots) > maxBoots {
+		oldest := slices.IndexFunc(p.state.Boots, func(b uint64) bool { return roster.Clone{Phone: p.outbox.next.Phone, Boot: b}.Line() != line })
+		p.state.Boots = slices.Delete(p.state.Boots, oldest, oldest+1)
+	}
+	p.saveState()
+}
+
+func (p *Phone) self() roster.Member {
+	m, _ := p.roster.Member(p.roster.LineOf(p.outbox.next.Phone, p.state.Boots))
+	return m
+}

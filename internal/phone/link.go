@@ -1,0 +1,222 @@
+package phone
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
+)
+
+const (
+	pingAfter        = 2500 * time.Millisecond
+	pongWithin       = 2500 * time.Millisecond
+	handshakeTimeout = 30 * time.Second
+	// loyalty is how long the highest term must have been silent before a phone will talk to a lower one.
+	loyalty = 8 * time.Second
+)
+
+var errSilent = errors.New("the server has gone silent")
+
+// link is the state of one connection.
+type link struct {
+	hello    *wire.Hello
+	binding  []byte
+	server   *trust.Key // set once the server has proved itself
+	welcomed bool
+	term     event.Term
+
+	began, heard, spoke time.Duration
+	pinged              time.Duration // when an unanswered ping was sent, or zero
+	slack               time.Duration // extra patience, for a link that was slow to set up
+	rebuilding          bool
+
+	waiting    bool // for an AskOutbox
+	unanswered int
+	uploads    map[uint32]*upload
+	downloads  map[uint32]*wire.Assembly
+
+	reportDue bool
+	reported  []byte // the stock in the last report
+	syncing   bool
+}
+
+// Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
+func (p *Phone) Connected(now clock.Now, binding []byte) {
+	p.Disconnected(now)
+	hello := &wire.Hello{Version: wire.Version, Bound: binding != nil}
+	if _, err := io.ReadFull(p.cfg.Random, hello.Nonce[:]); err != nil {
+		p.hangUp(err)
+		return
+	}
+	p.link = &link{hello: hello, binding: binding, began: now.Mono, heard: now.Mono, uploads: map[uint32]*upload{}, downloads: map[uint32]*wire.Assembly{}}
+	p.send(hello)
+}
+
+// Disconnected forgets the connection.
+func (p *Phone) Disconnected(clock.Now) { p.hangUp(nil) }
+
+func (p *Phone) hangUp(why error) { p.link, p.out.Send, p.out.Hangup = nil, nil, why }
+
+// Tick keeps the connection alive, and gives up on a silent one.
+func (p *Phone) Tick(now clock.Now) {
+	switch l := p.link; {
+	case l == nil:
+	case !l.welcomed:
+		if now.Mono-l.heard > handshakeTimeout {
+			p.hangUp(errSilent)
+		}
+	case l.pinged != 0:
+		if now.Mono-l.pinged > pongWithin+l.slack {
+			p.hangUp(errSilent)
+		}
+	case now.Mono-min(l.heard, l.spoke) > pingAfter:
+		l.pinged = now.Mono
+		p.send(&wire.Ping{})
+	}
+}
+
+// Receive takes one message from the server.
+func (p *Phone) Receive(now clock.Now, data []byte) {
+	l := p.link
+	if l == nil {
+		return
+	}
+	m, err := wire.Decode(data)
+	if err == nil {
+		err = p.handshake(now, m)
+	}
+	if err != nil {
+		p.hangUp(err)
+		return
+	}
+	l.heard, l.pinged = now.Mono, 0
+	if l.term != 0 {
+		p.fenceHeard = now.Mono
+	}
+}
+
+// handshake lets nothing through before the server has proved itself and admitted the phone.
+func (p *Phone) handshake(now clock.Now, m wire.Message) error {
+	l := p.link
+	if challenge, ok := m.(*wire.Challenge); ok && l.server == nil {
+		return p.onChallenge(now, challenge)
+	}
+	refusal, refused := m.(*wire.Refusal)
+	if l.server == nil {
+		if refused {
+			return fmt.Errorf("a server that has not proved itself says: %q", refusal.Reason)
+		}
+		return errors.New("the server did not prove itself")
+	}
+	switch m := m.(type) {
+	case *wire.Refusal:
+		return fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	case *wire.AskRoster:
+		p.send(&wire.Roster{Pieces: p.roster.Beyond(m.Have)})
+		return nil
+	case *wire.Welcome:
+		return p.onWelcome(now, m)
+	}
+	if !l.welcomed {
+		return fmt.Errorf("%T before the welcome", m)
+	}
+	return p.dispatch(now, m)
+}
+
+func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
+	l := p.link
+	transcript := wire.Transcript(l.hello, m, l.binding)
+	switch {
+	case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(trust.ForServerProof, transcript, m.Signature):
+		return fmt.Errorf("%w: it belongs to another site, or was not made with this site's kit", ErrRefused)
+	case p.roster.ServerRevoked(m.Cert.Key):
+		return errors.New("that server has been revoked")
+	case p.mirror == nil && m.Term != 0 && m.Term < p.roster.Highest() && p.fenceHeard >= 0 && now.Mono-p.fenceHeard < loyalty:
+		return errors.New("that server is behind the one that was just heard")
+	}
+	l.server, l.slack = &m.Cert.Key, 4*(now.Mono-l.began)
+	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.state.Boots, Roster: p.roster.Vector(), Mirror: p.mirror}
+	if p.id.Token != nil {
+		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
+	}
+	proof.Signature = p.id.Secret.Sign(trust.ForClientProof, proof.Message(transcript))
+	p.send(&proof)
+	return nil
+}
+
+// onWelcome is the fence: the term goes into the roster, which is durable before the report leaves.
+func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
+	if err := p.roster.Merge(m.Pieces); err != nil {
+		return err
+	}
+	l := p.link
+	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != *l.server) {
+		return errors.New("the server's term is not the highest")
+	}
+	if p.id.Token != nil && m.Term != 0 && p.self().Line != 0 {
+		p.id.Token = nil
+		p.id.save(p.store)
+	}
+	for id, up := range l.uploads {
+		if up.outbox {
+			delete(l.uploads, id)
+		}
+	}
+	clear(l.downloads)
+	p.outbox.unsend()
+	l.welcomed, l.term, l.spoke = true, m.Term, now.Mono
+	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
+	p.report(now)
+	return nil
+}
+
+func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Ping:
+		p.link.rebuilding = m.Rebuilding
+	case *wire.Ask:
+		p.onAsk(m)
+	case *wire.AskOutbox:
+		p.onAskOutbox(m)
+	case *wire.Grant:
+		p.onGrant(*m)
+	case *wire.Chunk:
+		return p.onChunk(now, m)
+	default:
+		if p.link.term != p.roster.Highest() {
+			return fmt.Errorf("%T from outside the highest term", m)
+		}
+		return p.inTerm(now, m)
+	}
+	return nil
+}
+
+// inTerm handles what only the server of the highest term may say.
+func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Roster:
+		err := p.roster.Merge(m.Pieces)
+		p.send(&wire.Ack{Roster: p.roster.Vector()})
+		return err
+	case *wire.Runs:
+		return p.onRuns(m)
+	case *wire.Safe:
+		p.out.Notices = append(p.out.Notices, p.outbox.release(m.Positions)...)
+	case *wire.SetAside:
+		p.onSetAside(m)
+	case *wire.Plan:
+		p.onPlan(m)
+	case *wire.Synced:
+		p.onSynced(now, m)
+	case *wire.Chart:
+		return p.onChart(m)
+	default:
+		return fmt.Errorf("an unexpected %T", m)
+	}
+	return nil
+}

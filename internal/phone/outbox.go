@@ -1,0 +1,212 @@
+package phone
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/store"
+)
+
+const (
+	outboxPrefix = "o"
+	formPrefix   = "f"
+	lastKey      = "pl"
+	maxForms     = 512 // remembered after their writes are safe
+)
+
+// Pending is one of the phone's own writes that is not yet safe.
+type Pending struct {
+	Event    event.Event
+	State    event.State
+	Position event.Position
+	Reason   string // why it was set aside
+}
+
+type pending struct {
+	Pending
+	number uint64 // counts the writes of this disk
+	form   string
+	size   int64 // on disk
+	sent   bool  // on this connection, in this term
+	tried  bool  // it may have reached some server
+}
+
+func (w *pending) notice() Notice {
+	return Notice{ID: w.Event.ID, State: w.State, Position: w.Position, Reason: w.Reason}
+}
+
+type pendingRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Event  []byte
+	At     event.Spans // its position, once stamped
+	Form   string
+	Reason string
+}
+
+// A trace is what is remembered of a write that has left the outbox.
+type trace struct {
+	_        struct{} `cbor:",toarray"`
+	Number   uint64
+	ID       event.ID
+	Position event.Position
+}
+
+// outbox holds the phone's writes, oldest first, until they are safe.
+type outbox struct {
+	store  store.Store
+	writes []*pending
+	queue  []*pending // the local ones that are not sent
+	byID   map[event.ID]*pending
+	byForm map[string]*pending
+	forms  []string // of safe writes, oldest first
+	last   trace    // the newest write of this disk
+	next   event.ID
+	bytes  int64
+}
+
+func openOutbox(st store.Store, next event.ID) *outbox {
+	o := &outbox{store: st, byID: map[event.ID]*pending{}, byForm: map[string]*pending{}, next: next}
+	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
+	numbers := map[string]uint64{}
+	for _, key := range slices.Sorted(maps.Keys(st.List())) {
+		var t trace
+		if form, ok := strings.CutPrefix(key, formPrefix); ok && pack.Load(st, key, &t) == nil {
+			o.forms, numbers[form] = append(o.forms, form), t.Number
+		} else if number, ok := strings.CutPrefix(key, outboxPrefix); ok && len(number) == 8 {
+			o.load(key, binary.BigEndian.Uint64([]byte(number)))
+		}
+	}
+	slices.SortStableFunc(o.forms, func(a, b string) int { return int(numbers[a] - numbers[b]) })
+	return o
+}
+
+// load skips a damaged write, which the store reports.
+func (o *outbox) load(key string, number uint64) {
+	var record pendingRecord
+	if pack.Load(o.store, key, &record) != nil {
+		return
+	}
+	r := event.NewReader(record.Event)
+	w := &pending{Pending: Pending{Event: r.Event(), State: event.Local, Reason: record.Reason}, number: number, form: record.Form, tried: true}
+	if r.Close() != nil {
+		return
+	}
+	if record.Reason != "" {
+		w.State = event.Refused
+	} else if len(record.At) > 0 {
+		w.State, w.Position = event.Stamped, record.At[0].First()
+	}
+	o.track(w)
+	o.encode(w)
+}
+
+func (o *outbox) track(w *pending) {
+	o.writes, o.byID[w.Event.ID] = append(o.writes, w), w
+	if w.State == event.Local {
+		o.queue = append(o.queue, w)
+	}
+	if w.form != "" {
+		o.byForm[w.form] = w
+	}
+	if w.number > o.last.Number {
+		o.last = trace{Number: w.number, ID: w.Event.ID}
+	}
+}
+
+// add records an event, unless its form is already recorded.
+func (o *outbox) add(e event.Event, form string) Notice {
+	if form != "" {
+		var t trace
+		if w := o.byForm[form]; w != nil {
+			return w.notice()
+		} else if pack.Load(o.store, formKey(form), &t) == nil {
+			return Notice{ID: t.ID, State: event.Safe, Position: t.Position}
+		}
+	}
+	if e.ID = o.next; e.ID.Counter == 1 {
+		e.After = o.last.ID
+	}
+	o.next.Counter++
+	w := &pending{Pending: Pending{Event: e, State: event.Local}, number: o.last.Number + 1, form: form}
+	o.track(w)
+	o.save(w)
+	return w.notice()
+}
+
+func formKey(form string) string {
+	return formPrefix + event.Digest([]byte(formPrefix + form)).String()[:32]
+}
+
+func (w *pending) key() string {
+	return string(binary.BigEndian.AppendUint64([]byte(outboxPrefix), w.number))
+}
+
+func (o *outbox) save(w *pending) { o.store.Put(w.key(), o.encode(w)) }
+
+// encode also accounts for the record's size.
+func (o *outbox) encode(w *pending) []byte {
+	record := pendingRecord{Event: w.Event.Append(nil), Form: w.form, Reason: w.Reason}
+	if w.State == event.Stamped {
+		record.At = event.Spans{w.Position.Span()}
+	}
+	value := pack.Record(record)
+	size := int64(len(w.key()) + len(value) + store.Overhead)
+	o.bytes, w.size = o.bytes+size-w.size, size
+	return value
+}
+
+// release drops the writes that are safe, and returns their notices.
+func (o *outbox) release(safe event.Spans) (notices []Notice) {
+	o.writes = slices.DeleteFunc(o.writes, func(w *pending) bool {
+		if w.State != event.Stamped || !safe.Has(w.Position) {
+			return false
+		}
+		if len(notices) == 0 {
+			o.store.Put(lastKey, pack.Record(o.last))
+		}
+		w.State = event.Safe
+		notices = append(notices, w.notice())
+		o.forget(w)
+		return true
+	})
+	return notices
+}
+
+func (o *outbox) forget(w *pending) {
+	if w.form != "" {
+		key := formKey(w.form)
+		o.store.Put(key, pack.Record(trace{Number: w.number, ID: w.Event.ID, Position: w.Position}))
+		if o.forms = append(o.forms, key[len(formPrefix):]); len(o.forms) > maxForms {
+			o.store.Delete(formPrefix + o.forms[0])
+			o.forms = o.forms[1:]
+		}
+	}
+	o.store.Delete(w.key())
+	o.bytes -= w.size
+	delete(o.byID, w.Event.ID)
+	delete(o.byForm, w.form)
+}
+
+// stamped is the positions of the writes that have a receipt.
+func (o *outbox) stamped() event.Spans {
+	var spans []event.Span
+	for _, w := range o.writes {
+		if w.State == event.Stamped {
+			spans = append(spans, w.Position.Span())
+		}
+	}
+	return event.SpansOf(spans...)
+}
+
+// Outbox is the phone's writes that are not yet safe, oldest first.
+func (p *Phone) Outbox() []Pending {
+	out := make([]Pending, len(p.outbox.writes))
+	for i, w := range p.outbox.writes {
+		out[i] = w.Pending
+	}
+	return out
+}

@@ -1,0 +1,158 @@
+// Package phone is the engine of a phone, and of the mirrors (spares and copies) that hold history the same way.
+// It has no socket, file, clock or goroutine: a host feeds it, syncs its store, and then acts on its Output.
+package phone
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
+)
+
+// Defaults.
+const (
+	DefaultBudget     = 16_000_000
+	DefaultSyncPeriod = 5 * time.Minute
+	mirrorSyncPeriod  = 3 * time.Second
+)
+
+// Config is a phone's policy. The zero value is the default.
+type Config struct {
+	Budget     int64 // all bytes on disk; writes that are not yet safe may pass it
+	SyncPeriod time.Duration
+	SyncJitter time.Duration
+	MaxAge     time.Duration // of bodies, unless in custody
+	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
+	Random     io.Reader
+}
+
+// Output is what the host must do, once the store has been synced.
+type Output struct {
+	Send    [][]byte
+	Notices []Notice
+	Charts  []Chart
+	// Hangup, if set, is why the host must close the link and call Disconnected.
+	Hangup error
+}
+
+// A Notice says that a write has reached a state.
+type Notice struct {
+	ID       event.ID
+	State    event.State
+	Position event.Position
+	Reason   string
+}
+
+// A Phone is one boot of the engine on one store.
+type Phone struct {
+	cfg    Config
+	store  store.Store
+	id     identity
+	mirror *trust.Cert
+	state  state
+	roster *roster.Roster
+	stock  *stock.Stock
+	outbox *outbox
+	charts *charts
+	link   *link // nil while there is no connection
+
+	fenceHeard  time.Duration // when a server in the highest term last spoke; negative if none has
+	lastSync    int64         // by the wall clock
+	syncAfter   time.Duration
+	damage      []string
+	itemsAtSync int
+	opened      map[event.Entity]event.Spans // what the charts fetched for staff covered
+	out         Output
+}
+
+// Open starts a new boot of an enrolled or enrolling phone.
+func Open(st store.Store, cfg Config) (*Phone, error) {
+	id, err := loadIdentity(st)
+	if err != nil {
+		return nil, err
+	}
+	return open(st, cfg, id)
+}
+
+// OpenMirror starts a holder that proves itself with a server's key, keeps everything, and writes nothing.
+func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, error) {
+	cfg := Config{Budget: math.MaxInt64 / 1000, SyncPeriod: mirrorSyncPeriod, Random: random}
+	p, err := open(st, cfg, identity{Site: server.Site, Secret: server.Secret})
+	if err == nil {
+		p.mirror = &server.Cert
+	}
+	return p, err
+}
+
+func open(st store.Store, cfg Config, id identity) (*Phone, error) {
+	cfg.Budget, cfg.SyncPeriod = cmp.Or(cfg.Budget, DefaultBudget), cmp.Or(cfg.SyncPeriod, DefaultSyncPeriod)
+	cfg.Random = cmp.Or(cfg.Random, rand.Reader)
+	var boot [8]byte
+	if _, err := io.ReadFull(cfg.Random, boot[8-event.BootBits/8:]); err != nil {
+		return nil, err
+	}
+	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), fenceHeard: -1}
+	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
+	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
+	p.startBoot(next.Boot)
+	return p, nil
+}
+
+// Write records an event. It is local once the store has been synced. An error means that it was refused.
+func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
+	if p.mirror != nil {
+		return event.ID{}, errMirror
+	}
+	if err := w.Check(); err != nil {
+		return event.ID{}, err
+	}
+	notice := p.outbox.add(event.Event{Time: now.Wall, Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w.Entities), Body: w.Body}, w.Form)
+	p.out.Notices = append(p.out.Notices, notice)
+	return notice.ID, nil
+}
+
+// Drain ends a batch of inputs.
+func (p *Phone) Drain(now clock.Now) Output {
+	p.makeRoom(0)
+	if l := p.link; l != nil && l.welcomed {
+		p.report(now)
+		p.submit()
+		if len(p.out.Send) > 0 {
+			l.spoke = now.Mono
+		}
+	}
+	out := p.out
+	p.out = Output{}
+	return out
+}
+
+func (p *Phone) send(m wire.Message) { p.out.Send = append(p.out.Send, wire.Encode(m)) }
+
+// SetBudget changes how much the phone may keep.
+func (p *Phone) SetBudget(bytes int64) { p.cfg.Budget = cmp.Or(bytes, DefaultBudget) }
+
+// Roster is the phone's copy of the roster.
+func (p *Phone) Roster() *roster.Roster { return p.roster }
+
+// Stock is the history that the phone holds.
+func (p *Phone) Stock() *stock.Stock { return p.stock }
+
+// Addresses is where to look for a server.
+func (p *Phone) Addresses() []string {
+	addresses := p.roster.Addresses()
+	if p.id.URL != "" && !slices.Contains(addresses, p.id.URL) {
+		addresses = append(addresses, p.id.URL)
+	}
+	return addresses
+}

@@ -1,0 +1,105 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+)
+
+const (
+	liveShare   = 85  // percent of the budget; the store needs the rest to compact in
+	bytesInLine = 200 // allowed for each line of the roster
+)
+
+// room is how many bytes of runs fit in the budget.
+func (p *Phone) room() int64 {
+	other := p.outbox.bytes + p.charts.bytes + int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
+	return max(0, p.cfg.Budget*liveShare/100-other)
+}
+
+func (p *Phone) onDuty(it stock.Item) bool {
+	return it.Parts.Has(run.Whole) && p.state.Duty.Overlaps(it.Span)
+}
+
+// dutyBytes is what the phone has promised to keep, apart from what a run over the given span would replace.
+func (p *Phone) dutyBytes(except event.Span) (bytes int64) {
+	if p.stock.Bytes() < p.room()/4 {
+		return 0 // too little to matter, and a mirror holds too much to count each time
+	}
+	for _, it := range p.stock.Items() {
+		if p.onDuty(it) && !except.Covers(it.Span) {
+			bytes += int64(it.Size)
+		}
+	}
+	return bytes
+}
+
+// makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
+// half the space, essential bodies another quarter, and indexes the rest. Custody is broken only as a last resort.
+func (p *Phone) makeRoom(incoming int64) {
+	room := p.room() - incoming
+	if p.stock.Bytes() <= room {
+		return
+	}
+	room -= p.room() / 50 // so that the next small run does not start this again
+	free, before := room-p.dutyBytes(event.Span{}), p.stock.Version()
+	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
+	p.strip(room, free*3/4, run.Index, false)
+	p.strip(room, 0, 0, false)
+	p.strip(room, 0, 0, true)
+	if p.stock.Version() != before {
+		p.stockShrank()
+	}
+}
+
+// strip cuts items down to some parts, oldest first, until the stock fits the room. It spares the newest so many bytes.
+func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
+	items := slices.DeleteFunc(slices.Clone(p.stock.Items()), func(it stock.Item) bool { return p.onDuty(it) != duty })
+	for len(items) > 0 && spare >= int64(items[len(items)-1].Size) {
+		items, spare = items[:len(items)-1], spare-int64(items[len(items)-1].Size)
+	}
+	stamped, known := p.outbox.stamped(), p.stock.Holdings().Index
+	for _, it := range items {
+		if p.stock.Bytes() <= room {
+			return
+		}
+		parts := keep
+		if ofTerm := known.OfTerm(it.Span.Term); stamped.Overlaps(it.Span) || it.Span.To == ofTerm[len(ofTerm)-1].To {
+			parts |= run.Index // it is a receipt, or the proof of how far a term went
+		}
+		if duty {
+			p.setDuty(p.state.Duty.Minus(event.Spans{it.Span}))
+		}
+		p.shrink(it, parts)
+	}
+}
+
+// shrink keeps no more than some parts of an item.
+func (p *Phone) shrink(it stock.Item, keep run.Parts) {
+	if keep == 0 {
+		p.stock.Remove(it)
+	} else if it.Parts&(run.Essential|run.Rest|run.Sliced)&^keep != 0 {
+		if r, err := p.read(it); err == nil {
+			p.stock.Shrink(it, r.Only(keep))
+		}
+	}
+}
+
+// applyRetention drops the bodies that are too old or out of scope, once they are not in custody.
+func (p *Phone) applyRetention(nowSeconds int64) {
+	if p.cfg.MaxAge == 0 && p.cfg.Scope == nil {
+		return
+	}
+	for _, it := range p.stock.Items() {
+		switch {
+		case p.onDuty(it):
+		case p.cfg.MaxAge > 0 && it.Time < nowSeconds-int64(p.cfg.MaxAge/time.Second):
+			p.shrink(it, run.Index)
+		case p.cfg.Scope != nil && it.Parts.Has(run.Whole|run.Paged):
+			p.applyScope(it)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/wire"
+)
+
+const (
+	seenTerms       = 8
+	maxOpenedCharts = 64
+)
+
+// seenOf is what the phone holds of some entities. To keep indexes small it names one stretch for each term.
+func (p *Phone) seenOf(entities []event.Entity) event.Seen {
+	held := p.stock.Holdings()
+	var all event.Spans
+	for i, entity := range entities {
+		one := held.Whole
+		if since, ok := p.charts.since[hashOf(entity)]; ok {
+			one = one.Union(from(held.Sliced, since))
+		}
+		if opened := p.opened[entity]; opened != nil {
+			one = one.Union(opened)
+		}
+		if i > 0 {
+			one = one.Intersect(all)
+		}
+		all = one
+	}
+	all = mainStretches(all)
+	essential := slices.DeleteFunc(mainStretches(held.Essential), all.Covers)
+	if len(essential) == 0 {
+		essential = nil
+	}
+	return event.Seen{All: all, Essential: essential}
+}
+
+// from is the part of a set at or after a position.
+func from(set event.Spans, p event.Position) (out event.Spans) {
+	for _, s := range set {
+		if s.Term == p.Term {
+			s.From = max(s.From, p.Seq)
+		}
+		if s.Term >= p.Term && s.From <= s.To {
+			out = append(out, s)
+		}
+	}
+	return out
+}
+
+// mainStretches picks, in each of the newest terms, the last span that starts where a page does. Syncs make those;
+// the others are scraps of the tail.
+func mainStretches(set event.Spans) (out event.Spans) {
+	for _, s := range slices.Backward(set) {
+		if len(out) < seenTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
+			out = append(out, s)
+		}
+	}
+	slices.Reverse(out)
+	return out
+}
+
+// A Chart is the server's present view of one entity.
+type Chart struct {
+	Entity   event.Entity
+	Entries  []event.Entry // in history order; Body is nil where one is known to be missing
+	Standing string
+	MayLack  bool
+	AsOf     int64 // Unix milliseconds
+}
+
+// OpenChart asks the server for a chart, which comes in a later Output. With no server it does nothing.
+func (p *Phone) OpenChart(_ clock.Now, entity event.Entity) {
+	if p.link != nil && p.link.term != 0 {
+		p.send(&wire.AskChart{Entity: entity})
+	}
+}
+
+func (p *Phone) onChart(m *wire.Chart) error {
+	entries, err := m.Entries()
+	if err != nil {
+		return err
+	}
+	if p.opened == nil || len(p.opened) >= maxOpenedCharts {
+		p.opened = map[event.Entity]event.Spans{}
+	}
+	p.opened[m.Entity] = m.Seen
+	p.out.Charts = append(p.out.Charts, Chart{Entity: m.Entity, Entries: entries, Standing: m.Standing, MayLack: m.MayLack, AsOf: m.AsOf})
+	return nil
+}

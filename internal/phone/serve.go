@@ -1,0 +1,123 @@
+package phone
+
+import (
+	"fmt"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+// An upload is a message that goes to the server as fast as it is granted.
+type upload struct {
+	data   []byte
+	outbox bool
+	more   bool // another batch of the outbox waits
+}
+
+func (p *Phone) startUpload(g wire.Grant, up *upload) {
+	p.link.uploads[g.Transfer] = up
+	p.onGrant(g)
+}
+
+func (p *Phone) onGrant(g wire.Grant) {
+	up := p.link.uploads[g.Transfer]
+	if up == nil {
+		return
+	}
+	if g.Bytes > 0 {
+		var chunks []*wire.Chunk
+		chunks, up.data = wire.Chunks(g.Transfer, up.data, g.Bytes)
+		for _, c := range chunks {
+			p.send(c)
+		}
+	}
+	if g.Bytes <= 0 || len(up.data) == 0 {
+		delete(p.link.uploads, g.Transfer)
+		if up.outbox {
+			p.link.waiting = up.more
+		}
+	}
+}
+
+// onAsk hands over the fewest runs that cover what is asked for, as they are stored.
+func (p *Phone) onAsk(m *wire.Ask) {
+	var answer wire.Runs
+	for need, size := m.Spans, 0; size < wire.MaxTransfer/2; {
+		it, ok := p.bestFor(need, m.Level)
+		if !ok {
+			break
+		}
+		r, err := p.read(it)
+		if err != nil {
+			continue
+		}
+		answer.Runs = append(answer.Runs, trim(r, m))
+		need, size = need.Minus(event.Spans{it.Span}), size+it.Size
+	}
+	p.startUpload(m.Grant, &upload{data: wire.Encode(&answer)})
+}
+
+// bestFor is the item that supplies the earliest of the needed positions and reaches furthest.
+func (p *Phone) bestFor(need event.Spans, level run.Parts) (best stock.Item, ok bool) {
+	if len(need) == 0 {
+		return best, false
+	}
+	var first uint32
+	for _, it := range p.stock.InPage(need[0].Page()) {
+		if ok && it.Span.From > first {
+			break
+		}
+		if !it.Parts.Has(level) || !need.Overlaps(it.Span) {
+			continue
+		}
+		if !ok {
+			first = need.Within(it.Span)[0].From
+		}
+		if !ok || min(it.Span.To, need[len(need)-1].To) > min(best.Span.To, need[len(need)-1].To) ||
+			it.Span.To >= need[len(need)-1].To && it.Size < best.Size {
+			best, ok = it, true
+		}
+	}
+	return best, ok
+}
+
+// trim leaves out of a page what the server has, or has not asked for yet.
+func trim(r run.Run, m *wire.Ask) run.Run {
+	want := m.Level
+	if !r.Parts().Has(run.Paged) {
+		return r
+	}
+	if want == run.Sliced {
+		want |= run.Index | run.Heads | run.Authors
+	}
+	if r.Seal.ID() != m.Seal {
+		return r.Only(want)
+	}
+	if m.Lacking != nil {
+		if narrow, err := r.Narrow(m.Lacking); err == nil {
+			r = narrow
+		}
+	}
+	return r.Only(want &^ (m.Have & run.Page))
+}
+
+// read gets a run. A damaged one is dropped and reported, so that it is fetched again.
+func (p *Phone) read(it stock.Item) (run.Run, error) {
+	r, err := p.stock.Read(it)
+	if err != nil && p.stock.Remove(it) {
+		p.damage = append(p.damage, fmt.Sprintf("entries %s to %d: %v", it.Span.First(), it.Span.To, err))
+		p.stockShrank()
+	}
+	return r, err
+}
+
+// Read decodes one item. An entry's Body is nil where the item does not hold it.
+func (p *Phone) Read(it stock.Item) ([]event.Entry, error) {
+	r, err := p.read(it)
+	if err != nil {
+		return nil, err
+	}
+	return r.Open()
+}

@@ -1,0 +1,50 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/trust"
+)
+
+// Status is where a phone stands.
+type Status struct {
+	Self       roster.Member
+	Site       trust.Key
+	Enrolled   bool
+	Online     bool // a server of the site has admitted it
+	Syncing    bool
+	Busy       bool // a transfer or a write is under way
+	Rebuilding bool // so the server last said
+	Term       event.Term
+	// The outbox, by state.
+	Local, Stamped, SetAside int
+	Phones                   int   // enrolled and not revoked
+	AsOf                     int64 // the server's time at the last complete sync, in Unix milliseconds
+	Bytes                    int64
+	Damage                   []string
+}
+
+// Status says where the phone stands.
+func (p *Phone) Status() Status {
+	s := Status{
+		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf,
+		Bytes: p.stock.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
+	}
+	if l := p.link; l != nil && l.welcomed {
+		s.Online, s.Syncing, s.Rebuilding, s.Term = true, l.syncing, l.rebuilding, l.term
+		s.Busy = len(l.uploads)+len(l.downloads)+l.unanswered > 0 || l.waiting
+	}
+	for _, w := range p.outbox.writes {
+		switch w.State {
+		case event.Local:
+			s.Local++
+		case event.Stamped:
+			s.Stamped++
+		default:
+			s.SetAside++
+		}
+	}
+	return s
+}

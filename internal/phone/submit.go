@@ -1,0 +1,106 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/wire"
+)
+
+// What a phone may send without being asked, so that live writes are quick and backlogs are paced.
+const (
+	unaskedWrites = 16
+	unaskedBytes  = 8 << 10
+	maxUnanswered = 64
+)
+
+// submit sends new writes, or says that they are waiting.
+func (p *Phone) submit() {
+	l, o := p.link, p.outbox
+	if l.term == 0 || l.waiting || len(o.queue) == 0 || l.unanswered >= maxUnanswered {
+		return
+	}
+	size := 0
+	for _, w := range o.queue[:min(len(o.queue), unaskedWrites)] {
+		size += len(w.Event.Body)
+	}
+	if len(o.queue) > unaskedWrites || size > unaskedBytes {
+		l.waiting = true
+		p.send(&wire.Waiting{})
+		return
+	}
+	p.send(p.batch(o.queue))
+}
+
+// onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server
+// that died before they were copied.
+func (p *Phone) onAskOutbox(m *wire.AskOutbox) {
+	due := slices.DeleteFunc(slices.Clone(p.outbox.writes), func(w *pending) bool {
+		return w.sent || w.State == event.Refused || w.State == event.Stamped && m.Held.Has(w.Position)
+	})
+	batch := p.batch(due)
+	p.link.waiting = true
+	p.startUpload(m.Grant, &upload{data: wire.Encode(batch), outbox: true, more: batch.More})
+}
+
+// batch packs as many of the writes as one batch holds, and marks them sent.
+func (p *Phone) batch(due []*pending) *wire.Submit {
+	var events []event.Event
+	for size := 0; len(events) < min(len(due), wire.MaxBatch) && size < wire.MaxBatchBytes; {
+		w := due[len(events)]
+		w.sent, w.tried = true, true
+		events, size = append(events, w.Event), size+len(w.Event.Body)
+	}
+	batch := wire.NewSubmit(events)
+	batch.More = len(events) < len(due)
+	p.link.unanswered += len(events)
+	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool { return w.sent })
+	return batch
+}
+
+// unsend puts every write back in line, for a new connection or term.
+func (o *outbox) unsend() {
+	o.queue = o.queue[:0]
+	for _, w := range o.writes {
+		if w.sent = false; w.State == event.Local {
+			o.queue = append(o.queue, w)
+		}
+	}
+}
+
+// takeReceipt notes where the run's index puts the phone's own writes.
+func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
+	if !receipt.Overlaps(r.Seal.Span()) {
+		return nil
+	}
+	r = r.Only(run.Index)
+	entries, err := r.Open()
+	for i := range entries {
+		e := &entries[i]
+		w := p.outbox.byID[e.ID]
+		if w == nil || !w.sent || !receipt.Has(e.Position) {
+			continue
+		}
+		first := w.State == event.Local
+		w.State, w.Position = event.Stamped, e.Position
+		p.answered(w)
+		if first {
+			p.out.Notices = append(p.out.Notices, w.notice())
+		}
+	}
+	return err
+}
+
+func (p *Phone) onSetAside(m *wire.SetAside) {
+	if w := p.outbox.byID[event.ID{Phone: p.outbox.next.Phone, Boot: m.Boot, Counter: m.Counter}]; w != nil && w.sent && m.Reason != "" {
+		w.State, w.Reason = event.Refused, m.Reason
+		p.answered(w)
+		p.out.Notices = append(p.out.Notices, w.notice())
+	}
+}
+
+func (p *Phone) answered(w *pending) {
+	p.outbox.save(w)
+	p.link.unanswered = max(0, p.link.unanswered-1)
+}

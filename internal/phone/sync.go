@@ -1,0 +1,167 @@
+package phone
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/run"
+	"lifeboat/internal/wire"
+)
+
+// A phone that has collected this many small runs syncs early, to trade them for pages.
+const maxLooseRuns = 2000
+
+// Sync asks for a copy of what is new, now or at the next connection.
+func (p *Phone) Sync(clock.Now) { p.syncAfter = 0 }
+
+func (p *Phone) syncDue(now clock.Now) bool {
+	since := time.Duration(max(now.Wall-p.lastSync, p.lastSync-now.Wall)) * time.Millisecond
+	return p.syncAfter == 0 || since >= p.syncAfter || p.stock.Len() > p.itemsAtSync+maxLooseRuns
+}
+
+// report says what is on the disk, if the server needs to know.
+func (p *Phone) report(now clock.Now) {
+	l := p.link
+	sync := l.term != 0 && !l.syncing && p.syncDue(now)
+	if !sync && !l.reportDue {
+		return
+	}
+	m := &wire.Report{Term: l.term, Stamped: p.outbox.stamped()}
+	if l.waiting {
+		m.Local = len(p.outbox.queue)
+		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
+	}
+	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty}
+	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
+		m.Stock, l.reported = held, encoded
+	}
+	if sync {
+		m.Sync = &wire.Appetite{Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second)}
+	}
+	l.reportDue, l.syncing = false, l.syncing || sync
+	p.send(m)
+}
+
+// stockShrank has the next report say so.
+func (p *Phone) stockShrank() {
+	if p.link != nil {
+		p.link.reportDue = true
+	}
+}
+
+func (p *Phone) onPlan(m *wire.Plan) {
+	if len(m.Keep)+len(m.Release) > 0 {
+		p.setDuty(p.state.Duty.Minus(m.Release).Union(m.Keep))
+	}
+}
+
+func (p *Phone) setDuty(duty event.Spans) {
+	p.state.Duty = duty
+	p.saveState()
+}
+
+func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
+	p.link.syncing, p.link.reportDue = false, true
+	p.lastSync, p.syncAfter = now.Wall, p.cfg.SyncPeriod+p.jitter()
+	p.state.AsOf = m.AsOf
+	if p.mirror == nil {
+		p.saveState()
+	}
+	// Either clock may be far ahead, so age is judged by the earlier.
+	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
+	p.itemsAtSync = p.stock.Len()
+}
+
+func (p *Phone) jitter() time.Duration {
+	spread := min(p.cfg.SyncJitter, p.cfg.SyncPeriod/2)
+	var b [8]byte
+	if _, err := io.ReadFull(p.cfg.Random, b[:]); err != nil || spread <= 0 {
+		return 0
+	}
+	return time.Duration(binary.BigEndian.Uint64(b[:])%uint64(2*spread)) - spread
+}
+
+const maxDownloads = 16
+
+func (p *Phone) onChunk(now clock.Now, c *wire.Chunk) error {
+	downloads := p.link.downloads
+	if downloads[c.Transfer] == nil {
+		if len(downloads) >= maxDownloads {
+			return errors.New("too many transfers at once")
+		}
+		downloads[c.Transfer] = &wire.Assembly{}
+	}
+	p.send(&wire.Got{Transfer: c.Transfer, Bytes: len(c.Data)})
+	m, err := downloads[c.Transfer].Add(c)
+	if m == nil {
+		return err
+	}
+	delete(downloads, c.Transfer)
+	if _, nested := m.(*wire.Chunk); nested {
+		return errors.New("a chunk inside a chunk")
+	}
+	return p.dispatch(now, m)
+}
+
+// onRuns keeps what the server sent, and acknowledges it.
+func (p *Phone) onRuns(m *wire.Runs) error {
+	var ack wire.Ack
+	for _, r := range m.Runs {
+		if err := r.Verify(p.roster); err != nil {
+			return err
+		}
+		held, err := p.keep(r, m.Keep)
+		if err != nil {
+			return err
+		}
+		if held.Parts != 0 {
+			ack.Runs = append(ack.Runs, held)
+		}
+		ack.Declined = ack.Declined || m.Keep && !held.Kept
+	}
+	for _, r := range m.Runs {
+		if err := p.takeReceipt(r, m.Receipt); err != nil {
+			return err
+		}
+	}
+	p.link.reported = nil // the server's picture now includes the acknowledgement
+	p.send(&ack)
+	return nil
+}
+
+// keep stores a run if it fits. A run without bodies is small, and may be a receipt, so it is always stored.
+func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
+	span, size := r.Seal.Span(), int64(0)
+	for _, data := range r.Data {
+		size += int64(len(data))
+	}
+	if r.Parts().Has(run.Whole) && size > p.room()-p.dutyBytes(span) {
+		return wire.Held{}, nil
+	}
+	p.makeRoom(size)
+	it, added, err := p.stock.Add(r)
+	if err == nil && !added {
+		// What is already held is acknowledged only if it is still intact.
+		if _, damaged := p.read(it); damaged != nil {
+			return p.keep(r, duty)
+		}
+	}
+	if err != nil {
+		return wire.Held{}, err
+	}
+	if duty = duty && r.Parts().Has(run.Whole); duty && !p.state.Duty.Covers(span) {
+		p.setDuty(p.state.Duty.Union(event.Spans{span}))
+	}
+	parts := r.Parts()
+	if added && parts.Has(run.Whole|run.Paged) && p.cfg.Scope != nil {
+		parts = p.applyScope(it)
+	}
+	return wire.Held{Span: event.Spans{span}, Parts: parts, Kept: duty}, nil
+}
