@@ -1,0 +1,48 @@
+package diskstore
+
+import (
+	"hash/crc32"
+	"os"
+	"path/filepath"
+)
+
+// The manifest says how much of each segment was synced. It is written after the fact and is itself rarely
+// synced, so it may be stale or unreadable, but never ahead. It decides no value: it only tells a lost
+// file or a cut tail, which is damage, from a write that never finished, which is not.
+const (
+	manifestName  = "synced"
+	manifestHead  = 8
+	manifestEntry = 16
+)
+
+func encodeManifest(segments []*segment) []byte {
+	buf := make([]byte, manifestHead, manifestSize(len(segments)))
+	for _, seg := range segments {
+		if seg.size > 0 && !seg.leaving {
+			buf = append(order.AppendUint32(buf, seg.number), seg.salt[:]...)
+			buf = order.AppendUint32(buf, uint32(seg.size))
+		}
+	}
+	order.PutUint32(buf[4:], uint32(len(buf)))
+	order.PutUint32(buf, crc32.Checksum(buf[4:], castagnoli))
+	return buf
+}
+
+func manifestSize(segments int) int64 { return int64(manifestHead + segments*manifestEntry) }
+
+// readManifest returns the synced length of each segment, or nothing.
+func readManifest(dir string) map[label]int64 {
+	buf, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if err != nil || len(buf) < manifestHead {
+		return nil
+	}
+	end := int64(order.Uint32(buf[4:]))
+	if end < manifestHead || end > int64(len(buf)) || order.Uint32(buf) != crc32.Checksum(buf[4:end], castagnoli) {
+		return nil
+	}
+	synced := map[label]int64{}
+	for rest := buf[manifestHead:end]; len(rest) >= manifestEntry; rest = rest[manifestEntry:] {
+		synced[label{order.Uint32(rest), salt(rest[4:])}] = int64(order.Uint32(rest[12:]))
+	}
+	return synced
+}

@@ -1,0 +1,108 @@
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"lifeboat/internal/durable"
+)
+
+// Open reads and checks every record in a folder. Unless the store is read-only, it makes the folder
+// if need be, and fails with durable.ErrLocked if it has an owner already.
+func Open(dir string, options Options) (*Store, error) {
+	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay}, index: index{places: map[string]place{}}}
+	s.budget.Store(options.Budget)
+	s.folder.noSync.Store(options.NoSync)
+	start := s.own
+	if options.ReadOnly {
+		start = s.observe
+	}
+	if err := start(); err != nil {
+		return nil, errors.Join(err, s.release())
+	}
+	s.tidySoon()
+	return s, nil
+}
+
+func (s *Store) own() (err error) {
+	if err := durable.MkdirAll(s.folder.dir); err != nil {
+		return err
+	}
+	if s.lock, err = durable.Lock(s.folder.dir); err != nil {
+		return err
+	}
+	labels, err := listSegments(s.folder.dir)
+	if err != nil {
+		return err
+	}
+	if err := s.replay(labels, readManifest(s.folder.dir)); err != nil || s.head == nil {
+		return err
+	}
+	// The last owner may have died between a write and its fsync. What we have read must be durable.
+	s.torn = true
+	if err := errors.Join(s.mend(), s.folder.syncDir()); err != nil {
+		return err
+	}
+	_ = s.flush(s.queued()) // on a full disk, what replay salvaged waits for the next Sync
+	return nil
+}
+
+// observe pins a set of segments that were all there at one moment, with the manifest of that moment.
+func (s *Store) observe() error {
+	const attempts = 1000
+	for range attempts {
+		before, err := listSegments(s.folder.dir)
+		if err != nil {
+			return err
+		}
+		if err := s.pin(before); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		synced := readManifest(s.folder.dir)
+		if after, _ := listSegments(s.folder.dir); slices.Equal(before, after) && len(s.pinned) == len(before) {
+			return s.replay(before, synced)
+		}
+	}
+	return fmt.Errorf("%s is changing too fast to be read", s.folder.dir)
+}
+
+func (s *Store) pin(labels []label) error {
+	s.unpin()
+	s.pinned = map[label]*os.File{}
+	for _, l := range labels {
+		file, err := os.Open(s.folder.path(l.name()))
+		if err != nil {
+			return err
+		}
+		s.pinned[l] = file
+	}
+	return nil
+}
+
+func (s *Store) unpin() {
+	for _, file := range s.pinned {
+		_ = file.Close() // only read from
+	}
+}
+
+// Close makes every change durable, deletes included, and frees the folder.
+func (s *Store) Close() (err error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.lock != nil && !s.folder.closed.Load() {
+		err = s.flush(s.queued())
+	}
+	return errors.Join(err, s.release())
+}
+
+func (s *Store) release() error {
+	s.folder.closed.Store(true)
+	s.unpin()
+	if s.lock == nil {
+		return nil
+	}
+	return s.lock.Close()
+}

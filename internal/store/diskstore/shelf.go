@@ -1,0 +1,90 @@
+package diskstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"lifeboat/internal/store"
+)
+
+// drafts is the folder, inside a shelf, of files that are still being written.
+const drafts = ".drafts"
+
+// A Shelf is a store.Shelf with a file for each name. It never syncs.
+type Shelf struct {
+	dir  string
+	full atomic.Bool
+}
+
+// OpenShelf makes the folder if need be. The caller must own it, as by holding the store beside it.
+func OpenShelf(dir string) (*Shelf, error) {
+	if err := os.RemoveAll(filepath.Join(dir, drafts)); err != nil {
+		return nil, err
+	}
+	return &Shelf{dir: dir}, os.MkdirAll(filepath.Join(dir, drafts), 0o700)
+}
+
+// Put implements store.Shelf. A reader sees the old file or the new one.
+func (s *Shelf) Put(name string, data []byte) error {
+	path := filepath.Join(s.dir, name)
+	if s.full.Load() {
+		return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
+	}
+	draft, err := os.CreateTemp(filepath.Join(s.dir, drafts), "")
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err = errors.Join(err, draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return nil
+}
+
+// Read implements store.Shelf.
+func (s *Shelf) Read(name string, off, n int) ([]byte, error) {
+	file, err := os.Open(filepath.Join(s.dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, store.ErrMissing
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// The range may come from a damaged file, so it is checked before anything is allocated.
+	if info, err := file.Stat(); err != nil || off < 0 || n < 0 || int64(n) > info.Size()-int64(off) {
+		return nil, errors.Join(err, io.ErrUnexpectedEOF)
+	}
+	data := make([]byte, n)
+	if _, err := file.ReadAt(data, int64(off)); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// Delete implements store.Shelf.
+func (s *Shelf) Delete(name string) {
+	_ = os.Remove(filepath.Join(s.dir, name)) // a file that stays is listed again
+}
+
+// List implements store.Shelf.
+func (s *Shelf) List() map[string]int {
+	list := map[string]int{}
+	files, _ := os.ReadDir(s.dir) // what cannot be listed is recomputed
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && info.Mode().IsRegular() {
+			list[file.Name()] = int(info.Size())
+		}
+	}
+	return list
+}
+
+// SetFull makes Put fail as on a full disk, or work again.
+func (s *Shelf) SetFull(full bool) { s.full.Store(full) }
