@@ -1,0 +1,49 @@
+package token
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestATokensLife(t *testing.T) {
+	s := In(t.TempDir())
+	if tokens, err := s.List(); len(tokens) != 0 || err != nil {
+		t.Fatalf("a new store lists %v, %v", tokens, err)
+	}
+	lab, errLab := s.Issue("lab", Write)
+	other, errOther := s.Issue("other", Read)
+	if err := errors.Join(errLab, errOther); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := s.Check(lab); err != nil || !got.Role.Allows(Read) || got.Role.Allows(Operator) {
+		t.Errorf("the token is %+v, %v", got, err)
+	}
+	if text, _ := os.ReadFile(s.path(lab)); strings.Contains(s.path(lab)+string(text), lab) {
+		t.Error("the secret is on the disk")
+	}
+	if err := errors.Join(s.Revoke("lab"), os.WriteFile(s.path("torn"), []byte(`{"ver`), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, secret := range []string{lab, "", "torn"} {
+		if _, err := s.Check(secret); !errors.Is(err, ErrUnknown) {
+			t.Errorf("%q: %v", secret, err)
+		}
+	}
+	if tokens, err := s.List(); len(tokens) != 1 || err != nil {
+		t.Errorf("the store lists %v, %v", tokens, err)
+	}
+	if _, err := s.Check(other); err != nil {
+		t.Errorf("another name's token: %v", err)
+	}
+}
+
+func TestMistakesAreRefused(t *testing.T) {
+	s := In(t.TempDir())
+	_, noName := s.Issue("", Read)
+	_, noRole := s.Issue("lab", "admin")
+	if noName == nil || noRole == nil || s.Revoke("nobody") == nil {
+		t.Errorf("no name: %v; no role: %v", noName, noRole)
+	}
+}
