@@ -36,7 +36,9 @@ func (s *Scenario) checkTimeline(c *checker) {
 	}
 }
 
-func (r *rehearsal) warn(text string) { r.scenario.Warnings = append(r.scenario.Warnings, r.where+text) }
+func (r *rehearsal) warn(text string) {
+	r.scenario.Warnings = append(r.scenario.Warnings, r.where+text)
+}
 
 func (r *rehearsal) serverStep(step Step) {
 	switch step.Do {

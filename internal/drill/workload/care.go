@@ -81,12 +81,12 @@ func (s *site) vitals(p *patient) string {
 			s.body.number(sign.name, math.Round(p.signs[i]))
 		}
 	}
-	s.body.sometimes(0.25, "observation")
+	s.body.sometimes(0.4, "observation")
 	return "vitals"
 }
 
 func (s *site) note(*patient) string {
-	s.body.prose("text", "sentence", 1+int(s.random.ExpFloat64()*3.85))
+	s.body.prose("text", "sentence", 1+int(s.random.ExpFloat64()*3.75))
 	return "note"
 }
 

@@ -20,7 +20,7 @@ func (b *body) prose(name, rule string, sentences int) {
 			out = append(out, pick(b.random, []string{". ", ". ", ". ", ", ", "; ", " - "})...)
 		}
 		b.draft = phrases()[rule].expand(b.draft[:0], b.random)
-		if b.random.IntN(3) > 0 {
+		if b.random.IntN(6) > 0 {
 			b.draft = phrases()["aside"].expand(append(b.draft, ' '), b.random)
 		}
 		first := len(out)
