@@ -1,0 +1,73 @@
+// Package discovery finds a site's servers on the local network by multicast DNS.
+//
+// What it finds is only a hint: a server must still prove itself inside the link.
+package discovery
+
+import (
+	"context"
+	"encoding/hex"
+	"log/slog"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hashicorp/mdns"
+
+	"lifeboat/internal/trust"
+)
+
+const (
+	service    = "_lifeboat._tcp"
+	listenFor  = 400 * time.Millisecond
+	maxAnswers = 16
+)
+
+// quiet takes the library's complaints about other devices' packets.
+var quiet = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
+
+// Announce answers queries for the site with the given addresses and port, until stop is called.
+func Announce(id trust.Server, ips []net.IP, port int) (stop func() error, err error) {
+	name := "lifeboat-" + hex.EncodeToString(id.Cert.Key[:4])
+	zone, err := mdns.NewMDNSService(name, service, "", name+".local.", port, ips, []string{"v=1", siteField(id.Site)})
+	if err != nil {
+		return nil, err
+	}
+	responder, err := mdns.NewServer(&mdns.Config{Zone: zone, Logger: quiet})
+	if err != nil {
+		return nil, err
+	}
+	return responder.Shutdown, nil
+}
+
+// Find asks once, and returns the URLs of the site's servers that answer. With no network it finds none.
+func Find(ctx context.Context, site trust.Key) []string {
+	answers := make(chan *mdns.ServiceEntry, maxAnswers)
+	query := mdns.QueryParam{Service: service, Timeout: listenFor, Entries: answers, DisableIPv6: true, Logger: quiet}
+	if mdns.QueryContext(ctx, &query) != nil {
+		return nil
+	}
+	close(answers)
+	return urlsOf(site, answers)
+}
+
+func urlsOf(site trust.Key, answers <-chan *mdns.ServiceEntry) (urls []string) {
+	for answer := range answers {
+		if answer.AddrV4 != nil && slices.Contains(answer.InfoFields, siteField(site)) {
+			urls = append(urls, "https://"+net.JoinHostPort(answer.AddrV4.String(), strconv.Itoa(answer.Port)))
+		}
+	}
+	return urls
+}
+
+func siteField(site trust.Key) string { return "site=" + hex.EncodeToString(site[:8]) }
+
+// OnNetwork reports whether any of the URLs names something other than this machine's loopback.
+// A site that lives only on loopback has nothing to announce or to find.
+func OnNetwork(urls []string) bool {
+	return slices.ContainsFunc(urls, func(address string) bool {
+		u, err := url.Parse(address)
+		return err == nil && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()
+	})
+}

@@ -1,0 +1,87 @@
+// Package sendqueue stands between deciding code, which must never wait, and a link, which may hang.
+package sendqueue
+
+import "sync"
+
+// A Sink is the sending half of a link. Close must end a Write that is under way, and must not wait.
+type Sink interface {
+	Write(message []byte) error
+	Close() error
+}
+
+// Limit is how many bytes may wait for one peer. A peer that falls further behind is cut off.
+const Limit = 32 << 20
+
+// A Queue writes messages to its sink in order. It has a goroutine only while it has something to write.
+type Queue struct {
+	sink Sink
+
+	mu      sync.Mutex
+	waiting [][]byte
+	bytes   int
+	writing bool
+	ended   bool
+}
+
+// New returns an empty queue.
+func New(sink Sink) *Queue { return &Queue{sink: sink} }
+
+// Send queues a message, and returns at once. If it cannot be delivered, the sink is closed.
+func (q *Queue) Send(message []byte) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.ended:
+	case q.bytes+len(message) > Limit:
+		q.abandon()
+	default:
+		q.waiting = append(q.waiting, message)
+		q.bytes += len(message)
+		if !q.writing {
+			q.writing = true
+			go q.write()
+		}
+	}
+}
+
+// End closes the sink once all that is queued has been written. Later messages are dropped.
+func (q *Queue) End() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.ended = true
+	if !q.writing {
+		q.sink.Close()
+	}
+}
+
+// Abandon drops all that is queued, and closes the sink.
+func (q *Queue) Abandon() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.abandon()
+}
+
+func (q *Queue) abandon() {
+	q.waiting, q.ended = nil, true
+	q.sink.Close()
+}
+
+func (q *Queue) write() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.waiting) > 0 {
+		message := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		q.mu.Unlock()
+		err := q.sink.Write(message)
+		q.mu.Lock()
+		q.bytes -= len(message)
+		if err != nil {
+			q.abandon()
+		}
+	}
+	q.writing = false
+	if q.ended {
+		q.sink.Close()
+	}
+}
