@@ -1,0 +1,116 @@
+package folder
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lifeboat/internal/durable"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/store/diskstore"
+)
+
+// ErrNoSite means that a folder is no server's, and that no kit was given to make it one.
+var ErrNoSite = errors.New("holds no site")
+
+// A Server is a server's open folder.
+type Server struct {
+	Dir      string
+	Identity *kit.Identity
+	Store    *diskstore.Store
+	Shelf    *diskstore.Shelf
+}
+
+// CheckUnused fails if dir already belongs to a server or a phone.
+func CheckUnused(dir string) error {
+	if IsServer(dir) || IsPhone(dir) {
+		return fmt.Errorf("%s already exists and holds a server's or a phone's records; nothing was overwritten", dir)
+	}
+	return nil
+}
+
+// Init makes dir the folder of a new site's first server.
+func Init(dir string, k *kit.Kit) error {
+	if err := CheckUnused(dir); err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(dir, newSiteFile), []byte("This site has not been served yet.\n")); err != nil {
+		return err
+	}
+	_, err := newIdentity(dir, k)
+	return err
+}
+
+// OpenServer opens a server's folder. If k is given it must be the site's kit, and it makes a replacement
+// server of a folder that has no sound identity.
+func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, error) {
+	switch {
+	case IsPhone(dir):
+		return nil, fmt.Errorf("%s is a phone's folder, not a server's", dir)
+	case k == nil && !IsServer(dir):
+		return nil, fmt.Errorf("%s %w", dir, ErrNoSite)
+	}
+	st, err := diskstore.Open(filepath.Join(dir, storeDir), options)
+	if err != nil {
+		return nil, explainLock(err, dir, "server")
+	}
+	s := &Server{Dir: dir, Store: st}
+	if s.Identity, err = identity(dir, k); err == nil {
+		s.Shelf, err = diskstore.OpenShelf(filepath.Join(dir, shelfDir))
+	}
+	if err != nil {
+		st.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// LoadIdentity reads the identity of the server whose folder is dir.
+func LoadIdentity(dir string) (*kit.Identity, error) {
+	id, err := kit.LoadIdentity(filepath.Join(dir, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s %w", dir, ErrNoSite)
+	}
+	return id, err
+}
+
+func identity(dir string, k *kit.Kit) (*kit.Identity, error) {
+	id, err := LoadIdentity(dir)
+	switch {
+	case k == nil:
+		return id, err
+	case err == nil:
+		return id, k.Matches(id.Server)
+	case errors.Is(err, ErrNoSite), errors.Is(err, kit.ErrIdentityDamaged):
+		return newIdentity(dir, k)
+	}
+	return nil, err
+}
+
+func newIdentity(dir string, k *kit.Kit) (*kit.Identity, error) {
+	id, err := k.NewIdentity(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return id, id.Save(filepath.Join(dir, identityFile))
+}
+
+// New reports whether the folder was made by Init, and has yet to open the site's first term.
+func (s *Server) New() bool { return exists(s.Dir, newSiteFile) }
+
+// Founded notes that the site's first term is durable. From now on a lost store means a rebuild, not a new site.
+func (s *Server) Founded() error {
+	if err := os.Remove(filepath.Join(s.Dir, newSiteFile)); err != nil {
+		return err
+	}
+	return durable.SyncDir(s.Dir)
+}
+
+// Close syncs the store, and lets another process have the folder.
+func (s *Server) Close() error { return s.Store.Close() }

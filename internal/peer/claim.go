@@ -1,0 +1,84 @@
+// Package peer lets a site's servers learn, at first hand, which of them is stamping.
+//
+// A server posts its signed claim to another's Path, and is answered with that one's. The answer is signed
+// together with the TLS connection's binding, so it cannot be replayed or relayed. The posted claim is not, so it
+// counts only as an introduction: the receiver asks at that address for itself.
+package peer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/trust"
+)
+
+// Path is where a server answers its peers.
+const Path = "/peer"
+
+const (
+	forClaim     trust.Purpose = "lifeboat 1 peer claim\n"
+	maxClaimSize               = 4 << 10
+)
+
+// A Claim is what a server says of itself.
+type Claim struct {
+	// Process is drawn at each start. It tells a server from a running copy of its folder, which has the same key.
+	Process string `json:"process"`
+	// URL is the address that the server gives to phones.
+	URL string `json:"url"`
+	// Leading is true of a server that takes phones, and false of a spare.
+	Leading bool `json:"leading"`
+	// Term is the term that it is stamping in, if any.
+	Term event.Term `json:"term,string"`
+	// Key is the key that signed the claim.
+	Key trust.Key `json:"-"`
+}
+
+// Outranks reports whether a server that is stamping in term, or in none if that is zero, must yield to c.
+func (c Claim) Outranks(term event.Term) bool { return c.Leading && c.Term > term }
+
+// An envelope is a claim on the wire.
+type envelope struct {
+	Claim     json.RawMessage `json:"claim"`
+	Key       []byte          `json:"key"`
+	Cert      []byte          `json:"cert"`
+	Signature []byte          `json:"signature"`
+}
+
+// unbound stands in for the binding in a posted claim.
+var unbound = make([]byte, 32)
+
+// seal signs binding ‖ claim.
+func seal(c Claim, id trust.Server, binding []byte) ([]byte, error) {
+	claim, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	signature := id.Secret.Sign(forClaim, slices.Concat(binding, claim))
+	return json.Marshal(envelope{Claim: claim, Key: id.Cert.Key[:], Cert: id.Cert.Signature[:], Signature: signature[:]})
+}
+
+// open reads a claim that a server of the site signed with the binding.
+func open(r io.Reader, site trust.Key, binding []byte) (Claim, error) {
+	var e envelope
+	if err := json.NewDecoder(io.LimitReader(r, maxClaimSize)).Decode(&e); err != nil {
+		return Claim{}, fmt.Errorf("not a server's claim: %w", err)
+	}
+	var cert trust.Cert
+	var signature trust.Signature
+	copy(cert.Key[:], e.Key)
+	copy(cert.Signature[:], e.Cert)
+	copy(signature[:], e.Signature)
+	if !cert.From(site) {
+		return Claim{}, errors.New("that server was made with another site's kit")
+	}
+	if !cert.Key.Signed(forClaim, slices.Concat(binding, e.Claim), signature) {
+		return Claim{}, errors.New("the claim was not signed for this connection")
+	}
+	c := Claim{Key: cert.Key}
+	return c, json.Unmarshal(e.Claim, &c)
+}
