@@ -58,7 +58,7 @@ func (s *Store) observe() error {
 		if err != nil {
 			return err
 		}
-		if err := s.pin(before); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.pin(before); err != nil {
 			return err
 		}
 		synced := readManifest(s.folder.dir)
@@ -69,21 +69,27 @@ func (s *Store) observe() error {
 	return fmt.Errorf("%s is changing too fast to be read", s.folder.dir)
 }
 
-func (s *Store) pin(labels []label) error {
-	s.unpin()
+// pin holds exactly these segments open. It keeps what it has, so that a second attempt is quick.
+func (s *Store) pin(labels []label) (err error) {
+	old := s.pinned
 	s.pinned = map[label]*os.File{}
+	defer closeAll(old)
 	for _, l := range labels {
-		file, err := os.Open(s.folder.path(l.name()))
-		if err != nil {
-			return err
+		file, ok := old[l]
+		if delete(old, l); !ok {
+			if file, err = os.Open(s.folder.path(l.name())); errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err != nil {
+				return err
+			}
 		}
 		s.pinned[l] = file
 	}
 	return nil
 }
 
-func (s *Store) unpin() {
-	for _, file := range s.pinned {
+func closeAll(files map[label]*os.File) {
+	for _, file := range files {
 		_ = file.Close() // only read from
 	}
 }
@@ -100,7 +106,7 @@ func (s *Store) Close() (err error) {
 
 func (s *Store) release() error {
 	s.folder.closed.Store(true)
-	s.unpin()
+	closeAll(s.pinned)
 	if s.lock == nil {
 		return nil
 	}
