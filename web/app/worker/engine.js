@@ -15,7 +15,11 @@ async function start() {
 const started = start();
 started.catch(reportError);
 
-self.addEventListener("message", async ({ data, ports: [port] }) => {
+self.addEventListener("message", async (event) => {
+  const {
+    data,
+    ports: [port],
+  } = /** @type {MessageEvent} */ (event);
   const call = await started;
   call(data.method, data.argument, (result, error) => port?.postMessage({ result, error }));
 });

@@ -1,0 +1,163 @@
+// Package app is the phone app without its screens: it runs the phone engine, keeps the ward's charts folded, and
+// answers each screen's questions. It has no browser code, and is tested natively.
+package app
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"lifeboat/internal/app/cabinet"
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/wardscope"
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/store"
+	"lifeboat/internal/wire"
+)
+
+const joinTimeout = 20 * time.Second
+
+var errNotJoined = errors.New("this phone has not joined a site")
+
+// Config is what the app needs from where it runs.
+type Config struct {
+	Store  store.Store // the engine's
+	Cache  store.Store // for what can be made again; it must keep all of one sync or none of it
+	Dial   phonehost.Dialer
+	Origin string // where the app was loaded from, which is tried as a server's address
+}
+
+// An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits.
+type App struct {
+	cfg Config
+
+	mu      sync.Mutex
+	host    *phonehost.Host // nil until the phone has an identity
+	files   *cabinet.Cabinet
+	board   *board
+	answers map[event.Entity]*answer // the server's word on the charts that were asked for
+	open    opened
+	last    phone.Notice // how far the latest write has got
+	version int          // changes whenever a screen may have to
+	pace    pace
+}
+
+// Open starts the app on whatever its stores hold.
+func Open(cfg Config) (*App, error) {
+	a := &App{cfg: cfg, board: loadBoard(cfg.Cache), answers: map[event.Entity]*answer{}}
+	a.files = cabinet.Open(cfg.Cache, a.touch)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *App) start() error {
+	p, err := phone.Open(a.cfg.Store, phone.Config{Scope: keeps})
+	if err != nil {
+		return err
+	}
+	for _, w := range p.Outbox() {
+		a.files.FileWrite(w.Event, now())
+	}
+	a.host = phonehost.Start(p, phonehost.Config{Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Report: a.report})
+	return nil
+}
+
+// keeps is the ward's scope. A phone of no ward serves them all.
+func keeps(e *event.Entry, entity int, author, self roster.Member) bool {
+	return self.Ward == "" || wardscope.Keep(e, entity, author, self)
+}
+
+// Close stops the engine. The stores stay open.
+func (a *App) Close() {
+	a.mu.Lock()
+	host := a.host
+	a.host = nil
+	a.mu.Unlock()
+	if host != nil {
+		host.Close()
+	}
+}
+
+// Join enrols the phone from an invitation's link. After a failure it can be tried again, with any link.
+func (a *App) Join(link string) error {
+	invitation, err := wire.ParseInvitation(link)
+	if err != nil {
+		return err
+	}
+	a.Close()
+	a.mu.Lock()
+	if err = phone.Create(a.cfg.Store, invitation, rand.Reader); err == nil || errors.Is(err, phone.ErrEnrolled) {
+		err = a.start() // an attempt that timed out may have gone through since
+	}
+	host := a.host
+	a.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
+	defer cancel()
+	if err = host.Enrolled(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("not done after %v: check the Wi-Fi, have the app open on phones that have joined, and try again", joinTimeout)
+	}
+	return err
+}
+
+// report hears from the engine once its disk has what is reported.
+func (a *App) report(out phone.Output) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, notice := range out.Notices {
+		if notice.ID == a.last.ID {
+			a.last = notice
+		}
+	}
+	for _, chart := range out.Charts {
+		a.takeAnswer(chart)
+	}
+	a.version++
+}
+
+// touch notes that something was filed in a chart.
+func (a *App) touch(entity event.Entity) {
+	a.board.stale[entity] = true
+	a.open.touch(entity)
+}
+
+// site gives the fold the cabinet's charts and the roster's names.
+func (a *App) site() clinic.Site {
+	members := map[event.PhoneID]roster.Member{}
+	member := func(id event.ID) roster.Member {
+		m, ok := members[id.Phone]
+		if !ok {
+			a.host.Do(func(p *phone.Phone, _ clock.Now) { m, _ = p.Roster().Member(id.Phone) })
+			members[id.Phone] = m
+		}
+		return m
+	}
+	return clinic.Site{
+		Read: func(entity event.Entity) ([]event.Entry, error) {
+			a.files.Follow(entity, now())
+			return a.files.History(entity), nil
+		},
+		Author: func(id event.ID) string { return member(id).Name },
+		Ward:   func(id event.ID) string { return member(id).Ward },
+		Zone:   time.Local,
+	}
+}
+
+func now() int64 { return time.Now().UnixMilli() }
+
+func patient(key string) event.Entity { return event.Entity{Type: clinic.PatientType, Key: key} }
+
+func unit(key string) event.Entity { return event.Entity{Type: clinic.UnitType, Key: key} }

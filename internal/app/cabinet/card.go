@@ -1,0 +1,117 @@
+package cabinet
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+)
+
+// How long after its last use a chart that is not needed is kept, and then its card.
+const (
+	keepChart = 3 * 24 * time.Hour
+	keepCard  = 30 * 24 * time.Hour
+)
+
+// A Card is what it takes to find a chart.
+type Card struct {
+	_           struct{} `cbor:",toarray"`
+	Entity      event.Entity
+	Name, Alias string
+	Ward        string
+	Placed      event.Position // of the record that Ward is from
+	Pages       event.Spans    // that have any of its entries
+	Used        int64          // Unix milliseconds
+	Followed    bool           // its entries are filed as they come
+	Retired     bool           // it was followed once, and will be again if anything is added
+	Owed        bool           // some entries went by before it was followed
+}
+
+// card gives an entity's card, which it makes if need be, and marks it used.
+func (c *Cabinet) card(entity event.Entity, now int64) *Card {
+	card := c.cards[entity]
+	if card == nil {
+		card = &Card{Entity: entity}
+		c.cards[entity] = card
+	}
+	card.Used = now
+	return card
+}
+
+// note takes a name and a ward from an entry.
+func (card *Card) note(e *event.Entry) {
+	if e.Body == nil || e.Kind != clinic.KindRegister && e.Kind != clinic.KindMove {
+		return
+	}
+	r := clinic.NewRecord(e)
+	if e.Kind == clinic.KindRegister {
+		id := clinic.Identity{Name: card.Name, Alias: card.Alias}
+		id.Update(r)
+		card.Name, card.Alias = id.Name, id.Alias
+	}
+	if ward := r.Place().Ward; ward != "" && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
+		card.Ward, card.Placed = ward, cmp.Or(e.Position, card.Placed)
+	}
+}
+
+func (card *Card) follow() {
+	if !card.Followed {
+		card.Followed, card.Owed = true, card.Owed || len(card.Pages) > 0
+	}
+}
+
+// Follow has an entity's entries filed from now on.
+func (c *Cabinet) Follow(entity event.Entity, now int64) { c.card(entity, now).follow() }
+
+// Card returns an entity's card, which is blank if nothing is known of it.
+func (c *Cabinet) Card(entity event.Entity) Card {
+	if card := c.cards[entity]; card != nil {
+		return *card
+	}
+	return Card{Entity: entity}
+}
+
+// Find gives the cards of one type that have every word of some text, in any case. An exact key comes first.
+func (c *Cabinet) Find(entityType, text string) (found []Card) {
+	words := strings.Fields(strings.ToLower(text))
+	for entity, card := range c.cards {
+		if entity.Type != entityType || len(card.Pages) == 0 && !c.hasChart(entity) {
+			continue
+		}
+		label := strings.ToLower(entity.Key + " " + card.Name + " " + card.Alias)
+		if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(label, word) }) {
+			found = append(found, *card)
+		}
+	}
+	inexact := func(card Card) int {
+		if strings.EqualFold(card.Entity.Key, text) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(found, func(a, b Card) int {
+		return cmp.Or(inexact(a)-inexact(b), cmp.Compare(a.Entity.Key, b.Entity.Key))
+	})
+	return found
+}
+
+// Tidy drops the charts, and later the cards, that are neither needed nor recently used.
+func (c *Cabinet) Tidy(now int64, needed func(event.Entity) bool) {
+	for entity, card := range c.cards {
+		idle := time.Duration(now-card.Used) * time.Millisecond
+		if idle < keepChart || needed(entity) {
+			continue
+		}
+		if card.Followed {
+			card.Followed, card.Retired = false, true
+			delete(c.tray, entity)
+			c.store.Delete(chartKey(entity))
+		}
+		if idle >= keepCard {
+			delete(c.cards, entity)
+		}
+	}
+}

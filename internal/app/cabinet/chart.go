@@ -1,0 +1,116 @@
+package cabinet
+
+import (
+	"errors"
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/order"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/store"
+)
+
+func chartKey(entity event.Entity) string {
+	return "chart/" + event.Digest([]byte(entity.Type + "\x00" + entity.Key)).String()[:32]
+}
+
+func (c *Cabinet) hasChart(entity event.Entity) bool {
+	_, err := c.store.Get(chartKey(entity))
+	return err == nil || c.tray[entity] != nil
+}
+
+// stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
+// writes that have no known stamp, as they were written. A chart that was damaged is owed again.
+func (c *Cabinet) stamps(entity event.Entity) []event.Entry {
+	entries, err := c.load(entity)
+	if err != nil && !errors.Is(err, store.ErrMissing) {
+		entries = nil
+		c.store.Delete(chartKey(entity))
+		if card := c.cards[entity]; card != nil {
+			card.Owed = true
+		}
+	}
+	if c.tray[entity] == nil {
+		return entries
+	}
+	entries, _ = event.ReadEntries(entries, c.tray[entity]) // the tray never leaves memory
+	delete(c.tray, entity)
+	entries = merge(entries)
+	var canonical []byte
+	for i := range entries {
+		canonical = entries[i].Append(canonical)
+	}
+	c.store.Put(chartKey(entity), pack.Record(canonical))
+	return entries
+}
+
+// History gives an entity's events in history order, once each, and then the phone's own unstamped writes.
+func (c *Cabinet) History(entity event.Entity) []event.Entry {
+	entries := c.stamps(entity)
+	stamped := len(entries)
+	for stamped > 0 && entries[stamped-1].Position.Seq == 0 {
+		stamped--
+	}
+	return append(order.Arrange(entries[:stamped:stamped]), entries[stamped:]...)
+}
+
+func (c *Cabinet) load(entity event.Entity) ([]event.Entry, error) {
+	var canonical []byte
+	if err := pack.Load(c.store, chartKey(entity), &canonical); err != nil {
+		return nil, err
+	}
+	return event.ReadEntries(nil, canonical)
+}
+
+// merge keeps one entry for each position, gives every stamp of an event whatever body any copy had, and drops an
+// unstamped write once it has a stamp.
+func merge(entries []event.Entry) []event.Entry {
+	type copies struct {
+		body  []byte
+		taken bool
+	}
+	events := make(map[event.ID]copies, len(entries))
+	var stamped, unstamped []*event.Entry
+	for i := range entries {
+		e := &entries[i]
+		if e.Body != nil {
+			events[e.ID] = copies{body: e.Body}
+		}
+		if e.Position.Seq != 0 {
+			stamped = append(stamped, e)
+		} else {
+			unstamped = append(unstamped, e)
+		}
+	}
+	slices.SortFunc(stamped, func(a, b *event.Entry) int { return a.Position.Compare(b.Position) })
+	stamped = slices.CompactFunc(stamped, func(a, b *event.Entry) bool { return a.Position == b.Position })
+	merged := make([]event.Entry, 0, len(stamped)+len(unstamped))
+	for _, e := range append(stamped, unstamped...) {
+		if known := events[e.ID]; e.Position.Seq != 0 || !known.taken {
+			e.Body, events[e.ID] = known.body, copies{body: known.body, taken: true}
+			merged = append(merged, *e)
+		}
+	}
+	return merged
+}
+
+// Broken reports whether an entity's stamps skip a count, which shows that some are not even known by name.
+func (c *Cabinet) Broken(entity event.Entity) bool {
+	stamps := c.stamps(entity)
+	var term event.Term
+	var next uint32
+	for i := range stamps {
+		e := &stamps[i]
+		if e.Position.Seq == 0 {
+			break
+		}
+		if e.Position.Term != term {
+			term, next = e.Position.Term, 1
+		}
+		if e.Counts[slices.Index(e.Entities, entity)] != next {
+			return true
+		}
+		next++
+	}
+	return false
+}

@@ -1,0 +1,70 @@
+package app
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
+func (a *App) Call(method string, argument []byte) ([]byte, error) {
+	switch method {
+	case "join":
+		return call(argument, func(link string) (any, error) { return nil, a.Join(link) })
+	case "work":
+		return call(argument, a.Work)
+	case "write":
+		return call(argument, a.Write)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if method != "status" && a.host == nil {
+		return nil, errNotJoined
+	}
+	return a.query(method, argument)
+}
+
+// query answers the requests that never wait.
+func (a *App) query(method string, argument []byte) ([]byte, error) {
+	switch method {
+	case "status":
+		return json.Marshal(a.status())
+	case "board":
+		return json.Marshal(a.wardBoard())
+	case "units":
+		return json.Marshal(a.units())
+	case "inbox":
+		return json.Marshal(a.inbox())
+	case "handover":
+		return json.Marshal(a.handover())
+	case "find":
+		return call(argument, sure(a.find))
+	case "chart":
+		return call(argument, sure(a.chart))
+	case "unit":
+		return call(argument, sure(a.unitChart))
+	case "dismiss":
+		return call(argument, sure(a.dismiss))
+	case "checkUnit":
+		return call(argument, a.checkUnit)
+	case "unknown":
+		return call(argument, unknown)
+	}
+	return nil, fmt.Errorf("the app has no call named %q", method)
+}
+
+func call[In, Out any](argument []byte, f func(In) (Out, error)) ([]byte, error) {
+	var in In
+	if err := json.Unmarshal(argument, &in); err != nil {
+		return nil, err
+	}
+	out, err := f(in)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(out)
+}
+
+// sure adapts a function that cannot fail.
+func sure[In, Out any](f func(In) Out) func(In) (Out, error) {
+	return func(in In) (Out, error) { return f(in), nil }
+}

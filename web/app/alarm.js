@@ -1,0 +1,69 @@
+// Always-on mode, for a plugged-in device: the screen stays awake, and an alarm sounds when the server goes silent.
+import { fill, h } from "../common/dom.js";
+import { part } from "./parts.js";
+import { settings } from "./settings.js";
+/** @import { Status } from "./types.js" */
+
+const patienceMs = 20_000; // longer than a restart, or a spare's takeover
+const beepEveryMs = 2_000;
+
+/** @type {AudioContext | undefined} */
+let audio;
+/** @type {Promise<WakeLockSentinel | undefined> | undefined} */
+let awake;
+let refusedWakeLock = false;
+let heard = performance.now();
+let beeped = 0;
+let silenced = false;
+
+// A page may make sound only after a touch. Entering the PIN is one.
+addEventListener("click", () => settings().alwaysOn && (audio ??= new AudioContext()).resume());
+
+/** Sounds the alarm once. */
+export function beep() {
+  audio ??= new AudioContext();
+  for (const [i, frequency] of [880, 660, 880].entries()) {
+    const tone = new OscillatorNode(audio, { type: "square", frequency });
+    tone.connect(audio.destination);
+    tone.start(audio.currentTime + i * 0.25);
+    tone.stop(audio.currentTime + i * 0.25 + 0.2);
+  }
+}
+
+/** Whether the browser would not keep the screen on. */
+export const screenMaySleep = () => refusedWakeLock;
+
+async function requestWakeLock() {
+  const sentinel = await navigator.wakeLock?.request("screen").catch(() => undefined);
+  refusedWakeLock = !sentinel;
+  sentinel?.addEventListener("release", () => (awake = undefined));
+  return sentinel;
+}
+
+/** @param {boolean} wanted */
+function keepAwake(wanted) {
+  if (wanted && !document.hidden) awake ??= requestWakeLock();
+  else void awake?.then((sentinel) => sentinel?.release());
+}
+
+const notice = h(
+  "div",
+  { role: "alert" },
+  h("strong", {}, "The server has gone silent."),
+  h("p", {}, "Tell whoever looks after it. Staff can keep working."),
+  h("button", { onclick: () => (silenced = true) }, "Silence"),
+);
+
+/** @param {Status} status */
+export function watchServer(status) {
+  const { alwaysOn } = settings();
+  const now = performance.now();
+  keepAwake(alwaysOn);
+  if (status.online) [heard, silenced] = [now, false];
+  const ringing = alwaysOn && !silenced && now - heard > patienceMs;
+  if (ringing !== notice.isConnected) fill(part("alarm"), ringing && notice);
+  if (ringing && now - beeped > beepEveryMs) {
+    beeped = now;
+    beep();
+  }
+}

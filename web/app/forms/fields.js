@@ -1,0 +1,98 @@
+// The kinds of field that forms are made of, and how they become a record's body.
+import { h } from "../../common/dom.js";
+import { capital } from "../words.js";
+/** @import { Attributes } from "../../common/dom.js" */
+/** @import { Body } from "../types.js" */
+
+/** For a field that must have more than spaces in it. */
+export const required = { required: true, pattern: ".*\\S.*" };
+
+/**
+ * @param {string} name
+ * @param {string} label
+ * @param {Attributes} [attributes]
+ */
+export const text = (name, label, attributes) =>
+  h("label", {}, label, h("input", { name, autocomplete: "off", maxlength: 200, ...attributes }));
+
+/**
+ * @param {string} name
+ * @param {string} label
+ * @param {Attributes} [attributes]
+ */
+export const prose = (name, label, attributes) =>
+  h("label", {}, label, h("textarea", { name, rows: 4, ...attributes }));
+
+/**
+ * The limit is there to catch a slip of the finger, not to judge a patient.
+ * @param {string} name
+ * @param {string} label
+ * @param {number} max
+ */
+export const number = (name, label, max) =>
+  text(name, label, { type: "number", inputmode: "decimal", min: 0, max, step: "any" });
+
+/**
+ * @param {string} name
+ * @param {string} label
+ */
+export const moment = (name, label) => text(name, label, { type: "datetime-local" });
+
+/**
+ * @param {string} name
+ * @param {string} label
+ */
+export const tick = (name, label) => h("label", { class: "tick" }, h("input", { type: "checkbox", name }), label);
+
+/**
+ * A row of large buttons, of which one can be chosen.
+ * @param {string} name
+ * @param {string} label
+ * @param {string[]} values
+ * @param {{ required?: boolean, chosen?: string, say?: (value: string) => string }} [options]
+ */
+export function choice(name, label, values, { required, chosen, say = capital } = {}) {
+  const options = values.map((value) =>
+    h(
+      "label",
+      { "data-value": value },
+      h("input", { type: "radio", name, value, required, checked: value === chosen }),
+      say(value),
+    ),
+  );
+  return h("fieldset", { name }, h("legend", {}, label), h("div", {}, options));
+}
+
+/**
+ * Sets fields side by side.
+ * @param {...Node} fields
+ */
+export const pair = (...fields) => h("div", { class: "grid" }, fields);
+
+/** The eight common blood groups. */
+export const groups = ["O-", "O+", "A-", "A+", "B-", "B+", "AB-", "AB+"];
+
+/** @param {HTMLInputElement | HTMLTextAreaElement} field */
+function valueOf(field) {
+  switch (field.type) {
+    case "checkbox":
+      return true;
+    case "number":
+      return Number(field.value);
+    case "datetime-local":
+      return new Date(field.value).getTime();
+    default:
+      return field.value.trim();
+  }
+}
+
+/**
+ * What has been filled in. Empty fields are left out.
+ * @param {HTMLFormElement} form
+ * @returns {Body}
+ */
+export function read(form) {
+  const selector = "input:checked, input:not([type=radio], [type=checkbox]), textarea";
+  const fields = /** @type {(HTMLInputElement | HTMLTextAreaElement)[]} */ ([...form.querySelectorAll(selector)]);
+  return Object.fromEntries(fields.filter((field) => field.value.trim()).map((field) => [field.name, valueOf(field)]));
+}

@@ -1,0 +1,99 @@
+// What every form does: it checks, warns, and records once however often it is submitted.
+import { fill, h } from "../../common/dom.js";
+import { current, leave } from "../navigation.js";
+import { patientHeading } from "../parts.js";
+import { record, steady } from "../record.js";
+import { reason } from "../words.js";
+import { moment, read, text } from "./fields.js";
+/** @import { Child } from "../../common/dom.js" */
+/** @import { Screen } from "../navigation.js" */
+/** @import { Body, Chart, Entity } from "../types.js" */
+
+/**
+ * What a filled-in form would write.
+ * @typedef {object} Draft
+ * @property {Body} body
+ * @property {Entity} [entity] If not the form's own.
+ * @property {Entity[]} [also]
+ * @property {string[]} [warnings] Shown first. A warning never stops a record: pressing again keeps it.
+ * @property {Screen} [next] Where to go afterwards, if not back.
+ */
+
+/**
+ * @typedef {object} Form
+ * @property {string} title
+ * @property {string} kind
+ * @property {Child[]} fields
+ * @property {Node} [heading]
+ * @property {(body: Body) => Draft | Promise<Draft>} [prepare] Throws if the input is unusable.
+ */
+
+/** For care that is written up later, or by someone else. */
+const fromPaper = () =>
+  h("details", {}, h("summary", {}, "Done earlier, or by someone else"), moment("at", "When"), text("by", "By whom"));
+
+/**
+ * @param {Entity} focus
+ * @param {Form} form
+ * @returns {Screen}
+ */
+export function formScreen(focus, { title, kind, fields, heading, prepare = (body) => ({ body }) }) {
+  const token = crypto.randomUUID();
+  const [news, messages] = [h("div", { role: "alert" }), h("div", { role: "alert" })];
+  const submit = h("button", { class: "primary wide" }, "Record");
+  let warned = "";
+
+  /**
+   * @param {string[]} texts
+   * @param {string} label
+   */
+  function say(texts, label) {
+    fill(
+      messages,
+      texts.map((text) => h("p", { class: "problem" }, text)),
+    );
+    fill(submit, label);
+  }
+
+  async function attempt() {
+    const { body, entity = focus, also, warnings = [], next } = await prepare(read(form));
+    if (warnings.length > 0 && warnings.join() !== warned) {
+      warned = warnings.join();
+      say(warnings, "Record anyway");
+      return steady();
+    }
+    await record({ ...entity, kind, also, body, form: token });
+    if (current() === screen) await leave(next);
+  }
+
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    return attempt().catch((error) => say([reason(error)], "Record"));
+  };
+  const oninput = () => {
+    warned = "";
+    say([], "Record");
+  };
+  const footer = h("footer", {}, news, messages, submit);
+  const form = h("form", { onsubmit, oninput }, ...fields, fromPaper(), footer);
+  /** @type {Screen} */
+  const screen = {
+    title,
+    focus,
+    draw: () => [heading, form],
+    hear: (lines) => news.append(...lines.map((line) => h("p", { class: "lacks caution" }, `Just in: ${line}`))),
+  };
+  return screen;
+}
+
+/** @param {string} key */
+export const patient = (key) => ({ type: "patient", key });
+
+/**
+ * A form on a patient's chart, headed by who they are.
+ * @param {Chart} chart
+ * @param {Form} form
+ */
+export const chartForm = (chart, form) =>
+  formScreen(patient(chart.merged_into ?? chart.key), { heading: patientHeading(chart), ...form });

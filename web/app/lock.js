@@ -1,0 +1,30 @@
+// Locks the app at its start, on request, and when nobody has touched it for a while. Syncing goes on behind the lock.
+import { fill, h } from "../common/dom.js";
+import { covered, uncover } from "./cover.js";
+import { demandPin } from "./pin.js";
+import { count } from "./words.js";
+/** @import { Status } from "./types.js" */
+
+const idleMs = 5 * 60_000;
+const unsaved = h("span");
+let touched = Date.now();
+
+for (const name of ["pointerdown", "keydown"]) {
+  addEventListener(name, () => (touched = Date.now()), { capture: true });
+}
+
+/** Hides the app until the PIN is entered. */
+export async function lock() {
+  await demandPin(unsaved);
+  uncover();
+}
+
+/**
+ * Locks the app if it has been left alone, and keeps the lock screen's one line true.
+ * @param {Status} status
+ */
+export function watchLock(status) {
+  const waiting = status.local + status.sending;
+  fill(unsaved, `${status.name}: ${waiting ? `${count(waiting, "record")} not saved yet` : "all records saved"}`);
+  if (!covered() && Date.now() - touched > idleMs) void lock();
+}

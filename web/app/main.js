@@ -1,0 +1,92 @@
+// Starts the app, then keeps it up to date with the engine.
+import { h } from "../common/dom.js";
+import { watchServer } from "./alarm.js";
+import { carer } from "./carer.js";
+import { cover, covered } from "./cover.js";
+import { call, startEngine, stopEngine } from "./engine.js";
+import { install, installed, watchForUpdates } from "./install.js";
+import { join } from "./join.js";
+import { lock, watchLock } from "./lock.js";
+import { current, refresh } from "./navigation.js";
+import { button } from "./parts.js";
+import { askToPersist, showStanding } from "./standing.js";
+import { claimTab } from "./tab.js";
+import { showBadge, showTabs } from "./tabs.js";
+import { reason } from "./words.js";
+/** @import { Status } from "./types.js" */
+
+const restMs = 250;
+
+/** @type {Status} */
+let status;
+
+/**
+ * Stops, and offers to start again. The records stay as they are.
+ * @param {string} title
+ * @param {string} why
+ */
+function halt(title, why) {
+  stopEngine();
+  cover(
+    title,
+    h("p", {}, why),
+    button("Open again", () => location.reload(), "primary"),
+  );
+}
+
+/** @param {unknown} error */
+const fail = (error) => halt("Lifeboat has stopped", `${reason(error)} What was recorded is still on this phone.`);
+
+/** @param {() => void} takeOver */
+function waitForTab(takeOver) {
+  cover(
+    "Open in another tab",
+    h("p", {}, "Lifeboat runs in one tab at a time."),
+    button("Use it here", takeOver, "primary"),
+  );
+}
+
+/** Lets the engine do a little of its work. Under a form it does only what cannot delay the write. */
+async function work() {
+  const screen = covered() ? undefined : current();
+  status = await call("work", { visible: !document.hidden, focus: screen?.focus });
+  if (status.news) screen?.hear?.(status.news);
+}
+
+async function keepUp() {
+  for (let drawn = status.version; ;) {
+    await work();
+    for (const watch of [showStanding, showBadge, watchLock, watchServer]) watch(status);
+    const { version, busy } = status;
+    if (version !== drawn && !covered() && (await refresh())) drawn = version;
+    if (!busy) await new Promise((rested) => setTimeout(rested, restMs));
+  }
+}
+
+async function main() {
+  await claimTab(waitForTab, () => halt("Moved to another tab", "Lifeboat runs in one tab at a time."));
+  startEngine(fail);
+  cover("Opening…");
+  status = await call("status");
+  if (!status.enrolled) {
+    await join();
+    status = await call("status");
+  }
+  history.replaceState(null, "", "/");
+  const unlocked = lock();
+  await showTabs(() => status);
+  performance.mark("ready");
+  await Promise.all([keepUp(), unlocked.then(carer), askToPersist(), watchForUpdates()]);
+}
+
+const trustAdvice = "Check the Wi-Fi, and that this phone trusts the site's certificate, as the slip explains.";
+
+if (installed()) {
+  main().catch(fail);
+} else {
+  cover("Getting the app…", h("p", {}, "This happens once."));
+  install().then(
+    () => main().catch(fail),
+    () => halt("The app could not be installed", trustAdvice),
+  );
+}

@@ -1,0 +1,90 @@
+// Screens form a stack, which the phone's own back button pops. No patient appears in the browser's history.
+import { fill, h } from "../common/dom.js";
+import { carerButton } from "./carer.js";
+import { button, part } from "./parts.js";
+import { reason } from "./words.js";
+/** @import { Child } from "../common/dom.js" */
+/** @import { Entity } from "./types.js" */
+
+/**
+ * @typedef {object} Screen
+ * @property {string} title
+ * @property {() => Child | Promise<Child>} draw
+ * @property {boolean} [live] It is drawn again when the records change.
+ * @property {Entity} [focus] It is a form about this chart.
+ * @property {(news: string[]) => void} [hear] Takes what others have just written on that chart.
+ */
+
+/** @type {Screen[]} */
+let stack = [];
+let pressed = false;
+
+addEventListener("popstate", () => {
+  if (stack.length < 2) return;
+  stack.pop();
+  if (stack.length > 1) history.pushState("inside", "");
+  void show();
+});
+addEventListener("pointerdown", () => (pressed = true));
+for (const name of ["pointerup", "pointercancel"]) addEventListener(name, () => (pressed = false));
+
+/** The screen on show. */
+export const current = () => stack.at(-1);
+
+/**
+ * Starts again from one of the main screens.
+ * @param {Screen} screen
+ */
+export function start(screen) {
+  stack = [screen];
+  return show();
+}
+
+/**
+ * Opens a screen on top of this one.
+ * @param {Screen} screen
+ */
+export function open(screen) {
+  if (history.state !== "inside") history.pushState("inside", "");
+  stack.push(screen);
+  return show();
+}
+
+/**
+ * Leaves this screen for the one beneath, or for another in its place.
+ * @param {Screen} [next]
+ */
+export function leave(next) {
+  stack.pop();
+  return next ? open(next) : show();
+}
+
+/** @param {Screen} screen */
+async function content(screen) {
+  try {
+    return h("div", {}, await screen.draw());
+  } catch (error) {
+    return h("p", { class: "problem", role: "alert" }, reason(error));
+  }
+}
+
+async function show() {
+  const screen = current();
+  const drawn = screen && (await content(screen));
+  if (!screen || screen !== current()) return;
+  const back = stack.length > 1 && button(h("span", { "aria-label": "Back" }, "‹"), () => leave(), "back");
+  fill(part("top"), back, h("h1", {}, screen.title), carerButton);
+  fill(part("screen"), drawn);
+  part("tabs").hidden = Boolean(screen.focus);
+  part("screen").scrollTo(0, 0);
+}
+
+/** Brings a live screen up to date. It answers false if it would have moved a button from under a finger. */
+export async function refresh() {
+  const screen = current();
+  if (!screen?.live) return true;
+  const drawn = await content(screen);
+  if (pressed || screen !== current()) return false;
+  if (!drawn.isEqualNode(part("screen").firstChild)) fill(part("screen"), drawn);
+  return true;
+}

@@ -1,0 +1,64 @@
+// Small pieces that several screens share.
+import { h } from "../common/dom.js";
+import { capital, dotted, nameOf, wardName } from "./words.js";
+/** @import { Child } from "../common/dom.js" */
+/** @import { Summary } from "./types.js" */
+
+/**
+ * One of the fixed elements of index.html.
+ * @param {"alarm" | "cover" | "app" | "top" | "banners" | "screen" | "receipt" | "tabs"} id
+ */
+export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/**
+ * @param {Child} label
+ * @param {() => unknown} onclick
+ * @param {string} [style]
+ */
+export const button = (label, onclick, style) => h("button", { type: "button", class: style, onclick }, label);
+
+/** @param {string} text */
+export const empty = (text) => h("p", { class: "empty" }, text);
+
+/**
+ * A headed list, or nothing if it has no rows.
+ * @param {string} title
+ * @param {Node[]} rows
+ */
+export const section = (title, rows) => rows.length > 0 && h("section", {}, h("h2", {}, title), rows);
+
+/** What each category means. A colour is never shown without its name. */
+export const meanings = new Map([
+  ["red", "Immediate"],
+  ["yellow", "Delayed"],
+  ["green", "Minor"],
+  ["grey", "Expectant"],
+  ["black", "Dead or expectant"],
+]);
+
+/** @param {Summary} patient */
+export function triageTag({ triage }) {
+  const label = triage.category ? triage.category + (triage.disputed ? "?" : "") : "No triage";
+  return h("span", { class: "triage", "data-category": triage.category }, label);
+}
+
+/** @param {Summary} patient */
+export const substances = (patient) => patient.allergies.map((allergy) => allergy.substance).join(", ");
+
+/**
+ * Who a patient is, and what they must not be given. It heads the chart and every form.
+ * @param {Summary} patient
+ */
+export function patientHeading(patient) {
+  const { key, sex, age, blood_group, place, discharged } = patient;
+  const where = discharged
+    ? `Discharged: ${discharged}`
+    : dotted(wardName(place.ward), place.bed && `bed ${place.bed}`);
+  return h(
+    "div",
+    { class: "heading" },
+    h("div", { class: "split" }, h("strong", { class: "name" }, nameOf(patient)), triageTag(patient)),
+    h("p", {}, dotted(key, sex && capital(sex), age && `age ${age}`, blood_group && `group ${blood_group}`, where)),
+    patient.allergies.length > 0 && h("p", { class: "allergies" }, `Allergic to ${substances(patient)}`),
+  );
+}

@@ -1,0 +1,73 @@
+// The PIN keeps a passer-by out of the screens. It does not encrypt the records: the phone's own lock does that.
+import { fill, h } from "../common/dom.js";
+import { cover } from "./cover.js";
+import { change, settings } from "./settings.js";
+/** @import { Child } from "../common/dom.js" */
+
+const digits = 4;
+const freeTries = 5;
+const pauseMs = 30_000;
+
+/**
+ * @param {string} pin
+ * @param {string} salt
+ */
+async function hash(pin, salt) {
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(salt + pin));
+  return btoa(String.fromCharCode(...new Uint8Array(digest)));
+}
+
+/**
+ * Shows the pad, and resolves to the digits that were pressed or typed.
+ * @param {string} title
+ * @param {Child} hint
+ * @returns {Promise<string>}
+ */
+function ask(title, hint) {
+  return new Promise((entered) => {
+    let pin = "";
+    const dots = h("output", { class: "dots", "aria-label": "Digits entered" }, "○".repeat(digits));
+    /** @param {string} key */
+    const press = (key) => {
+      if (key === "Backspace") pin = pin.slice(0, -1);
+      else if (/^\d$/.test(key)) pin += key;
+      fill(dots, "●".repeat(pin.length).padEnd(digits, "○"));
+      if (pin.length === digits) entered(pin);
+    };
+    const keys = [..."1234567890"].map((key) => h("button", { onclick: () => press(key) }, key));
+    const erase = h("button", { onclick: () => press("Backspace") }, "Erase");
+    const pad = h("div", { class: "pad", tabindex: -1 }, keys, erase);
+    pad.addEventListener("keydown", (event) => press(event.key));
+    cover(title, h("p", {}, hint), dots, pad);
+    pad.focus();
+  });
+}
+
+/** Asks for a new PIN, twice. */
+export async function choosePin() {
+  for (let hint = "Four digits, shared by everyone who uses this phone."; ; hint = "Those differed. Start again.") {
+    const pin = await ask("Choose a PIN", hint);
+    if (pin === (await ask("Enter it again", "To be sure of it."))) {
+      const salt = crypto.randomUUID();
+      return change({ pin: { salt, hash: await hash(pin, salt) } });
+    }
+  }
+}
+
+/**
+ * Resolves once the right PIN has been entered. On a phone that has none, it is chosen.
+ * @param {Child} hint
+ */
+export async function demandPin(hint) {
+  const { pin } = settings();
+  if (!pin) return choosePin();
+  for (let title = "Enter the PIN"; ; title = "Wrong PIN. Try again") {
+    if (settings().wrongPins >= freeTries) {
+      cover("Too many wrong PINs", h("p", {}, "Wait half a minute."));
+      await new Promise((over) => setTimeout(over, pauseMs));
+    }
+    const right = (await hash(await ask(title, hint), pin.salt)) === pin.hash;
+    change({ wrongPins: right ? 0 : settings().wrongPins + 1 });
+    if (right) return;
+  }
+}

@@ -1,0 +1,58 @@
+// The ward board: everyone in the ward, most urgent first.
+import { h } from "../../common/dom.js";
+import { call } from "../engine.js";
+import { registerForm, registerUnknown } from "../forms/identity.js";
+import { open, refresh } from "../navigation.js";
+import { button, empty, substances, triageTag } from "../parts.js";
+import { count, dotted, nameOf, wardName } from "../words.js";
+import { chartScreen } from "./chart.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Summary } from "../types.js" */
+
+const rowsAtATime = 40;
+
+/** @param {Summary} patient */
+function row(patient) {
+  const alerts = patient.alerts.filter((alert) => !alert.acknowledged).length;
+  return h(
+    "button",
+    { class: "row", onclick: () => open(chartScreen(patient.key)) },
+    triageTag(patient),
+    h(
+      "span",
+      {},
+      h("strong", {}, nameOf(patient)),
+      h("small", {}, dotted(patient.place.bed && `Bed ${patient.place.bed}`, patient.key, patient.complaint)),
+      patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
+      alerts > 0 && h("small", { class: "caution" }, `${count(alerts, "alert")} to check`),
+    ),
+  );
+}
+
+/**
+ * @param {string} ward
+ * @returns {Screen}
+ */
+export function boardScreen(ward) {
+  let shown = rowsAtATime;
+  const showMore = () => {
+    shown += rowsAtATime;
+    return refresh();
+  };
+  const draw = async () => {
+    const patients = await call("board");
+    return [
+      h(
+        "div",
+        { class: "grid" },
+        button("Register", () => open(registerForm(ward)), "primary"),
+        button("Unknown patient", () => registerUnknown(ward)),
+      ),
+      h("h2", {}, count(patients.length, "patient")),
+      ...patients.slice(0, shown).map(row),
+      patients.length === 0 && empty("Nobody is on this board."),
+      patients.length > shown && button(`Show more (${patients.length - shown} left)`, showMore, "wide"),
+    ];
+  };
+  return { title: wardName(ward) || "All wards", live: true, draw };
+}

@@ -1,0 +1,71 @@
+// A patient's chart.
+import { h } from "../../common/dom.js";
+import { call } from "../engine.js";
+import { transfusionForm } from "../forms/blood.js";
+import { allergyForm, noteForm, surgeryForm, triageForm, vitalsForm } from "../forms/care.js";
+import { doseForm, orderForm, stopForm } from "../forms/drugs.js";
+import { detailsForm, dischargeForm, mergeForm, moveForm } from "../forms/identity.js";
+import { open } from "../navigation.js";
+import { button, patientHeading, section } from "../parts.js";
+import { orderText, orderTimes, when } from "../words.js";
+import { caveats, history, linesAtATime } from "./history.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Chart, Order } from "../types.js" */
+
+/** @type {Record<string, (chart: Chart) => Screen>} */
+const actions = {
+  Triage: triageForm,
+  Vitals: vitalsForm,
+  Dose: doseForm,
+  Order: orderForm,
+  Allergy: allergyForm,
+  Transfuse: transfusionForm,
+  Surgery: surgeryForm,
+  Note: noteForm,
+  Move: moveForm,
+  Discharge: dischargeForm,
+  Details: detailsForm,
+  Merge: mergeForm,
+};
+
+/**
+ * @param {Chart} chart
+ * @param {Order} order
+ */
+function orderRow(chart, order) {
+  const due = order.due_at !== undefined && order.due_at <= Date.now();
+  return h(
+    "div",
+    { class: "card split" },
+    h("div", {}, h("strong", {}, orderText(order)), h("small", { class: due && "caution" }, orderTimes(order))),
+    button("Stop", () => open(stopForm(chart, order)), "quiet"),
+    button("Give", () => open(doseForm(chart, order)), "primary"),
+  );
+}
+
+/**
+ * @param {string} key
+ * @returns {Screen}
+ */
+export function chartScreen(key) {
+  const query = { key, lines: linesAtATime };
+  const draw = async () => {
+    const chart = await call("chart", query);
+    const { vitals, keys, complaint } = chart;
+    const buttons = Object.entries(actions).map(([label, form]) => button(label, () => open(form(chart))));
+    return [
+      patientHeading(chart),
+      ...caveats(chart),
+      keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
+      complaint && h("p", {}, complaint),
+      vitals && h("p", {}, `${vitals.text} (${when(vitals.time)})`),
+      h("div", { class: "grid three" }, buttons),
+      section(
+        "Drugs",
+        chart.orders.map((order) => orderRow(chart, order)),
+      ),
+      ...history(chart, query),
+    ];
+  };
+  return { title: "Chart", live: true, draw };
+}

@@ -1,0 +1,65 @@
+// The sheet that one shift hands to the next. On paper it is a table, one patient to a row.
+import { h } from "../../common/dom.js";
+import { call } from "../engine.js";
+import { button, empty, substances, triageTag } from "../parts.js";
+import { count, dotted, nameOf, orderText, orderTimes, wardName, when } from "../words.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Chart, Status } from "../types.js" */
+
+/** @param {string | undefined} text */
+const line = (text) => text && h("p", {}, text);
+
+/** @param {Chart} chart */
+function row(chart) {
+  const { key, place, sex, age, blood_group, vitals, orders, surgeries } = chart;
+  const alerts = chart.alerts.filter((alert) => !alert.acknowledged);
+  return h(
+    "tr",
+    {},
+    h(
+      "th",
+      { scope: "row" },
+      h("div", { class: "split" }, h("span", {}, nameOf(chart)), triageTag(chart)),
+      h("small", {}, dotted(place.bed && `Bed ${place.bed}`, key, sex, age && `age ${age}`, blood_group)),
+      chart.allergies.length > 0 && h("p", { class: "danger" }, `Allergic to ${substances(chart)}`),
+    ),
+    h(
+      "td",
+      {},
+      line(chart.complaint),
+      line(surgeries.at(-1)?.text),
+      vitals && line(`${vitals.text} (${when(vitals.time)})`),
+    ),
+    h(
+      "td",
+      {},
+      orders.map((order) => h("p", {}, orderText(order), h("small", {}, orderTimes(order)))),
+    ),
+    h(
+      "td",
+      {},
+      alerts.map((alert) => line(alert.text)),
+      !chart.complete && h("small", { class: "caution" }, chart.lacks),
+    ),
+  );
+}
+
+/**
+ * @param {Status} status
+ * @returns {Screen}
+ */
+export function handoverScreen({ ward, name }) {
+  const draw = async () => {
+    const charts = await call("handover");
+    const made = new Date().toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+    const columns = ["Patient", "Condition", "Drugs", "To check"].map((title) => h("th", { scope: "col" }, title));
+    return [
+      button("Print", () => print(), "primary wide"),
+      h("h2", {}, dotted(wardName(ward) || "All wards", count(charts.length, "patient"), made, name)),
+      charts.length === 0
+        ? empty("Nobody is on this board.")
+        : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, charts.map(row))),
+    ];
+  };
+  return { title: "Handover", draw };
+}

@@ -1,0 +1,68 @@
+// What a patient's chart and a blood unit's have in common: what it may lack, its alerts, and its records.
+import { h } from "../../common/dom.js";
+import { addendumForm } from "../forms/care.js";
+import { correctionForm } from "../forms/correction.js";
+import { open, refresh } from "../navigation.js";
+import { button } from "../parts.js";
+import { stateTag } from "../standing.js";
+import { dotted, when } from "../words.js";
+/** @import { Chart, Line, Page } from "../types.js" */
+
+/** How many records a chart shows at first, and how many more each time it is asked. */
+export const linesAtATime = 30;
+
+/**
+ * The chart's one sentence, then its open alerts.
+ * @param {Page} page
+ */
+export function caveats(page) {
+  const alerts = page.alerts.filter((alert) => !alert.acknowledged);
+  return [
+    h("p", { class: page.complete ? "lacks" : "lacks caution" }, page.lacks),
+    ...alerts.slice(-3).map((alert) => h("p", { class: "problem" }, alert.text)),
+    alerts.length > 3 && h("p", { class: "problem" }, `${alerts.length - 3} more alerts are in the inbox.`),
+  ];
+}
+
+/** @param {Line} line */
+function byline({ time, author, body }) {
+  const at = typeof body?.at === "number" ? `${when(body.at)} (written ${when(time)})` : when(time);
+  return dotted(at, typeof body?.by === "string" && body.by, author);
+}
+
+/**
+ * @param {Line} line
+ * @param {Page | Chart} page
+ */
+function row(line, page) {
+  const state = page.states[line.id];
+  const addendum = line.kind === "surgery" && !line.struck && "orders" in page;
+  return h(
+    "li",
+    { class: line.missing ? "caution" : undefined },
+    h("div", {}, h(line.struck ? "s" : "span", {}, line.text), h("small", {}, byline(line)), state && stateTag(state)),
+    addendum && button("Add", () => open(addendumForm(page, line)), "quiet"),
+    !line.missing && !line.struck && button("Correct", () => open(correctionForm(line)), "quiet"),
+  );
+}
+
+/**
+ * The records, newest first.
+ * @param {Page} page
+ * @param {{ lines: number }} query Raised to show earlier records.
+ */
+export function history(page, query) {
+  const showEarlier = () => {
+    query.lines += 3 * linesAtATime;
+    return refresh();
+  };
+  return [
+    h("h2", {}, "Records"),
+    h(
+      "ol",
+      { class: "records" },
+      page.timeline.toReversed().map((line) => row(line, page)),
+    ),
+    page.earlier > 0 && button(`Show earlier (${page.earlier})`, showEarlier, "wide"),
+  ];
+}

@@ -1,0 +1,59 @@
+// Conflicts, late arrivals and refused writes, each of which stays until someone acknowledges it.
+import { h } from "../../common/dom.js";
+import { call } from "../engine.js";
+import { open, refresh } from "../navigation.js";
+import { button, empty } from "../parts.js";
+import { record, steady } from "../record.js";
+import { reason, when } from "../words.js";
+import { unitScreen } from "./blood.js";
+import { chartScreen } from "./chart.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Notice } from "../types.js" */
+
+const shown = 40;
+
+/**
+ * @param {Notice} notice
+ * @param {string} form
+ */
+async function acknowledge({ alert, refused, entity }, form) {
+  try {
+    if (alert) await record({ ...entity, kind: "acknowledge", body: { alert: alert.id }, form });
+    if (refused) await call("dismiss", refused).then(steady);
+    await refresh();
+  } catch (error) {
+    window.alert(reason(error));
+  }
+}
+
+/** @param {Notice} notice */
+function card(notice) {
+  const { entity, about, text, time, alert } = notice;
+  const form = crypto.randomUUID();
+  const screen = entity.type === "patient" ? chartScreen : unitScreen;
+  return h(
+    "article",
+    { class: alert?.kind === "late" ? "card late" : "card conflict" },
+    h("div", { class: "split" }, h("strong", {}, about), h("small", {}, when(time))),
+    h("p", {}, text),
+    h(
+      "div",
+      { class: "grid" },
+      button("Open chart", () => open(screen(entity.key))),
+      button("Acknowledge", () => acknowledge(notice, form)),
+    ),
+  );
+}
+
+/** @returns {Screen} */
+export function inboxScreen() {
+  const draw = async () => {
+    const notices = await call("inbox");
+    return [
+      ...notices.slice(0, shown).map(card),
+      notices.length > shown && empty(`${notices.length - shown} more follow these.`),
+      notices.length === 0 && empty("Nothing to check."),
+    ];
+  };
+  return { title: "Inbox", live: true, draw };
+}

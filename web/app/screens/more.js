@@ -1,0 +1,84 @@
+// This phone's own state and settings.
+import { h } from "../../common/dom.js";
+import { beep, screenMaySleep } from "../alarm.js";
+import { uncover } from "../cover.js";
+import { applyUpdate, updateReady } from "../install.js";
+import { lock } from "../lock.js";
+import { open, refresh } from "../navigation.js";
+import { button } from "../parts.js";
+import { choosePin } from "../pin.js";
+import { change, settings } from "../settings.js";
+import { mayBeEvicted } from "../standing.js";
+import { count, wardName } from "../words.js";
+import { handoverScreen } from "./handover.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Status } from "../types.js" */
+
+/** @param {Status} status */
+function warnings({ phones }) {
+  return [
+    phones < 3 && `This site has ${count(phones, "phone")}. A record is saved only once three phones have it.`,
+    mayBeEvicted() &&
+      "The browser may clear this app's records if it runs short of room. Add the app to the home screen.",
+    !("durability" in IDBTransaction.prototype) &&
+      "This browser may lose the last records if the battery dies. Update it.",
+    settings().alwaysOn &&
+      screenMaySleep() &&
+      "The browser will not keep the screen on. Turn off the device's screen timeout.",
+  ].map((text) => text && h("p", { class: "lacks caution" }, text));
+}
+
+/** @param {Status} status */
+function facts({ name, ward, online, local, sending, bytes }) {
+  const rows = {
+    Name: name,
+    Ward: wardName(ward) || "All wards",
+    Server: online ? "Connected" : "Not connected",
+    "Only on this phone": count(local, "record"),
+    Sending: count(sending, "record"),
+    "Kept for the site": `${(bytes / 1e6).toFixed(1)} MB`,
+  };
+  return h(
+    "dl",
+    { class: "card" },
+    Object.entries(rows).flatMap(([term, value]) => [h("dt", {}, term), h("dd", {}, value)]),
+  );
+}
+
+function alwaysOnSwitch() {
+  const { alwaysOn } = settings();
+  const onchange = () => {
+    change({ alwaysOn: !alwaysOn });
+    if (!alwaysOn) beep(); // so that the volume can be set
+    return refresh();
+  };
+  const hint = h(
+    "small",
+    {},
+    "For a plugged-in device. Keeps the screen on, and sounds an alarm if the server goes silent.",
+  );
+  const box = h("input", { type: "checkbox", checked: alwaysOn, onchange });
+  return h("label", { class: "tick" }, box, h("span", {}, "Always on", hint));
+}
+
+/**
+ * @param {() => Status} status
+ * @returns {Screen}
+ */
+export function moreScreen(status) {
+  const draw = () => [
+    updateReady() && button("Restart with the update", applyUpdate, "primary wide"),
+    button("Handover sheet", () => open(handoverScreen(status())), "wide"),
+    h(
+      "div",
+      { class: "grid" },
+      button("Lock", lock),
+      button("Change PIN", () => choosePin().then(uncover)),
+    ),
+    alwaysOnSwitch(),
+    h("h2", {}, "This phone"),
+    facts(status()),
+    ...warnings(status()),
+  ];
+  return { title: "More", live: true, draw };
+}

@@ -1,0 +1,59 @@
+// Says, on every screen, how things stand: the server, the writes on their way, and the last one made.
+import { fill, h } from "../common/dom.js";
+import { part } from "./parts.js";
+import { count, states, when } from "./words.js";
+/** @import { State, Status } from "./types.js" */
+
+const receiptMs = 4_000;
+const graceMs = 2_000; // for the first connection
+
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let receiptTimer;
+let evictable = false;
+
+/** Asks the browser never to clear the records when it is short of room. */
+export async function askToPersist() {
+  evictable = !(await navigator.storage.persist());
+}
+
+/** Whether the browser refused that. */
+export const mayBeEvicted = () => evictable;
+
+/** @param {State} state */
+export const stateTag = (state) => h("span", { class: "state", "data-state": state }, states[state]);
+
+/** Tells of a write that has just become local. */
+export function showReceipt() {
+  fill(part("receipt"), "Recorded", stateTag("local"));
+  clearTimeout(receiptTimer);
+  receiptTimer = setTimeout(() => fill(part("receipt")), receiptMs);
+}
+
+/** @param {Status} status */
+function serverLine({ online, refused, rebuilding, as_of, local }) {
+  if (refused) return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
+  if (online) return rebuilding && "The server is gathering records from the phones. Keep this app open.";
+  if (performance.now() < graceMs) return false;
+  const unsent = local > 0 ? ` ${count(local, "record")} only on this phone.` : " Keep working.";
+  return `No server.${as_of ? ` Charts are as of ${when(as_of)}.` : ""}${unsent}`;
+}
+
+/**
+ * Replaces an element's children only if they differ, so that a screen reader does not repeat itself.
+ * @param {HTMLElement} element
+ * @param {Node[]} children
+ */
+function update(element, children) {
+  if (children.map((child) => child.textContent).join("") !== element.textContent) fill(element, children);
+}
+
+/** @param {Status} status */
+export function showStanding(status) {
+  const lines = [serverLine(status), status.reading && "This phone is still reading its records."];
+  update(
+    part("banners"),
+    lines.filter(Boolean).map((line) => h("p", {}, line)),
+  );
+  if (status.last && part("receipt").hasChildNodes())
+    update(part("receipt"), [h("span", {}, "Recorded"), stateTag(status.last)]);
+}

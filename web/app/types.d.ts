@@ -1,0 +1,136 @@
+// What Go's internal/app answers, as JSON. Times are Unix milliseconds.
+
+export type Entity = { type: string; key: string };
+export type State = "local" | "stamped" | "safe" | "refused";
+export type Body = Record<string, string | number | boolean | undefined>;
+export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
+
+export interface Status {
+  enrolled: boolean;
+  name: string;
+  ward: string;
+  online: boolean;
+  refused: boolean;
+  rebuilding: boolean;
+  as_of: number;
+  phones: number;
+  bytes: number;
+  local: number;
+  sending: number;
+  last?: State;
+  inbox: number;
+  reading: boolean;
+  busy: boolean;
+  version: number;
+  news?: string[];
+}
+
+export interface Line {
+  id: string;
+  kind: string;
+  entities: Entity[];
+  time: number;
+  author: string;
+  text: string;
+  body?: Body;
+  struck?: boolean;
+  missing?: boolean;
+}
+
+export interface Alert {
+  id: string;
+  kind: string;
+  entity: Entity;
+  text: string;
+  time: number;
+  acknowledged: boolean;
+}
+
+export interface Summary {
+  key: string;
+  name: string;
+  alias?: string;
+  sex?: string;
+  age?: string;
+  blood_group?: string;
+  complaint?: string;
+  triage: { scheme?: string; category: string; disputed?: boolean };
+  place: { ward: string; bed?: string };
+  allergies: { substance: string; reaction?: string }[];
+  discharged?: string;
+  merged_into?: string;
+  keys: string[];
+  alerts: Alert[];
+  records: number;
+  missing: number;
+}
+
+export interface Order {
+  id: string;
+  drug: string;
+  dose?: string;
+  route?: string;
+  every_h?: number;
+  stopped?: boolean;
+  last_dose?: number;
+  due: number;
+  due_at?: number;
+}
+
+/** What a patient's chart and a unit's have in common. */
+export interface Page {
+  lacks: string;
+  complete: boolean;
+  earlier: number;
+  states: Record<string, State>;
+  timeline: Line[];
+  alerts: Alert[];
+}
+
+export interface Chart extends Page, Summary {
+  orders: Order[];
+  vitals?: Line;
+  surgeries: Line[];
+}
+
+export interface Unit {
+  key: string;
+  group?: string;
+  product?: string;
+  expires?: number;
+  fate: "unknown" | "in_stock" | "out" | "transfused" | "discarded";
+  holder?: string;
+  out_since?: number;
+}
+
+export interface Match {
+  key: string;
+  name: string;
+  ward: string;
+}
+
+export interface Notice {
+  alert?: Alert;
+  refused?: string;
+  about: string;
+  entity: Entity;
+  text: string;
+  time: number;
+}
+
+export interface Calls {
+  join(link: string): void;
+  status(): Status;
+  work(how: { visible: boolean; focus?: Entity }): Status;
+  board(): Summary[];
+  find(text: string): Match[];
+  chart(which: { key: string; lines: number }): Chart;
+  handover(): Chart[];
+  units(): Unit[];
+  unit(which: { key: string; lines: number }): Unit & Page;
+  checkUnit(label: { number: string; code: string; patient?: string }): { key: string; warnings: string[] };
+  inbox(): Notice[];
+  dismiss(id: string): void;
+  unknown(): { key: string; alias: string };
+  write(write: Write): string;
+}
