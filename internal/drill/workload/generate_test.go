@@ -1,0 +1,141 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func ridgeback(events int) Params {
+	return Params{Seed: 5, Events: events, HistoryHours: 72, Phones: 180, Wards: 6}
+}
+
+func collect(t *testing.T, src Source) (events []Event) {
+	t.Helper()
+	for e, err := range src {
+		if err != nil {
+			t.Fatal(err)
+		}
+		events = append(events, e)
+	}
+	return events
+}
+
+func saved(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func dumped(t *testing.T, p Params) string {
+	t.Helper()
+	var text bytes.Buffer
+	if err := Dump(&text, Generate(p)); err != nil {
+		t.Fatal(err)
+	}
+	return text.String()
+}
+
+func TestGeneratedLinesReadBackAsTheSameEvents(t *testing.T) {
+	p := ridgeback(20_000)
+	p.WritesPerS, p.RunS = 2, 100
+	if !reflect.DeepEqual(collect(t, Generate(p)), collect(t, File(saved(t, dumped(t, p)), p.Phones))) {
+		t.Error("the events differ")
+	}
+	other := p
+	if other.Seed++; dumped(t, other) == dumped(t, p) {
+		t.Error("the seed makes no difference")
+	}
+}
+
+func TestEveryPhraseCanBeExpanded(t *testing.T) {
+	for name, r := range phrases() {
+		if len(r.choices) == 0 {
+			t.Errorf("{%s} is used, but not defined", name)
+		}
+	}
+}
+
+func TestTheSiteLooksLikeAHospital(t *testing.T) {
+	const events = 200_000
+	size, atHome, writes, wards, kinds := 0, 0, map[string]int{}, map[string]string{}, map[string]int{}
+	for e := range Generate(ridgeback(events)) {
+		key := e.Write.Entities[0].Key
+		size += len(e.Text) + 1
+		if kinds[e.Write.Kind]++; e.Write.Kind == "register" {
+			var body struct{ Ward string }
+			_ = json.Unmarshal(e.Write.Body, &body)
+			wards[key] = body.Ward
+		}
+		if wards[key] == WardName(e.Phone%6) {
+			atHome++
+		}
+		if e.Write.Entities[0].Type == "patient" {
+			writes[key]++
+		}
+		if (e.Write.Kind == "transfusion") != (len(e.Write.Entities) == 2) {
+			t.Fatalf("wrong entities: %s", e.Text)
+		}
+	}
+	counts, busiest := slices.Sorted(maps.Values(writes)), 0
+	for _, n := range counts[len(counts)*9/10:] {
+		busiest += n
+	}
+	if size/events < 240 || size/events > 260 || busiest < events*4/10 || atHome < events*8/10 || atHome > events*95/100 {
+		t.Errorf("%d bytes a line; %d writes on the busiest tenth; %d in the author's ward", size/events, busiest, atHome)
+	}
+	if len(kinds) != 15 || kinds["register"] != len(writes) || kinds["discharge"] < 100 {
+		t.Errorf("%d patients, and kinds %v", len(writes), kinds)
+	}
+}
+
+func TestRateOutagesAndAbsentPhones(t *testing.T) {
+	p := ridgeback(1000)
+	p.WritesPerS, p.RunS, p.Outages = 20, 600, [][2]float64{{0, 300}}
+	p.Able = func(phone int, _ float64) bool { return phone != 7 }
+	history, live, probesAfter := 0, 0, 0
+	for e := range Generate(p) {
+		switch {
+		case e.Phone == 7, e.T > p.RunS, e.T < -72*3600, Probe(e.Phone) && e.T >= 0 && e.T < 300:
+			t.Fatalf("should not be written: %s", e.Text)
+		case e.T < -LeadInS:
+			history++
+			continue
+		case Probe(e.Phone) && e.T >= 300:
+			probesAfter++
+		}
+		live++
+	}
+	if history != 1000 || live < 23_000 || live > 25_000 || probesAfter < 1500 {
+		t.Errorf("%d in the history, %d live, %d by probes after the outage", history, live, probesAfter)
+	}
+}
+
+// A sample packs about 2% less well than the whole history, hence the margin below 7.
+func TestTheLinesPackNoBetterThanSevenToOne(t *testing.T) {
+	p, cache := ridgeback(40_000), t.TempDir()
+	p.HistoryHours = 2.4
+	size, err := ReferenceSize(t.Context(), Generate(p), cache)
+	if errors.Is(err, ErrNoXZ) {
+		t.Skip(err)
+	}
+	if ratio := float64(len(dumped(t, p))) / float64(size); err != nil || ratio < 6 || ratio > 6.75 {
+		t.Errorf("ratio %.2f: %v", ratio, err)
+	}
+	t.Setenv("PATH", "")
+	if again, err := ReferenceSize(t.Context(), Generate(p), cache); again != size || err != nil {
+		t.Errorf("the cache gave %d, not %d: %v", again, size, err)
+	}
+	if _, err := ReferenceSize(t.Context(), Generate(ridgeback(1)), cache); !errors.Is(err, ErrNoXZ) {
+		t.Errorf("with no xz: %v", err)
+	}
+}
