@@ -33,7 +33,9 @@ function askForLink(link, problem) {
 
 /** Resolves once the phone is enrolled. */
 export async function join() {
-  let link = location.hash.startsWith("#join=") ? location.href : "";
+  addEventListener("hashchange", () => location.reload()); // a slip was scanned while this page was open
+  // An invitation is always https, though the demo serves this page from a loopback address without it.
+  let link = location.hash.startsWith("#join=") ? `https://${location.host}/${location.hash}` : "";
   for (let problem = ""; ;) {
     link = await askForLink(link, problem);
     cover("Joining…");
