@@ -2,7 +2,9 @@ package kit_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -161,4 +163,20 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A kit on paper must give the same site for ever.
+func ExampleParse() {
+	k, _ := kit.Parse([]byte(`Lifeboat kit 1  # Ridgeback
+GHC2 0001 081G 8186 0W40 J2GB CR3X
+1G6G W3RG 2491 650N 2RBH G68T QYWM
+3CE1 T7GZ 39MT 70C0 D596 JS37 Y7QH
+CNH6 2RVB YT8E RGWF 0000 0000 58AT
+`))
+	id, _ := k.NewIdentity(rand.NewChaCha8([32]byte{}))
+	fmt.Printf("site %x\ncopy key %x\nauthority %x\n", k.Site(), id.CopyKey, sha256.Sum256(id.Authority))
+	// Output:
+	// site 925767dfa30dc1cc5673fbfca4a8216664dc5038c212a79b2fcf389a21b2ad87
+	// copy key 01c2ead33e21c56243f6e8468350e0de2aa2ffde02ed0d8abdae4b0d78f5918a
+	// authority 0cbbf17da4d2b7f17bbf8d5831cdcb14171e34a05b00051b3d4454fca74c3e31
 }

@@ -188,3 +188,8 @@ func TestAReaderSeesOneMomentOfABusyOwner(t *testing.T) {
 		must(t, reader.Close())
 	}
 }
+
+func Example_record() {
+	fmt.Printf("%x\n", appendRecord(nil, salt{1, 2, 3, 4, 5, 6, 7, 8}, 0, record{kindPut, "k", []byte("v")}))
+	// Output: 01020304050607081c5b36e5b4e044050100000001016b76
+}
