@@ -76,6 +76,7 @@ async function show() {
   fill(part("top"), back, h("h1", {}, screen.title), carerButton);
   fill(part("screen"), drawn);
   part("tabs").hidden = Boolean(screen.focus);
+  if (screen.focus) fill(part("receipt")); // under a new form, the last one's "Recorded" would mislead
   part("screen").scrollTo(0, 0);
 }
 

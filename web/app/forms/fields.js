@@ -52,14 +52,18 @@ export const tick = (name, label) => h("label", { class: "tick" }, h("input", { 
  * @param {{ required?: boolean, chosen?: string, say?: (value: string) => string }} [options]
  */
 export function choice(name, label, values, { required, chosen, say = capital } = {}) {
-  const options = values.map((value) =>
-    h(
-      "label",
-      { "data-value": value },
-      h("input", { type: "radio", name, value, required, checked: value === chosen }),
-      say(value),
-    ),
-  );
+  const optional = !required && !chosen;
+  let last = "";
+  /** @param {Event} event A second press takes back a slip, such as a blood group that is not known. */
+  const onclick = (event) => {
+    const radio = /** @type {HTMLInputElement} */ (event.target);
+    radio.checked = !optional || radio.value !== last;
+    last = radio.checked ? radio.value : "";
+  };
+  const options = values.map((value) => {
+    const radio = h("input", { type: "radio", name, value, required, checked: value === chosen, onclick });
+    return h("label", { "data-value": value }, radio, say(value));
+  });
   return h("fieldset", { name }, h("legend", {}, label), h("div", {}, options));
 }
 

@@ -53,6 +53,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
       texts.map((text) => h("p", { class: "problem" }, text)),
     );
     fill(submit, label);
+    submit.classList.toggle("override", warned !== "");
   }
 
   async function attempt() {
@@ -63,6 +64,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
       return steady();
     }
     await record({ ...entity, kind, also, body, form: token });
+    form.inert = true;
     if (current() === screen) await leave(next);
   }
 

@@ -12,8 +12,8 @@ import { caveats, history, linesAtATime } from "./history.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Order } from "../types.js" */
 
-/** @type {Record<string, (chart: Chart) => Screen>} */
-const actions = {
+/** @returns {Record<string, (chart: Chart) => Screen>} */
+const actions = () => ({
   Triage: triageForm,
   Vitals: vitalsForm,
   Dose: doseForm,
@@ -26,7 +26,7 @@ const actions = {
   Discharge: dischargeForm,
   Details: detailsForm,
   Merge: mergeForm,
-};
+});
 
 /**
  * @param {Chart} chart
@@ -52,7 +52,7 @@ export function chartScreen(key) {
   const draw = async () => {
     const chart = await call("chart", query);
     const { vitals, keys, complaint } = chart;
-    const buttons = Object.entries(actions).map(([label, form]) => button(label, () => open(form(chart))));
+    const buttons = Object.entries(actions()).map(([label, form]) => button(label, () => open(form(chart))));
     return [
       patientHeading(chart),
       ...caveats(chart),

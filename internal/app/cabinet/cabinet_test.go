@@ -1,0 +1,162 @@
+package cabinet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/store/memstore"
+)
+
+const pageSize = 8
+
+var (
+	term       = event.NewTerm(1, 0).WithPageSize(pageSize)
+	ours, away = event.Entity{Type: "patient", Key: "P-1"}, event.Entity{Type: "patient", Key: "P-2"}
+)
+
+// history is four pages in which two patients take turns.
+func history() (entries []event.Entry) {
+	for i := range uint32(4 * pageSize) {
+		e := event.Entry{Position: event.Position{Term: term, Seq: i + 1}, Counts: []uint32{i/2 + 1}}
+		e.ID, e.Kind, e.Entities = event.ID{Phone: 1, Boot: 1, Counter: i + 1}, "note", []event.Entity{[]event.Entity{ours, away}[i%2]}
+		if e.Body = fmt.Appendf(nil, `{"name":"Name %d"}`, i); i < 2 {
+			e.Kind = "register"
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func chartOf(entity event.Entity) []event.Entry {
+	return slices.DeleteFunc(history(), func(e event.Entry) bool { return e.Entities[0] != entity })
+}
+
+func item(from, to uint32, parts run.Parts) stock.Item {
+	return stock.Item{Key: fmt.Sprint(from, to, parts), Span: event.Span{Term: term, From: from, To: to}, Parts: parts}
+}
+
+func pages() (items []stock.Item) {
+	for from := uint32(1); from < 4*pageSize; from += pageSize {
+		items = append(items, item(from, from+pageSize-1, run.Whole|run.Paged))
+	}
+	return items
+}
+
+// read files what is unread of some items, following one patient.
+func read(c *Cabinet, items ...stock.Item) {
+	for _, it := range c.Unread(items) {
+		entries := history()[it.Span.From-1 : it.Span.To]
+		for i := range entries {
+			if !it.Parts.Has(run.Whole) {
+				entries[i].Body = nil
+			}
+		}
+		c.FileItem(it, entries, 0, func(e *event.Entry, _ int) bool { return e.Entities[0] == ours })
+	}
+}
+
+func open(st *memstore.Store) *Cabinet { return Open(st, func(event.Entity) {}) }
+
+func want(t *testing.T, c *Cabinet, entity event.Entity, entries []event.Entry) {
+	t.Helper()
+	if got := c.History(entity); !reflect.DeepEqual(got, entries) && len(got)+len(entries) > 0 {
+		t.Fatalf("%s has %d entries:\n%v\nwant %d:\n%v", entity.Key, len(got), got, len(entries), entries)
+	}
+}
+
+func TestAnyOrderOverlapAndRestartGiveOneChart(t *testing.T) {
+	for seed := range uint64(200) {
+		r, items := rand.New(rand.NewPCG(seed, 1)), pages()
+		for range 12 {
+			from := 1 + r.Uint32N(4*pageSize)
+			items = append(items, item(from, min(from+r.Uint32N(3), 4*pageSize), []run.Parts{run.Index, run.Whole}[r.IntN(2)]))
+		}
+		r.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+		st := memstore.New()
+		c := open(st)
+		for i := range items {
+			if read(c, items[:i+1]...); r.IntN(3) == 0 {
+				c.Save()
+			} else if r.IntN(3) == 0 {
+				c.History(ours) // puts the chart in the store ahead of the contents
+				c = open(st)
+			}
+		}
+		read(c, items...)
+		want(t, c, ours, chartOf(ours))
+		if c.Broken(ours) {
+			t.Fatal("a whole chart is called broken")
+		}
+	}
+}
+
+func TestAPageOfRunsAlreadyFiledIsNotDecoded(t *testing.T) {
+	c := open(memstore.New())
+	read(c, item(1, 3, run.Whole), item(4, pageSize, run.Whole))
+	if unread := c.Unread(pages()); !slices.Equal(unread, pages()[1:]) {
+		t.Errorf("unread: %v", unread)
+	}
+}
+
+func TestAChartFollowedLateIsOwedUntilItIsReadAgain(t *testing.T) {
+	c := open(memstore.New())
+	read(c, pages()...)
+	want(t, c, away, nil)
+	if found := c.Find("patient", "NAME p-2"); len(found) != 1 || found[0].Entity != away {
+		t.Errorf("found %v", found)
+	}
+	if c.Follow(away, 0); !c.Card(away).Owed || c.Card(ours).Owed {
+		t.Fatal("the wrong chart is owed")
+	}
+	c.Reread(away)
+	read(c, pages()...)
+	want(t, c, away, chartOf(away))
+}
+
+func TestAnUnheldPageBreaksTheChart(t *testing.T) {
+	c := open(memstore.New())
+	if read(c, slices.Delete(pages(), 1, 2)...); !c.Broken(ours) {
+		t.Error("the hole went unnoticed")
+	}
+}
+
+func TestAnOwnWriteKeepsItsBodyUnderAReceipt(t *testing.T) {
+	c, own := open(memstore.New()), chartOf(ours)[0]
+	c.FileWrite(own.Event, 0)
+	c.FileWrite(own.Event, 0) // the outbox is filed again at each start
+	if got := c.History(ours); len(got) != 1 || got[0].Position.Seq != 0 {
+		t.Fatalf("before its stamp: %v", got)
+	}
+	read(c, item(1, 1, run.Witness))
+	want(t, c, ours, []event.Entry{own})
+}
+
+func TestADamagedChartIsOwed(t *testing.T) {
+	st := memstore.New()
+	c := open(st)
+	read(c, pages()...)
+	c.Save()
+	st.Put(chartKey(ours), []byte("rubbish"))
+	if want(t, c, ours, nil); !c.Card(ours).Owed {
+		t.Error("nothing would fetch it again")
+	}
+}
+
+func TestTidyDropsOnlyWhatIsIdleAndNotNeeded(t *testing.T) {
+	c := open(memstore.New())
+	c.Follow(away, 0)
+	read(c, pages()[:3]...)
+	c.Save()
+	c.Tidy(keepChart.Milliseconds(), func(e event.Entity) bool { return e == ours })
+	want(t, c, ours, chartOf(ours)[:3*pageSize/2])
+	want(t, c, away, nil)
+	if read(c, pages()...); !c.Card(away).Followed || !c.Card(away).Owed {
+		t.Errorf("a new record did not bring the chart back: %+v", c.Card(away))
+	}
+}
