@@ -36,6 +36,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return json.Marshal(a.inbox())
 	case "handover":
 		return json.Marshal(a.handover())
+	case "rescue":
+		return json.Marshal(a.rescue())
 	case "find":
 		return call(argument, sure(a.find))
 	case "chart":

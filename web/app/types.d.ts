@@ -131,6 +131,8 @@ export interface Calls {
   checkUnit(label: { number: string; code: string; patient?: string }): { key: string; warnings: string[] };
   inbox(): Notice[];
   dismiss(id: string): void;
+  /** The file, in base 64. */
+  rescue(): string;
   unknown(): { key: string; alias: string };
   write(write: Write): string;
 }

@@ -2,6 +2,7 @@
 import { h } from "../../common/dom.js";
 import { beep, screenMaySleep } from "../alarm.js";
 import { uncover } from "../cover.js";
+import { call } from "../engine.js";
 import { applyUpdate, updateReady } from "../install.js";
 import { lock } from "../lock.js";
 import { open, refresh } from "../navigation.js";
@@ -62,6 +63,24 @@ function alwaysOnSwitch() {
 }
 
 /**
+ * @param {Status} status
+ * @returns {Screen}
+ */
+function rescueScreen({ name }) {
+  const save = async () => {
+    await lock();
+    const bytes = Uint8Array.from(atob(await call("rescue")), (character) => character.charCodeAt(0));
+    h("a", { href: URL.createObjectURL(new Blob([bytes])), download: `lifeboat-${name}.rescue` }).click();
+  };
+  const draw = () => [
+    h("p", {}, "Only for when the server and every copy of the kit are lost, and only with the operator beside you."),
+    h("p", { class: "problem" }, "Anyone who gets the file can read every record on this phone. Delete it afterwards."),
+    button("Save rescue file", save, "wide"),
+  ];
+  return { title: "Rescue", draw };
+}
+
+/**
  * @param {() => Status} status
  * @returns {Screen}
  */
@@ -79,6 +98,7 @@ export function moreScreen(status) {
     h("h2", {}, "This phone"),
     facts(status()),
     ...warnings(status()),
+    button("If the kit is lost", () => open(rescueScreen(status())), "quiet wide"),
   ];
   return { title: "More", live: true, draw };
 }
