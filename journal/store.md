@@ -60,7 +60,7 @@ page of damage reaches, and each header's checksum starts from its own offset. T
 
 **Which segment to compact.** Oldest-first lets every tombstone be dropped, but at 85% full it copies up to 5.7 bytes for each that it frees, and custody pages never
 leave. Most-garbage-first needs to know when a tombstone is spent, so a tombstone names the segments that it overrules. With segments of a 64th of the budget
-most pages sit alone in a file, and dropping one is an unlink: the phone workload wrote 67 MB for about 66 MB of puts.
+most pages sit alone in a file, and dropping one is an unlink: the phone workload wrote 67 MB for roughly 65 MB of puts.
 
 ## How it is known to be right
 
@@ -78,7 +78,7 @@ It passed at the first run, which proved little, so I planted eight faults, and 
 | leave the offset out of the header's checksum | the segment-inside-itself test |
 | never compact in line with a write | the budget test |
 
-The last also exposed a real weakness. A reader beside a busy owner reopened every segment on each attempt, and with hundreds of them it lost
+The last also exposed a real weakness. A reader beside a busy owner reopened every segment on each attempt, and with many of them it lost
 the race 1,000 times running. It now keeps the files that it has.
 
 ## Still weak

@@ -1,0 +1,70 @@
+// Package bundle is all the records on one phone, without its key, as one file. It builds for a browser,
+// whose store cannot be read from outside.
+package bundle
+
+import (
+	"bytes"
+	"errors"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+	"lifeboat/internal/trust"
+)
+
+const magic = "lifeboat phone bundle 1\n"
+
+// ErrNotBundle is returned for a file that is no bundle, or only part of one.
+var ErrNotBundle = errors.New("not a whole Lifeboat phone bundle of version 1")
+
+// A Bundle is what one phone holds.
+type Bundle struct {
+	_      struct{} `cbor:",toarray"`
+	Site   trust.Key
+	Self   roster.Member
+	Roster []roster.Piece
+	Runs   []run.Run
+	Outbox []event.Event // its own writes that are not yet safe, oldest first
+	Aside  []event.ID    // those that a server refused
+	Damage []string
+}
+
+// Of reads everything from a phone.
+func Of(p *phone.Phone) Bundle {
+	status := p.Status()
+	b := Bundle{Site: status.Site, Self: status.Self, Roster: p.Roster().Beyond(nil), Damage: status.Damage}
+	for _, it := range p.Stock().Items() {
+		if r, err := p.Stock().Read(it); err == nil {
+			b.Runs = append(b.Runs, r)
+		} else {
+			b.Damage = append(b.Damage, it.Fault(err))
+		}
+	}
+	for _, w := range p.Outbox() {
+		if w.State == event.Refused {
+			b.Aside = append(b.Aside, w.Event.ID)
+		} else {
+			b.Outbox = append(b.Outbox, w.Event)
+		}
+	}
+	return b
+}
+
+// Marshal returns the file: its magic line, a hash, and the bundle. It is not encrypted.
+func (b Bundle) Marshal() []byte {
+	body := pack.Encode(b)
+	sum := event.Digest(body)
+	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
+}
+
+// Parse reads what Marshal wrote.
+func Parse(file []byte) (b Bundle, err error) {
+	const sumSize = len(event.Hash{})
+	rest, ok := bytes.CutPrefix(file, []byte(magic))
+	if !ok || len(rest) < sumSize || event.Hash(rest) != event.Digest(rest[sumSize:]) || pack.Decode(rest[sumSize:], &b) != nil {
+		return Bundle{}, ErrNotBundle
+	}
+	return b, nil
+}

@@ -1,0 +1,51 @@
+package usbcopy
+
+import (
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/store"
+)
+
+// pace is the least time between two writes to a stick that is merely keeping up.
+// Cheap flash would wear out under a sync for every entry.
+const pace = 500 * time.Millisecond
+
+// A pacedStore gathers a mirror's puts into fewer syncs, and remembers the first that failed.
+// Only one goroutine calls Sync.
+type pacedStore struct {
+	store.Store
+	relaxed atomic.Bool // no transfer is waiting for the disk
+	dirty   atomic.Bool
+	failed  atomic.Pointer[error]
+	last    time.Time
+}
+
+func (s *pacedStore) Put(key string, value []byte) {
+	s.Store.Put(key, value)
+	s.dirty.Store(true)
+}
+
+func (s *pacedStore) Sync() error {
+	if s.dirty.Swap(false) {
+		if s.relaxed.Load() {
+			time.Sleep(pace - time.Since(s.last))
+		}
+		s.last = time.Now()
+	}
+	if err := s.failure(); err != nil {
+		return err // the path may lead to another stick by now
+	}
+	err := s.Store.Sync()
+	if err != nil {
+		s.failed.Store(&err)
+	}
+	return err
+}
+
+func (s *pacedStore) failure() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package usbcopy
+
+import (
+	"context"
+	"errors"
+
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
+)
+
+// syncEvery bounds how many bytes wait in memory during a restore.
+const syncEvery = 16 << 20
+
+// Restored is what a copy gave to a store.
+type Restored struct {
+	Entries int
+	Damage  []string // what it could not give; the phones are asked for that
+}
+
+// Restore fills a server's store from the copy in dir, before the server is opened on it. It checks the roster
+// and every seal as if they had come from a phone. A stick that hangs holds it up only until ctx ends.
+func Restore(ctx context.Context, dir string, site Site, into store.Store) (done Restored, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	parcels := make(chan parcel, 16)
+	go unpack(ctx, dir, site, parcels)
+	r := restorer{store: into, roster: roster.Load(into, site.Key), stock: stock.Open(into)}
+	for open := true; open && err == nil; {
+		var p parcel
+		select {
+		case p, open = <-parcels:
+			err = r.take(p)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return Restored{Entries: r.stock.Holdings().Whole.Len(), Damage: r.damage}, errors.Join(err, into.Sync())
+}
+
+// A parcel is the next thing read from a copy.
+type parcel struct {
+	roster []roster.Piece
+	run    *run.Run
+	damage []string
+	err    error
+}
+
+// unpack is the only side of a restore that touches the stick.
+func unpack(ctx context.Context, dir string, site Site, parcels chan<- parcel) {
+	defer close(parcels)
+	send := func(p parcel) bool {
+		select {
+		case parcels <- p:
+		case <-ctx.Done():
+		}
+		return ctx.Err() == nil
+	}
+	v, err := Read(dir, site)
+	if err != nil {
+		send(parcel{err: err})
+		return
+	}
+	defer v.Close()
+	send(parcel{roster: roster.Load(v, site.Key).Beyond(nil), damage: v.Damage()})
+	held := stock.Open(v)
+	for _, it := range held.Items() {
+		r, err := held.Read(it)
+		p := parcel{run: &r}
+		if err != nil {
+			p = parcel{damage: []string{it.Fault(err)}}
+		}
+		if !send(p) {
+			return
+		}
+	}
+}
+
+type restorer struct {
+	store  store.Store
+	roster *roster.Roster
+	stock  *stock.Stock
+	synced int64
+	damage []string
+}
+
+func (r *restorer) take(p parcel) error {
+	r.damage = append(r.damage, p.damage...)
+	refused := r.roster.Merge(p.roster)
+	if p.run != nil {
+		if refused = p.run.Verify(r.roster); refused == nil {
+			_, _, refused = r.stock.Add(*p.run)
+		}
+	}
+	if refused != nil {
+		r.damage = append(r.damage, refused.Error())
+	}
+	if r.stock.Bytes() < r.synced+syncEvery {
+		return p.err
+	}
+	r.synced = r.stock.Bytes()
+	return r.store.Sync()
+}
