@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-// BenchmarkRealRate sends two seconds' worth over real sockets and real timers, and reports the share of the
+// BenchmarkRealRate sends ten seconds' worth over real sockets and real timers, and reports the share of the
 // nominal rate that it got. Set-up is not timed.
 func BenchmarkRealRate(b *testing.B) {
-	for _, c := range []struct{ channels, stations, mbitS int }{{1, 1, 2}, {1, 1, 20}, {1, 180, 20}, {10, 200, 20}, {1, 8, 2000}} {
+	for _, c := range []struct{ channels, stations, mbitS int }{{1, 1, 2}, {1, 1, 20}, {1, 180, 20}, {10, 200, 20}, {1, 8, 400}} {
 		b.Run(fmt.Sprintf("%dx%dstations/%dMbit", c.channels, c.stations, c.mbitS), func(b *testing.B) {
 			n := New(1)
 			defer n.Close()
-			each := c.mbitS * 250_000 / c.stations
+			each := c.mbitS * 1_250_000 / c.stations
 			received := make(chan int64, c.channels*c.stations)
 			n.Host(address).Start(sink(b, received))
 			for b.Loop() {
@@ -29,7 +29,7 @@ func BenchmarkRealRate(b *testing.B) {
 						b.Fatalf("%d of %d bytes arrived", got, each)
 					}
 				}
-				b.ReportMetric(100*2/time.Since(start).Seconds(), "%rate")
+				b.ReportMetric(100*10/time.Since(start).Seconds(), "%rate")
 			}
 		})
 	}

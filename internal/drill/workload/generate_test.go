@@ -68,7 +68,7 @@ func TestEveryPhraseCanBeExpanded(t *testing.T) {
 func TestTheSiteLooksLikeAHospital(t *testing.T) {
 	const events = 200_000
 	size, atHome, writes, wards, kinds := 0, 0, map[string]int{}, map[string]string{}, map[string]int{}
-	for e := range Generate(ridgeback(events)) {
+	for _, e := range collect(t, Generate(ridgeback(events))) {
 		key := e.Write.Entities[0].Key
 		size += len(e.Text) + 1
 		if kinds[e.Write.Kind]++; e.Write.Kind == "register" {
@@ -103,7 +103,7 @@ func TestRateOutagesAndAbsentPhones(t *testing.T) {
 	p.WritesPerS, p.RunS, p.Outages = 20, 600, [][2]float64{{0, 300}}
 	p.Able = func(phone int, _ float64) bool { return phone != 7 }
 	history, live, probesAfter := 0, 0, 0
-	for e := range Generate(p) {
+	for _, e := range collect(t, Generate(p)) {
 		switch {
 		case e.Phone == 7, e.T > p.RunS, e.T < -72*3600, Probe(e.Phone) && e.T >= 0 && e.T < 300:
 			t.Fatalf("should not be written: %s", e.Text)

@@ -76,7 +76,7 @@ func (s *site) attend(ward, bed int) event.Write {
 	if p == nil {
 		p = s.admit(ward, bed)
 	}
-	kind := ""
+	var kind string
 	switch p.written++; {
 	case p.written == 1:
 		kind = s.register(p)
