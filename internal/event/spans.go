@@ -137,6 +137,9 @@ func (a Spans) Minus(b Spans) Spans {
 	return out
 }
 
+// Hull is the span from the set's first position to its last. The set must be of one term, and not empty.
+func (a Spans) Hull() Span { return Span{Term: a[0].Term, From: a[0].From, To: a[len(a)-1].To} }
+
 // OfTerm is the part of the set that lies in one term.
 func (a Spans) OfTerm(t Term) Spans { return a.Within(Span{Term: t, From: 1, To: MaxSeq}) }
 

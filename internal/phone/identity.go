@@ -84,10 +84,11 @@ const (
 
 // state is what a phone remembers besides its runs, roster and outbox.
 type state struct {
-	_     struct{} `cbor:",toarray"`
-	Boots []uint64
-	Duty  event.Spans
-	AsOf  int64 // the server's time at the last complete sync
+	_        struct{} `cbor:",toarray"`
+	Boots    []uint64
+	Duty     event.Spans
+	AsOf     int64  // the server's time at the last complete sync
+	Standing string // and the site's standing then
 }
 
 func (p *Phone) saveState() { p.store.Put(stateKey, pack.Record(p.state)) }

@@ -28,6 +28,7 @@ type link struct {
 	binding  []byte
 	server   *trust.Key // set once the server has proved itself
 	welcomed bool
+	revoked  bool
 	term     event.Term
 
 	began, heard, spoke time.Duration
@@ -169,7 +170,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	}
 	clear(l.downloads)
 	p.outbox.unsend()
-	l.welcomed, l.term, l.spoke = true, m.Term, now.Mono
+	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
 	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
 	p.report(now)
 	return nil

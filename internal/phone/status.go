@@ -20,8 +20,9 @@ type Status struct {
 	Term       event.Term
 	// The outbox, by state.
 	Local, Stamped, SetAside int
-	Phones                   int   // enrolled and not revoked
-	AsOf                     int64 // the server's time at the last complete sync, in Unix milliseconds
+	Phones                   int    // enrolled and not revoked
+	AsOf                     int64  // the server's time at the last complete sync, in Unix milliseconds
+	Standing                 string // the site's, at that time
 	Bytes                    int64
 	Damage                   []string
 }
@@ -29,11 +30,12 @@ type Status struct {
 // Status says where the phone stands.
 func (p *Phone) Status() Status {
 	s := Status{
-		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf,
+		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
 		Bytes: p.stock.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
 	}
 	if l := p.link; l != nil && l.welcomed {
 		s.Online, s.Syncing, s.Rebuilding, s.Term = true, l.syncing, l.rebuilding, l.term
+		s.Self.Revoked = s.Self.Revoked || l.revoked
 		s.Busy = len(l.uploads)+len(l.downloads)+l.unanswered > 0 || l.waiting
 	}
 	for _, w := range p.outbox.writes {

@@ -57,9 +57,8 @@ func (p *Phone) stockShrank() {
 }
 
 func (p *Phone) onPlan(m *wire.Plan) {
-	if len(m.Keep)+len(m.Release) > 0 {
-		p.setDuty(p.state.Duty.Minus(m.Release).Union(m.Keep))
-	}
+	p.setDuty(p.state.Duty.Minus(m.Release).Union(m.Keep))
+	p.link.reported = nil // the next report confirms it
 }
 
 func (p *Phone) setDuty(duty event.Spans) {
@@ -70,7 +69,7 @@ func (p *Phone) setDuty(duty event.Spans) {
 func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.link.syncing, p.link.reportDue = false, true
 	p.lastSync, p.syncAfter = now.Wall, p.cfg.SyncPeriod+p.jitter()
-	p.state.AsOf = m.AsOf
+	p.state.AsOf, p.state.Standing = m.AsOf, m.Standing
 	if p.mirror == nil {
 		p.saveState()
 	}

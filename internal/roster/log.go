@@ -103,6 +103,7 @@ func (r *Roster) add(p Piece, verify bool) error {
 		return err
 	}
 	end := p.Skip + uint32(len(p.Records))
+	p.Skip, p.Records = end-uint32(added), p.Records[len(p.Records)-added:] // only these were checked
 	key := binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(p.Term))
 	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, p.Skip), end)
 	r.store.Put(string(key), pack.Record(p))

@@ -31,6 +31,11 @@ func (r *Run) Audit(keys Sealers) error {
 	if err := r.Verify(keys); err != nil {
 		return err
 	}
+	return r.CheckChains()
+}
+
+// CheckChains decodes a run, and checks every chain whose entries it holds.
+func (r *Run) CheckChains() error {
 	entries, err := r.Open()
 	if err != nil || !r.Parts().Has(Whole|Paged) {
 		return err

@@ -80,9 +80,10 @@ type Roster struct {
 
 // Welcome admits the client, and comes again whenever the term changes. The client answers with a Report.
 type Welcome struct {
-	_      struct{}   `cbor:",toarray"`
-	Term   event.Term // zero while no term is open
-	Pieces []roster.Piece
+	_       struct{}   `cbor:",toarray"`
+	Term    event.Term // zero while no term is open
+	Pieces  []roster.Piece
+	Revoked bool // the phone may hand over what it has, and gets nothing
 }
 
 // Report says what is on the client's disk, after it has durably recorded the term.

@@ -117,6 +117,7 @@ type Plan struct {
 
 // Synced ends a sync.
 type Synced struct {
-	_    struct{} `cbor:",toarray"`
-	AsOf int64    // the server's clock when the plan was made, in Unix milliseconds
+	_        struct{} `cbor:",toarray"`
+	Standing string   // the site's
+	AsOf     int64    // the server's clock when the plan was made, in Unix milliseconds
 }

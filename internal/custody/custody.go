@@ -1,0 +1,118 @@
+// Package custody decides which pages each phone must keep, and when it may let one go.
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/stock"
+)
+
+const (
+	// Target is how many phones keep each page, budgets allowing. With it, losing a random half of the phones
+	// loses a given page about one time in four thousand million.
+	Target = 32
+	// wardCap is the most of those copies that one ward is given, at a site with several.
+	wardCap = 12
+	// share is the percentage of a phone's room that custody may take.
+	share = 60
+	// inertia is how many copies thinner a page must be to displace one that the phone already keeps.
+	inertia = 3
+)
+
+// A Keeper is one enrolled phone, as it last reported in this term.
+type Keeper struct {
+	Ward  string
+	Duty  event.Spans // what it has been told to keep
+	Whole event.Spans // what it holds
+}
+
+// count is the copies of one page on other phones.
+type count struct {
+	promised  int
+	confirmed int
+	inWard    int
+}
+
+// Plan gives a phone the thinnest pages that fit its share of room, and releases it from others that enough
+// phones have confirmed. The pages are in order and do not nest.
+func Plan(pages []stock.Item, self Keeper, room int64, others []Keeper) (keep, release event.Spans) {
+	counts, wards := tally(pages, self.Ward, others)
+	copies := func(i int) int {
+		if wards >= 3 && counts[i].inWard >= wardCap && counts[i].confirmed >= wardCap {
+			return Target
+		}
+		if self.Duty.Covers(pages[i].Span) {
+			return counts[i].confirmed
+		}
+		return counts[i].promised
+	}
+	ranks, order := make([]int, len(pages)), make([]int, len(pages))
+	for i, page := range pages {
+		if ranks[i], order[i] = copies(i), i; self.Duty.Covers(page.Span) {
+			ranks[i] -= inertia
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(ranks[a]-ranks[b], b-a) })
+	var kept, released []event.Span
+	room = room / 100 * share
+	for _, i := range order {
+		switch page := pages[i]; {
+		case copies(i) < Target && int64(page.Size) <= room:
+			kept, room = append(kept, page.Span), room-int64(page.Size)
+		case !self.Duty.Overlaps(page.Span):
+		case counts[i].confirmed >= event.SafeCopies:
+			released = append(released, page.Span)
+		case self.Duty.Covers(page.Span):
+			room -= int64(page.Size)
+		}
+	}
+	keep = event.SpansOf(kept...)
+	return keep.Minus(self.Duty), event.SpansOf(released...).Minus(keep).Intersect(self.Duty)
+}
+
+func tally(pages []stock.Item, ward string, others []Keeper) (counts []count, wards int) {
+	counts = make([]count, len(pages))
+	seen := map[string]bool{ward: true}
+	for _, k := range others {
+		seen[k.Ward] = true
+		Each(pages, k.Duty, func(i int) {
+			if counts[i].promised++; k.Ward == ward {
+				counts[i].inWard++
+			}
+			if k.Whole.Covers(pages[i].Span) {
+				counts[i].confirmed++
+			}
+		})
+	}
+	return counts, len(seen)
+}
+
+// Each visits the place of each page that a set covers.
+func Each(pages []stock.Item, set event.Spans, visit func(i int)) {
+	for _, s := range set {
+		i := sort.Search(len(pages), func(i int) bool { return !pages[i].Span.First().Before(s.First()) })
+		for ; i < len(pages) && s.Covers(pages[i].Span); i++ {
+			visit(i)
+		}
+	}
+}
+
+// Layers counts copies by position: Layers[n] is the positions that more than n of the added sets hold.
+type Layers []event.Spans
+
+// Add counts one more phone's positions.
+func (l Layers) Add(set event.Spans) {
+	if len(set) == 0 {
+		return
+	}
+	for n := len(l) - 1; n > 0; n-- {
+		l[n] = l[n].Union(l[n-1].Intersect(set))
+	}
+	l[0] = l[0].Union(set)
+}
+
+// Top is the positions that have as many copies as there are layers.
+func (l Layers) Top() event.Spans { return l[len(l)-1] }

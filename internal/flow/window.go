@@ -1,0 +1,178 @@
+// Package flow paces transfers over a shared radio channel whose rate is not known. It keeps just enough airtime
+// in flight to fill the channel, so that a live write never finds a long queue.
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// queueTarget is how much longer than an idle round trip a grant should take.
+	queueTarget = 22 * time.Millisecond
+	minLimit    = 12 << 10
+	startLimit  = 32 << 10
+	maxLimit    = 8 << 20
+	minGrant    = 2 << 10
+	probeGrant  = 4 << 10 // for a phone whose speed is not known
+	maxGrant    = 256 << 10
+	// fairShare is the most that one transfer has in flight while others could use the room. Phones may be on
+	// different channels, and only many senders keep them all busy.
+	fairShare = 32 << 10
+)
+
+// A Window is the airtime in flight, counted in bytes at the speed of a typical phone. The zero value is ready.
+type Window struct {
+	limit     float64
+	base      time.Duration // the shortest round trip seen
+	latency   time.Duration // of recent grants
+	typical   float64       // nanoseconds a byte
+	transfers []*Transfer
+}
+
+// A Transfer is one message on its way up or down.
+type Transfer struct {
+	speed    *Speed
+	left     int // not yet granted; negative until the sender has said
+	grants   []grant
+	progress time.Duration
+}
+
+type grant struct {
+	left    int
+	at      time.Duration
+	half    time.Duration // when its first chunk came
+	chunks  int
+	size    int
+	opening bool // its time includes the sender's work to prepare the transfer
+}
+
+// Unknown is the size of a transfer whose sender has not said it yet.
+const Unknown = -1
+
+// Start adds a transfer with a phone whose speed is tracked in the given place.
+func (w *Window) Start(now time.Duration, speed *Speed, size int) *Transfer {
+	t := &Transfer{speed: speed, left: size, progress: now}
+	w.transfers = append(w.transfers, t)
+	return t
+}
+
+// End removes a transfer, finished or not.
+func (w *Window) End(t *Transfer) {
+	w.transfers = slices.DeleteFunc(w.transfers, func(u *Transfer) bool { return u == t })
+}
+
+// RoundTrip notes how long some exchange took.
+func (w *Window) RoundTrip(took time.Duration) {
+	if took = max(took, time.Microsecond); w.base == 0 || took < w.base {
+		w.base = took
+	}
+}
+
+// Latency is how long a grant has been taking.
+func (w *Window) Latency() time.Duration { return w.latency }
+
+func (w *Window) size() float64 {
+	if w.limit == 0 {
+		w.limit = startLimit
+	}
+	return w.limit
+}
+
+func (w *Window) grantSize() int {
+	return min(max(int(w.size())/3, minLimit/2), fairShare/2+int(w.size())/64, maxGrant)
+}
+
+func (t *Transfer) inFlight() (n int) {
+	for _, g := range t.grants {
+		n += g.left
+	}
+	return n
+}
+
+// Quiet is how long the transfer has had something granted and brought nothing.
+func (t *Transfer) Quiet(now time.Duration) time.Duration {
+	if len(t.grants) == 0 {
+		return 0
+	}
+	return now - t.progress
+}
+
+// room leaves out transfers that have gone quiet, so that a sleeping phone does not idle the channel.
+func (w *Window) room(now time.Duration) int {
+	room := w.size()
+	for _, t := range w.transfers {
+		if t.Quiet(now) < 100*time.Millisecond+4*w.latency {
+			room -= float64(t.inFlight()) * w.Slowness(t.speed)
+		}
+	}
+	return int(room)
+}
+
+// HasRoom reports whether a grant would fit.
+func (w *Window) HasRoom(now time.Duration) bool { return w.room(now) >= w.grantSize()/2 }
+
+// Grant is how many more bytes of a transfer may be sent now. With greedy set, it may pass its fair share.
+func (w *Window) Grant(now time.Duration, t *Transfer, greedy bool) int {
+	slowness := w.Slowness(t.speed)
+	n := max(minGrant, int(float64(w.grantSize())/slowness))
+	if !t.speed.Measured() {
+		n = probeGrant
+	}
+	busy := len(t.grants) > 0
+	switch {
+	case t.left == 0, busy && (t.left == Unknown || !t.speed.Measured()):
+		return 0
+	case busy && !greedy && t.inFlight()+n > max(fairShare, 2*n), !w.HasRoom(now):
+		return 0
+	case t.left != Unknown:
+		if t.left < n+n/4 {
+			n = t.left
+		}
+		t.left -= n
+	}
+	if !busy {
+		t.progress = now
+	}
+	t.grants = append(t.grants, grant{left: n, size: n, at: now, opening: t.left == Unknown})
+	return n
+}
+
+// Arrived notes a chunk of n bytes, after which the sender has so many left (or Unknown, if the receiver says it).
+// It reports whether the chunk had been granted.
+func (w *Window) Arrived(now time.Duration, t *Transfer, n, left int) bool {
+	if len(t.grants) == 0 || n <= 0 || n > t.grants[0].left {
+		return false
+	}
+	g := &t.grants[0]
+	g.left -= n
+	if t.left == Unknown {
+		g.left = min(g.left, max(left, 0))
+		t.left = max(left, 0) - g.left
+	}
+	if g.chunks++; g.chunks == 2 {
+		w.measure(t.speed, now-g.half, n)
+	}
+	g.half, t.progress = now, now
+	if g.left == 0 {
+		if !g.opening {
+			w.adjust(now, now-g.at, float64(g.size)*w.Slowness(t.speed))
+		}
+		t.grants = t.grants[1:]
+	}
+	return true
+}
+
+// Done reports whether all of the transfer has arrived.
+func (t *Transfer) Done() bool { return t.left == 0 && len(t.grants) == 0 }
+
+// adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
+func (w *Window) adjust(now, took time.Duration, cost float64) {
+	w.RoundTrip(took)
+	w.latency += (took - w.latency) / 8
+	target := w.base + w.base/4 + queueTarget
+	miss := float64(target-took) / float64(max(target, took))
+	if miss < 0 || w.room(now) < int(w.size())/2+int(cost) { // it grows only while it is what holds transfers back
+		w.limit = min(max(w.size()+cost*miss/2, minLimit), maxLimit)
+	}
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A Chart is one entity's entries.
+type Chart struct {
+	// Entries is in history order. Body is nil where an entry is known to be missing.
+	Entries []event.Entry
+	// Fingerprint chains the heads of the entity's chains in term order, second stamps included.
+	Fingerprint event.Hash
+	// Doubtful is the positions that nothing names and that could be this entity's.
+	Doubtful event.Spans
+	Version  uint64
+}
+
+// Chart returns a function, safe on any goroutine, that reads a chart as it is now.
+// The extent is every position that is known to have been stamped.
+func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, error) {
+	v, c := l.View(), chart{number: math.MaxUint32}
+	if known := l.charts[entity]; known != nil {
+		c = *known
+	}
+	return func() (Chart, error) {
+		var entries []event.Entry
+		for _, s := range v.sheets {
+			var err error
+			if entries, err = v.files.chart(entries, s, entity, c.number); err != nil {
+				return Chart{}, err
+			}
+		}
+		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known)), Version: c.version}
+		chart.Entries = v.order.Arrange(entries)
+		return chart, nil
+	}
+}
+
+func fingerprint(entries []event.Entry) (sum event.Hash) {
+	var head event.Hash
+	var canonical []byte
+	for i := range entries {
+		canonical = entries[i].Append(canonical[:0])
+		head = event.Link(head, event.Digest(canonical))
+		if i+1 == len(entries) || entries[i+1].Position.Term != entries[i].Position.Term {
+			sum, head = event.Link(sum, head), event.Hash{}
+		}
+	}
+	return sum
+}
+
+// doubtful narrows down the unnamed positions by the entries' counts: where an entry's count follows on from the
+// last one's, nothing of the entity lies between them.
+func doubtful(entries []event.Entry, entity event.Entity, unnamed event.Spans) event.Spans {
+	if len(unnamed) == 0 {
+		return nil
+	}
+	var cleared event.Spans
+	var last event.Position
+	var lastCount uint32
+	for i := range entries {
+		e := &entries[i]
+		if e.Position.Term != last.Term {
+			last, lastCount = event.Position{Term: e.Position.Term, Seq: 1}, 0
+		}
+		count := e.Counts[slices.Index(e.Entities, entity)]
+		if count == lastCount+1 {
+			cleared = cleared.Extend(event.Span{Term: last.Term, From: last.Seq, To: e.Position.Seq})
+		}
+		last, lastCount = e.Position, count
+	}
+	return unnamed.Minus(cleared)
+}

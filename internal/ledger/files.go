@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
+)
+
+// ErrStale means that a view can no longer be read. A new one can.
+var ErrStale = errors.New("the history changed while it was being read")
+
+const (
+	fileFormat = 1
+	sumSize    = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// files reads and writes sheets. Its methods are safe on any goroutine.
+type files struct {
+	shelf   store.Shelf
+	stock   *stock.Stock
+	buffers sync.Pool
+
+	mutex   sync.Mutex
+	damaged []event.Span
+}
+
+type buffers struct {
+	layout layout
+	file   []byte
+}
+
+// nameOf names a sheet after its format and its items, so a file is found again only while it matches them.
+func nameOf(page event.Span, items []stock.Item) string {
+	h := sha256.New()
+	for _, it := range items {
+		h.Write([]byte(it.Key))
+	}
+	return fmt.Sprintf("%016x-%08x-%x.sheet%d", uint64(page.Term), page.From, h.Sum(nil)[:12], fileFormat)
+}
+
+func appendSum(b []byte, from int) []byte {
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[from:], castagnoli))
+}
+
+func checkSum(b []byte) ([]byte, error) {
+	n := len(b) - sumSize
+	if n <= 0 || crc32.Checksum(b[:n], castagnoli) != binary.BigEndian.Uint32(b[n:]) {
+		return nil, store.ErrDamaged
+	}
+	return b[:n], nil
+}
+
+// write lays out a file as groups, summary and the summary's length. If the disk refuses it, the sheet stays in memory.
+func (f *files) write(page event.Span, items []stock.Item, entries []*event.Entry, sliceSeal uint64, lacking []byte) *draft {
+	b, _ := f.buffers.Get().(*buffers)
+	if b == nil {
+		b = &buffers{}
+	}
+	defer f.buffers.Put(b)
+	y, file := &b.layout, b.file[:0]
+	y.reset()
+	y.SliceSeal, y.Lacking = sliceSeal, lacking
+	for _, e := range entries {
+		y.add(e)
+	}
+	for _, members := range y.members {
+		start := len(file)
+		for _, m := range members {
+			file = append(file, y.canonical[m[0]:m[1]]...)
+		}
+		file = appendSum(file, start)
+		y.Ends = append(y.Ends, uint32(len(file)))
+	}
+	start := len(file)
+	file = appendSum(append(file, pack.Encode(&y.summary)...), start)
+	b.file = binary.BigEndian.AppendUint32(file, uint32(len(file)-start))
+	d := y.draft(page, nameOf(page, items), items)
+	if f.shelf.Put(d.sheet.name, b.file) != nil {
+		d.sheet.name, d.sheet.entries = "", copies(entries)
+	}
+	return d
+}
+
+// reopen reads the summary of the sheet that was made from exactly these items.
+func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int) (*draft, error) {
+	name := nameOf(page, items)
+	end := sizes[name] - 4
+	if end < 0 {
+		return nil, store.ErrMissing
+	}
+	length, err := f.shelf.Read(name, end, 4)
+	if err != nil || int(binary.BigEndian.Uint32(length)) > end {
+		return nil, store.ErrDamaged
+	}
+	n := int(binary.BigEndian.Uint32(length))
+	data, err := f.read(name, end-n, n)
+	var s summary
+	if err == nil {
+		err = pack.Decode(data, &s)
+	}
+	// A sheet that knows more than its items can prove was made before one of them was lost.
+	if err != nil || len(s.Known.Minus(stock.Sum(items).Index)) > 0 {
+		return nil, store.ErrDamaged
+	}
+	return s.draft(page, name, items), nil
+}
+
+func (f *files) read(name string, offset, n int) ([]byte, error) {
+	data, err := f.shelf.Read(name, offset, n)
+	if err != nil {
+		return nil, err
+	}
+	return checkSum(data)
+}
+
+// entries is every known entry of a sheet, in order. The caller must not change them.
+func (f *files) entries(s *sheet) ([]event.Entry, error) {
+	if s.name == "" {
+		return s.entries, nil
+	}
+	var size uint32
+	for _, g := range s.groups {
+		size = max(size, g.end)
+	}
+	file, err := f.shelf.Read(s.name, 0, int(size))
+	all := make([]event.Entry, 0, s.known.Len()+s.known.Len()/8)
+	for _, g := range s.groups {
+		var data []byte
+		if err == nil {
+			data, err = checkSum(file[g.offset:g.end])
+		}
+		if err == nil {
+			all, err = event.ReadEntries(all, data)
+		}
+	}
+	if err != nil {
+		return f.recompute(s)
+	}
+	m := newMerger(s.page)
+	m.add(all)
+	return m.copies(), nil
+}
+
+// chart appends one entity's entries of a sheet.
+func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number uint32) ([]event.Entry, error) {
+	entries := s.entries
+	if s.name != "" {
+		g, ok := s.groupOf(number)
+		if !ok {
+			return to, nil
+		}
+		data, err := f.read(s.name, int(g.offset), int(g.end-g.offset))
+		if err == nil {
+			return event.ReadEntries(to, data)
+		}
+		if entries, err = f.recompute(s); err != nil {
+			return nil, err
+		}
+	}
+	for i := range entries {
+		if slices.Contains(entries[i].Entities, entity) {
+			to = append(to, entries[i])
+		}
+	}
+	return to, nil
+}
+
+// recompute answers from the runs when a sheet's file fails, and has the file written again.
+func (f *files) recompute(s *sheet) ([]event.Entry, error) {
+	f.mutex.Lock()
+	if !slices.Contains(f.damaged, s.page) {
+		f.damaged = append(f.damaged, s.page)
+	}
+	f.mutex.Unlock()
+	m := newMerger(s.page)
+	if m.addItems(f.stock, s.items); !m.covers(s) {
+		return nil, ErrStale
+	}
+	return m.copies(), nil
+}
+
+func (f *files) takeDamaged() []event.Span {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	pages := f.damaged
+	f.damaged = nil
+	return pages
+}

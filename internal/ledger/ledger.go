@@ -1,0 +1,203 @@
+// Package ledger is what a server's runs add up to: which entries are known and held, in what order, and where to
+// find them by entity. All of it can be recomputed from the runs. It knows nothing of sync or of medicine.
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/order"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
+)
+
+// A Job is work that may run on any goroutine. What it returns must be called back on the ledger's.
+type Job = func() (finish func())
+
+// A replaced sheet's file stays this long, for the readers that still have it in view.
+const retireAfter = 2 * time.Minute
+
+// A Ledger has one sheet for each page that any run touches.
+type Ledger struct {
+	stock  *stock.Stock
+	files  *files
+	sheets map[event.Span]*sheet
+	sorted []*sheet // cached
+	known  event.Spans
+	stamps *order.Index
+	charts map[event.Entity]*chart
+	open   *openTerm
+
+	backlog map[event.Span]*work
+	queue   []event.Span // pages with work that has not started
+	running int
+	retired []retiredFile
+	now     time.Duration
+	version uint64
+	faults  []Fault
+}
+
+type chart struct {
+	number  uint32
+	version uint64
+}
+
+type retiredFile struct {
+	name string
+	at   time.Duration
+}
+
+// Open reads the summaries of the sheets that still match the stock, and queues every other page to be absorbed.
+func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
+	l := &Ledger{
+		stock: st, files: &files{shelf: shelf, stock: st}, stamps: order.NewIndex(),
+		sheets: map[event.Span]*sheet{}, charts: map[event.Entity]*chart{}, backlog: map[event.Span]*work{},
+	}
+	unused := shelf.List()
+	for _, page := range st.Pages() {
+		items := slices.Clone(st.InPage(page))
+		if d, err := l.files.reopen(page, items, unused); err == nil {
+			delete(unused, d.sheet.name)
+			l.install(d)
+			continue
+		}
+		for _, it := range items {
+			l.Absorb(it)
+		}
+	}
+	for name := range unused {
+		shelf.Delete(name)
+	}
+	return l
+}
+
+// install puts a finished sheet in place of the page's last one.
+func (l *Ledger) install(d *draft) {
+	s := d.sheet
+	l.version++
+	for i, entity := range d.Entities {
+		s.groups[i].chart = l.touch(entity)
+	}
+	slices.SortFunc(s.groups, func(a, b group) int { return int(a.chart) - int(b.chart) })
+	d.eachStamp(l.stamps)
+	if old := l.sheets[s.page]; old != nil && old.name != "" && old.name != s.name {
+		l.retired = append(l.retired, retiredFile{old.name, l.now})
+	}
+	l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == s.name })
+	l.sheets[s.page], l.sorted = s, nil
+	l.known = l.known.Union(s.known)
+}
+
+// touch gives an entity's chart a new version, and returns its number.
+func (l *Ledger) touch(entity event.Entity) uint32 {
+	c := l.charts[entity]
+	if c == nil {
+		c = &chart{number: uint32(len(l.charts))}
+		l.charts[entity] = c
+	}
+	c.version = l.version
+	return c.number
+}
+
+// Tick deletes retired files, and has sheets that a reader found damaged made again.
+func (l *Ledger) Tick(now time.Duration) {
+	for l.now = now; len(l.retired) > 0 && now-l.retired[0].at > retireAfter; l.retired = l.retired[1:] {
+		l.files.shelf.Delete(l.retired[0].name)
+	}
+	for _, page := range l.files.takeDamaged() {
+		l.schedule(page)
+	}
+}
+
+func (l *Ledger) inOrder() []*sheet {
+	if l.sorted == nil {
+		l.sorted = slices.SortedFunc(maps.Values(l.sheets), func(a, b *sheet) int { return event.CompareSpans(a.page, b.page) })
+	}
+	return l.sorted
+}
+
+// Version changes whenever anything in the ledger does.
+func (l *Ledger) Version() uint64 { return l.version }
+
+// Known is the positions whose entries are named.
+func (l *Ledger) Known() event.Spans { return l.known }
+
+// Page is how much of one page the ledger has.
+func (l *Ledger) Page(bounds event.Span) Page {
+	if s := l.sheets[bounds]; s != nil {
+		return s.describe()
+	}
+	return Page{Bounds: bounds}
+}
+
+// HeldIn is the positions of one page whose bodies are held.
+func (l *Ledger) HeldIn(page event.Span) event.Spans {
+	if s := l.sheets[page]; s != nil {
+		return s.held
+	}
+	return nil
+}
+
+// Held is those of the given positions whose bodies are held.
+func (l *Ledger) Held(set event.Spans) (held event.Spans) {
+	for piece := range set.ByPage() {
+		for _, s := range l.HeldIn(piece.Page()).Within(piece) {
+			held = held.Extend(s)
+		}
+	}
+	return held
+}
+
+// Holds reports whether the body at a position is held.
+func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(at) }
+
+// Lacking is, for the seal of the last slice absorbed in a page, the chains that miss a body.
+func (l *Ledger) Lacking(page event.Span) (seal uint64, chains []byte) {
+	if s := l.sheets[page]; s != nil {
+		return s.sliceSeal, s.lacking
+	}
+	return 0, nil
+}
+
+// Stamps is every position of an event, the earliest first.
+func (l *Ledger) Stamps(id event.ID) []event.Position { return l.stamps.Stamps(id) }
+
+// HasBoot reports whether any event of an id's boot is stamped.
+func (l *Ledger) HasBoot(id event.ID) bool { return l.stamps.HasBoot(id) }
+
+// StampedTwice is the events with more than one position, in no order.
+func (l *Ledger) StampedTwice() []event.ID { return l.stamps.Twice() }
+
+// Entities is every entity with a chart, and a version that changes when the chart's entries do.
+func (l *Ledger) Entities() map[event.Entity]uint64 {
+	versions := make(map[event.Entity]uint64, len(l.charts))
+	for entity, c := range l.charts {
+		versions[entity] = c.version
+	}
+	return versions
+}
+
+// Reader returns a function, safe on any goroutine, that gives the known entries of a span within one page as they
+// are now. If quick is set, they are in memory. The caller must not change them.
+func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), quick bool) {
+	s := l.sheets[span.Page()]
+	if s == nil {
+		return func() ([]event.Entry, error) { return nil, nil }, true
+	}
+	frozen := *s
+	return func() ([]event.Entry, error) {
+		entries, err := l.files.entries(&frozen)
+		return Between(entries, span), err
+	}, s.name == ""
+}
+
+// Between is those of one page's entries, which are in order, that lie in a span.
+func Between(entries []event.Entry, span event.Span) []event.Entry {
+	search := func(seq uint32) int {
+		i, _ := slices.BinarySearchFunc(entries, seq, func(e event.Entry, seq uint32) int { return int(e.Position.Seq) - int(seq) })
+		return i
+	}
+	return entries[search(span.From):search(span.To+1)]
+}

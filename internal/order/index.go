@@ -1,0 +1,144 @@
+// Package order turns stamps into history. Each event counts once, at its earliest stamp, and never after
+// a later event of the same phone. The result depends only on the set of stamps.
+package order
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+const chunkSize = 32
+
+// A chunk is the earliest stamps of consecutive counters. The zero position stands for none.
+type chunk [chunkSize]event.Position
+
+type boot struct {
+	id      event.ID // with no counter
+	after   event.ID
+	chunks  map[uint32]*chunk
+	highest uint32
+	latest  event.Position
+}
+
+// An Index knows every stamp of every event.
+type Index struct {
+	boots   map[event.ID]*boot
+	byPhone map[event.PhoneID][]*boot
+	later   map[event.ID][]event.Position // second stamps
+	moves   map[event.PhoneID]map[event.Position]Place
+	dirty   map[event.PhoneID]bool // their moves must be worked out again
+	frozen  *Order
+	recent  *boot
+}
+
+// NewIndex makes an empty index.
+func NewIndex() *Index {
+	return &Index{
+		boots: map[event.ID]*boot{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
+		moves: map[event.PhoneID]map[event.Position]Place{}, dirty: map[event.PhoneID]bool{},
+	}
+}
+
+func bootOf(id event.ID) event.ID { return event.ID{Phone: id.Phone, Boot: id.Boot} }
+
+func (x *Index) boot(id event.ID) *boot {
+	if id = bootOf(id); x.recent == nil || x.recent.id != id {
+		if x.recent = x.boots[id]; x.recent == nil {
+			x.recent = &boot{id: id, chunks: map[uint32]*chunk{}}
+			x.boots[id], x.byPhone[id.Phone] = x.recent, append(x.byPhone[id.Phone], x.recent)
+		}
+	}
+	return x.recent
+}
+
+// Add notes a stamp, in any order and any number of times.
+func (x *Index) Add(id event.ID, at event.Position) {
+	b := x.boot(id)
+	c := b.chunks[id.Counter/chunkSize]
+	if c == nil {
+		c = &chunk{}
+		b.chunks[id.Counter/chunkSize] = c
+	}
+	first := &c[id.Counter%chunkSize]
+	switch {
+	case *first == at:
+		return
+	case first.Seq == 0:
+		*first = at
+	case slices.Contains(x.later[id], at):
+		return
+	case at.Before(*first):
+		x.later[id], *first, x.frozen = append(x.later[id], *first), at, nil
+	default:
+		x.later[id], x.frozen = append(x.later[id], at), nil
+	}
+	if id.Counter <= b.highest || at.Before(b.latest) || len(x.byPhone[id.Phone]) > 1 {
+		x.touch(id.Phone)
+	}
+	if b.highest = max(b.highest, id.Counter); b.latest.Before(at) {
+		b.latest = at
+	}
+}
+
+// Link notes that the boot of an event began after another event of the same phone.
+func (x *Index) Link(id, after event.ID) {
+	if b := x.boot(id); after.Counter != 0 && after.Phone == id.Phone && b.after != after {
+		b.after = after
+		x.touch(id.Phone)
+	}
+}
+
+func (x *Index) touch(phone event.PhoneID) {
+	if phone != 0 && !x.dirty[phone] { // writes that no phone made have no order among themselves
+		x.dirty[phone] = true
+	}
+}
+
+// First is an event's earliest stamp.
+func (x *Index) First(id event.ID) (at event.Position, ok bool) {
+	if b := x.boots[bootOf(id)]; b != nil {
+		if c := b.chunks[id.Counter/chunkSize]; c != nil {
+			at = c[id.Counter%chunkSize]
+		}
+	}
+	return at, at.Seq != 0
+}
+
+// HasBoot reports whether any event of an id's boot is stamped.
+func (x *Index) HasBoot(id event.ID) bool { return x.boots[bootOf(id)] != nil }
+
+// Stamps is every stamp of an event, the earliest first.
+func (x *Index) Stamps(id event.ID) []event.Position {
+	first, ok := x.First(id)
+	if !ok {
+		return nil
+	}
+	return append([]event.Position{first}, slices.SortedFunc(slices.Values(x.later[id]), event.Position.Compare)...)
+}
+
+// Twice is the events that have more than one stamp, in no order.
+func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.later)) }
+
+// Order is the present exceptions to position order. Later changes to the index leave it alone.
+func (x *Index) Order() *Order {
+	for phone := range x.dirty {
+		if moves := movesOf(x.byPhone[phone]); !maps.Equal(moves, x.moves[phone]) {
+			x.moves[phone], x.frozen = moves, nil
+		}
+	}
+	clear(x.dirty)
+	if x.frozen == nil {
+		x.frozen = &Order{Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}}
+		for _, stamps := range x.later {
+			for _, at := range stamps {
+				x.frozen.Seconds[at] = true
+			}
+		}
+		for _, moves := range x.moves {
+			maps.Copy(x.frozen.Moves, moves)
+		}
+	}
+	return x.frozen
+}

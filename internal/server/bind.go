@@ -1,0 +1,83 @@
+package server
+
+import (
+	"slices"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+)
+
+// binding turns the small runs of finished pages into pages: compressed hard, once.
+type binding struct {
+	unbound []event.Span // pages to look at
+	inPress []event.Span
+}
+
+func isPage(it stock.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
+
+// loose is the stretches of a page that are held, and not as a page. A page that is full of holes has none:
+// its pieces stay with the phones that have them.
+func (s *Server) loose(page event.Span) event.Spans {
+	held := s.ledger.HeldIn(page)
+	if len(held) > fewSpans {
+		return nil
+	}
+	paged := stock.Sum(slices.DeleteFunc(slices.Clone(s.stock.InPage(page)), func(it stock.Item) bool { return !isPage(it) })).Whole
+	return slices.DeleteFunc(slices.Clone(held), paged.Covers)
+}
+
+// bindPages leaves other terms' pages until the rebuild is over, since more of them may be coming.
+func (s *Server) bindPages() {
+	if len(s.unbound) == 0 {
+		return
+	}
+	filling, _ := s.ledger.Filling()
+	working := s.working() || s.stillFilling()
+	s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool {
+		if working && page.Term != s.term || s.ledger.Absorbing(page) || slices.Contains(s.inPress, page) {
+			return false
+		}
+		if _, known := s.roster.ServerOf(page.Term); !known || page == filling {
+			return true
+		}
+		stretches := s.loose(page)
+		if len(stretches) > 0 && len(s.inPress) >= max(1, s.cfg.Workers-1) {
+			return false
+		}
+		if len(stretches) > 0 {
+			s.bind(page, stretches)
+		}
+		return true
+	})
+}
+
+// bind reads each new page back, and checks every chain, before it takes the place of the small runs.
+func (s *Server) bind(page event.Span, stretches event.Spans) {
+	read, _ := s.ledger.Reader(page)
+	signer := s.signer()
+	s.inPress = append(s.inPress, page)
+	s.later(func() func() {
+		entries, err := read()
+		var runs []run.Run
+		for i := 0; i < len(stretches) && err == nil; i++ {
+			for _, r := range signer.SealAll(ledger.Between(entries, stretches[i]), run.Page, codec.Best) {
+				if r = r.Only(run.Whole); err == nil {
+					runs, err = append(runs, r), r.CheckChains()
+				}
+			}
+		}
+		return func() {
+			s.inPress = slices.DeleteFunc(s.inPress, func(p event.Span) bool { return p == page })
+			if err != nil {
+				s.noteDamage(page, err)
+				return
+			}
+			for _, r := range runs {
+				_, _ = s.keep(r) // it has its index
+			}
+		}
+	})
+}

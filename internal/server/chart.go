@@ -1,0 +1,101 @@
+package server
+
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/wire"
+)
+
+const (
+	// A chart sent to a phone has its essential entries and this many of the newest others.
+	maxChartEntries = 2000
+	maxChartsQueued = 8
+)
+
+// A Chart is one entity's history, with its own standing.
+type Chart struct {
+	Entries     []event.Entry // in history order; Body is nil where an entry is known to be missing
+	Standing    Standing      // Missing counts this chart's holes alone
+	Fingerprint event.Hash
+	MayLack     bool // there are missing entries that nothing names, and some could be this entity's
+	Version     uint64
+	covered     event.Spans // it has every entry of the entity at these positions
+}
+
+// Chart returns a function, safe on any goroutine, that reads a chart as it is now.
+func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
+	site := s.standing()
+	read, extent, writtenOff := s.ledger.Chart(entity, s.extent), s.extent, s.roster.WrittenOff()
+	// While others' bodies are still coming, a chart that has all of its own is not held back.
+	settled := s.rollCalled && s.term != 0 && !s.outboxesComing()
+	return func() (Chart, error) {
+		held, err := read()
+		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful) > 0, Version: held.Version}
+		var holes []event.Span
+		for i := range held.Entries {
+			if e := &held.Entries[i]; e.Body == nil {
+				holes = append(holes, e.Position.Span())
+			}
+		}
+		chart.Standing.Missing = len(holes)
+		lacking := event.SpansOf(holes...).Union(held.Doubtful)
+		chart.covered = extent.Minus(lacking)
+		switch {
+		case site.State == Rebuilding && (!settled || len(lacking) > 0):
+		case len(lacking.Minus(writtenOff)) > 0:
+			chart.Standing.State = Gaps
+		case len(site.Unheard) > 0:
+			chart.Standing.State = CaughtUp
+		default:
+			chart.Standing.State = Whole
+		}
+		return chart, err
+	}
+}
+
+// Entities is every entity with a chart, and a version that changes when the chart's entries do.
+func (s *Server) Entities() map[event.Entity]uint64 {
+	versions := s.ledger.Entities()
+	for entity := range versions {
+		versions[entity] += uint64(s.epoch) << 48
+	}
+	return versions
+}
+
+// Version changes whenever any chart's entries do.
+func (s *Server) Version() uint64 { return s.ledger.Version() + uint64(s.epoch)<<48 }
+
+func (s *Server) onAskChart(c *session, m *wire.AskChart) {
+	if !c.fenced || len(c.lanes[express].parcels) > maxChartsQueued {
+		return
+	}
+	read, asOf := s.Chart(m.Entity), s.wall()
+	s.deliver(c, express, parcel{build: func() (wire.Message, error) {
+		chart, err := read()
+		entries, complete := abridge(chart.Entries)
+		out := &wire.Chart{Entity: m.Entity, Standing: string(chart.Standing.State), MayLack: chart.MayLack || !complete, AsOf: asOf}
+		if complete {
+			out.Seen = chart.covered
+		}
+		out.Pack(entries)
+		return out, err
+	}})
+}
+
+// abridge keeps a chart within what a phone is sent, dropping the oldest entries and the essential ones last.
+func abridge(all []event.Entry) (kept []event.Entry, complete bool) {
+	const perEntry = 1 << 10 // bytes allowed for an entry apart from its body and names
+	others, bytes := 0, 0
+	for _, e := range slices.Backward(all) {
+		size := perEntry + len(e.Body) + 2*event.MaxName*len(e.Entities)
+		if !e.Essential && (others >= maxChartEntries || bytes+size > wire.MaxChart/2) || bytes+size > wire.MaxChart {
+			continue
+		}
+		if kept, bytes = append(kept, e), bytes+size; !e.Essential {
+			others++
+		}
+	}
+	slices.Reverse(kept)
+	return kept, len(kept) == len(all)
+}

@@ -1,0 +1,178 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/custody"
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/wire"
+)
+
+const (
+	// New entries go to keepers in batches, which share a seal.
+	copyEvery = 200 * time.Millisecond
+	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
+	keeperPatience = 300 * time.Millisecond
+	// The same phones keep the tail for a while, so that their reports stay short.
+	keeperShift = 10 * time.Second
+)
+
+// copying gets each new entry on to enough phones.
+type copying struct {
+	unsafe     event.Spans // writes that somebody is waiting to hear are safe
+	unnamed    event.Spans // this server's entries whose index too few phones have
+	unmirrored event.Spans
+	backlog    event.Spans // stamped in a rebuild; its copies wait for the end
+	countDue   bool
+	copied     time.Duration
+}
+
+// kept is those of some positions that a phone can be relied on to keep.
+func (s *Server) kept(h *holder, of event.Spans) event.Spans {
+	if !h.keeps() {
+		return nil
+	}
+	if !s.cfg.NoCustody {
+		of = of.Intersect(h.duty).Minus(h.unconfirmed)
+	}
+	return of.Intersect(h.Holdings.Whole)
+}
+
+func namedOn(h *holder, of event.Spans) event.Spans {
+	if !h.keeps() {
+		return nil
+	}
+	return of.Intersect(h.Holdings.Index)
+}
+
+// countCopies tells authors which of their writes are safe.
+func (s *Server) countCopies() {
+	if !s.countDue {
+		return
+	}
+	s.countDue = false
+	named, kept := make(custody.Layers, max(1, min(event.SafeCopies, s.roster.Phones()))), make(custody.Layers, event.SafeCopies)
+	for _, h := range s.holders {
+		named.Add(namedOn(h, s.unnamed))
+		kept.Add(s.kept(h, s.unsafe))
+	}
+	s.unnamed = s.unnamed.Minus(named.Top())
+	safe := s.ledger.Held(kept.Top())
+	if len(safe) == 0 {
+		return
+	}
+	s.unsafe = s.unsafe.Minus(safe)
+	for _, h := range s.holders {
+		if c := h.session; c != nil && len(c.pending) > 0 {
+			if own := c.pending.Intersect(safe); len(own) > 0 {
+				c.pending = c.pending.Minus(own)
+				s.deliver(c, express, ready(&wire.Safe{Positions: own}))
+			}
+		}
+	}
+}
+
+func (s *Server) spreadCopies() {
+	made := sources{}
+	if s.unnamed.Len() > manyUnnamed {
+		s.spread(s.unnamed, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
+			s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(made, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
+		})
+	}
+	if s.now.Mono-s.copied < copyEvery || len(s.unsafe)+len(s.unmirrored) == 0 {
+		return
+	}
+	if s.copied = s.now.Mono; !s.working() {
+		s.backlog = nil
+	}
+	for _, c := range s.seated() {
+		if c.holder.mirror != nil && c.fenced && !c.stalled {
+			s.sendCopies(made, c, s.unmirrored.Minus(s.backlog), false)
+		}
+	}
+	s.unmirrored = nil
+	if want := s.ledger.Held(s.unsafe.Minus(s.backlog)); !s.cfg.NoCustody && len(want) > 0 {
+		s.spread(want, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
+			s.sendCopies(made, c, set, true)
+		})
+	}
+}
+
+// spread sends positions to keepers until enough have them, or have them on the way.
+func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
+	copies := make(custody.Layers, event.SafeCopies)
+	for _, h := range s.holders {
+		set := has(h, want)
+		if c := h.session; c != nil && len(*coming(c)) > 0 && h.keeps() && !s.late(c) {
+			set = set.Union(want.Intersect(*coming(c)))
+		}
+		copies.Add(set)
+	}
+	short := want.Minus(copies.Top())
+	for c := range s.keepers {
+		if len(short) == 0 {
+			return
+		}
+		if set := short.Minus(has(c.holder, short)).Minus(*coming(c)).Minus(c.released); len(set) > 0 {
+			send(c, set)
+			*coming(c) = coming(c).Union(set).Intersect(s.unsafe.Union(s.unnamed))
+			copies.Add(set)
+			short = want.Minus(copies.Top())
+		}
+	}
+}
+
+// late reports whether a session has been sent something and is slow to answer.
+func (s *Server) late(c *session) bool {
+	if l := &c.lanes[express]; c.stalled || l.busy || l.ready != nil || len(l.parcels) > 0 {
+		return c.stalled
+	}
+	owing := len(c.promised.Intersect(s.unsafe)) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
+	return owing && s.now.Mono-c.awaited > keeperPatience+4*s.air.Latency()
+}
+
+// keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
+func (s *Server) keepers(yield func(*session) bool) {
+	first := int(s.now.Mono/keeperShift) * event.SafeCopies
+	for _, wanted := range []func(*holder) bool{
+		func(h *holder) bool { return h.Measured && !h.Slow },
+		func(h *holder) bool { return !h.Measured },
+		func(h *holder) bool { return h.Slow },
+	} {
+		for i := range s.holders {
+			h := s.holders[(first+i)%len(s.holders)]
+			if c := h.session; c != nil && c.fenced && !c.declining && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
+func (s *Server) sendCopies(made sources, c *session, set event.Spans, keep bool) {
+	earlier := s.unnamedBefore(c, set).Minus(c.named)
+	if c.holder.mirror != nil {
+		earlier = nil
+	}
+	from := s.witnesses(made, earlier)
+	c.named = c.named.Union(earlier).Union(set).Intersect(s.unnamed)
+	for _, page := range set.Pages() {
+		part := set.Within(page)
+		for _, it := range s.stock.InPage(page) {
+			if it.Parts.Has(run.Whole|run.Paged) && 2*part.Within(it.Span).Len() > it.Span.Len() {
+				s.deliver(c, express, runsParcel(wire.Runs{Keep: keep}, append(slices.Clip(from), s.stored(it))...))
+				from, part = nil, part.Minus(event.Spans{it.Span})
+			}
+		}
+		limit := func(page event.Span) event.Spans { return s.ledger.HeldIn(page).Minus(s.backlog) }
+		for _, span := range pieces(part, limit) {
+			from = append(from, s.sealed(made, span, run.Whole))
+		}
+		if len(from) > 0 {
+			s.deliver(c, express, runsParcel(wire.Runs{Keep: keep}, from...))
+			from = nil
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"errors"
+
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+// The lanes down to each session. Each keeps its order.
+const (
+	express = iota // receipts, the copies that make writes safe, and the charts that staff have open
+	routine        // periodic copies, which wait for a rebuild to end
+	laneCount
+)
+
+// A message up to this size goes at once. A larger one is paced.
+const unpacedBytes = 12 << 10
+
+type delivering struct {
+	queued    [laneCount]queue
+	preparing [laneCount]int
+}
+
+type lane struct {
+	parcels []parcel
+	busy    bool
+	ready   []byte // built, and waiting for room in the window
+}
+
+// A parcel is a message that may take work to make.
+type parcel struct {
+	build func() (wire.Message, error) // safe on any goroutine
+	quick bool                         // it is cheap enough to build on the server's thread
+}
+
+func ready(m wire.Message) parcel {
+	return parcel{build: func() (wire.Message, error) { return m, nil }, quick: true}
+}
+
+// A damagedItem is the error of a parcel whose run could not be read.
+type damagedItem struct {
+	error
+	item stock.Item
+}
+
+func (s *Server) deliver(c *session, which int, p parcel) {
+	c.lanes[which].parcels = append(c.lanes[which].parcels, p)
+	s.queued[which].add(c)
+}
+
+// startParcels serves sessions in the order that they began to wait.
+func (s *Server) startParcels(which int) {
+	held := which == routine && s.working()
+	s.queued[which].serve(func(c *session) bool {
+		l := &c.lanes[which]
+		for !l.busy && (!held || c.holder.Wired) && s.startParcel(c, which) {
+		}
+		return !l.busy && l.ready == nil && len(l.parcels) == 0
+	})
+}
+
+// startParcel takes one step for a lane that is not busy, and reports whether it could.
+func (s *Server) startParcel(c *session, which int) bool {
+	l := &c.lanes[which]
+	room := which == express || s.windowOf(c.holder).HasRoom(s.now.Mono)
+	switch {
+	case l.ready != nil:
+		s.shareRoster(c)
+		if len(l.ready) <= unpacedBytes {
+			s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: l.ready})
+		} else if room {
+			t := s.startTransfer(c, len(l.ready))
+			t.lane, t.data, l.busy = l, l.ready, true
+			s.grant(false, func(u *transfer) bool { return u == t })
+		} else {
+			return false
+		}
+		l.ready, c.awaited = nil, s.now.Mono
+	case len(l.parcels) == 0:
+		return false
+	case l.parcels[0].quick:
+		data, err := l.parcels[0].encode()
+		l.parcels = l.parcels[1:]
+		s.built(c, l, data, err)
+	case room && s.preparing[which] < s.cfg.Workers:
+		s.prepare(c, which)
+	default:
+		return false
+	}
+	return !c.closed
+}
+
+func (p parcel) encode() ([]byte, error) {
+	m, err := p.build()
+	if err != nil {
+		return nil, err
+	}
+	return wire.Encode(m), nil
+}
+
+func (s *Server) prepare(c *session, which int) {
+	l, term := &c.lanes[which], s.term
+	p := l.parcels[0]
+	l.parcels, l.busy = l.parcels[1:], true
+	s.preparing[which]++
+	s.later(func() func() {
+		data, err := p.encode()
+		return func() {
+			if s.preparing[which]--; !c.closed && s.term == term {
+				l.busy = false
+				s.built(c, l, data, err)
+			}
+		}
+	})
+}
+
+// built ends the connection if a parcel could not be made, since what follows it may depend on it.
+func (s *Server) built(c *session, l *lane, data []byte, err error) {
+	if l.ready = data; err != nil {
+		s.drop(c)
+	}
+	if damaged, ok := errors.AsType[damagedItem](err); ok {
+		s.discard(damaged.item, damaged.error)
+	}
+}

@@ -1,0 +1,191 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/flow"
+	"lifeboat/internal/planner"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+const (
+	surveyEvery = 50 * time.Millisecond
+	// Writes that may have reached the last server wait this long at most for its tail, so that few are stamped twice.
+	tailPatience = 3 * time.Second
+	// A set in more pieces than this is handled by its hull, or not at all.
+	fewSpans = 16
+)
+
+type fetching struct {
+	extent       event.Spans // every position that is known to have been stamped
+	surveyDue    bool
+	surveyed     time.Duration
+	outboxes     queue
+	transfers    []*transfer
+	lastTransfer uint32
+	sliceFailed  bool
+}
+
+// extend notes positions that exist. Positions are dense, so all earlier ones in their terms do too.
+func (s *Server) extend(claimed event.Spans) {
+	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool {
+		_, opened := s.roster.ServerOf(span.Term)
+		return span.Term == s.term || !opened && !s.stock.Holdings().Index.Overlaps(span)
+	})
+	s.extent = s.extent.Union(claimed.Minus(s.void))
+}
+
+func (s *Server) survey() {
+	if !s.surveyDue || s.planner.Busy() && s.now.Mono-s.surveyed < surveyEvery {
+		return
+	}
+	var ready []*planner.Holder
+	for _, h := range s.holders {
+		if h.Ready {
+			ready = append(ready, &h.Holder)
+		}
+	}
+	s.planner.Survey(s.extent, ready)
+	s.surveyDue, s.surveyed = false, s.now.Mono
+}
+
+// working reports whether anything that is within reach has still to be fetched or taken in.
+func (s *Server) working() bool {
+	s.survey()
+	return s.term == 0 || s.planner.Busy() || s.ledger.Behind() || s.outboxesComing()
+}
+
+func (s *Server) outboxesComing() bool {
+	return slices.ContainsFunc(s.outboxes, func(c *session) bool { return c.backlog > 0 && !c.holder.heard && !c.stalled })
+}
+
+// library is the server as the planner sees it.
+type library struct{ s *Server }
+
+func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Absorbing(page) }
+
+func (l library) Has(page event.Span, level run.Parts) event.Spans {
+	p := l.s.ledger.Page(page)
+	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
+	stamped := l.s.extent.Within(page)
+	need := stamped.Minus(has)
+	if len(need) > 0 && (len(need) > fewSpans || l.Absorbing(page)) {
+		if len(need) > fewSpans {
+			need = stamped.Within(need.Hull())
+		}
+		need = need.Minus(planner.AtLevel(stock.Sum(l.s.stock.InPage(page)), level))
+	}
+	return event.Spans{page}.Minus(need)
+}
+
+// startUpload asks for one more thing, if there is room: the tail, then outboxes, then the rest of history.
+func (s *Server) startUpload() bool {
+	room := s.air.HasRoom(s.now.Mono)
+	if room && !s.planner.TailBusy() && s.askOutbox() {
+		return true
+	}
+	piece, ok := s.planner.Next(s.lastTerm != 0, room, s.wired.HasRoom(s.now.Mono))
+	if !ok {
+		return room && s.askOutbox()
+	}
+	h := s.holders[slices.IndexFunc(s.holders, func(h *holder) bool { return &h.Holder == piece.Holder })]
+	t := s.startTransfer(h.session, flow.Unknown)
+	t.piece = piece
+	ask := &wire.Ask{Grant: s.firstGrant(t), Spans: piece.Spans, Level: piece.Level}
+	page := piece.Spans[0].Page()
+	for _, it := range s.stock.InPage(page) {
+		if it.Parts.Has(run.Paged) && piece.Spans.Overlaps(it.Span) && !it.Parts.Has(run.Whole) && (ask.Seal == 0 || it.Seal == ask.Seal) {
+			ask.Seal, ask.Have = it.Seal, ask.Have|it.Parts
+		}
+	}
+	if seal, lacking := s.ledger.Lacking(page); piece.Level == run.Sliced && seal == ask.Seal {
+		ask.Lacking = lacking
+	}
+	s.sendNow(h.session, ask)
+	return true
+}
+
+func (s *Server) firstGrant(t *transfer) wire.Grant {
+	return wire.Grant{Transfer: t.id, Bytes: t.window.Grant(s.now.Mono, t.flow, true)}
+}
+
+func (s *Server) wantOutbox(c *session) {
+	if c.fenced || c.holder.Revoked {
+		c.waiting = true
+		s.outboxes.add(c)
+	}
+}
+
+// askOutbox asks the phone with the least to send, since its staff's next writes wait behind it.
+func (s *Server) askOutbox() bool {
+	s.outboxes.serve(func(c *session) bool { return !c.waiting && !c.sending })
+	var next *session
+	for _, c := range s.outboxes {
+		if c.sending || c.stalled || c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing() {
+			continue
+		}
+		if next == nil || c.backlog < next.backlog {
+			next = c
+		}
+	}
+	if next == nil {
+		return false
+	}
+	next.waiting, next.sending = false, true
+	t := s.startTransfer(next, flow.Unknown)
+	s.sendNow(next, &wire.AskOutbox{Grant: s.firstGrant(t), Held: s.ledger.Held(next.pending)})
+	return true
+}
+
+func (s *Server) tailComing() bool {
+	return s.planner.TailBusy() || slices.ContainsFunc(s.extent, func(term event.Span) bool {
+		return term.Term != s.term && s.ledger.Absorbing(term.Last().Page())
+	})
+}
+
+// takeRuns keeps what checks against a seal, and drops the rest.
+func (s *Server) takeRuns(piece planner.Piece, m *wire.Runs) planner.Outcome {
+	outcome := planner.Useless
+	if m == nil {
+		return outcome
+	}
+	for _, r := range m.Runs {
+		if !piece.Spans.Overlaps(r.Seal.Span()) || s.void.Overlaps(r.Seal.Span()) || r.Verify(s.roster) != nil {
+			continue
+		}
+		if added, err := s.keep(r); added || err == nil && piece.Level == run.Sliced {
+			outcome = planner.Delivered
+		}
+	}
+	return outcome
+}
+
+// keep stores a verified run, and has the ledger absorb it.
+func (s *Server) keep(r run.Run) (added bool, err error) {
+	it, added, err := s.stock.Add(r)
+	if err != nil {
+		return false, err
+	}
+	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(it.Span.Page()).Covers(it.Span) {
+		s.ledger.Absorb(it)
+	}
+	s.reached(it.Time)
+	if span := (event.Spans{it.Span}); !s.extent.Covers(it.Span) {
+		s.extend(span)
+		s.surveyDue = true
+	}
+	if page := it.Span.Page(); !slices.Contains(s.unbound, page) {
+		s.unbound = append(s.unbound, page)
+	}
+	return added, nil
+}
+
+// absorbed follows each of the ledger's jobs.
+func (s *Server) absorbed() {
+	s.planner.Wake()
+	s.fillsDue, s.countDue = true, true
+}

@@ -1,0 +1,169 @@
+package server
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+// filling puts bodies back where an index names them, from a resend or a second stamp.
+type filling struct {
+	fills    map[event.Position]fillOffer
+	fillsDue bool // second stamps must be looked over
+	fillBusy bool
+	refuted  map[event.Position]bool
+}
+
+type fillOffer struct {
+	from *session // nil unless a phone sent it again
+	copy func() (event.Event, error)
+}
+
+func (s *Server) offerFill(at event.Position, from *session, copy func() (event.Event, error)) {
+	if s.fills == nil {
+		s.fills = map[event.Position]fillOffer{}
+	}
+	s.fills[at] = fillOffer{from: from, copy: copy}
+}
+
+func (s *Server) stillFilling() bool { return s.fillsDue || s.fillBusy || len(s.fills) > 0 }
+
+// fill works on one page at a time.
+func (s *Server) fill() {
+	if s.fillBusy {
+		return
+	}
+	if s.fillsDue && len(s.fills) == 0 && !s.planner.Busy() && !s.ledger.Behind() {
+		s.fillsDue = false
+		s.offerSecondStamps()
+	}
+	maps.DeleteFunc(s.fills, func(at event.Position, _ fillOffer) bool { return s.ledger.Holds(at) })
+	var page event.Span
+	for at := range s.fills {
+		if !s.ledger.Absorbing(at.Page()) && event.CompareSpans(at.Page(), page) > 0 {
+			page = at.Page()
+		}
+	}
+	if page.Valid() {
+		s.fillPage(page)
+	}
+}
+
+func (s *Server) offerSecondStamps() {
+	readers := map[event.Span]func() ([]event.Entry, error){}
+	for _, id := range s.ledger.StampedTwice() {
+		stamps := s.ledger.Stamps(id)
+		i := slices.IndexFunc(stamps, s.ledger.Holds)
+		for _, hole := range stamps {
+			if i < 0 || s.ledger.Holds(hole) || s.refuted[hole] {
+				continue
+			}
+			page := stamps[i].Page()
+			if readers[page] == nil {
+				read, _ := s.ledger.Reader(page)
+				readers[page] = sync.OnceValues(read)
+			}
+			read := readers[page]
+			s.offerFill(hole, nil, func() (event.Event, error) {
+				entries, err := read()
+				if err != nil {
+					return event.Event{}, err
+				}
+				return ledger.Between(entries, stamps[i].Span())[0].Event, nil
+			})
+		}
+	}
+}
+
+func (s *Server) fillPage(page event.Span) {
+	offers := map[event.Position]fillOffer{}
+	for at, offer := range s.fills {
+		if at.Page() == page {
+			offers[at] = offer
+		}
+	}
+	read, _ := s.ledger.Reader(page)
+	witnesses := slices.DeleteFunc(slices.Clone(s.stock.InPage(page)), func(it stock.Item) bool { return !it.Parts.Has(run.Authors) })
+	signer, st := s.signer(), s.stock
+	s.fillBusy = true
+	s.later(func() func() {
+		entries, err := read()
+		var runs []run.Run
+		var wrong []event.Entry
+		if err == nil {
+			entries = slices.Clone(entries)
+			var filled event.Spans
+			filled, wrong = applyFills(entries, offers, witnesses, st)
+			for _, span := range filled {
+				runs = append(runs, signer.SealAll(ledger.Between(entries, span), run.Whole, codec.Quick)...)
+			}
+		}
+		return func() { s.filled(offers, runs, wrong, err) }
+	})
+}
+
+// applyFills gives entries the offered bodies. It refuses a copy that differs from the index, and an author's batch
+// that differs from its sealed head.
+func applyFills(entries []event.Entry, offers map[event.Position]fillOffer, witnesses []stock.Item, st *stock.Stock) (filled event.Spans, wrong []event.Entry) {
+	refuted := map[event.Position]bool{}
+	for i := range entries {
+		e := &entries[i]
+		if offer, ok := offers[e.Position]; ok && e.Body == nil {
+			if copied, err := offer.copy(); err == nil {
+				e.Body, refuted[e.Position] = copied.Body, !sameHeader(e.Event, copied)
+			}
+		}
+	}
+	for _, it := range witnesses {
+		if r, err := st.Read(it); err == nil && len(ledger.Between(entries, it.Span)) == it.Span.Len() {
+			for _, at := range r.Refutes(ledger.Between(entries, it.Span)) {
+				refuted[at] = true
+			}
+		}
+	}
+	for _, e := range entries {
+		if _, offered := offers[e.Position]; offered && refuted[e.Position] {
+			wrong = append(wrong, e)
+		} else if offered && e.Body != nil {
+			filled = filled.Extend(e.Position.Span())
+		}
+	}
+	return filled, wrong
+}
+
+func sameHeader(named, copied event.Event) bool {
+	if named.Body, copied.Body = nil, nil; named.ID.Phone == 0 {
+		copied.Time = named.Time // such a write is timed by whichever server took it
+	}
+	return bytes.Equal(named.Append(nil), copied.Append(nil))
+}
+
+func (s *Server) filled(offers map[event.Position]fillOffer, runs []run.Run, wrong []event.Entry, err error) {
+	if s.fillBusy = false; err != nil {
+		return
+	}
+	for _, r := range runs {
+		_, _ = s.keep(r) // it has its index
+	}
+	for _, e := range wrong {
+		if s.refuted == nil {
+			s.refuted = map[event.Position]bool{}
+		}
+		s.refuted[e.Position] = true
+		if c := offers[e.Position].from; c != nil && c.fenced {
+			c.owed = c.owed.Minus(event.Spans{e.Position.Span()})
+			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: "it differs from the event that was stamped under its id"})
+		}
+	}
+	for at := range offers {
+		delete(s.fills, at)
+	}
+}

@@ -1,0 +1,170 @@
+package server
+
+import (
+	"errors"
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/flow"
+	"lifeboat/internal/planner"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
+)
+
+// maxClaimedPages bounds the work that one report can cause.
+const maxClaimedPages = 1 << 17
+
+// A holder is what is known of one line of the roster, or one mirror. It outlives connections.
+type holder struct {
+	roster.Member
+	planner.Holder
+	mirror      *trust.Key
+	session     *session
+	conn        Conn // its latest
+	boots       []uint64
+	speed       flow.Speed
+	duty        event.Spans
+	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
+	contact     int64       // Unix milliseconds
+	// counted is set once it has reported under this server's fence, after which no other server can release it.
+	counted bool
+	heard   bool            // and has handed over the outbox that it had then
+	given   map[string]bool // the items of partial pages that a mirror has been sent
+}
+
+// expected reports whether the roll call waits for a line.
+func expected(m roster.Member) bool { return !m.Revoked && !m.WrittenOff }
+
+// keeps reports whether a holder's copies count. A clone's do not, since copies count per enrolment.
+func (h *holder) keeps() bool {
+	return h.counted && h.mirror == nil && h.Line == h.Phone && expected(h.Member)
+}
+
+func (s *Server) holderOf(m roster.Member) *holder {
+	if s.byLine[m.Line] == nil {
+		s.byLine[m.Line] = &holder{Member: m}
+		s.holders = append(s.holders, s.byLine[m.Line])
+	}
+	return s.byLine[m.Line]
+}
+
+func (s *Server) mirrorOf(p *wire.Proof) *holder {
+	boot := p.Boots[len(p.Boots)-1]
+	s.holders = slices.DeleteFunc(s.holders, func(h *holder) bool { return h.mirror != nil && h.session == nil })
+	h := &holder{mirror: &p.Mirror.Key, boots: []uint64{boot}, given: map[string]bool{}}
+	h.Wired = true
+	s.holders = append(s.holders, h)
+	return h
+}
+
+// phonesOnline yields the sessions of phones that have reported in the open term and are answering.
+func (s *Server) phonesOnline(yield func(*session) bool) {
+	for _, h := range s.holders {
+		if c := h.session; c != nil && c.fenced && !c.stalled && h.mirror == nil && !yield(c) {
+			return
+		}
+	}
+}
+
+func (s *Server) online() (n int) {
+	for range s.phonesOnline {
+		n++
+	}
+	return n
+}
+
+func (s *Server) setReady(h *holder, ready bool) {
+	if h.Ready != ready {
+		h.Ready, s.surveyDue = ready, s.surveyDue || ready || s.planner.Busy()
+	}
+}
+
+func (s *Server) setStalled(c *session, stalled bool) {
+	c.stalled = stalled
+	s.setReady(c.holder, c.reported && !stalled)
+}
+
+func (s *Server) onReport(c *session, m *wire.Report) error {
+	h := c.holder
+	if m.Stock == nil && !c.reported {
+		return errors.New("a first report with no stock")
+	}
+	if m.Sync != nil {
+		c.released = nil
+	}
+	if m.Stock != nil {
+		claimed := m.Stock.Holdings.Index.Union(m.Stamped)
+		if !s.plausible(claimed) {
+			return errors.New("an impossible report")
+		}
+		h.Holdings, h.duty, c.declining = m.Stock.Holdings, m.Stock.Duty.Minus(c.released), false
+		h.unconfirmed = nil
+		s.extend(claimed)
+		s.surveyDue, s.countDue = true, true
+	}
+	c.reported = true
+	s.setReady(h, true)
+	if h.Revoked && m.Local+len(m.Stamped) > 0 && !c.sending {
+		s.wantOutbox(c)
+	}
+	if m.Term == 0 || m.Term != s.term || h.Revoked {
+		return nil
+	}
+	if !c.fenced {
+		s.onFenced(c, m)
+	}
+	if m.Sync != nil {
+		c.appetite = m.Sync
+		s.syncers.add(c)
+	}
+	return nil
+}
+
+func (s *Server) plausible(claimed event.Spans) bool {
+	pages := 0
+	for _, span := range claimed.FromStart() {
+		pages += span.Len()/span.Page().Len() + 1
+	}
+	return pages <= maxClaimedPages
+}
+
+// onFenced takes a session's first report in the open term.
+func (s *Server) onFenced(c *session, m *wire.Report) {
+	h := c.holder
+	c.fenced, h.counted, c.rosterHeld = true, true, c.rosterHeld.Union(event.Spans{{Term: s.term, From: 1, To: 1}})
+	if s.plausible(m.Stamped) {
+		c.pending = m.Stamped
+	}
+	s.extend(c.pending)
+	s.unsafe, s.countDue = s.unsafe.Union(c.pending), true
+	unheld := c.pending.Len() - s.ledger.Held(c.pending).Len()
+	if c.backlog, c.resent, c.declared = max(m.Local, 0)+unheld, m.Resent || unheld > 0, s.now.Mono; c.backlog > 0 {
+		s.wantOutbox(c)
+	} else {
+		h.heard = true
+	}
+	s.shareRoster(c)
+}
+
+func (s *Server) onAck(c *session, m *wire.Ack) {
+	h := c.holder
+	c.rosterHeld = c.rosterHeld.Union(m.Roster)
+	for _, held := range m.Runs {
+		if len(held.Span) != 1 || !s.ledger.Known().Covers(held.Span[0]) {
+			continue
+		}
+		h.Holdings = h.Holdings.With(held.Span[0], held.Parts)
+		if held.Kept {
+			h.duty, h.unconfirmed = h.duty.Union(held.Span.Minus(c.released)), h.unconfirmed.Minus(held.Span)
+		}
+		if held.Kept || h.mirror != nil && held.Parts.Has(run.Whole) {
+			c.promised = c.promised.Minus(held.Span)
+		}
+	}
+	if m.Declined {
+		c.declining, c.promised = true, nil
+	}
+	c.awaited, s.countDue = s.now.Mono, true
+}

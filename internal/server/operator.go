@@ -1,0 +1,68 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/trust"
+)
+
+// named finds a line by name. A name may be used again once its phone is gone, so the newest one is meant.
+func (s *Server) named(name string) (roster.Member, error) {
+	for _, m := range slices.Backward(s.roster.Members()) {
+		if m.Name == name {
+			return m, nil
+		}
+	}
+	return roster.Member{}, fmt.Errorf("no phone is named %q", name)
+}
+
+// Revoke shuts a phone out for good. It may still hand over sealed history, and its writes are held for review.
+func (s *Server) Revoke(name string) error {
+	m, err := s.named(name)
+	if err != nil || m.Revoked {
+		return err
+	}
+	return s.announce(roster.Change{Revoke: m.Phone})
+}
+
+// WriteOffPhone stops the roll call waiting for a phone, or starts it again.
+func (s *Server) WriteOffPhone(name string, off bool) error {
+	m, err := s.named(name)
+	if err != nil || m.WrittenOff == off {
+		return err
+	}
+	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}})
+}
+
+// WriteOffGap stops some missing positions holding the site in the gaps state, or undoes that. They stay listed,
+// and are still fetched if a holder turns up.
+func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
+	if off {
+		gap = gap.Intersect(s.extent)
+		if gap = gap.Minus(s.ledger.Held(gap)); len(gap) == 0 {
+			return errors.New("nothing is missing at those positions")
+		}
+	} else if gap = gap.Intersect(s.roster.WrittenOff()); len(gap) == 0 {
+		return errors.New("nothing is written off at those positions")
+	}
+	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: !off}})
+}
+
+// RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.
+func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
+	switch {
+	case root.Key() != s.cfg.Identity.Site:
+		return errors.New("that kit belongs to another site")
+	case key == s.cfg.Identity.Cert.Key:
+		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
+	case s.state() == Rebuilding:
+		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
+	}
+	revocation := &roster.Revocation{Key: key, Positions: s.extent, Roster: s.roster.Vector()}
+	revocation.Sign(root)
+	return s.announce(roster.Change{RevokeServer: revocation})
+}

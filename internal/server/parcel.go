@@ -1,0 +1,109 @@
+package server
+
+import (
+	"slices"
+	"sync"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+// The most that is encoded on the server's own thread: a millisecond or two of work.
+const (
+	quickEntries = 2048
+	quickBodies  = 32 << 10
+)
+
+// A source makes runs, on any goroutine, and only once however many sessions they go to.
+type source struct {
+	runs  func() ([]run.Run, error)
+	quick bool
+}
+
+type sourceKey struct {
+	span  event.Span
+	parts run.Parts
+}
+
+// sources remembers what has been sealed during one round of sending.
+type sources map[sourceKey]source
+
+// sealed is a source of fresh runs over a span of known entries within one page.
+func (s *Server) sealed(made sources, span event.Span, parts run.Parts) source {
+	key := sourceKey{span, parts}
+	if src, ok := made[key]; ok {
+		return src
+	}
+	read, quick := s.ledger.Reader(span)
+	if quick = quick && span.Len() <= quickEntries; quick {
+		entries, _ := read() // they are in memory
+		quick = bodyBytes(entries) <= quickBodies || parts == run.Witness && bodyBytes(entries) <= 16*quickBodies
+	}
+	signer := s.signer()
+	made[key] = source{quick: quick, runs: sync.OnceValues(func() ([]run.Run, error) {
+		entries, err := read()
+		if err == nil && len(entries) != span.Len() {
+			err = ledger.ErrStale
+		}
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(entries, func(e event.Entry) bool { return e.Body == nil }) {
+			parts = run.Index
+		}
+		return signer.SealAll(entries, parts, codec.Best), nil
+	})}
+	return made[key]
+}
+
+func bodyBytes(entries []event.Entry) (n int) {
+	for i := range entries {
+		n += len(entries[i].Body)
+	}
+	return n
+}
+
+// stored is a source of one run as it is on disk.
+func (s *Server) stored(it stock.Item) source {
+	st := s.stock
+	return source{runs: func() ([]run.Run, error) {
+		r, err := st.Read(it)
+		if err != nil {
+			return nil, damagedItem{err, it}
+		}
+		return []run.Run{r}, nil
+	}}
+}
+
+// runsParcel is a message like the given one, with the runs of some sources.
+func runsParcel(like wire.Runs, from ...source) parcel {
+	quick := !slices.ContainsFunc(from, func(src source) bool { return !src.quick })
+	return parcel{quick: quick, build: func() (wire.Message, error) {
+		m := like
+		for _, src := range from {
+			runs, err := src.runs()
+			if err != nil {
+				return nil, err
+			}
+			m.Runs = append(m.Runs, runs...)
+		}
+		return &m, nil
+	}}
+}
+
+// pieces cuts a set at page ends. Where a page's share is in many pieces it takes in what lies between them too,
+// as far as that is within the limit for the page.
+func pieces(set event.Spans, limit func(page event.Span) event.Spans) (out []event.Span) {
+	for _, page := range set.Pages() {
+		part := set.Within(page)
+		if len(part) > fewSpans/4 {
+			part = slices.DeleteFunc(limit(page).Within(part.Hull()), func(span event.Span) bool { return !set.Overlaps(span) })
+		}
+		out = append(out, part...)
+	}
+	return out
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/wire"
+)
+
+const (
+	// While more entries than this have an index on too few phones, a few keepers are sent it and receipts wait
+	// for them. Otherwise every phone in a storm would be sent the index of every other's backlog.
+	manyUnnamed     = 48
+	receiptPatience = 300 * time.Millisecond
+)
+
+// unnamedBefore is what a session must be given the index of before it is shown some positions: every earlier
+// entry of their terms whose index too few phones have, and that it has not been given already.
+func (s *Server) unnamedBefore(c *session, shown event.Spans) event.Spans {
+	return s.unnamed.Intersect(shown.FromStart()).Minus(shown).Minus(c.holder.Holdings.Index)
+}
+
+func (s *Server) witnesses(made sources, set event.Spans) (from []source) {
+	for _, span := range pieces(set, s.ledger.Known().Within) {
+		from = append(from, s.sealed(made, span, run.Witness))
+	}
+	return from
+}
+
+func (s *Server) sendReceipts() {
+	s.debtors.serve(func(c *session) bool {
+		due := s.ledger.Held(c.owed)
+		if len(due) == 0 {
+			return len(c.owed) == 0
+		}
+		earlier := s.unnamedBefore(c, due).Minus(c.named)
+		if earlier.Len() > manyUnnamed && s.now.Mono-c.owedSince < receiptPatience+8*s.air.Latency() {
+			return false
+		}
+		s.deliver(c, express, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
+		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
+		c.owed, c.pending = c.owed.Minus(due), c.pending.Union(due)
+		s.unsafe, s.countDue = s.unsafe.Union(due), s.countDue || len(due.Minus(s.unsafe)) > 0
+		return len(c.owed) == 0
+	})
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+)
+
+const (
+	scrubEvery = 2 * time.Second
+	maxDamage  = 100 // lines kept for the operator
+)
+
+// repair acts on what the ledger has found broken.
+func (s *Server) repair() {
+	for _, fault := range s.ledger.Faults() {
+		switch {
+		case fault.Shrank:
+			s.mustReload = true
+		case errors.Is(fault.Err, run.ErrForged):
+			// It never got into the ledger, so it need only be fetched elsewhere.
+			s.sliceFailed, s.surveyDue = true, true
+			if s.stock.Remove(fault.Item) {
+				s.noteDamage(fault.Item.Span, fault.Err)
+			}
+		default:
+			s.discard(fault.Item, fault.Err)
+		}
+	}
+	if s.mustReload {
+		s.reload()
+	}
+}
+
+// discard drops a stored run that cannot be read. It is made again from the ledger if it can be, and otherwise
+// the server forgets it and fetches it like anything else that is missing.
+func (s *Server) discard(it stock.Item, err error) {
+	if !s.stock.Remove(it) {
+		return // a better run has replaced it
+	}
+	s.noteDamage(it.Span, err)
+	page := it.Span.Page()
+	if held := s.ledger.HeldIn(page); !held.Covers(it.Span) || len(held) > fewSpans {
+		s.mustReload = true
+	} else if filling, _ := s.ledger.Filling(); page == filling {
+		s.uncommitted = s.uncommitted.Union(event.Spans{it.Span})
+	} else {
+		s.unbound = append(s.unbound, page)
+	}
+}
+
+func (s *Server) noteDamage(span event.Span, err error) {
+	if errors.Is(err, ledger.ErrStale) {
+		err = errors.New("the record is gone")
+	}
+	s.damage = append(s.damage[max(0, len(s.damage)-maxDamage):], fmt.Sprintf("entries %s to %d: %v", span.First(), span.To, err))
+}
+
+// scrub reads one stored run now and then, so that damage is found while other copies still exist.
+func (s *Server) scrub() {
+	if s.now.Mono-s.scrubbed < scrubEvery || s.stock.Len() == 0 {
+		return
+	}
+	s.scrubbed = s.now.Mono
+	s.scrubs++
+	pages := s.stock.Pages()
+	items := s.stock.InPage(pages[s.scrubs%len(pages)])
+	it, st := items[s.scrubs/len(pages)%len(items)], s.stock
+	s.later(func() func() {
+		_, err := st.Read(it)
+		return func() {
+			if err != nil {
+				s.discard(it, err)
+			}
+		}
+	})
+}
+
+// revokedItem reports whether a run was sealed by a revoked server after its last valid position.
+func (s *Server) revokedItem(it stock.Item) bool {
+	_, known := s.roster.ServerOf(it.Signer)
+	_, valid := s.roster.Sealer(it.Signer, it.Span)
+	_, opened := s.roster.ServerOf(it.Span.Term)
+	return known && opened && (!valid || s.void.Overlaps(it.Span))
+}
+
+// Damage describes what has been found broken on this server's disk, and repaired or fetched again.
+func (s *Server) Damage() []string { return slices.Concat(s.store.Damage(), s.damage) }

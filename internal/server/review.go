@@ -1,0 +1,98 @@
+package server
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/stock"
+)
+
+const (
+	reviewPrefix   = "sh"
+	reviewFormat   = 1
+	maxReviewBytes = 256 << 20 // so that a stolen phone cannot fill the disk; beyond it, writes stay on the phone
+)
+
+// reviewing keeps what revoked phones and servers wrote out of the history, until an operator accepts it.
+type reviewing struct {
+	review      map[string]int // store keys, with sizes
+	reviewBytes int
+}
+
+func (s *Server) loadReview() {
+	s.review = s.store.List()
+	maps.DeleteFunc(s.review, func(key string, _ int) bool { return !strings.HasPrefix(key, reviewPrefix) })
+	for _, size := range s.review {
+		s.reviewBytes += size
+	}
+}
+
+func (s *Server) setAside(e *event.Event) {
+	key := reviewPrefix + e.ID.String()
+	if _, held := s.review[key]; !held && s.reviewBytes < maxReviewBytes {
+		value := e.Append([]byte{reviewFormat})
+		s.store.Put(key, value)
+		s.review[key], s.reviewBytes = len(value), s.reviewBytes+len(value)
+	}
+}
+
+func (s *Server) holdForReview(h *holder, events []event.Event) {
+	for i := range events {
+		if e := &events[i]; e.Check() == nil && e.ID.Phone == h.Phone && s.ledger.Stamps(e.ID) == nil {
+			s.setAside(e)
+		}
+	}
+}
+
+// quarantine takes a revoked server's run out of the history, and keeps its events for review.
+func (s *Server) quarantine(it stock.Item) {
+	if r, err := s.stock.Read(it); err == nil {
+		entries, _ := r.Open() // what cannot be decoded has nothing to review
+		for i := range entries {
+			if entries[i].Body != nil {
+				s.setAside(&entries[i].Event)
+			}
+		}
+	}
+	s.stock.Remove(it)
+}
+
+// ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
+func (s *Server) ForReview() (events []event.Event) {
+	for key := range s.review {
+		if value, err := s.store.Get(key); err == nil && len(value) > 0 && value[0] == reviewFormat {
+			r := event.NewReader(value[1:])
+			if e := r.Event(); r.Close() == nil && s.ledger.Stamps(e.ID) == nil {
+				events = append(events, e)
+			}
+		}
+	}
+	slices.SortFunc(events, func(a, b event.Event) int { return compareIDs(a.ID, b.ID) })
+	return events
+}
+
+func compareIDs(a, b event.ID) int {
+	return slices.Compare([]uint64{uint64(a.Phone), a.Boot, uint64(a.Counter)}, []uint64{uint64(b.Phone), b.Boot, uint64(b.Counter)})
+}
+
+// AcceptReviewed stamps held events, which keep their authors and ids. They stay in the store, and stop being listed.
+func (s *Server) AcceptReviewed(ids []event.ID) error {
+	if s.term == 0 {
+		return ErrNotStamping
+	}
+	events := slices.DeleteFunc(s.ForReview(), func(e event.Event) bool { return !slices.Contains(ids, e.ID) })
+	if len(events) != len(ids) {
+		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
+	}
+	for _, e := range events {
+		if s.pageFull() {
+			s.openTerm()
+		}
+		s.place(e, nil)
+	}
+	s.commit()
+	return nil
+}

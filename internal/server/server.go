@@ -1,0 +1,225 @@
+// Package server is the deciding code of a server: terms, stamping, the rebuild, and keeping copies thick.
+// It has no socket, file, clock or goroutine: a host feeds it from one thread and acts on its Output.
+package server
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/flow"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/planner"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
+	"lifeboat/internal/trust"
+)
+
+// Defaults.
+const (
+	DefaultPageSize   = 8192
+	defaultSyncPeriod = 5 * time.Minute
+	defaultWorkers    = 2
+)
+
+// ErrNotStamping is returned while no term is open. The caller may try again shortly.
+var ErrNotStamping = errors.New("the server is still listening for phones, and has not opened a term")
+
+// Config is a server's identity and the site's settings.
+type Config struct {
+	Identity   trust.Server
+	New        bool // the site has just been made, so the first term needs no roster
+	Addresses  []string
+	PageSize   int // rounded down to a power of two
+	NoCustody  bool
+	Essential  []string // the kinds whose bodies a rebuild fetches first
+	SyncPeriod time.Duration
+	Workers    int // how many jobs the host runs at once
+	Random     io.Reader
+}
+
+// A Conn names a connection. The host numbers them in order of arrival.
+type Conn uint64
+
+// A Send is a message for a connection, or the end of it, or both.
+type Send struct {
+	Conn  Conn
+	Data  []byte
+	Close bool
+}
+
+// A Job may run on any goroutine. What it returns must be called back on the server's thread.
+type Job func() (finish func())
+
+// Output is what the host must do.
+type Output struct {
+	Urgent  []Send // at once
+	Durable []Send // in order, once a Sync begun after this Drain has succeeded
+	Jobs    []Job
+}
+
+// A Server is one run of a server on one store.
+type Server struct {
+	cfg    Config
+	store  store.Store
+	shelf  store.Shelf
+	now    clock.Now
+	floor  clock.Now // the latest time that the site is known to have reached, and when that was learnt
+	out    Output
+	damage []string
+	epoch  int // counts reloads; a job from an earlier one is dropped
+	memory
+}
+
+// memory is all that a reload starts afresh.
+type memory struct {
+	roster  *roster.Roster
+	stock   *stock.Stock
+	ledger  *ledger.Ledger
+	planner *planner.Planner
+	air     flow.Window
+	wired   flow.Window
+
+	sessions map[Conn]*session
+	holders  []*holder // in order of first contact
+	byLine   map[event.PhoneID]*holder
+
+	terms
+	admissions
+	fetching
+	stamping
+	filling
+	copying
+	delivering
+	binding
+	reviewing
+	syncers  queue
+	scrubbed time.Duration
+	scrubs   int
+}
+
+// Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
+func Open(st store.Store, shelf store.Shelf, cfg Config, now clock.Now) (*Server, error) {
+	if !cfg.Identity.Cert.From(cfg.Identity.Site) {
+		return nil, errors.New("the server's key was not made with its site's kit")
+	}
+	cfg.PageSize, cfg.Workers = cmp.Or(cfg.PageSize, DefaultPageSize), cmp.Or(cfg.Workers, defaultWorkers)
+	cfg.SyncPeriod, cfg.Random = cmp.Or(cfg.SyncPeriod, defaultSyncPeriod), cmp.Or(cfg.Random, rand.Reader)
+	s := &Server{cfg: cfg, store: st, shelf: shelf, now: now}
+	s.load()
+	s.considerTerm()
+	return s, nil
+}
+
+func (s *Server) load() {
+	s.memory = memory{
+		roster: roster.Load(s.store, s.cfg.Identity.Site), stock: stock.Open(s.store),
+		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
+	}
+	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
+	s.loadReview()
+	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
+	for _, it := range s.stock.Items() {
+		if s.revokedItem(it) {
+			s.quarantine(it)
+		} else {
+			s.reached(it.Time)
+		}
+	}
+	s.extend(s.stock.Holdings().Index)
+	s.ledger = ledger.Open(s.stock, s.shelf)
+	s.planner = planner.New(library{s})
+	s.unbound = s.stock.Pages()
+	s.fillsDue = true
+}
+
+// reload drops every connection and starts again from the store, for the rare news that undoes what was believed.
+func (s *Server) reload() {
+	s.commit()
+	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
+		s.out.Durable = append(s.out.Durable, Send{Conn: conn, Close: true})
+	}
+	s.epoch++
+	s.load()
+}
+
+// advance never lets the monotonic clock go back, since readings come from several goroutines.
+func (s *Server) advance(now clock.Now) {
+	if now.Mono >= s.now.Mono {
+		s.now = now
+	}
+}
+
+// wall is the site's time in Unix milliseconds: the clock, unless that is behind the kit or the ledger.
+func (s *Server) wall() int64 {
+	return max(s.now.Wall, s.floor.Wall+(s.now.Mono-s.floor.Mono).Milliseconds())
+}
+
+func (s *Server) reached(seconds int64) {
+	if seconds*1000 > s.wall() {
+		s.floor = clock.Now{Wall: seconds * 1000, Mono: s.now.Mono}
+	}
+}
+
+// later runs work off the server's thread.
+func (s *Server) later(work Job) {
+	epoch := s.epoch
+	s.out.Jobs = append(s.out.Jobs, func() func() {
+		finish := work()
+		return func() {
+			if s.epoch == epoch {
+				finish()
+			}
+		}
+	})
+}
+
+// Tick does what time alone makes due. Call Drain after it.
+func (s *Server) Tick(now clock.Now) {
+	s.advance(now)
+	s.ledger.Tick(s.now.Mono)
+	s.watchTransfers()
+	s.watchSessions()
+	s.scrub()
+}
+
+// Drain ends a batch of inputs. Everything stamped in the batch is committed as one run.
+func (s *Server) Drain(now clock.Now) Output {
+	s.advance(now)
+	s.repair()
+	s.admit()
+	s.considerTerm()
+	s.survey()
+	s.commit()
+	if s.term != 0 {
+		s.fill()
+		s.countCopies()
+		s.spreadCopies()
+		s.sendReceipts()
+		s.bindPages()
+		s.planSyncs()
+	}
+	s.pump()
+	for _, job := range s.ledger.Jobs(s.cfg.Workers) {
+		s.later(func() func() {
+			finish := job()
+			return func() { finish(); s.absorbed() }
+		})
+	}
+	out := s.out
+	s.out = Output{}
+	return out
+}
+
+// Term is the term that the server is stamping in, or zero.
+func (s *Server) Term() event.Term { return s.term }
+
+// Roster is the server's copy of the roster.
+func (s *Server) Roster() *roster.Roster { return s.roster }

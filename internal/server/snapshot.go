@@ -1,0 +1,63 @@
+package server
+
+import (
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/roster"
+)
+
+// OutsideAuthor is the author's name for writes that no phone made.
+const OutsideAuthor = "(outside)"
+
+// A Snapshot is the site at one moment. Its methods are safe on any goroutine, and may read the disk.
+type Snapshot struct {
+	*ledger.View
+	standing   Standing
+	extent     event.Spans
+	known      event.Spans
+	writtenOff event.Spans
+	members    map[event.PhoneID]roster.Member
+	absent     []absentee
+}
+
+// An absentee is a phone that is not connected.
+type absentee struct {
+	roster.Member
+	contact time.Time
+	heard   bool
+	whole   event.Spans // as it last reported
+}
+
+// Snapshot is cheap to take.
+func (s *Server) Snapshot() *Snapshot {
+	standing := s.standing()
+	snap := &Snapshot{
+		View: s.ledger.View(), standing: standing, extent: s.extent, known: s.ledger.Known(),
+		writtenOff: s.roster.WrittenOff(), members: map[event.PhoneID]roster.Member{},
+	}
+	for _, m := range s.roster.Members() {
+		snap.members[m.Line] = m
+		if h := s.byLine[m.Line]; h == nil {
+			snap.absent = append(snap.absent, absentee{Member: m})
+		} else if !h.Ready {
+			snap.absent = append(snap.absent, absentee{m, time.UnixMilli(h.contact).UTC(), h.heard, h.Holdings.Whole})
+		}
+	}
+	return snap
+}
+
+// Standing is the site's.
+func (s *Snapshot) Standing() Standing { return s.standing }
+
+// Author is the name of the phone that wrote an event.
+func (s *Snapshot) Author(id event.ID) string {
+	if id.Phone == 0 {
+		return OutsideAuthor
+	}
+	return s.members[id.Phone].Name
+}
+
+// Ward is the ward of the phone that wrote an event.
+func (s *Snapshot) Ward(id event.ID) string { return s.members[id.Phone].Ward }

@@ -1,0 +1,159 @@
+package server
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/wire"
+)
+
+// maxPageBytes bounds the bodies of one page, which is worked on whole in memory. Pages have fixed bounds within
+// a term, so the way to end one early is to open the next term.
+const maxPageBytes = 24 << 20
+
+// ErrKeyReused is returned for an idempotency key that was first used with a different write.
+var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
+
+type stamping struct {
+	uncommitted event.Spans
+	debtors     queue // they are owed receipts
+}
+
+func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
+	h := c.holder
+	if !c.fenced && !h.Revoked || h.mirror != nil {
+		return nil // it was sent in an earlier term, and will come again
+	}
+	events, err := m.Events()
+	if err != nil {
+		return err
+	}
+	if h.Revoked {
+		s.holdForReview(h, events)
+	} else if !s.stampBatch(c, events) {
+		return nil
+	}
+	if asked {
+		c.sending, c.waiting = false, c.waiting || m.More
+		if c.backlog -= len(events); c.backlog <= 0 || !m.More {
+			c.backlog, h.heard = 0, h.counted
+		}
+	}
+	return nil
+}
+
+// stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
+func (s *Server) stampBatch(c *session, events []event.Event) bool {
+	var owed []event.Span
+	backlog := len(events) > fewSpans && s.working()
+	for i := range events {
+		e := &events[i]
+		err := e.Check()
+		if err == nil && e.ID.Phone != c.holder.Phone {
+			err = errors.New("the event is another phone's")
+		}
+		if err != nil {
+			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: err.Error()})
+			continue
+		}
+		if s.pageFull() {
+			s.openTerm()
+			return false
+		}
+		at, fresh := s.place(*e, c)
+		if owed = append(owed, at.Span()); fresh && backlog {
+			s.backlog = s.backlog.Extend(at.Span())
+		}
+	}
+	if len(c.owed) == 0 {
+		c.owedSince = s.now.Mono
+	}
+	c.owed = c.owed.Union(event.SpansOf(owed...))
+	s.debtors.add(c)
+	return true
+}
+
+func (s *Server) pageFull() bool {
+	page, bytes := s.ledger.Filling()
+	return bytes > maxPageBytes || page.To == event.MaxSeq
+}
+
+// place stamps an event, unless it has a position already. If the body is missing there, this copy fills it.
+func (s *Server) place(e event.Event, from *session) (at event.Position, fresh bool) {
+	if stamps := s.ledger.Stamps(e.ID); len(stamps) > 0 {
+		if !s.ledger.Holds(stamps[0]) {
+			s.offerFill(stamps[0], from, func() (event.Event, error) { return e, nil })
+		}
+		return stamps[0], false
+	}
+	at = s.ledger.Stamp(e, s.wall()/1000, slices.Contains(s.cfg.Essential, e.Kind))
+	s.uncommitted = s.uncommitted.Extend(at.Span())
+	return at, true
+}
+
+// commit stores what has been stamped since the last one. The host's next sync makes it durable.
+func (s *Server) commit() {
+	if len(s.uncommitted) == 0 {
+		return
+	}
+	for piece := range s.uncommitted.ByPage() {
+		read, _ := s.ledger.Reader(piece)
+		entries, _ := read() // they are in memory
+		for _, r := range s.signer().SealAll(entries, run.Whole, codec.Quick) {
+			_, _, _ = s.stock.Add(r) // it has its index
+		}
+		if piece.To == piece.Page().To {
+			s.unbound = append(s.unbound, piece.Page())
+		}
+	}
+	s.extent, s.unsafe = s.extent.Union(s.uncommitted), s.unsafe.Union(s.uncommitted)
+	s.unnamed, s.unmirrored = s.unnamed.Union(s.uncommitted), s.unmirrored.Union(s.uncommitted)
+	s.uncommitted = nil
+}
+
+// Submit records a write that no phone authored. The same key and write always give the same event, on any server.
+func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
+	if err := w.Check(); err != nil {
+		return event.ID{}, err
+	}
+	e := event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}
+	keySum, writeSum := sha256.Sum256([]byte("K"+key)), sha256.Sum256(e.Append([]byte{'W'}))
+	e.ID = event.ID{Boot: binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits), Counter: max(1, binary.BigEndian.Uint32(writeSum[:])>>1)}
+	switch {
+	case s.term == 0:
+		return e.ID, ErrNotStamping
+	case s.ledger.HasBoot(e.ID) && s.ledger.Stamps(e.ID) == nil:
+		return e.ID, ErrKeyReused
+	case s.pageFull():
+		s.openTerm()
+	}
+	e.Time = s.wall()
+	at, _ := s.place(e, nil)
+	s.commit()
+	s.unsafe, s.countDue = s.unsafe.Union(event.Spans{at.Span()}), true
+	return e.ID, nil
+}
+
+// WriteState says how far an event has got, and how many phones keep it. The state is empty if the server lacks it.
+func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, copies int) {
+	s.commit()
+	stamps := s.ledger.Stamps(id)
+	if len(stamps) == 0 || !s.ledger.Holds(stamps[0]) {
+		return "", at, 0
+	}
+	at = stamps[0]
+	for _, h := range s.holders {
+		if len(s.kept(h, event.Spans{at.Span()})) > 0 {
+			copies++
+		}
+	}
+	if copies >= event.SafeCopies {
+		return event.Safe, at, copies
+	}
+	return event.Stamped, at, copies
+}

@@ -1,0 +1,107 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+)
+
+// A State is where a site or a chart stands.
+type State string
+
+// The states, from worst to best.
+const (
+	Rebuilding State = "rebuilding" // more is on its way, or too few phones have been heard to know
+	Gaps       State = "gaps"       // something is known to be missing, and no reachable phone has it
+	CaughtUp   State = "caught-up"  // nothing is known to be missing, and some phones have not been heard
+	Whole      State = "whole"
+)
+
+// A Standing says how far the history can be relied on.
+type Standing struct {
+	State   State    `json:"state"`
+	Missing int      `json:"missing"` // entries known to exist and not held, written off or not
+	Unheard []string `json:"unheard"` // phones that have not reported in this term
+	// AsOf is the longest that any heard phone has gone unheard since. Writes made after it may still be on phones.
+	AsOf   time.Time `json:"as_of"`
+	Except []string  `json:"except"` // what the operator has written off, and is still absent
+}
+
+func (s *Server) hasHeard(m roster.Member) bool {
+	return s.byLine[m.Line] != nil && s.byLine[m.Line].heard
+}
+
+// rebuilding is also true until the roll call has had its chance. Once it has, a reopened term does not undo that.
+func (s *Server) rebuilding() bool {
+	if !s.rollCalled {
+		n, of := s.answered(func(h *holder) bool { return h.heard })
+		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.now.Mono-s.listening > s.cfg.SyncPeriod || s.periodPassed())
+	}
+	if s.term == 0 && s.rollCalled {
+		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue
+	}
+	return !s.rollCalled || s.working() || s.stillFilling()
+}
+
+func (s *Server) periodPassed() bool {
+	return s.wall()/1000-s.firstOpened > int64(s.cfg.SyncPeriod/time.Second)
+}
+
+// missing counts the positions that exist and are not held, and how many of them are written off.
+func (s *Server) missing() (all, writtenOff int) {
+	for piece := range s.extent.ByPage() {
+		all += piece.Len() - s.ledger.HeldIn(piece.Page()).Len()
+	}
+	off := s.roster.WrittenOff().Intersect(s.extent)
+	return all, off.Len() - s.ledger.Held(off).Len()
+}
+
+func (s *Server) state() State { return s.standing().State }
+
+func (s *Server) standing() Standing {
+	s.commit()
+	st := Standing{State: Whole, Unheard: []string{}, Except: []string{}}
+	asOf := s.wall()
+	for _, m := range s.roster.Members() {
+		switch heard := s.hasHeard(m); {
+		case m.Revoked:
+		case m.WrittenOff && !heard:
+			st.Except = append(st.Except, fmt.Sprintf("phone %s, written off", m.Name))
+		case !heard:
+			st.Unheard = append(st.Unheard, m.Name)
+		case !m.WrittenOff:
+			asOf = min(asOf, s.byLine[m.Line].contact)
+		}
+	}
+	slices.Sort(st.Unheard)
+	missing, writtenOff := s.missing()
+	if writtenOff > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
+	}
+	if n := s.voided().Len(); n > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d entries stamped by a server after it was revoked", n))
+	}
+	st.Missing, st.AsOf = missing, time.UnixMilli(asOf).UTC()
+	switch {
+	case s.rebuilding():
+		st.State = Rebuilding
+	case missing > writtenOff:
+		st.State = Gaps
+	case len(st.Unheard) > 0:
+		st.State = CaughtUp
+	}
+	return st
+}
+
+// voided is the positions that holders have and that a revocation keeps out of the history.
+func (s *Server) voided() (set event.Spans) {
+	if len(s.void) > 0 {
+		for _, h := range s.holders {
+			set = set.Union(h.Holdings.Index.Intersect(s.void))
+		}
+	}
+	return set
+}

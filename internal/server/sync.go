@@ -1,0 +1,157 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/custody"
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+const (
+	// A phone that has been silent for longer than a shift off is not relied on when others are released.
+	absenceLimit = 16 * time.Hour
+	// Plans are made only a little ahead of sending, so that they are fresh.
+	maxSyncing = 48
+)
+
+// planSyncs answers the phones that want a copy of what is new.
+func (s *Server) planSyncs() {
+	if len(s.syncers) == 0 || len(s.inPress) > 0 {
+		return
+	}
+	working := s.working()
+	var pages []stock.Item
+	var loose event.Spans
+	listed := false
+	s.syncers.serve(func(c *session) bool {
+		if c.appetite == nil {
+			return true
+		}
+		if !c.holder.Wired && (working || s.syncing() >= maxSyncing) {
+			return false
+		}
+		if !listed {
+			pages, loose = s.catalogue()
+			listed = true
+		}
+		s.planSync(c, pages, loose)
+		c.appetite = nil
+		return true
+	})
+}
+
+func (s *Server) syncing() (n int) {
+	for _, c := range s.queued[routine] {
+		if !c.stalled {
+			n++
+		}
+	}
+	return n
+}
+
+// catalogue is what can be copied: whole pages, and the stretches that are not in one yet.
+func (s *Server) catalogue() (pages []stock.Item, loose event.Spans) {
+	filling, _ := s.ledger.Filling()
+	for _, page := range s.stock.Pages() {
+		if page == filling {
+			loose = append(loose, s.ledger.HeldIn(page)...)
+			continue
+		}
+		for _, it := range s.stock.InPage(page) {
+			if isPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
+				pages = append(pages, it)
+			}
+		}
+		if slices.Contains(s.unbound, page) {
+			loose = append(loose, s.loose(page)...)
+		}
+	}
+	return pages, event.SpansOf(loose...)
+}
+
+func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
+	h := c.holder
+	if h.keeps() && !s.cfg.NoCustody {
+		s.planCustody(c, pages)
+	}
+	wanted := s.wantedPages(c, pages)
+	shown := loose.Minus(h.Holdings.Whole)
+	tail := pieces(shown, loose.Within)
+	for _, it := range wanted {
+		shown = shown.Union(event.Spans{it.Span})
+	}
+	made := sources{}
+	for _, src := range s.witnesses(made, s.unnamedBefore(c, shown)) {
+		s.deliver(c, routine, runsParcel(wire.Runs{}, src))
+	}
+	for _, it := range append(wanted, s.partialPages(h)...) {
+		s.deliver(c, routine, runsParcel(wire.Runs{}, s.stored(it)))
+	}
+	for _, span := range tail {
+		s.deliver(c, routine, runsParcel(wire.Runs{}, s.sealed(made, span, run.Whole)))
+	}
+	s.deliver(c, routine, ready(&wire.Synced{AsOf: s.wall(), Standing: string(s.state())}))
+}
+
+// planCustody stops counting a released copy before the phone is told.
+func (s *Server) planCustody(c *session, pages []stock.Item) {
+	h := c.holder
+	var others []custody.Keeper
+	for _, other := range s.holders {
+		if other != h && other.keeps() && s.wall()-other.contact < absenceLimit.Milliseconds() {
+			others = append(others, other.keeper())
+		}
+	}
+	keep, release := custody.Plan(pages, h.keeper(), c.appetite.Room, others)
+	if len(keep)+len(release) > 0 {
+		h.duty, c.released = h.duty.Minus(release).Union(keep), c.released.Union(release)
+		h.unconfirmed = h.unconfirmed.Union(keep)
+		s.send(c, &wire.Plan{Keep: keep, Release: release})
+	}
+}
+
+func (h *holder) keeper() custody.Keeper {
+	return custody.Keeper{Ward: h.Ward, Duty: h.duty, Whole: h.Holdings.Whole.Minus(h.unconfirmed)}
+}
+
+// wantedPages is the pages of its duty that a phone lacks, and the newest ones that it has room for and has not
+// had before, oldest first.
+func (s *Server) wantedPages(c *session, pages []stock.Item) (wanted []stock.Item) {
+	h, room := c.holder, c.appetite.Room
+	custody.Each(pages, h.duty, func(i int) { room -= int64(pages[i].Size) })
+	for _, it := range slices.Backward(pages) {
+		want := !h.Holdings.Paged.Covers(it.Span)
+		if h.duty.Covers(it.Span) || h.mirror != nil {
+			want = want || !h.Holdings.Whole.Covers(it.Span)
+		} else if room -= int64(it.Size); room < 0 || c.appetite.MaxAge > 0 && it.Time < s.wall()/1000-c.appetite.MaxAge {
+			continue
+		}
+		if want {
+			wanted = append(wanted, it)
+		}
+	}
+	slices.Reverse(wanted)
+	return wanted
+}
+
+// partialPages is, for a mirror, the indexes and slices that it has not been sent on this connection.
+func (s *Server) partialPages(h *holder) (items []stock.Item) {
+	if h.mirror == nil || s.working() {
+		return nil
+	}
+	for _, page := range s.stock.Pages() {
+		if p := s.ledger.Page(page); slices.Equal(p.Known, p.Held) && len(p.Held) <= fewSpans {
+			continue
+		}
+		for _, it := range s.stock.InPage(page) {
+			if !isPage(it) && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
+				h.given[it.Key], items = true, append(items, it)
+			}
+		}
+	}
+	return items
+}

@@ -1,0 +1,194 @@
+package server
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+)
+
+const (
+	// With a roster, a server listens this long for phones, or until most have reported and no more are arriving.
+	listenFor   = 1500 * time.Millisecond
+	arrivalsGap = 100 * time.Millisecond
+	// A server that keeps hearing of higher terms waits longer each time before it opens another.
+	minBackoff = 250 * time.Millisecond
+	maxBackoff = 16 * time.Second
+)
+
+type terms struct {
+	term        event.Term // zero while not stamping
+	lastTerm    event.Term
+	firstOpened int64         // Unix seconds
+	listening   time.Duration // since when it has had a roster
+	openedAt    time.Duration
+	reopenAt    time.Duration
+	backoff     time.Duration
+	rollCalled  bool // most of the roster has been heard, or has had a sync period to be
+	void        event.Spans
+	mustReload  bool
+}
+
+func (s *Server) signer() run.Signer { return run.Signer{Term: s.term, Secret: s.cfg.Identity.Secret} }
+
+func (s *Server) rollCall() []roster.Member {
+	return slices.DeleteFunc(s.roster.Members(), func(m roster.Member) bool { return !expected(m) })
+}
+
+// answered counts the expected lines that pass a test, and all of them.
+func (s *Server) answered(test func(*holder) bool) (n, of int) {
+	for _, h := range s.holders {
+		if h.mirror == nil && expected(h.Member) && test(h) {
+			n++
+		}
+	}
+	return n, len(s.rollCall())
+}
+
+func (s *Server) considerTerm() {
+	if s.term != 0 || s.now.Mono < s.reopenAt || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) {
+		return
+	}
+	if s.roster.Highest() == 0 {
+		if s.listening = s.now.Mono; s.cfg.New {
+			s.openTerm()
+		}
+		return
+	}
+	n, of := s.answered(func(h *holder) bool { return h.Ready })
+	if s.lastTerm != 0 || s.now.Mono-s.listening >= listenFor || n == of && n > 0 || 2*n > of && s.now.Mono-s.lastArrival >= arrivalsGap {
+		s.openTerm()
+	}
+}
+
+// openTerm opens a term above every one that has been heard of.
+func (s *Server) openTerm() {
+	s.commit()
+	var tieBreak [4]byte
+	if _, err := io.ReadFull(s.cfg.Random, tieBreak[:]); err != nil {
+		return
+	}
+	term := event.NewTerm(s.roster.Highest().Number()+1, binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
+	opening := roster.Change{Open: &roster.Opening{Cert: s.cfg.Identity.Cert, Time: s.wall() / 1000}}
+	if s.roster.Append(term, s.cfg.Identity.Secret, opening) != nil {
+		return
+	}
+	if s.lastTerm == 0 {
+		s.firstOpened = opening.Open.Time
+	}
+	s.openedAt, s.lastTerm = s.now.Mono, term
+	s.setTerm(term, func() {
+		for _, url := range slices.Backward(s.cfg.Addresses) {
+			_ = s.addAddress(url) // the term is open, so it cannot fail
+		}
+	})
+}
+
+// setTerm changes the term, does anything else that belongs at its start, and tells every session.
+func (s *Server) setTerm(term event.Term, atStart func()) {
+	if page, _ := s.ledger.Filling(); s.term != 0 {
+		s.unbound = append(s.unbound, page)
+	}
+	s.term = term
+	s.ledger.OpenTerm(term)
+	s.planner.Wake()
+	sessions := s.seated()
+	for _, c := range sessions {
+		c.fenced = false
+	}
+	atStart()
+	for _, c := range sessions {
+		s.welcome(c)
+	}
+}
+
+func (s *Server) seated() (sessions []*session) {
+	for _, h := range s.holders {
+		if h.session != nil {
+			sessions = append(sessions, h.session)
+		}
+	}
+	return sessions
+}
+
+// mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things
+// behind this server's back, so if it is higher, stamping stops and the roll call starts again.
+func (s *Server) mergeRoster(pieces []roster.Piece) error {
+	err := s.roster.Merge(pieces)
+	s.reached(s.roster.Opened())
+	if s.term != 0 && (s.roster.Highest() > s.term || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
+		s.commit()
+		if s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff); s.now.Mono-s.openedAt > 2*maxBackoff {
+			s.backoff = 0
+		}
+		s.reopenAt = s.now.Mono + s.backoff
+		for _, h := range s.holders {
+			h.counted, h.heard = false, false
+		}
+		s.setTerm(0, func() {})
+	}
+	s.rosterChanged()
+	return err
+}
+
+// rosterChanged applies revocations and write-offs to what is connected and held.
+func (s *Server) rosterChanged() {
+	for _, h := range s.holders {
+		wasRevoked := h.Revoked
+		if m, ok := s.roster.Member(h.Line); ok {
+			h.Member = m
+		} else if h.mirror == nil || s.roster.ServerRevoked(*h.mirror) {
+			h.Revoked = true
+		}
+		if h.Revoked && !wasRevoked && h.session != nil {
+			s.drop(h.session)
+		}
+	}
+	if void := s.roster.Void(); !slices.Equal(void, s.void) {
+		s.void, s.extent = void, s.extent.Minus(void)
+	}
+	s.mustReload = s.mustReload || len(s.void) > 0 && slices.ContainsFunc(s.stock.Items(), s.revokedItem)
+}
+
+// record adds a change to the open term's log.
+func (s *Server) record(change roster.Change) error {
+	if s.term == 0 {
+		return ErrNotStamping
+	}
+	return s.roster.Append(s.term, s.cfg.Identity.Secret, change)
+}
+
+// announce records a change that every phone should have at once.
+func (s *Server) announce(change roster.Change) error {
+	if err := s.record(change); err != nil {
+		return err
+	}
+	s.rosterChanged()
+	for _, c := range s.seated() {
+		s.shareRoster(c)
+	}
+	return nil
+}
+
+// AddAddress tells phones of another place where a server may be found.
+func (s *Server) AddAddress(url string) error {
+	if slices.Contains(s.roster.Addresses(), url) {
+		return nil
+	}
+	return s.addAddress(url)
+}
+
+func (s *Server) addAddress(url string) error {
+	if url == "" {
+		return errors.New("the address is empty")
+	}
+	if known := s.roster.Addresses(); slices.Contains(known[:min(len(known), len(s.cfg.Addresses))], url) {
+		return nil
+	}
+	return s.announce(roster.Change{Address: url})
+}

@@ -1,0 +1,170 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/flow"
+	"lifeboat/internal/planner"
+	"lifeboat/internal/wire"
+)
+
+// A transfer that brings nothing for this long, beyond what the channel's latency explains, has stalled.
+const stallAfter = 600 * time.Millisecond
+
+// A transfer is history or an outbox coming up, or a parcel going down.
+type transfer struct {
+	id      uint32
+	session *session
+	window  *flow.Window
+	flow    *flow.Transfer
+
+	piece    planner.Piece // with a holder, if it is history
+	assembly wire.Assembly
+
+	lane *lane // if it is going down
+	data []byte
+}
+
+func (s *Server) startTransfer(c *session, size int) *transfer {
+	s.lastTransfer++
+	t := &transfer{id: s.lastTransfer, session: c, window: s.windowOf(c.holder)}
+	t.flow = t.window.Start(s.now.Mono, &c.holder.speed, size)
+	s.transfers = append(s.transfers, t)
+	return t
+}
+
+func (s *Server) windowOf(h *holder) *flow.Window {
+	if h.Wired {
+		return &s.wired
+	}
+	return &s.air
+}
+
+func (s *Server) findTransfer(c *session, id uint32) *transfer {
+	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.id == id && t.session == c }); i >= 0 {
+		return s.transfers[i]
+	}
+	return nil
+}
+
+func (s *Server) removeTransfer(t *transfer) {
+	t.window.End(t.flow)
+	s.transfers = slices.DeleteFunc(s.transfers, func(u *transfer) bool { return u == t })
+}
+
+// endTransfers gives up on some transfers. History is asked for again, from whoever is then best.
+func (s *Server) endTransfers(test func(*transfer) bool) {
+	for _, t := range slices.Clone(s.transfers) {
+		if !test(t) {
+			continue
+		}
+		if s.removeTransfer(t); t.piece.Holder == nil {
+			continue
+		}
+		if s.planner.Done(t.piece, planner.Abandoned); !t.session.closed {
+			s.sendNow(t.session, &wire.Grant{Transfer: t.id})
+		}
+	}
+}
+
+// pump fills the channel: first what staff are waiting for, then the rebuild, and routine copies when that is over.
+func (s *Server) pump() {
+	s.startParcels(express)
+	s.grant(false, func(t *transfer) bool { return t.lane != nil && t.lane == &t.session.lanes[express] })
+	s.grant(false, func(t *transfer) bool { return t.lane == nil })
+	for s.startUpload() {
+	}
+	if working := s.working(); !working || s.hasMirror() {
+		s.startParcels(routine)
+		s.grant(false, func(t *transfer) bool { return !working || t.session.holder.Wired })
+	}
+	s.grant(true, func(t *transfer) bool { return t.lane != &t.session.lanes[routine] || !s.working() })
+}
+
+func (s *Server) hasMirror() bool {
+	return slices.ContainsFunc(s.queued[routine], func(c *session) bool { return c.holder.Wired })
+}
+
+func (s *Server) grant(greedy bool, test func(*transfer) bool) {
+	for _, t := range s.transfers {
+		if !t.window.HasRoom(s.now.Mono) || !test(t) {
+			continue
+		}
+		for n := t.window.Grant(s.now.Mono, t.flow, greedy); n > 0; n = t.window.Grant(s.now.Mono, t.flow, greedy) {
+			if t.lane == nil {
+				s.sendNow(t.session, &wire.Grant{Transfer: t.id, Bytes: n})
+				continue
+			}
+			var chunks []*wire.Chunk
+			chunks, t.data = wire.Chunks(t.id, t.data, n)
+			for _, chunk := range chunks {
+				s.send(t.session, chunk)
+			}
+		}
+	}
+}
+
+func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
+	t := s.findTransfer(c, m.Transfer)
+	if t == nil || t.lane != nil {
+		return nil // it was cancelled
+	}
+	if !t.window.Arrived(now.Mono, t.flow, len(m.Data), m.Left) {
+		return errors.New("a chunk that was not granted")
+	}
+	whole, err := t.assembly.Add(m)
+	if whole == nil {
+		s.noteSpeed(c)
+		return err
+	}
+	s.removeTransfer(t)
+	s.noteSpeed(c)
+	if t.piece.Holder != nil {
+		runs, _ := whole.(*wire.Runs)
+		s.planner.Done(t.piece, s.takeRuns(t.piece, runs))
+		return nil
+	}
+	if batch, ok := whole.(*wire.Submit); ok {
+		return s.onSubmit(c, batch, true)
+	}
+	return errors.New("an outbox that is not a batch of writes")
+}
+
+// noteSpeed takes back what a phone was asked for, the first time that it proves slow.
+func (s *Server) noteSpeed(c *session) {
+	h := c.holder
+	first := !h.Measured
+	h.Measured, h.Slow = h.speed.Measured(), s.windowOf(h).Slowness(&h.speed) > 1
+	if first && h.Slow {
+		s.endTransfers(func(t *transfer) bool { return t.session == c && t.piece.Holder != nil })
+	}
+}
+
+func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
+	t := s.findTransfer(c, m.Transfer)
+	if t == nil || t.lane == nil || !t.window.Arrived(now.Mono, t.flow, m.Bytes, flow.Unknown) {
+		return
+	}
+	c.awaited = s.now.Mono
+	if s.noteSpeed(c); t.flow.Done() {
+		s.removeTransfer(t)
+		t.lane.busy = false
+	}
+}
+
+// watchTransfers stops relying on a phone that has gone quiet in mid-transfer, until it speaks again.
+func (s *Server) watchTransfers() {
+	for _, t := range slices.Clone(s.transfers) {
+		c := t.session
+		if !c.stalled && min(t.flow.Quiet(s.now.Mono), s.now.Mono-c.heard) > stallAfter+8*t.window.Latency()+c.patience {
+			c.patience = min(2*c.patience+stallAfter, silenceLimit)
+			s.setStalled(c, true)
+			s.endTransfers(func(t *transfer) bool { return t.session == c && t.piece.Holder != nil })
+		} else if t.flow.Quiet(s.now.Mono) > silenceLimit {
+			s.drop(c) // it answers pings and not this
+		}
+	}
+}
