@@ -72,6 +72,7 @@ type Phone struct {
 	syncAfter   time.Duration
 	damage      []string
 	itemsAtSync int
+	scrubs      int
 	opened      map[event.Entity]event.Spans // what the charts fetched for staff covered
 	out         Output
 }

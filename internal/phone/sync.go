@@ -75,6 +75,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	}
 	// Either clock may be far ahead, so age is judged by the earlier.
 	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
+	p.scrub()
 	p.itemsAtSync = p.stock.Len()
 }
 

@@ -45,7 +45,7 @@ const essentialLevel = run.Index | run.Essential
 type want struct {
 	page    event.Span
 	stage   stage
-	sole    bool
+	spares  int // 0 if one holder alone has it whole, and otherwise 1
 	holders []*Holder
 }
 
@@ -86,11 +86,14 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 				whole++
 			}
 		}
-		first := essentials
+		first, spares := essentials, 1
+		if whole == 1 {
+			spares = 0
+		}
 		if !paged {
 			first = tail
 		}
-		p.queue = append(p.queue, want{page, first, whole == 1, holders}, want{page, rest, whole == 1, holders})
+		p.queue = append(p.queue, want{page, first, spares, holders}, want{page, rest, spares, holders})
 	}
 	slices.SortFunc(p.queue, compareWants)
 	p.queue = slices.DeleteFunc(p.queue, p.spent)
@@ -98,11 +101,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 
 // compareWants puts sole copies first within a stage, then the newest, so the last hours come before older ones.
 func compareWants(a, b want) int {
-	sole := 0
-	if a.sole != b.sole {
-		sole = map[bool]int{true: -1, false: 1}[a.sole]
-	}
-	return cmp.Or(cmp.Compare(a.stage, b.stage), sole, event.CompareSpans(b.page, a.page))
+	return cmp.Or(cmp.Compare(a.stage, b.stage), a.spares-b.spares, event.CompareSpans(b.page, a.page))
 }
 
 // spent reports whether no ready holder has anything more for a want.
@@ -127,7 +126,7 @@ func (p *Planner) need(page event.Span, level run.Parts) event.Spans {
 // the tail and what only slow phones have, since a better holder may be about to turn up.
 // The caller says which kinds of link have room.
 func (p *Planner) Next(settled, air, wired bool) (Piece, bool) {
-	if !air && !(wired && p.wired) {
+	if !air && (!wired || !p.wired) {
 		return Piece{}, false
 	}
 	for i := 0; i < len(p.queue) && !p.stuck; i++ {
@@ -136,11 +135,13 @@ func (p *Planner) Next(settled, air, wired bool) (Piece, bool) {
 			continue
 		}
 		piece, wanted := p.choose(w)
-		if !wanted {
+		switch h := piece.Holder; {
+		case !wanted:
 			p.queue, i = slices.Delete(p.queue, i, i+1), i-1
-		} else if h := piece.Holder; h != nil && (h.Wired && !wired || !h.Wired && !air) {
+		case h == nil, h.Slow && !settled:
+		case h.Wired && !wired, !h.Wired && !air:
 			return Piece{}, false
-		} else if h != nil && (settled || !h.Slow) {
+		default:
 			p.asked[w.page] = w.stage
 			h.active++
 			p.turn++

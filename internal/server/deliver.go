@@ -67,13 +67,14 @@ func (s *Server) startParcel(c *session, which int) bool {
 	switch {
 	case l.ready != nil:
 		s.shareRoster(c)
-		if len(l.ready) <= unpacedBytes {
+		switch {
+		case len(l.ready) <= unpacedBytes:
 			s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: l.ready})
-		} else if room {
+		case room:
 			t := s.startTransfer(c, len(l.ready))
 			t.lane, t.data, l.busy = l, l.ready, true
 			s.grant(false, func(u *transfer) bool { return u == t })
-		} else {
+		default:
 			return false
 		}
 		l.ready, c.awaited = nil, s.now.Mono
