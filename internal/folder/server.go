@@ -71,6 +71,20 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	return s, nil
 }
 
+// ReadServer opens a server's folder as it is now, and takes no lock. Its store changes no file.
+func ReadServer(dir string) (*Server, error) {
+	id, err := LoadIdentity(dir)
+	if err != nil {
+		return nil, err
+	}
+	shelf, err := diskstore.OpenShelf(filepath.Join(dir, shelfDir))
+	if err != nil {
+		return nil, err
+	}
+	st, err := ReadStore(dir)
+	return &Server{Dir: dir, Identity: id, Store: st, Shelf: shelf}, err
+}
+
 // LoadIdentity reads the identity of the server whose folder is dir.
 func LoadIdentity(dir string) (*kit.Identity, error) {
 	id, err := kit.LoadIdentity(filepath.Join(dir, identityFile))

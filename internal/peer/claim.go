@@ -80,5 +80,6 @@ func open(r io.Reader, site trust.Key, binding []byte) (Claim, error) {
 		return Claim{}, errors.New("the claim was not signed for this connection")
 	}
 	c := Claim{Key: cert.Key}
-	return c, json.Unmarshal(e.Claim, &c)
+	err := json.Unmarshal(e.Claim, &c)
+	return c, err
 }

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/control"
+)
+
+func newExportCommand() *cobra.Command {
+	var dir string
+	var options control.ExportOptions
+	cmd := &cobra.Command{
+		Use:   "export --data DIR",
+		Short: "Print the history in order",
+		Long:  "Print the history in order, one line an event. Its standing goes to standard error.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			export := func(ctx context.Context, c *control.Client) error {
+				standing, err := c.Export(ctx, cmd.OutOrStdout(), options)
+				if err == nil {
+					tell(cmd, "standing: %s", standing)
+				}
+				return err
+			}
+			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				if role, err := c.Role(ctx); err == nil && role.Spare && options.Partial {
+					tell(cmd, "This server is a spare. This is what its disk holds; %s may have more.", role.Following)
+					return readFolder(ctx, dir, export)
+				}
+				return export(ctx, c)
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	cmd.Flags().BoolVar(&options.Partial, "partial", false, "export what there is, even while rebuilding or with gaps")
+	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, or fhir for FHIR R4 NDJSON")
+	return cmd
+}

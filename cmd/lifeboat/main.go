@@ -1,0 +1,55 @@
+// Command lifeboat is the server, the phone, the operator's tools and the drill, in one binary.
+//
+// Results go to standard output. Logs, progress and errors go to standard error.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop. A second one is left to end the process.
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "lifeboat:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	cobra.MousetrapHelpText = ""
+	root := &cobra.Command{
+		Use:           "lifeboat",
+		Short:         "A clinic's records, rebuilt from the staff's phones when the server is lost",
+		Version:       versionText(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	root.AddCommand(
+		newDemoCommand(),
+		newInitCommand(),
+		newRiggedServeCommand(),
+		newInviteCommand(),
+		newPhoneCommand(),
+		newStatusCommand(),
+		newMissingCommand(),
+		newExportCommand(),
+		newVerifyCommand(),
+		newKitCommand(),
+		newRevokeCommand(),
+		newWriteOffCommand(),
+		newDrillCommand(),
+	)
+	return root
+}

@@ -1,0 +1,15 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func newPhoneCommand() *cobra.Command {
+	return group("phone", "Enrol and run a phone without a browser",
+		newPhoneJoinCommand(),
+		newPhoneRunCommand(),
+		newPhoneExportCommand(),
+	)
+}
+
+func phoneDataFlag(cmd *cobra.Command, dir *string) {
+	requiredFlag(cmd, dir, "data", "the phone's folder, `DIR`")
+}

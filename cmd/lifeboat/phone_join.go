@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/folder"
+	"lifeboat/internal/link"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/store"
+	"lifeboat/internal/store/diskstore"
+	"lifeboat/internal/wire"
+)
+
+func newPhoneJoinCommand() *cobra.Command {
+	var dir string
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "join --data DIR LINK",
+		Short: "Enrol a phone with a link from `lifeboat invite`",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			invitation, err := wire.ParseInvitation(strings.TrimSpace(args[0]))
+			if err != nil {
+				return err
+			}
+			st, err := folder.OpenPhone(dir, diskstore.Options{})
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeoutCause(cmd.Context(), wait, fmt.Errorf("not enrolled after %v", wait))
+			defer cancel()
+			status, err := join(ctx, st, invitation)
+			if err = errors.Join(err, st.Close()); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled as %s. Next: lifeboat phone run --data %s\n", status.Self.Name, dir)
+			return nil
+		},
+	}
+	phoneDataFlag(cmd, &dir)
+	cmd.Flags().DurationVar(&wait, "wait", 20*time.Second, "how long to keep trying")
+	return cmd
+}
+
+func join(ctx context.Context, st store.Store, invitation wire.Invitation) (phone.Status, error) {
+	if err := phone.Create(st, invitation, rand.Reader); err != nil {
+		return phone.Status{}, err
+	}
+	engine, err := phone.Open(st, phone.Config{Random: rand.Reader})
+	if err != nil {
+		return phone.Status{}, err
+	}
+	host := phonehost.Start(engine, phonehost.Config{Store: st, Dial: link.Dialer{}.Dial})
+	defer host.Close()
+	err = host.Enrolled(ctx)
+	return host.Status(), err
+}

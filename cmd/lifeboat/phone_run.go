@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/discovery"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/link"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/phonehost/lines"
+	"lifeboat/internal/store/diskstore"
+)
+
+const (
+	leastBudget = 100_000
+	// lastFlush is how long a signalled phone waits for its disk to take the last lines that it read.
+	lastFlush = 5 * time.Second
+)
+
+type phoneRunOptions struct {
+	dir     string
+	servers urlList
+	budget  string
+	period  time.Duration
+	noMDNS  bool
+}
+
+func newPhoneRunCommand() *cobra.Command {
+	var o phoneRunOptions
+	cmd := &cobra.Command{
+		Use:   "run --data DIR",
+		Short: "Run a phone, taking writes from standard input",
+		Long: "Run a phone until it is signalled. Each line of standard input is a write, such as\n\n" +
+			`  {"type":"patient","key":"P-104","kind":"drug_dose","body":{"drug":"ketamine","dose":"20 mg"}}` + "\n\n" +
+			"A line of JSON is printed as each write becomes local, stamped and safe, or is refused.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	phoneDataFlag(cmd, &o.dir)
+	flags := cmd.Flags()
+	flags.Var(&o.servers, "server", "an address to try as well as those that the phone knows; may be repeated")
+	flags.StringVar(&o.budget, "budget", "16MB", "the `SIZE` that the phone may take on disk; writes that are not yet safe are kept regardless")
+	flags.DurationVar(&o.period, "sync", 5*time.Minute, "how often to copy the site's recent changes")
+	flags.BoolVar(&o.noMDNS, "no-mdns", false, "do not look for servers on the local network")
+	return cmd
+}
+
+func (o phoneRunOptions) config() (phone.Config, error) {
+	budget, err := humanize.ParseBytes(o.budget)
+	switch {
+	case err != nil || budget < leastBudget || budget > 1<<50:
+		return phone.Config{}, fmt.Errorf("--budget %q must be a size of 100kB or more, such as 16MB", o.budget)
+	case o.period <= 0:
+		return phone.Config{}, fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.period)
+	}
+	return phone.Config{Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Random: rand.Reader}, nil
+}
+
+func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
+	cfg, err := o.config()
+	if err != nil {
+		return err
+	}
+	notEnrolled := fmt.Errorf("%s holds no enrolled phone; run `lifeboat phone join` first", o.dir)
+	if !folder.IsPhone(o.dir) && !folder.IsServer(o.dir) {
+		return notEnrolled
+	}
+	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, st.Close()) }()
+	engine, err := phone.Open(st, cfg)
+	if errors.Is(err, phone.ErrNotEnrolled) || err == nil && !engine.Status().Enrolled {
+		return notEnrolled
+	} else if err != nil {
+		return err
+	}
+	desk := lines.NewDesk(cmd.OutOrStdout(), newLog(cmd))
+	host := phonehost.Start(engine, phonehost.Config{
+		Store: st, Dial: link.Dialer{}.Dial, Addresses: o.servers, Discover: o.discover(engine),
+		Report: desk.Report, Log: newLog(cmd),
+	})
+	defer host.Close()
+	go func() {
+		if err := desk.Feed(cmd.Context(), cmd.InOrStdin(), host); err != nil {
+			newLog(cmd).Error("cannot read standard input; the phone runs on", "error", err)
+		}
+	}()
+	<-cmd.Context().Done()
+	ctx, cancel := context.WithTimeout(context.Background(), lastFlush)
+	defer cancel()
+	defer desk.Finish(ctx)
+	return host.Flush(ctx)
+}
+
+func (o phoneRunOptions) discover(engine *phone.Phone) func(context.Context) []string {
+	if o.noMDNS || !discovery.OnNetwork(append(engine.Addresses(), o.servers...)) {
+		return nil
+	}
+	site := engine.Status().Site
+	return func(ctx context.Context) []string { return discovery.Find(ctx, site) }
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/control"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/serverhost"
+	"lifeboat/internal/wake"
+)
+
+// A script may run a command in the same instant as serve. A command that can do without a server waits less.
+const (
+	waitToChange = 4 * time.Second
+	waitToRead   = time.Second
+	// answerWithin is how long a server that has the port may take over the simplest question.
+	answerWithin = 10 * time.Second
+)
+
+// reach returns a client of the server that is running on dir, or that starts within the wait.
+func reach(ctx context.Context, dir string, wait time.Duration) (*control.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, wait+answerWithin)
+	defer cancel()
+	client := control.NewClient(dir)
+	for began := time.Now(); ; wake.After(ctx, 20*time.Millisecond) {
+		_, err := client.Role(ctx)
+		switch {
+		case !errors.Is(err, control.ErrNotRunning):
+			return client, err
+		case folder.IsPhone(dir):
+			return nil, fmt.Errorf("%s is a phone's folder, not a server's", dir)
+		case time.Since(began) < wait:
+		case !folder.IsServer(dir):
+			return nil, fmt.Errorf("%s %w", dir, folder.ErrNoSite)
+		default:
+			return nil, fmt.Errorf("%w; start it with `lifeboat serve`", err)
+		}
+	}
+}
+
+// change runs a command that needs a running server.
+func change(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
+	client, err := reach(cmd.Context(), dir, waitToChange)
+	if err != nil {
+		return err
+	}
+	return f(cmd.Context(), client)
+}
+
+// read runs a command on the running server, or else on what its folder holds.
+func read(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
+	client, err := reach(cmd.Context(), dir, waitToRead)
+	switch {
+	case errors.Is(err, control.ErrNotRunning) && !folder.NeverServed(dir):
+		tell(cmd, "No server is running on %s. This is what its disk holds; the phones may have more.", dir)
+		return readFolder(cmd.Context(), dir, f)
+	case err != nil:
+		return err
+	}
+	return f(cmd.Context(), client)
+}
+
+func readFolder(ctx context.Context, dir string, f func(context.Context, *control.Client) error) error {
+	stopped, err := serverhost.ReadStopped(dir)
+	if err != nil {
+		return err
+	}
+	defer stopped.Close()
+	endpoint, err := control.Listen(dir, stopped)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	return f(ctx, endpoint.Client())
+}

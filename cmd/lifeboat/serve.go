@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/control"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/server"
+	"lifeboat/internal/serverhost"
+	"lifeboat/web"
+)
+
+type serveOptions struct {
+	kitPath string
+	noMDNS  bool
+	logJSON bool
+}
+
+// newServeCommand returns the command. It fills in cfg from its flags, and keeps what else cfg has been given.
+func newServeCommand(cfg *serverhost.Config) *cobra.Command {
+	var options serveOptions
+	cmd := &cobra.Command{
+		Use:   "serve --data DIR --listen HOST:PORT",
+		Short: "Run a server, or replace one that is lost",
+		Long: "Run a server. On an empty folder, --kit makes a replacement, which rebuilds from the phones.\n" +
+			"A server that finds another one stamping becomes its spare, and takes over if it goes silent.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := options.apply(cmd, cfg); err != nil {
+				return err
+			}
+			return serve(cmd, *cfg)
+		},
+	}
+	serverDataFlag(cmd, &cfg.Dir)
+	requiredFlag(cmd, &cfg.Listen, "listen", "the `HOST:PORT` to listen on; :7443 is every interface")
+	flags := cmd.Flags()
+	flags.StringVar(&options.kitPath, "kit", "", "the site's kit `FILE`, to make a replacement or a spare of an empty folder")
+	flags.Var((*urlList)(&cfg.URLs), "url", "the address that phones are given, as https://HOST:PORT (default: from --listen)")
+	flags.Var((*urlList)(&cfg.Peers), "peer", "the address of another server of the site; may be repeated")
+	flags.StringVar(&cfg.Copy, "copy", "", "keep an encrypted copy in `DIR`, a folder on a USB stick; a replacement reads it first")
+	flags.BoolVar(&options.noMDNS, "no-mdns", false, "do not announce the server on the local network")
+	flags.BoolVar(&options.logJSON, "log-json", false, "log as JSON lines")
+	return cmd
+}
+
+func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err error) {
+	cfg.MDNS, cfg.Mount = !o.noMDNS, mount
+	cfg.Server.Essential = clinic.EssentialKinds
+	cfg.Log = newLog(cmd)
+	if o.logJSON {
+		cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+	}
+	if o.kitPath != "" {
+		cfg.Kit, err = kit.Load(o.kitPath)
+	}
+	return err
+}
+
+func serve(cmd *cobra.Command, cfg serverhost.Config) error {
+	cfg.Workers = tuneRuntime()
+	host, err := serverhost.Open(cfg)
+	if errors.Is(err, folder.ErrNoSite) {
+		return fmt.Errorf("%w: give --kit FILE to replace a lost server, or run `lifeboat init` to make a new site", err)
+	} else if err != nil {
+		return err
+	}
+	endpoint, err := control.Listen(cfg.Dir, host)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	if err := endpoint.Publish(); err != nil {
+		cfg.Log.Error("commands such as status cannot reach this server", "error", err)
+	}
+	site := host.Identity()
+	cfg.Log.Info("listening", "site", site.SiteName, "code", kit.Code(site.Site), "address", host.Address(), "url", host.URL())
+	if !web.Built() {
+		cfg.Log.Warn(web.NotBuilt)
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), host.URL())
+	return host.Run(cmd.Context())
+}
+
+// mount serves the phone app, which holds its updates back during a rebuild.
+func mount(host *serverhost.Host) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", web.NewApp(func(ctx context.Context) (rebuilding bool) {
+		err := host.Peek(ctx, func(s *server.Server) { rebuilding = s.Status().State == server.Rebuilding })
+		return err == nil && rebuilding
+	}))
+	return mux
+}
+
+// tuneRuntime returns how many workers to run, and leaves threads over for the links and the commit. With only
+// as many threads as busy workers, each step of a live write would wait for Go's 10 ms preemption.
+func tuneRuntime() (workers int) {
+	workers = runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(workers + 2)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(100)
+	}
+	return workers
+}

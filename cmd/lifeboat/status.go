@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/control"
+	"lifeboat/internal/server"
+)
+
+type statusReport struct {
+	control.Status
+	// Exposure is absent on a spare and on a stopped server, which hear no phones.
+	Exposure *server.Exposure `json:"if_server_died,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var dir string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status --data DIR",
+		Short: "Say where the site stands, and what would be lost if the server died now",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				status, err := c.Status(ctx)
+				if err != nil {
+					return err
+				}
+				report := statusReport{Status: status}
+				if exposure, err := c.Exposure(ctx); err == nil && !status.Role.Stopped {
+					report.Exposure = &exposure
+				}
+				if asJSON {
+					return printJSON(cmd.OutOrStdout(), report)
+				}
+				return report.print(cmd.OutOrStdout())
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return cmd
+}
+
+// A table lines up rows whose cells are split by tabs.
+type table struct{ *tabwriter.Writer }
+
+func newTable(w io.Writer) table { return table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
+
+func (t table) row(format string, args ...any) { fmt.Fprintf(t, format+"\n", args...) }
+
+func (r statusReport) print(w io.Writer) error {
+	t := newTable(w)
+	if held := r.Role.Copy; held != nil {
+		t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
+		t.row("copy\t%d entries; connected: %v", held.Entries, held.Connected)
+	} else {
+		r.printHistory(t)
+		r.printHolders(t)
+	}
+	if usb := r.Role.USB; usb != nil {
+		t.row("USB copy\t%s", strings.TrimSpace(fmt.Sprintf("%s, %d entries in %s %s", usb.State, usb.Entries, usb.Dir, usb.Error)))
+	}
+	if x := r.Exposure; x != nil {
+		t.row("\nIf the server died now, with no spare and no USB copy:")
+		t.row("  alone\t%d entries lost", x.Server)
+		t.row("  with one phone\tat most %d", x.OnePhone)
+		t.row("  with two phones\tat most %d", x.TwoPhones)
+		t.row("  with a ward's phones\tat most %s", strings.TrimSuffix(fmt.Sprintf("%d (%s)", x.Ward, x.WorstWard), " ()"))
+	}
+	return t.Flush()
+}
+
+func (r statusReport) printHistory(t table) {
+	t.row("site\t%s", r.Site)
+	t.row("state\t%s", control.Describe(r.Standing))
+	t.row("events\t%d", r.Events)
+	t.row("missing\t%d", r.Missing)
+	t.row("fingerprint\t%s", r.Fingerprint)
+	if r.ForReview > 0 {
+		t.row("for review\t%d events of revoked phones or servers", r.ForReview)
+	}
+	for _, damage := range r.Damage {
+		t.row("damage\t%s", damage)
+	}
+}
+
+func (r statusReport) printHolders(t table) {
+	online := 0
+	for _, p := range r.Phones {
+		if p.Online {
+			online++
+		}
+	}
+	t.row("phones\t%d on the roster, %d connected, %d unheard", len(r.Phones), online, len(r.Unheard))
+	for _, s := range r.Servers {
+		note := ""
+		if s.Revoked {
+			note = ", revoked"
+		} else if s.This {
+			note = ", this one"
+		}
+		t.row("server\t%s, last term %s%s", s.Key[:control.ShortKey], s.LastTerm, note)
+	}
+	for _, url := range r.Role.Spares {
+		t.row("spare\t%s", url)
+	}
+}

@@ -1,0 +1,106 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"lifeboat/internal/export"
+	"lifeboat/internal/server"
+)
+
+const (
+	exportPath     = "/export"
+	standingHeader = "Lifeboat-Standing"
+	// namesShown is how many unheard phones a sentence names.
+	namesShown = 12
+)
+
+// ExportOptions say what to export.
+type ExportOptions struct {
+	// Partial allows an export while the site is rebuilding or has gaps.
+	Partial bool
+	Format  string // as for export.ParseFormat
+}
+
+// Export writes the history to w, and returns its standing as a sentence. After an error, w may have part of it.
+func (c *Client) Export(ctx context.Context, w io.Writer, options ExportOptions) (standing string, err error) {
+	response, err := c.post(ctx, exportPath, options)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if _, err := io.CopyBuffer(w, response.Body, make([]byte, 256<<10)); err != nil {
+		return "", fmt.Errorf("the export was cut short: %w", err)
+	}
+	if failure := response.Trailer.Get(errorTrailer); failure != "" {
+		return "", fmt.Errorf("the export was cut short: %s; run it again", failure)
+	}
+	return url.PathUnescape(response.Header.Get(standingHeader))
+}
+
+func (h handlers) export(w http.ResponseWriter, r *http.Request) {
+	format, snapshot, err := h.prepareExport(r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	w.Header().Set("Trailer", errorTrailer)
+	if err := SendExport(w, format, snapshot); err != nil {
+		w.Header().Set(errorTrailer, err.Error())
+	}
+}
+
+// SendExport answers a request with a snapshot's history, and with its standing in a header.
+func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Snapshot) error {
+	standing := snapshot.Standing()
+	w.Header().Set(standingHeader, url.PathEscape(Describe(standing)))
+	w.WriteHeader(http.StatusOK)
+	return format.Write(w, snapshot, export.Standing{
+		State: string(standing.State), Complete: standing.State == server.Whole && len(standing.Except) == 0,
+		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(),
+	})
+}
+
+func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapshot, error) {
+	var options ExportOptions
+	errRequest := json.NewDecoder(r.Body).Decode(&options)
+	format, errFormat := export.ParseFormat(options.Format)
+	if err := errors.Join(errRequest, errFormat); err != nil {
+		return format, nil, err
+	}
+	snapshot, err := query(r.Context(), h.backend, (*server.Server).Snapshot)
+	if err != nil {
+		return format, nil, err
+	}
+	if st := snapshot.Standing(); !options.Partial && (st.State == server.Rebuilding || st.State == server.Gaps) {
+		err = fmt.Errorf("the history is not complete (%s); add --partial to export what there is", Describe(st))
+	}
+	return format, snapshot, err
+}
+
+// Describe puts a standing in one line, which starts with its state.
+func Describe(st server.Standing) string {
+	parts := []string{string(st.State)}
+	if st.State == server.Whole {
+		parts[0] += " as of " + st.AsOf.Format(time.RFC3339)
+	}
+	if st.Missing > 0 {
+		parts = append(parts, fmt.Sprintf("%d missing", st.Missing))
+	}
+	if n := len(st.Unheard); n > namesShown {
+		parts = append(parts, fmt.Sprintf("not heard: %s and %d more", strings.Join(st.Unheard[:namesShown], ", "), n-namesShown))
+	} else if n > 0 {
+		parts = append(parts, "not heard: "+strings.Join(st.Unheard, ", "))
+	}
+	for _, exception := range st.Except {
+		parts = append(parts, "except "+exception)
+	}
+	return strings.Join(parts, "; ")
+}

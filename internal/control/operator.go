@@ -1,0 +1,77 @@
+package control
+
+import (
+	"context"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/server"
+)
+
+const (
+	inviteCommand   command[inviteArgs, string]     = "/invite"
+	revokeCommand   command[string, struct{}]       = "/revoke"
+	writeOffCommand command[writeOffArgs, struct{}] = "/write-off"
+)
+
+type inviteArgs struct {
+	Name, Ward string
+	Override   bool
+}
+
+// Invite returns a one-use join link. With override, the enrolment does not wait for other phones to hold it.
+func (c *Client) Invite(ctx context.Context, name, ward string, override bool) (link string, err error) {
+	return inviteCommand.call(ctx, c, inviteArgs{name, ward, override})
+}
+
+func (h handlers) invite(ctx context.Context, args inviteArgs) (link string, err error) {
+	_, err = change(ctx, h.backend, func(s *server.Server) error {
+		invitation, err := s.Invite(args.Name, args.Ward, args.Override)
+		link = invitation.Link()
+		return err
+	})
+	return link, err
+}
+
+// Revoke shuts a phone out for good.
+func (c *Client) Revoke(ctx context.Context, name string) error {
+	_, err := revokeCommand.call(ctx, c, name)
+	return err
+}
+
+func (h handlers) revoke(ctx context.Context, name string) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.Revoke(name) })
+}
+
+// writeOffArgs names a phone or a gap.
+type writeOffArgs struct {
+	Phone string
+	Gap   event.Spans
+	Off   bool
+}
+
+// WriteOffPhone stops the roll call waiting for a phone, or starts it again.
+func (c *Client) WriteOffPhone(ctx context.Context, name string, off bool) error {
+	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Phone: name, Off: off})
+	return err
+}
+
+// WriteOffGap stops missing positions from holding the site in the gaps state, or undoes that.
+// A nil gap stands for every position.
+func (c *Client) WriteOffGap(ctx context.Context, gap event.Spans, off bool) error {
+	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Gap: gap, Off: off})
+	return err
+}
+
+func (h handlers) writeOff(ctx context.Context, args writeOffArgs) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error {
+		if args.Phone != "" {
+			return s.WriteOffPhone(args.Phone, args.Off)
+		}
+		if args.Gap == nil {
+			for _, log := range s.Roster().Vector() {
+				args.Gap = append(args.Gap, event.Span{Term: log.Term, From: 1, To: event.MaxSeq})
+			}
+		}
+		return s.WriteOffGap(args.Gap, args.Off)
+	})
+}

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"context"
+	"errors"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/server"
+	"lifeboat/internal/serverhost"
+)
+
+const (
+	roleCommand     command[struct{}, serverhost.Role]  = "/role"
+	statusCommand   command[struct{}, Status]           = "/status"
+	exposureCommand command[struct{}, server.Exposure]  = "/exposure"
+	missingCommand  command[struct{}, server.Missing]   = "/missing"
+	chartCommand    command[event.Entity, server.Chart] = "/chart"
+)
+
+// Spare is the state of a server that follows another. It has no standing of its own.
+const Spare server.State = "spare"
+
+// Status is where a server stands, and what part it plays.
+type Status struct {
+	server.Status
+	Role    serverhost.Role `json:"role"`
+	Servers []KnownServer   `json:"servers"`
+}
+
+// Role asks what part the server plays. It is answered at once, even by a server that is still starting.
+func (c *Client) Role(ctx context.Context) (serverhost.Role, error) {
+	return roleCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) role(context.Context, struct{}) (serverhost.Role, error) {
+	return h.backend.Role(), nil
+}
+
+// Status asks where the server stands.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return statusCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) status(ctx context.Context, _ struct{}) (Status, error) {
+	return StatusOf(ctx, h.backend)
+}
+
+// StatusOf is the status of a server in this process, which may be a spare.
+func StatusOf(ctx context.Context, backend Backend) (Status, error) {
+	status, err := query(ctx, backend, func(s *server.Server) Status {
+		return Status{Status: s.Status(), Servers: knownServers(s)}
+	})
+	status.Role = backend.Role()
+	if errors.Is(err, serverhost.ErrSpare) {
+		status.State, status.Unheard, err = Spare, []string{}, nil
+		if status.Role.Copy != nil {
+			status.Events = status.Role.Copy.Entries
+		}
+	}
+	return status, err
+}
+
+// Exposure asks what would be lost if the server died now.
+func (c *Client) Exposure(ctx context.Context) (server.Exposure, error) {
+	return exposureCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) exposure(ctx context.Context, _ struct{}) (server.Exposure, error) {
+	return query(ctx, h.backend, (*server.Server).Exposure)
+}
+
+// Missing asks for the known gaps.
+func (c *Client) Missing(ctx context.Context) (server.Missing, error) {
+	return missingCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) missing(ctx context.Context, _ struct{}) (missing server.Missing, err error) {
+	err = retry(ctx, func() error {
+		snapshot, err := query(ctx, h.backend, (*server.Server).Snapshot)
+		if err == nil {
+			missing, err = snapshot.Missing()
+		}
+		return err
+	})
+	return missing, err
+}
+
+// Chart asks for what there is of one entity's history.
+func (c *Client) Chart(ctx context.Context, entity event.Entity) (server.Chart, error) {
+	return chartCommand.call(ctx, c, entity)
+}
+
+func (h handlers) chart(ctx context.Context, entity event.Entity) (chart server.Chart, err error) {
+	err = retry(ctx, func() error {
+		read, err := query(ctx, h.backend, func(s *server.Server) func() (server.Chart, error) { return s.Chart(entity) })
+		if err == nil {
+			chart, err = read()
+		}
+		return err
+	})
+	return chart, err
+}

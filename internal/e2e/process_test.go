@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// patience bounds every wait. It is no speed target: it only turns a hang into a failure.
+const patience = time.Minute
+
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "lifeboat-e2e")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "lifeboat.exe")
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "lifeboat/cmd/lifeboat").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, out))
+	}
+	m.Run()
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(25 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// try runs a command to its end.
+func try(args ...string) (stdout, stderr string, err error) {
+	var out, log bytes.Buffer
+	cmd := exec.Command(binary, args...)
+	cmd.Stdout, cmd.Stderr = &out, &log
+	if err := cmd.Start(); err != nil {
+		return "", "", err
+	}
+	defer time.AfterFunc(patience, func() { _ = cmd.Process.Kill() }).Stop()
+	err = cmd.Wait()
+	return out.String(), log.String(), err
+}
+
+// run runs a command that must succeed, and returns its standard output.
+func run(t *testing.T, args ...string) string {
+	t.Helper()
+	stdout, stderr, err := try(args...)
+	if err != nil {
+		t.Fatalf("%q: %v\n%s", args, err, stderr)
+	}
+	return stdout
+}
+
+// refused runs a command that must fail, print no result, and name the cause.
+func refused(t *testing.T, cause string, args ...string) {
+	t.Helper()
+	stdout, stderr, err := try(args...)
+	if err == nil || stdout != "" || !strings.Contains(stderr, cause) {
+		t.Errorf("%q should fail and say %q; got %v\n%s%s", args, cause, err, stdout, stderr)
+	}
+}
+
+// A transcript collects a process's output while the test reads it.
+type transcript struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (s *transcript) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.text.Write(p)
+}
+
+// String returns the whole lines so far.
+func (s *transcript) String() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	text := s.text.String()
+	return text[:strings.LastIndexByte(text, '\n')+1]
+}
+
+// A process is a command that runs until it is signalled.
+type process struct {
+	t              *testing.T
+	cmd            *exec.Cmd
+	stdin          io.WriteCloser
+	stdout, stderr transcript
+}
+
+func start(t *testing.T, args ...string) *process {
+	p := &process{t: t, cmd: exec.Command(binary, args...)}
+	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, &p.stderr
+	var err error
+	p.stdin, err = p.cmd.StdinPipe()
+	check(t, err)
+	check(t, p.cmd.Start())
+	t.Cleanup(func() {
+		p.kill()
+		if t.Failed() {
+			t.Logf("%q logged:\n%s", args, &p.stderr)
+		}
+	})
+	return p
+}
+
+func (p *process) kill() {
+	_ = p.cmd.Process.Kill() // it may have ended already
+	_ = p.cmd.Wait()
+}
+
+// stop asks the process to end, which it must do cleanly.
+func (p *process) stop() {
+	p.t.Helper()
+	check(p.t, p.cmd.Process.Signal(syscall.SIGTERM))
+	check(p.t, p.cmd.Wait())
+}
+
+func (p *process) awaitLog(text string) {
+	p.t.Helper()
+	eventually(p.t, "the log says "+text, func() bool { return strings.Contains(p.stderr.String(), text) })
+}

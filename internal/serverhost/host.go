@@ -1,0 +1,166 @@
+// Package serverhost runs a server: it gives the deciding code its sockets, disk, clock and goroutines, and
+// decides whether the process leads or is a spare.
+package serverhost
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/link"
+	"lifeboat/internal/peer"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/server"
+	"lifeboat/internal/store"
+	"lifeboat/internal/store/diskstore"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/usbcopy"
+)
+
+// Why a host cannot answer.
+var (
+	ErrSpare       = errors.New("this server is a spare")
+	ErrDiskFull    = errors.New("the server cannot write to its disk")
+	ErrUnavailable = errors.New("the server is starting or stopping; try again shortly")
+)
+
+// Config is what a host needs. Only Dir and Listen are required.
+type Config struct {
+	Dir    string
+	Kit    *kit.Kit // makes a replacement of a blank folder
+	Listen string
+	URLs   []string // given to phones; by default, worked out from Listen
+	Peers  []string // other servers, beyond those on the roster
+	MDNS   bool
+	Copy   string // a folder, which may come and go, for a continuous encrypted copy
+	// Server has the deciding code's settings. The host fills in Identity, New, Addresses, Workers and Random.
+	Server server.Config
+	// Mount returns the handler for every path but those of links and peers.
+	Mount   func(*Host) http.Handler
+	Workers int // by default, one for each core
+	Clock   clock.Source
+	Dialer  link.Dialer // reaches other servers
+	Disk    diskstore.Options
+	// Listening, if set, is told the address once the port is taken.
+	Listening func(address string)
+	// WrapStore, if set, is put between the server and its store.
+	WrapStore func(store.Store) store.Store
+	Log       *slog.Logger
+}
+
+func (c Config) withDefaults() Config {
+	if c.Clock == nil {
+		c.Clock = clock.System()
+	}
+	c.Workers = cmp.Or(c.Workers, runtime.GOMAXPROCS(0))
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Server.Random, c.Server.Workers = rand.Reader, c.Workers
+	return c
+}
+
+// A Host is one running server. Its methods are safe for concurrent use.
+type Host struct {
+	cfg    Config
+	folder *folder.Server
+	store  store.Store
+	web    *web
+	peers  *peer.Watcher
+	usb    *usbcopy.Keeper // nil without Config.Copy
+
+	mu      sync.Mutex
+	role    role
+	changed chan struct{} // closed, and replaced, when the role changes
+}
+
+// A role has a core while the host leads, a mirror while it is a spare, and neither in between.
+type role struct {
+	core      *core
+	mirror    *phonehost.Host
+	following string
+}
+
+// Open takes the folder and the port. Phones that come before Run has read the store are kept waiting.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
+	var err error
+	if h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk); err != nil {
+		return nil, err
+	}
+	h.cfg.Kit = nil
+	h.store = h.folder.Store
+	if cfg.WrapStore != nil {
+		h.store = cfg.WrapStore(h.store)
+	}
+	h.usb = h.newKeeper()
+	if err := h.listen(); err != nil {
+		return nil, errors.Join(err, h.folder.Close())
+	}
+	if cfg.Listening != nil {
+		cfg.Listening(h.Address())
+	}
+	return h, nil
+}
+
+// Run serves until ctx ends or the server cannot go on. Then it syncs, and lets go of the folder and the port.
+func (h *Host) Run(ctx context.Context) error {
+	stopCopy := h.startCopy(ctx)
+	err := h.takeRoles(ctx)
+	stopCopy()
+	h.peers.Close()
+	h.web.close()
+	return errors.Join(err, h.folder.Close())
+}
+
+// Do calls f with the server to itself, and returns once all that f saw or did is durable.
+// While f runs nothing is stamped, so it must be quick.
+func (h *Host) Do(ctx context.Context, f func(*server.Server)) error {
+	c, err := h.awaitCore(ctx)
+	if err != nil {
+		return err
+	}
+	return c.do(ctx, f)
+}
+
+// Peek is Do without the wait for the disk. What f sees may be lost in a power cut, so it is only for gauges.
+func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
+	c, err := h.awaitCore(ctx)
+	if err != nil {
+		return err
+	}
+	return c.peek(f)
+}
+
+// Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.
+func (h *Host) Attach(ctx context.Context, conn phonehost.Link) error {
+	c, err := h.awaitCore(ctx)
+	if err == nil {
+		go c.serve(conn)
+	}
+	return err
+}
+
+// Identity is the server's key, and what it knows of its site.
+func (h *Host) Identity() trust.Server { return h.folder.Identity.Server }
+
+// Folder is the server's data folder.
+func (h *Host) Folder() *folder.Server { return h.folder }
+
+// Dir is the path of the server's data folder.
+func (h *Host) Dir() string { return h.folder.Dir }
+
+// Now reads the server's clocks.
+func (h *Host) Now() clock.Now { return h.cfg.Clock() }
+
+// URL is the address that phones are given.
+func (h *Host) URL() string { return h.cfg.URLs[0] }
+
+// Address is where the server is listening.
+func (h *Host) Address() string { return h.web.address }

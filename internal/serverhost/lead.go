@@ -1,0 +1,70 @@
+package serverhost
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/peer"
+	"lifeboat/internal/server"
+	"lifeboat/internal/wake"
+)
+
+// lead takes phones until ctx ends, or a server with a higher term answers.
+func (h *Host) lead(ctx context.Context) error {
+	cfg := h.cfg.Server
+	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), h.cfg.URLs
+	s, err := server.Open(h.store, h.folder.Shelf, cfg, h.Now())
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", h.Dir(), err)
+	}
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, h.cfg.Log)
+	h.setRole(role{core: c})
+	defer c.stop()
+	defer h.setRole(role{})
+
+	progress := progressLog{log: h.cfg.Log}
+	for wake.After(ctx, reviewEvery) {
+		var term event.Term
+		var leader peer.Sighting
+		var outranked bool
+		c.feed(func(s *server.Server) {
+			term = s.Term()
+			leader, outranked = h.outrankedBy(s.Roster(), term)
+			h.shareAddresses(s)
+			progress.review(s)
+		})
+		if outranked {
+			h.cfg.Log.Warn("another server has a higher term; handing over", "peer", leader.Address, "term", leader.Term)
+			return nil
+		}
+		if cfg.New && term != 0 && c.do(ctx, func(*server.Server) {}) == nil {
+			cfg.New = h.folder.Founded() != nil
+		}
+	}
+	return nil
+}
+
+// shareAddresses watches every server on the roster, and puts every spare on the roster for phones to find.
+func (h *Host) shareAddresses(s *server.Server) {
+	h.peers.Watch(s.Roster().Addresses()...)
+	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
+		news := !slices.Contains(s.Roster().Addresses(), seen.URL) && !s.Roster().ServerRevoked(seen.Key)
+		if news && s.AddAddress(seen.URL) == nil {
+			h.cfg.Log.Info("phones are told of another server", "url", seen.URL, "key", hex.EncodeToString(seen.Key[:]))
+		}
+	}
+}
+
+// standing is this server's word to its peers. It waits for the disk, so that a server whose disk has hung or
+// filled does not keep its spare from taking over.
+func (h *Host) standing(ctx context.Context) (leading bool, term event.Term) {
+	current, _ := h.currentRole()
+	if current.core == nil || current.core.do(ctx, func(s *server.Server) { term = s.Term() }) != nil {
+		return false, 0
+	}
+	return true, term
+}

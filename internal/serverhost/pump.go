@@ -1,0 +1,74 @@
+package serverhost
+
+import (
+	"context"
+	"time"
+
+	"lifeboat/internal/link/sendqueue"
+	"lifeboat/internal/server"
+)
+
+// pump drains the server after each batch of input and each tick.
+func (c *core) pump(ctx context.Context) {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	var backlog []server.Job
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			c.feed(func(s *server.Server) { s.Tick(c.clock()) })
+		case <-c.input:
+			backlog = append(backlog, c.drain()...)
+			for len(backlog) > 0 && len(c.jobs) < cap(c.jobs) {
+				c.jobs <- backlog[0]
+				backlog[0], backlog = nil, backlog[1:]
+			}
+		}
+	}
+}
+
+// drain sends what is urgent, hands the rest to the committer, and returns the new jobs.
+func (c *core) drain() []server.Job {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.server == nil {
+		return nil
+	}
+	out := c.server.Drain(c.clock())
+	if c.commits.failure() != nil {
+		// A server that can keep nothing sends its phones away: its memory stays bounded, and a spare takes over.
+		c.dropLinks()
+	}
+	deliver(c.address(out.Urgent))
+	c.commits.add(c.address(out.Durable), c.barriers)
+	c.barriers = nil
+	return out.Jobs
+}
+
+// A parcel is a send with its link looked up.
+type parcel struct {
+	server.Send
+	out *sendqueue.Queue
+}
+
+func (c *core) address(sends []server.Send) (parcels []parcel) {
+	for _, send := range sends {
+		if out := c.links[send.Conn]; out != nil {
+			parcels = append(parcels, parcel{Send: send, out: out})
+		}
+	}
+	return parcels
+}
+
+func deliver(parcels []parcel) {
+	for _, p := range parcels {
+		if len(p.Data) > 0 {
+			p.out.Send(p.Data)
+		}
+		if p.Close {
+			p.out.End()
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package serverhost
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/peer"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/usbcopy"
+)
+
+const (
+	// firstLook is the longest that a starting server waits to hear whether another is stamping.
+	firstLook = time.Second
+	// fresh is how long a peer's answer counts as its present state.
+	fresh = 1500 * time.Millisecond
+	// reviewEvery is how often a server checks that its role is still the right one.
+	reviewEvery = 100 * time.Millisecond
+)
+
+// takeRoles leads and follows by turns, until ctx ends.
+func (h *Host) takeRoles(ctx context.Context) error {
+	known := roster.Load(h.store, h.Identity().Site)
+	h.peers.Watch(h.cfg.Peers...)
+	h.peers.Watch(known.Addresses()...)
+	look, cancel := context.WithTimeout(ctx, firstLook)
+	defer cancel()
+	h.peers.AwaitFirstRound(look)
+	for ctx.Err() == nil {
+		var err error
+		if leader, ok := h.outrankedBy(known, 0); ok {
+			err = h.follow(ctx, leader.Address)
+		} else {
+			err = h.lead(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		known = roster.Load(h.store, h.Identity().Site)
+	}
+	return nil
+}
+
+// outrankedBy finds the server that is stamping in the highest term above the given one. Only that server's own
+// recent word counts, and not if it has been revoked.
+func (h *Host) outrankedBy(known *roster.Roster, term event.Term) (best peer.Sighting, ok bool) {
+	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
+		if s.Outranks(term) && !known.ServerRevoked(s.Key) {
+			best, term, ok = s, s.Term, true
+		}
+	}
+	return best, ok
+}
+
+func (h *Host) setRole(r role) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.role = r
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+func (h *Host) currentRole() (current role, changed <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.role, h.changed
+}
+
+func (h *Host) awaitRole(ctx context.Context, wanted func(role) bool) (role, error) {
+	for {
+		current, changed := h.currentRole()
+		if wanted(current) {
+			return current, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(reviewEvery):
+		case <-ctx.Done():
+			return role{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// awaitCore waits out a start or a change of role.
+func (h *Host) awaitCore(ctx context.Context) (*core, error) {
+	current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} })
+	if current.mirror != nil {
+		return nil, fmt.Errorf("%w; ask the one that it follows, at %s", ErrSpare, current.following)
+	}
+	return current.core, err
+}
+
+// A Role says what part a server is playing.
+type Role struct {
+	Spare bool `json:"spare"`
+	// Stopped is true if no server is running, and its folder was read instead.
+	Stopped bool `json:"stopped,omitempty"`
+	// Following is the address of the server that a spare copies.
+	Following string `json:"following,omitempty"`
+	// Copy is the state of a spare's copy.
+	Copy *Copy `json:"copy,omitempty"`
+	// Spares are the addresses of the servers that stand by for this one.
+	Spares    []string `json:"spares,omitempty"`
+	DiskError string   `json:"disk_error,omitempty"`
+	// USB is the state of the encrypted copy, if one is kept.
+	USB *usbcopy.Status `json:"usb,omitempty"`
+}
+
+// A Copy is what a spare holds.
+type Copy struct {
+	Connected bool  `json:"connected"`
+	Entries   int   `json:"entries"`
+	Bytes     int64 `json:"bytes"`
+	// Bodies is the positions of the runs that it has with bodies, whole or sliced.
+	Bodies event.Spans `json:"-"`
+}
+
+// Role says what part the server is playing now.
+func (h *Host) Role() Role {
+	current, _ := h.currentRole()
+	if current.mirror != nil {
+		return Role{Spare: true, Following: current.following, Copy: copyOf(current.mirror), USB: h.copyStatus()}
+	}
+	r := Role{USB: h.copyStatus()}
+	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
+		if !s.Leading {
+			r.Spares = append(r.Spares, s.URL)
+		}
+	}
+	if current.core != nil {
+		if err := current.core.commits.failure(); err != nil {
+			r.DiskError = err.Error()
+		}
+	}
+	return r
+}
