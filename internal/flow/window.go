@@ -172,6 +172,9 @@ func (w *Window) adjust(now, took time.Duration, cost float64) {
 	w.latency += (took - w.latency) / 8
 	target := w.base + w.base/4 + queueTarget
 	miss := float64(target-took) / float64(max(target, took))
+	if took < w.base+(target-w.base)/4 { // there is no queue at all, however long the round trip is
+		miss = max(miss, 0.7)
+	}
 	if miss < 0 || w.room(now) < int(w.size())/2+int(cost) { // it grows only while it is what holds transfers back
 		w.limit = min(max(w.size()+cost*miss/2, minLimit), maxLimit)
 	}

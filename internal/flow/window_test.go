@@ -1,0 +1,80 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+type chunk struct {
+	at       time.Duration
+	transfer *Transfer
+	bytes    int
+}
+
+// pull runs endless transfers from phones of the given speeds through one first-in first-out channel for ten
+// seconds. It returns the share of the time that the channel was busy, and the longest queue after the first second.
+func pull(w *Window, roundTrip time.Duration, speeds []Speed, mbits []float64) (busy float64, queue time.Duration) {
+	const end = 10 * time.Second
+	var transfers []*Transfer
+	for i := range speeds {
+		transfers = append(transfers, w.Start(0, &speeds[i], 1<<30))
+	}
+	w.RoundTrip(roundTrip)
+	var air []chunk
+	var now, free, used time.Duration
+	for turn := 0; now < end; turn++ {
+		for _, greedy := range []bool{false, true} {
+			for k := range transfers {
+				i := (k + turn) % len(transfers)
+				for n := w.Grant(now, transfers[i], greedy); n > 0; n = w.Grant(now, transfers[i], greedy) {
+					if now > time.Second {
+						queue = max(queue, free-now-roundTrip)
+					}
+					for _, half := range []int{n / 2, n - n/2} {
+						took := time.Duration(float64(half) * 8000 / mbits[i])
+						free, used = max(free, now+roundTrip)+took, used+took
+						air = append(air, chunk{free, transfers[i], half})
+					}
+				}
+			}
+		}
+		now = air[0].at
+		w.Arrived(now, air[0].transfer, air[0].bytes, Unknown)
+		air = air[1:]
+	}
+	return float64(used) / float64(free), queue
+}
+
+func TestWindowFillsAChannelAndKeepsItsQueueShort(t *testing.T) {
+	for _, c := range []struct {
+		mbit             float64
+		roundTrip, queue time.Duration
+	}{
+		{2, 5 * time.Millisecond, 80 * time.Millisecond},
+		{20, 5 * time.Millisecond, 40 * time.Millisecond},
+		{20, 200 * time.Millisecond, 100 * time.Millisecond},
+		{300, 5 * time.Millisecond, 40 * time.Millisecond},
+	} {
+		busy, queue := pull(&Window{}, c.roundTrip, make([]Speed, 3), slices.Repeat([]float64{c.mbit}, 3))
+		if least := 0.97 - 8*c.roundTrip.Seconds()/10; busy < least || queue > c.queue {
+			t.Errorf("%+v: busy %.3f of the time, with a queue of %v", c, busy, queue)
+		}
+	}
+}
+
+func TestASlowPhoneIsSpotted(t *testing.T) {
+	w, speeds := &Window{}, make([]Speed, 3)
+	_, queue := pull(w, 5*time.Millisecond, speeds, []float64{2, 20, 20})
+	if w.Slowness(&speeds[0]) < 5 || w.Slowness(&speeds[1]) != 1 || queue > 60*time.Millisecond {
+		t.Fatalf("slowness %.1f and %.1f, queue %v", w.Slowness(&speeds[0]), w.Slowness(&speeds[1]), queue)
+	}
+}
+
+func TestAChunkThatWasNotGrantedIsRefused(t *testing.T) {
+	w := &Window{}
+	transfer := w.Start(0, &Speed{}, Unknown)
+	if n := w.Grant(0, transfer, false); w.Arrived(1, transfer, n+1, 0) || !w.Arrived(1, transfer, 10, 0) || !transfer.Done() {
+		t.Fatal("the grant was not held to")
+	}
+}
