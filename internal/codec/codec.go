@@ -1,12 +1,13 @@
 // Package codec packs runs of entries into few bytes. It is pure, deterministic and safe for concurrent use.
+// The format is in docs/codec.md.
+//
+// Its domain is the entries that have canonical bytes: those that an event.Reader can read back. They all come back
+// exactly, and a decoder makes no others, whatever it is given.
 package codec
 
 import (
 	"encoding/binary"
 	"errors"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"lifeboat/internal/event"
 )
@@ -27,88 +28,150 @@ const MaxEntries = 1 << 16
 // ErrTooLarge is returned when bodies pass the decoder's limit.
 var ErrTooLarge = errors.New("the bodies are larger than their limit")
 
-var (
-	encoder = sync.OnceValue(func() *zstd.Encoder { w, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false)); return w })
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		r, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(256<<20), zstd.WithDecoderConcurrency(0))
-		return r
-	})
+// The first byte of all data names its format.
+const (
+	stored   = 1
+	zipped   = 2
+	modelled = 3
 )
 
-func pack(raw []byte, effort Effort) []byte {
-	if effort == Quick || len(raw) < 200 {
-		return append([]byte{0}, raw...)
-	}
-	return encoder().EncodeAll(raw, []byte{1})
-}
+const (
+	minModelled     = 256      // fewer bytes of bodies are not worth a model
+	maxModelled     = 32 << 20 // bytes of bodies in one model
+	maxModelledBody = 64 << 10
+)
 
-func unpack(data []byte) ([]byte, error) {
-	switch {
-	case len(data) == 0 || data[0] > 1:
-		return nil, event.ErrMalformed
-	case data[0] == 0:
-		return append([]byte(nil), data[1:]...), nil
-	}
-	return decoder().DecodeAll(data[1:], nil)
-}
-
-// EncodeIndex packs all of the entries but their bodies and positions.
+// EncodeIndex packs all of the entries but their bodies and positions. The positions are consecutive in one term,
+// or all zero, for events that have no stamp.
 func EncodeIndex(entries []event.Entry, effort Effort) []byte {
-	var raw []byte
-	for _, e := range entries {
-		e.Body = nil
-		if e.Counts == nil {
-			raw = e.Event.Append(raw)
-		} else {
-			raw = e.Append(raw)
+	if effort == Best && len(entries) > 1 {
+		m := newModel(newEncoder([]byte{modelled}), 8*len(entries))
+		defer m.release()
+		newIndexCoder(m, entries[0].Position).entries(entries)
+		if data := m.finish(); data != nil {
+			return data
 		}
 	}
-	return pack(raw, effort)
+	return storeIndex(entries)
 }
 
-// DecodeIndex unpacks count entries with consecutive positions from first, which is zero for unstamped events.
+// DecodeIndex unpacks count entries with consecutive positions from first, which is zero for events with no stamp.
+// Entries may share their Entities and Seen, which must not be changed.
 func DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
-	raw, err := unpack(data)
-	if err != nil || count < 0 || count > MaxEntries {
+	if len(data) == 0 || count < 0 || count > MaxEntries || int64(first.Seq)+int64(count)-1 > event.MaxSeq {
 		return nil, event.ErrMalformed
 	}
-	r, entries := event.NewReader(raw), make([]event.Entry, count)
-	for i := range entries {
-		if first == (event.Position{}) {
-			entries[i].Event = r.Event()
-		} else {
-			entries[i] = r.Entry()
-			entries[i].Position = event.Position{Term: first.Term, Seq: first.Seq + uint32(i)}
-		}
+	if data[0] != modelled {
+		return loadIndex(data, first, count)
 	}
-	return entries, r.Close()
+	m := newModel(newDecoder(data[1:]), len(data))
+	defer m.release()
+	entries := make([]event.Entry, count)
+	if newIndexCoder(m, first).entries(entries); m.failed {
+		return nil, event.ErrMalformed
+	}
+	return entries, nil
 }
 
 // EncodeBodies packs the entries' bodies.
 func EncodeBodies(entries []*event.Entry, effort Effort) []byte {
-	var raw []byte
-	for _, e := range entries {
-		raw = append(binary.AppendUvarint(raw, uint64(len(e.Body))), e.Body...)
+	size := bodyBytes(entries)
+	if effort == Quick || size < minModelled {
+		return storeBodies(entries)
 	}
-	return pack(raw, effort)
+	data := modelBodies(entries)
+	if data != nil && (len(data) < size/4 || len(data) < size && size < minZipped) {
+		return data
+	}
+	if plain := zip(storeBodies(entries)); data == nil || len(plain) <= len(data) {
+		return plain
+	}
+	return data
 }
 
 // DecodeBodies sets the bodies of the entries that were given to EncodeBodies. It fails once they pass limit bytes.
 func DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
-	raw, err := unpack(data)
-	if err != nil {
+	if len(data) == 0 || data[0] != modelled {
+		return loadBodies(data, entries, limit)
+	}
+	size, data, ok := cutUvarint(data[1:], maxModelled)
+	if size > limit {
+		return ErrTooLarge
+	}
+	apart, data, ok2 := cutUvarint(data, len(data))
+	if !ok || !ok2 || apart > len(data) {
 		return event.ErrMalformed
 	}
+	m := newModel(newDecoder(data[apart:]), len(data))
+	defer m.release()
+	b := newBodyCoder(m, size, nil)
+	var large []*event.Entry
+	var isLarge odds
 	for _, e := range entries {
-		n, k := binary.Uvarint(raw)
-		if k <= 0 || n > uint64(len(raw)-k) {
-			return event.ErrMalformed
+		if m.flag(&isLarge, false) {
+			large = append(large, e)
+		} else if e.Body = b.bytes(b.body(e)); !m.require(len(e.Body) <= maxModelledBody) {
+			break
 		}
-		if limit -= int(n); limit < 0 {
-			return ErrTooLarge
-		}
-		end := k + int(n)
-		e.Body, raw = raw[k:end:end], raw[end:]
 	}
-	return nil
+	if m.failed || len(b.out) != size {
+		return event.ErrMalformed
+	}
+	if len(large) == 0 {
+		return nil
+	}
+	return loadBodies(data[:apart], large, limit-size)
+}
+
+// modelBodies returns nil if the bodies are too much for a model. Large ones are zipped apart.
+func modelBodies(entries []*event.Entry) []byte {
+	var small, large []*event.Entry
+	size := 0
+	for _, e := range entries {
+		if len(e.Body) > maxModelledBody || size+len(e.Body) > maxModelled {
+			large = append(large, e)
+		} else {
+			small, size = append(small, e), size+len(e.Body)
+		}
+	}
+	if size < minModelled {
+		return nil
+	}
+	m := newModel(newEncoder(nil), size/8)
+	defer m.release()
+	s := newSurvey(small)
+	s.plan(m)
+	b := newBodyCoder(m, size, s)
+	var isLarge odds
+	for _, e := range entries {
+		if !m.flag(&isLarge, b.done == len(small) || small[b.done] != e) && !m.failed {
+			b.body(e)
+		}
+	}
+	coded := m.finish()
+	if coded == nil {
+		return nil
+	}
+	var apart []byte
+	if len(large) > 0 {
+		apart = zip(storeBodies(large))
+	}
+	data := binary.AppendUvarint(binary.AppendUvarint([]byte{modelled}, uint64(size)), uint64(len(apart)))
+	return append(append(data, apart...), coded...)
+}
+
+func bodyBytes(entries []*event.Entry) (n int) {
+	for _, e := range entries {
+		n += len(e.Body)
+	}
+	return n
+}
+
+// cutUvarint takes a number, which may not pass limit, from the front of data.
+func cutUvarint(data []byte, limit int) (v int, rest []byte, ok bool) {
+	got, n := binary.Uvarint(data)
+	if n <= 0 || got > uint64(limit) {
+		return 0, nil, false
+	}
+	return int(got), data[n:], true
 }
