@@ -13,53 +13,35 @@ const (
 	byField
 )
 
-// A field is a place in bodies whose values are alike. A listed one keeps its values, so that one that comes again is
-// a single symbol. Any other value is text.
+// A field is a place in bodies whose values are alike. A listed one keeps its values, so that one that comes again
+// is a single symbol. Other values are spelt out: as text, or as one number or code if the field has a series.
 type field struct {
+	listed bool
 	vocabulary
-	values          []extent
-	listed          bool
-	guide           guide
-	leader          *field // for byField
-	last            symbol // its latest value, plus one
-	lastIn          int    // the body that had it
-	start, guidance context
+	values   [][]byte
+	guide    guide
+	leader   *field // for byField
+	guidance context
+	last     symbol // its latest value, plus one
+	lastIn   int    // the body that had it
+
+	class  class
+	token  token
+	series *series
 }
 
-// A step is fixed text, then a field's value. A shape is steps, of which only the last has no field.
-type step struct {
-	text  string
-	field *field
-}
-
-type stepKey struct {
-	text   string
-	column *column
-}
-
-// A kind has the shapes of one kind's bodies.
-type kind struct {
-	shapes lexicon[symbol, []step]
-	start  context
-}
-
-// A bodyCoder codes each body as a shape, then the values of its fields.
+// A bodyCoder codes each body as a shape, then the values of its fields. It knows nothing of JSON.
 type bodyCoder struct {
-	writer
-	survey *survey // only when encoding
-	kinds  map[string]*kind
-	steps  lexicon[stepKey, step]
-	fields []*field
-	done   int // bodies so far
-
-	stepRoot, fixedText     context
-	fieldRefs, plans, leads tree
+	*writer
+	shapeCoder
+	survey  *survey // when encoding
+	done    int     // bodies so far
+	isApart odds
 }
 
-func newBodyCoder(m *model, size int, s *survey) *bodyCoder {
-	b := &bodyCoder{writer: newWriter(m, size), survey: s, kinds: map[string]*kind{}}
-	b.out, b.stepRoot, b.fixedText = make([]byte, 0, size), m.newContext(), m.newContext()
-	return b
+func newBodyCoder(w *writer, s *survey) *bodyCoder {
+	w.out = make([]byte, 0, w.limit)
+	return &bodyCoder{writer: w, survey: s, shapeCoder: newShapeCoder(w)}
 }
 
 func entityOf(e *event.Entry) context {
@@ -69,153 +51,70 @@ func entityOf(e *event.Entry) context {
 	return context(0).withText(e.Entities[0].Key)
 }
 
-// body codes the next body, and returns where it is in out.
-func (b *bodyCoder) body(e *event.Entry) extent {
-	b.setting = setting{entity: entityOf(e), time: e.Time}
+// body codes the next body and returns it, or nil if it is empty.
+func (b *bodyCoder) body(e *event.Entry) []byte {
+	b.known = reading{entity: entityOf(e), clock: e.Time}
 	shape, steps := b.shape(e.Kind)
-	var spots []spot
-	if !b.decoding {
-		spots = b.survey.spotsOf(b.done)
-	}
+	spots, from := b.survey.spotsOf(b.done), len(b.out)
 	b.done++
-	from := len(b.out)
-	for _, s := range steps {
+	for i, s := range steps {
 		if b.out = append(b.out, s.text...); !b.require(len(b.out) <= b.limit) || s.field == nil {
 			break
 		}
 		var v spot
 		if !b.decoding {
-			v, spots = nextVarying(spots)
+			v = spots[i]
 		}
-		b.value(s.field, v, e, shape)
-	}
-	return extent{uint32(from), uint32(len(b.out))}
-}
-
-func nextVarying(spots []spot) (spot, []spot) {
-	for i, v := range spots {
-		if !v.column.constant {
-			return v, spots[i+1:]
+		if s.field.listed {
+			b.listed(s.field, v, b.fact(s.field, e, shape))
+		} else {
+			b.spellOut(s.field, v)
 		}
 	}
-	return spot{}, nil
+	// Steps that add nothing would take time without bound.
+	if n := len(b.out) - from; !b.require(n <= maxModelledBody && len(steps) <= n+1) || n == 0 {
+		return nil
+	}
+	return b.out[from:len(b.out):len(b.out)]
 }
 
-func (b *bodyCoder) value(f *field, v spot, e *event.Entry, shape symbol) {
-	var text string
-	if !b.decoding {
-		text = v.column.values[v.value]
-	}
-	if !f.listed {
-		b.text(text, f.start)
-		return
-	}
-	var isNew bool
-	if f.guide == unguided {
-		v.value, isNew = b.choose(&f.vocabulary, v.value)
-	} else {
-		v.value, isNew = b.choose(&f.vocabulary, v.value, f.guidance.with(b.fact(f, e, shape)))
-	}
-	if f.last, f.lastIn = v.value+1, b.done; isNew {
-		f.values = append(f.values, b.text(text, f.start))
-	} else {
-		b.repeat(f.values[v.value])
-	}
-}
-
+// fact is what a field's guide knows.
 func (b *bodyCoder) fact(f *field, e *event.Entry, shape symbol) uint64 {
 	switch {
 	case f.guide == byEntity:
-		return uint64(b.entity)
+		return uint64(b.known.entity)
 	case f.guide == byAuthor:
 		return uint64(e.ID.Phone)
 	case f.guide == byShape:
 		return uint64(shape)
-	case f.leader.lastIn == b.done:
+	case f.guide == byField && f.leader.lastIn == b.done:
 		return uint64(f.leader.last)
 	}
 	return 0
 }
 
-func (b *bodyCoder) shape(name string) (symbol, []step) {
-	k := b.kinds[name]
-	if k == nil {
-		k = &kind{start: b.newContext()}
-		b.kinds[name] = k
+func (b *bodyCoder) listed(f *field, v spot, fact uint64) {
+	contexts := []context{f.guidance.with(fact)}[:one(f.guide != unguided)]
+	s, isNew := b.choose(&f.vocabulary, v.value, contexts...)
+	if f.last, f.lastIn = s+1, b.done; isNew {
+		f.values = append(f.values, b.spellOut(f, v))
+	} else {
+		b.add(f.values[s])
 	}
-	var key symbol
+}
+
+func (b *bodyCoder) spellOut(f *field, v spot) []byte {
+	var text string
 	if !b.decoding {
-		key = b.survey.shapes[b.done]
+		text = v.column.values[v.value]
 	}
-	shape, isNew := k.shapes.code(b.model, key)
-	if isNew {
-		k.shapes.values[shape] = b.newShape(k.start)
+	if f.series == nil {
+		return b.text(text, f.class)
 	}
-	return shape, k.shapes.values[shape]
-}
-
-// newShape codes steps, each predicted by the one before.
-func (b *bodyCoder) newShape(after context) (steps []step) {
-	var body string
-	var spots []spot
+	from, p := len(b.out), piece{token: f.token}
 	if !b.decoding {
-		body, spots = b.survey.bodies[b.done], b.survey.spotsOf(b.done)
+		p, _ = scanValue(text)
 	}
-	for at := int32(0); !b.failed; {
-		var v spot
-		if v, spots = nextVarying(spots); v.column == nil {
-			v.from = int32(len(body))
-		}
-		key := stepKey{body[at:v.from], v.column}
-		s, isNew := b.steps.code(b.model, key, after)
-		if isNew {
-			b.steps.values[s] = step{b.aside(key.text, b.fixedText), b.fieldOf(key.column)}
-		}
-		b.spend(1)
-		steps, at, after = append(steps, b.steps.values[s]), v.to, b.stepRoot.with(uint64(s))
-		if b.steps.values[s].field == nil {
-			break
-		}
-	}
-	return steps
-}
-
-// fieldOf codes a reference to a field: none, a new one with its plan, or an earlier one.
-func (b *bodyCoder) fieldOf(c *column) *field {
-	const none, fresh = 0, 1
-	ref := none
-	switch {
-	case c == nil:
-		c = &column{}
-	case c.number == 0:
-		ref = fresh
-	default:
-		ref = fresh + 1 + len(b.fields) - c.number
-	}
-	switch ref = b.count(&b.fieldRefs, ref, fresh+len(b.fields)); ref {
-	case none:
-		return nil
-	case fresh:
-		b.fields = append(b.fields, b.newField(c))
-		c.number = len(b.fields)
-		return b.fields[len(b.fields)-1]
-	}
-	return b.fields[len(b.fields)+fresh-ref]
-}
-
-// newField codes a plan: 0 for text, 1 more than the guide for a list, or beyond that how far back its leader is.
-func (b *bodyCoder) newField(c *column) *field {
-	plan := int(one(c.listed)) + int(c.guide)
-	if c.leader != nil {
-		if plan += len(b.fields) - c.leader.number; c.leader.number == 0 {
-			plan = 1
-		}
-	}
-	plan = b.count(&b.plans, plan, int(byField)+len(b.fields))
-	f := &field{listed: plan > 0, guide: guide(min(max(plan-1, 0), int(byField))), start: b.newContext(), guidance: b.newContext()}
-	if f.guide == byField {
-		f.leader = b.fields[len(b.fields)+int(byField)-plan]
-	}
-	b.spend(64)
-	return f
+	b.value(&p, f.series)
+	return b.out[from:]
 }

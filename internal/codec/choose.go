@@ -2,25 +2,11 @@ package codec
 
 import "math/bits"
 
-var (
-	maxCells    = 64
-	firstWeight = uint32(2)
-	moreWeight  = uint32(3)
-	urnFirst    = uint32(2)
-	urnMore     = uint32(3)
-)
-
-const (
-	maxContexts = 3
-	maxTotal    = 1 << 15
-)
-
 // A vocabulary is a growing set of symbols, and what has been learnt about how far to trust their contexts.
 type vocabulary struct {
 	urn
-	trust []odds // that the symbol is among a tally's cells, by trustIndex
-	novel [4]odds
-	depth uint8 // how many contexts failed for the last symbol
+	trust *[maxContexts][2][6][8]odds // that the symbol is in a tally
+	novel [2]odds
 }
 
 // A tally counts the symbols that have followed one context. Its cells are roughly in order of weight.
@@ -34,6 +20,14 @@ type cell struct {
 	weight uint32
 }
 
+const (
+	maxContexts = 2
+	maxCells    = 64
+	maxTotal    = 1 << 15
+	firstWeight = 2
+	laterWeight = 3
+)
+
 // choose codes a symbol by the first of the contexts that has seen it, else by the urn, else as new. When encoding,
 // a new symbol is v.size(). The caller goes on to spell out a new one.
 func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, isNew bool) {
@@ -41,31 +35,25 @@ func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, 
 	m.tallies.reserve()
 	depth, found := 0, false
 	for ; depth < len(contexts); depth++ {
-		t := m.tallies.at(contexts[depth])
-		if t.size > 0 {
-			if s, found = m.pick(v, t, s, depth); found {
-				break
-			}
+		missed[depth] = m.tallies.at(contexts[depth])
+		if s, found = m.pick(v, missed[depth], s, depth); found {
+			break
 		}
-		missed[depth] = t
 	}
 	if !found {
-		isNew = v.total == 0 || m.flag(&v.novel[one(len(m.excluded) > 0)+2*one(int(v.depth) > depth)], s == v.size())
-		if !isNew {
+		if isNew = v.total == 0 || m.flag(&v.novel[one(len(m.excluded) > 0)], s == v.size()); isNew {
+			s = v.size()
+			v.push(firstWeight)
+			m.spend(2)
+		} else {
 			s = m.draw(&v.urn, s)
-			v.add(s, urnMore)
+			v.add(s, laterWeight)
 		}
 	}
 	for _, c := range m.excluded {
 		v.add(c.symbol, c.weight)
 	}
-	m.excluded, v.depth = m.excluded[:0], uint8(depth)
-	if isNew {
-		s = v.size()
-		v.push(urnFirst)
-		v.depth++
-		m.spend(2)
-	}
+	m.excluded = m.excluded[:0]
 	for _, t := range missed[:depth] {
 		m.insert(t, s)
 	}
@@ -78,29 +66,23 @@ func (m *model) pick(v *vocabulary, t *tally, s symbol, depth int) (symbol, bool
 	cells := m.cells[t.at:][:t.size]
 	size, total := uint32(t.size), uint32(t.total)
 	if len(m.excluded) > 0 {
-		if size, total = remaining(cells, v.weights); size == 0 {
-			return s, false
-		}
+		size, total = v.remaining(cells)
+	}
+	if size == 0 {
+		return s, false
 	}
 	i, before := 0, uint32(0)
-	if !m.decoding {
-		for ; i < len(cells) && cells[i].symbol != s; i++ {
-			before += cells[i].live(v.weights)
-		}
+	for ; !m.decoding && i < len(cells) && cells[i].symbol != s; i++ {
+		before += v.live(cells[i])
 	}
-	if !m.flag(v.trustIn(depth, size, total, len(m.excluded) > 0), i < len(cells)) {
+	if !m.flag(v.trustIn(depth, len(m.excluded) > 0, size, total), i < len(cells)) {
 		m.exclude(v, cells)
 		return s, false
 	}
 	if len(cells) > 1 {
 		unit, point := m.divide(total)
-		for m.decoding {
-			w := cells[i].live(v.weights)
-			if before+w > point {
-				break
-			}
-			before += w
-			i++
+		for ; m.decoding && before+v.live(cells[i]) <= point; i++ {
+			before += v.live(cells[i])
 		}
 		m.narrow(unit*uint64(before), unit*uint64(cells[i].weight))
 	}
@@ -109,13 +91,12 @@ func (m *model) pick(v *vocabulary, t *tally, s symbol, depth int) (symbol, bool
 	return s, true
 }
 
-// live is the cell's weight, or zero if its symbol is excluded.
-func (c cell) live(weights []uint32) uint32 { return c.weight * uint32(one(weights[c.symbol] != 0)) }
+// live is a cell's weight, or zero if its symbol is excluded.
+func (v *vocabulary) live(c cell) uint32 { return c.weight * uint32(one(v.weights[c.symbol] != 0)) }
 
-func remaining(cells []cell, weights []uint32) (size, total uint32) {
+func (v *vocabulary) remaining(cells []cell) (size, total uint32) {
 	for _, c := range cells {
-		live := uint32(one(weights[c.symbol] != 0))
-		size, total = size+live, total+c.weight*live
+		size, total = size+uint32(one(v.live(c) != 0)), total+v.live(c)
 	}
 	return size, total
 }
@@ -130,41 +111,23 @@ func (m *model) exclude(v *vocabulary, cells []cell) {
 }
 
 // trustIn finds the odds for a tally by how many symbols it has and how often they have come back.
-func (v *vocabulary) trustIn(depth int, size, total uint32, excluding bool) *odds {
-	i := depth*2 + int(one(excluding))
-	i = i*2 + int(one(int(v.depth) > depth))
-	i = i*6 + min(bits.Len32(size-1), 5)
-	if size > 1 {
-		total = total / size * 2
+func (v *vocabulary) trustIn(depth int, excluding bool, size, total uint32) *odds {
+	if v.trust == nil {
+		v.trust = new([maxContexts][2][6][8]odds)
 	}
-	i = i*8 + grade[min(total/2, 63)]
-	for i >= len(v.trust) {
-		v.trust = append(v.trust, make([]odds, 96)...)
-	}
-	return &v.trust[i]
+	return &v.trust[depth][one(excluding)][min(bits.Len32(size-1), 5)][min(bits.Len32(total/size-2), 7)]
 }
 
-var grade = func() (g [64]int) {
-	for i := range g {
-		for _, edge := range []int{2, 3, 4, 6, 10, 20, 63} {
-			if i >= edge {
-				g[i]++
-			}
-		}
-	}
-	return g
-}()
-
+// reward adds weight to a cell, and moves it halfway to the front if it then outweighs the one there.
 func (t *tally) reward(cells []cell, i int) {
-	cells[i].weight += moreWeight
-	t.total += uint16(moreWeight)
-	if i > 0 && cells[i].weight > cells[i/2].weight {
+	cells[i].weight += laterWeight
+	if cells[i].weight > cells[i/2].weight {
 		cells[i], cells[i/2] = cells[i/2], cells[i]
 	}
-	if t.total >= maxTotal {
+	if t.total += laterWeight; t.total >= maxTotal {
 		t.total = 0
 		for i := range cells {
-			cells[i].weight -= cells[i].weight / 2
+			cells[i].weight = cells[i].weight/2 + 1
 			t.total += uint16(cells[i].weight)
 		}
 	}
@@ -173,7 +136,7 @@ func (t *tally) reward(cells []cell, i int) {
 // insert adds a symbol to a tally. In a full one it takes the last cell.
 func (m *model) insert(t *tally, s symbol) {
 	switch {
-	case int(t.size) == maxCells:
+	case t.size == maxCells:
 		t.size--
 		t.total -= uint16(m.cells[t.at+uint32(t.size)].weight)
 	case t.size&(t.size-1) == 0: // its room, a power of two, is used up
@@ -181,9 +144,9 @@ func (m *model) insert(t *tally, s symbol) {
 		m.cells = append(m.cells, make([]cell, max(1, 2*t.size))...)
 		copy(m.cells[at:], old)
 		t.at = uint32(at)
-		m.spend(int(max(1, t.size)))
+		m.spend(4 + int(t.size)/2)
 	}
 	m.cells[t.at+uint32(t.size)] = cell{s, firstWeight}
 	t.size++
-	t.total += uint16(firstWeight)
+	t.total += firstWeight
 }

@@ -1,8 +1,8 @@
 // Package codec packs runs of entries into few bytes. It is pure, deterministic and safe for concurrent use.
 // The format is in docs/codec.md.
 //
-// Its domain is the entries that have canonical bytes: those that an event.Reader can read back. They all come back
-// exactly, and a decoder makes no others, whatever it is given.
+// Its domain is the entries whose canonical bytes an event.Reader can read. They all come back exactly, and a
+// decoder makes no others, whatever it is given.
 package codec
 
 import (
@@ -16,7 +16,7 @@ import (
 type Effort int
 
 const (
-	// Quick is for records that stay on one disk.
+	// Quick only copies. It is for records that stay on one disk.
 	Quick Effort = iota
 	// Best is for all that crosses the air.
 	Best
@@ -35,20 +35,22 @@ const (
 	modelled = 3
 )
 
+// What is worth a model, and what is too much for one.
 const (
-	minModelled     = 256      // fewer bytes of bodies are not worth a model
-	maxModelled     = 32 << 20 // bytes of bodies in one model
-	maxModelledBody = 64 << 10
+	minModelledEntries = 3
+	minModelled        = 512      // bytes of bodies
+	maxModelled        = 16 << 20 // bytes of bodies
+	maxModelledBody    = 64 << 10
 )
 
 // EncodeIndex packs all of the entries but their bodies and positions. The positions are consecutive in one term,
 // or all zero, for events that have no stamp.
 func EncodeIndex(entries []event.Entry, effort Effort) []byte {
-	if effort == Best && len(entries) > 1 {
-		m := newModel(newEncoder([]byte{modelled}), 8*len(entries))
-		defer m.release()
-		newIndexCoder(m, entries[0].Position).entries(entries)
-		if data := m.finish(); data != nil {
+	if effort == Best && len(entries) >= minModelledEntries {
+		w := newTextEncoder(event.MaxName)
+		defer w.release()
+		codeIndex(w, entries[0].Position, entries)
+		if data := w.finish([]byte{modelled}); data != nil {
 			return data
 		}
 	}
@@ -64,10 +66,10 @@ func DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, e
 	if data[0] != modelled {
 		return loadIndex(data, first, count)
 	}
-	m := newModel(newDecoder(data[1:]), len(data))
-	defer m.release()
+	w := newTextDecoder(data[1:], event.MaxName)
+	defer w.release()
 	entries := make([]event.Entry, count)
-	if newIndexCoder(m, first).entries(entries); m.failed {
+	if codeIndex(w, first, entries); w.failed {
 		return nil, event.ErrMalformed
 	}
 	return entries, nil
@@ -80,53 +82,73 @@ func EncodeBodies(entries []*event.Entry, effort Effort) []byte {
 		return storeBodies(entries)
 	}
 	data := modelBodies(entries)
-	if data != nil && (len(data) < size/4 || len(data) < size && size < minZipped) {
+	if data != nil && len(data) < size && size < minZipped {
 		return data
 	}
-	if plain := zip(storeBodies(entries)); data == nil || len(plain) <= len(data) {
+	// Bodies that model badly are also slow to decode, so the model must win clearly.
+	if plain := zip(storeBodies(entries)); data == nil || len(plain)-len(plain)/16 <= len(data) {
 		return plain
 	}
 	return data
 }
 
-// DecodeBodies sets the bodies of the entries that were given to EncodeBodies. It fails once they pass limit bytes.
+// DecodeBodies sets the bodies of the entries that were given to EncodeBodies, whose other fields must be as they
+// were. It fails once the bodies pass limit bytes in all, and may then have set some of them.
 func DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
 	if len(data) == 0 || data[0] != modelled {
 		return loadBodies(data, entries, limit)
 	}
-	size, data, ok := cutUvarint(data[1:], maxModelled)
-	if size > limit {
+	size, data, sized := cutUvarint(data[1:], maxModelled)
+	apart, data, ok := cutBytes(data)
+	switch {
+	case !sized || !ok:
+		return event.ErrMalformed
+	case size > limit:
 		return ErrTooLarge
 	}
-	apart, data, ok2 := cutUvarint(data, len(data))
-	if !ok || !ok2 || apart > len(data) {
-		return event.ErrMalformed
-	}
-	m := newModel(newDecoder(data[apart:]), len(data))
-	defer m.release()
-	b := newBodyCoder(m, size, nil)
+	b := newBodyCoder(newTextDecoder(data, size), nil)
+	defer b.release()
 	var large []*event.Entry
-	var isLarge odds
-	for _, e := range entries {
-		if m.flag(&isLarge, false) {
-			large = append(large, e)
-		} else if e.Body = b.bytes(b.body(e)); !m.require(len(e.Body) <= maxModelledBody) {
-			break
+	for i := 0; i < len(entries) && !b.failed; i++ {
+		if b.flag(&b.isApart, false) {
+			large = append(large, entries[i])
+		} else {
+			entries[i].Body = b.body(entries[i])
 		}
 	}
-	if m.failed || len(b.out) != size {
+	switch {
+	case b.failed || len(b.out) != size:
 		return event.ErrMalformed
+	case len(large) > 0:
+		return loadBodies(apart, large, limit-size)
 	}
-	if len(large) == 0 {
-		return nil
-	}
-	return loadBodies(data[:apart], large, limit-size)
+	return nil
 }
 
-// modelBodies returns nil if the bodies are too much for a model. Large ones are zipped apart.
+// modelBodies returns nil if the bodies do not suit a model. Large ones are zipped apart.
 func modelBodies(entries []*event.Entry) []byte {
-	var small, large []*event.Entry
-	size := 0
+	small, large, size := bySize(entries)
+	if size < minModelled {
+		return nil
+	}
+	b := newBodyCoder(newTextEncoder(size), newSurvey(small))
+	defer b.release()
+	b.survey.plan(&b.phraseBook)
+	for _, e := range entries {
+		if !b.failed && !b.flag(&b.isApart, b.done == len(small) || small[b.done] != e) {
+			b.body(e)
+		}
+	}
+	var apart []byte
+	if len(large) > 0 {
+		apart = zip(storeBodies(large))
+	}
+	header := binary.AppendUvarint(binary.AppendUvarint([]byte{modelled}, uint64(size)), uint64(len(apart)))
+	return b.finish(append(header, apart...))
+}
+
+// bySize picks the entries whose bodies fit in a model, and totals those bodies.
+func bySize(entries []*event.Entry) (small, large []*event.Entry, size int) {
 	for _, e := range entries {
 		if len(e.Body) > maxModelledBody || size+len(e.Body) > maxModelled {
 			large = append(large, e)
@@ -134,44 +156,5 @@ func modelBodies(entries []*event.Entry) []byte {
 			small, size = append(small, e), size+len(e.Body)
 		}
 	}
-	if size < minModelled {
-		return nil
-	}
-	m := newModel(newEncoder(nil), size/8)
-	defer m.release()
-	s := newSurvey(small)
-	s.plan(m)
-	b := newBodyCoder(m, size, s)
-	var isLarge odds
-	for _, e := range entries {
-		if !m.flag(&isLarge, b.done == len(small) || small[b.done] != e) && !m.failed {
-			b.body(e)
-		}
-	}
-	coded := m.finish()
-	if coded == nil {
-		return nil
-	}
-	var apart []byte
-	if len(large) > 0 {
-		apart = zip(storeBodies(large))
-	}
-	data := binary.AppendUvarint(binary.AppendUvarint([]byte{modelled}, uint64(size)), uint64(len(apart)))
-	return append(append(data, apart...), coded...)
-}
-
-func bodyBytes(entries []*event.Entry) (n int) {
-	for _, e := range entries {
-		n += len(e.Body)
-	}
-	return n
-}
-
-// cutUvarint takes a number, which may not pass limit, from the front of data.
-func cutUvarint(data []byte, limit int) (v int, rest []byte, ok bool) {
-	got, n := binary.Uvarint(data)
-	if n <= 0 || got > uint64(limit) {
-		return 0, nil, false
-	}
-	return int(got), data[n:], true
+	return small, large, size
 }

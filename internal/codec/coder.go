@@ -6,11 +6,11 @@ import "encoding/binary"
 // value to encode, ignores it when decoding, and returns the value either way.
 type coder struct {
 	decoding bool
-	failed   bool   // the data is malformed, or the allowance is spent; methods go on returning harmless values
+	failed   bool   // the data is malformed, or its allowance is spent; methods go on returning harmless values
 	low      uint64 // the interval's start or, when decoding, how far into the interval the data points
 	width    uint64 // at least 1<<32 between calls
 	data     []byte // written so far, or still to read
-	work     int    // what the models have been made to remember
+	work     int    // what has been remembered, in units of up to about 32 bytes
 	allowed  int
 }
 
@@ -23,7 +23,7 @@ const (
 
 func allowance(size int) int { return min(maxWork, freeWork+workPerByte*size) }
 
-func newEncoder(header []byte) coder { return coder{width: 1<<64 - 1, data: header, allowed: maxWork} }
+func newEncoder() coder { return coder{width: 1<<64 - 1, allowed: maxWork} }
 
 func newDecoder(data []byte) coder {
 	c := coder{decoding: true, data: data, allowed: allowance(len(data))}
@@ -39,9 +39,10 @@ func (c *coder) require(ok bool) bool {
 	return !c.failed
 }
 
-func (c *coder) spend(work int) {
+// spend accounts for memory before it is used, and reports whether all is still well.
+func (c *coder) spend(work int) bool {
 	c.work += work
-	c.require(c.work <= c.allowed)
+	return c.require(c.work <= c.allowed)
 }
 
 // narrow keeps size of the interval, starting at from.
@@ -79,18 +80,15 @@ func (c *coder) shift() {
 	c.low, c.width = c.low<<32|uint64(binary.BigEndian.Uint32(next[:])), c.width<<32
 }
 
-// finish returns the shortest data that points into the interval, or nil if a decoder would refuse it.
-func (c *coder) finish() []byte {
+// flush ends an encoder's data with as few bytes as point into the interval, and as many as earn the work done.
+func (c *coder) flush() []byte {
 	mask := uint64(1<<64 - 1)
 	for -c.low&mask >= c.width {
 		mask >>= 8
 	}
 	c.raise(-c.low & mask)
-	for ; c.low != 0; c.low <<= 8 {
+	for ; c.low != 0 || allowance(len(c.data)) < min(c.work, maxWork); c.low <<= 8 {
 		c.data = append(c.data, byte(c.low>>56))
-	}
-	if !c.require(c.work <= allowance(len(c.data))) {
-		return nil
 	}
 	return c.data
 }
@@ -122,43 +120,4 @@ func (c *coder) bits(v uint64, n int) (out uint64) {
 		out = out<<step | uint64(c.uniform(uint32(v>>n)&(1<<step-1), 1<<step))
 	}
 	return out
-}
-
-// Odds are a learnt chance that a bit is 1. The zero value is even.
-type odds struct {
-	lean int16 // the chance in 65536ths, less a half
-	seen uint8
-	fine uint8 // eight more bits of lean
-}
-
-// rates[n] is how far, in 65536ths, odds move towards a bit after they have seen n others.
-var rates = func() (r [256]int64) {
-	for n := range r {
-		r[n] = 1 << 17 / int64(2*n+4)
-	}
-	return r
-}()
-
-// bit codes b, which is 0 or 1, and learns from it.
-func (c *coder) bit(o *odds, b uint64) uint64 {
-	ones := c.width >> 16 * uint64(int64(o.lean)+1<<15|1)
-	if c.decoding {
-		b = one(c.low < ones)
-	}
-	zero := b - 1 // a mask, since a branch here would be mispredicted
-	c.narrow(ones&zero, ones+(c.width-2*ones)&zero)
-	lean := int64(o.lean)<<8 | int64(o.fine)
-	lean += (1<<23 - 1 - int64(zero&(1<<24-1)) - lean) * rates[o.seen] >> 16
-	*o = odds{lean: int16(lean >> 8), fine: uint8(lean), seen: o.seen + uint8(one(o.seen < 255))}
-	return b
-}
-
-// flag codes a truth value.
-func (c *coder) flag(o *odds, b bool) bool { return c.bit(o, one(b)) == 1 }
-
-func one(b bool) uint64 {
-	if b {
-		return 1
-	}
-	return 0
 }

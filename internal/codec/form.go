@@ -2,7 +2,6 @@ package codec
 
 import (
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -11,11 +10,11 @@ type form uint8
 
 const (
 	plainWord form = iota
-	endOfText
-	decimal // width is the digits after the point
-	padded  // width is the digits, with leading zeros
-	millis  // an integer that may be a time in milliseconds
-	instant // width picks one of the layouts
+	phrase         // a text of its own, or one that came before
+	decimal        // width is the digits after the point
+	padded         // width is the digits, with leading zeros
+	millis         // an integer that may be a time in milliseconds
+	instant        // width picks one of the layouts
 	uuid4
 	uuid
 	firstCode // this and later forms pick one of the alphabets, and width is the length
@@ -66,10 +65,16 @@ var alphabets = [...]string{
 }
 
 // uuidPlaces has the alphabet of each character of a uuid4 and of any other uuid.
-var uuidPlaces = [2][]string{placesOf("xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx"), placesOf("xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx")}
+var uuidPlaces = [2][]string{
+	placesOf("xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx"),
+	placesOf("xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"),
+}
 
-func placesOf(pattern string) []string {
-	return strings.Split(strings.NewReplacer("x", alphabets[0], "y", "89ab").Replace(strings.Join(strings.Split(pattern, ""), " ")), " ")
+func placesOf(pattern string) (places []string) {
+	for _, c := range pattern {
+		places = append(places, map[rune]string{'x': alphabets[0], 'y': "89ab", '4': "4", '-': "-"}[c])
+	}
+	return places
 }
 
 // widest is the highest width that a form may have.
@@ -115,6 +120,12 @@ func (t token) clock(ms int64) int64 {
 	default:
 		return 0
 	}
+}
+
+// holds reports whether the token can write v: a time must be in the years 0000 to 9999.
+func (t token) holds(v int64) bool {
+	const first, end = -62167219200e6, 253402300800e6
+	return t.form != instant || v >= first/layouts[t.width].unit && v < end/layouts[t.width].unit
 }
 
 // appendNumber writes the token's number.

@@ -2,124 +2,116 @@ package codec
 
 import "lifeboat/internal/event"
 
-// An entityState is an entity and its latest count.
-type entityState struct {
-	entity [1]event.Entity
+// A chain is an entity and its latest count.
+type chain struct {
+	entity [1]event.Entity // which entries that name no other share
 	count  uint32
 }
 
-// A pool is the entities of one type that were first written to by one group of authors.
+// A pool is some entities of one type. The encoder pools those that one group of authors mostly writes to.
 type pool struct {
-	entities lexicon[string, *entityState]
-	key      poolKey
-	start    context
-	counts   tree
+	chains lexicon[string, *chain]
+	entityType
 }
 
 type poolKey struct {
-	typ   string
-	group symbol
+	name  string
+	group int
 }
 
+type entityType struct {
+	name string
+	keys class
+}
+
+// An entityCoder codes each entity as a pool, predicted by the kind and the author's group, then one of its entities.
 type entityCoder struct {
-	groups       map[event.PhoneID]int // only when encoding
-	homes        map[event.Entity]poolKey
-	groupNumbers tree
-	pools        lexicon[poolKey, *pool]
-	types        lexicon[string, string]
-	typeName     context
-	poolRoot     context
-	nextCount    odds
-	countJumps   tree
-	states       []entityState
-	counts       []uint32
+	pools                          lexicon[poolKey, *pool]
+	types                          lexicon[string, entityType]
+	typeNames                      class
+	inGroup                        context
+	nextCount                      odds
+	sizes, firstCounts, countJumps tree
+
+	left       int // entries, which sizes the arenas
+	chainArena []chain
+	countArena []uint32
 }
 
-func (x *indexCoder) entities(e *event.Entry, a *author, k *kindState, left int) {
+func (x *indexCoder) entities(e *event.Entry, a *author, k *entryKind) {
 	if !x.flag(&k.sameSize, len(e.Entities) == k.size) {
 		k.size = x.count(&x.sizes, len(e.Entities), event.MaxEntities)
 	}
-	x.spend(2 * max(0, k.size-1))
-	if x.decoding {
-		if e.Entities = nil; k.size != 1 {
-			e.Entities = make([]event.Entity, k.size)
-		}
-		if x.stamped {
-			e.Counts = carve(&x.counts, k.size, left)
-		}
+	if x.spend(2 * max(0, k.size-1)); x.decoding {
+		x.makeRoom(e, k.size)
 	}
-	if !x.require(!x.stamped || len(e.Counts) == k.size) {
-		return
-	}
-	for i := range k.size {
+	for i := 0; i < k.size && x.require(!x.stamped || len(e.Counts) == k.size); i++ {
 		var entity event.Entity
 		if !x.decoding {
 			entity = e.Entities[i]
 		}
-		p := x.pool(entity, a, k.slots.with(uint64(i)))
-		s, isNew := p.entities.code(x.model, entity.Key, a.own.with(uint64(p.start)))
-		if isNew {
-			p.entities.values[s] = &carve(&x.states, 1, min(left, 256))[0]
-			p.entities.values[s].entity[0] = event.Entity{Type: p.key.typ, Key: x.aside(entity.Key, context(0).withText(p.key.typ))}
-			x.spend(4)
-		}
-		state := p.entities.values[s]
+		c, isNew := x.chain(entity, x.pool(entity, a.group, k.slots.with(uint64(i))))
 		if x.stamped {
-			x.entityCount(state, e.Counts[i], p, isNew)
+			x.chainCount(c, e.Counts[i], isNew)
 		}
-		switch {
-		case !x.decoding:
-			continue
-		case k.size == 1:
-			e.Entities = state.entity[:]
-		default:
-			e.Entities[i] = state.entity[0]
-		}
-		if x.stamped {
-			e.Counts[i] = state.count
+		if x.decoding {
+			c.fillIn(e, i)
 		}
 	}
 }
 
-// carve cuts n values from an arena, which it replaces with one of chunk values when it runs out.
-func carve[T any](arena *[]T, n, chunk int) []T {
-	if len(*arena) < n || *arena == nil {
-		*arena = make([]T, n+chunk)
+func (x *indexCoder) makeRoom(e *event.Entry, n int) {
+	if n != 1 {
+		e.Entities = make([]event.Entity, n)
 	}
-	cut := (*arena)[:n:n]
-	*arena = (*arena)[n:]
-	return cut
+	if x.stamped {
+		e.Counts = carve(&x.countArena, n, x.left)
+	}
 }
 
-func (x *indexCoder) pool(entity event.Entity, a *author, slot context) *pool {
-	key, known := x.homes[entity]
-	if !known && !x.decoding {
-		if x.homes == nil {
-			x.homes = map[event.Entity]poolKey{}
-		}
-		key = poolKey{entity.Type, a.group}
-		x.homes[entity] = key
+func (c *chain) fillIn(e *event.Entry, i int) {
+	if e.Entities == nil {
+		e.Entities = c.entity[:]
+	} else {
+		e.Entities[i] = c.entity[0]
 	}
-	s, isNew := x.pools.code(x.model, key, slot.with(uint64(a.group)), x.poolRoot.with(uint64(a.group)))
+	if e.Counts != nil {
+		e.Counts[i] = c.count
+	}
+}
+
+func (x *indexCoder) pool(entity event.Entity, group int, slot context) *pool {
+	key := poolKey{entity.Type, x.plan.homes[entity]}
+	s, isNew := x.pools.code(x.model, key, slot.with(uint64(group)), x.inGroup.with(uint64(group)))
 	if isNew {
-		t, newType := x.types.code(x.model, key.typ)
+		t, newType := x.types.code(x.model, entity.Type)
 		if newType {
-			x.types.values[t] = x.aside(key.typ, x.typeName)
+			x.types.values[t] = entityType{x.aside(entity.Type, x.typeNames), x.newClass()}
 		}
-		x.pools.values[s] = &pool{key: poolKey{typ: x.types.values[t]}, start: x.newContext()}
-		x.spend(64)
+		x.pools.values[s] = &pool{entityType: x.types.values[t]}
+		x.spend(8)
 	}
 	return x.pools.values[s]
 }
 
-func (x *indexCoder) entityCount(s *entityState, count uint32, p *pool, isNew bool) {
+func (x *indexCoder) chain(entity event.Entity, p *pool) (*chain, bool) {
+	s, isNew := p.chains.code(x.model, entity.Key)
+	if isNew {
+		p.chains.values[s] = &carve(&x.chainArena, 1, min(x.left, 256))[0]
+		p.chains.values[s].entity[0] = event.Entity{Type: p.name, Key: x.aside(entity.Key, p.keys)}
+		x.spend(2)
+	}
+	return p.chains.values[s], isNew
+}
+
+func (x *indexCoder) chainCount(c *chain, count uint32, isNew bool) {
 	switch {
 	case isNew:
-		s.count = uint32(x.count(&p.counts, int(count), event.MaxSeq))
-	case x.flag(&x.nextCount, count == s.count+1):
-		s.count++
+		c.count = uint32(x.count(&x.firstCounts, int(count), event.MaxSeq))
+	case x.flag(&x.nextCount, count == c.count+1):
+		c.count++
 	default:
-		s.count = uint32(x.count(&x.countJumps, int(count), event.MaxSeq))
+		c.count = uint32(x.count(&x.countJumps, int(count), event.MaxSeq))
 	}
-	x.require(s.count <= event.MaxSeq)
+	x.require(c.count <= event.MaxSeq)
 }

@@ -10,39 +10,36 @@ const (
 	timeBases
 )
 
+const (
+	phaseMs = 125
+	phases  = 24 // from a second before the previous stamp to two after it
+	hourMs  = 3600_000
+)
+
+// A timeCoder codes the authors' clocks and the server's.
 type timeCoder struct {
-	skews     map[event.ID]int64 // only when encoding
-	skewSizes tree
-	time      int64 // the previous entry's, less its skew
-	stamp     int64
-	lag       int64
-	base      int
-	usual     [timeBases]odds
-	own       [timeBases]odds
-	gaps      [timeBases]tree
-	ticked    [2 * phases]odds
-	ticks     [2]tree
+	latest     int64 // the previous entry's time, less its skew
+	lastStamp  int64
+	base       int
+	usual, own [timeBases]odds // by the previous base
+	gaps       [timeBases]tree
+	ticked     [phases]odds
+	ticks      [2]tree
 }
 
-const phases = 24
-
-// start codes the first entry's time and stamp, to measure from.
-func (x *indexCoder) start(entries []event.Entry) {
-	if len(entries) == 0 {
-		return
-	}
+// startClocks codes a time and a stamp to measure the first entry's from.
+func (x *indexCoder) startClocks(e *event.Entry) {
 	var t tree
-	x.time = x.integer(&t, entries[0].Time-x.skews[event.ID{Phone: entries[0].ID.Phone, Boot: entries[0].ID.Boot}])
-	if x.stamped {
-		x.stamp = x.near(&t, entries[0].Stamped, x.time/1000)
+	if x.latest = x.integer(&t, e.Time-x.plan.skews[authorOf(e.ID)]); x.stamped {
+		x.lastStamp = x.near(&t, e.Stamped, x.latest/1000)
 	}
 }
 
-func (x *indexCoder) times(e *event.Entry, a *author) {
-	bases := [timeBases]int64{x.time, a.time, x.stamp * 1000}
+func (x *indexCoder) time(t int64, a *author) int64 {
+	bases := [timeBases]int64{x.latest, a.time, x.lastStamp * 1000}
 	base := fromPrevious
 	if !x.decoding {
-		base = nearest(e.Time-a.skew, bases)
+		base = nearest(t-a.skew, bases)
 	}
 	switch {
 	case x.flag(&x.usual[x.base], base == fromPrevious):
@@ -52,32 +49,31 @@ func (x *indexCoder) times(e *event.Entry, a *author) {
 	default:
 		x.base = fromStamp
 	}
-	x.time = x.near(&x.gaps[x.base], e.Time-a.skew, bases[x.base])
-	a.time, e.Time = x.time, x.time+a.skew
-	if !x.stamped {
-		return
-	}
-	// The stamp is likelier to have moved on the further the time has run past it.
-	ahead := x.time - x.stamp*1000
-	if x.flag(&x.ticked[min(max(ahead/125+8, 0), phases-1)], e.Stamped != x.stamp) {
-		if ahead >= 0 && ahead < 3600_000 {
-			x.stamp = x.near(&x.ticks[0], e.Stamped, max(x.stamp+1, x.time/1000))
-		} else {
-			x.stamp = x.near(&x.ticks[1], e.Stamped, x.stamp)
-		}
-	}
-	e.Stamped = x.stamp
+	x.latest = x.near(&x.gaps[x.base], t-a.skew, bases[x.base])
+	a.time = x.latest
+	return x.latest + a.skew
 }
 
 // nearest leaves fromPrevious only for a base that is far closer.
 func nearest(t int64, bases [timeBases]int64) int {
-	best, least := fromPrevious, distance(t, bases[fromPrevious])/16
+	best, least := fromPrevious, distanceBits(t-bases[fromPrevious])-3
 	for base := fromOwn; base < timeBases; base++ {
-		if d := distance(t, bases[base]) + 500; d < least {
-			best, least = base, d
+		if n := max(distanceBits(t-bases[base]), 10); n < least {
+			best, least = base, n
 		}
 	}
 	return best
 }
 
-func distance(a, b int64) uint64 { return uint64(max(a-b, b-a)) }
+// stamp codes the server's time, which is likelier to have moved on the further the entry's has run past it.
+func (x *indexCoder) stamp(stamp int64) int64 {
+	ahead := x.latest - x.lastStamp*1000
+	switch {
+	case !x.flag(&x.ticked[min(max(ahead/phaseMs+1000/phaseMs, 0), phases-1)], stamp != x.lastStamp):
+	case ahead >= 0 && ahead < hourMs:
+		x.lastStamp = x.near(&x.ticks[0], stamp, max(x.lastStamp+1, x.latest/1000))
+	default:
+		x.lastStamp = x.near(&x.ticks[1], stamp, x.lastStamp)
+	}
+	return x.lastStamp
+}

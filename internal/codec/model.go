@@ -9,20 +9,16 @@ type model struct {
 	cells    []cell
 	excluded []cell
 	nodes    []node
-	series   table[series]
-	latest   table[reading]
+	links    []link
 	contexts uint64
 }
 
 var models = sync.Pool{New: func() any { return new(model) }}
 
-// newModel prepares for about size bytes of coded data.
-func newModel(c coder, size int) *model {
+func newModel(c coder) *model {
 	m, _ := models.Get().(*model)
 	m.coder, m.contexts, m.cells, m.nodes = c, 0, m.cells[:0], append(m.nodes[:0], node{})
-	m.tallies.reset(min(size, 1<<18))
-	m.series.reset(0)
-	m.latest.reset(0)
+	m.tallies.reset(64)
 	return m
 }
 
@@ -42,14 +38,14 @@ func (m *model) newContext() context {
 // A lexicon is a vocabulary of keys, each with a value.
 type lexicon[K comparable, V any] struct {
 	vocabulary
-	symbols map[K]symbol // only when encoding
+	symbols map[K]int // only when encoding
 	values  []V
 }
 
-// code codes a key's symbol. If it is new, the caller spells it out and sets its value.
+// code codes a key, and returns its symbol. If it is new, the caller spells it out and sets its value.
 func (l *lexicon[K, V]) code(m *model, key K, contexts ...context) (s symbol, isNew bool) {
 	if !m.decoding {
-		s = l.intern(key)
+		s = symbol(numberOf(&l.symbols, key))
 	}
 	if s, isNew = m.choose(&l.vocabulary, s, contexts...); isNew {
 		l.values = append(l.values, *new(V))
@@ -57,14 +53,25 @@ func (l *lexicon[K, V]) code(m *model, key K, contexts ...context) (s symbol, is
 	return s, isNew
 }
 
-func (l *lexicon[K, V]) intern(key K) symbol {
-	s, ok := l.symbols[key]
+// numberOf numbers keys from 0, in order of first appearance.
+func numberOf[K comparable](numbers *map[K]int, key K) int {
+	n, ok := (*numbers)[key]
 	if !ok {
-		if l.symbols == nil {
-			l.symbols = map[K]symbol{}
+		if *numbers == nil {
+			*numbers = map[K]int{}
 		}
-		s = l.size()
-		l.symbols[key] = s
+		n = len(*numbers)
+		(*numbers)[key] = n
 	}
-	return s
+	return n
+}
+
+// carve cuts n values from an arena. When that runs out, it makes another with room for spare more.
+func carve[T any](arena *[]T, n, spare int) []T {
+	if len(*arena) < n || *arena == nil {
+		*arena = make([]T, n+spare)
+	}
+	cut := (*arena)[:n:n]
+	*arena = (*arena)[n:]
+	return cut
 }

@@ -3,12 +3,15 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"lifeboat/internal/event"
 )
+
+// This file has the formats that need no model: bytes as they are, and the same under zstd.
 
 const (
 	minZipped  = 4 << 10 // below this zstd does not beat a model
@@ -94,15 +97,15 @@ func unzip(data []byte, limit int) ([]byte, error) {
 	case len(data) == 0 || data[0] != zipped:
 		return nil, event.ErrMalformed
 	}
-	size, n := binary.Uvarint(data[1:])
-	if n <= 0 || size>>31 != 0 {
+	size, frames, ok := cutUvarint(data[1:], math.MaxInt32)
+	if !ok {
 		return nil, event.ErrMalformed
 	}
-	if int(size) > limit {
+	if size > limit {
 		return nil, ErrTooLarge
 	}
-	raw, err := unzipper().DecodeAll(data[1+n:], make([]byte, 0, size))
-	if err != nil || len(raw) != int(size) {
+	raw, err := unzipper().DecodeAll(frames, make([]byte, 0, size))
+	if err != nil || len(raw) != size {
 		return nil, event.ErrMalformed
 	}
 	return raw, nil
@@ -114,14 +117,14 @@ func loadBodies(data []byte, entries []*event.Entry, limit int) error {
 		return err
 	}
 	for _, e := range entries {
-		n, rest, ok := cutUvarint(raw, event.MaxBody)
-		if !ok || n > len(rest) {
+		body, rest, ok := cutBytes(raw)
+		if !ok || len(body) > event.MaxBody {
 			return event.ErrMalformed
 		}
-		if limit -= n; limit < 0 {
+		if limit -= len(body); limit < 0 {
 			return ErrTooLarge
 		}
-		if e.Body, raw = rest[:n:n], rest[n:]; n == 0 {
+		if e.Body, raw = body, rest; len(body) == 0 {
 			e.Body = nil
 		}
 	}
@@ -129,4 +132,29 @@ func loadBodies(data []byte, entries []*event.Entry, limit int) error {
 		return event.ErrMalformed
 	}
 	return nil
+}
+
+func bodyBytes(entries []*event.Entry) (n int) {
+	for _, e := range entries {
+		n += len(e.Body)
+	}
+	return n
+}
+
+// cutUvarint takes a number, which may not pass limit, from the front of data.
+func cutUvarint(data []byte, limit int) (v int, rest []byte, ok bool) {
+	got, n := binary.Uvarint(data)
+	if n <= 0 || got > uint64(limit) {
+		return 0, nil, false
+	}
+	return int(got), data[n:], true
+}
+
+// cutBytes takes a length and that many bytes from the front of data.
+func cutBytes(data []byte) (cut, rest []byte, ok bool) {
+	n, rest, ok := cutUvarint(data, len(data))
+	if !ok || n > len(rest) {
+		return nil, nil, false
+	}
+	return rest[:n:n], rest[n:], true
 }

@@ -9,37 +9,40 @@ import (
 // This file chooses how each column is coded. Only the encoder does that.
 
 const (
-	maxSample  = 1024 // of a column's values
+	minSample  = 16
+	maxSample  = 1024 // of a column's or a series' values
 	maxLeaders = 8
+	maxReach   = 64 // how many values back a leader is looked for
 )
 
-// plan folds constant columns into the shapes, and picks a guide for each of the others.
-func (s *survey) plan(m *model) {
-	for _, c := range s.columns {
-		c.constant = len(c.values) == 1
-	}
+// plan finds each body's shape, lists the columns whose values often repeat, and counts sentences.
+func (s *survey) plan(book *phraseBook) {
 	s.findShapes()
 	for _, c := range s.columns {
-		if !c.constant && len(c.values)*10 <= len(c.uses)*7 {
+		if len(c.uses) > 0 && len(c.values)*10 <= len(c.uses)*7 {
 			s.planColumn(c)
+		}
+	}
+	spelt := make([]symbol, len(s.columns)) // a listed value is spelt out only once
+	for _, v := range s.spots {
+		if c := v.column; c.token.form == plainWord && (!c.listed || v.value == spelt[c.id]) {
+			book.countSentences(c.values[v.value])
+			spelt[c.id]++
 		}
 	}
 }
 
-// findShapes describes each body without its varying values.
 func (s *survey) findShapes() {
 	known := map[string]symbol{}
 	var key []byte
-	for i, body := range s.bodies {
+	for body := range s.bodies {
 		key = key[:0]
-		at := int32(0)
-		for _, v := range s.spotsOf(i) {
-			if !v.column.constant {
-				key = append(binary.AppendUvarint(key, uint64(v.from-at)<<1), body[at:v.from]...)
-				key, at = binary.AppendUvarint(key, v.column.id), v.to
+		for n := range len(s.spotsOf(body)) + 1 {
+			step := s.step(body, n)
+			if key = append(binary.AppendUvarint(key, uint64(len(step.text))), step.text...); step.column != nil {
+				key = binary.AppendUvarint(key, uint64(step.column.id))
 			}
 		}
-		key = append(append(key, 1), body[at:]...)
 		shape, ok := known[string(key)]
 		if !ok {
 			shape = symbol(len(known))
@@ -52,13 +55,13 @@ func (s *survey) findShapes() {
 func (s *survey) planColumn(c *column) {
 	sample := c.uses[:min(len(c.uses), maxSample)]
 	alone := s.cost(sample, unguided, nil)
-	least := alone*0.97 - 24
+	least := alone*97/100 - 24
 	try := func(g guide, leader *column) {
 		if cost := s.cost(sample, g, leader); cost < least {
 			least, c.guide, c.leader = cost, g, leader
 		}
 	}
-	if len(sample) >= 16 {
+	if len(sample) >= minSample {
 		try(byEntity, nil)
 		try(byAuthor, nil)
 		try(byShape, nil)
@@ -67,55 +70,62 @@ func (s *survey) planColumn(c *column) {
 		}
 	}
 	// A series codes numbers better than a list does, unless they are few or follow from something else.
-	numeric := !slices.ContainsFunc(c.values, func(v string) bool { _, n := scanTyped(v); return n < len(v) })
-	if c.listed = !numeric || len(c.values) <= 8 || least < alone*0.6; !c.listed {
+	numeric := c.token.form != plainWord && c.token.form < uuid4
+	if c.listed = !numeric || len(c.values) <= 8 || c.guide != unguided && least < alone*6/10; !c.listed {
 		c.guide, c.leader = unguided, nil
 	}
 }
 
-// leaders are the listed columns that come just before this one, in one of its bodies.
+// leaders are the listed columns that come just before this one, in a couple of its bodies.
 func (s *survey) leaders(c *column) (out []*column) {
 	for _, use := range []int32{c.uses[0], c.uses[len(c.uses)/2]} {
-		for i := int(use) - 1; i >= s.starts[s.spots[use].body] && len(out) < maxLeaders; i-- {
-			if other := s.spots[i].column; other.listed && !slices.Contains(out, other) {
-				out = append(out, other)
+		for _, v := range slices.Backward(s.before(use)) {
+			if v.column.listed && len(out) < maxLeaders && !slices.Contains(out, v.column) {
+				out = append(out, v.column)
 			}
 		}
 	}
 	return out
 }
 
+// before is the values just before one in its body.
+func (s *survey) before(use int32) []spot {
+	return s.spots[max(s.starts[s.spots[use].body], int(use)-maxReach):use]
+}
+
 // cost estimates the bits that a sample of a column would take with a guide, apart from spelling new values.
-func (s *survey) cost(sample []int32, g guide, leader *column) (bits float64) {
-	type counts struct{ total, distinct float64 }
-	var trust [4]counts
+func (s *survey) cost(sample []int32, g guide, leader *column) int {
+	var trust [4]struct{ tries, hits uint32 }
+	var total int64
 	s.counts.reset(4 * len(sample))
 	for n, use := range sample {
-		v := s.spots[use]
-		where := context(0).with(s.fact(use, g, leader))
-		in, both := s.counts.at(where), s.counts.at(where.with(uint64(v.value)))
-		alone := s.counts.at(context(2).with(uint64(v.value)))
-		chance := (float64(alone[0]) + 0.5) / float64(n+1)
-		if g != unguided && in[0] > 0 {
+		value, where := s.spots[use].value, context(0).with(s.fact(use, g, leader))
+		in, both, alone := s.counts.at(where), s.counts.at(where.with(uint64(value))), s.counts.at(pair(1, value))
+		cost := bitsOf(2*alone[0]+1, 2*uint32(n)+2)
+		if g != unguided && in[1] > 0 {
 			t := &trust[min(3, in[0]/in[1]-1)]
-			hit := (t.distinct + 0.5) / (t.total + 1)
-			chance = hit*float64(both[0])/float64(in[0]) + (1-hit)*chance
-			t.total++
-			t.distinct += float64(one(both[0] > 0))
+			if both[0] > 0 {
+				cost = bitsOf(2*t.hits+1, 2*t.tries+2) + bitsOf(both[0], in[0])
+			} else {
+				cost += bitsOf(2*(t.tries-t.hits)+1, 2*t.tries+2)
+			}
+			t.tries, t.hits = t.tries+1, t.hits+uint32(one(both[0] > 0))
 		}
-		bits -= math.Log2(chance)
-		in[0]++
 		in[1] += uint32(one(both[0] == 0))
-		both[0]++
-		alone[0]++
+		total, in[0], both[0], alone[0] = total+cost, in[0]+1, both[0]+1, alone[0]+1
 	}
-	return bits
+	return int(total >> 23)
+}
+
+// bitsOf is about log2(whole/part), times 1<<23. A float's own bits are near its logarithm, on every machine alike.
+func bitsOf(part, whole uint32) int64 {
+	return int64(math.Float32bits(float32(whole))) - int64(math.Float32bits(float32(part)))
 }
 
 // fact is what a guide would know of a value.
 func (s *survey) fact(use int32, g guide, leader *column) uint64 {
-	body := s.spots[use].body
-	switch g {
+	switch body := s.spots[use].body; g {
+	case unguided:
 	case byEntity:
 		return uint64(entityOf(s.entries[body]))
 	case byAuthor:
@@ -123,9 +133,9 @@ func (s *survey) fact(use int32, g guide, leader *column) uint64 {
 	case byShape:
 		return uint64(s.shapes[body])
 	case byField:
-		for i := int(use) - 1; i >= max(s.starts[body], int(use)-64); i-- {
-			if s.spots[i].column == leader {
-				return uint64(s.spots[i].value) + 1
+		for _, v := range slices.Backward(s.before(use)) {
+			if v.column == leader {
+				return uint64(v.value) + 1
 			}
 		}
 	}

@@ -1,81 +1,157 @@
 package codec
 
-import "math/bits"
+import "slices"
 
-// The guesses that a number may be measured from.
+// A basis is what a series measures its numbers from.
+type basis uint8
+
 const (
-	fromZero   = iota
-	fromClock  // the entry's time
-	fromEntity // the entity's last number in this series
-	fromBody   // the number before it in this body
-	fromLast   // the last number in this series
-	guesses
+	fromCentre basis = iota
+	fromClock        // the entry's time
+	fromBefore       // the number before it in this body
+	fromLast         // the last number in this series
+	fromEntity       // the entity's last number in this series
+	fromUsual        // a running mean of the entity's numbers in this series
+	bases
 )
 
-// switchAfter is how many bits a guess must have saved before it replaces fromZero.
-const switchAfter = 24
-
-// A series is the numbers that appear in one context. It keeps score of each guess, and uses the best so far.
+// A series is the numbers that appear in one place. An encoder gathers them and codes them last; a decoder takes
+// them all when it needs the first.
 type series struct {
-	trees  [guesses]tree
-	scores [guesses]uint32
-	errors [guesses]int64 // the last error of each guess
-	last   int64
-	origin int64 // the first number, less the clock
-	begun  bool
+	readings     []reading // when encoding
+	errors       []int64   // each number less its guess; when decoding, those still to be used
+	basis        basis
+	centre, last int64
+	trends       table[trend]
+	ages         tree // of codes, if that is what the place has
 }
 
+// A reading is a number, and what was known when it was written.
 type reading struct {
-	value int64
-	known bool
+	value, clock, before int64
+	entity               context
 }
 
-// A setting is what is known of the entry whose text is being coded.
-type setting struct {
-	entity context
-	time   int64
-	number int64 // the latest in this body
+// A trend is what an entity's numbers have been.
+type trend struct {
+	mean int64 // in sixteenths
+	n    int64
+}
+
+const (
+	trendMemory = 6
+	shortSeries = 8 // shorter ones share a tree
+)
+
+func (w *writer) newSeries() *series {
+	w.spend(24)
+	return new(series)
 }
 
 // number codes the next of a series. Clock is the entry's time in the number's own unit.
-func (m *model) number(where context, in *setting, clock, v int64) int64 {
-	m.series.reserve()
-	m.latest.reserve()
-	s, latest := m.series.at(where), m.latest.at(where.with(uint64(in.entity)))
-	guess := [guesses]int64{fromClock: clock + s.origin, fromEntity: latest.value, fromBody: in.number, fromLast: s.last}
-	best, least := fromZero, s.scores[fromZero]
-	for g := fromZero + 1; g < guesses; g++ {
-		if score := s.scores[g] + switchAfter; score < least && (g != fromEntity || latest.known) {
-			best, least = g, score
+func (w *writer) number(s *series, v, clock int64) int64 {
+	r := reading{value: v, clock: clock, before: w.known.before, entity: w.known.entity}
+	if w.decoding {
+		if s.errors == nil {
+			w.side.code(s)
 		}
+		if !w.require(len(s.errors) > 0 && !w.side.failed) {
+			return 0
+		}
+		guess, t := s.guess(&r)
+		v, s.errors = guess+s.errors[0], s.errors[1:]
+		s.learn(v, t)
+	} else if s.readings = append(s.readings, r); len(s.readings) == 1 {
+		w.series = append(w.series, s)
 	}
-	v = m.near(&s.trees[best], v, guess[best])
-	if s.begun {
-		s.score(&guess, v, latest.known, best)
-	} else {
-		s.begun, s.origin, s.errors = true, v-clock, [guesses]int64{fromZero: v, fromBody: v - in.number}
-		m.spend(8)
-	}
-	if !latest.known {
-		m.spend(1)
-	}
-	s.last, in.number, *latest = v, v, reading{v, true}
+	w.known.before = v
 	return v
 }
 
-// score charges each guess for how much its error has changed, since a steady error costs a tree nothing.
-func (s *series) score(guess *[guesses]int64, v int64, entityKnown bool, best int) {
-	var costs [guesses]uint32
-	for g := range guess {
-		if g != fromEntity || entityKnown {
-			change := v - guess[g] - s.errors[g]
-			costs[g], s.errors[g] = uint32(bits.Len64(uint64(max(change, -change)))), v-guess[g]
+// start readies the series to guess on a basis.
+func (s *series) start(b basis, centre int64) {
+	if s.basis, s.centre, s.last = b, centre, centre; b >= fromEntity {
+		s.trends.reset(0)
+	}
+}
+
+// guess is what the basis expects of a number. Learn must be called next, with the trend.
+func (s *series) guess(r *reading) (int64, *trend) {
+	if s.basis == fromLast {
+		return s.last, nil
+	}
+	if s.basis < fromEntity {
+		return s.centre + r.origin(s.basis), nil
+	}
+	s.trends.reserve()
+	t := s.trends.at(r.entity | 1)
+	if t.n == 0 {
+		return s.centre, t
+	}
+	return (t.mean + 8) >> 4, t
+}
+
+func (r *reading) origin(b basis) int64 {
+	return r.clock*int64(one(b == fromClock)) + r.before*int64(one(b == fromBefore))
+}
+
+func (s *series) learn(v int64, t *trend) {
+	if s.last = v; t != nil {
+		t.n = min(t.n+1, 1+(trendMemory-1)*int64(one(s.basis == fromUsual)))
+		t.mean += (v<<4 - t.mean) / t.n
+	}
+}
+
+// choose finds the best basis for a sample of the readings, and measures them all on it.
+func (s *series) choose() {
+	sample := s.readings[:min(len(s.readings), maxSample)]
+	best, least := fromCentre, s.measure(fromCentre, sample)-4-len(sample)/16
+	for b := fromClock; b < bases && (b < fromEntity || len(sample) >= 32); b++ {
+		if cost := s.measure(b, sample); cost < least {
+			best, least = b, cost
 		}
 	}
-	if !entityKnown {
-		costs[fromEntity] = costs[best]
+	s.measure(best, s.readings)
+}
+
+// measure sets the errors of the readings on a basis, about a median, and estimates their bits.
+func (s *series) measure(b basis, readings []reading) (cost int) {
+	s.errors = slices.Grow(s.errors[:0], len(readings))
+	for i := 0; i < len(readings); i += 1 + len(readings)/32 {
+		s.errors = append(s.errors, readings[i].value-readings[i].origin(b))
 	}
-	for g, cost := range costs {
-		s.scores[g] += cost
+	slices.Sort(s.errors)
+	s.start(b, s.errors[len(s.errors)/2]*int64(one(len(readings) > 2 || b != fromCentre)))
+	s.errors = s.errors[:len(readings)]
+	for i := range readings {
+		guess, t := s.guess(&readings[i])
+		s.learn(readings[i].value, t)
+		s.errors[i] = readings[i].value - guess
+		cost += distanceBits(s.errors[i])
+	}
+	return cost + distanceBits(s.centre)
+}
+
+// A seriesCoder codes whole series, one after another.
+type seriesCoder struct {
+	*model
+	lengths, bases, centres, short tree
+}
+
+func (c *seriesCoder) code(s *series) {
+	n := 1 + c.count(&c.lengths, len(s.errors)-1, maxWork)
+	s.start(basis(c.count(&c.bases, int(s.basis), int(bases-1))), c.integer(&c.centres, s.centre))
+	if !c.spend(1 + n/4 + 4*n*int(one(s.basis >= fromEntity))) {
+		return
+	}
+	if c.decoding {
+		s.errors = make([]int64, n)
+	}
+	errors := new(tree)
+	if n < shortSeries {
+		errors = &c.short
+	}
+	for i := 0; i < n && !c.failed; i++ {
+		s.errors[i] = c.integer(errors, s.errors[i])
 	}
 }

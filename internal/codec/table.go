@@ -5,10 +5,15 @@ import "math/bits"
 // A context names a situation in which something is coded. It is a hash, and never zero.
 type context uint64
 
+const golden = 0x9e3779b97f4a7c15
+
 // with narrows a context by one more fact.
 func (c context) with(fact uint64) context {
-	return context((bits.RotateLeft64(uint64(c), 29)+fact)*0x9e3779b97f4a7c15 | 1)
+	return context((bits.RotateLeft64(uint64(c), 29)+fact)*golden | 1)
 }
+
+// pair is a context for two numbers alone. The top bit of the first is ignored; otherwise no two pairs share one.
+func pair(a, b uint32) context { return context((uint64(a)<<33 | uint64(b)<<1 | 1) * golden) }
 
 // withText narrows a context by each byte of s.
 func (c context) withText(s string) context {

@@ -87,3 +87,6 @@ func (c *coder) draw(u *urn, s symbol) symbol {
 	c.narrow(unit*uint64(before), unit*uint64(u.weights[s]))
 	return s
 }
+
+// empty removes every symbol.
+func (u *urn) empty() { u.weights, u.sums, u.total = u.weights[:0], u.sums[:0], 0 }

@@ -1,0 +1,97 @@
+package codec
+
+// A speller codes a sorted list of tokens. Each shares its first bytes with the one before, and the rest are
+// predicted by the bytes before them.
+type speller struct {
+	*model
+	all      []byte // the texts so far, end to end
+	letters  vocabulary
+	symbols  [endOfWord + 1]uint16 // each letter's symbol, plus one
+	values   []uint16
+	sameForm odds
+	forms    formTrees
+	shared   [6]tree
+}
+
+const (
+	endOfWord = 256
+	maxToken  = 255
+)
+
+type formTrees struct{ form, width tree }
+
+// formOf codes a token's form and width.
+func (m *model) formOf(trees *formTrees, t token) token {
+	if t.form = form(m.count(&trees.form, int(t.form), int(forms-1))); t.form.widest() > 0 {
+		t.width = uint8(m.count(&trees.width, int(t.width), t.form.widest()))
+	}
+	return t
+}
+
+func spell(m *model, tokens []token) {
+	s := speller{model: m, all: make([]byte, 0, 8*len(tokens))}
+	var last token
+	ends, from, shared := make([]int, len(tokens)), 0, 0
+	for i, t := range tokens {
+		if s.flag(&s.sameForm, t.form == last.form && t.width == last.width) {
+			t.form, t.width = last.form, last.width
+		} else {
+			t = s.formOf(&s.forms, t)
+		}
+		before := s.all[from:]
+		shared = s.count(&s.shared[min(shared/2, 5)], sharedLength(before, t.text), len(before))
+		from, s.all = len(s.all), append(s.all, before[:shared]...)
+		if s.rest(from, t.text, before[shared:]); !s.spend((len(s.all) - from) / 8) {
+			return
+		}
+		tokens[i], last, ends[i] = t, t, len(s.all)
+	}
+	all, from := string(s.all), 0
+	for i, end := range ends {
+		tokens[i].text, from = all[from:end], end
+	}
+}
+
+func sharedLength(a []byte, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// rest codes the bytes of a text that are not yet in all[from:]. Passed is the rest of the text before it.
+func (s *speller) rest(from int, text string, passed []byte) {
+	var history uint16
+	for _, b := range s.all[max(from, len(s.all)-2):] {
+		history = history<<8 | uint16(b)
+	}
+	for s.require(len(s.all)-from <= maxToken) {
+		letter := uint16(endOfWord)
+		if n := len(s.all) - from; n < len(text) {
+			letter = uint16(text[n])
+		}
+		if len(passed) > 0 {
+			letter, passed = s.letter(letter, pair(0, uint32(passed[0]))), nil
+		} else {
+			letter = s.letter(letter, pair(2, uint32(history)), pair(1, uint32(history&0xff)))
+		}
+		if letter == endOfWord {
+			return
+		}
+		s.all, history = append(s.all, byte(letter)), history<<8|letter
+	}
+}
+
+func (s *speller) letter(letter uint16, contexts ...context) uint16 {
+	sym := s.letters.size()
+	if known := s.symbols[letter]; known > 0 {
+		sym = symbol(known - 1)
+	}
+	sym, isNew := s.choose(&s.letters, sym, contexts...)
+	if isNew {
+		letter = uint16(s.uniform(uint32(letter), endOfWord+1))
+		s.require(s.symbols[letter] == 0)
+		s.symbols[letter], s.values = uint16(sym+1), append(s.values, letter)
+	}
+	return s.values[sym]
+}
