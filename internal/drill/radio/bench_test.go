@@ -35,10 +35,14 @@ func BenchmarkRealRate(b *testing.B) {
 	}
 }
 
+// dialAll takes the channels in turn, so that all of them get their first bytes at about the same time.
 func dialAll(b *testing.B, n *Network, channels, stations int, cfg Config) (conns []net.Conn) {
+	var all []*Channel
 	for range channels {
-		c := n.AddChannel(cfg)
-		for range stations {
+		all = append(all, n.AddChannel(cfg))
+	}
+	for range stations {
+		for _, c := range all {
 			conn, err := c.AddStation(0).Dial(b.Context(), "tcp", address)
 			if err != nil {
 				b.Fatal(err)
