@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/drill"
+	"lifeboat/internal/drill/scenario"
+)
+
+type drillOptions struct {
+	drill.Options
+	json          bool
+	seed, draw    uint64
+	count, atOnce int
+}
+
+// An outcome is the result of one drill, or of a series.
+type outcome interface {
+	fmt.Stringer
+	OK() bool
+}
+
+func newDrillCommand() *cobra.Command {
+	var o drillOptions
+	cmd := &cobra.Command{
+		Use:   "drill [SCENARIO.json]",
+		Short: "Start a whole site, lose its server, and check every promise",
+		Long: "Start a whole site, play a history, apply faults, and judge the result against the drill's own record.\n" +
+			"With no scenario it runs a small one. It exits 0 only if every promise held.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			result, err := o.run(cmd, args)
+			if err != nil {
+				return err
+			}
+			return o.print(cmd, result)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Events, "events", "", "a `FILE` of event lines, in place of the built-in generator")
+	flags.StringVar(&o.Out, "out", "", "the `DIR` for the report, the export, the history and the servers' logs")
+	flags.BoolVar(&o.json, "json", false, "print the report as JSON")
+	flags.StringVar(&o.Site, "site", "", "keep the prepared site in `DIR`, and reuse it from there")
+	flags.Uint64Var(&o.seed, "seed", 0, "use this seed in place of the scenario's")
+	flags.BoolVar(&o.ExactFloor, "exact-floor", false, "compress every line for the reference size, rather than a sample of a large history")
+	flags.Uint64Var(&o.draw, "draw", 0, "run a fault schedule that is drawn from `SEED`")
+	flags.IntVar(&o.count, "count", 1, "with --draw: how many seeds to run, counting up")
+	flags.IntVar(&o.atOnce, "parallel", 2*runtime.GOMAXPROCS(0), "with --count: how many to run at once")
+	cmd.MarkFlagsMutuallyExclusive("draw", "events")
+	cmd.MarkFlagsMutuallyExclusive("draw", "seed")
+	return cmd
+}
+
+func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, err error) {
+	if o.Program, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	o.Progress = cmd.ErrOrStderr()
+	switch drawn := cmd.Flags().Changed("draw"); {
+	case drawn && len(args) > 0:
+		return nil, errors.New("give a scenario or --draw, not both")
+	case o.count < 1 || o.atOnce < 1 || o.count > 1 && !drawn:
+		return nil, errors.New("--count and --parallel go with --draw, and are at least 1")
+	case o.count > 1:
+		return drill.RunSeries(cmd.Context(), o.Options, o.draw, o.count, o.atOnce, o.Progress)
+	case drawn:
+		o.Scenario = scenario.Draw(o.draw)
+	case len(args) > 0:
+		if o.Scenario, err = scenario.Load(args[0]); err != nil {
+			return nil, err
+		}
+	}
+	if cmd.Flags().Changed("seed") {
+		o.Seed = &o.seed
+	}
+	return drill.Run(cmd.Context(), o.Options)
+}
+
+func (o *drillOptions) print(cmd *cobra.Command, result outcome) error {
+	words := cmd.OutOrStdout()
+	if o.json {
+		if err := drill.WriteJSON(words, result); err != nil {
+			return err
+		}
+		words = cmd.ErrOrStderr()
+	}
+	if fmt.Fprintln(words, result); !result.OK() {
+		return errors.New("the drill failed")
+	}
+	return nil
+}

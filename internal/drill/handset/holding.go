@@ -1,0 +1,96 @@
+package handset
+
+import (
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+)
+
+// A Holding is what is on a phone's disk at one moment.
+type Holding struct {
+	Index     event.Spans // entries that it can name
+	Essential event.Spans // entries whose bodies it has, if they are of an essential kind
+	Bodies    event.Spans // entries whose bodies it has, in runs or in its outbox
+	Outbox    []event.ID  // its own writes that are not yet safe
+}
+
+// Whole is the positions of the runs that the phone holds entire.
+func (h *Handset) Whole() (whole event.Spans) {
+	h.do(func(p *phone.Phone, _ clock.Now) { whole = p.Stock().Holdings().Whole })
+	return whole
+}
+
+// Holding reads what the phone holds. A slice must be decoded to see what is in it, so those that lie within
+// known, which the caller has found entire elsewhere, are passed over.
+func (h *Handset) Holding(known event.Spans) (held Holding, on bool) {
+	var slices []stock.Item
+	on = h.do(func(p *phone.Phone, _ clock.Now) {
+		runs := p.Stock().Holdings()
+		held = Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
+		held.addOutbox(p.Outbox())
+		for _, it := range p.Stock().Items() {
+			if it.Parts.Has(run.Sliced) && !known.Covers(it.Span) {
+				slices = append(slices, it)
+			}
+		}
+	})
+	var bodies, essential []event.Span
+	for _, it := range slices {
+		for _, e := range h.read(it) {
+			if e.Body != nil {
+				bodies = append(bodies, e.Position.Span())
+			}
+			if e.Body != nil && e.Essential {
+				essential = append(essential, e.Position.Span())
+			}
+		}
+	}
+	held.Bodies, held.Essential = held.Bodies.Union(event.SpansOf(bodies...)), held.Essential.Union(event.SpansOf(essential...))
+	return held, on
+}
+
+func (held *Holding) addOutbox(outbox []phone.Pending) {
+	var stamped []event.Span
+	for _, w := range outbox {
+		if w.State != event.Refused {
+			held.Outbox = append(held.Outbox, w.Event.ID)
+		}
+		if w.State == event.Stamped {
+			stamped = append(stamped, w.Position.Span())
+		}
+	}
+	held.Bodies = held.Bodies.Union(event.SpansOf(stamped...))
+}
+
+// Name tells the judge which event the phone's indexes put at each position outside known, and returns known with
+// those added. That is how the drill learns of stamps whose receipts were lost.
+func (h *Handset) Name(known event.Spans) event.Spans {
+	var items []stock.Item
+	h.do(func(p *phone.Phone, _ clock.Now) { items = p.Stock().Items() })
+	for _, it := range items {
+		if known.Covers(it.Span) {
+			continue
+		}
+		entries := h.read(it)
+		for _, e := range entries {
+			h.cfg.Book.Judge.Indexed(e.Position, e.ID)
+		}
+		if len(entries) > 0 {
+			known = known.Union(event.Spans{it.Span})
+		}
+	}
+	return known
+}
+
+// read decodes an item without the engine's help, which would mend what it found. It is empty if the item is
+// damaged, or has been pruned since it was listed.
+func (h *Handset) read(it stock.Item) (entries []event.Entry) {
+	var r run.Run
+	var err error
+	if h.do(func(p *phone.Phone, _ clock.Now) { r, err = p.Stock().Read(it) }) && err == nil {
+		entries, _ = r.Open()
+	}
+	return entries
+}

@@ -1,0 +1,171 @@
+package history
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/drill/handset"
+	"lifeboat/internal/drill/logbook"
+	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/drill/tempo"
+	"lifeboat/internal/drill/workload"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/server"
+	"lifeboat/internal/serverhost"
+	"lifeboat/internal/store/diskstore"
+	"lifeboat/internal/wire"
+)
+
+// stuckAfter is how long one step of the history may take before the product is taken to have hung.
+const stuckAfter = 2 * time.Minute
+
+// A Plan says what past a site is to have.
+type Plan struct {
+	Scenario *scenario.Scenario
+	Source   workload.Source
+	Input    string  // tells one file of events from another; empty for the generator
+	Writes   int     // about how many come before Until
+	From     float64 // no write is due before this
+	Until    float64 // writes due before this are history
+	Say      func(format string, args ...any)
+}
+
+// A past is a site whose history is being played.
+type past struct {
+	Plan
+	site    *Site
+	clock   *tempo.Clock
+	server  *serverhost.Host
+	phones  []*handset.Handset // nil for one that joins later
+	traffic atomic.Int64
+}
+
+// Prepare makes a new site in dir, enrols its phones and plays its history.
+func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
+	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: tempo.Epoch(time.Now().Unix() * 1000)}
+	p := &past{Plan: plan, site: site, clock: tempo.Start(site.Epoch, plan.From-1)}
+	if err := p.found(); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	served := make(chan error, 1)
+	go func() {
+		err := p.server.Run(ctx)
+		stop(err)
+		served <- err
+	}()
+	err := p.enrol(ctx)
+	if err == nil {
+		err = p.play(ctx)
+	}
+	err = errors.Join(err, p.closePhones())
+	stop(nil)
+	site.AirBytes = p.traffic.Load()
+	return site, errors.Join(err, <-served)
+}
+
+// found makes the kit and the first server.
+func (p *past) found() error {
+	s, dir := p.Scenario, p.site.ServerDir(scenario.FirstServer)
+	k, err := kit.New("Drill", nil, time.UnixMilli(p.clock.Now().Wall), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(folder.Init(dir, k), k.Save(p.site.Kit())); err != nil {
+		return err
+	}
+	p.server, err = serverhost.Open(serverhost.Config{
+		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
+		Server: server.Config{
+			Essential: clinic.EssentialKinds, NoCustody: !s.Custody, PageSize: s.Server.PageSize, SyncPeriod: tempo.Seconds(s.Sync.PeriodS),
+		},
+	})
+	return err
+}
+
+func (p *past) dial(ctx context.Context, _ string) (phonehost.Link, error) {
+	near, far := newPipe(&p.traffic)
+	return near, p.server.Attach(ctx, far)
+}
+
+// enrol joins the site's first phones one by one, so that there are some to hold the roster, and the rest together.
+func (p *past) enrol(ctx context.Context) error {
+	const first = 4
+	p.phones = make([]*handset.Handset, p.Scenario.Phones.Count)
+	var founders []int
+	for n := range p.phones {
+		if _, late := p.Scenario.JoinsAt(n); !late {
+			founders = append(founders, n)
+		}
+	}
+	if err := each(ctx, founders[:min(first, len(founders))], 1, p.join); err != nil {
+		return err
+	}
+	return each(ctx, founders[min(first, len(founders)):], 64, p.join)
+}
+
+func (p *past) join(ctx context.Context, n int) error {
+	engine := handset.EngineConfig(p.Scenario, n)
+	engine.SyncPeriod = 100 * 365 * 24 * time.Hour // play says when
+	h := handset.New(handset.Config{Dir: p.site.PhoneDir(n), Engine: engine, Clock: p.clock, Book: p.site.Book, Dial: p.dial})
+	p.phones[n] = h
+	var invitation wire.Invitation
+	var refusal error
+	err := p.server.Do(ctx, func(s *server.Server) {
+		invitation, refusal = s.Invite(scenario.PhoneName(n), workload.WardName(p.Scenario.Ward(n)), false)
+	})
+	if err := errors.Join(err, refusal); err != nil {
+		return fmt.Errorf("inviting %s: %w", scenario.PhoneName(n), err)
+	}
+	h.SetAwake(true)
+	if err := h.Boot(&invitation); err != nil {
+		return err
+	}
+	return p.await(ctx, n, "enrol", func(s phone.Status) bool { return s.Enrolled })
+}
+
+func (p *past) await(ctx context.Context, n int, what string, test func(phone.Status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	if err := p.phones[n].Await(ctx, test); err != nil {
+		status, _ := p.phones[n].Status()
+		return fmt.Errorf("waiting for %s to %s, at %+v: %w", scenario.PhoneName(n), what, status, err)
+	}
+	return nil
+}
+
+func (p *past) closePhones() error {
+	var mu sync.Mutex
+	return each(context.Background(), p.phones, runtime.GOMAXPROCS(0), func(_ context.Context, h *handset.Handset) error {
+		if h == nil {
+			return nil
+		}
+		err := h.Close()
+		mu.Lock()
+		defer mu.Unlock()
+		p.site.PeakBytes = max(p.site.PeakBytes, h.PeakBytes())
+		return err
+	})
+}
+
+// each calls f for every item, some at a time, in order of starting.
+func each[T any](ctx context.Context, items []T, atOnce int, f func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, item := range items {
+		group.Go(func() error { return f(ctx, item) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,151 @@
+// Package history prepares a drill's site. It plays days of writes in seconds, through the product's own server and
+// phones on their real stores, with a clock that skips and links that are in memory.
+package history
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"lifeboat/internal/drill/logbook"
+	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/drill/tempo"
+)
+
+// siteVersion changes with the layout of a site's folder.
+const siteVersion = 1
+
+// Address is the host and port of a site's nth server address. Only the emulated radio answers there.
+func Address(n int) string { return fmt.Sprintf("127.77.%d.%d:7443", n/250, 1+n%250) }
+
+// URL is Address as phones are given it.
+func URL(n int) string { return "https://" + Address(n) }
+
+// A Site is a folder with a kit, the first server's disk and each phone's, and the drill's record of their past.
+type Site struct {
+	Dir  string        `json:"-"`
+	Book *logbook.Book `json:"-"`
+
+	Epoch     tempo.Epoch `json:"epoch"`
+	AirBytes  int64       `json:"air_bytes"`
+	PeakBytes int64       `json:"phone_peak_bytes"`
+}
+
+// Kit is the path of the site's kit.
+func (s *Site) Kit() string { return filepath.Join(s.Dir, "kit") }
+
+// ServerDir is the path of a server's folder.
+func (s *Site) ServerDir(name string) string { return filepath.Join(s.Dir, "servers", name) }
+
+// PhoneDir is the path of a phone's folder.
+func (s *Site) PhoneDir(n int) string { return filepath.Join(s.Dir, "phones", strconv.Itoa(n)) }
+
+// Reuse is Prepare by way of a folder of kept sites. It copies the one with this past, and makes that first if need be.
+func Reuse(ctx context.Context, kept, dir string, plan Plan) (*Site, error) {
+	kept = filepath.Join(kept, plan.key())
+	if _, err := os.Stat(kept); err != nil {
+		if err := keep(ctx, kept, plan); err != nil {
+			return nil, err
+		}
+	}
+	plan.Say("copying the prepared site in %s", kept)
+	site, err := load(kept)
+	if err != nil {
+		return nil, fmt.Errorf("the prepared site in %s cannot be used; delete it: %w", kept, err)
+	}
+	from := *site
+	site.Dir = dir
+	return site, copySite(ctx, &from, site, plan.Scenario)
+}
+
+// key names all that a site's past depends on, the product's own code aside.
+func (p Plan) key() string {
+	s, late := p.Scenario, []int{}
+	for n := range s.Phones.Count {
+		if _, joins := s.JoinsAt(n); joins {
+			late = append(late, n)
+		}
+	}
+	text, _ := json.Marshal([]any{ // plain data, so it cannot fail
+		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones, s.Retention,
+		s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize,
+	})
+	return fmt.Sprintf("site-%.8x", sha256.Sum256(text))
+}
+
+// keep makes a site under another name, so that one that was interrupted is never taken for whole.
+func keep(ctx context.Context, dir string, plan Plan) error {
+	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
+		return err
+	}
+	partial, err := os.MkdirTemp(filepath.Dir(dir), "partial-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(partial)
+	site, err := Prepare(ctx, partial, plan)
+	if err != nil {
+		return err
+	}
+	if err := site.save(); err != nil {
+		return err
+	}
+	if err := os.Rename(partial, dir); !errors.Is(err, os.ErrExist) { // another drill may have got there first
+		return err
+	}
+	return nil
+}
+
+func (s *Site) save() error {
+	f, err := os.Create(filepath.Join(s.Dir, "record"))
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(f)
+	return errors.Join(json.NewEncoder(w).Encode(s), s.Book.Save(w), w.Flush(), f.Close())
+}
+
+func load(dir string) (*Site, error) {
+	f, err := os.Open(filepath.Join(dir, "record"))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r, s := bufio.NewReader(f), &Site{Dir: dir}
+	head, err := r.ReadBytes('\n')
+	if err := errors.Join(err, json.Unmarshal(head, s)); err != nil {
+		return nil, err
+	}
+	s.Book, err = logbook.Load(r)
+	return s, err
+}
+
+func copySite(ctx context.Context, from, to *Site, s *scenario.Scenario) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	copyDir := func(src, dst string) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return os.CopyFS(dst, os.DirFS(src))
+		})
+	}
+	copyDir(from.ServerDir(scenario.FirstServer), to.ServerDir(scenario.FirstServer))
+	for n := range s.Phones.Count {
+		if _, late := s.JoinsAt(n); !late {
+			copyDir(from.PhoneDir(n), to.PhoneDir(n))
+		}
+	}
+	kit, err := os.ReadFile(from.Kit())
+	return errors.Join(group.Wait(), err, os.WriteFile(to.Kit(), kit, 0o600))
+}

@@ -1,0 +1,156 @@
+package stage
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/drill/gauge"
+	"lifeboat/internal/drill/handset"
+	"lifeboat/internal/drill/rig"
+	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/drill/tempo"
+	"lifeboat/internal/event"
+)
+
+func (s *Stage) serverDies(step scenario.Step) error {
+	server := s.Named(step.Server)
+	s.kill(server)
+	if step.Disk == "destroyed" {
+		return os.RemoveAll(server.Dir)
+	}
+	return nil
+}
+
+func (s *Stage) serverStarts(step scenario.Step) error {
+	server := &Server{Name: step.Server, address: s.addressFor(step), skew: step.ClockOffsetS, copies: step.Disk == "usb"}
+	dir := s.Site.ServerDir(step.Server)
+	var err error
+	switch image, restored := strings.CutPrefix(step.Disk, "image:"); {
+	case restored:
+		err = replaceDir(dir, s.serverImage(image))
+	case step.Disk == "own":
+		server.stamped = s.Named(step.Server).Stamped()
+	default:
+		err = replaceDir(dir, "")
+	}
+	if err != nil {
+		return err
+	}
+	server.side.Store(int32(s.sides[step.Server]))
+	server.Gauge = gauge.New(s.Site.Book, s.Clock.T(), s.shares(server))
+	return s.launch(server, step.Disk == "blank" || step.Disk == "usb")
+}
+
+// addressFor is a new address, or for "same" the server's own last one, or else that of the last to have died.
+func (s *Stage) addressFor(step scenario.Step) (address int) {
+	past := s.Servers()
+	for _, server := range past {
+		address = max(address, server.address+1)
+	}
+	if step.Address == "new" {
+		return address
+	}
+	if own := s.Named(step.Server); own != nil {
+		past = append(past, own)
+	}
+	for _, old := range slices.Backward(past) {
+		if !slices.ContainsFunc(s.Live(), func(live *Server) bool { return live.address == old.address }) {
+			return old.address
+		}
+	}
+	s.Note("every address is in use, so server %s takes a new one", step.Server)
+	return address
+}
+
+// shares reads what every phone holds, as a server is about to start.
+func (s *Stage) shares(server *Server) []gauge.Share {
+	held := s.holdings(func(p *Phone) bool { return p.Reaches(server) })
+	var shares []gauge.Share
+	for _, p := range s.Phones {
+		// Decoding slices takes a while, so the outboxes are read again.
+		if now, on := p.Holding(held[p.N].Index); on {
+			now.Bodies, now.Essential = now.Bodies.Union(held[p.N].Bodies), now.Essential.Union(held[p.N].Essential)
+			shares = append(shares, gauge.Share{Phone: p.N, Awake: p.Reaches(server), Held: now})
+		}
+	}
+	return shares
+}
+
+// holdings reads every phone's disk, but for the slices of pages that a phone which counts has entire.
+func (s *Stage) holdings(counts func(*Phone) bool) []handset.Holding {
+	var whole event.Spans
+	for _, p := range s.Phones {
+		if counts(p) {
+			whole = whole.Union(p.Whole())
+		}
+	}
+	held := make([]handset.Holding, len(s.Phones))
+	_ = each(s.Phones, func(p *Phone) error { // it cannot fail
+		held[p.N], _ = p.Holding(whole)
+		return nil
+	})
+	return held
+}
+
+func (s *Stage) serverImage(name string) string {
+	return filepath.Join(s.Site.Dir, "server-images", name)
+}
+
+// serverBackup copies the folder between two syncs. A file of the shelf may be replaced during the copy, which is
+// then made again.
+func (s *Stage) serverBackup(step scenario.Step) (err error) {
+	server := s.Named(step.Server)
+	if slices.Contains(s.Live(), server) {
+		if err := server.Adjust(s.ctx, func(r *rig.Settings) { r.Frozen = true }); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, server.Adjust(s.ctx, func(r *rig.Settings) { r.Frozen = false })) }()
+	}
+	for range 10 {
+		if err = replaceDir(s.serverImage(step.Image), server.Dir); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
+func (s *Stage) serverDiskFull(step scenario.Step) (Undo, error) {
+	server := s.Named(step.Server)
+	fill := func(change int) error {
+		if server.full += change; !slices.Contains(s.Live(), server) {
+			return nil
+		}
+		return server.Adjust(s.ctx, func(r *rig.Settings) { r.DiskFull = server.full > 0 })
+	}
+	return func() error { return fill(-1) }, fill(+1)
+}
+
+// operate has an operator try something on each running server in turn, for as long as it takes. If it is for a
+// phone, only servers on that phone's side will do.
+func (s *Stage) operate(what string, p *Phone, try func(context.Context, *Server) error) {
+	s.errands.Add(1)
+	s.chores.Go(func() {
+		defer s.errands.Add(-1)
+		for began, told := time.Now(), false; tempo.Pause(s.ctx, 20*time.Millisecond) == nil; {
+			for _, server := range s.Live() {
+				if p != nil && p.state().side != int(server.side.Load()) {
+					continue
+				}
+				ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+				err := try(ctx, server)
+				if cancel(); err == nil {
+					return
+				}
+				if !told && time.Since(began) > 2*time.Second {
+					told = true
+					s.Note("%s has not worked so far: %v", what, err)
+				}
+			}
+		}
+	})
+}
