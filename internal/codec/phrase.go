@@ -5,10 +5,9 @@ import "strings"
 // Sorting tokens makes little of a sentence that comes only two or three times. So an encoder lists the sentences
 // that repeat as phrases: each is a text of its own the first time, and one symbol afterwards.
 
-const (
-	phraseClass class = 1
-	minPhrase         = 24
-)
+const phraseClass class = 1
+
+const minPhrase = 24 // bytes
 
 type phraseBook struct {
 	phrases    lexicon[string, []byte]

@@ -67,7 +67,8 @@ func (l *library) take(c class) (first link, links []link, ok bool) {
 // fill copies the next batch, all first tokens, then all second ones, and so on.
 func (s *shelf) fill(links []link) {
 	s.next, s.texts = 0, min(batchSize, len(s.unread))
-	batch := append(s.batch[:0], s.unread[:s.texts]...)
+	s.batch = append(s.batch[:0], s.unread[:s.texts]...)
+	batch := s.batch
 	for from, to := 0, s.texts; from < to; from, to = to, len(batch) {
 		batch = slices.Grow(batch, to-from)[:2*to-from]
 		end := to
