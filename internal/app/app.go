@@ -66,6 +66,7 @@ func (a *App) start() error {
 	if err != nil {
 		return err
 	}
+	a.pace.asOf = p.Status().AsOf
 	for _, w := range p.Outbox() {
 		a.files.FileWrite(w.Event, now())
 	}

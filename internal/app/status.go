@@ -2,6 +2,7 @@ package app
 
 import (
 	"errors"
+	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
@@ -36,13 +37,10 @@ func (a *App) status() Status {
 		return Status{}
 	}
 	engine := a.host.Status()
-	if link := (standing{engine.Online, engine.Rebuilding, engine.Term, engine.AsOf}); link != a.pace.link {
-		a.pace.link = link
-		a.version++
-	}
+	a.notice(engine)
 	s := Status{
 		Enrolled: engine.Enrolled, Name: engine.Self.Name, Ward: engine.Self.Ward, Phones: engine.Phones, Bytes: engine.Bytes,
-		Online: serving(engine), Rebuilding: engine.Rebuilding, AsOf: engine.AsOf,
+		Online: serving(engine), Rebuilding: a.rebuilding(engine), AsOf: engine.AsOf,
 		Refused: engine.Self.Revoked || !engine.Online && errors.Is(a.host.Trouble(), phone.ErrRefused),
 		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
 		Reading: a.pace.unread > farBehind, Version: a.version,
@@ -59,9 +57,22 @@ func (a *App) status() Status {
 // serving reports whether there is a server that takes writes and answers for charts.
 func serving(engine phone.Status) bool { return engine.Online && engine.Term != 0 }
 
-// standing is the part of the engine's status that a chart's sentence depends on.
-type standing struct {
-	online, rebuilding bool
-	term               event.Term
-	asOf               int64
+// notice looks for a sync that has ended, and for a server that has come or gone.
+func (a *App) notice(engine phone.Status) {
+	if engine.Term != a.pace.term {
+		a.pace.term, a.pace.heard = engine.Term, time.Time{}
+		a.version++
+	}
+	if engine.AsOf != a.pace.asOf {
+		a.pace.asOf, a.pace.heard = engine.AsOf, time.Now()
+		a.version++
+	}
+}
+
+// rebuilding goes by the last sync or, where syncs are held back, by the last ping.
+func (a *App) rebuilding(engine phone.Status) bool {
+	if a.pace.current() {
+		return engine.Standing == rebuilding
+	}
+	return engine.Rebuilding
 }

@@ -27,8 +27,14 @@ type pace struct {
 	filed         int  // entries, in this round
 	unsaved       bool // the cabinet or the board has changed
 	unread        int  // entries
-	link          standing
+
+	term  event.Term
+	asOf  int64
+	heard time.Time // when a sync last ended, in this term
 }
+
+// current reports whether syncs are keeping the charts up to date.
+func (p *pace) current() bool { return time.Since(p.heard) < 3*syncEvery }
 
 // An Occasion is what the user is doing.
 type Occasion struct {
@@ -56,6 +62,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		a.pace.synced = time.Now()
 		a.host.SyncNow()
 		a.settleOwed()
+		a.version++ // what a screen says of time is due for a look too
 	}
 	until := time.Now().Add(stint)
 	if on.Focus != nil {
@@ -139,9 +146,9 @@ func (a *App) settleOwed() {
 	for entity := range a.board.Lines {
 		switch {
 		case !a.files.Card(entity).Owed:
-		case !engine.Online:
+		case !serving(engine):
 			a.files.Reread(entity)
-		case !engine.Rebuilding && asked < atATime:
+		case !a.rebuilding(engine) && asked < atATime:
 			a.ask(entity, engine)
 			asked++
 		}

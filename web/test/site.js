@@ -1,19 +1,113 @@
 // Runs a real site for a test: the built binary, with its own folder, kit and port.
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { get } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 /** The repository. */
 export const root = fileURLToPath(new URL("../..", import.meta.url));
-const binary = process.env.LIFEBOAT ?? join(root, "bin", "lifeboat");
+/** The program under test, which scripts/test builds. */
+export const binary = process.env.LIFEBOAT ?? join(root, "bin", "lifeboat");
+
+/** How long a test waits for anything. It is long, so that a busy machine fails nothing. */
+export const patienceMs = Number(process.env.PATIENCE_MS ?? 90_000);
 
 /** Makes a folder that is removed when the tests end. */
 export function scratchFolder() {
   const folder = mkdtempSync(join(tmpdir(), "lifeboat-"));
   process.on("exit", () => rmSync(folder, { recursive: true, force: true }));
   return folder;
+}
+
+/** One site, with at most one server running. */
+export class Site {
+  folder = scratchFolder();
+  data = join(this.folder, "server");
+  kit = join(this.folder, "site.kit");
+  /** The path of the site's certificate authority, once a server has started. */
+  authority = join(this.folder, "authority.pem");
+  url = "";
+  /** All that the servers have printed. */
+  log = "";
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  #server;
+
+  /** Makes a site, and starts its first server. */
+  static async found() {
+    const site = new Site();
+    site.run("init", "--kit", site.kit, "--name", "Ridgeback");
+    await site.serve();
+    writeFileSync(site.authority, await fetchUnchecked(`${site.url}/ca.crt`));
+    return site;
+  }
+
+  /**
+   * Runs a command on the server's folder, and gives its output.
+   * @param {...string} args
+   */
+  run(...args) {
+    return execFileSync(binary, [...args, "--data", this.data], {
+      encoding: "utf8",
+      stdio: "pipe",
+      maxBuffer: 1 << 30,
+    }).trim();
+  }
+
+  /**
+   * Starts a server, on the same port as the last, and resolves once it listens.
+   * @param {...string} args
+   */
+  async serve(...args) {
+    const listen = this.url ? new URL(this.url).host : "127.0.0.1:0";
+    const server = spawn(binary, ["serve", "--data", this.data, "--listen", listen, ...args]);
+    process.on("exit", () => server.kill("SIGKILL"));
+    this.#server = server;
+    for (const stream of [server.stdout, server.stderr]) stream.on("data", (text) => (this.log += text));
+    const failed = once(server, "exit").then(() => Promise.reject(new Error(`the server stopped: ${this.log}`)));
+    const [line] = await Promise.race([once(createInterface(server.stdout), "line"), failed]);
+    this.url ||= line;
+  }
+
+  /** Kills the server outright, and deletes its folder. */
+  async destroy() {
+    if (this.#server?.kill("SIGKILL")) await once(this.#server, "exit");
+    rmSync(this.data, { recursive: true, force: true });
+  }
+
+  /** The history, one object an event. */
+  events() {
+    return this.run("export")
+      .split("\n")
+      .map((line) => JSON.parse(line));
+  }
+}
+
+/**
+ * The one request that cannot check the certificate, since it fetches the authority.
+ * @param {string} url
+ * @returns {Promise<Buffer>}
+ */
+const fetchUnchecked = (url) =>
+  new Promise((resolve, reject) =>
+    get(url, { rejectUnauthorized: false }, (body) => resolve(buffer(body))).on("error", reject),
+  );
+
+/**
+ * Retries a check until it passes, or fails with its last error.
+ * @param {() => unknown} check
+ */
+export async function eventually(check) {
+  for (const deadline = Date.now() + patienceMs; ; await sleep(200)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
 }

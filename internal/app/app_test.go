@@ -1,0 +1,174 @@
+package app
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/store/memstore"
+	"lifeboat/internal/wire"
+)
+
+// These tests have no server. Those with one are in web/test, in a real browser.
+
+type offline struct {
+	*App
+	t              *testing.T
+	records, cache *memstore.Store
+}
+
+func noServer(context.Context, string) (phonehost.Link, error) { return nil, errors.New("no network") }
+
+func openOffline(t *testing.T, records, cache *memstore.Store) offline {
+	a, err := Open(Config{Store: records, Cache: cache, Dial: noServer})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(a.Close)
+	return offline{a, t, records, cache}
+}
+
+func newOffline(t *testing.T) offline {
+	records := memstore.New()
+	if err := phone.Create(records, wire.Invitation{}, rand.Reader); err != nil {
+		t.Fatal(err)
+	}
+	return openOffline(t, records, memstore.New())
+}
+
+// ask goes through JSON, as the screens do.
+func ask[Out any](a offline, method, argument string) (out Out) {
+	a.t.Helper()
+	result, err := a.Call(method, []byte(argument))
+	if err == nil {
+		err = json.Unmarshal(result, &out)
+	}
+	if err != nil {
+		a.t.Fatalf("%s: %v", method, err)
+	}
+	return out
+}
+
+func (a offline) write(key, kind, fields string) event.ID {
+	a.t.Helper()
+	id := ask[event.ID](a, "write", fmt.Sprintf(`{"type":"patient","key":%q,"kind":%q,%s}`, key, kind, fields))
+	a.settle()
+	return id
+}
+
+func (a offline) settle() {
+	for ask[Status](a, "work", `{}`).Busy {
+		continue
+	}
+}
+
+func (a offline) boardKeys() (keys []string) {
+	for _, s := range ask[[]clinic.Summary](a, "board", "null") {
+		keys = append(keys, s.Key)
+	}
+	return keys
+}
+
+func TestTheBoardFollowsWrites(t *testing.T) {
+	a := newOffline(t)
+	var merge event.ID
+	for _, step := range []struct {
+		do   func()
+		want string
+	}{
+		{func() { a.write("P-1", "register", `"body":{}`) }, "P-1"},
+		{func() { a.write("P-2", "triage", `"body":{"category":"red"}`) }, "P-2 P-1"},
+		{func() {
+			merge = a.write("P-2", "merge", `"also":[{"type":"patient","key":"P-1"}],"body":{"into":"P-1"}`)
+		}, "P-1"},
+		{func() { a.write("P-2", "discharge", `"body":{}`) }, ""},
+		{func() {
+			a.write("P-2", "correction", fmt.Sprintf(`"also":[{"type":"patient","key":"P-1"}],"body":{"target":"%s"}`, merge))
+		}, "P-1"},
+	} {
+		if step.do(); strings.Join(a.boardKeys(), " ") != step.want {
+			t.Fatalf("the board is %q, want %q", a.boardKeys(), step.want)
+		}
+	}
+}
+
+func TestLosingTheCacheLosesNothing(t *testing.T) {
+	a := newOffline(t)
+	id := a.write("P-1", "register", `"body":{"name":"Imani"}`)
+	a.Close()
+	if kept := openOffline(t, a.records.Clone(), a.cache.Clone()); len(kept.boardKeys()) != 1 {
+		t.Error("the board was not there before any work")
+	}
+	b := openOffline(t, a.records, memstore.New())
+	b.settle()
+	chart := ask[Chart](b, "chart", `{"key":"P-1","lines":10}`)
+	if len(b.boardKeys()) != 1 || chart.Name != "Imani" || chart.States[id] != event.Local || chart.Complete {
+		t.Errorf("the board is %q, and the chart %+v", b.boardKeys(), chart)
+	}
+}
+
+func TestAFullDiskIsNeverCalledRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, dose := newOffline(t), `"body":{"drug":"ketamine"},"form":"one"`
+		a.records.SetFull(true)
+		if _, err := a.Write([]byte(`{"type":"patient","key":"P-1","kind":"drug_dose",` + dose + `}`)); !errors.Is(err, errDisk) {
+			t.Fatalf("got %v", err)
+		}
+		a.records.SetFull(false)
+		time.Sleep(time.Second)
+		a.write("P-1", "drug_dose", dose)
+		if chart := ask[Chart](a, "chart", `{"key":"P-1","lines":10}`); len(chart.Timeline) != 1 {
+			t.Errorf("pressing again left %d doses", len(chart.Timeline))
+		}
+	})
+}
+
+func TestAChartWithoutItsStartIsCalledPartial(t *testing.T) {
+	a := newOffline(t)
+	a.write("P-1", "vitals", `"body":{"pulse":80}`)
+	if chart := ask[Chart](a, "chart", `{"key":"P-1"}`); !strings.Contains(chart.Lacks, "may lack allergies") {
+		t.Errorf("it says %q", chart.Lacks)
+	}
+}
+
+func TestAProductCodeIsNeededOnlyToTellUnitsApart(t *testing.T) {
+	a, label := newOffline(t), `{"number":"G123498654321H"}`
+	receive := `{"type":"blood_unit","key":"G123498654321-%s","kind":"blood_receive","body":{}}`
+	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0336V00"))
+	if check := ask[Check](a, "checkUnit", label); check.Key != "G123498654321-E0336V00" {
+		t.Errorf("got %q", check.Key)
+	}
+	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0701V00"))
+	if _, err := a.Call("checkUnit", []byte(label)); err == nil {
+		t.Error("it guessed between two units")
+	}
+}
+
+func TestBadCallsAreRefused(t *testing.T) {
+	joined, blank := newOffline(t), openOffline(t, memstore.New(), memstore.New())
+	for _, c := range []struct {
+		app                    offline
+		method, argument, want string
+	}{
+		{joined, "write", `{"type":"patient","key":"","kind":"note","body":{}}`, `"key" is missing`},
+		{joined, "chart", `[]`, "cannot unmarshal"},
+		{joined, "other", `null`, "no call named"},
+		{blank, "join", `"https://example.test/"`, "not a join link"},
+		{blank, "board", `null`, "not joined"},
+		{blank, "work", `{}`, "not joined"},
+	} {
+		if _, err := c.app.Call(c.method, []byte(c.argument)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s %s: got %v, want %q", c.method, c.argument, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Every form and setting of the phone app, on a site of two phones.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Phone } from "./phone.js";
+import { eventually, Site } from "./site.js";
+
+const number = "Donation number, then the boxed character";
+const amount = "Amount, with its unit";
+
+test("a shift on the ward", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const a = await Phone.enrol(site, { name: "phone-0", carer: "Amina" });
+  t.after(() => a.close());
+  const b = await Phone.enrol(site, { name: "phone-1", carer: "Ben", ward: "B" });
+  t.after(() => b.close());
+
+  await t.test("each kind of care reaches the server as it was typed", async () => {
+    await a.record("Register", { Wristband: "P-1", Name: "Zoë 李", Age: "34", Female: true });
+    await a.record("Vitals", { Pulse: "118", "Temperature °C": "38.5" });
+    await a.record("Surgery", { Procedure: "Laparotomy", Left: true, "Packs left in": "2" });
+    await a.record("Add", { "To add": "Packs out" });
+    await a.record("Dose", { Drug: "morphine", [amount]: "5 mg", "Not given": true, "If not, why": "asleep" });
+    await a.press("Amina");
+    await a.fill({ "Someone else": "Dara" });
+    await a.press("Continue");
+    await a.press("Note");
+    await a.page.getByText("Done earlier, or by someone else").click();
+    await a.fill({ Note: "From paper", When: "2026-03-01T02:56", "By whom": "Eli" });
+    await a.press("Record");
+    await eventually(() => assert.equal(site.events().length, 6));
+    const events = site.events();
+    assert.deepEqual(
+      events.map(({ body }) => body),
+      [
+        { name: "Zoë 李", ward: "A", sex: "female", age: "34", by: "Amina" },
+        { pulse: 118, temp: 38.5, by: "Amina" },
+        { procedure: "Laparotomy", side: "left", packs_left: 2, by: "Amina" },
+        { findings: "Packs out", addendum_to: events[2].id, by: "Amina" },
+        { drug: "morphine", dose: "5 mg", reason: "asleep", given: false, by: "Amina" },
+        { text: "From paper", at: new Date("2026-03-01T02:56").getTime(), by: "Eli", recorder: "Dara" },
+      ],
+    );
+  });
+
+  await t.test("on two phones nothing is called saved", async () => {
+    await eventually(async () => assert.deepEqual(await a.states(), Array(6).fill("Sending")));
+  });
+
+  await t.test("an open form tells of a dose that someone else has just given", async () => {
+    await a.record("Order", { Drug: "ketamine", [amount]: "20 mg" });
+    await a.press("Give");
+    await b.openChart("P-1");
+    await b.record("Give", {});
+    await a.sees("Just in: Given: ketamine 20 mg (phone-1)");
+    await a.page.goBack();
+  });
+
+  await t.test("an unknown patient is merged, and a correction undoes it", async () => {
+    await a.press("Ward");
+    await a.record("Unknown patient", { Complaint: "Head injury" });
+    await a.record("Merge", { "The wristband that stays": "p-1" }, "will share one chart");
+    await a.sees("One patient with several wristbands");
+    await a.press("Ward");
+    await a.sees("1 patient");
+    await a.openChart("P-1");
+    await a.record("Correct", { "What was wrong": "Not her" });
+    await a.page.locator("s", { hasText: "Merged U-" }).waitFor();
+    await a.press("Ward");
+    await a.sees("2 patients");
+  });
+
+  await t.test("a mistyped donation number is refused, and a scan is taken", async () => {
+    await a.press("Blood");
+    await a.press("Receive");
+    await a.fill({ [number]: "G123498654327 H", "Product code": "E0336V00", "O-": true, "Red cells": true });
+    await a.press("Record");
+    await a.sees("The number does not match its check character");
+    await a.fill({ [number]: "=G12349865432100" });
+    await a.press("Record");
+    await a.press(/G123498654321-E0336V00/);
+    await a.record("Hand over", { "To whom, or where": "Theatre" });
+    await a.sees(/Out · Theatre · since/);
+  });
+
+  await t.test("a patient who moves takes their chart to the other ward's board", async () => {
+    await a.openChart("P-1");
+    await a.record("Move", { Ward: "B", Bed: "7" });
+    await b.press("More");
+    await eventually(async () => {
+      await b.press("Ward");
+      assert.match(await b.page.locator("#screen").innerText(), /Zoë 李\s+Bed 7/);
+    });
+    await b.press("More");
+    await b.press("Handover sheet");
+    await b.sees(/Vitals: pulse 118/);
+    await b.openChart("P-1");
+    await b.record("Discharge", { Home: true });
+    await b.press("Ward");
+    await b.sees("Nobody is on this board.");
+  });
+
+  await t.test("the lock hides the records from a wrong PIN", async () => {
+    await a.press("More");
+    await a.press("Lock");
+    await a.enterPin("Enter the PIN", "1111");
+    await a.sees("Wrong PIN");
+    assert.equal(await a.page.locator("#app").isVisible(), false);
+    await a.enterPin("Wrong PIN");
+  });
+
+  await t.test("a revoked phone is told so", async () => {
+    site.run("revoke", "phone", "phone-1");
+    await b.sees("The server turns this phone away.");
+  });
+
+  await t.test("an always-on device raises the alarm when the server goes silent", async () => {
+    await a.page.getByLabel("Always on").check();
+    await site.destroy();
+    await a.sees("The server has gone silent.");
+    await a.press("Silence");
+    await a.page.locator("#alarm div").waitFor({ state: "detached" });
+  });
+
+  assert.deepEqual([...a.errors, ...b.errors], []);
+});

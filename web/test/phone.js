@@ -1,0 +1,136 @@
+// Uses the phone app as staff do: by what is on the screen.
+import { join } from "node:path";
+import { openProfile, phoneScreen } from "./browser.js";
+import { patienceMs } from "./site.js";
+/** @import { Page } from "playwright-core" */
+/** @import { Site } from "./site.js" */
+
+const pin = "2580";
+
+/** One tab of one browser profile. */
+export class Phone {
+  /** What the page has thrown. @type {Error[]} */
+  errors = [];
+
+  /**
+   * @param {string} home The profile's folder.
+   * @param {Site} site
+   * @param {Page} page
+   */
+  constructor(home, site, page) {
+    this.home = home;
+    this.site = site;
+    this.page = this.#watch(page);
+  }
+
+  /** @param {Page} page */
+  #watch(page) {
+    page.setDefaultTimeout(patienceMs);
+    return page.on("pageerror", (error) => this.errors.push(error));
+  }
+
+  /**
+   * Enrols a new profile in a ward, and signs its carer in.
+   * @param {Site} site
+   * @param {{ name: string, carer: string, ward?: string }} who
+   */
+  static async enrol(site, { name, carer, ward = "A" }) {
+    const home = join(site.folder, name);
+    const browser = await openProfile(home, site.authority, phoneScreen);
+    const phone = new Phone(home, site, await browser.newPage());
+    await phone.page.goto(site.run("invite", "--name", name, "--ward", ward));
+    await phone.press("Join");
+    await phone.enterPin("Choose a PIN");
+    await phone.enterPin("Enter it again");
+    await phone.page.getByLabel("Your name").fill(carer);
+    await phone.press("Continue");
+    return phone;
+  }
+
+  /** Opens another tab of the same profile. */
+  async newTab() {
+    const tab = new Phone(this.home, this.site, await this.page.context().newPage());
+    await tab.page.goto(this.site.url);
+    return tab;
+  }
+
+  /** Ends the browser, starts it again, and unlocks the app. */
+  async restart() {
+    await this.close();
+    this.page = this.#watch(await (await openProfile(this.home, undefined, phoneScreen)).newPage());
+    await this.page.goto(this.site.url);
+    await this.enterPin();
+  }
+
+  async reload() {
+    await this.page.reload();
+    await this.enterPin();
+  }
+
+  close() {
+    return this.page.context().close();
+  }
+
+  async enterPin(prompt = "Enter the PIN", digits = pin) {
+    await this.sees(prompt);
+    for (const digit of digits) await this.press(digit);
+  }
+
+  /** @param {string | RegExp} name */
+  button(name) {
+    return this.page.getByRole("button", { name, exact: true }).first();
+  }
+
+  /** @param {string | RegExp} name */
+  press(name) {
+    return this.button(name).click();
+  }
+
+  /** @param {string | RegExp} text */
+  sees(text) {
+    return this.page.getByText(text).filter({ visible: true }).first().waitFor();
+  }
+
+  /**
+   * Fills in the open form. A value of true presses a choice or a tick.
+   * @param {Record<string, string | true>} fields By label.
+   */
+  async fill(fields) {
+    for (const [label, value] of Object.entries(fields)) {
+      const field = this.page.getByLabel(label, { exact: true });
+      await (value === true ? field.check() : field.fill(value));
+    }
+  }
+
+  /**
+   * Opens a form, fills it in and records it.
+   * @param {string} form
+   * @param {Record<string, string | true>} fields
+   * @param {string | RegExp} [warning] Must be shown first.
+   */
+  async record(form, fields, warning) {
+    await this.press(form);
+    await this.fill(fields);
+    await this.press("Record");
+    if (warning) await this.sees(warning).then(() => this.press("Record anyway"));
+    await this.page.locator("#screen form").waitFor({ state: "detached" });
+  }
+
+  /** @param {string} wristband */
+  async openChart(wristband) {
+    await this.press("Find");
+    await this.page.getByLabel("Wristband or name").fill(wristband);
+    await this.press(new RegExp(wristband));
+    await this.page.locator(".heading").waitFor();
+  }
+
+  /** The open chart's records, newest first, as their words and who wrote them when. */
+  records() {
+    return this.page.locator(".records li > div > :is(s, small, span:not(.state))").allTextContents();
+  }
+
+  /** The states of this phone's own records on the open chart, newest first. */
+  states() {
+    return this.page.locator(".records .state").allTextContents();
+  }
+}

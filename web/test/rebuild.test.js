@@ -1,0 +1,145 @@
+// A server dies, and three browsers rebuild it. The steps follow on from each other.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Phone } from "./phone.js";
+import { eventually, Site } from "./site.js";
+
+const markup = `<img src=x onerror="document.title='ran'"> O'Neil`;
+const unit = { "Donation number, then the boxed character": "G123498654321 H", "Product code": "E0336V00" };
+const wristbands = ["P-1", "P-2", "P-3"];
+
+/**
+ * @param {Phone} phone
+ * @param {string} wristband
+ */
+const chartOf = (phone, wristband) => phone.openChart(wristband).then(() => phone.records());
+
+test("three browsers rebuild a destroyed server", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  /** @type {Phone[]} */
+  const phones = [];
+  t.after(() => Promise.all(phones.map((phone) => phone.close())));
+  for (const [i, carer] of ["Amina", "Ben", "Chloe"].entries()) {
+    phones.push(await Phone.enrol(site, { name: `phone-${i}`, carer }));
+  }
+  const [a, b, c] = /** @type {[Phone, Phone, Phone]} */ (phones);
+
+  await t.test("they write, and each sees what the others wrote", async () => {
+    await a.record("Register", { Wristband: "P-1", Name: "Imani Okoro", Bed: "1", "A+": true });
+    await a.record("Triage", { "Red: immediate": true });
+    await a.record("Allergy", { "Allergic to": "penicillin" });
+    await a.record("Order", {
+      Drug: "ketamine",
+      "Amount, with its unit": "20 mg",
+      "Every how many hours (empty for once)": "4",
+    });
+    await b.record("Register", { Wristband: "P-2", Name: "Tomas Reyes", Bed: "2", "O+": true });
+    await c.record("Register", { Wristband: "P-3", Name: markup });
+    await c.press("Blood");
+    await c.record("Receive", { ...unit, "A+": true, "Red cells": true });
+    await eventually(async () => assert.deepEqual(await a.states(), ["Saved", "Saved", "Saved", "Saved"]));
+    for (const phone of phones) {
+      await phone.press("Blood");
+      await phone.sees("G123498654321-E0336V00");
+      await phone.press("Ward");
+      await phone.sees("3 patients");
+      await phone.sees("Allergic to penicillin");
+    }
+  });
+
+  await t.test("markup in a name stays text", async () => {
+    await a.sees(markup);
+    await a.openChart("P-3");
+    await a.sees(`Registered: ${markup}`);
+    assert.equal(await a.page.locator("#screen img").count(), 0);
+    assert.equal(await a.page.title(), "Lifeboat");
+  });
+
+  const before = site.events();
+  await site.destroy();
+
+  await t.test("with no server they open, show their charts, and take writes", async () => {
+    await Promise.all([a.reload(), b.restart(), c.reload()]);
+    await a.openChart("P-1");
+    await a.sees(/No server: this chart is as of \d\d:\d\d/);
+    await a.record("Transfuse", unit);
+    await b.openChart("P-2");
+    await b.record("Transfuse", unit, "Not compatible: the unit is A+ red cells and the patient is O+.");
+    await eventually(async () => assert.deepEqual(await b.states(), ["Only on this phone", "Saved"]));
+  });
+
+  await t.test("a double tap files one dose", async () => {
+    await c.openChart("P-1");
+    await c.press("Give");
+    await c.button("Record").evaluate((button) => [1, 2].forEach(() => /** @type {HTMLElement} */ (button).click()));
+    await c.sees("Given: ketamine 20 mg");
+    await c.reload();
+    await c.openChart("P-1");
+    assert.deepEqual(await c.states(), ["Only on this phone"]);
+  });
+
+  await t.test("a second tab takes over, and the writes of both are kept", async () => {
+    const second = await c.newTab();
+    await second.sees("Open in another tab");
+    await c.record("Note", { Note: "from the first tab" });
+    await second.press("Use it here");
+    await c.sees("Moved to another tab");
+    await second.enterPin();
+    await second.openChart("P-1");
+    await second.record("Note", { Note: "from the second tab" });
+    await second.page.close();
+    await c.press("Open again");
+    await c.enterPin();
+    await c.openChart("P-1");
+    assert.deepEqual(await c.states(), Array(3).fill("Only on this phone"));
+  });
+
+  await t.test("a blank server, given the kit at its console, rebuilds from the browsers alone", async () => {
+    await site.serve("--kit", site.kit);
+    await eventually(() => {
+      const { state, events } = JSON.parse(site.run("status", "--json"));
+      assert.deepEqual({ state, events }, { state: "whole", events: before.length + 5 });
+    });
+    const after = site.events();
+    assert.deepEqual(after.slice(0, before.length), before);
+    const added = after.slice(before.length).map(({ author, kind }) => `${author} ${kind}`);
+    assert.deepEqual(added.sort(), [
+      "phone-0 transfusion",
+      "phone-1 transfusion",
+      "phone-2 drug_dose",
+      "phone-2 note",
+      "phone-2 note",
+    ]);
+  });
+
+  await t.test("every chart matches the server's, on every phone", async () => {
+    const events = site.events();
+    for (const wristband of wristbands) {
+      const authors = events.filter(({ key }) => key === wristband).map(({ author }) => author);
+      await eventually(async () => {
+        const [first = [], ...others] = await Promise.all(phones.map((phone) => chartOf(phone, wristband)));
+        assert.deepEqual(first.flatMap((text) => text.match(/phone-\d$/) ?? []).reverse(), authors);
+        assert.deepEqual(others, [first, first]);
+        for (const phone of phones) assert.ok((await phone.states()).every((state) => state === "Saved"));
+      });
+      for (const phone of phones) await phone.sees("Nothing is missing from this chart.");
+    }
+  });
+
+  await t.test("the conflict is in every inbox until someone acknowledges it", async () => {
+    for (const phone of phones) {
+      await phone.press(/^Inbox/);
+      await phone.sees(
+        /G123498654321-E0336V00 is recorded as given to more than one patient: P-\d by \w+ at .*; P-\d by/,
+      );
+    }
+    await c.press("Acknowledge");
+    for (const phone of phones) await phone.sees("Nothing to check.");
+  });
+
+  assert.deepEqual(
+    phones.flatMap((phone) => phone.errors),
+    [],
+  );
+});

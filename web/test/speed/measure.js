@@ -1,0 +1,125 @@
+// Measures the phone app on a full store, with its CPU slowed. After scripts/test has built everything:
+//
+//   go run ./internal/drill/workload/dump -events 400000 > events.jsonl && node web/test/speed/measure.js events.jsonl
+import { spawn } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Phone } from "../phone.js";
+import { binary, eventually, Site } from "../site.js";
+import { slow, spin } from "./slow.js";
+
+const lines = readFileSync(process.argv[2] ?? "", "utf8")
+  .trim()
+  .split("\n");
+const live = lines.splice(-15_000); // written during the last part, at 60 a second
+const ward = JSON.parse(lines.find((line) => line.includes('"register"')) ?? "").body.ward;
+
+/**
+ * @param {string} what
+ * @param {number} runs
+ * @param {(run: number) => Promise<number>} once
+ */
+async function measure(what, runs, once) {
+  /** @type {number[]} */
+  const times = [];
+  for (let run = 0; run < runs; run++) times.push(Math.round(await once(run)));
+  times.sort((a, b) => a - b);
+  const at = (/** @type {number} */ share) => times[Math.ceil(share * runs) - 1];
+  console.log(`${what}: median ${at(0.5)} ms, p90 ${at(0.9)}, worst ${at(1)} of ${runs}`);
+}
+
+/**
+ * From a tap until the frame that has some element in it.
+ * @param {import("playwright-core").Locator} button
+ * @param {string} selector
+ */
+async function timeTap(button, selector) {
+  await button.click({ trial: true });
+  return button.evaluate(async (element, selector) => {
+    const start = performance.now();
+    /** @type {HTMLElement} */ (element).click();
+    do await new Promise(requestAnimationFrame);
+    while (!document.querySelector(selector));
+    return performance.now() - start;
+  }, selector);
+}
+
+/**
+ * @param {Site} site
+ * @param {string} name
+ */
+async function commandLinePhone(site, name) {
+  const data = ["--data", join(site.folder, name)];
+  const joining = spawn(binary, ["phone", "join", ...data, site.run("invite", "--name", name)]);
+  await new Promise((joined) => joining.on("exit", joined));
+  const phone = spawn(binary, ["phone", "run", ...data, "--budget", "1GB", "--sync", "5s"], {
+    stdio: ["pipe", "ignore", "ignore"],
+  });
+  process.on("exit", () => phone.kill());
+  return phone.stdin;
+}
+
+/** @param {Phone} phone */
+async function caughtUp(phone) {
+  const status = () => phone.page.evaluate('import("/app/engine.js").then(({ call }) => call("work", {}))');
+  for (let quiet = 0; quiet < 10; await sleep(200)) {
+    const { busy, as_of } = await status();
+    quiet = !busy && as_of ? quiet + 1 : 0;
+  }
+}
+
+/** @param {Phone} phone */
+async function timeWrite(phone) {
+  await phone.press("Vitals");
+  await phone.fill({ Pulse: "80" });
+  await sleep(500 + 1000 * Math.random());
+  return timeTap(phone.button("Record"), "#receipt .state");
+}
+
+const site = await Site.found();
+const writer = await commandLinePhone(site, "writer");
+await commandLinePhone(site, "holder-1");
+await commandLinePhone(site, "holder-2");
+writer.write(`${lines.join("\n")}\n`);
+await eventually(() => {
+  if (JSON.parse(site.run("status", "--json")).events < lines.length) throw new Error("the history is not in yet");
+});
+
+const started = performance.now();
+const phone = await Phone.enrol(site, { name: "browser", carer: "Amina", ward });
+const { page } = phone;
+await caughtUp(phone);
+console.log(
+  `install, join, first sync and filing of ${lines.length} events, unslowed: ${Math.round((performance.now() - started) / 1000)} s`,
+);
+await sleep(20_000); // for the cabinet's next save
+await phone.press("More");
+const { usage = 0 } = await page.evaluate(() => navigator.storage.estimate());
+console.log(
+  `records: ${await page.locator("dd").last().innerText()}; all that the browser stores: ${(usage / 1e6).toFixed(1)} MB`,
+);
+
+const brisk = await spin(page);
+const unslow = await slow(page);
+await measure("open, until the board is drawn", 10, async () => {
+  await page.reload();
+  const ready = await page.waitForFunction(() => performance.getEntriesByName("ready")[0]?.startTime);
+  return (await ready.jsonValue()) ?? NaN;
+});
+console.log(`slowed ${((await spin(page)) / brisk).toFixed(1)} times`);
+await phone.enterPin();
+await caughtUp(phone);
+console.log(await page.locator("h2").first().innerText());
+await measure("open a chart", 20, async (run) => {
+  await phone.press("Ward");
+  return timeTap(page.locator("button.row").nth(run), ".heading");
+});
+await measure("write shown as local, on a quiet site", 40, () => timeWrite(phone));
+const traffic = setInterval(() => writer.write(`${live.splice(0, 6).join("\n")}\n`), 100);
+await measure("write shown as local, at 60 writes a second", 80, () => timeWrite(phone));
+clearInterval(traffic);
+await unslow();
+await phone.close();
+await site.destroy();
+process.exit();
