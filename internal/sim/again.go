@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/sim/check"
+)
+
+// rebuildAgain has a blank server take the phones first and the other servers after, and demands the same answer.
+func (w *World) rebuildAgain() error {
+	first := w.chief()
+	want, err := first.answer()
+	if err != nil {
+		return err
+	}
+	for _, m := range w.machines {
+		m.side = 1
+	}
+	for _, d := range w.living() {
+		d.app.hangUp()
+	}
+	second := w.startBlank()
+	opened := func() error {
+		if second.leader.durableTerm == 0 {
+			return fmt.Errorf("%w: the second server opens no term", check.ErrWaited)
+		}
+		return nil
+	}
+	if err := w.waitFor(patience, opened); err != nil {
+		return err
+	}
+	w.wait(w.upTo(2 * time.Second))
+	w.joinSides()
+	return w.waitFor(patience, func() error {
+		if err := w.settled(); err != nil || len(first.disk.rotten) > 0 {
+			return err // with damage that it has not found yet, the first server could show more than it could hand over
+		}
+		got, err := w.chief().answer()
+		return errors.Join(err, check.Same(want, got))
+	})
+}
+
+func (l *leader) answer() (a check.Answer, err error) {
+	snapshot := l.core.Snapshot()
+	if a.History, err = historyOf(snapshot); err != nil {
+		return a, err
+	}
+	a.Fingerprints = []event.Hash{snapshot.Fingerprint()}
+	for n := range l.world.entities {
+		chart, err := l.core.Chart(entity(n))()
+		if err = errors.Join(err, check.ChartOf(a.History, entity(n), chart.Entries)); err != nil {
+			return a, err
+		}
+		a.Fingerprints = append(a.Fingerprints, chart.Fingerprint)
+	}
+	return a, nil
+}

@@ -1,0 +1,163 @@
+package check
+
+import (
+	"maps"
+	"time"
+
+	"lifeboat/internal/event"
+)
+
+// A Disk is the record of what one phone or server has durably and intact.
+type Disk struct {
+	Name      string
+	Enrolment event.PhoneID // zero on a server
+	// Prunes is set where a phone may drop history unasked: its budget is tight, or the site has no custody.
+	Prunes bool
+
+	record   *Record
+	runs     map[string][]event.Entry
+	copies   map[*write]*holding
+	named    event.Spans     // every position that it has ever had an index of
+	released event.Spans     // what a server has told it that it may drop
+	shown    map[*write]bool // every body that it has ever been given
+	damaged  bool
+	latest   *write
+	durable  *write // the last of its writes that it called local
+}
+
+type holding struct {
+	runs   int
+	outbox bool
+	since  time.Duration
+}
+
+// NewDisk adds an empty disk to the record.
+func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
+	d := &Disk{
+		Name: name, Enrolment: enrolment, record: r,
+		runs: map[string][]event.Entry{}, copies: map[*write]*holding{}, shown: map[*write]bool{},
+	}
+	r.disks = append(r.disks, d)
+	return d
+}
+
+// A Past is what a disk's image remembers besides its contents.
+type Past struct {
+	shown   map[*write]bool
+	durable *write
+}
+
+// Past is for an image of the disk as it is now.
+func (d *Disk) Past() Past { return Past{shown: maps.Clone(d.shown), durable: d.durable} }
+
+// Inherit marks the disk as made from an image.
+func (d *Disk) Inherit(p Past) {
+	maps.Copy(d.shown, p.shown)
+	d.latest, d.durable = p.durable, p.durable
+}
+
+// Rebooted notes that writes which were never called local may be gone.
+func (d *Disk) Rebooted() { d.latest = d.durable }
+
+// Shown notes entries that a phone has been given, durably or not.
+func (d *Disk) Shown(entries []event.Entry) {
+	for i := range entries {
+		if entries[i].Body != nil {
+			d.shown[d.record.writes[entries[i].ID]] = true
+		}
+	}
+}
+
+// Released notes a server's word on what the phone must keep and may drop.
+func (d *Disk) Released(keep, release event.Spans) {
+	d.released = d.released.Union(release).Minus(keep)
+}
+
+// Keep notes that a run is durable.
+func (d *Disk) Keep(key string, entries []event.Entry) {
+	if d.runs[key] != nil || len(entries) == 0 {
+		return
+	}
+	span := event.Spans{spanOf(entries)}
+	d.runs[key], d.named, d.released = entries, d.named.Union(span), d.released.Minus(span)
+	d.eachBody(entries, func(w *write, _ event.Position) { d.hold(w).runs++ })
+}
+
+// Drop notes that the disk's owner has deleted a run.
+func (d *Disk) Drop(key string) {
+	d.remove(key, func(at event.Position) bool { return d.Prunes && !d.released.Has(at) })
+}
+
+// Rot notes that a fault has destroyed a record, which may be a run.
+func (d *Disk) Rot(key string) {
+	d.damaged = true
+	d.remove(key, func(event.Position) bool { return true })
+}
+
+func (d *Disk) remove(key string, excused func(event.Position) bool) {
+	entries := d.runs[key]
+	delete(d.runs, key)
+	d.eachBody(entries, func(w *write, at event.Position) {
+		if d.Enrolment != 0 && excused(at) {
+			w.lost[d.Enrolment] = true
+		}
+		d.copies[w].runs--
+		d.settle(w)
+	})
+}
+
+// Outbox notes which of its own writes the phone has durably queued.
+func (d *Disk) Outbox(ids []event.ID) {
+	queued := map[*write]bool{}
+	for _, id := range ids {
+		if w := d.record.writes[id]; w != nil {
+			queued[w], d.hold(w).outbox = true, true
+		}
+	}
+	for _, w := range d.record.order {
+		if w.ID.Phone == d.Enrolment && !queued[w] && d.copies[w] != nil && d.copies[w].outbox {
+			d.copies[w].outbox = false
+			d.settle(w)
+		}
+	}
+}
+
+// RotOutbox notes that a fault has damaged the outbox, so any write in it may be lost.
+func (d *Disk) RotOutbox() {
+	for w, h := range d.copies {
+		if h.outbox {
+			w.orphaned, w.lost[d.Enrolment] = true, true
+		}
+	}
+}
+
+// Destroy notes that the disk is lost, wiped or overwritten by an image.
+func (d *Disk) Destroy() {
+	d.RotOutbox()
+	for key := range d.runs {
+		d.Rot(key)
+	}
+	d.Outbox(nil)
+}
+
+func (d *Disk) eachBody(entries []event.Entry, visit func(*write, event.Position)) {
+	for i := range entries {
+		if w := d.record.writes[entries[i].ID]; w != nil && entries[i].Body != nil {
+			visit(w, entries[i].Position)
+		}
+	}
+}
+
+func (d *Disk) hold(w *write) *holding {
+	if d.copies[w] == nil {
+		d.copies[w] = &holding{since: d.record.now()}
+	}
+	return d.copies[w]
+}
+
+func (d *Disk) settle(w *write) {
+	if h := d.copies[w]; h.runs == 0 && !h.outbox {
+		delete(d.copies, w)
+		d.record.checkCopies(w)
+	}
+}

@@ -1,0 +1,156 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+)
+
+func names(e *event.Event, entity event.Entity) bool { return slices.Contains(e.Entities, entity) }
+
+// InOrder checks a history, or one chart of it: each event is one that was written, comes once, and follows its
+// author's earlier events and all that its author had seen.
+func (r *Record) InOrder(history []event.Entry) error {
+	r.Stamped(history)
+	place := map[*write]int{}
+	for i := range history {
+		w := r.writes[history[i].ID]
+		if w == nil {
+			return r.broken
+		}
+		if _, again := place[w]; again {
+			return finding(ErrTwice, "%s", w)
+		}
+		place[w] = i
+	}
+	for i := range history {
+		w := r.writes[history[i].ID]
+		earlier := w.follows
+		for ; earlier != nil; earlier = earlier.follows {
+			if _, present := place[earlier]; present {
+				break
+			}
+		}
+		if earlier != nil && place[earlier] > i {
+			return finding(ErrReordered, "%s comes before its author's earlier %s", w, earlier)
+		}
+		for j := i + 1; j < len(history); j++ {
+			if later := &history[j]; w.author != nil && shareEntity(&w.Event, &later.Event) && w.Saw(later) {
+				return finding(ErrReordered, "%s comes before %s, which its author had seen", w, r.writes[later.ID])
+			}
+		}
+	}
+	return r.byPosition(history)
+}
+
+// byPosition checks that an event comes before a lower position only where a later event of its phone has that one.
+func (r *Record) byPosition(history []event.Entry) error {
+	for i := 1; i < len(history); i++ {
+		ahead, next := &history[i-1], &history[i]
+		if next.Position.Before(ahead.Position) && !r.overtaken(r.writes[ahead.ID], ahead.Position) {
+			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
+		}
+	}
+	return nil
+}
+
+// overtaken reports whether a write that its phone made later has a stamp before the given one.
+func (r *Record) overtaken(w *write, at event.Position) bool {
+	return w.author != nil && slices.ContainsFunc(r.order[slices.Index(r.order, w)+1:], func(later *write) bool {
+		return later.ID.Phone == w.ID.Phone && slices.ContainsFunc(later.stamps, func(p event.Position) bool { return p.Before(at) })
+	})
+}
+
+// A Claim is what a server says that it has.
+type Claim struct {
+	Disks   []*Disk       // all that these hold,
+	Revoked []*Disk       // and all the sealed history that these hold,
+	Since   time.Duration // if they have held it since before this time,
+	Void    event.Spans   // but for what a revoked server stamped here
+	Entity  *event.Entity // of this entity alone, if set
+}
+
+// Includes checks that entries include every event of a claim.
+func (r *Record) Includes(entries []event.Entry, c Claim) error {
+	present := map[event.ID]bool{}
+	for i := range entries {
+		present[entries[i].ID] = true
+	}
+	for _, w := range r.order {
+		if present[w.ID] || c.Entity != nil && !names(&w.Event, *c.Entity) || slices.ContainsFunc(w.stamps, c.Void.Has) {
+			continue
+		}
+		for i, d := range slices.Concat(c.Disks, c.Revoked) {
+			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 || i < len(c.Disks) && !w.orphaned) {
+				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
+			}
+		}
+	}
+	return nil
+}
+
+// Gaps is what a server lists as missing.
+type Gaps struct {
+	Positions event.Spans
+	Named     []Hole
+}
+
+// A Hole is a missing entry, as it is listed under one of its entities.
+type Hole struct {
+	Position event.Position
+	ID       event.ID
+	Entity   event.Entity
+	Kind     string
+}
+
+// Accounts checks a server's history and gaps against every index on a claim's disks. Each event is at its earliest
+// stamp there; each one that is absent is listed by name; and each position below the highest is accounted for.
+func (r *Record) Accounts(history []event.Entry, gaps Gaps, c Claim) error {
+	at, listed := map[event.ID]event.Position{}, map[event.ID]bool{}
+	for i := range history {
+		at[history[i].ID] = history[i].Position
+	}
+	for _, h := range gaps.Named {
+		_, present := at[h.ID]
+		if w := r.stamps[h.Position]; present || w == nil || w.ID != h.ID || w.Kind != h.Kind || !names(&w.Event, h.Entity) {
+			return finding(ErrHidden, "%+v is listed as missing, which is not so", h)
+		}
+		listed[h.ID] = true
+	}
+	known := indexed(slices.Concat(c.Disks, c.Revoked)).Minus(c.Void)
+	for _, span := range known.FromStart() {
+		for p := span.First(); p.Seq <= span.To; p.Seq++ {
+			w := r.stamps[p]
+			if w == nil {
+				w = &write{}
+			}
+			first, present := at[w.ID]
+			switch {
+			case present && known.Has(p) && p.Before(first):
+				return finding(ErrReordered, "%s is at %s, though its stamp at %s survives", w, first, p)
+			case !present && known.Has(p) && !listed[w.ID]:
+				return finding(ErrHidden, "%s is missing and has an index, but is not listed by name", w)
+			case !present && !listed[w.ID] && !gaps.Positions.Has(p):
+				return finding(ErrHidden, "%s is missing, and is not listed", p)
+			}
+		}
+	}
+	return nil
+}
+
+// indexed is the positions that the disks can name now.
+func indexed(disks []*Disk) event.Spans {
+	var spans []event.Span
+	for _, d := range disks {
+		for _, entries := range d.runs {
+			spans = append(spans, spanOf(entries))
+		}
+	}
+	return event.SpansOf(spans...)
+}
+
+func spanOf(entries []event.Entry) event.Span {
+	first := entries[0].Position
+	return event.Span{Term: first.Term, From: first.Seq, To: entries[len(entries)-1].Position.Seq}
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/server"
+	"lifeboat/internal/sim/check"
+)
+
+// asOfGrace is how long a phone's last word may have spent on its way. A phone gives up on a link in about that time.
+const asOfGrace = 8 * time.Second
+
+// A claimKey changes when a server's word is worth checking again.
+type claimKey struct {
+	version uint64
+	state   server.State
+	unheard int
+	since   time.Duration
+}
+
+// claim is what a server owes if it says that nothing is missing: all that the phones it has heard have held since
+// before its term or its stated time. If it lists none as unheard, that is every phone that it should know of.
+func (l *leader) claim(standing server.Standing) check.Claim {
+	w := l.world
+	c := check.Claim{Disks: []*check.Disk{l.disk.truth}, Since: l.opened, Void: l.core.Roster().Void()}
+	if stated := standing.AsOf.Sub(time.Unix(epoch, 0)); !w.skewed && len(standing.Unheard) == 0 {
+		c.Since = max(c.Since, stated-asOfGrace)
+	}
+	for _, d := range w.phones {
+		member, listed := l.core.Roster().Member(d.id)
+		switch {
+		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id]:
+		case !listed && (w.harmed || d.early() || len(standing.Unheard) > 0):
+		case member.Revoked || member.WrittenOff || slices.Contains(standing.Unheard, d.name):
+		default:
+			c.Disks = append(c.Disks, d.disk.truth)
+		}
+	}
+	return c
+}
+
+// early reports whether the phone's enrolment did not wait for other phones to hold it.
+func (d *device) early() bool { return d.app.engine.Status().Self.Early }
+
+// checkStanding holds the server's present word against the record.
+func (l *leader) checkStanding() error {
+	snapshot := l.core.Snapshot()
+	standing := snapshot.Standing()
+	claim := l.claim(standing)
+	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), claim.Since.Truncate(time.Second)}
+	if key == l.checked {
+		return nil
+	}
+	l.checked = key
+	if err := l.checkChart(l.world.anyEntity()); err != nil {
+		return err
+	}
+	if standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
+		return nil
+	}
+	history, err := historyOf(snapshot)
+	if err != nil {
+		return unlessStale(err)
+	}
+	if err := l.world.record.Includes(history, claim); err != nil {
+		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
+	}
+	return nil
+}
+
+// checkChart checks that a chart is in order, and either lists all that it lacks or says that it cannot.
+func (l *leader) checkChart(entity event.Entity) error {
+	chart, err := l.core.Chart(entity)()
+	if err != nil {
+		return unlessStale(err)
+	}
+	record, state := l.world.record, chart.Standing.State
+	if err := record.InOrder(chart.Entries); err != nil || state == server.Rebuilding {
+		return err
+	}
+	if err := check.Marked(chart.Entries, chart.Standing.Missing, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {
+		return err
+	}
+	claim := l.claim(chart.Standing)
+	claim.Entity = &entity
+	if err := record.Includes(chart.Entries, claim); err != nil {
+		return fmt.Errorf("%w: %s says that the chart of %s is %s: %w", check.ErrHidden, l.machine.name, entity.Key, state, err)
+	}
+	return nil
+}
+
+func unlessStale(err error) error {
+	if errors.Is(err, ledger.ErrStale) {
+		return nil
+	}
+	return err
+}
+
+func historyOf(snapshot *server.Snapshot) (history []event.Entry, err error) {
+	err = snapshot.History(func(e *event.Entry) error {
+		history = append(history, *e)
+		return nil
+	})
+	return history, err
+}

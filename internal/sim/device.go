@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/store/memstore"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
+)
+
+// A device is one phone.
+type device struct {
+	world *World
+	name  string
+	ward  string
+	cfg   phone.Config
+	id    event.PhoneID
+	disk  *disk
+	app   *client // nil once the phone is lost
+	radio
+	offset   time.Duration
+	asleep   int
+	stranger bool
+	joined   time.Duration // when its enrolment was done, or zero
+	override bool
+	lastForm event.Write
+}
+
+func (w *World) newDevice(name, ward string, site trust.Key) *device {
+	d := &device{world: w, name: name, ward: ward}
+	d.cfg = phone.Config{SyncPeriod: w.syncPeriod, SyncJitter: w.syncPeriod / 4, Random: w.keys}
+	st, key := memstore.New(), make([]byte, 32)
+	must(w.keys.Read(key))
+	d.id = roster.IDOf(must(trust.NewSecret(repeat(key))).Key())
+	d.disk = w.newDisk(name, d.id, st)
+	w.record.Fail(phone.Create(st, wire.Invitation{Site: site}, repeat(key)))
+	w.record.Fail(st.Sync())
+	return d
+}
+
+// repeat reads as the same bytes every time, so that the simulator knows the key that a phone will draw.
+type repeat []byte
+
+func (r repeat) Read(p []byte) (int, error) { return copy(p, r), nil }
+
+// boot starts the app. A phone that has lost its identity to damage is lost.
+func (d *device) boot() {
+	engine, err := phone.Open(d.disk, d.cfg)
+	if err != nil {
+		d.world.logf("%s cannot start: %v", d.name, err)
+		if d.lose(); !d.world.harmed {
+			d.world.record.Fail(err)
+		}
+		return
+	}
+	d.disk.truth.Prunes = d.disk.truth.Prunes || d.world.noCustody || d.cfg.Budget != 0
+	d.app = d.world.newClient(d.name, engine, d.disk, &d.radio, &d.offset)
+	d.app.stranger = d.stranger
+	d.app.noteOutbox()
+}
+
+func (d *device) stop() {
+	if d.app != nil {
+		d.app.ended, d.app.link, d.app = true, nil, nil
+	}
+}
+
+func (d *device) cutPower() {
+	d.stop()
+	d.disk.crash()
+	d.boot()
+}
+
+func (d *device) lose() {
+	d.stop()
+	d.disk.truth.Destroy()
+}
+
+func (d *device) tick() {
+	c, w := d.app, d.world
+	if c == nil {
+		return
+	}
+	if d.joined == 0 && c.engine.Status().Enrolled && !d.disk.Dirty() {
+		d.joined = w.now
+	}
+	if d.offline > 0 || d.asleep > 0 && !c.engine.Status().Busy {
+		c.hangUp()
+	} else if c.link == nil {
+		d.findServer()
+	}
+	d.app.tick()
+}
+
+// findServer dials any server in reach, as discovery would.
+func (d *device) findServer() {
+	w := d.world
+	found := slices.DeleteFunc(w.leaders(true), func(l *leader) bool { return !w.reaches(&d.radio, &l.machine.radio) })
+	if len(found) == 0 {
+		return
+	}
+	l := found[w.dice.IntN(len(found))]
+	if d.app.refused && d.joined == 0 && !d.stranger && !l.machine.stranger {
+		d.takeInvitation(l)
+	}
+	d.app.dial(l)
+}
+
+func (d *device) takeInvitation(l *leader) {
+	inv, err := l.core.Invite(d.name, d.ward, d.override)
+	if err != nil || phone.Create(d.disk, inv, d.world.keys) != nil || d.disk.Sync() != nil {
+		return // it is on the roster already, or will be invited again
+	}
+	d.stop()
+	d.boot()
+}
+
+// join adds a phone, which asks the first server that it finds for an invitation.
+func (w *World) join(number int) *device {
+	d := w.newDevice(fmt.Sprint("phone-", number), fmt.Sprint("ward-", number%w.wards), w.root.Key())
+	if number < len(w.phones) {
+		d.name = w.phones[number].name + "+"
+		d.disk.truth.Name, w.phones[number] = d.name, d
+	} else {
+		w.phones = append(w.phones, d)
+	}
+	d.boot()
+	d.app.refused = true
+	return d
+}
+
+func (d *device) write(content event.Write) {
+	if d.app == nil || d.joined == 0 {
+		return
+	}
+	w := d.world
+	id, err := d.app.engine.Write(w.clock(d.offset), content)
+	w.record.Fail(err)
+	if outbox := d.app.engine.Outbox(); err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {
+		stored := outbox[len(outbox)-1].Event
+		w.record.Wrote(d.disk.truth, content.Form, event.Event{
+			ID: id, After: stored.After, Time: w.clock(d.offset).Wall, Seen: stored.Seen,
+			Kind: content.Kind, Entities: content.Entities, Body: content.Body,
+		})
+	}
+	d.lastForm = content
+	d.app.fed()
+}

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/run"
+	"lifeboat/internal/sim/check"
+	"lifeboat/internal/store/memstore"
+)
+
+// The first letters of a store's keys.
+const (
+	runKeys    = "r"
+	outboxKeys = "o"
+)
+
+// A library has decoded every run that any disk has been given, once.
+type library struct {
+	byValue map[string][]event.Entry
+	byKey   map[string][]event.Entry
+	forged  map[uint64]bool // the seals that the simulator made itself
+}
+
+func newLibrary() library {
+	return library{byValue: map[string][]event.Entry{}, byKey: map[string][]event.Entry{}, forged: map[uint64]bool{}}
+}
+
+// A disk is a store that tells the record what it holds.
+type disk struct {
+	*memstore.Store
+	world   *World
+	truth   *check.Disk
+	touched map[string]bool // runs put or deleted since the last sync
+	held    map[string]bool
+	rotten  map[string]bool
+	full    int
+}
+
+func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store) *disk {
+	return &disk{
+		Store: st, world: w, truth: w.record.NewDisk(name, enrolment),
+		touched: map[string]bool{}, held: map[string]bool{}, rotten: map[string]bool{},
+	}
+}
+
+// Put implements store.Store.
+func (d *disk) Put(key string, value []byte) {
+	d.Store.Put(key, value)
+	if !strings.HasPrefix(key, runKeys) {
+		return
+	}
+	lib := d.world.library
+	entries, known := lib.byValue[string(value)]
+	if !known {
+		var r run.Run
+		if pack.Load(d.Store, key, &r) != nil || lib.forged[r.Seal.ID()] && d.truth.Enrolment != 0 {
+			return
+		}
+		entries, _ = r.Open() // a server keeps a forged slice until it tries to open it
+		d.world.record.Stamped(entries)
+		lib.byValue[string(value)] = entries
+	}
+	lib.byKey[key], d.touched[key] = entries, true
+	d.truth.Shown(entries)
+}
+
+// Delete implements store.Store.
+func (d *disk) Delete(key string) {
+	d.Store.Delete(key)
+	if strings.HasPrefix(key, runKeys) {
+		d.touched[key] = true
+	}
+}
+
+// Sync implements store.Store.
+func (d *disk) Sync() error {
+	if err := d.Store.Sync(); err != nil || len(d.touched) == 0 {
+		return err
+	}
+	keys := slices.Sorted(maps.Keys(d.touched))
+	clear(d.touched)
+	d.account(keys)
+	return nil
+}
+
+// account brings the record up to date for some runs. A run that replaces another is there before the other goes.
+func (d *disk) account(keys []string) {
+	var gone []string
+	for _, key := range keys {
+		delete(d.rotten, key)
+		if _, err := d.Get(key); err != nil {
+			gone = append(gone, key)
+		} else {
+			d.held[key] = true
+			d.truth.Keep(key, d.world.library.byKey[key])
+		}
+	}
+	for _, key := range gone {
+		delete(d.held, key)
+		d.truth.Drop(key)
+	}
+}
+
+// crash cuts the power.
+func (d *disk) crash() {
+	d.Crash(d.world.dice)
+	clear(d.touched)
+	clear(d.rotten)
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(d.held)), maps.Keys(d.List()))
+	slices.Sort(keys)
+	d.account(slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(key, runKeys) }))
+	d.truth.Rebooted()
+}
+
+func (d *disk) corrupt(records int) {
+	for _, key := range d.Corrupt(d.world.dice, records) {
+		d.world.logf("%s: %q rots", d.truth.Name, key)
+		d.rot(key)
+	}
+}
+
+func (d *disk) rot(key string) {
+	if strings.HasPrefix(key, outboxKeys) {
+		d.truth.RotOutbox()
+	}
+	d.rotten[key] = true
+	d.truth.Rot(key)
+}
+
+func (d *disk) setFull(by int) {
+	d.full += by
+	d.SetFull(d.full > 0)
+}
+
+// An image is a backup of a phone or a server.
+type image struct {
+	store   *memstore.Store
+	past    check.Past
+	shelf   *memstore.Shelf
+	machine machine
+	device  device
+}
+
+// backUp copies a disk that is in use, so the copy is as after a power cut.
+func (d *disk) backUp() *image {
+	copied := d.Clone()
+	copied.Crash(d.world.dice)
+	return &image{store: copied, past: d.truth.Past()}
+}
+
+func (w *World) diskFrom(img *image, name string, enrolment event.PhoneID) *disk {
+	d := w.newDisk(name, enrolment, img.store.Clone())
+	d.truth.Inherit(img.past)
+	d.crash()
+	return d
+}

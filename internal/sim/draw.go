@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// An author draws a story.
+type author struct {
+	*rand.Rand
+	phones int
+	losses int // phones may be lost until two of the first are left
+	story  strings.Builder
+}
+
+// Draw makes the story of a seed. The seed picks the site, which faults happen at all, and how often.
+func Draw(seed uint64) string {
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 2))}
+	a.site(seed)
+	var deck []func(*author)
+	for _, fault := range faults {
+		if a.IntN(3) == 0 {
+			deck = append(deck, slices.Repeat([]func(*author){fault}, 1+a.IntN(3))...)
+		}
+	}
+	deck = append(deck, slices.Repeat([]func(*author){(*author).outage}, 1+len(deck)/8)...)
+	faultShare := 0.15 + 0.5*a.Float64()
+	for range 8 + a.IntN(32) {
+		if a.Float64() < faultShare {
+			pick(a, deck...)(a)
+		} else {
+			a.care()
+		}
+		a.pause()
+	}
+	return a.story.String()
+}
+
+func pick[T any](a *author, choices ...T) T { return choices[a.IntN(len(choices))] }
+
+func (a *author) say(format string, args ...any) { fmt.Fprintf(&a.story, format+"\n", args...) }
+
+func (a *author) site(seed uint64) {
+	a.phones = 3 + a.IntN(1+a.IntN(10))
+	a.losses = a.phones - 2
+	a.say("site seed=%d phones=%d wards=%d patients=%d page=%d custody=%s sync=%s latency=%s fsync=%s work=%s",
+		seed, a.phones, 1+a.IntN(3), 1+a.IntN(8), pick(a, 4, 8, 16), pick(a, "on", "on", "off"), pick(a, "3s", "8s", "20s"),
+		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"))
+	for range a.IntN(3) {
+		a.say("retention %s budget=%d scope=%s max_age=%s",
+			a.some(), pick(a, 0, 0, 6000, 12000, 24000), pick(a, "site", "ward", "touched"), pick(a, "0s", "0s", "5s"))
+	}
+}
+
+func (a *author) one() int { return a.IntN(a.phones) }
+
+func (a *author) some() string {
+	from := a.one()
+	return pick(a, fmt.Sprint(from), fmt.Sprint(from), fmt.Sprintf("%d-%d", from, from+a.IntN(a.phones-from)), "all")
+}
+
+func (a *author) server() string { return pick(a, "A", "A", "B", "B", "C") }
+
+// between draws a time evenly on a logarithmic scale.
+func (a *author) between(least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), a.Float64())).Round(time.Millisecond)
+}
+
+func (a *author) while() time.Duration { return a.between(200*time.Millisecond, 20*time.Second) }
+
+func (a *author) pause() {
+	if a.IntN(5) > 0 {
+		a.say("wait %s", a.between(2*time.Millisecond, 8*time.Second))
+	}
+}
+
+func (a *author) care() {
+	switch a.IntN(12) {
+	case 0:
+		a.say("double_tap %s", a.some())
+	case 1:
+		a.say("chart_reads %s", a.some())
+	case 2:
+		a.say("sync %s", a.some())
+	case 3:
+		a.say("outside_write")
+	case 4:
+		a.say("write %d n=%d bytes=%d", a.one(), pick(a, 2, 2, 5, 5, 20, 60), pick(a, 20, 20, 200, 5000))
+	default:
+		a.say("write %s", a.some())
+	}
+}

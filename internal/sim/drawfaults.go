@@ -1,0 +1,92 @@
+package sim
+
+// faults is the deck that a story's own is dealt from. Every story also has outages.
+var faults = []func(*author){
+	func(a *author) { a.say("server_dies %s disk=%s", a.server(), a.fate()) },
+	func(a *author) { a.start(a.server()) },
+	func(a *author) { a.say("server_backup %s image=%s", a.server(), pick(a, "old", "older")) },
+	func(a *author) { a.say("server_disk_full %s for=%s", a.server(), a.while()) },
+	func(a *author) { a.say("server_corrupted %s records=%d sheets=%d", a.server(), a.IntN(4), a.IntN(4)) },
+	func(a *author) { a.say("channel_down for=%s", a.while()) },
+	func(a *author) { a.say("channel_degraded latency=%s for=%s", pick(a, "300ms", "2s"), a.while()) },
+	(*author).partition,
+	(*author).partition,
+	func(a *author) { a.say("partition_heals") },
+	func(a *author) { a.say("phone_changes_side %s side=%d", a.some(), a.IntN(2)) },
+	func(a *author) { a.say("drop_replies %s for=%s", a.some(), a.while()) },
+	func(a *author) { a.say("phone_asleep %s for=%s", a.some(), a.while()) },
+	func(a *author) { a.say("phone_offline %s for=%s", a.some(), 3*a.while()) },
+	func(a *author) { a.say("phone_blackholed %s for=%s", a.some(), a.while()) },
+	func(a *author) { a.say("phone_garbled %s for=%s", a.some(), a.while()) },
+	func(a *author) { a.say("phone_roams %s latency=%s", a.some(), pick(a, "0s", "500ms")) },
+	func(a *author) { a.say("phone_power_cut %s", a.some()) },
+	func(a *author) { a.say("phone_clock %s offset=%s", a.some(), a.wrongClock()) },
+	func(a *author) { a.say("phone_storage_squeeze %s budget=%d", a.some(), pick(a, 1, 5000, 10000)) },
+	func(a *author) { a.say("phone_joins"); a.phones++ },
+	func(a *author) { a.lose("phone_lost %d", a.one()) },
+	func(a *author) { a.lose("phone_wiped %d", a.one()) },
+	func(a *author) { a.lose("phone_corrupted %d records=%d", a.one(), pick(a, 1, 3, 10)) },
+	func(a *author) { a.lose("operator_revokes %d", a.one()) },
+	func(a *author) { a.say("phone_forges %d", a.one()) },
+	(*author).restore,
+	func(a *author) { a.say("operator_writes_off %d undo=%s", a.one(), pick(a, "", "", "yes")) },
+	func(a *author) { a.say("operator_writes_off_gaps undo=%s", pick(a, "", "", "yes")) },
+	func(a *author) { a.say("operator_revokes_server %s", a.server()) },
+	func(a *author) { a.say("foreign_phones") },
+	func(a *author) { a.say("foreign_server X cert=%s", pick(a, "own", "copied")) },
+}
+
+func (a *author) fate() string { return pick(a, "destroyed", "unsynced_lost") }
+
+// wrongClock is 1970, an hour out, or a year ahead.
+func (a *author) wrongClock() string { return pick(a, "-500000h", "-1h", "1h", "8760h") }
+
+func (a *author) start(server string) {
+	a.say("server_starts %s disk=%s clock_offset=%s",
+		server, pick(a, "blank", "blank", "own", "own", "image:old", "image:older"), pick(a, "0s", "0s", "0s", "0s", a.wrongClock()))
+}
+
+// outage kills a server under writes and starts one, which may itself die in mid-rebuild.
+func (a *author) outage() {
+	if a.IntN(3) == 0 {
+		a.say("drop_replies %s for=1s", a.some())
+	}
+	a.care()
+	a.pause()
+	for _, server := range []string{"A", "B", "C"}[:pick(a, 1, 2, 3, 3)] {
+		a.say("server_dies %s disk=%s", server, a.fate())
+	}
+	a.care()
+	a.pause()
+	next := a.server()
+	if a.start(next); a.IntN(3) == 0 {
+		a.say("server_dies %s disk=%s after_messages=%d", next, a.fate(), 1+a.IntN(15*a.phones))
+		a.say("wait %s", a.while())
+		a.start(pick(a, next, a.server()))
+	}
+}
+
+func (a *author) partition() {
+	far, side := a.server(), pick(a, 1, 1, 2)
+	a.say("server_changes_side %s side=%d", far, side)
+	a.say("phone_changes_side %s side=%d", a.some(), side)
+	a.start(pick(a, far, a.server()))
+}
+
+func (a *author) lose(format string, args ...any) {
+	if a.losses > 0 {
+		a.losses--
+		a.say(format, args...)
+	}
+}
+
+// restore rolls a phone back, or makes it a clone of another.
+func (a *author) restore() {
+	source := a.one()
+	a.say("phone_backup %d image=kept", source)
+	for range a.IntN(4) {
+		a.care()
+		a.pause()
+	}
+	a.lose("phone_restored %d image=kept copy_of=%d", pick(a, source, a.one()), source)
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/server"
+	"lifeboat/internal/sim/check"
+)
+
+// patience is how long a healed site may take over each stage of its recovery.
+const patience = 3 * time.Minute
+
+// heal ends every fault, and demands recovery: first within the phones' budgets, then with room for every copy.
+func (w *World) heal() error {
+	w.logf("the faults end")
+	for _, undo := range w.undo {
+		undo()
+	}
+	w.joinSides()
+	for _, m := range w.machines {
+		if m.leader != nil {
+			m.leader.fuse = 0
+		}
+		if m.stranger {
+			m.stop(false)
+		}
+	}
+	w.visitors = nil
+	if err := w.waitFor(patience, w.recovered); err != nil {
+		return err
+	}
+	for _, d := range w.living() {
+		d.cfg.Budget = 0
+		d.app.engine.SetBudget(0)
+	}
+	if err := w.waitFor(patience, w.settled); err != nil {
+		return err
+	}
+	return w.rebuildAgain()
+}
+
+func (w *World) living() []*device {
+	return slices.DeleteFunc(slices.Clone(w.phones), func(d *device) bool { return d.app == nil })
+}
+
+// operate does what an operator would: keep a server running, and the roll call true to the phones that exist.
+func (w *World) operate() (*leader, error) {
+	chief := w.chief()
+	if chief == nil {
+		w.replaceServer()
+		return nil, fmt.Errorf("%w: no server is stamping", check.ErrWaited)
+	}
+	lines, keepers := map[event.PhoneID]bool{}, 0
+	for _, d := range w.living() {
+		line := d.app.engine.Status().Self.Line
+		member, listed := chief.core.Roster().Member(d.id)
+		if !listed && d.joined != 0 && (w.harmed || d.early()) && w.now-chief.opened > patience/6 {
+			d.lose() // every record of its enrolment is gone
+			continue
+		}
+		if line == 0 {
+			line = d.id
+		}
+		if !lines[line] && line == d.id && !member.Revoked {
+			keepers++
+		}
+		lines[line] = true
+	}
+	for ; keepers < event.SafeCopies; keepers++ {
+		w.join(len(w.phones)).override = true
+	}
+	for _, m := range chief.core.Roster().Members() {
+		if off := !lines[m.Line]; off != m.WrittenOff && w.harmed {
+			w.record.Fail(chief.core.WriteOffPhone(m.Name, off))
+		}
+	}
+	chief.fed()
+	return chief, nil
+}
+
+// replaceServer starts a blank server, unless one that has not been revoked is running.
+func (w *World) replaceServer() {
+	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && !m.stranger && !w.stolen[m.id.Cert.Key] }) {
+		w.startBlank()
+	}
+}
+
+func (w *World) startBlank() *machine {
+	m := w.machine(fmt.Sprint("blank-", len(w.machines)))
+	m.format(w.root)
+	m.start()
+	return m
+}
+
+// everything is the claim to all that any reachable disk holds intact.
+func (w *World) everything(known *roster.Roster) check.Claim {
+	c := check.Claim{Since: math.MaxInt64, Void: known.Void()}
+	for _, m := range w.machines {
+		if m.running() && !known.ServerRevoked(m.id.Cert.Key) {
+			c.Disks = append(c.Disks, m.disk.truth)
+		}
+	}
+	for _, d := range w.living() {
+		if member, _ := known.Member(d.id); member.Revoked {
+			c.Revoked = append(c.Revoked, d.disk.truth)
+		} else {
+			c.Disks = append(c.Disks, d.disk.truth)
+		}
+	}
+	return c
+}
+
+// recovered checks that the server has all that survives, and lists the rest.
+func (w *World) recovered() error {
+	chief, err := w.operate()
+	if err != nil {
+		return err
+	}
+	snapshot := chief.core.Snapshot()
+	if s := snapshot.Standing(); s.State == server.Rebuilding || len(s.Unheard) > 0 {
+		return fmt.Errorf("%w: %s is %s, and has not heard %v", check.ErrWaited, chief.machine.name, s.State, s.Unheard)
+	}
+	history, err := historyOf(snapshot)
+	gaps, gapsErr := gapsOf(snapshot)
+	if err = errors.Join(err, gapsErr); err != nil {
+		return err
+	}
+	claim := w.everything(chief.core.Roster())
+	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history))
+}
+
+func gapsOf(snapshot *server.Snapshot) (gaps check.Gaps, err error) {
+	missing, err := snapshot.Missing()
+	for _, r := range missing.Unnamed {
+		gaps.Positions = gaps.Positions.Union(event.Spans{{Term: r.First.Term, From: r.First.Seq, To: r.Last.Seq}})
+	}
+	for _, entity := range missing.Entities {
+		for _, h := range entity.Entries {
+			gaps.Named = append(gaps.Named, check.Hole{Position: h.Position, ID: h.ID, Entity: entity.Entity, Kind: h.Kind})
+		}
+	}
+	return gaps, err
+}
+
+// settled checks that every write is safe as well.
+func (w *World) settled() error {
+	chief, err := w.operate()
+	if err != nil {
+		return err
+	}
+	if err := w.record.AllSafe(w.everything(chief.core.Roster()).Disks); err != nil {
+		return err
+	}
+	if len(w.outside) > 0 {
+		return fmt.Errorf("%w: the outside write %s is not safe", check.ErrWaited, w.outside[0].Body)
+	}
+	return w.recovered()
+}

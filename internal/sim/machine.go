@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/store/memstore"
+	"lifeboat/internal/trust"
+)
+
+const spareWaits = 3 * time.Second
+
+// A machine is one server's box. While it runs, it either leads or follows as a spare, by a host's rules.
+type machine struct {
+	world *World
+	name  string
+	id    trust.Server
+	disk  *disk
+	shelf *memstore.Shelf
+	radio
+	offset   time.Duration
+	stranger bool
+
+	leader    *leader
+	spare     *client
+	following *machine
+	lastLed   time.Duration // when the one that it follows was last seen leading
+}
+
+func (w *World) machine(name string) *machine {
+	for _, m := range w.machines {
+		if m.name == name {
+			return m
+		}
+	}
+	m := &machine{world: w, name: name}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+func (m *machine) running() bool { return m.leader != nil || m.spare != nil }
+
+// format gives the machine a blank disk, and a key made with a kit.
+func (m *machine) format(root trust.Secret) {
+	m.id = must(trust.NewServer(root, "simulated", epoch, m.world.keys))
+	m.disk, m.shelf = m.world.newDisk(m.name, 0, memstore.New()), memstore.NewShelf()
+}
+
+func (m *machine) start() {
+	if better := m.outrankedBy(roster.Load(m.disk, m.id.Site), 0); better != nil {
+		m.follow(better)
+	} else {
+		m.lead(false)
+	}
+}
+
+func (m *machine) follow(other *machine) {
+	w := m.world
+	w.logf("%s follows %s", m.name, other.name)
+	m.spare = w.newClient(m.name, must(phone.OpenMirror(m.disk, m.id, w.keys)), m.disk, &m.radio, &m.offset)
+	m.following, m.lastLed = other, w.now
+}
+
+// stop ends the server's role. In a crash its connections hang.
+func (m *machine) stop(crash bool) {
+	if l := m.leader; l != nil {
+		if l.ended, m.leader = true, nil; !crash {
+			l.closeAll()
+		}
+	}
+	if c := m.spare; c != nil {
+		if !crash {
+			c.hangUp()
+		}
+		c.ended, c.link, m.spare = true, nil, nil
+	}
+}
+
+func (m *machine) die(destroyed bool) {
+	m.world.logf("%s dies", m.name)
+	m.stop(true)
+	m.disk.crash()
+	m.shelf.Crash(m.world.dice)
+	if destroyed {
+		m.disk.truth.Destroy()
+		m.disk = nil
+	}
+}
+
+// tick reviews the role only now and then, so that two servers can lead side by side for a while.
+func (m *machine) tick() {
+	w := m.world
+	review := w.dice.IntN(4) == 0
+	switch {
+	case m.leader != nil && review && m.outrankedBy(m.leader.core.Roster(), m.leader.core.Term()) != nil,
+		m.spare != nil && review && w.now-m.lastLed > spareWaits:
+		m.stop(false)
+		m.start()
+	case m.leader != nil:
+		m.leader.tick()
+	case m.spare != nil:
+		if m.hears(m.following, m.spare.engine.Roster()) {
+			m.lastLed = w.now
+			m.spare.dial(m.following.leader)
+		}
+		m.spare.tick()
+	}
+}
+
+// hears reports whether another machine answers that it is leading, and may be believed.
+func (m *machine) hears(other *machine, known *roster.Roster) bool {
+	return other != m && other.leader != nil && !m.stranger && !other.stranger && other.disk.full == 0 &&
+		m.world.reaches(&m.radio, &other.radio) && !known.ServerRevoked(other.id.Cert.Key)
+}
+
+func (m *machine) outrankedBy(known *roster.Roster, term event.Term) (best *machine) {
+	for _, other := range m.world.machines {
+		if m.hears(other, known) && other.leader.durableTerm > term {
+			best, term = other, other.leader.durableTerm
+		}
+	}
+	return best
+}
+
+// leaders is the servers that take phones now.
+func (w *World) leaders(strangers bool) (leaders []*leader) {
+	for _, m := range w.machines {
+		if m.leader != nil && (strangers || !m.stranger) {
+			leaders = append(leaders, m.leader)
+		}
+	}
+	return leaders
+}
+
+// chief is the server that an operator would go to: the one in the highest term. It is nil if none is stamping.
+func (w *World) chief() (chief *leader) {
+	for _, l := range w.leaders(false) {
+		if l.core.Term() != 0 && (chief == nil || l.core.Term() > chief.core.Term()) {
+			chief = l
+		}
+	}
+	return chief
+}

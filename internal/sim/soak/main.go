@@ -1,0 +1,92 @@
+// Soak plays drawn stories on every core, or one story or seed with its log.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/sim"
+)
+
+func main() {
+	first := flag.Uint64("first", 1, "the first seed")
+	count := flag.Uint64("n", 100_000, "how many seeds to play")
+	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
+	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
+	flag.Parse()
+	debug.SetGCPercent(800)
+	var err error
+	switch {
+	case *replay != "":
+		err = replayFile(*replay)
+	case *shrink != 0:
+		err = printShortest(*shrink)
+	default:
+		err = soak(*first, *count)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func play(story string, log io.Writer) error {
+	_, err := sim.Play(story, log)
+	return err
+}
+
+func replayFile(name string) error {
+	story, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	return play(string(story), os.Stdout)
+}
+
+var particulars = regexp.MustCompile(`^line \d+ \(.*?\): |(?s)[{[\n].*|\S*\d\S*`)
+
+// kindOf is a failure without its names and numbers.
+func kindOf(err error) string { return particulars.ReplaceAllString(fmt.Sprint(err), "") }
+
+func printShortest(seed uint64) error {
+	story := sim.Draw(seed)
+	err := play(story, nil)
+	if err == nil {
+		return fmt.Errorf("seed %d breaks no promise", seed)
+	}
+	story = sim.Shrink(story, func(shorter string) bool { return kindOf(play(shorter, nil)) == kindOf(err) })
+	fmt.Print(story)
+	return play(story, nil)
+}
+
+func soak(first, count uint64) error {
+	var next, failures atomic.Uint64
+	var workers sync.WaitGroup
+	start := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
+				if err := play(sim.Draw(first+n), nil); err != nil {
+					failures.Add(1)
+					summary, _, _ := strings.Cut(err.Error(), "\n")
+					fmt.Printf("seed %d: %s\n", first+n, summary)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	fmt.Printf("%d schedules in %s: %d broke a promise\n", count, time.Since(start).Round(time.Second), failures.Load())
+	if failures.Load() > 0 {
+		return fmt.Errorf("see one with -shrink SEED > story.txt, then -replay story.txt")
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/server"
+	"lifeboat/internal/sim/check"
+	"lifeboat/internal/wire"
+)
+
+var planKind = wire.Encode(&wire.Plan{})[0]
+
+// noteRelease tells the record what a server has let a phone drop.
+func (c *client) noteRelease(data []byte) {
+	if data[0] == planKind {
+		plan := must(wire.Decode(data)).(*wire.Plan)
+		c.disk.truth.Released(plan.Keep, plan.Release)
+	}
+}
+
+// checkUp watches what a phone says to a server that was not made with the kit.
+func (k *link) checkUp(data []byte) {
+	if k.leader.machine.stranger && !k.client.stranger {
+		k.world.record.Fail(check.SaysNothing(k.client.name, k.leader.machine.name, must(wire.Decode(data))))
+	}
+}
+
+// checkDown watches what a server says to strangers, and to phones that it knew were revoked before this batch.
+func (l *leader) checkDown(out server.Output) {
+	for _, s := range slices.Concat(out.Urgent, out.Durable) {
+		if k := l.links[s.Conn]; k != nil && s.Data != nil && (k.shunned || k.client.stranger) && !l.machine.stranger {
+			l.world.record.Fail(check.SaysNothing(l.machine.name, k.client.name, must(wire.Decode(s.Data))))
+		}
+	}
+	for _, k := range l.links {
+		member, _ := l.core.Roster().Member(k.client.disk.truth.Enrolment)
+		k.shunned = member.Revoked
+	}
+}
+
+// tamper flips a bit in some of the signed history that crosses a garbled link. The rest is TLS's to protect.
+func (k *link) tamper(p *pipe, data []byte) []byte {
+	if k.client.radio.garbled == 0 || data == nil {
+		return data
+	}
+	var target []byte
+	m := must(wire.Decode(bytes.Clone(data)))
+	switch m := m.(type) {
+	case *wire.Ask:
+		k.asks[m.Grant.Transfer] = true
+	case *wire.Chunk:
+		if p == &k.up && k.asks[m.Transfer] {
+			target = m.Data
+		}
+	case *wire.Runs:
+		if len(m.Runs) > 0 {
+			target = m.Runs[0].Data[k.world.dice.IntN(len(m.Runs[0].Data))]
+		}
+	case *wire.Roster:
+		if len(m.Pieces) > 0 {
+			target = m.Pieces[0].Records[0]
+		}
+	}
+	if dice := k.world.dice; len(target) > 0 && dice.IntN(2) == 0 {
+		target[dice.IntN(len(target))] ^= 1 << dice.IntN(8)
+		return wire.Encode(m)
+	}
+	return data
+}
+
+func (k *link) logMessage(p *pipe, data []byte) {
+	if k.world.log == nil {
+		return
+	}
+	arrow, text := "<-", "closed"
+	if p == &k.up {
+		arrow = "->"
+	}
+	if data != nil {
+		text = describe(must(wire.Decode(data)))
+	}
+	if text != "" {
+		k.world.logf("%s %s %s#%d %s", k.client.name, arrow, k.leader.machine.name, k.conn, text)
+	}
+}
+
+func describe(m wire.Message) string {
+	switch m := m.(type) {
+	case *wire.Ping:
+		return ""
+	case *wire.Hello, *wire.Challenge, *wire.Chart, *wire.Roster:
+		return fmt.Sprintf("%T", m)
+	case *wire.Proof:
+		return fmt.Sprintf("%T %x %v", m, m.Boots, m.Roster)
+	case *wire.Welcome:
+		return fmt.Sprintf("%T %s", m, m.Term)
+	case *wire.Submit:
+		return fmt.Sprintf("%T of %d", m, m.Count)
+	case *wire.Report:
+		return fmt.Sprintf("%T %+v %+v", m, *m, m.Stock)
+	case *wire.Chunk:
+		if whole, _ := new(wire.Assembly).Add(m); whole != nil {
+			return fmt.Sprintf("%T %d: %s", m, m.Transfer, describe(whole))
+		}
+		return fmt.Sprintf("%T %d, %d left", m, m.Transfer, m.Left)
+	case *wire.Runs:
+		text := fmt.Sprintf("%T receipt %v keep %v", m, m.Receipt, m.Keep)
+		for _, r := range m.Runs {
+			text += fmt.Sprintf(" %v/%07b", r.Seal.Span(), r.Parts())
+		}
+		return text
+	}
+	return fmt.Sprintf("%T %+v", m, m)
+}

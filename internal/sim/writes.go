@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+func entity(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)} }
+
+// anyEntity favours the first few.
+func (w *World) anyEntity() event.Entity { return entity(w.dice.IntN(1 + w.dice.IntN(w.entities))) }
+
+// compose makes a write that differs from every other, padded with about so many bytes that do not compress.
+func (w *World) compose(bytes int) event.Write {
+	w.writes++
+	padding := make([]byte, w.dice.IntN(bytes+1))
+	must(w.keys.Read(padding))
+	content := event.Write{
+		Entities: []event.Entity{w.anyEntity()}, Kind: "note",
+		Body: fmt.Appendf(nil, `{"write":%4d,"note":"%x"}`, w.writes, padding), Form: fmt.Sprint(w.writes),
+	}
+	if also := w.anyEntity(); w.dice.IntN(5) == 0 && also != content.Entities[0] {
+		content.Entities = append(content.Entities, also)
+	}
+	if w.dice.IntN(4) == 0 {
+		content.Kind = essentialKind
+	}
+	return content
+}
+
+// An outsideWrite is one that no phone authored. Its sender tries it on one server after another until it is safe.
+type outsideWrite struct {
+	event.Write
+	id     event.ID
+	sentTo *leader
+	term   event.Term
+}
+
+func (w *World) followOutsideWrites() {
+	if len(w.outside) == 0 {
+		return
+	}
+	chief := w.chief()
+	w.outside = slices.DeleteFunc(w.outside, func(o *outsideWrite) bool { return chief != nil && o.try(chief) })
+}
+
+func (o *outsideWrite) try(l *leader) (done bool) {
+	record := l.world.record
+	if o.sentTo != l || o.term != l.core.Term() {
+		record.Expect(event.Event{Kind: o.Kind, Entities: o.Entities, Body: o.Body})
+		id, err := l.core.Submit(o.Form, o.Write)
+		if record.Fail(err); o.sentTo != nil && id != o.id {
+			record.Fail(fmt.Errorf("one outside write is both %s and %s", o.id, id))
+		}
+		o.id, o.sentTo, o.term = id, l, l.core.Term()
+		l.fed()
+	}
+	state, at, _ := l.core.WriteState(o.id)
+	if state == event.Safe {
+		record.Told(o.id, state, at)
+	}
+	return state == event.Safe
+}
