@@ -66,6 +66,9 @@ func (r statusReport) print(w io.Writer) error {
 	}
 	if usb := r.Role.USB; usb != nil {
 		t.row("USB copy\t%s", strings.TrimSpace(fmt.Sprintf("%s, %d entries in %s %s", usb.State, usb.Entries, usb.Dir, usb.Error)))
+		if usb.SameDisk {
+			t.row("\twarning: that folder is on the server's own disk")
+		}
 	}
 	if x := r.Exposure; x != nil {
 		t.row("\nIf the server died now, with no spare and no USB copy:")
@@ -84,7 +87,7 @@ func (r statusReport) printHistory(t table) {
 	t.row("missing\t%d", r.Missing)
 	t.row("fingerprint\t%s", r.Fingerprint)
 	if r.ForReview > 0 {
-		t.row("for review\t%d events of revoked phones or servers", r.ForReview)
+		t.row("for review\t%d events of revoked phones or servers; see `lifeboat review`", r.ForReview)
 	}
 	for _, damage := range r.Damage {
 		t.row("damage\t%s", damage)

@@ -40,7 +40,10 @@ func routes(backend Backend) http.Handler {
 	revokeCommand.handle(mux, h.revoke)
 	revokeServerCommand.handle(mux, h.revokeServer)
 	writeOffCommand.handle(mux, h.writeOff)
+	forReviewCommand.handle(mux, h.forReview)
+	acceptCommand.handle(mux, h.accept)
 	mux.HandleFunc("POST "+exportPath, h.export)
+	mux.HandleFunc("POST "+importPath, h.importEvents)
 	return mux
 }
 

@@ -34,13 +34,23 @@ func NewClient(dir string) *Client {
 		if err != nil {
 			return t, err
 		}
-		_ = json.Unmarshal(text, &t) // a damaged ticket reaches no server, which is the right answer
+		if json.Unmarshal(text, &t) != nil || t.Answer == "" {
+			return t, fs.ErrNotExist
+		}
 		return t, nil
 	}}
 }
 
 // post sends a command, and returns the response if it succeeded.
 func (c *Client) post(ctx context.Context, path string, args any) (*http.Response, error) {
+	body, err := json.Marshal(args)
+	if err != nil {
+		return nil, err
+	}
+	return c.send(ctx, path, bytes.NewReader(body))
+}
+
+func (c *Client) send(ctx context.Context, path string, body io.Reader) (*http.Response, error) {
 	notRunning := fmt.Errorf("%w on %s", ErrNotRunning, c.dir)
 	t, err := c.ticket()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -48,7 +58,7 @@ func (c *Client) post(ctx context.Context, path string, args any) (*http.Respons
 	} else if err != nil {
 		return nil, err
 	}
-	request, err := c.newRequest(ctx, t, path, args)
+	request, err := c.newRequest(ctx, t, path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -70,11 +80,10 @@ func (c *Client) post(ctx context.Context, path string, args any) (*http.Respons
 	return nil, err
 }
 
-func (c *Client) newRequest(ctx context.Context, t ticket, path string, args any) (*http.Request, error) {
-	body, errBody := json.Marshal(args)
+func (c *Client) newRequest(ctx context.Context, t ticket, path string, body io.Reader) (*http.Request, error) {
 	dir, errDir := filepath.Abs(c.dir)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+t.Address+path, bytes.NewReader(body))
-	if err := errors.Join(errBody, errDir, err); err != nil {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+t.Address+path, body)
+	if err := errors.Join(errDir, err); err != nil {
 		return nil, err
 	}
 	request.Header.Set(secretHeader, t.Ask)

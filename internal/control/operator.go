@@ -68,10 +68,16 @@ func (h handlers) writeOff(ctx context.Context, args writeOffArgs) (struct{}, er
 			return s.WriteOffPhone(args.Phone, args.Off)
 		}
 		if args.Gap == nil {
-			for _, log := range s.Roster().Vector() {
-				args.Gap = append(args.Gap, event.Span{Term: log.Term, From: 1, To: event.MaxSeq})
-			}
+			args.Gap = EveryPosition(s)
 		}
 		return s.WriteOffGap(args.Gap, args.Off)
 	})
+}
+
+// EveryPosition is every position of every term that a server knows of.
+func EveryPosition(s *server.Server) (all event.Spans) {
+	for _, log := range s.Roster().Vector() {
+		all = append(all, event.Span{Term: log.Term, From: 1, To: event.MaxSeq})
+	}
+	return all
 }

@@ -67,6 +67,8 @@ type status struct {
 	Missing     int
 	Unheard     []string
 	Fingerprint string
+	Stamping    bool
+	Servers     []struct{ Key string }
 	Role        struct {
 		Spare bool
 		Copy  struct{ Entries int }

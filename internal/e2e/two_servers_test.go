@@ -52,18 +52,19 @@ func TestSpareTakesOverAndTheOldServerBecomesItsSpare(t *testing.T) {
 func TestOldDiskHandsOverWhatNoPhoneHas(t *testing.T) {
 	t.Parallel()
 	site, old := newSite(t)
-	phones := site.enrol(old, "amal", "bea")
+	phones := site.enrol(old, "amal", "bea", "chen")
 	phones[1].stop()
+	phones[2].stop()
 	write("stamped", 10, phones[0])
 	phones[0].kill()
 	old.kill()
 
 	replacement := site.blank("replacement", old.address())
-	bea := site.runPhone("bea")
-	write("stamped", 2, bea)
+	bea, chen := site.runPhone("bea"), site.runPhone("chen")
+	write("stamped", 1, bea, chen)
 	returned := site.serve("first", anyPort)
 	leader, _ := settle(replacement, returned, "caught-up", 12)
-	hasEachOnce(t, leader.export(), phones[0], bea)
+	hasEachOnce(t, leader.export(), phones[0], bea, chen)
 }
 
 func TestTwoBlankServersAtOnceEndAsOneHistory(t *testing.T) {

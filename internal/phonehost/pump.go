@@ -54,6 +54,9 @@ func (h *Host) drain(tick bool) step {
 		if status.Online && !s.session.trusted {
 			s.session.trusted, h.trouble = true, nil
 			h.cfg.Log.Info("connected", "server", s.session.url)
+			if status.Self.Revoked {
+				h.cfg.Log.Warn("this phone has been revoked: it is sent nothing, and its writes are held for review")
+			}
 		}
 		s.doze = h.asleep && !status.Busy
 	}

@@ -11,7 +11,11 @@ import (
 	"lifeboat/internal/wake"
 )
 
-const retrySyncEvery = 250 * time.Millisecond
+const (
+	retrySyncEvery = 250 * time.Millisecond
+	// stallAfter is how long a sync may take before the disk is taken to have hung.
+	stallAfter = 2 * time.Second
+)
 
 // A committer is the group commit. It holds sends back until a sync that began after them has succeeded, and
 // gathers the next group while that sync runs.
@@ -23,6 +27,7 @@ type committer struct {
 	mu       sync.Mutex
 	parcels  []parcel
 	barriers []chan error
+	began    time.Time // of the sync under way, if there is one
 	failed   error
 }
 
@@ -46,6 +51,12 @@ func (c *committer) failure() error {
 	return c.failed
 }
 
+func (c *committer) stalled() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.began.IsZero() && time.Since(c.began) > stallAfter
+}
+
 func (c *committer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
@@ -62,7 +73,7 @@ func (c *committer) run(ctx context.Context) {
 func (c *committer) commit() error {
 	c.mu.Lock()
 	parcels, barriers := c.parcels, c.barriers
-	c.parcels, c.barriers = nil, nil
+	c.parcels, c.barriers, c.began = nil, nil, time.Now()
 	c.mu.Unlock()
 
 	err := c.note(c.store.Sync())
@@ -88,7 +99,7 @@ func (c *committer) note(err error) error {
 	case err != nil && c.failed == nil:
 		c.log.Error("cannot write to the disk; phones keep their writes until that works again", "error", err)
 	}
-	c.failed = nil
+	c.began, c.failed = time.Time{}, nil
 	if err != nil {
 		c.failed = fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}

@@ -41,11 +41,19 @@ func (h *Host) lead(ctx context.Context) error {
 			h.cfg.Log.Warn("another server has a higher term; handing over", "peer", leader.Address, "term", leader.Term)
 			return nil
 		}
-		if cfg.New && term != 0 && c.do(ctx, func(*server.Server) {}) == nil {
-			cfg.New = h.folder.Founded() != nil
-		}
+		cfg.New = cfg.New && (term == 0 || h.found(ctx, c) != nil)
 	}
 	return nil
+}
+
+// found marks the site as no longer new, once its first term is durable.
+func (h *Host) found(ctx context.Context, c *core) error {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	if err := c.do(ctx, func(*server.Server) {}); err != nil {
+		return err
+	}
+	return h.folder.Founded()
 }
 
 // shareAddresses watches every server on the roster, and puts every spare on the roster for phones to find.

@@ -46,7 +46,7 @@ func (h *Host) listen() error {
 	address := listener.Addr().(*net.TCPAddr)
 	ip := reachableIP(address.IP, net.InterfaceAddrs)
 	if len(h.cfg.URLs) == 0 {
-		h.cfg.URLs = []string{"https://" + net.JoinHostPort(ip.String(), strconv.Itoa(address.Port))}
+		h.cfg.URLs = []string{DefaultURL(address)}
 	}
 	secure, err := h.tlsConfig()
 	if err != nil {
@@ -67,6 +67,11 @@ func (h *Host) listen() error {
 		}
 	}
 	return nil
+}
+
+// DefaultURL is the address that phones are given for a listener, unless the operator names another.
+func DefaultURL(listening *net.TCPAddr) string {
+	return "https://" + net.JoinHostPort(reachableIP(listening.IP, net.InterfaceAddrs).String(), strconv.Itoa(listening.Port))
 }
 
 // reachableIP is the address at which others can reach a listener. For one on every interface, it is the

@@ -33,7 +33,8 @@ func (c *core) pump(ctx context.Context) {
 func (c *core) drain() []server.Job {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.server == nil {
+	// A server whose disk has hung says nothing at all. If it answered pings, its phones and its spare would wait on.
+	if c.server == nil || c.commits.stalled() {
 		return nil
 	}
 	out := c.server.Drain(c.clock())
