@@ -17,9 +17,6 @@ import (
 	"lifeboat/internal/trust"
 )
 
-// pageBits, as a term's tie-break, gives pages of 4,096 entries.
-const pageBits = 12
-
 // A History is what a pool adds up to, by the rules that a server would apply.
 type History struct {
 	Report
@@ -39,7 +36,7 @@ func (p *Pool) Merge() (*History, error) {
 	}
 	stamped := l.Known().FromStart()
 	p.report.Missing = stamped.Minus(l.Held(stamped))
-	l.OpenTerm(event.NewTerm(p.roster.Highest().Number()+1, pageBits))
+	l.OpenTerm(event.NewTerm(p.roster.Highest().Number()+1, 0).WithPageSize(event.MaxPageSize))
 	for _, e := range waiting {
 		if len(l.Stamps(e.ID)) == 0 {
 			l.Stamp(e, 0, false)

@@ -62,7 +62,7 @@ func (s *Server) noteDamage(span event.Span, err error) {
 	s.damage = append(s.damage[max(0, len(s.damage)-maxDamage):], fmt.Sprintf("entries %s to %d: %v", span.First(), span.To, err))
 }
 
-// scrub reads one stored run now and then, so that damage is found while other copies still exist.
+// scrub reads one stored run and its sheet now and then, so that damage is found while other copies still exist.
 func (s *Server) scrub() {
 	if s.now.Mono-s.scrubbed < scrubEvery || s.stock.Len() == 0 {
 		return
@@ -72,7 +72,9 @@ func (s *Server) scrub() {
 	pages := s.stock.Pages()
 	items := s.stock.InPage(pages[s.scrubs%len(pages)])
 	it, st := items[s.scrubs/len(pages)%len(items)], s.stock
+	readSheet, _ := s.ledger.Reader(it.Span)
 	s.later(func() func() {
+		_, _ = readSheet() // the ledger rewrites a sheet that it finds damaged
 		_, err := st.Read(it)
 		return func() {
 			if err != nil {

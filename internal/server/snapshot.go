@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"time"
 
 	"lifeboat/internal/event"
@@ -56,7 +57,10 @@ func (s *Snapshot) Author(id event.ID) string {
 	if id.Phone == 0 {
 		return OutsideAuthor
 	}
-	return s.members[id.Phone].Name
+	if m, ok := s.members[id.Phone]; ok {
+		return m.Name
+	}
+	return fmt.Sprintf("(former phone %08x)", uint32(id.Phone)) // the event was imported
 }
 
 // Ward is the ward of the phone that wrote an event.

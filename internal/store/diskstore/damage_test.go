@@ -58,7 +58,9 @@ func TestEveryFlipCostsOneRecordAndIsReported(t *testing.T) {
 	for at := range 400 {
 		spoil(t, paths[0], flip(at))
 		s := open(t, dir, Options{ReadOnly: true})
-		if survivors(t, s) != 3 || len(s.Damage()) != 1 {
+		key := fmt.Sprintf("key %04d", at/100)
+		_, err := s.Get(key)
+		if s.Delete(key); err == nil || survivors(t, s) != 3 || len(s.Damage()) != 1 {
 			t.Fatalf("a flip at %d left %v, and reported %q", at, s.List(), s.Damage())
 		}
 		must(t, s.Close())

@@ -67,8 +67,9 @@ func (s *Store) replaySegment(seg *segment, data []byte, proven int64) {
 }
 
 // hideDamaged deletes each key whose last record is damaged, so that no older value takes its place.
+// A read-only store goes on listing it, so that a checker can say what the key stood for.
 func (s *Store) hideDamaged() {
-	if len(s.damage) == 0 {
+	if len(s.damage) == 0 || s.lock == nil {
 		return
 	}
 	for key, at := range s.index.places {

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/folder"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/usbcopy"
+	"lifeboat/internal/verify"
+)
+
+func newKitCommand() *cobra.Command {
+	return group("kit", "Test or print a copy of the site's kit", newKitCheckCommand(), newKitPrintCommand())
+}
+
+func newKitCheckCommand() *cobra.Command {
+	var path, dir, copyDir string
+	cmd := &cobra.Command{
+		Use:   "check --kit FILE [--data DIR] [--copy DIR]",
+		Short: "Test that a kit could replace the server",
+		Long: "Test a kit's file, its printable copy, or one typed in from paper. A mistake is named by its row.\n" +
+			"With --data it must be that server's kit. With --copy it must open that copy, and every seal there is checked.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			k, err := kit.Load(path)
+			if err != nil {
+				return err
+			}
+			if dir != "" {
+				if err := checkKitOf(dir, k); err != nil {
+					return err
+				}
+			}
+			replacement, err := k.NewIdentity(rand.Reader)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The kit is sound. It is for the site %q, code %s, made on %s.\n",
+				k.Name, kit.Code(k.Site()), time.Unix(k.Founded, 0).UTC().Format(time.DateOnly))
+			if copyDir == "" {
+				return nil
+			}
+			return checkCopy(cmd, copyDir, usbcopy.SiteOf(replacement))
+		},
+	}
+	requiredFlag(cmd, &path, "kit", "the kit's `FILE`")
+	cmd.Flags().StringVar(&dir, "data", "", "a server's folder, `DIR`, that the kit must match")
+	cmd.Flags().StringVar(&copyDir, "copy", "", "the `DIR` of an encrypted copy to check with the kit")
+	return cmd
+}
+
+func checkKitOf(dir string, k *kit.Kit) error {
+	id, err := folder.LoadIdentity(dir)
+	if err != nil {
+		return err
+	}
+	return k.Matches(id.Server)
+}
+
+func checkCopy(cmd *cobra.Command, dir string, site usbcopy.Site) error {
+	volume, err := usbcopy.Read(dir, site)
+	if err != nil {
+		return err
+	}
+	defer volume.Close()
+	report := verify.Store(volume, site.Key)
+	printReport(cmd, report)
+	return verdict(dir, report, "plug it into the server, which fills it in again")
+}
+
+func newKitPrintCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "print --kit FILE",
+		Short: "Write out the kit's printable page again",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			k, err := kit.Load(path)
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(k.Printable())
+			}
+			return err
+		},
+	}
+	requiredFlag(cmd, &path, "kit", "the kit's `FILE`")
+	return cmd
+}

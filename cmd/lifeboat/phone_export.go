@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/rescue"
+)
+
+func newPhoneExportCommand() *cobra.Command {
+	var sources []string
+	var partial bool
+	cmd := &cobra.Command{
+		Use:   "export [--partial] PHONE... > FILE",
+		Short: "Take the records from the phones themselves, when every kit is lost",
+		Long: "Merge what some phones of one site hold into one history, each event once and in order, for `lifeboat import`.\n" +
+			"Each PHONE is a phone's folder, or the rescue file that its app saved. It needs no server and no kit, and changes nothing.\n" +
+			"The result is every record in the clear, so have someone who answers for the records watch, and delete it afterwards.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if sources = append(sources, args...); len(sources) == 0 {
+				return errors.New("name the folder or rescue file of at least one phone")
+			}
+			history, err := rescue.Read(sources)
+			if err != nil {
+				return err
+			}
+			tellRescue(cmd, history.Report)
+			if len(history.Missing) > 0 && !partial {
+				return errors.New("the history has gaps; add more phones, or give --partial to take what there is")
+			}
+			return history.WriteLines(cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringArrayVar(&sources, "data", nil, "a phone's folder, `DIR`; the same as naming it as an argument")
+	cmd.Flags().BoolVar(&partial, "partial", false, "export even if some events are known to be missing")
+	return cmd
+}
+
+func tellRescue(cmd *cobra.Command, report rescue.Report) {
+	tell(cmd, "%d events, of which %d had reached no server", report.Events, report.Unstamped)
+	for _, line := range report.Damage {
+		tell(cmd, "damaged: %s", line)
+	}
+	for _, gap := range report.Missing {
+		tell(cmd, "missing: entries %s to %d", gap.First(), gap.To)
+	}
+	for _, id := range report.Aside {
+		tell(cmd, "left out: %s, which was set aside or waits on a revoked phone", id)
+	}
+	if len(report.Unread) > 0 {
+		tell(cmd, "these phones were not given, and may hold more: %s", strings.Join(report.Unread, ", "))
+	}
+}

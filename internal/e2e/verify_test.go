@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// flipBits flips one bit, two thirds of the way in, in each file whose path contains the text.
+func flipBits(t *testing.T, dir, text string) {
+	eachFile(t, dir, func(path string, data []byte) {
+		if strings.Contains(strings.TrimPrefix(path, dir), text) && len(data) > 0 {
+			data[len(data)*2/3] ^= 0x10
+			check(t, os.WriteFile(path, data, 0o600))
+		}
+	})
+}
+
+func damaged(t *testing.T, dir, where string) {
+	t.Helper()
+	if stdout, stderr, err := try("verify", "--data", dir); err == nil || !strings.Contains(stdout, where) || !strings.Contains(stderr, "damaged") {
+		t.Errorf("verify should name %q in %s; got %v\n%s%s", where, dir, err, stdout, stderr)
+	}
+}
+
+func awaitSound(t *testing.T, dir string) {
+	t.Helper()
+	eventually(t, dir+" is sound", func() bool {
+		_, _, err := try("verify", "--data", dir)
+		return err == nil
+	})
+}
+
+func TestVerifyNamesDamageAndARestartRepairsIt(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen", "dara")
+	write("stamped", 20, phones...)
+	for _, name := range []string{"first", "amal"} {
+		run(t, "verify", "--data", site.path(name)) // beside their busy owners
+	}
+	awaitAll("safe", phones...)
+	before := first.export()
+	first.stop()
+	phones[0].stop()
+
+	for _, name := range []string{"first", "amal"} {
+		flipBits(t, site.path(name), ".v1")
+		damaged(t, site.path(name), ".v1")
+	}
+	again := site.serve("first", first.address())
+	site.runPhone("amal")
+	again.await("whole", 80)
+	awaitSound(t, site.path("first"))
+	awaitSound(t, site.path("amal"))
+	startsWith(t, again.export(), before)
+
+	flipBits(t, again.dir, ".sheet")
+	damaged(t, again.dir, "shelf/")
+	again.stop()
+	again = site.serve("first", first.address())
+	awaitSound(t, again.dir)
+	again.await("whole", 80)
+	startsWith(t, again.export(), before)
+
+	flipBits(t, again.dir, "identity")
+	damaged(t, again.dir, "identity")
+	refused(t, "neither a server's folder nor a phone's", "verify", "--data", site.path("nothing"))
+}
+
+func TestKitCheckNamesTheCause(t *testing.T) {
+	t.Parallel()
+	site := &site{t: t, root: t.TempDir()}
+	for _, name := range []string{"ours", "theirs"} {
+		run(t, "init", "--data", site.path(name), "--kit", site.path(name+".kit"), "--name", name)
+	}
+	run(t, "verify", "--data", site.path("ours"))
+	run(t, "kit", "check", "--kit", site.path("ours.kit.print.txt"), "--data", site.path("ours"))
+	refused(t, "wrong kit", "kit", "check", "--kit", site.path("theirs.kit"), "--data", site.path("ours"))
+	refused(t, "not a Lifeboat kit", "kit", "check", "--kit", site.path("ours/identity"))
+
+	page := run(t, "kit", "print", "--kit", site.path("ours.kit"))
+	check(t, os.WriteFile(site.path("typed"), []byte(strings.Replace(page, "\nGHC2", "\nGHC3", 1)), 0o600))
+	refused(t, "row 1", "kit", "check", "--kit", site.path("typed"))
+}
