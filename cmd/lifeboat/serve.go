@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/api"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/control"
 	"lifeboat/internal/folder"
@@ -25,6 +26,7 @@ type serveOptions struct {
 	kitPath string
 	noMDNS  bool
 	logJSON bool
+	setup   bool
 }
 
 // newServeCommand returns the command. It fills in cfg from its flags, and keeps what else cfg has been given.
@@ -40,6 +42,11 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 			if err := options.apply(cmd, cfg); err != nil {
 				return err
 			}
+			if options.setup {
+				if err := firstRun(cmd, cfg); err != nil {
+					return err
+				}
+			}
 			return serve(cmd, *cfg)
 		},
 	}
@@ -47,6 +54,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 	requiredFlag(cmd, &cfg.Listen, "listen", "the `HOST:PORT` to listen on; :7443 is every interface")
 	flags := cmd.Flags()
 	flags.StringVar(&options.kitPath, "kit", "", "the site's kit `FILE`, to make a replacement or a spare of an empty folder")
+	flags.BoolVar(&options.setup, "setup", false, "on an empty folder, have someone start a site or give the kit in a browser")
 	flags.Var((*urlList)(&cfg.URLs), "url", "the address that phones are given, as https://HOST:PORT (default: from --listen)")
 	flags.Var((*urlList)(&cfg.Peers), "peer", "the address of another server of the site; may be repeated")
 	flags.StringVar(&cfg.Copy, "copy", "", "keep an encrypted copy in `DIR`, a folder on a USB stick; a replacement reads it first")
@@ -56,7 +64,8 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 }
 
 func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err error) {
-	cfg.MDNS, cfg.Mount = !o.noMDNS, mount
+	cfg.MDNS = !o.noMDNS
+	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(host, cfg.Log) }
 	cfg.Server.Essential = clinic.EssentialKinds
 	cfg.Log = newLog(cmd)
 	if o.logJSON {
@@ -93,9 +102,10 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	return host.Run(cmd.Context())
 }
 
-// mount serves the phone app, which holds its updates back during a rebuild.
-func mount(host *serverhost.Host) http.Handler {
+// mount serves the API, the console, and the phone app, which holds its updates back during a rebuild.
+func mount(host *serverhost.Host, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
+	api.Mount(mux, host, log)
 	mux.Handle("/", web.NewApp(func(ctx context.Context) (rebuilding bool) {
 		err := host.Peek(ctx, func(s *server.Server) { rebuilding = s.Status().State == server.Rebuilding })
 		return err == nil && rebuilding

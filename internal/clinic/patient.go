@@ -16,7 +16,7 @@ type Patient struct {
 	Vitals       *Record   `json:"vitals,omitempty"` // the latest
 	Surgeries    []*Record `json:"surgeries"`
 	Transfusions []*Record `json:"transfusions"`
-	Timeline     []*Record `json:"timeline"`
+	Timeline     []*Record `json:"timeline,omitzero"`
 }
 
 // An Order is a drug that was prescribed.

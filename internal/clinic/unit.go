@@ -30,7 +30,7 @@ type Unit struct {
 	// LongestOut is the longest that it was out before going back to stock, in milliseconds.
 	LongestOut int64     `json:"longest_out,omitempty"`
 	Alerts     []Alert   `json:"alerts"`
-	Timeline   []*Record `json:"timeline"`
+	Timeline   []*Record `json:"timeline,omitzero"`
 }
 
 // Unit folds a blood unit's chart.

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/folder"
+	"lifeboat/internal/serverhost"
+	"lifeboat/internal/setup"
+	"lifeboat/web/console"
+)
+
+const setupAdvice = `This server is blank. To start a new site, or to replace a dead server:
+
+  1. Open  %s  in a browser. It will warn about the certificate this once.
+  2. Give it this code:  %s
+`
+
+// firstRun lets someone at the console make a server of a blank folder. It does nothing to any other folder.
+func firstRun(cmd *cobra.Command, cfg *serverhost.Config) error {
+	if cfg.Kit != nil || folder.CheckUnused(cfg.Dir) != nil {
+		return nil
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	cfg.Listen = listener.Addr().String() // the server takes the same port, even if the system chose it
+	url := serverhost.DefaultURL(listener.Addr().(*net.TCPAddr))
+	if len(cfg.URLs) > 0 {
+		url = cfg.URLs[0]
+	}
+	first := setup.New(cfg.Dir)
+	tell(cmd, setupAdvice, url+console.Path, first.Code)
+	return first.Serve(cmd.Context(), listener)
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/folder"
+	"lifeboat/internal/token"
+)
+
+func newTokenCommand() *cobra.Command {
+	var dir, name, role, revoke string
+	var list bool
+	cmd := &cobra.Command{
+		Use:   "token --data DIR --name NAME",
+		Short: "Make a token for the API or the console",
+		Long: "Print a new token. It is shown once, and works at once, on this server only.\n" +
+			"Roles: monitor (metrics), read, write, operator (the console). Each includes those before it.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := folder.LoadIdentity(dir); err != nil {
+				return err
+			}
+			tokens := token.In(dir)
+			switch {
+			case list:
+				return listTokens(cmd, tokens)
+			case cmd.Flags().Changed("revoke"):
+				return tokens.Revoke(revoke)
+			}
+			secret, err := tokens.Issue(name, token.Role(role))
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
+			}
+			return err
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	cmd.Flags().StringVar(&name, "name", "", "the `NAME` of the person or system that will hold it")
+	cmd.Flags().StringVar(&role, "role", string(token.Write), "its `ROLE`: monitor, read, write or operator")
+	cmd.Flags().StringVar(&revoke, "revoke", "", "revoke every token of this `NAME`")
+	cmd.Flags().BoolVar(&list, "list", false, "list the names and roles of the tokens")
+	cmd.MarkFlagsOneRequired("name", "revoke", "list")
+	cmd.MarkFlagsMutuallyExclusive("name", "revoke", "list")
+	return cmd
+}
+
+func listTokens(cmd *cobra.Command, tokens token.Store) error {
+	all, err := tokens.List()
+	for _, t := range all {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", t.Name, t.Role)
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+// Package api is a server's HTTP JSON API, its metrics and health checks, and the console that uses them.
+// It does its reading and folding off the server's thread, and only when asked.
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"lifeboat/internal/api/reply"
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/server"
+	"lifeboat/internal/serverhost"
+	"lifeboat/internal/token"
+	"lifeboat/web/console"
+)
+
+// waits are how long requests are held.
+type waits struct {
+	server time.Duration // for the server to answer at all
+	whole  time.Duration // for what a read asks for to be complete
+	safe   time.Duration // for a write to be safe
+}
+
+type api struct {
+	host     *serverhost.Host
+	tokens   token.Store
+	log      *slog.Logger
+	waits    waits
+	patients *folds[clinic.Summary]
+	units    *folds[*clinic.Unit]
+}
+
+// Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
+// The console also needs /common/, which the phone app serves.
+func Mount(mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
+	newAPI(host, log).mount(mux)
+}
+
+func newAPI(host *serverhost.Host, log *slog.Logger) *api {
+	return &api{
+		host: host, tokens: token.In(host.Dir()), log: log,
+		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
+		patients: newFolds(clinic.PatientType, clinic.Site.Summary),
+		units:    newFolds(clinic.UnitType, foldUnit),
+	}
+}
+
+func (a *api) mount(mux *http.ServeMux) {
+	v1 := http.NewServeMux()
+	route := func(pattern string, role token.Role, handler reply.Handler) {
+		v1.Handle(pattern, a.require(role, handler))
+	}
+	route("GET /charts/{type}/{key...}", token.Read, a.chart)
+	route("GET /board", token.Read, a.board)
+	route("GET /blood", token.Read, a.blood)
+	route("GET /status", token.Read, a.status)
+	route("GET /gaps", token.Read, a.gaps)
+	route("GET /exposure", token.Read, a.exposure)
+	route("GET /export", token.Read, a.export)
+	route("POST /writes", token.Write, a.write)
+	route("GET /addresses", token.Operator, a.addresses)
+	route("POST /invitations", token.Operator, a.invite)
+	route("POST /revocations", token.Operator, a.revoke)
+	route("POST /write-offs", token.Operator, a.writeOff)
+	route("POST /kit-checks", token.Operator, a.checkKit)
+	route("GET /session", token.Monitor, a.session)
+	v1.Handle("POST /session", reply.Handler(a.signIn))
+	v1.Handle("DELETE /session", reply.Handler(a.signOut))
+
+	mux.Handle("/api/v1/", http.NewCrossOriginProtection().Handler(http.StripPrefix("/api/v1", v1)))
+	mux.Handle("GET "+console.Path, console.Handler())
+	mux.Handle("GET /metrics", a.require(token.Monitor, a.metrics()))
+	mux.Handle("GET /healthz", reply.Handler(a.healthy))
+	mux.Handle("GET /readyz", reply.Handler(a.ready))
+	mux.HandleFunc("GET /ca.crt", a.authority)
+}
+
+// do calls f with the server to itself, and returns once all that f and any earlier peek saw is durable.
+func (a *api) do(ctx context.Context, f func(*server.Server)) error {
+	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
+	defer cancel()
+	return reply.With(http.StatusServiceUnavailable, a.host.Do(ctx, f))
+}
+
+// peek is do without the wait for the disk. What f sees must not be told until a later do has returned.
+func (a *api) peek(ctx context.Context, f func(*server.Server)) error {
+	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
+	defer cancel()
+	return reply.With(http.StatusServiceUnavailable, a.host.Peek(ctx, f))
+}
+
+// settle waits until all that has been peeked at is durable.
+func (a *api) settle(ctx context.Context) error { return a.do(ctx, func(*server.Server) {}) }
+
+// afresh repeats a read that the history changed under.
+func afresh(read func() error) error {
+	for range 3 {
+		if err := read(); !errors.Is(err, ledger.ErrStale) {
+			return err
+		}
+	}
+	return reply.With(http.StatusServiceUnavailable, ledger.ErrStale)
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"net/http"
+
+	"lifeboat/internal/api/reply"
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/server"
+)
+
+// list waits for the site to settle before it folds anything, so a read that will be refused costs nothing.
+func list[T any](a *api, r *http.Request, f *folds[T]) (states []T, m mark, err error) {
+	if _, err := a.awaitSite(r); err != nil {
+		return nil, m, err
+	}
+	err = a.awaitSettled(r, func() (st server.Standing, err error) {
+		states, st, err = f.all(r.Context(), a)
+		m = markOf(st)
+		return st, err
+	})
+	return states, m, err
+}
+
+func (a *api) board(w http.ResponseWriter, r *http.Request) error {
+	patients, m, err := list(a, r, a.patients)
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, struct {
+		mark
+		Patients []clinic.Summary `json:"patients"`
+	}{m, clinic.Board(patients, r.URL.Query().Get("ward"))})
+}
+
+func (a *api) blood(w http.ResponseWriter, r *http.Request) error {
+	units, m, err := list(a, r, a.units)
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, struct {
+		mark
+		Units []*clinic.Unit `json:"units"`
+	}{m, append([]*clinic.Unit{}, units...)})
+}
+
+// foldUnit leaves out the timeline, which would keep every body in memory.
+func foldUnit(site clinic.Site, key string) (*clinic.Unit, error) {
+	unit, err := site.Unit(key)
+	if err == nil {
+		unit.Timeline = nil
+	}
+	return unit, err
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"lifeboat/internal/api/reply"
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+	"lifeboat/internal/server"
+)
+
+// A reading is the chains that one fold has asked for.
+type reading map[event.Entity]server.Chart
+
+// site lets the fold read from the server, and notes in read what it was given.
+func (a *api) site(ctx context.Context, names *server.Snapshot, read reading) clinic.Site {
+	return clinic.Site{Author: names.Author, Ward: names.Ward, Zone: time.Local, Read: func(e event.Entity) ([]event.Entry, error) {
+		err := afresh(func() (err error) {
+			var load func() (server.Chart, error)
+			if err := a.peek(ctx, func(s *server.Server) { load = s.Chart(e) }); err != nil {
+				return err
+			}
+			read[e], err = load()
+			return err
+		})
+		return read[e].Entries, err
+	}}
+}
+
+type chart struct {
+	event.Entity
+	mark
+	Lacks string `json:"lacks"`
+	// Fingerprint is of this entity's own chains, even if others are merged with it.
+	Fingerprint event.Hash       `json:"fingerprint"`
+	Patient     *clinic.Patient  `json:"patient,omitempty"`
+	Unit        *clinic.Unit     `json:"unit,omitempty"`
+	Records     int              `json:"records"`
+	Timeline    []*clinic.Record `json:"timeline"`
+}
+
+func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
+	last, err := limit(r, "last")
+	if err != nil {
+		return err
+	}
+	c := chart{Entity: event.Entity{Type: r.PathValue("type"), Key: r.PathValue("key")}}
+	err = a.awaitSettled(r, func() (server.Standing, error) {
+		err := a.foldChart(r.Context(), &c)
+		return c.Standing, err
+	})
+	if err == nil {
+		err = a.settle(r.Context())
+	}
+	switch {
+	case err != nil:
+		return err
+	case c.Records == 0 && !c.Partial:
+		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
+	}
+	c.Timeline = c.Timeline[max(c.Records-last, 0):]
+	return reply.JSON(w, http.StatusOK, c)
+}
+
+func (a *api) foldChart(ctx context.Context, c *chart) error {
+	var names *server.Snapshot
+	if err := a.peek(ctx, func(s *server.Server) { names = s.Snapshot() }); err != nil {
+		return err
+	}
+	read := reading{}
+	site := a.site(ctx, names, read)
+	if err := c.fold(site); err != nil {
+		return err
+	}
+	st, mayLack := read.standing(c.Entity)
+	c.mark, c.Fingerprint, c.Records = markOf(st), read[c.Entity].Fingerprint, len(c.Timeline)
+	c.Partial = c.Partial || mayLack
+	c.Lacks = site.Lacks(c.Timeline, clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)})
+	return nil
+}
+
+// fold fills in the timeline and, for a type that has one, the state.
+func (c *chart) fold(site clinic.Site) (err error) {
+	switch c.Type {
+	case clinic.PatientType:
+		if c.Patient, err = site.Patient(c.Key); err == nil {
+			c.Timeline, c.Patient.Timeline = c.Patient.Timeline, nil
+		}
+	case clinic.UnitType:
+		if c.Unit, err = site.Unit(c.Key); err == nil {
+			c.Timeline, c.Unit.Timeline = c.Unit.Timeline, nil
+		}
+	default:
+		c.Timeline, err = site.Timeline(c.Entity)
+	}
+	return err
+}
+
+var worstFirst = []server.State{server.Rebuilding, server.Gaps, server.CaughtUp, server.Whole}
+
+// standing is the worst of an entity's own and those of the entities merged with it.
+func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool) {
+	st, mayLack = read[of].Standing, read[of].MayLack
+	for entity, c := range read {
+		if entity == of || entity.Type != of.Type {
+			continue
+		}
+		st.Missing, mayLack = st.Missing+c.Standing.Missing, mayLack || c.MayLack
+		if slices.Index(worstFirst, c.Standing.State) < slices.Index(worstFirst, st.State) {
+			st.State = c.Standing.State
+		}
+	}
+	return st, mayLack
+}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"lifeboat/internal/api/reply"
+	"lifeboat/internal/control"
+	"lifeboat/internal/export"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/server"
+)
+
+func (a *api) status(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), a.waits.server)
+	defer cancel()
+	status, err := control.StatusOf(ctx, a.host)
+	if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
+	return reply.JSON(w, http.StatusOK, struct {
+		control.Status
+		KitChecked time.Time `json:"kit_checked,omitzero"`
+	}{status, folder.KitChecked(a.host.Dir())})
+}
+
+func (a *api) exposure(w http.ResponseWriter, r *http.Request) error {
+	var exposure server.Exposure
+	if err := a.do(r.Context(), func(s *server.Server) { exposure = s.Exposure() }); err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, exposure)
+}
+
+func (a *api) gaps(w http.ResponseWriter, r *http.Request) error {
+	most, err := limit(r, "limit")
+	if err != nil {
+		return err
+	}
+	var missing server.Missing
+	err = afresh(func() (err error) {
+		var snap *server.Snapshot
+		if err = a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot() }); err == nil {
+			missing, err = snap.Missing()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, abridge(missing, most))
+}
+
+// gapList is server.Missing with the totals that its lists may have been cut short of.
+type gapList struct {
+	server.Missing
+	Charts   int        `json:"charts"`
+	Entities []gapChart `json:"entities"`
+}
+
+type gapChart struct {
+	server.EntityGaps
+	Missing int `json:"missing"`
+}
+
+// abridge keeps the first few charts, and the last few holes of each.
+func abridge(missing server.Missing, most int) gapList {
+	list := gapList{Missing: missing, Charts: len(missing.Entities), Entities: []gapChart{}}
+	for _, gaps := range missing.Entities[:min(most, list.Charts)] {
+		n := len(gaps.Entries)
+		gaps.Entries = gaps.Entries[max(n-most, 0):]
+		list.Entities = append(list.Entities, gapChart{gaps, n})
+	}
+	return list
+}
+
+func (a *api) export(w http.ResponseWriter, r *http.Request) error {
+	format, err := export.ParseFormat(r.URL.Query().Get("format"))
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	snap, err := a.awaitSite(r)
+	if err != nil {
+		return err
+	}
+	name := "lifeboat-" + string(snap.Standing().State)
+	if markOf(snap.Standing()).Partial {
+		name += "-partial"
+	}
+	w.Header().Set("Content-Type", format.MediaType)
+	w.Header().Set("Content-Disposition", `attachment; filename="`+name+"."+format.Extension+`"`)
+	if err := control.SendExport(w, format, snap); err != nil {
+		a.log.Warn("an export was cut short", "error", err)
+		panic(http.ErrAbortHandler) // breaks the connection, so that part of a file is not taken for all of it
+	}
+	return nil
+}

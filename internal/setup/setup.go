@@ -1,0 +1,130 @@
+// Package setup is the first run of a server whose folder is blank: a person at the console either starts a new
+// site or replaces a dead server. Only someone who can see the server's own screen knows the code that allows it.
+package setup
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"lifeboat/internal/api/reply"
+	"lifeboat/internal/folder"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/store/diskstore"
+	"lifeboat/internal/token"
+	"lifeboat/web"
+	"lifeboat/web/console"
+)
+
+// A Setup makes one blank folder a server's.
+type Setup struct {
+	// Code must come with each request that changes anything.
+	Code string
+
+	dir  string
+	done chan struct{}
+
+	mu    sync.Mutex
+	drawn map[[32]byte]bool // the seeds of the kits made here; only one of these may found a site
+}
+
+// New prepares the first run of a folder, and draws its code.
+func New(dir string) *Setup {
+	code := rand.Text() // 12 of its characters are 60 bits, too many to guess
+	return &Setup{Code: code[:4] + "-" + code[4:8] + "-" + code[8:12], dir: dir, done: make(chan struct{}), drawn: map[[32]byte]bool{}}
+}
+
+// Handler serves the console and the first run's requests.
+func (s *Setup) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	mux.Handle("GET "+console.Path, console.Handler())
+	mux.Handle("GET /common/", web.Common)
+	mux.Handle("GET /api/v1/session", reply.Handler(func(w http.ResponseWriter, _ *http.Request) error {
+		return reply.JSON(w, http.StatusOK, map[string]bool{"setup": true})
+	}))
+	mux.Handle("POST /api/v1/setup/kit", s.guarded(s.drawKit))
+	mux.Handle("POST /api/v1/setup/start", s.guarded(s.start))
+	mux.Handle("/", reply.Handler(func(http.ResponseWriter, *http.Request) error {
+		return reply.Errorf(http.StatusServiceUnavailable, "this server has not been set up; open %s", console.Path)
+	}))
+	return mux
+}
+
+type request struct {
+	Code string `json:"code"`
+	Name string `json:"name"`
+	Kit  string `json:"kit"`
+	New  bool   `json:"new"`
+}
+
+// guarded checks the code, and runs one step at a time until one has made the server.
+func (s *Setup) guarded(step func(http.ResponseWriter, request) error) reply.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var in request
+		if err := reply.Decode(w, r, &in); err != nil {
+			return err
+		}
+		if subtle.ConstantTimeCompare(plain(in.Code), plain(s.Code)) != 1 {
+			return reply.Errorf(http.StatusForbidden, "that is not the code on the server's screen")
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err := folder.CheckUnused(s.dir); err != nil {
+			return reply.With(http.StatusConflict, err)
+		}
+		return step(w, in)
+	}
+}
+
+// plain forgives case and spacing, and the digits that the code's alphabet lacks because they look like letters.
+func plain(code string) []byte {
+	return []byte(strings.NewReplacer("-", "", " ", "", "0", "O", "1", "I", "8", "B").Replace(strings.ToUpper(code)))
+}
+
+// drawKit makes a kit and stores nothing. The site only begins when the kit comes back, which proves it was saved.
+func (s *Setup) drawKit(w http.ResponseWriter, in request) error {
+	k, err := kit.New(in.Name, nil, time.Now(), rand.Reader)
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	s.drawn[k.Seed] = true
+	return reply.JSON(w, http.StatusOK, map[string]string{"kit": string(k.Marshal()), "printable": string(k.Printable())})
+}
+
+func (s *Setup) start(w http.ResponseWriter, in request) error {
+	k, err := kit.Parse([]byte(in.Kit))
+	switch {
+	case err != nil:
+		return reply.With(http.StatusBadRequest, err)
+	case in.New && !s.drawn[k.Seed]:
+		return reply.Errorf(http.StatusBadRequest, `that is not the kit that was just made; to use the kit of %q, choose "Replace a dead server"`, k.Name)
+	case in.New || s.drawn[k.Seed]:
+		err = folder.Init(s.dir, k)
+	default:
+		err = replace(s.dir, k)
+	}
+	if err != nil {
+		return err
+	}
+	defer close(s.done)
+	id, errID := folder.LoadIdentity(s.dir)
+	secret, errToken := token.In(s.dir).Issue(token.KitSession, token.Operator)
+	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now())); err != nil {
+		return err
+	}
+	token.Remember(w, secret)
+	return reply.JSON(w, http.StatusOK, map[string]string{"site": k.Name, "authority": string(id.AuthorityPEM())})
+}
+
+func replace(dir string, k *kit.Kit) error {
+	f, err := folder.OpenServer(dir, k, diskstore.Options{})
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}

@@ -1,0 +1,35 @@
+// The console's only way to the server.
+
+/** A request that the server refused, or that never reached it (status 0). */
+export class Refusal extends Error {
+  /**
+   * @param {string} message
+   * @param {number} status
+   */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+const patience = 15_000;
+
+/**
+ * Calls the API. The caller states the type of the answer.
+ * @param {"GET" | "POST" | "PUT" | "DELETE"} method
+ * @param {string} path Under /api/v1/.
+ * @param {object} [body]
+ * @returns {Promise<unknown>}
+ */
+export async function call(method, path, body) {
+  const request = { method, body: JSON.stringify(body), signal: AbortSignal.timeout(patience) };
+  const response = await fetch(`/api/v1/${path}`, request).catch(() => {
+    throw new Refusal("The server does not answer.", 0);
+  });
+  const answer = await response.json().catch(() => ({}));
+  if (!response.ok) throw new Refusal(sentence(answer.error ?? response.statusText), response.status);
+  return answer;
+}
+
+/** @param {string} text */
+const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);

@@ -1,0 +1,91 @@
+// Chooses between the first run, the sign-in and the console, and keeps the open screen up to date.
+import { fill, h } from "../common/dom.js";
+import { call, Refusal } from "./api.js";
+import { enrol } from "./screens/enrol.js";
+import { handOver } from "./screens/handover.js";
+import { overview } from "./screens/overview.js";
+import { phones } from "./screens/phones.js";
+import { setup } from "./screens/setup.js";
+import { signIn } from "./screens/signin.js";
+import { card, refresh } from "./ui.js";
+
+/** @import { Addresses, Screen, Status } from "./types.js" */
+
+/** @type {Record<string, [title: string, make: (addresses: Addresses) => Screen]>} */
+const screens = {
+  "#overview": ["Overview", overview],
+  "#phones": ["Phones", phones],
+  "#enrol": ["Enrol", enrol],
+  "#files": ["Exports and kit", handOver],
+};
+
+const every = 1000;
+
+/** @param {Status} status */
+const spare = (status) =>
+  h(
+    "div",
+    {},
+    card(
+      "This server is the spare",
+      h("p", {}, "It keeps a full copy, and takes over by itself if the main server goes silent."),
+      h("a", { href: `${status.role.following ?? ""}/console/` }, "Open the main server's console"),
+    ),
+  );
+
+/**
+ * Draws a screen again and again, for as long as it is the open one.
+ * @param {Screen} screen
+ * @param {HTMLElement} live
+ * @param {HTMLElement} silence
+ */
+async function follow(screen, live, silence) {
+  while (live.isConnected) {
+    try {
+      const status = /** @type {Status} */ (await call("GET", "status"));
+      refresh(live, status.state === "spare" ? spare(status) : await screen.live(status));
+      fill(silence);
+    } catch (error) {
+      if (error instanceof Refusal && error.status === 401) return location.reload();
+      fill(silence, error instanceof Error && error.message, " What is shown below is out of date.");
+    }
+    await new Promise((resolve) => setTimeout(resolve, every));
+  }
+}
+
+/**
+ * @param {string} site
+ * @param {Addresses} addresses
+ */
+function show(site, addresses) {
+  const open = location.hash in screens ? location.hash : "#overview";
+  const screen = (screens[open]?.[1] ?? overview)(addresses);
+  const links = Object.entries(screens).map(([href, [title]]) =>
+    h("a", { href, "aria-current": href === open && "page" }, title),
+  );
+  const signOut = h("button", { onclick: () => call("DELETE", "session").then(() => location.reload()) }, "Sign out");
+  const [live, silence] = [h("div"), h("p", { id: "silence", role: "alert" })];
+  fill(
+    document.body,
+    h("header", {}, h("strong", {}, site), links, signOut),
+    silence,
+    h("main", {}, screen.before, live, screen.after),
+  );
+  void follow(screen, live, silence);
+}
+
+const page = h("main", { class: "narrow" });
+fill(document.body, page);
+try {
+  const session = /** @type {{setup?: boolean, site: string}} */ (await call("GET", "session"));
+  if (session.setup) {
+    setup(page);
+  } else {
+    const addresses = /** @type {Addresses} */ (await call("GET", "addresses"));
+    addEventListener("hashchange", () => show(session.site, addresses));
+    show(session.site, addresses);
+  }
+} catch (error) {
+  if (error instanceof Refusal && [401, 403].includes(error.status)) signIn(page);
+  else fill(page, h("p", { class: "problem" }, error instanceof Error && error.message, " Reload to try again."));
+}

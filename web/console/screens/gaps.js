@@ -1,0 +1,70 @@
+// What is missing, by patient, and which phones to go and find.
+import { h } from "../../common/dom.js";
+import { call } from "../api.js";
+import { card, careful, table } from "../ui.js";
+import { count, lastContact, moment, number } from "../words.js";
+
+/** @import { Gaps } from "../types.js" */
+
+const mostPhones = 20;
+
+/** @param {Gaps} gaps */
+export const gapCards = (gaps) => [
+  gaps.find.length > 0 && find(gaps),
+  (gaps.charts > 0 || gaps.unnamed.length > 0) && missing(gaps),
+];
+
+/**
+ * @param {number} all
+ * @param {number} shown
+ * @param {string} noun
+ */
+const more = (all, shown, noun) =>
+  all > shown && h("p", { class: "quiet" }, `And ${count(all - shown, `more ${noun}`)}.`);
+
+/** @param {Gaps["find"][number]} lead */
+function promise(lead) {
+  if (lead.completes > 0) return count(lead.completes, "chart");
+  return lead.may_complete > 0 ? `perhaps ${count(lead.may_complete, "chart")}` : "not known";
+}
+
+/** @param {Gaps} gaps */
+const find = (gaps) =>
+  card(
+    "Phones to go and find",
+    table(
+      ["Phone", "Ward", "Last contact", "Would complete"],
+      gaps.find.slice(0, mostPhones).map((lead) => [lead.name, lead.ward, lastContact(lead), promise(lead)]),
+    ),
+    more(gaps.find.length, mostPhones, "phone"),
+  );
+
+/** @param {Gaps["entities"][number]} chart */
+function chartRow(chart) {
+  const last = chart.entries.at(-1);
+  const latest = last && `${last.kind.replaceAll("_", " ")} by ${last.author}, ${moment(last.time)}`;
+  return [
+    chart.type === "patient" ? chart.key : `${chart.type.replaceAll("_", " ")} ${chart.key}`,
+    number(chart.missing),
+    latest,
+  ];
+}
+
+/** @param {Gaps} gaps */
+function missing(gaps) {
+  const unnamed = gaps.unnamed.reduce((sum, range) => sum + range.entries, 0);
+  const question =
+    "Stop waiting for the records that are missing now? They stay listed, and are fetched if they turn up.";
+  return card(
+    "What is missing",
+    gaps.charts > 0 && table(["Patient", "Records", "The latest"], gaps.entities.map(chartRow)),
+    more(gaps.charts, gaps.entities.length, "chart"),
+    unnamed > 0 &&
+      h("p", {}, `Nothing says whose ${gaps.charts > 0 ? "the other" : "the"} ${count(unnamed, "record")} may be.`),
+    gaps.state === "gaps" && careful("Write them off", question, () => call("POST", "write-offs", { gaps: true })),
+    gaps.except.some((exception) => exception.includes("missing")) &&
+      careful("Undo the write-off", "Wait for these records again?", () =>
+        call("POST", "write-offs", { gaps: true, undo: true }),
+      ),
+  );
+}

@@ -1,0 +1,50 @@
+// Exports, the site's certificate, and a check of the kit.
+import { fill, h } from "../../common/dom.js";
+import { call } from "../api.js";
+import { card, form, kitInput } from "../ui.js";
+
+/** @import { Screen, Status } from "../types.js" */
+
+const formats = { csv: "CSV, for a spreadsheet", fhir: "FHIR R4", jsonl: "JSON Lines, exact" };
+
+/** @param {Status} status */
+function exportsCard(status) {
+  const partial = status.state === "rebuilding" || status.state === "gaps";
+  const links = Object.entries(formats).map(([format, label]) => [
+    h("a", { class: "button", download: true, href: `/api/v1/export?format=${format}&partial=${partial}` }, label),
+    " ",
+  ]);
+  return card(
+    "Export every record",
+    partial && h("p", { class: "problem" }, "The history is not complete. An export made now is marked as partial."),
+    h("p", {}, links),
+  );
+}
+
+function kitCard() {
+  const [kit, verdict] = [kitInput(), h("p", { class: "good", role: "status" })];
+  async function check() {
+    fill(verdict);
+    await call("POST", "kit-checks", { kit: await kit.read() });
+    fill(verdict, "That copy is sound, and it is this site's.");
+  }
+  return card(
+    "Check a copy of the kit",
+    h("p", {}, "Check both copies now and then. The server does not keep them."),
+    form("Check it", check, kit.element),
+    verdict,
+  );
+}
+
+/** @returns {Screen} */
+export const handOver = () => ({
+  live: (status) => h("div", {}, exportsCard(status)),
+  after: [
+    kitCard(),
+    card(
+      "The site's certificate",
+      h("p", {}, "A phone or a computer that installs it trusts this server, and every replacement."),
+      h("a", { class: "button", download: "lifeboat.crt", href: "/ca.crt" }, "Save the certificate"),
+    ),
+  ],
+});

@@ -1,0 +1,134 @@
+// Where the site stands: during a rebuild, and on an ordinary day.
+import { h } from "../../common/dom.js";
+import { call } from "../api.js";
+import { card, qr } from "../ui.js";
+import { count, moment, some } from "../words.js";
+import { gapCards } from "./gaps.js";
+import { readinessCards } from "./readiness.js";
+import { rebuildCard } from "./rebuild.js";
+
+/** @import { Addresses, Exposure, Gaps, Screen, Status } from "../types.js" */
+
+/**
+ * @param {Addresses} addresses
+ * @returns {Screen}
+ */
+export function overview(addresses) {
+  const rebuild = rebuildCard();
+  const [gaps, exposure] = [sparingly("gaps?limit=20"), sparingly("exposure")];
+  /** @param {Status} status */
+  async function live(status) {
+    const rebuilding = status.state === "rebuilding";
+    const lacking = status.missing > 0 || status.unheard.length > 0;
+    return h(
+      "div",
+      {},
+      standing(status),
+      !status.phones.some((phone) => phone.online) && noPhones(status, addresses),
+      (rebuilding || status.missing > 0) && status.pages.length > 0 && rebuild(status),
+      h(
+        "div",
+        { class: "columns" },
+        lacking && gapCards(/** @type {Gaps} */ (await gaps(status))),
+        !rebuilding && readinessCards(status, /** @type {Exposure} */ (await exposure(status))),
+        address(addresses),
+      ),
+    );
+  }
+  return { live };
+}
+
+/**
+ * Asks for something that costs the server work. It rests for twenty times as long as the last answer took, unless
+ * the state has changed, so that watching a rebuild does not slow it.
+ * @param {string} path
+ */
+function sparingly(path) {
+  let last = { answer: /** @type {unknown} */ (undefined), state: "", until: 0 };
+  return async (/** @type {Status} */ { state }) => {
+    const start = performance.now();
+    if (state !== last.state || start > last.until) {
+      const answer = await call("GET", path);
+      last = { answer, state, until: start + 20 * (performance.now() - start) };
+    }
+    return last.answer;
+  };
+}
+
+/**
+ * @param {Status} status
+ * @returns {[title: string, text: string]}
+ */
+function verdict(status) {
+  const unheard = `${count(status.unheard.length, "phone")} not heard from yet: ${some(status.unheard)}.`;
+  switch (status.state) {
+    case "rebuilding":
+      return status.stamping
+        ? ["Rebuilding", "Staff can read and write already. Ask everyone to keep the app open."]
+        : ["Waiting for the phones", "The rebuild starts when a phone of this site connects."];
+    case "gaps":
+      return ["Some records are missing", `No phone within reach has the last ${count(status.missing, "record")}.`];
+    case "caught-up":
+      return ["Caught up", `Nothing is known to be missing, but there may be more. ${unheard}`];
+    default:
+      return [status.except.length > 0 ? "Whole, with exceptions" : "Whole", `As of ${moment(status.as_of)}.`];
+  }
+}
+
+/** @param {Status} status */
+function standing(status) {
+  const [title, text] = verdict(status);
+  const online = status.phones.filter((phone) => phone.online).length;
+  const problems = [
+    status.role.disk_error && `The server cannot write to its disk: ${status.role.disk_error}`,
+    status.damage.length > 0 && `Damage was found on the disk, and is fetched again: ${some(status.damage, 2)}`,
+    status.for_review > 0 &&
+      `${count(status.for_review, "record")} from revoked phones or servers: see "lifeboat review".`,
+  ];
+  return h(
+    "section",
+    { class: "standing", "data-state": status.state },
+    h("h1", { role: "status" }, title),
+    h("p", {}, text),
+    status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`)),
+    problems.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null)),
+    h("p", { class: "quiet" }, `${count(status.events, "record")} held. ${count(online, "phone")} connected.`),
+  );
+}
+
+/**
+ * @param {Status} status
+ * @param {Addresses} addresses
+ */
+function noPhones(status, { server }) {
+  if (status.stamping && status.phones.length === 0) {
+    return card("No phones yet", h("a", { class: "button primary", href: "#enrol" }, "Enrol the first phones"));
+  }
+  const loopback = /^(localhost|127\..*|\[::1\])$/.test(new URL(server.url).hostname);
+  const address = h("strong", { class: "address" }, server.url);
+  const causes = [
+    loopback && [
+      "Only this machine can reach the address. Connect it to the network, and start it with --listen :7443.",
+    ],
+    [
+      "Is the address the one that the phones know? This server is at ",
+      address,
+      ". If the old one was elsewhere, give this machine the old address, in the router or its network settings.",
+    ],
+    ["Is the app open? A phone only connects while it is on the screen."],
+    ["Are this machine and the phones on the same Wi-Fi, with no guest network or firewall between them?"],
+    !status.stamping && [`Was it the right kit? Phones ignore a server that was made with another site's.`],
+  ];
+  return card(
+    "No phones connected",
+    h(
+      "ol",
+      {},
+      causes.map((cause) => cause && h("li", {}, cause)),
+    ),
+  );
+}
+
+/** @param {Addresses} addresses */
+const address = ({ server }) =>
+  card("This server's address", h("div", { class: "beside" }, h("p", { class: "address" }, server.url), qr(server)));

@@ -1,0 +1,55 @@
+// The roster, with revocation and write-off.
+import { h } from "../../common/dom.js";
+import { call } from "../api.js";
+import { card, careful, table } from "../ui.js";
+import { count, lastContact } from "../words.js";
+
+/** @import { Phone, Screen } from "../types.js" */
+
+/** @param {Phone} phone */
+function state(phone) {
+  if (phone.revoked) return h("span", { class: "bad" }, "Revoked");
+  if (phone.online) return h("span", { class: "good" }, "Connected");
+  if (phone.written_off) return h("span", { class: "quiet" }, "Written off");
+  return phone.heard ? "Away" : h("span", { class: "warn" }, "Not heard from");
+}
+
+/** @param {Phone} phone */
+function actions({ name, revoked, written_off: undo }) {
+  const writeOff = () => call("POST", "write-offs", { phone: name, undo });
+  const revoke = () => call("POST", "revocations", { phone: name });
+  return (
+    !revoked && [
+      undo
+        ? careful("Undo write-off", `Wait for ${name} again?`, writeOff)
+        : careful("Write off", `Stop waiting for ${name}? This can be undone.`, writeOff),
+      careful("Revoke", `Shut ${name} out for good? This cannot be undone.`, revoke),
+    ]
+  );
+}
+
+/** @returns {Screen} */
+export const phones = () => ({
+  live(status) {
+    const sorted = status.phones.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+    // A name can be used again once its phone is gone, and then it means the newest.
+    const newest = new Map(status.phones.map((phone) => [phone.name, phone]));
+    const rows = sorted.map((p) => [
+      p.name,
+      p.ward,
+      state(p),
+      p.online ? "Now" : lastContact(p),
+      newest.get(p.name) === p && actions(p),
+    ]);
+    const advice = h(
+      "p",
+      { class: "quiet" },
+      "Write off a phone that is lost or broken. Revoke one that is in the wrong hands.",
+    );
+    return h(
+      "div",
+      {},
+      card(count(rows.length, "phone"), advice, table(["Phone", "Ward", "State", "Last contact", ""], rows)),
+    );
+  },
+});

@@ -1,0 +1,101 @@
+// An ordinary day: what a death of the server would cost now.
+import { h } from "../../common/dom.js";
+import { card, table } from "../ui.js";
+import { count, duration, moment, number } from "../words.js";
+
+/** @import { Exposure, Status, UsbCopy } from "../types.js" */
+
+/**
+ * @param {Status} status
+ * @param {Exposure} exposure
+ */
+export const readinessCards = (status, exposure) => [
+  loss(exposure),
+  standbys(status),
+  exposure.ages.length > 0 && copies(exposure),
+];
+
+/**
+ * @param {"good" | "warn" | "bad"} tone
+ * @param {string} text
+ */
+const say = (tone, text) => h("span", { class: tone }, text);
+
+/** @param {number} records */
+const lost = (records) => (records === 0 ? say("good", "Nothing") : say("bad", `Up to ${count(records, "record")}`));
+
+/** @param {Exposure} exposure */
+const loss = (exposure) =>
+  card(
+    "If the server died now",
+    table(
+      ["Along with", "What would be lost"],
+      [
+        ["No phone", lost(exposure.server)],
+        ["Any one phone", lost(exposure.one_phone)],
+        ["Any two phones", lost(exposure.two_phones)],
+        [
+          exposure.worst_ward ? `Every phone of ward ${exposure.worst_ward}` : "Every phone of one ward",
+          lost(exposure.ward),
+        ],
+      ],
+    ),
+    h("p", { class: "quiet" }, "This counts the phones alone, not a spare or a USB copy."),
+  );
+
+/** @param {string} upTo A Go duration such as 4h0m0s, or nothing for the oldest. */
+function age(upTo) {
+  const [, hours = 0, minutes = 0] = /(?:(\d+)h)?(\d+)m/.exec(upTo) ?? [];
+  return upTo ? `Up to ${duration(Number(hours) * 3600 + Number(minutes) * 60)}` : "Older";
+}
+
+/** @param {Exposure} exposure */
+const copies = (exposure) =>
+  card(
+    "Copies on phones",
+    table(
+      ["Age", "Records", "Fewest copies"],
+      exposure.ages.map((a) => [
+        age(a.up_to),
+        number(a.entries),
+        say(a.min_copies < 3 ? "bad" : "good", number(a.min_copies)),
+      ]),
+    ),
+  );
+
+/** @param {Status} status */
+function spare({ role, mirrors }) {
+  const copying = mirrors.filter((mirror) => !mirror.own);
+  if (copying.length === 0) return say("warn", role.spares ? "Switched on, but not copying" : "None");
+  const behind = Math.min(...copying.map((mirror) => mirror.behind));
+  return say("good", `Standing by, ${behind === 0 ? "with everything" : `${count(behind, "record")} behind`}`);
+}
+
+/** @param {UsbCopy | undefined} usb */
+function usbCopy(usb) {
+  if (!usb) return say("warn", "None");
+  if (usb.state === "absent") return say("bad", "The stick is not plugged in");
+  if (usb.state === "failing") return say("bad", `Failing: ${usb.error ?? ""}`);
+  if (usb.same_disk) return say("bad", "On the server's own disk: is the stick plugged in?");
+  return usb.state === "current"
+    ? say("good", "Up to date")
+    : say("warn", usb.as_of ? `As of ${moment(usb.as_of)}` : "Catching up");
+}
+
+/** @param {Status} status */
+function standbys(status) {
+  const kit = status.kit_checked
+    ? say("good", `Last checked ${moment(status.kit_checked)}`)
+    : say("warn", "Never checked on this server");
+  return card(
+    "Ready for a replacement",
+    table(
+      ["What", "State"],
+      [
+        ["Spare server", spare(status)],
+        ["USB copy", usbCopy(status.role.usb)],
+        [h("a", { href: "#files" }, "Kit"), kit],
+      ],
+    ),
+  );
+}

@@ -1,0 +1,103 @@
+// The first run of a blank server.
+import { fill, h } from "../../common/dom.js";
+import { call } from "../api.js";
+import { card, download, field, form, kitInput } from "../ui.js";
+
+/** @param {HTMLElement} page */
+export function setup(page) {
+  /**
+   * @param {string} title
+   * @param {string} text
+   * @param {(page: HTMLElement) => void} next
+   */
+  const choice = (title, text, next) =>
+    h("button", { class: "choice", onclick: () => next(page) }, h("strong", {}, title), h("span", {}, text));
+  fill(
+    page,
+    h("h1", {}, "This server is blank"),
+    choice("Replace a dead server", "The staff's phones have records. You need the site's kit.", replace),
+    choice("Start a new site", "There are no records yet. This makes a new kit.", found),
+  );
+}
+
+/** @param {HTMLElement} page */
+const back = (page) => h("button", { onclick: () => setup(page) }, "Back");
+
+const codeInput = () => h("input", { required: true, autocomplete: "off", placeholder: "XXXX-XXXX-XXXX" });
+const codeLabel = "Code on the server's screen";
+
+/** @param {HTMLElement} page */
+function replace(page) {
+  const [code, kit] = [codeInput(), kitInput()];
+  const start = async () => begin(page, { code: code.value, kit: await kit.read() });
+  fill(
+    page,
+    card(
+      "Replace a dead server",
+      h("p", {}, "The kit lets the phones trust this server. It is used once, and is not kept here."),
+      form("Start the rebuild", start, field(codeLabel, code), kit.element),
+    ),
+    back(page),
+  );
+}
+
+/** @param {HTMLElement} page */
+function found(page) {
+  const [code, name] = [codeInput(), h("input", { required: true })];
+  async function draw() {
+    const made = await call("POST", "setup/kit", { code: code.value, name: name.value });
+    keepKit(page, code.value, /** @type {{kit: string, printable: string}} */ (made));
+  }
+  const fields = [field(codeLabel, code), field("Name of the site", name)];
+  fill(page, card("Start a new site", form("Make the kit", draw, fields)), back(page));
+}
+
+/**
+ * @param {HTMLElement} page
+ * @param {string} code
+ * @param {{kit: string, printable: string}} made
+ */
+function keepKit(page, code, made) {
+  const kit = kitInput();
+  const start = async () => begin(page, { code, kit: await kit.read(), new: true });
+  fill(
+    page,
+    card(
+      "Keep two copies of the kit",
+      h("p", {}, "Without it, this server cannot be replaced. Whoever has it can read every record."),
+      h(
+        "ol",
+        {},
+        h("li", {}, download("Save the kit", "lifeboat.kit", made.kit), " to a USB stick."),
+        h(
+          "li",
+          {},
+          download("Save the page", "lifeboat-kit.txt", made.printable),
+          " and print it. Then delete the file.",
+        ),
+        h("li", {}, "Lock the two away in different places, far from the server."),
+        h("li", {}, "Choose the saved kit below, to prove that it can be read."),
+      ),
+      form("Start the site", start, kit.element),
+    ),
+  );
+}
+
+/**
+ * @param {HTMLElement} page
+ * @param {{code: string, kit: string, new?: boolean}} request
+ */
+async function begin(page, request) {
+  const site = /** @type {{site: string, authority: string}} */ (await call("POST", "setup/start", request));
+  await new Promise((resolve) => setTimeout(resolve, 1500)); // the port is closed for a moment
+  fill(
+    page,
+    card(
+      `This is now the server of ${site.site}`,
+      h("p", {}, "It uses the site's own certificate from here on. This browser will warn until you install that."),
+      download("Save the site's certificate", "lifeboat.crt", site.authority),
+      " ",
+      h("a", { class: "button primary", href: "/console/" }, "Open the console"),
+    ),
+  );
+}

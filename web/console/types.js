@@ -1,0 +1,74 @@
+// The parts of the API's answers that the console reads. docs/api.md describes them all.
+
+/**
+ * @typedef {object} Status
+ * @property {"rebuilding" | "gaps" | "caught-up" | "whole" | "spare"} state
+ * @property {string} as_of
+ * @property {number} events
+ * @property {number} missing
+ * @property {number} for_review
+ * @property {boolean} stamping
+ * @property {string[]} unheard
+ * @property {string[]} except
+ * @property {string[]} damage
+ * @property {Phone[]} phones
+ * @property {Page[]} pages
+ * @property {{own: boolean, behind: number}[]} mirrors
+ * @property {Role} role
+ * @property {string} [kit_checked]
+ */
+
+/**
+ * @typedef {object} Phone
+ * @property {string} name
+ * @property {string} ward
+ * @property {boolean} online
+ * @property {boolean} heard
+ * @property {boolean} sending
+ * @property {boolean} slow
+ * @property {boolean} revoked
+ * @property {boolean} written_off
+ * @property {string} [last_contact]
+ */
+
+/** @typedef {{first: string, length: number, known: number, essential: number, held: number}} Page */
+
+/** @typedef {{following?: string, spares?: string[], disk_error?: string, usb?: UsbCopy}} Role */
+
+/** @typedef {{state: string, as_of?: string, error?: string, same_disk?: boolean}} UsbCopy */
+
+/**
+ * @typedef {object} Exposure
+ * @property {number} server
+ * @property {number} one_phone
+ * @property {number} two_phones
+ * @property {number} ward
+ * @property {string} worst_ward
+ * @property {{up_to: string, entries: number, min_copies: number}[]} ages
+ */
+
+/**
+ * @typedef {object} Gaps
+ * @property {Status["state"]} state
+ * @property {string[]} except
+ * @property {number} charts
+ * @property {{type: string, key: string, missing: number, entries: Hole[]}[]} entities
+ * @property {{first: string, last: string, entries: number, written_off: boolean}[]} unnamed
+ * @property {{name: string, ward: string, last_contact?: string, completes: number, may_complete: number}[]} find
+ */
+
+/** @typedef {{kind: string, author: string, time: string, written_off?: boolean}} Hole */
+
+/** @typedef {{url: string, qr_png: string}} Link */
+
+/** @typedef {{server: Link, authority: Link}} Addresses */
+
+/**
+ * A screen: a part that is drawn again from each new status, between two that stay put.
+ * @typedef {object} Screen
+ * @property {import("../common/dom.js").Child} [before]
+ * @property {(status: Status) => Promise<HTMLElement> | HTMLElement} live
+ * @property {import("../common/dom.js").Child} [after]
+ */
+
+export {};

@@ -1,0 +1,35 @@
+// Numbers and times as people say them.
+
+/** @param {number} n */
+export const number = (n) => n.toLocaleString("en");
+
+/**
+ * @param {number} n
+ * @param {string} noun
+ */
+export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+/** @param {number} seconds */
+export function duration(seconds) {
+  if (seconds < 90) return count(Math.max(Math.round(seconds), 1), "second");
+  if (seconds < 90 * 60) return count(Math.round(seconds / 60), "minute");
+  if (seconds < 48 * 3600) return count(Math.round(seconds / 3600), "hour");
+  return count(Math.round(seconds / 86400), "day");
+}
+
+/** @param {string} time As the API gives it. */
+export const moment = (time) =>
+  new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+
+/** @param {{last_contact?: string}} phone */
+export const lastContact = (phone) =>
+  phone.last_contact ? moment(phone.last_contact) : "Not since this server started";
+
+/**
+ * Names the first few, and counts the rest.
+ * @param {readonly string[]} names
+ */
+export function some(names, most = 8) {
+  const rest = names.length - most;
+  return names.slice(0, most).join(", ") + (rest > 0 ? ` and ${number(rest)} more` : "");
+}
