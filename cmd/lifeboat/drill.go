@@ -48,6 +48,7 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&o.Site, "site", "", "keep the prepared site in `DIR`, and reuse it from there")
 	flags.Uint64Var(&o.seed, "seed", 0, "use this seed in place of the scenario's")
 	flags.BoolVar(&o.ExactFloor, "exact-floor", false, "compress every line for the reference size, rather than a sample of a large history")
+	flags.BoolVar(&o.Profile, "profile", false, "write a CPU profile of each rebuild to --out")
 	flags.Uint64Var(&o.draw, "draw", 0, "run a fault schedule that is drawn from `SEED`")
 	flags.IntVar(&o.count, "count", 1, "with --draw: how many seeds to run, counting up")
 	flags.IntVar(&o.atOnce, "parallel", 2*runtime.GOMAXPROCS(0), "with --count: how many to run at once")

@@ -28,6 +28,7 @@ type Options struct {
 	Out        string             // the folder for the results
 	Site       string             // a folder in which prepared sites are kept, and found again
 	ExactFloor bool               // compress every line for the reference size, however long that takes
+	Profile    bool               // write a CPU profile of each rebuild to Out
 	Progress   io.Writer
 }
 
@@ -126,7 +127,7 @@ func (d *drill) perform(ctx context.Context) (report *Report, err error) {
 	d.say("starting server %s and the phones, on the radio", scenario.FirstServer)
 	clock := tempo.Start(d.site.Epoch, from)
 	d.stage, err = stage.Open(ctx, stage.Config{
-		Scenario: d.Scenario, Site: d.site, Clock: clock, Program: d.Program, LogDir: d.Out, Say: d.say,
+		Scenario: d.Scenario, Site: d.site, Clock: clock, Program: d.Program, LogDir: d.Out, Profile: d.Profile, Say: d.say,
 	})
 	defer func() { err = errors.Join(err, d.stage.Close()) }()
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +37,8 @@ type Settings struct {
 	// These may change.
 	ClockOffset time.Duration
 	DiskFull    bool
-	Frozen      bool // no sync runs, so that the folder can be copied as of one instant
+	Profile     string // the file that a CPU profile is being written to; it is finished once this is empty
+	Frozen      bool   // no sync runs, so that the folder can be copied as of one instant
 }
 
 // A Rig applies settings to the server in its process.
@@ -51,6 +54,15 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	var s Settings
 	if err := json.Unmarshal([]byte(first), &s); err != nil {
 		return nil, fmt.Errorf("reading the rig's settings: %w", err)
+	}
+	if s.Profile != "" {
+		file, err := os.Create(s.Profile)
+		if err != nil {
+			return nil, err
+		}
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return nil, err
+		}
 	}
 	r, system := &Rig{out: out}, clock.System()
 	r.settings.Store(&s)
@@ -81,6 +93,9 @@ func (r *Rig) Obey(in io.Reader) {
 		was := r.settings.Swap(&s)
 		if d := r.store.Load(); d != nil {
 			d.fill(s.DiskFull)
+		}
+		if s.Profile == "" {
+			pprof.StopCPUProfile()
 		}
 		if s.Frozen && !was.Frozen {
 			r.syncing.Lock()

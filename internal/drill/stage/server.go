@@ -112,6 +112,9 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 			ClockOffset: s.Clock.Offset() + tempo.Seconds(server.skew),
 		},
 	}
+	if s.Profile && server.Gauge != nil {
+		cfg.Rig.Profile = filepath.Join(s.LogDir, "server-"+server.Name+".pprof")
+	}
 	if cfg.Peers = s.discover(ctx); server.copies {
 		cfg.Copy = filepath.Join(s.Site.Dir, "usb")
 		err = errors.Join(err, os.MkdirAll(cfg.Copy, 0o700))

@@ -27,6 +27,7 @@ type Config struct {
 	Clock    *tempo.Clock
 	Program  string // the lifeboat binary
 	LogDir   string
+	Profile  bool // each rebuild leaves a CPU profile beside its log
 	Say      func(format string, args ...any)
 }
 

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/control"
 	"lifeboat/internal/drill/gauge"
 	"lifeboat/internal/drill/judge"
+	"lifeboat/internal/drill/rig"
 	"lifeboat/internal/drill/tempo"
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
@@ -47,7 +48,11 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	s.Site.Book.Judge.Claimed(server.mark, judge.Status{State: r.State, Events: c.Events, Missing: c.Missing})
 	if server.Gauge != nil && server.Gauge.Observe(r) && !r.Spare {
 		s.Say("t=%.1f  server %s has all that the awake phones held", r.T, server.Name)
-		s.chores.Go(func() { s.confirm(server, r.Held) })
+		s.chores.Go(func() {
+			if server.Adjust(s.ctx, func(r *rig.Settings) { r.Profile = "" }) == nil {
+				s.confirm(server, r.Held)
+			}
+		})
 	}
 	server.mu.Lock()
 	defer server.mu.Unlock()
