@@ -49,7 +49,7 @@ function slip({ name, ward }, join, { server, authority }) {
   ];
   return h(
     "article",
-    { class: "slip", "data-link": join.url },
+    { class: "slip" },
     h("figure", {}, qr(authority, "small"), h("figcaption", {}, "A: certificate")),
     h(
       "div",

@@ -1,0 +1,110 @@
+// An operator starts a site, enrols phones, loses the server and replaces it. The steps follow on from each other.
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { firstRun, press, replaceAtConsole } from "./operator.js";
+import { binary, eventually, Site } from "./site.js";
+
+const markup = "<img src=x>";
+
+test("the console, from first run to rebuild", async (t) => {
+  const site = new Site();
+  t.after(() => site.destroy());
+  const first = await firstRun(site);
+  let { page } = first;
+  t.after(() => page.context().close());
+  /** @param {string | RegExp} text */
+  const sees = (text) => page.getByText(text).first().waitFor();
+  /** @param {string} name */
+  async function download(name) {
+    const [file] = await Promise.all([page.waitForEvent("download"), press(page, name)]);
+    return file;
+  }
+  /** @param {number} i */
+  const phoneFolder = (i) => join(site.folder, `phone-${i}`);
+  /** @param {number} i */
+  function runPhone(i) {
+    const phone = spawn(binary, ["phone", "run", "--data", phoneFolder(i)], { stdio: ["pipe", "ignore", "ignore"] });
+    t.after(() => phone.kill("SIGKILL"));
+    return phone;
+  }
+
+  await t.test("a new site needs the code, and its kit saved", async () => {
+    await press(page, "Start a new site");
+    await page.getByLabel("Name of the site").fill("Ridgeback");
+    await page.getByLabel("Code on the server's screen").fill("ABCD");
+    await press(page, "Make the kit");
+    await sees("not the code on the server's screen");
+    await page.getByLabel("Code on the server's screen").fill(first.code);
+    await press(page, "Make the kit");
+    await (await download("Save the kit")).saveAs(site.kit);
+    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await press(page, "Start the site");
+    await first.serving;
+    await press(page, "Open the console");
+  });
+
+  await t.test("slips enrol phones, and the list shows which are ready", async () => {
+    await press(page, "Enrol the first phones");
+    await page.getByLabel("One phone to a line").fill(`red 1-2, A\n${markup}, B\nunused`);
+    await press(page, "Make the slips");
+    await sees("0 of 4 ready");
+    for (const i of [0, 1, 2]) {
+      const link = await page.getByRole("link", { name: "join" }).nth(i).getAttribute("href");
+      execFileSync(binary, ["phone", "join", "--data", phoneFolder(i), link ?? ""], { stdio: "pipe" });
+    }
+    await sees("3 of 4 ready");
+    await sees(`${markup}, ward B`);
+  });
+
+  await t.test("an ordinary day shows what would be lost, and exports", async () => {
+    const phones = [0, 1, 2].map(runPhone);
+    phones[0]?.stdin.write('{"type":"patient","key":"P-1","kind":"allergy","body":{"substance":"latex"}}\n');
+    await press(page, "Overview");
+    await sees("1 record held. 3 phones connected.");
+    await page.getByRole("row", { name: "Any two phones Nothing" }).waitFor();
+    await press(page, "Exports and kit");
+    assert.match(readFileSync(await (await download("CSV")).path(), "utf8"), /Allergy: latex.*,whole\n$/);
+    await site.destroy();
+    await sees("The server does not answer");
+    await Promise.all(phones.filter((phone) => phone.kill()).map((phone) => once(phone, "exit")));
+  });
+
+  await t.test("a replacement explains its silence, rebuilds, and names the phone to find", async () => {
+    await page.context().close();
+    page = await replaceAtConsole(site);
+    await sees("No phones connected");
+    await sees(site.url);
+    [0, 1].forEach(runPhone);
+    await sees("Caught up");
+    await sees("1 record held");
+    await page.getByRole("row", { name: `${markup} B` }).waitFor();
+  });
+
+  await t.test("a phone is written off, brought back, and revoked", async () => {
+    page.on("dialog", (dialog) => void dialog.accept());
+    await page.getByRole("link", { name: "Phones" }).click();
+    for (const [name, state] of Object.entries({
+      "Write off": "whole",
+      "Undo write-off": "caught-up",
+      Revoke: "whole",
+    })) {
+      await page.getByRole("row", { name: markup }).getByRole("button", { name, exact: true }).click();
+      await eventually(() => assert.equal(JSON.parse(site.run("status", "--json")).state, state));
+    }
+    await sees("Revoked");
+  });
+
+  await t.test("signing in takes the kit or an operator's token", async () => {
+    await press(page, "Sign out");
+    await page.getByLabel("Token").fill(site.run("token", "--name", "lab"));
+    await press(page, "Sign in with the token");
+    await sees("needs a token with the role operator");
+    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await press(page, "Sign in with the kit");
+    await sees("3 phones");
+  });
+});
