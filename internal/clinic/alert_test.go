@@ -112,6 +112,7 @@ func TestLacks(t *testing.T) {
 		want    string
 	}{
 		{nil, clinic.Doubt{}, "Nothing is missing from this chart."},
+		{nil, clinic.Doubt{Unheard: -1}, "Some phones have not been heard from, and may hold more."},
 		{nil, clinic.Doubt{Unheard: 2}, "2 phones have not been heard from, and may hold more."},
 		{nil, clinic.Doubt{Offline: true, AsOf: 178 * 60_000}, "No server: this chart is as of 02:58, and may lack anything written since."},
 		{[]string{"drug_dose"}, clinic.Doubt{}, "Allergies complete. One dose by phone 41 at 02:00 is missing."},

@@ -11,7 +11,7 @@ import (
 type Doubt struct {
 	Rebuilding bool  // the server is still gathering records
 	Gaps       bool  // some records are missing whose chart is not known, and they may be this one's
-	Unheard    int   // how many phones have not been heard from
+	Unheard    int   // how many phones have not been heard from, or -1 if it is only known that some have not
 	Offline    bool  // there is no server to ask
 	AsOf       int64 // when this copy was last known to be current, in Unix milliseconds; zero if never
 }
@@ -34,7 +34,7 @@ func allergyVerdict(missing history, d Doubt) string {
 	switch {
 	case doubtful || d.Rebuilding || d.Gaps:
 		return "Allergies may be incomplete."
-	case d.Offline || d.Unheard > 0:
+	case d.Offline || d.Unheard != 0:
 		return "No allergy is known to be missing."
 	}
 	return "Allergies complete."
@@ -50,6 +50,8 @@ func (s Site) caveat(d Doubt) string {
 		return "Records are still being gathered from the phones, so this chart may lack anything."
 	case d.Gaps:
 		return "Some records have not been found, and they may belong to this chart."
+	case d.Unheard < 0:
+		return "Some phones have not been heard from, and may hold more."
 	case d.Unheard == 1:
 		return "One phone has not been heard from, and may hold more."
 	case d.Unheard > 1:
