@@ -1,8 +1,10 @@
 // A server dies, and three browsers rebuild it. The steps follow on from each other.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
+import { openProfile } from "./browser.js";
 import { Phone } from "./phone.js";
-import { eventually, Site } from "./site.js";
+import { eventually, patienceMs, Site } from "./site.js";
 
 const markup = `<img src=x onerror="document.title='ran'"> O'Neil`;
 const unit = { "Donation number, then the boxed character": "G123498654321 H", "Product code": "E0336V00" };
@@ -13,6 +15,24 @@ const wristbands = ["P-1", "P-2", "P-3"];
  * @param {string} wristband
  */
 const chartOf = (phone, wristband) => phone.openChart(wristband).then(() => phone.records());
+
+/**
+ * @param {import("node:test").TestContext} t
+ * @param {Site} site
+ */
+async function replaceAtConsole(t, site) {
+  const { code, certificate } = await site.serveBlank();
+  const laptop = await openProfile(join(site.folder, "operator"), certificate);
+  t.after(() => laptop.close());
+  const page = await laptop.newPage();
+  page.setDefaultTimeout(patienceMs);
+  await page.goto(`${site.url}/console/`);
+  await page.getByRole("button", { name: "Replace a dead server" }).click();
+  await page.getByLabel("Code on the server's screen").fill(code);
+  await page.getByLabel("Kit file").setInputFiles(site.kit);
+  await page.getByRole("button", { name: "Start the rebuild" }).click();
+  await page.getByText("This is now the server of Ridgeback").waitFor();
+}
 
 test("three browsers rebuild a destroyed server", async (t) => {
   const site = await Site.found();
@@ -96,7 +116,7 @@ test("three browsers rebuild a destroyed server", async (t) => {
   });
 
   await t.test("a blank server, given the kit at its console, rebuilds from the browsers alone", async () => {
-    await site.serve("--kit", site.kit);
+    await replaceAtConsole(t, site);
     await eventually(() => {
       const { state, events } = JSON.parse(site.run("status", "--json"));
       assert.deepEqual({ state, events }, { state: "whole", events: before.length + 5 });

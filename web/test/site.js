@@ -1,13 +1,14 @@
 // Runs a real site for a test: the built binary, with its own folder, kit and port.
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { get } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { connect } from "node:tls";
 import { fileURLToPath } from "node:url";
 
 /** The repository. */
@@ -33,7 +34,7 @@ export class Site {
   /** The path of the site's certificate authority, once a server has started. */
   authority = join(this.folder, "authority.pem");
   url = "";
-  /** All that the servers have printed. */
+  /** All that the latest server has printed. */
   log = "";
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #server;
@@ -60,18 +61,40 @@ export class Site {
   }
 
   /**
-   * Starts a server, on the same port as the last, and resolves once it listens.
+   * Starts a server, on the same port as the last, and resolves to the first thing it prints that matches.
+   * @param {RegExp} ready
    * @param {...string} args
    */
-  async serve(...args) {
+  async #start(ready, ...args) {
     const listen = this.url ? new URL(this.url).host : "127.0.0.1:0";
     const server = spawn(binary, ["serve", "--data", this.data, "--listen", listen, ...args]);
     process.on("exit", () => server.kill("SIGKILL"));
     this.#server = server;
+    this.log = "";
     for (const stream of [server.stdout, server.stderr]) stream.on("data", (text) => (this.log += text));
-    const failed = once(server, "exit").then(() => Promise.reject(new Error(`the server stopped: ${this.log}`)));
-    const [line] = await Promise.race([once(createInterface(server.stdout), "line"), failed]);
-    this.url ||= line;
+    return eventually(() => ready.exec(this.log)?.[1] ?? assert.fail(`the server has not started: ${this.log}`));
+  }
+
+  /**
+   * Starts a server, and resolves once it listens.
+   * @param {...string} args
+   */
+  async serve(...args) {
+    this.url = await this.#start(/^(https:\S+)\n/m, ...args);
+  }
+
+  /**
+   * Starts a blank server for its first run. It cannot have the site's certificate until it has the kit, so it shows
+   * one of its own, which an operator accepts this once.
+   */
+  async serveBlank() {
+    const code = await this.#start(/this code: +(\S+)\n/, "--setup");
+    const socket = connect({ host: "127.0.0.1", port: Number(new URL(this.url).port), rejectUnauthorized: false });
+    await once(socket, "secureConnect");
+    const certificate = join(this.folder, "first-run.der");
+    writeFileSync(certificate, socket.getPeerCertificate(true).issuerCertificate.raw);
+    socket.destroy();
+    return { code, certificate };
   }
 
   /** Kills the server outright, and deletes its folder. */
@@ -89,7 +112,7 @@ export class Site {
 }
 
 /**
- * The one request that cannot check the certificate, since it fetches the authority.
+ * This request cannot check the certificate, since it fetches the authority.
  * @param {string} url
  * @returns {Promise<Buffer>}
  */
@@ -100,7 +123,8 @@ const fetchUnchecked = (url) =>
 
 /**
  * Retries a check until it passes, or fails with its last error.
- * @param {() => unknown} check
+ * @template T
+ * @param {() => T | Promise<T>} check
  */
 export async function eventually(check) {
   for (const deadline = Date.now() + patienceMs; ; await sleep(200)) {
