@@ -120,6 +120,7 @@ func (f *files) absorb(old *sheet, fresh, items []stock.Item) (*draft, []Fault) 
 		}
 	}
 	if !m.covers(old) {
+		f.shelf.Delete(old.name) // or the reopened ledger would believe its summary again
 		return nil, append(faults, Fault{Shrank: true, Err: ErrStale})
 	}
 	if m.sliced == nil {

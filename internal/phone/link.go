@@ -41,6 +41,7 @@ type link struct {
 	uploads    map[uint32]*upload
 	downloads  map[uint32]*wire.Assembly
 
+	ack       *wire.Ack // of the runs in this batch of inputs
 	reportDue bool
 	reported  []byte // the stock in the last report
 	syncing   bool

@@ -127,6 +127,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 func (p *Phone) Drain(now clock.Now) Output {
 	p.makeRoom(0)
 	if l := p.link; l != nil && l.welcomed {
+		p.acknowledge()
 		p.report(now)
 		p.submit()
 		if len(p.out.Send) > 0 {

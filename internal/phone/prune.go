@@ -11,6 +11,8 @@ import (
 
 const (
 	liveShare   = 85  // percent of the budget; the store needs the rest to compact in
+	dutyShare   = 90  // percent of the room for runs; the rest takes new writes and receipts without breaking custody
+	bytesInSeal = 350 // allowed for a run's seal and key
 	bytesInLine = 200 // allowed for each line of the roster
 )
 
@@ -49,7 +51,7 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
-	p.strip(room, 0, 0, true)
+	p.strip(p.room(), 0, 0, true)
 	if p.stock.Version() != before {
 		p.stockShrank()
 	}

@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
 )
 
@@ -112,7 +113,10 @@ func (p *Phone) onChunk(now clock.Now, c *wire.Chunk) error {
 
 // onRuns keeps what the server sent, and acknowledges it.
 func (p *Phone) onRuns(m *wire.Runs) error {
-	var ack wire.Ack
+	if p.link.ack == nil {
+		p.link.ack = &wire.Ack{}
+	}
+	ack := p.link.ack
 	for _, r := range m.Runs {
 		if err := r.Verify(p.roster); err != nil {
 			return err
@@ -131,19 +135,34 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 			return err
 		}
 	}
-	p.link.reported = nil // the server's picture now includes the acknowledgement
-	p.send(&ack)
 	return nil
 }
 
-// keep stores a run if it fits. A run without bodies is small, and may be a receipt, so it is always stored.
+// acknowledge names the runs that have come in this batch, but for any that were pruned again before its end.
+func (p *Phone) acknowledge() {
+	ack := p.link.ack
+	if ack == nil {
+		return
+	}
+	ack.Runs = slices.DeleteFunc(ack.Runs, func(h wire.Held) bool {
+		gone := !slices.ContainsFunc(p.stock.InPage(h.Span[0].Page()), func(it stock.Item) bool {
+			return it.Span.Covers(h.Span[0]) && it.Parts.Has(h.Parts&run.Whole)
+		}) || h.Kept && !p.state.Duty.Covers(h.Span[0])
+		ack.Declined = ack.Declined || gone && h.Kept
+		return gone
+	})
+	p.link.ack, p.link.reported = nil, nil // the server's picture now includes the acknowledgement
+	p.send(ack)
+}
+
+// keep stores a run if it fits. Its index is small, and a receipt may rest on it, so that is always stored.
 func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
-	span, size := r.Seal.Span(), int64(0)
+	span, size := r.Seal.Span(), int64(bytesInSeal)
 	for _, data := range r.Data {
 		size += int64(len(data))
 	}
-	if r.Parts().Has(run.Whole) && size > p.room()-p.dutyBytes(span) {
-		return wire.Held{}, nil
+	if r.Parts().Has(run.Whole) && size > p.room()/100*dutyShare-p.dutyBytes(span) {
+		return p.keep(r.Only(run.Witness), false) // the server takes it as named from now on
 	}
 	p.makeRoom(size)
 	it, added, err := p.stock.Add(r)

@@ -28,6 +28,7 @@ type holder struct {
 	duty        event.Spans
 	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
 	contact     int64       // Unix milliseconds
+	current     int64       // it had no writes left to hand over at this time
 	// counted is set once it has reported under this server's fence, after which no other server can release it.
 	counted bool
 	heard   bool            // and has handed over the outbox that it had then
@@ -133,7 +134,7 @@ func (s *Server) plausible(claimed event.Spans) bool {
 // onFenced takes a session's first report in the open term.
 func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.holder
-	c.fenced, h.counted, c.rosterHeld = true, true, c.rosterHeld.Union(event.Spans{{Term: s.term, From: 1, To: 1}})
+	c.fenced, h.counted, c.rosterHeld = true, true, c.rosterHeld.Union(c.rosterSent)
 	if s.plausible(m.Stamped) {
 		c.pending = m.Stamped
 	}

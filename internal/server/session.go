@@ -107,6 +107,8 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 		s.refuse(c, string(refusal))
 	} else if err != nil {
 		s.drop(c)
+	} else if c.fenced && !c.waiting && !c.sending {
+		c.holder.current = s.wall()
 	}
 }
 

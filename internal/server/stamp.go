@@ -42,6 +42,7 @@ func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
 		c.sending, c.waiting = false, c.waiting || m.More
 		if c.backlog -= len(events); c.backlog <= 0 || !m.More {
 			c.backlog, h.heard = 0, h.counted
+			h.current = max(h.current, s.wall()-(s.now.Mono-c.declared).Milliseconds())
 		}
 	}
 	return nil

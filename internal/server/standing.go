@@ -25,7 +25,7 @@ type Standing struct {
 	State   State    `json:"state"`
 	Missing int      `json:"missing"` // entries known to exist and not held, written off or not
 	Unheard []string `json:"unheard"` // phones that have not reported in this term
-	// AsOf is the longest that any heard phone has gone unheard since. Writes made after it may still be on phones.
+	// AsOf is a time by which every heard phone had handed over all that it had written. Writes made after it may still be on phones.
 	AsOf   time.Time `json:"as_of"`
 	Except []string  `json:"except"` // what the operator has written off, and is still absent
 }
@@ -73,7 +73,7 @@ func (s *Server) standing() Standing {
 		case !heard:
 			st.Unheard = append(st.Unheard, m.Name)
 		case !m.WrittenOff:
-			asOf = min(asOf, s.byLine[m.Line].contact)
+			asOf = min(asOf, s.byLine[m.Line].current)
 		}
 	}
 	slices.Sort(st.Unheard)

@@ -48,7 +48,7 @@ func (l *leader) answer() (a check.Answer, err error) {
 	if a.History, err = historyOf(snapshot); err != nil {
 		return a, err
 	}
-	a.Fingerprints = []event.Hash{snapshot.Fingerprint()}
+	a.Positions, a.Fingerprints = l.core.Status().Positions, []event.Hash{snapshot.Fingerprint()}
 	for n := range l.world.entities {
 		chart, err := l.core.Chart(entity(n))()
 		if err = errors.Join(err, check.ChartOf(a.History, entity(n), chart.Entries)); err != nil {

@@ -73,6 +73,7 @@ func (c *client) act() {
 	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && !c.disk.Dirty() {
 		return
 	}
+	c.disk.endBatch()
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)
 		c.world.record.Fail(c.world.record.InOrder(chart.Entries))

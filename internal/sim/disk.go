@@ -34,7 +34,7 @@ type disk struct {
 	*memstore.Store
 	world   *World
 	truth   *check.Disk
-	touched map[string]bool // runs put or deleted since the last sync
+	touched map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
 	held    map[string]bool
 	rotten  map[string]bool
 	full    int
@@ -64,15 +64,15 @@ func (d *disk) Put(key string, value []byte) {
 		d.world.record.Stamped(entries)
 		lib.byValue[string(value)] = entries
 	}
-	lib.byKey[key], d.touched[key] = entries, true
-	d.truth.Shown(entries)
+	lib.byKey[key], d.touched[key] = entries, d.touched[key]
+	d.truth.Given(entries)
 }
 
 // Delete implements store.Store.
 func (d *disk) Delete(key string) {
 	d.Store.Delete(key)
 	if strings.HasPrefix(key, runKeys) {
-		d.touched[key] = true
+		d.touched[key] = d.touched[key] || d.held[key]
 	}
 }
 
@@ -82,9 +82,23 @@ func (d *disk) Sync() error {
 		return err
 	}
 	keys := slices.Sorted(maps.Keys(d.touched))
+	for _, key := range keys {
+		if d.touched[key] && !d.rotten[key] {
+			d.truth.Keep(key, d.world.library.byKey[key])
+		}
+	}
 	clear(d.touched)
 	d.account(keys)
 	return nil
+}
+
+// endBatch notes the runs that an engine may have spoken of. If one is deleted before the same sync, that is a prune.
+func (d *disk) endBatch() {
+	for key := range d.touched {
+		if _, err := d.Get(key); err == nil {
+			d.touched[key] = true
+		}
+	}
 }
 
 // account brings the record up to date for some runs. A run that replaces another is there before the other goes.

@@ -27,11 +27,12 @@ func (w *World) heal() error {
 		if m.leader != nil {
 			m.leader.fuse = 0
 		}
-		if m.stranger {
+		if m.stranger || w.stolen[m.id.Cert.Key] {
 			m.stop(false)
 		}
 	}
 	w.visitors = nil
+	w.wait(w.work + w.fsync + tickEvery) // the last writes reach their disks
 	if err := w.waitFor(patience, w.recovered); err != nil {
 		return err
 	}
@@ -84,9 +85,9 @@ func (w *World) operate() (*leader, error) {
 	return chief, nil
 }
 
-// replaceServer starts a blank server, unless one that has not been revoked is running.
+// replaceServer starts a blank server, unless one is running.
 func (w *World) replaceServer() {
-	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && !m.stranger && !w.stolen[m.id.Cert.Key] }) {
+	if !slices.ContainsFunc(w.machines, (*machine).running) {
 		w.startBlank()
 	}
 }
@@ -153,6 +154,9 @@ func (w *World) settled() error {
 	chief, err := w.operate()
 	if err != nil {
 		return err
+	}
+	if w.noCustody && w.choosy && !slices.ContainsFunc(w.outside, func(o *outsideWrite) bool { return o.sentTo != chief }) {
+		return w.recovered() // nothing makes such phones keep a copy
 	}
 	if err := w.record.AllSafe(w.everything(chief.core.Roster()).Disks); err != nil {
 		return err

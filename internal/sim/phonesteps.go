@@ -67,12 +67,13 @@ func (d *device) writeAgain(line) {
 // retain restarts the app with a policy.
 func (d *device) retain(l line) {
 	d.cfg.Budget, d.cfg.MaxAge, d.cfg.Scope = int64(l.number("budget", 0)), l.duration("max_age", 0), scopes[l.options["scope"]]
+	d.world.choosy = true
 	d.hangUp()
 	d.cutPower()
 }
 
 func (d *device) squeeze(l line) {
-	d.cfg.Budget, d.disk.truth.Prunes = int64(l.number("budget", 1)), true
+	d.cfg.Budget, d.disk.truth.Prunes, d.world.choosy = int64(l.number("budget", 1)), true, true
 	d.app.engine.SetBudget(d.cfg.Budget)
 }
 

@@ -48,6 +48,7 @@ type World struct {
 	channelDown int // faults that overlap are counted
 	slowBy      time.Duration
 	skewed      bool // some server's clock has been wrong
+	choosy      bool // some phone has had a budget, an age limit or a scope
 	harmed      bool // some phone has lost something, or been written off
 }
 

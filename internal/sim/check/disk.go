@@ -26,9 +26,10 @@ type Disk struct {
 }
 
 type holding struct {
-	runs   int
-	outbox bool
-	since  time.Duration
+	runs     int
+	outbox   bool
+	doubtful bool // the outbox has been damaged
+	since    time.Duration
 }
 
 // NewDisk adds an empty disk to the record.
@@ -68,6 +69,13 @@ func (d *Disk) Shown(entries []event.Entry) {
 	}
 }
 
+// Given notes a run that has been put on the disk, durably or not.
+func (d *Disk) Given(entries []event.Entry) {
+	if d.Shown(entries); len(entries) > 0 {
+		d.named = d.named.Union(event.Spans{spanOf(entries)})
+	}
+}
+
 // Released notes a server's word on what the phone must keep and may drop.
 func (d *Disk) Released(keep, release event.Spans) {
 	d.released = d.released.Union(release).Minus(keep)
@@ -78,8 +86,9 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 	if d.runs[key] != nil || len(entries) == 0 {
 		return
 	}
+	d.Given(entries)
 	span := event.Spans{spanOf(entries)}
-	d.runs[key], d.named, d.released = entries, d.named.Union(span), d.released.Minus(span)
+	d.runs[key], d.released = entries, d.released.Minus(span)
 	d.eachBody(entries, func(w *write, _ event.Position) { d.hold(w).runs++ })
 }
 
@@ -126,8 +135,11 @@ func (d *Disk) Outbox(ids []event.ID) {
 func (d *Disk) RotOutbox() {
 	for w, h := range d.copies {
 		if h.outbox {
-			w.orphaned, w.lost[d.Enrolment] = true, true
+			h.doubtful, w.lost[d.Enrolment] = true, true
 		}
+	}
+	for _, w := range d.record.order {
+		w.orphaned = w.orphaned || w.author == d
 	}
 }
 

@@ -82,7 +82,7 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 			continue
 		}
 		for i, d := range slices.Concat(c.Disks, c.Revoked) {
-			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 || i < len(c.Disks) && !w.orphaned) {
+			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 || i < len(c.Disks) && !h.doubtful) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
 		}
