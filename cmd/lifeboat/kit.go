@@ -58,7 +58,10 @@ func checkKitOf(dir string, k *kit.Kit) error {
 	if err != nil {
 		return err
 	}
-	return k.Matches(id.Server)
+	if err := k.Matches(id.Server); err != nil {
+		return err
+	}
+	return folder.NoteKitChecked(dir, time.Now())
 }
 
 func checkCopy(cmd *cobra.Command, dir string, site usbcopy.Site) error {

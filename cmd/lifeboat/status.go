@@ -65,7 +65,7 @@ func (r statusReport) print(w io.Writer) error {
 		r.printHolders(t)
 	}
 	if usb := r.Role.USB; usb != nil {
-		t.row("USB copy\t%s", strings.TrimSpace(fmt.Sprintf("%s, %d entries in %s %s", usb.State, usb.Entries, usb.Dir, usb.Error)))
+		t.row("USB copy\t%s", strings.TrimSuffix(fmt.Sprintf("%s, %d entries in %s (%s)", usb.State, usb.Entries, usb.Dir, usb.Error), " ()"))
 		if usb.SameDisk {
 			t.row("\twarning: that folder is on the server's own disk")
 		}

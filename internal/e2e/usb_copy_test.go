@@ -82,6 +82,14 @@ func TestAPulledStickCatchesUpAndAloneRebuildsAServer(t *testing.T) {
 	}
 }
 
+func TestTwoServersCannotShareAStick(t *testing.T) {
+	t.Parallel()
+	site, first, phones := newSiteWithStick(t)
+	site.blank("spare", anyPort, "--peer", first.url, "--copy", site.path("stick")).awaitStick("failing", 0)
+	write("safe", 1, phones...)
+	first.awaitStick("current", 18)
+}
+
 func TestAStickPluggedInLateIsAHolder(t *testing.T) {
 	t.Parallel()
 	site, first, phones := newSiteWithStick(t)

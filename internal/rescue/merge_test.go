@@ -93,6 +93,24 @@ func TestMergeSaysWhatItLacksAndRefuses(t *testing.T) {
 	}
 }
 
+func TestAnExportCarriesWhatWasSeen(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal", "bea")
+	first := site.Stamp(site.Write(0, "a"), site.Write(0, "b"))
+	offline := site.Write(1, "c")
+	offline.Seen.All = event.Spans{first.Seal.Span().First().Span()}
+	_, export, _ := merge(t, phoneOf(site, 1, []event.Event{offline}, first))
+	var p places
+	var got []event.Spans
+	for line, err := range Lines(strings.NewReader(export)) {
+		must(t, err)
+		got = append(got, p.translate(line.seen.All))
+		p.note(line.Position, event.Position{Term: 7, Seq: uint32(10 + len(got))})
+	}
+	if want := []event.Spans{nil, nil, {{Term: 7, From: 11, To: 11}}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func second[T any](_ T, err error) error { return err }
 
 func TestLinesNameTheFirstBadOne(t *testing.T) {

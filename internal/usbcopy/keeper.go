@@ -1,6 +1,7 @@
 package usbcopy
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -110,27 +111,25 @@ func (k *Keeper) copy(ctx context.Context) error {
 	defer v.Close()
 	same := sameDisk(k.cfg.Dir, k.cfg.ServerDir)
 	k.update(func(s *Status) { s.State, s.Error, s.SameDisk = Behind, "", same })
-	paced := &pacedStore{Store: v}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	paced := &pacedStore{Store: v, fail: fail}
 	engine, err := phone.OpenMirror(paced, k.cfg.Identity.Server, rand.Reader)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	mirror := phonehost.Start(engine, phonehost.Config{
 		Store: paced, Clock: k.cfg.Clock, Dial: k.dialer(ctx),
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
 	})
 	defer mirror.Close()
-	for wake.After(ctx, lookEvery) {
-		if err := paced.failure(); !v.present() {
-			return fmt.Errorf("%s: %w", k.cfg.Dir, ErrAbsent)
-		} else if err != nil {
-			return err
-		}
+	for wake.After(ctx, lookEvery) && v.present() {
 		paced.relaxed.Store(k.review(ctx, mirror))
 	}
-	return nil
+	if !v.present() {
+		return fmt.Errorf("%s: %w", k.cfg.Dir, ErrAbsent)
+	}
+	return cmp.Or(context.Cause(ctx), ErrAbsent) // with no cause, it was away only for a moment
 }
 
 // review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle.
@@ -138,8 +137,6 @@ func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool)
 	var seen phone.Status
 	var entries int
 	mirror.Do(func(p *phone.Phone, _ clock.Now) { seen, entries = p.Status(), p.Stock().Holdings().Whole.Len() })
-	ctx, cancel := context.WithTimeout(ctx, 2*pace)
-	defer cancel()
 	if mirror.Flush(ctx) != nil {
 		return false
 	}

@@ -11,13 +11,13 @@ import (
 // Cheap flash would wear out under a sync for every entry.
 const pace = 500 * time.Millisecond
 
-// A pacedStore gathers a mirror's puts into fewer syncs, and remembers the first that failed.
+// A pacedStore gathers a mirror's puts into fewer syncs, and tells of one that fails.
 // Only one goroutine calls Sync.
 type pacedStore struct {
 	store.Store
 	relaxed atomic.Bool // no transfer is waiting for the disk
 	dirty   atomic.Bool
-	failed  atomic.Pointer[error]
+	fail    func(error)
 	last    time.Time
 }
 
@@ -33,19 +33,9 @@ func (s *pacedStore) Sync() error {
 		}
 		s.last = time.Now()
 	}
-	if err := s.failure(); err != nil {
-		return err // the path may lead to another stick by now
-	}
 	err := s.Store.Sync()
 	if err != nil {
-		s.failed.Store(&err)
+		s.fail(err)
 	}
 	return err
-}
-
-func (s *pacedStore) failure() error {
-	if err := s.failed.Load(); err != nil {
-		return *err
-	}
-	return nil
 }

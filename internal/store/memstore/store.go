@@ -110,14 +110,6 @@ func (s *Store) Dirty() bool {
 	return s.dirty
 }
 
-// Size is the most that the visible records may take on a disk.
-func (s *Store) Size() (bytes int64) {
-	for key, n := range s.List() {
-		bytes += int64(len(key) + n + store.Overhead)
-	}
-	return bytes
-}
-
 // apply moves one change to the disk.
 func (s *Store) apply(c change) {
 	s.deleted = slices.DeleteFunc(s.deleted, about(c.key))
