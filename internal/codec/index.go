@@ -80,7 +80,7 @@ func (x *indexCoder) entry(e *event.Entry) {
 	e.Time = x.time(e.Time, a)
 	k := x.kind(e.Kind)
 	if e.Kind = k.name; x.stamped {
-		e.Stamped, e.Essential = x.stamp(e.Stamped), x.flag(&k.essential, e.Essential)
+		e.Stamped, e.Essential = x.stamp(e.Stamped, a.time), x.flag(&k.essential, e.Essential)
 	}
 	x.entities(e, a, k)
 	e.Seen, a.begun = x.seen(e, a), true

@@ -30,7 +30,7 @@ func newWriter(main, side coder, limit int) *writer {
 
 func newTextEncoder(limit int) *writer {
 	w := newWriter(newEncoder(), newEncoder(), limit)
-	w.draft = draft{words: map[string]int32{}, others: map[token]int32{}}
+	w.draft = draft{words: map[string]int32{}, others: map[token]int32{}, rows: make([]int32, 0, limit/6)}
 	return w
 }
 
