@@ -15,6 +15,8 @@ const (
 	copyEvery = 200 * time.Millisecond
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
+	// A phone that had no room for a copy is left alone for this long.
+	declineRest = 5 * time.Second
 	// The same phones keep the tail for a while, so that their reports stay short.
 	keeperShift = 10 * time.Second
 )
@@ -143,7 +145,7 @@ func (s *Server) keepers(yield func(*session) bool) {
 	} {
 		for i := range s.holders {
 			h := s.holders[(first+i)%len(s.holders)]
-			if c := h.session; c != nil && c.fenced && !c.declining && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+			if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
 				return
 			}
 		}

@@ -100,7 +100,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		if !s.plausible(claimed) {
 			return errors.New("an impossible report")
 		}
-		h.Holdings, h.duty, c.declining = m.Stock.Holdings, m.Stock.Duty.Minus(c.released), false
+		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
 		h.unconfirmed = nil
 		s.extend(claimed)
 		s.surveyDue, s.countDue = true, true
@@ -165,7 +165,7 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 		}
 	}
 	if m.Declined {
-		c.declining, c.promised = true, nil
+		c.fullUntil, c.promised = s.now.Mono+declineRest, nil
 	}
 	c.awaited, s.countDue = s.now.Mono, true
 }

@@ -62,8 +62,8 @@ type inTerm struct {
 	named     event.Spans // indexes on their way to it
 	promised  event.Spans // copies on their way to it
 	awaited   time.Duration
-	declining bool
-	released  event.Spans // a report may still list these as its duty
+	fullUntil time.Duration // it has declined a copy, and is offered no more before then
+	released  event.Spans   // a report may still list these as its duty
 
 	appetite *wire.Appetite
 	lanes    [laneCount]lane

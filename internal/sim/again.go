@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
 	"lifeboat/internal/sim/check"
 )
 
@@ -41,6 +43,21 @@ func (w *World) rebuildAgain() error {
 		got, err := w.chief().answer()
 		return errors.Join(err, check.Same(want, got))
 	})
+}
+
+// quiet is settled, and also waits out a stated limit: a blank server learns of a revocation only from a phone that has it.
+func (w *World) quiet() error {
+	if err := w.settled(); err != nil {
+		return err
+	}
+	known := w.chief().core.Roster()
+	revoked := len(known.Void()) > 0 || slices.ContainsFunc(known.Members(), func(m roster.Member) bool { return m.Revoked })
+	for _, d := range w.living() {
+		if member, _ := known.Member(d.id); revoked && !member.Revoked && len(known.Beyond(d.app.engine.Roster().Vector())) > 0 {
+			return fmt.Errorf("%w: %s has not been told of a revocation", check.ErrStranger, d.name)
+		}
+	}
+	return nil
 }
 
 func (l *leader) answer() (a check.Answer, err error) {

@@ -34,7 +34,7 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 	for _, d := range w.phones {
 		member, listed := l.core.Roster().Member(d.id)
 		switch {
-		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id]:
+		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id] || d.forger:
 		case !listed && (w.harmed || d.early() || len(standing.Unheard) > 0):
 		case member.Revoked || member.WrittenOff || slices.Contains(standing.Unheard, d.name):
 		default:
@@ -67,6 +67,7 @@ func (l *leader) checkStanding() error {
 	if err != nil {
 		return unlessStale(err)
 	}
+	l.world.record.Fail(l.world.record.InOrder(history, true))
 	if err := l.world.record.Includes(history, claim); err != nil {
 		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
 	}
@@ -80,7 +81,7 @@ func (l *leader) checkChart(entity event.Entity) error {
 		return unlessStale(err)
 	}
 	record, state := l.world.record, chart.Standing.State
-	if err := record.InOrder(chart.Entries); err != nil || state == server.Rebuilding {
+	if err := record.InOrder(chart.Entries, false); err != nil || state == server.Rebuilding {
 		return err
 	}
 	if err := check.Marked(chart.Entries, chart.Standing.Missing, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {

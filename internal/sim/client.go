@@ -76,7 +76,7 @@ func (c *client) act() {
 	c.disk.endBatch()
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)
-		c.world.record.Fail(c.world.record.InOrder(chart.Entries))
+		c.world.record.Fail(c.world.record.InOrder(chart.Entries, false))
 	}
 	var act func(synced bool)
 	act = func(synced bool) {
@@ -107,7 +107,7 @@ func (c *client) tell(notices []phone.Notice, k *link) {
 	for _, n := range notices {
 		c.world.logf("%s is told that %s is %s at %s %s", c.name, n.ID, n.State, n.Position, n.Reason)
 		c.world.record.Told(n.ID, n.State, n.Position)
-		if n.State == event.Stamped && k != nil && n.Position.Term == k.leader.term {
+		if n.State == event.Stamped && k != nil && n.Position.Term == k.leader.term && !k.leader.tiny {
 			c.disk.truth.Receipted(n.Position)
 		}
 	}

@@ -28,6 +28,7 @@ type device struct {
 	stranger bool
 	joined   time.Duration // when its enrolment was done, or zero
 	override bool
+	forger   bool // it may offer its forgery in place of anything else that it holds
 	lastForm event.Write
 }
 
@@ -139,6 +140,7 @@ func (d *device) write(content event.Write) {
 		return
 	}
 	w := d.world
+	d.app.act() // staff see any chart that has come
 	id, err := d.app.engine.Write(w.clock(d.offset), content)
 	w.record.Fail(err)
 	if outbox := d.app.engine.Outbox(); err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {

@@ -89,7 +89,7 @@ func (a *author) care() {
 	case 3:
 		a.say("outside_write")
 	case 4:
-		a.say("write %d n=%d bytes=%d", a.one(), pick(a, 2, 2, 5, 5, 20, 60), pick(a, 20, 20, 200, 5000))
+		a.say("write %d %s", a.one(), pick(a, "n=3", "n=5 bytes=200", "n=20", "n=55", "n=2 bytes=5000", "n=5 bytes=5000"))
 	default:
 		a.say("write %s", a.some())
 	}

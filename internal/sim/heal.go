@@ -40,7 +40,7 @@ func (w *World) heal() error {
 		d.cfg.Budget = 0
 		d.app.engine.SetBudget(0)
 	}
-	if err := w.waitFor(patience, w.settled); err != nil {
+	if err := w.waitFor(patience, w.quiet); err != nil {
 		return err
 	}
 	return w.rebuildAgain()
@@ -108,9 +108,11 @@ func (w *World) everything(known *roster.Roster) check.Claim {
 		}
 	}
 	for _, d := range w.living() {
-		if member, _ := known.Member(d.id); member.Revoked {
+		switch member, _ := known.Member(d.id); {
+		case d.forger:
+		case member.Revoked:
 			c.Revoked = append(c.Revoked, d.disk.truth)
-		} else {
+		default:
 			c.Disks = append(c.Disks, d.disk.truth)
 		}
 	}
@@ -133,7 +135,7 @@ func (w *World) recovered() error {
 		return err
 	}
 	claim := w.everything(chief.core.Roster())
-	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history))
+	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, true))
 }
 
 func gapsOf(snapshot *server.Snapshot) (gaps check.Gaps, err error) {
@@ -158,8 +160,12 @@ func (w *World) settled() error {
 	if w.noCustody && w.choosy && !slices.ContainsFunc(w.outside, func(o *outsideWrite) bool { return o.sentTo != chief }) {
 		return w.recovered() // nothing makes such phones keep a copy
 	}
-	if err := w.record.AllSafe(w.everything(chief.core.Roster()).Disks); err != nil {
-		return err
+	for _, d := range w.living() {
+		if member, _ := chief.core.Roster().Member(d.id); !member.Revoked {
+			if err := d.disk.truth.AllSafe(); err != nil {
+				return err
+			}
+		}
 	}
 	if len(w.outside) > 0 {
 		return fmt.Errorf("%w: the outside write %s is not safe", check.ErrWaited, w.outside[0].Body)

@@ -22,6 +22,7 @@ type leader struct {
 	term        event.Term // the last that it opened
 	durableTerm event.Term
 	opened      time.Duration
+	tiny        bool // it has stamped while it knew of too few phones to make a write safe
 	checked     claimKey
 	fuse        int // if positive, it dies after so many more messages
 	burnt       func()
@@ -86,6 +87,7 @@ func (l *leader) act() {
 		w.logf("%s opens %s", l.machine.name, term)
 		l.term, l.opened = term, w.now
 	}
+	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
 	l.checkDown(out)
 	l.send(out.Urgent, true)
 	if len(out.Durable) > 0 || term != l.durableTerm || l.disk.Dirty() {

@@ -119,7 +119,7 @@ func (d *device) restore(l line) {
 	d.boot()
 }
 
-// forge edits a body in one of the phone's runs, and seals the result with a key of its own.
+// forge edits a body in one of the phone's pages, and seals the result with a key of its own.
 func (d *device) forge(line) {
 	w := d.world
 	d.hangUp()
@@ -132,8 +132,11 @@ func (d *device) forge(line) {
 			entries[0].Body = []byte(`{"forged":true}`)
 			forged := run.Signer{Term: it.Signer, Secret: must(trust.NewSecret(w.keys))}.Seal(entries, run.Page, codec.Best)
 			w.harmed, w.library.forged[forged.Seal.ID()] = true, true
-			d.disk.truth.Rot(it.Key)
-			runs.Remove(it)
+			d.forger = true
+			for _, old := range slices.Clone(runs.InPage(it.Span.Page())) {
+				d.disk.truth.Rot(old.Key)
+				runs.Remove(old)
+			}
 			_, _, err := runs.Add(forged)
 			w.record.Fail(err)
 			w.record.Fail(d.disk.Sync())

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"lifeboat/internal/event"
 )
@@ -30,12 +31,14 @@ func (w *World) compose(bytes int) event.Write {
 	return content
 }
 
+const outsideTimeout = 5 * time.Second
+
 // An outsideWrite is one that no phone authored. Its sender tries it on one server after another until it is safe.
 type outsideWrite struct {
 	event.Write
 	id     event.ID
 	sentTo *leader
-	term   event.Term
+	sentAt time.Duration
 }
 
 func (w *World) followOutsideWrites() {
@@ -48,13 +51,13 @@ func (w *World) followOutsideWrites() {
 
 func (o *outsideWrite) try(l *leader) (done bool) {
 	record := l.world.record
-	if o.sentTo != l || o.term != l.core.Term() {
+	if o.sentTo != l || l.world.now-o.sentAt > outsideTimeout {
 		record.Expect(event.Event{Kind: o.Kind, Entities: o.Entities, Body: o.Body})
 		id, err := l.core.Submit(o.Form, o.Write)
 		if record.Fail(err); o.sentTo != nil && id != o.id {
 			record.Fail(fmt.Errorf("one outside write is both %s and %s", o.id, id))
 		}
-		o.id, o.sentTo, o.term = id, l, l.core.Term()
+		o.id, o.sentTo, o.sentAt = id, l, l.world.now
 		l.fed()
 	}
 	state, at, _ := l.core.WriteState(o.id)

@@ -47,13 +47,11 @@ func (r *Record) namedByFew(span event.Span) event.Spans {
 	return atLeast[0].Minus(atLeast[event.SafeCopies])
 }
 
-// AllSafe checks that no write is still waiting on any of the disks.
-func (r *Record) AllSafe(disks []*Disk) error {
-	for _, w := range r.order {
-		for _, d := range disks {
-			if h := d.copies[w]; h != nil && h.outbox {
-				return finding(ErrWaited, "%s is still %s on %s", w, w.state, d.Name)
-			}
+// AllSafe checks that no write is still waiting in the phone's outbox.
+func (d *Disk) AllSafe() error {
+	for _, w := range d.record.order {
+		if h := d.copies[w]; h != nil && h.outbox {
+			return finding(ErrWaited, "%s is still %s on %s", w, w.state, d.Name)
 		}
 	}
 	return nil

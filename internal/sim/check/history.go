@@ -11,7 +11,8 @@ func names(e *event.Event, entity event.Entity) bool { return slices.Contains(e.
 
 // InOrder checks a history, or one chart of it: each event is one that was written, comes once, and follows its
 // author's earlier events and all that its author had seen.
-func (r *Record) InOrder(history []event.Entry) error {
+// Unless acrossBoots is set, the first events that link a phone's boots may still be on their way.
+func (r *Record) InOrder(history []event.Entry, acrossBoots bool) error {
 	r.Stamped(history)
 	place := map[*write]int{}
 	for i := range history {
@@ -32,7 +33,7 @@ func (r *Record) InOrder(history []event.Entry) error {
 				break
 			}
 		}
-		if earlier != nil && place[earlier] > i {
+		if earlier != nil && place[earlier] > i && (acrossBoots || earlier.ID.Boot == w.ID.Boot) {
 			return finding(ErrReordered, "%s comes before its author's earlier %s", w, earlier)
 		}
 		for j := i + 1; j < len(history); j++ {
