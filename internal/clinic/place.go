@@ -1,6 +1,9 @@
 package clinic
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // A Place is where a patient is.
 type Place struct {
@@ -10,6 +13,13 @@ type Place struct {
 
 // Place reads where a register or move event puts a patient.
 func (r *Record) Place() Place { return Place{Ward: r.Field("ward"), Bed: r.Field("bed")} }
+
+// SameWard reports whether two names are one ward's, as 3, "Ward 3" and "ward-3" are.
+func SameWard(a, b string) bool { return wardName(a) == wardName(b) }
+
+func wardName(name string) string {
+	return cmp.Or(strings.Trim(strings.TrimPrefix(strings.ToLower(name), "ward"), " -_"), name)
+}
 
 // then applies a change of place. One that names no ward stays in the ward.
 func (p Place) then(next Place) Place {

@@ -118,7 +118,7 @@ func (r *Record) Allergy() Allergy {
 func Board(all []Summary, ward string) []Summary {
 	board := []Summary{}
 	for _, s := range all {
-		if s.Records > 0 && s.Discharged == "" && s.MergedInto == "" && (ward == "" || s.Place.Ward == ward) {
+		if s.Records > 0 && s.Discharged == "" && s.MergedInto == "" && (ward == "" || SameWard(s.Place.Ward, ward)) {
 			board = append(board, s)
 		}
 	}

@@ -22,8 +22,7 @@ export const moment = (time) =>
   new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 
 /** @param {{last_contact?: string}} phone */
-export const lastContact = (phone) =>
-  phone.last_contact ? moment(phone.last_contact) : "Not since this server started";
+export const lastContact = (phone) => (phone.last_contact ? moment(phone.last_contact) : "None yet");
 
 /**
  * Names the first few, and counts the rest.

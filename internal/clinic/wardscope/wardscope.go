@@ -15,10 +15,10 @@ func Keep(e *event.Entry, entity int, author, self roster.Member) bool {
 	}
 	if e.Kind == clinic.KindRegister || e.Kind == clinic.KindMove {
 		if ward := clinic.NewRecord(e).Place().Ward; ward != "" {
-			return ward == self.Ward
+			return clinic.SameWard(ward, self.Ward)
 		}
 	}
 	// Counts start again in each term, so after a server's restart a patient may be kept by one more ward.
 	first := entity < len(e.Counts) && e.Counts[entity] == 1
-	return (first || e.Kind == clinic.KindMerge) && author.Ward == self.Ward
+	return (first || e.Kind == clinic.KindMerge) && clinic.SameWard(author.Ward, self.Ward)
 }

@@ -15,6 +15,8 @@ func TestWhatWardThreeKeeps(t *testing.T) {
 	}{
 		{"patient", "register", `{"ward":3}`, "0", 1, true},
 		{"patient", "register", `{"ward":"3"}`, "0", 2, true},
+		{"patient", "register", `{"ward":"Ward-3"}`, "0", 1, true},
+		{"patient", "register", `{"ward":"ward 13"}`, "0", 1, false},
 		{"patient", "register", `{"ward":0}`, "3", 1, false},
 		{"patient", "register", `{"resourceType":"Patient"}`, "3", 1, true},
 		{"patient", "register", `{}`, "0", 1, false},

@@ -4,7 +4,7 @@ import { call } from "../api.js";
 import { card, careful, table } from "../ui.js";
 import { count, lastContact, moment, number } from "../words.js";
 
-/** @import { Gaps } from "../types.js" */
+/** @import { Gaps, Status } from "../types.js" */
 
 const mostPhones = 20;
 
@@ -28,7 +28,18 @@ function promise(lead) {
   return lead.may_complete > 0 ? `perhaps ${count(lead.may_complete, "chart")}` : "not known";
 }
 
-/** @param {Gaps} gaps */
+/**
+ * The phones to find, before it is known what each would complete.
+ * @param {Status} status
+ */
+export function unheardCard({ phones, unheard }) {
+  const leads = phones
+    .filter(({ name }) => unheard.includes(name))
+    .map((p) => ({ ...p, completes: 0, may_complete: 0 }));
+  return leads.length > 0 && find({ find: leads });
+}
+
+/** @param {Pick<Gaps, "find">} gaps */
 const find = (gaps) =>
   card(
     "Phones to go and find",
@@ -56,7 +67,7 @@ function missing(gaps) {
   const question =
     "Stop waiting for the records that are missing now? They stay listed, and are fetched if they turn up.";
   return card(
-    "What is missing",
+    gaps.state === "rebuilding" ? "Not here yet" : "What is missing",
     gaps.charts > 0 && table(["Patient", "Records", "The latest"], gaps.entities.map(chartRow)),
     more(gaps.charts, gaps.entities.length, "chart"),
     unnamed > 0 &&

@@ -3,11 +3,14 @@ import { h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { card, qr } from "../ui.js";
 import { count, moment, some } from "../words.js";
-import { gapCards } from "./gaps.js";
+import { gapCards, unheardCard } from "./gaps.js";
 import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
 
 /** @import { Addresses, Exposure, Gaps, Screen, Status } from "../types.js" */
+
+/** Early in a rebuild nearly everything is missing, and listing it would only slow the server. */
+const mostToList = 100_000;
 
 /**
  * @param {Addresses} addresses
@@ -15,11 +18,12 @@ import { rebuildCard } from "./rebuild.js";
  */
 export function overview(addresses) {
   const rebuild = rebuildCard();
-  const [gaps, exposure] = [sparingly("gaps?limit=20"), sparingly("exposure")];
+  const [gaps, exposure] = [sparingly("gaps?limit=10"), sparingly("exposure")];
   /** @param {Status} status */
   async function live(status) {
     const rebuilding = status.state === "rebuilding";
     const lacking = status.missing > 0 || status.unheard.length > 0;
+    const listable = !rebuilding || status.missing < mostToList;
     return h(
       "div",
       {},
@@ -29,7 +33,7 @@ export function overview(addresses) {
       h(
         "div",
         { class: "columns" },
-        lacking && gapCards(/** @type {Gaps} */ (await gaps(status))),
+        lacking && (listable ? gapCards(/** @type {Gaps} */ (await gaps(status))) : unheardCard(status)),
         !rebuilding && readinessCards(status, /** @type {Exposure} */ (await exposure(status))),
         address(addresses),
       ),
@@ -67,7 +71,7 @@ function verdict(status) {
         ? ["Rebuilding", "Staff can read and write already. Ask everyone to keep the app open."]
         : ["Waiting for the phones", "The rebuild starts when a phone of this site connects."];
     case "gaps":
-      return ["Some records are missing", `No phone within reach has the last ${count(status.missing, "record")}.`];
+      return ["Some records are missing", `${count(status.missing, "record")} that no phone within reach has.`];
     case "caught-up":
       return ["Caught up", `Nothing is known to be missing, but there may be more. ${unheard}`];
     default:

@@ -34,10 +34,7 @@ const loss = (exposure) =>
         ["No phone", lost(exposure.server)],
         ["Any one phone", lost(exposure.one_phone)],
         ["Any two phones", lost(exposure.two_phones)],
-        [
-          exposure.worst_ward ? `Every phone of ward ${exposure.worst_ward}` : "Every phone of one ward",
-          lost(exposure.ward),
-        ],
+        [exposure.worst_ward ? `A whole ward (${exposure.worst_ward})` : "A whole ward", lost(exposure.ward)],
       ],
     ),
     h("p", { class: "quiet" }, "This counts the phones alone, not a spare or a USB copy."),
