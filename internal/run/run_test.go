@@ -47,10 +47,11 @@ func newPage() page {
 
 func (p page) slice(tb testing.TB) run.Run {
 	tb.Helper()
-	slice, err := p.run.Cut(p.entries, func(e event.Entity) bool { return e == patient(1) }, 3)
+	unfolded, err := p.run.Unfold()
 	if err != nil {
 		tb.Fatal(err)
 	}
+	slice := unfolded.Cut(func(e event.Entity) bool { return e == patient(1) }, 3)
 	return slice
 }
 

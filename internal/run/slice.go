@@ -16,19 +16,33 @@ type Slice struct {
 	Bodies []byte
 }
 
-// Cut keeps only some entities' charts and one author's writes of a whole page, whose open entries are given.
-func (r Run) Cut(entries []event.Entry, keep func(event.Entity) bool, author event.PhoneID) (Run, error) {
-	c := chainsOf(entries)
-	r, err := r.withHeads(c)
+// An Unfolded is a whole page that has been decoded, and is ready to be cut. Nothing changes it.
+type Unfolded struct {
+	Entries []event.Entry
+	run     Run // with its heads
+	chains  *chains
+}
+
+// Unfold decodes a whole page, and checks its chains against the seal.
+func (r Run) Unfold() (*Unfolded, error) {
+	entries, err := r.Open()
 	if err != nil {
-		return r, err
+		return nil, err
 	}
-	return r.sliceTo(c, c.pick(func(chain int) bool {
+	u := &Unfolded{Entries: entries, chains: chainsOf(entries)}
+	u.run, err = r.withHeads(u.chains)
+	return u, err
+}
+
+// Cut keeps only some entities' charts and one author's writes.
+func (u *Unfolded) Cut(keep func(event.Entity) bool, author event.PhoneID) Run {
+	c := u.chains
+	return u.run.sliceTo(c, c.pick(func(chain int) bool {
 		if chain < c.entities {
 			return keep(c.names[chain])
 		}
 		return c.authors[chain-c.entities] == author
-	})), nil
+	}))
 }
 
 // Narrow drops the chains of a slice that can be of no use to a server that lacks only the given ones.
