@@ -15,7 +15,9 @@ type Chart struct {
 	Fingerprint event.Hash
 	// Doubtful is the positions that nothing names and that could be this entity's.
 	Doubtful event.Spans
-	Version  uint64
+	// Unshown is the second stamps of the entries whose Body is nil.
+	Unshown event.Spans
+	Version uint64
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -34,9 +36,22 @@ func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, e
 			}
 		}
 		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known)), Version: c.version}
+		chart.Unshown = unshown(entries)
 		chart.Entries = v.order.Arrange(entries)
 		return chart, nil
 	}
+}
+
+func unshown(entries []event.Entry) (later event.Spans) {
+	holes := map[event.ID]bool{}
+	for i := range entries {
+		if e := &entries[i]; holes[e.ID] {
+			later = later.Extend(e.Position.Span())
+		} else if e.Body == nil {
+			holes[e.ID] = true
+		}
+	}
+	return later
 }
 
 func fingerprint(entries []event.Entry) (sum event.Hash) {

@@ -3,6 +3,7 @@
 package order
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,12 +13,25 @@ import (
 const chunkSize = 32
 
 // A chunk is the earliest stamps of consecutive counters. The zero position stands for none.
-type chunk [chunkSize]event.Position
+type chunk struct {
+	base   uint32 // the first counter
+	stamps [chunkSize]event.Position
+	// While it is known that the stamps rise with the counters, these are the first and the last.
+	low, high event.Position
+}
+
+func (b *boot) find(counter uint32) (int, bool) {
+	if i := b.recent; i < len(b.chunks) && b.chunks[i].base == counter&^(chunkSize-1) {
+		return i, true
+	}
+	return slices.BinarySearchFunc(b.chunks, counter&^(chunkSize-1), func(c *chunk, base uint32) int { return cmp.Compare(c.base, base) })
+}
 
 type boot struct {
 	id      event.ID // with no counter
 	after   event.ID
-	chunks  map[uint32]*chunk
+	chunks  []*chunk // in order
+	recent  int
 	highest uint32
 	latest  event.Position
 }
@@ -46,7 +60,7 @@ func bootOf(id event.ID) event.ID { return event.ID{Phone: id.Phone, Boot: id.Bo
 func (x *Index) boot(id event.ID) *boot {
 	if id = bootOf(id); x.recent == nil || x.recent.id != id {
 		if x.recent = x.boots[id]; x.recent == nil {
-			x.recent = &boot{id: id, chunks: map[uint32]*chunk{}}
+			x.recent = &boot{id: id}
 			x.boots[id], x.byPhone[id.Phone] = x.recent, append(x.byPhone[id.Phone], x.recent)
 		}
 	}
@@ -56,12 +70,12 @@ func (x *Index) boot(id event.ID) *boot {
 // Add notes a stamp, in any order and any number of times.
 func (x *Index) Add(id event.ID, at event.Position) {
 	b := x.boot(id)
-	c := b.chunks[id.Counter/chunkSize]
-	if c == nil {
-		c = &chunk{}
-		b.chunks[id.Counter/chunkSize] = c
+	i, found := b.find(id.Counter)
+	if b.recent = i; !found {
+		b.chunks = slices.Insert(b.chunks, i, &chunk{base: id.Counter &^ (chunkSize - 1)})
 	}
-	first := &c[id.Counter%chunkSize]
+	c := b.chunks[i]
+	first := &c.stamps[id.Counter-c.base]
 	switch {
 	case *first == at:
 		return
@@ -74,6 +88,7 @@ func (x *Index) Add(id event.ID, at event.Position) {
 	default:
 		x.later[id], x.frozen = append(x.later[id], at), nil
 	}
+	c.low = event.Position{}
 	if id.Counter <= b.highest || at.Before(b.latest) || len(x.byPhone[id.Phone]) > 1 {
 		x.touch(id.Phone)
 	}
@@ -99,8 +114,8 @@ func (x *Index) touch(phone event.PhoneID) {
 // First is an event's earliest stamp.
 func (x *Index) First(id event.ID) (at event.Position, ok bool) {
 	if b := x.boots[bootOf(id)]; b != nil {
-		if c := b.chunks[id.Counter/chunkSize]; c != nil {
-			at = c[id.Counter%chunkSize]
+		if i, found := b.find(id.Counter); found {
+			at = b.chunks[i].stamps[id.Counter%chunkSize]
 		}
 	}
 	return at, at.Seq != 0

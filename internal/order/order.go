@@ -2,7 +2,6 @@ package order
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -102,12 +101,17 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			}
 		}
 	}
-	for _, n := range slices.Backward(slices.Sorted(maps.Keys(b.chunks))) {
-		for i, at := range slices.Backward(b.chunks[n][:]) {
+	for _, c := range slices.Backward(b.chunks) {
+		follow(c.base + chunkSize - 1)
+		if (len(children) == 0 || children[0].after.Counter < c.base) && c.rises() && c.high.Before(floor) {
+			floor = c.low
+			continue
+		}
+		for i, at := range slices.Backward(c.stamps[:]) {
 			if at.Seq == 0 {
 				continue
 			}
-			counter := n*chunkSize + uint32(i)
+			counter := c.base + uint32(i)
 			if follow(counter); at.Before(floor) {
 				floor = at
 			} else {
@@ -117,4 +121,23 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 	}
 	follow(0)
 	return floor
+}
+
+// rises reports whether the chunk's stamps are in the order of their counters, and remembers it if so.
+func (c *chunk) rises() bool {
+	if c.low.Seq != 0 {
+		return true
+	}
+	var low, high event.Position
+	for _, at := range c.stamps {
+		if at.Seq == 0 {
+			continue
+		}
+		if at.Before(high) {
+			return false
+		}
+		low, high = cmp.Or(low, at), at
+	}
+	c.low, c.high = low, high
+	return true
 }

@@ -12,13 +12,12 @@ import (
 const (
 	unaskedWrites = 16
 	unaskedBytes  = 8 << 10
-	maxUnanswered = 64
 )
 
 // submit sends new writes, or says that they are waiting.
 func (p *Phone) submit() {
 	l, o := p.link, p.outbox
-	if l.term == 0 || l.waiting || len(o.queue) == 0 || l.unanswered >= maxUnanswered {
+	if l.term == 0 || l.waiting || len(o.queue) == 0 || l.unanswered >= wire.MaxUnanswered {
 		return
 	}
 	size := 0
@@ -52,7 +51,7 @@ func (p *Phone) batch(due []*pending) *wire.Submit {
 		w.sent, w.tried = true, true
 		events, size = append(events, w.Event), size+len(w.Event.Body)
 	}
-	batch := wire.NewSubmit(events)
+	batch := wire.NewSubmit(events, p.cfg.Shortcuts.effort())
 	batch.More = len(events) < len(due)
 	p.link.unanswered += len(events)
 	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool { return w.sent })

@@ -10,6 +10,8 @@ import (
 	"lifeboat/internal/stock"
 )
 
+const maxUnbound = 400_000 // entries
+
 // binding turns the small runs of finished pages into pages: compressed hard, once.
 type binding struct {
 	unbound []event.Span // pages to look at
@@ -36,6 +38,10 @@ func (s *Server) bindPages() {
 	}
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
+	// Its own pages wait too while the workers have the rebuild to do, unless they are piling up in memory.
+	if working && (s.ledger.Behind() || s.outboxesComing()) && s.ledger.InMemory() < maxUnbound {
+		return
+	}
 	s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool {
 		if working && page.Term != s.term || s.ledger.Absorbing(page) || slices.Contains(s.inPress, page) {
 			return false

@@ -43,6 +43,8 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
+	// Hasty sends uncompressed the runs that a page will replace. It is for a drill's fast-forwarded history.
+	Hasty bool
 }
 
 // A Conn names a connection. The host numbers them in order of arrival.
@@ -100,6 +102,7 @@ type memory struct {
 	delivering
 	binding
 	reviewing
+	sections sources // of the page that is being filled
 	syncers  queue
 	scrubbed time.Duration
 	scrubs   int

@@ -54,6 +54,7 @@ type inTerm struct {
 	backlog  int // of what it first declared
 	declared time.Duration
 	sending  bool
+	batches  []*batch
 
 	owed      event.Spans // receipts
 	owedSince time.Duration

@@ -24,37 +24,12 @@ type stamping struct {
 	debtors     queue // they are owed receipts
 }
 
-func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
-	h := c.holder
-	if !c.fenced && !h.Revoked || h.mirror != nil {
-		return nil // it was sent in an earlier term, and will come again
-	}
-	events, err := m.Events()
-	if err != nil {
-		return err
-	}
-	if h.Revoked {
-		s.holdForReview(h, events)
-	} else if !s.stampBatch(c, events) {
-		return nil
-	}
-	if asked {
-		c.sending, c.waiting = false, c.waiting || m.More
-		if c.backlog -= len(events); c.backlog <= 0 || !m.More {
-			c.backlog, h.heard = 0, h.counted
-			h.current = max(h.current, s.wall()-(s.now.Mono-c.declared).Milliseconds())
-		}
-	}
-	return nil
-}
-
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
-func (s *Server) stampBatch(c *session, events []event.Event) bool {
+func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bool {
 	var owed []event.Span
 	backlog := len(events) > fewSpans && s.working()
 	for i := range events {
-		e := &events[i]
-		err := e.Check()
+		e, err := &events[i], faults[i]
 		if err == nil && e.ID.Phone != c.holder.Phone {
 			err = errors.New("the event is another phone's")
 		}

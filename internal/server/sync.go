@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
-	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
 )
@@ -80,19 +79,19 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 	}
 	wanted := s.wantedPages(c, pages)
 	shown := loose.Minus(h.Holdings.Whole)
-	tail := pieces(shown, loose.Within)
+	made := sources{}
+	tail := s.tailSources(made, shown, loose)
 	for _, it := range wanted {
 		shown = shown.Union(event.Spans{it.Span})
 	}
-	made := sources{}
 	for _, src := range s.witnesses(made, s.unnamedBefore(c, shown)) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, src))
 	}
 	for _, it := range append(wanted, s.partialPages(h)...) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, s.stored(it)))
 	}
-	for _, span := range tail {
-		s.deliver(c, routine, runsParcel(wire.Runs{}, s.sealed(made, span, run.Whole)))
+	if len(tail) > 0 {
+		s.deliver(c, routine, runsParcel(wire.Runs{}, tail...))
 	}
 	s.deliver(c, routine, ready(&wire.Synced{AsOf: s.wall(), Standing: string(s.state())}))
 }

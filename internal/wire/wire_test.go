@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/trust"
@@ -82,7 +83,7 @@ func FuzzDecode(f *testing.F) {
 	for _, m := range []wire.Message{
 		&wire.Hello{Version: wire.Version}, &wire.Proof{Boots: []uint64{1}, Roster: spans, Join: &wire.Join{}},
 		&wire.Report{Stock: &wire.Stock{Duty: spans}, Sync: &wire.Appetite{}}, &wire.Runs{Runs: []run.Run{{}}, Receipt: spans},
-		&wire.Ask{Spans: spans}, &wire.Chunk{Data: wire.Encode(&wire.Ping{})}, wire.NewSubmit([]event.Event{dose()}), chart,
+		&wire.Ask{Spans: spans}, &wire.Chunk{Data: wire.Encode(&wire.Ping{})}, wire.NewSubmit([]event.Event{dose()}, codec.Best), chart,
 	} {
 		f.Add(wire.Encode(m))
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	MaxBatch      = 2048
 	MaxBatchBytes = 512 << 10
+	// MaxUnanswered is how many writes may await receipts before a phone stops sending unasked.
+	MaxUnanswered = 64
 )
 
 // Submit carries a phone's writes, oldest first. A few small ones go unasked; the rest wait for an AskOutbox.
@@ -24,7 +26,7 @@ type Submit struct {
 }
 
 // NewSubmit packs events.
-func NewSubmit(events []event.Event) *Submit {
+func NewSubmit(events []event.Event, effort codec.Effort) *Submit {
 	if len(events) == 0 {
 		return &Submit{}
 	}
@@ -32,7 +34,7 @@ func NewSubmit(events []event.Event) *Submit {
 	for i, e := range events {
 		entries[i].Event = e
 	}
-	return &Submit{Count: len(events), Index: codec.EncodeIndex(entries, codec.Best), Bodies: codec.EncodeBodies(pointers(entries), codec.Best)}
+	return &Submit{Count: len(events), Index: codec.EncodeIndex(entries, effort), Bodies: codec.EncodeBodies(pointers(entries), effort)}
 }
 
 // Events unpacks the batch.

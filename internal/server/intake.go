@@ -1,0 +1,77 @@
+package server
+
+import (
+	"lifeboat/internal/event"
+	"lifeboat/internal/wire"
+)
+
+// A batch with more packed bytes than this is unpacked off the server's thread.
+const quickBatchBytes = 2 << 10
+
+// A batch is one Submit on its way to being stamped. A session's batches are stamped in the order that they came.
+type batch struct {
+	*wire.Submit
+	asked    bool
+	unpacked bool
+	events   []event.Event
+	faults   []error // for each event, why it cannot be stamped
+	err      error
+}
+
+func (b *batch) unpack() {
+	b.events, b.err = b.Events()
+	b.faults = make([]error, len(b.events))
+	for i := range b.events {
+		b.faults[i] = b.events[i].Check()
+	}
+}
+
+func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
+	if h := c.holder; !c.fenced && !h.Revoked || h.mirror != nil {
+		return nil // it was sent in an earlier term, and will come again
+	}
+	if len(c.batches) > wire.MaxUnanswered {
+		return refusal("too many writes were sent without waiting for receipts")
+	}
+	b := &batch{Submit: m, asked: asked}
+	c.batches = append(c.batches, b)
+	stamp := func() {
+		b.unpacked = true
+		s.takeBatches(c)
+	}
+	if len(m.Index)+len(m.Bodies) <= quickBatchBytes {
+		b.unpack()
+		stamp()
+		return nil
+	}
+	s.later(func() func() {
+		b.unpack()
+		return stamp
+	})
+	return nil
+}
+
+// takeBatches stamps what is ready. A change of term, or the end of the session, empties the list.
+func (s *Server) takeBatches(c *session) {
+	for len(c.batches) > 0 && c.batches[0].unpacked {
+		b, h := c.batches[0], c.holder
+		c.batches = c.batches[1:]
+		switch {
+		case b.err != nil:
+			s.drop(c)
+			return
+		case h.Revoked:
+			s.holdForReview(h, b.events)
+		case !s.stampBatch(c, b.events, b.faults):
+			return
+		}
+		if !b.asked {
+			continue
+		}
+		c.sending, c.waiting = false, c.waiting || b.More
+		if c.backlog -= len(b.events); c.backlog <= 0 || !b.More {
+			c.backlog, h.heard = 0, h.counted
+			h.current = max(h.current, s.wall()-(s.now.Mono-c.declared).Milliseconds())
+		}
+	}
+}
