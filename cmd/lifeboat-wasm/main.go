@@ -5,6 +5,7 @@ package main
 
 import (
 	"errors"
+	"sync"
 	"syscall/js"
 
 	"lifeboat/internal/app"
@@ -12,9 +13,11 @@ import (
 )
 
 func main() {
-	a, failure := open()
+	// Opening takes the store over, so it waits for the first call: the page makes none until it holds the lock.
+	opened := sync.OnceValues(open)
 	call := func(method, argument string, done js.Value) {
-		result, err := []byte(nil), failure
+		var result []byte
+		a, err := opened()
 		if err == nil {
 			result, err = a.Call(method, []byte(argument))
 		}

@@ -34,13 +34,15 @@ type Config struct {
 	Origin string // where the app was loaded from, which is tried as a server's address
 }
 
-// An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits.
+// An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
+// for a sync or a server.
 type App struct {
 	cfg Config
 
 	mu      sync.Mutex
-	host    *phonehost.Host // nil until the phone has an identity
-	files   *cabinet.Cabinet
+	host    *phonehost.Host  // nil until the phone has an identity
+	cabinet *cabinet.Cabinet // see files
+	unfiled []phone.Pending  // the outbox at the start, which the cabinet may not have saved
 	board   *board
 	answers map[event.Entity]*answer // the server's word on the charts that were asked for
 	open    opened
@@ -52,7 +54,6 @@ type App struct {
 // Open starts the app on whatever its stores hold.
 func Open(cfg Config) (*App, error) {
 	a := &App{cfg: cfg, board: loadBoard(cfg.Cache), answers: map[event.Entity]*answer{}}
-	a.files = cabinet.Open(cfg.Cache, a.touch)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {
@@ -66,12 +67,21 @@ func (a *App) start() error {
 	if err != nil {
 		return err
 	}
-	a.pace.asOf = p.Status().AsOf
-	for _, w := range p.Outbox() {
-		a.files.FileWrite(w.Event, now())
-	}
+	a.pace.asOf, a.unfiled = p.Status().AsOf, p.Outbox()
 	a.host = phonehost.Start(p, phonehost.Config{Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Report: a.report})
 	return nil
+}
+
+// files opens the cabinet when it is first wanted, which is after the board has been drawn.
+func (a *App) files() *cabinet.Cabinet {
+	if a.cabinet == nil {
+		a.cabinet = cabinet.Open(a.cfg.Cache, a.touch)
+		for _, e := range a.unfiled {
+			a.cabinet.FileWrite(e.Event, now())
+		}
+		a.unfiled = nil
+	}
+	return a.cabinet
 }
 
 // keeps is the ward's scope. A phone of no ward serves them all.
@@ -148,8 +158,8 @@ func (a *App) site() clinic.Site {
 	}
 	return clinic.Site{
 		Read: func(entity event.Entity) ([]event.Entry, error) {
-			a.files.Follow(entity, now())
-			return a.files.History(entity), nil
+			a.files().Follow(entity, now())
+			return a.files().History(entity), nil
 		},
 		Author: func(id event.ID) string { return member(id).Name },
 		Ward:   func(id event.ID) string { return member(id).Ward },

@@ -23,7 +23,7 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 	return a.query(method, argument)
 }
 
-// query answers the requests that never wait.
+// query answers the requests that wait for no sync and no server.
 func (a *App) query(method string, argument []byte) ([]byte, error) {
 	switch method {
 	case "status":

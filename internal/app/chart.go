@@ -126,7 +126,7 @@ func (a *App) news(focus event.Entity) (lines []string) {
 	a.open.changed = false
 	site, self := a.site(), a.host.Status().Self.Phone
 	for _, entity := range a.open.entities {
-		for _, e := range a.files.History(entity) {
+		for _, e := range a.files().History(entity) {
 			routine := e.Kind == clinic.KindVitals || e.Kind == clinic.KindNote || e.Kind == clinic.KindAcknowledge
 			if e.Body != nil && !routine && e.ID.Phone != self && !a.open.shown[e.ID] {
 				a.open.shown[e.ID] = true

@@ -63,7 +63,7 @@ func (a *App) about(entity event.Entity) string {
 	if entity.Type == clinic.UnitType {
 		return "Blood unit"
 	}
-	card := a.files.Card(entity)
+	card := a.files().Card(entity)
 	if name := cmp.Or(card.Name, card.Alias); name != "" {
 		return name + " (" + entity.Key + ")"
 	}

@@ -40,7 +40,7 @@ func (a *App) fetch(entities []event.Entity) {
 		if serving(engine) {
 			a.ask(entity, engine)
 		} else {
-			a.files.Reread(entity)
+			a.files().Reread(entity)
 		}
 	}
 }
@@ -55,7 +55,7 @@ func (a *App) ask(entity event.Entity, engine phone.Status) {
 		last = &answer{term: engine.Term, site: engine.Standing}
 		a.answers[entity] = last
 	}
-	final := last.standing != "" && last.standing != rebuilding && a.pace.current() && !a.files.Card(entity).Owed
+	final := last.standing != "" && last.standing != rebuilding && a.pace.current() && !a.files().Card(entity).Owed
 	if !final && time.Since(last.asked) >= askAgain {
 		last.asked = time.Now()
 		a.host.Do(func(p *phone.Phone, now clock.Now) { p.OpenChart(now, entity) })
@@ -63,7 +63,7 @@ func (a *App) ask(entity event.Entity, engine phone.Status) {
 }
 
 func (a *App) takeAnswer(chart phone.Chart) {
-	a.files.FileChart(chart.Entity, chart.Entries, now())
+	a.files().FileChart(chart.Entity, chart.Entries, now())
 	if asked := a.answers[chart.Entity]; asked != nil {
 		asked.standing, asked.mayLack = chart.Standing, chart.MayLack
 	}
@@ -88,7 +88,7 @@ func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentenc
 	doubt := clinic.Doubt{Offline: !serving(engine), AsOf: engine.AsOf}
 	for _, entity := range entities {
 		standing, named := a.judge(entity, engine)
-		if !named && (a.pace.unread > farBehind || !begun(timeline) || a.files.Card(entity).Owed || a.files.Broken(entity)) {
+		if !named && (a.pace.unread > farBehind || !begun(timeline) || a.files().Card(entity).Owed || a.files().Broken(entity)) {
 			return "This phone has only part of this chart, and may lack allergies.", false
 		}
 		doubt.Rebuilding = doubt.Rebuilding || standing == rebuilding

@@ -92,7 +92,7 @@ func (a *App) file(until time.Time, largest int) {
 			return keeps(e, entity, author, self)
 		}
 		a.pace.unread = 0
-		for _, it := range a.files.Unread(p.Stock().Items()) {
+		for _, it := range a.files().Unread(p.Stock().Items()) {
 			if it.Span.Len() > largest || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
 			} else {
@@ -107,7 +107,7 @@ func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, in
 	if err != nil && !slices.Contains(p.Stock().Items(), it) {
 		return // the engine has dropped it as damaged, and will fetch it again
 	}
-	a.files.FileItem(it, entries, now(), ours)
+	a.files().FileItem(it, entries, now(), ours)
 	a.pace.filed, a.pace.unsaved = a.pace.filed+len(entries), true
 	a.version++
 }
@@ -130,9 +130,9 @@ func (a *App) endRound() bool {
 	if !due {
 		return false
 	}
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files.Forget(p.Stock().Holdings().Sliced) })
-	a.files.Tidy(now(), a.board.shows)
-	a.files.Save()
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.Stock().Holdings().Sliced) })
+	a.files().Tidy(now(), a.board.shows)
+	a.files().Save()
 	a.board.save(a.cfg.Cache)
 	a.pace.filed, a.pace.unsaved, a.pace.saved = 0, false, time.Now()
 	return true
@@ -145,9 +145,9 @@ func (a *App) settleOwed() {
 	engine, asked := a.host.Status(), 0
 	for entity := range a.board.Lines {
 		switch {
-		case !a.files.Card(entity).Owed:
+		case !a.files().Card(entity).Owed:
 		case !serving(engine):
-			a.files.Reread(entity)
+			a.files().Reread(entity)
 		case !a.rebuilding(engine) && asked < atATime:
 			a.ask(entity, engine)
 			asked++

@@ -39,7 +39,7 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if written.Entities != nil {
-		a.files.FileWrite(written, now())
+		a.files().FileWrite(written, now())
 	}
 	a.pace.synced = time.Time{} // at once, but behind the answer
 	a.version++
@@ -97,7 +97,7 @@ func (a *App) checkUnit(label Label) (Check, error) {
 		return Check{}, err
 	}
 	check := Check{Key: clinic.UnitKey(donation, label.Code), Warnings: []string{}}
-	if known := a.files.Find(clinic.UnitType, donation); strings.TrimSpace(label.Code) == "" && len(known) > 1 {
+	if known := a.files().Find(clinic.UnitType, donation); strings.TrimSpace(label.Code) == "" && len(known) > 1 {
 		return Check{}, fmt.Errorf("%d units have this donation number; give the product code too", len(known))
 	} else if strings.TrimSpace(label.Code) == "" && len(known) == 1 {
 		check.Key = known[0].Entity.Key

@@ -3,15 +3,20 @@
 
 /** @type {Worker | undefined} */
 let worker;
+/** @type {(reason: string) => void} */
+let report;
 
-/**
- * Starts the engine. Only the tab that holds the store's lock may.
- * @param {(reason: string) => void} failed Called if the engine cannot start, or dies.
- */
-export function startEngine(failed) {
-  worker = new Worker("/app/worker/engine.js");
-  worker.addEventListener("error", (event) => failed(event.message ?? "The engine could not be loaded."));
+/** Resolves to the reason if the engine cannot start, or dies. @type {Promise<string>} */
+export const engineFailure = new Promise((resolve) => (report = resolve));
+
+/** Has the engine compiled. It opens no store until the first call, which only the tab that holds the lock may make. */
+export function loadEngine() {
+  worker ??= new Worker("/app/worker/engine.js");
+  worker.onerror = (event) => report(event.message ?? "The engine could not be loaded.");
 }
+
+// index.html runs this file by itself, so that the engine compiles while the screens are still loading.
+if (navigator.serviceWorker?.controller) loadEngine();
 
 /** Stops the engine where it is. What it had called local is on the disk. */
 export function stopEngine() {

@@ -3,7 +3,7 @@ import { h } from "../common/dom.js";
 import { watchServer } from "./alarm.js";
 import { carer } from "./carer.js";
 import { cover, covered } from "./cover.js";
-import { call, startEngine, stopEngine } from "./engine.js";
+import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { install, installed, watchForUpdates } from "./install.js";
 import { join } from "./join.js";
 import { lock, watchLock } from "./lock.js";
@@ -65,7 +65,8 @@ async function keepUp() {
 
 async function main() {
   await claimTab(waitForTab, () => halt("Moved to another tab", "Lifeboat runs in one tab at a time."));
-  startEngine(fail);
+  loadEngine();
+  void engineFailure.then(fail);
   cover("Opening…");
   status = await call("status");
   if (!status.enrolled) {

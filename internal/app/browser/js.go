@@ -11,6 +11,8 @@ import (
 	"syscall/js"
 )
 
+var byteArray = js.Global().Get("Uint8Array")
+
 // on calls f at each event of that name, until the function that it returns is called. f must not block.
 func on(target js.Value, name string, f func(event js.Value)) (stop func()) {
 	listener := js.FuncOf(func(_ js.Value, args []js.Value) any {
@@ -51,7 +53,7 @@ func catch(err *error) {
 }
 
 func toArray(data []byte) js.Value {
-	array := js.Global().Get("Uint8Array").New(len(data))
+	array := byteArray.New(len(data))
 	js.CopyBytesToJS(array, data)
 	return array
 }

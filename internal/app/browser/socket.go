@@ -62,7 +62,7 @@ func Dial(ctx context.Context, url string) (_ phonehost.Link, err error) {
 func (s *socket) receive(event js.Value) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue = append(s.queue, toBytes(js.Global().Get("Uint8Array").New(event.Get("data"))))
+	s.queue = append(s.queue, toBytes(byteArray.New(event.Get("data"))))
 	select {
 	case s.arrived <- struct{}{}:
 	default:

@@ -9,22 +9,29 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"syscall/js"
 
 	"lifeboat/internal/store"
 )
 
-// A Store is a store.Store in IndexedDB. Each record is its value, then a checksum of key and value.
-// Records stay in JavaScript's memory, which shrinks again as WebAssembly's never does.
+// A Store is a store.Store in IndexedDB, and keeps all of one sync or none of it. It departs from the contract in one
+// way: the browser has a Get of a large record wait for a transaction that is under way.
 type Store struct {
 	db      database
 	syncing sync.Mutex
 
 	mu      sync.Mutex
-	records map[string]js.Value
+	records map[string]*record
 	changed map[string]bool
 	damage  []string
+}
+
+// A record is a value, then a checksum of key and value.
+type record struct {
+	size  int      // of the value
+	array js.Value // undefined once a large record is on the disk
 }
 
 // OpenStore opens the named store, making it if need be. Every earlier opening can no longer sync.
@@ -33,14 +40,17 @@ func OpenStore(name string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the browser's storage: %w", err)
 	}
-	s := &Store{db: db, records: map[string]js.Value{}, changed: map[string]bool{}}
-	array := js.Global().Get("Uint8Array")
-	for i := range keys.Length() {
-		key, err := hex.DecodeString(keys.Index(i).String())
-		if record := values.Index(i); err == nil && record.InstanceOf(array) && record.Length() >= crc32.Size {
-			s.records[string(key)] = record
-		} else {
-			s.damage = append(s.damage, fmt.Sprintf("record %q is unreadable", key))
+	s := &Store{db: db, records: map[string]*record{}, changed: map[string]bool{}}
+	// Each call into JavaScript is slow, so the keys come over as one string.
+	for i, name := range strings.Split(keys.Call("join").String(), ",")[:keys.Length()] {
+		key, err := hex.DecodeString(name)
+		switch value := values.Index(i); {
+		case err == nil && value.Type() == js.TypeNumber:
+			s.records[string(key)] = &record{size: value.Int() - crc32.Size}
+		case err == nil && value.InstanceOf(byteArray):
+			s.records[string(key)] = &record{size: value.Length() - crc32.Size, array: value}
+		default:
+			s.damaged(string(key))
 		}
 	}
 	return s, nil
@@ -50,31 +60,54 @@ func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE([]byte(key)), crc32.IEEETable, value)
 }
 
-// Get implements store.Store.
-func (s *Store) Get(key string) ([]byte, error) {
+func (s *Store) damaged(key string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	record, ok := s.records[key]
-	if !ok {
+	if note := fmt.Sprintf("record %q is damaged", key); !slices.Contains(s.damage, note) {
+		s.damage = append(s.damage, note)
+	}
+}
+
+func (s *Store) find(key string) (r *record, array js.Value) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r = s.records[key]; r != nil {
+		array = r.array
+	}
+	return r, array
+}
+
+// Get implements store.Store.
+func (s *Store) Get(key string) ([]byte, error) {
+	r, array := s.find(key)
+	if r == nil {
 		return nil, store.ErrMissing
 	}
-	data := toBytes(record)
-	value := data[:len(data)-crc32.Size]
-	if binary.BigEndian.Uint32(data[len(value):]) != checksum(key, value) {
-		if note := fmt.Sprintf("record %q fails its checksum", key); !slices.Contains(s.damage, note) {
-			s.damage = append(s.damage, note)
+	if array.IsUndefined() {
+		var err error
+		if array, err = s.db.readLarge(hex.EncodeToString([]byte(key))); err != nil {
+			return nil, err
 		}
-		return nil, store.ErrDamaged
+		if now, _ := s.find(key); now != r {
+			return s.Get(key) // it changed meanwhile
+		}
 	}
-	return value, nil
+	if array.InstanceOf(byteArray) && array.Length() >= crc32.Size {
+		data := toBytes(array)
+		if value := data[:len(data)-crc32.Size]; binary.BigEndian.Uint32(data[len(value):]) == checksum(key, value) {
+			return value, nil
+		}
+	}
+	s.damaged(key)
+	return nil, store.ErrDamaged
 }
 
 // Put implements store.Store.
 func (s *Store) Put(key string, value []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.records[key] = toArray(binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value)))
-	s.changed[key] = true
+	array := toArray(binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value)))
+	s.records[key], s.changed[key] = &record{size: len(value), array: array}, true
 }
 
 // Delete implements store.Store.
@@ -90,8 +123,8 @@ func (s *Store) List() map[string]int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sizes := make(map[string]int, len(s.records))
-	for key, record := range s.records {
-		sizes[key] = record.Length() - crc32.Size
+	for key, r := range s.records {
+		sizes[key] = r.size
 	}
 	return sizes
 }
@@ -104,11 +137,17 @@ func (s *Store) Sync() error {
 	if len(keys) == 0 {
 		return nil
 	}
-	if err := s.db.commit(changes); err != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	err := s.db.commit(changes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
 		maps.Copy(s.changed, keys)
 		return fmt.Errorf("writing to the browser's storage: %w", err)
+	}
+	for key := range keys {
+		if r := s.records[key]; r != nil && !s.changed[key] && r.size+crc32.Size > smallRecord {
+			r.array = js.Undefined()
+		}
 	}
 	return nil
 }
@@ -119,7 +158,11 @@ func (s *Store) takeChanges() (keys map[string]bool, changes map[string]js.Value
 	keys, s.changed = s.changed, map[string]bool{}
 	changes = make(map[string]js.Value, len(keys))
 	for key := range keys {
-		changes[hex.EncodeToString([]byte(key))] = s.records[key]
+		var array js.Value
+		if r := s.records[key]; r != nil {
+			array = r.array
+		}
+		changes[hex.EncodeToString([]byte(key))] = array
 	}
 	return keys, changes
 }

@@ -61,9 +61,9 @@ func TestDamageIsNeverReturned(t *testing.T) {
 	s := open(t)
 	s.Put("flipped", []byte("value"))
 	s.Put("intact", []byte("value"))
-	s.records["flipped"].SetIndex(0, 'V')
+	s.records["flipped"].array.SetIndex(0, 'V')
 	storetest.Must(t, s.Sync())
-	storetest.Must(t, s.db.commit(map[string]js.Value{"00": js.ValueOf("not a record")}))
+	storetest.Must(t, s.db.commit(map[string]js.Value{"00": js.ValueOf([]any{"not a record"})}))
 
 	s = open(t)
 	if _, err := s.Get("flipped"); !errors.Is(err, store.ErrDamaged) || len(s.Damage()) != 2 {

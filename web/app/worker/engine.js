@@ -2,18 +2,13 @@
 
 importScripts("../built/wasm_exec.js");
 
-/** Starts the module, and resolves to the function that it takes calls through. */
-async function start() {
-  const go = new Go();
-  const { instance } = await WebAssembly.instantiateStreaming(fetch("../built/lifeboat.wasm"), go.importObject);
-  /** @type {Promise<GoCall>} */
-  const ready = new Promise((resolve) => Object.assign(self, { lifeboatReady: resolve }));
-  go.run(instance).then(() => reportError(new Error("The engine stopped.")), reportError);
-  return ready;
-}
+/** Resolves to the function that the module takes calls through. @type {Promise<GoCall>} */
+const started = new Promise((resolve) => Object.assign(self, { lifeboatReady: resolve }));
 
-const started = start();
-started.catch(reportError);
+const go = new Go();
+WebAssembly.instantiateStreaming(fetch("../built/lifeboat.wasm"), go.importObject)
+  .then(({ instance }) => go.run(instance))
+  .then(() => reportError(new Error("The engine stopped.")), reportError);
 
 self.addEventListener("message", async (event) => {
   const {
