@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -118,8 +116,5 @@ func mount(host *serverhost.Host, log *slog.Logger) http.Handler {
 func tuneRuntime() (workers int) {
 	workers = runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(workers + 2)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100)
-	}
 	return workers
 }

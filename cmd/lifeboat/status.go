@@ -57,10 +57,14 @@ func (t table) row(format string, args ...any) { fmt.Fprintf(t, format+"\n", arg
 
 func (r statusReport) print(w io.Writer) error {
 	t := newTable(w)
-	if held := r.Role.Copy; held != nil {
+	switch held := r.Role.Copy; {
+	case r.State == control.DiskFailed:
+		t.row("state\t%s; %s", r.State, r.Role.DiskError)
+		t.row("\tIt confirms nothing, and phones keep their writes. Make room, and it goes on by itself.")
+	case held != nil:
 		t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
 		t.row("copy\t%d entries; connected: %v", held.Entries, held.Connected)
-	} else {
+	default:
 		r.printHistory(t)
 		r.printHolders(t)
 	}

@@ -52,6 +52,19 @@ func TestSpareSaysSoAndRefusesChanges(t *testing.T) {
 	}
 }
 
+// A fullDisk is a backend that can make nothing durable.
+type fullDisk struct{}
+
+func (fullDisk) Do(context.Context, func(*server.Server)) error { return serverhost.ErrDiskFull }
+func (fullDisk) Role() serverhost.Role                          { return serverhost.Role{} }
+
+func TestFullDiskIsAStateAndClaimsNothing(t *testing.T) {
+	status, err := handlers{fullDisk{}}.status(t.Context(), struct{}{})
+	if err != nil || status.State != DiskFailed || status.Role.DiskError == "" {
+		t.Errorf("got %+v, %v", status, err)
+	}
+}
+
 func TestOnlyTheFoldersOwnRunningServerAnswers(t *testing.T) {
 	rewrite := func(dir string, tk ticket) string {
 		text, err := json.Marshal(tk)

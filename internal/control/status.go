@@ -17,8 +17,11 @@ const (
 	chartCommand    command[event.Entity, server.Chart] = "/chart"
 )
 
-// Spare is the state of a server that follows another. It has no standing of its own.
-const Spare server.State = "spare"
+// The states of a server that cannot vouch for the history.
+const (
+	Spare      server.State = "spare"       // it follows another
+	DiskFailed server.State = "disk-failed" // it can make nothing durable
+)
 
 // Status is where a server stands, and what part it plays.
 type Status struct {
@@ -42,7 +45,11 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 func (h handlers) status(ctx context.Context, _ struct{}) (Status, error) {
-	return StatusOf(ctx, h.backend)
+	status, err := StatusOf(ctx, h.backend)
+	if errors.Is(err, serverhost.ErrDiskFull) {
+		status.State, status.Unheard, status.Role.DiskError, err = DiskFailed, []string{}, err.Error(), nil
+	}
+	return status, err
 }
 
 // StatusOf is the status of a server in this process, which may be a spare.

@@ -15,6 +15,7 @@ func TestAnotherSitesServerAndPhonesExchangeNothing(t *testing.T) {
 	for _, p := range phones {
 		p.awaitLog("kit")
 	}
+	stranger.awaitLog("wrong kit")
 	if got := run(t, "export", "--data", stranger.dir, "--partial"); got != "" || len(phones[0].told("stamped")) != 5 {
 		t.Errorf("a server without the kit stamped a write, or got\n%s", got)
 	}

@@ -13,8 +13,9 @@ import (
 
 const (
 	retrySyncEvery = 250 * time.Millisecond
-	// stallAfter is how long a sync may take before the disk is taken to have hung.
+	// When a sync has taken stallAfter, the server falls silent. After hungAfter, it also fails commands and API calls.
 	stallAfter = 2 * time.Second
+	hungAfter  = 15 * time.Second
 )
 
 // A committer is the group commit. It holds sends back until a sync that began after them has succeeded, and
@@ -44,10 +45,13 @@ func (c *committer) add(parcels []parcel, barriers []chan error) {
 	c.due.Raise()
 }
 
-// failure is an ErrDiskFull while the last sync failed.
+// failure is an ErrDiskFull while the last sync failed, or the present one has hung.
 func (c *committer) failure() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.began.IsZero() && time.Since(c.began) > hungAfter {
+		return fmt.Errorf("%w: it has not answered for %v", ErrDiskFull, time.Since(c.began).Round(time.Second))
+	}
 	return c.failed
 }
 

@@ -26,7 +26,7 @@ func (h *Host) lead(ctx context.Context) error {
 	defer c.stop()
 	defer h.setRole(role{})
 
-	progress := progressLog{log: h.cfg.Log}
+	progress := progressLog{log: h.cfg.Log, began: time.Now()}
 	for wake.After(ctx, reviewEvery) {
 		var term event.Term
 		var leader peer.Sighting
@@ -35,7 +35,7 @@ func (h *Host) lead(ctx context.Context) error {
 			term = s.Term()
 			leader, outranked = h.outrankedBy(s.Roster(), term)
 			h.shareAddresses(s)
-			progress.review(s)
+			progress.review(s, int(c.lastConn)-len(c.links))
 		})
 		if outranked {
 			h.cfg.Log.Warn("another server has a higher term; handing over", "peer", leader.Address, "term", leader.Term)

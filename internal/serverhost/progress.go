@@ -8,18 +8,22 @@ import (
 )
 
 const (
-	lookEvery     = time.Second
-	progressEvery = 5 * time.Second
+	lookEvery       = time.Second
+	progressEvery   = 5 * time.Second
+	waitToWorry     = 15 * time.Second
+	refusalsToWorry = 3
 )
 
 // A progressLog logs each change in where the server stands, and how a rebuild is going.
 type progressLog struct {
-	log            *slog.Logger
-	looked, logged time.Time
-	last           server.Status
+	log                   *slog.Logger
+	began, looked, logged time.Time
+	waitingFor            string
+	last                  server.Status
 }
 
-func (p *progressLog) review(s *server.Server) {
+// review is told how many links have come and gone.
+func (p *progressLog) review(s *server.Server, endedLinks int) {
 	if time.Since(p.looked) < lookEvery {
 		return
 	}
@@ -34,4 +38,23 @@ func (p *progressLog) review(s *server.Server) {
 		p.log.Warn("damage found; it is fetched again", "what", damage)
 	}
 	p.last = now
+	if len(now.Phones) == 0 && !now.Stamping {
+		p.explainWait(endedLinks)
+	}
+}
+
+// explainWait says why a blank server may still have no roster. It cannot know that its kit is the wrong one,
+// since a phone tells a stranger nothing.
+func (p *progressLog) explainWait(endedLinks int) {
+	why := p.waitingFor
+	switch {
+	case endedLinks >= refusalsToWorry:
+		why = "phones reach this server and leave at once: this may be the wrong kit, another site's"
+	case time.Since(p.began) > waitToWorry:
+		why = "no phone has come: phones look at the old server's address, at a spare's, and by mDNS"
+	}
+	if why != p.waitingFor {
+		p.log.Warn(why)
+		p.waitingFor = why
+	}
 }
