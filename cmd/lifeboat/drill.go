@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -61,6 +62,7 @@ func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, e
 	if o.Program, err = os.Executable(); err != nil {
 		return nil, err
 	}
+	debug.SetGCPercent(200) // the phones share this process, and its collector
 	o.Progress = cmd.ErrOrStderr()
 	switch drawn := cmd.Flags().Changed("draw"); {
 	case drawn && len(args) > 0:

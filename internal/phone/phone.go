@@ -35,6 +35,7 @@ type Config struct {
 	MaxAge     time.Duration // of bodies, unless in custody
 	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
 	Random     io.Reader
+	Shortcuts  Shortcuts
 }
 
 // Output is what the host must do, once the store has been synced.

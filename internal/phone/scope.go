@@ -104,16 +104,17 @@ func (p *Phone) applyScope(it stock.Item) run.Parts {
 	if err != nil {
 		return 0
 	}
-	entries, err := r.Open()
+	page, err := p.cfg.Shortcuts.unfold(r)
 	if err != nil {
 		return it.Parts
 	}
-	p.learn(entries)
-	if p.onDuty(it) {
+	switch p.learn(page.Entries); {
+	case p.onDuty(it):
 		return it.Parts
-	}
-	if r, err = r.Cut(entries, p.charts.keeps, p.outbox.next.Phone); err != nil {
-		return it.Parts
+	case it.Time < p.cfg.Shortcuts.AgedBefore:
+		r = r.Only(run.Index)
+	default:
+		r = page.Cut(p.charts.keeps, p.outbox.next.Phone)
 	}
 	p.stock.Shrink(it, r)
 	return r.Parts()

@@ -43,7 +43,10 @@ func (s *Server) sealed(made sources, span event.Span, parts run.Parts) source {
 		entries, _ := read() // they are in memory
 		quick = bodyBytes(entries) <= quickBodies || parts == run.Witness && bodyBytes(entries) <= 16*quickBodies
 	}
-	signer := s.signer()
+	signer, effort := s.signer(), codec.Best
+	if s.cfg.Hasty {
+		effort = codec.Quick
+	}
 	made[key] = source{quick: quick, runs: sync.OnceValues(func() ([]run.Run, error) {
 		entries, err := read()
 		if err == nil && len(entries) != span.Len() {
@@ -55,7 +58,7 @@ func (s *Server) sealed(made sources, span event.Span, parts run.Parts) source {
 		if slices.ContainsFunc(entries, func(e event.Entry) bool { return e.Body == nil }) {
 			parts = run.Index
 		}
-		return signer.SealAll(entries, parts, codec.Best), nil
+		return signer.SealAll(entries, parts, effort), nil
 	})}
 	return made[key]
 }

@@ -38,12 +38,13 @@ type Config struct {
 }
 
 // EngineConfig is what a scenario says about one phone.
-func EngineConfig(s *scenario.Scenario, n int) phone.Config {
+func EngineConfig(s *scenario.Scenario, n int, pages *Pages) phone.Config {
 	keep := s.RetentionOf(n)
 	return phone.Config{
 		Budget: int64(keep.MaxMB * MB), MaxAge: time.Duration(keep.MaxAgeH * float64(time.Hour)),
 		Scope:      map[string]phone.Scope{"ward": wardscope.Keep, "touched": phone.Touched}[keep.Scope],
 		SyncPeriod: tempo.Seconds(s.Sync.PeriodS), SyncJitter: tempo.Seconds(s.Sync.JitterS),
+		Shortcuts: phone.Shortcuts{Unfold: pages.Unfold},
 	}
 }
 

@@ -56,8 +56,10 @@ func (r Rota) NextWaking(from, to float64) (t float64, ok bool) {
 	return 0, false
 }
 
-// SyncDue reports whether the phone's turn in a period falls after one time and no later than another.
-func (r Rota) SyncDue(after, by, period float64) bool { return into(by, period, r.wake) < by-after }
+// SyncDue reports whether the phone's turn to sync falls after one time and no later than another.
+func (r Rota) SyncDue(after, by float64) bool {
+	return into(by, r.scenario.Sync.PeriodS, r.wake) < by-after
+}
 
 // into is how far t is into a cycle that starts at the given share of its length.
 func into(t, cycle, start float64) float64 {

@@ -1,26 +1,33 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"math/bits"
 	"time"
 
-	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/workload"
+	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/server"
 )
 
 // What a history can afford. journal/drill.md has the measurements.
 const (
 	// batches is about how many a long history is cut into. Each costs a seal, a receipt and its tail copies.
-	batches = 80_000
+	batches = 20_000
 	// largestBatch is the most writes that one phone makes at once, on average.
-	largestBatch = 14
+	largestBatch = 128
+	// longHistory is the number of writes beyond which nothing is compressed but pages and slices.
+	longHistory = 50_000
 	// writersAtOnce is small because each receipt brings the index of all that is in flight.
 	writersAtOnce = 16
+	syncersAtOnce = 256
 	// mostSyncs is how often a phone syncs in all, if copiedAtMost allows it.
 	mostSyncs = 40
-	// copiedAtMost bounds phones × entries, beyond which phones sync too seldom to see every page go by.
+	// copiedAtMost bounds phones × entries, beyond which phones sync only at the end, and do not see every page go by.
 	copiedAtMost = 1e9
 )
 
@@ -29,6 +36,7 @@ type round struct {
 	batches [][]workload.Event
 	writes  int
 	end     float64
+	sync    bool // it ends a page, and all phones then sync
 	err     error
 }
 
@@ -37,31 +45,36 @@ func (p *past) play(ctx context.Context) error {
 	defer stop()
 	rounds := make(chan round, 2)
 	go p.cut(ctx, rounds)
-	played, t, said := 0, p.From, time.Now()
+	played, said := 0, time.Now()
 	for r := range rounds {
 		if r.err != nil {
 			return r.err
 		}
 		p.clock.SkipTo(r.end, false)
-		p.tend(t, r.end)
 		if err := each(ctx, r.batches, writersAtOnce, p.write); err != nil {
 			return err
 		}
-		if played, t = played+r.writes, r.end; time.Since(said) > 2*time.Second {
+		if r.sync {
+			if err := p.syncAll(ctx); err != nil {
+				return err
+			}
+		}
+		if played += r.writes; time.Since(said) > 2*time.Second {
 			said = time.Now()
 			p.Say("history: %d of %d writes", played, max(played, p.Writes))
 		}
 	}
 	p.clock.SkipTo(p.Until, false)
-	return p.finish(ctx)
+	p.Say("history: the last sync")
+	return p.syncAll(ctx)
 }
 
 // cut reads the history into rounds.
 func (p *past) cut(ctx context.Context, rounds chan<- round) {
 	defer close(rounds)
-	size := max(writersAtOnce, min(p.Writes/batches, largestBatch)*len(p.phones))
+	size := p.roundSize()
 	var r round
-	places := map[int]int{}
+	places, total, every := map[int]int{}, 0, p.syncEvery()
 	send := func() bool {
 		select {
 		case rounds <- r:
@@ -74,11 +87,16 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 		if r.err = err; err != nil || e.T >= p.Until {
 			break
 		}
+		if p.phones[e.Phone] == nil {
+			p.site.Book.Skip(1)
+			continue
+		}
 		if _, ok := places[e.Phone]; !ok {
 			places[e.Phone], r.batches = len(r.batches), append(r.batches, nil)
 		}
 		r.batches[places[e.Phone]] = append(r.batches[places[e.Phone]], e)
-		if r.writes, r.end = r.writes+1, e.T; r.writes == size && !send() {
+		total++
+		if r.writes, r.end, r.sync = r.writes+1, e.T, total%every == 0; (r.sync || total%size == 0) && !send() {
 			return
 		}
 	}
@@ -90,51 +108,47 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 // write has a phone make a batch of writes, and waits for their receipts.
 func (p *past) write(ctx context.Context, batch []workload.Event) error {
 	n := batch[0].Phone
-	if p.phones[n] == nil {
-		p.site.Book.Skip(len(batch))
-		return nil
-	}
 	p.phones[n].SetAwake(true)
 	p.phones[n].Enter(batch, false)
 	return p.await(ctx, n, "have its writes stamped", func(s phone.Status) bool { return s.Local == 0 })
 }
 
-// tend sends off the phones that are away, and starts the syncs that fall in a stretch of time.
-func (p *past) tend(from, to float64) {
-	period := p.syncPeriod()
+// roundSize is a power of two, so that a round no larger than a page leaves each write in the page that it would
+// have been in anyway.
+func (p *past) roundSize() int {
+	return 1 << (bits.Len(uint(max(writersAtOnce, min(p.Writes/batches, largestBatch)*len(p.phones)))) - 1)
+}
+
+// hasty reports whether the history is so long that what its pages replace should not be compressed first.
+func (p *past) hasty() bool { return p.Writes > longHistory }
+
+// syncEvery is how many writes lie between the syncs of all phones. It is a whole number of pages: a sync at any
+// other moment would have the server seal the unfinished page afresh for each phone.
+func (p *past) syncEvery() int {
+	if float64(p.Writes)*float64(len(p.phones)) > copiedAtMost {
+		return math.MaxInt
+	}
+	every := event.Position{Term: event.Term(0).WithPageSize(cmp.Or(p.Scenario.Server.PageSize, server.DefaultPageSize)), Seq: 1}.Page().Len()
+	for p.Writes/every > mostSyncs {
+		every *= 2
+	}
+	return every
+}
+
+// syncAll brings up to date every phone that is on the site, and sends off the others.
+func (p *past) syncAll(ctx context.Context) error {
+	var here []int
 	for n, h := range p.phones {
 		if h == nil {
 			continue
 		}
-		here := p.Scenario.Presence(n, to) != scenario.Away
-		h.SetAwake(here)
-		if handset.RotaOf(p.Scenario, n).SyncDue(from, to, period) {
-			h.SyncNow()
-		}
-	}
-}
-
-// syncPeriod is the shortest that the history can afford, and no shorter than the scenario's.
-func (p *past) syncPeriod() float64 {
-	syncs := float64(mostSyncs)
-	if float64(p.Writes)*float64(len(p.phones)) > copiedAtMost {
-		syncs = 1
-	}
-	return max(p.Scenario.Sync.PeriodS, (p.Until-p.From)/syncs)
-}
-
-// finish brings up to date every phone that is on the site.
-func (p *past) finish(ctx context.Context) error {
-	var here []int
-	for n, h := range p.phones {
-		if h != nil && p.Scenario.Presence(n, p.Until) != scenario.Away {
+		present := p.Scenario.Presence(n, p.clock.T()) != scenario.Away
+		if h.SetAwake(present); present {
 			here = append(here, n)
 		}
 	}
-	p.Say("history: the last sync of %d phones", len(here))
 	began := p.clock.Now().Wall
-	return each(ctx, here, 64, func(ctx context.Context, n int) error {
-		p.phones[n].SetAwake(true)
+	return each(ctx, here, syncersAtOnce, func(ctx context.Context, n int) error {
 		return p.await(ctx, n, "sync", func(s phone.Status) bool {
 			if s.AsOf < began && !s.Syncing {
 				p.phones[n].SyncNow()

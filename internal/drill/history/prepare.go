@@ -49,13 +49,14 @@ type past struct {
 	clock   *tempo.Clock
 	server  *serverhost.Host
 	phones  []*handset.Handset // nil for one that joins later
+	pages   *handset.Pages
 	traffic atomic.Int64
 }
 
 // Prepare makes a new site in dir, enrols its phones and plays its history.
 func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: tempo.Epoch(time.Now().Unix() * 1000)}
-	p := &past{Plan: plan, site: site, clock: tempo.Start(site.Epoch, plan.From-1)}
+	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: tempo.Start(site.Epoch, plan.From-1)}
 	if err := p.found(); err != nil {
 		return nil, err
 	}
@@ -89,7 +90,8 @@ func (p *past) found() error {
 	p.server, err = serverhost.Open(serverhost.Config{
 		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
 		Server: server.Config{
-			Essential: clinic.EssentialKinds, NoCustody: !s.Custody, PageSize: s.Server.PageSize, SyncPeriod: tempo.Seconds(s.Sync.PeriodS),
+			Essential: clinic.EssentialKinds, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
+			Hasty: p.hasty(), SyncPeriod: tempo.Seconds(s.Sync.PeriodS),
 		},
 	})
 	return err
@@ -117,8 +119,11 @@ func (p *past) enrol(ctx context.Context) error {
 }
 
 func (p *past) join(ctx context.Context, n int) error {
-	engine := handset.EngineConfig(p.Scenario, n)
+	engine := handset.EngineConfig(p.Scenario, n, p.pages)
 	engine.SyncPeriod = 100 * 365 * 24 * time.Hour // play says when
+	if engine.Shortcuts.Hasty = p.hasty(); engine.MaxAge > 0 {
+		engine.Shortcuts.AgedBefore = p.site.Epoch.Wall(p.Until-engine.MaxAge.Seconds()) / 1000
+	}
 	h := handset.New(handset.Config{Dir: p.site.PhoneDir(n), Engine: engine, Clock: p.clock, Book: p.site.Book, Dial: p.dial})
 	p.phones[n] = h
 	var invitation wire.Invitation

@@ -46,7 +46,7 @@ func (s *Stage) newPhone(n int) *Phone {
 	p.identity, p.channel, p.awakeUntil = n, s.Scenario.ChannelOf(n), math.Inf(-1)
 	p.station = s.Channels[p.channel].AddStation(s.Scenario.SlowMbitS(p.channel, n))
 	p.Handset = handset.New(handset.Config{
-		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n), Clock: s.Clock, Book: s.Site.Book,
+		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n, s.pages), Clock: s.Clock, Book: s.Site.Book,
 		Dial: p.dial, Discover: s.discover,
 	})
 	return p
@@ -136,7 +136,7 @@ func (s *Stage) Tend(from, to float64, staggerSyncs bool) {
 			}
 		})
 		p.apply(awake, to)
-		if toSync && !was || staggerSyncs && p.rota.SyncDue(from, to, s.Scenario.Sync.PeriodS) {
+		if toSync && !was || staggerSyncs && p.rota.SyncDue(from, to) {
 			p.SyncNow()
 		}
 	}

@@ -182,7 +182,7 @@ func squeeze(p *Phone, step scenario.Step) error {
 }
 
 func unsqueeze(p *Phone, _ scenario.Step) error {
-	p.SetBudget(handset.EngineConfig(p.stage.Scenario, p.N).Budget)
+	p.SetBudget(int64(p.stage.Scenario.RetentionOf(p.N).MaxMB * handset.MB))
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/history"
 	"lifeboat/internal/drill/radio"
 	"lifeboat/internal/drill/scenario"
@@ -39,6 +40,7 @@ type Stage struct {
 	Phones   []*Phone
 
 	cable      *radio.Channel // joins the servers to each other
+	pages      *handset.Pages
 	sides      map[string]int // of the servers, by name
 	divided    bool
 	partitions int // so far
@@ -68,7 +70,7 @@ type Channel struct {
 
 // Open starts the first server and the phones on a prepared site. Close must be called even if it fails.
 func Open(ctx context.Context, cfg Config) (*Stage, error) {
-	s := &Stage{Config: cfg, Air: radio.New(cfg.Scenario.Seed), sides: map[string]int{}}
+	s := &Stage{Config: cfg, Air: radio.New(cfg.Scenario.Seed), sides: map[string]int{}, pages: handset.NewPages()}
 	s.ctx, s.stop = context.WithCancel(ctx)
 	for _, c := range cfg.Scenario.Radio() {
 		s.Channels = append(s.Channels, &Channel{Channel: s.Air.AddChannel(c)})

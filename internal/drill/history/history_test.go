@@ -1,0 +1,31 @@
+package history_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lifeboat/internal/drill/history"
+	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/drill/workload"
+)
+
+func planOf(t testing.TB, s *scenario.Scenario) history.Plan {
+	return history.Plan{
+		Scenario: s, Source: workload.Generate(s.Workload()), Writes: s.Events,
+		From: -s.HistoryHours * 3600, Until: -workload.LeadInS, Say: t.Logf,
+	}
+}
+
+func BenchmarkPrepare(b *testing.B) {
+	s, err := scenario.Load("../../../../shared/scenarios/ridgeback.json")
+	if err != nil {
+		b.Skip("it needs the shared scenarios: ", err)
+	}
+	for i := 0; b.Loop(); i++ {
+		site, err := history.Prepare(b.Context(), fmt.Sprint(b.TempDir(), "/", i), planOf(b, s))
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(site.AirBytes)/1e6, "MB")
+	}
+}

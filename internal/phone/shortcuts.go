@@ -1,0 +1,31 @@
+package phone
+
+import (
+	"lifeboat/internal/codec"
+	"lifeboat/internal/run"
+)
+
+// Shortcuts spare work where one process runs many phones through days of history, as a drill does. They leave the
+// same pages and slices on the disk in the end. A real phone takes none.
+type Shortcuts struct {
+	// Unfold stands in for run.Run.Unfold, so that phones can share the decoding of a page.
+	Unfold func(run.Run) (*run.Unfolded, error)
+	// AgedBefore is a time, in Unix seconds. Older pages will have passed MaxAge, so no slice of them is made.
+	AgedBefore int64
+	// Hasty sends writes uncompressed.
+	Hasty bool
+}
+
+func (s Shortcuts) unfold(r run.Run) (*run.Unfolded, error) {
+	if s.Unfold != nil {
+		return s.Unfold(r)
+	}
+	return r.Unfold()
+}
+
+func (s Shortcuts) effort() codec.Effort {
+	if s.Hasty {
+		return codec.Quick
+	}
+	return codec.Best
+}
