@@ -49,11 +49,21 @@ func (s Site) Unit(key string) (*Unit, error) {
 	if len(u.Patients) > 1 {
 		in.raise(AlertUnit, "Unit "+key+" is recorded as given to more than one patient", h.of(KindTransfusion),
 			func(r *Record) string { return r.Key(PatientType) })
-	} else if current := (witness{}).current(custody); current.differ(whose) {
+	} else if current := claims(custody); current.differ(whose) {
 		in.raise(AlertHolder, "Records disagree on who has unit "+key, current, whose)
 	}
 	u.Alerts = in.alerts
 	return u, nil
+}
+
+// claims gives the records that each say where the unit is now. Steps that merely led up to a later one make no
+// claim, seen or not: a receipt, and a handover that a transfusion followed.
+func claims(custody history) history {
+	current := witness{}.current(custody)
+	transfused := len(current) > 0 && current.last().Kind == KindTransfusion
+	return slices.DeleteFunc(current, func(r *Record) bool {
+		return r.Kind == KindBloodReceive || transfused && r.Kind == KindBloodHandover
+	})
 }
 
 // Apply takes the unit's next standing record. Nothing but a correction brings back a unit that was used or discarded.

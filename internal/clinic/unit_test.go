@@ -42,6 +42,16 @@ func TestAUnitsJourney(t *testing.T) {
 	equal(t, "fate once corrected", unit(t, s).Fate, "out")
 }
 
+func TestUnseenStepsInTheUsualOrderAreNoConflict(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Offline(3)
+	s.Write(1, "G1", "blood_receive", `{"holder":"fridge"}`)
+	s.Write(2, "G1", "blood_handover", `{"to":"theatre"}`)
+	s.Write(3, "P G1", "transfusion", `{}`)
+	equal(t, "alerts", len(unit(t, s).Alerts), 0)
+}
+
 func TestEveryPairOfGroups(t *testing.T) {
 	takes := map[string]map[string]string{
 		"red_cells":   {"O": "O", "A": "A O", "B": "B O", "AB": "AB A B O"},
