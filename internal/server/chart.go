@@ -40,7 +40,7 @@ func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
 		}
 		chart.Standing.Missing = len(holes)
 		lacking := event.SpansOf(holes...).Union(held.Doubtful)
-		chart.covered = extent.Minus(lacking)
+		chart.covered = extent.Minus(lacking).Minus(held.Unshown)
 		switch {
 		case site.State == Rebuilding && (!settled || len(lacking) > 0):
 		case len(lacking.Minus(writtenOff)) > 0:

@@ -81,7 +81,7 @@ func (s *Server) openTerm() {
 	if s.lastTerm == 0 {
 		s.firstOpened = opening.Open.Time
 	}
-	s.openedAt, s.lastTerm = s.now.Mono, term
+	s.openedAt, s.lastTerm, s.cfg.New = s.now.Mono, term, false
 	s.setTerm(term, func() {
 		for _, url := range slices.Backward(s.cfg.Addresses) {
 			_ = s.addAddress(url) // the term is open, so it cannot fail
@@ -119,7 +119,11 @@ func (s *Server) seated() (sessions []*session) {
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things
 // behind this server's back, so if it is higher, stamping stops and the roll call starts again.
 func (s *Server) mergeRoster(pieces []roster.Piece) error {
+	terms := len(s.roster.Vector())
 	err := s.roster.Merge(pieces)
+	if len(s.roster.Vector()) > terms {
+		s.unbound = s.stock.Pages() // those of a term that the roster had lost could not be bound
+	}
 	s.reached(s.roster.Opened())
 	if s.term != 0 && (s.roster.Highest() > s.term || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
 		s.commit()

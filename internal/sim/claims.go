@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/ledger"
+	"lifeboat/internal/roster"
 	"lifeboat/internal/server"
 	"lifeboat/internal/sim/check"
 )
@@ -27,14 +28,14 @@ type claimKey struct {
 // before its term or its stated time. If it lists none as unheard, that is every phone that it should know of.
 func (l *leader) claim(standing server.Standing) check.Claim {
 	w := l.world
-	c := check.Claim{Disks: []*check.Disk{l.disk.truth}, Since: l.opened, Void: l.core.Roster().Void()}
+	c := check.Claim{Disks: []*check.Disk{l.disk.truth}, Since: l.opened, Void: w.void(l.core.Roster())}
 	if stated := standing.AsOf.Sub(time.Unix(epoch, 0)); !w.skewed && len(standing.Unheard) == 0 {
 		c.Since = max(c.Since, stated-asOfGrace)
 	}
 	for _, d := range w.phones {
 		member, listed := l.core.Roster().Member(d.id)
 		switch {
-		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id] || d.forger:
+		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id]:
 		case !listed && (w.harmed || d.early() || len(standing.Unheard) > 0):
 		case member.Revoked || member.WrittenOff || slices.Contains(standing.Unheard, d.name):
 		default:
@@ -42,6 +43,20 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 		}
 	}
 	return c
+}
+
+// void is what revoking a server gives up: its later stamps, and whatever phones now have only under its later seals.
+func (w *World) void(known *roster.Roster) event.Spans {
+	if len(w.stolen) == 0 {
+		return nil
+	}
+	void := known.Void()
+	for _, it := range w.library.seals {
+		if key, valid := known.Sealer(it.Signer(), it.Span()); !valid && known.ServerRevoked(key) {
+			void = void.Union(event.Spans{it.Span()})
+		}
+	}
+	return void
 }
 
 // early reports whether the phone's enrolment did not wait for other phones to hold it.

@@ -50,6 +50,7 @@ func (c *client) receive(k *link, data []byte) {
 	switch {
 	case c.ended || k != c.link:
 	case data == nil:
+		c.act()
 		c.hangUp()
 	default:
 		c.noteRelease(data)
@@ -74,6 +75,7 @@ func (c *client) act() {
 		return
 	}
 	c.disk.endBatch()
+	c.refused = c.refused || errors.Is(out.Hangup, phone.ErrRefused)
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)
 		c.world.record.Fail(c.world.record.InOrder(chart.Entries, false))
@@ -92,7 +94,6 @@ func (c *client) act() {
 		}
 		if out.Hangup != nil && k == c.link {
 			c.world.logf("%s hangs up: %v", c.name, out.Hangup)
-			c.refused = errors.Is(out.Hangup, phone.ErrRefused)
 			c.hangUp()
 		}
 	}

@@ -28,7 +28,6 @@ type device struct {
 	stranger bool
 	joined   time.Duration // when its enrolment was done, or zero
 	override bool
-	forger   bool // it may offer its forgery in place of anything else that it holds
 	lastForm event.Write
 }
 
@@ -95,7 +94,9 @@ func (d *device) tick() {
 	} else if c.link == nil {
 		d.findServer()
 	}
-	d.app.tick()
+	if !c.ended {
+		c.tick()
+	}
 }
 
 // findServer dials any server in reach, as discovery would.
@@ -109,10 +110,16 @@ func (d *device) findServer() {
 	if d.app.refused && d.joined == 0 && !d.stranger && !l.machine.stranger {
 		d.takeInvitation(l)
 	}
-	d.app.dial(l)
+	if d.app != nil {
+		d.app.dial(l)
+	}
 }
 
 func (d *device) takeInvitation(l *leader) {
+	if _, err := phone.SiteOf(d.disk); err != nil {
+		d.cutPower()
+		return
+	}
 	inv, err := l.core.Invite(d.name, d.ward, d.override)
 	if err != nil || phone.Create(d.disk, inv, d.world.keys) != nil || d.disk.Sync() != nil {
 		return // it is on the roster already, or will be invited again

@@ -22,6 +22,7 @@ const (
 type library struct {
 	byValue map[string][]event.Entry
 	byKey   map[string][]event.Entry
+	seals   []run.Seal
 	forged  map[uint64]bool // the seals that the simulator made itself
 }
 
@@ -53,7 +54,7 @@ func (d *disk) Put(key string, value []byte) {
 	if !strings.HasPrefix(key, runKeys) {
 		return
 	}
-	lib := d.world.library
+	lib := &d.world.library
 	entries, known := lib.byValue[string(value)]
 	if !known {
 		var r run.Run
@@ -62,7 +63,7 @@ func (d *disk) Put(key string, value []byte) {
 		}
 		entries, _ = r.Open() // a server keeps a forged slice until it tries to open it
 		d.world.record.Stamped(entries)
-		lib.byValue[string(value)] = entries
+		lib.byValue[string(value)], lib.seals = entries, append(lib.seals, r.Seal)
 	}
 	lib.byKey[key], d.touched[key] = entries, d.touched[key]
 	d.truth.Given(entries)

@@ -101,18 +101,16 @@ func (w *World) startBlank() *machine {
 
 // everything is the claim to all that any reachable disk holds intact.
 func (w *World) everything(known *roster.Roster) check.Claim {
-	c := check.Claim{Since: math.MaxInt64, Void: known.Void()}
+	c := check.Claim{Since: math.MaxInt64, Void: w.void(known)}
 	for _, m := range w.machines {
 		if m.running() && !known.ServerRevoked(m.id.Cert.Key) {
 			c.Disks = append(c.Disks, m.disk.truth)
 		}
 	}
 	for _, d := range w.living() {
-		switch member, _ := known.Member(d.id); {
-		case d.forger:
-		case member.Revoked:
+		if member, _ := known.Member(d.id); member.Revoked {
 			c.Revoked = append(c.Revoked, d.disk.truth)
-		default:
+		} else {
 			c.Disks = append(c.Disks, d.disk.truth)
 		}
 	}

@@ -132,7 +132,7 @@ func (d *device) forge(line) {
 			entries[0].Body = []byte(`{"forged":true}`)
 			forged := run.Signer{Term: it.Signer, Secret: must(trust.NewSecret(w.keys))}.Seal(entries, run.Page, codec.Best)
 			w.harmed, w.library.forged[forged.Seal.ID()] = true, true
-			d.forger = true
+			d.disk.truth.Forges, w.choosy = true, true
 			for _, old := range slices.Clone(runs.InPage(it.Span.Page())) {
 				d.disk.truth.Rot(old.Key)
 				runs.Remove(old)

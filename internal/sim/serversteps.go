@@ -89,7 +89,9 @@ func (m *machine) revoke(line) {
 	if m.id.Secret != nil {
 		m.world.asOperator(func(chief *leader) error {
 			err := chief.core.RevokeServer(m.world.root, m.id.Cert.Key)
-			m.world.stolen[m.id.Cert.Key] = m.world.stolen[m.id.Cert.Key] || err == nil
+			if err == nil {
+				m.world.stolen[m.id.Cert.Key] = true
+			}
 			return err
 		})
 	}

@@ -13,6 +13,8 @@ type Disk struct {
 	Enrolment event.PhoneID // zero on a server
 	// Prunes is set where a phone may drop history unasked: its budget is tight, or the site has no custody.
 	Prunes bool
+	// Forges is set once a phone holds a forgery, which it may offer in place of any run that it has.
+	Forges bool
 
 	record   *Record
 	runs     map[string][]event.Entry

@@ -83,7 +83,7 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 			continue
 		}
 		for i, d := range slices.Concat(c.Disks, c.Revoked) {
-			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 || i < len(c.Disks) && !h.doubtful) {
+			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 && !d.Forges || i < len(c.Disks) && !h.doubtful) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
 		}
@@ -128,6 +128,7 @@ func (r *Record) Accounts(history []event.Entry, gaps Gaps, c Claim) error {
 			}
 			first, present := at[w.ID]
 			switch {
+			case c.Void.Has(p):
 			case present && known.Has(p) && p.Before(first):
 				return finding(ErrReordered, "%s is at %s, though its stamp at %s survives", w, first, p)
 			case !present && known.Has(p) && !listed[w.ID]:
@@ -145,7 +146,9 @@ func indexed(disks []*Disk) event.Spans {
 	var spans []event.Span
 	for _, d := range disks {
 		for _, entries := range d.runs {
-			spans = append(spans, spanOf(entries))
+			if !d.Forges {
+				spans = append(spans, spanOf(entries))
+			}
 		}
 	}
 	return event.SpansOf(spans...)
