@@ -41,6 +41,8 @@ const (
 	minModelled        = 512      // bytes of bodies
 	maxModelled        = 16 << 20 // bytes of bodies
 	maxModelledBody    = 64 << 10
+	maxValues          = 1 << 20 // these two bound an encoder's memory
+	maxTokens          = 1 << 18
 )
 
 // EncodeIndex packs all of the entries but their bodies and positions. The positions are consecutive in one term,

@@ -150,6 +150,22 @@ func TestRegularIndexComesBack(t *testing.T) {
 	}
 }
 
+func TestLargeBase64Shrinks(t *testing.T) {
+	s := &sampler{Rand: rand.New(rand.NewPCG(3, 4))}
+	entries := withBodies(1, func(int) string { return base64.StdEncoding.EncodeToString(s.noise(event.MaxBody * 3 / 4)) })
+	if _, bodies := roundTrip(t, entries, Best); len(bodies) > event.MaxBody*76/100 {
+		t.Errorf("%d bytes of %d", len(bodies), event.MaxBody)
+	}
+}
+
+func TestTooMuchForAModelIsZipped(t *testing.T) {
+	entries := withBodies(maxValues/30_000+2, func(i int) string { return fmt.Sprint(i, strings.Repeat(",1,2", 15_000)) })
+	if modelBodies(pointersTo(entries)) != nil {
+		t.Error("the model took more values than its limit")
+	}
+	roundTrip(t, entries, Best)
+}
+
 func TestBodiesPastTheLimitAreRefused(t *testing.T) {
 	entries := pointersTo(sample(3, 1, 200, 0))
 	entries[9].Body = bytes.Repeat([]byte("x"), maxModelledBody+1)

@@ -22,7 +22,8 @@ const (
 var (
 	zipper = sync.OnceValue(func() *zstd.Encoder {
 		w, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2),
-			zstd.WithWindowSize(zstdWindow), zstd.WithLowerEncoderMem(true))
+			zstd.WithWindowSize(zstdWindow), zstd.WithLowerEncoderMem(true),
+			zstd.WithAllLitEntropyCompression(true)) // or base64, which has no repeats, stays as it is
 		return w
 	})
 	unzipper = sync.OnceValue(func() *zstd.Decoder {

@@ -61,11 +61,19 @@ func (w *writer) number(s *series, v, clock int64) int64 {
 		guess, t := s.guess(&r)
 		v, s.errors = guess+s.errors[0], s.errors[1:]
 		s.learn(v, t)
-	} else if s.readings = append(s.readings, r); len(s.readings) == 1 {
-		w.series = append(w.series, s)
+	} else {
+		w.note(s, r)
 	}
 	w.known.before = v
 	return v
+}
+
+func (w *writer) note(s *series, r reading) {
+	if s.readings = append(s.readings, r); len(s.readings) == 1 {
+		w.series = append(w.series, s)
+	}
+	w.readings++
+	w.require(w.readings <= maxValues)
 }
 
 // start readies the series to guess on a basis.

@@ -56,7 +56,7 @@ func newSurvey(entries []*event.Entry) *survey {
 
 func (s *survey) split(body string, path context) {
 	parents := append(make([]context, 0, 16), path)
-	for i := 0; i < len(body); i++ {
+	for i := 0; i < len(body) && len(s.spots) < maxValues; i++ {
 		switch c := body[i]; {
 		case c == '{':
 			parents = append(parents, path)

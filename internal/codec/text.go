@@ -11,11 +11,12 @@ type writer struct {
 	limit int     // of len(out)
 	known reading // of the entry that is being coded
 
-	classes class
-	draft   draft   // when encoding
-	library library // when decoding
-	places  table[*series]
-	series  []*series // when encoding, in order of first use
+	classes  class
+	draft    draft   // when encoding
+	library  library // when decoding
+	places   table[*series]
+	series   []*series // when encoding, in order of first use
+	readings int       // in all of those
 
 	phraseBook
 	codeBook
@@ -118,6 +119,7 @@ func (w *writer) gather(s string, c class) {
 		w.piece(&p, c, symbol(before), symbol(row))
 		before, s = row, s[n:]
 	}
+	w.require(len(w.draft.tokens) <= maxTokens)
 }
 
 func (w *writer) read(c class) {
