@@ -61,7 +61,7 @@ lists at 16, barely changed the time.
 
 **Sorted words**, the coder in use, puts all of a page's words through a Burrows–Wheeler transform. Each word's
 successors then come together, so only one list is alive at a time, there is no table to miss in, and a successor is
-excluded once for the whole group. It is within 4% of PPM on every file, and three to five times as quick on most text.
+excluded once for the whole group. It is at worst about 4% larger than PPM, and three to five times as quick on most text.
 
 ## What mattered in the sorted coder
 
@@ -76,7 +76,7 @@ These were measured on an earlier version of the drill's generator (36.1 bytes u
 | Tell a row how much context it shares with the one before, where that is known | 14.77 → 14.82 | no |
 | Flag the last 2, 3 or 4 successors, not just the last | 14.46 → 14.37, 14.33, 14.29; no gain on prose | no |
 | Spell new words from 1 or 3 letters of context, not 2 | +0.07 or −0.06 bytes | no |
-| Undo the sort for 64 texts at once | following a text fell from about 1.9 µs an event to 0.6 | yes |
+| Undo the sort for 64 texts at once, and copy words in one move | following a text fell from about 1.9 µs an event to 0.6 | yes |
 
 The first row was an accident. I reordered the groups to test the fifth idea, which did nothing, and the size fell anyway.
 My explanation is that the decoder knows how many of each word remain, and common groups such as the full stop use up
