@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -18,6 +19,7 @@ type board struct {
 	Lines     map[event.Entity]line
 	Dismissed map[event.ID]bool     // refused writes that someone has acknowledged
 	stale     map[event.Entity]bool // their charts have changed
+	inherited []event.Entity        // folded before this start, perhaps by a release that folded differently
 }
 
 // A line is a patient's or a unit's state, with only the alerts that are still open.
@@ -27,17 +29,20 @@ type line struct {
 	Alerts  []clinic.Alert
 }
 
-// loadBoard marks every line stale, since an update of the app may fold differently.
 func loadBoard(st store.Store) *board {
 	b := &board{}
 	if pack.Load(st, boardKey, b) != nil {
 		b = &board{Lines: map[event.Entity]line{}, Dismissed: map[event.ID]bool{}}
 	}
-	b.stale = map[event.Entity]bool{}
-	for entity := range b.Lines {
-		b.stale[entity] = true
-	}
+	b.stale, b.inherited = map[event.Entity]bool{}, slices.Collect(maps.Keys(b.Lines))
 	return b
+}
+
+// recheck has one inherited line folded again, if nothing more pressing waits.
+func (b *board) recheck() {
+	if len(b.stale) == 0 && len(b.inherited) > 0 {
+		b.stale[b.inherited[0]], b.inherited = true, b.inherited[1:]
+	}
 }
 
 func (b *board) save(st store.Store) { st.Put(boardKey, pack.Record(b)) }

@@ -115,6 +115,7 @@ func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, in
 // fold brings stale lines of the board up to date, at least one.
 func (a *App) fold(until time.Time) {
 	site, ward := a.site(), a.host.Status().Self.Ward
+	a.board.recheck()
 	for entity := range a.board.stale {
 		a.board.refold(site, entity, ward)
 		a.pace.unsaved = true

@@ -9,13 +9,17 @@ const idleMs = 5 * 60_000;
 const unsaved = h("span");
 let touched = Date.now();
 
+const idle = () => Date.now() - touched > idleMs;
+
 for (const name of ["pointerdown", "keydown"]) {
-  addEventListener(name, () => (touched = Date.now()), { capture: true });
+  // A touch that wakes a phone after a long rest does not count.
+  addEventListener(name, () => idle() || (touched = Date.now()), { capture: true });
 }
 
 /** Hides the app until the PIN is entered. */
 export async function lock() {
   await demandPin(unsaved);
+  touched = Date.now();
   uncover();
 }
 
@@ -26,5 +30,5 @@ export async function lock() {
 export function watchLock(status) {
   const waiting = status.local + status.sending;
   fill(unsaved, `${status.name}: ${waiting ? `${count(waiting, "record")} not saved yet` : "all records saved"}`);
-  if (!covered() && Date.now() - touched > idleMs) void lock();
+  if (!covered() && idle()) void lock();
 }

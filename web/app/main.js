@@ -11,11 +11,13 @@ import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
-import { showBadge, showTabs } from "./tabs.js";
 import { reason } from "./words.js";
 /** @import { Status } from "./types.js" */
 
 const restMs = 250;
+
+// The screens are most of the files, and load while the engine opens its store.
+const screens = import("./tabs.js");
 
 /** @type {Status} */
 let status;
@@ -54,6 +56,7 @@ async function work() {
 }
 
 async function keepUp() {
+  const { showBadge } = await screens;
   for (let drawn = status.version; ;) {
     await work();
     for (const watch of [showStanding, showBadge, watchLock, watchServer]) watch(status);
@@ -75,7 +78,7 @@ async function main() {
   }
   history.replaceState(null, "", "/");
   const unlocked = lock();
-  await showTabs(() => status);
+  await (await screens).showTabs(() => status);
   performance.mark("ready");
   await Promise.all([keepUp(), unlocked.then(carer), askToPersist(), watchForUpdates()]);
 }

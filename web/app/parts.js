@@ -58,7 +58,8 @@ export function patientHeading(patient) {
     "div",
     { class: "heading" },
     h("div", { class: "split" }, h("strong", { class: "name" }, nameOf(patient)), triageTag(patient)),
-    h("p", {}, dotted(key, sex && capital(sex), age && `age ${age}`, blood_group && `group ${blood_group}`, where)),
+    h("p", {}, dotted(key, where)),
+    h("p", {}, dotted(sex && capital(sex), age && `age ${age}`, blood_group && `group ${blood_group}`)),
     patient.allergies.length > 0 && h("p", { class: "allergies" }, `Allergic to ${substances(patient)}`),
   );
 }

@@ -47,7 +47,7 @@ export const nameOf = (patient) => patient.name || (patient.alias ? `“${patien
 
 /** @param {Order} order */
 export const orderText = ({ drug, dose, route, every_h }) =>
-  [drug, dose, route, every_h && `every ${every_h} h`].filter(Boolean).join(" ");
+  [drug, dose, route, every_h && `every\u00a0${every_h}\u00a0h`].filter(Boolean).join(" ");
 
 /** @param {Order} order */
 export const orderTimes = ({ last_dose, due_at }) =>

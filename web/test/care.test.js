@@ -1,8 +1,11 @@
 // Every form and setting of the phone app, on a site of two phones.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
+import { openProfile, phoneScreen } from "./browser.js";
 import { Phone } from "./phone.js";
-import { eventually, Site } from "./site.js";
+import { binary, eventually, Site } from "./site.js";
 
 const number = "Donation number, then the boxed character";
 const amount = "Amount, with its unit";
@@ -56,6 +59,14 @@ test("a shift on the ward", async (t) => {
     await a.page.goBack();
   });
 
+  await t.test("a dose long before its time draws a warning", async () => {
+    await a.record("Order", { Drug: "cefazolin", [amount]: "2 g", "Every how many hours (empty for once)": "8" });
+    await a.record("Give", {});
+    await a.record("Give", {}, "This dose is early.");
+    await a.record("Stop", { Why: "Rash" });
+    await a.button("Give").waitFor({ state: "detached" });
+  });
+
   await t.test("an unknown patient is merged, and a correction undoes it", async () => {
     await a.press("Ward");
     await a.record("Unknown patient", { Complaint: "Head injury" });
@@ -107,6 +118,17 @@ test("a shift on the ward", async (t) => {
     await a.sees("Wrong PIN");
     assert.equal(await a.page.locator("#app").isVisible(), false);
     await a.enterPin("Wrong PIN");
+  });
+
+  await t.test("a used invitation is refused, with the reason", async () => {
+    const link = site.run("invite", "--name", "phone-2");
+    execFileSync(binary, ["phone", "join", "--data", join(site.folder, "phone-2"), link]);
+    const browser = await openProfile(join(site.folder, "late"), site.authority, phoneScreen);
+    t.after(() => browser.close());
+    const late = new Phone("", await browser.newPage());
+    await late.page.goto(link);
+    await late.press("Join");
+    await late.sees(/refused this phone.*used/);
   });
 
   await t.test("a revoked phone is told so", async () => {

@@ -1,4 +1,5 @@
 // Uses the phone app as staff do: by what is on the screen.
+import assert from "node:assert/strict";
 import { join } from "node:path";
 import { openProfile, phoneScreen } from "./browser.js";
 import { patienceMs } from "./site.js";
@@ -6,6 +7,7 @@ import { patienceMs } from "./site.js";
 /** @import { Site } from "./site.js" */
 
 const pin = "2580";
+const jargon = /\b(terms?|seal(s|ed)?|fingerprints?|ledger|stamp(s|ed)?)\b/i;
 
 /** One tab of one browser profile. */
 export class Phone {
@@ -14,12 +16,10 @@ export class Phone {
 
   /**
    * @param {string} home The profile's folder.
-   * @param {Site} site
    * @param {Page} page
    */
-  constructor(home, site, page) {
+  constructor(home, page) {
     this.home = home;
-    this.site = site;
     this.page = this.#watch(page);
   }
 
@@ -37,28 +37,37 @@ export class Phone {
   static async enrol(site, { name, carer, ward = "A" }) {
     const home = join(site.folder, name);
     const browser = await openProfile(home, site.authority, phoneScreen);
-    const phone = new Phone(home, site, await browser.newPage());
-    await phone.page.goto(site.run("invite", "--name", name, "--ward", ward));
-    await phone.press("Join");
-    await phone.enterPin("Choose a PIN");
-    await phone.enterPin("Enter it again");
-    await phone.page.getByLabel("Your name").fill(carer);
-    await phone.press("Continue");
+    const phone = new Phone(home, await browser.newPage());
+    await phone.join(site.run("invite", "--name", name, "--ward", ward), carer);
     return phone;
+  }
+
+  /**
+   * @param {string} link
+   * @param {string} carer
+   */
+  async join(link, carer) {
+    await this.page.goto(link);
+    await this.press("Join");
+    await this.enterPin("Choose a PIN");
+    await this.enterPin("Enter it again");
+    await this.page.getByLabel("Your name").fill(carer);
+    await this.press("Continue");
   }
 
   /** Opens another tab of the same profile. */
   async newTab() {
-    const tab = new Phone(this.home, this.site, await this.page.context().newPage());
-    await tab.page.goto(this.site.url);
+    const tab = new Phone(this.home, await this.page.context().newPage());
+    await tab.page.goto(this.page.url());
     return tab;
   }
 
   /** Ends the browser, starts it again, and unlocks the app. */
   async restart() {
+    const url = this.page.url();
     await this.close();
     this.page = this.#watch(await (await openProfile(this.home, undefined, phoneScreen)).newPage());
-    await this.page.goto(this.site.url);
+    await this.page.goto(url);
     await this.enterPin();
   }
 
@@ -87,8 +96,9 @@ export class Phone {
   }
 
   /** @param {string | RegExp} text */
-  sees(text) {
-    return this.page.getByText(text).filter({ visible: true }).first().waitFor();
+  async sees(text) {
+    await this.page.getByText(text).filter({ visible: true }).first().waitFor();
+    assert.doesNotMatch(await this.page.innerText("body"), jargon);
   }
 
   /**

@@ -34,7 +34,7 @@ export class Site {
   /** The path of the site's certificate authority, once a server has started. */
   authority = join(this.folder, "authority.pem");
   url = "";
-  /** All that the latest server has printed. */
+  /** All that the servers have printed. */
   log = "";
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #server;
@@ -70,9 +70,11 @@ export class Site {
     const server = spawn(binary, ["serve", "--data", this.data, "--listen", listen, ...args]);
     process.on("exit", () => server.kill("SIGKILL"));
     this.#server = server;
-    this.log = "";
+    const from = this.log.length;
     for (const stream of [server.stdout, server.stderr]) stream.on("data", (text) => (this.log += text));
-    return eventually(() => ready.exec(this.log)?.[1] ?? assert.fail(`the server has not started: ${this.log}`));
+    return eventually(
+      () => ready.exec(this.log.slice(from))?.[1] ?? assert.fail(`the server has not started: ${this.log}`),
+    );
   }
 
   /**

@@ -5,6 +5,8 @@ import { choice, number, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
 /** @import { Body, Chart, Order } from "../types.js" */
 
+const earlyMs = 30 * 60_000; // a dose within this of its time is on time
+
 const drugFields = () => [
   text("drug", "Drug", required),
   text("dose", "Amount, with its unit", required),
@@ -46,7 +48,11 @@ export function doseForm(chart, order) {
     const given = outcome === "given";
     if (!given && !body.reason) throw new Error("Say why it was not given");
     if (given && body.reason) throw new Error("There is a reason for not giving it, but it is marked as given");
-    return { body: { ...against, ...body, given } };
+    const early = given && order?.last_dose && (order.due_at ?? 0) - earlyMs > Number(body.at ?? Date.now());
+    return {
+      body: { ...against, ...body, given },
+      warnings: early ? [`This dose is early. ${orderTimes(order)}.`] : [],
+    };
   };
   const fields = [
     order ? [orderCard(order), text("dose", "Amount, with its unit", { value: order.dose })] : drugFields(),
