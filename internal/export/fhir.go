@@ -16,20 +16,15 @@ func writeFHIR(w *bufio.Writer, src Source, standing Standing) error {
 	if err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	meta, err := json.Marshal(object{"tag": list{coding(ownSystem+"standing", standing.State, standing.label())}})
-	if err != nil {
-		return err
-	}
+	meta := json.RawMessage(appendValue(nil, object{"tag": list{coding(ownSystem+"standing", standing.State, standing.label())}}))
 	emit := func(resources ...object) error {
+		lines := w.AvailableBuffer()
 		for _, resource := range resources {
-			resource["meta"] = json.RawMessage(meta)
-			if err := encoder.Encode(pruned(resource)); err != nil {
-				return err
-			}
+			resource["meta"] = meta
+			lines = append(appendObject(lines, resource), '\n')
 		}
-		return nil
+		_, err := w.Write(lines)
+		return err
 	}
 	if err := emit(outcome(standing)); err != nil {
 		return err

@@ -3,12 +3,13 @@ package export
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"slices"
 	"strings"
 	"unicode"
 )
 
-// Resources are built from plain JSON values, with every field present; pruned then drops the empty ones, which FHIR forbids.
+// Resources are built from plain JSON values, with every field present; appendValue then drops the empty ones, which FHIR forbids.
 type (
 	object = map[string]any
 	list   = []any
@@ -20,34 +21,64 @@ const ownSystem = "urn:lifeboat:1:"
 // maxString keeps a string under FHIR's limit of a million characters.
 const maxString = 1_000_000
 
-// pruned gives a value without its empty parts, or nil if nothing is left.
-func pruned(value any) any {
+// appendValue adds a value as JSON, without its empty parts. It adds nothing if nothing is left.
+func appendValue(b []byte, value any) []byte {
 	switch v := value.(type) {
+	case nil:
+		return b
 	case string:
-		if clean := cleaned(v); clean == "" {
-			return nil
-		} else if clean != v {
-			return clean
+		if v = cleaned(v); v == "" {
+			return b
 		}
+		return appendString(b, v)
+	case json.RawMessage:
+		return append(b, v...)
 	case object:
-		for name, field := range v {
-			if v[name] = pruned(field); v[name] == nil {
-				delete(v, name)
-			}
-		}
-		if len(v) == 0 {
-			return nil
-		}
+		return appendObject(b, v)
 	case list:
-		for i := range v {
-			v[i] = pruned(v[i])
+		start := len(b)
+		for _, item := range v {
+			b = appendMember(b, "", item)
 		}
-		if v = slices.DeleteFunc(v, func(item any) bool { return item == nil }); len(v) == 0 {
-			return nil
-		}
-		return v
+		return enclose(b, start, "[]")
 	}
-	return value
+	text, _ := json.Marshal(value) // a finite number, a boolean or bytes
+	return append(b, text...)
+}
+
+func appendObject(b []byte, o object) []byte {
+	names := make([]string, 0, 16)
+	for name := range o {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	start := len(b)
+	for _, name := range names {
+		b = appendMember(b, name, o[name])
+	}
+	return enclose(b, start, "{}")
+}
+
+// appendMember adds a comma, the name if there is one, and the value; or, for an empty value, none of them.
+func appendMember(b []byte, name string, value any) []byte {
+	start := len(b)
+	if b = append(b, ','); name != "" {
+		b = append(appendString(b, name), ':')
+	}
+	before := len(b)
+	if b = appendValue(b, value); len(b) == before {
+		return b[:start]
+	}
+	return b
+}
+
+// enclose puts brackets round the members from start on, if there are any, in place of their first comma.
+func enclose(b []byte, start int, brackets string) []byte {
+	if len(b) == start {
+		return b
+	}
+	b[start] = brackets[0]
+	return append(b, brackets[1])
 }
 
 // cleaned gives text that FHIR allows in a string.
