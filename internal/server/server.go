@@ -24,7 +24,7 @@ import (
 
 // Defaults.
 const (
-	DefaultPageSize   = 8192
+	DefaultPageSize   = 16384
 	defaultSyncPeriod = 5 * time.Minute
 	defaultWorkers    = 2
 )
@@ -102,10 +102,11 @@ type memory struct {
 	delivering
 	binding
 	reviewing
-	sections sources // of the page that is being filled
-	syncers  queue
-	scrubbed time.Duration
-	scrubs   int
+	sections   sources // of the page that is being filled
+	tailCopied int64   // when a phone last got that page, in Unix milliseconds
+	syncers    queue
+	scrubbed   time.Duration
+	scrubs     int
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.

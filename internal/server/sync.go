@@ -78,7 +78,12 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 		s.planCustody(c, pages)
 	}
 	wanted := s.wantedPages(c, pages)
-	shown := loose.Minus(h.Holdings.Whole)
+	shown, asOf := loose.Minus(h.Holdings.Whole), s.wall()
+	if paged, ok := s.tailCanWait(wanted, pages); ok && h.mirror == nil {
+		shown, asOf = nil, paged
+	} else if h.mirror == nil {
+		s.tailCopied = s.wall()
+	}
 	made := sources{}
 	tail := s.tailSources(made, shown, loose)
 	for _, it := range wanted {
@@ -93,7 +98,7 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 	if len(tail) > 0 {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, tail...))
 	}
-	s.deliver(c, routine, ready(&wire.Synced{AsOf: s.wall(), Standing: string(s.state())}))
+	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.state())}))
 }
 
 // planCustody stops counting a released copy before the phone is told.

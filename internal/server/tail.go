@@ -2,9 +2,11 @@ package server
 
 import (
 	"maps"
+	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
 )
 
 // Every phone copies the page that is being filled, each at its own moment. So that it is not encoded for each of
@@ -13,6 +15,22 @@ const (
 	sectionsInPart = 8
 	minSection     = 64
 )
+
+// At least one phone copies the tail this often, so that a rebuild need not piece it together from keepers' scraps.
+const tailCopyEvery = 10 * time.Second
+
+// tailCanWait reports whether a phone is better left to get the tail as a page at its next sync, and if so the time
+// that its copy will reach. That is when pages fill faster than phones sync, where sending both would cost half as much again.
+func (s *Server) tailCanWait(wanted, pages []stock.Item) (asOf int64, ok bool) {
+	n := len(pages)
+	if s.cfg.NoCustody || n < 2 || len(wanted) == 0 || wanted[len(wanted)-1] != pages[n-1] {
+		return 0, false
+	}
+	filling, _ := s.ledger.Filling()
+	last, period := pages[n-1], s.cfg.SyncPeriod.Milliseconds()
+	busy := (last.Time-pages[n-2].Time)*1000 <= period && s.wall()-last.Time*1000 <= period
+	return last.Time * 1000, busy && last.Span.Term == s.term && last.Span.To+1 == filling.From && s.wall()-s.tailCopied < tailCopyEvery.Milliseconds()
+}
 
 // tailSources is runs that cover what a phone lacks of the held stretches that are not in a page.
 func (s *Server) tailSources(made sources, lacking, loose event.Spans) (from []source) {
