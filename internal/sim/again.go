@@ -13,7 +13,9 @@ import (
 
 // rebuildAgain has a blank server take the phones first and the other servers after, and demands the same answer.
 func (w *World) rebuildAgain() error {
+	w.outside = nil
 	first := w.chief()
+	damaged := len(first.disk.rotten) > 0
 	want, err := first.answer()
 	if err != nil {
 		return err
@@ -37,7 +39,7 @@ func (w *World) rebuildAgain() error {
 	w.wait(w.upTo(2 * time.Second))
 	w.joinSides()
 	return w.waitFor(patience, func() error {
-		if err := w.settled(); err != nil || len(first.disk.rotten) > 0 {
+		if err := w.settled(); err != nil || damaged {
 			return err // with damage that it has not found yet, the first server could show more than it could hand over
 		}
 		got, err := w.chief().answer()
@@ -65,7 +67,10 @@ func (l *leader) answer() (a check.Answer, err error) {
 	if a.History, err = historyOf(snapshot); err != nil {
 		return a, err
 	}
-	a.Positions, a.Fingerprints = l.core.Status().Positions, []event.Hash{snapshot.Fingerprint()}
+	a.Fingerprints = []event.Hash{snapshot.Fingerprint()}
+	for _, page := range snapshot.Pages() {
+		a.Positions = a.Positions.Union(page.Known)
+	}
 	for n := range l.world.entities {
 		chart, err := l.core.Chart(entity(n))()
 		if err = errors.Join(err, check.ChartOf(a.History, entity(n), chart.Entries)); err != nil {

@@ -28,6 +28,9 @@ type claimKey struct {
 // before its term or its stated time. If it lists none as unheard, that is every phone that it should know of.
 func (l *leader) claim(standing server.Standing) check.Claim {
 	w := l.world
+	if standing.State == server.Whole {
+		standing.Unheard = nil
+	}
 	c := check.Claim{Disks: []*check.Disk{l.disk.truth}, Since: l.opened, Void: w.void(l.core.Roster())}
 	if stated := standing.AsOf.Sub(time.Unix(epoch, 0)); !w.skewed && len(standing.Unheard) == 0 {
 		c.Since = max(c.Since, stated-asOfGrace)

@@ -38,8 +38,12 @@ var phoneSteps = map[string]func(*device, line){
 	"phone_corrupted":       func(d *device, l line) { d.world.harmed = true; d.disk.corrupt(l.number("records", 1)) },
 	"phone_forges":          (*device).forge,
 	"phone_storage_squeeze": (*device).squeeze,
-	"operator_writes_off":   (*device).writeOff,
-	"operator_revokes":      (*device).revoke,
+}
+
+// operatorSteps apply to lost phones too.
+var operatorSteps = map[string]func(*device, line){
+	"operator_writes_off": (*device).writeOff,
+	"operator_revokes":    (*device).revoke,
 }
 
 func (d *device) hangUp() {

@@ -90,7 +90,7 @@ func (m *machine) revoke(line) {
 		m.world.asOperator(func(chief *leader) error {
 			err := chief.core.RevokeServer(m.world.root, m.id.Cert.Key)
 			if err == nil {
-				m.world.stolen[m.id.Cert.Key] = true
+				m.world.stolen[m.id.Cert.Key], m.world.harmed = true, true
 			}
 			return err
 		})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -82,28 +83,30 @@ func Play(story string, log io.Writer) (w *World, err error) {
 }
 
 // Begin runs a story, and leaves the site as it is at the last line.
-func Begin(story string, log io.Writer) (w *World, err error) {
-	for n, text := range strings.Split(story, "\n") {
-		l := parseLine(text)
-		switch {
-		case l.verb == "":
-			continue
-		case w == nil && l.verb == "site":
-			w = newWorld(settingsOf(l), log)
-			err = w.found()
-		case w == nil:
-			err = errors.New("a story starts with its site")
-		default:
-			w.logf("> %s", text)
-			if err = w.step(l); err == nil {
-				err = w.record.Err()
+func Begin(story string, log io.Writer) (*World, error) {
+	for text := range strings.Lines(story) {
+		if l := parseLine(text); l.verb == "site" {
+			w := newWorld(settingsOf(l), log)
+			if err := w.found(); err != nil {
+				return w, err
 			}
-		}
-		if err != nil {
-			return w, fmt.Errorf("line %d (%s): %w", n+1, text, err)
+			return w, w.Continue(story)
 		}
 	}
-	return w, nil
+	return nil, errors.New("the story has no site")
+}
+
+// Continue runs more lines of a story.
+func (w *World) Continue(story string) error {
+	for n, text := range strings.Split(story, "\n") {
+		if l := parseLine(text); l.verb != "" && l.verb != "site" {
+			w.logf("> %s", text)
+			if err := cmp.Or(w.step(l), w.record.Err()); err != nil {
+				return fmt.Errorf("line %d (%s): %w", n+1, text, err)
+			}
+		}
+	}
+	return nil
 }
 
 // found starts server A on a new site, and enrols the first phones.
@@ -126,10 +129,14 @@ func (w *World) found() error {
 
 func (w *World) step(l line) error {
 	if do, ok := phoneSteps[l.verb]; ok {
-		for _, n := range must(scenario.ParseSelector(l.subject)).List(len(w.phones)) {
-			if d := w.phones[n]; d.app != nil {
+		for _, d := range w.selected(l.subject) {
+			if d.app != nil {
 				do(d, l)
 			}
+		}
+	} else if do, ok := operatorSteps[l.verb]; ok {
+		for _, d := range w.selected(l.subject) {
+			do(d, l)
 		}
 	} else if do, ok := serverSteps[l.verb]; ok {
 		do(w.machine(l.subject), l)
@@ -141,6 +148,13 @@ func (w *World) step(l line) error {
 		return errors.New("no such step")
 	}
 	return nil
+}
+
+func (w *World) selected(phones string) (devices []*device) {
+	for _, n := range must(scenario.ParseSelector(phones)).List(len(w.phones)) {
+		devices = append(devices, w.phones[n])
+	}
+	return devices
 }
 
 // lasting raises a fault's count until the line's time is up, or else until the story ends.

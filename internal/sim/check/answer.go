@@ -10,7 +10,7 @@ import (
 // An Answer is a server's history, with the fingerprints of the site and of each chart.
 type Answer struct {
 	History      []event.Entry
-	Positions    int // with second stamps, which change the fingerprints and not the history
+	Positions    event.Spans // with second stamps, which change the fingerprints and not the history
 	Fingerprints []event.Hash
 }
 
@@ -19,7 +19,7 @@ func Same(a, b Answer) error {
 	if err := sameEntries(a.History, b.History); err != nil {
 		return err
 	}
-	if a.Positions == b.Positions && !slices.Equal(a.Fingerprints, b.Fingerprints) {
+	if slices.Equal(a.Positions, b.Positions) && !slices.Equal(a.Fingerprints, b.Fingerprints) {
 		return finding(ErrDiffers, "one history has the fingerprints %.4s, and also %.4s", a.Fingerprints, b.Fingerprints)
 	}
 	return nil

@@ -1,9 +1,7 @@
 package check
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"lifeboat/internal/event"
 )
@@ -14,16 +12,16 @@ func (r *Record) checkCopies(w *write) {
 	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.author.copies[w] != nil) {
 		return
 	}
-	enrolments := maps.Clone(w.lost)
-	var holders []string
+	var holders []event.PhoneID
 	for _, d := range r.disks {
-		if d.Enrolment != 0 && d.copies[w] != nil {
-			enrolments[d.Enrolment], holders = true, append(holders, d.Name)
+		if d.Enrolment != 0 && d.copies[w] != nil && !w.lost[d.Enrolment] && !slices.Contains(holders, d.Enrolment) {
+			holders = append(holders, d.Enrolment)
+		}
+		if len(holders)+len(w.lost) >= event.SafeCopies {
+			return
 		}
 	}
-	if len(enrolments) < event.SafeCopies {
-		r.Fail(finding(ErrLost, "%s is %s, but only %v have it, and faults took %d copies", w, w.state, holders, len(w.lost)))
-	}
+	r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, and faults took %d copies", w, w.state, holders, len(w.lost)))
 }
 
 // Receipted checks that a phone which is shown a position can name every earlier one that three phones cannot.
@@ -57,28 +55,30 @@ func (d *Disk) AllSafe() error {
 	return nil
 }
 
-// Survives checks that the disks, between them, have every write that was called safe by a given time.
-func (r *Record) Survives(disks []*Disk, by time.Duration) error {
+// Survives checks that the disks, between them, have every safe write.
+func (r *Record) Survives(disks []*Disk) error {
 	for _, w := range r.order {
-		if w.state == event.Safe && w.written <= by && !slices.ContainsFunc(disks, func(d *Disk) bool { return d.copies[w] != nil }) {
+		if w.state == event.Safe && !slices.ContainsFunc(disks, func(d *Disk) bool { return d.copies[w] != nil }) {
 			return finding(ErrLost, "%s is safe, and none of the %d disks left has it", w, len(disks))
 		}
 	}
 	return nil
 }
 
-// FewestCopies is the least number of phones that any safe write is on.
-func (r *Record) FewestCopies() int {
-	fewest := len(r.disks)
-	for _, w := range r.order {
-		if n := 0; w.state == event.Safe {
-			for _, d := range r.disks {
-				if d.Enrolment != 0 && d.copies[w] != nil {
-					n++
-				}
-			}
-			fewest = min(fewest, n)
+// Coverage is the fewest of the disks that any safe write is on, and the largest share of the writes that one has.
+func (r *Record) Coverage(disks []*Disk) (fewest int, share float64) {
+	copies := map[*write]int{}
+	for _, d := range disks {
+		share = max(share, float64(len(d.copies))/float64(len(r.order)))
+		for w := range d.copies {
+			copies[w]++
 		}
 	}
-	return fewest
+	fewest = len(disks)
+	for _, w := range r.order {
+		if w.state == event.Safe {
+			fewest = min(fewest, copies[w])
+		}
+	}
+	return fewest, share
 }

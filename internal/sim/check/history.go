@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,24 +26,36 @@ func (r *Record) InOrder(history []event.Entry, acrossBoots bool) error {
 		}
 		place[w] = i
 	}
+	return cmp.Or(r.byAuthor(history, place, acrossBoots), r.afterWhatWasSeen(history), r.byPosition(history))
+}
+
+func (r *Record) byAuthor(history []event.Entry, place map[*write]int, acrossBoots bool) error {
 	for i := range history {
 		w := r.writes[history[i].ID]
-		earlier := w.follows
-		for ; earlier != nil; earlier = earlier.follows {
-			if _, present := place[earlier]; present {
+		for earlier := w.follows; earlier != nil && (acrossBoots || earlier.ID.Boot == w.ID.Boot); earlier = earlier.follows {
+			if j, present := place[earlier]; present && j > i {
+				return finding(ErrReordered, "%s comes before its author's earlier %s", w, earlier)
+			} else if present {
 				break
 			}
 		}
-		if earlier != nil && place[earlier] > i && (acrossBoots || earlier.ID.Boot == w.ID.Boot) {
-			return finding(ErrReordered, "%s comes before its author's earlier %s", w, earlier)
-		}
-		for j := i + 1; j < len(history); j++ {
-			if later := &history[j]; w.author != nil && shareEntity(&w.Event, &later.Event) && w.Saw(later) {
-				return finding(ErrReordered, "%s comes before %s, which its author had seen", w, r.writes[later.ID])
+	}
+	return nil
+}
+
+func (r *Record) afterWhatWasSeen(history []event.Entry) error {
+	var after event.Spans // the positions of the entries that follow
+	for i, e := range slices.Backward(history) {
+		if len(after.Intersect(e.Seen.All.Union(e.Seen.Essential))) > 0 {
+			for j := i + 1; j < len(history); j++ {
+				if later := &history[j]; shareEntity(&e.Event, &later.Event) && e.Saw(later) {
+					return finding(ErrReordered, "%s comes before %s, which its author had seen", r.writes[e.ID], r.writes[later.ID])
+				}
 			}
 		}
+		after = after.Union(event.Spans{e.Position.Span()})
 	}
-	return r.byPosition(history)
+	return nil
 }
 
 // byPosition checks that an event comes before a lower position only where a later event of its phone has that one.

@@ -38,7 +38,6 @@ type write struct {
 	event.Event
 	author   *Disk  // nil if no phone made it
 	follows  *write // the author's write before it
-	written  time.Duration
 	form     string
 	state    event.State
 	stamps   []event.Position
@@ -82,7 +81,7 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 }
 
 func (r *Record) add(e event.Event) *write {
-	w := &write{Event: e, written: r.now(), lost: map[event.PhoneID]bool{}}
+	w := &write{Event: e, lost: map[event.PhoneID]bool{}}
 	r.writes[e.ID], r.order = w, append(r.order, w)
 	return w
 }

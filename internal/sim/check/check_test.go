@@ -1,0 +1,177 @@
+package check_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/sim/check"
+	"lifeboat/internal/wire"
+)
+
+var patient = event.Entity{Type: "patient", Key: "P-1"}
+
+// A site has four phones. The first two have written four safe events in turn, and the first three hold them all.
+type site struct {
+	*check.Record
+	disks   []*check.Disk
+	history []event.Entry
+}
+
+func at(seq uint32) event.Position { return event.Position{Term: 1, Seq: seq} }
+
+func newSite() *site {
+	s := &site{Record: check.New(func() time.Duration { return 0 })}
+	for n := range event.PhoneID(4) {
+		s.disks = append(s.disks, s.NewDisk(fmt.Sprint("phone-", n), n+1))
+	}
+	for n := range 4 {
+		s.history = append(s.history, s.write(n%2, event.Seen{}))
+	}
+	s.Stamped(s.history)
+	for _, d := range s.disks[:3] {
+		d.Keep("page", s.history)
+	}
+	for _, e := range s.history {
+		s.Told(e.ID, event.Safe, e.Position)
+	}
+	return s
+}
+
+// write gives the entry that would come next.
+func (s *site) write(phone int, seen event.Seen) event.Entry {
+	n := uint32(len(s.history) + 1)
+	e := event.Event{
+		ID: event.ID{Phone: s.disks[phone].Enrolment, Counter: n}, Kind: "dose", Entities: []event.Entity{patient},
+		Seen: seen, Body: fmt.Appendf(nil, `{"n":%d}`, n),
+	}
+	s.Wrote(s.disks[phone], fmt.Sprint(n), e)
+	return event.Entry{Event: e, Position: at(n), Counts: []uint32{n}}
+}
+
+func (s *site) claim() check.Claim { return check.Claim{Disks: s.disks, Since: time.Hour} }
+
+func (s *site) pick(places ...int) (entries []event.Entry) {
+	for _, i := range places {
+		entries = append(entries, s.history[i])
+	}
+	return entries
+}
+
+func TestATrueAccountPasses(t *testing.T) {
+	s := newSite()
+	answer := check.Answer{History: s.history}
+	s.disks[0].Destroy()
+	s.disks[1].Destroy()
+	if err := errors.Join(
+		s.InOrder(s.history, true), s.Includes(s.history, s.claim()), s.Accounts(s.history, check.Gaps{}, s.claim()),
+		s.Survives(s.disks), s.disks[2].AllSafe(), check.Same(answer, answer), check.ChartOf(s.history, patient, s.history), s.Err(),
+	); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each plant returns a checker's finding, or leaves one in the record.
+var plants = map[string]struct {
+	want  error
+	plant func(s *site) error
+}{
+	"an event is absent":               {check.ErrLost, func(s *site) error { return s.Includes(s.pick(0, 1, 3), s.claim()) }},
+	"the last holders are lost":        {check.ErrLost, func(s *site) error { return s.Survives(s.disks[3:]) }},
+	"a roomy phone drops a third copy": {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},
+	"a third copy is released": {check.ErrLost, func(s *site) error {
+		s.disks[2].Prunes = true
+		s.disks[2].Released(nil, event.Spans{{Term: 1, From: 1, To: 4}})
+		s.disks[2].Drop("page")
+		return nil
+	}},
+	"a clone's copy is counted towards safe": {check.ErrLost, func(s *site) error {
+		e := []event.Entry{s.write(0, event.Seen{})}
+		s.Stamped(e)
+		for _, d := range []*check.Disk{s.disks[0], s.disks[1], s.NewDisk("clone", s.disks[1].Enrolment)} {
+			d.Keep("tail", e)
+		}
+		s.Told(e[0].ID, event.Safe, e[0].Position)
+		return nil
+	}},
+	"local is said before the write is stored": {check.ErrLost, func(s *site) error {
+		s.Told(s.write(0, event.Seen{}).ID, event.Local, event.Position{})
+		return nil
+	}},
+	"an id is used again": {check.ErrLost, func(s *site) error { s.Wrote(s.disks[0], "", s.history[0].Event); return nil }},
+
+	"an event comes twice":  {check.ErrTwice, func(s *site) error { return s.InOrder(s.pick(0, 1, 1), true) }},
+	"a form is filed twice": {check.ErrTwice, func(s *site) error { s.Repeats(s.disks[1], "4", event.ID{}); return nil }},
+
+	"an author's events are swapped":  {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(2, 0), true) }},
+	"two authors' events are swapped": {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(1, 0), true) }},
+	"an event precedes what its author saw": {check.ErrReordered, func(s *site) error {
+		e := s.write(2, event.Seen{All: event.Spans{at(4).Span()}})
+		e.Position.Term = 0
+		return s.InOrder([]event.Entry{e, s.history[3]}, true)
+	}},
+	"a position is given twice": {check.ErrReordered, func(s *site) error {
+		e := s.history[0]
+		e.Position = at(2)
+		s.Stamped([]event.Entry{e})
+		return nil
+	}},
+	"an event is at its second stamp": {check.ErrReordered, func(s *site) error {
+		history := slices.Clone(s.history)
+		history[3].Position = at(5)
+		return s.Accounts(history, check.Gaps{}, s.claim())
+	}},
+
+	"a gap is listed without its name": {check.ErrHidden, func(s *site) error {
+		return s.Accounts(s.pick(0, 1, 3), check.Gaps{Positions: event.Spans{at(3).Span()}}, s.claim())
+	}},
+	"an unnamed gap is not listed": {check.ErrHidden, func(s *site) error {
+		s.disks[3].Keep("tail", s.pick(3))
+		return s.Accounts(s.pick(3), check.Gaps{}, check.Claim{Disks: s.disks[3:]})
+	}},
+	"a gap is listed under another's name": {check.ErrHidden, func(s *site) error {
+		return s.Accounts(s.pick(0, 1, 3), check.Gaps{Named: []check.Hole{{Position: at(3), ID: s.history[2].ID, Kind: "dose"}}}, s.claim())
+	}},
+	"a chart's hole is not admitted": {check.ErrHidden, func(*site) error { return check.Marked([]event.Entry{{}}, 1, false) }},
+	"an author claims to have seen more": {check.ErrHidden, func(s *site) error {
+		s.write(3, event.Seen{All: event.Spans{at(1).Span()}})
+		return nil
+	}},
+	"stamped is said of another's position": {check.ErrHidden, func(s *site) error { s.Told(s.history[0].ID, event.Stamped, at(2)); return nil }},
+	"a receipt leaves a hole unnamed":       {check.ErrHidden, func(s *site) error { s.disks[3].Receipted(at(5)); return nil }},
+
+	"a write never leaves its outbox": {check.ErrWaited, func(s *site) error {
+		s.disks[0].Outbox([]event.ID{s.history[0].ID})
+		return s.disks[0].AllSafe()
+	}},
+	"a good write is set aside": {check.ErrWaited, func(s *site) error { s.Told(s.history[0].ID, event.Refused, at(0)); return nil }},
+
+	"two servers' histories differ": {check.ErrDiffers, func(s *site) error {
+		return check.Same(check.Answer{History: s.history}, check.Answer{History: s.pick(0, 1, 2)})
+	}},
+	"two servers' fingerprints differ": {check.ErrDiffers, func(*site) error {
+		return check.Same(check.Answer{Fingerprints: []event.Hash{{1}}}, check.Answer{Fingerprints: []event.Hash{{2}}})
+	}},
+	"a chart differs from the history": {check.ErrDiffers, func(s *site) error { return check.ChartOf(s.history, patient, s.pick(0, 1, 3, 2)) }},
+
+	"a body is altered": {check.ErrStranger, func(s *site) error {
+		history := slices.Clone(s.history)
+		history[1].Body = []byte(`{"n":20}`)
+		return s.InOrder(history, true)
+	}},
+	"a stranger is sent history": {check.ErrStranger, func(*site) error { return check.SaysNothing("A", "stranger", &wire.Runs{}) }},
+	"a stranger is welcomed":     {check.ErrStranger, func(*site) error { return check.SaysNothing("A", "stranger", &wire.Welcome{}) }},
+}
+
+func TestEachPlantedFaultIsCaught(t *testing.T) {
+	for name, c := range plants {
+		s := newSite()
+		if got := cmp.Or(c.plant(s), s.Err()); !errors.Is(got, c.want) {
+			t.Errorf("%s: want %q, got %v", name, c.want, got)
+		}
+	}
+}

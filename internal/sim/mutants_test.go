@@ -1,0 +1,117 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lifeboat/internal/sim/check"
+)
+
+var mutantSeeds = flag.Int("mutants", 0, "play this many schedules with each rule turned off")
+
+// An edit replaces some of the product's source, in one build only.
+type edit struct{ file, old, new string }
+
+// Each mutant turns one rule off, and must be caught breaking a promise.
+var mutants = []struct {
+	name   string
+	breaks error
+	edits  []edit
+}{
+	{"1 a restart resumes its term", check.ErrReordered, []edit{
+		{"server/term.go", "func (s *Server) openTerm() {", `func (s *Server) openTerm() {
+			if key, _ := s.roster.ServerOf(s.roster.Highest()); s.lastTerm == 0 && key == s.cfg.Identity.Cert.Key {
+				s.lastTerm = s.roster.Highest()
+				s.setTerm(s.lastTerm, func() {})
+				return
+			}`},
+		{"ledger/stamp.go", "	l.open = nil\n", `	l.open = nil
+			defer func() {
+				for _, span := range l.known.OfTerm(term) {
+					l.open.last.Seq = span.Last().Page().To
+				}
+			}()
+			`},
+	}},
+	{"2 phones do not fence", check.ErrReordered, []edit{
+		{"phone/link.go", "m.Term != p.roster.Highest() ||", "false ||"},
+		{"phone/link.go", "p.link.term != p.roster.Highest()", "false"},
+		{"server/term.go", "s.roster.Highest() > s.term ||", "false ||"},
+	}},
+	{"3 a receipt comes without earlier indexes", check.ErrHidden, []edit{
+		{"server/receipt.go", "shown event.Spans) event.Spans {", "shown event.Spans) event.Spans {\nreturn nil"},
+	}},
+	{"3 a hole is not filled from another copy", check.ErrLost, []edit{
+		{"server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},
+	}},
+	{"4 there is no roll call", check.ErrHidden, []edit{
+		{"server/standing.go", "st.Unheard = append(st.Unheard, m.Name)", ""},
+	}},
+	{"5 a second stamp counts", check.ErrTwice, []edit{
+		{"order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},
+	}},
+	{"5 every boot has one number", check.ErrLost, []edit{
+		{"phone/phone.go", "Boot: binary.BigEndian.Uint64(boot[:])", "Boot: 1 + binary.BigEndian.Uint64(boot[:])*0"},
+	}},
+	{"6 the stamp that arrives first counts", check.ErrReordered, []edit{
+		{"order/index.go", "case at.Before(*first):", "case false:"},
+	}},
+	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
+		{"order/order.go", "	return w.moves\n", "	return nil\n"},
+	}},
+}
+
+// Without -mutants this only checks that each edit still fits the source.
+func TestTurningOffARuleIsCaught(t *testing.T) {
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			overlay := overlayOf(t, mutant.edits)
+			if *mutantSeeds == 0 {
+				return
+			}
+			out, _ := exec.Command("go", "run", "-overlay", overlay, "./soak", "-n", fmt.Sprint(*mutantSeeds)).CombinedOutput()
+			caught := strings.Count(string(out), "s: "+mutant.breaks.Error()+":")
+			if t.Logf("%q in %d of %d schedules", mutant.breaks, caught, *mutantSeeds); caught == 0 {
+				t.Fatalf("not caught:\n%.2000s", out)
+			}
+		})
+	}
+}
+
+// overlayOf writes the edited files, and returns the path of the list that has the Go tool build with them.
+func overlayOf(t *testing.T, edits []edit) string {
+	t.Helper()
+	dir, replace := t.TempDir(), map[string]string{}
+	for i, e := range edits {
+		original := filepath.Join("..", e.file)
+		from := original
+		if edited, ok := replace[original]; ok {
+			from = edited
+		}
+		source, err := os.ReadFile(from)
+		if err != nil || strings.Count(string(source), e.old) != 1 {
+			t.Fatalf("%s must have %q exactly once (%v)", e.file, e.old, err)
+		}
+		replace[original] = save(t, dir, fmt.Sprint(i, ".go"), []byte(strings.Replace(string(source), e.old, e.new, 1)))
+	}
+	list, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return save(t, dir, "overlay.json", list)
+}
+
+func save(t *testing.T, dir, name string, data []byte) string {
+	t.Helper()
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
