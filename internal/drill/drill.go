@@ -125,7 +125,7 @@ func (d *drill) perform(ctx context.Context) (report *Report, err error) {
 	feed, stopFeed := d.input.feed(ctx, from, d.Scenario.RunS)
 	defer stopFeed()
 	d.say("starting server %s and the phones, on the radio", scenario.FirstServer)
-	clock := tempo.Start(d.site.Epoch, from)
+	clock := tempo.New(d.site.Epoch, from)
 	d.stage, err = stage.Open(ctx, stage.Config{
 		Scenario: d.Scenario, Site: d.site, Clock: clock, Program: d.Program, LogDir: d.Out, Profile: d.Profile, Say: d.say,
 	})

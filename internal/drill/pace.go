@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -133,14 +134,13 @@ func (d *director) stride(t float64) float64 {
 // hop skips to a time. It makes every write and sync that was due on the way, with the radio's limits lifted, unless
 // a phone has woken with something that a rebuild needs.
 func (d *director) hop(ctx context.Context, to float64) error {
-	if err := d.SkipTo(ctx, to); err != nil {
+	if err := d.StopAt(to); err != nil {
 		return err
 	}
 	if d.tend(d.Clock.T()); d.pressed() {
-		return nil
+		return d.Run()
 	}
 	d.SetSkipping(true)
-	defer d.SetSkipping(false)
 	if err := d.AwaitWrites(ctx, to); err != nil {
 		return err
 	}
@@ -151,5 +151,6 @@ func (d *director) hop(ctx context.Context, to float64) error {
 	calm, err := d.Calm(ctx, patience)
 	d.restless, d.busyAt, d.airtime, d.looked = !calm, time.Time{}, d.Airtime(), time.Now()
 	d.tell()
-	return err
+	d.SetSkipping(false)
+	return errors.Join(err, d.Run())
 }

@@ -24,9 +24,9 @@ func (h *Handset) Whole() (whole event.Spans) {
 
 // Holding reads what the phone holds. A slice must be decoded to see what is in it, so those that lie within
 // known, which the caller has found entire elsewhere, are passed over.
-func (h *Handset) Holding(known event.Spans) (held Holding, on bool) {
+func (h *Handset) Holding(known event.Spans) (held Holding) {
 	var slices []stock.Item
-	on = h.do(func(p *phone.Phone, _ clock.Now) {
+	h.do(func(p *phone.Phone, _ clock.Now) {
 		runs := p.Stock().Holdings()
 		held = Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
 		held.addOutbox(p.Outbox())
@@ -48,7 +48,7 @@ func (h *Handset) Holding(known event.Spans) (held Holding, on bool) {
 		}
 	}
 	held.Bodies, held.Essential = held.Bodies.Union(event.SpansOf(bodies...)), held.Essential.Union(event.SpansOf(essential...))
-	return held, on
+	return held
 }
 
 func (held *Holding) addOutbox(outbox []phone.Pending) {

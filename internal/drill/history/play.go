@@ -50,7 +50,7 @@ func (p *past) play(ctx context.Context) error {
 		if r.err != nil {
 			return r.err
 		}
-		p.clock.SkipTo(r.end, false)
+		p.clock.StopAt(r.end, false)
 		if err := each(ctx, r.batches, writersAtOnce, p.write); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (p *past) play(ctx context.Context) error {
 			p.Say("history: %d of %d writes", played, max(played, p.Writes))
 		}
 	}
-	p.clock.SkipTo(p.Until, false)
+	p.clock.StopAt(p.Until, false)
 	p.Say("history: the last sync")
 	return p.syncAll(ctx)
 }
@@ -147,6 +147,7 @@ func (p *past) syncAll(ctx context.Context) error {
 			here = append(here, n)
 		}
 	}
+	p.clock.StopAt(p.clock.T()+0.001, false) // so that an earlier sync cannot be taken for this one
 	began := p.clock.Now().Wall
 	return each(ctx, here, syncersAtOnce, func(ctx context.Context, n int) error {
 		return p.await(ctx, n, "sync", func(s phone.Status) bool {

@@ -56,7 +56,7 @@ type past struct {
 // Prepare makes a new site in dir, enrols its phones and plays its history.
 func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: tempo.Epoch(time.Now().Unix() * 1000)}
-	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: tempo.Start(site.Epoch, plan.From-1)}
+	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: tempo.New(site.Epoch, plan.From-1)}
 	if err := p.found(); err != nil {
 		return nil, err
 	}

@@ -164,23 +164,32 @@ func (s *Stage) kill(server *Server) {
 // Crashed fails if a server has stopped by itself.
 func (s *Stage) Crashed() (err error) {
 	for _, server := range s.Live() {
-		if crash := server.Machine.Crashed(); crash != nil {
+		if crash := server.Crashed(); crash != nil {
 			err = errors.Join(err, fmt.Errorf("server %s: %w", server.Name, crash))
 		}
 	}
 	return err
 }
 
-// SkipTo moves every calendar on to t. With no server to answer them, the phones' timeouts run out too.
-func (s *Stage) SkipTo(ctx context.Context, t float64) error {
-	live := s.Live()
-	offset := s.Clock.Offset() + tempo.Seconds(max(0, t-s.Clock.T()))
-	for _, server := range live {
-		if err := server.Adjust(ctx, func(r *rig.Settings) { r.ClockOffset = offset + tempo.Seconds(server.skew) }); err != nil {
+// StopAt moves every calendar on to t, and stops the drill's. With no server to answer them, the phones' timeouts
+// run out too.
+func (s *Stage) StopAt(t float64) error {
+	s.Clock.StopAt(t, len(s.Live()) == 0)
+	return s.setServerClocks()
+}
+
+// Run has the drill's calendar go on. Those of the servers, which did not stop, are put right.
+func (s *Stage) Run() error {
+	s.Clock.Run()
+	return s.setServerClocks()
+}
+
+func (s *Stage) setServerClocks() error {
+	for _, server := range s.Live() {
+		if err := server.Adjust(s.ctx, func(r *rig.Settings) { r.ClockOffset = s.Clock.Offset() + tempo.Seconds(server.skew) }); err != nil {
 			return fmt.Errorf("server %s: %w", server.Name, err)
 		}
 	}
-	s.Clock.SkipTo(t, len(live) == 0)
 	return nil
 }
 

@@ -29,6 +29,10 @@ func (s *Stage) serverDies(step scenario.Step) error {
 func (s *Stage) serverStarts(step scenario.Step) error {
 	server := &Server{Name: step.Server, address: s.addressFor(step), skew: step.ClockOffsetS, copies: step.Disk == "usb"}
 	dir := s.Site.ServerDir(step.Server)
+	// No scenario time passes while a disk is copied and the phones' disks are read.
+	if err := s.StopAt(s.Clock.T()); err != nil {
+		return err
+	}
 	var err error
 	switch image, restored := strings.CutPrefix(step.Disk, "image:"); {
 	case restored:
@@ -38,11 +42,11 @@ func (s *Stage) serverStarts(step scenario.Step) error {
 	default:
 		err = replaceDir(dir, "")
 	}
-	if err != nil {
-		return err
-	}
 	server.side.Store(int32(s.sides[step.Server]))
 	server.Gauge = gauge.New(s.Site.Book, s.Clock.T(), s.shares(server))
+	if err := errors.Join(err, s.Run()); err != nil {
+		return err
+	}
 	return s.launch(server, step.Disk == "blank" || step.Disk == "usb")
 }
 
@@ -72,10 +76,8 @@ func (s *Stage) shares(server *Server) []gauge.Share {
 	held := s.holdings(func(p *Phone) bool { return p.Reaches(server) })
 	var shares []gauge.Share
 	for _, p := range s.Phones {
-		// Decoding slices takes a while, so the outboxes are read again.
-		if now, on := p.Holding(held[p.N].Index); on {
-			now.Bodies, now.Essential = now.Bodies.Union(held[p.N].Bodies), now.Essential.Union(held[p.N].Essential)
-			shares = append(shares, gauge.Share{Phone: p.N, Awake: p.Reaches(server), Held: now})
+		if p.state().present {
+			shares = append(shares, gauge.Share{Phone: p.N, Awake: p.Reaches(server), Held: held[p.N]})
 		}
 	}
 	return shares
@@ -91,7 +93,7 @@ func (s *Stage) holdings(counts func(*Phone) bool) []handset.Holding {
 	}
 	held := make([]handset.Holding, len(s.Phones))
 	_ = each(s.Phones, func(p *Phone) error { // it cannot fail
-		held[p.N], _ = p.Holding(whole)
+		held[p.N] = p.Holding(whole)
 		return nil
 	})
 	return held

@@ -57,7 +57,10 @@ func (s *Stage) admit(site *history.Site, n int, source workload.Source) error {
 	if err := visitor.Boot(nil); err != nil {
 		return err
 	}
-	for line := range source {
+	for line, err := range source {
+		if err != nil {
+			return err
+		}
 		line.Phone = n
 		visitor.Enter([]workload.Event{line}, false)
 		break

@@ -62,7 +62,7 @@ func (s *Stage) hand(p *Phone, line workload.Event) {
 		return
 	}
 	state, w := p.state(), s.writer
-	timed := state.awake && s.Scenario.SlowMbitS(state.channel, p.N) == 0 && !s.skipping.Load() && line.T >= s.Clock.Resumed()
+	timed := state.awake && s.Scenario.SlowMbitS(state.channel, p.N) == 0 && s.Clock.RanAt(line.T)
 	for _, server := range s.Live() {
 		timed = timed && p.linkable(server)
 	}

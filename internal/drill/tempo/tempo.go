@@ -1,4 +1,4 @@
-// Package tempo keeps a drill's time, which runs as real time does except when it is made to skip.
+// Package tempo keeps a drill's time, which runs as real time does except when it is made to stand or to skip.
 package tempo
 
 import (
@@ -25,30 +25,36 @@ type Clock struct {
 	began time.Time
 
 	mu      sync.Mutex
-	origin  float64       // t when the clock began, plus all that was skipped
-	resumed float64       // t at the end of the last skip
-	aged    time.Duration // how much of that the phones' timeouts have seen
-	skipped chan struct{} // closed, and replaced, at each skip
+	set     float64       // t when it was last stopped or moved
+	since   time.Time     // when it was last started; zero while it stands
+	aged    time.Duration // how much skipped time the phones' timeouts have seen
+	changed chan struct{} // closed, and replaced, when it is started or moved
 }
 
-// Start makes a clock that reads t now.
-func Start(epoch Epoch, t float64) *Clock {
-	return &Clock{Epoch: epoch, began: time.Now(), origin: t, resumed: t, skipped: make(chan struct{})}
+// New makes a clock that stands at t.
+func New(epoch Epoch, t float64) *Clock {
+	return &Clock{Epoch: epoch, began: time.Now(), set: t, changed: make(chan struct{})}
+}
+
+func (c *Clock) read() float64 {
+	if c.since.IsZero() {
+		return c.set
+	}
+	return c.set + time.Since(c.since).Seconds()
 }
 
 // T is the scenario's time, in seconds.
 func (c *Clock) T() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.origin + time.Since(c.began).Seconds()
+	return c.read()
 }
 
-// Now is what a phone with a correct clock reads.
+// Now is what a phone with a correct clock reads. Its timeouts run on while the calendar stands.
 func (c *Clock) Now() clock.Now {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	passed := time.Since(c.began)
-	return clock.Now{Wall: c.Epoch.Wall(c.origin + passed.Seconds()), Mono: passed + c.aged}
+	return clock.Now{Wall: c.Epoch.Wall(c.read()), Mono: time.Since(c.began) + c.aged}
 }
 
 // Offset is how far the scenario's calendar is ahead of the machine's.
@@ -56,41 +62,51 @@ func (c *Clock) Offset() time.Duration {
 	return time.Duration(c.Now().Wall-time.Now().UnixMilli()) * time.Millisecond
 }
 
-// SkipTo moves the calendar on to t, if that is ahead. With expire, phones' timeouts see the time pass as well,
-// which is right only while no server is there to answer them.
-func (c *Clock) SkipTo(t float64, expire bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	gap := max(0, t-c.origin-time.Since(c.began).Seconds())
-	c.origin, c.resumed = c.origin+gap, t
-	if expire {
-		c.aged += Seconds(gap)
-	}
-	close(c.skipped)
-	c.skipped = make(chan struct{})
+// StopAt moves the calendar on to t, if that is ahead, and has it stand there. With expire, phones' timeouts see the
+// time pass as well, which is right only while no server is there to answer them.
+func (c *Clock) StopAt(t float64, expire bool) {
+	c.change(func(now float64) {
+		if c.set, c.since = max(now, t), (time.Time{}); expire {
+			c.aged += Seconds(c.set - now)
+		}
+	})
 }
 
-// Resumed is the time since which the clock has run without a skip.
-func (c *Clock) Resumed() float64 {
+// Run has the calendar go on in real time.
+func (c *Clock) Run() { c.change(func(now float64) { c.set, c.since = now, time.Now() }) }
+
+func (c *Clock) change(f func(now float64)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.resumed
+	f(c.read())
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// RanAt reports whether the clock has been running, without a stop or a skip, ever since t.
+func (c *Clock) RanAt(t float64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.since.IsZero() && t >= c.set
 }
 
 // Wait returns once the clock has reached t, by running or by skipping.
 func (c *Clock) Wait(ctx context.Context, t float64) error {
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		skipped := c.skipped
+		changed, left, stands := c.changed, t-c.read(), c.since.IsZero()
 		c.mu.Unlock()
-		left := t - c.T()
 		if left <= 0 {
 			return nil
 		}
+		var due <-chan time.Time
+		if !stands {
+			due = time.After(Seconds(left))
+		}
 		select {
 		case <-ctx.Done():
-		case <-skipped:
-		case <-time.After(Seconds(left)):
+		case <-changed:
+		case <-due:
 		}
 	}
 	return context.Cause(ctx)
