@@ -43,6 +43,18 @@ a blood unit's holder.
 - **A recovered tail is not late by any clock.** It was stamped promptly, by a server that then died. So a dose or an
   allergy is also late if the first drug ordered or given under a later server was written without it.
 
+## A wrong guess: that every unseen write is worth an alert
+
+The stories all passed, and then the fold was run over a drill's 1.2 million events. It raised a holder conflict on
+7,088 of 7,477 blood units. Those that were looked at were one unit's ordinary life (received, handed over, transfused)
+written minutes apart by phones that had not yet copied each other. Nobody would read such an inbox. A receipt now makes
+no claim on where a unit is, and nor does a handover that a transfusion followed. That left 2,252.
+
+The same history has a place alert on 1,054 of the 1,483 patients on the board. Those that were looked at were
+discharges written without an earlier move, which keep the patient on the board. The drill's phones write without
+opening the chart, so it is a worst case. But `move` is not an essential kind, so a phone that holds only a page's
+essentials cannot say that it saw one. Making it essential should remove many of these; that has not been tried.
+
 ## Corrections
 
 A correction can come before its target, and can itself be corrected, so a fold in order cannot apply it. Corrections
