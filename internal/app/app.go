@@ -63,7 +63,7 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phone.Open(a.cfg.Store, phone.Config{})
+	p, err := phone.Open(a.cfg.Store, phone.Config{Scope: keeps})
 	if err != nil {
 		return err
 	}
