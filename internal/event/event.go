@@ -1,7 +1,10 @@
 // Package event defines what phones write and what servers stamp. It knows nothing of medicine or sync.
 package event
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+)
 
 // A PhoneID names one enrolment. Zero is the author of writes that no phone made.
 type PhoneID uint32
@@ -16,12 +19,23 @@ type ID struct {
 	Counter uint32
 }
 
-func (id ID) String() string {
-	return fmt.Sprintf("%08x-%012x-%d", uint32(id.Phone), id.Boot, id.Counter)
+func (id ID) String() string { return string(id.text(make([]byte, 0, 32))) }
+
+// MarshalText gives the form that users see: the phone and the boot in hexadecimal, then the counter.
+func (id ID) MarshalText() ([]byte, error) { return id.text(make([]byte, 0, 32)), nil }
+
+func (id ID) text(b []byte) []byte {
+	b = appendHex(append(appendHex(b, uint64(id.Phone), 8), '-'), id.Boot, BootBits/4)
+	return strconv.AppendUint(append(b, '-'), uint64(id.Counter), 10)
 }
 
-// MarshalText gives the form that users see.
-func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+// appendHex is fmt's %0*x at a tenth of the cost, which shows in an export.
+func appendHex(b []byte, v uint64, digits int) []byte {
+	for shift := 4 * (digits - 1); shift >= 0; shift -= 4 {
+		b = append(b, "0123456789abcdef"[v>>shift&0xf])
+	}
+	return b
+}
 
 // UnmarshalText reads what MarshalText wrote.
 func (id *ID) UnmarshalText(text []byte) error {

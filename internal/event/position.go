@@ -3,6 +3,7 @@ package event
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 )
 
 // A Term is one stretch of one server's life: a number in the high 32 bits, a random tie-break in the low.
@@ -15,7 +16,11 @@ func NewTerm(number, tieBreak uint32) Term { return Term(number)<<32 | Term(tieB
 // Number is the term without its tie-break.
 func (t Term) Number() uint32 { return uint32(t >> 32) }
 
-func (t Term) String() string { return fmt.Sprintf("%d.%08x", t.Number(), uint32(t)) }
+func (t Term) String() string { return string(t.text(nil)) }
+
+func (t Term) text(b []byte) []byte {
+	return appendHex(append(strconv.AppendUint(b, uint64(t.Number()), 10), '.'), uint64(t), 8)
+}
 
 // A Position is an entry's place in the ledger. Seq is dense from 1 within a term.
 type Position struct {
@@ -37,10 +42,14 @@ func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
 // Span is the span that holds p alone.
 func (p Position) Span() Span { return Span{Term: p.Term, From: p.Seq, To: p.Seq} }
 
-func (p Position) String() string { return fmt.Sprintf("%s:%d", p.Term, p.Seq) }
+func (p Position) String() string { return string(p.text(make([]byte, 0, 32))) }
+
+func (p Position) text(b []byte) []byte {
+	return strconv.AppendUint(append(p.Term.text(b), ':'), uint64(p.Seq), 10)
+}
 
 // MarshalText gives the form that users see, such as 2.9f3a41c7:1045.
-func (p Position) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+func (p Position) MarshalText() ([]byte, error) { return p.text(make([]byte, 0, 32)), nil }
 
 // UnmarshalText reads what MarshalText wrote.
 func (p *Position) UnmarshalText(text []byte) error {

@@ -74,6 +74,7 @@ func (f *files) write(page event.Span, items []stock.Item, entries []*event.Entr
 	for _, e := range entries {
 		y.add(e)
 	}
+	y.Fingerprint = sha256.Sum256(y.canonical)
 	for _, members := range y.members {
 		start := len(file)
 		for _, m := range members {

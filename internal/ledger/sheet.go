@@ -9,6 +9,9 @@ import (
 	"lifeboat/internal/stock"
 )
 
+// pagePrefix starts the input of a page's fingerprint.
+const pagePrefix = 'G'
+
 // A sheet is all that is known of one page. Only the page that is being stamped changes, and only by growing,
 // so a copy of the struct is a snapshot.
 type sheet struct {
@@ -17,7 +20,7 @@ type sheet struct {
 	essential   event.Spans // known, and not an essential entry without its body
 	held        event.Spans
 	heldCount   int
-	fingerprint event.Hash // the chain of the digests of its entries
+	fingerprint event.Hash
 	sliceSeal   uint64
 	lacking     []byte
 
@@ -90,20 +93,19 @@ func (d *draft) eachStamp(stamps *order.Index) {
 // A layout sorts a page's entries by entity, and summarises them.
 type layout struct {
 	summary
-	canonical []byte // every entry, in order
+	canonical []byte // what the page's fingerprint is the hash of: the prefix, then every entry in order
 	members   [][][2]uint32
 	byEntity  map[event.Entity]int
 	byBoot    map[event.ID]int
 }
 
 func (y *layout) reset() {
-	*y = layout{canonical: y.canonical[:0], byEntity: map[event.Entity]int{}, byBoot: map[event.ID]int{}}
+	*y = layout{canonical: append(y.canonical[:0], pagePrefix), byEntity: map[event.Entity]int{}, byBoot: map[event.ID]int{}}
 }
 
 func (y *layout) add(e *event.Entry) {
 	start := len(y.canonical)
 	y.canonical = e.Append(y.canonical)
-	y.Fingerprint = event.Link(y.Fingerprint, event.Digest(y.canonical[start:]))
 	at := e.Position.Span()
 	y.Known = y.Known.Extend(at)
 	if e.Body != nil {

@@ -1,12 +1,18 @@
 package ledger
 
-import "lifeboat/internal/event"
+import (
+	"crypto/sha256"
+	"hash"
+
+	"lifeboat/internal/event"
+)
 
 // openTerm is the term that this server stamps in.
 type openTerm struct {
 	last    event.Position
 	counts  map[event.Entity]uint32
-	bytes   int // of bodies in the page that is being filled
+	bytes   int       // of bodies in the page that is being filled
+	hash    hash.Hash // of that page
 	scratch []byte
 }
 
@@ -40,11 +46,13 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	page := t.last.Page()
 	s := l.sheets[page]
 	if s == nil {
-		s = &sheet{page: page}
+		s, t.hash = &sheet{page: page}, sha256.New()
+		t.hash.Write([]byte{pagePrefix})
 		l.sheets[page], l.sorted = s, nil
 	}
 	t.scratch = entry.Append(t.scratch[:0])
-	s.fingerprint = event.Link(s.fingerprint, event.Digest(t.scratch))
+	t.hash.Write(t.scratch)
+	t.hash.Sum(s.fingerprint[:0])
 	s.entries = append(s.entries, entry)
 	s.known = event.Spans{{Term: page.Term, From: page.From, To: t.last.Seq}}
 	s.held, s.essential, s.heldCount = s.known, s.known, len(s.entries)

@@ -30,7 +30,7 @@ func (v *View) find(page event.Span) int {
 	return i
 }
 
-// Fingerprint is the chain of every page's chain of entry digests, second stamps included.
+// Fingerprint is the chain of every page's hash of its entries, second stamps included.
 func (v *View) Fingerprint() (head event.Hash) {
 	for _, s := range v.sheets {
 		if len(s.known) > 0 {

@@ -13,6 +13,8 @@ const (
 	// for them. Otherwise every phone in a storm would be sent the index of every other's backlog.
 	manyUnnamed     = 48
 	receiptPatience = 300 * time.Millisecond
+	// Staff are waiting for a live write's receipt, so it soon goes anyway, with the index.
+	livePatience = 20 * time.Millisecond
 )
 
 // unnamedBefore is what a session must be given the index of before it is shown some positions: every earlier
@@ -35,7 +37,11 @@ func (s *Server) sendReceipts() {
 			return len(c.owed) == 0
 		}
 		earlier := s.unnamedBefore(c, due).Minus(c.named)
-		if earlier.Len() > manyUnnamed && s.now.Mono-c.owedSince < receiptPatience+8*s.air.Latency() {
+		patience := receiptPatience + 8*s.air.Latency()
+		if due.Len() <= fewSpans && !c.holder.Slow && earlier.Len() <= quickEntries {
+			patience = livePatience
+		}
+		if earlier.Len() > manyUnnamed && s.now.Mono-c.owedSince < patience {
 			return false
 		}
 		s.deliver(c, express, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))

@@ -47,7 +47,8 @@ func startCore(s *server.Server, st store.Store, source clock.Source, workers in
 	c.input.Raise()
 	c.running.Go(func() { c.pump(ctx) })
 	c.running.Go(func() { c.commits.run(ctx) })
-	for range workers {
+	// The server keeps no more long jobs under way than it has workers, and short ones must not queue behind them.
+	for range 4 * workers {
 		c.running.Go(func() { c.work(ctx) })
 	}
 	return c
