@@ -35,7 +35,7 @@ func (d *drill) setFloors(ctx context.Context, servers []*stage.Server, rebuilds
 		}
 		lines := slice(workload.Filter(d.input.source, func(e workload.Event) bool { return e.Line < len(held) && held[e.Line] }), 0, bytes)
 		estimated := bytes > exactUpTo && !d.ExactFloor
-		size, err := d.referenceSize(ctx, lines, bytes, estimated)
+		size, err := referenceSize(ctx, lines, bytes, estimated, d.Site)
 		if errors.Is(err, workload.ErrNoXZ) {
 			d.stage.Note("the report has no floor: %v", err)
 			return nil
@@ -47,18 +47,23 @@ func (d *drill) setFloors(ctx context.Context, servers []*stage.Server, rebuilds
 	return nil
 }
 
+// ReferenceSize is the reference size of lines that have so many bytes. For many, it is an estimate.
+func ReferenceSize(ctx context.Context, lines workload.Source, bytes int64) (int64, error) {
+	return referenceSize(ctx, slice(lines, 0, bytes), bytes, bytes > exactUpTo, "")
+}
+
 // referenceSize compresses the lines, or estimates that from what one more window of them adds once xz has a full
 // window behind it. The size of a sample by itself would be too large, and so flatter every ratio.
-func (d *drill) referenceSize(ctx context.Context, lines workload.Source, bytes int64, estimate bool) (int64, error) {
+func referenceSize(ctx context.Context, lines workload.Source, bytes int64, estimate bool, cache string) (int64, error) {
 	if !estimate {
-		return workload.ReferenceSize(ctx, lines, d.Site)
+		return workload.ReferenceSize(ctx, lines, cache)
 	}
 	var sizes [2]int64
 	from := min(sampleWithin, bytes/2-window)
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range sizes {
 		group.Go(func() (err error) {
-			sizes[i], err = workload.ReferenceSize(ctx, slice(lines, from, from+int64(i+1)*window), d.Site)
+			sizes[i], err = workload.ReferenceSize(ctx, slice(lines, from, from+int64(i+1)*window), cache)
 			return err
 		})
 	}

@@ -12,10 +12,10 @@ import (
 
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/clock"
-	"lifeboat/internal/drill/logbook"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/tempo"
 	"lifeboat/internal/drill/workload"
+	"lifeboat/internal/event"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/phonehost"
@@ -32,9 +32,19 @@ type Config struct {
 	Dir      string
 	Engine   phone.Config
 	Clock    *tempo.Clock
-	Book     *logbook.Book
+	Book     Recorder
 	Dial     phonehost.Dialer
 	Discover func(context.Context) []string
+	Durable  bool // its store waits for the device, because the machine itself may lose power
+}
+
+// A Recorder is told all that a phone writes, hears and holds. A logbook.Book is one.
+type Recorder interface {
+	Wrote(line workload.Event, id event.ID, refusal error, timed bool)
+	Skip(lines int)
+	Told(t float64, notices []phone.Notice)
+	Saw(phone int, p event.Position)
+	Indexed(p event.Position, id event.ID)
 }
 
 // EngineConfig is what a scenario says about one phone.
@@ -70,12 +80,12 @@ func (h *Handset) Dir() string { return h.cfg.Dir }
 
 // Boot starts the phone on what its folder holds, or, given an invitation, as a new one that then enrols.
 //
-// The store does not wait for the device: hundreds of phones that flushed one disk would be timing each other, and
+// Unless it is Durable, the store does not wait for the device: hundreds of phones that flushed one disk would be timing each other, and
 // the server. A power cut still loses exactly what was not synced.
 func (h *Handset) Boot(invitation *wire.Invitation) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	st, err := folder.OpenPhone(h.cfg.Dir, diskstore.Options{Budget: h.cfg.Engine.Budget, NoSync: true})
+	st, err := folder.OpenPhone(h.cfg.Dir, diskstore.Options{Budget: h.cfg.Engine.Budget, NoSync: !h.cfg.Durable})
 	if err != nil {
 		return err
 	}
@@ -153,7 +163,7 @@ func (h *Handset) Enter(lines []workload.Event, timed bool) {
 	book := h.cfg.Book
 	on := h.do(func(p *phone.Phone, now clock.Now) {
 		if held := p.Stock().Holdings().Index; len(held) > 0 {
-			book.Judge.Saw(lines[0].Phone, held[len(held)-1].Last())
+			book.Saw(lines[0].Phone, held[len(held)-1].Last())
 		}
 		for _, line := range lines {
 			now.Wall = h.cfg.Clock.Epoch.Wall(line.T) + h.skew.Load()

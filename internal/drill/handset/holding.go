@@ -75,7 +75,7 @@ func (h *Handset) Name(known event.Spans) event.Spans {
 		}
 		entries := h.read(it)
 		for _, e := range entries {
-			h.cfg.Book.Judge.Indexed(e.Position, e.ID)
+			h.cfg.Book.Indexed(e.Position, e.ID)
 		}
 		if len(entries) > 0 {
 			known = known.Union(event.Spans{it.Span})

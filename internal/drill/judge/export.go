@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strconv"
@@ -16,13 +17,13 @@ import (
 // batchBytes is how much of an export is parsed at once, over all cores.
 const batchBytes = 8 << 20
 
-// An exportLine is what the judge keeps of one line.
-type exportLine struct {
-	id       event.ID
-	position event.Position
-	author   string
-	digest   uint64
-	err      error
+// A Line is what the judge keeps of one line.
+type Line struct {
+	ID       event.ID
+	Position event.Position
+	Author   string
+	Digest   uint64
+	Err      error
 }
 
 // A placed is a write at its place in the export.
@@ -33,23 +34,31 @@ type placed struct {
 
 // readExport checks each line by itself, and returns the writes in the export's order, once each.
 func (t *trial) readExport() ([]placed, error) {
-	lines := bufio.NewScanner(t.Export)
-	lines.Buffer(make([]byte, 1<<16), 2*event.MaxLine)
 	var history []placed
 	var spans event.Spans
+	err := ScanExport(t.Export, func(l Line) {
+		if n := t.accept(l); n != 0 {
+			history = append(history, placed{write: n, author: l.ID.Phone})
+			spans = appendPosition(spans, l.Position)
+		}
+	})
+	t.present, t.Recovered = event.SpansOf(spans...), len(history)
+	return history, err
+}
+
+// ScanExport parses an export on all cores, and calls f with each line in order.
+func ScanExport(export io.Reader, f func(Line)) error {
+	lines := bufio.NewScanner(export)
+	lines.Buffer(make([]byte, 1<<16), 2*event.MaxLine)
 	for batch := nextBatch(lines); len(batch) > 0; batch = nextBatch(lines) {
 		for _, l := range parseAll(batch) {
-			if n := t.accept(l); n != 0 {
-				history = append(history, placed{write: n, author: l.id.Phone})
-				spans = appendPosition(spans, l.position)
-			}
+			f(l)
 		}
 	}
 	if err := lines.Err(); err != nil {
-		return nil, fmt.Errorf("reading the export: %w", err)
+		return fmt.Errorf("reading the export: %w", err)
 	}
-	t.present, t.Recovered = event.SpansOf(spans...), len(history)
-	return history, nil
+	return nil
 }
 
 func appendPosition(spans []event.Span, p event.Position) []event.Span {
@@ -61,29 +70,29 @@ func appendPosition(spans []event.Span, p event.Position) []event.Span {
 }
 
 // accept returns the write that a line is the first to give, or 0.
-func (t *trial) accept(l exportLine) number {
-	n := t.find(l.id)
+func (t *trial) accept(l Line) number {
+	n := t.find(l.ID)
 	switch {
-	case l.err != nil:
-		t.fault(&t.Altered, "a line of the export cannot be read: %v", l.err)
+	case l.Err != nil:
+		t.fault(&t.Altered, "a line of the export cannot be read: %v", l.Err)
 	case n == 0:
-		t.fault(&t.Altered, "the export has %s at %s, which no phone wrote", l.id, l.position)
+		t.fault(&t.Altered, "the export has %s at %s, which no phone wrote", l.ID, l.Position)
 	case t.recovered(n):
-		t.fault(&t.Duplicated, "line %d is exported at %s, and again at %s", t.line(n), t.exported[n], l.position)
+		t.fault(&t.Duplicated, "line %d is exported at %s, and again at %s", t.line(n), t.exported[n], l.Position)
 	default:
-		t.exported[n] = l.position
+		t.exported[n] = l.Position
 		t.checkContent(&t.Writes[n], l)
 		return n
 	}
 	return 0
 }
 
-func (t *trial) checkContent(w *write, l exportLine) {
+func (t *trial) checkContent(w *write, l Line) {
 	// A phone that was enrolled again, or is a clone, may rightly go by another name.
-	if w.Life == 0 && l.author != phoneName(int(w.Phone)) {
-		t.fault(&t.Altered, "line %d, by phone %d, is exported as by %q", w.Line, w.Phone, l.author)
-	} else if l.digest != w.Digest {
-		t.fault(&t.Altered, "line %d is exported at %s with other entities, kind or body", w.Line, l.position)
+	if w.Life == 0 && l.Author != phoneName(int(w.Phone)) {
+		t.fault(&t.Altered, "line %d, by phone %d, is exported as by %q", w.Line, w.Phone, l.Author)
+	} else if l.Digest != w.Digest {
+		t.fault(&t.Altered, "line %d is exported at %s with other entities, kind or body", w.Line, l.Position)
 	}
 }
 
@@ -96,8 +105,8 @@ func nextBatch(lines *bufio.Scanner) (batch [][]byte) {
 	return batch
 }
 
-func parseAll(batch [][]byte) []exportLine {
-	out := make([]exportLine, len(batch))
+func parseAll(batch [][]byte) []Line {
+	out := make([]Line, len(batch))
 	share, first := len(batch)/runtime.GOMAXPROCS(0)+1, 0
 	var workers sync.WaitGroup
 	for texts := range slices.Chunk(batch, share) {
@@ -113,7 +122,7 @@ func parseAll(batch [][]byte) []exportLine {
 	return out
 }
 
-func parse(text []byte) exportLine {
+func parse(text []byte) Line {
 	var in struct {
 		event.Entity
 		Also     []event.Entity  `json:"also"`
@@ -127,6 +136,6 @@ func parse(text []byte) exportLine {
 	if err == nil && !in.Position.Span().Valid() {
 		err = fmt.Errorf("%s has no position", in.ID)
 	}
-	sum := digest(append([]event.Entity{in.Entity}, in.Also...), in.Kind, in.Body)
-	return exportLine{id: in.ID, position: in.Position, author: in.Author, digest: sum, err: err}
+	sum := Digest(append([]event.Entity{in.Entity}, in.Also...), in.Kind, in.Body)
+	return Line{ID: in.ID, Position: in.Position, Author: in.Author, Digest: sum, Err: err}
 }

@@ -64,7 +64,7 @@ func NewRecord(phones int) *Record {
 
 // Wrote records a write that a phone took. Each phone's writes must be recorded in the order that it took them.
 func (r *Record) Wrote(line, phone int, id event.ID, w event.Write) {
-	sum := digest(w.Entities, w.Kind, w.Body)
+	sum := Digest(w.Entities, w.Kind, w.Body)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n := r.find(id); n != 0 {
@@ -189,8 +189,8 @@ func (f *facts) entitiesOf(n number) []int32 {
 	return f.Named[f.Writes[n-1].NamedTo:f.Writes[n].NamedTo]
 }
 
-// digest tells apart writes that differ in any byte.
-func digest(entities []event.Entity, kind string, body []byte) uint64 {
+// Digest tells apart writes that differ in any byte.
+func Digest(entities []event.Entity, kind string, body []byte) uint64 {
 	b := make([]byte, 0, 1024)
 	for _, e := range entities {
 		b = append(append(append(append(b, e.Type...), 0), e.Key...), 0)

@@ -110,6 +110,12 @@ func (b *Book) Skip(lines int) {
 	b.Skipped += lines
 }
 
+// Saw notes a position that is on a phone's disk.
+func (b *Book) Saw(phone int, p event.Position) { b.Judge.Saw(phone, p) }
+
+// Indexed notes that an entry on some phone's disk puts this event at this position.
+func (b *Book) Indexed(p event.Position, id event.ID) { b.Judge.Indexed(p, id) }
+
 // Told notes what a phone showed its user at time t.
 func (b *Book) Told(t float64, notices []phone.Notice) {
 	b.mu.Lock()

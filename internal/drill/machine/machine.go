@@ -3,6 +3,7 @@ package machine
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,7 @@ type Config struct {
 	Kit     string // the kit's file, for a blank folder
 	Copy    string // the folder of its USB copy, if it has one
 	URL     string
+	Listen  string // by default, any port on loopback
 	Peers   []string
 	Cores   int
 	Log     string // the file that its standard error is added to
@@ -70,7 +72,7 @@ func Start(ctx context.Context, cfg Config) (*Machine, error) {
 
 func (cfg Config) command() (*exec.Cmd, error) {
 	settings, err := json.Marshal(cfg.Rig)
-	args := []string{"serve", "--data", cfg.Dir, "--listen", "127.0.0.1:0", "--url", cfg.URL, "--rig", string(settings)}
+	args := []string{"serve", "--data", cfg.Dir, "--listen", cmp.Or(cfg.Listen, "127.0.0.1:0"), "--url", cfg.URL, "--rig", string(settings)}
 	if cfg.Kit != "" {
 		args = append(args, "--kit", cfg.Kit)
 	}

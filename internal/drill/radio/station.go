@@ -31,6 +31,11 @@ func (s *Station) Dial(ctx context.Context, _, address string) (net.Conn, error)
 	return conn, nil
 }
 
+// Carry joins a connection from elsewhere to the host at address. ctx bounds only the wait for an answer.
+func (s *Station) Carry(ctx context.Context, near net.Conn, address string) error {
+	return s.open(ctx, near, address)
+}
+
 // Relay lets another process use the station: whatever connects to l is carried to the host at address.
 // It returns when l is closed.
 func (s *Station) Relay(l net.Listener, address string) error {

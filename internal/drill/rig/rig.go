@@ -32,6 +32,7 @@ type Settings struct {
 	SyncPeriod time.Duration
 	NoCustody  bool
 	PageSize   int
+	Hasty      bool
 	Routes     map[string]string // from each other server's address to the loopback relay that reaches it
 
 	// These may change.
@@ -68,6 +69,7 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	r.settings.Store(&s)
 	cfg.Disk.SyncDelay = s.SyncDelay
 	cfg.Server.SyncPeriod, cfg.Server.NoCustody, cfg.Server.PageSize = s.SyncPeriod, s.NoCustody, s.PageSize
+	cfg.Server.Hasty = s.Hasty
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
 		now := system()
