@@ -208,7 +208,7 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 	case *wire.Runs:
 		return p.onRuns(m)
 	case *wire.Safe:
-		p.out.Notices = append(p.out.Notices, p.outbox.release(m.Positions)...)
+		p.onSafe(m)
 	case *wire.SetAside:
 		p.onSetAside(m)
 	case *wire.Plan:

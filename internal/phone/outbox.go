@@ -28,11 +28,12 @@ type Pending struct {
 
 type pending struct {
 	Pending
-	number uint64 // counts the writes of this disk
-	form   string
-	size   int64 // on disk
-	sent   bool  // on this connection, in this term
-	tried  bool  // it may have reached some server
+	number  uint64 // counts the writes of this disk
+	form    string
+	size    int64 // on disk
+	sent    bool  // on this connection, in this term
+	awaited bool  // it was sent, and is counted among the link's unanswered writes
+	tried   bool  // it may have reached some server
 }
 
 func (w *pending) notice() Notice {

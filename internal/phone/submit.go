@@ -48,7 +48,7 @@ func (p *Phone) batch(due []*pending) *wire.Submit {
 	var events []event.Event
 	for size := 0; len(events) < min(len(due), wire.MaxBatch) && size < wire.MaxBatchBytes; {
 		w := due[len(events)]
-		w.sent, w.tried = true, true
+		w.sent, w.awaited, w.tried = true, true, true
 		events, size = append(events, w.Event), size+len(w.Event.Body)
 	}
 	batch := wire.NewSubmit(events, p.cfg.Shortcuts.effort())
@@ -62,7 +62,7 @@ func (p *Phone) batch(due []*pending) *wire.Submit {
 func (o *outbox) unsend() {
 	o.queue = o.queue[:0]
 	for _, w := range o.writes {
-		if w.sent = false; w.State == event.Local {
+		if w.sent, w.awaited = false, false; w.State == event.Local {
 			o.queue = append(o.queue, w)
 		}
 	}
@@ -101,5 +101,21 @@ func (p *Phone) onSetAside(m *wire.SetAside) {
 
 func (p *Phone) answered(w *pending) {
 	p.outbox.save(w)
-	p.link.unanswered = max(0, p.link.unanswered-1)
+	p.stopAwaiting(w)
+}
+
+func (p *Phone) stopAwaiting(w *pending) {
+	if w.awaited {
+		w.awaited, p.link.unanswered = false, p.link.unanswered-1
+	}
+}
+
+// onSafe also stands in for a receipt: a stamped write that was sent again may be called safe before it has one.
+func (p *Phone) onSafe(m *wire.Safe) {
+	for _, w := range p.outbox.writes {
+		if w.State == event.Stamped && m.Positions.Has(w.Position) {
+			p.stopAwaiting(w)
+		}
+	}
+	p.out.Notices = append(p.out.Notices, p.outbox.release(m.Positions)...)
 }
