@@ -19,6 +19,8 @@ const (
 	stalledAfter = 20 * time.Second
 	// backlogPause is how long the backlog may stand still before it is taken to be waiting for a sync.
 	backlogPause = 5 * time.Second
+	// longestBacklog is the most real time that is given to the backlog after a rebuild.
+	longestBacklog = 90 * time.Second
 	// hopPatience is how long a hop waits for phones that are getting nowhere. After one that was in vain, the next
 	// waits a quarter as long.
 	hopPatience = time.Second
@@ -40,6 +42,7 @@ type vigil struct {
 	creditors  int       // awake phones that hold something which the server lacks
 	newcomerAt time.Time // when that last rose
 	stalled    bool
+	rebuiltAt  time.Time
 	backlogged bool // the backlog has stood still, so it no longer holds the drill in real time
 }
 
@@ -93,8 +96,18 @@ func (d *director) fetching(server *stage.Server, v *vigil) bool {
 func (d *director) securing(server *stage.Server, v *vigil) bool {
 	_, rebuilt := server.Gauge.Progress()
 	unsafe, idle := server.Gauge.Backlog()
-	v.backlogged = v.backlogged || rebuilt && min(idle, time.Since(d.busyAt)) > backlogPause
-	return rebuilt && unsafe > 0 && !v.backlogged
+	if !rebuilt || unsafe == 0 || v.backlogged {
+		return false
+	}
+	if v.rebuiltAt.IsZero() {
+		v.rebuiltAt = time.Now()
+	}
+	overdue := time.Since(v.rebuiltAt) > longestBacklog
+	if overdue {
+		d.Note("%d writes were not safe %s after server %s had rebuilt; time was then skipped, so backlog_safe_s is too low", unsafe, longestBacklog, server.Name)
+	}
+	v.backlogged = overdue || min(idle, time.Since(d.busyAt)) > backlogPause
+	return !v.backlogged
 }
 
 // awaited reports whether a server has yet to hear from a phone that will wake in time.
