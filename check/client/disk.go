@@ -1,0 +1,68 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+
+	"lifeboat/check/record"
+)
+
+// Lifeboat is the path of the binary under test.
+type Lifeboat string
+
+// Command prepares one of its commands.
+func (l Lifeboat) Command(args ...string) *exec.Cmd { return exec.Command(string(l), args...) }
+
+// Run runs a command to its end, and gives its standard output. An error carries its standard error.
+func (l Lifeboat) Run(args ...string) (string, error) {
+	var stderr bytes.Buffer
+	cmd := l.Command(args...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("lifeboat %s: %w: %s", args[0], err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return strings.TrimSpace(string(out)), err
+}
+
+// ReadServerDisk records what is in the folder of the stopped server that served at url.
+func (l Lifeboat) ReadServerDisk(log *record.Log, dir, url string) error {
+	return l.readDisk(log, record.View{Source: record.ServerDisk, Of: url}, "export", "--partial", "--data", dir)
+}
+
+// ReadPhoneDisk records what is in a stopped phone's folder. A round is all the phones, stopped together.
+func (l Lifeboat) ReadPhoneDisk(log *record.Log, dir, name, round string) error {
+	return l.readDisk(log, record.View{Source: record.PhoneDisk, Of: name, Round: round}, "phone", "export", "--partial", dir)
+}
+
+func (l Lifeboat) readDisk(log *record.Log, view record.View, args ...string) error {
+	out, err := l.Run(args...)
+	if err != nil {
+		return err
+	}
+	if view.Lines, err = parseExport([]byte(out)); err != nil {
+		return err
+	}
+	log.Add(record.Record{Who: view.Of, View: &view})
+	return nil
+}
+
+func parseExport(data []byte) ([]*record.Line, error) {
+	var lines []*record.Line
+	for text := range bytes.Lines(data) {
+		var event struct {
+			Write
+			record.Line
+		}
+		if err := json.Unmarshal(text, &event); err != nil {
+			return nil, fmt.Errorf("line %d of an export: %w", len(lines)+1, err)
+		}
+		line := event.Line
+		line.Digest = event.digest()
+		lines = append(lines, &line)
+	}
+	return lines, nil
+}

@@ -1,0 +1,85 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+
+	"lifeboat/check/record"
+)
+
+// clockSlack is how far, in milliseconds, the clocks of two sound machines are taken to differ.
+const clockSlack = 250
+
+var (
+	wholeAsOf   = Claim{4, "a whole history or chart has every write that was local before its time"}
+	gapsListed  = Claim{4, "a position below one that is shown is either shown or listed as missing"}
+	gapsTrue    = Claim{4, "a missing entry is described as it was written"}
+	noGapsShown = Claim{4, "a chart with a missing entry is not called whole or caught-up"}
+	plainIsFull = Claim{4, "a plain read is never answered while rebuilding or with gaps"}
+)
+
+func judgeStandings(h *history, v *Verdict) {
+	for _, s := range h.from(record.Export, record.Chart) {
+		settled := s.State == record.Whole || s.State == record.CaughtUp
+		if s.Plain {
+			v.hold(plainIsFull, settled, "%v", s)
+		}
+		if s.Source == record.Chart && !s.Except {
+			v.hold(noGapsShown, !settled || len(s.Holes) == 0, "%v", s)
+		}
+		lines := s.byID()
+		if s.State == record.Whole && !s.Except {
+			judgeWhole(h, v, s, lines)
+		}
+		if settled && !s.Except || s.Listed && s.State == record.Gaps {
+			judgeGaps(h, v, s, lines)
+		}
+		judgeHoles(h, v, s)
+	}
+}
+
+// judgeWhole needs the view's time. One from outside the run is from a wrong clock, and proves nothing.
+func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
+	if s.AsOf < h.began || s.AsOf > s.at+clockSlack {
+		v.Counts["whole views whose time is from a wrong clock"]++
+		return
+	}
+	for _, w := range h.about(s) {
+		at := h.promisedAt(w)
+		if h.cloned[w.who] {
+			at = w.reached(record.Safe)
+		}
+		if at != 0 && at < s.AsOf-clockSlack {
+			v.hold(wholeAsOf, lines[w.id()] != nil, "%v is not in %v, as of %d", w, &s, s.AsOf)
+		}
+	}
+}
+
+// judgeGaps needs no clock: positions are dense, so a server that shows one knows of all before it in that term.
+func judgeGaps(h *history, v *Verdict, s view, lines map[string]*record.Line) {
+	highest := map[uint64]uint32{}
+	for _, line := range s.Lines {
+		highest[line.Position.Term] = max(highest[line.Position.Term], line.Position.Seq)
+	}
+	for _, w := range h.about(s) {
+		for _, p := range w.positions {
+			if p.Seq < highest[p.Term] {
+				v.hold(gapsListed, lines[w.id()] != nil || s.lists(p), "%v is hidden in %v", w, &s)
+			}
+		}
+	}
+}
+
+func (s view) lists(p record.Position) bool {
+	return slices.ContainsFunc(s.Holes, func(hole record.Hole) bool { return hole.Position == p }) ||
+		slices.ContainsFunc(s.Unnamed, func(r record.Range) bool { return r.Has(p) })
+}
+
+func judgeHoles(h *history, v *Verdict, s view) {
+	for _, hole := range s.Holes {
+		if w := h.byID[hole.ID]; w != nil {
+			same := hole.Kind == w.Kind && slices.Contains(w.Entities, hole.Entity) && strings.HasPrefix(hole.Author, w.Author)
+			v.hold(gapsTrue, same, "%v is listed as %+v", w, hole)
+		}
+	}
+}

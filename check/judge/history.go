@@ -1,0 +1,152 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lifeboat/check/record"
+)
+
+// A write is all that its client did and heard about it.
+type write struct {
+	record.Sent
+	who       string
+	turn      int // among all first sendings
+	ids       []string
+	positions []record.Position
+	told      map[string]int64 // when it was first told each state
+}
+
+func (w *write) id() string {
+	if len(w.ids) == 0 {
+		return ""
+	}
+	return w.ids[0]
+}
+
+// reached is when the client first heard that the write had one of the states, or 0.
+func (w *write) reached(states ...string) (first int64) {
+	for _, state := range states {
+		if at := w.told[state]; at != 0 && (first == 0 || at < first) {
+			first = at
+		}
+	}
+	return first
+}
+
+func (w *write) String() string {
+	return fmt.Sprintf("%s by %s (told %v %v)", cmp.Or(w.id(), w.Ref), w.who, w.told, w.positions)
+}
+
+// A view is a record.View and when it was seen.
+type view struct {
+	*record.View
+	at   int64
+	term uint64 // the last in which its server was heard to be stamping
+}
+
+func (s view) String() string {
+	return fmt.Sprintf("the %s %s%s of %s at %d", s.State, s.Source, " "+s.Entity, s.Of, s.at)
+}
+
+func (s view) byID() map[string]*record.Line {
+	lines := make(map[string]*record.Line, len(s.Lines))
+	for _, line := range s.Lines {
+		lines[line.ID] = line
+	}
+	return lines
+}
+
+// A history is a record, sorted for the rules to look things up.
+type history struct {
+	began        int64
+	writes       []*write
+	byRef, byID  map[string]*write
+	byDigest     map[string][]*write
+	byEntity     map[string][]*write
+	views        []view
+	lost, cloned map[string]bool
+}
+
+// gather sorts the records, counts them, and passes on the probes' results.
+func gather(records []record.Record, v *Verdict) *history {
+	h := &history{
+		byRef: map[string]*write{}, byID: map[string]*write{}, byDigest: map[string][]*write{},
+		byEntity: map[string][]*write{}, lost: map[string]bool{}, cloned: map[string]bool{},
+	}
+	terms := map[string]uint64{}
+	for _, r := range records {
+		h.began = cmp.Or(h.began, r.At)
+		switch {
+		case r.Sent != nil:
+			h.addSent(r, v)
+		case r.Told != nil:
+			h.addTold(r, v)
+		case r.Term != nil:
+			terms[r.Term.Server] = r.Term.Term
+		case r.View != nil:
+			h.views = append(h.views, view{r.View, r.At, terms[r.View.Of]})
+			v.Counts[fmt.Sprintf("views: %s %s", r.View.Source, r.View.State)]++
+		case r.Probe != nil:
+			v.hold(Claim{r.Probe.Promise, r.Probe.Claim}, r.Probe.Failure == "", "%s", r.Probe.Failure)
+		case r.Fault != nil:
+			h.lost[r.Fault.Lost], h.cloned[r.Fault.Cloned] = true, true
+			v.Counts["faults: "+r.Fault.What]++
+		}
+	}
+	return h
+}
+
+func (h *history) addSent(r record.Record, v *Verdict) {
+	if h.byRef[r.Sent.Ref] != nil {
+		v.Counts["writes sent again"]++
+		return
+	}
+	v.Counts["writes"]++
+	w := &write{Sent: *r.Sent, who: r.Who, turn: len(h.writes), told: map[string]int64{}}
+	h.writes, h.byRef[w.Ref] = append(h.writes, w), w
+	h.byDigest[w.Digest] = append(h.byDigest[w.Digest], w)
+	for _, entity := range w.Entities {
+		h.byEntity[entity] = append(h.byEntity[entity], w)
+	}
+}
+
+func (h *history) addTold(r record.Record, v *Verdict) {
+	told, w := r.Told, h.byRef[r.Told.Ref]
+	if w.told[told.State] == 0 {
+		w.told[told.State] = r.At
+		v.Counts["writes told "+told.State]++
+	}
+	if told.ID != "" && !slices.Contains(w.ids, told.ID) {
+		w.ids = append(w.ids, told.ID)
+		h.byID[told.ID] = cmp.Or(h.byID[told.ID], w)
+	}
+	if !told.Position.IsZero() && !slices.Contains(w.positions, told.Position) {
+		w.positions = append(w.positions, told.Position)
+	}
+}
+
+// from gives the views that came from the sources.
+func (h *history) from(sources ...record.Source) []view {
+	return slices.DeleteFunc(slices.Clone(h.views), func(s view) bool { return !slices.Contains(sources, s.Source) })
+}
+
+// about gives the writes that belong in a view.
+func (h *history) about(s view) []*write {
+	if s.Source == record.Chart {
+		return h.byEntity[s.Entity]
+	}
+	return h.writes
+}
+
+// promisedAt is when a write was first promised to last, or 0: when it was safe, or local on a phone that lives.
+func (h *history) promisedAt(w *write) int64 {
+	switch {
+	case w.Bar != "":
+		return 0
+	case w.Author == "" || h.lost[w.who]:
+		return w.reached(record.Safe)
+	}
+	return w.reached(record.Local, record.Stamped, record.Safe)
+}

@@ -1,0 +1,74 @@
+package judge
+
+import (
+	"slices"
+
+	"lifeboat/check/record"
+)
+
+// safeCopies is how many phones hold a safe write.
+const safeCopies = 3
+
+var (
+	endsWhole     = Claim{1, "the run ends with a whole history"}
+	safeSurvives  = Claim{1, "a safe write is in the final history"}
+	localSurvives = Claim{1, "a local or stamped write is in the final history, unless its phone was lost"}
+	stampDurable  = Claim{1, "a stamped write is on its server's disk after a crash"}
+	localDurable  = Claim{1, "a local write is on its phone's disk, or three others', after a crash"}
+	safeDurable   = Claim{1, "a safe write is on three phones' disks after a crash"}
+	unaltered     = Claim{1, "an event is, byte for byte, the write that was sent"}
+)
+
+func judgeFinal(h *history, v *Verdict) {
+	finals := slices.DeleteFunc(h.from(record.Export), func(s view) bool { return !s.Final || s.State != record.Whole })
+	v.hold(endsWhole, len(finals) > 0, "there is no final export")
+	for _, s := range finals {
+		lines := s.byID()
+		for _, w := range h.writes {
+			if h.promisedAt(w) == 0 {
+				continue
+			}
+			claim := localSurvives
+			if w.reached(record.Safe) != 0 {
+				claim = safeSurvives
+			}
+			v.hold(claim, lines[w.id()] != nil, "%v is absent", w)
+		}
+	}
+}
+
+// judgeServerDisks looks at a server's last term only, as an earlier one may have been on another disk.
+func judgeServerDisks(h *history, v *Verdict) {
+	for _, s := range h.from(record.ServerDisk) {
+		lines := s.byID()
+		for _, w := range h.writes {
+			at := w.reached(record.Stamped, record.Safe)
+			if at != 0 && at < s.at && len(w.positions) > 0 && w.positions[0].Term == s.term {
+				v.hold(stampDurable, lines[w.id()] != nil, "%v is not in %v", w, s)
+			}
+		}
+	}
+}
+
+func judgePhoneDisks(h *history, v *Verdict) {
+	rounds := map[string][]view{}
+	for _, s := range h.from(record.PhoneDisk) {
+		rounds[s.Round] = append(rounds[s.Round], s)
+	}
+	for round, disks := range rounds {
+		holders := map[string][]string{}
+		for _, s := range disks {
+			for _, line := range s.Lines {
+				holders[line.ID] = append(holders[line.ID], s.Of)
+			}
+		}
+		for _, w := range h.writes {
+			held := holders[w.id()]
+			if at := w.reached(record.Safe); at != 0 && at < disks[0].at {
+				v.hold(safeDurable, len(held) >= safeCopies, "%v is only on %v in round %s", w, held, round)
+			} else if at := h.promisedAt(w); at != 0 && at < disks[0].at {
+				v.hold(localDurable, len(held) >= safeCopies || slices.Contains(held, w.Author), "%v is only on %v in round %s", w, held, round)
+			}
+		}
+	}
+}

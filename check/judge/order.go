@@ -1,0 +1,87 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+
+	"lifeboat/check/record"
+)
+
+var (
+	onePerPosition = Claim{3, "a position only ever names one event"}
+	keepsPosition  = Claim{3, "an event ends at the position that its client was told, or at an earlier stamp"}
+	positionOrder  = Claim{3, "history is in position order, except to keep a phone's own order"}
+	authorOrder    = Claim{3, "a phone's events are in the order in which it was given them"}
+)
+
+func judgePositions(h *history, v *Verdict) {
+	names := map[record.Position]string{}
+	name := func(p record.Position, id string) {
+		if names[p] == "" {
+			names[p] = id
+		}
+		v.hold(onePerPosition, names[p] == id, "%v is %s and %s", p, names[p], id)
+	}
+	for _, w := range h.writes {
+		for _, p := range w.positions {
+			name(p, w.id())
+		}
+	}
+	for _, s := range h.from(record.Export, record.Chart, record.ServerDisk) {
+		for _, line := range s.Lines {
+			name(line.Position, line.ID)
+			if w := h.byID[line.ID]; s.Final && w != nil && len(w.positions) > 0 && h.promisedAt(w) != 0 {
+				v.hold(keepsPosition, inPlace(w, line.Position), "%v ended at %v", w, line.Position)
+			}
+		}
+	}
+}
+
+// inPlace reports whether p is the earliest position that a write was told, or a stamp in a term before it.
+func inPlace(w *write, p record.Position) bool {
+	earliest := w.positions[0]
+	for _, told := range w.positions {
+		if told.Before(earliest) {
+			earliest = told
+		}
+	}
+	return p == earliest || p.Term < earliest.Term
+}
+
+func judgeOrder(h *history, v *Verdict) {
+	for _, s := range h.from(record.Export, record.Chart) {
+		judgePositionOrder(s, v)
+		last := map[string]*write{}
+		for _, line := range s.Lines {
+			w := h.byID[line.ID]
+			if w == nil || w.Author == "" {
+				continue
+			}
+			if before := last[w.who]; before != nil {
+				v.hold(authorOrder, before.turn <= w.turn, "%v is listed before %v", before, w)
+			}
+			last[w.who] = w
+		}
+	}
+}
+
+// judgePositionOrder allows an event to be early only if it is just before another of its phone.
+// A chart may not show that other event, so only exports are held to this.
+func judgePositionOrder(s view, v *Verdict) {
+	if s.Source != record.Export || len(s.Lines) == 0 {
+		return
+	}
+	next := s.Lines[len(s.Lines)-1] // the nearest later line that is in its place
+	for _, line := range slices.Backward(s.Lines) {
+		early := next.Position.Before(line.Position)
+		v.hold(positionOrder, !early || phoneOf(line) == phoneOf(next), "%v is listed before %v", &line.Position, &next.Position)
+		if !early {
+			next = line
+		}
+	}
+}
+
+func phoneOf(line *record.Line) string {
+	phone, _, _ := strings.Cut(line.ID, "-")
+	return phone
+}

@@ -1,0 +1,69 @@
+// Package record is what clients sent and were told, as lines of JSON. It is all that the judge sees.
+package record
+
+// A Record is one thing that one client did or heard. Exactly one of its pointers is set.
+type Record struct {
+	At    int64  `json:"at"`  // Unix milliseconds, on the checker's clock
+	Who   string `json:"who"` // the client; a restored or cloned phone is another client
+	Sent  *Sent  `json:"sent,omitempty"`
+	Told  *Told  `json:"told,omitempty"`
+	Term  *Term  `json:"term,omitempty"`
+	View  *View  `json:"view,omitempty"`
+	Probe *Probe `json:"probe,omitempty"`
+	Fault *Fault `json:"fault,omitempty"`
+}
+
+// Sent is a write, recorded before it leaves the client. A write that is sent again keeps its Ref.
+type Sent struct {
+	Ref      string   `json:"ref"`
+	Author   string   `json:"author,omitempty"` // the phone's name; empty for the API
+	Kind     string   `json:"kind"`
+	Entities []string `json:"entities"` // as TYPE/KEY
+	Digest   string   `json:"digest"`
+	Bar      Bar      `json:"bar,omitempty"`
+}
+
+// A Bar is why a write must never be in the history.
+type Bar string
+
+// The bars.
+const (
+	Malformed Bar = "malformed"
+	Stranger  Bar = "stranger"
+)
+
+// The states of a write.
+const (
+	Local   = "local"
+	Stamped = "stamped"
+	Safe    = "safe"
+	Refused = "refused"
+)
+
+// Told is an answer about a write.
+type Told struct {
+	Ref      string   `json:"ref"`
+	ID       string   `json:"id,omitempty"`
+	State    string   `json:"state"`
+	Position Position `json:"position,omitzero"`
+}
+
+// Term is a server's word that it is stamping in a term.
+type Term struct {
+	Server string `json:"server"`
+	Term   uint64 `json:"term"`
+}
+
+// A Probe is a direct question with a known right answer, such as whether a wrong token is turned away.
+type Probe struct {
+	Promise int    `json:"promise"`
+	Claim   string `json:"claim"`
+	Failure string `json:"failure,omitempty"`
+}
+
+// A Fault is something done to the site.
+type Fault struct {
+	What   string `json:"what"`
+	Lost   string `json:"lost,omitempty"`   // a client whose disk is gone, rolled back, damaged or revoked
+	Cloned string `json:"cloned,omitempty"` // a client that shares its enrolment, so a roll call can miss it
+}

@@ -1,0 +1,69 @@
+package record
+
+// A Source is where a view came from.
+type Source string
+
+// The sources.
+const (
+	Export     Source = "export"      // the site's history, from a running server
+	Chart      Source = "chart"       // one entity's
+	ServerDisk Source = "server-disk" // a stopped server's folder
+	PhoneDisk  Source = "phone-disk"  // a stopped phone's folder
+)
+
+// The standings of a site or a chart.
+const (
+	Rebuilding = "rebuilding"
+	Gaps       = "gaps"
+	CaughtUp   = "caught-up"
+	Whole      = "whole"
+)
+
+// A View is some history that a client was shown, and what was claimed of it.
+type View struct {
+	Source Source `json:"source"`
+	Of     string `json:"of"`               // the server's address, or the phone's name
+	Entity string `json:"entity,omitempty"` // of a chart
+	Round  string `json:"round,omitempty"`  // shared by phone disks that were stopped together
+	Plain  bool   `json:"plain,omitempty"`  // the client did not ask for a partial answer
+	Final  bool   `json:"final,omitempty"`  // taken when every fault was over and every phone was back
+
+	State       string `json:"state,omitempty"`
+	AsOf        int64  `json:"as_of,omitempty"`  // Unix milliseconds, on the server's clock
+	Except      bool   `json:"except,omitempty"` // something is written off
+	Fingerprint string `json:"fingerprint,omitempty"`
+	Fold        string `json:"fold,omitempty"` // a digest of a complete chart's clinical state
+
+	Listed  bool    `json:"listed,omitempty"` // Holes and Unnamed are the gaps of the same moment as Lines
+	Holes   []Hole  `json:"holes,omitempty"`
+	Unnamed []Range `json:"unnamed,omitempty"`
+
+	Shared int     `json:"shared,omitempty"` // in a file, how many lines are as in its last export, and left out
+	Lines  []*Line `json:"lines"`
+}
+
+// A Line is one event of a view.
+type Line struct {
+	ID       string   `json:"id"`
+	Position Position `json:"position,omitzero"`
+	Author   string   `json:"author,omitempty"`
+	Digest   string   `json:"digest,omitempty"` // empty in a chart, which does not give bodies byte for byte
+}
+
+// A Hole is an entry that is said to be missing from one entity.
+type Hole struct {
+	ID       string   `json:"id"`
+	Position Position `json:"position"`
+	Entity   string   `json:"entity"`
+	Author   string   `json:"author"`
+	Kind     string   `json:"kind"`
+}
+
+// A Range is consecutive positions of one term.
+type Range struct {
+	First Position `json:"first"`
+	Last  Position `json:"last"`
+}
+
+// Has reports whether p is in the range.
+func (r Range) Has(p Position) bool { return !p.Before(r.First) && !r.Last.Before(p) }
