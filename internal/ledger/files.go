@@ -68,13 +68,14 @@ func (f *files) write(page event.Span, items []stock.Item, entries []*event.Entr
 		b = &buffers{}
 	}
 	defer f.buffers.Put(b)
-	y, file := &b.layout, b.file[:0]
-	y.reset()
+	y := &b.layout
+	y.reset(entries)
 	y.SliceSeal, y.Lacking = sliceSeal, lacking
 	for _, e := range entries {
 		y.add(e)
 	}
 	y.Fingerprint = sha256.Sum256(y.canonical)
+	file := slices.Grow(b.file[:0], len(y.canonical)*9/8)
 	for _, members := range y.members {
 		start := len(file)
 		for _, m := range members {

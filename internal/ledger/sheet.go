@@ -99,8 +99,14 @@ type layout struct {
 	byBoot    map[event.ID]int
 }
 
-func (y *layout) reset() {
-	*y = layout{canonical: append(y.canonical[:0], pagePrefix), byEntity: map[event.Entity]int{}, byBoot: map[event.ID]int{}}
+// reset makes room for some entries.
+func (y *layout) reset(entries []*event.Entry) {
+	const typicalHeader = 128
+	size := 0
+	for _, e := range entries {
+		size += typicalHeader + len(e.Body)
+	}
+	*y = layout{canonical: append(slices.Grow(y.canonical[:0], size), pagePrefix), byEntity: map[event.Entity]int{}, byBoot: map[event.ID]int{}}
 }
 
 func (y *layout) add(e *event.Entry) {
