@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newReviewCommand(),
 		newWriteOffCommand(),
 		newDrillCommand(),
+		newFleetCommand(),
 	)
 	return root
 }
