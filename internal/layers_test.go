@@ -1,0 +1,142 @@
+// Package internal_test holds the source to the layers in docs/code-map.md.
+package internal_test
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+// A layer's packages may import each other, and those of the layers that it stands on.
+// A package that is not listed is in the layer of the nearest folder above it that is.
+type layer struct {
+	name, packages, standsOn string
+	pure                     bool // it has no socket, file, clock or goroutine of its own
+}
+
+var layers = []layer{
+	{"words", "event trust pack store", "", true},
+	{"time", "clock", "", false},
+	{"formats", "codec run roster stock wire", "words", true},
+	{"deciding", "order ledger flow planner custody server phone", "words time formats", true},
+	{"medicine", "clinic", "words formats", true},
+	{"disks", "durable store/diskstore store/memstore store/cryptstore kit folder token", "words", false},
+	{"hosts", "wake link discovery peer phonehost serverhost usbcopy", "words time formats deciding disks", false},
+	{"services", "export rescue verify control api setup app demo web", "words time formats deciding medicine disks hosts", false},
+	{"trials", "sim drill e2e run/runtest store/storetest bench", "words time formats deciding medicine disks hosts services", false},
+	{"commands", "cmd", "words time formats deciding medicine disks hosts services trials", false},
+	{"outside check", "check", "", false},
+}
+
+// impure is the packages, with all below them, and the names through which pure code could reach the world.
+var impure = strings.Fields(`os net syscall log context runtime io/fs io/ioutil path/filepath crypto/tls golang.org/x/sync
+	time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.Tick time.NewTimer time.NewTicker
+	clock.System sync.WaitGroup sync.Cond`)
+
+func TestImportsRunOneWayAndDecidingCodeIsPure(t *testing.T) {
+	for _, fault := range faultsIn(t, os.DirFS("..")) {
+		t.Error(fault)
+	}
+}
+
+func TestPlantedFaultsAreFound(t *testing.T) {
+	for _, c := range []struct{ file, source, want string }{
+		{"internal/ledger/x.go", `import "lifeboat/internal/clinic"`, "deciding may not import medicine"},
+		{"internal/server/x.go", `import "lifeboat/internal/store/diskstore"`, "deciding may not import disks"},
+		{"check/judge/x.go", `import "lifeboat/internal/event"`, "outside check may not import words"},
+		{"internal/phone/x.go", `import "net/http"`, "uses net/http"},
+		{"internal/planner/x.go", `var _ = time.Now()`, "uses time.Now"},
+		{"internal/run/x.go", `func f() { go f() }`, "uses a goroutine"},
+		{"internal/novel/x.go", ``, "is in no layer"},
+	} {
+		faults := faultsIn(t, fstest.MapFS{c.file: {Data: []byte("package x\n" + c.source)}})
+		if len(faults) != 1 || !strings.Contains(faults[0], c.want) {
+			t.Errorf("%s with %q: got %q, want %q", c.file, c.source, faults, c.want)
+		}
+	}
+}
+
+// faultsIn reads every source file, whatever its build tags, apart from tests.
+func faultsIn(t *testing.T, tree fs.FS) (faults []string) {
+	err := fs.WalkDir(tree, ".", func(name string, _ fs.DirEntry, err error) error {
+		if path.Base(name) == "node_modules" || name == ".git" {
+			return fs.SkipDir
+		}
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(tree, name)
+		if err != nil {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.SkipObjectResolution)
+		for _, fault := range faultsOf(layerOf(path.Dir(name)), file) {
+			faults = append(faults, name+": "+fault)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return faults
+}
+
+func layerOf(folder string) layer {
+	for folder = strings.TrimPrefix(folder, "internal/"); folder != "."; folder = path.Dir(folder) {
+		for _, l := range layers {
+			if slices.Contains(strings.Fields(l.packages), folder) {
+				return l
+			}
+		}
+	}
+	return layer{}
+}
+
+func faultsOf(own layer, file *ast.File) (faults []string) {
+	if own.name == "" {
+		return []string{"its package is in no layer: add it here and to docs/code-map.md"}
+	}
+	for used := range ast.Preorder(file) {
+		name := nameOf(used)
+		if folder, ours := strings.CutPrefix(name, "lifeboat/"); ours {
+			if to := layerOf(folder).name; to != own.name && !slices.Contains(strings.Fields(own.standsOn), to) {
+				faults = append(faults, fmt.Sprintf("%s may not import %s (%s)", own.name, to, folder))
+			}
+		} else if own.pure && isImpure(name) {
+			faults = append(faults, "pure code uses "+name)
+		}
+	}
+	return faults
+}
+
+const goroutine = "a goroutine or a channel"
+
+// nameOf is what a node uses: an import's path, a qualified name, or a goroutine.
+func nameOf(node ast.Node) string {
+	switch n := node.(type) {
+	case *ast.ImportSpec:
+		name, _ := strconv.Unquote(n.Path.Value)
+		return name
+	case *ast.SelectorExpr:
+		return fmt.Sprintf("%v.%v", n.X, n.Sel)
+	case *ast.GoStmt, *ast.ChanType, *ast.SelectStmt:
+		return goroutine
+	}
+	return ""
+}
+
+func isImpure(name string) bool {
+	const onlyParses = "net/url"
+	return name == goroutine || name != onlyParses && slices.ContainsFunc(impure, func(bad string) bool {
+		return name == bad || strings.HasPrefix(name, bad+"/")
+	})
+}
