@@ -31,11 +31,9 @@ type fetching struct {
 }
 
 // extend notes positions that exist. Positions are dense, so all earlier ones in their terms do too.
+// Those of a term whose opening has been lost cannot be checked, and so stay listed as missing.
 func (s *Server) extend(claimed event.Spans) {
-	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool {
-		_, opened := s.roster.ServerOf(span.Term)
-		return span.Term == s.term || !opened && !s.stock.Holdings().Index.Overlaps(span)
-	})
+	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool { return span.Term == s.term })
 	s.extent = s.extent.Union(claimed.Minus(s.void))
 }
 

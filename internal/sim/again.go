@@ -15,7 +15,9 @@ import (
 func (w *World) rebuildAgain() error {
 	w.outside = nil
 	first := w.chief()
-	damaged := len(first.disk.rotten) > 0
+	// The two must have the same entries. A server with damage that it has not found yet can show more than it can
+	// hand over, and a forger may give one server what it kept from the other.
+	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges })
 	want, err := first.answer()
 	if err != nil {
 		return err
@@ -39,8 +41,8 @@ func (w *World) rebuildAgain() error {
 	w.wait(w.upTo(2 * time.Second))
 	w.joinSides()
 	return w.waitFor(patience, func() error {
-		if err := w.settled(); err != nil || damaged {
-			return err // with damage that it has not found yet, the first server could show more than it could hand over
+		if err := w.settled(); err != nil || unequal {
+			return err
 		}
 		got, err := w.chief().answer()
 		return errors.Join(err, check.Same(want, got))

@@ -16,6 +16,7 @@ import (
 const (
 	runKeys    = "r"
 	outboxKeys = "o"
+	rosterKeys = "t"
 )
 
 // A library has decoded every run that any disk has been given, once.
@@ -65,7 +66,8 @@ func (d *disk) Put(key string, value []byte) {
 		d.world.record.Stamped(entries)
 		lib.byValue[string(value)], lib.seals = entries, append(lib.seals, r.Seal)
 	}
-	lib.byKey[key], d.touched[key] = entries, d.touched[key]
+	lib.byKey[key] = entries
+	d.touch(key)
 	d.truth.Given(entries)
 }
 
@@ -73,9 +75,11 @@ func (d *disk) Put(key string, value []byte) {
 func (d *disk) Delete(key string) {
 	d.Store.Delete(key)
 	if strings.HasPrefix(key, runKeys) {
-		d.touched[key] = d.touched[key] || d.held[key]
+		d.touch(key)
 	}
 }
+
+func (d *disk) touch(key string) { d.touched[key] = d.touched[key] || d.held[key] }
 
 // Sync implements store.Store.
 func (d *disk) Sync() error {

@@ -52,9 +52,11 @@ func (a *author) site(seed uint64) {
 		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"))
 	for range a.IntN(3) {
 		a.say("retention %s budget=%d scope=%s max_age=%s",
-			a.some(), pick(a, 0, 0, 6000, 12000, 24000), pick(a, "site", "ward", "touched"), pick(a, "0s", "0s", "5s"))
+			a.some(), pick(a, 0, 0, 6000, 12000, 24000), a.scope(), pick(a, "0s", "0s", "5s"))
 	}
 }
+
+func (a *author) scope() string { return pick(a, "site", "ward", "touched") }
 
 func (a *author) one() int { return a.IntN(a.phones) }
 
@@ -75,6 +77,13 @@ func (a *author) while() time.Duration { return a.between(200*time.Millisecond, 
 func (a *author) pause() {
 	if a.IntN(5) > 0 {
 		a.say("wait %s", a.between(2*time.Millisecond, 8*time.Second))
+	}
+}
+
+func (a *author) awhile() {
+	for range a.IntN(4) {
+		a.care()
+		a.pause()
 	}
 }
 

@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 // faults is the deck that a story's own is dealt from. Every story also has outages.
 var faults = []func(*author){
 	func(a *author) { a.say("server_dies %s disk=%s", a.server(), a.fate()) },
@@ -25,10 +27,16 @@ var faults = []func(*author){
 	func(a *author) { a.say("phone_joins"); a.phones++ },
 	func(a *author) { a.lose("phone_lost %d", a.one()) },
 	func(a *author) { a.lose("phone_wiped %d", a.one()) },
-	func(a *author) { a.lose("phone_corrupted %d records=%d", a.one(), pick(a, 1, 3, 10)) },
+	func(a *author) {
+		a.lose("phone_corrupted %d %s", a.one(), pick(a, "records=1", "records=3", "records=10", "only=roster"))
+	},
 	func(a *author) { a.lose("operator_revokes %d", a.one()) },
 	func(a *author) { a.say("phone_forges %d", a.one()) },
 	(*author).restore,
+	(*author).rollBack,
+	(*author).thinOut,
+	(*author).theft,
+	func(a *author) { a.say("operator_accepts_review") },
 	func(a *author) { a.say("operator_writes_off %d undo=%s", a.one(), pick(a, "", "", "yes")) },
 	func(a *author) { a.say("operator_writes_off_gaps undo=%s", pick(a, "", "", "yes")) },
 	func(a *author) { a.say("operator_revokes_server %s", a.server()) },
@@ -73,6 +81,38 @@ func (a *author) partition() {
 	a.start(pick(a, far, a.server()))
 }
 
+// rollBack starts a server from an image that is some writes old.
+func (a *author) rollBack() {
+	server := a.server()
+	a.say("server_backup %s image=old", server)
+	a.awhile()
+	a.say("server_dies %s disk=destroyed", server)
+	a.say("server_starts %s disk=image:old", pick(a, server, a.server()))
+}
+
+// theft has a stolen server go on stamping for the phones near it, while a replacement revokes it.
+func (a *author) theft() {
+	a.say("server_changes_side A side=1\nphone_changes_side %d side=1\nserver_starts B disk=blank", a.one())
+	a.say("wait %s", a.between(2*time.Second, 20*time.Second))
+	a.say("operator_revokes_server A")
+	a.awhile()
+	if a.IntN(2) == 0 {
+		a.say("server_dies B disk=destroyed\nserver_changes_side C side=1\nserver_dies A\nserver_starts C disk=blank\nwait %s", a.while())
+	}
+	a.say("partition_heals")
+}
+
+// thinOut writes more than small budgets hold, so that custody has to move pages about.
+func (a *author) thinOut() {
+	a.say("retention %s budget=%d scope=%s", pick(a, "all", a.some()), pick(a, 12000, 16000, 24000), a.scope())
+	for range 1 + a.IntN(4) {
+		a.say("write %d n=8 bytes=%d", a.one(), pick(a, 200, 600))
+		a.pause()
+		a.say("sync %s", pick(a, "all", a.some()))
+		a.pause()
+	}
+}
+
 func (a *author) lose(format string, args ...any) {
 	if a.losses > 0 {
 		a.losses--
@@ -84,9 +124,6 @@ func (a *author) lose(format string, args ...any) {
 func (a *author) restore() {
 	source := a.one()
 	a.say("phone_backup %d image=kept", source)
-	for range a.IntN(4) {
-		a.care()
-		a.pause()
-	}
+	a.awhile()
 	a.lose("phone_restored %d image=kept copy_of=%d", pick(a, source, a.one()), source)
 }

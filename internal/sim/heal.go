@@ -102,6 +102,11 @@ func (w *World) startBlank() *machine {
 // everything is the claim to all that any reachable disk holds intact.
 func (w *World) everything(known *roster.Roster) check.Claim {
 	c := check.Claim{Since: math.MaxInt64, Void: w.void(known)}
+	for _, seal := range w.library.seals {
+		if _, valid := known.Sealer(seal.Signer(), seal.Span()); !valid && w.harmed {
+			c.Void = c.Void.Union(event.Spans{seal.Span()}) // damage has taken every copy of the term's opening
+		}
+	}
 	for _, m := range w.machines {
 		if m.running() && !known.ServerRevoked(m.id.Cert.Key) {
 			c.Disks = append(c.Disks, m.disk.truth)
@@ -131,6 +136,9 @@ func (w *World) recovered() error {
 	gaps, gapsErr := gapsOf(snapshot)
 	if err = errors.Join(err, gapsErr); err != nil {
 		return err
+	}
+	if counted := chief.core.Status().Events; counted != len(history) {
+		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(history))
 	}
 	claim := w.everything(chief.core.Roster())
 	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, true))

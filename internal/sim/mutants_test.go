@@ -18,7 +18,7 @@ var mutantSeeds = flag.Int("mutants", 0, "play this many schedules with each rul
 // An edit replaces some of the product's source, in one build only.
 type edit struct{ file, old, new string }
 
-// Each mutant turns one rule off, and must be caught breaking a promise.
+// Each mutant turns off one of the first six rules or another safeguard, and must be caught breaking a promise.
 var mutants = []struct {
 	name   string
 	breaks error
@@ -64,6 +64,16 @@ var mutants = []struct {
 	}},
 	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
 		{"order/order.go", "	return w.moves\n", "	return nil\n"},
+	}},
+	{"a page is released before others have it", check.ErrLost, []edit{
+		{"custody/custody.go", "counts[i].confirmed >= event.SafeCopies", "true"},
+	}},
+	{"a clone's copy counts", check.ErrLost, []edit{{"server/holder.go", "&& h.Line == h.Phone", ""}}},
+	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
+		{"server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},
+	}},
+	{"a seal is not checked", check.ErrStranger, []edit{
+		{"run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
 	}},
 }
 

@@ -30,6 +30,7 @@ var siteSteps = map[string]func(*World, line){
 	"channel_degraded":         (*World).degrade,
 	"partition_heals":          func(w *World, _ line) { w.joinSides() },
 	"phone_joins":              func(w *World, _ line) { w.join(len(w.phones)) },
+	"operator_accepts_review":  (*World).acceptReview,
 	"foreign_phones":           (*World).addStrangers,
 	"operator_writes_off_gaps": (*World).writeOffGaps,
 }
@@ -144,6 +145,16 @@ func (w *World) writeOffGaps(l line) {
 			all = append(all, event.Span{Term: span.Term, From: 1, To: event.MaxSeq})
 		}
 		return chief.core.WriteOffGap(all, l.options["undo"] == "")
+	})
+}
+
+func (w *World) acceptReview(line) {
+	w.asOperator(func(chief *leader) error {
+		var ids []event.ID
+		for _, e := range chief.core.ForReview() {
+			ids = append(ids, e.ID)
+		}
+		return chief.core.AcceptReviewed(ids)
 	})
 }
 

@@ -33,6 +33,7 @@ func newSite() *site {
 		s.history = append(s.history, s.write(n%2, event.Seen{}))
 	}
 	s.Stamped(s.history)
+	s.NewDisk("A", 0).Keep("page", s.history)
 	for _, d := range s.disks[:3] {
 		d.Keep("page", s.history)
 	}
@@ -92,7 +93,7 @@ var plants = map[string]struct {
 	"a clone's copy is counted towards safe": {check.ErrLost, func(s *site) error {
 		e := []event.Entry{s.write(0, event.Seen{})}
 		s.Stamped(e)
-		for _, d := range []*check.Disk{s.disks[0], s.disks[1], s.NewDisk("clone", s.disks[1].Enrolment)} {
+		for _, d := range []*check.Disk{s.disks[0], s.disks[1], s.NewDisk("clone", s.disks[1].Enrolment), s.NewDisk("B", 0)} {
 			d.Keep("tail", e)
 		}
 		s.Told(e[0].ID, event.Safe, e[0].Position)
@@ -142,7 +143,13 @@ var plants = map[string]struct {
 		return nil
 	}},
 	"stamped is said of another's position": {check.ErrHidden, func(s *site) error { s.Told(s.history[0].ID, event.Stamped, at(2)); return nil }},
-	"a receipt leaves a hole unnamed":       {check.ErrHidden, func(s *site) error { s.disks[3].Receipted(at(5)); return nil }},
+	"stamped is said before the server's disk has it": {check.ErrHidden, func(s *site) error {
+		e := s.write(0, event.Seen{})
+		s.Stamped([]event.Entry{e})
+		s.Told(e.ID, event.Stamped, e.Position)
+		return nil
+	}},
+	"a receipt leaves a hole unnamed": {check.ErrHidden, func(s *site) error { s.disks[3].Receipted(at(5)); return nil }},
 
 	"a write never leaves its outbox": {check.ErrWaited, func(s *site) error {
 		s.disks[0].Outbox([]event.ID{s.history[0].ID})

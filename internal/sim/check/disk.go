@@ -91,7 +91,10 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 	d.Given(entries)
 	span := event.Spans{spanOf(entries)}
 	d.runs[key], d.released = entries, d.released.Minus(span)
-	d.eachBody(entries, func(w *write, _ event.Position) { d.hold(w).runs++ })
+	d.eachBody(entries, func(w *write, _ event.Position) {
+		d.hold(w).runs++
+		w.served = w.served || d.Enrolment == 0
+	})
 }
 
 // Drop notes that the disk's owner has deleted a run.

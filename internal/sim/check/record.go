@@ -41,6 +41,7 @@ type write struct {
 	form     string
 	state    event.State
 	stamps   []event.Position
+	served   bool                   // it has been durable on a server
 	orphaned bool                   // its author's copy was destroyed
 	lost     map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
 }
@@ -135,6 +136,8 @@ func (r *Record) Told(id event.ID, state event.State, at event.Position) {
 		r.Fail(finding(ErrWaited, "%s was set aside", w))
 	case state != event.Local && r.stamps[at] != w:
 		r.Fail(finding(ErrHidden, "%s was called %s at %s, where no disk has it", w, state, at))
+	case state != event.Local && !w.served:
+		r.Fail(finding(ErrHidden, "%s was called %s before any server had it durably", w, state))
 	default:
 		if w.state == "" && w.author != nil {
 			w.author.durable = w
