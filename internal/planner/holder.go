@@ -11,10 +11,10 @@ import (
 // A Holder is a phone or mirror as the planner sees it. The server keeps the exported fields up to date.
 type Holder struct {
 	Holdings stock.Holdings
-	Ready    bool // connected and answering
-	Wired    bool // what it sends does not cross the air
-	Measured bool // its speed is known
-	Slow     bool
+	Ready    bool    // connected and answering
+	Wired    bool    // what it sends does not cross the air
+	Measured bool    // its speed is known
+	Slowness float64 // how many times the usual airtime its bytes take
 
 	active  int
 	failed  map[run.Parts]event.Spans // asked for on this connection, and not delivered
@@ -27,6 +27,9 @@ func (h *Holder) Retry(slices bool) {
 		h.drained = nil
 	}
 }
+
+// Slow reports whether the holder is to be used only for what no other has.
+func (h *Holder) Slow() bool { return h.Slowness > 1 }
 
 // full allows a second request, which hides the round trip between pieces.
 func (h *Holder) full() bool { return h.active >= 2 && !h.Wired || h.active >= 4 }
@@ -63,8 +66,8 @@ func (h *Holder) cost() int {
 	switch {
 	case h.Wired:
 		return 0
-	case h.Slow:
-		return 2
+	case h.Slow():
+		return int(h.Slowness)
 	default:
 		return 1
 	}

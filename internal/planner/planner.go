@@ -138,7 +138,7 @@ func (p *Planner) Next(settled, air, wired bool) (Piece, bool) {
 		switch h := piece.Holder; {
 		case !wanted:
 			p.queue, i = slices.Delete(p.queue, i, i+1), i-1
-		case h == nil, h.Slow && !settled:
+		case h == nil, h.Slow() && !settled:
 		case h.Wired && !wired, !h.Wired && !air:
 			return Piece{}, false
 		default:

@@ -46,8 +46,9 @@ func (u *Unfolded) Cut(keep func(event.Entity) bool, author event.PhoneID) Run {
 }
 
 // Narrow drops the chains of a slice that can be of no use to a server that lacks only the given ones.
+// It leaves alone a slice that would shrink by under a twentieth, which is not worth coding again.
 func (r Run) Narrow(lacking ChainSet) (Run, error) {
-	entries, err := r.Open()
+	entries, err := new(r.Only(Index)).Open()
 	if err != nil || r.Slice == nil {
 		return r, err
 	}
@@ -58,14 +59,22 @@ func (r Run) Narrow(lacking ChainSet) (Run, error) {
 			has[i] = has[i] || !lacking.has(chain)
 		}
 	}
-	return r.sliceTo(c, c.pick(func(chain int) (useful bool) {
+	set := c.pick(func(chain int) (useful bool) {
 		if r.Slice.Chains.has(chain) {
 			for _, i := range c.members[chain] {
 				useful, has[i] = useful || !has[i], true
 			}
 		}
 		return useful
-	})), nil
+	})
+	held := c.within(r.Slice.Chains)
+	if 20*len(c.within(set)) > 19*len(held) {
+		return r, nil
+	}
+	if err := codec.DecodeBodies(r.Slice.Bodies, held, MaxBodies); err != nil {
+		return r, err
+	}
+	return r.sliceTo(c, set), nil
 }
 
 func (r Run) sliceTo(c *chains, set ChainSet) Run {

@@ -15,8 +15,9 @@ const (
 	copyEvery = 200 * time.Millisecond
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
-	// A phone that had no room for a copy is left alone for this long.
-	declineRest = 5 * time.Second
+	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
+	minRest = 5 * time.Second
+	maxRest = time.Minute
 	// The same phones keep the tail for a while, so that their reports stay short.
 	keeperShift = 10 * time.Second
 )
@@ -139,9 +140,9 @@ func (s *Server) late(c *session) bool {
 func (s *Server) keepers(yield func(*session) bool) {
 	first := int(s.now.Mono/keeperShift) * event.SafeCopies
 	for _, wanted := range []func(*holder) bool{
-		func(h *holder) bool { return h.Measured && !h.Slow },
+		func(h *holder) bool { return h.Measured && !h.Slow() },
 		func(h *holder) bool { return !h.Measured },
-		func(h *holder) bool { return h.Slow },
+		func(h *holder) bool { return h.Slow() },
 	} {
 		for i := range s.holders {
 			h := s.holders[(first+i)%len(s.holders)]

@@ -24,6 +24,7 @@ type holder struct {
 	session     *session
 	conn        Conn // its latest
 	boots       []uint64
+	takenBack   int
 	speed       flow.Speed
 	duty        event.Spans
 	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
@@ -158,6 +159,7 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 		}
 		h.Holdings = h.Holdings.With(held.Span[0], held.Parts)
 		if held.Kept {
+			c.rest = 0
 			h.duty, h.unconfirmed = h.duty.Union(held.Span.Minus(c.released)), h.unconfirmed.Minus(held.Span)
 		}
 		if held.Kept || h.mirror != nil && held.Parts.Has(run.Whole) {
@@ -165,7 +167,10 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 		}
 	}
 	if m.Declined {
-		c.fullUntil, c.promised = s.now.Mono+declineRest, nil
+		if s.now.Mono >= c.fullUntil {
+			c.rest = min(max(2*c.rest, minRest), maxRest)
+		}
+		c.fullUntil, c.promised = s.now.Mono+c.rest, nil
 	}
 	c.awaited, s.countDue = s.now.Mono, true
 }

@@ -38,7 +38,7 @@ func (s *Server) sendReceipts() {
 		}
 		earlier := s.unnamedBefore(c, due).Minus(c.named)
 		patience := receiptPatience + 8*s.air.Latency()
-		if due.Len() <= fewSpans && !c.holder.Slow && earlier.Len() <= quickEntries {
+		if due.Len() <= fewSpans && !c.holder.Slow() && earlier.Len() <= quickEntries {
 			patience = livePatience
 		}
 		if earlier.Len() > manyUnnamed && s.now.Mono-c.owedSince < patience {

@@ -63,6 +63,7 @@ type inTerm struct {
 	named     event.Spans // indexes on their way to it
 	promised  event.Spans // copies on their way to it
 	awaited   time.Duration
+	rest      time.Duration
 	fullUntil time.Duration // it has declined a copy, and is offered no more before then
 	released  event.Spans   // a report may still list these as its duty
 

@@ -14,15 +14,23 @@ const (
 	// A phone that has been silent for longer than a shift off is not relied on when others are released.
 	absenceLimit = 16 * time.Hour
 	// Plans are made only a little ahead of sending, so that they are fresh.
-	maxSyncing = 48
+	maxSyncing   = 48
+	bindPatience = 5 * time.Second
 )
 
 // planSyncs answers the phones that want a copy of what is new.
 func (s *Server) planSyncs() {
-	if len(s.syncers) == 0 || len(s.inPress) > 0 {
+	if len(s.syncers) == 0 {
+		s.bound = s.now.Mono
 		return
 	}
+	// Pages that are about to be made are worth a short wait, being smaller than their entries sent any other way.
 	working := s.working()
+	if working || len(s.inPress)+len(s.unbound) == 0 {
+		s.bound = s.now.Mono
+	} else if s.now.Mono-s.bound < bindPatience {
+		return
+	}
 	var pages []stock.Item
 	var loose event.Spans
 	listed := false
@@ -65,7 +73,7 @@ func (s *Server) catalogue() (pages []stock.Item, loose event.Spans) {
 				pages = append(pages, it)
 			}
 		}
-		if slices.Contains(s.unbound, page) {
+		if slices.Contains(s.unbound, page) || slices.Contains(s.inPress, page) {
 			loose = append(loose, s.loose(page)...)
 		}
 	}
@@ -95,8 +103,8 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 	for _, it := range append(wanted, s.partialPages(h)...) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, s.stored(it)))
 	}
-	if len(tail) > 0 {
-		s.deliver(c, routine, runsParcel(wire.Runs{}, tail...))
+	for some := range slices.Chunk(tail, sectionsInPart) {
+		s.deliver(c, routine, runsParcel(wire.Runs{}, some...))
 	}
 	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.state())}))
 }

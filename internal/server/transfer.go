@@ -14,6 +14,12 @@ import (
 // A transfer that brings nothing for this long, beyond what the channel's latency explains, has stalled.
 const stallAfter = 600 * time.Millisecond
 
+// A slow phone may be the only holder, so a request is taken back from it only early, and only a few times.
+const (
+	takeBackBefore = 48 << 10
+	maxTakenBack   = 2
+)
+
 // A transfer is history or an outbox coming up, or a parcel going down.
 type transfer struct {
 	id      uint32
@@ -78,8 +84,8 @@ func (s *Server) pump() {
 	for s.startUpload() {
 	}
 	if working := s.working(); !working || s.hasMirror() {
-		s.startParcels(routine)
 		s.grant(false, func(t *transfer) bool { return !working || t.session.holder.Wired })
+		s.startParcels(routine)
 	}
 	s.grant(true, func(t *transfer) bool { return t.lane != &t.session.lanes[routine] || !s.working() })
 }
@@ -133,13 +139,18 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 	return errors.New("an outbox that is not a batch of writes")
 }
 
-// noteSpeed takes back what a phone was asked for, the first time that it proves slow.
+// noteSpeed takes back what a phone was asked for when it proves slow, unless much of it has come.
 func (s *Server) noteSpeed(c *session) {
 	h := c.holder
-	first := !h.Measured
-	h.Measured, h.Slow = h.speed.Measured(), s.windowOf(h).Slowness(&h.speed) > 1
-	if first && h.Slow {
-		s.endTransfers(func(t *transfer) bool { return t.session == c && t.piece.Holder != nil })
+	h.Measured, h.Slowness = h.speed.Measured(), s.windowOf(h).Slowness(&h.speed)
+	if h.Slow() && h.takenBack < maxTakenBack {
+		s.endTransfers(func(t *transfer) bool {
+			back := t.session == c && t.piece.Holder != nil && t.assembly.Len() < takeBackBefore
+			if back {
+				h.takenBack++
+			}
+			return back
+		})
 	}
 }
 

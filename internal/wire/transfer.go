@@ -74,6 +74,9 @@ type Assembly struct {
 	left int
 }
 
+// Len is how many bytes have come.
+func (a *Assembly) Len() int { return len(a.data) }
+
 // Add takes the next chunk, and returns the message once it is complete.
 func (a *Assembly) Add(c *Chunk) (Message, error) {
 	if len(c.Data) == 0 || c.Left < 0 || c.Left > MaxTransfer || a.data != nil && c.Left != a.left-len(c.Data) {
