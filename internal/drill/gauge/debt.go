@@ -1,6 +1,8 @@
 package gauge
 
 import (
+	"slices"
+
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/logbook"
 	"lifeboat/internal/event"
@@ -15,16 +17,20 @@ type debt struct {
 	recent    event.Spans // those of the bodies that count as essentials by their age
 	essential event.Spans
 	unstamped []event.ID
-	unsafe    []event.ID
+	unsafe    []event.ID // of the writes that had no receipt
 
 	// When each part was cleared.
 	essentialsAt, paidAt, safeAt float64
 }
 
-func newDebt(held handset.Holding, awake bool, recent event.Spans) *debt {
+func newDebt(held handset.Holding, awake bool, recent event.Spans, book *logbook.Book) *debt {
+	backlog := slices.DeleteFunc(slices.Clone(held.Outbox), func(id event.ID) bool {
+		w, _ := book.Find(id)
+		return w.Stamped != logbook.Never
+	})
 	return &debt{
 		held: held, awake: awake, bodies: held.Bodies, recent: held.Bodies.Intersect(recent), essential: held.Essential,
-		unstamped: held.Outbox, unsafe: held.Outbox, essentialsAt: logbook.Never, paidAt: logbook.Never, safeAt: logbook.Never,
+		unstamped: held.Outbox, unsafe: backlog, essentialsAt: logbook.Never, paidAt: logbook.Never, safeAt: logbook.Never,
 	}
 }
 

@@ -58,7 +58,7 @@ func New(book *logbook.Book, t float64, shares []Share) *Gauge {
 	g := &Gauge{book: book, debts: map[int]*debt{}, opened: logbook.Never}
 	recent := book.Positions(t - recentS)
 	for _, s := range shares {
-		g.debts[s.Phone] = newDebt(s.Held, s.Awake, recent)
+		g.debts[s.Phone] = newDebt(s.Held, s.Awake, recent, book)
 	}
 	g.sum()
 	return g

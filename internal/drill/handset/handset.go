@@ -195,7 +195,7 @@ func (h *Handset) Await(ctx context.Context, test func(phone.Status) bool) error
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-h.notice:
-		case <-time.After(5 * time.Millisecond):
+		case <-time.After(20 * time.Millisecond):
 		}
 	}
 	return nil

@@ -22,8 +22,11 @@ const (
 	largestBatch = 128
 	// longHistory is the number of writes beyond which nothing is compressed but pages and slices.
 	longHistory = 50_000
-	// writersAtOnce is small because each receipt brings the index of all that is in flight.
-	writersAtOnce = 16
+	// smallestRound keeps a short history in nearly its true order.
+	smallestRound = 32
+	// writersAtOnce is a balance: each commit of the server costs in proportion to the roster, and each receipt
+	// brings the index of all that is in flight.
+	writersAtOnce = 40
 	syncersAtOnce = 256
 	// mostSyncs is how often a phone syncs in all, if copiedAtMost allows it.
 	mostSyncs = 40
@@ -116,7 +119,7 @@ func (p *past) write(ctx context.Context, batch []workload.Event) error {
 // roundSize is a power of two, so that a round no larger than a page leaves each write in the page that it would
 // have been in anyway.
 func (p *past) roundSize() int {
-	return 1 << (bits.Len(uint(max(writersAtOnce, min(p.Writes/batches, largestBatch)*len(p.phones)))) - 1)
+	return 1 << (bits.Len(uint(max(smallestRound, min(p.Writes/batches, largestBatch)*len(p.phones)))) - 1)
 }
 
 // hasty reports whether the history is so long that what its pages replace should not be compressed first.
