@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -115,7 +116,7 @@ func (s *Server) identify(c *session) error {
 		s.drop(c)
 		return nil
 	}
-	if err := s.noteBoot(h, p.Boots[len(p.Boots)-1]); err != nil {
+	if err := s.noteBoot(h, p.Boots); err != nil {
 		return err
 	}
 	s.seat(c, h)
@@ -123,9 +124,9 @@ func (s *Server) identify(c *session) error {
 }
 
 // noteBoot spots a clone: a boot that another has followed can only be heard again if there are two devices.
-// The other one gets a line of its own, which it takes up when it connects again.
-func (s *Server) noteBoot(h *holder, boot uint64) error {
-	n := len(h.boots)
+// One of them gets a line of its own. It is marked by a boot that is not in the other's past.
+func (s *Server) noteBoot(h *holder, boots []uint64) error {
+	n, boot := len(h.boots), boots[len(boots)-1]
 	switch i := slices.Index(h.boots, boot); {
 	case i < 0:
 		h.boots = append(h.boots[max(0, n-64):], boot)
@@ -133,8 +134,14 @@ func (s *Server) noteBoot(h *holder, boot uint64) error {
 		if s.term == 0 {
 			return errNotYet
 		}
-		h.boots, h.heard = h.boots[:i+1:n], false
-		return s.announce(roster.Change{Clone: &roster.Clone{Phone: h.Phone, Boot: h.boots[:n][n-1]}})
+		stays, moves := boot, h.boots[n-1]
+		if slices.Contains(boots, moves) {
+			stays, moves = moves, stays
+		}
+		if h.boots, h.heard = []uint64{stays}, false; h.session != nil {
+			s.drop(h.session)
+		}
+		return cmp.Or(s.announce(roster.Change{Clone: &roster.Clone{Phone: h.Phone, Boot: moves}}), errNotYet)
 	}
 	return nil
 }

@@ -140,7 +140,7 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	return err
 }
 
-// rosterChanged applies revocations and write-offs to what is connected and held.
+// rosterChanged applies revocations, clones and write-offs to what is connected and held.
 func (s *Server) rosterChanged() {
 	for _, h := range s.holders {
 		wasRevoked := h.Revoked
@@ -149,9 +149,11 @@ func (s *Server) rosterChanged() {
 		} else if h.mirror == nil || s.roster.ServerRevoked(*h.mirror) {
 			h.Revoked = true
 		}
-		if h.Revoked && !wasRevoked && h.session != nil {
-			s.drop(h.session)
+		if c := h.session; c != nil && (h.Revoked && !wasRevoked || h.mirror == nil && s.roster.LineOf(h.Phone, c.proof.Boots) != h.Line) {
+			s.drop(c)
 		}
+		h.Retry(false) // a seal that could not be checked may pass now
+		s.surveyDue = true
 	}
 	if void := s.roster.Void(); !slices.Equal(void, s.void) {
 		s.void, s.extent = void, s.extent.Minus(void)

@@ -103,8 +103,8 @@ func (w *World) startBlank() *machine {
 func (w *World) everything(known *roster.Roster) check.Claim {
 	c := check.Claim{Since: math.MaxInt64, Void: w.void(known)}
 	for _, seal := range w.library.seals {
-		if _, valid := known.Sealer(seal.Signer(), seal.Span()); !valid && w.harmed {
-			c.Void = c.Void.Union(event.Spans{seal.Span()}) // damage has taken every copy of the term's opening
+		if w.harmed && (w.forgotten(seal.Signer()) || w.forgotten(seal.Term)) {
+			c.Void = c.Void.Union(event.Spans{seal.Span()})
 		}
 	}
 	for _, m := range w.machines {
@@ -120,6 +120,17 @@ func (w *World) everything(known *roster.Roster) check.Claim {
 		}
 	}
 	return c
+}
+
+// forgotten reports whether no reachable roster has a term's opening, without which its seals cannot be checked.
+func (w *World) forgotten(term event.Term) bool {
+	knows := func(r *roster.Roster) bool {
+		_, opened := r.ServerOf(term)
+		return opened
+	}
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return m.leader != nil && knows(m.leader.core.Roster()) || m.spare != nil && knows(m.spare.engine.Roster())
+	}) && !slices.ContainsFunc(w.living(), func(d *device) bool { return knows(d.app.engine.Roster()) })
 }
 
 // recovered checks that the server has all that survives, and lists the rest.

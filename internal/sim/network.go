@@ -29,7 +29,8 @@ type link struct {
 	leader   *leader
 	up, down pipe
 	asks     map[uint32]bool // the transfers that carry history up
-	shunned  bool            // the server knows that the client has been revoked
+	revoked  bool            // so the server's roster said of the client, after the last batch
+	shunned  bool            // and after the one before
 }
 
 type pipe struct {

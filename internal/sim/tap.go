@@ -27,16 +27,16 @@ func (k *link) checkUp(data []byte) {
 	}
 }
 
-// checkDown watches what a server says to strangers, and to phones that it knew were revoked before this batch.
+// checkDown watches what a server says to strangers, and to phones that it took as revoked all through a batch.
 func (l *leader) checkDown(out server.Output) {
+	for _, k := range l.links {
+		member, _ := l.core.Roster().Member(k.client.disk.truth.Enrolment)
+		k.shunned, k.revoked = k.revoked && member.Revoked, member.Revoked
+	}
 	for _, s := range slices.Concat(out.Urgent, out.Durable) {
 		if k := l.links[s.Conn]; k != nil && s.Data != nil && (k.shunned || k.client.stranger) && !l.machine.stranger {
 			l.world.record.Fail(check.SaysNothing(l.machine.name, k.client.name, must(wire.Decode(s.Data))))
 		}
-	}
-	for _, k := range l.links {
-		member, _ := l.core.Roster().Member(k.client.disk.truth.Enrolment)
-		k.shunned = member.Revoked
 	}
 }
 

@@ -28,10 +28,9 @@ type Disk struct {
 }
 
 type holding struct {
-	runs     int
-	outbox   bool
-	doubtful bool // the outbox has been damaged
-	since    time.Duration
+	runs   int
+	outbox bool
+	since  time.Duration
 }
 
 // NewDisk adds an empty disk to the record.
@@ -140,7 +139,7 @@ func (d *Disk) Outbox(ids []event.ID) {
 func (d *Disk) RotOutbox() {
 	for w, h := range d.copies {
 		if h.outbox {
-			h.doubtful, w.lost[d.Enrolment] = true, true
+			w.lost[d.Enrolment] = true
 		}
 	}
 	for _, w := range d.record.order {

@@ -96,7 +96,7 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 			continue
 		}
 		for i, d := range slices.Concat(c.Disks, c.Revoked) {
-			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 && !d.Forges || i < len(c.Disks) && !h.doubtful) {
+			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 && !d.Forges || h.outbox && i < len(c.Disks)) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
 		}

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 func main() {
 	first := flag.Uint64("first", 1, "the first seed")
 	count := flag.Uint64("n", 100_000, "how many seeds to play")
+	draw := flag.Uint64("draw", 0, "print the story of this `seed`")
 	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
 	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
 	flag.Parse()
@@ -28,6 +30,8 @@ func main() {
 	switch {
 	case *replay != "":
 		err = replayFile(*replay)
+	case *draw != 0:
+		fmt.Print(sim.Draw(*draw))
 	case *shrink != 0:
 		err = printShortest(*shrink)
 	default:
@@ -86,7 +90,7 @@ func soak(first, count uint64) error {
 	workers.Wait()
 	fmt.Printf("%d schedules in %s: %d broke a promise\n", count, time.Since(start).Round(time.Second), failures.Load())
 	if failures.Load() > 0 {
-		return fmt.Errorf("see one with -shrink SEED > story.txt, then -replay story.txt")
+		return errors.New("see one with -shrink SEED > story.txt, then -replay story.txt")
 	}
 	return nil
 }
