@@ -10,6 +10,9 @@ import (
 	"lifeboat/internal/store"
 )
 
+// keepingUp is how many pages may wait before every worker is used.
+const keepingUp = 2
+
 // work is what remains to be done for one page.
 type work struct {
 	fresh   map[string]bool // keys of the items that are not in the sheet
@@ -63,7 +66,8 @@ func (l *Ledger) Faults() []Fault {
 // Jobs starts work on queued pages, keeping no more than limit under way. Items that come for a page while it
 // waits are absorbed together. The newest page goes first, since resent writes wait for it.
 func (l *Ledger) Jobs(limit int) (jobs []Job) {
-	for l.running < limit {
+	// While it keeps up, it leaves one core to the links: a late grant idles the channel.
+	for l.running < limit && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
 		next := -1
 		for i, page := range l.queue {
 			if !l.backlog[page].running && (next < 0 || event.CompareSpans(page, l.queue[next]) > 0) {
