@@ -51,6 +51,7 @@ func (c *crew) run(ctx context.Context, r *Result) error {
 	c.diary = tally.NewDiary(c.record.Claims, c.site.T(c.site.Last().FromS))
 	ctx, stop := context.WithDeadline(ctx, c.at(c.Plan.EndS()))
 	defer stop()
+	go c.keepTime(ctx)
 	lines := c.ownLines(ctx)
 	err := c.playHistory(ctx, lines)
 	if err == nil {
@@ -77,19 +78,21 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 	var errFaults, errRecord error
 	chores.Go(func() { c.follow(ctx, c.site, func(cue plan.Cue) { errFaults = errors.Join(errFaults, c.harm(cue)) }) })
 	chores.Go(func() { errRecord = c.keepRecord(ctx) })
-	for t := c.tick(); tempo.Pause(ctx, liveBeat) == nil; t = c.tick() {
-		c.enter(lines.until(t))
+	for tempo.Pause(ctx, liveBeat) == nil {
+		for n, due := range lines.until(c.clock.T()) {
+			c.phones[n].Enter(due, false)
+		}
 	}
 	chores.Wait()
 	return errors.Join(err, errFaults, errRecord, c.closePhones())
 }
 
-// tick brings the phones' calendar up to the timetable, and returns the scenario's time.
-func (c *crew) tick() float64 {
-	t := c.site.T(c.now())
-	c.clock.StopAt(t, false)
-	c.clock.Run()
-	return t
+// keepTime holds the phones' calendar to the timetable until ctx ends.
+func (c *crew) keepTime(ctx context.Context) {
+	for tempo.Pause(ctx, liveBeat) == nil {
+		c.clock.StopAt(c.site.T(c.now()), false)
+		c.clock.Run()
+	}
 }
 
 func (c *crew) makePhones(inHistory bool) {

@@ -152,6 +152,9 @@ func (p *post) machineConfig(life plan.Life) machine.Config {
 			PageSize: s.Server.PageSize, Hasty: inHistory && s.Hasty(), ClockOffset: p.skew(life),
 		},
 	}
+	if inHistory {
+		cfg.Cores = runtime.NumCPU()
+	}
 	if inHistory || !s.OnRadio() {
 		cfg.Listen = p.address(p.Listen, s)
 	}

@@ -114,7 +114,10 @@ func (p *post) measureReference(ctx context.Context, size *int64) (err error) {
 	params := p.site.Workload()
 	params.RunS = p.site.T(p.site.Last().FromS)
 	lines, bytes := workload.Generate(params), int64(0)
-	for line := range lines {
+	for line, err := range lines {
+		if err != nil {
+			return err
+		}
 		bytes += int64(len(line.Text)) + 1
 	}
 	if *size, err = drill.ReferenceSize(ctx, lines, bytes); errors.Is(err, workload.ErrNoXZ) {

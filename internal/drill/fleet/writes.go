@@ -3,7 +3,9 @@ package fleet
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"lifeboat/internal/drill/tempo"
@@ -12,8 +14,11 @@ import (
 
 const (
 	liveBeat = 50 * time.Millisecond
-	// historyBeat is how often a phone hands over its history. Each batch costs the server a seal and a receipt.
-	historyBeat = time.Second
+	// batchesPerS is how often a site's phones, together, hand over history. Each receipt brings the index of all
+	// that is not yet safe, so many small batches at a thousand times the real rate would swamp the server.
+	batchesPerS = 30
+	// settleBeat is how often a crew looks to see whether its phones have synced.
+	settleBeat = 500 * time.Millisecond
 	// linesAhead lets the generator run while the phones enrol.
 	linesAhead = 1 << 14
 )
@@ -33,7 +38,7 @@ func (c *crew) ownLines(ctx context.Context) *feed {
 	}
 	go func() {
 		defer close(lines)
-		for line := range workload.Generate(c.site.Workload()) {
+		for line := range workload.Generate(c.site.Workload()) { //nolint:errcheck // only a file of events can fail
 			if line.Phone%len(c.site.Crews) == c.number && line.T >= from {
 				select {
 				case lines <- line:
@@ -46,23 +51,21 @@ func (c *crew) ownLines(ctx context.Context) *feed {
 	return &feed{lines: lines}
 }
 
-// until takes, by phone, the lines that are due before t and have been generated.
+// until takes, by phone, the lines that are due before t.
 func (f *feed) until(t float64) map[int][]workload.Event {
 	due := map[int][]workload.Event{}
 	for {
-		if f.next == nil && len(f.lines) > 0 {
-			f.next = new(<-f.lines)
+		if f.next == nil {
+			line, more := <-f.lines
+			if !more {
+				return due
+			}
+			f.next = &line
 		}
-		if f.next == nil || f.next.T >= t {
+		if f.next.T >= t {
 			return due
 		}
 		due[f.next.Phone], f.next = append(due[f.next.Phone], *f.next), nil
-	}
-}
-
-func (c *crew) enter(due map[int][]workload.Event) {
-	for n, lines := range due {
-		c.phones[n].Enter(lines, false)
 	}
 }
 
@@ -71,27 +74,21 @@ func (c *crew) playHistory(ctx context.Context, lines *feed) error {
 	if c.now() > c.Plan.EnrolS {
 		return nil
 	}
+	ctx, stop := context.WithDeadline(ctx, c.at(c.liveS()))
+	defer stop()
 	c.makePhones(true)
 	if err := c.enrol(ctx); err != nil {
 		return errors.Join(err, c.closePhones())
 	}
-	// Crews keep different beats, so that their batches do not all come at once.
-	_ = c.await(ctx, c.Plan.EnrolS+historyBeat.Seconds()*float64(c.number)/float64(len(c.site.Crews)))
-	written, settled := c.Plan.EnrolS+c.Plan.HistoryS, false
-	for beat := time.Now(); c.now() < c.liveS() && ctx.Err() == nil; beat = beat.Add(historyBeat) {
-		t := c.tick()
-		if c.now() >= written {
-			t = -c.Plan.LeadInS
+	c.writeHistory(ctx, lines)
+	syncS := c.Plan.EnrolS + c.Plan.HistoryS + min(c.Plan.SettleS/4, 3)
+	for c.record.Unsettled = len(c.phones); c.record.Unsettled > 0 && tempo.Pause(ctx, settleBeat) == nil; {
+		if c.now() >= syncS {
+			c.record.Unsettled = c.unsettled(syncS)
 		}
-		due := lines.until(t)
-		if c.enter(due); c.now() >= written && len(due) == 0 && !settled {
-			if settled = c.unsettled(written) == 0; settled {
-				c.say(c.site, "crew %d has settled", c.number)
-			}
-		}
-		_ = tempo.Pause(ctx, min(time.Until(beat.Add(historyBeat)), time.Until(c.at(c.liveS())))) // the loop checks ctx
 	}
-	c.record.Unsettled = c.unsettled(written)
+	c.say(c.site, "crew %d has %d phones still to settle", c.number, c.record.Unsettled)
+	<-ctx.Done()
 	for _, h := range c.phones {
 		if status, _ := h.Status(); status.Enrolled {
 			c.record.Enrolled++
@@ -100,6 +97,25 @@ func (c *crew) playHistory(ctx context.Context, lines *feed) error {
 	err := c.closePhones()
 	c.diary.Settle()
 	return err
+}
+
+// writeHistory plays the history in rounds. In each, all the site's phones take turns to write their part of it.
+func (c *crew) writeHistory(ctx context.Context, lines *feed) {
+	phones := float64(c.site.Phones.Count)
+	rounds := math.Ceil(c.Plan.HistoryS * min(1, batchesPerS/phones))
+	realS := func(round float64) float64 { return c.Plan.EnrolS + c.Plan.HistoryS*round/rounds }
+	for round := 0.0; round < rounds; round++ {
+		t := c.site.T(realS(round + 1))
+		if round+1 == rounds {
+			t = -c.Plan.LeadInS
+		}
+		due := lines.until(t)
+		for _, n := range slices.Sorted(maps.Keys(due)) {
+			if c.await(ctx, realS(round+float64(n)/phones)) == nil {
+				c.phones[n].Enter(due[n], false)
+			}
+		}
+	}
 }
 
 // enrol starts the phones one by one, spread over the first half of the time for it.
@@ -113,16 +129,15 @@ func (c *crew) enrol(ctx context.Context) error {
 	return err
 }
 
-// unsettled counts the phones that have writes to hand over, or have not synced since the history was all written,
-// and has each that can sync now.
-func (c *crew) unsettled(writtenS float64) (count int) {
-	since := c.clock.Epoch.Wall(c.site.T(writtenS + min(c.Plan.SettleS/4, 3*historyBeat.Seconds())))
+// unsettled counts the phones that have writes to hand over, or have not synced since a time. Each that can sync does.
+func (c *crew) unsettled(sinceS float64) (count int) {
+	since := c.at(sinceS).UnixMilli()
 	for _, h := range c.phones {
 		status, _ := h.Status()
-		if status.AsOf >= since && status.Local == 0 && !status.Syncing {
-			continue
-		}
-		if count++; status.Local == 0 && !status.Syncing && c.clock.Now().Wall >= since {
+		if idle := status.Local == 0 && !status.Syncing; !idle {
+			count++
+		} else if status.AsOf < since {
+			count++
 			h.SyncNow()
 		}
 	}
