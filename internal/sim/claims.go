@@ -48,15 +48,16 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 	return c
 }
 
-// void is what revoking a server gives up: its later stamps, and whatever phones now have only under its later seals.
+// void is what revoking a server gives up: its later stamps, what shares a run with them, and what it sealed again later.
 func (w *World) void(known *roster.Roster) event.Spans {
 	if len(w.stolen) == 0 {
 		return nil
 	}
-	void := known.Void()
-	for _, it := range w.library.seals {
-		if key, valid := known.Sealer(it.Signer(), it.Span()); !valid && known.ServerRevoked(key) {
-			void = void.Union(event.Spans{it.Span()})
+	stamps := known.Void()
+	void := stamps
+	for _, seal := range w.library.seals {
+		if key, valid := known.Sealer(seal.Signer(), seal.Span()); !valid && known.ServerRevoked(key) || stamps.Overlaps(seal.Span()) {
+			void = void.Union(event.Spans{seal.Span()})
 		}
 	}
 	return void
