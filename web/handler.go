@@ -12,7 +12,7 @@ import (
 )
 
 // NotBuilt is what a binary made without the phone app says in its place.
-const NotBuilt = "This lifeboat was built without the phone app. To add it, run this in the source folder:\n\n" +
+const NotBuilt = "this binary was built without the phone app. To add it, run this in the source folder:\n\n" +
 	"    go generate ./web/... && go build ./cmd/lifeboat"
 
 // Paces, in bytes a second for the whole site. A 20 Mbit/s channel carries 2,500,000.
@@ -25,7 +25,9 @@ const (
 // updateHeader marks the requests of a phone that already has a working app.
 const updateHeader = "Lifeboat-Update"
 
-const policy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+// policy lets the app reach a spare or a replacement at another address, which must then prove itself to the engine.
+const policy = "default-src 'self'; connect-src 'self' wss:; script-src 'self' 'wasm-unsafe-eval'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // An App serves the phone app, and paces it so that it never crowds out records.
 type App struct {

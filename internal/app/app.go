@@ -49,6 +49,7 @@ type App struct {
 	last    phone.Notice // how far the latest write has got
 	version int          // changes whenever a screen may have to
 	pace    pace
+	typed   []string // a server's address, from the user
 }
 
 // Open starts the app on whatever its stores hold.
@@ -68,7 +69,9 @@ func (a *App) start() error {
 		return err
 	}
 	a.pace.asOf, a.unfiled = p.Status().AsOf, p.Outbox()
-	a.host = phonehost.Start(p, phonehost.Config{Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Report: a.report})
+	a.host = phonehost.Start(p, phonehost.Config{
+		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
+	})
 	return nil
 }
 

@@ -162,6 +162,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 	}{
 		{joined, "write", `{"type":"patient","key":"","kind":"note","body":{}}`, `"key" is missing`},
 		{joined, "chart", `[]`, "cannot unmarshal"},
+		{joined, "lookAt", `"http://10.0.0.1:7443"`, "an address looks like"},
 		{joined, "other", `null`, "no call named"},
 		{blank, "join", `"https://example.test/"`, "not a join link"},
 		{blank, "board", `null`, "not joined"},

@@ -133,6 +133,7 @@ export interface Calls {
   dismiss(id: string): void;
   /** The file, in base 64. */
   rescue(): string;
+  lookAt(address: string): void;
   unknown(): { key: string; alias: string };
   write(write: Write): string;
 }

@@ -144,5 +144,17 @@ test("a shift on the ward", async (t) => {
     await a.page.locator("#alarm div").waitFor({ state: "detached" });
   });
 
+  await t.test("a replacement at a new address is found once it is typed in, and remembered", async () => {
+    site.url = "";
+    await site.serve("--kit", site.kit);
+    await a.press("The server has a new address");
+    await a.fill({ "The address on the server's screen": new URL(site.url).host });
+    await a.press("Look there");
+    await eventually(() => assert.match(site.run("export", "--partial"), /Laparotomy/));
+    await a.reload();
+    await a.press("More");
+    await a.sees(/^Connected$/);
+  });
+
   assert.deepEqual([...a.errors, ...b.errors], []);
 });

@@ -1,5 +1,5 @@
 // This phone's own state and settings.
-import { h } from "../../common/dom.js";
+import { fill, h } from "../../common/dom.js";
 import { beep, screenMaySleep } from "../alarm.js";
 import { uncover } from "../cover.js";
 import { call } from "../engine.js";
@@ -10,7 +10,7 @@ import { button } from "../parts.js";
 import { choosePin } from "../pin.js";
 import { change, settings } from "../settings.js";
 import { mayBeEvicted } from "../standing.js";
-import { count, wardName } from "../words.js";
+import { count, reason, wardName } from "../words.js";
 import { handoverScreen } from "./handover.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Status } from "../types.js" */
@@ -62,6 +62,23 @@ function alwaysOnSwitch() {
   return h("label", { class: "tick" }, box, h("span", {}, "Always on", hint));
 }
 
+/** @returns {Screen} */
+function addressScreen() {
+  const input = h("input", { required: true, inputmode: "url", autocapitalize: "none" });
+  const outcome = h("p", { role: "status" });
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    return call("lookAt", input.value).then(
+      () => fill(outcome, "Looking there. The “No server” line goes once it answers."),
+      (error) => fill(outcome, reason(error)),
+    );
+  };
+  const label = h("label", {}, "The address on the server's screen", input);
+  const form = h("form", { onsubmit }, label, h("button", { class: "primary wide" }, "Look there"), outcome);
+  return { title: "New address", draw: () => form };
+}
+
 /**
  * @param {Status} status
  * @returns {Screen}
@@ -87,6 +104,7 @@ function rescueScreen({ name }) {
 export function moreScreen(status) {
   const draw = () => [
     updateReady() && button("Restart with the update", applyUpdate, "primary wide"),
+    !status().online && button("The server has a new address", () => open(addressScreen()), "wide"),
     button("Handover sheet", () => open(handoverScreen(status())), "wide"),
     h(
       "div",
