@@ -2,9 +2,12 @@ package export
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
+	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -16,34 +19,38 @@ import (
 var columns = []string{"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing"}
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
-func writeCSV(w *bufio.Writer, src Source, standing Standing) error {
+func writeCSV(w io.Writer, src Source, standing Standing) error {
 	var corrections clinic.Corrections
-	if err := eachRecord(src, func(r *clinic.Record) error { corrections.Add(r); return nil }); err != nil {
+	if err := visitAll(src, func(e *event.Entry) { corrections.Add(clinic.NewRecord(e)) }); err != nil {
 		return err
 	}
 	struck := corrections.Struck()
-	if _, err := w.WriteString("\ufeff"); err != nil { // spreadsheets take a file without this mark for Latin-1
+	const mark = "\ufeff" // spreadsheets take a file without it for Latin-1
+	if _, err := w.Write(appendRow([]byte(mark), columns...)); err != nil {
 		return err
 	}
-	rows := csv.NewWriter(w) // it shares w's buffer, which the caller flushes
-	if err := rows.Write(columns); err != nil {
-		return err
-	}
-	return eachRecord(src, func(r *clinic.Record) error {
+	return writeAll(w, src, func(b []byte, e *event.Entry) []byte {
 		var also []string
-		for _, e := range r.Entities[1:] {
-			also = append(also, e.Type+"/"+e.Key)
+		for _, entity := range e.Entities[1:] {
+			also = append(also, entity.Type+"/"+entity.Key)
 		}
-		return rows.Write([]string{
-			r.Position.String(), r.ID.String(), instant(r.Time), inert(src.Author(r.ID)),
-			inert(r.Entities[0].Type), inert(r.Entities[0].Key), inert(strings.Join(also, " ")), inert(r.Kind),
-			inert(r.Describe()), strconv.FormatBool(struck[r.ID]), string(r.Body), standing.label(),
-		})
+		return appendRow(b,
+			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
+			inert(e.Entities[0].Type), inert(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
+			inert(clinic.NewRecord(e).Describe()), strconv.FormatBool(struck[e.ID]), string(e.Body), standing.label(),
+		)
 	})
 }
 
-func eachRecord(src Source, visit func(*clinic.Record) error) error {
-	return src.History(func(e *event.Entry) error { return visit(clinic.NewRecord(e)) })
+// rowBuffers saves encoding/csv from making a buffer for each row.
+var rowBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
+
+func appendRow(b []byte, cells ...string) []byte {
+	text, buffer := bytes.NewBuffer(b), rowBuffers.Get().(*bufio.Writer)
+	defer rowBuffers.Put(buffer)
+	buffer.Reset(text)
+	_ = csv.NewWriter(buffer).WriteAll([][]string{cells}) // writing to memory cannot fail
+	return text.Bytes()
 }
 
 // label is the state, marked unless it can be taken at its word.

@@ -2,7 +2,6 @@
 package export
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 
@@ -11,8 +10,9 @@ import (
 
 // A Source is a history that does not change while it is read.
 type Source interface {
-	// History visits each event whose body is held, once, in order.
-	History(visit func(*event.Entry) error) error
+	// Stretches cuts the history into pieces that can be read side by side, on any goroutine.
+	// End to end, they have each event whose body is held, once, in order.
+	Stretches() ([]func() ([]*event.Entry, error), error)
 	// Author names the phone that wrote an event.
 	Author(event.ID) string
 }
@@ -29,7 +29,7 @@ type Standing struct {
 type Format struct {
 	MediaType, Extension string
 
-	write func(*bufio.Writer, Source, Standing) error
+	write func(io.Writer, Source, Standing) error
 }
 
 // ParseFormat finds a format by name. The default is JSON Lines, which alone keeps every body byte for byte.
@@ -47,9 +47,5 @@ func ParseFormat(name string) (Format, error) {
 
 // Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.
 func (f Format) Write(w io.Writer, src Source, standing Standing) error {
-	buffered := bufio.NewWriterSize(w, 256<<10)
-	if err := f.write(buffered, src, standing); err != nil {
-		return err
-	}
-	return buffered.Flush()
+	return f.write(w, src, standing)
 }

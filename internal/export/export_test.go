@@ -112,10 +112,22 @@ type fullDisk struct{}
 
 func (fullDisk) Write([]byte) (int, error) { return 0, io.ErrShortWrite }
 
+// A torn history cannot be read in the middle.
+type torn struct{ *clinictest.Story }
+
+func (h torn) Stretches() ([]func() ([]*event.Entry, error), error) {
+	stretches, err := h.Story.Stretches()
+	stretches[len(stretches)/2] = func() ([]*event.Entry, error) { return nil, io.ErrUnexpectedEOF }
+	return stretches, err
+}
+
 func TestFailuresAreReported(t *testing.T) {
 	for _, name := range []string{"jsonl", "csv", "fhir"} {
 		if err := write(t, fullDisk{}, name, story()); !errors.Is(err, io.ErrShortWrite) {
 			t.Errorf("%s to a full disk: %v", name, err)
+		}
+		if err := write(t, io.Discard, name, torn{story()}); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("%s of a torn history: %v", name, err)
 		}
 	}
 	if _, err := export.ParseFormat("xml"); err == nil {

@@ -1,9 +1,9 @@
 package export
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/json"
+	"io"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -11,37 +11,35 @@ import (
 )
 
 // writeFHIR writes the standing, then each patient and blood unit as it is now, then each event with its provenance.
-func writeFHIR(w *bufio.Writer, src Source, standing Standing) error {
+func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	s, err := takeSurvey(src)
 	if err != nil {
 		return err
 	}
 	meta := json.RawMessage(appendValue(nil, object{"tag": list{coding(ownSystem+"standing", standing.State, standing.label())}}))
-	emit := func(resources ...object) error {
-		lines := w.AvailableBuffer()
+	encode := func(lines []byte, resources ...object) []byte {
 		for _, resource := range resources {
 			resource["meta"] = meta
 			lines = append(appendObject(lines, resource), '\n')
 		}
-		_, err := w.Write(lines)
-		return err
+		return lines
 	}
-	if err := emit(outcome(standing)); err != nil {
-		return err
-	}
+	head := encode(nil, outcome(standing))
 	for _, entity := range s.entities {
 		resources, err := s.entityResources(entity)
 		if err != nil {
 			return err
 		}
-		if err := emit(resources...); err != nil {
-			return err
-		}
+		head = encode(head, resources...)
 	}
-	return eachRecord(src, func(r *clinic.Record) error {
+	if _, err := w.Write(head); err != nil {
+		return err
+	}
+	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {
+		r := clinic.NewRecord(e)
 		r.Struck, r.Author = s.struck[r.ID], src.Author(r.ID)
 		resource := s.eventResource(r)
-		return emit(resource, provenance(r, resource))
+		return encode(lines, resource, provenance(r, resource))
 	})
 }
 
@@ -70,7 +68,7 @@ func takeSurvey(src Source) (*survey, error) {
 	s := &survey{chains: map[event.Entity][]event.Entry{}, orders: map[event.ID]bool{}}
 	var corrections clinic.Corrections
 	stops := map[event.ID]event.ID{}
-	err := src.History(func(e *event.Entry) error {
+	err := visitAll(src, func(e *event.Entry) {
 		r := clinic.NewRecord(e)
 		corrections.Add(r)
 		s.keep(e)
@@ -79,7 +77,6 @@ func takeSurvey(src Source) (*survey, error) {
 		} else if r.Kind == clinic.KindOrder {
 			stops[r.ID] = r.Ref("stop")
 		}
-		return nil
 	})
 	s.struck = corrections.Struck()
 	for stop, order := range stops {

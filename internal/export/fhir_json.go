@@ -47,14 +47,18 @@ func appendValue(b []byte, value any) []byte {
 }
 
 func appendObject(b []byte, o object) []byte {
-	names := make([]string, 0, 16)
-	for name := range o {
-		names = append(names, name)
+	type member struct {
+		name  string
+		value any
 	}
-	slices.Sort(names)
+	members := make([]member, 0, 16)
+	for name, value := range o {
+		members = append(members, member{name, value})
+	}
+	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.name, b.name) })
 	start := len(b)
-	for _, name := range names {
-		b = appendMember(b, name, o[name])
+	for _, m := range members {
+		b = appendMember(b, m.name, m.value)
 	}
 	return enclose(b, start, "{}")
 }

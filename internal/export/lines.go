@@ -1,21 +1,16 @@
 package export
 
 import (
-	"bufio"
 	"encoding/json"
+	"io"
 	"strconv"
 
 	"lifeboat/internal/event"
 )
 
 // writeLines builds each line by hand, because encoding/json would strip the white space from a body.
-func writeLines(w *bufio.Writer, src Source, _ Standing) error {
-	var line []byte
-	return src.History(func(e *event.Entry) error {
-		line = AppendLine(line[:0], e, src.Author(e.ID))
-		_, err := w.Write(line)
-		return err
-	})
+func writeLines(w io.Writer, src Source, _ Standing) error {
+	return writeAll(w, src, func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID)) })
 }
 
 // AppendLine adds one line of a JSON Lines export, which can be read back as a write.

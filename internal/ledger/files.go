@@ -131,6 +131,15 @@ func (f *files) entries(s *sheet) ([]event.Entry, error) {
 	if s.name == "" {
 		return s.entries, nil
 	}
+	entries, err := f.list(s)
+	return copies(entries), err
+}
+
+// list is entries without the copying.
+func (f *files) list(s *sheet) ([]*event.Entry, error) {
+	if s.name == "" {
+		return pointers(s.entries), nil
+	}
 	var size uint32
 	for _, g := range s.groups {
 		size = max(size, g.end)
@@ -151,35 +160,39 @@ func (f *files) entries(s *sheet) ([]event.Entry, error) {
 	}
 	m := newMerger(s.page)
 	m.add(all)
-	return m.copies(), nil
+	return m.entries(), nil
+}
+
+func pointers(entries []event.Entry) []*event.Entry {
+	out := make([]*event.Entry, len(entries))
+	for i := range entries {
+		out[i] = &entries[i]
+	}
+	return out
 }
 
 // chart appends one entity's entries of a sheet.
 func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number uint32) ([]event.Entry, error) {
-	entries := s.entries
 	if s.name != "" {
 		g, ok := s.groupOf(number)
 		if !ok {
 			return to, nil
 		}
-		data, err := f.read(s.name, int(g.offset), int(g.end-g.offset))
-		if err == nil {
+		if data, err := f.read(s.name, int(g.offset), int(g.end-g.offset)); err == nil {
 			return event.ReadEntries(to, data)
 		}
-		if entries, err = f.recompute(s); err != nil {
-			return nil, err
+	}
+	entries, err := f.list(s)
+	for _, e := range entries {
+		if slices.Contains(e.Entities, entity) {
+			to = append(to, *e)
 		}
 	}
-	for i := range entries {
-		if slices.Contains(entries[i].Entities, entity) {
-			to = append(to, entries[i])
-		}
-	}
-	return to, nil
+	return to, err
 }
 
 // recompute answers from the runs when a sheet's file fails, and has the file written again.
-func (f *files) recompute(s *sheet) ([]event.Entry, error) {
+func (f *files) recompute(s *sheet) ([]*event.Entry, error) {
 	f.mutex.Lock()
 	if !slices.Contains(f.damaged, s.page) {
 		f.damaged = append(f.damaged, s.page)
@@ -189,7 +202,7 @@ func (f *files) recompute(s *sheet) ([]event.Entry, error) {
 	if m.addItems(f.stock, s.items); !m.covers(s) {
 		return nil, ErrStale
 	}
-	return m.copies(), nil
+	return m.entries(), nil
 }
 
 func (f *files) takeDamaged() []event.Span {

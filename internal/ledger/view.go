@@ -72,23 +72,61 @@ func (v *View) Pages() []Page {
 	return pages
 }
 
+// A Stretch reads one page's share of the history, on any goroutine. The caller must not change the entries.
+type Stretch = func() ([]*event.Entry, error)
+
+// Stretches cuts the history into pieces that can be read side by side. End to end, they have each event whose body
+// is held, once, in order.
+func (v *View) Stretches() ([]Stretch, error) {
+	moved, err := v.moved()
+	stretches := make([]Stretch, len(v.sheets))
+	for i, s := range v.sheets {
+		var here []event.Entry
+		here, moved = v.placedBy(event.Position{Term: s.page.Term, Seq: s.page.To}, moved)
+		stretches[i] = func() ([]*event.Entry, error) { return v.stretch(s, here) }
+	}
+	return stretches, err
+}
+
+// placedBy splits moved entries into those that go at or before a position, and the rest.
+func (v *View) placedBy(at event.Position, moved []event.Entry) (by, rest []event.Entry) {
+	n := 0
+	for n < len(moved) && !at.Before(v.order.Place(moved[n].Position).Position) {
+		n++
+	}
+	return moved[:n], moved[n:]
+}
+
+func (v *View) stretch(s *sheet, moved []event.Entry) ([]*event.Entry, error) {
+	entries, err := v.files.list(s)
+	history := make([]*event.Entry, 0, len(entries)+len(moved))
+	for _, e := range entries {
+		var before []event.Entry
+		before, moved = v.placedBy(e.Position, moved)
+		history = append(history, pointers(before)...)
+		if _, away := v.order.Moves[e.Position]; !away && e.Body != nil && !v.order.Seconds[e.Position] {
+			history = append(history, e)
+		}
+	}
+	return append(history, pointers(moved)...), err
+}
+
 // History visits each event whose body is held, once, in order.
 func (v *View) History(visit func(*event.Entry) error) error {
-	moved, err := v.moved()
+	stretches, err := v.Stretches()
 	if err != nil {
 		return err
 	}
-	return v.each(v.sheets, func(e *event.Entry) error {
-		for ; len(moved) > 0 && !e.Position.Before(v.order.Place(moved[0].Position).Position); moved = moved[1:] {
-			if err := visit(&moved[0]); err != nil {
-				return err
-			}
+	for _, read := range stretches {
+		entries, err := read()
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(entries[i])
 		}
-		if _, away := v.order.Moves[e.Position]; away || e.Body == nil || v.order.Seconds[e.Position] {
-			return nil
+		if err != nil {
+			return err
 		}
-		return visit(e)
-	})
+	}
+	return nil
 }
 
 // moved is the held entries that are out of position order, in history order.
@@ -101,11 +139,10 @@ func (v *View) moved() (moved []event.Entry, err error) {
 	for _, i := range slices.Sorted(maps.Keys(pages)) {
 		sheets = append(sheets, v.sheets[i])
 	}
-	err = v.each(sheets, func(e *event.Entry) error {
+	err = v.each(sheets, func(e *event.Entry) {
 		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {
 			moved = append(moved, *e)
 		}
-		return nil
 	})
 	return v.order.Arrange(moved), err
 }
@@ -113,22 +150,21 @@ func (v *View) moved() (moved []event.Entry, err error) {
 // Holes visits each entry that is named and has no body, in position order.
 func (v *View) Holes(visit func(*event.Entry)) error {
 	partial := slices.DeleteFunc(slices.Clone(v.sheets), func(s *sheet) bool { return s.heldCount == s.known.Len() })
-	return v.each(partial, func(e *event.Entry) error {
+	return v.each(partial, func(e *event.Entry) {
 		if e.Body == nil {
 			visit(e)
 		}
-		return nil
 	})
 }
 
-func (v *View) each(sheets []*sheet, visit func(*event.Entry) error) error {
+func (v *View) each(sheets []*sheet, visit func(*event.Entry)) error {
 	for _, s := range sheets {
-		entries, err := v.files.entries(s)
-		for i := 0; i < len(entries) && err == nil; i++ {
-			err = visit(&entries[i])
-		}
+		entries, err := v.files.list(s)
 		if err != nil {
 			return err
+		}
+		for _, e := range entries {
+			visit(e)
 		}
 	}
 	return nil

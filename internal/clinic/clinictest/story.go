@@ -86,17 +86,18 @@ func (s *Story) Read(entity event.Entity) ([]event.Entry, error) {
 	return entries, nil
 }
 
-// History visits every entry whose body is held.
-func (s *Story) History(visit func(*event.Entry) error) error {
+// Stretches gives the entries whose bodies are held, in pieces so small that every story has several.
+func (s *Story) Stretches() (stretches []func() ([]*event.Entry, error), _ error) {
+	var held []*event.Entry
 	for i := range s.Entries {
-		if s.Entries[i].Body == nil {
-			continue
-		}
-		if err := visit(&s.Entries[i]); err != nil {
-			return err
+		if s.Entries[i].Body != nil {
+			held = append(held, &s.Entries[i])
 		}
 	}
-	return nil
+	for piece := range slices.Chunk(held, 1+len(held)/10) {
+		stretches = append(stretches, func() ([]*event.Entry, error) { return piece, nil })
+	}
+	return stretches, nil
 }
 
 // Author names a phone by its number.
