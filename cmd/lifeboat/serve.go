@@ -63,7 +63,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 
 func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err error) {
 	cfg.MDNS = !o.noMDNS
-	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(host, cfg.Log) }
+	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
 	cfg.Server.Essential = clinic.EssentialKinds
 	cfg.Log = newLog(cmd)
 	if o.logJSON {
@@ -101,9 +101,9 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 }
 
 // mount serves the API, the console, and the phone app, which holds its updates back during a rebuild.
-func mount(host *serverhost.Host, log *slog.Logger) http.Handler {
+func mount(ctx context.Context, host *serverhost.Host, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
-	api.Mount(mux, host, log)
+	api.Mount(ctx, mux, host, log)
 	mux.Handle("/", web.NewApp(func(ctx context.Context) (rebuilding bool) {
 		err := host.Peek(ctx, func(s *server.Server) { rebuilding = s.Status().State == server.Rebuilding })
 		return err == nil && rebuilding

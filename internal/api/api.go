@@ -1,5 +1,5 @@
 // Package api is a server's HTTP JSON API, its metrics and health checks, and the console that uses them.
-// It does its reading and folding off the server's thread, and only when asked.
+// It does its reading and folding off the server's thread.
 package api
 
 import (
@@ -35,9 +35,11 @@ type api struct {
 }
 
 // Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
-// The console also needs /common/, which the phone app serves.
-func Mount(mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
-	newAPI(host, log).mount(mux)
+// The console also needs /common/, which the phone app serves. Work that no request has asked for ends with ctx.
+func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
+	a := newAPI(host, log)
+	a.mount(mux)
+	go a.warm(ctx, 2*time.Second)
 }
 
 func newAPI(host *serverhost.Host, log *slog.Logger) *api {

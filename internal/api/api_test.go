@@ -174,3 +174,13 @@ func TestAWriteIsOneEventAcrossServers(t *testing.T) {
 	s.api.waits.safe = 50 * time.Millisecond
 	s.expect(request{path: writes, body: dose, key: "b"}, 202, fields{"done": "false"})
 }
+
+func TestTheBoardIsFoldedBeforeItIsAskedFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{})
+	s.write(0, line("P-1", "register", `{"name":"Amina"}`))
+	s.api.warm(t.Context(), time.Millisecond)
+	if got := s.api.patients.byKey["P-1"].state.Name; got != "Amina" {
+		t.Errorf("the board has %q", got)
+	}
+}

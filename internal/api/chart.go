@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,19 +17,20 @@ import (
 // A reading is the chains that one fold has asked for.
 type reading map[event.Entity]server.Chart
 
-// site lets the fold read from the server, and notes in read what it was given.
-func (a *api) site(ctx context.Context, names *server.Snapshot, read reading) clinic.Site {
-	return clinic.Site{Author: names.Author, Ward: names.Ward, Zone: time.Local, Read: func(e event.Entity) ([]event.Entry, error) {
-		err := afresh(func() (err error) {
-			var load func() (server.Chart, error)
-			if err := a.peek(ctx, func(s *server.Server) { load = s.Chart(e) }); err != nil {
-				return err
-			}
-			read[e], err = load()
-			return err
-		})
-		return read[e].Entries, err
-	}}
+func siteOf(names *server.Snapshot, read func(event.Entity) ([]event.Entry, error)) clinic.Site {
+	return clinic.Site{Author: names.Author, Ward: names.Ward, Zone: time.Local, Read: read}
+}
+
+// load asks the server for a reader of one entity, and runs it off the server's thread.
+func load[T any](ctx context.Context, a *api, e event.Entity, ask func(*server.Server, event.Entity) func() (T, error)) (got T, err error) {
+	err = afresh(func() (err error) {
+		var read func() (T, error)
+		if err = cmp.Or(ctx.Err(), a.peek(ctx, func(s *server.Server) { read = ask(s, e) })); err == nil {
+			got, err = read()
+		}
+		return err
+	})
+	return got, err
 }
 
 type chart struct {
@@ -72,7 +74,10 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 		return err
 	}
 	read := reading{}
-	site := a.site(ctx, names, read)
+	site := siteOf(names, func(e event.Entity) (_ []event.Entry, err error) {
+		read[e], err = load(ctx, a, e, (*server.Server).Chart)
+		return read[e].Entries, err
+	})
 	if err := c.fold(site); err != nil {
 		return err
 	}

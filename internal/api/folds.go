@@ -1,20 +1,25 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
 )
 
-// restFactor keeps a client that polls during a rebuild, when every chart changes all the time, to a tenth of a core.
-const restFactor = 9
+const (
+	// restFactor keeps a client that polls during a rebuild, when every chart changes all the time, to a tenth of the time.
+	restFactor = 9
+	// foldsAtOnce is the cores of the smallest server.
+	foldsAtOnce = 2
+)
 
 // folds keeps the state of every entity of one type, and folds an entity again only when a chain that it read has changed.
 type folds[T any] struct {
@@ -66,19 +71,44 @@ func (f *folds[T]) refresh(ctx context.Context, a *api) error {
 	}
 	maps.DeleteFunc(f.byKey, func(_ string, old folded[T]) bool { return !old.current(versions) })
 	f.restTill = time.Time{} // until it is complete again
-	for entity := range versions {
-		if _, kept := f.byKey[entity.Key]; kept || entity.Type != f.entityType {
-			continue
-		}
-		read := reading{}
-		state, err := f.fold(a.site(ctx, snap, read), entity.Key)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		f.byKey[entity.Key] = folded[T]{state: state, versions: read.pick(versions)}
+	if err := f.foldRest(ctx, a, snap, versions); err != nil {
+		return err
 	}
 	f.standing, f.restTill = snap.Standing(), time.Now().Add(restFactor*time.Since(start))
 	return nil
+}
+
+// foldRest folds the entities that have no state yet. What it finishes is kept, even if it fails.
+func (f *folds[T]) foldRest(ctx context.Context, a *api, names *server.Snapshot, versions map[event.Entity]uint64) error {
+	stale := slices.DeleteFunc(slices.Collect(maps.Keys(versions)), func(entity event.Entity) bool {
+		_, kept := f.byKey[entity.Key]
+		return kept || entity.Type != f.entityType
+	})
+	var keeping sync.Mutex
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(foldsAtOnce)
+	for _, entity := range stale {
+		workers.Go(func() error {
+			state, err := f.foldOne(ctx, a, names, entity.Key, versions)
+			if err == nil {
+				keeping.Lock()
+				defer keeping.Unlock()
+				f.byKey[entity.Key] = state
+			}
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+// foldOne notes the versions of the chains that it reads. They date from before the read, so they can only seem too old.
+func (f *folds[T]) foldOne(ctx context.Context, a *api, names *server.Snapshot, key string, versions map[event.Entity]uint64) (folded[T], error) {
+	read := map[event.Entity]uint64{}
+	state, err := f.fold(siteOf(names, func(e event.Entity) ([]event.Entry, error) {
+		read[e] = versions[e]
+		return load(ctx, a, e, (*server.Server).Entries)
+	}), key)
+	return folded[T]{state: state, versions: read}, err
 }
 
 func (f folded[T]) current(versions map[event.Entity]uint64) bool {
@@ -88,13 +118,4 @@ func (f folded[T]) current(versions map[event.Entity]uint64) bool {
 		}
 	}
 	return true
-}
-
-// pick takes the versions of the chains that were read. They date from before the read, so they can only seem too old.
-func (read reading) pick(versions map[event.Entity]uint64) map[event.Entity]uint64 {
-	picked := make(map[event.Entity]uint64, len(read))
-	for entity := range read {
-		picked[entity] = versions[entity]
-	}
-	return picked
 }

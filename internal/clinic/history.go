@@ -11,9 +11,9 @@ type history []*Record
 
 func (s Site) read(entity event.Entity) (history, error) {
 	entries, err := s.Read(entity)
-	h := make(history, len(entries))
+	h, records := make(history, len(entries)), make([]Record, len(entries))
 	for i := range entries {
-		h[i] = NewRecord(&entries[i])
+		records[i], h[i] = *NewRecord(&entries[i]), &records[i]
 	}
 	h.strike()
 	return h, err

@@ -23,23 +23,50 @@ type Chart struct {
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
 // The extent is every position that is known to have been stamped.
 func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, error) {
-	v, c := l.View(), chart{number: math.MaxUint32}
-	if known := l.charts[entity]; known != nil {
-		c = *known
-	}
+	v, c := l.View(), l.chartOrNone(entity)
 	return func() (Chart, error) {
-		var entries []event.Entry
-		for _, s := range v.sheets {
-			var err error
-			if entries, err = v.files.chart(entries, s, entity, c.number); err != nil {
-				return Chart{}, err
-			}
+		entries, err := v.chain(entity, c.number)
+		if err != nil {
+			return Chart{}, err
 		}
 		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known)), Version: c.version}
 		chart.Unshown = unshown(entries)
 		chart.Entries = v.order.Arrange(entries)
 		return chart, nil
 	}
+}
+
+// Entries is Chart for a caller who needs only the entries.
+func (l *Ledger) Entries(entity event.Entity) func() ([]event.Entry, error) {
+	v, c := l.View(), l.chartOrNone(entity)
+	return func() ([]event.Entry, error) {
+		entries, err := v.chain(entity, c.number)
+		return v.order.Arrange(entries), err
+	}
+}
+
+func (l *Ledger) chartOrNone(entity event.Entity) chart {
+	if known := l.charts[entity]; known != nil {
+		return *known
+	}
+	return chart{number: math.MaxUint32}
+}
+
+// chain is an entity's entries in position order. Room is made for them at once, since growing cost as much as reading.
+func (v *View) chain(entity event.Entity, number uint32) (entries []event.Entry, err error) {
+	const smallEntry = 160 // bytes
+	size := 0
+	for _, s := range v.sheets {
+		g, _ := s.groupOf(number)
+		size += int(g.end - g.offset)
+	}
+	entries = slices.Grow(entries, size/smallEntry)
+	for _, s := range v.sheets {
+		if entries, err = v.files.chart(entries, s, entity, number); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
 }
 
 func unshown(entries []event.Entry) (later event.Spans) {

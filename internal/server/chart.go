@@ -54,6 +54,12 @@ func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
 	}
 }
 
+// Entries is Chart for a caller who needs only the entries, and takes the standing from elsewhere.
+func (s *Server) Entries(entity event.Entity) func() ([]event.Entry, error) {
+	s.commit()
+	return s.ledger.Entries(entity)
+}
+
 // Entities is every entity with a chart, and a version that changes when the chart's entries do.
 func (s *Server) Entities() map[event.Entity]uint64 {
 	versions := s.ledger.Entities()
