@@ -61,6 +61,7 @@ func (r statusReport) print(w io.Writer) error {
 	case r.State == control.DiskFailed:
 		t.row("state\t%s; %s", r.State, r.Role.DiskError)
 		t.row("\tIt confirms nothing, and phones keep their writes. Make room, and it goes on by itself.")
+		t.row("in memory\t%d events, the latest not yet on its disk; %s", r.InMemory.Events, control.Describe(r.InMemory.Standing))
 	case held != nil:
 		t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
 		t.row("copy\t%d entries; connected: %v", held.Entries, held.Connected)

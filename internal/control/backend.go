@@ -22,6 +22,8 @@ const (
 type Backend interface {
 	// Do calls f with the server to itself, and returns once all that f saw or did is durable.
 	Do(ctx context.Context, f func(*server.Server)) error
+	// Peek is Do without the wait for the disk.
+	Peek(ctx context.Context, f func(*server.Server)) error
 	Role() serverhost.Role
 }
 

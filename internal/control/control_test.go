@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -12,14 +13,19 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/folder"
+	"lifeboat/internal/kit"
 	"lifeboat/internal/server"
 	"lifeboat/internal/serverhost"
+	"lifeboat/internal/store/diskstore"
 )
 
 // A spare is a backend with no server of its own.
 type spare struct{}
 
 func (spare) Do(context.Context, func(*server.Server)) error { return serverhost.ErrSpare }
+
+func (spare) Peek(context.Context, func(*server.Server)) error { return serverhost.ErrSpare }
 
 func (spare) Role() serverhost.Role {
 	return serverhost.Role{Spare: true, Copy: &serverhost.Copy{Entries: 7}}
@@ -53,15 +59,26 @@ func TestSpareSaysSoAndRefusesChanges(t *testing.T) {
 }
 
 // A fullDisk is a backend that can make nothing durable.
-type fullDisk struct{}
+type fullDisk struct{ *serverhost.Stopped }
 
 func (fullDisk) Do(context.Context, func(*server.Server)) error { return serverhost.ErrDiskFull }
-func (fullDisk) Role() serverhost.Role                          { return serverhost.Role{} }
 
 func TestFullDiskIsAStateAndClaimsNothing(t *testing.T) {
-	status, err := handlers{fullDisk{}}.status(t.Context(), struct{}{})
+	dir := t.TempDir()
+	k, err := kit.New("Ridge", nil, time.Now(), rand.Reader)
+	check(t, err)
+	blank, err := folder.OpenServer(dir, k, diskstore.Options{})
+	check(t, err)
+	check(t, blank.Close())
+	stopped, err := serverhost.ReadStopped(dir)
+	check(t, err)
+	defer stopped.Close()
+	status, err := handlers{fullDisk{stopped}}.status(t.Context(), struct{}{})
 	if err != nil || status.State != DiskFailed || status.Role.DiskError == "" {
 		t.Errorf("got %+v, %v", status, err)
+	}
+	if held := status.InMemory; held == nil || held.State != server.Rebuilding {
+		t.Errorf("in memory: %+v", held)
 	}
 }
 

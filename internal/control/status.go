@@ -28,6 +28,8 @@ type Status struct {
 	server.Status
 	Role    serverhost.Role `json:"role"`
 	Servers []KnownServer   `json:"servers"`
+	// InMemory is where a server whose disk has failed would stand, if all that it has were durable.
+	InMemory *server.Status `json:"in_memory,omitempty"`
 }
 
 // Role asks what part the server plays. It is answered at once, even by a server that is still starting.
@@ -47,7 +49,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 func (h handlers) status(ctx context.Context, _ struct{}) (Status, error) {
 	status, err := StatusOf(ctx, h.backend)
 	if errors.Is(err, serverhost.ErrDiskFull) {
-		status.State, status.Unheard, status.Role.DiskError, err = DiskFailed, []string{}, err.Error(), nil
+		status.State, status.Unheard, status.Role.DiskError = DiskFailed, []string{}, err.Error()
+		err = h.backend.Peek(ctx, func(s *server.Server) { status.InMemory = new(s.Status()) })
 	}
 	return status, err
 }

@@ -48,6 +48,9 @@ func (s *Stopped) Do(_ context.Context, f func(*server.Server)) error {
 	return nil
 }
 
+// Peek is Do, since there is no disk to wait for.
+func (s *Stopped) Peek(ctx context.Context, f func(*server.Server)) error { return s.Do(ctx, f) }
+
 // Role says that the server is not running.
 func (*Stopped) Role() Role { return Role{Stopped: true} }
 
