@@ -23,6 +23,7 @@ type session struct {
 	conn    Conn
 	binding []byte
 	heard   time.Duration
+	lull    lull
 	closed  bool
 
 	// The handshake.
@@ -93,6 +94,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	if c == nil {
 		return
 	}
+	c.lull.note(s.now.Mono, s.now.Mono-c.heard)
 	if c.heard = s.now.Mono; c.holder != nil {
 		c.holder.contact = s.wall()
 	}
@@ -110,7 +112,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	} else if err != nil {
 		s.drop(c)
 	} else if c.fenced && !c.waiting && !c.sending {
-		c.holder.current = s.wall()
+		c.holder.current = max(c.holder.current, s.wall()-c.lull.age(s.now.Mono).Milliseconds())
 	}
 }
 
