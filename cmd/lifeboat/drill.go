@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +37,11 @@ func newDrillCommand() *cobra.Command {
 			"With no scenario it runs a small one. It exits 0 only if every promise held.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			// A closed terminal or pipe must not leave gigabytes behind either.
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			defer stop()
+			signal.Ignore(syscall.SIGPIPE)
+			cmd.SetContext(ctx)
 			result, err := o.run(cmd, args)
 			if err != nil {
 				return err

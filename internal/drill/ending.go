@@ -34,6 +34,9 @@ func (d *director) wrapUp(ctx context.Context) error {
 	} else if d.pressed() {
 		d.Note("run_s came in the middle of a rebuild, which was allowed to finish with no more writes")
 	}
+	if err := d.FreeDisks(); err != nil {
+		return err
+	}
 	d.CallRoll()
 	for d.pressed() || d.Clock.T() < d.realUntil {
 		d.tended = d.Clock.T() // nobody else wakes now

@@ -17,7 +17,7 @@ import (
 // What a history can afford. journal/drill.md has the measurements.
 const (
 	// batches is about how many a long history is cut into. Each costs a seal, a receipt and its tail copies.
-	batches = 20_000
+	batches = 8_000
 	// largestBatch is the most writes that one phone makes at once, on average.
 	largestBatch = 128
 	// longHistory is the number of writes beyond which nothing is compressed but pages and slices.

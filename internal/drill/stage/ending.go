@@ -2,12 +2,14 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
 	"lifeboat/internal/drill/judge"
+	"lifeboat/internal/drill/rig"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/event"
 )
@@ -19,6 +21,17 @@ func (s *Stage) CallRoll() {
 			p.keepAwake(math.Inf(1))
 		}
 	}
+}
+
+// FreeDisks makes room on every server's disk that is still full, since such a server gives no export.
+func (s *Stage) FreeDisks() (err error) {
+	for _, server := range s.Live() {
+		if server.full > 0 {
+			s.Note("server %s's disk was still full at the end, and was given room so that it could be judged", server.Name)
+			err = errors.Join(err, server.Adjust(s.ctx, func(r *rig.Settings) { r.DiskFull = false }))
+		}
+	}
+	return err
 }
 
 // Leader is the running server that is stamping in the highest term, or else the last to have started.
