@@ -69,7 +69,8 @@ type Phone struct {
 	link   *link // nil while there is no connection
 
 	fenceHeard  time.Duration // when a server in the highest term last spoke; negative if none has
-	lastSync    int64         // by the wall clock
+	prunedAt    time.Duration
+	lastSync    int64 // by the wall clock
 	syncAfter   time.Duration
 	damage      []string
 	itemsAtSync int
@@ -126,7 +127,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 
 // Drain ends a batch of inputs.
 func (p *Phone) Drain(now clock.Now) Output {
-	p.makeRoom(0)
+	p.keepToBudget(now)
 	if l := p.link; l != nil && l.welcomed {
 		p.acknowledge()
 		p.report(now)

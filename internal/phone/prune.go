@@ -4,16 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 )
 
 const (
-	liveShare   = 85  // percent of the budget; the store needs the rest to compact in
-	dutyShare   = 90  // percent of the room for runs; the rest takes new writes and receipts without breaking custody
-	bytesInSeal = 350 // allowed for a run's seal and key
-	bytesInLine = 200 // allowed for each line of the roster
+	liveShare   = 85   // percent of the budget; the store needs the rest to compact in
+	dutyShare   = 90   // percent of the room for runs; the rest takes new writes and receipts without breaking custody
+	bytesInSeal = 350  // allowed for a run's seal and key
+	longOutbox  = 4096 // writes
+	bytesInLine = 200  // allowed for each line of the roster
 )
 
 // room is how many bytes of runs fit in the budget.
@@ -39,6 +41,15 @@ func (p *Phone) dutyBytes(except event.Span) (bytes int64) {
 	return bytes
 }
 
+// keepToBudget prunes at once, unless the outbox alone has filled the budget. Pruning cannot end that, and each
+// try reads the whole outbox, so then it is only done now and again.
+func (p *Phone) keepToBudget(now clock.Now) {
+	if p.room() > 0 || len(p.outbox.writes) < longOutbox || now.Mono-p.prunedAt >= time.Second {
+		p.prunedAt = now.Mono
+		p.makeRoom(0)
+	}
+}
+
 // makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
 // half the space, essential bodies another quarter, and indexes the rest. Custody is broken only as a last resort.
 func (p *Phone) makeRoom(incoming int64) {
@@ -62,6 +73,9 @@ func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 	items := slices.DeleteFunc(slices.Clone(p.stock.Items()), func(it stock.Item) bool { return p.onDuty(it) != duty })
 	for len(items) > 0 && spare >= int64(items[len(items)-1].Size) {
 		items, spare = items[:len(items)-1], spare-int64(items[len(items)-1].Size)
+	}
+	if len(items) == 0 || p.stock.Bytes() <= room {
+		return
 	}
 	stamped, known := p.outbox.stamped(), p.stock.Holdings().Index
 	for _, it := range items {
