@@ -111,8 +111,8 @@ func mount(ctx context.Context, host *serverhost.Host, log *slog.Logger) http.Ha
 	return mux
 }
 
-// tuneRuntime returns how many workers to run, and leaves threads over for the links and the commit. With only
-// as many threads as busy workers, each step of a live write would wait for Go's 10 ms preemption.
+// tuneRuntime returns how many workers to run, and leaves threads over for the links and the commit,
+// which would otherwise wait for a busy worker to be preempted.
 func tuneRuntime() (workers int) {
 	workers = runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(workers + 2)
