@@ -94,12 +94,16 @@ func (s *Server) hasMirror() bool {
 	return slices.ContainsFunc(s.queued[routine], func(c *session) bool { return c.holder.Wired })
 }
 
+// grant gives room to the transfers that pass a test. Finding a window's room takes a pass over all its transfers,
+// so that is done again only after a grant.
 func (s *Server) grant(greedy bool, test func(*transfer) bool) {
+	room := map[*flow.Window]bool{&s.air: s.air.HasRoom(s.now.Mono), &s.wired: s.wired.HasRoom(s.now.Mono)}
 	for _, t := range s.transfers {
-		if !t.window.HasRoom(s.now.Mono) || !test(t) {
+		if !room[t.window] || !test(t) {
 			continue
 		}
 		for n := t.window.Grant(s.now.Mono, t.flow, greedy); n > 0; n = t.window.Grant(s.now.Mono, t.flow, greedy) {
+			room[t.window] = t.window.HasRoom(s.now.Mono)
 			if t.lane == nil {
 				s.sendNow(t.session, &wire.Grant{Transfer: t.id, Bytes: n})
 				continue
