@@ -40,6 +40,7 @@ func newFleetShareCommand() *cobra.Command {
 	flags.Int64Var(&o.start, "start", 0, "when the fleet starts, in Unix `SECONDS`")
 	flags.StringVar(&o.Dir, "data", "", "the `DIR` for the disks of this machine's servers and phones")
 	flags.StringVar(&o.out, "out", "", "the `FILE` for the result")
+	flags.StringVar(&o.Profiles, "profiles", "", "write CPU profiles of the dedicated servers to `DIR`")
 	flags.IntVar(&o.Port, "port", 7000, "the first site's port; each site takes the next")
 	flags.StringVar(&o.Listen, "listen", "", "the `ADDRESS` to listen on, if not this machine's line of the hosts")
 	for _, name := range []string{"hosts", "machine", "start", "data", "out"} {

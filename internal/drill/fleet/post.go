@@ -152,6 +152,9 @@ func (p *post) machineConfig(life plan.Life) machine.Config {
 			PageSize: s.Server.PageSize, Hasty: inHistory && s.Hasty(), ClockOffset: p.skew(life),
 		},
 	}
+	if p.Profiles != "" && s.Group.Dedicated {
+		cfg.Rig.Profile = filepath.Join(p.Profiles, fmt.Sprintf("%s-%s-%.0f.pprof", s.Name, life.Name, life.FromS))
+	}
 	if inHistory {
 		cfg.Cores = runtime.NumCPU()
 	}

@@ -30,6 +30,7 @@ type Share struct {
 	Listen   string    // the address that they listen on
 	Program  string    // the lifeboat binary
 	Dir      string    // for the servers' and phones' disks
+	Profiles string    // a folder for a CPU profile of each life of a dedicated server, if it is set
 	Progress io.Writer
 }
 

@@ -58,6 +58,9 @@ func (w *watch) run(ctx context.Context) error {
 			w.observe(c)
 		}
 	}
+	if w.Profiles != "" && w.site.Group.Dedicated {
+		return w.Adjust(ctx, func(s *rig.Settings) { s.Profile = "" })
+	}
 	return context.Cause(ctx)
 }
 
