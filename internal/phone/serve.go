@@ -42,10 +42,12 @@ func (p *Phone) onGrant(g wire.Grant) {
 }
 
 // onAsk hands over the fewest runs that cover what is asked for, as they are stored.
+// Two slices of one page may hold different charts, so it hands over every one.
 func (p *Phone) onAsk(m *wire.Ask) {
 	var answer wire.Runs
+	given := map[string]bool{}
 	for need, size := m.Spans, 0; size < wire.MaxTransfer/2; {
-		it, ok := p.bestFor(need, m.Level)
+		it, ok := p.bestFor(need, m.Level, given)
 		if !ok {
 			break
 		}
@@ -54,13 +56,15 @@ func (p *Phone) onAsk(m *wire.Ask) {
 			continue
 		}
 		answer.Runs = append(answer.Runs, trim(r, m))
-		need, size = need.Minus(event.Spans{it.Span}), size+it.Size
+		if given[it.Key], size = true, size+it.Size; m.Level != run.Sliced {
+			need = need.Minus(event.Spans{it.Span})
+		}
 	}
 	p.startUpload(m.Grant, &upload{data: wire.Encode(&answer)})
 }
 
 // bestFor is the item that supplies the earliest of the needed positions and reaches furthest.
-func (p *Phone) bestFor(need event.Spans, level run.Parts) (best stock.Item, ok bool) {
+func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool) (best stock.Item, ok bool) {
 	if len(need) == 0 {
 		return best, false
 	}
@@ -69,7 +73,7 @@ func (p *Phone) bestFor(need event.Spans, level run.Parts) (best stock.Item, ok 
 		if ok && it.Span.From > first {
 			break
 		}
-		if !it.Parts.Has(level) || !need.Overlaps(it.Span) {
+		if given[it.Key] || !it.Parts.Has(level) || !need.Overlaps(it.Span) {
 			continue
 		}
 		if !ok {

@@ -133,6 +133,7 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 		s.reopenAt = s.now.Mono + s.backoff
 		for _, h := range s.holders {
 			h.counted, h.heard = false, false
+			h.Retry(true)
 		}
 		s.setTerm(0, func() {})
 	}

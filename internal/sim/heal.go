@@ -19,6 +19,7 @@ const patience = 3 * time.Minute
 // heal ends every fault, and demands recovery: first within the phones' budgets, then with room for every copy.
 func (w *World) heal() error {
 	w.logf("the faults end")
+	w.healed = w.now
 	for _, undo := range w.undo {
 		undo()
 	}
@@ -61,7 +62,8 @@ func (w *World) operate() (*leader, error) {
 	for _, d := range w.living() {
 		line := d.app.engine.Status().Self.Line
 		member, listed := chief.core.Roster().Member(d.id)
-		if !listed && d.joined != 0 && (w.harmed || d.early()) && w.now-chief.opened > patience/6 {
+		if !listed && d.joined != 0 && (w.harmed || d.early()) && w.now-max(chief.opened, w.healed) > patience/6 {
+			w.harmed = true
 			d.lose() // every record of its enrolment is gone
 			continue
 		}

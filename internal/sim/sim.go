@@ -45,7 +45,8 @@ type World struct {
 	copied   map[event.PhoneID]bool // enrolments that have been on more than one disk
 	stolen   map[trust.Key]bool
 
-	channelDown int // faults that overlap are counted
+	channelDown int           // faults that overlap are counted
+	healed      time.Duration // when the faults ended
 	slowBy      time.Duration
 	skewed      bool // some server's clock has been wrong
 	choosy      bool // some phone has had a budget, an age limit or a scope
