@@ -102,7 +102,8 @@ func audit(held *stock.Stock, known *roster.Roster) []error {
 	return verdicts
 }
 
-// sheets checks a server's cache of decoded pages.
+// sheets checks a server's cache of decoded pages. They are never synced, so a power cut can leave one empty:
+// that is an unfinished write, and no fault of the disk.
 func sheets(shelf fs.FS) (damage []string) {
 	files, _ := fs.ReadDir(shelf, ".") // a cache may be absent
 	for _, file := range files {
@@ -110,7 +111,7 @@ func sheets(shelf fs.FS) (damage []string) {
 			continue
 		}
 		data, err := fs.ReadFile(shelf, file.Name())
-		if err == nil {
+		if err == nil && len(data) > 0 {
 			err = ledger.CheckSheet(data)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

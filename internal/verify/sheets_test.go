@@ -1,0 +1,14 @@
+package verify
+
+import (
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+func TestASheetLeftEmptyByAPowerCutIsNotDamage(t *testing.T) {
+	damage := sheets(fstest.MapFS{"empty.sheet1": {}, "garbled.sheet1": {Data: []byte("not a sheet")}})
+	if len(damage) != 1 || !strings.Contains(damage[0], "garbled") {
+		t.Fatalf("only the garbled sheet is damaged, but got %q", damage)
+	}
+}
