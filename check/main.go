@@ -19,10 +19,12 @@ import (
 // An action runs a command, once its flags are parsed.
 type action func(context.Context) error
 
-var commands = map[string]struct {
+type command struct {
 	does    string
 	declare func(*flag.FlagSet) action
-}{
+}
+
+var commands = map[string]command{
 	"judge":  {"hold a record against every promise", judgeCommand},
 	"phone":  {"write on one phone until signalled; arguments after -- go to `lifeboat phone run`", phoneCommand},
 	"watch":  {"write and read at the URLs given, with $LIFEBOAT_TOKEN, until signalled", watchCommand},

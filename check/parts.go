@@ -55,7 +55,12 @@ func diskCommand(flags *flag.FlagSet) action {
 	dir := flags.String("data", "", "the stopped server's or phone's `folder`")
 	of := flags.String("of", "", "the server's URL, or the phone's `name`")
 	round := flags.String("round", "", "for a phone, a `label` shared by all the phones, which were stopped together")
+	verify := flags.Bool("verify", false, "record only whether the folder verifies")
 	return recording(flags, func(_ context.Context, log *record.Log) error {
+		if *verify {
+			lifeboat().Verify(log, *dir)
+			return nil
+		}
 		if *round != "" {
 			return lifeboat().ReadPhoneDisk(log, *dir, *of, *round)
 		}

@@ -28,6 +28,15 @@ func (l Lifeboat) Run(args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), err
 }
 
+// Verify records whether the folder of a process that has crashed is sound.
+func (l Lifeboat) Verify(log *record.Log, dir string) {
+	probe := record.Probe{Promise: 1, Claim: "a crash leaves a folder that verifies"}
+	if out, err := l.Run("verify", "--data", dir); err != nil {
+		probe.Failure = fmt.Sprintf("%s: %s %v", dir, out, err)
+	}
+	log.Add(record.Record{Probe: &probe})
+}
+
 // ReadServerDisk records what is in the folder of the stopped server that served at url.
 func (l Lifeboat) ReadServerDisk(log *record.Log, dir, url string) error {
 	return l.readDisk(log, record.View{Source: record.ServerDisk, Of: url}, "export", "--partial", "--data", dir)

@@ -25,7 +25,7 @@ func judgeFinal(h *history, v *Verdict) {
 	for _, s := range finals {
 		lines := s.byID()
 		for _, w := range h.writes {
-			if h.promisedAt(w) == 0 {
+			if at := h.promisedAt(w); at == 0 || at > s.at {
 				continue
 			}
 			claim := localSurvives

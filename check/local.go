@@ -1,0 +1,51 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"lifeboat/check/client"
+	"lifeboat/check/story"
+)
+
+func init() {
+	commands["local"] = command{"run a site through every fault on this machine, and judge it", localCommand}
+}
+
+func localCommand(flags *flag.FlagSet) action {
+	binary := flags.String("lifeboat", "", "the `binary` to check (default: build this checkout's)")
+	seed := seedFlag(flags)
+	return func(ctx context.Context) error {
+		dir, err := os.MkdirTemp("", "lifeboat-check-")
+		if err != nil {
+			return err
+		}
+		lifeboat := client.Lifeboat(*binary)
+		if lifeboat == "" {
+			if lifeboat, err = build(dir); err != nil {
+				return err
+			}
+		}
+		t := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: *seed, Acts: story.Full(*seed), Progress: os.Stderr}
+		if err := errors.Join(t.Play(ctx), pronounce(t.Record())); err != nil {
+			return fmt.Errorf("%w\nThe site and its log are kept in %s", err, dir)
+		}
+		return os.RemoveAll(dir)
+	}
+}
+
+// build compiles the product into dir.
+func build(dir string) (client.Lifeboat, error) {
+	path := filepath.Join(dir, "lifeboat")
+	if out, err := exec.Command("go", "build", "-o", path, "lifeboat/cmd/lifeboat").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building lifeboat: %w: %s", err, out)
+	}
+	return client.Lifeboat(path), nil
+}

@@ -1,0 +1,117 @@
+//go:build unix
+
+package story
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/check/client"
+	"lifeboat/check/record"
+)
+
+// staysUnheard expects a server to name the absent phones, and to go on doing so after several sync periods.
+func (s *site) staysUnheard(v *server, absent []*phone) {
+	named := func(status client.Status) bool {
+		listed := !slices.ContainsFunc(absent, func(p *phone) bool { return !slices.Contains(status.Unheard, p.name) })
+		return listed && (status.State == record.CaughtUp || status.State == record.Gaps)
+	}
+	const claim = "an absent phone is named, and no wait makes the site whole"
+	s.expect(4, claim, s.await(v, named))
+	time.Sleep(6 * time.Second)
+	s.expect(4, claim, s.await(v, named))
+}
+
+// excuseGaps has the operator write off whatever a lost phone took with it. The judge still demands every promised write.
+func (s *site) excuseGaps(v *server) {
+	ended := func(status client.Status) bool { return status.State == record.Whole || status.State == record.Gaps }
+	s.expect(4, "a rebuild ends", s.await(v, ended))
+	if status, err := v.api.Status(s.ctx); err == nil && status.State == record.Gaps {
+		s.fault(record.Fault{What: "gap written off"})
+		s.run("write-off", "gap", "--data", v.dir, "all")
+	}
+	s.recovers(v)
+}
+
+// fewPhonesReturn has a blank server hear only one phone, and then all but one.
+func (s *site) fewPhonesReturn() {
+	v, phones := s.servers[0], s.draw(len(s.phones))
+	first, last := phones[0], phones[1]
+	s.destroy(v)
+	s.pause(time.Second)
+	killPhones(phones[1:]...)
+	s.serve(v)
+	s.expect(5, "a rebuilding server stamps a write", first.reaches(first.write("P-1", `{}`, ""), record.Stamped, record.Safe))
+	status := get(v.api.Status(s.ctx))
+	s.expect(4, "a server that has heard one phone is rebuilding", unless(status.State == record.Rebuilding, "%+v", status))
+	s.withholds(v, "P-1")
+	s.work(phones[2:]...)
+	s.staysUnheard(v, []*phone{last})
+	s.work(last)
+	s.recovers(v)
+}
+
+// withholds expects plain reads to fail, and partial ones to work.
+func (s *site) withholds(v *server, patient string) {
+	const claim = "an incomplete chart or export is given only to a caller who asks for what there is"
+	s.expect(4, claim, s.answers(v.api, "charts/patient/"+patient, http.StatusServiceUnavailable))
+	s.expect(4, claim, v.api.ReadChart(s.ctx, client.Patient(patient), false))
+	s.expect(4, claim, s.refuses("--partial", "export", "--data", v.dir))
+	s.expect(4, claim, v.api.ReadExport(s.ctx, false, false))
+}
+
+// soleCopyIsAway makes a true gap: a write too large for any phone but its author, who is away when the server is lost.
+func (s *site) soleCopyIsAway() {
+	v, phones := s.servers[0], s.draw(len(s.phones))
+	author, others := phones[0], phones[1:]
+	s.settle(false)
+	s.setBudget(others, "1MB")
+	w := author.write("P-gap", s.largeBody(2_090_000), "")
+	must(author.reaches(w, record.Stamped, record.Safe))
+	for _, p := range others { // a receipt brings the index of all before it
+		must(p.reaches(p.write("P-gap", `{}`, ""), record.Stamped, record.Safe))
+	}
+	killPhones(author)
+	s.destroy(v)
+	s.serve(v)
+	s.expect(4, "a known gap is admitted", s.await(v, inState(record.Gaps)))
+	missing := s.run("missing", "--data", v.dir)
+	s.expect(4, "missing names the chart and the phone to find", unless(strings.Contains(missing, "P-gap") && strings.Contains(missing, author.name), "%s", missing))
+	s.withholds(v, "P-gap")
+	s.writeOffAndUndo(v, author)
+	s.boot(author)
+	s.recovers(v)
+	s.setBudget(others, "16MB")
+	s.busy()
+}
+
+func (s *site) writeOffAndUndo(v *server, p *phone) {
+	s.run("write-off", "phone", "--data", v.dir, p.name)
+	s.run("write-off", "gap", "--data", v.dir, "all")
+	excepted := func(status client.Status) bool { return status.State == record.Whole && len(status.Except) >= 2 }
+	s.expect(4, "what is written off is listed under except", s.await(v, excepted))
+	s.run("write-off", "phone", "--data", v.dir, p.name, "--undo")
+	s.run("write-off", "gap", "--data", v.dir, "all", "--undo")
+	s.expect(4, "a write-off can be undone", s.await(v, inState(record.Gaps)))
+}
+
+func (s *site) setBudget(phones []*phone, budget string) {
+	killPhones(phones...)
+	for _, p := range phones {
+		p.flags = []string{"--budget", budget}
+	}
+	s.boot(phones...)
+}
+
+// largeBody is a body of size bytes that compresses by no more than half.
+func (s *site) largeBody(size int) string {
+	noise := make([]byte, size/2)
+	for i := range noise {
+		noise[i] = byte(s.random.Uint32())
+	}
+	return fmt.Sprintf(`{"scan":"%s"}`, hex.EncodeToString(noise)[:size-len(`{"scan":""}`)])
+}

@@ -1,0 +1,63 @@
+//go:build unix
+
+package story
+
+import (
+	"fmt"
+	"net/http"
+
+	"lifeboat/check/client"
+	"lifeboat/check/record"
+)
+
+const (
+	bodyLimit = 2 << 20 // as docs/commands.md states it
+	pageSize  = 16384   // a burst of this many entries makes the server seal a full page
+)
+
+// bodiesAreLarge sends the largest body that is allowed, and one a byte longer, by both doors.
+func (s *site) bodiesAreLarge() {
+	const claim = "the largest body is kept, and a larger one is refused and blocks nothing"
+	p, api := s.draw(1)[0], s.servers[0].api
+	s.recovers(s.servers[0])
+	s.expect(5, claim, p.reaches(p.write("P-large", s.largeBody(bodyLimit+1), record.Malformed), record.Refused))
+	s.expect(5, claim, p.reaches(p.write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
+
+	over := client.NewWrite(client.Patient("P-large"), "note", s.largeBody(bodyLimit+1))
+	over.Bar = record.Malformed
+	code := api.Post(s.ctx, over)
+	s.expect(5, claim, unless(code == http.StatusRequestEntityTooLarge || code == http.StatusBadRequest, "the API gave %d for too much", code))
+	code = api.Post(s.ctx, client.NewWrite(client.Patient("P-large"), "note", s.largeBody(bodyLimit)))
+	s.expect(5, claim, unless(code == http.StatusCreated || code == http.StatusAccepted, "the API gave %d", code))
+}
+
+// backlogIsLong fills more than a page while there is no server, so that the later acts have pages to lose.
+func (s *site) backlogIsLong() {
+	v := s.servers[0]
+	s.crash(v)
+	last := map[*phone]client.Write{}
+	for _, p := range s.phones {
+		load := client.NewLoad(s.random.Uint64())
+		for range pageSize * 5 / 4 / len(s.phones) {
+			p.Send(load.Next())
+		}
+		last[p] = p.write("P-backlog", `{}`, "")
+	}
+	s.serve(v)
+	for p, w := range last {
+		s.expect(1, "a long backlog becomes safe", p.reaches(w, record.Safe))
+	}
+}
+
+// keyOutlivesServer sends one API write to a server and to its replacement. The judge compares the ids.
+func (s *site) keyOutlivesServer() {
+	v := s.servers[0]
+	w := client.NewWrite(client.Patient("P-key"), "note", fmt.Sprintf(`{"n":%d}`, s.random.Uint64()))
+	s.recovers(v)
+	v.api.Post(s.ctx, w)
+	s.destroy(v)
+	s.serve(v)
+	s.recovers(v)
+	code := v.api.Post(s.ctx, w)
+	s.expect(2, "a replacement takes a key that was sent before", unless(code == http.StatusCreated || code == http.StatusAccepted, "it gave %d", code))
+}

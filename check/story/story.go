@@ -1,0 +1,123 @@
+//go:build unix
+
+package story
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"lifeboat/check/client"
+	"lifeboat/check/record"
+)
+
+// phones is how many the site starts with.
+const phones = 7
+
+// An Act is one misfortune. It starts and ends with the first server and every phone at work.
+type Act struct {
+	Name string
+	play func(*site)
+}
+
+var (
+	serverKilled    = Act{"the server is killed", (*site).serverIsKilled}
+	phonesKilled    = Act{"three phones are killed", (*site).phonesAreKilled}
+	allKilled       = Act{"everything is killed at once", (*site).everythingIsKilled}
+	serverDestroyed = Act{"the server is destroyed, and so is its replacement", (*site).serverIsDestroyedTwice}
+	serverRestored  = Act{"the server is restored from an old backup", (*site).serverIsRestored}
+	phoneRestored   = Act{"a phone is restored from an old backup", (*site).phoneIsRestored}
+)
+
+// Short is a story of a few seconds.
+func Short() []Act {
+	return []Act{phonesKilled, allKilled, serverRestored, phoneRestored, serverDestroyed}
+}
+
+// Full is every act. Those that need the site in a known state come first and last, and the rest in an order drawn from seed.
+func Full(seed uint64) []Act {
+	middle := []Act{
+		serverKilled, serverKilled, serverKilled, phonesKilled, phonesKilled, serverDestroyed, serverRestored, phoneRestored,
+		{"a phone hangs, then the server", (*site).processesHang},
+		{"a spare takes over, and is destroyed", (*site).spareTakesOver},
+		{"the server is replaced from its encrypted copy", (*site).serverKeepsACopy},
+		{"the server's files are corrupted", (*site).serverIsCorrupted},
+		{"a blank server hears one phone, then all but one", (*site).fewPhonesReturn},
+		{"an API write is sent again to a replacement", (*site).keyOutlivesServer},
+		{"another site's server and phone call", (*site).strangersCall},
+		{"tokens and invitations are misused", (*site).doorsAreShut},
+	}
+	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(middle), func(i, j int) { middle[i], middle[j] = middle[j], middle[i] })
+	first := []Act{
+		allKilled,
+		{"the only copy of a write is away", (*site).soleCopyIsAway},
+		{"a long backlog goes up", (*site).backlogIsLong},
+		allKilled,
+		{"bodies are as large as allowed, and larger", (*site).bodiesAreLarge},
+	}
+	last := []Act{
+		{"the server and two phones are lost", (*site).serverAndTwoPhonesAreLost},
+		{"a phone is revoked", (*site).phoneIsRevoked},
+		{"a phone's files are corrupted, and the server destroyed", (*site).phoneIsCorrupted},
+		{"a phone is cloned, and the server destroyed", (*site).phoneIsCloned},
+	}
+	return slices.Concat(first, middle, last)
+}
+
+// A Story is a run of acts on a new site.
+type Story struct {
+	Lifeboat client.Lifeboat
+	Dir      string // an empty folder, for the site, its processes' log and the record
+	Seed     uint64
+	Acts     []Act
+	Progress io.Writer
+}
+
+// Record is the folder with the story's record.
+func (t Story) Record() string { return filepath.Join(t.Dir, "record") }
+
+// Play runs the acts, and then has a blank server rebuild all that they left. Its error says only that the story could
+// not be finished: whether the promises held is for the judge to say.
+func (t Story) Play(ctx context.Context) (err error) {
+	log, err := record.Create(t.Record(), time.Now())
+	if err != nil {
+		return err
+	}
+	s := &site{ctx: ctx, lifeboat: t.Lifeboat, dir: t.Dir, log: log, random: rand.New(rand.NewPCG(t.Seed, 2)), hush: func() {}}
+	defer func() {
+		thrown := recover()
+		s.close()
+		failure, isStuck := thrown.(stuck)
+		if thrown != nil && !isStuck {
+			panic(thrown)
+		}
+		err = errors.Join(failure.error, log.Close())
+	}()
+	s.found(phones)
+	began := time.Now()
+	for _, act := range append(slices.Clip(t.Acts), Act{"the site rests, and is rebuilt once more", (*site).end}) {
+		s.pause(1500 * time.Millisecond)
+		fmt.Fprintf(io.MultiWriter(t.Progress, s.logs), "%4.0f s  %s\n", time.Since(began).Seconds(), act.Name)
+		act.play(s)
+	}
+	return nil
+}
+
+// end takes the final history twice: from the server that lived through the last act, and from the phones alone.
+func (s *site) end() {
+	v := s.servers[0]
+	s.settle(true)
+	before := get(v.api.Status(s.ctx))
+	s.destroy(v)
+	s.serve(v)
+	same := func(after client.Status) bool {
+		return after.State == record.Whole && after.Fingerprint == before.Fingerprint
+	}
+	s.expect(6, "a site at rest is rebuilt with the same fingerprint", s.await(v, same))
+	s.settle(true)
+}
