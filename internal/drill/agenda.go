@@ -46,10 +46,23 @@ func (a agenda) skipLimit(end float64) float64 {
 // liveFrom is where the fast-forwarded history ends. The sync period that follows puts each phone on its own beat.
 func liveFrom(s *scenario.Scenario) float64 {
 	first := s.RunS
-	if len(s.Timeline) > 0 {
-		first = min(first, s.Timeline[0].AtS)
+	if i := slices.IndexFunc(s.Timeline, func(step scenario.Step) bool { return !isBackup(step) }); i >= 0 {
+		first = min(first, s.Timeline[i].AtS)
 	}
 	return min(first-leadS, firstFault(s)-s.LeadInS) - s.Sync.PeriodS
+}
+
+func isBackup(step scenario.Step) bool {
+	return step.Do == scenario.ServerBackup || step.Do == scenario.PhoneBackup
+}
+
+// splitTimeline parts the backups that fall in the history from the steps that real servers see.
+func splitTimeline(s *scenario.Scenario) (past, live []scenario.Step) {
+	n := 0
+	for from := liveFrom(s); n < len(s.Timeline) && s.Timeline[n].AtS < from; {
+		n++
+	}
+	return s.Timeline[:n], s.Timeline[n:]
 }
 
 // firstFault is when the ordinary day ends.

@@ -37,7 +37,8 @@ func newDirector(s *stage.Stage, everyLine bool) *director {
 	fault, lead := firstFault(s.Scenario), s.Scenario.LeadInS
 	d.agenda.add(cue{at: fault - lead, do: func() error { return d.routine.begin(s) }})
 	d.agenda.add(cue{at: fault, lead: lead, do: func() error { return d.routine.end(s) }})
-	for _, step := range s.Scenario.Timeline {
+	_, steps := splitTimeline(s.Scenario)
+	for _, step := range steps {
 		if step.AtS <= s.Scenario.RunS {
 			d.agenda.add(cue{at: step.AtS, lead: leadS, step: &step})
 		}

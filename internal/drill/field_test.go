@@ -81,7 +81,7 @@ var fieldFailures = map[string]func(*testing.T){
 }
 
 const (
-	backedUp   = `{"at_s": -200, "do": "server_backup", "server": "A", "image": "old"}`
+	backedUp   = `{"at_s": -7200, "do": "server_backup", "server": "A", "image": "old"}`
 	rolledBack = `{"at_s": 60, "do": "server_starts", "server": "B", "disk": "image:old"}`
 )
 

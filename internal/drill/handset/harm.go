@@ -20,7 +20,7 @@ func (h *Handset) CopyTo(dir string) error {
 	defer h.serve()
 	h.store.SetNoSync(false)
 	defer h.store.SetNoSync(true)
-	return os.CopyFS(dir, os.DirFS(h.cfg.Dir))
+	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(h.cfg.Dir)))
 }
 
 // Corrupt damages the folder of a phone that is off. The amount is how many bits are flipped, how many bytes are cut

@@ -39,7 +39,8 @@ type round struct {
 	batches [][]workload.Event
 	writes  int
 	end     float64
-	sync    bool // it ends a page, and all phones then sync
+	sync    bool           // all phones then sync
+	backup  *scenario.Step // made after the sync
 	err     error
 }
 
@@ -50,17 +51,8 @@ func (p *past) play(ctx context.Context) error {
 	go p.cut(ctx, rounds)
 	played, said := 0, time.Now()
 	for r := range rounds {
-		if r.err != nil {
-			return r.err
-		}
-		p.clock.StopAt(r.end, false)
-		if err := each(ctx, r.batches, writersAtOnce, p.write); err != nil {
+		if err := p.playRound(ctx, r); err != nil {
 			return err
-		}
-		if r.sync {
-			if err := p.syncAll(ctx); err != nil {
-				return err
-			}
 		}
 		if played += r.writes; time.Since(said) > 2*time.Second {
 			said = time.Now()
@@ -70,6 +62,21 @@ func (p *past) play(ctx context.Context) error {
 	p.clock.StopAt(p.Until, false)
 	p.Say("history: the last sync")
 	return p.syncAll(ctx)
+}
+
+func (p *past) playRound(ctx context.Context, r round) error {
+	if r.err != nil {
+		return r.err
+	}
+	p.clock.StopAt(r.end, false)
+	err := each(ctx, r.batches, writersAtOnce, p.write)
+	if err == nil && r.sync {
+		err = p.syncAll(ctx)
+	}
+	if err == nil && r.backup != nil {
+		err = p.backUp(ctx, *r.backup)
+	}
+	return err
 }
 
 // cut reads the history into rounds.
@@ -86,11 +93,18 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 		r, places = round{}, map[int]int{}
 		return ctx.Err() == nil
 	}
+	backups := p.Backups
+	backUpBefore := func(t float64) {
+		for ; len(backups) > 0 && backups[0].AtS <= t; backups = backups[1:] {
+			r.end, r.sync, r.backup = backups[0].AtS, true, &backups[0]
+			send()
+		}
+	}
 	for e, err := range p.Source {
 		if r.err = err; err != nil || e.T >= p.Until {
 			break
 		}
-		if p.phones[e.Phone] == nil {
+		if backUpBefore(e.T); p.phones[e.Phone] == nil {
 			p.site.Book.Skip(1)
 			continue
 		}
@@ -103,7 +117,7 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 			return
 		}
 	}
-	if r.writes > 0 || r.err != nil {
+	if backUpBefore(p.Until); r.writes > 0 || r.err != nil {
 		send()
 	}
 }

@@ -35,10 +35,11 @@ const stuckAfter = 2 * time.Minute
 type Plan struct {
 	Scenario *scenario.Scenario
 	Source   workload.Source
-	Input    string  // tells one file of events from another; empty for the generator
-	Writes   int     // about how many come before Until
-	From     float64 // no write is due before this
-	Until    float64 // writes due before this are history
+	Input    string          // tells one file of events from another; empty for the generator
+	Writes   int             // about how many come before Until
+	From     float64         // no write is due before this
+	Until    float64         // writes due before this are history
+	Backups  []scenario.Step // those that fall before Until, in order
 	Say      func(format string, args ...any)
 }
 

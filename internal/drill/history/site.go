@@ -64,7 +64,7 @@ func Reuse(ctx context.Context, kept, dir string, plan Plan) (*Site, error) {
 	}
 	from := *site
 	site.Dir = dir
-	return site, copySite(ctx, &from, site, plan.Scenario)
+	return site, copySite(ctx, &from, site, plan)
 }
 
 // key names all that a site's past depends on, the product's own code aside.
@@ -75,10 +75,14 @@ func (p Plan) key() string {
 			late = append(late, n)
 		}
 	}
-	text, _ := json.Marshal([]any{ // plain data, so it cannot fail
+	past := []any{
 		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones, s.Retention,
 		s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize,
-	})
+	}
+	for _, step := range p.Backups {
+		past = append(past, step)
+	}
+	text, _ := json.Marshal(past) // plain data, so it cannot fail
 	return fmt.Sprintf("site-%.8x", sha256.Sum256(text))
 }
 
@@ -129,7 +133,7 @@ func load(dir string) (*Site, error) {
 	return s, err
 }
 
-func copySite(ctx context.Context, from, to *Site, s *scenario.Scenario) error {
+func copySite(ctx context.Context, from, to *Site, plan Plan) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	copyDir := func(src, dst string) {
@@ -141,6 +145,10 @@ func copySite(ctx context.Context, from, to *Site, s *scenario.Scenario) error {
 		})
 	}
 	copyDir(from.ServerDir(scenario.FirstServer), to.ServerDir(scenario.FirstServer))
+	if images := filepath.Join(from.Dir, imagesDir); len(plan.Backups) > 0 {
+		copyDir(images, filepath.Join(to.Dir, imagesDir))
+	}
+	s := plan.Scenario
 	for n := range s.Phones.Count {
 		if _, late := s.JoinsAt(n); !late {
 			copyDir(from.PhoneDir(n), to.PhoneDir(n))

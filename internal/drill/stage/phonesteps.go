@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"strconv"
 
 	"lifeboat/internal/drill/handset"
+	"lifeboat/internal/drill/history"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/workload"
 	"lifeboat/internal/wire"
@@ -116,17 +115,13 @@ func join(p *Phone, _ scenario.Step) error {
 	return nil
 }
 
-func (s *Stage) phoneImage(name string, n int) string {
-	return filepath.Join(s.Site.Dir, "phone-images", name, strconv.Itoa(n))
-}
-
 func backUp(p *Phone, step scenario.Step) error {
-	image := p.stage.phoneImage(step.Image, p.N)
+	image := p.stage.Site.PhoneImage(step.Image, p.N)
 	if !p.state().present {
 		p.stage.Note("%s is gone, so it has no backup %q", scenario.PhoneName(p.N), step.Image)
 		return nil
 	}
-	return errors.Join(os.RemoveAll(image), p.CopyTo(image))
+	return p.CopyTo(image)
 }
 
 // restore puts an image on the phone: its own or another's, or, with no image named, another's disk as it is now.
@@ -135,10 +130,10 @@ func restore(p *Phone, step scenario.Step) error {
 	if step.CopyOf != nil {
 		original = s.Phones[*step.CopyOf]
 	}
-	image := s.phoneImage(step.Image, original.N)
+	image := s.Site.PhoneImage(step.Image, original.N)
 	if step.Image == "" {
 		step.Image = fmt.Sprint("live for ", p.N)
-		if image = s.phoneImage(step.Image, original.N); original != p {
+		if image = s.Site.PhoneImage(step.Image, original.N); original != p {
 			if err := backUp(original, step); err != nil {
 				return err
 			}
@@ -150,7 +145,7 @@ func restore(p *Phone, step scenario.Step) error {
 	}
 	identity := original.state().identity
 	p.change(func() { p.identity = identity })
-	return errors.Join(p.harm(), replaceDir(p.Dir(), image), p.boot(nil))
+	return errors.Join(p.harm(), history.ReplaceDir(p.Dir(), image), p.boot(nil))
 }
 
 func corrupt(p *Phone, step scenario.Step) error {

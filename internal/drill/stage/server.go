@@ -192,11 +192,3 @@ func (s *Stage) setServerClocks() error {
 	}
 	return nil
 }
-
-// replaceDir makes dir a copy of another folder, or, given none, makes it not exist.
-func replaceDir(dir, from string) error {
-	if err := os.RemoveAll(dir); err != nil || from == "" {
-		return err
-	}
-	return os.CopyFS(dir, os.DirFS(from))
-}

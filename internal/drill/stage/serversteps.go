@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"lifeboat/internal/drill/gauge"
 	"lifeboat/internal/drill/handset"
+	"lifeboat/internal/drill/history"
 	"lifeboat/internal/drill/rig"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/tempo"
@@ -36,11 +36,11 @@ func (s *Stage) serverStarts(step scenario.Step) error {
 	var err error
 	switch image, restored := strings.CutPrefix(step.Disk, "image:"); {
 	case restored:
-		err = replaceDir(dir, s.serverImage(image))
+		err = history.ReplaceDir(dir, s.Site.ServerImage(image))
 	case step.Disk == "own":
 		server.stamped = s.Named(step.Server).Stamped()
 	default:
-		err = replaceDir(dir, "")
+		err = history.ReplaceDir(dir, "")
 	}
 	server.side.Store(int32(s.sides[step.Server]))
 	server.Gauge = gauge.New(s.Site.Book, s.Clock.T(), s.shares(server))
@@ -99,12 +99,7 @@ func (s *Stage) holdings(counts func(*Phone) bool) []handset.Holding {
 	return held
 }
 
-func (s *Stage) serverImage(name string) string {
-	return filepath.Join(s.Site.Dir, "server-images", name)
-}
-
-// serverBackup copies the folder between two syncs. A file of the shelf may be replaced during the copy, which is
-// then made again.
+// serverBackup copies the folder between two syncs.
 func (s *Stage) serverBackup(step scenario.Step) (err error) {
 	server := s.Named(step.Server)
 	if slices.Contains(s.Live(), server) {
@@ -113,12 +108,7 @@ func (s *Stage) serverBackup(step scenario.Step) (err error) {
 		}
 		defer func() { err = errors.Join(err, server.Adjust(s.ctx, func(r *rig.Settings) { r.Frozen = false })) }()
 	}
-	for range 10 {
-		if err = replaceDir(s.serverImage(step.Image), server.Dir); !errors.Is(err, os.ErrNotExist) {
-			break
-		}
-	}
-	return err
+	return history.ReplaceDir(s.Site.ServerImage(step.Image), server.Dir)
 }
 
 func (s *Stage) serverDiskFull(step scenario.Step) (Undo, error) {
