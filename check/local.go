@@ -34,7 +34,7 @@ func localCommand(flags *flag.FlagSet) action {
 			}
 		}
 		t := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: *seed, Acts: story.Full(*seed), Progress: os.Stderr}
-		if err := errors.Join(t.Play(ctx), pronounce(t.Record())); err != nil {
+		if err := errors.Join(t.Play(ctx), pronounce(os.Stdout, t.Record())); err != nil {
 			return fmt.Errorf("%w\nThe site and its log are kept in %s", err, dir)
 		}
 		return os.RemoveAll(dir)

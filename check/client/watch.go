@@ -52,12 +52,12 @@ func Await(ctx context.Context, servers []*API, wanted func(Status) bool) (*API,
 	last := make([]error, len(servers))
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		for i, server := range servers {
-			status, err := server.Status(ctx)
-			if err == nil && wanted(status) {
+			switch status, err := server.Status(ctx); {
+			case err == nil && wanted(status):
 				return server, nil
-			} else if err == nil {
+			case err == nil:
 				last[i] = fmt.Errorf("%s says %+v", server.URL, status)
-			} else if ctx.Err() == nil {
+			case ctx.Err() == nil:
 				last[i] = err
 			}
 		}

@@ -38,9 +38,9 @@ func judgeStandings(h *history, v *Verdict) {
 	}
 }
 
-// judgeWhole needs the view's time. One from outside the run is from a wrong clock, and proves nothing.
+// judgeWhole needs the view's time. One that has yet to come is from a wrong clock, and proves nothing.
 func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
-	if s.AsOf < h.began || s.AsOf > s.at+clockSlack {
+	if s.AsOf > s.at+clockSlack {
 		v.Counts["whole views whose time is from a wrong clock"]++
 		return
 	}

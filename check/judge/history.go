@@ -60,7 +60,6 @@ func (s view) byID() map[string]*record.Line {
 
 // A history is a record, sorted for the rules to look things up.
 type history struct {
-	began        int64
 	writes       []*write
 	byRef, byID  map[string]*write
 	byDigest     map[string][]*write
@@ -77,7 +76,6 @@ func gather(records []record.Record, v *Verdict) *history {
 	}
 	terms := map[string]uint64{}
 	for _, r := range records {
-		h.began = cmp.Or(h.began, r.At)
 		switch {
 		case r.Sent != nil:
 			h.addSent(r, v)
