@@ -24,11 +24,16 @@ func (s *Speed) Measured() bool { return s.bytes > 0 }
 // one does not come to seem typical by sending alone for a while.
 func (w *Window) measure(s *Speed, gap time.Duration, bytes int) {
 	const keep = 0.8
+	first := !s.Measured()
 	s.nanos, s.bytes, s.gaps = s.nanos*keep+float64(gap), s.bytes*keep+float64(bytes), s.gaps*keep+1
 	sample, step := max(float64(gap)/float64(bytes), fastEnough), min(float64(bytes)/(128<<10), 0.1)
 	switch {
 	case w.typical == 0:
 		w.typical = sample
+	case first && sample > w.typical: // most phones are not slow, so each new one has a full vote
+		w.typical *= 1.1
+	case first:
+		w.typical /= 1.1
 	case sample < w.typical/slowFactor:
 		w.typical /= 1 + 4*step
 	case sample < w.typical:

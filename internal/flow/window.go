@@ -3,6 +3,7 @@
 package flow
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -19,6 +20,7 @@ const (
 	// fairShare is the most that one transfer has in flight while others could use the room. Phones may be on
 	// different channels, and only many senders keep them all busy.
 	fairShare = 32 << 10
+	memory    = 200 * time.Millisecond
 )
 
 // A Window is the airtime in flight, counted in bytes at the speed of a typical phone. The zero value is ready.
@@ -28,6 +30,11 @@ type Window struct {
 	latency   time.Duration // of recent grants
 	typical   float64       // nanoseconds a byte
 	transfers []*Transfer
+
+	granted  time.Duration // when the last grant was made
+	answered time.Duration // when the newest grant that has brought anything was made
+	arrived  time.Duration // when the last chunk came
+	recent   float64       // airtime that has arrived, fading over the span called memory
 }
 
 // A Transfer is one message on its way up or down.
@@ -67,9 +74,10 @@ func (w *Window) RoundTrip(took time.Duration) {
 	if took = max(took, time.Microsecond); w.base == 0 || took < w.base {
 		w.base = took
 	}
+	w.latency += (took - w.latency) / 8
 }
 
-// Latency is how long a grant has been taking.
+// Latency is how long exchanges have been taking.
 func (w *Window) Latency() time.Duration { return w.latency }
 
 func (w *Window) size() float64 {
@@ -98,19 +106,28 @@ func (t *Transfer) Quiet(now time.Duration) time.Duration {
 	return now - t.progress
 }
 
-// room leaves out transfers that have gone quiet, so that a sleeping phone does not idle the channel.
+// Overtaken reports whether a later grant has been answered while this transfer's has not. The channel keeps order,
+// so then it is the phone that is late, and not the channel that is full.
+func (w *Window) Overtaken(t *Transfer) bool { return len(t.grants) > 0 && t.grants[0].at < w.answered }
+
+func (w *Window) overdue() time.Duration { return 100*time.Millisecond + 4*w.latency }
+
+// room leaves out transfers whose phones have gone quiet, so that a sleeping phone does not idle the channel.
 func (w *Window) room(now time.Duration) int {
 	room := w.size()
 	for _, t := range w.transfers {
-		if t.Quiet(now) < 100*time.Millisecond+4*w.latency {
+		if t.Quiet(now) < w.overdue() || !w.Overtaken(t) {
 			room -= float64(t.inFlight()) * w.Slowness(t.speed)
 		}
 	}
 	return int(room)
 }
 
-// HasRoom reports whether a grant would fit.
-func (w *Window) HasRoom(now time.Duration) bool { return w.room(now) >= w.grantSize()/2 }
+// HasRoom reports whether a grant would fit. While nothing at all arrives it lets one through at doubling intervals,
+// to learn whether the phones or the channel are to blame.
+func (w *Window) HasRoom(now time.Duration) bool {
+	return w.room(now) >= w.grantSize()/2 || now-max(w.granted, w.arrived) > max(w.overdue(), min(w.granted-w.arrived, 2*time.Second))
+}
 
 // Grant is how many more bytes of a transfer may be sent now. With greedy set, it may pass its fair share.
 func (w *Window) Grant(now time.Duration, t *Transfer, greedy bool) int {
@@ -134,6 +151,7 @@ func (w *Window) Grant(now time.Duration, t *Transfer, greedy bool) int {
 	if !busy {
 		t.progress = now
 	}
+	w.granted = now
 	t.grants = append(t.grants, grant{left: n, size: n, at: now, opening: t.left == Unknown})
 	return n
 }
@@ -154,6 +172,8 @@ func (w *Window) Arrived(now time.Duration, t *Transfer, n, left int) bool {
 		w.measure(t.speed, now-g.half, n)
 	}
 	g.half, t.progress = now, now
+	w.recent = w.recent*math.Exp(-float64(max(now-w.arrived, 0))/float64(memory)) + float64(n)*w.Slowness(t.speed)
+	w.answered, w.arrived = max(w.answered, g.at), max(w.arrived, now)
 	if g.left == 0 {
 		if !g.opening {
 			w.adjust(now, now-g.at, float64(g.size)*w.Slowness(t.speed))
@@ -169,13 +189,13 @@ func (t *Transfer) Done() bool { return t.left == 0 && len(t.grants) == 0 }
 // adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
 func (w *Window) adjust(now, took time.Duration, cost float64) {
 	w.RoundTrip(took)
-	w.latency += (took - w.latency) / 8
 	target := w.base + w.base/4 + queueTarget
 	miss := float64(target-took) / float64(max(target, took))
 	if took < w.base+(target-w.base)/4 { // there is no queue at all, however long the round trip is
 		miss = max(miss, 0.7)
 	}
-	if miss < 0 || w.room(now) < int(w.size())/2+int(cost) { // it grows only while it is what holds transfers back
+	// It grows only while it is what holds transfers back, and never far beyond what has been getting through.
+	if miss < 0 || w.room(now) < int(w.size())/2+int(cost) && w.size() < 2*w.recent*float64(target)/float64(min(memory, 4*target)) {
 		w.limit = min(max(w.size()+cost*miss/2, minLimit), maxLimit)
 	}
 }

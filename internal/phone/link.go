@@ -15,7 +15,8 @@ import (
 const (
 	pingAfter        = 2500 * time.Millisecond
 	pongWithin       = 2500 * time.Millisecond
-	handshakeTimeout = 30 * time.Second
+	handshakeTimeout = 8 * time.Second
+	joinTimeout      = 30 * time.Second // the server waits for other phones to hold an enrolment
 	// loyalty is how long the highest term must have been silent before a phone will talk to a lower one.
 	loyalty = 8 * time.Second
 )
@@ -69,7 +70,7 @@ func (p *Phone) Tick(now clock.Now) {
 	switch l := p.link; {
 	case l == nil:
 	case !l.welcomed:
-		if now.Mono-l.heard > handshakeTimeout {
+		if now.Mono-l.heard > handshakeTimeout+l.slack && (p.id.Token == nil || now.Mono-l.heard > joinTimeout) {
 			p.hangUp(errSilent)
 		}
 	case l.pinged != 0:

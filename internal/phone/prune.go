@@ -18,10 +18,18 @@ const (
 	bytesInLine = 200  // allowed for each line of the roster
 )
 
-// room is how many bytes of runs fit in the budget.
+// room is how many bytes of runs fit in the budget. It is never nothing: phones whose outboxes have all filled their
+// budgets can only empty them by taking copies of each other's writes.
 func (p *Phone) room() int64 {
 	other := p.outbox.bytes + p.charts.bytes + int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
-	return max(0, p.cfg.Budget*liveShare/100-other)
+	return max(p.leastRoom(), p.cfg.Budget*liveShare/100-other)
+}
+
+func (p *Phone) leastRoom() int64 {
+	if p.outbox.bytes < p.cfg.Budget/2 {
+		return 0
+	}
+	return p.cfg.Budget / 16
 }
 
 func (p *Phone) onDuty(it stock.Item) bool {
@@ -44,7 +52,7 @@ func (p *Phone) dutyBytes(except event.Span) (bytes int64) {
 // keepToBudget prunes at once, unless the outbox alone has filled the budget. Pruning cannot end that, and each
 // try reads the whole outbox, so then it is only done now and again.
 func (p *Phone) keepToBudget(now clock.Now) {
-	if p.room() > 0 || len(p.outbox.writes) < longOutbox || now.Mono-p.prunedAt >= time.Second {
+	if p.room() > p.leastRoom() || len(p.outbox.writes) < longOutbox || now.Mono-p.prunedAt >= time.Second {
 		p.prunedAt = now.Mono
 		p.makeRoom(0)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// New entries go to keepers in batches, which share a seal.
+	// New entries go to keepers in batches, which share a seal. In a rebuild the batches are twice as long.
 	copyEvery = 200 * time.Millisecond
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
@@ -28,6 +29,7 @@ type copying struct {
 	unnamed    event.Spans // this server's entries whose index too few phones have
 	unmirrored event.Spans
 	backlog    event.Spans // stamped in a rebuild; its copies wait for the end
+	witnessed  sources     // the indexes that keepers have been sent, while receipts may need them too
 	countDue   bool
 	copied     time.Duration
 }
@@ -79,12 +81,17 @@ func (s *Server) countCopies() {
 
 func (s *Server) spreadCopies() {
 	made := sources{}
+	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
 	if s.unnamed.Len() > manyUnnamed {
 		s.spread(s.unnamed, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
-			s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(made, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
+			s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
 		})
 	}
-	if s.now.Mono-s.copied < copyEvery || len(s.unsafe)+len(s.unmirrored) == 0 {
+	every := copyEvery
+	if s.planner.Busy() {
+		every *= 2
+	}
+	if s.now.Mono-s.copied < every || len(s.unsafe)+len(s.unmirrored) == 0 {
 		return
 	}
 	if s.copied = s.now.Mono; !s.working() {

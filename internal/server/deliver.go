@@ -84,7 +84,7 @@ func (s *Server) startParcel(c *session, which int) bool {
 		data, err := l.parcels[0].encode()
 		l.parcels = l.parcels[1:]
 		s.built(c, l, data, err)
-	case room && s.preparing[which] < s.cfg.Workers:
+	case room && s.preparing[which] < 2*s.cfg.Workers:
 		s.prepare(c, which)
 	default:
 		return false

@@ -12,9 +12,9 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// The most that is encoded on the server's own thread: a millisecond or two of work.
+// The most that is encoded on the server's own thread: about a millisecond of work.
 const (
-	quickEntries = 2048
+	quickEntries = 256
 	quickBodies  = 32 << 10
 )
 

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"lifeboat/internal/event"
@@ -15,6 +17,7 @@ const (
 	receiptPatience = 300 * time.Millisecond
 	// Staff are waiting for a live write's receipt, so it soon goes anyway, with the index.
 	livePatience = 20 * time.Millisecond
+	mostWithLive = 2048 // entries
 )
 
 // unnamedBefore is what a session must be given the index of before it is shown some positions: every earlier
@@ -23,7 +26,15 @@ func (s *Server) unnamedBefore(c *session, shown event.Spans) event.Spans {
 	return s.unnamed.Intersect(shown.FromStart()).Minus(shown).Minus(c.holder.Holdings.Index)
 }
 
+// witnesses is the index of a set of positions, in runs that are already sealed where those fit well.
 func (s *Server) witnesses(made sources, set event.Spans) (from []source) {
+	if set.Len() > manyUnnamed {
+		for _, key := range slices.SortedFunc(maps.Keys(s.witnessed), func(a, b sourceKey) int { return event.CompareSpans(a.span, b.span) }) {
+			if key.span.Term == s.term && key.span.Len() > manyUnnamed && 5*set.Within(key.span).Len() > 4*key.span.Len() {
+				from, set = append(from, s.witnessed[key]), set.Minus(event.Spans{key.span})
+			}
+		}
+	}
 	for _, span := range pieces(set, s.ledger.Known().Within) {
 		from = append(from, s.sealed(made, span, run.Witness))
 	}
@@ -38,7 +49,7 @@ func (s *Server) sendReceipts() {
 		}
 		earlier := s.unnamedBefore(c, due).Minus(c.named)
 		patience := receiptPatience + 8*s.air.Latency()
-		if due.Len() <= fewSpans && !c.holder.Slow() && earlier.Len() <= quickEntries {
+		if due.Len() <= fewSpans && !c.holder.Slow() && earlier.Len() <= mostWithLive {
 			patience = livePatience
 		}
 		if earlier.Len() > manyUnnamed && s.now.Mono-c.owedSince < patience {

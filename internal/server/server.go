@@ -128,6 +128,7 @@ func (s *Server) load() {
 		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
 	}
 	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
+	s.sections, s.witnessed = sources{}, sources{}
 	s.loadReview()
 	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
 	for _, it := range s.stock.Items() {

@@ -34,9 +34,6 @@ func (s *Server) tailCanWait(wanted, pages []stock.Item) (asOf int64, ok bool) {
 
 // tailSources is runs that cover what a phone lacks of the held stretches that are not in a page.
 func (s *Server) tailSources(made sources, lacking, loose event.Spans) (from []source) {
-	if s.sections == nil {
-		s.sections = sources{}
-	}
 	maps.DeleteFunc(s.sections, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !loose.Covers(key.span) })
 	var cover func(part event.Span)
 	cover = func(part event.Span) {

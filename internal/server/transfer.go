@@ -174,7 +174,11 @@ func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
 func (s *Server) watchTransfers() {
 	for _, t := range slices.Clone(s.transfers) {
 		c := t.session
-		if !c.stalled && min(t.flow.Quiet(s.now.Mono), s.now.Mono-c.heard) > stallAfter+8*t.window.Latency()+c.patience {
+		limit := stallAfter + 8*t.window.Latency() + c.patience
+		if !t.window.Overtaken(t.flow) {
+			limit += 3 * stallAfter // it may be the channel that has stopped
+		}
+		if !c.stalled && min(t.flow.Quiet(s.now.Mono), s.now.Mono-c.heard) > limit {
 			c.patience = min(2*c.patience+stallAfter, silenceLimit)
 			s.setStalled(c, true)
 			s.endTransfers(func(t *transfer) bool { return t.session == c && t.piece.Holder != nil })
