@@ -86,7 +86,7 @@ func (l *leader) checkStanding() error {
 	if err != nil {
 		return unlessStale(err)
 	}
-	l.world.record.Fail(l.world.record.InOrder(history, true))
+	l.world.record.Fail(l.world.record.InOrder(history))
 	if err := l.world.record.Includes(history, claim); err != nil {
 		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
 	}
@@ -100,7 +100,7 @@ func (l *leader) checkChart(entity event.Entity) error {
 		return unlessStale(err)
 	}
 	record, state := l.world.record, chart.Standing.State
-	if err := record.InOrder(chart.Entries, false); err != nil || state == server.Rebuilding {
+	if err := record.InOrder(chart.Entries); err != nil || state == server.Rebuilding {
 		return err
 	}
 	if err := check.Marked(chart.Entries, chart.Standing.Missing, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {

@@ -78,7 +78,7 @@ func (c *client) act() {
 	c.refused = c.refused || errors.Is(out.Hangup, phone.ErrRefused)
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)
-		c.world.record.Fail(c.world.record.InOrder(chart.Entries, false))
+		c.world.record.Fail(c.world.record.InOrder(chart.Entries))
 	}
 	var act func(synced bool)
 	act = func(synced bool) {

@@ -154,7 +154,7 @@ func (w *World) recovered() error {
 		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(history))
 	}
 	claim := w.everything(chief.core.Roster())
-	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, true))
+	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, gaps.Named...))
 }
 
 func gapsOf(snapshot *server.Snapshot) (gaps check.Gaps, err error) {

@@ -69,7 +69,7 @@ func TestATrueAccountPasses(t *testing.T) {
 	s.disks[0].Destroy()
 	s.disks[1].Destroy()
 	if err := errors.Join(
-		s.InOrder(s.history, true), s.Includes(s.history, s.claim()), s.Accounts(s.history, check.Gaps{}, s.claim()),
+		s.InOrder(s.history), s.Includes(s.history, s.claim()), s.Accounts(s.history, check.Gaps{}, s.claim()),
 		s.Survives(s.disks), s.disks[2].AllSafe(), check.Same(answer, answer), check.ChartOf(s.history, patient, s.history), s.Err(),
 	); err != nil {
 		t.Fatal(err)
@@ -105,15 +105,15 @@ var plants = map[string]struct {
 	}},
 	"an id is used again": {check.ErrLost, func(s *site) error { s.Wrote(s.disks[0], "", s.history[0].Event); return nil }},
 
-	"an event comes twice":  {check.ErrTwice, func(s *site) error { return s.InOrder(s.pick(0, 1, 1), true) }},
+	"an event comes twice":  {check.ErrTwice, func(s *site) error { return s.InOrder(s.pick(0, 1, 1)) }},
 	"a form is filed twice": {check.ErrTwice, func(s *site) error { s.Repeats(s.disks[1], "4", event.ID{}); return nil }},
 
-	"an author's events are swapped":  {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(2, 0), true) }},
-	"two authors' events are swapped": {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(1, 0), true) }},
+	"an author's events are swapped":  {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(2, 0)) }},
+	"two authors' events are swapped": {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(1, 0)) }},
 	"an event precedes what its author saw": {check.ErrReordered, func(s *site) error {
 		e := s.write(2, event.Seen{All: event.Spans{at(4).Span()}})
 		e.Position.Term = 0
-		return s.InOrder([]event.Entry{e, s.history[3]}, true)
+		return s.InOrder([]event.Entry{e, s.history[3]})
 	}},
 	"a position is given twice": {check.ErrReordered, func(s *site) error {
 		e := s.history[0]
@@ -168,7 +168,7 @@ var plants = map[string]struct {
 	"a body is altered": {check.ErrStranger, func(s *site) error {
 		history := slices.Clone(s.history)
 		history[1].Body = []byte(`{"n":20}`)
-		return s.InOrder(history, true)
+		return s.InOrder(history)
 	}},
 	"a stranger is sent history": {check.ErrStranger, func(*site) error { return check.SaysNothing("A", "stranger", &wire.Runs{}) }},
 	"a stranger is welcomed":     {check.ErrStranger, func(*site) error { return check.SaysNothing("A", "stranger", &wire.Welcome{}) }},

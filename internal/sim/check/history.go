@@ -12,8 +12,8 @@ func names(e *event.Event, entity event.Entity) bool { return slices.Contains(e.
 
 // InOrder checks a history, or one chart of it: each event is one that was written, comes once, and follows its
 // author's earlier events and all that its author had seen.
-// Unless acrossBoots is set, the first events that link a phone's boots may still be on their way.
-func (r *Record) InOrder(history []event.Entry, acrossBoots bool) error {
+// A boot is linked to the one before by its first event, so that must be in the history or among the named holes.
+func (r *Record) InOrder(history []event.Entry, named ...Hole) error {
 	r.Stamped(history)
 	place := map[*write]int{}
 	for i := range history {
@@ -26,13 +26,18 @@ func (r *Record) InOrder(history []event.Entry, acrossBoots bool) error {
 		}
 		place[w] = i
 	}
-	return cmp.Or(r.byAuthor(history, place, acrossBoots), r.afterWhatWasSeen(history), r.byPosition(history))
+	return cmp.Or(r.byAuthor(history, place, named), r.afterWhatWasSeen(history), r.byPosition(history))
 }
 
-func (r *Record) byAuthor(history []event.Entry, place map[*write]int, acrossBoots bool) error {
+func (r *Record) byAuthor(history []event.Entry, place map[*write]int, named []Hole) error {
+	linked := func(w *write) bool {
+		_, present := place[w]
+		return w.follows != nil && (present || w.follows.ID.Boot == w.ID.Boot || slices.ContainsFunc(named, func(h Hole) bool { return h.ID == w.ID }))
+	}
 	for i := range history {
 		w := r.writes[history[i].ID]
-		for earlier := w.follows; earlier != nil && (acrossBoots || earlier.ID.Boot == w.ID.Boot); earlier = earlier.follows {
+		for earlier := w; linked(earlier); {
+			earlier = earlier.follows
 			if j, present := place[earlier]; present && j > i {
 				return finding(ErrReordered, "%s comes before its author's earlier %s", w, earlier)
 			} else if present {
