@@ -76,7 +76,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.fenced || len(c.lanes[express].parcels) > maxChartsQueued {
 		return
 	}
-	read, asOf := s.Chart(m.Entity), s.wall()
+	read, asOf := s.Chart(m.Entity), s.present()
 	s.deliver(c, express, parcel{build: func() (wire.Message, error) {
 		chart, err := read()
 		entries, complete := abridge(chart.Entries)

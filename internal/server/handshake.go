@@ -150,7 +150,7 @@ func (s *Server) seat(c *session, h *holder) {
 	if h.session != nil {
 		s.drop(h.session)
 	}
-	c.holder, h.session, h.conn, h.contact = h, c, c.conn, s.wall()
+	c.holder, h.session, h.conn, h.contact = h, c, c.conn, s.present()
 	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
 	h.Retry(s.sliceFailed)
 	s.welcome(c)

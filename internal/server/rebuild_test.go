@@ -81,3 +81,26 @@ func TestSlicesFillWhatTheyCanAndTheRestIsListed(t *testing.T) {
 		t.Fatal("the history changed")
 	}
 }
+
+func TestAsOfComesBackWhenAFastClockIsPutRight(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.now.Wall += 3 * time.Hour.Milliseconds()
+	s.write(3)
+	s.run(time.Second)
+	s.now.Wall -= 3 * time.Hour.Milliseconds()
+	s.replace()
+	s.connect(s.phones...)
+	s.syncAll()
+	if site, own := s.expect(server.Whole, 3).AsOf.UnixMilli(), s.phones[0].Status().AsOf; max(site, own) > s.now.Wall {
+		t.Fatalf("the site is %d ms in the future, and a phone %d", site-s.now.Wall, own-s.now.Wall)
+	}
+}
+
+func TestWritesBecomeSafeWhenEveryOutboxIsOverItsBudget(t *testing.T) {
+	s := newSite(t, server.Config{PageSize: 256}, slices.Repeat([]phone.Config{{Budget: 400_000}}, 4)...)
+	s.replace()
+	s.write(16_000)
+	s.connect(s.phones...)
+	s.run(2 * time.Minute)
+	s.expectAllSafe()
+}

@@ -167,6 +167,15 @@ func (s *Server) wall() int64 {
 	return max(s.now.Wall, s.floor.Wall+(s.now.Mono-s.floor.Mono).Milliseconds())
 }
 
+// present is the time that "as of" is stated in. It does not follow the ledger, which one server's fast clock would
+// put ahead for good, unless the clock is plainly unset.
+func (s *Server) present() int64 {
+	if s.now.Wall < s.cfg.Identity.Founded*1000 {
+		return s.wall()
+	}
+	return s.now.Wall
+}
+
 func (s *Server) reached(seconds int64) {
 	if seconds*1000 > s.wall() {
 		s.floor = clock.Now{Wall: seconds * 1000, Mono: s.now.Mono}

@@ -96,7 +96,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	}
 	c.lull.note(s.now.Mono, s.now.Mono-c.heard)
 	if c.heard = s.now.Mono; c.holder != nil {
-		c.holder.contact = s.wall()
+		c.holder.contact = s.present()
 	}
 	if c.stalled {
 		s.setStalled(c, false)
@@ -112,7 +112,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	} else if err != nil {
 		s.drop(c)
 	} else if c.fenced && !c.waiting && !c.sending {
-		c.holder.current = max(c.holder.current, s.wall()-c.lull.age(s.now.Mono).Milliseconds())
+		c.holder.current = max(c.holder.current, s.present()-c.lull.age(s.now.Mono).Milliseconds())
 	}
 }
 

@@ -67,7 +67,7 @@ func (s *Server) state() State { return s.standing().State }
 func (s *Server) standing() Standing {
 	s.commit()
 	st := Standing{State: Whole, Unheard: []string{}, Except: []string{}}
-	asOf := s.wall()
+	asOf := s.present()
 	for _, m := range s.roster.Members() {
 		switch heard := s.hasHeard(m); {
 		case m.Revoked:

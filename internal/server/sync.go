@@ -86,9 +86,9 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 		s.planCustody(c, pages)
 	}
 	wanted := s.wantedPages(c, pages)
-	shown, asOf := loose.Minus(h.Holdings.Whole), s.wall()
+	shown, asOf := loose.Minus(h.Holdings.Whole), s.present()
 	if paged, ok := s.tailCanWait(wanted, pages); ok && h.mirror == nil {
-		shown, asOf = nil, paged
+		shown, asOf = nil, min(asOf, paged)
 	} else if h.mirror == nil {
 		s.tailCopied = s.wall()
 	}
@@ -114,7 +114,7 @@ func (s *Server) planCustody(c *session, pages []stock.Item) {
 	h := c.holder
 	var others []custody.Keeper
 	for _, other := range s.holders {
-		if other != h && other.keeps() && s.wall()-other.contact < absenceLimit.Milliseconds() {
+		if other != h && other.keeps() && s.present()-other.contact < absenceLimit.Milliseconds() {
 			others = append(others, other.keeper())
 		}
 	}
