@@ -16,7 +16,7 @@ the byte counts are what to trust. `docs/performance.md` has the quiet figures.
 | The same on a quiet machine, three runs (a8d53e4) | 19.2 to 19.4 | 38.1 | 91 to 106 |
 | One core left to the links while decoding keeps up, three runs (30ac5b7) | 19.1 to 19.3 | 38.0 | 77 to 107 |
 
-The last change is inside the noise. It was kept for its lower median write time, 83 ms against 103.
+The last change is inside the noise. It was kept for the lower median of the runs' write p99, 83 ms against 103.
 
 ## Where the time goes now
 
@@ -67,7 +67,7 @@ Three guesses were wrong.
 
 ## The index of the backlog
 
-Rule 3 taken literally sends each of 180 phones the index of every other's backlog: 72,000 entries at 5.8 bytes, 75 MB in all.
+Rule 3 taken literally sends each of 180 phones the index of every other's backlog: 72,000 entries at 5.8 bytes, up to 75 MB in all.
 So while much is unnamed, three keepers are sent it and receipts wait for them. That wait added a round trip to live writes, and
 was their p99. A live write now waits 20 ms, and then carries the index itself.
 
@@ -77,8 +77,8 @@ but keeps staff's writes at `local` for 15 s longer and needs two open terms thr
 ## With no bandwidth limit
 
 Here the server is CPU-bound. In a profile of 17.7 s, decoding pages is 49%, laying them out by entity 16%, unpacking outboxes 6%
-and garbage collection 6%. The plain zstd coder would meet the 5 s target or come near it, and more than doubles the time on a real
-channel. We could also call a page readable once its seal is checked, and decode it when first asked. That would move the five
+and garbage collection 6%. Plain zstd decodes far faster, but it more than doubles the time on a real channel, which is the
+case that matters. We could also call a page readable once its seal is checked, and decode it when first asked. That would move the five
 seconds to the first nurse who opens a chart, so we left the miss.
 
 ## Finding entries by entity
