@@ -9,10 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/control"
-	"lifeboat/internal/server"
 )
 
-// holesShown is how many of one chart's missing entries are printed as text.
+// holesShown is how many of one chart's newest missing entries are printed as text.
 const holesShown = 5
 
 func newMissingCommand() *cobra.Command {
@@ -24,14 +23,14 @@ func newMissingCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				missing, err := c.Missing(ctx)
-				switch {
-				case err != nil:
-					return err
-				case asJSON:
-					return printJSON(cmd.OutOrStdout(), missing)
+				if asJSON {
+					return printMissingJSON(ctx, cmd.OutOrStdout(), c)
 				}
-				return printMissing(cmd.OutOrStdout(), missing)
+				gaps, err := c.Gaps(ctx, holesShown)
+				if err != nil {
+					return err
+				}
+				return printMissing(cmd.OutOrStdout(), gaps)
 			})
 		},
 	}
@@ -40,10 +39,18 @@ func newMissingCommand() *cobra.Command {
 	return cmd
 }
 
-func printMissing(w io.Writer, m server.Missing) error {
+func printMissingJSON(ctx context.Context, w io.Writer, c *control.Client) error {
+	text, err := c.MissingJSON(ctx)
+	if err == nil {
+		_, err = w.Write(append(text, '\n'))
+	}
+	return err
+}
+
+func printMissing(w io.Writer, m control.Gaps) error {
 	t := newTable(w)
 	t.row("%s", control.Describe(m.Standing))
-	if m.Missing == 0 {
+	if m.Standing.Missing == 0 {
 		t.row("Nothing is known to be missing.")
 	}
 	if len(m.Find) > 0 {
@@ -65,13 +72,13 @@ func printMissing(w io.Writer, m server.Missing) error {
 }
 
 // printChartGaps quotes what phones wrote, so that it cannot pass for the terminal's own controls.
-func printChartGaps(t table, gaps server.EntityGaps) {
-	t.row("\n%q lacks %d:", gaps.Type+" "+gaps.Key, len(gaps.Entries))
-	for _, h := range gaps.Entries[:min(len(gaps.Entries), holesShown)] {
+func printChartGaps(t table, gaps control.ChartGaps) {
+	t.row("\n%q lacks %d:", gaps.Type+" "+gaps.Key, gaps.Missing)
+	for _, h := range gaps.Entries {
 		t.row("  %s\t%q\tby %s\t%s%s", h.Position, h.Kind, h.Author, localTime(h.Time), writtenOff(h.WrittenOff))
 	}
-	if more := len(gaps.Entries) - holesShown; more > 0 {
-		t.row("  and %d more, which --json lists", more)
+	if more := gaps.Missing - len(gaps.Entries); more > 0 {
+		t.row("  and %d earlier, which --json lists", more)
 	}
 }
 

@@ -49,30 +49,7 @@ func (a *api) gaps(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply.JSON(w, http.StatusOK, abridge(missing, most))
-}
-
-// gapList is server.Missing with the totals that its lists may have been cut short of.
-type gapList struct {
-	server.Missing
-	Charts   int        `json:"charts"`
-	Entities []gapChart `json:"entities"`
-}
-
-type gapChart struct {
-	server.EntityGaps
-	Missing int `json:"missing"`
-}
-
-// abridge keeps the first few charts, and the last few holes of each.
-func abridge(missing server.Missing, most int) gapList {
-	list := gapList{Missing: missing, Charts: len(missing.Entities), Entities: []gapChart{}}
-	for _, gaps := range missing.Entities[:min(most, list.Charts)] {
-		n := len(gaps.Entries)
-		gaps.Entries = gaps.Entries[max(n-most, 0):]
-		list.Entities = append(list.Entities, gapChart{gaps, n})
-	}
-	return list
+	return reply.JSON(w, http.StatusOK, control.Abridge(missing, most, most))
 }
 
 func (a *api) export(w http.ResponseWriter, r *http.Request) error {

@@ -37,6 +37,7 @@ func routes(backend Backend) http.Handler {
 	coverageCommand.handle(mux, h.coverage)
 	exposureCommand.handle(mux, h.exposure)
 	missingCommand.handle(mux, h.missing)
+	gapsCommand.handle(mux, h.gaps)
 	chartCommand.handle(mux, h.chart)
 	inviteCommand.handle(mux, h.invite)
 	revokeCommand.handle(mux, h.revoke)

@@ -13,7 +13,6 @@ const (
 	roleCommand     command[struct{}, serverhost.Role]  = "/role"
 	statusCommand   command[struct{}, Status]           = "/status"
 	exposureCommand command[struct{}, server.Exposure]  = "/exposure"
-	missingCommand  command[struct{}, server.Missing]   = "/missing"
 	chartCommand    command[event.Entity, server.Chart] = "/chart"
 )
 
@@ -77,22 +76,6 @@ func (c *Client) Exposure(ctx context.Context) (server.Exposure, error) {
 
 func (h handlers) exposure(ctx context.Context, _ struct{}) (server.Exposure, error) {
 	return query(ctx, h.backend, (*server.Server).Exposure)
-}
-
-// Missing asks for the known gaps.
-func (c *Client) Missing(ctx context.Context) (server.Missing, error) {
-	return missingCommand.call(ctx, c, struct{}{})
-}
-
-func (h handlers) missing(ctx context.Context, _ struct{}) (missing server.Missing, err error) {
-	err = retry(ctx, func() error {
-		snapshot, err := query(ctx, h.backend, (*server.Server).Snapshot)
-		if err == nil {
-			missing, err = snapshot.Missing()
-		}
-		return err
-	})
-	return missing, err
 }
 
 // Chart asks for what there is of one entity's history.
