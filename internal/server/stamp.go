@@ -61,7 +61,7 @@ func (s *Server) pageFull() bool {
 
 // place stamps an event, unless it has a position already. If the body is missing there, this copy fills it.
 func (s *Server) place(e event.Event, from *session) (at event.Position, fresh bool) {
-	if stamps := s.ledger.Stamps(e.ID); len(stamps) > 0 {
+	if stamps := s.provable(e.ID); len(stamps) > 0 {
 		if !s.ledger.Holds(stamps[0]) {
 			s.offerFill(stamps[0], from, func() (event.Event, error) { return e, nil })
 		}
@@ -70,6 +70,14 @@ func (s *Server) place(e event.Event, from *session) (at event.Position, fresh b
 	at = s.ledger.Stamp(e, s.wall()/1000, slices.Contains(s.cfg.Essential, e.Kind))
 	s.uncommitted = s.uncommitted.Extend(at.Span())
 	return at, true
+}
+
+// provable is an event's stamps, but for any in a term whose opening has been lost. No phone would take those.
+func (s *Server) provable(id event.ID) []event.Position {
+	return slices.DeleteFunc(s.ledger.Stamps(id), func(at event.Position) bool {
+		_, opened := s.roster.ServerOf(at.Term)
+		return !opened
+	})
 }
 
 // commit stores what has been stamped since the last one. The host's next sync makes it durable.
@@ -118,7 +126,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 // WriteState says how far an event has got, and how many phones keep it. The state is empty if the server lacks it.
 func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, copies int) {
 	s.commit()
-	stamps := s.ledger.Stamps(id)
+	stamps := s.provable(id)
 	if len(stamps) == 0 || !s.ledger.Holds(stamps[0]) {
 		return "", at, 0
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/sim/check"
 )
@@ -15,9 +16,10 @@ import (
 func (w *World) rebuildAgain() error {
 	w.outside = nil
 	first := w.chief()
-	// The two must have the same entries. A server with damage that it has not found yet can show more than it can
-	// hand over, and a forger may give one server what it kept from the other.
-	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges })
+	// The two must have the same entries. A server can show more than it can hand over, if it has damage that it has
+	// not found yet or has lost a term's opening. A forger may give one server what it kept from the other.
+	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges }) ||
+		slices.ContainsFunc(first.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
 	want, err := first.answer()
 	if err != nil {
 		return err

@@ -135,8 +135,18 @@ func (d *disk) crash() {
 	d.truth.Rebooted()
 }
 
-func (d *disk) corrupt(records int) {
-	for _, key := range d.Corrupt(d.world.dice, records) {
+// corrupt damages records at random. With only=roster it empties each record of that instead.
+func (d *disk) corrupt(l line) {
+	if l.options["only"] == "roster" {
+		for _, key := range slices.Sorted(maps.Keys(d.List())) {
+			if strings.HasPrefix(key, rosterKeys) {
+				d.Store.Put(key, nil)
+			}
+		}
+		d.world.record.Fail(d.Sync())
+		return
+	}
+	for _, key := range d.Corrupt(d.world.dice, l.number("records", 1)) {
 		d.world.logf("%s: %q rots", d.truth.Name, key)
 		d.rot(key)
 	}

@@ -105,7 +105,7 @@ func (w *World) startBlank() *machine {
 func (w *World) everything(known *roster.Roster) check.Claim {
 	c := check.Claim{Since: math.MaxInt64, Void: w.void(known)}
 	for _, seal := range w.library.seals {
-		if w.harmed && (w.forgotten(seal.Signer()) || w.forgotten(seal.Term)) {
+		if w.forgotten(seal.Signer()) || w.forgotten(seal.Term) {
 			c.Void = c.Void.Union(event.Spans{seal.Span()})
 		}
 	}

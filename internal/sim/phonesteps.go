@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/codec"
@@ -36,7 +35,7 @@ var phoneSteps = map[string]func(*device, line){
 	"phone_wiped":           (*device).wipe,
 	"phone_backup":          (*device).backUp,
 	"phone_restored":        (*device).restore,
-	"phone_corrupted":       (*device).corrupt,
+	"phone_corrupted":       func(d *device, l line) { d.world.harmed = true; d.disk.corrupt(l) },
 	"phone_forges":          (*device).forge,
 	"phone_storage_squeeze": (*device).squeeze,
 }
@@ -89,20 +88,6 @@ func (d *device) dropReplies(l line) {
 			d.hangUp()
 		}
 	})
-}
-
-// corrupt damages records at random. With only=roster it takes all of that instead.
-func (d *device) corrupt(l line) {
-	if d.world.harmed = true; l.options["only"] != "roster" {
-		d.disk.corrupt(l.number("records", 1))
-		return
-	}
-	for key := range d.disk.List() {
-		if strings.HasPrefix(key, rosterKeys) {
-			d.disk.Store.Put(key, nil)
-		}
-	}
-	d.world.record.Fail(d.disk.Sync())
 }
 
 func (d *device) wipe(line) {

@@ -81,7 +81,7 @@ func (m *machine) fillDisk(l line) {
 
 func (m *machine) corrupt(l line) {
 	if m.disk != nil {
-		m.disk.corrupt(l.number("records", 1))
+		m.disk.corrupt(l)
 		m.shelf.Corrupt(m.world.dice, l.number("sheets", 1))
 	}
 }

@@ -17,7 +17,8 @@ func (r *Record) checkCopies(w *write) {
 		if d.Enrolment != 0 && d.copies[w] != nil && !w.lost[d.Enrolment] && !slices.Contains(holders, d.Enrolment) {
 			holders = append(holders, d.Enrolment)
 		}
-		if len(holders)+len(w.lost) >= event.SafeCopies {
+		onClone := w.state != event.Safe && d.Enrolment == w.ID.Phone && d.copies[w] != nil && d.copies[w].outbox
+		if onClone || len(holders)+len(w.lost) >= event.SafeCopies {
 			return
 		}
 	}
