@@ -67,6 +67,6 @@ checked it on a 2 MB tmpfs. `missing` and `export` still refuse there, since the
 - The large board is 35 MB, because its 2,013 patients have 125,303 alerts, and nothing bounds a patient's list. That is
   why later boards take a quarter of a second. We took them for late arrivals made by the drill's fast-forward, which stamps
   writes in batches, but did not count them by kind.
-- FHIR builds a map for every element. Writing the JSON directly would save much of its time, and be much harder to read.
+- FHIR builds a map for every element. Writing the JSON directly would probably save much of its time, and be much harder to read.
 - The server's peak memory over the whole large session was 666 MiB, and 713 MiB before. `missing --json` with 853,159 gaps
   takes it to about the same.

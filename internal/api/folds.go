@@ -7,11 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
+	"lifeboat/internal/wake"
 )
 
 const (
@@ -85,20 +84,15 @@ func (f *folds[T]) foldRest(ctx context.Context, a *api, names *server.Snapshot,
 		return kept || entity.Type != f.entityType
 	})
 	var keeping sync.Mutex
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(foldsAtOnce)
-	for _, entity := range stale {
-		workers.Go(func() error {
-			state, err := f.foldOne(ctx, a, names, entity.Key, versions)
-			if err == nil {
-				keeping.Lock()
-				defer keeping.Unlock()
-				f.byKey[entity.Key] = state
-			}
-			return err
-		})
-	}
-	return workers.Wait()
+	return wake.Each(ctx, stale, foldsAtOnce, func(ctx context.Context, entity event.Entity) error {
+		state, err := f.foldOne(ctx, a, names, entity.Key, versions)
+		if err == nil {
+			keeping.Lock()
+			defer keeping.Unlock()
+			f.byKey[entity.Key] = state
+		}
+		return err
+	})
 }
 
 // foldOne notes the versions of the chains that it reads. They date from before the read, so they can only seem too old.

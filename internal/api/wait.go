@@ -26,11 +26,6 @@ func poll(ctx context.Context, patience time.Duration, try func() (done bool, er
 	}
 }
 
-// unsettled reports whether a read should wait, and then fail, unless its caller asked for what there is.
-func unsettled(st server.Standing) bool {
-	return st.State == server.Rebuilding || st.State == server.Gaps
-}
-
 // A mark goes on every answer that is read from the history.
 type mark struct {
 	Standing server.Standing `json:"standing"`
@@ -39,7 +34,7 @@ type mark struct {
 }
 
 func markOf(st server.Standing) mark {
-	return mark{Standing: st, Partial: unsettled(st) || st.Missing > 0}
+	return mark{Standing: st, Partial: st.Unsettled() || st.Missing > 0}
 }
 
 // awaitSettled calls read until the standing that it gives is settled. With ?partial, once is enough.
@@ -51,9 +46,9 @@ func (a *api) awaitSettled(r *http.Request, read func() (server.Standing, error)
 	var st server.Standing
 	err = poll(r.Context(), a.waits.whole, func() (done bool, err error) {
 		st, err = read()
-		return partial || !unsettled(st), err
+		return partial || !st.Unsettled(), err
 	})
-	if err != nil || partial || !unsettled(st) {
+	if err != nil || partial || !st.Unsettled() {
 		return err
 	}
 	reason := "the server is still rebuilding, so this may lack anything"

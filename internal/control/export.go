@@ -79,7 +79,7 @@ func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapsho
 	if err != nil {
 		return format, nil, err
 	}
-	if st := snapshot.Standing(); !options.Partial && (st.State == server.Rebuilding || st.State == server.Gaps) {
+	if st := snapshot.Standing(); !options.Partial && st.Unsettled() {
 		err = fmt.Errorf("the history is not complete (%s); add --partial to export what there is", Describe(st))
 	}
 	return format, snapshot, err

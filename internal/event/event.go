@@ -78,6 +78,15 @@ type Entry struct {
 	Essential bool     // the kind was an essential one when the entry was stamped
 }
 
+// Pointers points to each of some entries.
+func Pointers(entries []Entry) []*Entry {
+	out := make([]*Entry, len(entries))
+	for i := range entries {
+		out[i] = &entries[i]
+	}
+	return out
+}
+
 // Saw reports whether the author of e held other when it wrote e. They must share an entity.
 func (e *Event) Saw(other *Entry) bool {
 	if e.ID.Phone == other.ID.Phone && e.ID.Boot == other.ID.Boot {

@@ -138,7 +138,7 @@ func (f *files) entries(s *sheet) ([]event.Entry, error) {
 // list is entries without the copying.
 func (f *files) list(s *sheet) ([]*event.Entry, error) {
 	if s.name == "" {
-		return pointers(s.entries), nil
+		return event.Pointers(s.entries), nil
 	}
 	var size uint32
 	for _, g := range s.groups {
@@ -161,14 +161,6 @@ func (f *files) list(s *sheet) ([]*event.Entry, error) {
 	m := newMerger(s.page)
 	m.add(all)
 	return m.entries(), nil
-}
-
-func pointers(entries []event.Entry) []*event.Entry {
-	out := make([]*event.Entry, len(entries))
-	for i := range entries {
-		out[i] = &entries[i]
-	}
-	return out
 }
 
 // chart appends one entity's entries of a sheet.

@@ -103,12 +103,12 @@ func (v *View) stretch(s *sheet, moved []event.Entry) ([]*event.Entry, error) {
 	for _, e := range entries {
 		var before []event.Entry
 		before, moved = v.placedBy(e.Position, moved)
-		history = append(history, pointers(before)...)
+		history = append(history, event.Pointers(before)...)
 		if _, away := v.order.Moves[e.Position]; !away && e.Body != nil && !v.order.Seconds[e.Position] {
 			history = append(history, e)
 		}
 	}
-	return append(history, pointers(moved)...), err
+	return append(history, event.Pointers(moved)...), err
 }
 
 // History visits each event whose body is held, once, in order.

@@ -30,6 +30,9 @@ type Standing struct {
 	Except []string  `json:"except"` // what the operator has written off, and is still absent
 }
 
+// Unsettled reports whether a reader must be refused, unless it asks for what there is.
+func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State == Gaps }
+
 func (s *Server) hasHeard(m roster.Member) bool {
 	return s.byLine[m.Line] != nil && s.byLine[m.Line].heard
 }

@@ -1,4 +1,4 @@
-// Package wake has the two ways in which a host's goroutines wait: for work, and for time.
+// Package wake has the ways in which a host's goroutines wait: for work, for time, and for each other.
 package wake
 
 import (

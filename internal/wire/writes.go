@@ -34,7 +34,7 @@ func NewSubmit(events []event.Event, effort codec.Effort) *Submit {
 	for i, e := range events {
 		entries[i].Event = e
 	}
-	return &Submit{Count: len(events), Index: codec.EncodeIndex(entries, effort), Bodies: codec.EncodeBodies(pointers(entries), effort)}
+	return &Submit{Count: len(events), Index: codec.EncodeIndex(entries, effort), Bodies: codec.EncodeBodies(event.Pointers(entries), effort)}
 }
 
 // Events unpacks the batch.
@@ -49,7 +49,7 @@ func (s *Submit) Events() ([]event.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := codec.DecodeBodies(s.Bodies, pointers(entries), MaxBatchBytes+event.MaxBody); err != nil {
+	if err := codec.DecodeBodies(s.Bodies, event.Pointers(entries), MaxBatchBytes+event.MaxBody); err != nil {
 		return nil, err
 	}
 	events := make([]event.Event, len(entries))
@@ -57,14 +57,6 @@ func (s *Submit) Events() ([]event.Event, error) {
 		events[i] = entries[i].Event
 	}
 	return events, nil
-}
-
-func pointers(entries []event.Entry) []*event.Entry {
-	out := make([]*event.Entry, len(entries))
-	for i := range entries {
-		out[i] = &entries[i]
-	}
-	return out
 }
 
 // Waiting says that the phone has writes that are too many or too large to send unasked.

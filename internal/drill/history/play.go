@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
+	"lifeboat/internal/wake"
 )
 
 // What a history can afford. journal/drill.md has the measurements.
@@ -69,7 +70,7 @@ func (p *past) playRound(ctx context.Context, r round) error {
 		return r.err
 	}
 	p.clock.StopAt(r.end, false)
-	err := each(ctx, r.batches, writersAtOnce, p.write)
+	err := wake.Each(ctx, r.batches, writersAtOnce, p.write)
 	if err == nil && r.sync {
 		err = p.syncAll(ctx)
 	}
@@ -166,7 +167,7 @@ func (p *past) syncAll(ctx context.Context) error {
 	}
 	p.clock.StopAt(p.clock.T()+0.001, false) // so that an earlier sync cannot be taken for this one
 	began := p.clock.Now().Wall
-	return each(ctx, here, syncersAtOnce, func(ctx context.Context, n int) error {
+	return wake.Each(ctx, here, syncersAtOnce, func(ctx context.Context, n int) error {
 		return p.await(ctx, n, "sync", func(s phone.Status) bool {
 			if s.AsOf < began && !s.Syncing {
 				p.phones[n].SyncNow()

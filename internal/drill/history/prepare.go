@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/logbook"
@@ -25,6 +23,7 @@ import (
 	"lifeboat/internal/server"
 	"lifeboat/internal/serverhost"
 	"lifeboat/internal/store/diskstore"
+	"lifeboat/internal/wake"
 	"lifeboat/internal/wire"
 )
 
@@ -113,10 +112,10 @@ func (p *past) enrol(ctx context.Context) error {
 			founders = append(founders, n)
 		}
 	}
-	if err := each(ctx, founders[:min(first, len(founders))], 1, p.join); err != nil {
+	if err := wake.Each(ctx, founders[:min(first, len(founders))], 1, p.join); err != nil {
 		return err
 	}
-	return each(ctx, founders[min(first, len(founders)):], 64, p.join)
+	return wake.Each(ctx, founders[min(first, len(founders)):], 64, p.join)
 }
 
 func (p *past) join(ctx context.Context, n int) error {
@@ -154,7 +153,7 @@ func (p *past) await(ctx context.Context, n int, what string, test func(phone.St
 
 func (p *past) closePhones() error {
 	var mu sync.Mutex
-	return each(context.Background(), p.phones, runtime.GOMAXPROCS(0), func(_ context.Context, h *handset.Handset) error {
+	return wake.Each(context.Background(), p.phones, runtime.GOMAXPROCS(0), func(_ context.Context, h *handset.Handset) error {
 		if h == nil {
 			return nil
 		}
@@ -164,14 +163,4 @@ func (p *past) closePhones() error {
 		p.site.PeakBytes = max(p.site.PeakBytes, h.PeakBytes())
 		return err
 	})
-}
-
-// each calls f for every item, some at a time, in order of starting.
-func each[T any](ctx context.Context, items []T, atOnce int, f func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for _, item := range items {
-		group.Go(func() error { return f(ctx, item) })
-	}
-	return group.Wait()
 }

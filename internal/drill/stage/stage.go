@@ -12,13 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/history"
 	"lifeboat/internal/drill/radio"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/tempo"
+	"lifeboat/internal/wake"
 )
 
 // Config is what a stage is set with.
@@ -174,10 +173,5 @@ func (s *Stage) Remarks() (notes, lies []string, chartReads []float64) {
 
 // each calls f for every item, on all cores.
 func each[T any](items []T, f func(T) error) error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, item := range items {
-		group.Go(func() error { return f(item) })
-	}
-	return group.Wait()
+	return wake.Each(context.Background(), items, runtime.GOMAXPROCS(0), func(_ context.Context, item T) error { return f(item) })
 }
