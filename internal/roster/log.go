@@ -42,6 +42,7 @@ type Roster struct {
 	site  trust.Key
 	logs  map[event.Term]*log
 	terms []event.Term // ascending
+	torn  bool
 	state
 }
 
@@ -74,9 +75,13 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 			faults = append(faults, fmt.Errorf("roster of term %s: %w", p.Term, err))
 		}
 	}
+	r.torn = len(faults) > 0
 	r.refold()
 	return r, errors.Join(faults...)
 }
+
+// Torn reports whether Load had to leave out some of what was stored.
+func (r *Roster) Torn() bool { return r.torn }
 
 // Merge adds what is new in the pieces, and stops at the first that does not check.
 func (r *Roster) Merge(pieces []Piece) error {

@@ -41,7 +41,7 @@ func (s *Server) hasHeard(m roster.Member) bool {
 func (s *Server) rebuilding() bool {
 	if !s.rollCalled {
 		n, of := s.answered(func(h *holder) bool { return h.heard })
-		if of == 0 && len(s.store.Damage()) > 0 {
+		if of == 0 && (s.roster.Torn() || len(s.store.Damage()) > 0) {
 			return true // the roster may be empty only because it is damaged
 		}
 		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.now.Mono-s.listening > s.cfg.SyncPeriod || s.periodPassed())
