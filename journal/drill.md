@@ -45,6 +45,10 @@ With 2,000 phones, each commit of the server walks the roster, so more writers a
 16 to 40 writers, the rate went from 26,000 to 32,000 writes a second. At 256 it fell to 10,000, because each receipt
 then brings the index of all that is in flight.
 
+I had aimed at well under a minute for Ridgeback and a few minutes for ten times, and met neither. Ten times took 11
+minutes. A whole Ridgeback drill that was confined to two cores took 6 minutes and 426 s of CPU, of which the history
+was 4.5 minutes.
+
 A phone syncs when it starts. If the real stretch began just before the fault, every phone would hold everything up
 to the last seconds, and coverage would be thicker than life. So the real server starts one sync period earlier, and
 the drill gives each phone its own moment in that period.
@@ -85,3 +89,5 @@ The first 200 drawn drills (seeds 100 to 299) broke no promise. Their notes show
   receipt came. That is fixed.
 - A phone whose server died between the handshake and the welcome waited 30 s before it looked elsewhere (seeds 119
   and 132).
+
+Another 200 (seeds 1000 to 1199, at 4cf5f46) broke none either. Both sets ran 25 or more at a time on the loaded machine.
