@@ -3,6 +3,7 @@
 #
 #   sudo check/power-cuts.sh LIFEBOAT CHECK DIR [CUTS] [SEED]
 #
+# DIR is made, and keeps the record and processes.log.
 # Each "machine" is an ext4 image on a loop device. A cut kills its processes and goes on from the image as it is
 # then, so all that was only in the page cache is gone. Needs Linux, util-linux, e2fsprogs, iproute2 and curl.
 set -euo pipefail
@@ -18,7 +19,7 @@ servers=(a b) wards=(w1 w2 w3) machines=(a b w1 w2 w3)
 declare -A address=([a]=127.0.1.1 [b]=127.0.1.2) other=([a]=b [b]=a) group
 
 url() { echo "https://${address[$1]}:7443"; }
-fault() { echo "$SECONDS s  $*" | tee /dev/fd/3 && "$check" fault "${1}"; }
+fault() { echo "$SECONDS s  $*" >&3 && echo "# $*" && "$check" fault "$1"; }
 is_server() { [ -n "${address[$1]:-}" ]; }
 plug() { mount -o loop,commit=600 "$1.img" "$1"; }
 format() { mkdir -p "$1" && rm -f "$1.img" && mkfs.ext4 -q -b 4096 "$1.img" 96M && plug "$1"; }
@@ -49,7 +50,7 @@ start() {
 signal() { for m in "${@:2}"; do kill "-$1" -- "-${group[$m]}"; done; }
 
 stop() {
-	signal KILL "$@"
+	signal KILL "$@" || true # one that has died by itself will be missed at the end
 	for m; do while kill -0 -- "-${group[$m]}" 2>/dev/null; do sleep 0.01; done; done
 }
 
@@ -117,7 +118,7 @@ found() {
 	group[outside]=$!
 }
 
-trap 'echo "The run stopped early: see $PWD/processes.log" >&3' ERR
+trap '"$check" judge >&3 2>&3' EXIT # a run that stops early has no final history, and fails
 found
 for ((i = 1; i <= cuts; i++)); do
 	sleep "1.$((RANDOM % 10))"
@@ -135,6 +136,4 @@ for ((i = 1; i <= cuts; i++)); do
 	esac
 done
 stop outside "${wards[@]}" && rate=0 && start "${wards[@]}"
-"$check" settle "$(url a)" "$(url b)" >&3 2>&3 || true # the judge fails a run with no final history
-trap - ERR
-"$check" judge >&3 2>&3
+"$check" settle "$(url a)" "$(url b)" >&3 2>&3
