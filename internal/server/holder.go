@@ -103,7 +103,9 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		}
 		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
 		h.unconfirmed = nil
-		s.extend(claimed)
+		if s.extend(claimed); !h.Revoked {
+			s.hearOf(claimed)
+		}
 		s.surveyDue, s.countDue = true, true
 	}
 	c.reported = true

@@ -19,11 +19,13 @@ const (
 	// A server that keeps hearing of higher terms waits longer each time before it opens another.
 	minBackoff = 250 * time.Millisecond
 	maxBackoff = 16 * time.Second
+	maxRumour  = 64 // terms
 )
 
 type terms struct {
 	term        event.Term // zero while not stamping
 	lastTerm    event.Term
+	rumoured    event.Term    // the highest that a phone holds entries of and no roster has
 	firstOpened int64         // Unix seconds
 	listening   time.Duration // since when it has had a roster
 	openedAt    time.Duration
@@ -73,7 +75,7 @@ func (s *Server) openTerm() {
 	if _, err := io.ReadFull(s.cfg.Random, tieBreak[:]); err != nil {
 		return
 	}
-	term := event.NewTerm(s.roster.Highest().Number()+1, binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
+	term := event.NewTerm(max(s.roster.Highest(), s.rumoured).Number()+1, binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
 	opening := roster.Change{Open: &roster.Opening{Cert: s.cfg.Identity.Cert, Time: s.wall() / 1000}}
 	if s.roster.Append(term, s.cfg.Identity.Secret, opening) != nil {
 		return
@@ -126,19 +128,37 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	}
 	s.reached(s.roster.Opened())
 	if s.term != 0 && (s.roster.Highest() > s.term || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
-		s.commit()
-		if s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff); s.now.Mono-s.openedAt > 2*maxBackoff {
-			s.backoff = 0
-		}
-		s.reopenAt = s.now.Mono + s.backoff
-		for _, h := range s.holders {
-			h.counted, h.heard = false, false
-			h.Retry(true)
-		}
-		s.setTerm(0, func() {})
+		s.stopStamping()
 	}
 	s.rosterChanged()
 	return err
+}
+
+func (s *Server) stopStamping() {
+	s.commit()
+	if s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff); s.now.Mono-s.openedAt > 2*maxBackoff {
+		s.backoff = 0
+	}
+	s.reopenAt = s.now.Mono + s.backoff
+	for _, h := range s.holders {
+		h.counted, h.heard = false, false
+		h.Retry(true)
+	}
+	s.setTerm(0, func() {})
+}
+
+// hearOf stands in for the fence of a phone that has lost its roster to damage, and still holds entries of a higher term.
+// Nothing proves such a term, so one that is far ahead is not believed.
+func (s *Server) hearOf(held event.Spans) {
+	if len(held) == 0 {
+		return
+	}
+	term, known := held[len(held)-1].Term, s.roster.Highest()
+	if term > max(known, s.rumoured) && term.Number()-known.Number() <= maxRumour {
+		if s.rumoured = term; s.term != 0 {
+			s.stopStamping()
+		}
+	}
 }
 
 // rosterChanged applies revocations, clones and write-offs to what is connected and held.
