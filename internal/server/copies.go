@@ -1,6 +1,7 @@
 package server
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	// New entries go to keepers in batches, which share a seal. In a rebuild the batches are twice as long.
 	copyEvery = 200 * time.Millisecond
+	// Indexes go to keepers as soon as there are many, and otherwise this often while some are still unnamed.
+	witnessEvery = 50 * time.Millisecond
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
 	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
@@ -25,13 +28,17 @@ const (
 
 // copying gets each new entry on to enough phones.
 type copying struct {
-	unsafe     event.Spans // writes that somebody is waiting to hear are safe
-	unnamed    event.Spans // this server's entries whose index too few phones have
-	unmirrored event.Spans
-	backlog    event.Spans // stamped in a rebuild; its copies wait for the end
-	witnessed  sources     // the indexes that keepers have been sent, while receipts may need them too
-	countDue   bool
-	copied     time.Duration
+	unsafe      event.Spans // writes that somebody is waiting to hear are safe
+	unnamed     event.Spans // this server's entries whose index too few phones have
+	unmirrored  event.Spans
+	backlog     event.Spans   // stamped in a rebuild; its copies wait for the end
+	witnessed   sources       // the indexes that keepers have been sent, while receipts may need them too
+	namedAt     time.Duration // when unnamed last shrank
+	turn        int           // of the next keeper of an index
+	witnessedAt time.Duration
+	witnessedTo event.Spans // what was unnamed then
+	countDue    bool
+	copied      time.Duration
 }
 
 // kept is those of some positions that a phone can be relied on to keep.
@@ -63,7 +70,9 @@ func (s *Server) countCopies() {
 		named.Add(namedOn(h, s.unnamed))
 		kept.Add(s.kept(h, s.unsafe))
 	}
-	s.unnamed = s.unnamed.Minus(named.Top())
+	if len(named.Top()) > 0 {
+		s.unnamed, s.namedAt = s.unnamed.Minus(named.Top()), s.now.Mono
+	}
 	safe := s.ledger.Held(kept.Top())
 	if len(safe) == 0 {
 		return
@@ -82,8 +91,11 @@ func (s *Server) countCopies() {
 func (s *Server) spreadCopies() {
 	made := sources{}
 	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
-	if s.unnamed.Len() > manyUnnamed {
-		s.spread(s.unnamed, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
+	if s.unnamed.Len() > manyUnnamed && (s.now.Mono-s.witnessedAt >= witnessEvery || s.unnamed.Minus(s.witnessedTo).Len() > manyUnnamed) {
+		s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
+		// One keeper cannot take the index of what ten channels bring in, so each batch goes to the next three.
+		s.spread(s.unnamed, s.turn, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
+			s.turn += 7
 			s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
 		})
 	}
@@ -104,14 +116,14 @@ func (s *Server) spreadCopies() {
 	}
 	s.unmirrored = nil
 	if want := s.ledger.Held(s.unsafe.Minus(s.backlog)); !s.cfg.NoCustody && len(want) > 0 {
-		s.spread(want, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
+		s.spread(want, int(s.now.Mono/keeperShift)*event.SafeCopies, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
 			s.sendCopies(made, c, set, true)
 		})
 	}
 }
 
 // spread sends positions to keepers until enough have them, or have them on the way.
-func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
+func (s *Server) spread(want event.Spans, first int, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
 	copies := make(custody.Layers, event.SafeCopies)
 	for _, h := range s.holders {
 		set := has(h, want)
@@ -121,7 +133,7 @@ func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.S
 		copies.Add(set)
 	}
 	short := want.Minus(copies.Top())
-	for c := range s.keepers {
+	for c := range s.keepers(first) {
 		if len(short) == 0 {
 			return
 		}
@@ -144,17 +156,18 @@ func (s *Server) late(c *session) bool {
 }
 
 // keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
-func (s *Server) keepers(yield func(*session) bool) {
-	first := int(s.now.Mono/keeperShift) * event.SafeCopies
-	for _, wanted := range []func(*holder) bool{
-		func(h *holder) bool { return h.Measured && !h.Slow() },
-		func(h *holder) bool { return !h.Measured },
-		func(h *holder) bool { return h.Slow() },
-	} {
-		for i := range s.holders {
-			h := s.holders[(first+i)%len(s.holders)]
-			if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
-				return
+func (s *Server) keepers(first int) iter.Seq[*session] {
+	return func(yield func(*session) bool) {
+		for _, wanted := range []func(*holder) bool{
+			func(h *holder) bool { return h.Measured && !h.Slow() },
+			func(h *holder) bool { return !h.Measured },
+			(*holder).Slow,
+		} {
+			for i := range s.holders {
+				h := s.holders[(first+i)%len(s.holders)]
+				if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+					return
+				}
 			}
 		}
 	}

@@ -121,6 +121,9 @@ func (s *Server) wantOutbox(c *session) {
 // askOutbox asks the phone with the least to send, since its staff's next writes wait behind it.
 func (s *Server) askOutbox() bool {
 	s.outboxes.serve(func(c *session) bool { return !c.waiting && !c.sending })
+	if s.namingBehind() {
+		return false
+	}
 	var next *session
 	for _, c := range s.outboxes {
 		if c.sending || c.stalled || c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing() {

@@ -48,11 +48,7 @@ func (s *Server) sendReceipts() {
 			return len(c.owed) == 0
 		}
 		earlier := s.unnamedBefore(c, due).Minus(c.named)
-		patience := receiptPatience + 8*s.air.Latency()
-		if due.Len() <= fewSpans && !c.holder.Slow() && earlier.Len() <= mostWithLive {
-			patience = livePatience
-		}
-		if earlier.Len() > manyUnnamed && s.now.Mono-c.owedSince < patience {
+		if !s.mayCarry(c, due.Len(), earlier.Len()) {
 			return false
 		}
 		s.deliver(c, express, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
@@ -61,4 +57,25 @@ func (s *Server) sendReceipts() {
 		s.unsafe, s.countDue = s.unsafe.Union(due), s.countDue || len(due.Minus(s.unsafe)) > 0
 		return len(c.owed) == 0
 	})
+}
+
+// mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
+// Long indexes go one at a time: many at once would delay the keepers, and so grow longer still.
+func (s *Server) mayCarry(c *session, writes, earlier int) bool {
+	waited := s.now.Mono - c.owedSince
+	switch {
+	case earlier <= manyUnnamed:
+		return true
+	case writes <= fewSpans && earlier <= mostWithLive && !c.holder.Slow():
+		return waited >= livePatience
+	case min(waited, s.now.Mono-s.carried) < receiptPatience+8*s.air.Latency():
+		return false
+	}
+	s.carried = s.now.Mono
+	return true
+}
+
+// namingBehind reports whether keepers are still working through so much index that more outboxes should wait.
+func (s *Server) namingBehind() bool {
+	return s.unnamed.Len() > 2*mostWithLive && s.now.Mono-s.namedAt < receiptPatience
 }

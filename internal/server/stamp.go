@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -21,7 +22,8 @@ var ErrKeyReused = errors.New("that idempotency key has already been used for a 
 
 type stamping struct {
 	uncommitted event.Spans
-	debtors     queue // they are owed receipts
+	carried     time.Duration // when a receipt last went with a long index
+	debtors     queue         // they are owed receipts
 }
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.

@@ -78,6 +78,7 @@ func (s *Server) endTransfers(test func(*transfer) bool) {
 
 // pump fills the channel: first what staff are waiting for, then the rebuild, and routine copies when that is over.
 func (s *Server) pump() {
+	s.keepOneUploadGoing()
 	s.startParcels(express)
 	s.grant(false, func(t *transfer) bool { return t.lane != nil && t.lane == &t.session.lanes[express] })
 	s.grant(false, func(t *transfer) bool { return t.lane == nil })
@@ -88,6 +89,15 @@ func (s *Server) pump() {
 		s.startParcels(routine)
 	}
 	s.grant(true, func(t *transfer) bool { return t.lane != &t.session.lanes[routine] || !s.working() })
+}
+
+// keepOneUploadGoing gives one upload the first turn, or large copies on a slow channel would starve every outbox.
+func (s *Server) keepOneUploadGoing() {
+	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.lane == nil }); i >= 0 {
+		s.grant(false, func(t *transfer) bool { return t == s.transfers[i] })
+	} else {
+		s.startUpload()
+	}
 }
 
 func (s *Server) hasMirror() bool {
