@@ -13,7 +13,7 @@ from starting the command, or sending the request, to its last byte. CPU is the 
   written off, so that it stood at `whole`, and three new ones were enrolled.
 
 The machine was a shared 32-core x86 with a load average of 45 to 220, and the server was not pinned. So the wall times are
-noisy, and a server with two real cores can do no better than half of the CPU time. Each column is one session; `n` is how
+noisy, and a server with two real cores can do no better than half of the CPU time. Each column is one run of the script; `n` is how
 many requests its median is over.
 
 | Request | n | Small | Large, before | Large, after | CPU, before → after |
@@ -39,7 +39,7 @@ many requests its median is over.
 | A write to `stamped`, beside that loop | 200 | | 6 ms, worst 21 | 7 ms, worst 30 | |
 
 The gaps are those of a blank server that has heard one Ridgeback phone. The first sync brings 13 MB, with no radio in the
-way; at 20 Mbit/s that is over 5 s. The first board was timed straight after the start in the "before" session, when there
+way; at 20 Mbit/s that is over 5 s. The first board was timed straight after the start in the "before" run, when there
 was nothing for a pause to change.
 
 ## What changed
@@ -65,8 +65,8 @@ checked it on a 2 MB tmpfs. `missing` and `export` still refuse there, since the
 ## Still slow
 
 - The large board is 35 MB, because its 2,013 patients have 125,303 alerts, and nothing bounds a patient's list. That is
-  why later boards take a quarter of a second. We took them for late arrivals made by the drill's fast-forward, which stamps
-  writes in batches, but did not count them by kind.
+  why later boards take a quarter of a second. 122,818 of them are late arrivals, since the drill's fast-forward stamps
+  its history in batches, long after it was written. A real outage of over ten minutes would also raise one for each dose.
 - FHIR builds a map for every element. Writing the JSON directly would probably save much of its time, and be much harder to read.
-- The server's peak memory over the whole large session was 666 MiB, and 713 MiB before. `missing --json` with 853,159 gaps
+- The server's peak memory over the whole large run was 666 MiB, and 713 MiB before. `missing --json` with 853,159 gaps
   takes it to about the same.
