@@ -1,0 +1,71 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator runs the product's deciding code, and the drill its engine. Whatever their authors took for granted, both take for
+granted too. And neither can tell whether a byte reached a disk: a killed process leaves the page cache as it was. So `check/` was
+written from the manual, against the binary alone. The product's durability code was read only after the judge was written.
+
+## Choices
+
+**A record, then a judge.** Clients only write down what they sent and heard. The same judge then serves one machine, loop devices
+and separate machines, and a failed run can be judged again without being run again.
+
+**Look at the disks before they are mended.** Lifeboat repairs itself so well that the final history hides most faults. With *safe*
+cut to one copy, the final history lacked 316 writes; counting copies
+straight after a crash showed 3,399. With no fsync, all 609 stamped writes were missing from the server's disk.
+
+**Two tests of "nothing hidden".** One holds `whole` to its `as_of`, and needs clocks that agree. The other needs none: positions are
+dense, so whoever shows one must show or list all below it. Only the first caught the frozen server, below.
+
+**Power cuts on loop devices.** The plan was separate machines, and the clients can run that way, but none could be had. So no run has yet
+crossed a real network or met a wrong clock. A copy of a mounted ext4 image has what the file system sent to its device and no more, which
+is what a cut leaves. It tears no sector, and an fsync that has begun always ends.
+
+## What it found
+
+1. **A false `whole`, after a freeze.** The server took any message from a phone with no declared backlog as proof that the phone had nothing
+   unsent *now*. After SIGSTOP and SIGCONT it read pings that had waited in the socket, from phones that had long since hung up and written
+   offline. For a moment it said "whole as of now" without writes over 6 s old: 326 breaches in the first full run. The simulator had passed
+   it because it allowed `as_of` 8 s of grace; the checker allows 250 ms. A message that ends a silence is now taken to be as old as that silence
+   (`server/lull.go`). The price is an `as_of` that is early by about one ping period on an idle link. Putting the phone's own time in each message would
+   also cover a steady delay, which this does not, but costs bytes on every message; it was not built.
+2. **`verify` failed after an ordinary power cut.** Shelf files are renamed into place unsynced, and came back empty: 2 of the first 17 checks.
+   The server coped, but an operator would have been told that the disk was damaged. An empty one now counts as an unfinished write. Syncing them was not
+   tried, as they are a cache. One that is cut off halfway would still be reported.
+
+Reading the code beside what it relies on found three more:
+
+- A clock that was once fast leaves the site's time fast. In a test, 3 hours ahead for 3 s left `as_of` 2 h 59 min in the future ten minutes after the clock was put right, and it outlived the server.
+- The manual said that a clock a year wrong does no harm. At `init`, one that is over a month fast makes every leaf not yet valid. The manual now says so.
+- When a browser closes an IndexedDB connection by itself, later transactions throw, and the store does not reopen. Nothing is confirmed until the page is reloaded. This was not reproduced.
+
+## The checker's own mistakes
+
+Two of the three failures in the first run were the checker's. It demanded that the first of two final exports hold writes made after it. And it
+used one secret text for two shut-out phones, the second of which had rightly copied it while still enrolled.
+
+## Does it catch anything?
+
+Each of the judge's 27 rules has a planted record in `judge_test.go`. Seven faults were also built into the binary, one at a time, and all were caught.
+
+| Planted | Breaches |
+| --- | --- |
+| One copy counts as safe | 3,399 safe writes on too few disks; 316 lost |
+| No fsync (power cuts) | 609 stamped, 388 safe and 186 local writes not on their disks |
+| A tab is dropped from bodies | 580 altered |
+| A resent event is stamped and counted again | 547 listed twice |
+| Batches are stamped backwards, and not put right | 39,203 out of their phone's order |
+| No roll call | 117 false `whole`; absent phones not named, 4 times of 4 |
+| A revoked phone's outbox is stamped | 1 stranger's write |
+
+## Runs after the fixes
+
+No claim was broken in any of these. The machine was busy with other work throughout.
+
+| Run | Commit | Writes | Safe | Faults |
+| --- | --- | --- | --- | --- |
+| `local`, seeds 1 to 3 | 9553ef1 | 90,446 | 89,105 | 25 acts each |
+| `local`, seeds 4 to 6 | 8a45803 | 85,142 | 83,866 | 25 acts each |
+| Power cuts, seed 1 | 23935c0 | 15,071 | 14,537 | 67 cuts of one machine and 14 of all five, twice with both servers lost; 3 full disks, 5 freezes, 4 spells with servers unreachable |
+| Power cuts, seed 2 | 8a45803 | 14,482 | 13,974 | The same |
