@@ -17,6 +17,8 @@ const (
 	copyEvery = 200 * time.Millisecond
 	// Indexes go to keepers as soon as there are many, and otherwise this often while some are still unnamed.
 	witnessEvery = 50 * time.Millisecond
+	// A count of copies visits every phone, so there is this long between counts for each hundred of them.
+	countPause = 500 * time.Microsecond
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
 	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
@@ -37,6 +39,7 @@ type copying struct {
 	turn        int           // of the next keeper of an index
 	witnessedAt time.Duration
 	witnessedTo event.Spans // what was unnamed then
+	counted     time.Duration
 	countDue    bool
 	copied      time.Duration
 }
@@ -61,10 +64,10 @@ func namedOn(h *holder, of event.Spans) event.Spans {
 
 // countCopies tells authors which of their writes are safe.
 func (s *Server) countCopies() {
-	if !s.countDue {
+	if !s.countDue || s.now.Mono-s.counted < time.Duration(len(s.holders)/100)*countPause {
 		return
 	}
-	s.countDue = false
+	s.countDue, s.counted = false, s.now.Mono
 	named, kept := make(custody.Layers, max(1, min(event.SafeCopies, s.roster.Phones()))), make(custody.Layers, event.SafeCopies)
 	for _, h := range s.holders {
 		named.Add(namedOn(h, s.unnamed))

@@ -28,6 +28,14 @@ type lane struct {
 	ready   []byte // built, and waiting for room in the window
 }
 
+// next takes the first parcel, and clears its place: a parcel can hold a whole page in memory, and an idle phone's
+// lane would keep that alive.
+func (l *lane) next() parcel {
+	p := l.parcels[0]
+	l.parcels[0], l.parcels = parcel{}, l.parcels[1:]
+	return p
+}
+
 // A parcel is a message that may take work to make.
 type parcel struct {
 	build func() (wire.Message, error) // safe on any goroutine
@@ -81,8 +89,7 @@ func (s *Server) startParcel(c *session, which int) bool {
 	case len(l.parcels) == 0:
 		return false
 	case l.parcels[0].quick:
-		data, err := l.parcels[0].encode()
-		l.parcels = l.parcels[1:]
+		data, err := l.next().encode()
 		s.built(c, l, data, err)
 	case room && s.preparing[which] < 2*s.cfg.Workers:
 		s.prepare(c, which)
@@ -102,8 +109,8 @@ func (p parcel) encode() ([]byte, error) {
 
 func (s *Server) prepare(c *session, which int) {
 	l, term := &c.lanes[which], s.term
-	p := l.parcels[0]
-	l.parcels, l.busy = l.parcels[1:], true
+	p := l.next()
+	l.busy = true
 	s.preparing[which]++
 	s.later(func() func() {
 		data, err := p.encode()

@@ -16,8 +16,9 @@ const (
 	manyUnnamed     = 48
 	receiptPatience = 300 * time.Millisecond
 	// Staff are waiting for a live write's receipt, so it soon goes anyway, with the index.
-	livePatience = 20 * time.Millisecond
-	mostWithLive = 2048 // entries
+	livePatience     = 20 * time.Millisecond
+	mostWithLive     = 2048   // entries
+	carriedPerSecond = 50_000 // entries, over all live receipts
 )
 
 // unnamedBefore is what a session must be given the index of before it is shown some positions: every earlier
@@ -67,7 +68,11 @@ func (s *Server) mayCarry(c *session, writes, earlier int) bool {
 	case earlier <= manyUnnamed:
 		return true
 	case writes <= fewSpans && earlier <= mostWithLive && !c.holder.Slow():
-		return waited >= livePatience
+		if waited >= livePatience && s.carriedUntil <= s.now.Mono {
+			s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
+			return true
+		}
+		return false
 	case min(waited, s.now.Mono-s.carried) < receiptPatience+8*s.air.Latency():
 		return false
 	}

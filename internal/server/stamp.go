@@ -21,9 +21,10 @@ const maxPageBytes = 24 << 20
 var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
 
 type stamping struct {
-	uncommitted event.Spans
-	carried     time.Duration // when a receipt last went with a long index
-	debtors     queue         // they are owed receipts
+	uncommitted  event.Spans
+	carried      time.Duration // when a receipt last went with a long index
+	carriedUntil time.Duration // live receipts have spent their allowance of index up to this time
+	debtors      queue         // they are owed receipts
 }
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
