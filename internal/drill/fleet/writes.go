@@ -19,8 +19,6 @@ const (
 	batchesPerS = 30
 	// settleBeat is how often a crew looks to see whether its phones have synced.
 	settleBeat = 500 * time.Millisecond
-	// linesAhead lets the generator run while the phones enrol.
-	linesAhead = 1 << 14
 )
 
 // A feed gives a crew's lines as they fall due.
@@ -32,7 +30,8 @@ type feed struct {
 // ownLines generates the site's whole workload, as every crew does, and keeps this crew's lines. After a power cut,
 // those that fell due while the machine was off are never written.
 func (c *crew) ownLines(ctx context.Context) *feed {
-	lines, from := make(chan workload.Event, linesAhead), math.Inf(-1)
+	// The generator runs well ahead: a crew that waited for it would then write several turns at once.
+	lines, from := make(chan workload.Event, c.site.Events/len(c.site.Crews)/2), math.Inf(-1)
 	if c.now() > c.Plan.EnrolS {
 		from = c.site.T(c.now())
 	}
