@@ -2,7 +2,6 @@ package server
 
 import (
 	"slices"
-	"time"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -17,7 +16,6 @@ const maxUnbound = 400_000 // entries
 type binding struct {
 	unbound []event.Span // pages to look at
 	inPress []event.Span
-	bound   time.Duration // when a sync last found nothing to wait for
 }
 
 func isPage(it stock.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,33 +13,20 @@ import (
 const (
 	// New entries go to keepers in batches, which share a seal. In a rebuild the batches are twice as long.
 	copyEvery = 200 * time.Millisecond
-	// Indexes go to keepers as soon as there are many, and otherwise this often while some are still unnamed.
-	witnessEvery = 50 * time.Millisecond
 	// A count of copies visits every phone, so there is this long between counts for each hundred of them.
 	countPause = 500 * time.Microsecond
-	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
-	keeperPatience = 300 * time.Millisecond
-	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
-	minRest = 5 * time.Second
-	maxRest = time.Minute
 	// The same phones keep the tail for a while, so that their reports stay short.
 	keeperShift = 10 * time.Second
 )
 
 // copying gets each new entry on to enough phones.
 type copying struct {
-	unsafe      event.Spans // writes that somebody is waiting to hear are safe
-	unnamed     event.Spans // this server's entries whose index too few phones have
-	unmirrored  event.Spans
-	backlog     event.Spans   // stamped in a rebuild; its copies wait for the end
-	witnessed   sources       // the indexes that keepers have been sent, while receipts may need them too
-	namedAt     time.Duration // when unnamed last shrank
-	turn        int           // of the next keeper of an index
-	witnessedAt time.Duration
-	witnessedTo event.Spans // what was unnamed then
-	counted     time.Duration
-	countDue    bool
-	copied      time.Duration
+	unsafe     event.Spans // writes that somebody is waiting to hear are safe
+	unmirrored event.Spans
+	backlog    event.Spans // stamped in a rebuild; its copies wait for the end
+	counted    time.Duration
+	countDue   bool
+	copied     time.Duration
 }
 
 // kept is those of some positions that a phone can be relied on to keep.
@@ -53,13 +38,6 @@ func (s *Server) kept(h *holder, of event.Spans) event.Spans {
 		of = of.Intersect(h.duty).Minus(h.unconfirmed)
 	}
 	return of.Intersect(h.Holdings.Whole)
-}
-
-func namedOn(h *holder, of event.Spans) event.Spans {
-	if !h.keeps() {
-		return nil
-	}
-	return of.Intersect(h.Holdings.Index)
 }
 
 // countCopies tells authors which of their writes are safe.
@@ -92,17 +70,7 @@ func (s *Server) countCopies() {
 }
 
 func (s *Server) spreadCopies() {
-	made := sources{}
-	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
-	if s.unnamed.Len() > manyUnnamed && (s.now.Mono-s.witnessedAt >= witnessEvery || s.unnamed.Minus(s.witnessedTo).Len() > manyUnnamed) {
-		s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
-		// One keeper cannot take the index of what ten channels bring in, so each batch goes to the next three.
-		s.spread(s.unnamed, s.turn, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
-			s.turn += 7
-			s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
-		})
-	}
-	every := copyEvery
+	made, every := sources{}, copyEvery
 	if s.planner.Busy() {
 		every *= 2
 	}
@@ -122,57 +90,6 @@ func (s *Server) spreadCopies() {
 		s.spread(want, int(s.now.Mono/keeperShift)*event.SafeCopies, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
 			s.sendCopies(made, c, set, true)
 		})
-	}
-}
-
-// spread sends positions to keepers until enough have them, or have them on the way.
-func (s *Server) spread(want event.Spans, first int, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
-	copies := make(custody.Layers, event.SafeCopies)
-	for _, h := range s.holders {
-		set := has(h, want)
-		if c := h.session; c != nil && len(*coming(c)) > 0 && h.keeps() && !s.late(c) {
-			set = set.Union(want.Intersect(*coming(c)))
-		}
-		copies.Add(set)
-	}
-	short := want.Minus(copies.Top())
-	for c := range s.keepers(first) {
-		if len(short) == 0 {
-			return
-		}
-		if set := short.Minus(has(c.holder, short)).Minus(*coming(c)).Minus(c.released); len(set) > 0 {
-			send(c, set)
-			*coming(c) = coming(c).Union(set).Intersect(s.unsafe.Union(s.unnamed))
-			copies.Add(set)
-			short = want.Minus(copies.Top())
-		}
-	}
-}
-
-// late reports whether a session has been sent something and is slow to answer.
-func (s *Server) late(c *session) bool {
-	if l := &c.lanes[express]; c.stalled || l.busy || l.ready != nil || len(l.parcels) > 0 {
-		return c.stalled
-	}
-	owing := len(c.promised.Intersect(s.unsafe)) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
-	return owing && s.now.Mono-c.awaited > keeperPatience+4*s.air.Latency()
-}
-
-// keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
-func (s *Server) keepers(first int) iter.Seq[*session] {
-	return func(yield func(*session) bool) {
-		for _, wanted := range []func(*holder) bool{
-			func(h *holder) bool { return h.Measured && !h.Slow() },
-			func(h *holder) bool { return !h.Measured },
-			(*holder).Slow,
-		} {
-			for i := range s.holders {
-				h := s.holders[(first+i)%len(s.holders)]
-				if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
-					return
-				}
-			}
-		}
 	}
 }
 

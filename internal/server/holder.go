@@ -120,8 +120,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.onFenced(c, m)
 	}
 	if m.Sync != nil {
-		c.appetite = m.Sync
-		s.syncers.add(c)
+		s.wantSync(c, m.Sync)
 	}
 	return nil
 }

@@ -17,6 +17,11 @@ const (
 	maxDamage  = 100 // lines kept for the operator
 )
 
+type scrubbing struct {
+	scrubbed time.Duration
+	scrubs   int
+}
+
 // repair acts on what the ledger has found broken.
 func (s *Server) repair() {
 	for _, fault := range s.ledger.Faults() {

@@ -98,15 +98,13 @@ type memory struct {
 	fetching
 	stamping
 	filling
+	naming
 	copying
 	delivering
 	binding
+	syncing
+	scrubbing
 	reviewing
-	sections   sources // of the page that is being filled
-	tailCopied int64   // when a phone last got that page, in Unix milliseconds
-	syncers    queue
-	scrubbed   time.Duration
-	scrubs     int
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
@@ -215,6 +213,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	if s.term != 0 {
 		s.fill()
 		s.countCopies()
+		s.spreadIndexes()
 		s.spreadCopies()
 		s.sendReceipts()
 		s.bindPages()

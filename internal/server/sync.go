@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lifeboat/internal/custody"
@@ -18,9 +19,26 @@ const (
 	bindPatience = 5 * time.Second
 )
 
-// planSyncs answers the phones that want a copy of what is new.
+// syncing is the periodic copies.
+type syncing struct {
+	phonesWaiting  queue
+	mirrorsWaiting queue
+	bound          time.Duration // when a sync last had no page to wait for
+	sections       sources       // of the page that is being filled
+	tailCopied     int64         // when a phone last got that page, in Unix milliseconds
+}
+
+func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
+	if c.appetite = appetite; c.holder.Wired {
+		s.mirrorsWaiting.add(c)
+	} else {
+		s.phonesWaiting.add(c)
+	}
+}
+
+// planSyncs answers those that want a copy of what is new. Phones wait for a rebuild to end.
 func (s *Server) planSyncs() {
-	if len(s.syncers) == 0 {
+	if len(s.phonesWaiting)+len(s.mirrorsWaiting) == 0 {
 		s.bound = s.now.Mono
 		return
 	}
@@ -31,33 +49,30 @@ func (s *Server) planSyncs() {
 	} else if s.now.Mono-s.bound < bindPatience {
 		return
 	}
-	var pages []stock.Item
-	var loose event.Spans
-	listed := false
-	s.syncers.serve(func(c *session) bool {
-		if c.appetite == nil {
-			return true
+	catalogue := sync.OnceValues(s.catalogue)
+	plan := func(c *session) bool {
+		if c.appetite != nil {
+			pages, loose := catalogue()
+			s.planSync(c, pages, loose)
+			c.appetite = nil
 		}
-		if !c.holder.Wired && (working || s.syncing() >= maxSyncing) {
-			return false
-		}
-		if !listed {
-			pages, loose = s.catalogue()
-			listed = true
-		}
-		s.planSync(c, pages, loose)
-		c.appetite = nil
 		return true
-	})
-}
-
-func (s *Server) syncing() (n int) {
+	}
+	s.mirrorsWaiting.serve(plan)
+	free := maxSyncing
 	for _, c := range s.queued[routine] {
 		if !c.stalled {
-			n++
+			free--
 		}
 	}
-	return n
+	if !working && free > 0 {
+		s.phonesWaiting.serve(func(c *session) bool {
+			if c.appetite != nil {
+				free--
+			}
+			return free >= 0 && plan(c)
+		})
+	}
 }
 
 // catalogue is what can be copied: whole pages, and the stretches that are not in one yet.

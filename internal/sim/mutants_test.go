@@ -45,7 +45,7 @@ var mutants = []struct {
 		{"server/term.go", "s.roster.Highest() > s.term ||", "false ||"},
 	}},
 	{"3 a receipt comes without earlier indexes", check.ErrHidden, []edit{
-		{"server/receipt.go", "shown event.Spans) event.Spans {", "shown event.Spans) event.Spans {\nreturn nil"},
+		{"server/naming.go", "shown event.Spans) event.Spans {", "shown event.Spans) event.Spans {\nreturn nil"},
 	}},
 	{"3 a hole is not filled from another copy", check.ErrLost, []edit{
 		{"server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},

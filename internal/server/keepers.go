@@ -1,0 +1,68 @@
+package server
+
+import (
+	"iter"
+	"time"
+
+	"lifeboat/internal/custody"
+	"lifeboat/internal/event"
+)
+
+const (
+	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
+	keeperPatience = 300 * time.Millisecond
+	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
+	minRest = 5 * time.Second
+	maxRest = time.Minute
+)
+
+// spread sends positions to keepers until enough have them, or have them on the way.
+func (s *Server) spread(want event.Spans, first int, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
+	copies := make(custody.Layers, event.SafeCopies)
+	for _, h := range s.holders {
+		set := has(h, want)
+		if c := h.session; c != nil && len(*coming(c)) > 0 && h.keeps() && !s.late(c) {
+			set = set.Union(want.Intersect(*coming(c)))
+		}
+		copies.Add(set)
+	}
+	short := want.Minus(copies.Top())
+	for c := range s.keepers(first) {
+		if len(short) == 0 {
+			return
+		}
+		if set := short.Minus(has(c.holder, short)).Minus(*coming(c)).Minus(c.released); len(set) > 0 {
+			send(c, set)
+			*coming(c) = coming(c).Union(set).Intersect(s.unsafe.Union(s.unnamed))
+			copies.Add(set)
+			short = want.Minus(copies.Top())
+		}
+	}
+}
+
+// late reports whether a session has been sent something and is slow to answer.
+func (s *Server) late(c *session) bool {
+	if l := &c.lanes[express]; c.stalled || l.busy || l.ready != nil || len(l.parcels) > 0 {
+		return c.stalled
+	}
+	owing := len(c.promised.Intersect(s.unsafe)) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
+	return owing && s.now.Mono-c.awaited > keeperPatience+4*s.air.Latency()
+}
+
+// keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
+func (s *Server) keepers(first int) iter.Seq[*session] {
+	return func(yield func(*session) bool) {
+		for _, wanted := range []func(*holder) bool{
+			func(h *holder) bool { return h.Measured && !h.Slow() },
+			func(h *holder) bool { return !h.Measured },
+			(*holder).Slow,
+		} {
+			for i := range s.holders {
+				h := s.holders[(first+i)%len(s.holders)]
+				if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/wire"
+)
+
+const (
+	// While more entries than this have an index on too few phones, a few keepers are sent it and receipts wait
+	// for them. Otherwise every phone in a storm would be sent the index of every other's backlog.
+	manyUnnamed = 48
+	// Keepers are sent the index as soon as there is that much, and otherwise this often while it is outstanding.
+	witnessEvery = 50 * time.Millisecond
+)
+
+// naming gets the index of each new entry on to enough phones before a later position is shown to any,
+// so that a write whose reply dies with the server leaves a hole that can be named.
+type naming struct {
+	unnamed     event.Spans   // this server's entries whose index too few phones have
+	namedAt     time.Duration // when that last shrank
+	witnessed   sources       // the indexes that keepers have been sent, while receipts may need them too
+	witnessedAt time.Duration
+	witnessedTo event.Spans // what was unnamed then
+	nextWitness int
+}
+
+func namedOn(h *holder, of event.Spans) event.Spans {
+	if !h.keeps() {
+		return nil
+	}
+	return of.Intersect(h.Holdings.Index)
+}
+
+// unnamedBefore is what a session must be given the index of before it is shown some positions: every earlier
+// entry of their terms whose index too few phones have, and that it has not been given already.
+func (s *Server) unnamedBefore(c *session, shown event.Spans) event.Spans {
+	return s.unnamed.Intersect(shown.FromStart()).Minus(shown).Minus(c.holder.Holdings.Index)
+}
+
+// witnesses is the index of a set of positions, in runs that are already sealed where those fit well.
+func (s *Server) witnesses(made sources, set event.Spans) (from []source) {
+	if set.Len() > manyUnnamed {
+		for _, key := range slices.SortedFunc(maps.Keys(s.witnessed), func(a, b sourceKey) int { return event.CompareSpans(a.span, b.span) }) {
+			if key.span.Term == s.term && key.span.Len() > manyUnnamed && 5*set.Within(key.span).Len() > 4*key.span.Len() {
+				from, set = append(from, s.witnessed[key]), set.Minus(event.Spans{key.span})
+			}
+		}
+	}
+	for _, span := range pieces(set, s.ledger.Known().Within) {
+		from = append(from, s.sealed(made, span, run.Witness))
+	}
+	return from
+}
+
+// spreadIndexes gives each batch to other keepers than the last, since one cannot take what ten channels bring in.
+func (s *Server) spreadIndexes() {
+	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
+	if s.unnamed.Len() <= manyUnnamed || s.now.Mono-s.witnessedAt < witnessEvery && s.unnamed.Minus(s.witnessedTo).Len() <= manyUnnamed {
+		return
+	}
+	s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
+	s.spread(s.unnamed, s.nextWitness, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
+		s.nextWitness += 7
+		s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
+	})
+}
+
+// namingBehind reports whether keepers are still working through so much index that more outboxes should wait.
+func (s *Server) namingBehind() bool {
+	return s.unnamed.Len() > 2*mostWithLive && s.now.Mono-s.namedAt < receiptPatience
+}
