@@ -148,6 +148,7 @@ func sameHeader(named, copied event.Event) bool {
 
 func (s *Server) filled(offers map[event.Position]fillOffer, runs []run.Run, wrong []event.Entry, err error) {
 	if s.fillBusy = false; err != nil {
+		s.ledger.Tick(s.now.Mono) // starts the sheet's repair, which the next try waits for
 		return
 	}
 	for _, r := range runs {

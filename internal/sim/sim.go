@@ -18,6 +18,7 @@ import (
 
 const (
 	epoch     = 1_800_000_000 // the true time at which every site is founded, in Unix seconds
+	spinLimit = 20_000        // things that may happen at one instant
 	tickEvery = 125 * time.Millisecond
 )
 
@@ -96,8 +97,13 @@ func (w *World) after(delay time.Duration, do func()) {
 // wait lets time pass, and stops early at a broken promise.
 func (w *World) wait(d time.Duration) {
 	end := w.now + d
-	for w.record.Err() == nil && w.agenda[0].at <= end {
+	for atOnce := 0; w.record.Err() == nil && w.agenda[0].at <= end; atOnce++ {
 		next := heap.Pop(&w.agenda).(appointment)
+		if next.at > w.now {
+			atOnce = 0
+		} else if atOnce > spinLimit {
+			w.record.Fail(fmt.Errorf("%w: something keeps making work for itself", check.ErrWaited))
+		}
 		w.now = next.at
 		next.do()
 	}

@@ -1,0 +1,105 @@
+# The simulator
+
+## The problem
+
+The design's first six rules had been tried only in a model with no hashes, roster changes, pruning, clones or spares.
+The server and the phone had passed a rebuild on a perfect network. The first 200 drawn schedules failed 48 times.
+
+## Choices
+
+**A schedule is a story.** A seed draws text in the language of the hand-written stories. A failure can then be shrunk by
+deleting lines, read, and kept as a test. Many shrank to under 15 lines, and some to three. The cost is that every step
+must do nothing where it does not apply. Shrinking shifts the random timing, so some stories stay at 50 lines.
+
+**The record comes from the disks.** A wrapper decodes each run that any store is given, and counts it as held once it
+is synced. So "safe" is checked against three disks at the moment it is said, and again whenever a copy goes. Asking the
+engines what they hold would have believed the pruned acknowledgement below. The outbox is the exception: it is read from
+the engine after each sync and each boot.
+
+**Rules are turned off in a copy of the source**, with `go run -overlay`, so the product has no switch. In 400 schedules each:
+
+| Turned off | Caught as | Schedules |
+| --- | --- | --- |
+| 1. A restart resumes its term | reordered | 8 |
+| 2. Phones do not fence | reordered | 4 |
+| 3. A receipt comes without earlier indexes | false claim | 361 |
+| 3. A hole is not filled from another copy | lost | 95 |
+| 4. No roll call | false claim | 167 |
+| 5. A second stamp counts | counted twice | 113 |
+| 5. Every boot has one number | lost | 126 |
+| 6. The stamp that arrives first counts | reordered | 105 |
+| 6. An event may follow a later one of its phone | reordered | 46 |
+| A page is released before others have it | lost | 10 |
+| A clone's copy counts | lost | 9 |
+| A receipt does not wait for the disk | false claim | 221 |
+| A seal is not checked | stranger | 8 |
+
+The mutants tested the simulator more than the product. Rule 1 was first caught once in 400, since a backup, later writes
+and a restore were drawn apart; drawing them as one fault made it 7. The receipt that does not wait for the disk was not
+caught at all: phones resend, so nothing is lost, and no check said that stamped means durable on a server. One does now.
+
+## What it found
+
+Each has a story in `internal/sim/testdata`.
+
+| Fault in the product | Effect | Story |
+| --- | --- | --- |
+| A phone acknowledged a copy that it pruned in the same batch | Safe on two phones | `copy-pruned-at-once` |
+| A copy that a full phone declined was taken as an index delivered | A receipt with unnamed entries before it | `declined-copy` |
+| The stated time was a phone's last message, backlog or not | `whole` as of a time before writes that it lacked | `as-of-with-backlog` |
+| Roster records in a welcome did not count as witnessed | An enrolment that never finished | `enrolment-witnesses` |
+| A damaged sheet's summary was believed again after each reload | A new term about every two seconds, for ever | `damaged-sheet-and-run` |
+| A phone that declined a copy was offered it again at once | The offers starved an outbox | `declining-keepers` |
+| A founding server that lost its roster founded the site again | Old pages never copied; writes never safe | `founder-loses-its-roster` |
+| A chart's cover included the second stamp of a hole | An author claimed to have seen what it had not | `second-stamp-of-a-hole` |
+| Claims to a term with no surviving opening were dropped | A false `whole` | `term-with-no-opening` |
+| A clone was marked by a boot in both devices' past | Both moved to the copy's line; the roll call never ended | `clone-heard-first` |
+| A refused seal was not asked for again when the roster changed | Held entries stayed missing | `revoked-twice` |
+| A roll call of nobody passed, after damage to the roster | A false `whole` | `roster-emptied-by-damage`, `image-of-a-damaged-roster` |
+| A phone with two slices of one page sent only the smaller | Held entries stayed missing | `two-slices-of-a-page` |
+| A write kept a position whose term's opening was lost | Phones hung up on its copies, so nothing became safe | `stamp-that-nobody-can-check` |
+| A phone whose roster was damaged had lost its fence | A write came before what its author had seen | `fence-lost-to-damage` |
+| A phone offered a revoked server's seal while it had a good one | Two servers gave different histories | `revoked-seal-beside-a-good-one` |
+| Paced copies to full phones filled the window | No outbox was asked for; `rebuilding` for ever | `copies-starve-outboxes` |
+| A fill was retried at once on an unreadable sheet | A busy loop until the next tick | `fill-on-a-damaged-sheet` |
+
+Reading found one more before the simulator ran: the repeated records of a roster piece were stored unchecked and
+believed at the next start, so a peer could plant an enrolment. Its test is in `internal/roster`.
+
+None of these is in the six rules. They are in what the model left out, and most need a full phone or a damaged disk.
+The first six showed within 3,000 schedules; the last ones at about one schedule in 20,000.
+
+## The long run
+
+Seeds 1 to 100,000 on commit e8e25b4 took about 100 minutes of CPU, or 60 ms a schedule, on a shared AMD EPYC machine.
+Three schedules broke a promise, and a fourth never ended, since jobs there took no simulated time. They are the last
+four rows above, and the simulator now stops such a loop. Each change to the protocol shifts every schedule's timing, so
+a new run over the same seeds is partly a new sample. Expect it to find a few more.
+
+## Wrong guesses
+
+- A fixed five-second rest for a declining phone looked like enough. One schedule in 30,000, with ten full phones on a slow
+  channel, still starved an outbox, so I made the rest double. That too only made it rarer. The cause was that paced
+  copies could fill the window, and one upload now goes ahead of them.
+- I took the store's report of damage as the sign of a torn roster. It is gone after a second start.
+- I excused the seals of any term that the final server did not know. That hid a spare that had not handed over yet, and
+  showed only because the second server then gave another answer. The excuse now needs the term to be on no reachable roster.
+- Many of the failures that I traced were the simulator's own: a forgery that displaced true runs behind the record's
+  back, a chart recorded later than the phone had it, a wait that ended before the last write was on its disk.
+
+## Where a promise stops
+
+The checks excuse these, since the product cannot do better as it is built.
+
+- Revoking a server gives up more than its later stamps: also what shares a run with them, and what phones now have only
+  under its later seals. If the holders were unheard at the revocation, that includes writes that were safe before the theft.
+- With custody off, phones that prune or keep a scope may never make a write safe.
+- Two boots are ordered only while the later one's first event, or its index, survives.
+- A server that knows of fewer than three phones does not go on sending indexes once those have them.
+- A phone with a tight budget may break custody, which counts as losing its copy. So the count of copies bites hardest in
+  schedules with roomy phones, and on releases.
+
+## Custody
+
+180 phones, six wards, 1,536 events in 48 pages, and the fullest phone holding 21% of the history: the thinnest write was on
+22 phones. No safe write was lost with any ward, or in 100 random halves. The phones were all awake, and the pages far smaller than real ones.
