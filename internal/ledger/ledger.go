@@ -37,6 +37,7 @@ type Ledger struct {
 	now     time.Duration
 	version uint64
 	faults  []Fault
+	recent  []recentRead // the least recent first
 }
 
 type chart struct {
@@ -87,6 +88,7 @@ func (l *Ledger) install(d *draft) {
 	}
 	l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == s.name })
 	l.sheets[s.page], l.sorted = s, nil
+	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == s.page })
 	l.known = l.known.Union(s.known)
 }
 
@@ -106,6 +108,7 @@ func (l *Ledger) Tick(now time.Duration) {
 	for l.now = now; len(l.retired) > 0 && now-l.retired[0].at > retireAfter; l.retired = l.retired[1:] {
 		l.files.shelf.Delete(l.retired[0].name)
 	}
+	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
 	for _, page := range l.files.takeDamaged() {
 		l.schedule(page)
 	}
@@ -185,27 +188,4 @@ func (l *Ledger) Entities() map[event.Entity]uint64 {
 		versions[entity] = c.version
 	}
 	return versions
-}
-
-// Reader returns a function, safe on any goroutine, that gives the known entries of a span within one page as they
-// are now. If quick is set, they are in memory. The caller must not change them.
-func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), quick bool) {
-	s := l.sheets[span.Page()]
-	if s == nil {
-		return func() ([]event.Entry, error) { return nil, nil }, true
-	}
-	frozen := *s
-	return func() ([]event.Entry, error) {
-		entries, err := l.files.entries(&frozen)
-		return Between(entries, span), err
-	}, s.name == ""
-}
-
-// Between is those of one page's entries, which are in order, that lie in a span.
-func Between(entries []event.Entry, span event.Span) []event.Entry {
-	search := func(seq uint32) int {
-		i, _ := slices.BinarySearchFunc(entries, seq, func(e event.Entry, seq uint32) int { return int(e.Position.Seq) - int(seq) })
-		return i
-	}
-	return entries[search(span.From):search(span.To+1)]
 }

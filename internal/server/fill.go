@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"sync"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -68,8 +67,7 @@ func (s *Server) offerSecondStamps() {
 			}
 			page := stamps[i].Page()
 			if readers[page] == nil {
-				read, _ := s.ledger.Reader(page)
-				readers[page] = sync.OnceValues(read)
+				readers[page], _ = s.ledger.Reader(page)
 			}
 			read := readers[page]
 			s.offerFill(hole, nil, func() (event.Event, error) {
