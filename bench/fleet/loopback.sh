@@ -8,7 +8,7 @@ for ((m = 0; m < machines; m++)); do echo 127.0.0.1; done > "$work/hosts"
 start=$(($(date +%s) + 2))
 for ((m = 0; m < machines; m++)); do
 	"$program" fleet share "$plan" --hosts "$work/hosts" --machine "$m" --start "$start" --port "${PORT:-7000}" \
-		--profiles "$work" --data "$work/disk-$m" --out "$work/$start-$m.json" 2> "$work/$m.log" &
+		--profiles "$work" --data "$work/disk-$m" --out "$work/$start-$m.json.gz" 2> "$work/$m.log" &
 done
 wait
-"$program" fleet merge "$plan" "$work/$start"-*.json
+"$program" fleet merge "$plan" "$work/$start"-*.json.gz

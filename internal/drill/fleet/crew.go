@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/tempo"
+	"lifeboat/internal/durable"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/link"
 )
@@ -170,7 +171,8 @@ func (c *crew) summary() Record {
 // keepRecord saves the record whenever a phone is told something, so that it outlives a power cut to the machine.
 func (c *crew) keepRecord(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := save(c.path("record"), c.summary()); err != nil {
+		text, _ := json.Marshal(c.summary()) // plain data, so it cannot fail
+		if err := durable.WriteFile(c.path("record"), text); err != nil {
 			return fmt.Errorf("saving the phones' record: %w", err)
 		}
 		select {

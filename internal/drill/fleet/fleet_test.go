@@ -45,7 +45,7 @@ func play(t *testing.T, p *plan.Plan) []*fleet.Result {
 			Plan: p, Hosts: slices.Repeat([]string{"127.0.0.1"}, machines), Machine: m, Start: start, Port: port,
 			Program: program, Dir: t.TempDir(), Progress: t.Output(),
 		}
-		file := filepath.Join(t.TempDir(), "result.json")
+		file := filepath.Join(t.TempDir(), "result.json.gz")
 		shares.Go(func() error {
 			result, err := share.Run(t.Context())
 			if err == nil {

@@ -1,13 +1,17 @@
 package fleet
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
 
 	"lifeboat/internal/drill/fleet/plan"
 	"lifeboat/internal/drill/fleet/tally"
+	"lifeboat/internal/durable"
 )
 
 const resultVersion = 1
@@ -69,17 +73,25 @@ func (r *Result) add(site *plan.Site, err error) {
 	}
 }
 
-// Save writes the result's file.
-func (r *Result) Save(path string) error { return save(path, r) }
+// Save writes the result's file, which is JSON under gzip.
+func (r *Result) Save(path string) error {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	if err := errors.Join(json.NewEncoder(w).Encode(r), w.Close()); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, packed.Bytes())
+}
 
 // LoadResult reads what Save wrote.
 func LoadResult(path string) (*Result, error) {
-	text, err := os.ReadFile(path)
+	packed, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	var r Result
-	if err := json.Unmarshal(text, &r); err != nil || r.Version != resultVersion {
+	text, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil || json.NewDecoder(text).Decode(&r) != nil || r.Version != resultVersion {
 		return nil, fmt.Errorf("%s is not a fleet's result of version %d", path, resultVersion)
 	}
 	return &r, nil

@@ -5,7 +5,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -94,13 +93,4 @@ func (sh *Share) follow(ctx context.Context, site *plan.Site, do func(plan.Cue))
 
 func (sh *Share) say(site *plan.Site, format string, args ...any) {
 	fmt.Fprintf(sh.Progress, "%6.1fs  %s: %s\n", sh.now(), site.Name, fmt.Sprintf(format, args...))
-}
-
-// save writes a value as JSON, whole or not at all.
-func save(path string, value any) error {
-	text, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, text)
 }
