@@ -37,6 +37,7 @@ type Record struct {
 type write struct {
 	event.Event
 	author   *Disk  // nil if no phone made it
+	number   int    // in order of writing
 	follows  *write // the author's write before it
 	form     string
 	state    event.State
@@ -82,7 +83,7 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 }
 
 func (r *Record) add(e event.Event) *write {
-	w := &write{Event: e, lost: map[event.PhoneID]bool{}}
+	w := &write{Event: e, number: len(r.order), lost: map[event.PhoneID]bool{}}
 	r.writes[e.ID], r.order = w, append(r.order, w)
 	return w
 }
@@ -139,8 +140,9 @@ func (r *Record) Told(id event.ID, state event.State, at event.Position) {
 	case state != event.Local && !w.served:
 		r.Fail(finding(ErrHidden, "%s was called %s before any server had it durably", w, state))
 	default:
-		if w.state == "" && w.author != nil {
-			w.author.durable = w
+		// A write that survived a power cut unconfirmed is first heard of after later ones, and must not displace them.
+		if d := w.author; w.state == "" && d != nil && (d.durable == nil || d.durable.number < w.number) {
+			d.durable = w
 		}
 		if w.state != event.Safe {
 			w.state = state
