@@ -25,6 +25,11 @@ const (
 
 // A Window is the airtime in flight, counted in bytes at the speed of a typical phone. The zero value is ready.
 type Window struct {
+	// Channels is a guess at how many separate channels the phones are on; zero is one. The limit then grows until
+	// the quickest of that many grants in a row has met a queue, since one busy channel says nothing of the rest.
+	Channels int
+
+	samples   []time.Duration // how long the last few grants took
 	limit     float64
 	base      time.Duration // the shortest round trip seen
 	latency   time.Duration // of recent grants
@@ -189,6 +194,8 @@ func (t *Transfer) Done() bool { return t.left == 0 && len(t.grants) == 0 }
 // adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
 func (w *Window) adjust(now, took time.Duration, cost float64) {
 	w.RoundTrip(took)
+	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, 1)):], took)
+	took = slices.Min(w.samples)
 	target := w.base + w.base/4 + queueTarget
 	miss := float64(target-took) / float64(max(target, took))
 	if took < w.base+(target-w.base)/4 { // there is no queue at all, however long the round trip is

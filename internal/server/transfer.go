@@ -14,6 +14,9 @@ import (
 // A transfer that brings nothing for this long, beyond what the channel's latency explains, has stalled.
 const stallAfter = 600 * time.Millisecond
 
+// No access point serves more phones than this, so a larger site has several channels.
+const phonesOnChannel = 250
+
 // A slow phone may be the only holder, so a request is taken back from it only early, and only a few times.
 const (
 	takeBackBefore = 48 << 10
@@ -78,6 +81,7 @@ func (s *Server) endTransfers(test func(*transfer) bool) {
 
 // pump fills the channel: first what staff are waiting for, then the rebuild, and routine copies when that is over.
 func (s *Server) pump() {
+	s.air.Channels = 1 + len(s.holders)/phonesOnChannel
 	s.keepOneUploadGoing()
 	s.startParcels(express)
 	s.grant(false, func(t *transfer) bool { return t.lane != nil && t.lane == &t.session.lanes[express] })
