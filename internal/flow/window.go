@@ -64,6 +64,9 @@ const Unknown = -1
 
 // Start adds a transfer with a phone whose speed is tracked in the given place.
 func (w *Window) Start(now time.Duration, speed *Speed, size int) *Transfer {
+	if len(w.transfers) == 0 && now-w.arrived > memory { // the channel may have slowed while it was not being used
+		w.limit = min(w.size(), 2*startLimit)
+	}
 	t := &Transfer{speed: speed, left: size, progress: now}
 	w.transfers = append(w.transfers, t)
 	return t

@@ -15,8 +15,6 @@ const (
 	copyEvery = 200 * time.Millisecond
 	// A count of copies visits every phone, so there is this long between counts for each hundred of them.
 	countPause = 500 * time.Microsecond
-	// The same phones keep the tail for a while, so that their reports stay short.
-	keeperShift = 10 * time.Second
 )
 
 // copying gets each new entry on to enough phones.
@@ -87,7 +85,7 @@ func (s *Server) spreadCopies() {
 	}
 	s.unmirrored = nil
 	if want := s.ledger.Held(s.unsafe.Minus(s.backlog)); !s.cfg.NoCustody && len(want) > 0 {
-		s.spread(want, int(s.now.Mono/keeperShift)*event.SafeCopies, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
+		s.spread(want, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
 			s.sendCopies(made, c, set, true)
 		})
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"iter"
 	"time"
 
 	"lifeboat/internal/custody"
@@ -11,13 +10,16 @@ import (
 const (
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
+	// The same phones are keepers for a while. Their reports stay short, and each new one must first be sent every
+	// index that is outstanding.
+	keeperShift = 10 * time.Second
 	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
 	minRest = 5 * time.Second
 	maxRest = time.Minute
 )
 
 // spread sends positions to keepers until enough have them, or have them on the way.
-func (s *Server) spread(want event.Spans, first int, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
+func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
 	copies := make(custody.Layers, event.SafeCopies)
 	for _, h := range s.holders {
 		set := has(h, want)
@@ -27,7 +29,7 @@ func (s *Server) spread(want event.Spans, first int, has func(*holder, event.Spa
 		copies.Add(set)
 	}
 	short := want.Minus(copies.Top())
-	for c := range s.keepers(first) {
+	for c := range s.keepers {
 		if len(short) == 0 {
 			return
 		}
@@ -50,18 +52,17 @@ func (s *Server) late(c *session) bool {
 }
 
 // keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
-func (s *Server) keepers(first int) iter.Seq[*session] {
-	return func(yield func(*session) bool) {
-		for _, wanted := range []func(*holder) bool{
-			func(h *holder) bool { return h.Measured && !h.Slow() },
-			func(h *holder) bool { return !h.Measured },
-			(*holder).Slow,
-		} {
-			for i := range s.holders {
-				h := s.holders[(first+i)%len(s.holders)]
-				if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
-					return
-				}
+func (s *Server) keepers(yield func(*session) bool) {
+	first := int(s.now.Mono/keeperShift) * event.SafeCopies
+	for _, wanted := range []func(*holder) bool{
+		func(h *holder) bool { return h.Measured && !h.Slow() },
+		func(h *holder) bool { return !h.Measured },
+		(*holder).Slow,
+	} {
+		for i := range s.holders {
+			h := s.holders[(first+i)%len(s.holders)]
+			if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+				return
 			}
 		}
 	}

@@ -26,7 +26,6 @@ type naming struct {
 	witnessed   sources       // the indexes that keepers have been sent, while receipts may need them too
 	witnessedAt time.Duration
 	witnessedTo event.Spans // what was unnamed then
-	nextWitness int
 }
 
 func namedOn(h *holder, of event.Spans) event.Spans {
@@ -57,15 +56,13 @@ func (s *Server) witnesses(made sources, set event.Spans) (from []source) {
 	return from
 }
 
-// spreadIndexes gives each batch to other keepers than the last, since one cannot take what ten channels bring in.
 func (s *Server) spreadIndexes() {
 	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
 	if s.unnamed.Len() <= manyUnnamed || s.now.Mono-s.witnessedAt < witnessEvery && s.unnamed.Minus(s.witnessedTo).Len() <= manyUnnamed {
 		return
 	}
 	s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
-	s.spread(s.unnamed, s.nextWitness, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
-		s.nextWitness += 7
+	s.spread(s.unnamed, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
 		s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
 	})
 }
