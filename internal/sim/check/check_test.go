@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,5 +181,29 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		if got := cmp.Or(c.plant(s), s.Err()); !errors.Is(got, c.want) {
 			t.Errorf("%s: want %q, got %v", name, c.want, got)
 		}
+	}
+}
+
+// A write that survives a power cut unconfirmed is first heard of when it is stamped, after later writes were called local.
+func TestABootFollowsTheLastWriteNotTheLastHeardOf(t *testing.T) {
+	s := newSite()
+	phone := s.disks[0]
+	for range 2 {
+		s.history = append(s.history, s.write(0, event.Seen{}))
+	}
+	unconfirmed, last := s.history[4], s.history[5]
+	s.Stamped(s.history)
+	s.NewDisk("B", 0).Keep("page", s.history)
+	phone.Keep("tail", s.history[4:])
+	s.Told(last.ID, event.Local, event.Position{})
+	s.Told(unconfirmed.ID, event.Stamped, unconfirmed.Position)
+	phone.Rebooted()
+	next := s.write(0, event.Seen{})
+
+	if err := errors.Join(s.InOrder([]event.Entry{unconfirmed, last, next}), s.Err()); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.InOrder([]event.Entry{next, last}); err == nil || !strings.Contains(err.Error(), "its author's earlier") {
+		t.Fatalf("a boot came before the write that it follows, and the finding was %v", err)
 	}
 }
