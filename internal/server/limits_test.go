@@ -1,0 +1,46 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/server"
+)
+
+// These hold the product to the figures in docs/promises.md.
+
+func note(form string) event.Write {
+	return event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: []byte(`{}`), Form: form}
+}
+
+func TestAFormIsRecognisedFor512Forms(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	var ids []event.ID
+	for n := range 512 {
+		ids = append(ids, must(s.phones[0].Write(s.now, note(fmt.Sprint(n)))))
+	}
+	s.run(10 * time.Second)
+	s.expectAllSafe()
+	for n, first := range ids {
+		if again := must(s.phones[0].Write(s.now, note(fmt.Sprint(n)))); again != first {
+			t.Fatalf("form %d was %s, and is now %s", n, first, again)
+		}
+	}
+}
+
+func TestOnePhoneOfFiveOpensATermInASecondAndAHalf(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 5)...)
+	s.replace()
+	s.run(time.Minute)
+	if _, err := s.server.Submit("key", note("")); err == nil {
+		t.Fatal("a blank server with no roster took a write")
+	}
+	s.connect(s.phones[0])
+	s.run(1520 * time.Millisecond) // the last tick is at 1.5 s
+	if _, err := s.server.Submit("key", note("")); err != nil {
+		t.Fatal(err)
+	}
+}
