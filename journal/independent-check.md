@@ -69,3 +69,40 @@ No claim was broken in any of these. The machine was busy with other work throug
 | `local`, seeds 4 to 6 | 8a45803 | 85,142 | 83,866 | 25 acts each |
 | Power cuts, seed 1 | 23935c0 | 15,071 | 14,537 | 67 cuts of one machine and 14 of all five, twice with both servers lost; 3 full disks, 5 freezes, 4 spells with servers unreachable |
 | Power cuts, seed 2 | 8a45803 | 14,482 | 13,974 | The same |
+| `local`, seed 7 | e001b5a | 28,729 | 28,280 | 25 acts |
+| Power cuts, seed 3 | e001b5a | 14,527 | 13,977 | As for seed 1 |
+
+## A change to the simulator's checker, reviewed
+
+Seed 71189 failed with `reordered`, and aaddd08 changed the checker and not the product. That needs a second look, so the seed was
+replayed on both sides of the commit, with each event's real link printed beside the one that the checker assumed.
+
+**The checker was wrong.** Write 7 survived a power cut unconfirmed, and was first heard of after writes 9, 12 and 17 of the next boot.
+The checker then took the third boot's first write, 52, to follow 7. Its real link is to 17.
+
+**The disorder was real too.** During the last rebuild, write 9, which carries the second boot's link to 7, had not arrived even as an index.
+The second and third boots moved up before a recovered later event of theirs, and write 7 stayed at its second stamp, after some 90 later writes of its
+own phone. The chart said `rebuilding`, and that it might lack entries. It was right again within a second, when write 9 came. Had write 9 been lost for good, it
+would have stayed so. No server could know better from that set of entries. But the manual said that such boots "go by position", and
+position 3:6 was listed before 3:5. The same commit reworded that limit, and its message does not say so. So it was a bug in the checker
+*and* a limit that had been stated too narrowly.
+
+**The new checker is as strict, where that was measured.**
+
+| | Before | After |
+| --- | --- | --- |
+| No event is ever moved: seeds that catch it, of 800 | 76 | The same 76 |
+| Links between boots are ignored: seeds that catch it, of 800 | 6 | The same 6 |
+| Links that the checker has exactly right, of 1,054 in 1,200 seeds | 982 | 983 |
+
+For the other 71 it assumes an older link or none, never a newer one, since it counts only writes that were confirmed. The order of an unconfirmed
+survivor against the next boot is therefore unchecked. The commit came with no test; `internal/sim/check` now has one that fails on the old code.
+
+## Reading the promises line by line
+
+Each sentence of the README and `docs/promises.md` was matched to a test, or listed in the manual as having none. Three figures had none, and tests were written for them.
+
+- The 512 remembered forms and the 1.5 s to open a term both held. The second is true of a server's first term: one that is fenced again and again backs off, for up to 16 s.
+- "A stamp's time never goes back" **failed** on e001b5a. With a running server's clock set back three hours, its next stamp was three hours earlier, since only times
+  read from the ledger raised its floor. Order and fingerprints do not depend on it.
+- By reading, two API keys that collide *and* carry equal writes count as one. The manual said that a collision never loses a write.
