@@ -74,6 +74,23 @@ was their p99. A live write now waits 20 ms, and then carries the index itself.
 We considered stamping the backlog in a lower term of its own, shown to nobody until the rebuild ends. It would save the 1.7 MB,
 but keeps staff's writes at `local` for 15 s longer and needs two open terms throughout the server. It was not built.
 
+## Two thousand phones
+
+Ten times the site, with 600 writes a second on ten channels, did not finish at all at first. Each fault was something that costs
+nothing with 180 phones.
+
+| Fault | How it showed | Change |
+| --- | --- | --- |
+| A receipt that had waited 300 ms went with the whole outstanding index | 1,000 transfers of 170 KB filled the window, which delayed the keepers, which lengthened the index | Long indexes go one at a time |
+| Copies were counted over every phone at every step | A quarter of the loop | A pause that grows with the site |
+| Live receipts carried the index after 20 ms | 57 MB, a third of all bytes | An allowance of 50,000 entries a second |
+| A receipt for a resent write read its whole page | Half of all CPU; 7% fetched after 118 s | The last six pages read stay decoded for 2 s. Rebuild: 98 s |
+| One busy channel shrank the window for all ten | The window stayed near 200 KB | It follows the quickest of the last few grants. Rebuild: 80 s |
+| Keepers took turns, which we added to spread their load | Each new keeper needs all that is outstanding: 150 MB went down | Reverted. Rebuild: 62.5 s |
+
+The last was a wrong guess: a keeper's channel carries the index of 400,000 events a second, far more than the loop stamps. The larger
+window has a price. Write p99 rose from 444 ms to 990 ms between the 98 s run and the last, and memory from 1,378 to 1,815 MiB.
+
 ## With no bandwidth limit
 
 Here the server is CPU-bound. In a profile of 17.7 s, decoding pages is 49%, laying them out by entity 16%, unpacking outboxes 6%

@@ -103,3 +103,14 @@ The checks excuse these, since the product cannot do better as it is built.
 
 180 phones, six wards, 1,536 events in 48 pages, and the fullest phone holding 21% of the history: the thinnest write was on
 22 phones. No safe write was lost with any ward, or in 100 random halves. The phones were all awake, and the pages far smaller than real ones.
+
+## The runs after that
+
+Seeds 1 to 100,000 on a5c413c gave one failure, seed 71189. A chart in mid-rebuild listed a phone's write after later ones of
+its next boots, for 0.9 s, while the event that links those boots was missing with its index. The chart was marked as rebuilding and
+as possibly lacking entries. Two things were wrong. The checker had linked the boot to the wrong write, which aaddd08 fixes. And
+`docs/promises.md` said that such events go by position, which is not so when one of them has been moved. The same commit widened
+that limit; the product was not changed. We looked at guessing the link from stamps, and did not: for a clone it could move an event
+before something that its author had seen. `journal/independent-check.md` has the review of that change.
+
+The same seeds on e001b5a broke no promise, in 8.5 minutes on 14 cores.
