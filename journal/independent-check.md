@@ -18,7 +18,7 @@ straight after a crash showed 3,399. With no fsync, all 609 stamped writes were 
 **Two tests of "nothing hidden".** One holds `whole` to its `as_of`, and needs clocks that agree. The other needs none: positions are
 dense, so whoever shows one must show or list all below it. Only the first caught the frozen server, below.
 
-**Power cuts on loop devices.** The plan was separate machines, and the clients can run that way, but none could be had. So no run has yet
+**Power cuts on loop devices.** The plan was separate machines, and the clients can run that way, but none could be had in three tries. So no run of this check has
 crossed a real network or met a wrong clock. A copy of a mounted ext4 image has what the file system sent to its device and no more, which
 is what a cut leaves. It tears no sector, and an fsync that has begun always ends.
 
@@ -104,5 +104,7 @@ Each sentence of the README and `docs/promises.md` was matched to a test, or lis
 
 - The 512 remembered forms and the 1.5 s to open a term both held. The second is true of a server's first term: one that is fenced again and again backs off, for up to 16 s.
 - "A stamp's time never goes back" **failed** on e001b5a. With a running server's clock set back three hours, its next stamp was three hours earlier, since only times
-  read from the ledger raised its floor. Order and fingerprints do not depend on it.
-- By reading, two API keys that collide *and* carry equal writes count as one. The manual said that a collision never loses a write.
+  read from the ledger raised its floor. Order and fingerprints do not depend on it. A two-line fix passed the server's and the simulator's tests, but a blank server can
+  still stamp before it has read the later times. The fix was not taken: 7fbaef3 weakened the sentence, and the test that is kept checks the weaker one.
+- By reading, two API keys that collide *and* carry equal writes count as one. The manual said that a collision never loses a write. It now says so.
+- With exactly half the phones heard, the code is still `rebuilding`. The manual says "fewer than half", so the code is the more cautious.

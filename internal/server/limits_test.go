@@ -44,3 +44,27 @@ func TestOnePhoneOfFiveOpensATermInASecondAndAHalf(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestASlowReplacementStampsNoEarlierThanItsLedger(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.write(3)
+	s.syncAll()
+	s.now.Wall -= 3 * time.Hour.Milliseconds()
+	s.replace()
+	s.connect(s.phones...)
+	s.syncAll()
+	s.write(3)
+	s.syncAll()
+	s.expect(server.Whole, 6)
+	var last int64
+	err := s.server.Snapshot().History(func(e *event.Entry) error {
+		if e.Stamped < last {
+			return fmt.Errorf("%s was stamped at %d, after one at %d", e.Position, e.Stamped, last)
+		}
+		last = e.Stamped
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
