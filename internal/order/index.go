@@ -106,7 +106,7 @@ func (x *Index) Link(id, after event.ID) {
 }
 
 func (x *Index) touch(phone event.PhoneID) {
-	if phone != 0 && !x.dirty[phone] { // writes that no phone made have no order among themselves
+	if phone != 0 { // writes that no phone made have no order among themselves
 		x.dirty[phone] = true
 	}
 }

@@ -39,7 +39,7 @@ func (s *Server) mayCarry(c *session, writes, earlier int) bool {
 	switch {
 	case earlier <= manyUnnamed:
 		return true
-	case writes <= fewSpans && earlier <= mostWithLive && !c.holder.Slow():
+	case writes <= liveWrites && earlier <= mostWithLive && !c.holder.Slow():
 		if waited >= livePatience && s.carriedUntil <= s.now.Mono {
 			s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
 			return true

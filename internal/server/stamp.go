@@ -17,6 +17,9 @@ import (
 // a term, so the way to end one early is to open the next term.
 const maxPageBytes = 24 << 20
 
+// A batch of more writes than this is a backlog, and not what staff are waiting on.
+const liveWrites = 16
+
 // ErrKeyReused is returned for an idempotency key that was first used with a different write.
 var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
 
@@ -30,7 +33,7 @@ type stamping struct {
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bool {
 	var owed []event.Span
-	backlog := len(events) > fewSpans && s.working()
+	backlog := len(events) > liveWrites && s.working()
 	for i := range events {
 		e, err := &events[i], faults[i]
 		if err == nil && e.ID.Phone != c.holder.Phone {
