@@ -45,17 +45,19 @@ func TestOnePhoneOfFiveOpensATermInASecondAndAHalf(t *testing.T) {
 	}
 }
 
-func TestASlowReplacementStampsNoEarlierThanItsLedger(t *testing.T) {
+func TestStampsDoNotGoBackWithTheClock(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
-	s.write(3)
-	s.syncAll()
-	s.now.Wall -= 3 * time.Hour.Milliseconds()
+	for range 2 {
+		s.write(3)
+		s.syncAll()
+		s.now.Wall -= 3 * time.Hour.Milliseconds()
+	}
 	s.replace()
 	s.connect(s.phones...)
 	s.syncAll()
 	s.write(3)
 	s.syncAll()
-	s.expect(server.Whole, 6)
+	s.expect(server.Whole, 9)
 	var last int64
 	err := s.server.Snapshot().History(func(e *event.Entry) error {
 		if e.Stamped < last {

@@ -73,7 +73,9 @@ func (s *Server) place(e event.Event, from *session) (at event.Position, fresh b
 		}
 		return stamps[0], false
 	}
-	at = s.ledger.Stamp(e, s.wall()/1000, slices.Contains(s.cfg.Essential, e.Kind))
+	seconds := s.wall() / 1000
+	s.reached(seconds)
+	at = s.ledger.Stamp(e, seconds, slices.Contains(s.cfg.Essential, e.Kind))
 	s.uncommitted = s.uncommitted.Extend(at.Span())
 	return at, true
 }
