@@ -21,7 +21,7 @@ const (
 type copying struct {
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
 	unmirrored event.Spans
-	backlog    event.Spans // stamped in a rebuild; its copies wait for the end
+	backlog    event.Spans // writes that came in bulk; their copies give way to everything that is more urgent
 	counted    time.Duration
 	countDue   bool
 	copied     time.Duration
@@ -56,7 +56,7 @@ func (s *Server) countCopies() {
 	if len(safe) == 0 {
 		return
 	}
-	s.unsafe = s.unsafe.Minus(safe)
+	s.unsafe, s.backlog = s.unsafe.Minus(safe), s.backlog.Minus(safe)
 	for _, h := range s.holders {
 		if c := h.session; c != nil && len(c.pending) > 0 {
 			if own := c.pending.Intersect(safe); len(own) > 0 {
@@ -75,45 +75,68 @@ func (s *Server) spreadCopies() {
 	if s.now.Mono-s.copied < every || len(s.unsafe)+len(s.unmirrored) == 0 {
 		return
 	}
-	if s.copied = s.now.Mono; !s.working() {
-		s.backlog = nil
+	working := s.working()
+	if s.copied = s.now.Mono; working {
+		s.unmirrored = s.unmirrored.Minus(s.backlog) // mirrors get it when they sync
 	}
-	for _, c := range s.seated() {
-		if c.holder.mirror != nil && c.fenced && !c.stalled {
-			s.sendCopies(made, c, s.unmirrored.Minus(s.backlog), false)
+	for _, h := range s.holders {
+		if c := h.session; h.mirror != nil && c != nil && c.fenced && !c.stalled {
+			s.sendCopies(made, c, express, s.unmirrored)
 		}
 	}
-	s.unmirrored = nil
-	if want := s.ledger.Held(s.unsafe.Minus(s.backlog)); !s.cfg.NoCustody && len(want) > 0 {
-		s.spread(want, s.kept, func(c *session) *event.Spans { return &c.promised }, func(c *session, set event.Spans) {
-			s.sendCopies(made, c, set, true)
-		})
+	if s.unmirrored = nil; s.cfg.NoCustody {
+		return
+	}
+	s.spread(s.ledger.Held(s.unsafe.Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
+		return s.sendCopies(made, c, express, lacked)
+	}))
+	if !working {
+		s.spreadBacklog(made)
 	}
 }
 
+// copies is the cargo of whole entries.
+func (s *Server) copies(send func(c *session, lacked event.Spans) event.Spans) cargo {
+	return cargo{has: s.kept, coming: func(c *session) event.Spans { return c.promised }, send: send}
+}
+
 // sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
-func (s *Server) sendCopies(made sources, c *session, set event.Spans, keep bool) {
-	earlier := s.unnamedBefore(c, set).Minus(c.named)
-	if c.holder.mirror != nil {
-		earlier = nil
+func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans) event.Spans {
+	like := wire.Runs{Keep: c.holder.mirror == nil}
+	var from []source
+	if like.Keep {
+		from = s.witnesses(made, s.indexToGoWith(c, lane, set))
+		c.promised = c.promised.Union(set).Intersect(s.unsafe)
 	}
-	from := s.witnesses(made, earlier)
-	c.named = c.named.Union(earlier).Union(set).Intersect(s.unnamed)
+	limit := func(page event.Span) event.Spans {
+		return s.ledger.HeldIn(page).Minus(s.backlog.Within(page).Minus(set))
+	}
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		for _, it := range s.stock.InPage(page) {
-			if it.Parts.Has(run.Whole|run.Paged) && 2*part.Within(it.Span).Len() > it.Span.Len() {
-				s.deliver(c, express, runsParcel(wire.Runs{Keep: keep}, append(slices.Clip(from), s.stored(it))...))
+			if isPage(it) && 2*part.Within(it.Span).Len() > it.Span.Len() {
+				s.deliver(c, lane, runsParcel(like, append(slices.Clip(from), s.stored(it))...))
 				from, part = nil, part.Minus(event.Spans{it.Span})
 			}
 		}
-		limit := func(page event.Span) event.Spans { return s.ledger.HeldIn(page).Minus(s.backlog) }
 		for _, span := range pieces(part, limit) {
 			from = append(from, s.sealed(made, span, run.Whole))
 		}
 		if len(from) > 0 {
-			s.deliver(c, express, runsParcel(wire.Runs{Keep: keep}, from...))
+			s.deliver(c, lane, runsParcel(like, from...))
 			from = nil
 		}
 	}
+	return set
+}
+
+// indexToGoWith is what must be named to a session along with some copies. Only the express lane can count on what
+// it has carried before, since either lane may overtake the other.
+func (s *Server) indexToGoWith(c *session, lane int, set event.Spans) event.Spans {
+	earlier := s.unnamedBefore(c, set)
+	if lane == express {
+		earlier = earlier.Minus(c.named)
+		c.named = c.named.Union(earlier).Union(set).Intersect(s.unnamed)
+	}
+	return earlier
 }

@@ -9,8 +9,8 @@ import (
 
 // The lanes down to each session. Each keeps its order.
 const (
-	express = iota // receipts, the copies that make writes safe, and the charts that staff have open
-	routine        // periodic copies, which wait for a rebuild to end
+	express = iota // receipts, the copies that make live writes safe, and the charts that staff have open
+	routine        // the backlog's copies and periodic ones, which wait for a rebuild to end
 	laneCount
 )
 
@@ -27,6 +27,8 @@ type lane struct {
 	busy    bool
 	ready   []byte // built, and waiting for room in the window
 }
+
+func (l *lane) idle() bool { return !l.busy && l.ready == nil && len(l.parcels) == 0 }
 
 // next takes the first parcel, and clears its place: a parcel can hold a whole page in memory, and an idle phone's
 // lane would keep that alive.
@@ -64,7 +66,7 @@ func (s *Server) startParcels(which int) {
 		l := &c.lanes[which]
 		for !l.busy && (!held || c.holder.Wired) && s.startParcel(c, which) {
 		}
-		return !l.busy && l.ready == nil && len(l.parcels) == 0
+		return l.idle()
 	})
 }
 

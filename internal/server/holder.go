@@ -142,6 +142,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	}
 	s.extend(c.pending)
 	s.unsafe, s.countDue = s.unsafe.Union(c.pending), true
+	s.noteBacklog(c.pending)
 	unheld := c.pending.Len() - s.ledger.Held(c.pending).Len()
 	if c.backlog, c.resent, c.declared = max(m.Local, 0)+unheld, m.Resent || unheld > 0, s.now.Mono; c.backlog > 0 {
 		s.wantOutbox(c)

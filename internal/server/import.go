@@ -17,10 +17,9 @@ func (s *Server) Import(e event.Event) (event.Position, error) {
 	if s.pageFull() {
 		s.openTerm()
 	}
-	at, fresh := s.place(e, nil)
-	if !fresh {
-		s.unsafe, s.countDue = s.unsafe.Union(event.Spans{at.Span()}), true
-	}
+	at := s.place(e, nil)
+	placed := event.Spans{at.Span()}
+	s.unsafe, s.backlog, s.countDue = s.unsafe.Union(placed), s.backlog.Union(placed), true
 	return at, nil
 }
 

@@ -18,13 +18,25 @@ const (
 	maxRest = time.Minute
 )
 
+// A cargo is something that keepers are sent: indexes, or whole entries.
+type cargo struct {
+	has    func(h *holder, of event.Spans) event.Spans
+	coming func(c *session) event.Spans
+	send   func(c *session, lacked event.Spans) (sent event.Spans)
+}
+
 // spread sends positions to keepers until enough have them, or have them on the way.
-func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.Spans, coming func(*session) *event.Spans, send func(*session, event.Spans)) {
+func (s *Server) spread(want event.Spans, what cargo) {
+	if len(want) == 0 {
+		return
+	}
 	copies := make(custody.Layers, event.SafeCopies)
 	for _, h := range s.holders {
-		set := has(h, want)
-		if c := h.session; c != nil && len(*coming(c)) > 0 && h.keeps() && !s.late(c) {
-			set = set.Union(want.Intersect(*coming(c)))
+		set := what.has(h, want)
+		if c := h.session; c != nil && h.keeps() {
+			if coming := want.Intersect(what.coming(c)); len(coming) > 0 && !s.late(c) {
+				set = set.Union(coming)
+			}
 		}
 		copies.Add(set)
 	}
@@ -33,10 +45,8 @@ func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.S
 		if len(short) == 0 {
 			return
 		}
-		if set := short.Minus(has(c.holder, short)).Minus(*coming(c)).Minus(c.released); len(set) > 0 {
-			send(c, set)
-			*coming(c) = coming(c).Union(set).Intersect(s.unsafe.Union(s.unnamed))
-			copies.Add(set)
+		if lacked := short.Minus(what.has(c.holder, short)).Minus(what.coming(c)).Minus(c.released); len(lacked) > 0 {
+			copies.Add(what.send(c, lacked))
 			short = want.Minus(copies.Top())
 		}
 	}
@@ -44,11 +54,14 @@ func (s *Server) spread(want event.Spans, has func(*holder, event.Spans) event.S
 
 // late reports whether a session has been sent something and is slow to answer.
 func (s *Server) late(c *session) bool {
-	if l := &c.lanes[express]; c.stalled || l.busy || l.ready != nil || len(l.parcels) > 0 {
+	if c.stalled || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.air.Latency() {
 		return c.stalled
 	}
-	owing := len(c.promised.Intersect(s.unsafe)) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
-	return owing && s.now.Mono-c.awaited > keeperPatience+4*s.air.Latency()
+	copies := c.promised.Intersect(s.unsafe)
+	if !c.lanes[routine].idle() {
+		copies = copies.Minus(s.backlog) // they may not have been sent yet
+	}
+	return len(copies) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
 }
 
 // keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.

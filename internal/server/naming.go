@@ -16,6 +16,10 @@ const (
 	manyUnnamed = 48
 	// Keepers are sent the index as soon as there is that much, and otherwise this often while it is outstanding.
 	witnessEvery = 50 * time.Millisecond
+	// Only the oldest are sent, so that a keeper who takes a late one's place has a bounded amount to catch up on.
+	mostNamedAtOnce = 1 << 15
+	// Outboxes stop waiting for keepers that have named nothing for this long. There may be too few of them.
+	namingPatience = 2 * time.Second
 )
 
 // naming gets the index of each new entry on to enough phones before a later position is shown to any,
@@ -62,12 +66,19 @@ func (s *Server) spreadIndexes() {
 		return
 	}
 	s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
-	s.spread(s.unnamed, namedOn, func(c *session) *event.Spans { return &c.named }, func(c *session, set event.Spans) {
-		s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set.Union(s.unnamedBefore(c, set).Minus(c.named)))...))
-	})
+	oldest := s.unnamed[0].First().Span()
+	oldest.To += min(mostNamedAtOnce, event.MaxSeq-oldest.To)
+	s.spread(s.unnamed.Within(oldest), cargo{has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
+}
+
+func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {
+	set = set.Union(s.unnamedBefore(c, set).Minus(c.named))
+	s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set)...))
+	c.named = c.named.Union(set).Intersect(s.unnamed)
+	return set
 }
 
 // namingBehind reports whether keepers are still working through so much index that more outboxes should wait.
 func (s *Server) namingBehind() bool {
-	return s.unnamed.Len() > 2*mostWithLive && s.now.Mono-s.namedAt < receiptPatience
+	return s.unnamed.Len() > 2*mostWithLive && s.now.Mono-s.namedAt < namingPatience
 }

@@ -12,10 +12,18 @@ const (
 	livePatience     = 20 * time.Millisecond
 	mostWithLive     = 2048   // entries
 	carriedPerSecond = 50_000 // entries, over all live receipts
+	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
+	// them take a bounded share of the server's thread.
+	retryPause = 20 * time.Microsecond
 )
 
 func (s *Server) sendReceipts() {
+	pause := time.Duration(len(s.debtors)) * retryPause
 	s.debtors.serve(func(c *session) bool {
+		if s.now.Mono < c.owedRetry {
+			return false
+		}
+		c.owedRetry = s.now.Mono + pause
 		due := s.ledger.Held(c.owed)
 		if len(due) == 0 {
 			return len(c.owed) == 0

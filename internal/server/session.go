@@ -59,7 +59,8 @@ type inTerm struct {
 
 	owed      event.Spans // receipts
 	owedSince time.Duration
-	pending   event.Spans // its stamped writes that it has not been told are safe
+	owedRetry time.Duration // they could not go, and are not looked at again before then
+	pending   event.Spans   // its stamped writes that it has not been told are safe
 
 	named     event.Spans // indexes on their way to it
 	promised  event.Spans // copies on their way to it

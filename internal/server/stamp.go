@@ -17,9 +17,6 @@ import (
 // a term, so the way to end one early is to open the next term.
 const maxPageBytes = 24 << 20
 
-// A batch of more writes than this is a backlog, and not what staff are waiting on.
-const liveWrites = 16
-
 // ErrKeyReused is returned for an idempotency key that was first used with a different write.
 var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
 
@@ -33,7 +30,6 @@ type stamping struct {
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bool {
 	var owed []event.Span
-	backlog := len(events) > liveWrites && s.working()
 	for i := range events {
 		e, err := &events[i], faults[i]
 		if err == nil && e.ID.Phone != c.holder.Phone {
@@ -47,15 +43,14 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 			s.openTerm()
 			return false
 		}
-		at, fresh := s.place(*e, c)
-		if owed = append(owed, at.Span()); fresh && backlog {
-			s.backlog = s.backlog.Extend(at.Span())
-		}
+		owed = append(owed, s.place(*e, c).Span())
 	}
 	if len(c.owed) == 0 {
-		c.owedSince = s.now.Mono
+		c.owedSince, c.owedRetry = s.now.Mono, 0
 	}
-	c.owed = c.owed.Union(event.SpansOf(owed...))
+	placed := event.SpansOf(owed...)
+	c.owed = c.owed.Union(placed)
+	s.noteBacklog(placed)
 	s.debtors.add(c)
 	return true
 }
@@ -66,18 +61,18 @@ func (s *Server) pageFull() bool {
 }
 
 // place stamps an event, unless it has a position already. If the body is missing there, this copy fills it.
-func (s *Server) place(e event.Event, from *session) (at event.Position, fresh bool) {
+func (s *Server) place(e event.Event, from *session) event.Position {
 	if stamps := s.provable(e.ID); len(stamps) > 0 {
 		if !s.ledger.Holds(stamps[0]) {
 			s.offerFill(stamps[0], from, func() (event.Event, error) { return e, nil })
 		}
-		return stamps[0], false
+		return stamps[0]
 	}
 	seconds := s.wall() / 1000
 	s.reached(seconds)
-	at = s.ledger.Stamp(e, seconds, slices.Contains(s.cfg.Essential, e.Kind))
+	at := s.ledger.Stamp(e, seconds, slices.Contains(s.cfg.Essential, e.Kind))
 	s.uncommitted = s.uncommitted.Extend(at.Span())
-	return at, true
+	return at
 }
 
 // provable is an event's stamps, but for any in a term whose opening has been lost. No phone would take those.
@@ -125,7 +120,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 		s.openTerm()
 	}
 	e.Time = s.wall()
-	at, _ := s.place(e, nil)
+	at := s.place(e, nil)
 	s.commit()
 	s.unsafe, s.countDue = s.unsafe.Union(event.Spans{at.Span()}), true
 	return e.ID, nil

@@ -16,7 +16,7 @@ const (
 	absenceLimit = 16 * time.Hour
 	// Plans are made only a little ahead of sending, so that they are fresh.
 	maxSyncing   = 48
-	bindPatience = 5 * time.Second
+	bindPatience = 20 * time.Second
 )
 
 // syncing is the periodic copies.

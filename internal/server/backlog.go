@@ -1,0 +1,39 @@
+package server
+
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+const (
+	// More writes than this from one phone are not what staff are waiting on.
+	liveWrites = 16
+	// While so many writes wait for copies, more of them in bulk would hold up the live ones.
+	manyUnsafe = 2048
+)
+
+// noteBacklog puts off the copies of one phone's writes, if they are many and the channel has other work.
+func (s *Server) noteBacklog(writes event.Spans) {
+	if writes.Len() > liveWrites && (s.unsafe.Len() > manyUnsafe || s.working()) {
+		s.backlog = s.backlog.Union(writes)
+	}
+}
+
+// spreadBacklog gives each idle keeper one page of it. A large backlog fits no one phone, and would keep the
+// keepers of live writes busy for minutes.
+func (s *Server) spreadBacklog(made sources) {
+	want := s.ledger.Held(s.unsafe.Intersect(s.backlog))
+	filling, _ := s.ledger.Filling()
+	for _, page := range slices.Concat(s.unbound, s.inPress) {
+		if page != filling && want.Overlaps(page) {
+			want = want.Minus(s.loose(page)) // it is about to be a page, which need not be sent again
+		}
+	}
+	s.spread(want, s.copies(func(c *session, lacked event.Spans) event.Spans {
+		if !c.lanes[routine].idle() {
+			return nil
+		}
+		return s.sendCopies(made, c, routine, lacked.Within(lacked[0].First().Page()))
+	}))
+}
