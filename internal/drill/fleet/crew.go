@@ -85,6 +85,8 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 		}
 	}
 	chores.Wait()
+	stragglers := c.stragglers()
+	c.record.Waiting, c.record.Stragglers = len(stragglers), worstFirst(stragglers, stragglersOfCrew)
 	return errors.Join(err, errFaults, errRecord, c.closePhones())
 }
 

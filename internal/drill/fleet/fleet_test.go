@@ -86,6 +86,10 @@ func TestSharesOverLoopback(t *testing.T) {
 	if r := merge(results[:3]...); r.OK() || r.SitesUnjudged != 1 {
 		t.Errorf("without a machine that had a last server:\n%s", r)
 	}
+	results[2].Crews[0].Waiting, results[2].Crews[0].Stragglers = 5, []fleet.Straggler{{Phone: 1, Stamped: 9}, {Phone: 3, Local: 99}}
+	if r := merge(results...); r.PhonesWaiting < 5 || r.Stragglers[0].Local != 99 {
+		t.Errorf("with phones that were still waiting:\n%s", r)
+	}
 	if _, err := fleet.Merge(p, append(results, results[0])); err == nil {
 		t.Error("a result was counted twice")
 	}

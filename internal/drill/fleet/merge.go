@@ -57,6 +57,7 @@ func gather(p *plan.Plan, results []*Result) (evidence, error) {
 }
 
 func (r *Report) countMachines(e evidence) {
+	var lags []float64
 	for _, result := range e {
 		if result == nil {
 			r.MachinesSilent++
@@ -65,7 +66,12 @@ func (r *Report) countMachines(e evidence) {
 		if r.Errors = append(r.Errors, result.Errors...); result.Restarted {
 			r.MachinesRestarted++
 		}
+		for _, crew := range result.Crews {
+			r.PhonesWaiting, r.Stragglers = r.PhonesWaiting+crew.Waiting, append(r.Stragglers, crew.Stragglers...)
+		}
+		lags = append(lags, result.LagS)
 	}
+	r.LagS, r.Stragglers = spreadOf(lags), worstFirst(r.Stragglers, mostListed)
 }
 
 // upset reports whether a machine was destroyed or lost its power.

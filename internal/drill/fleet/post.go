@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"lifeboat/internal/clock"
@@ -101,6 +102,10 @@ func (p *post) runSecond(ctx context.Context, r *Result) error {
 	if _, err := p.open(ctx); err != nil {
 		return err
 	}
+	reference := sync.OnceValues(func() (int64, error) { return p.reference(ctx) })
+	if p.site.Group.Dedicated && p.now() < p.Plan.EnrolS { // the machine is idle now, and the whole fleet waits for it at the end
+		go reference() //nolint:errcheck // the last word reports it
+	}
 	for _, life := range p.site.Lives[:len(p.site.Lives)-1] {
 		if err := p.live(ctx, life, nil); err != nil {
 			return err
@@ -110,6 +115,9 @@ func (p *post) runSecond(ctx context.Context, r *Result) error {
 	last.ToS = p.Plan.EndS()
 	return p.live(ctx, last, func(w *watch) error {
 		word, err := p.testify(ctx, w)
+		if err == nil {
+			word.ReferenceBytes, err = reference()
+		}
 		if err == nil {
 			r.change(func() { r.Servers = append(r.Servers, word) })
 		}

@@ -10,8 +10,8 @@ import (
 	"lifeboat/internal/drill/fleet/tally"
 )
 
-// slowestListed is how many of a group's rebuilds a report gives in full.
-const slowestListed = 20
+// mostListed is how many of a group's rebuilds, and how many stragglers, a report gives in full.
+const mostListed = 20
 
 // A Report is what a fleet showed. docs/fleet.md defines each field.
 type Report struct {
@@ -30,6 +30,9 @@ type Report struct {
 	PhonesLost        int            `json:"phones_lost"`
 	PhonesUnenrolled  int            `json:"phones_unenrolled"`
 	PhonesUnsettled   int            `json:"phones_unsettled"`
+	PhonesWaiting     int            `json:"phones_waiting"`
+	LagS              Spread         `json:"lag_s"`
+	Stragglers        []Straggler    `json:"stragglers,omitempty"`
 	Errors            []string       `json:"errors,omitempty"`
 
 	Groups []GroupReport `json:"groups"`
@@ -56,12 +59,13 @@ type Rebuild struct {
 
 // A GroupReport is the spread of a group's rebuilds.
 type GroupReport struct {
-	Name      string    `json:"name"`
-	Judged    int       `json:"judged"`
-	Upset     int       `json:"upset"`
-	RebuildS  Spread    `json:"rebuild_s"`
-	OverFloor Spread    `json:"rebuild_over_floor"`
-	Slowest   []Rebuild `json:"slowest"`
+	Name       string    `json:"name"`
+	Judged     int       `json:"judged"`
+	Upset      int       `json:"upset"`
+	RebuildS   Spread    `json:"rebuild_s"`
+	OverFloor  Spread    `json:"rebuild_over_floor"`
+	ServerCPUS Spread    `json:"server_cpu_s"`
+	Slowest    []Rebuild `json:"slowest"`
 }
 
 // A Spread is some percentiles, by nearest rank.
@@ -75,14 +79,15 @@ type Spread struct {
 
 func summarize(name string, rebuilds []Rebuild) GroupReport {
 	g := GroupReport{Name: name, Judged: len(rebuilds)}
-	var seconds, ratios []float64
+	var seconds, ratios, cpu []float64
 	for _, r := range rebuilds {
-		if seconds, ratios = append(seconds, r.RebuildS), append(ratios, r.OverFloor); r.Upset {
+		if seconds, ratios, cpu = append(seconds, r.RebuildS), append(ratios, r.OverFloor), append(cpu, r.ServerCPUS); r.Upset {
 			g.Upset++
 		}
 	}
 	slices.SortStableFunc(rebuilds, func(a, b Rebuild) int { return cmp.Compare(b.RebuildS, a.RebuildS) })
-	g.RebuildS, g.OverFloor, g.Slowest = spreadOf(seconds), spreadOf(ratios), rebuilds[:min(len(rebuilds), slowestListed)]
+	g.RebuildS, g.OverFloor, g.ServerCPUS = spreadOf(seconds), spreadOf(ratios), spreadOf(cpu)
+	g.Slowest = rebuilds[:min(len(rebuilds), mostListed)]
 	return g
 }
 
@@ -109,10 +114,15 @@ func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Fleet %q, seed %d: %d sites and %d phones on %d machines, of which %d restarted and %d left no result\n",
 		r.Name, r.Seed, r.Sites, r.Phones, r.Machines, r.MachinesRestarted, r.MachinesSilent)
-	fmt.Fprintf(&b, "  phones: %d lost, %d never enrolled, %d not settled by the lead-in\n", r.PhonesLost, r.PhonesUnenrolled, r.PhonesUnsettled)
+	fmt.Fprintf(&b, "  phones: %d lost, %d never enrolled, %d not settled by the lead-in, %d still waiting at the end\n",
+		r.PhonesLost, r.PhonesUnenrolled, r.PhonesUnsettled, r.PhonesWaiting)
+	fmt.Fprintf(&b, "  machines' lag, in seconds: %s\n", r.LagS)
 	fmt.Fprintf(&b, "  servers: %v, %d not judged\n", r.States, r.SitesUnjudged)
 	for _, g := range r.Groups {
 		fmt.Fprintf(&b, "  %s, %d sites\n    seconds:    %s\n    over floor: %s\n", g.Name, g.Judged, g.RebuildS, g.OverFloor)
+	}
+	for _, s := range r.Stragglers {
+		fmt.Fprintf(&b, "Waiting: %+v\n", s)
 	}
 	for _, line := range slices.Concat(r.Errors, r.Findings) {
 		fmt.Fprintln(&b, "Broken:", line)

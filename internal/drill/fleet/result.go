@@ -25,6 +25,8 @@ type Result struct {
 	Seed     uint64 `json:"seed"`
 	// Restarted means that the share began late, as it does after a power cut.
 	Restarted bool `json:"restarted,omitempty"`
+	// LagS is the longest that the machine kept the share waiting for its turn, from the lead-in on.
+	LagS float64 `json:"lag_s"`
 
 	Crews   []Record    `json:"crews,omitempty"`
 	Servers []Testimony `json:"servers,omitempty"`
@@ -41,6 +43,9 @@ type Record struct {
 	// Unsettled counts the phones that had not handed over their history, and copied their share, by the lead-in.
 	Unsettled int     `json:"unsettled,omitempty"`
 	BacklogS  float64 `json:"backlog_s"` // when the last write from before the last server's start was stamped
+	// Waiting counts the phones that ended with a write that was not safe, and Stragglers describes the first few.
+	Waiting    int         `json:"waiting,omitempty"`
+	Stragglers []Straggler `json:"stragglers,omitempty"`
 }
 
 // A Testimony is the word of a site's last server, and what its machine measured.

@@ -61,6 +61,7 @@ func (sh *Share) Run(ctx context.Context) (*Result, error) {
 			parts.Go(func() { r.add(site, newPost(sh, site).runSecond(ctx, r)) })
 		}
 	}
+	r.LagS = sh.lag(ctx)
 	parts.Wait()
 	return r, context.Cause(ctx)
 }

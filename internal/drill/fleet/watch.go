@@ -105,26 +105,24 @@ func (p *post) testify(ctx context.Context, w *watch) (Testimony, error) {
 		_, err := w.Export(ctx, sink, control.ExportOptions{Partial: true})
 		sink.CloseWithError(err)
 	}()
-	measured := make(chan error, 1)
-	go func() { measured <- p.measureReference(ctx, &word.ReferenceBytes) }()
 	word.Export, err = tally.Count(export, crews)
-	err = errors.Join(err, <-measured)
 	return word, err
 }
 
-// measureReference finds the reference size of all that was due before the last server started. Without xz, it is 0.
-func (p *post) measureReference(ctx context.Context, size *int64) (err error) {
+// reference finds the reference size of all that was due before the last server started. Without xz, it is 0.
+func (p *post) reference(ctx context.Context) (int64, error) {
 	params := p.site.Workload()
 	params.RunS = p.site.T(p.site.Last().FromS)
 	lines, bytes := workload.Generate(params), int64(0)
 	for line, err := range lines {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		bytes += int64(len(line.Text)) + 1
 	}
-	if *size, err = drill.ReferenceSize(ctx, lines, bytes); errors.Is(err, workload.ErrNoXZ) {
-		return nil
+	size, err := drill.ReferenceSize(ctx, lines, bytes)
+	if errors.Is(err, workload.ErrNoXZ) {
+		return 0, nil
 	}
-	return err
+	return size, err
 }
