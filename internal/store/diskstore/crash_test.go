@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"lifeboat/internal/store/storetest"
@@ -81,4 +82,48 @@ func TestAnyStepMayFailOrLosePower(t *testing.T) {
 			}
 		}
 	}
+}
+
+// owning opens a store with something standing before each of its steps, the first included.
+func owning(t *testing.T, dir string, intercept func(step func() error) error) *Store {
+	s := &Store{folder: folder{dir: dir, intercept: intercept}, index: index{places: map[string]place{}}}
+	must(t, s.own())
+	t.Cleanup(func() { _ = s.CutPower() })
+	return s
+}
+
+func TestRecordsThatOnlyTheCacheHeldAreWrittenAfresh(t *testing.T) {
+	dir, paths := filled(t, 3, Options{})
+	must(t, os.Remove(filepath.Join(dir, manifestName))) // as if no fsync had succeeded
+	evict := sync.OnceFunc(func() { spoil(t, paths[0], func(data []byte) []byte { return make([]byte, len(data)) }) })
+	s := owning(t, dir, func(step func() error) error { evict(); return step() })
+	if n := survivors(t, s); n != 3 {
+		t.Fatalf("%d of the 3 records that were read at the start are on the disk", n)
+	}
+}
+
+func TestTheNameOfAFolderWithNoRecordsIsSynced(t *testing.T) {
+	syncs := 0
+	if owning(t, t.TempDir(), func(step func() error) error { syncs++; return step() }); syncs != 1 {
+		t.Fatalf("%d syncs: whoever made the folder may have died before its own", syncs)
+	}
+}
+
+func TestASegmentWhoseNameFailedToSyncIsMadeAgain(t *testing.T) {
+	const nameSync = 3 // after the folder's own name, and the first write
+	dir, steps := t.TempDir(), 0
+	s := owning(t, dir, func(step func() error) error {
+		if steps++; steps == nameSync {
+			return errors.New("planted failure")
+		}
+		return step()
+	})
+	s.Put("k", []byte("v"))
+	if err := s.Sync(); err == nil || len(segmentSizes(dir)) > 0 {
+		t.Fatalf("Sync gave %v, and left %v", err, segmentSizes(dir))
+	}
+	must(t, s.Sync())
+	must(t, s.CutPower())
+	_, err := open(t, dir, Options{}).Get("k")
+	must(t, err)
 }

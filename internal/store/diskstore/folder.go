@@ -35,14 +35,17 @@ func (f *folder) extend(name string, off int64, data []byte) error {
 		return err
 	})
 	if err == nil && off == 0 {
-		return f.syncDir()
+		return f.syncDir(f.dir)
 	}
 	return err
 }
 
-// cut durably sets a segment's length.
+// cut durably sets a segment's length. An empty one is removed, so that its name too is written afresh.
 func (f *folder) cut(name string, size int64) error {
-	return f.edit(name, size == 0, true, func(file *os.File) error { return file.Truncate(size) })
+	if size == 0 {
+		return f.remove(name)
+	}
+	return f.edit(name, false, true, func(file *os.File) error { return file.Truncate(size) })
 }
 
 // overwrite replaces a file's content in place, which a crash may tear.
@@ -61,14 +64,14 @@ func (f *folder) remove(name string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return f.syncDir()
+	return f.syncDir(f.dir)
 }
 
-func (f *folder) syncDir() error {
+func (f *folder) syncDir(dir string) error {
 	if f.noSync.Load() {
 		return nil
 	}
-	return f.step(true, func() error { return durable.SyncDir(f.dir) })
+	return f.step(true, func() error { return durable.SyncDir(dir) })
 }
 
 func (f *folder) edit(name string, create, sync bool, change func(*os.File) error) error {

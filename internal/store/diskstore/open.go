@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"lifeboat/internal/durable"
@@ -38,12 +39,26 @@ func (s *Store) own() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.replay(labels, readManifest(s.folder.dir)); err != nil || s.head == nil {
+	unproven, err := s.replay(labels, readManifest(s.folder.dir))
+	if err != nil {
 		return err
 	}
-	// The last owner may have died between a write and its fsync. What we have read must be durable.
+	return s.secure(unproven)
+}
+
+// secure makes durable all that replay has read, since the last owner may have died before a sync or after one
+// that failed. A failed one can leave bytes readable that no later fsync will write, so those are written afresh.
+func (s *Store) secure(unproven []byte) error {
+	if s.head == nil {
+		return s.folder.syncDir(filepath.Dir(s.folder.dir))
+	}
+	if len(unproven) > 0 {
+		if err := s.folder.extend(s.head.name(), s.head.size-int64(len(unproven)), unproven); err != nil {
+			return err
+		}
+	}
 	s.torn = true
-	if err := errors.Join(s.mend(), s.folder.syncDir()); err != nil {
+	if err := errors.Join(s.mend(), s.folder.syncDir(s.folder.dir)); err != nil {
 		return err
 	}
 	_ = s.flush(s.queued()) // on a full disk, what replay salvaged waits for the next Sync
@@ -63,7 +78,8 @@ func (s *Store) observe() error {
 		}
 		synced := readManifest(s.folder.dir)
 		if after, _ := listSegments(s.folder.dir); slices.Equal(before, after) && len(s.pinned) == len(before) {
-			return s.replay(before, synced)
+			_, err := s.replay(before, synced)
+			return err
 		}
 	}
 	return fmt.Errorf("%s is changing too fast to be read", s.folder.dir)

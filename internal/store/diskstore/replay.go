@@ -15,12 +15,13 @@ import (
 const fileMissing = "the file is missing"
 
 // replay builds the index from the segments, given how much of each the manifest says was synced.
-func (s *Store) replay(labels []label, synced map[label]int64) error {
+// It returns the rest of the last one.
+func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte, err error) {
 	var buf []byte
 	for i, l := range labels {
 		data, err := s.contents(l, buf)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		seg := &segment{label: l, size: int64(len(data))}
 		if seg.size < synced[l] {
@@ -31,6 +32,7 @@ func (s *Store) replay(labels []label, synced map[label]int64) error {
 			proven = synced[l]
 		}
 		s.replaySegment(seg, data, proven)
+		unproven = data[min(proven, seg.size):seg.size]
 		s.index.segments = append(s.index.segments, seg)
 		s.index.size += seg.size
 		s.head, s.number, buf = seg, l.number, data
@@ -40,7 +42,7 @@ func (s *Store) replay(labels []label, synced map[label]int64) error {
 		s.report(&segment{label: l}, fileMissing)
 	}
 	s.hideDamaged()
-	return nil
+	return unproven, nil
 }
 
 // replaySegment applies a segment's records. A flaw before offset proven is damage. A later one is
