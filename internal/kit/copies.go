@@ -20,7 +20,7 @@ const page = `# LIFEBOAT KIT FOR %s
 %s
 # TO REPLACE A DEAD SERVER FROM THIS PAGE
 #
-# 1. Type the lines above that have no # into a text file, kit.txt.
+# 1. Type the rows of code above into a text file, kit.txt.
 #    Capitals and spaces do not matter. The code has no letter I, L, O or U.
 # 2. Check it. A mistake is named by its row.
 #        lifeboat kit check --kit kit.txt

@@ -40,6 +40,7 @@ func newIdentity(t testing.TB, k *kit.Kit, seed byte) *kit.Identity {
 
 func TestRetypedKitsReadTheSame(t *testing.T) {
 	k := newKit(t, 1, "clinic.example")
+	k.Name = "上海 Tent 2" // in UTF-16, its first character has the byte of a line feed
 	text := string(k.Marshal())
 	head, code, _ := strings.Cut(text, "\n")
 	wide := []byte{0xff, 0xfe}
@@ -47,14 +48,16 @@ func TestRetypedKitsReadTheSame(t *testing.T) {
 		wide = append(wide, byte(unit), byte(unit>>8))
 	}
 	for name, typed := range map[string]string{
-		"as written":    text,
-		"printable":     string(k.Printable()),
-		"BOM and CRLF":  "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n"),
-		"lower case":    strings.ToLower(text),
-		"hyphens":       strings.ReplaceAll(text, " ", "-"),
-		"one long line": head + "\n" + strings.Join(strings.Fields(code), ""),
-		"lookalikes":    strings.NewReplacer("0", "o", "1", "l").Replace(text),
-		"UTF-16":        string(wide),
+		"as written":      text,
+		"printable":       string(k.Printable()),
+		"BOM and CRLF":    "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n"),
+		"lower case":      strings.ToLower(text),
+		"hyphens":         strings.ReplaceAll(text, " ", "-"),
+		"one long line":   head + "\n" + strings.Join(strings.Fields(code), ""),
+		"lookalikes":      strings.NewReplacer("0", "o", "1", "l").Replace(text),
+		"UTF-16":          string(wide),
+		"lines with no #": code,
+		"title with no #": strings.Replace(text, "#", "", 1),
 	} {
 		if got, err := kit.Parse([]byte(typed)); err != nil || !reflect.DeepEqual(got, k) {
 			t.Errorf("%s: got %v, %v", name, got, err)

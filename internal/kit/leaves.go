@@ -34,7 +34,7 @@ type Leaves struct {
 
 // Leaves prepares to serve. Hosts are the names and addresses that the server is known by; the name that a
 // browser asks for, and the address that it reaches, are added to them. Now should be the latest time
-// that the server can vouch for, from its clock or its ledger.
+// that the server can vouch for.
 func (id *Identity) Leaves(hosts []string, now func() time.Time) (*Leaves, error) {
 	root, err := x509.ParseCertificate(id.Authority)
 	if err != nil {

@@ -12,20 +12,23 @@ import (
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Why a kit cannot be read.
 var (
-	ErrNotKit  = errors.New(`not a Lifeboat kit: it does not start with "Lifeboat kit 1"`)
+	ErrNotKit  = errors.New(`not a Lifeboat kit: one is plain text that starts with "Lifeboat kit 1", or with its code, "` + opening + `"`)
 	ErrDamaged = errors.New("the kit is damaged or mistyped")
 )
 
 const (
 	title     = "LIFEBOATKIT"
 	version   = "1"
-	rowBytes  = 15 // of the kit in each row of the code
-	rowChars  = 24 // that those bytes take
-	group     = 4  // characters between spaces; the last group of a row is its check
+	opening   = "GHC2" // of every code of this version
+	rowBytes  = 15     // of the kit in each row of the code
+	rowChars  = 24     // that those bytes take
+	group     = 4      // characters between spaces; the last group of a row is its check
 	sumBytes  = 4
 	maxLength = 64 << 10
 )
@@ -50,17 +53,15 @@ func (k *Kit) Marshal() []byte {
 	return text
 }
 
-// Parse reads a kit's file or its printable copy. It ignores case, spacing, punctuation, byte-order
-// marks and whatever follows a # on a line.
+// Parse reads a kit's file, its printable copy, or the rows of code alone, in UTF-8 or UTF-16.
+// It ignores case, spacing, punctuation and whatever follows a # on a line.
 func Parse(text []byte) (*Kit, error) {
-	lines := significant(text)
-	if len(lines) == 0 || !strings.HasPrefix(lines[0], title) {
-		return nil, ErrNotKit
+	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // what cannot be decoded fails a check
+	rows, err := skipTitle(significant(text))
+	if err != nil {
+		return nil, err
 	}
-	if v := lookalikes.Replace(lines[0][len(title):]); v != version {
-		return nil, fmt.Errorf("the kit says that it is of version %.10q, and this program reads version %s", v, version)
-	}
-	body, err := decodeRows(lookalikes.Replace(strings.Join(lines[1:], "")))
+	body, err := decodeRows(lookalikes.Replace(strings.Join(rows, "")))
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +100,23 @@ func significant(text []byte) (lines []string) {
 		}
 	}
 	return lines
+}
+
+// skipTitle drops the title, if there is one. The site's name may follow the version in it.
+func skipTitle(lines []string) (rows []string, err error) {
+	if len(lines) == 0 {
+		return nil, ErrNotKit
+	}
+	rest, titled := strings.CutPrefix(lines[0], title)
+	switch {
+	case !titled && strings.HasPrefix(rest, opening):
+		return lines, nil
+	case !titled:
+		return nil, ErrNotKit
+	case !strings.HasPrefix(lookalikes.Replace(rest), version):
+		return nil, fmt.Errorf("the kit says that it is of version %.10q, and this program reads version %s", rest, version)
+	}
+	return lines[1:], nil
 }
 
 func decodeRows(code string) (body []byte, err error) {
