@@ -2,11 +2,13 @@ package lines
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"log/slog"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf16"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
@@ -88,5 +90,16 @@ func TestUnreadOutputDoesNotHoldThePhoneUp(t *testing.T) {
 	desk.Report(phone.Output{Notices: book.notices})
 	if err != nil || len(book.bodies) != 5000 {
 		t.Errorf("wrote %d: %v", len(book.bodies), err)
+	}
+}
+
+func TestUTF16ReadsAsUTF8(t *testing.T) {
+	const body = `{"name":"上海 🩸"}`
+	wide := []byte{0xff, 0xfe}
+	for _, unit := range utf16.Encode([]rune(`{"type":"t","key":"k","kind":"note","body":` + body + "}\r\n")) {
+		wide = binary.LittleEndian.AppendUint16(wide, unit)
+	}
+	if bodies, printed := feed(t, strings.NewReader(string(wide))); len(printed) != 1 || len(bodies) != 1 || bodies[0] != body {
+		t.Errorf("wrote %q, and printed %q", bodies, printed)
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"io"
 	"iter"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"lifeboat/internal/event"
 )
 
@@ -29,7 +32,7 @@ func (l Line) Write() (event.Write, error) {
 // Read yields each line as soon as it has come. A line's text is valid until the next one is asked for.
 func Read(in io.Reader) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		reader := bufio.NewReaderSize(in, 64<<10)
+		reader := asUTF8(bufio.NewReaderSize(in, 64<<10))
 		var line Line
 		for {
 			err := line.next(reader)
@@ -42,6 +45,18 @@ func Read(in io.Reader) iter.Seq2[Line, error] {
 			}
 		}
 	}
+}
+
+// asUTF8 decodes input that is UTF-16, as Notepad and PowerShell save it: a byte-order mark, then two characters of
+// ASCII. The mark alone is not enough, since one bad line must not spoil all that follow.
+func asUTF8(in *bufio.Reader) *bufio.Reader {
+	if first, err := in.Peek(1); err != nil || first[0] < 0xfe {
+		return in
+	}
+	if start, _ := in.Peek(6); bytes.Count(start, []byte{0}) < 2 {
+		return in
+	}
+	return bufio.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
 }
 
 func (l *Line) next(reader *bufio.Reader) error {
