@@ -37,9 +37,9 @@ func appendHex(b []byte, v uint64, digits int) []byte {
 	return b
 }
 
-// UnmarshalText reads what MarshalText wrote.
+// UnmarshalText reads what MarshalText wrote, and nothing after it.
 func (id *ID) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text), "%x-%x-%d", &id.Phone, &id.Boot, &id.Counter); err != nil {
+	if _, err := fmt.Sscanf(string(text), "%x-%x-%d\n", &id.Phone, &id.Boot, &id.Counter); err != nil {
 		return fmt.Errorf("%q is not an event id", text)
 	}
 	return nil

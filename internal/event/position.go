@@ -51,10 +51,10 @@ func (p Position) text(b []byte) []byte {
 // MarshalText gives the form that users see, such as 2.9f3a41c7:1045.
 func (p Position) MarshalText() ([]byte, error) { return p.text(make([]byte, 0, 32)), nil }
 
-// UnmarshalText reads what MarshalText wrote.
+// UnmarshalText reads what MarshalText wrote, and nothing after it.
 func (p *Position) UnmarshalText(text []byte) error {
 	var number, tieBreak uint32
-	if _, err := fmt.Sscanf(string(text), "%d.%x:%d", &number, &tieBreak, &p.Seq); err != nil {
+	if _, err := fmt.Sscanf(string(text), "%d.%x:%d\n", &number, &tieBreak, &p.Seq); err != nil {
 		return fmt.Errorf("%q is not a position, such as 2.9f3a41c7:1045", text)
 	}
 	p.Term = NewTerm(number, tieBreak)

@@ -2,10 +2,12 @@ package event
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -48,6 +50,9 @@ func ParseWrite(line []byte) (Write, error) {
 			w.Entities = append(w.Entities, e)
 		}
 	}
+	if w.mangled(line) {
+		return Write{}, errors.New(`a type, key, kind or form has half of a \u surrogate pair, which is not text`)
+	}
 	// In valid JSON a line break can only be white space, and exports keep one event to a line.
 	for i, c := range w.Body {
 		if c == '\n' || c == '\r' {
@@ -55,6 +60,15 @@ func ParseWrite(line []byte) (Write, error) {
 		}
 	}
 	return w, w.Check()
+}
+
+// mangled reports whether decoding put U+FFFD in a name in place of an escape. Two patients' keys could then be one.
+func (w Write) mangled(line []byte) bool {
+	replaced := func(name string) bool { return strings.ContainsRune(name, utf8.RuneError) }
+	if !replaced(w.Kind) && !replaced(w.Form) && !slices.ContainsFunc(w.Entities, func(e Entity) bool { return replaced(e.Type) || replaced(e.Key) }) {
+		return false
+	}
+	return !bytes.ContainsRune(line, utf8.RuneError) && !bytes.Contains(bytes.ToLower(line), []byte(`\ufffd`))
 }
 
 func explainJSON(err error) error {
@@ -65,7 +79,7 @@ func explainJSON(err error) error {
 	case wrong.Field == "":
 		return fmt.Errorf("the write must be a JSON object, not a JSON %s", wrong.Value)
 	default:
-		return fmt.Errorf("%q cannot be a JSON %s", wrong.Field, wrong.Value)
+		return fmt.Errorf("%q cannot be a JSON %s", strings.TrimPrefix(wrong.Field, "Entity."), wrong.Value)
 	}
 }
 
@@ -75,7 +89,7 @@ func (w Write) Check() error {
 		return fmt.Errorf("a write names 1 to %d entities", MaxEntities)
 	}
 	for i, e := range w.Entities {
-		if err := errors.Join(checkName("type", e.Type), checkName("key", e.Key)); err != nil {
+		if err := cmp.Or(checkName("type", e.Type), checkName("key", e.Key)); err != nil {
 			return err
 		}
 		if slices.Contains(w.Entities[:i], e) {

@@ -38,6 +38,8 @@ func TestBadWritesSayWhy(t *testing.T) {
 		"not UTF-8":               line("\"body\":{\"a\":\"\xff\"}"),
 		`"key" is missing`:        []byte(`{"type":"patient","kind":"note","body":{}}`),
 		`"kind" cannot be a JSON`: []byte(`{"type":"patient","key":"P-1","kind":3,"body":{}}`),
+		`"key" cannot be a JSON`:  []byte(`{"type":"patient","key":104,"kind":"note","body":{}}`),
+		"surrogate pair":          []byte(`{"type":"patient","key":"M\udcfcller","kind":"note","body":{}}`),
 		`"body" must be a JSON`:   line(`"body":[]`),
 		`"form" is 257 bytes`:     line(`"body":{},"form":"` + strings.Repeat("f", event.MaxName+1) + `"`),
 		"the body is too large":   line(`"body":{"a":"` + strings.Repeat("x", event.MaxBody) + `"}`),
@@ -45,6 +47,24 @@ func TestBadWritesSayWhy(t *testing.T) {
 	} {
 		if _, err := event.ParseWrite(input); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestAKeyMayHaveAReplacementCharacterOfItsOwn(t *testing.T) {
+	for _, key := range []string{"\ufffd", `\uFFFD`} {
+		if _, err := event.ParseWrite([]byte(`{"type":"patient","key":"` + key + `","kind":"note","body":{}}`)); err != nil {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
+
+func TestIDsAndPositionsAreReadWholeOrNotAtAll(t *testing.T) {
+	for _, rest := range []string{"", "–1060", ",1046", " 1046", "x"} {
+		errPosition := new(event.Position).UnmarshalText([]byte("2.9f3a41c7:1045" + rest))
+		errID := new(event.ID).UnmarshalText([]byte("5f0c22d1-9b1e44a07c3d-1" + rest))
+		if (errPosition == nil) != (rest == "") || (errID == nil) != (rest == "") {
+			t.Errorf("followed by %q: %v; %v", rest, errPosition, errID)
 		}
 	}
 }
