@@ -34,14 +34,29 @@ func Announce(id trust.Server, ips []net.IP, port int) (stop func() error, err e
 	if err != nil {
 		return nil, err
 	}
-	responder, err := mdns.NewServer(&mdns.Config{Zone: zone, Logger: quiet})
+	responder, err := mdns.NewServer(&mdns.Config{Zone: zone, Iface: interfaceOf(ips[0]), Logger: quiet})
 	if err != nil {
 		return nil, err
 	}
 	return responder.Shutdown, nil
 }
 
-// Find asks once, and returns the URLs of the site's servers that answer. With no network it finds none.
+// interfaceOf is the interface that has an address, or else nil. Left to choose, the system takes that of the
+// default route, which may be another, and on a network with no gateway it joins no IPv4 group at all.
+func interfaceOf(ip net.IP) *net.Interface {
+	all, _ := net.Interfaces()
+	for _, candidate := range all {
+		addresses, _ := candidate.Addrs()
+		for _, address := range addresses {
+			if network, ok := address.(*net.IPNet); ok && network.IP.Equal(ip) {
+				return &candidate
+			}
+		}
+	}
+	return nil
+}
+
+// Find asks once, and returns the URLs of the site's servers that answer. With no default route it finds none.
 func Find(ctx context.Context, site trust.Key) []string {
 	answers := make(chan *mdns.ServiceEntry, maxAnswers)
 	query := mdns.QueryParam{Service: service, Timeout: listenFor, Entries: answers, DisableIPv6: true, Logger: quiet}

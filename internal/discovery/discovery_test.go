@@ -37,3 +37,9 @@ func TestOnNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressIsAnnouncedOnItsOwnInterface(t *testing.T) {
+	if got := interfaceOf(net.IPv4(127, 0, 0, 1)); got == nil || got.Flags&net.FlagLoopback == 0 {
+		t.Errorf("got %+v", got)
+	}
+}
