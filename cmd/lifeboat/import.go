@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ func newImportCommand() *cobra.Command {
 		Short: "Carry an export's events into a new site",
 		Long: "Carry the events of a `lifeboat phone export` or `lifeboat export` into a running site, with their ids and times.\n" +
 			"It succeeds only when every event is safe on three phones. Running it again imports nothing twice.",
-		Args: cobra.ExactArgs(1),
+		Args: oneArgument,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {
@@ -33,11 +34,10 @@ func newImportCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("nothing was imported: %s: %w", args[0], err)
 			}
-			events, err := control.NewClient(dir).Import(cmd.Context(), &importProgress{Reader: file, cmd: cmd, total: total, told: time.Now()}, wait)
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "All %d events are in the history, and safe.\n", events)
-			}
-			return err
+			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				events, err := c.Import(ctx, &importProgress{Reader: file, cmd: cmd, total: total, told: time.Now()}, wait)
+				return confirm(cmd, err, "All %d events are in the history, and safe.", events)
+			})
 		},
 	}
 	serverDataFlag(cmd, &dir)

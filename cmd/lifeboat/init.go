@@ -70,6 +70,8 @@ func foundSite(dir, kitPath string, k *kit.Kit) error {
 }
 
 func within(dir, path string) bool {
+	dir, errDir := filepath.Abs(dir)
+	path, errPath := filepath.Abs(path)
 	relative, err := filepath.Rel(dir, path)
-	return err == nil && filepath.IsLocal(relative)
+	return errors.Join(errDir, errPath, err) == nil && filepath.IsLocal(relative)
 }

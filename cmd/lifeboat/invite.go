@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 
 	"github.com/skip2/go-qrcode"
@@ -22,10 +21,9 @@ func newInviteCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				link, err := c.Invite(ctx, name, ward, override)
-				if err != nil {
+				if err := confirm(cmd, err, "%s", link); err != nil {
 					return err
 				}
-				fmt.Fprintln(cmd.OutOrStdout(), link)
 				return showQR(cmd, link)
 			})
 		},

@@ -31,7 +31,7 @@ func newKitCheckCommand() *cobra.Command {
 				return err
 			}
 			if dir != "" {
-				if err := checkKitOf(dir, k); err != nil {
+				if err := checkKitOf(cmd, dir, k); err != nil {
 					return err
 				}
 			}
@@ -53,15 +53,14 @@ func newKitCheckCommand() *cobra.Command {
 	return cmd
 }
 
-func checkKitOf(dir string, k *kit.Kit) error {
-	id, err := folder.LoadIdentity(dir)
-	if err != nil {
+func checkKitOf(cmd *cobra.Command, dir string, k *kit.Kit) error {
+	if err := folder.CheckKit(dir, k); err != nil {
 		return err
 	}
-	if err := k.Matches(id.Server); err != nil {
-		return err
+	if err := folder.NoteKitChecked(dir, time.Now()); err != nil {
+		tell(cmd, "warning: the console will not show this check: %v", err)
 	}
-	return folder.NoteKitChecked(dir, time.Now())
+	return nil
 }
 
 func checkCopy(cmd *cobra.Command, dir string, site usbcopy.Site) error {

@@ -1,9 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -25,7 +25,7 @@ func newPhoneJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join --data DIR LINK",
 		Short: "Enrol a phone with a link from `lifeboat invite`",
-		Args:  cobra.ExactArgs(1),
+		Args:  oneArgument,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			invitation, err := wire.ParseInvitation(strings.TrimSpace(args[0]))
 			if err != nil {
@@ -38,11 +38,7 @@ func newPhoneJoinCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeoutCause(cmd.Context(), wait, fmt.Errorf("not enrolled after %v", wait))
 			defer cancel()
 			status, err := join(ctx, st, invitation)
-			if err = errors.Join(err, st.Close()); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled as %s. Next: lifeboat phone run --data %s\n", status.Self.Name, dir)
-			return nil
+			return confirm(cmd, cmp.Or(err, st.Close()), "Enrolled as %s. Next: lifeboat phone run --data %s", status.Self.Name, dir)
 		},
 	}
 	phoneDataFlag(cmd, &dir)
@@ -52,6 +48,9 @@ func newPhoneJoinCommand() *cobra.Command {
 
 func join(ctx context.Context, st store.Store, invitation wire.Invitation) (phone.Status, error) {
 	if err := phone.Create(st, invitation, rand.Reader); err != nil {
+		return phone.Status{}, err
+	}
+	if err := st.Sync(); err != nil { // a host would wait for a full disk to have room
 		return phone.Status{}, err
 	}
 	engine, err := phone.Open(st, phone.Config{Random: rand.Reader})

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +19,7 @@ func newRevokePhoneCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "phone --data DIR NAME",
 		Short: "Shut out a phone; it gets nothing more, and its new writes are held for review",
-		Args:  cobra.ExactArgs(1),
+		Args:  oneArgument,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				return confirm(cmd, c.Revoke(ctx, args[0]), "Revoked the phone %s.", args[0])
@@ -38,14 +36,13 @@ func newRevokeServerCommand() *cobra.Command {
 		Use:   "server --data DIR --kit FILE KEY",
 		Short: "Shut out a server; what it stamps from now on is held for review",
 		Long:  "Shut out a server, from its replacement. KEY is as `lifeboat status` lists it.",
-		Args:  cobra.ExactArgs(1),
+		Args:  oneArgument,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			k, errKit := kit.Load(kitPath)
-			id, errID := folder.LoadIdentity(dir)
-			if err := errors.Join(errKit, errID); err != nil {
+			k, err := kit.Load(kitPath)
+			if err != nil {
 				return err
 			}
-			if err := k.Matches(id.Server); err != nil {
+			if err := folder.CheckKit(dir, k); err != nil {
 				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
@@ -56,12 +53,4 @@ func newRevokeServerCommand() *cobra.Command {
 	serverDataFlag(cmd, &dir)
 	requiredFlag(cmd, &kitPath, "kit", "the site's kit `FILE`")
 	return cmd
-}
-
-// confirm prints what was done, unless it failed.
-func confirm(cmd *cobra.Command, err error, format string, args ...any) error {
-	if err == nil {
-		fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
-	}
-	return err
 }

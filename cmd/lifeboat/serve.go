@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ import (
 	"lifeboat/internal/kit"
 	"lifeboat/internal/server"
 	"lifeboat/internal/serverhost"
+	"lifeboat/internal/wake"
 	"lifeboat/web"
 )
 
@@ -41,7 +43,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 				return err
 			}
 			if options.setup {
-				if err := firstRun(cmd, cfg); err != nil {
+				if err := firstRun(cmd, cfg); err != nil || cmd.Context().Err() != nil {
 					return err
 				}
 			}
@@ -89,7 +91,8 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	}
 	defer endpoint.Close()
 	if err := endpoint.Publish(); err != nil {
-		cfg.Log.Error("commands such as status cannot reach this server", "error", err)
+		cfg.Log.Error("commands such as status cannot reach this server until its disk has room", "error", err)
+		go republish(cmd.Context(), endpoint)
 	}
 	site := host.Identity()
 	cfg.Log.Info("listening", "site", site.SiteName, "code", kit.Code(site.Site), "address", host.Address(), "url", host.URL())
@@ -98,6 +101,14 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), host.URL())
 	return host.Run(cmd.Context())
+}
+
+func republish(ctx context.Context, endpoint *control.Endpoint) {
+	for wake.After(ctx, time.Second) {
+		if endpoint.Publish() == nil {
+			return
+		}
+	}
 }
 
 // mount serves the API, the console, and the phone app, which holds its updates back during a rebuild.

@@ -22,6 +22,9 @@ func firstRun(cmd *cobra.Command, cfg *serverhost.Config) error {
 	if cfg.Kit != nil || folder.CheckUnused(cfg.Dir) != nil {
 		return nil
 	}
+	if err := folder.CheckWritable(cfg.Dir); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err

@@ -30,10 +30,7 @@ func newTokenCommand() *cobra.Command {
 				return tokens.Revoke(revoke)
 			}
 			secret, err := tokens.Issue(name, token.Role(role))
-			if err == nil {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
-			}
-			return err
+			return confirm(cmd, err, "%s", secret)
 		},
 	}
 	serverDataFlag(cmd, &dir)

@@ -44,14 +44,14 @@ func (h handlers) revoke(ctx context.Context, name string) (struct{}, error) {
 
 // writeOffArgs names a phone or a gap.
 type writeOffArgs struct {
-	Phone string
+	Phone *string
 	Gap   event.Spans
 	Off   bool
 }
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (c *Client) WriteOffPhone(ctx context.Context, name string, off bool) error {
-	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Phone: name, Off: off})
+	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Phone: &name, Off: off})
 	return err
 }
 
@@ -64,8 +64,8 @@ func (c *Client) WriteOffGap(ctx context.Context, gap event.Spans, off bool) err
 
 func (h handlers) writeOff(ctx context.Context, args writeOffArgs) (struct{}, error) {
 	return change(ctx, h.backend, func(s *server.Server) error {
-		if args.Phone != "" {
-			return s.WriteOffPhone(args.Phone, args.Off)
+		if args.Phone != nil {
+			return s.WriteOffPhone(*args.Phone, args.Off)
 		}
 		if args.Gap == nil {
 			args.Gap = EveryPosition(s)

@@ -5,6 +5,7 @@ package durable
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 // SyncDir makes durable the files that were created, renamed or removed in a folder.
@@ -13,5 +14,8 @@ func SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	if err = f.Sync(); errors.Is(err, syscall.EINVAL) {
+		err = nil // the file system has no such call, as with a virtual machine's shared folder
+	}
+	return errors.Join(err, f.Close())
 }

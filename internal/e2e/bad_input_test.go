@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -41,6 +42,10 @@ func TestMistakesAreNamedAndHarmNothing(t *testing.T) {
 		{"holds no site", "status", "--data", blank},
 		{"format", "export", "--data", first.dir, "--format", "xml"},
 		{"nobody", "revoke", "phone", "--data", first.dir, "nobody"},
+		{`no phone is named ""`, "write-off", "phone", "--data", first.dir, ""},
+		{"not a position", "write-off", "gap", "--data", first.dir, "2.9f3a41c7:1045–1060"},
+		{"LINK", "phone", "join", "--data", blank},
+		{"not a folder", "serve", "--data", site.path("notes"), "--listen", anyPort, "--setup"},
 		{"wrong kit", "revoke", "server", "--data", first.dir, "--kit", other.kit, "1"},
 	} {
 		refused(t, c[0], c[1:]...)
@@ -54,6 +59,28 @@ func TestMistakesAreNamedAndHarmNothing(t *testing.T) {
 	bea := site.enrol(first, "bea")[0]
 	write("stamped", 1, amal, bea)
 	hasEachOnce(t, first.export(), amal, bea)
+}
+
+func TestCommandsReachAServerThatCouldNotWriteAtItsStart(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	first.stop()
+	ticket := site.path("first/control") // a folder in its place fails the write, as a full disk would
+	check(t, errors.Join(os.Remove(ticket), os.Mkdir(ticket, 0o700)))
+	again := site.serve("first", anyPort)
+	again.awaitLog("cannot reach this server")
+	check(t, os.Remove(ticket))
+	eventually(t, "it can be asked for an invitation", func() bool {
+		_, _, err := try("invite", "--data", again.dir, "--name", "amal")
+		return err == nil
+	})
+}
+
+func TestAFirstRunStopsCleanly(t *testing.T) {
+	t.Parallel()
+	blank := start(t, "serve", "--data", t.TempDir(), "--listen", anyPort, "--setup")
+	blank.awaitLog("Give it this code")
+	blank.stop()
 }
 
 func TestBadLinesAreRefusedAndTheRestLandByteForByte(t *testing.T) {

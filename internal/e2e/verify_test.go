@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -76,6 +77,9 @@ func TestKitCheckNamesTheCause(t *testing.T) {
 	}
 	run(t, "verify", "--data", site.path("ours"))
 	run(t, "kit", "check", "--kit", site.path("ours.kit.print.txt"), "--data", site.path("ours"))
+	noted := site.path("ours/kit-checked") // a folder in its place fails the write, as a read-only disk would
+	check(t, errors.Join(os.Remove(noted), os.Mkdir(noted, 0o700)))
+	run(t, "kit", "check", "--kit", site.path("ours.kit"), "--data", site.path("ours"))
 	refused(t, "wrong kit", "kit", "check", "--kit", site.path("theirs.kit"), "--data", site.path("ours"))
 	refused(t, "not a Lifeboat kit", "kit", "check", "--kit", site.path("ours/identity"))
 

@@ -25,8 +25,8 @@ const (
 // IsServer reports whether dir is, or was, a server's.
 func IsServer(dir string) bool { return exists(dir, identityFile) || exists(dir, storeDir) }
 
-// IsPhone reports whether dir is a phone's.
-func IsPhone(dir string) bool { return exists(dir, phoneDir) }
+// IsPhone reports whether dir is a phone's. A server's folder stays one if somebody keeps a phone inside it.
+func IsPhone(dir string) bool { return exists(dir, phoneDir) && !exists(dir, identityFile) }
 
 func exists(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))

@@ -77,3 +77,24 @@ func TestKitMendsADamagedIdentity(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPhoneKeptInsideLeavesTheFolderAServers(t *testing.T) {
+	dir, _ := newSite(t)
+	defer must(OpenPhone(filepath.Join(dir, "phone"), diskstore.Options{})).Close()
+	s, err := OpenServer(dir, nil, diskstore.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Close()
+}
+
+func TestReadingAFolderLeavesItsOwnersDraftsAlone(t *testing.T) {
+	dir, _ := newSite(t)
+	defer must(OpenServer(dir, nil, diskstore.Options{})).Close()
+	draft := must(os.CreateTemp(filepath.Join(dir, shelfDir, ".drafts"), ""))
+	defer draft.Close()
+	defer must(ReadServer(dir)).Close()
+	if _, err := os.Stat(draft.Name()); err != nil {
+		t.Error(err)
+	}
+}

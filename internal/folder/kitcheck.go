@@ -6,9 +6,19 @@ import (
 	"time"
 
 	"lifeboat/internal/durable"
+	"lifeboat/internal/kit"
 )
 
 const kitCheckedFile = "kit-checked"
+
+// CheckKit fails unless k is the kit of the server whose folder is dir.
+func CheckKit(dir string, k *kit.Kit) error {
+	id, err := LoadIdentity(dir)
+	if err != nil {
+		return err
+	}
+	return k.Matches(id.Server)
+}
 
 // NoteKitChecked records that someone has just shown this server a sound copy of the kit.
 func NoteKitChecked(dir string, now time.Time) error {

@@ -32,6 +32,18 @@ func CheckUnused(dir string) error {
 	return nil
 }
 
+// CheckWritable makes dir if need be, and fails if no file can be made in it.
+func CheckWritable(dir string) error {
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	probe, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return err
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
 // Init makes dir the folder of a new site's first server.
 func Init(dir string, k *kit.Kit) error {
 	if err := CheckUnused(dir); err != nil {
@@ -71,18 +83,14 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 	return s, nil
 }
 
-// ReadServer opens a server's folder as it is now, and takes no lock. Its store changes no file.
+// ReadServer opens a server's folder as it is now, and takes no lock. It changes no file.
 func ReadServer(dir string) (*Server, error) {
 	id, err := LoadIdentity(dir)
 	if err != nil {
 		return nil, err
 	}
-	shelf, err := diskstore.OpenShelf(filepath.Join(dir, shelfDir))
-	if err != nil {
-		return nil, err
-	}
 	st, err := ReadStore(dir)
-	return &Server{Dir: dir, Identity: id, Store: st, Shelf: shelf}, err
+	return &Server{Dir: dir, Identity: id, Store: st, Shelf: diskstore.ReadShelf(filepath.Join(dir, shelfDir))}, err
 }
 
 // LoadIdentity reads the identity of the server whose folder is dir.
@@ -100,7 +108,10 @@ func identity(dir string, k *kit.Kit) (*kit.Identity, error) {
 	case k == nil:
 		return id, err
 	case err == nil:
-		return id, k.Matches(id.Server)
+		if err := k.Matches(id.Server); err != nil {
+			return nil, fmt.Errorf("%w; if the kit is the right one, give it an empty folder", err)
+		}
+		return id, nil
 	case errors.Is(err, ErrNoSite), errors.Is(err, kit.ErrIdentityDamaged):
 		return newIdentity(dir, k)
 	}

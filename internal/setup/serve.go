@@ -30,7 +30,7 @@ func (s *Setup) Serve(ctx context.Context, listener net.Listener) error {
 	case err := <-failed:
 		return err
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil
 	case <-s.done:
 	}
 	lastAnswer, cancel := context.WithTimeout(ctx, time.Second)

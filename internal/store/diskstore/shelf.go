@@ -29,6 +29,9 @@ func OpenShelf(dir string) (*Shelf, error) {
 	return &Shelf{dir: dir}, os.MkdirAll(filepath.Join(dir, drafts), 0o700)
 }
 
+// ReadShelf is for reading a shelf that may have an owner, or be on a read-only disk. It touches nothing.
+func ReadShelf(dir string) *Shelf { return &Shelf{dir: dir} }
+
 // Put implements store.Shelf. A reader sees the old file or the new one.
 func (s *Shelf) Put(name string, data []byte) error {
 	path := filepath.Join(s.dir, name)
