@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"lifeboat/internal/api/reply"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/ledger"
@@ -57,8 +59,8 @@ func (a *api) mount(mux *http.ServeMux) {
 		v1.Handle(pattern, a.require(role, handler))
 	}
 	route("GET /charts/{type}/{key...}", token.Read, a.chart)
-	route("GET /board", token.Read, a.board)
-	route("GET /blood", token.Read, a.blood)
+	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.board)))
+	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.blood)))
 	route("GET /status", token.Read, a.status)
 	route("GET /gaps", token.Read, a.gaps)
 	route("GET /exposure", token.Read, a.exposure)

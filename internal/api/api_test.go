@@ -3,13 +3,17 @@ package api
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/event"
 	"lifeboat/internal/kit"
 	"lifeboat/internal/server"
@@ -182,5 +186,30 @@ func TestTheBoardIsFoldedBeforeItIsAskedFor(t *testing.T) {
 	s.api.warm(t.Context(), time.Millisecond)
 	if got := s.api.patients.byKey["P-1"].state.Name; got != "Amina" {
 		t.Errorf("the board has %q", got)
+	}
+}
+
+func TestTimelineLinesAreWhatTheirTypeEncodes(t *testing.T) {
+	story := clinictest.New()
+	note := story.Write(1, "P G1", "note", `{"text":"\"Тяжёлый\"\n\\ 伤员"}`)
+	story.Write(2, "P", "correction", `{"target":%q}`, note)
+	story.Write(3, "P", "vitals", "")
+	site := clinic.Site{Read: story.Read, Author: story.Author}
+	for _, r := range site.Describe(must(site.Timeline(clinictest.Entity("P")))) {
+		var got, want any
+		check(errors.Join(json.Unmarshal(appendLine(nil, r, r.Author), &got), json.Unmarshal(must(json.Marshal(r)), &want)))
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestALongChartIsOneDocument(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{})
+	s.fill("P-", 1, 600)
+	w := s.expect(request{path: v1 + "charts/patient/P-0"}, 200, fields{"timeline.#": "600", "timeline.599.text": "Dressing changed"})
+	if !json.Valid(w.Body.Bytes()) || w.Body.Len() < 2*sendAt {
+		t.Errorf("%d bytes: %.200s", w.Body.Len(), w.Body)
 	}
 }

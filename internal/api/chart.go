@@ -38,11 +38,13 @@ type chart struct {
 	mark
 	Lacks string `json:"lacks"`
 	// Fingerprint is of this entity's own chains, even if others are merged with it.
-	Fingerprint event.Hash       `json:"fingerprint"`
-	Patient     *clinic.Patient  `json:"patient,omitempty"`
-	Unit        *clinic.Unit     `json:"unit,omitempty"`
-	Records     int              `json:"records"`
-	Timeline    []*clinic.Record `json:"timeline"`
+	Fingerprint event.Hash      `json:"fingerprint"`
+	Patient     *clinic.Patient `json:"patient,omitempty"`
+	Unit        *clinic.Unit    `json:"unit,omitempty"`
+	Records     int             `json:"records"`
+
+	timeline []*clinic.Record
+	names    *server.Snapshot
 }
 
 func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
@@ -64,27 +66,27 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	case c.Records == 0 && !c.Partial:
 		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
 	}
-	c.Timeline = c.Timeline[max(c.Records-last, 0):]
-	return reply.JSON(w, http.StatusOK, c)
+	c.timeline = c.timeline[max(c.Records-last, 0):]
+	return c.send(w)
 }
 
 func (a *api) foldChart(ctx context.Context, c *chart) error {
-	var names *server.Snapshot
-	if err := a.peek(ctx, func(s *server.Server) { names = s.Snapshot() }); err != nil {
+	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
 		return err
 	}
 	read := reading{}
-	site := siteOf(names, func(e event.Entity) (_ []event.Entry, err error) {
+	site := siteOf(c.names, func(e event.Entity) (_ []event.Entry, err error) {
 		read[e], err = load(ctx, a, e, (*server.Server).Chart)
 		return read[e].Entries, err
 	})
+	site.EachLateDose = true
 	if err := c.fold(site); err != nil {
 		return err
 	}
 	st, mayLack := read.standing(c.Entity)
-	c.mark, c.Fingerprint, c.Records = markOf(st), read[c.Entity].Fingerprint, len(c.Timeline)
+	c.mark, c.Fingerprint, c.Records = markOf(st), read[c.Entity].Fingerprint, len(c.timeline)
 	c.Partial = c.Partial || mayLack
-	c.Lacks = site.Lacks(c.Timeline, clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)})
+	c.Lacks = site.Lacks(c.timeline, clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)})
 	return nil
 }
 
@@ -93,14 +95,14 @@ func (c *chart) fold(site clinic.Site) (err error) {
 	switch c.Type {
 	case clinic.PatientType:
 		if c.Patient, err = site.Patient(c.Key); err == nil {
-			c.Timeline, c.Patient.Timeline = c.Patient.Timeline, nil
+			c.timeline, c.Patient.Timeline = c.Patient.Timeline, nil
 		}
 	case clinic.UnitType:
 		if c.Unit, err = site.Unit(c.Key); err == nil {
-			c.Timeline, c.Unit.Timeline = c.Unit.Timeline, nil
+			c.timeline, c.Unit.Timeline = c.Unit.Timeline, nil
 		}
 	default:
-		c.Timeline, err = site.Timeline(c.Entity)
+		c.timeline, err = site.Timeline(c.Entity)
 	}
 	return err
 }

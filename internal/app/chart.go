@@ -104,7 +104,7 @@ func (a *App) handover() []Chart {
 func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines int) Page {
 	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline)
-	*timeline = (*timeline)[page.Earlier:]
+	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	self := a.host.Status().Self.Phone
 	for _, r := range *timeline {
 		if r.ID.Phone == self {

@@ -3,7 +3,6 @@ package clinic
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"lifeboat/internal/event"
 )
@@ -16,13 +15,6 @@ const (
 	AlertHolder = "holder"
 	AlertUnit   = "unit"
 	AlertLate   = "late"
-)
-
-const (
-	// lateAfter is how long a write may take to reach the server before others should be told of it.
-	lateAfter = 10 * time.Minute
-	// doseMatters is how long an unseen dose bears on the next one.
-	doseMatters = 4 * time.Hour
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.
@@ -52,8 +44,8 @@ func (s Site) inbox(entity event.Entity, h history) *inbox {
 	return in
 }
 
-// raise adds an alert about some records, each put in words by say.
-func (in *inbox) raise(kind, headline string, records history, say func(*Record) string) {
+// raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
+func (in *inbox) raise(kind, headline string, records history, say func(*Record) string) *Alert {
 	a := Alert{Kind: kind, Entity: in.entity}
 	var words, ids []string
 	for _, r := range records {
@@ -65,6 +57,7 @@ func (in *inbox) raise(kind, headline string, records history, say func(*Record)
 	a.ID = kind + ":" + joined("+", ids...)
 	a.Text, a.Acknowledged = headline+": "+joined("; ", words...)+".", in.acked[a.ID]
 	in.alerts = append(in.alerts, a)
+	return &in.alerts[len(in.alerts)-1]
 }
 
 // attribution gives words such as "by phone 41 at 02:56".
@@ -99,34 +92,4 @@ func (in *inbox) doubleDoses(w witness, doses history) {
 			}
 		}
 	}
-}
-
-// lateArrivals raises doses and allergies that others may have acted without.
-func (in *inbox) lateArrivals(w witness, h history) {
-	var late history
-	var next, nextTerm *Record // the next order or dose, and the first one of a later term
-	for _, r := range slices.Backward(h.of(KindAllergy, KindOrder, KindDose)) {
-		if next != nil && next.Position.Term > r.Position.Term {
-			nextTerm = next
-		}
-		if r.Kind != KindOrder && r.Position.Seq != 0 && (r.slowToArrive() || w.missed(nextTerm, r)) {
-			late = append(late, r)
-		}
-		if r.Kind != KindAllergy && r.Position.Seq != 0 {
-			next = r
-		}
-	}
-	for _, r := range slices.Backward(late) {
-		in.raise(AlertLate, "Arrived late", history{r}, (*Record).Describe)
-	}
-}
-
-func (r *Record) slowToArrive() bool { return r.entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
-
-// missed reports whether drugs were ordered or given, under a new server, without a record of the old one.
-func (w witness) missed(next, old *Record) bool {
-	if next == nil || w.saw(next, old) {
-		return false
-	}
-	return old.Kind == KindAllergy || next.Time-old.Time < doseMatters.Milliseconds()
 }

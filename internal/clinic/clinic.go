@@ -54,6 +54,8 @@ type Site struct {
 	Ward func(event.ID) string
 	// Zone is the time zone of the times in sentences. The default is UTC.
 	Zone *time.Location
+	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
+	EachLateDose bool
 }
 
 func (s Site) author(id event.ID) string {

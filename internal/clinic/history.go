@@ -22,15 +22,16 @@ func (s Site) read(entity event.Entity) (history, error) {
 // Timeline gives the records of an entity of any type, with corrections applied.
 func (s Site) Timeline(entity event.Entity) ([]*Record, error) {
 	h, err := s.read(entity)
-	return s.describe(h), err
+	return h, err
 }
 
-// describe fills in what only a reader needs.
-func (s Site) describe(h history) []*Record {
-	for _, r := range h {
+// Describe fills in the Author and Text of some records, and returns them. A fold leaves that to whoever shows its
+// timeline, since putting a long chart in words costs more than folding it.
+func (s Site) Describe(records []*Record) []*Record {
+	for _, r := range records {
 		r.Author, r.Text = s.author(r.ID), r.Describe()
 	}
-	return h
+	return records
 }
 
 // strike marks what corrections withdraw.

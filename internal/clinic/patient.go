@@ -51,18 +51,21 @@ func (s Site) Patient(key string) (*Patient, error) {
 	if err != nil {
 		return nil, err
 	}
+	doses := who.of(KindDose)
 	p := &Patient{
 		Summary:      s.summarise(key, who),
-		Doses:        []Dose{},
-		Vitals:       who.of(KindVitals).last(),
-		Surgeries:    who.of(KindSurgery),
-		Transfusions: who.of(KindTransfusion),
-		Timeline:     s.describe(who.history),
+		Doses:        make([]Dose, 0, len(doses)),
+		Surgeries:    s.Describe(who.of(KindSurgery)),
+		Transfusions: s.Describe(who.of(KindTransfusion)),
+		Timeline:     who.history,
 	}
-	for _, r := range who.of(KindDose) {
+	if vitals := who.of(KindVitals); len(vitals) > 0 {
+		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]
+	}
+	for _, r := range doses {
 		p.Doses = append(p.Doses, Dose{ID: r.ID, Order: r.Ref("order"), Drug: r.Drug(), Dose: r.Field("dose"), Given: r.Given(), At: r.At()})
 	}
-	p.Orders = orders(who.of(KindOrder), who.of(KindDose), p.Doses)
+	p.Orders = orders(who.of(KindOrder), doses, p.Doses)
 	return p, s.addUnitAlerts(p)
 }
 

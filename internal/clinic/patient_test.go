@@ -138,7 +138,7 @@ func TestFHIRBodiesAreRead(t *testing.T) {
 	equal(t, "name", p.Name, "Ada N Okoro")
 	equal(t, "allergy", p.Allergies[0].Substance, "Peanut")
 	equal(t, "order", p.Orders[0].Drug+fmt.Sprint(" ", p.Orders[0].Stopped), "Aspirin true")
-	equal(t, "text", p.Timeline[3].Text, "Observation: Height 166.5 cm")
+	equal(t, "text", p.Timeline[3].Describe(), "Observation: Height 166.5 cm")
 }
 
 func FuzzAnyBodyFolds(f *testing.F) {

@@ -83,6 +83,8 @@ func (r *Record) Moment(path string) (ms int64, ok bool) {
 	v := gjson.GetBytes(r.Body, path)
 	if v.Type == gjson.Number {
 		return v.Int(), true
+	} else if v.Type != gjson.String {
+		return 0, false
 	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
 		if t, err := time.Parse(layout, v.Str); err == nil {

@@ -40,7 +40,7 @@ func (s Site) Unit(key string) (*Unit, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Unit{Key: key, Fate: FateUnknown, Timeline: s.describe(h)}
+	u := &Unit{Key: key, Fate: FateUnknown, Timeline: h}
 	custody := h.of(KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard, KindTransfusion)
 	for _, r := range custody {
 		u.Apply(r)

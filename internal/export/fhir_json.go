@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"lifeboat/internal/export/jsontext"
 )
 
 // Resources are built from plain JSON values, with every field present; appendValue then drops the empty ones, which FHIR forbids.
@@ -30,7 +32,7 @@ func appendValue(b []byte, value any) []byte {
 		if v = cleaned(v); v == "" {
 			return b
 		}
-		return appendString(b, v)
+		return jsontext.AppendString(b, v)
 	case json.RawMessage:
 		return append(b, v...)
 	case object:
@@ -67,7 +69,7 @@ func appendObject(b []byte, o object) []byte {
 func appendMember(b []byte, name string, value any) []byte {
 	start := len(b)
 	if b = append(b, ','); name != "" {
-		b = append(appendString(b, name), ':')
+		b = append(jsontext.AppendString(b, name), ':')
 	}
 	before := len(b)
 	if b = appendValue(b, value); len(b) == before {

@@ -1,0 +1,36 @@
+// Package jsontext appends pieces of JSON, for answers so long that encoding/json would be most of their cost.
+package jsontext
+
+import (
+	"encoding/json"
+
+	"lifeboat/internal/event"
+)
+
+// AppendString adds a string in quotes.
+func AppendString(b []byte, s string) []byte {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			quoted, _ := json.Marshal(s) // a string always encodes
+			return append(b, quoted...)
+		}
+	}
+	return append(append(append(b, '"'), s...), '"')
+}
+
+// AppendEntity adds an entity's two members, without braces.
+func AppendEntity(b []byte, e event.Entity) []byte {
+	return AppendString(append(AppendString(append(b, `"type":`...), e.Type), `,"key":`...), e.Key)
+}
+
+// AppendEntities adds an array of entities.
+func AppendEntities(b []byte, entities []event.Entity) []byte {
+	b = append(b, '[')
+	for i, e := range entities {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(AppendEntity(append(b, '{'), e), '}')
+	}
+	return append(b, ']')
+}
