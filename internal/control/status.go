@@ -4,16 +4,14 @@ import (
 	"context"
 	"errors"
 
-	"lifeboat/internal/event"
 	"lifeboat/internal/server"
 	"lifeboat/internal/serverhost"
 )
 
 const (
-	roleCommand     command[struct{}, serverhost.Role]  = "/role"
-	statusCommand   command[struct{}, Status]           = "/status"
-	exposureCommand command[struct{}, server.Exposure]  = "/exposure"
-	chartCommand    command[event.Entity, server.Chart] = "/chart"
+	roleCommand     command[struct{}, serverhost.Role] = "/role"
+	statusCommand   command[struct{}, Status]          = "/status"
+	exposureCommand command[struct{}, server.Exposure] = "/exposure"
 )
 
 // The states of a server that cannot vouch for the history.
@@ -76,20 +74,4 @@ func (c *Client) Exposure(ctx context.Context) (server.Exposure, error) {
 
 func (h handlers) exposure(ctx context.Context, _ struct{}) (server.Exposure, error) {
 	return query(ctx, h.backend, (*server.Server).Exposure)
-}
-
-// Chart asks for what there is of one entity's history.
-func (c *Client) Chart(ctx context.Context, entity event.Entity) (server.Chart, error) {
-	return chartCommand.call(ctx, c, entity)
-}
-
-func (h handlers) chart(ctx context.Context, entity event.Entity) (chart server.Chart, err error) {
-	err = retry(ctx, func() error {
-		read, err := query(ctx, h.backend, func(s *server.Server) func() (server.Chart, error) { return s.Chart(entity) })
-		if err == nil {
-			chart, err = read()
-		}
-		return err
-	})
-	return chart, err
 }
