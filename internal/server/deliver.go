@@ -14,8 +14,9 @@ const (
 	laneCount
 )
 
-// A message up to this size goes at once. A larger one is paced.
-const unpacedBytes = 12 << 10
+// A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
+// phones, which together would fill a slow channel.
+var unpacedBytes = [laneCount]int{express: 12 << 10, routine: 256}
 
 type delivering struct {
 	queued    [laneCount]queue
@@ -78,7 +79,7 @@ func (s *Server) startParcel(c *session, which int) bool {
 	case l.ready != nil:
 		s.shareRoster(c)
 		switch {
-		case len(l.ready) <= unpacedBytes:
+		case len(l.ready) <= unpacedBytes[which]:
 			s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: l.ready})
 		case room:
 			t := s.startTransfer(c, len(l.ready))
