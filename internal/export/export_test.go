@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/event"
 	"lifeboat/internal/export"
@@ -41,6 +43,9 @@ func story() *clinictest.Story {
 	s.Write(1, "P-1", "note", `{"text":"@SUM(A1),\n\"quoted\""}`)
 	s.Write(1, "P-1", "-observation", `{"resourceType":"Observation","code":{"text":"Height"}}`)
 	s.Write(1, "P-1", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P-2", "register", `{"born":1987}`)
+	s.Write(2, "P-2", "vitals", `{"systolic":90,"resp":22,"spo2":91,"gcs":14,"pain":2.5}`)
+	s.Write(2, "P-2", "vitals", `{"gcs":15}`)
 	return s
 }
 
@@ -105,6 +110,20 @@ func TestFHIRIsTheValidatedFile(t *testing.T) {
 	}
 	if want, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("the export differs from %s (%v); if that is meant, run with -update, and validate it again", path, err)
+	}
+}
+
+func TestOnlyAPlainAmountBecomesAQuantity(t *testing.T) {
+	for dose, want := range map[string]string{
+		"20 mg": `{"value":20,"unit":"mg"}`, "0.5мг": `{"value":0.5,"unit":"мг"}`, "2": `{"value":2}`,
+		"20 000 units": "", "10 to 20 mg": "", "1 ½ tablets": "", "2 x 500 mg": "", "1,5 g": "", "1.2.3 g": "",
+	} {
+		s, out := clinictest.New(), &strings.Builder{}
+		s.Write(1, "P", "drug_dose", `{"dose":%q}`, dose)
+		err := write(t, out, "fhir", s)
+		if got := gjson.Get(out.String(), `..#(resourceType=="MedicationAdministration").dosage.dose`).Raw; err != nil || got != want {
+			t.Errorf("%s: got %s, %v; want %s", dose, got, err, want)
+		}
 	}
 }
 

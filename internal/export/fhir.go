@@ -2,7 +2,6 @@ package export
 
 import (
 	"bytes"
-	"encoding/json"
 	"io"
 	"slices"
 
@@ -16,11 +15,10 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	if err != nil {
 		return err
 	}
-	meta := json.RawMessage(appendValue(nil, object{"tag": list{coding(ownSystem+"standing", standing.State, standing.label())}}))
+	meta := member{"meta", fixed(object{{"tag", list{coding(ownSystem+"standing", standing.State, standing.label())}}})}
 	encode := func(lines []byte, resources ...object) []byte {
 		for _, resource := range resources {
-			resource["meta"] = meta
-			lines = append(appendObject(lines, resource), '\n')
+			lines = append(appendObject(lines, append(resource, meta)), '\n')
 		}
 		return lines
 	}
@@ -38,17 +36,18 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {
 		r := clinic.NewRecord(e)
 		r.Struck, r.Author = s.struck[r.ID], src.Author(r.ID)
-		resource := s.eventResource(r)
-		return encode(lines, resource, provenance(r, resource))
+		resources := s.eventResources(r)
+		return encode(lines, append(resources, provenance(r, resources))...)
 	})
 }
 
 func outcome(standing Standing) object {
-	issue := object{"severity": "warning", "code": "incomplete", "details": concept(standing.Detail), "diagnostics": "fingerprint " + standing.Fingerprint}
+	severity, code := "warning", "incomplete"
 	if standing.Complete {
-		issue["severity"], issue["code"] = "information", "informational"
+		severity, code = "information", "informational"
 	}
-	return object{"resourceType": "OperationOutcome", "id": "standing", "issue": list{issue}}
+	issue := object{{"severity", severity}, {"code", code}, {"details", concept(standing.Detail)}, {"diagnostics", "fingerprint " + standing.Fingerprint}}
+	return resource("OperationOutcome", "standing", object{{"issue", list{issue}}})
 }
 
 // A survey is what must be known of the whole history before its first resource can be written.

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -24,21 +25,25 @@ func (s *survey) entityResources(entity event.Entity) ([]object, error) {
 var genders = map[string]string{"m": "male", "male": "male", "f": "female", "female": "female", "other": "other", "unknown": "unknown"}
 
 func patient(p clinic.Summary) object {
-	born, err := time.Parse(time.DateOnly, p.Born)
-	return object{
-		"resourceType": "Patient",
-		"id":           keyID(p.Key),
-		"identifier":   list{object{"system": ownSystem + clinic.PatientType, "value": p.Key}},
-		"active":       p.MergedInto == "",
-		"name": list{
+	return resource("Patient", keyID(p.Key), object{
+		{"identifier", list{object{{"system", ownSystem + clinic.PatientType}, {"value", p.Key}}}},
+		{"active", p.MergedInto == ""},
+		{"name", list{
 			concept(p.Name),
-			when(p.Alias != "", object{"use": "temp", "text": p.Alias}),
-		},
-		"gender":          genders[strings.ToLower(p.Sex)],
-		"birthDate":       when(err == nil && born.Year() > 0, p.Born),
-		"deceasedBoolean": when(p.Discharged == "died", true),
-		"link":            list{when(p.MergedInto != "", object{"type": "replaced-by", "other": reference("Patient", p.MergedInto)})},
-	}
+			when(p.Alias != "", object{{"use", "temp"}, {"text", p.Alias}}),
+		}},
+		{"gender", genders[strings.ToLower(p.Sex)]},
+		{"birthDate", when(isDate(p.Born), p.Born)},
+		{"deceasedBoolean", when(p.Discharged == "died", true)},
+		{"link", list{when(p.MergedInto != "", object{{"type", "replaced-by"}, {"other", reference("Patient", p.MergedInto)}})}},
+	})
+}
+
+// isDate reports whether text is a FHIR date, which may be only a year or a month.
+func isDate(text string) bool {
+	layout := time.DateOnly[:min(len(text), len(time.DateOnly))]
+	date, err := time.Parse(layout, text)
+	return err == nil && date.Year() > 0 && slices.Contains([]string{"2006", "2006-01", time.DateOnly}, layout)
 }
 
 func encounter(p clinic.Summary) object {
@@ -46,16 +51,14 @@ func encounter(p clinic.Summary) object {
 	if p.Discharged != "" {
 		status = "finished"
 	}
-	return object{
-		"resourceType":    "Encounter",
-		"id":              keyID(p.Key),
-		"status":          status,
-		"class":           coding("http://terminology.hl7.org/CodeSystem/v3-ActCode", "IMP", ""),
-		"subject":         reference("Patient", p.Key),
-		"reasonCode":      list{concept(p.Complaint)},
-		"location":        list{when(p.Place.Ward != "", object{"location": display("Ward " + p.Place.Ward)})},
-		"hospitalization": object{"dischargeDisposition": concept(p.Discharged)},
-	}
+	return resource("Encounter", keyID(p.Key), object{
+		{"status", status},
+		{"class", coding(hl7+"v3-ActCode", "IMP", "")},
+		{"subject", reference("Patient", p.Key)},
+		{"reasonCode", list{concept(p.Complaint)}},
+		{"location", list{when(p.Place.Ward != "", object{{"location", display("Ward " + p.Place.Ward)}})}},
+		{"hospitalization", object{{"dischargeDisposition", concept(p.Discharged)}}},
+	})
 }
 
 func product(u *clinic.Unit) object {
@@ -63,12 +66,10 @@ func product(u *clinic.Unit) object {
 	if u.Fate == clinic.FateInStock {
 		status = "available"
 	}
-	return object{
-		"resourceType":    "BiologicallyDerivedProduct",
-		"id":              keyID(u.Key),
-		"identifier":      list{object{"system": ownSystem + clinic.UnitType, "value": u.Key}},
-		"productCategory": "fluid",
-		"productCode":     concept(u.Group + " " + u.Product),
-		"status":          status,
-	}
+	return resource("BiologicallyDerivedProduct", keyID(u.Key), object{
+		{"identifier", list{object{{"system", ownSystem + clinic.UnitType}, {"value", u.Key}}}},
+		{"productCategory", "fluid"},
+		{"productCode", concept(u.Group + " " + u.Product)},
+		{"status", status},
+	})
 }

@@ -2,183 +2,169 @@ package export
 
 import (
 	"cmp"
+	"regexp"
 	"strconv"
-	"strings"
 
 	"lifeboat/internal/clinic"
 )
 
-const (
-	loinc = "http://loinc.org"
-	ucum  = "http://unitsofmeasure.org"
-	hl7   = "http://terminology.hl7.org/CodeSystem/"
-)
+const hl7 = "http://terminology.hl7.org/CodeSystem/"
 
-// eventResource maps one event. Whatever has no resource of its own becomes a document that holds its body.
-func (s *survey) eventResource(r *clinic.Record) object {
-	var resource object
+// eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
+func (s *survey) eventResources(r *clinic.Record) []object {
 	switch patient := r.Key(clinic.PatientType) != ""; {
 	case patient && r.Kind == clinic.KindTriage:
-		resource = triage(r)
+		return []object{triage(r)}
 	case patient && r.Kind == clinic.KindVitals:
-		resource = vitals(r)
+		return vitals(r)
 	case patient && r.Kind == clinic.KindAllergy:
-		resource = allergy(r)
+		return []object{allergy(r)}
 	case isOrder(r):
-		resource = s.order(r)
+		return []object{s.order(r)}
 	case patient && r.Kind == clinic.KindDose:
-		resource = s.dose(r)
+		return []object{s.dose(r)}
 	case patient && (r.Kind == clinic.KindSurgery || r.Kind == clinic.KindTransfusion):
-		resource = procedure(r)
-	default:
-		resource = document(r)
+		return []object{procedure(r)}
 	}
-	resource["id"] = r.ID.String()
-	if _, has := resource["status"]; has && r.Struck {
-		resource["status"] = "entered-in-error"
-	}
-	return resource
+	return []object{document(r)}
 }
 
-func subject(r *clinic.Record) any { return reference("Patient", r.Key(clinic.PatientType)) }
-
-// notes carries the chart's own line, which has the fields that the resource has no place for.
-func notes(r *clinic.Record) list { return list{concept(r.Describe())} }
-
-func observation(r *clinic.Record, code string) object {
-	return object{
-		"resourceType": "Observation", "status": "final", "code": concept(code),
-		"subject": subject(r), "effectiveDateTime": instant(r.At()), "note": notes(r),
+// status gives a resource's status, unless its record is struck.
+func status(r *clinic.Record, standing string) member {
+	if r.Struck {
+		return member{"status", "entered-in-error"}
 	}
+	return member{"status", standing}
 }
+
+func subject(r *clinic.Record) member {
+	return member{"subject", reference("Patient", r.Key(clinic.PatientType))}
+}
+
+// note carries the chart's own line, which has the fields that the resource has no place for.
+func note(r *clinic.Record) member { return member{"note", list{concept(r.Describe())}} }
 
 func triage(r *clinic.Record) object {
-	t, o := r.Triage(), observation(r, "Triage category")
-	o["method"], o["valueCodeableConcept"] = concept(t.Scheme), concept(t.Category)
-	return o
-}
-
-var measures = []struct{ field, code, unit string }{
-	{"pulse", "8867-4", "/min"},
-	{"systolic", "8480-6", "mm[Hg]"},
-	{"diastolic", "8462-4", "mm[Hg]"},
-	{"resp", "9279-1", "/min"},
-	{"spo2", "59408-5", "%"},
-	{"temp", "8310-5", "Cel"},
-	{"gcs", "9269-2", "{score}"},
-	{"pain", "72514-3", "{score}"},
-}
-
-func vitals(r *clinic.Record) object {
-	var components list
-	for _, m := range measures {
-		if value, ok := r.Number(m.field); ok {
-			quantity := object{"value": value, "system": ucum, "code": m.unit}
-			components = append(components, object{"code": coded(loinc, m.code), "valueQuantity": quantity})
-		}
-	}
-	o := observation(r, "Vital signs")
-	o["component"] = components
-	return o
+	t := r.Triage()
+	return resource("Observation", r.ID.String(), object{
+		status(r, "final"), subject(r), note(r),
+		{"code", concept("Triage category")},
+		{"effectiveDateTime", instant(t.Time)},
+		{"method", concept(t.Scheme)},
+		{"valueCodeableConcept", concept(t.Category)},
+	})
 }
 
 func allergy(r *clinic.Record) object {
 	a := r.Allergy()
-	return object{
-		"resourceType": "AllergyIntolerance", "patient": subject(r), "recordedDate": instant(r.At()), "note": notes(r),
-		"code":               concept(a.Substance),
-		"reaction":           list{object{"manifestation": list{concept(a.Reaction)}}},
-		"clinicalStatus":     when(!r.Struck, coded(hl7+"allergyintolerance-clinical", "active")),
-		"verificationStatus": when(r.Struck, coded(hl7+"allergyintolerance-verification", "entered-in-error")),
-	}
+	return resource("AllergyIntolerance", r.ID.String(), object{
+		{"patient", subject(r).value},
+		note(r),
+		{"recordedDate", instant(r.At())},
+		{"code", concept(a.Substance)},
+		{"reaction", list{object{{"manifestation", list{concept(a.Reaction)}}}}},
+		{"clinicalStatus", when(!r.Struck, coded(hl7+"allergyintolerance-clinical", "active"))},
+		{"verificationStatus", when(r.Struck, coded(hl7+"allergyintolerance-verification", "entered-in-error"))},
+	})
 }
 
-func medication(r *clinic.Record) object { return concept(cmp.Or(cleaned(r.Drug()), "not stated")) }
+func medication(r *clinic.Record) member {
+	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(r.Drug()), "not stated"))}
+}
 
 func (s *survey) order(r *clinic.Record) object {
-	o, status := r.Order(), "active"
+	o, standing := r.Order(), "active"
 	if o.Stopped || s.orders[r.ID] {
-		status = "stopped"
+		standing = "stopped"
 	}
-	return object{
-		"resourceType": "MedicationRequest", "status": status, "intent": "order", "subject": subject(r), "note": notes(r),
-		"medicationCodeableConcept": medication(r),
-		"authoredOn":                instant(o.Time),
-		"dosageInstruction": list{object{
-			"text":   o.Dose,
-			"route":  concept(o.Route),
-			"timing": when(o.EveryH > 0, object{"repeat": object{"frequency": 1, "period": o.EveryH, "periodUnit": "h"}}),
-		}},
-	}
+	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
+	return resource("MedicationRequest", r.ID.String(), object{
+		status(r, standing), subject(r), note(r), medication(r),
+		{"intent", "order"},
+		{"authoredOn", instant(o.Time)},
+		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", when(o.EveryH > 0, object{{"repeat", repeat}})}}}},
+	})
 }
 
 func (s *survey) dose(r *clinic.Record) object {
-	status := "completed"
+	standing, reason := "completed", ""
 	if !r.Given() {
-		status = "not-done"
+		standing, reason = "not-done", r.Field("reason")
 	}
 	order := r.Ref("order")
 	_, ordered := s.orders[order]
-	return object{
-		"resourceType": "MedicationAdministration", "status": status, "subject": subject(r), "note": notes(r),
-		"statusReason":              when(!r.Given(), list{concept(r.Field("reason"))}),
-		"medicationCodeableConcept": medication(r),
-		"effectiveDateTime":         instant(r.At()),
-		"performer":                 list{object{"actor": display(r.Field("by"))}},
-		"request":                   when(ordered, object{"reference": "MedicationRequest/" + order.String()}),
-		"dosage":                    dosage(r),
-	}
+	return resource("MedicationAdministration", r.ID.String(), object{
+		status(r, standing), subject(r), note(r), medication(r),
+		{"statusReason", list{concept(reason)}},
+		{"effectiveDateTime", instant(r.At())},
+		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
+		{"request", when(ordered, object{{"reference", "MedicationRequest/" + order.String()}})},
+		{"dosage", dosage(r)},
+	})
 }
 
-// dosage is only there for an amount such as "20 mg": R4 allows none without a quantity.
+// plainAmount is one number and its unit. "20 000 units" and "10 to 20 mg" must not be taken for 20 and 10.
+var plainAmount = regexp.MustCompile(`^([0-9.]+) *(\pL\PN*)?$`)
+
+// dosage is only there for a plain amount: R4 allows none without a quantity.
 func dosage(r *clinic.Record) any {
-	amount, unit, _ := strings.Cut(r.Field("dose"), " ")
-	value, err := strconv.ParseFloat(amount, 64)
-	return when(err == nil && strings.Trim(amount, "0123456789.") == "",
-		object{"dose": object{"value": value, "unit": unit}, "route": concept(r.Field("route"))})
+	parts := plainAmount.FindStringSubmatch(r.Field("dose"))
+	if parts == nil {
+		return nil
+	}
+	value, err := strconv.ParseFloat(parts[1], 64)
+	return when(err == nil, object{{"dose", object{{"value", value}, {"unit", parts[2]}}}, {"route", concept(r.Field("route"))}})
 }
 
 func procedure(r *clinic.Record) object {
-	p := object{
-		"resourceType": "Procedure", "status": "completed", "subject": subject(r), "note": notes(r),
-		"code":       concept(cmp.Or(r.Field("procedure"), r.Kind)),
-		"reasonCode": list{concept(r.Field("indication"))},
-		"bodySite":   list{concept(r.Field("side"))},
-	}
 	start, started := r.Moment("start")
+	performed := member{"performedDateTime", instant(cmp.Or(start, r.At()))}
 	if end, ended := r.Moment("end"); started && ended && start <= end {
-		p["performedPeriod"] = object{"start": instant(start), "end": instant(end)}
-	} else {
-		p["performedDateTime"] = instant(cmp.Or(start, r.At()))
+		performed = member{"performedPeriod", object{{"start", instant(start)}, {"end", instant(end)}}}
 	}
-	// R4's usedReference cannot point to a blood product.
-	if unit := r.Key(clinic.UnitType); unit != "" {
-		p["extension"] = list{object{"url": ownSystem + "blood-product", "valueReference": reference("BiologicallyDerivedProduct", unit)}}
-	}
-	return p
+	unit := bloodProduct(r) // R4's usedReference cannot point to one
+	return resource("Procedure", r.ID.String(), object{
+		status(r, "completed"), subject(r), note(r), performed,
+		{"code", concept(cmp.Or(r.Field("procedure"), r.Kind))},
+		{"reasonCode", list{concept(r.Field("indication"))}},
+		{"bodySite", list{concept(r.Field("side"))}},
+		{"extension", when(unit != nil, list{object{{"url", ownSystem + "blood-product"}, {"valueReference", unit}}})},
+	})
+}
+
+func bloodProduct(r *clinic.Record) any {
+	return reference("BiologicallyDerivedProduct", r.Key(clinic.UnitType))
 }
 
 func document(r *clinic.Record) object {
 	first := r.Entities[0]
-	return object{
-		"resourceType": "DocumentReference", "status": "current", "subject": subject(r),
-		"type":        concept(r.Kind),
-		"date":        instant(r.Time),
-		"description": r.Describe(),
-		"content":     list{object{"attachment": object{"contentType": "application/json", "data": []byte(r.Body), "title": first.Type + " " + first.Key}}},
-		"context":     object{"related": list{reference("BiologicallyDerivedProduct", r.Key(clinic.UnitType))}},
-	}
+	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
+	return resource("DocumentReference", r.ID.String(), object{
+		status(r, "current"), subject(r),
+		{"type", concept(r.Kind)},
+		{"date", instant(r.Time)},
+		{"description", r.Describe()},
+		{"content", list{object{{"attachment", attachment}}}},
+		{"context", object{{"related", list{bloodProduct(r)}}}},
+	})
 }
 
-// provenance says which phone wrote a resource, for whom, and where it is in the ledger.
-func provenance(r *clinic.Record, of object) object {
-	agent := func(role, name string) any {
-		return when(cleaned(name) != "", object{"type": coded(hl7+"provenance-participant-type", role), "who": display(name)})
+var (
+	author    = coded(hl7+"provenance-participant-type", "author")
+	performer = coded(hl7+"provenance-participant-type", "performer")
+	enterer   = coded(hl7+"provenance-participant-type", "enterer")
+)
+
+// provenance says which phone wrote some resources, for whom, and where they are in the ledger.
+func provenance(r *clinic.Record, of []object) object {
+	agent := func(role any, name string) any {
+		return when(cleaned(name) != "", object{{"type", role}, {"who", display(name)}})
 	}
-	return object{
-		"resourceType": "Provenance", "id": r.ID.String(), "recorded": instant(r.Time),
-		"target": list{object{"reference": of["resourceType"].(string) + "/" + r.ID.String()}},
-		"agent":  list{agent("author", cmp.Or(r.Author, "unknown phone")), agent("performer", r.Field("by")), agent("enterer", r.Field("recorder"))},
-		"entity": list{object{"role": "source", "what": object{"identifier": object{"system": ownSystem + "position", "value": r.Position.String()}}}},
-	}
+	position := object{{"system", ownSystem + "position"}, {"value", r.Position.String()}}
+	return resource("Provenance", r.ID.String(), object{
+		{"recorded", instant(r.Time)},
+		{"target", addresses(of)},
+		{"agent", list{agent(author, cmp.Or(r.Author, "unknown phone")), agent(performer, r.Field("by")), agent(enterer, r.Field("recorder"))}},
+		{"entity", list{object{{"role", "source"}, {"what", object{{"identifier", position}}}}}},
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -13,9 +12,26 @@ import (
 
 // Resources are built from plain JSON values, with every field present; appendValue then drops the empty ones, which FHIR forbids.
 type (
-	object = map[string]any
-	list   = []any
+	object []member // a map would cost more to make than to write
+	member struct {
+		name  string
+		value any
+	}
+	list = []any
 )
+
+// resource starts a resource.
+func resource(resourceType, id string, members object) object {
+	return append(object{{"resourceType", resourceType}, {"id", id}}, members...)
+}
+
+// addresses gives a reference to each of some resources.
+func addresses(resources []object) (references list) {
+	for _, o := range resources {
+		references = append(references, object{{"reference", o[0].value.(string) + "/" + o[1].value.(string)}})
+	}
+	return references
+}
 
 // ownSystem starts the names of Lifeboat's own identifiers, codes and extensions. Its number is the mapping's version.
 const ownSystem = "urn:lifeboat:1:"
@@ -49,17 +65,8 @@ func appendValue(b []byte, value any) []byte {
 }
 
 func appendObject(b []byte, o object) []byte {
-	type member struct {
-		name  string
-		value any
-	}
-	members := make([]member, 0, 16)
-	for name, value := range o {
-		members = append(members, member{name, value})
-	}
-	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.name, b.name) })
 	start := len(b)
-	for _, m := range members {
+	for _, m := range o {
 		b = appendMember(b, m.name, m.value)
 	}
 	return enclose(b, start, "{}")
@@ -69,7 +76,7 @@ func appendObject(b []byte, o object) []byte {
 func appendMember(b []byte, name string, value any) []byte {
 	start := len(b)
 	if b = append(b, ','); name != "" {
-		b = append(jsontext.AppendString(b, name), ':')
+		b = append(append(append(b, '"'), name...), `":`...)
 	}
 	before := len(b)
 	if b = appendValue(b, value); len(b) == before {
@@ -108,15 +115,20 @@ func when(condition bool, value any) any {
 	return nil
 }
 
-func concept(text string) object { return object{"text": text} }
+func concept(text string) object { return object{{"text", text}} }
 
 func coding(system, code, display string) object {
-	return object{"system": system, "code": code, "display": display}
+	return object{{"system", system}, {"code", code}, {"display", display}}
 }
 
-func coded(system, code string) object { return object{"coding": list{coding(system, code, "")}} }
+// fixed encodes a value that many resources share, once.
+func fixed(value any) json.RawMessage { return appendValue(nil, value) }
 
-func display(name string) object { return object{"display": name} }
+func coded(system, code string) json.RawMessage {
+	return fixed(object{{"coding", list{coding(system, code, "")}}})
+}
+
+func display(name string) object { return object{{"display", name}} }
 
 // keyID makes a resource id from a key, which may hold characters that an id may not.
 func keyID(key string) string {
@@ -126,5 +138,5 @@ func keyID(key string) string {
 
 // reference points to the resource of an entity, if there is a key.
 func reference(resourceType, key string) any {
-	return when(key != "", object{"reference": resourceType + "/" + keyID(key), "display": key})
+	return when(key != "", object{{"reference", resourceType + "/" + keyID(key)}, {"display", key}})
 }
