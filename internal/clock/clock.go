@@ -9,6 +9,8 @@ type Now struct {
 	Wall int64
 	// Mono is the time since an arbitrary start. It never goes back, and it drives every timeout.
 	Mono time.Duration
+	// Skipped is how much time a drill has left out since that start. It counts towards a roll call, and no timeout.
+	Skipped time.Duration
 }
 
 // A Source reads both clocks.

@@ -18,6 +18,7 @@ var (
 	ErrNotEnrolled = errors.New("this phone has not joined a site")
 	ErrEnrolled    = errors.New("this phone has already joined a site")
 	ErrRefused     = errors.New("the server refused this phone")
+	errStranded    = errors.New("this phone has writes that a new enrolment could not send; export them, then join from an empty folder")
 	errMirror      = errors.New("a mirror takes no writes")
 )
 
@@ -40,6 +41,9 @@ func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
 		return ErrEnrolled
 	}
 	if err != nil || id.Site != inv.Site {
+		if len(openOutbox(st, event.ID{}).writes) > 0 {
+			return errStranded
+		}
 		if id.Secret, err = trust.NewSecret(random); err != nil {
 			return err
 		}

@@ -87,6 +87,7 @@ type Member struct {
 	Line       event.PhoneID // differs from Phone only for a clone
 	Phone      event.PhoneID
 	Name, Ward string
+	Label      string // what an operator calls it: the name, marked if a later line has taken that
 	Key        trust.Key
 	Revoked    bool
 	WrittenOff bool

@@ -12,6 +12,7 @@ import (
 type state struct {
 	members    []Member
 	byLine     map[event.PhoneID]int
+	byName     map[string]int
 	clones     []Clone
 	addresses  []string
 	writtenOff event.Spans
@@ -21,7 +22,7 @@ type state struct {
 
 // refold starts from nothing. Revocations of servers go first, since they void other records.
 func (r *Roster) refold() {
-	r.state = state{byLine: map[event.PhoneID]int{}, revoked: map[trust.Key]Revocation{}}
+	r.state = state{byLine: map[event.PhoneID]int{}, byName: map[string]int{}, revoked: map[trust.Key]Revocation{}}
 	changes := map[event.Term][]Change{}
 	for _, term := range r.terms {
 		for _, record := range r.logs[term].records {
@@ -83,7 +84,10 @@ func (r *Roster) apply(at event.Position, c Change) {
 
 func (r *Roster) admit(m Member) {
 	if _, taken := r.byLine[m.Line]; !taken {
-		r.byLine[m.Line] = len(r.members)
+		if i, taken := r.byName[m.Name]; taken {
+			r.members[i].Label = fmt.Sprintf("%s (former %04x)", m.Name, uint16(r.members[i].Line))
+		}
+		m.Label, r.byLine[m.Line], r.byName[m.Name] = m.Name, len(r.members), len(r.members)
 		r.members = append(r.members, m)
 	}
 }

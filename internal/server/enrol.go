@@ -65,7 +65,7 @@ func (s *Server) Invite(name, ward string, override bool) (inv wire.Invitation, 
 }
 
 func (s *Server) checkNameFree(name string) error {
-	if slices.ContainsFunc(s.roster.Members(), func(m roster.Member) bool { return m.Name == name && expected(m) }) {
+	if slices.ContainsFunc(s.roster.Members(), func(m roster.Member) bool { return m.Label == name && expected(m) }) {
 		return fmt.Errorf("a phone named %q is already enrolled; choose another name, or write that phone off first", name)
 	}
 	return nil

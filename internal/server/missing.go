@@ -91,7 +91,7 @@ func (s *Snapshot) leads(entities []EntityGaps, wrote map[event.PhoneID]int, unn
 	}
 	leads := []Lead{}
 	for _, a := range s.absent {
-		lead := Lead{Name: a.Name, Ward: a.Ward, LastContact: a.contact}
+		lead := Lead{Name: a.Label, Ward: a.Ward, LastContact: a.contact}
 		if !a.heard {
 			lead.MayComplete, lead.Wrote = byWard[a.Ward], wrote[a.Phone]
 		}

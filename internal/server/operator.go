@@ -3,17 +3,16 @@ package server
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/trust"
 )
 
-// named finds a line by name. A name may be used again once its phone is gone, so the newest one is meant.
+// named finds a line by what the status calls it.
 func (s *Server) named(name string) (roster.Member, error) {
-	for _, m := range slices.Backward(s.roster.Members()) {
-		if m.Name == name {
+	for _, m := range s.roster.Members() {
+		if m.Label == name {
 			return m, nil
 		}
 	}

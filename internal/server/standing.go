@@ -27,7 +27,7 @@ type Standing struct {
 	Unheard []string `json:"unheard"` // phones that have not reported in this term
 	// AsOf is a time by which every heard phone had handed over all that it had written. Writes made after it may still be on phones.
 	AsOf   time.Time `json:"as_of"`
-	Except []string  `json:"except"` // what the operator has written off, and is still absent
+	Except []string  `json:"except"` // what is written off or revoked, and any order that is in doubt
 }
 
 // Unsettled reports whether a reader must be refused, unless it asks for what there is.
@@ -44,16 +44,12 @@ func (s *Server) rebuilding() bool {
 		if of == 0 && (s.roster.Torn() || len(s.store.Damage()) > 0) {
 			return true // the roster may be empty only because it is damaged
 		}
-		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.now.Mono-s.listening > s.cfg.SyncPeriod || s.periodPassed())
+		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.now.Mono+s.now.Skipped-s.firstOpened > s.cfg.SyncPeriod)
 	}
 	if s.term == 0 && s.rollCalled {
 		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue
 	}
 	return !s.rollCalled || s.working() || s.stillFilling()
-}
-
-func (s *Server) periodPassed() bool {
-	return s.wall()/1000-s.firstOpened > int64(s.cfg.SyncPeriod/time.Second)
 }
 
 // missing counts the positions that exist and are not held, and how many of them are written off.
@@ -75,9 +71,9 @@ func (s *Server) standing() Standing {
 		switch heard := s.hasHeard(m); {
 		case m.Revoked:
 		case m.WrittenOff && !heard:
-			st.Except = append(st.Except, fmt.Sprintf("phone %s, written off", m.Name))
+			st.Except = append(st.Except, fmt.Sprintf("phone %s, written off", m.Label))
 		case !heard:
-			st.Unheard = append(st.Unheard, m.Name)
+			st.Unheard = append(st.Unheard, m.Label)
 		case !m.WrittenOff:
 			asOf = min(asOf, s.byLine[m.Line].current)
 		}

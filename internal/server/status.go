@@ -79,7 +79,7 @@ func (s *Server) Status() Status {
 func (s *Server) phoneStatuses() []PhoneStatus {
 	phones := []PhoneStatus{}
 	for _, m := range s.roster.Members() {
-		p := PhoneStatus{Name: m.Name, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff}
+		p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff}
 		if h := s.byLine[m.Line]; h != nil {
 			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.heard, h.Slow(), time.UnixMilli(h.contact).UTC()
 			p.Sending = h.Ready && slices.ContainsFunc(s.transfers, func(t *transfer) bool { return t.session == h.session && t.lane == nil })

@@ -26,7 +26,7 @@ type terms struct {
 	term        event.Term // zero while not stamping
 	lastTerm    event.Term
 	rumoured    event.Term    // the highest that a phone holds entries of and no roster has
-	firstOpened int64         // Unix seconds
+	firstOpened time.Duration // not by the wall clock, whose jumps must not end a roll call
 	listening   time.Duration // since when it has had a roster
 	openedAt    time.Duration
 	reopenAt    time.Duration
@@ -81,7 +81,7 @@ func (s *Server) openTerm() {
 		return
 	}
 	if s.lastTerm == 0 {
-		s.firstOpened = opening.Open.Time
+		s.firstOpened = s.now.Mono + s.now.Skipped
 	}
 	s.openedAt, s.lastTerm, s.cfg.New = s.now.Mono, term, false
 	s.setTerm(term, func() {

@@ -51,7 +51,7 @@ var mutants = []struct {
 		{"server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},
 	}},
 	{"4 there is no roll call", check.ErrHidden, []edit{
-		{"server/standing.go", "st.Unheard = append(st.Unheard, m.Name)", ""},
+		{"server/standing.go", "st.Unheard = append(st.Unheard, m.Label)", ""},
 	}},
 	{"5 a second stamp counts", check.ErrTwice, []edit{
 		{"order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},

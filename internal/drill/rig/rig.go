@@ -72,8 +72,8 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	cfg.Server.Hasty = s.Hasty
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
-		now := system()
-		now.Wall += r.settings.Load().ClockOffset.Milliseconds()
+		now, offset := system(), r.settings.Load().ClockOffset
+		now.Wall, now.Skipped = now.Wall+offset.Milliseconds(), offset-s.ClockOffset
 		return now
 	}
 	cfg.Listening = func(address string) { fmt.Fprintln(out, Answer+address) }
