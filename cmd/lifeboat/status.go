@@ -57,6 +57,9 @@ func (r statusReport) print(w io.Writer) error {
 	case held != nil:
 		t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
 		t.row("copy\t%d entries; connected: %v", held.Entries, held.Connected)
+		if r.Role.DiskError != "" {
+			t.row("warning\tit can neither keep that copy nor take over: %s", r.Role.DiskError)
+		}
 	default:
 		r.printHistory(t)
 		r.printHolders(t)

@@ -30,12 +30,19 @@ type Claim struct {
 	Process string `json:"process"`
 	// URL is the address that the server gives to phones.
 	URL string `json:"url"`
+	Standing
+	// Key is the key that signed the claim.
+	Key trust.Key `json:"-"`
+}
+
+// A Standing is the part of a claim that changes.
+type Standing struct {
 	// Leading is true of a server that takes phones, and false of a spare.
 	Leading bool `json:"leading"`
 	// Term is the term that it is stamping in, if any.
 	Term event.Term `json:"term,string"`
-	// Key is the key that signed the claim.
-	Key trust.Key `json:"-"`
+	// DiskFailed is true of a server that could not take over.
+	DiskFailed bool `json:"disk_failed,omitempty"`
 }
 
 // Outranks reports whether a server that is stamping in term, or in none if that is zero, must yield to c.

@@ -33,9 +33,7 @@ func (w *Watcher) answer(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	claim := Claim{Process: w.process, URL: w.cfg.URL}
-	claim.Leading, claim.Term = w.cfg.Standing(r.Context())
-	return seal(claim, w.cfg.Identity, binding)
+	return seal(Claim{Process: w.process, URL: w.cfg.URL, Standing: w.cfg.Standing(r.Context())}, w.cfg.Identity, binding)
 }
 
 // ask introduces this server to the one at url, and returns that one's claim.

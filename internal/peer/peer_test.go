@@ -31,7 +31,7 @@ func start(t *testing.T, id *kit.Identity, term event.Term) *Watcher {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	w := NewWatcher(Config{
 		Identity: id.Server, URL: "https://" + listener.Addr().String(), Log: slog.New(slog.DiscardHandler),
-		Standing: func(context.Context) (bool, event.Term) { return true, term },
+		Standing: func(context.Context) Standing { return Standing{Leading: true, Term: term} },
 	})
 	web := http.Server{Handler: w}
 	go web.Serve(tls.NewListener(listener, link.ServerTLS(must(id.Leaves(nil, time.Now)).GetCertificate))) //nolint:errcheck // it ends only when it is closed
@@ -81,7 +81,7 @@ func TestClaimIsGoodOnlyAsSigned(t *testing.T) {
 	id := must(newKit().NewIdentity(rand.Reader)).Server
 	stranger := must(newKit().NewIdentity(rand.Reader)).Server
 	binding := bytes.Repeat([]byte{1}, 32)
-	claim := Claim{Leading: true, Term: 5}
+	claim := Claim{Standing: Standing{Leading: true, Term: 5}}
 	sealed := must(seal(claim, id, binding))
 	if got, err := open(bytes.NewReader(sealed), id.Site, binding); err != nil || got.Term != 5 || got.Key != id.Cert.Key {
 		t.Fatalf("got %+v, %v", got, err)

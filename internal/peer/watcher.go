@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/event"
 	"lifeboat/internal/link"
 	"lifeboat/internal/trust"
 	"lifeboat/internal/wake"
@@ -28,7 +27,7 @@ type Config struct {
 	Identity trust.Server
 	URL      string // this server's
 	// Standing says whether this server takes phones, and in which term it is stamping.
-	Standing func(context.Context) (leading bool, term event.Term)
+	Standing func(context.Context) Standing
 	Dialer   link.Dialer
 	Log      *slog.Logger
 }

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/phonehost"
+	"lifeboat/internal/store"
 	"lifeboat/internal/wake"
 )
 
@@ -30,11 +31,12 @@ func (h *Host) follow(ctx context.Context, leader string) error {
 	h.cfg.Log.Info("this server is a spare", "following", leader)
 	var heard pulse
 	heard.beat()
+	disk := &watchedStore{Store: h.store}
 	mirror := phonehost.Start(engine, phonehost.Config{
-		Store: h.store, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
+		Store: disk, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
 		Addresses: []string{leader}, Skip: func(url string) bool { return url != leader },
 	})
-	h.setRole(role{mirror: mirror, following: leader})
+	h.setRole(role{mirror: mirror, disk: disk, following: leader})
 	defer mirror.Close()
 	defer h.setRole(role{})
 
@@ -70,6 +72,25 @@ func copyOf(mirror *phonehost.Host) *Copy {
 		c.Bodies = p.Stock().Holdings().Whole.Union(p.Stock().Holdings().Sliced)
 	})
 	return &c
+}
+
+// A watchedStore remembers how its last sync went.
+type watchedStore struct {
+	store.Store
+	failed atomic.Pointer[error]
+}
+
+func (s *watchedStore) Sync() error {
+	err := s.Store.Sync()
+	s.failed.Store(&err)
+	return err
+}
+
+func (s *watchedStore) failure() error {
+	if err := s.failed.Load(); err != nil && *err != nil {
+		return fmt.Errorf("%w: %w", ErrDiskFull, *err)
+	}
+	return nil
 }
 
 // A pulse notes when the leader last sent its spare anything. On a crowded channel the questions to a peer may

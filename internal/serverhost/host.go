@@ -84,7 +84,18 @@ type Host struct {
 type role struct {
 	core      *core
 	mirror    *phonehost.Host
+	disk      *watchedStore // the mirror's
 	following string
+}
+
+func (r role) diskFailure() error {
+	switch {
+	case r.core != nil:
+		return r.core.commits.failure()
+	case r.mirror != nil:
+		return r.disk.failure()
+	}
+	return nil
 }
 
 // Open takes the folder and the port. Phones that come before Run has read the store are kept waiting.

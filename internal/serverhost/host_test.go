@@ -3,6 +3,8 @@ package serverhost
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"slices"
@@ -172,6 +174,45 @@ func TestSpareTakesOverFromAFailedDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASpareWithAFullDiskIsNotPassedOffAsReady(t *testing.T) {
+	t.Parallel()
+	first, k := newSite(t)
+	first.enrol()
+	second := run(t, Config{Dir: t.TempDir(), Kit: k, Peers: []string{first.URL()}})
+	for _, full := range []bool{false, true, false} {
+		second.disk.full.Store(full)
+		eventually(t, "both servers say how the spare's disk is", func() bool {
+			own := second.Role()
+			return own.Spare && (own.DiskError != "") == full && (len(first.Role().Spares) == 0) == full
+		})
+	}
+}
+
+func TestAnOldSiteThatRestartsIn1970ServesACurrentCertificate(t *testing.T) {
+	t.Parallel()
+	dir, system := t.TempDir(), clock.System()
+	check(folder.Init(dir, must(kit.New("Test", nil, time.Now().AddDate(-4, 0, 0), rand.Reader))))
+	var unset atomic.Bool
+	s := run(t, Config{Dir: dir, Clock: func() clock.Now {
+		now := system()
+		if unset.Load() {
+			now.Wall = 0
+		}
+		return now
+	}})
+	p := s.enrol()
+	must(p.Write(dose))
+	eventually(t, "the write is stamped", func() bool { return p.stamped.Load() > 0 })
+	unset.Store(true)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(s.Folder().Identity.AuthorityPEM())
+	conn, err := tls.Dial("tcp", s.Address(), &tls.Config{RootCAs: roots})
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }
 
 func TestReachableIP(t *testing.T) {

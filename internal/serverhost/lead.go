@@ -69,10 +69,11 @@ func (h *Host) shareAddresses(s *server.Server) {
 
 // standing is this server's word to its peers. It waits for the disk, so that a server whose disk has hung or
 // filled does not keep its spare from taking over.
-func (h *Host) standing(ctx context.Context) (leading bool, term event.Term) {
+func (h *Host) standing(ctx context.Context) peer.Standing {
 	current, _ := h.currentRole()
+	var term event.Term
 	if current.core == nil || current.core.do(ctx, func(s *server.Server) { term = s.Term() }) != nil {
-		return false, 0
+		return peer.Standing{DiskFailed: current.diskFailure() != nil}
 	}
-	return true, term
+	return peer.Standing{Leading: true, Term: term}
 }

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/discovery"
 	"lifeboat/internal/link"
 	"lifeboat/internal/peer"
+	"lifeboat/internal/stock"
 )
 
 const (
@@ -110,9 +111,16 @@ func (h *Host) tlsConfig() (*tls.Config, error) {
 	return link.ServerTLS(leaves.GetCertificate), nil
 }
 
-// believedTime is the wall clock, unless that is before the site was founded.
+// believedTime is the wall clock, unless that is before the site was founded. Then it is that of the newest stamp.
 func (h *Host) believedTime() time.Time {
-	return time.UnixMilli(max(h.Now().Wall, h.Identity().Founded*1000))
+	latest := h.Identity().Founded
+	if now := time.UnixMilli(h.Now().Wall); now.Unix() >= latest {
+		return now
+	}
+	for _, it := range stock.Open(h.store).Items() {
+		latest = max(latest, it.Time)
+	}
+	return time.Unix(latest, 0)
 }
 
 func (h *Host) routes() http.Handler {

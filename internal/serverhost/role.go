@@ -101,7 +101,7 @@ type Role struct {
 	Following string `json:"following,omitempty"`
 	// Copy is the state of a spare's copy.
 	Copy *Copy `json:"copy,omitempty"`
-	// Spares are the addresses of the servers that stand by for this one.
+	// Spares are the addresses of the servers that stand by for this one, and can write to their disks.
 	Spares    []string `json:"spares,omitempty"`
 	DiskError string   `json:"disk_error,omitempty"`
 	// USB is the state of the encrypted copy, if one is kept.
@@ -120,18 +120,17 @@ type Copy struct {
 // Role says what part the server is playing now.
 func (h *Host) Role() Role {
 	current, _ := h.currentRole()
-	if current.mirror != nil {
-		return Role{Spare: true, Following: current.following, Copy: copyOf(current.mirror), USB: h.copyStatus()}
-	}
 	r := Role{USB: h.copyStatus()}
-	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
-		if !s.Leading {
-			r.Spares = append(r.Spares, s.URL)
-		}
+	if err := current.diskFailure(); err != nil {
+		r.DiskError = err.Error()
 	}
-	if current.core != nil {
-		if err := current.core.commits.failure(); err != nil {
-			r.DiskError = err.Error()
+	if current.mirror != nil {
+		r.Spare, r.Following, r.Copy = true, current.following, copyOf(current.mirror)
+		return r
+	}
+	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
+		if !s.Leading && !s.DiskFailed {
+			r.Spares = append(r.Spares, s.URL)
 		}
 	}
 	return r
