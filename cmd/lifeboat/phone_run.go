@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/phone"
 	"lifeboat/internal/phonehost"
 	"lifeboat/internal/phonehost/lines"
+	"lifeboat/internal/store"
 	"lifeboat/internal/store/diskstore"
 )
 
@@ -79,11 +80,20 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
 	engine, err := phone.Open(st, cfg)
-	if errors.Is(err, phone.ErrNotEnrolled) || err == nil && !engine.Status().Enrolled {
+	switch {
+	case errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0:
+		return fmt.Errorf("%s is damaged, and has lost its identity. Keep it: `lifeboat phone export` saves its writes, for `lifeboat import`. "+
+			"Then join again in an empty folder", o.dir)
+	case errors.Is(err, phone.ErrNotEnrolled) || err == nil && !engine.Status().Enrolled:
 		return notEnrolled
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
+	return o.host(cmd, engine, st)
+}
+
+// host feeds the engine from standard input until the command is signalled.
+func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.Store) error {
 	desk := lines.NewDesk(cmd.OutOrStdout(), newLog(cmd))
 	host := phonehost.Start(engine, phonehost.Config{
 		Store: st, Dial: link.Dialer{}.Dial, Addresses: o.servers, Discover: o.discover(engine),

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"reflect"
 	"strings"
@@ -55,4 +56,27 @@ func TestALostKitsRecordsReachANewSite(t *testing.T) {
 	}
 	refused(t, "a phone of the site", "phone", "export", old.path("amal"), site.path("eli"))
 	refused(t, "not a phone's folder", "phone", "export", replacement.dir)
+}
+
+func TestWritesAreRescuedFromAPhoneThatHasLostItsIdentity(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	write("safe", 5, site.enrol(first, "amal", "bea", "chen")...)
+	run(t, "phone", "join", "--data", site.path("dara"), first.invite("dara"))
+	first.stop()
+	dara := site.runPhone("dara")
+	write("local", 20, dara)
+	dara.stop()
+	eachFile(t, site.path("dara"), func(path string, data []byte) {
+		check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("https://"), []byte("????????")), 0o600))
+	})
+	refused(t, "lost its identity", "phone", "run", "--data", site.path("dara"))
+
+	file := site.path("records.jsonl")
+	check(t, os.WriteFile(file, []byte(run(t, "phone", "export", site.path("dara"), site.path("amal"))), 0o600))
+	again := site.serve("first", first.address())
+	run(t, "import", "--data", again.dir, file)
+	if got := decodeLines[exported](t, run(t, "export", "--data", again.dir, "--partial")); len(got) != 35 || got[34].Author != "dara" {
+		t.Errorf("the site has %+v", got)
+	}
 }
