@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/flow"
 	"lifeboat/internal/planner"
@@ -29,7 +30,7 @@ type holder struct {
 	duty        event.Spans
 	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
 	contact     int64       // Unix milliseconds
-	current     int64       // it had no writes left to hand over at this time
+	current     clock.Now   // it had no writes left to hand over at this time
 	// counted is set once it has reported under this server's fence, after which no other server can release it.
 	counted bool
 	heard   bool            // and has handed over the outbox that it had then

@@ -71,7 +71,7 @@ func (s *Server) takeBatches(c *session) {
 		c.sending, c.waiting = false, c.waiting || b.More
 		if c.backlog -= len(b.events); c.backlog <= 0 || !b.More {
 			c.backlog, h.heard = 0, h.counted
-			h.current = max(h.current, s.present()-(s.now.Mono-c.declared).Milliseconds())
+			s.noteCurrent(h, s.now.Mono-c.declared)
 		}
 	}
 }

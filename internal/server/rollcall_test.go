@@ -63,3 +63,16 @@ func TestAStoreThatHasLostItsIdentityDoesNotJoinOverItsWrites(t *testing.T) {
 		t.Fatal("it was given a new key, under which its write could never be stamped")
 	}
 }
+
+func TestAsOfStaysWithASilentPhoneWhenTheClockIsPutRight(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.now.Wall += time.Hour.Milliseconds()
+	s.run(10 * time.Second)
+	delete(s.conns, 1)
+	s.now.Wall -= time.Hour.Milliseconds()
+	silent := time.UnixMilli(s.now.Wall)
+	s.run(20 * time.Second)
+	if asOf := s.server.Status().AsOf; asOf.After(silent) {
+		t.Fatalf("a phone fell silent at %v, and the site is whole as of %v", silent, asOf)
+	}
+}

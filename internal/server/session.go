@@ -113,7 +113,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	} else if err != nil {
 		s.drop(c)
 	} else if c.fenced && !c.waiting && !c.sending {
-		c.holder.current = max(c.holder.current, s.present()-c.lull.age(s.now.Mono).Milliseconds())
+		s.noteCurrent(c.holder, c.lull.age(s.now.Mono))
 	}
 }
 

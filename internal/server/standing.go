@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
 )
@@ -35,6 +36,19 @@ func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State 
 
 func (s *Server) hasHeard(m roster.Member) bool {
 	return s.byLine[m.Line] != nil && s.byLine[m.Line].heard
+}
+
+// noteCurrent notes that a phone had no writes left to hand over so long ago.
+func (s *Server) noteCurrent(h *holder, ago time.Duration) {
+	if s.now.Mono-ago >= h.current.Mono {
+		h.current = clock.Now{Wall: s.present() - ago.Milliseconds(), Mono: s.now.Mono - ago}
+	}
+}
+
+// currentAt is when that last was, by whichever clock puts it earlier. The wall clock may have been set back since,
+// and the monotonic one stands still while a machine sleeps.
+func (s *Server) currentAt(h *holder) int64 {
+	return min(h.current.Wall, s.present()-(s.now.Mono-h.current.Mono).Milliseconds())
 }
 
 // rebuilding is also true until the roll call has had its chance. Once it has, a reopened term does not undo that.
@@ -75,7 +89,7 @@ func (s *Server) standing() Standing {
 		case !heard:
 			st.Unheard = append(st.Unheard, m.Label)
 		case !m.WrittenOff:
-			asOf = min(asOf, s.byLine[m.Line].current)
+			asOf = min(asOf, s.currentAt(s.byLine[m.Line]))
 		}
 	}
 	slices.Sort(st.Unheard)
