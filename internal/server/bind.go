@@ -10,7 +10,8 @@ import (
 	"lifeboat/internal/stock"
 )
 
-const maxUnbound = 400_000 // entries
+// maxInMemory is how many stamped entries stay in memory while a rebuild leaves no time to make their pages.
+const maxInMemory = 100_000
 
 // binding turns the small runs of finished pages into pages: compressed hard, once.
 type binding struct {
@@ -38,8 +39,9 @@ func (s *Server) bindPages() {
 	}
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
-	// Its own pages wait too while the workers have the rebuild to do, unless they are piling up in memory.
-	if working && (s.ledger.Behind() || s.outboxesComing()) && s.ledger.InMemory() < maxUnbound {
+	// Its own pages wait too while the workers have the rebuild to do.
+	if working && (s.ledger.Behind() || s.outboxesComing()) {
+		s.ledger.Shelve(maxInMemory)
 		return
 	}
 	s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool {

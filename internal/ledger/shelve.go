@@ -1,0 +1,13 @@
+package ledger
+
+import "slices"
+
+// Shelve has files made for the finished sheets that are in memory, but for the newest so many entries.
+func (l *Ledger) Shelve(keep int) {
+	filling, _ := l.Filling()
+	for _, s := range slices.Backward(l.inOrder()) {
+		if keep -= len(s.entries); keep < 0 && s.name == "" && s.page != filling && !l.Absorbing(s.page) {
+			l.schedule(s.page)
+		}
+	}
+}
