@@ -95,6 +95,10 @@ func (a Spans) appendWithin(out Spans, s Span) Spans {
 
 // Intersect is the positions in both sets.
 func (a Spans) Intersect(b Spans) Spans {
+	if len(a) == 0 || len(b) == 0 || b[len(b)-1].Last().Before(a[0].First()) {
+		return nil
+	}
+	b = b.from(a[0].First()) // a is often a few new positions, and b a long history
 	if len(a) < len(b) {
 		a, b = b, a
 	}

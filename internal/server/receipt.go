@@ -41,7 +41,8 @@ func (s *Server) sendReceipts() {
 }
 
 // mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
-// Long indexes go one at a time: many at once would delay the keepers, and so grow longer still.
+// A long index goes only when keepers have stopped naming, and one at a time: many at once would delay the keepers,
+// and so grow longer still.
 func (s *Server) mayCarry(c *session, writes, earlier int) bool {
 	waited := s.now.Mono - c.owedSince
 	switch {
@@ -53,7 +54,7 @@ func (s *Server) mayCarry(c *session, writes, earlier int) bool {
 			return true
 		}
 		return false
-	case min(waited, s.now.Mono-s.carried) < receiptPatience+8*s.air.Latency():
+	case min(waited, s.now.Mono-max(s.carried, s.namedAt)) < receiptPatience+8*s.air.Latency():
 		return false
 	}
 	s.carried = s.now.Mono
