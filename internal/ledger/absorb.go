@@ -93,11 +93,11 @@ func (l *Ledger) job(page event.Span) Job {
 	}
 	clear(w.fresh)
 	w.queued, w.running = false, true
-	l.running++
+	y := l.begin()
 	return func() func() {
-		d, faults := l.files.absorb(&old, fresh, items)
+		d, faults := l.files.absorb(y, &old, fresh, items)
 		return func() {
-			l.running--
+			defer l.end(y)
 			if w.running = false; !w.queued {
 				delete(l.backlog, page)
 			}
@@ -109,8 +109,23 @@ func (l *Ledger) job(page event.Span) Job {
 	}
 }
 
+// begin counts a job as running, and lends it memory. A sync.Pool would keep twice as much.
+func (l *Ledger) begin() (y *layout) {
+	l.running++
+	if n := len(l.spare) - 1; n >= 0 {
+		y, l.spare = l.spare[n], l.spare[:n]
+		return y
+	}
+	return newLayout()
+}
+
+func (l *Ledger) end(y *layout) {
+	l.running--
+	l.spare, l.busyAt = append(l.spare, y), l.now
+}
+
 // absorb makes a page's next sheet from its last one and some fresh items.
-func (f *files) absorb(old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
+func (f *files) absorb(y *layout, old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
 	m := newMerger(old.page)
 	if len(old.known) > 0 && (old.name == "" || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
 		if entries, err := f.entries(old); err == nil {
@@ -127,11 +142,11 @@ func (f *files) absorb(old *sheet, fresh, items []stock.Item) (*draft, []Fault) 
 		f.shelf.Delete(old.name) // or the reopened ledger would believe its summary again
 		return nil, append(faults, Fault{Shrank: true, Err: ErrStale})
 	}
-	if m.sliced == nil {
-		return f.write(old.page, items, m.entries(), old.sliceSeal, old.lacking), faults
+	slice := old.slice
+	if m.sliced != nil {
+		slice = sliceState{m.sliced.Seal, run.Lacking(Between(m.copies(), m.sliced.Span))}
 	}
-	lacking := run.Lacking(Between(m.copies(), m.sliced.Span))
-	return f.write(old.page, items, m.entries(), m.sliced.Seal, lacking), faults
+	return f.write(y, old.page, items, m.entries(), slice), faults
 }
 
 // A merger joins what several runs know of one page.

@@ -45,15 +45,20 @@ func (l *Ledger) Entries(entity event.Entity) func() ([]event.Entry, error) {
 	}
 }
 
+type chart struct {
+	number  chartNumber
+	version uint64
+}
+
 func (l *Ledger) chartOrNone(entity event.Entity) chart {
-	if known := l.charts[entity]; known != nil {
-		return *known
+	if number, ok := l.files.charts.find(entity); ok && int(number) < len(l.versions) {
+		return chart{number, l.versions[number]}
 	}
 	return chart{number: math.MaxUint32}
 }
 
 // chain is an entity's entries in position order. Room is made for them at once, since growing cost as much as reading.
-func (v *View) chain(entity event.Entity, number uint32) (entries []event.Entry, err error) {
+func (v *View) chain(entity event.Entity, number chartNumber) (entries []event.Entry, err error) {
 	const smallEntry = 160 // bytes
 	size := 0
 	for _, s := range v.sheets {

@@ -2,15 +2,12 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"sync"
 
 	"lifeboat/internal/event"
-	"lifeboat/internal/pack"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
 )
@@ -18,26 +15,14 @@ import (
 // ErrStale means that a view can no longer be read. A new one can.
 var ErrStale = errors.New("the history changed while it was being read")
 
-const (
-	fileFormat = 1
-	sumSize    = 4
-)
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // files reads and writes sheets. Its methods are safe on any goroutine.
 type files struct {
-	shelf   store.Shelf
-	stock   *stock.Stock
-	buffers sync.Pool
+	shelf  store.Shelf
+	stock  *stock.Stock
+	charts numbers
 
 	mutex   sync.Mutex
 	damaged []event.Span
-}
-
-type buffers struct {
-	layout layout
-	file   []byte
 }
 
 // nameOf names a sheet after its format and its items, so a file is found again only while it matches them.
@@ -49,46 +34,11 @@ func nameOf(page event.Span, items []stock.Item) string {
 	return fmt.Sprintf("%016x-%08x-%x.sheet%d", uint64(page.Term), page.From, h.Sum(nil)[:12], fileFormat)
 }
 
-func appendSum(b []byte, from int) []byte {
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[from:], castagnoli))
-}
-
-func checkSum(b []byte) ([]byte, error) {
-	n := len(b) - sumSize
-	if n <= 0 || crc32.Checksum(b[:n], castagnoli) != binary.BigEndian.Uint32(b[n:]) {
-		return nil, store.ErrDamaged
-	}
-	return b[:n], nil
-}
-
-// write lays out a file as groups, summary and the summary's length. If the disk refuses it, the sheet stays in memory.
-func (f *files) write(page event.Span, items []stock.Item, entries []*event.Entry, sliceSeal uint64, lacking []byte) *draft {
-	b, _ := f.buffers.Get().(*buffers)
-	if b == nil {
-		b = &buffers{}
-	}
-	defer f.buffers.Put(b)
-	y := &b.layout
-	y.reset(entries)
-	y.SliceSeal, y.Lacking = sliceSeal, lacking
-	for _, e := range entries {
-		y.add(e)
-	}
-	y.Fingerprint = sha256.Sum256(y.canonical)
-	file := slices.Grow(b.file[:0], len(y.canonical)*9/8)
-	for _, members := range y.members {
-		start := len(file)
-		for _, m := range members {
-			file = append(file, y.canonical[m[0]:m[1]]...)
-		}
-		file = appendSum(file, start)
-		y.Ends = append(y.Ends, uint32(len(file)))
-	}
-	start := len(file)
-	file = appendSum(append(file, pack.Encode(&y.summary)...), start)
-	b.file = binary.BigEndian.AppendUint32(file, uint32(len(file)-start))
-	d := y.draft(page, nameOf(page, items), items)
-	if f.shelf.Put(d.sheet.name, b.file) != nil {
+// write puts a sheet on the shelf. If the disk refuses it, the sheet stays in memory.
+func (f *files) write(y *layout, page event.Span, items []stock.Item, entries []*event.Entry, slice sliceState) *draft {
+	y.lay(entries, slice)
+	d := y.draft(page, items, &f.charts)
+	if f.shelf.Put(d.sheet.name, y.file) != nil {
 		d.sheet.name, d.sheet.entries = "", copies(entries)
 	}
 	return d
@@ -97,25 +47,12 @@ func (f *files) write(page event.Span, items []stock.Item, entries []*event.Entr
 // reopen reads the summary of the sheet that was made from exactly these items.
 func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int) (*draft, error) {
 	name := nameOf(page, items)
-	end := sizes[name] - 4
-	if end < 0 {
-		return nil, store.ErrMissing
-	}
-	length, err := f.shelf.Read(name, end, 4)
-	if err != nil || int(binary.BigEndian.Uint32(length)) > end {
-		return nil, store.ErrDamaged
-	}
-	n := int(binary.BigEndian.Uint32(length))
-	data, err := f.read(name, end-n, n)
-	var s summary
-	if err == nil {
-		err = pack.Decode(data, &s)
-	}
+	s, err := readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.shelf.Read(name, offset, n) })
 	// A sheet that knows more than its items can prove was made before one of them was lost.
 	if err != nil || len(s.Known.Minus(stock.Sum(items).Index)) > 0 {
 		return nil, store.ErrDamaged
 	}
-	return s.draft(page, name, items), nil
+	return s.draft(page, items, &f.charts), nil
 }
 
 func (f *files) read(name string, offset, n int) ([]byte, error) {
@@ -164,7 +101,7 @@ func (f *files) list(s *sheet) ([]*event.Entry, error) {
 }
 
 // chart appends one entity's entries of a sheet.
-func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number uint32) ([]event.Entry, error) {
+func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number chartNumber) ([]event.Entry, error) {
 	if s.name != "" {
 		g, ok := s.groupOf(number)
 		if !ok {

@@ -21,28 +21,25 @@ const retireAfter = 2 * time.Minute
 
 // A Ledger has one sheet for each page that any run touches.
 type Ledger struct {
-	stock  *stock.Stock
-	files  *files
-	sheets map[event.Span]*sheet
-	sorted []*sheet // cached
-	known  event.Spans
-	stamps *order.Index
-	charts map[event.Entity]*chart
-	open   *openTerm
+	stock    *stock.Stock
+	files    *files
+	sheets   map[event.Span]*sheet
+	sorted   []*sheet // cached
+	known    event.Spans
+	stamps   *order.Index
+	versions []uint64 // of each chart, by number; zero while it has no entries
+	open     *openTerm
 
 	backlog map[event.Span]*work
 	queue   []event.Span // pages with work that has not started
 	running int
+	spare   []*layout     // the memory of finished jobs
+	busyAt  time.Duration // when the last one finished
 	retired []retiredFile
 	now     time.Duration
 	version uint64
 	faults  []Fault
 	recent  []recentRead // the least recent first
-}
-
-type chart struct {
-	number  uint32
-	version uint64
 }
 
 type retiredFile struct {
@@ -53,8 +50,8 @@ type retiredFile struct {
 // Open reads the summaries of the sheets that still match the stock, and queues every other page to be absorbed.
 func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
 	l := &Ledger{
-		stock: st, files: &files{shelf: shelf, stock: st}, stamps: order.NewIndex(),
-		sheets: map[event.Span]*sheet{}, charts: map[event.Entity]*chart{}, backlog: map[event.Span]*work{},
+		stock: st, files: &files{shelf: shelf, stock: st, charts: numbers{byEntity: map[event.Entity]chartNumber{}}}, stamps: order.NewIndex(),
+		sheets: map[event.Span]*sheet{}, backlog: map[event.Span]*work{},
 	}
 	unused := shelf.List()
 	for _, page := range st.Pages() {
@@ -78,10 +75,9 @@ func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
 func (l *Ledger) install(d *draft) {
 	s := d.sheet
 	l.version++
-	for i, entity := range d.Entities {
-		s.groups[i].chart = l.touch(entity)
+	for _, g := range s.groups {
+		l.touch(g.chart)
 	}
-	slices.SortFunc(s.groups, func(a, b group) int { return int(a.chart) - int(b.chart) })
 	d.eachStamp(l.stamps)
 	if old := l.sheets[s.page]; old != nil && old.name != "" && old.name != s.name {
 		l.retired = append(l.retired, retiredFile{old.name, l.now})
@@ -92,15 +88,12 @@ func (l *Ledger) install(d *draft) {
 	l.known = l.known.Union(s.known)
 }
 
-// touch gives an entity's chart a new version, and returns its number.
-func (l *Ledger) touch(entity event.Entity) uint32 {
-	c := l.charts[entity]
-	if c == nil {
-		c = &chart{number: uint32(len(l.charts))}
-		l.charts[entity] = c
+// touch gives a chart a new version.
+func (l *Ledger) touch(chart chartNumber) {
+	if lack := int(chart) + 1 - len(l.versions); lack > 0 {
+		l.versions = append(l.versions, make([]uint64, lack)...)
 	}
-	c.version = l.version
-	return c.number
+	l.versions[chart] = l.version
 }
 
 // Tick deletes retired files, and has sheets that a reader found damaged made again.
@@ -109,6 +102,9 @@ func (l *Ledger) Tick(now time.Duration) {
 		l.files.shelf.Delete(l.retired[0].name)
 	}
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
+	if now-l.busyAt > keepReadFor {
+		l.spare = nil
+	}
 	for _, page := range l.files.takeDamaged() {
 		l.schedule(page)
 	}
@@ -167,7 +163,7 @@ func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(
 // Lacking is, for the seal of the last slice absorbed in a page, the chains that miss a body.
 func (l *Ledger) Lacking(page event.Span) (seal uint64, chains []byte) {
 	if s := l.sheets[page]; s != nil {
-		return s.sliceSeal, s.lacking
+		return s.slice.seal, s.slice.lacking
 	}
 	return 0, nil
 }
@@ -183,9 +179,12 @@ func (l *Ledger) StampedTwice() []event.ID { return l.stamps.Twice() }
 
 // Entities is every entity with a chart, and a version that changes when the chart's entries do.
 func (l *Ledger) Entities() map[event.Entity]uint64 {
-	versions := make(map[event.Entity]uint64, len(l.charts))
-	for entity, c := range l.charts {
-		versions[entity] = c.version
+	versions := make(map[event.Entity]uint64, len(l.versions))
+	entities := l.files.charts.all()
+	for chart, version := range l.versions {
+		if version > 0 {
+			versions[entities[chart]] = version
+		}
 	}
 	return versions
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -8,9 +9,6 @@ import (
 	"lifeboat/internal/order"
 	"lifeboat/internal/stock"
 )
-
-// pagePrefix starts the input of a page's fingerprint.
-const pagePrefix = 'G'
 
 // A sheet is all that is known of one page. Only the page that is being stamped changes, and only by growing,
 // so a copy of the struct is a snapshot.
@@ -21,8 +19,7 @@ type sheet struct {
 	held        event.Spans
 	heldCount   int
 	fingerprint event.Hash
-	sliceSeal   uint64
-	lacking     []byte
+	slice       sliceState
 
 	// The entries are in a file, grouped by entity, or else in memory.
 	name    string
@@ -31,9 +28,15 @@ type sheet struct {
 	entries []event.Entry
 }
 
+// A sliceState is the seal of the last slice absorbed in a page, and its chains that miss a body.
+type sliceState struct {
+	seal    uint64
+	lacking []byte
+}
+
 // A group is one entity's entries in a sheet's file, in canonical bytes, followed by their checksum.
 type group struct {
-	chart       uint32
+	chart       chartNumber
 	offset, end uint32
 }
 
@@ -61,24 +64,35 @@ type author struct {
 
 // A draft is a sheet on its way into the ledger.
 type draft struct {
-	summary
-	sheet *sheet
+	sheet   *sheet
+	authors []author
 }
 
-func (s *summary) draft(page event.Span, name string, items []stock.Item) *draft {
-	d := &draft{summary: *s, sheet: &sheet{
+// draft numbers and sorts a summary's groups.
+func (s *summary) draft(page event.Span, items []stock.Item, charts *numbers) *draft {
+	groups := s.groups()
+	for i, entity := range s.Entities {
+		groups[i].chart = charts.give(entity)
+	}
+	slices.SortFunc(groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
+	return &draft{authors: s.Authors, sheet: &sheet{
 		page: page, known: s.Known, essential: s.Essential, held: s.Held, heldCount: s.Held.Len(), fingerprint: s.Fingerprint,
-		sliceSeal: s.SliceSeal, lacking: s.Lacking, name: name, items: items, groups: make([]group, len(s.Ends)),
+		slice: sliceState{s.SliceSeal, s.Lacking}, name: nameOf(page, items), items: items, groups: groups,
 	}}
+}
+
+// groups is in the order of the entities, and has no chart numbers yet.
+func (s *summary) groups() []group {
+	groups := make([]group, len(s.Ends))
 	var offset uint32
 	for i, end := range s.Ends {
-		d.sheet.groups[i], offset = group{offset: offset, end: end}, end
+		groups[i], offset = group{offset: offset, end: end}, end
 	}
-	return d
+	return groups
 }
 
 func (d *draft) eachStamp(stamps *order.Index) {
-	for _, a := range d.Authors {
+	for _, a := range d.authors {
 		id, at := a.Boot, event.Position{Term: d.sheet.page.Term}
 		for rest := a.Stamps; len(rest) > 0; {
 			counter, n := binary.Varint(rest)
@@ -90,65 +104,8 @@ func (d *draft) eachStamp(stamps *order.Index) {
 	}
 }
 
-// A layout sorts a page's entries by entity, and summarises them.
-type layout struct {
-	summary
-	canonical []byte // what the page's fingerprint is the hash of: the prefix, then every entry in order
-	members   [][][2]uint32
-	byEntity  map[event.Entity]int
-	byBoot    map[event.ID]int
-}
-
-// reset makes room for some entries.
-func (y *layout) reset(entries []*event.Entry) {
-	const typicalHeader = 128
-	size := 0
-	for _, e := range entries {
-		size += typicalHeader + len(e.Body)
-	}
-	*y = layout{canonical: append(slices.Grow(y.canonical[:0], size), pagePrefix), byEntity: map[event.Entity]int{}, byBoot: map[event.ID]int{}}
-}
-
-func (y *layout) add(e *event.Entry) {
-	start := len(y.canonical)
-	y.canonical = e.Append(y.canonical)
-	at := e.Position.Span()
-	y.Known = y.Known.Extend(at)
-	if e.Body != nil {
-		y.Held = y.Held.Extend(at)
-	}
-	if e.Body != nil || !e.Essential {
-		y.Essential = y.Essential.Extend(at)
-	}
-	for _, entity := range e.Entities {
-		i, ok := y.byEntity[entity]
-		if !ok {
-			i, y.byEntity[entity] = len(y.Entities), len(y.Entities)
-			y.Entities, y.members = append(y.Entities, entity), append(y.members, nil)
-		}
-		y.members[i] = append(y.members[i], [2]uint32{uint32(start), uint32(len(y.canonical))})
-	}
-	y.addStamp(e)
-}
-
-func (y *layout) addStamp(e *event.Entry) {
-	boot := event.ID{Phone: e.ID.Phone, Boot: e.ID.Boot}
-	i, ok := y.byBoot[boot]
-	if !ok {
-		i, y.byBoot[boot] = len(y.Authors), len(y.Authors)
-		y.Authors = append(y.Authors, author{Boot: boot})
-	}
-	a := &y.Authors[i]
-	if e.After.Counter != 0 {
-		a.After = e.After
-	}
-	a.Stamps = binary.AppendVarint(a.Stamps, int64(e.ID.Counter)-int64(a.counter))
-	a.Stamps = binary.AppendUvarint(a.Stamps, uint64(e.Position.Seq-a.seq))
-	a.counter, a.seq = e.ID.Counter, e.Position.Seq
-}
-
-func (s *sheet) groupOf(chart uint32) (group, bool) {
-	i, found := slices.BinarySearchFunc(s.groups, chart, func(g group, chart uint32) int { return int(g.chart) - int(chart) })
+func (s *sheet) groupOf(chart chartNumber) (group, bool) {
+	i, found := slices.BinarySearchFunc(s.groups, chart, func(g group, chart chartNumber) int { return cmp.Compare(g.chart, chart) })
 	if !found {
 		return group{}, false
 	}

@@ -10,7 +10,7 @@ import (
 // openTerm is the term that this server stamps in.
 type openTerm struct {
 	last    event.Position
-	counts  map[event.Entity]uint32
+	counts  map[chartNumber]uint32
 	bytes   int       // of bodies in the page that is being filled
 	hash    hash.Hash // of that page
 	scratch []byte
@@ -20,7 +20,7 @@ type openTerm struct {
 func (l *Ledger) OpenTerm(term event.Term) {
 	l.open = nil
 	if term != 0 {
-		l.open = &openTerm{last: event.Position{Term: term}, counts: map[event.Entity]uint32{}}
+		l.open = &openTerm{last: event.Position{Term: term}, counts: map[chartNumber]uint32{}}
 	}
 }
 
@@ -39,14 +39,15 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
 	for i, entity := range e.Entities {
-		t.counts[entity]++
-		entry.Counts[i] = t.counts[entity]
-		l.touch(entity)
+		chart := l.files.charts.give(entity)
+		t.counts[chart]++
+		entry.Counts[i] = t.counts[chart]
+		l.touch(chart)
 	}
 	page := t.last.Page()
 	s := l.sheets[page]
 	if s == nil {
-		s, t.hash = &sheet{page: page}, sha256.New()
+		s, t.hash = &sheet{page: page, entries: make([]event.Entry, 0, page.Len())}, sha256.New()
 		t.hash.Write([]byte{pagePrefix})
 		l.sheets[page], l.sorted = s, nil
 	}
