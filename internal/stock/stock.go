@@ -17,6 +17,7 @@ import (
 type Stock struct {
 	store store.Store
 	pages map[event.Span][]Item // each in order
+	reach map[event.Span]uint32 // no item of the page ends later
 	bytes int64
 	count int
 
@@ -28,7 +29,7 @@ type Stock struct {
 
 // Open lists the runs in a store. It reads none of them.
 func Open(st store.Store) *Stock {
-	s := &Stock{store: st, pages: map[event.Span][]Item{}}
+	s := &Stock{store: st, pages: map[event.Span][]Item{}, reach: map[event.Span]uint32{}}
 	for key, size := range st.List() {
 		if it, ok := itemOf(key, size); ok {
 			s.pages[it.Span.Page()] = append(s.pages[it.Span.Page()], it)
@@ -47,6 +48,7 @@ func compare(a, b Item) int {
 
 func (s *Stock) changed(it Item, sign int) {
 	s.bytes, s.count = s.bytes+int64(sign*it.Size), s.count+sign
+	s.reach[it.Span.Page()] = max(s.reach[it.Span.Page()], it.Span.To)
 	s.items, s.holdings = nil, nil
 	s.version++
 }
@@ -69,7 +71,11 @@ var ErrNoIndex = errors.New("the run's index is missing")
 // It returns the item that now holds the run, and whether that is new.
 func (s *Stock) Add(r run.Run) (Item, bool, error) {
 	page := r.Seal.Span().Page()
-	for _, it := range s.pages[page] {
+	rivals := s.pages[page]
+	if r.Seal.From > s.reach[page] {
+		rivals = nil // each commit extends its page, which can have thousands of items
+	}
+	for _, it := range rivals {
 		if it.Seal != r.Seal.ID() || it.Parts&run.Page&^r.Parts() == 0 {
 			continue
 		}
@@ -84,11 +90,12 @@ func (s *Stock) Add(r run.Run) (Item, bool, error) {
 		r = r.Only(run.Whole)
 	}
 	added, _ := itemOf(keyOf(&r), 0)
-	if i := slices.IndexFunc(s.pages[page], func(it Item) bool { return it.replaces(added) }); i >= 0 {
-		return s.pages[page][i], false, nil
+	if i := slices.IndexFunc(rivals, func(it Item) bool { return it.replaces(added) }); i >= 0 {
+		return rivals[i], false, nil
 	}
-	added = s.put(r)
-	s.drop(page, func(it Item) bool { return it.Key != added.Key && added.replaces(it) })
+	if added = s.put(r); len(rivals) > 0 {
+		s.drop(page, func(it Item) bool { return it.Key != added.Key && added.replaces(it) })
+	}
 	return added, true, nil
 }
 
@@ -129,6 +136,7 @@ func (s *Stock) drop(page event.Span, test func(Item) bool) {
 	})
 	if len(s.pages[page]) == 0 {
 		delete(s.pages, page)
+		delete(s.reach, page)
 	}
 }
 
