@@ -14,7 +14,12 @@ type View struct {
 	sheets []*sheet
 	order  *order.Order
 	known  event.Spans
+	// Sure leaves out of the history the entries whose place in it is not known.
+	Sure bool
 }
+
+// Order is the present exceptions to position order.
+func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
 
 // View takes a snapshot.
 func (l *Ledger) View() *View {
@@ -108,7 +113,10 @@ func (v *View) stretch(s *sheet, moved []event.Entry) ([]*event.Entry, error) {
 			history = append(history, e)
 		}
 	}
-	return append(history, event.Pointers(moved)...), err
+	if history = append(history, event.Pointers(moved)...); v.Sure && len(v.order.Unplaced) > 0 {
+		history = slices.DeleteFunc(history, func(e *event.Entry) bool { return !v.order.Placed(e) })
+	}
+	return history, err
 }
 
 // History visits each event whose body is held, once, in order.

@@ -34,24 +34,26 @@ type boot struct {
 	recent  int
 	highest uint32
 	latest  event.Position
+	tip     bool // a next event stamped after latest would change no exception
 }
 
 // An Index knows every stamp of every event.
 type Index struct {
-	boots   map[event.ID]*boot
-	byPhone map[event.PhoneID][]*boot
-	later   map[event.ID][]event.Position // second stamps
-	moves   map[event.PhoneID]map[event.Position]Place
-	dirty   map[event.PhoneID]bool // their moves must be worked out again
-	frozen  *Order
-	recent  *boot
+	boots    map[event.ID]*boot
+	byPhone  map[event.PhoneID][]*boot
+	later    map[event.ID][]event.Position // second stamps
+	found    map[event.PhoneID]exceptions
+	dirty    map[event.PhoneID]bool // their exceptions must be worked out again
+	revision uint64
+	frozen   *Order
+	recent   *boot
 }
 
 // NewIndex makes an empty index.
 func NewIndex() *Index {
 	return &Index{
 		boots: map[event.ID]*boot{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
-		moves: map[event.PhoneID]map[event.Position]Place{}, dirty: map[event.PhoneID]bool{},
+		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{},
 	}
 }
 
@@ -89,7 +91,7 @@ func (x *Index) Add(id event.ID, at event.Position) {
 		x.later[id], x.frozen = append(x.later[id], at), nil
 	}
 	c.low = event.Position{}
-	if id.Counter <= b.highest || at.Before(b.latest) || len(x.byPhone[id.Phone]) > 1 {
+	if id.Counter <= b.highest || at.Before(b.latest) || !b.tip {
 		x.touch(id.Phone)
 	}
 	if b.highest = max(b.highest, id.Counter); b.latest.Before(at) {
@@ -139,20 +141,24 @@ func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.later)) }
 // Order is the present exceptions to position order. Later changes to the index leave it alone.
 func (x *Index) Order() *Order {
 	for phone := range x.dirty {
-		if moves := movesOf(x.byPhone[phone]); !maps.Equal(moves, x.moves[phone]) {
-			x.moves[phone], x.frozen = moves, nil
+		if found := exceptionsOf(x.byPhone[phone]); !found.equal(x.found[phone]) {
+			x.found[phone], x.frozen = found, nil
+			x.revision++
 		}
 	}
 	clear(x.dirty)
 	if x.frozen == nil {
-		x.frozen = &Order{Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}}
+		x.frozen = &Order{
+			Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
+		}
 		for _, stamps := range x.later {
 			for _, at := range stamps {
 				x.frozen.Seconds[at] = true
 			}
 		}
-		for _, moves := range x.moves {
-			maps.Copy(x.frozen.Moves, moves)
+		for _, found := range x.found {
+			maps.Copy(x.frozen.Moves, found.moves)
+			maps.Copy(x.frozen.Unplaced, found.unplaced)
 		}
 	}
 	return x.frozen

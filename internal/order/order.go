@@ -23,6 +23,10 @@ func (p Place) Compare(q Place) int {
 type Order struct {
 	Seconds map[event.Position]bool  // these apply nothing
 	Moves   map[event.Position]Place // these go before a later event of their phone that was stamped earlier
+	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
+	// Up to the given position, their events are listed before others that they may follow.
+	Unplaced map[event.ID]event.Position
+	Revision uint64 // rises whenever Moves or Unplaced changes
 }
 
 // Place is where the entry at a position goes.
@@ -31,6 +35,31 @@ func (o *Order) Place(at event.Position) Place {
 		return place
 	}
 	return Place{Position: at, rank: math.MaxUint64}
+}
+
+// Placed reports whether an entry is certain to come after every earlier event of its author.
+func (o *Order) Placed(e *event.Entry) bool {
+	until, doubtful := o.Unplaced[bootOf(e.ID)]
+	return !doubtful || until.Before(o.Place(e.Position).Position)
+}
+
+// Doubts is the positions in part of the history, such as a chart, whose entries may follow others that are listed
+// after them. Without those, each author's events are certain to be in order.
+func (o *Order) Doubts(history []event.Entry) event.Spans {
+	if len(o.Unplaced) == 0 {
+		return nil
+	}
+	var doubts []event.Span
+	later := map[event.PhoneID][]uint64{} // the boots of the entries after this one
+	for _, e := range slices.Backward(history) {
+		boots := later[e.ID.Phone]
+		if !o.Placed(&e) && slices.ContainsFunc(boots, func(boot uint64) bool { return boot != e.ID.Boot }) {
+			doubts = append(doubts, e.Position.Span())
+		} else if !slices.Contains(boots, e.ID.Boot) {
+			later[e.ID.Phone] = append(boots, e.ID.Boot)
+		}
+	}
+	return event.SpansOf(doubts...)
 }
 
 // Arrange turns entries in position order into history. It reuses the slice.
@@ -62,82 +91,4 @@ func Arrange(entries []event.Entry) []event.Entry {
 		}
 	}
 	return x.Order().Arrange(entries)
-}
-
-// never is later than every position.
-var never = event.Position{Term: math.MaxUint64}
-
-// movesOf walks each line of a phone's boots from its newest event back, carrying the earliest stamp met so far.
-// An event stamped after that has to move.
-func movesOf(boots []*boot) map[event.Position]Place {
-	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]Place{}}
-	known := map[event.ID]bool{}
-	for _, b := range boots {
-		known[b.id] = true
-		w.children[bootOf(b.after)] = append(w.children[bootOf(b.after)], b)
-	}
-	for _, b := range boots {
-		if !known[bootOf(b.after)] {
-			w.earliest(b, 0)
-		}
-	}
-	return w.moves
-}
-
-type walk struct {
-	children map[event.ID][]*boot
-	moves    map[event.Position]Place
-}
-
-// earliest is the earliest stamp in a boot or in any that follow from it.
-func (w *walk) earliest(b *boot, depth uint64) event.Position {
-	children := w.children[b.id]
-	slices.SortFunc(children, func(a, b *boot) int { return cmp.Compare(b.after.Counter, a.after.Counter) })
-	floor := never
-	follow := func(counter uint32) {
-		for ; len(children) > 0 && children[0].after.Counter >= counter; children = children[1:] {
-			if at := w.earliest(children[0], depth+1); at.Before(floor) {
-				floor = at
-			}
-		}
-	}
-	for _, c := range slices.Backward(b.chunks) {
-		follow(c.base + chunkSize - 1)
-		if (len(children) == 0 || children[0].after.Counter < c.base) && c.rises() && c.high.Before(floor) {
-			floor = c.low
-			continue
-		}
-		for i, at := range slices.Backward(c.stamps[:]) {
-			if at.Seq == 0 {
-				continue
-			}
-			counter := c.base + uint32(i)
-			if follow(counter); at.Before(floor) {
-				floor = at
-			} else {
-				w.moves[at] = Place{Position: floor, rank: depth<<32 | uint64(counter)}
-			}
-		}
-	}
-	follow(0)
-	return floor
-}
-
-// rises reports whether the chunk's stamps are in the order of their counters, and remembers it if so.
-func (c *chunk) rises() bool {
-	if c.low.Seq != 0 {
-		return true
-	}
-	var low, high event.Position
-	for _, at := range c.stamps {
-		if at.Seq == 0 {
-			continue
-		}
-		if at.Before(high) {
-			return false
-		}
-		low, high = cmp.Or(low, at), at
-	}
-	c.low, c.high = low, high
-	return true
 }

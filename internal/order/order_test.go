@@ -1,6 +1,8 @@
 package order
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -72,15 +74,97 @@ func TestOrderDoesNotDependOnArrival(t *testing.T) {
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		entries, _ := stamps(r)
+		entries = lose(r, entries)
+		if seed%2 == 0 {
+			mostlyInOrder(r, entries)
+		}
 		x := NewIndex()
-		for _, i := range r.Perm(len(entries)) {
+		var arrived []event.Entry
+		arrivals := r.Perm(len(entries))
+		slices.Sort(arrivals[r.IntN(len(arrivals)):]) // from some point on, as they were stamped
+		for _, i := range arrivals {
 			x.Add(entries[i].ID, entries[i].Position)
 			x.Link(entries[i].ID, entries[i].After)
-			x.Order()
+			if x.Order(); seed%4 == 0 {
+				arrived = append(arrived, entries[i])
+				if got, want := x.Order(), indexOf(arrived).Order(); !maps.Equal(got.Moves, want.Moves) || !maps.Equal(got.Unplaced, want.Unplaced) {
+					t.Fatalf("seed %d: the order is stale after %s", seed, entries[i].ID)
+				}
+			}
 		}
 		same := func(a, b event.Entry) bool { return a.Position == b.Position }
-		if !slices.EqualFunc(x.Order().Arrange(slices.Clone(entries)), Arrange(entries), same) {
+		if !slices.EqualFunc(x.Order().Arrange(slices.Clone(entries)), Arrange(slices.Clone(entries)), same) ||
+			!maps.Equal(x.Order().Unplaced, indexOf(entries).Order().Unplaced) {
 			t.Fatalf("seed %d: two orders", seed)
+		}
+	}
+}
+
+// lose drops some events altogether, the links between boots most often.
+func lose(r *rand.Rand, entries []event.Entry) []event.Entry {
+	return slices.DeleteFunc(entries, func(e event.Entry) bool { return r.IntN(10) == 0 || e.ID.Counter == 1 && r.IntN(2) == 0 })
+}
+
+// mostlyInOrder gives the positions out again, so that each boot's stamps rise with its counters.
+func mostlyInOrder(r *rand.Rand, entries []event.Entry) {
+	starts := []uint32{r.Uint32N(60), r.Uint32N(60), r.Uint32N(60)}
+	slices.SortFunc(entries, func(a, b event.Entry) int {
+		return cmp.Compare(starts[a.ID.Boot]+a.ID.Counter, starts[b.ID.Boot]+b.ID.Counter)
+	})
+	for i := range entries {
+		entries[i].Position.Seq = uint32(i + 1)
+	}
+}
+
+func indexOf(entries []event.Entry) *Index {
+	x := NewIndex()
+	for _, e := range entries {
+		x.Add(e.ID, e.Position)
+		x.Link(e.ID, e.After)
+	}
+	return x
+}
+
+func TestWhatIsPlacedIsInOrderWhateverIsMissing(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		entries, follows := stamps(r)
+		entries = lose(r, entries)
+		o := indexOf(entries).Order()
+		history := o.Arrange(entries)
+		chart := slices.DeleteFunc(slices.Clone(history), func(event.Entry) bool { return r.IntN(8) > 0 })
+		doubts := o.Doubts(chart)
+		for _, sure := range [][]event.Entry{
+			slices.DeleteFunc(history, func(e event.Entry) bool { return !o.Placed(&e) }),
+			slices.DeleteFunc(chart, func(e event.Entry) bool { return doubts.Has(e.Position) }),
+		} {
+			for i, e := range sure {
+				if j := slices.IndexFunc(sure[i:], func(later event.Entry) bool { return follows(e.ID, later.ID) }); j >= 0 {
+					t.Fatalf("seed %d: %s comes before %s, which it follows", seed, e.ID, sure[i+j].ID)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyAnUnlinkedBootBeforeAnotherIsInDoubt(t *testing.T) {
+	id := func(boot uint64, counter uint32) event.ID { return event.ID{Phone: 1, Boot: boot, Counter: counter} }
+	for name, c := range map[string]struct {
+		events   []event.Event
+		unplaced int
+	}{
+		"the start is missing":            {[]event.Event{{ID: id(1, 5)}, {ID: id(2, 1), After: id(1, 5)}}, 0},
+		"the newest link is missing":      {[]event.Event{{ID: id(1, 1)}, {ID: id(2, 2)}}, 0},
+		"a first boot is stamped late":    {[]event.Event{{ID: id(2, 2)}, {ID: id(1, 1)}, {ID: id(2, 3)}}, 1},
+		"a whole boot between is missing": {[]event.Event{{ID: id(3, 1), After: id(2, 4)}, {ID: id(3, 2)}, {ID: id(1, 1)}}, 2},
+	} {
+		var entries []event.Entry
+		for i, e := range c.events {
+			entries = append(entries, event.Entry{Event: e, Position: event.Position{Term: 1, Seq: uint32(i + 1)}})
+		}
+		o := indexOf(entries).Order()
+		if n := len(slices.DeleteFunc(entries, func(e event.Entry) bool { return o.Placed(&e) })); n != c.unplaced {
+			t.Errorf("%s: %d entries are unplaced, want %d", name, n, c.unplaced)
 		}
 	}
 }

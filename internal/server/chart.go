@@ -18,28 +18,27 @@ type Chart struct {
 	Entries     []event.Entry // in history order; Body is nil where an entry is known to be missing
 	Standing    Standing      // Missing counts this chart's holes alone
 	Fingerprint event.Hash
-	MayLack     bool // there are missing entries that nothing names, and some could be this entity's
+	MayLack     bool // missing entries that nothing names could be this entity's, or could change the order of its own
 	Version     uint64
 	covered     event.Spans // it has every entry of the entity at these positions
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
 func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
-	site := s.standing()
+	site, order := s.standing(), s.ledger.Order()
 	read, extent, writtenOff := s.ledger.Chart(entity, s.extent), s.extent, s.roster.WrittenOff()
 	// While others' bodies are still coming, a chart that has all of its own is not held back.
 	settled := s.rollCalled && s.term != 0 && !s.outboxesComing()
 	return func() (Chart, error) {
 		held, err := read()
-		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful) > 0, Version: held.Version}
-		var holes []event.Span
-		for i := range held.Entries {
-			if e := &held.Entries[i]; e.Body == nil {
-				holes = append(holes, e.Position.Span())
-			}
+		doubts := order.Doubts(held.Entries)
+		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful)+len(doubts) > 0, Version: held.Version}
+		if site.State == Rebuilding && len(doubts) > 0 {
+			chart.Entries, held.Doubtful = without(held.Entries, doubts), extent // so it vouches for no position
 		}
-		chart.Standing.Missing = len(holes)
-		lacking := event.SpansOf(holes...).Union(held.Doubtful)
+		holes := holesOf(chart.Entries)
+		chart.Standing.Missing = holes.Len()
+		lacking := holes.Union(held.Doubtful)
 		chart.covered = extent.Minus(lacking).Minus(held.Unshown)
 		switch {
 		case site.State == Rebuilding && (!settled || len(lacking) > 0):
@@ -54,23 +53,49 @@ func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
 	}
 }
 
+func holesOf(entries []event.Entry) event.Spans {
+	var holes []event.Span
+	for i := range entries {
+		if e := &entries[i]; e.Body == nil {
+			holes = append(holes, e.Position.Span())
+		}
+	}
+	return event.SpansOf(holes...)
+}
+
 // Entries is Chart for a caller who needs only the entries, and takes the standing from elsewhere.
 func (s *Server) Entries(entity event.Entity) func() ([]event.Entry, error) {
 	s.commit()
-	return s.ledger.Entries(entity)
+	read, order := s.ledger.Entries(entity), s.ledger.Order()
+	if !s.holdingBack() {
+		return read
+	}
+	return func() ([]event.Entry, error) {
+		entries, err := read()
+		return without(entries, order.Doubts(entries)), err
+	}
 }
 
-// Entities is every entity with a chart, and a version that changes when the chart's entries do.
+// Entities is every entity with a chart, and a version that changes when the chart's entries or their order do.
 func (s *Server) Entities() map[event.Entity]uint64 {
-	versions := s.ledger.Entities()
+	versions, shared := s.ledger.Entities(), s.sharedVersion()
 	for entity := range versions {
-		versions[entity] += uint64(s.epoch) << 48
+		versions[entity] += shared
 	}
 	return versions
 }
 
 // Version changes whenever any chart's entries do.
-func (s *Server) Version() uint64 { return s.ledger.Version() + uint64(s.epoch)<<48 }
+func (s *Server) Version() uint64 { return s.ledger.Version() + s.sharedVersion() }
+
+// sharedVersion changes with whatever can alter a chart that has had no new entry.
+func (s *Server) sharedVersion() uint64 {
+	version := uint64(s.epoch)<<48 + s.ledger.Order().Revision
+	if s.holdingBack() {
+		version += 1 << 47
+	}
+	return version
+}
 
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.fenced || len(c.lanes[express].parcels) > maxChartsQueued {

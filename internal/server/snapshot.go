@@ -38,6 +38,7 @@ func (s *Server) Snapshot() *Snapshot {
 		View: s.ledger.View(), standing: standing, extent: s.extent, known: s.ledger.Known(),
 		writtenOff: s.roster.WrittenOff(), members: map[event.PhoneID]roster.Member{},
 	}
+	snap.Sure = standing.State == Rebuilding
 	for _, m := range s.roster.Members() {
 		snap.members[m.Line] = m
 		if h := s.byLine[m.Line]; h == nil {
@@ -53,14 +54,16 @@ func (s *Server) Snapshot() *Snapshot {
 func (s *Snapshot) Standing() Standing { return s.standing }
 
 // Author is the name of the phone that wrote an event.
-func (s *Snapshot) Author(id event.ID) string {
-	if id.Phone == 0 {
+func (s *Snapshot) Author(id event.ID) string { return nameOf(s.members[id.Phone], id.Phone) }
+
+func nameOf(m roster.Member, phone event.PhoneID) string {
+	switch {
+	case phone == 0:
 		return OutsideAuthor
+	case m.Line == 0:
+		return fmt.Sprintf("(former phone %08x)", uint32(phone)) // its events were imported
 	}
-	if m, ok := s.members[id.Phone]; ok {
-		return m.Name
-	}
-	return fmt.Sprintf("(former phone %08x)", uint32(id.Phone)) // the event was imported
+	return m.Name
 }
 
 // Ward is the ward of the phone that wrote an event.

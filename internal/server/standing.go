@@ -100,6 +100,7 @@ func (s *Server) standing() Standing {
 	if n := s.voided().Len(); n > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries stamped by a server after it was revoked", n))
 	}
+	st.Except = append(st.Except, s.unplaced()...)
 	st.Missing, st.AsOf = missing, time.UnixMilli(asOf).UTC()
 	switch {
 	case s.rebuilding():

@@ -63,7 +63,7 @@ var mutants = []struct {
 		{"order/index.go", "case at.Before(*first):", "case false:"},
 	}},
 	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
-		{"order/order.go", "	return w.moves\n", "	return nil\n"},
+		{"order/walk.go", "exceptions{w.moves,", "exceptions{nil,"},
 	}},
 	{"a page is released before others have it", check.ErrLost, []edit{
 		{"custody/custody.go", "counts[i].confirmed >= event.SafeCopies", "true"},

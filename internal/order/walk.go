@@ -1,0 +1,145 @@
+package order
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// never is later than every position.
+var never = event.Position{Term: math.MaxUint64}
+
+// exceptions is one phone's share of an Order.
+type exceptions struct {
+	moves    map[event.Position]Place
+	unplaced map[event.ID]event.Position
+}
+
+func (x exceptions) equal(y exceptions) bool {
+	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced)
+}
+
+// A line is a boot that follows no known one, and all the boots that follow from it.
+type line struct {
+	boots       []*boot
+	first, last event.Position // among its events' earliest stamps
+}
+
+// exceptionsOf walks each line of a phone's boots from its newest event back, carrying the earliest stamp met so far.
+// An event stamped after that has to move.
+func exceptionsOf(boots []*boot) exceptions {
+	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]Place{}}
+	known := map[event.ID]bool{}
+	for _, b := range boots {
+		known[b.id], b.tip = true, false
+		w.children[bootOf(b.after)] = append(w.children[bootOf(b.after)], b)
+	}
+	var lines []*line
+	for _, b := range boots {
+		if !known[bootOf(b.after)] {
+			w.line = &line{}
+			w.line.first, lines = w.earliest(b, 0), append(lines, w.line)
+		}
+	}
+	slices.SortFunc(lines, func(a, b *line) int { return b.last.Compare(a.last) })
+	if len(lines) > 0 { // forged links can make a ring
+		for _, b := range lines[0].boots {
+			b.tip, b.latest = len(w.children[b.id]) == 0, lines[0].last
+		}
+	}
+	return exceptions{w.moves, unplaced(lines)}
+}
+
+// unplaced finds the lines whose link is missing. Such a line may follow any event of another, since any stamp may be
+// a second one whose first is missing too. So it is in doubt as far as the other lines go.
+// The lines come with the latest first.
+func unplaced(lines []*line) map[event.ID]event.Position {
+	doubts := map[event.ID]event.Position{}
+	for i, l := range lines {
+		if len(lines) == 1 || l.boots[0].beginsDisk() {
+			continue
+		}
+		if until := lines[max(i, 1)].last; !until.Before(l.first) {
+			for _, b := range l.boots {
+				doubts[b.id] = until
+			}
+		}
+	}
+	return doubts
+}
+
+// beginsDisk reports whether the boot's first event is known, and follows nothing.
+func (b *boot) beginsDisk() bool {
+	return b.after.Counter == 0 && b.chunks[0].base == 0 && b.chunks[0].stamps[1].Seq != 0
+}
+
+type walk struct {
+	children map[event.ID][]*boot
+	moves    map[event.Position]Place
+	line     *line
+}
+
+func (w *walk) reach(at event.Position) {
+	if w.line.last.Before(at) {
+		w.line.last = at
+	}
+}
+
+// earliest is the earliest stamp in a boot or in any that follow from it.
+func (w *walk) earliest(b *boot, depth uint64) event.Position {
+	w.line.boots = append(w.line.boots, b)
+	children := w.children[b.id]
+	slices.SortFunc(children, func(a, b *boot) int { return cmp.Compare(b.after.Counter, a.after.Counter) })
+	floor := never
+	follow := func(counter uint32) {
+		for ; len(children) > 0 && children[0].after.Counter >= counter; children = children[1:] {
+			if at := w.earliest(children[0], depth+1); at.Before(floor) {
+				floor = at
+			}
+		}
+	}
+	for _, c := range slices.Backward(b.chunks) {
+		follow(c.base + chunkSize - 1)
+		if (len(children) == 0 || children[0].after.Counter < c.base) && c.rises() && c.high.Before(floor) {
+			w.reach(c.high)
+			floor = c.low
+			continue
+		}
+		for i, at := range slices.Backward(c.stamps[:]) {
+			if at.Seq == 0 {
+				continue
+			}
+			w.reach(at)
+			counter := c.base + uint32(i)
+			if follow(counter); at.Before(floor) {
+				floor = at
+			} else {
+				w.moves[at] = Place{Position: floor, rank: depth<<32 | uint64(counter)}
+			}
+		}
+	}
+	follow(0)
+	return floor
+}
+
+// rises reports whether the chunk's stamps are in the order of their counters, and remembers it if so.
+func (c *chunk) rises() bool {
+	if c.low.Seq != 0 {
+		return true
+	}
+	var low, high event.Position
+	for _, at := range c.stamps {
+		if at.Seq == 0 {
+			continue
+		}
+		if at.Before(high) {
+			return false
+		}
+		low, high = cmp.Or(low, at), at
+	}
+	c.low, c.high = low, high
+	return true
+}
