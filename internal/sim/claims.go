@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/event"
@@ -63,6 +64,17 @@ func (w *World) void(known *roster.Roster) event.Spans {
 	return void
 }
 
+// doubt is the phones whose order a standing admits to not knowing. Nothing is admitted in a rebuild.
+func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
+	for _, m := range l.core.Roster().Members() {
+		named := func(exception string) bool { return strings.HasPrefix(exception, "the order of phone "+m.Name+"'s") }
+		if standing.State != server.Rebuilding && slices.ContainsFunc(standing.Except, named) {
+			d.Phones = append(d.Phones, m.Phone)
+		}
+	}
+	return d
+}
+
 // early reports whether the phone's enrolment did not wait for other phones to hold it.
 func (d *device) early() bool { return d.app.engine.Status().Self.Early }
 
@@ -79,14 +91,14 @@ func (l *leader) checkStanding() error {
 	if err := l.checkChart(l.world.anyEntity()); err != nil {
 		return err
 	}
-	if standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
-		return nil
-	}
 	history, err := historyOf(snapshot)
 	if err != nil {
 		return unlessStale(err)
 	}
-	l.world.record.Fail(l.world.record.InOrder(history))
+	err = l.world.record.InOrder(history, l.doubt(standing))
+	if err != nil || standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
+		return err
+	}
 	if err := l.world.record.Includes(history, claim); err != nil {
 		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
 	}
@@ -100,7 +112,7 @@ func (l *leader) checkChart(entity event.Entity) error {
 		return unlessStale(err)
 	}
 	record, state := l.world.record, chart.Standing.State
-	if err := record.InOrder(chart.Entries); err != nil || state == server.Rebuilding {
+	if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || state == server.Rebuilding {
 		return err
 	}
 	if err := check.Marked(chart.Entries, chart.Standing.Missing, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {

@@ -6,6 +6,8 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/server"
+	"lifeboat/internal/sim/check"
 )
 
 // A client hosts one boot of the phone engine, on a phone or on a spare.
@@ -78,7 +80,7 @@ func (c *client) act() {
 	c.refused = c.refused || errors.Is(out.Hangup, phone.ErrRefused)
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)
-		c.world.record.Fail(c.world.record.InOrder(chart.Entries))
+		c.world.record.Fail(c.world.record.InOrder(chart.Entries, doubtOf(chart)))
 	}
 	var act func(synced bool)
 	act = func(synced bool) {
@@ -98,6 +100,16 @@ func (c *client) act() {
 		}
 	}
 	c.whenSynced(act)
+}
+
+// doubtOf is every author of a chart that is marked. A phone is not told whose order is in doubt.
+func doubtOf(chart phone.Chart) (d check.Doubt) {
+	for _, e := range chart.Entries {
+		if chart.MayLack && chart.Standing != string(server.Rebuilding) {
+			d.Phones = append(d.Phones, e.ID.Phone)
+		}
+	}
+	return d
 }
 
 // tell gives the record the outbox, which has just been synced, and then what staff are shown.

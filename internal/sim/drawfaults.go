@@ -34,6 +34,7 @@ var faults = []func(*author){
 	func(a *author) { a.say("phone_forges %d", a.one()) },
 	(*author).restore,
 	(*author).rollBack,
+	(*author).reboots,
 	(*author).thinOut,
 	(*author).theft,
 	func(a *author) { a.say("operator_accepts_review") },
@@ -88,6 +89,25 @@ func (a *author) rollBack() {
 	a.awhile()
 	a.say("server_dies %s disk=destroyed", server)
 	a.say("server_starts %s disk=image:old", pick(a, server, a.server()))
+}
+
+// reboots restarts a phone with writes in its outbox, and then kills the servers while some phones are away.
+// The event that links two boots may then come late, or never.
+func (a *author) reboots() {
+	phone := a.one()
+	a.say("phone_backup %d image=kept", phone)
+	for range 1 + a.IntN(3) {
+		a.say("write %d n=%d\nwait %s", phone, pick(a, 1, 2, 9), a.between(2*time.Millisecond, time.Second))
+		a.say(pick(a, "phone_backup %d image=kept", "drop_replies %d for=1s", "sync %d"), phone)
+		a.say("phone_power_cut %d", phone)
+	}
+	a.say("write %d n=%d", phone, pick(a, 2, 9, 20))
+	a.awhile()
+	a.say("phone_offline %s for=%s", a.some(), 3*a.while())
+	if a.IntN(2) == 0 {
+		a.lose("phone_restored %d image=kept", phone)
+	}
+	a.outage()
 }
 
 // theft has a stolen server go on stamping for the phones near it, while a replacement revokes it.

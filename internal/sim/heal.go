@@ -153,8 +153,11 @@ func (w *World) recovered() error {
 	if counted := chief.core.Status().Events; counted != len(history) {
 		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(history))
 	}
-	claim := w.everything(chief.core.Roster())
-	return errors.Join(w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, gaps.Named...))
+	claim, doubt := w.everything(chief.core.Roster()), chief.doubt(snapshot.Standing())
+	doubt.Named = gaps.Named
+	return errors.Join(
+		w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, doubt), w.record.Founded(history, doubt),
+	)
 }
 
 func gapsOf(snapshot *server.Snapshot) (gaps check.Gaps, err error) {

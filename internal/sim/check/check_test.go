@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +20,7 @@ type site struct {
 	*check.Record
 	disks   []*check.Disk
 	history []event.Entry
+	boot    uint64
 }
 
 func at(seq uint32) event.Position { return event.Position{Term: 1, Seq: seq} }
@@ -48,11 +48,32 @@ func newSite() *site {
 func (s *site) write(phone int, seen event.Seen) event.Entry {
 	n := uint32(len(s.history) + 1)
 	e := event.Event{
-		ID: event.ID{Phone: s.disks[phone].Enrolment, Counter: n}, Kind: "dose", Entities: []event.Entity{patient},
+		ID: event.ID{Phone: s.disks[phone].Enrolment, Boot: s.boot, Counter: n}, Kind: "dose", Entities: []event.Entity{patient},
 		Seen: seen, Body: fmt.Appendf(nil, `{"n":%d}`, n),
 	}
 	s.Wrote(s.disks[phone], fmt.Sprint(n), e)
 	return event.Entry{Event: e, Position: at(n), Counts: []uint32{n}}
+}
+
+func (s *site) inOrder(history []event.Entry) error { return s.InOrder(history, check.Doubt{}) }
+
+// reboot cuts the power of the first phone, whose outbox is then found to hold the given writes.
+func (s *site) reboot(survivors ...event.ID) {
+	s.boot++
+	s.disks[0].Rebooted()
+	s.disks[0].Outbox(survivors)
+}
+
+// twoBoots has the first phone write once, and after a power cut twice more, with none of it confirmed. The first
+// write survives, and is stamped last.
+func (s *site) twoBoots() (survivor, link, next event.Entry) {
+	survivor = s.write(0, event.Seen{})
+	s.reboot(survivor.ID)
+	link = s.write(0, event.Seen{})
+	s.history = append(s.history, link)
+	next = s.write(0, event.Seen{})
+	survivor.Position = at(9)
+	return survivor, link, next
 }
 
 func (s *site) claim() check.Claim { return check.Claim{Disks: s.disks, Since: time.Hour} }
@@ -70,7 +91,7 @@ func TestATrueAccountPasses(t *testing.T) {
 	s.disks[0].Destroy()
 	s.disks[1].Destroy()
 	if err := errors.Join(
-		s.InOrder(s.history), s.Includes(s.history, s.claim()), s.Accounts(s.history, check.Gaps{}, s.claim()),
+		s.inOrder(s.history), s.Includes(s.history, s.claim()), s.Accounts(s.history, check.Gaps{}, s.claim()),
 		s.Survives(s.disks), s.disks[2].AllSafe(), check.Same(answer, answer), check.ChartOf(s.history, patient, s.history), s.Err(),
 	); err != nil {
 		t.Fatal(err)
@@ -106,15 +127,27 @@ var plants = map[string]struct {
 	}},
 	"an id is used again": {check.ErrLost, func(s *site) error { s.Wrote(s.disks[0], "", s.history[0].Event); return nil }},
 
-	"an event comes twice":  {check.ErrTwice, func(s *site) error { return s.InOrder(s.pick(0, 1, 1)) }},
+	"an event comes twice":  {check.ErrTwice, func(s *site) error { return s.inOrder(s.pick(0, 1, 1)) }},
 	"a form is filed twice": {check.ErrTwice, func(s *site) error { s.Repeats(s.disks[1], "4", event.ID{}); return nil }},
 
-	"an author's events are swapped":  {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(2, 0)) }},
-	"two authors' events are swapped": {check.ErrReordered, func(s *site) error { return s.InOrder(s.pick(1, 0)) }},
+	"an author's events are swapped":  {check.ErrReordered, func(s *site) error { return s.inOrder(s.pick(2, 0)) }},
+	"two authors' events are swapped": {check.ErrReordered, func(s *site) error { return s.inOrder(s.pick(1, 0)) }},
+	"a boot precedes an unconfirmed write of the last": {check.ErrReordered, func(s *site) error {
+		survivor, link, _ := s.twoBoots()
+		return s.inOrder([]event.Entry{link, survivor})
+	}},
+	"two boots are swapped, with no link and no admission": {check.ErrReordered, func(s *site) error {
+		survivor, _, next := s.twoBoots()
+		return s.inOrder([]event.Entry{next, survivor})
+	}},
+	"two boots are swapped and doubted, though their link is named": {check.ErrReordered, func(s *site) error {
+		survivor, link, next := s.twoBoots()
+		return s.InOrder([]event.Entry{next, survivor}, check.Doubt{Phones: []event.PhoneID{1}, Named: []check.Hole{{ID: link.ID}}})
+	}},
 	"an event precedes what its author saw": {check.ErrReordered, func(s *site) error {
 		e := s.write(2, event.Seen{All: event.Spans{at(4).Span()}})
 		e.Position.Term = 0
-		return s.InOrder([]event.Entry{e, s.history[3]})
+		return s.inOrder([]event.Entry{e, s.history[3]})
 	}},
 	"a position is given twice": {check.ErrReordered, func(s *site) error {
 		e := s.history[0]
@@ -137,6 +170,9 @@ var plants = map[string]struct {
 	}},
 	"a gap is listed under another's name": {check.ErrHidden, func(s *site) error {
 		return s.Accounts(s.pick(0, 1, 3), check.Gaps{Named: []check.Hole{{Position: at(3), ID: s.history[2].ID, Kind: "dose"}}}, s.claim())
+	}},
+	"an order is doubted for no reason": {check.ErrHidden, func(s *site) error {
+		return s.Founded(s.history, check.Doubt{Phones: []event.PhoneID{1}})
 	}},
 	"a chart's hole is not admitted": {check.ErrHidden, func(*site) error { return check.Marked([]event.Entry{{}}, 1, false) }},
 	"an author claims to have seen more": {check.ErrHidden, func(s *site) error {
@@ -169,7 +205,7 @@ var plants = map[string]struct {
 	"a body is altered": {check.ErrStranger, func(s *site) error {
 		history := slices.Clone(s.history)
 		history[1].Body = []byte(`{"n":20}`)
-		return s.InOrder(history)
+		return s.inOrder(history)
 	}},
 	"a stranger is sent history": {check.ErrStranger, func(*site) error { return check.SaysNothing("A", "stranger", &wire.Runs{}) }},
 	"a stranger is welcomed":     {check.ErrStranger, func(*site) error { return check.SaysNothing("A", "stranger", &wire.Welcome{}) }},
@@ -184,26 +220,24 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 	}
 }
 
-// A write that survives a power cut unconfirmed is first heard of when it is stamped, after later writes were called local.
-func TestABootFollowsTheLastWriteNotTheLastHeardOf(t *testing.T) {
+func TestBootsWithNoLinkMayGoByPositionIfThatIsAdmitted(t *testing.T) {
 	s := newSite()
-	phone := s.disks[0]
-	for range 2 {
-		s.history = append(s.history, s.write(0, event.Seen{}))
-	}
-	unconfirmed, last := s.history[4], s.history[5]
-	s.Stamped(s.history)
-	s.NewDisk("B", 0).Keep("page", s.history)
-	phone.Keep("tail", s.history[4:])
-	s.Told(last.ID, event.Local, event.Position{})
-	s.Told(unconfirmed.ID, event.Stamped, unconfirmed.Position)
-	phone.Rebooted()
-	next := s.write(0, event.Seen{})
-
-	if err := errors.Join(s.InOrder([]event.Entry{unconfirmed, last, next}), s.Err()); err != nil {
+	survivor, _, next := s.twoBoots()
+	history, admitted := []event.Entry{next, survivor}, check.Doubt{Phones: []event.PhoneID{1}}
+	if err := errors.Join(s.InOrder(history, admitted), s.Founded(history, admitted), s.Err()); err != nil {
 		t.Fatal(err)
 	}
-	if err := s.InOrder([]event.Entry{next, last}); err == nil || !strings.Contains(err.Error(), "its author's earlier") {
-		t.Fatalf("a boot came before the write that it follows, and the finding was %v", err)
+}
+
+func TestABootDoesNotFollowAWriteThatThePowerCutTook(t *testing.T) {
+	s := newSite()
+	kept := s.write(0, event.Seen{})
+	s.history = append(s.history, kept)
+	taken := s.write(0, event.Seen{})
+	s.reboot(kept.ID)
+	next := s.write(0, event.Seen{})
+	taken.Position = at(9) // as from an image of the disk
+	if err := errors.Join(s.inOrder([]event.Entry{kept, next, taken}), s.Err()); err != nil {
+		t.Fatal(err)
 	}
 }

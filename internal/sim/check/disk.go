@@ -24,7 +24,7 @@ type Disk struct {
 	shown    map[*write]bool // every body that it has ever been given
 	damaged  bool
 	latest   *write
-	durable  *write // the last of its writes that it called local
+	durable  *write // the last write that has been in its synced outbox, confirmed to staff or not
 }
 
 type holding struct {
@@ -58,7 +58,7 @@ func (d *Disk) Inherit(p Past) {
 	d.latest, d.durable = p.durable, p.durable
 }
 
-// Rebooted notes that writes which were never called local may be gone.
+// Rebooted notes that writes which were never synced may be gone. The next Outbox shows those that are not.
 func (d *Disk) Rebooted() { d.latest = d.durable }
 
 // Shown notes entries that a phone has been given, durably or not.
@@ -125,6 +125,7 @@ func (d *Disk) Outbox(ids []event.ID) {
 	for _, id := range ids {
 		if w := d.record.writes[id]; w != nil {
 			queued[w], d.hold(w).outbox = true, true
+			d.durable, d.latest = newer(d.durable, w), newer(d.latest, w)
 		}
 	}
 	for _, w := range d.record.order {
@@ -133,6 +134,13 @@ func (d *Disk) Outbox(ids []event.ID) {
 			d.settle(w)
 		}
 	}
+}
+
+func newer(old, w *write) *write {
+	if old != nil && old.number > w.number {
+		return old
+	}
+	return w
 }
 
 // RotOutbox notes that a fault has damaged the outbox, so any write in it may be lost.

@@ -10,10 +10,33 @@ import (
 
 func names(e *event.Event, entity event.Entity) bool { return slices.Contains(e.Entities, entity) }
 
+// A Doubt is what a server admits that it cannot put in order. The zero value admits nothing.
+type Doubt struct {
+	Phones []event.PhoneID
+	Named  []Hole
+}
+
+func (d Doubt) names(w *write) bool {
+	return slices.ContainsFunc(d.Named, func(h Hole) bool { return h.ID == w.ID })
+}
+
+// Founded checks that a whole history does lack some event of each phone that is doubted.
+func (r *Record) Founded(history []event.Entry, admitted Doubt) error {
+	for _, phone := range admitted.Phones {
+		if !slices.ContainsFunc(r.order, func(w *write) bool {
+			return w.ID.Phone == phone && !admitted.names(w) && !slices.ContainsFunc(history, func(e event.Entry) bool { return e.ID == w.ID })
+		}) {
+			return finding(ErrHidden, "the order of phone %08x is doubted, though all its events are known", phone)
+		}
+	}
+	return nil
+}
+
 // InOrder checks a history, or one chart of it: each event is one that was written, comes once, and follows its
 // author's earlier events and all that its author had seen.
-// A boot is linked to the one before by its first event, so that must be in the history or among the named holes.
-func (r *Record) InOrder(history []event.Entry, named ...Hole) error {
+// Two boots may be out of order only if the server admits to doubting that phone's order, and the event that
+// links them is neither in the history nor among the named holes.
+func (r *Record) InOrder(history []event.Entry, admitted Doubt) error {
 	r.Stamped(history)
 	place := map[*write]int{}
 	for i := range history {
@@ -26,13 +49,13 @@ func (r *Record) InOrder(history []event.Entry, named ...Hole) error {
 		}
 		place[w] = i
 	}
-	return cmp.Or(r.byAuthor(history, place, named), r.afterWhatWasSeen(history), r.byPosition(history))
+	return cmp.Or(r.byAuthor(history, place, admitted), r.afterWhatWasSeen(history), r.byPosition(history))
 }
 
-func (r *Record) byAuthor(history []event.Entry, place map[*write]int, named []Hole) error {
+func (r *Record) byAuthor(history []event.Entry, place map[*write]int, admitted Doubt) error {
 	linked := func(w *write) bool {
 		_, present := place[w]
-		return w.follows != nil && (present || w.follows.ID.Boot == w.ID.Boot || slices.ContainsFunc(named, func(h Hole) bool { return h.ID == w.ID }))
+		return w.follows != nil && (!slices.Contains(admitted.Phones, w.ID.Phone) || present || w.follows.ID.Boot == w.ID.Boot || admitted.names(w))
 	}
 	for i := range history {
 		w := r.writes[history[i].ID]

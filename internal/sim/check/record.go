@@ -140,10 +140,6 @@ func (r *Record) Told(id event.ID, state event.State, at event.Position) {
 	case state != event.Local && !w.served:
 		r.Fail(finding(ErrHidden, "%s was called %s before any server had it durably", w, state))
 	default:
-		// A write that survived a power cut unconfirmed is first heard of after later ones, and must not displace them.
-		if d := w.author; w.state == "" && d != nil && (d.durable == nil || d.durable.number < w.number) {
-			d.durable = w
-		}
 		if w.state != event.Safe {
 			w.state = state
 		}
