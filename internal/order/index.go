@@ -14,8 +14,8 @@ const chunkSize = 32
 
 // A chunk is the earliest stamps of consecutive counters. The zero position stands for none.
 type chunk struct {
-	base   uint32 // the first counter
-	stamps [chunkSize]event.Position
+	base   uint32                     // the first counter
+	stamps *[chunkSize]event.Position // apart, so that a boot's chunks can be searched and walked in one stretch of memory
 	// While it is known that the stamps rise with the counters, these are the first and the last.
 	low, high event.Position
 }
@@ -24,13 +24,13 @@ func (b *boot) find(counter uint32) (int, bool) {
 	if i := b.recent; i < len(b.chunks) && b.chunks[i].base == counter&^(chunkSize-1) {
 		return i, true
 	}
-	return slices.BinarySearchFunc(b.chunks, counter&^(chunkSize-1), func(c *chunk, base uint32) int { return cmp.Compare(c.base, base) })
+	return slices.BinarySearchFunc(b.chunks, counter&^(chunkSize-1), func(c chunk, base uint32) int { return cmp.Compare(c.base, base) })
 }
 
 type boot struct {
 	id      event.ID // with no counter
 	after   event.ID
-	chunks  []*chunk // in order
+	chunks  []chunk // in order
 	recent  int
 	highest uint32
 	latest  event.Position
@@ -74,9 +74,9 @@ func (x *Index) Add(id event.ID, at event.Position) {
 	b := x.boot(id)
 	i, found := b.find(id.Counter)
 	if b.recent = i; !found {
-		b.chunks = slices.Insert(b.chunks, i, &chunk{base: id.Counter &^ (chunkSize - 1)})
+		b.chunks = slices.Insert(b.chunks, i, chunk{base: id.Counter &^ (chunkSize - 1), stamps: new([chunkSize]event.Position)})
 	}
-	c := b.chunks[i]
+	c := &b.chunks[i]
 	first := &c.stamps[id.Counter-c.base]
 	switch {
 	case *first == at:

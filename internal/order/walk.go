@@ -101,7 +101,8 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			}
 		}
 	}
-	for _, c := range slices.Backward(b.chunks) {
+	for n := range slices.Backward(b.chunks) {
+		c := &b.chunks[n]
 		follow(c.base + chunkSize - 1)
 		if (len(children) == 0 || children[0].after.Counter < c.base) && c.rises() && c.high.Before(floor) {
 			w.reach(c.high)
