@@ -33,7 +33,7 @@ var (
 	tenTimes  = workload.Params{Seed: 1, Events: 12_000_000, HistoryHours: 72, Phones: 2000, Wards: 60}
 	firstTerm = event.NewTerm(1, 0).WithPageSize(pageSize)
 
-	// Charts of a set length, spread evenly through the history.
+	// Charts of a set length, spread evenly through the history. No two have the same remainder by 11.
 	charts = map[int]event.Entity{30: {Type: "patient", Key: "short"}, 2000: {Type: "patient", Key: "long"}, 100_000: {Type: "fridge", Key: "huge"}}
 )
 
@@ -51,7 +51,7 @@ func generate(b *testing.B, p workload.Params, visit func(event.Event)) {
 			e.Seen.All = event.Spans{{Term: firstTerm, From: 1, To: uint32(n - n%pageSize)}}
 		}
 		for length, entity := range charts {
-			if every := p.Events / length; n%every == length%7 {
+			if every := p.Events / length; n%every == length%11 {
 				e.Entities = []event.Entity{entity}
 			}
 		}
@@ -67,7 +67,7 @@ func openStore(b *testing.B, dir string) *diskstore.Store {
 	return st
 }
 
-func signer(b *testing.B, term event.Term) run.Signer {
+func signer(b testing.TB, term event.Term) run.Signer {
 	return run.Signer{Term: term, Secret: runtest.NewSite(b, 1).Identity.Server.Secret}
 }
 

@@ -117,14 +117,6 @@ func (l *Ledger) inOrder() []*sheet {
 	return l.sorted
 }
 
-// InMemory is how many entries are in sheets that have no file.
-func (l *Ledger) InMemory() (n int) {
-	for _, s := range l.inOrder() {
-		n += len(s.entries)
-	}
-	return n
-}
-
 // Version changes whenever anything in the ledger does.
 func (l *Ledger) Version() uint64 { return l.version }
 

@@ -3,10 +3,11 @@ package ledger
 import "slices"
 
 // Shelve has files made for the finished sheets that are in memory, but for the newest so many entries.
+// It leaves those that the disk has refused.
 func (l *Ledger) Shelve(keep int) {
 	filling, _ := l.Filling()
 	for _, s := range slices.Backward(l.inOrder()) {
-		if keep -= len(s.entries); keep < 0 && s.name == "" && s.page != filling && !l.Absorbing(s.page) {
+		if keep -= len(s.entries); keep < 0 && s.groups == nil && s.page != filling && !l.Absorbing(s.page) {
 			l.schedule(s.page)
 		}
 	}
