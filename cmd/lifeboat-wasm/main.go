@@ -40,5 +40,7 @@ func open() (*app.App, error) {
 	if err := errors.Join(err, chartsErr); err != nil {
 		return nil, err
 	}
-	return app.Open(app.Config{Store: records, Cache: charts, Dial: browser.Dial, Origin: js.Global().Get("origin").String()})
+	return app.Open(app.Config{
+		Store: records, Cache: charts, Erased: records.Erased, Dial: browser.Dial, Origin: js.Global().Get("origin").String(),
+	})
 }

@@ -30,6 +30,7 @@ var errNotJoined = errors.New("this phone has not joined a site")
 type Config struct {
 	Store  store.Store // the engine's
 	Cache  store.Store // for what can be made again; it must keep all of one sync or none of it
+	Erased func() bool // if set, reports that Store is gone for good
 	Dial   phonehost.Dialer
 	Origin string // where the app was loaded from, which is tried as a server's address
 }

@@ -14,6 +14,8 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.Work)
 	case "write":
 		return call(argument, a.Write)
+	case "scan":
+		return call(argument, scan)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -18,6 +18,7 @@ type Status struct {
 	Ward       string      `json:"ward"`
 	Online     bool        `json:"online"`
 	Refused    bool        `json:"refused"` // the server will have nothing to do with this phone
+	Erased     bool        `json:"erased"`  // the browser has deleted its records, and no other field is set
 	Rebuilding bool        `json:"rebuilding"`
 	AsOf       int64       `json:"as_of"`
 	Phones     int         `json:"phones"`

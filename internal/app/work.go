@@ -45,6 +45,9 @@ type Occasion struct {
 // Work does a moment's worth of syncing, filing and folding. The screens call it over and over, and rest between
 // calls unless it says that it is busy. While a form is open it starts nothing that could keep the write waiting.
 func (a *App) Work(on Occasion) (Status, error) {
+	if a.cfg.Erased != nil && a.cfg.Erased() {
+		return Status{Erased: true}, nil
+	}
 	status, save, err := a.work(on)
 	if save {
 		_ = a.cfg.Cache.Sync() // on failure the charts stay in memory, and the next save tries again

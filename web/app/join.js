@@ -2,6 +2,7 @@
 import { h } from "../common/dom.js";
 import { cover } from "./cover.js";
 import { call } from "./engine.js";
+import { scanner } from "./scanner.js";
 import { reason } from "./words.js";
 
 // An iPhone's home-screen app has storage of its own, so an invitation used in Safari would be wasted.
@@ -26,6 +27,7 @@ function askForLink(link, problem) {
       h("p", {}, link ? "This invitation works once, on one phone." : "Scan the code on your slip, or paste its link."),
       inSafariTab && h("p", { class: "problem" }, safariAdvice),
       problem !== "" && h("p", { class: "problem", role: "alert" }, problem),
+      link === "" && scanner(input, () => given(input.value)),
       h("form", { onsubmit }, h("label", {}, "Invitation link", input), h("button", { class: "primary" }, "Join")),
     );
   });

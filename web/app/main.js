@@ -15,6 +15,7 @@ import { reason } from "./words.js";
 /** @import { Status } from "./types.js" */
 
 const restMs = 250;
+const erasedAdvice = "Records that were not yet saved may be lost: check them, and ask the operator for a new slip.";
 
 // The screens are most of the files, and load while the engine opens its store.
 const screens = import("./tabs.js");
@@ -59,6 +60,7 @@ async function keepUp() {
   const { showBadge } = await screens;
   for (let drawn = status.version; ;) {
     await work();
+    if (status.erased) return halt("The browser has cleared this phone", erasedAdvice);
     for (const watch of [showStanding, showBadge, watchLock, watchServer]) watch(status);
     const { version, busy } = status;
     if (version !== drawn && !covered() && (await refresh())) drawn = version;

@@ -11,6 +11,7 @@ export interface Status {
   ward: string;
   online: boolean;
   refused: boolean;
+  erased: boolean;
   rebuilding: boolean;
   as_of: number;
   phones: number;
@@ -134,6 +135,8 @@ export interface Calls {
   /** The file, in base 64. */
   rescue(): string;
   lookAt(address: string): void;
+  /** Gives the text of the QR code in a picture, or nothing. The pixels are grey, in base 64. */
+  scan(picture: { width: number; pixels: string }): string;
   unknown(): { key: string; alias: string };
   write(write: Write): string;
 }

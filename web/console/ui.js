@@ -83,7 +83,7 @@ export function kitInput() {
     "details",
     {},
     h("summary", {}, "I only have the printed page"),
-    h("p", {}, "Type the lines that have no #."),
+    h("p", {}, "Type the rows of code."),
     typed,
   );
   async function read() {

@@ -8,6 +8,12 @@ import { chromium } from "playwright-core";
 export const phoneScreen = { viewport: { width: 390, height: 780 }, hasTouch: true, isMobile: true };
 
 /**
+ * The JPEG picture that a profile's camera sees.
+ * @param {string} home
+ */
+export const cameraFile = (home) => join(home, "camera.mjpeg");
+
+/**
  * Opens the profile kept in the folder `home`, making it if need be. Certificate errors are never ignored.
  * @param {string} home
  * @param {string | undefined} authority The path of a PEM certificate to trust.
@@ -19,7 +25,12 @@ export function openProfile(home, authority, options = {}) {
   return chromium.launchPersistentContext(join(home, "profile"), {
     executablePath,
     env: { ...process.env, HOME: home },
-    args: ["--disable-gpu", "--disable-quic"],
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--use-fake-device-for-media-stream",
+      `--use-file-for-fake-video-capture=${cameraFile(home)}`,
+    ],
     ...options,
   });
 }

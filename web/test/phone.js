@@ -1,7 +1,8 @@
 // Uses the phone app as staff do: by what is on the screen.
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { openProfile, phoneScreen } from "./browser.js";
+import { cameraFile, openProfile, phoneScreen } from "./browser.js";
 import { patienceMs } from "./site.js";
 /** @import { Page } from "playwright-core" */
 /** @import { Site } from "./site.js" */
@@ -49,6 +50,14 @@ export class Phone {
   async join(link, carer) {
     await this.page.goto(link);
     await this.press("Join");
+    await this.settleIn(carer);
+  }
+
+  /**
+   * Takes the steps that follow joining.
+   * @param {string} carer
+   */
+  async settleIn(carer) {
     await this.enterPin("Choose a PIN");
     await this.enterPin("Enter it again");
     await this.page.getByLabel("Your name").fill(carer);
@@ -124,6 +133,21 @@ export class Phone {
     await this.press("Record");
     if (warning) await this.sees(warning).then(() => this.press("Record anyway"));
     await this.page.locator("#screen form").waitFor({ state: "detached" });
+  }
+
+  /**
+   * Holds a picture up to the camera, small, askew and blurred, and scans it.
+   * @param {string} source Its address, which may be a data URL.
+   */
+  async scan(source) {
+    const wall = await this.page.context().newPage();
+    await wall.setViewportSize({ width: 960, height: 720 });
+    const style = "width: 300px; margin: 200px; rotate: 12deg; filter: blur(0.8px) contrast(0.6)";
+    await wall.setContent(`<meta name="viewport" content="width=960"><img src="${source}" style="${style}">`);
+    writeFileSync(cameraFile(this.home), await wall.screenshot({ type: "jpeg" }));
+    await wall.close();
+    await this.page.context().grantPermissions(["camera"]);
+    await this.press("Scan the code");
   }
 
   /** @param {string} wristband */

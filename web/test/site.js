@@ -2,11 +2,11 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { get } from "node:https";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { get, request } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { buffer } from "node:stream/consumers";
+import { buffer, json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { fileURLToPath } from "node:url";
@@ -103,6 +103,19 @@ export class Site {
   async destroy() {
     if (this.#server?.kill("SIGKILL")) await once(this.#server, "exit");
     rmSync(this.data, { recursive: true, force: true });
+  }
+
+  /**
+   * Makes one of the console's requests.
+   * @param {string} path
+   * @param {object} [body]
+   * @returns {Promise<any>}
+   */
+  async api(path, body) {
+    const headers = { Authorization: `Bearer ${this.run("token", "--name", "test", "--role", "operator")}` };
+    const options = { method: body ? "POST" : "GET", headers, ca: readFileSync(this.authority) };
+    const [response] = await once(request(`${this.url}/api/v1/${path}`, options).end(JSON.stringify(body)), "response");
+    return json(response);
   }
 
   /** The history, one object an event. */

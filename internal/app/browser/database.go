@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"syscall/js"
+	"time"
 )
 
 // The layout of a database. Keys are hexadecimal. A small record is in records, and is read at opening with all the
@@ -21,30 +22,22 @@ const (
 
 var tables = []any{records, large, owners}
 
-// ErrTakenOver means that the store has since been opened elsewhere, such as in another tab.
-var ErrTakenOver = errors.New("the store has been opened in another tab")
-
 // A database is one opening of an IndexedDB database. Only the latest opening can write, so a tab that was
 // frozen while it lost its lock cannot wake and overwrite its successor's records.
 type database struct {
-	db    js.Value
+	*connection
 	owner string
 }
 
 // openDatabase takes the database over, and returns the keys and values of records as two arrays.
 func openDatabase(name string) (d database, keys, values js.Value, err error) {
 	defer catch(&err)
-	request := js.Global().Get("indexedDB").Call("open", name, layoutVersion)
-	defer on(request, "upgradeneeded", func(js.Value) {
-		for _, table := range tables {
-			request.Get("result").Call("createObjectStore", table)
-		}
-	})()
-	if err := await(request, "success", "error"); err != nil {
+	d = database{connection: &connection{name: name}, owner: rand.Text()}
+	db, err := d.get(true)
+	if err != nil {
 		return d, keys, values, err
 	}
-	d = database{db: request.Get("result"), owner: rand.Text()}
-	tx := d.db.Call("transaction", tables, "readwrite")
+	tx := db.Call("transaction", tables, "readwrite")
 	tx.Call("objectStore", owners).Call("put", d.owner, ownerKey)
 	table := tx.Call("objectStore", records)
 	keys, values = table.Call("getAllKeys"), table.Call("getAll")
@@ -55,20 +48,35 @@ func openDatabase(name string) (d database, keys, values js.Value, err error) {
 }
 
 // begin asks for strict durability: by default a browser reports a transaction complete before the disk has it.
-func (d database) begin() js.Value {
-	return d.db.Call("transaction", tables, "readwrite", map[string]any{"durability": "strict"})
+func begin(db js.Value) js.Value {
+	return db.Call("transaction", tables, "readwrite", map[string]any{"durability": "strict"})
 }
 
 // commit makes all of the changes durable, or none. An undefined value deletes its key.
-func (d database) commit(changes map[string]js.Value) (err error) {
-	defer catch(&err)
-	tx := d.begin()
-	owner, replaced := tx.Call("objectStore", owners).Call("get", ownerKey), false
-	defer on(owner, "success", func(js.Value) {
-		if replaced = owner.Get("result").String() != d.owner; replaced {
-			tx.Call("abort")
+func (d database) commit(changes map[string]js.Value) error {
+	return d.use(func(db js.Value) (err error) {
+		defer catch(&err)
+		tx := begin(db)
+		owner, replaced := tx.Call("objectStore", owners).Call("get", ownerKey), false
+		defer on(owner, "success", func(js.Value) {
+			if replaced = owner.Get("result").String() != d.owner; replaced {
+				tx.Call("abort")
+			}
+		})()
+		if err := request(tx, changes); err != nil {
+			tx.Call("abort") // left alone, it would commit the requests that it has
+			return err
 		}
-	})()
+		if err = await(tx, "complete", "abort"); replaced {
+			return ErrTakenOver
+		}
+		return err
+	})
+}
+
+// request adds the changes to a transaction. It must not wait: a transaction ends when its task does.
+func request(tx js.Value, changes map[string]js.Value) (err error) {
+	defer catch(&err)
 	first, second := tx.Call("objectStore", records), tx.Call("objectStore", large)
 	for key, record := range changes {
 		switch {
@@ -83,18 +91,23 @@ func (d database) commit(changes map[string]js.Value) (err error) {
 			second.Call("put", record, key)
 		}
 	}
-	if err = await(tx, "complete", "abort"); replaced {
-		return ErrTakenOver
-	}
-	return err
+	return nil
 }
 
-// readLarge gives a large record, or undefined.
+// readLarge gives a large record, or undefined. While the database cannot be reached it waits, because the engine
+// deletes a record that it cannot read.
 func (d database) readLarge(key string) (record js.Value, err error) {
-	defer catch(&err)
-	request := d.db.Call("transaction", large).Call("objectStore", large).Call("get", key)
-	if err := await(request, "success", "error"); err != nil {
-		return record, err
+	const retryEvery = 500 * time.Millisecond
+	for ; ; time.Sleep(retryEvery) {
+		err = d.use(func(db js.Value) (err error) {
+			defer catch(&err)
+			get := db.Call("transaction", large).Call("objectStore", large).Call("get", key)
+			err = await(get, "success", "error")
+			record = get.Get("result")
+			return err
+		})
+		if _, passing := errors.AsType[unreachable](err); !passing {
+			return record, err
+		}
 	}
-	return request.Get("result"), nil
 }

@@ -5,6 +5,7 @@ package browser
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -165,6 +166,12 @@ func (s *Store) takeChanges() (keys map[string]bool, changes map[string]js.Value
 		changes[hex.EncodeToString([]byte(key))] = array
 	}
 	return keys, changes
+}
+
+// Erased reports whether the browser has deleted the store, as it does when the site's data is cleared.
+func (s *Store) Erased() bool {
+	_, err := s.db.get(false)
+	return errors.Is(err, ErrErased)
 }
 
 // Damage implements store.Store.

@@ -4,6 +4,7 @@ package browser
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"syscall/js"
 	"testing"
@@ -52,8 +53,72 @@ func TestOnlyTheLatestOpeningWrites(t *testing.T) {
 }
 
 func TestTransactionsAreStrict(t *testing.T) {
-	if got := open(t).db.begin().Get("durability").String(); got != "strict" {
+	if got := begin(open(t).db.db).Get("durability").String(); got != "strict" {
 		t.Errorf("durability is %s", got)
+	}
+}
+
+var largeValue = make([]byte, 2*smallRecord)
+
+// stub makes the next so many calls of a method fail, in a way given as JavaScript.
+func stub(t *testing.T, class, method string, times int, failure string) {
+	restore := js.Global().Call("eval", fmt.Sprintf(`{
+		let left = %d;
+		const real = %[2]s.prototype.%[3]s;
+		%[2]s.prototype.%[3]s = function (...args) { if (left > 0) { left--; %[4]s } return real.apply(this, args); };
+		() => void (%[2]s.prototype.%[3]s = real);
+	}`, times, class, method, failure))
+	t.Cleanup(func() { restore.Invoke() })
+}
+
+func TestAClosedDatabaseIsOpenedAgain(t *testing.T) {
+	s := open(t)
+	s.Put("large", largeValue)
+	storetest.Must(t, s.Sync())
+	s.db.db.Call("close") // which fires no event
+	s.Put("small", []byte("value"))
+	storetest.Must(t, s.Sync())
+	s.db.db.Call("close")
+	stub(t, "IDBFactory", "open", 2, `const r = real.call(this, "no such store"); r.onupgradeneeded = (e) => { e.stopImmediatePropagation(); r.transaction.abort(); }; return r;`)
+	storetest.Want(t, s, "large", largeValue)
+	storetest.Want(t, open(t), "small", []byte("value"))
+}
+
+func TestOpeningAgainTakesNothingOver(t *testing.T) {
+	first := open(t)
+	first.db.db.Call("close")
+	open(t)
+	first.Put("key", []byte("first"))
+	if err := first.Sync(); !errors.Is(err, ErrTakenOver) {
+		t.Errorf("the first opening synced with %v", err)
+	}
+}
+
+func TestAStoreGivesWayAndStaysGone(t *testing.T) {
+	factory := js.Global().Get("indexedDB")
+	for want, change := range map[error]func(name string) js.Value{
+		ErrErased:    func(name string) js.Value { return factory.Call("deleteDatabase", name) },
+		ErrTakenOver: func(name string) js.Value { return factory.Call("open", name, layoutVersion+1) },
+	} {
+		s, err := OpenStore(want.Error())
+		storetest.Must(t, err)
+		storetest.Must(t, await(change(want.Error()), "success", "blocked"))
+		s.Put("key", []byte("value"))
+		if err := s.Sync(); !errors.Is(err, want) || s.Erased() != errors.Is(want, ErrErased) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func TestAnExceptionCommitsNothing(t *testing.T) {
+	s := open(t)
+	s.Put("large", largeValue)
+	stub(t, "IDBObjectStore", "put", 4, `if (this.name === "large") throw new DOMException("no memory", "DataCloneError");`)
+	if s.Sync() == nil {
+		t.Error("the sync succeeded")
+	}
+	if kept := open(t).List(); len(kept) > 0 {
+		t.Errorf("the store has %v", kept)
 	}
 }
 

@@ -8,6 +8,7 @@ import { lock } from "../lock.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { choosePin } from "../pin.js";
+import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
 import { mayBeEvicted } from "../standing.js";
 import { count, reason, wardName } from "../words.js";
@@ -66,17 +67,20 @@ function alwaysOnSwitch() {
 function addressScreen() {
   const input = h("input", { required: true, inputmode: "url", autocapitalize: "none" });
   const outcome = h("p", { role: "status" });
-  /** @param {Event} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    return call("lookAt", input.value).then(
+  const look = () =>
+    call("lookAt", input.value).then(
       () => fill(outcome, "Looking there. The “No server” line goes once it answers."),
       (error) => fill(outcome, reason(error)),
     );
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    return look();
   };
   const label = h("label", {}, "The address on the server's screen", input);
   const form = h("form", { onsubmit }, label, h("button", { class: "primary wide" }, "Look there"), outcome);
-  return { title: "New address", draw: () => form };
+  const camera = scanner(input, look);
+  return { title: "New address", draw: () => [camera, form] };
 }
 
 /**

@@ -1,6 +1,8 @@
 // Measures the phone app on a full store, with its CPU slowed. After scripts/test has built everything:
 //
 //   go run ./internal/drill/workload/dump -events 400000 > events.jsonl && node web/test/speed/measure.js events.jsonl
+//
+// A ward may follow. With "" the phone serves every ward, which at 1,200,000 events fills its budget.
 import { spawn } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -12,8 +14,10 @@ import { slow, spin } from "./slow.js";
 const lines = readFileSync(process.argv[2] ?? "", "utf8")
   .trim()
   .split("\n");
-const live = lines.splice(-15_000); // written during the last part, at 60 a second
-const ward = JSON.parse(lines.find((line) => line.includes('"register"')) ?? "").body.ward;
+// These are written during the last part, at 60 a second. The 2,000th ends a page, which the phone must then take in.
+const pageSize = 16_384;
+const live = lines.splice((Math.floor(lines.length / pageSize) - 1) * pageSize - 2000);
+const ward = process.argv[3] ?? JSON.parse(lines.find((line) => line.includes('"register"')) ?? "").body.ward;
 
 /**
  * @param {string} what

@@ -1,0 +1,82 @@
+// What a browser may do to a phone's storage, and a server that moves. The steps follow on from each other.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { openProfile, phoneScreen } from "./browser.js";
+import { Phone } from "./phone.js";
+import { eventually, Site } from "./site.js";
+
+/** @param {{qr_png: string}} link */
+const picture = (link) => `data:image/png;base64,${link.qr_png}`;
+
+/** Chromium goes by the room that it last saw, until a write seems not to fit. */
+const askForTooMuch = () =>
+  new Promise((refused) => {
+    const opening = indexedDB.open("ballast");
+    opening.onupgradeneeded = () => opening.result.createObjectStore("ballast");
+    opening.onerror = refused;
+    opening.onsuccess = () => {
+      const table = opening.result.transaction("ballast", "readwrite").objectStore("ballast");
+      table.put(new Blob([new Uint8Array(30e6)]), 0);
+      table.transaction.onabort = refused;
+    };
+  });
+
+test("a phone's mishaps", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const home = join(site.folder, "phone");
+  const browser = await openProfile(home, site.authority, phoneScreen);
+  t.after(() => browser.close());
+  const phone = new Phone(home, await browser.newPage());
+  const devtools = await browser.newCDPSession(phone.page);
+  const origin = site.url;
+  const notes = () => site.events().flatMap(({ body }) => body.text ?? []);
+  await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 20e6 });
+
+  await t.test("a slip is scanned from inside the app", async () => {
+    await phone.page.goto(origin);
+    await phone.scan(picture(await site.api("invitations", { name: "phone-0", ward: "A" })));
+    await phone.settleIn("Amina");
+    await phone.record("Register", { Wristband: "P-1" });
+  });
+
+  await t.test("storage that the browser closes is opened again", async () => {
+    const internals = await browser.newPage();
+    await internals.goto("chrome://indexeddb-internals");
+    await internals.getByText("Force close").click();
+    await internals.close();
+    await phone.record("Note", { Note: "after the close" });
+    await eventually(() => assert.deepEqual(notes(), ["after the close"]));
+  });
+
+  await t.test("with no room a write is not called recorded, and counts once when there is", async () => {
+    await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+    await phone.page.evaluate(askForTooMuch);
+    await phone.press("Note");
+    await phone.fill({ Note: "with no room" });
+    await phone.press("Record");
+    await phone.sees("NOT recorded yet");
+    assert.equal(notes().length, 1);
+    await devtools.send("Storage.overrideQuotaForOrigin", { origin });
+    await phone.press("Record");
+    await eventually(() => assert.deepEqual(notes(), ["after the close", "with no room"]));
+  });
+
+  await t.test("a replacement at a new address is found from the code on its screen", async () => {
+    await site.destroy();
+    site.url = "";
+    await site.serve("--kit", site.kit);
+    await phone.press("More");
+    await phone.press("The server has a new address");
+    await phone.scan(picture((await site.api("addresses")).server));
+    await eventually(() => assert.deepEqual(notes(), ["after the close", "with no room"]));
+  });
+
+  await t.test("a phone whose storage is erased says so, and takes no more", async () => {
+    await devtools.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+    await phone.sees("The browser has cleared this phone");
+  });
+
+  assert.deepEqual(phone.errors, []);
+});
