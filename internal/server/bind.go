@@ -21,15 +21,15 @@ type binding struct {
 
 func isPage(it stock.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
 
-// loose is the stretches of a page that are held, and not as a page. A page that is full of holes has none:
-// its pieces stay with the phones that have them.
+// loose is the stretches of a page that are held, and not as a page. Where the page is full of holes it leaves out
+// those that came only in slices or as essential bodies, which would make thousands of runs out of one.
 func (s *Server) loose(page event.Span) event.Spans {
-	held := s.ledger.HeldIn(page)
-	if len(held) > fewSpans {
-		return nil
-	}
-	paged := stock.Sum(slices.DeleteFunc(slices.Clone(s.stock.InPage(page)), func(it stock.Item) bool { return !isPage(it) })).Whole
-	return slices.DeleteFunc(slices.Clone(held), paged.Covers)
+	held, items := s.ledger.HeldIn(page), s.stock.InPage(page)
+	whole := stock.Sum(items).Whole
+	paged := stock.Sum(slices.DeleteFunc(slices.Clone(items), func(it stock.Item) bool { return !isPage(it) })).Whole
+	return slices.DeleteFunc(slices.Clone(held), func(stretch event.Span) bool {
+		return paged.Covers(stretch) || len(held) > fewSpans && !whole.Overlaps(stretch)
+	})
 }
 
 // bindPages leaves other terms' pages until the rebuild is over, since more of them may be coming.

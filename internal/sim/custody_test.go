@@ -60,3 +60,28 @@ func TestCustodyOutlivesTheServerAndManyPhones(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Two groups of phones take turns, so each keeps every other write of one page. One phone of the second group outlives
+// the server, and what it alone had must be copied out again before it is lost with the next.
+func TestAPageFullOfHolesIsCopiedOutAgain(t *testing.T) {
+	const turn = "phone_offline %s for=9s\nwait 1s\nwrite %d\nwait 12s\n"
+	story := "site phones=9 page=64 sync=30m\nwait 5s\nphone_changes_side 6-8 side=1\n" +
+		strings.Repeat(fmt.Sprintf(turn+turn, "3-5", 0, "0-2", 3), 20) + `
+		expect all local=0 stamped=0
+		server_dies A disk=destroyed
+		phone_lost 0-4
+		partition_heals
+		server_starts B disk=blank
+		wait 15s
+		operator_writes_off 0-4
+		expect B state=gaps events=20 missing=20 within=5s
+		sync all
+		wait 10s
+		server_dies B disk=destroyed
+		phone_lost 5
+		server_starts C disk=blank
+		expect C events=20 within=30s`
+	if _, err := sim.Play(story, nil); err != nil {
+		t.Fatal(err)
+	}
+}
