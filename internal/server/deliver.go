@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
@@ -52,7 +53,7 @@ func ready(m wire.Message) parcel {
 // A damagedItem is the error of a parcel whose run could not be read.
 type damagedItem struct {
 	error
-	item stock.Item
+	item *stock.Item // the parcel reads whatever is put here, if it is built again
 }
 
 func (s *Server) deliver(c *session, which int, p parcel) {
@@ -92,8 +93,9 @@ func (s *Server) startParcel(c *session, which int) bool {
 	case len(l.parcels) == 0:
 		return false
 	case l.parcels[0].quick:
-		data, err := l.next().encode()
-		s.built(c, l, data, err)
+		p := l.next()
+		data, err := p.encode()
+		s.built(c, l, p, data, err)
 	case room && s.preparing[which] < 2*s.cfg.Workers:
 		s.prepare(c, which)
 	default:
@@ -120,18 +122,23 @@ func (s *Server) prepare(c *session, which int) {
 		return func() {
 			if s.preparing[which]--; !c.closed && s.term == term {
 				l.busy = false
-				s.built(c, l, data, err)
+				s.built(c, l, p, data, err)
 			}
 		}
 	})
 }
 
 // built ends the connection if a parcel could not be made, since what follows it may depend on it.
-func (s *Server) built(c *session, l *lane, data []byte, err error) {
+// One whose run has only given way to a better is made again from that.
+func (s *Server) built(c *session, l *lane, p parcel, data []byte, err error) {
+	if damaged, ok := errors.AsType[damagedItem](err); ok {
+		if better, ok := s.stock.Successor(*damaged.item); ok {
+			*damaged.item, l.parcels = better, slices.Insert(l.parcels, 0, p)
+			return
+		}
+		s.discard(*damaged.item, damaged.error)
+	}
 	if l.ready = data; err != nil {
 		s.drop(c)
-	}
-	if damaged, ok := errors.AsType[damagedItem](err); ok {
-		s.discard(damaged.item, damaged.error)
 	}
 }

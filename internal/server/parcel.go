@@ -76,7 +76,7 @@ func (s *Server) stored(it stock.Item) source {
 	return source{runs: func() ([]run.Run, error) {
 		r, err := st.Read(it)
 		if err != nil {
-			return nil, damagedItem{err, it}
+			return nil, damagedItem{err, &it}
 		}
 		return []run.Run{r}, nil
 	}}

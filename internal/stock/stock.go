@@ -99,6 +99,16 @@ func (s *Stock) Add(r run.Run) (Item, bool, error) {
 	return added, true, nil
 }
 
+// Successor is the item that has made one redundant, if it is gone for that reason.
+func (s *Stock) Successor(gone Item) (Item, bool) {
+	items := s.pages[gone.Span.Page()]
+	i := slices.IndexFunc(items, func(it Item) bool { return it.replaces(gone) })
+	if _, held := slices.BinarySearchFunc(items, gone, compare); held || i < 0 {
+		return Item{}, false
+	}
+	return items[i], true
+}
+
 // Shrink replaces an item with a smaller copy of its run.
 func (s *Stock) Shrink(it Item, r run.Run) {
 	if s.put(r).Key != it.Key {
