@@ -39,8 +39,8 @@ type bodyCoder struct {
 	isApart odds
 }
 
-func newBodyCoder(w *writer, s *survey) *bodyCoder {
-	w.out = make([]byte, 0, w.limit)
+func newBodyCoder(w *writer, s *survey, room []byte) *bodyCoder {
+	w.out = room[:0]
 	return &bodyCoder{writer: w, survey: s, shapeCoder: newShapeCoder(w)}
 }
 

@@ -29,7 +29,7 @@ const (
 )
 
 // choose codes a symbol by the first of the contexts that has seen it, else by the urn, else as new. When encoding,
-// a new symbol is v.size(). The caller goes on to spell out a new one.
+// a new symbol is v.size. The caller goes on to spell out a new one.
 func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, isNew bool) {
 	var missed [maxContexts]*tally
 	m.tallies.reserve()
@@ -41,17 +41,10 @@ func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, 
 		}
 	}
 	if !found {
-		if isNew = v.total == 0 || m.flag(&v.novel[one(len(m.excluded) > 0)], s == v.size()); isNew {
-			s = v.size()
-			v.push(firstWeight)
-			m.spend(2)
-		} else {
-			s = m.draw(&v.urn, s)
-			v.add(s, laterWeight)
-		}
+		s, isNew = m.drawOrAdd(v, s)
 	}
 	for _, c := range m.excluded {
-		v.add(c.symbol, c.weight)
+		m.live[c.symbol] = 1
 	}
 	m.excluded = m.excluded[:0]
 	for _, t := range missed[:depth] {
@@ -60,20 +53,41 @@ func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, 
 	return s, isNew
 }
 
-// pick codes whether the symbol is in the tally, and if so which it is. If not, the tally's symbols are excluded:
-// they lose their weight in the urn until choose gives it back.
+// drawOrAdd codes a symbol that is not excluded, or a new one.
+func (m *model) drawOrAdd(v *vocabulary, s symbol) (_ symbol, isNew bool) {
+	if len(m.excluded) == int(v.size) || m.flag(&v.novel[one(len(m.excluded) > 0)], s == v.size) {
+		v.push(firstWeight)
+		if int(v.size) > len(m.live) {
+			m.live = append(m.live, 1)
+		}
+		m.spend(2)
+		return v.size - 1, true
+	}
+	for i, c := range m.excluded {
+		m.excluded[i].weight = v.weight(c.symbol)
+		v.add(c.symbol, -m.excluded[i].weight)
+	}
+	s = m.draw(&v.urn, s)
+	v.add(s, laterWeight)
+	for _, c := range m.excluded {
+		v.add(c.symbol, c.weight)
+	}
+	return s, false
+}
+
+// pick codes whether the symbol is in the tally, and if so which it is. If not, the tally's symbols are excluded.
 func (m *model) pick(v *vocabulary, t *tally, s symbol, depth int) (symbol, bool) {
 	cells := m.cells[t.at:][:t.size]
 	size, total := uint32(t.size), uint32(t.total)
 	if len(m.excluded) > 0 {
-		size, total = v.remaining(cells)
+		size, total = m.remaining(cells)
 	}
 	if size == 0 {
 		return s, false
 	}
 	i, before := 0, uint32(0)
 	for ; !m.decoding && i < len(cells) && cells[i].symbol != s; i++ {
-		before += v.live(cells[i])
+		before += m.weigh(cells[i])
 	}
 	if !m.flag(v.trustIn(depth, len(m.excluded) > 0, size, total), i < len(cells)) {
 		m.exclude(v, cells)
@@ -81,31 +95,36 @@ func (m *model) pick(v *vocabulary, t *tally, s symbol, depth int) (symbol, bool
 	}
 	if len(cells) > 1 {
 		unit, point := m.divide(total)
-		for ; m.decoding && before+v.live(cells[i]) <= point; i++ {
-			before += v.live(cells[i])
+		for ; m.decoding && before+m.weigh(cells[i]) <= point; i++ {
+			before += m.weigh(cells[i])
 		}
 		m.narrow(unit*uint64(before), unit*uint64(cells[i].weight))
+	}
+	if !m.owns(v, cells[i]) {
+		return s, false
 	}
 	s = cells[i].symbol
 	t.reward(cells, i)
 	return s, true
 }
 
-// live is a cell's weight, or zero if its symbol is excluded.
-func (v *vocabulary) live(c cell) uint32 { return c.weight * uint32(one(v.weights[c.symbol] != 0)) }
+// owns refuses another vocabulary's symbol. Entity keys can be made to give two fields' contexts one hash.
+func (m *model) owns(v *vocabulary, c cell) bool { return m.require(c.symbol < v.size) }
 
-func (v *vocabulary) remaining(cells []cell) (size, total uint32) {
+// weigh is a cell's weight, or zero if its symbol is excluded.
+func (m *model) weigh(c cell) uint32 { return c.weight * uint32(m.live[c.symbol]) }
+
+func (m *model) remaining(cells []cell) (size, total uint32) {
 	for _, c := range cells {
-		size, total = size+uint32(one(v.live(c) != 0)), total+v.live(c)
+		size, total = size+uint32(m.live[c.symbol]), total+m.weigh(c)
 	}
 	return size, total
 }
 
 func (m *model) exclude(v *vocabulary, cells []cell) {
 	for _, c := range cells {
-		if w := v.weights[c.symbol]; w != 0 {
-			m.excluded = append(m.excluded, cell{c.symbol, w})
-			v.add(c.symbol, -w)
+		if m.live[c.symbol] != 0 && m.owns(v, c) {
+			m.excluded, m.live[c.symbol] = append(m.excluded, c), 0
 		}
 	}
 }

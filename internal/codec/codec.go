@@ -8,6 +8,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"lifeboat/internal/event"
 )
@@ -62,6 +63,17 @@ func EncodeIndex(entries []event.Entry, effort Effort) []byte {
 // DecodeIndex unpacks count entries with consecutive positions from first, which is zero for events with no stamp.
 // Entries may share their Entities and Seen, which must not be changed.
 func DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
+	return new(Room).DecodeIndex(data, first, count)
+}
+
+// A Room is memory to decode into again and again, which spares the garbage collector. The zero value is ready.
+type Room struct {
+	entries []event.Entry
+	bodies  []byte
+}
+
+// DecodeIndex is like the function, but overwrites the entries that it last gave.
+func (r *Room) DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
 	if len(data) == 0 || count < 0 || count > MaxEntries || int64(first.Seq)+int64(count)-1 > event.MaxSeq {
 		return nil, event.ErrMalformed
 	}
@@ -70,11 +82,11 @@ func DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, e
 	}
 	w := newTextDecoder(data[1:], event.MaxName)
 	defer w.release()
-	entries := make([]event.Entry, count)
-	if codeIndex(w, first, entries); w.failed {
+	r.entries = zeroed(r.entries, count)
+	if codeIndex(w, first, r.entries); w.failed {
 		return nil, event.ErrMalformed
 	}
-	return entries, nil
+	return slices.Clip(r.entries), nil
 }
 
 // EncodeBodies packs the entries' bodies.
@@ -97,6 +109,11 @@ func EncodeBodies(entries []*event.Entry, effort Effort) []byte {
 // DecodeBodies sets the bodies of the entries that were given to EncodeBodies, whose other fields must be as they
 // were. It fails once the bodies pass limit bytes in all, and may then have set some of them.
 func DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
+	return new(Room).DecodeBodies(data, entries, limit)
+}
+
+// DecodeBodies is like the function, but overwrites the bodies that it last set.
+func (r *Room) DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
 	if len(data) == 0 || data[0] != modelled {
 		return loadBodies(data, entries, limit)
 	}
@@ -108,7 +125,8 @@ func DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
 	case size > limit:
 		return ErrTooLarge
 	}
-	b := newBodyCoder(newTextDecoder(data, size), nil)
+	r.bodies = slices.Grow(r.bodies, size)
+	b := newBodyCoder(newTextDecoder(data, size), nil, r.bodies)
 	defer b.release()
 	var large []*event.Entry
 	for i := 0; i < len(entries) && !b.failed; i++ {
@@ -133,7 +151,7 @@ func modelBodies(entries []*event.Entry) []byte {
 	if size < minModelled {
 		return nil
 	}
-	b := newBodyCoder(newTextEncoder(size), newSurvey(small))
+	b := newBodyCoder(newTextEncoder(size), newSurvey(small), make([]byte, size))
 	defer b.release()
 	b.survey.plan(&b.phraseBook)
 	for _, e := range entries {

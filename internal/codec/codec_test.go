@@ -114,6 +114,21 @@ func TestEncodingIsPureAndRepeatable(t *testing.T) {
 	}
 }
 
+func TestARoomKeepsNothingOfItsLastUse(t *testing.T) {
+	var room Room
+	for seed, n := range []int{300, 40, 1, 900, 900, 30} {
+		entries := sample(uint64(seed), uint32(seed%2), n, 0.3*float64(seed%3))
+		index, bodies := roundTrip(t, entries, Best)
+		got, err := room.DecodeIndex(index, firstOf(entries), n)
+		if err != nil || bodyBytes(pointersTo(got)) > 0 {
+			t.Fatalf("use %d: an index alone gave bodies, or an error: %v", seed, err)
+		}
+		if err := room.DecodeBodies(bodies, pointersTo(got), maxModelled); err != nil || !reflect.DeepEqual(got, entries) {
+			t.Fatalf("use %d gave other entries (error: %v)", seed, err)
+		}
+	}
+}
+
 func TestSizeAgainstZstd(t *testing.T) {
 	s := &sampler{Rand: rand.New(rand.NewPCG(1, 2))}
 	large := `{"scan":"` + base64.StdEncoding.EncodeToString(s.noise(event.MaxBody*3/4-12)) + `"}`
@@ -194,6 +209,42 @@ func TestEntriesWithNoCanonicalBytesAreRefused(t *testing.T) {
 	}
 }
 
+func TestUrnMatchesAPlainList(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 8))
+	var u urn
+	for _, size := range []int{300, 1, 16, 17, 70} { // each reuses the memory of the last
+		u.empty()
+		var weights []uint32
+		for n := range size {
+			s, more := r.IntN(n+1), 1+r.Uint32N(9)
+			weights = append(weights, r.Uint32N(3))
+			u.push(weights[n])
+			weights[s] += more
+			u.add(symbol(s), more)
+			point := r.Uint32N(sum(weights))
+			got, before := u.find(point)
+			if before != sum(weights[:got]) || before != u.before(got) || point < before || point >= before+weights[got] {
+				t.Fatalf("weights %v: %d is in symbol %d, after %d", weights, point, got, before)
+			}
+		}
+	}
+}
+
+// A phone chooses its entity keys, and so could make two fields share a context.
+func TestAnotherVocabularysSymbolIsRefused(t *testing.T) {
+	for _, s := range []symbol{0, 1} { // one that the shared tally lacks, and one that it has
+		var m model
+		var large, small vocabulary
+		m.restart(newEncoder())
+		m.choose(&large, 0)
+		m.choose(&large, 1, golden)
+		m.choose(&small, 0)
+		if got, _ := m.choose(&small, s, golden); !m.failed || got >= small.size {
+			t.Errorf("symbol %d gave %d of %d, and failed is %v", s, got, small.size, m.failed)
+		}
+	}
+}
+
 func TestSortRowsMatchesAPlainSort(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
 	for range 300 {
@@ -210,6 +261,7 @@ func TestSortRowsMatchesAPlainSort(t *testing.T) {
 			}
 		}
 		slices.SortFunc(keys, slices.Compare)
+		c.findStarts()
 		for i, l := range c.sortRows(rows) {
 			if want := keys[i][len(keys[i])-1]; l.successor != want {
 				t.Fatalf("rows %v: successor %d is %d, not %d", rows, i, l.successor, want)

@@ -7,7 +7,8 @@ import "encoding/binary"
 type coder struct {
 	decoding bool
 	failed   bool   // the data is malformed, or its allowance is spent; methods go on returning harmless values
-	low      uint64 // the interval's start or, when decoding, how far into the interval the data points
+	low      uint64 // how far into the interval the data points; an encoder takes what it has yet to write as all ones
+	shifted  uint64 // low after the last shift; if an encoder's is higher now, it has wrapped and owes a carry
 	width    uint64 // at least 1<<32 between calls
 	data     []byte // written so far, or still to read
 	work     int    // what has been remembered, in units of up to about 32 bytes
@@ -21,15 +22,19 @@ const (
 	workPerByte = 64
 )
 
+const allOnes = 1<<64 - 1
+
 func allowance(size int) int { return min(maxWork, freeWork+workPerByte*size) }
 
-func newEncoder() coder { return coder{width: 1<<64 - 1, allowed: maxWork} }
+func newEncoder() coder {
+	return coder{low: allOnes, shifted: allOnes, width: allOnes, allowed: maxWork}
+}
 
 func newDecoder(data []byte) coder {
 	c := coder{decoding: true, data: data, allowed: allowance(len(data))}
 	c.shift()
 	c.shift()
-	c.width = 1<<64 - 1
+	c.width = allOnes
 	return c
 }
 
@@ -45,50 +50,48 @@ func (c *coder) spend(work int) bool {
 	return c.require(c.work <= c.allowed)
 }
 
-// narrow keeps size of the interval, starting at from.
+// narrow keeps size of the interval, starting at from. It is small enough to be inlined.
 func (c *coder) narrow(from, size uint64) {
-	if c.decoding {
-		c.low -= from
-	} else {
-		c.raise(from)
-	}
+	c.low -= from
 	if c.width = size; size < 1<<32 {
 		c.shift()
-	}
-}
-
-// raise adds to low, and carries into the bytes already written.
-func (c *coder) raise(by uint64) {
-	if c.low += by; c.low >= by {
-		return
-	}
-	for i := len(c.data) - 1; ; i-- {
-		if c.data[i]++; c.data[i] != 0 {
-			return
-		}
 	}
 }
 
 // shift moves four bytes out or in. Data is followed by endless zeros.
 func (c *coder) shift() {
 	var next [4]byte
-	if c.decoding {
+	switch {
+	case !c.decoding:
+		c.carry()
+		c.data, next = binary.BigEndian.AppendUint32(c.data, uint32(^c.low>>32)), [4]byte{0xff, 0xff, 0xff, 0xff}
+	case len(c.data) >= len(next):
+		next, c.data = [4]byte(c.data), c.data[len(next):]
+	default:
 		c.data = c.data[copy(next[:], c.data):]
-	} else {
-		c.data = binary.BigEndian.AppendUint32(c.data, uint32(c.low>>32))
 	}
 	c.low, c.width = c.low<<32|uint64(binary.BigEndian.Uint32(next[:])), c.width<<32
+	c.shifted = c.low
+}
+
+// carry adds one to the bytes already written, if that is owed.
+func (c *coder) carry() {
+	for i, owed := len(c.data)-1, c.low > c.shifted; owed; i-- {
+		c.data[i]++
+		owed = c.data[i] == 0
+	}
 }
 
 // flush ends an encoder's data with as few bytes as point into the interval, and as many as earn the work done.
 func (c *coder) flush() []byte {
-	mask := uint64(1<<64 - 1)
-	for -c.low&mask >= c.width {
+	mask := uint64(allOnes)
+	for (c.low+1)&mask >= c.width {
 		mask >>= 8
 	}
-	c.raise(-c.low & mask)
-	for ; c.low != 0 || allowance(len(c.data)) < min(c.work, maxWork); c.low <<= 8 {
-		c.data = append(c.data, byte(c.low>>56))
+	c.low -= (c.low + 1) & mask
+	c.carry()
+	for rest := ^c.low; rest != 0 || allowance(len(c.data)) < min(c.work, maxWork); rest <<= 8 {
+		c.data = append(c.data, byte(rest>>56))
 	}
 	return c.data
 }

@@ -13,20 +13,26 @@ type class = symbol
 // them first. Its symbols are endOfText, then the classes, then the tokens from the commonest down.
 type corpus struct {
 	classes int
-	tokens  []token
+	tokens  []token  // sorted
+	ranked  []uint64 // from the commonest token down: the complement of its count, then its place in tokens
 	counts  []uint32 // the rows of each symbol
+	starts  []uint32 // where each symbol's group starts, and last how many rows there are
+	rows    []link
 }
 
-// vocabulary codes the tokens, in sorted order, and the counts. It then ranks the tokens, and returns where each was.
-func (c *corpus) vocabulary(m *model) (places []uint32) {
+// token is what a symbol beyond the classes stands for.
+func (c *corpus) token(s symbol) token { return c.tokens[uint32(c.ranked[int(s)-1-c.classes])] }
+
+// vocabulary codes the tokens and the counts, which until it ranks them are in the order of the tokens.
+func (c *corpus) vocabulary(m *model) {
 	var sizes tree
 	c.classes = m.count(&sizes, c.classes, maxWork)
 	n := m.count(&sizes, len(c.tokens), maxWork)
 	if !m.spend(4*c.classes + 4*n) {
-		return nil
+		return
 	}
 	if m.decoding {
-		c.tokens, c.counts = make([]token, n), make([]uint32, 1+c.classes+n)
+		c.tokens, c.counts = zeroed(c.tokens, n), zeroed(c.counts, 1+c.classes+n)
 	}
 	spell(m, c.tokens)
 	var trees [3]tree // for classes, long tokens and short ones
@@ -35,23 +41,32 @@ func (c *corpus) vocabulary(m *model) (places []uint32) {
 		c.counts[s] = uint32(m.count(&trees[which], int(c.counts[s]), maxWork))
 		m.spend(int(c.counts[s]) / 4)
 	}
-	return c.rank()
+	c.rank()
+	c.findStarts()
 }
 
 // rank puts the commonest tokens first. Their groups are then coded first, and what they use up no longer
-// gets in the way of the others.
-func (c *corpus) rank() (places []uint32) {
+// gets in the way of the others. Most tokens are rare, and are sorted by counting.
+func (c *corpus) rank() {
+	const common = 63
 	counts := c.counts[1+c.classes:]
-	keys, tokens, places := make([]uint64, len(counts)), make([]token, len(counts)), make([]uint32, len(counts))
+	var free [common + 2]int // free[n+1] becomes the next place for a token of count n
+	for _, n := range counts {
+		free[min(n, common)]++
+	}
+	for n := common - 1; n >= 0; n-- {
+		free[n] += free[n+1]
+	}
+	c.ranked = resize(c.ranked, len(counts))
 	for i, n := range counts {
-		keys[i] = uint64(^n)<<32 | uint64(i)
+		at := &free[min(n, common)+1]
+		c.ranked[*at] = uint64(^n)<<32 | uint64(i)
+		*at++
 	}
-	slices.Sort(keys)
-	for i, key := range keys {
-		tokens[i], counts[i], places[i] = c.tokens[uint32(key)], ^uint32(key>>32), uint32(key)
+	slices.Sort(c.ranked[:free[common+1]])
+	for i, key := range c.ranked {
+		counts[i] = ^uint32(key >> 32)
 	}
-	c.tokens = tokens
-	return places
 }
 
 // A draft is an encoder's corpus while it is being gathered. Its tokens are numbered from 0 as they come.
@@ -89,17 +104,18 @@ func (d *draft) encode(m *model, classes int) {
 	for _, row := range d.rows {
 		c.counts[symbolOf(row, symbols)]++
 	}
-	for rank, place := range c.vocabulary(m) {
-		symbols[order[place]] = symbol(1 + classes + rank)
-	}
-	if m.failed {
+	if c.vocabulary(m); m.failed {
 		return
+	}
+	for rank, key := range c.ranked {
+		symbols[order[uint32(key)]] = symbol(1 + classes + rank)
 	}
 	rows := make([]symbol, len(d.rows))
 	for i, row := range d.rows {
 		rows[i] = symbolOf(row, symbols)
 	}
-	c.codeGroups(&m.coder, c.sortRows(rows))
+	c.rows = c.sortRows(rows)
+	c.codeGroups(&m.coder)
 }
 
 func symbolOf(row int32, symbols []symbol) symbol {

@@ -9,6 +9,7 @@ type groupCoder struct {
 	outside urn // what is left of each symbol that the group has not had
 	inside  urn // by place in members: those that are neither the last nor used up
 	members []member
+	starts  []uint32 // of each symbol's group
 	places  []uint32 // of each symbol in members, plus one
 
 	repeats, returns uint32 // the group's latest answers to "again?" and "inside?", a bit each
@@ -22,6 +23,7 @@ type groupCoder struct {
 type member struct {
 	symbol              symbol
 	count, left, weight uint32
+	end                 uint32 // of its own group
 }
 
 const (
@@ -31,17 +33,16 @@ const (
 )
 
 // codeGroups codes the successors of all rows.
-func (c *corpus) codeGroups(with *coder, rows []link) {
-	g := &groupCoder{coder: with, places: make([]uint32, len(c.counts))}
+func (c *corpus) codeGroups(with *coder) {
+	g := &groupCoder{coder: with, starts: c.starts, places: make([]uint32, len(c.counts))}
 	g.outside.push(sum(c.counts[:1+c.classes])) // each text ends once
 	for s, n := range c.counts[1:] {
 		g.outside.push(n * uint32(one(s >= c.classes)))
 	}
-	for _, n := range c.counts[1:] {
+	for s, n := range c.counts {
 		if n > 0 {
-			g.group(rows[:n])
+			g.group(c.rows[c.starts[s]:][:n])
 		}
-		rows = rows[n:]
 	}
 }
 
@@ -53,7 +54,9 @@ func (g *groupCoder) group(rows []link) {
 			last = g.another(last, rows[i].successor)
 		}
 		m := &g.members[last]
-		m.count, m.left, rows[i].successor = m.count+1, m.left-1, m.symbol
+		// The nth time that a token is a successor, it is the nth row of its group.
+		rows[i] = link{m.symbol, m.end - m.left}
+		m.count, m.left = m.count+1, m.left-1
 	}
 	for _, m := range g.members {
 		g.outside.add(m.symbol, m.left)
@@ -69,9 +72,9 @@ func (g *groupCoder) isAgain(last *member, s symbol, n uint32) bool {
 		return last.left > 0
 	}
 	rarity := min(bits.Len32(n)-bits.Len32(last.count), 7)
-	b := g.bit(&g.again[g.repeats&15][rarity][min(last.count-1, 2)][one(last.left < 3)], one(s == last.symbol))
-	g.repeats = g.repeats<<1 | uint32(b)
-	return b == 1
+	b := g.flag(&g.again[g.repeats&15][rarity][min(last.count-1, 2)][one(last.left < 3)], s == last.symbol)
+	g.repeats = g.repeats<<1 | uint32(one(b))
+	return b
 }
 
 // another codes a successor that is not the last one, and returns its place.
@@ -98,16 +101,16 @@ func (g *groupCoder) isInside(inside bool) bool {
 		return g.inside.total > 0
 	}
 	size := uint32(len(g.members))
-	b := g.bit(&g.stays[min(bits.Len32(size)-1, 7)][min(bits.Len32(g.draws*4/size), 7)][g.returns&3], one(inside))
-	g.returns = g.returns<<1 | uint32(b)
-	return b == 1
+	b := g.flag(&g.stays[min(bits.Len32(size)-1, 7)][min(bits.Len32(g.draws*4/size), 7)][g.returns&3], inside)
+	g.returns = g.returns<<1 | uint32(one(b))
+	return b
 }
 
 // admit codes a symbol from outside, makes it a member, and returns its place.
 func (g *groupCoder) admit(s symbol) uint32 {
 	s = g.draw(&g.outside, s)
-	left := g.outside.weights[s]
-	g.members = append(g.members, member{symbol: s, left: left, weight: memberWeight + uint32(uint64(left)*commonWeight/uint64(g.outside.total))})
+	left := g.outside.weight(s)
+	g.members = append(g.members, member{symbol: s, left: left, end: g.starts[s+1], weight: memberWeight + uint32(uint64(left)*commonWeight/uint64(g.outside.total))})
 	g.outside.add(s, -left)
 	g.inside.push(0)
 	g.places[s] = uint32(len(g.members))

@@ -30,45 +30,64 @@ func (m *model) integer(t *tree, v int64) int64 {
 	}
 	magnitude := uint64(v ^ v>>63)
 	length := uint64(bits.Len64(magnitude))
-	at, head := m.walk(*t, one(v < 0)<<4|min(length, longLength), 5)
+	at, head := m.walk(*t, one(v < 0)<<4|min(length, longLength), 5, false)
 	if head&longLength == longLength {
-		at, length = m.walk(at, length, 6)
+		at, length = m.walk(at, length, 6, false)
 	} else {
 		length = head & longLength
 	}
-	return int64(m.magnitude(at, magnitude, int(length)) ^ -(head >> 4))
+	if length > 1 {
+		_, magnitude = m.walk(at, magnitude, int(length-1), true)
+		magnitude |= 1 << (length - 1)
+	} else {
+		magnitude = length
+	}
+	return int64(magnitude ^ -(head >> 4))
 }
 
-// walk codes the low n bits of path down from a node, growing the tree as it goes.
-func (m *model) walk(at tree, path uint64, n int) (end tree, out uint64) {
-	for n--; n >= 0; n-- {
-		b := m.bit(&m.nodes[at].odds, path>>n&1)
-		if m.nodes[at].next[b] == 0 {
-			next := m.newNode(0)
-			m.nodes[at].next[b] = next
+// walk codes the low n bits of path down from a node, growing the tree as it goes. If it is sparing, the tree grows
+// only where values are many or alike, and the bits below it are coded as they are.
+func (m *model) walk(at tree, path uint64, n int, sparing bool) (end tree, out uint64) {
+	for n > 0 {
+		if m.decoding {
+			at, out, n = m.follow(at, out, n)
+			m.narrow(0, m.width)
+		} else {
+			n--
+			out = out<<1 | one(m.flag(&m.nodes[at].odds, path>>n&1 == 1))
 		}
-		out, at = out<<1|b, m.nodes[at].next[b]
+		last := &m.nodes[at]
+		next := last.next[out&1]
+		if next == 0 {
+			if sparing && (n == 0 || last.seen() < maxSeen && max(last.lean(), -last.lean()) <= lopsided) {
+				return 0, out<<n | m.bits(path, n)
+			}
+			next = m.newNode(cautious * odds(one(sparing)))
+			m.nodes[at].next[out&1] = next
+		}
+		at = next
 	}
 	return at, out
 }
 
-// magnitude codes a value of known length. The tree grows only where values are many or alike,
-// and the bits below it are coded as they are.
-func (m *model) magnitude(at tree, v uint64, length int) uint64 {
-	out, n := one(length > 0), length-1
-	for ; n > 0 && at != 0; n-- {
-		b := m.bit(&m.nodes[at].odds, v>>(n-1)&1)
-		o, next := m.nodes[at].odds, m.nodes[at].next[b]
-		if next == 0 && n > 1 && (o.seen() == maxSeen || max(o.lean(), -o.lean()) > lopsided) {
-			next = m.newNode(cautious)
-			m.nodes[at].next[b] = next
+// follow decodes up to n flags down a tree and shifts them into out. It stops early at the tree's edge, or when
+// the coder must shift, and returns the last node that it used. Most of a decoder's flags are read here. With no calls
+// the loop stays in registers, and it has masks in place of branches that would be mispredicted.
+func (m *model) follow(at tree, out uint64, n int) (last tree, _ uint64, left int) {
+	for nodes := m.nodes; ; {
+		here := &nodes[at]
+		o := here.odds
+		ones := o.ones(m.width)
+		isOne := -one(m.low < ones)
+		next := here.next[0] ^ (here.next[0]^here.next[1])&tree(isOne)
+		m.low -= ones &^ isOne
+		m.width = ones + (m.width-2*ones)&^isOne
+		here.odds, out = o.towards(int64(2*surest&isOne)-surest), 2*out-isOne
+		if n--; n == 0 || m.width>>32 == 0 || next == 0 {
+			return at, out, n
 		}
-		out, at = out<<1|b, next
+		at = next
 	}
-	if n > 0 {
-		out = out<<n | m.bits(v, n)
-	}
-	return out
 }
 
 // count codes a value from 0 to limit.

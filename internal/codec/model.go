@@ -1,32 +1,22 @@
 package codec
 
-import "sync"
+import "slices"
 
-// A model is a coder and the memory for all that it learns. Every call starts with an empty one.
+// A model is a coder and the memory for all that it learns.
 type model struct {
 	coder
 	tallies  table[tally]
 	cells    []cell
 	excluded []cell
+	live     []uint8 // for the symbols of any vocabulary: 0 while one is excluded, and otherwise 1
 	nodes    []node
-	links    []link
 	contexts uint64
 }
 
-var models = sync.Pool{New: func() any { return new(model) }}
-
-func newModel(c coder) *model {
-	m, _ := models.Get().(*model)
+// restart forgets everything, but keeps the memory.
+func (m *model) restart(c coder) {
 	m.coder, m.contexts, m.cells, m.nodes = c, 0, m.cells[:0], append(m.nodes[:0], node{})
 	m.tallies.reset(64)
-	return m
-}
-
-// release gives the memory back for another call, unless there is unusually much of it.
-func (m *model) release() {
-	if m.data = nil; m.work < maxWork/4 {
-		models.Put(m)
-	}
 }
 
 // newContext is unlike any other of this model.
@@ -65,6 +55,12 @@ func numberOf[K comparable](numbers *map[K]int, key K) int {
 	}
 	return n
 }
+
+// resize makes a slice n long. What it gains may hold old values.
+func resize[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
+
+// zeroed makes a slice n long, and clears it.
+func zeroed[T any](s []T, n int) []T { return append(s[:0], make([]T, n)...) }
 
 // carve cuts n values from an arena. When that runs out, it makes another with room for spare more.
 func carve[T any](arena *[]T, n, spare int) []T {

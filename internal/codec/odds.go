@@ -13,35 +13,39 @@ const (
 func (o odds) lean() int64 { return int64(o >> 8) }
 func (o odds) seen() uint8 { return uint8(o) }
 
-// rates[n] is how far, in 65536ths, odds move towards a bit after they have seen n others.
-var rates = func() (r [maxSeen + 1]uint16) {
-	for n := range r {
-		r[n] = uint16(1 << 16 / (n + 2))
+// paces[n] is how odds change after they have seen n bits: how far they move towards the next, in 65536ths,
+// and what is added to n.
+var paces = func() (p [maxSeen + 1]struct{ rate, count int32 }) {
+	for n := range p {
+		p[n].rate, p[n].count = int32(1<<16/(n+2)), int32(one(n < maxSeen))
 	}
-	return r
+	return p
 }()
 
-// bit codes b, which is 0 or 1, and learns from it. It has masks in place of branches, which would be mispredicted.
-func (c *coder) bit(o *odds, b uint64) uint64 {
-	lean, seen := o.lean(), o.seen()
-	ones := c.width >> 24 * uint64(half+lean)
-	if c.decoding {
-		b = one(c.low < ones)
-		c.low -= ones & (b - 1)
-	} else {
-		c.raise(ones & (b - 1))
-	}
-	ifZero := b - 1
-	lean += (surest - int64(2*surest&ifZero) - lean) * int64(rates[seen]) >> 16
-	*o = odds(lean<<8) | odds(seen+uint8(one(seen < maxSeen)))
-	if c.width = ones + (c.width-2*ones)&ifZero; c.width < 1<<32 {
-		c.shift()
-	}
-	return b
+// ones is the part of an interval that stands for 1.
+func (o odds) ones(width uint64) uint64 { return width >> 24 * uint64(half+o.lean()) }
+
+// towards is the odds after a bit. The goal is surest for a 1, and its negation for a 0.
+func (o odds) towards(goal int64) odds {
+	p := paces[o.seen()]
+	return o + odds((goal-o.lean())*int64(p.rate)>>16<<8) + odds(p.count)
 }
 
-// flag codes a truth value.
-func (c *coder) flag(o *odds, b bool) bool { return c.bit(o, one(b)) == 1 }
+// flag codes a truth value, and learns from it.
+func (c *coder) flag(o *odds, b bool) bool {
+	ones := o.ones(c.width)
+	if c.decoding {
+		b = c.low < ones
+	}
+	if b {
+		*o = o.towards(surest)
+		c.narrow(0, ones)
+		return true
+	}
+	*o = o.towards(-surest)
+	c.narrow(ones, c.width-ones)
+	return false
+}
 
 // one is 1 for true and 0 for false.
 func one(b bool) uint64 {

@@ -15,23 +15,20 @@ type link struct {
 	row       uint32
 }
 
-// firstRows is where each symbol's group starts, and last how many rows there are.
-func (c *corpus) firstRows() []uint32 {
-	starts := make([]uint32, len(c.counts)+1)
+func (c *corpus) findStarts() {
+	c.starts = zeroed(c.starts, len(c.counts)+1)
 	for s, n := range c.counts {
-		starts[s+1] = starts[s] + n
+		c.starts[s+1] = c.starts[s] + n
 	}
-	return starts
 }
 
 // sortRows returns the successors of the rows in sorted order.
 func (c *corpus) sortRows(rows []symbol) []link {
 	n := len(rows)
 	s := sorter{order: make([]uint32, n), rank: make([]uint32, n), next: make([]link, n), free: make([]uint32, n)}
-	starts := c.firstRows()
-	free := slices.Clone(starts)
+	free := slices.Clone(c.starts)
 	for i, row := range rows {
-		s.rank[i], s.order[free[row]] = starts[row], uint32(i)
+		s.rank[i], s.order[free[row]] = c.starts[row], uint32(i)
 		if row <= symbol(c.classes) {
 			s.rank[i] = free[row] // the texts of a class stay in their order
 		}

@@ -83,7 +83,7 @@ func (s *speller) rest(from int, text string, passed []byte) {
 }
 
 func (s *speller) letter(letter uint16, contexts ...context) uint16 {
-	sym := s.letters.size()
+	sym := s.letters.size
 	if known := s.symbols[letter]; known > 0 {
 		sym = symbol(known - 1)
 	}

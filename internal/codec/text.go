@@ -1,19 +1,22 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"sync"
+)
 
 // A writer codes text, in two streams. Its own model is the main one; the corpus and the series go in the side one.
 // Text is added to out, in both directions.
 type writer struct {
 	*model
+	shop  *workshop
 	side  seriesCoder
 	out   []byte
 	limit int     // of len(out)
 	known reading // of the entry that is being coded
 
 	classes  class
-	draft    draft   // when encoding
-	library  library // when decoding
+	draft    draft // when encoding
 	places   table[*series]
 	series   []*series // when encoding, in order of first use
 	readings int       // in all of those
@@ -23,8 +26,19 @@ type writer struct {
 	kept []byte // an arena for both books
 }
 
+// A workshop is the memory that one call leaves for another.
+type workshop struct {
+	main, side model
+	library    library // for a decoder
+}
+
+var workshops = sync.Pool{New: func() any { return new(workshop) }}
+
 func newWriter(main, side coder, limit int) *writer {
-	w := &writer{model: newModel(main), side: seriesCoder{model: newModel(side)}, limit: limit, classes: phraseClass}
+	shop, _ := workshops.Get().(*workshop)
+	shop.main.restart(main)
+	shop.side.restart(side)
+	w := &writer{shop: shop, model: &shop.main, side: seriesCoder{model: &shop.side}, limit: limit, classes: phraseClass}
 	w.places.reset(0)
 	return w
 }
@@ -38,7 +52,7 @@ func newTextEncoder(limit int) *writer {
 func newTextDecoder(data []byte, limit int) *writer {
 	side, main, ok := cutBytes(data)
 	w := newWriter(newDecoder(main), newDecoder(side), limit)
-	w.library.decode(w.side.model)
+	w.shop.library.decode(w.side.model)
 	w.require(ok && !w.side.failed)
 	return w
 }
@@ -61,9 +75,11 @@ func (w *writer) finish(header []byte) []byte {
 	return append(append(binary.AppendUvarint(header, uint64(len(side))), side...), w.flush()...)
 }
 
+// release gives the memory back for another call, unless there is unusually much of it.
 func (w *writer) release() {
-	w.side.release()
-	w.model.release()
+	if w.data, w.side.data = nil, nil; max(w.work, w.side.work) < maxWork/4 {
+		workshops.Put(w.shop)
+	}
 }
 
 func (w *writer) newClass() class {
@@ -123,14 +139,22 @@ func (w *writer) gather(s string, c class) {
 }
 
 func (w *writer) read(c class) {
-	l := &w.library
-	at, links, ok := l.take(c)
-	for before := c; w.require(ok); at, before = links[at.row], at.successor {
-		w.out, at, before = l.copyWords(w.out, links, at, before)
-		if !w.require(len(w.out) <= w.limit) || at.successor == endOfText {
+	l := &w.shop.library
+	if !w.require(int(c) < len(l.shelves) && len(l.shelves[c]) > 0) {
+		return
+	}
+	for text, before := l.shelves[c], c; !w.failed; {
+		var n int
+		if w.out, n = l.copyWords(w.out, text); n > 0 {
+			before = text[n-1]
+		}
+		s := text[n]
+		if text = text[n+1:]; !w.require(len(w.out) <= w.limit) || s == endOfText {
+			l.shelves[c] = text
 			return
 		}
-		w.piece(&piece{token: l.tokens[int(at.successor)-1-l.classes]}, c, before, at.successor)
+		w.piece(&piece{token: l.token(s)}, c, before, s)
+		before = s
 	}
 }
 

@@ -5,20 +5,14 @@ import "slices"
 // A library is a decoder's corpus, from which each class's texts are taken in order.
 type library struct {
 	corpus
-	links   []link
-	shelves []shelf // by class
-	words   []word  // by symbol
+	texts   []symbol // what the shelves are cut from
+	batch   []link
+	shelves [][]symbol // by class: the texts that are still unread, each with its endOfText
+	words   []word     // by symbol
 }
 
-// A shelf is the texts of one class. Following a text through the sorted rows would wait for memory at every
-// token, so a batch of them is followed at once, and copied close together.
-type shelf struct {
-	unread      []link // the first links of the texts that are in no batch yet
-	batch       []link // starts with its texts' first links
-	next, texts int
-}
-
-const batchSize = 64
+// batchSize is how many texts are followed at once. One alone would wait for memory at every token.
+const batchSize = 128
 
 // A word is a short plain token in a form that is quick to copy: its text, and last its length. Others are zero.
 type word [16]byte
@@ -27,50 +21,37 @@ func (l *library) decode(m *model) {
 	if l.vocabulary(m); m.failed {
 		return
 	}
-	free := l.firstRows()
-	n := int(free[len(l.counts)])
-	m.links = slices.Grow(m.links[:0], n)[:n]
-	l.links, l.shelves, l.words = m.links, make([]shelf, 1+l.classes), make([]word, len(l.counts))
-	l.codeGroups(&m.coder, l.links)
-	for c := range l.shelves {
-		l.shelves[c].unread = l.links[free[c]:free[c+1]]
-	}
-	// The nth time that a token is a successor, it is the nth row of its group. So no row follows two others,
-	// and every text ends.
-	for i := range l.links {
-		s := l.links[i].successor
-		l.links[i].row = free[s]
-		free[s]++
-	}
-	for i, t := range l.tokens {
-		if w := &l.words[1+l.classes+i]; t.form == plainWord && len(t.text) < len(w) {
+	l.rows = resize(l.rows[:0], int(l.starts[len(l.counts)]))
+	l.codeGroups(&m.coder)
+	l.unsort()
+	l.words = zeroed(l.words, len(l.counts))
+	for s := 1 + l.classes; s < len(l.words); s++ {
+		if t, w := l.token(symbol(s)), &l.words[s]; t.form == plainWord && len(t.text) < len(w) {
 			w[len(w)-1] = byte(copy(w[:], t.text))
 		}
 	}
 }
 
-// take returns the first link of a class's next text, and the links that its rows refer to.
-func (l *library) take(c class) (first link, links []link, ok bool) {
-	if int(c) >= len(l.shelves) {
-		return first, nil, false
-	}
-	s := &l.shelves[c]
-	if s.next == s.texts {
-		if s.fill(l.links); s.texts == 0 {
-			return first, nil, false
+// unsort puts every text on its shelf. Doing that first keeps the rows, which are large, from crowding all else
+// out of the processor's cache. No row follows two others, so every text ends.
+func (l *library) unsort() {
+	l.texts, l.shelves = resize(l.texts[:0], len(l.rows)), resize(l.shelves, 1+l.classes)
+	free := l.texts
+	for c := range l.shelves {
+		n := 0
+		for firsts := range slices.Chunk(l.rows[l.starts[c]:l.starts[c+1]], batchSize) {
+			l.batch = fetch(append(l.batch[:0], firsts...), l.rows)
+			n += writeTexts(free[n:], l.batch, len(firsts))
 		}
+		l.shelves[c], free = free[:n], free[n:]
 	}
-	s.next++
-	return s.batch[s.next-1], s.batch, true
 }
 
-// fill copies the next batch, all first tokens, then all second ones, and so on.
-func (s *shelf) fill(links []link) {
-	s.next, s.texts = 0, min(batchSize, len(s.unread))
-	s.batch = append(s.batch[:0], s.unread[:s.texts]...)
-	batch := s.batch
-	for from, to := 0, s.texts; from < to; from, to = to, len(batch) {
-		batch = slices.Grow(batch, to-from)[:2*to-from]
+// fetch extends the first links of some texts with all their second ones, then the third ones, and so on.
+// The rows then refer to the batch.
+func fetch(batch, links []link) []link {
+	for from, to := 0, len(batch); from < to; from, to = to, len(batch) {
+		batch = resize(batch, 2*to-from)
 		end := to
 		for i := from; i < to; i++ {
 			batch[end].row, batch[i].row = batch[i].row, uint32(end)
@@ -81,20 +62,33 @@ func (s *shelf) fill(links []link) {
 			batch[i] = links[batch[i].row]
 		}
 	}
-	s.batch, s.unread = batch, s.unread[s.texts:]
+	return batch
 }
 
-// copyWords adds words to out, from one link on, until it meets another kind of token or out is nearly full.
-// It returns the link that it stopped at, and the symbol before that.
-func (l *library) copyWords(out []byte, links []link, at link, before symbol) ([]byte, link, symbol) {
-	for words := l.words; cap(out)-len(out) >= len(word{}); {
-		w := &words[at.successor]
+// writeTexts writes a batch's texts end to end, and returns their length.
+func writeTexts(out []symbol, batch []link, texts int) (n int) {
+	for _, at := range batch[:texts] {
+		for ; at.successor != endOfText; at = batch[at.row] {
+			out[n] = at.successor
+			n++
+		}
+		out[n] = endOfText
+		n++
+	}
+	return n
+}
+
+// copyWords adds a text's words to out, until it meets another kind of symbol or out is nearly full, and counts them.
+func (l *library) copyWords(out []byte, text []symbol) ([]byte, int) {
+	words := l.words
+	for i, s := range text {
+		w := &words[s]
 		n := int(w[len(w)-1])
-		if n == 0 {
-			break
+		if n == 0 || cap(out)-len(out) < len(w) {
+			return out, i
 		}
 		*(*word)(out[len(out):cap(out)]) = *w
-		out, at, before = out[:len(out)+n], links[at.row], at.successor
+		out = out[:len(out)+n]
 	}
-	return out, at, before
+	return out, len(text)
 }

@@ -3,53 +3,55 @@ package codec
 // A symbol numbers the things of one vocabulary, in order of first appearance.
 type symbol = uint32
 
-const (
-	fanBits = 4
-	fanOut  = 1 << fanBits
-)
+const fanOut = 4 // find and before are written out for this many
 
 // An urn gives each symbol a weight, and finds a symbol by its running total. Above the weights are levels of sums,
 // each of fanOut below it, so that a change is cheap and a search short.
 type urn struct {
-	weights []uint32
-	sums    [][]uint32
-	total   uint32
+	sums        []uint32 // the weights are at base and on, and sums[i] is part of sums[i/fanOut]
+	base, top   uint32   // where the lowest level and the highest start; powers of two
+	size, total uint32   // size is also the next new symbol
 }
 
-// size is also the next new symbol.
-func (u *urn) size() symbol { return symbol(len(u.weights)) }
+func (u *urn) weight(s symbol) uint32 { return u.sums[u.base+s] }
 
 // push adds a symbol.
 func (u *urn) push(weight uint32) {
-	s := u.size()
-	u.weights = append(u.weights, 0)
-	if s == fanOut<<(fanBits*len(u.sums)) {
-		u.sums = append(u.sums, []uint32{u.total})
+	if u.size == u.base {
+		u.grow()
 	}
-	for level, sums := range u.sums {
-		if int(s>>(fanBits*(level+1))) == len(sums) {
-			u.sums[level] = append(sums, 0)
+	u.size++
+	u.add(u.size-1, weight)
+}
+
+// grow makes room for more symbols.
+func (u *urn) grow() {
+	u.base = max(fanOut*fanOut, 2*u.size)
+	u.sums = resize(u.sums, int(2*u.base))
+	copy(u.sums[u.base:], u.sums[u.size:2*u.size])
+	clear(u.sums[:u.base])
+	clear(u.sums[u.base+u.size:])
+	for u.top = u.base; u.top > fanOut; u.top /= fanOut {
+		for i := u.top; i < 2*u.top; i += fanOut {
+			u.sums[i/fanOut] = sum(u.sums[i:][:fanOut])
 		}
 	}
-	u.add(s, weight)
 }
 
 // add changes a weight. Adding its negation undoes that.
 func (u *urn) add(s symbol, weight uint32) {
-	u.weights[s] += weight
 	u.total += weight
-	for _, sums := range u.sums {
-		s >>= fanBits
-		sums[s] += weight
+	for sums, i := u.sums, u.base+s; i > 1; i /= fanOut {
+		sums[i] += weight
 	}
 }
 
 // before is the total weight of the symbols below s.
-func (u *urn) before(s symbol) uint32 {
-	total := sum(u.weights[s&^(fanOut-1) : s])
-	for _, sums := range u.sums {
-		s >>= fanBits
-		total += sum(sums[s&^(fanOut-1) : s])
+func (u *urn) before(s symbol) (total uint32) {
+	for i := u.base + s; i > 1; i /= fanOut {
+		first := max(i&^(fanOut-1), u.top)
+		four, n := u.sums[first:first+fanOut], i-first
+		total += four[0]*uint32(one(n > 0)) + four[1]*uint32(one(n > 1)) + four[2]*uint32(one(n > 2))
 	}
 	return total
 }
@@ -61,19 +63,19 @@ func sum(weights []uint32) (total uint32) {
 	return total
 }
 
-// find is the symbol whose weight covers point, and the total before it.
+// find is the symbol whose weight covers point, and the total before it. No branch depends on the point, as it
+// would be mispredicted at every level.
 func (u *urn) find(point uint32) (s symbol, before uint32) {
-	rest := point
-	for level := len(u.sums) - 1; level >= 0; level-- {
-		for sums := u.sums[level]; sums[s] <= rest; s++ {
-			rest -= sums[s]
+	rest := int64(point)
+	for i := int64(u.top); ; i *= fanOut {
+		four := u.sums[i : i+fanOut]
+		a, b, c := int64(four[0]), int64(four[1]), int64(four[2])
+		pastA, pastB, pastC := (a+^rest)>>63, (a+b+^rest)>>63, (a+b+c+^rest)>>63 // all ones, or zero
+		rest -= a&pastA + b&pastB + c&pastC
+		if i -= pastA + pastB + pastC; i >= int64(u.base) {
+			return symbol(i) - u.base, point - uint32(rest)
 		}
-		s <<= fanBits
 	}
-	for ; u.weights[s] <= rest; s++ {
-		rest -= u.weights[s]
-	}
-	return s, point - rest
 }
 
 // draw codes a symbol in proportion to its weight.
@@ -84,9 +86,9 @@ func (c *coder) draw(u *urn, s symbol) symbol {
 	} else {
 		before = u.before(s)
 	}
-	c.narrow(unit*uint64(before), unit*uint64(u.weights[s]))
+	c.narrow(unit*uint64(before), unit*uint64(u.weight(s)))
 	return s
 }
 
 // empty removes every symbol.
-func (u *urn) empty() { u.weights, u.sums, u.total = u.weights[:0], u.sums[:0], 0 }
+func (u *urn) empty() { *u = urn{sums: u.sums[:0]} }
