@@ -17,10 +17,13 @@ type chains struct {
 	scratch  []byte
 }
 
-func chainsOf(entries []event.Entry) *chains {
+func chainsOf(entries []event.Entry) *chains { return chainsFor(entries, Page) }
+
+// chainsFor leaves out the entities' chains unless Heads is among the parts.
+func chainsFor(entries []event.Entry, parts Parts) *chains {
 	c := &chains{entries: entries, digests: make([]event.Hash, len(entries))}
 	byEntity, byAuthor := map[event.Entity]int{}, map[event.PhoneID]int{}
-	for i := range entries {
+	for i := 0; i < len(entries) && parts.Has(Heads); i++ {
 		for _, entity := range entries[i].Entities {
 			c.names = join(c, byEntity, c.names, entity, i)
 		}
@@ -67,9 +70,9 @@ func (c *chains) head(chain int) []byte {
 // heads gives the Heads and Authors parts, where they are among those asked for.
 func (c *chains) heads(parts Parts) (entities, authors []byte) {
 	for chain := range c.members {
-		if chain < c.entities && parts.Has(Heads) {
+		if chain < c.entities {
 			entities = append(entities, c.head(chain)...)
-		} else if chain >= c.entities && parts.Has(Authors) {
+		} else if parts.Has(Authors) {
 			authors = append(authors, c.head(chain)...)
 		}
 	}

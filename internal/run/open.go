@@ -9,12 +9,22 @@ import (
 )
 
 // Open decodes a verified run. An entry's Body is nil where the run does not hold it.
-func (r *Run) Open() ([]event.Entry, error) {
+func (r *Run) Open() ([]event.Entry, error) { return r.OpenIn(new(Room)) }
+
+// A Room is memory to open one run after another in. The zero value is ready.
+type Room struct {
+	parts [restPart + 1]codec.Room
+	group []*event.Entry
+}
+
+// OpenIn is like Open, but the entries and their bodies last only until the room is next used.
+func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 	span := r.Seal.Span()
-	entries, err := codec.DecodeIndex(r.Data[indexPart], span.First(), span.Len())
+	entries, err := room.parts[indexPart].DecodeIndex(r.Data[indexPart], span.First(), span.Len())
 	for _, place := range []int{essentialPart, restPart} {
 		if err == nil && len(r.Data[place]) > 0 {
-			err = codec.DecodeBodies(r.Data[place], ofPart(entries, place), MaxBodies)
+			room.group = ofPart(room.group, entries, place)
+			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
 		}
 	}
 	if err == nil && r.Slice != nil {

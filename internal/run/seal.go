@@ -1,6 +1,8 @@
 package run
 
 import (
+	"slices"
+
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
 	"lifeboat/internal/trust"
@@ -28,14 +30,14 @@ func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Ru
 		if !parts.Has(1 << place) {
 			continue
 		}
-		if group := ofPart(entries, place); len(group) > 0 {
+		if group := ofPart(nil, entries, place); len(group) > 0 {
 			r.Data[place] = codec.EncodeBodies(group, effort)
 		} else {
 			r.Seal.Empty |= 1 << place
 		}
 	}
 	if parts&(Heads|Authors) != 0 {
-		r.Data[headsPart], r.Data[authorsPart] = chainsOf(entries).heads(parts)
+		r.Data[headsPart], r.Data[authorsPart] = chainsFor(entries, parts).heads(parts)
 	}
 	for i, data := range r.Data {
 		if len(data) > 0 {
@@ -59,9 +61,9 @@ func (s Signer) SealAll(entries []event.Entry, parts Parts, effort codec.Effort)
 	return runs
 }
 
-// ofPart picks the entries whose bodies go in a part.
-func ofPart(entries []event.Entry, place int) []*event.Entry {
-	var group []*event.Entry
+// ofPart picks the entries whose bodies go in a part. It overwrites group, if that has room.
+func ofPart(group []*event.Entry, entries []event.Entry, place int) []*event.Entry {
+	group = slices.Grow(group[:0], len(entries))
 	for i := range entries {
 		if entries[i].Essential == (place == essentialPart) {
 			group = append(group, &entries[i])
