@@ -34,6 +34,7 @@ func (s *Server) spreadBacklog(made sources) {
 		if !c.lanes[routine].idle() {
 			return nil
 		}
+		s.queued[routine] = slices.Insert(s.queued[routine], 0, c) // ahead of the syncs
 		return s.sendCopies(made, c, routine, lacked.Within(lacked[0].First().Page()))
 	}))
 }
