@@ -11,27 +11,28 @@ import (
 	"lifeboat/internal/phonehost"
 	"lifeboat/internal/server"
 	"lifeboat/internal/store"
-	"lifeboat/internal/wake"
 )
 
 const (
 	tickEvery = 10 * time.Millisecond
 	// jobsAhead is how many jobs the workers can see, so that they need not wait for the next drain.
 	jobsAhead = 64
+	// inputsAhead lets a link go on reading while the server is busy. Phones' speeds are judged by when messages come.
+	inputsAhead = 512
 )
 
-// A core runs one server.Server. Whoever has input takes the lock and feeds it; one goroutine drains it, another
-// syncs the store, and workers run its jobs. Nothing that holds the lock waits for a disk or a peer.
+// A core runs one server.Server. One goroutine feeds it its inputs and drains it, another syncs the store, and
+// workers run its jobs. The first never waits for a disk or a peer.
 type core struct {
 	clock   clock.Source
 	commits *committer
-	input   wake.Signal
+	inputs  chan func(*server.Server)
 	jobs    chan server.Job
 	cancel  context.CancelFunc
-	stopped <-chan struct{}
+	stopped chan struct{} // closed once no more inputs will run
 	running sync.WaitGroup
 
-	mu       sync.Mutex // guards all below
+	// Only the pump and its inputs touch these.
 	server   *server.Server
 	links    map[server.Conn]*sendqueue.Queue
 	lastConn server.Conn
@@ -41,10 +42,10 @@ type core struct {
 func startCore(s *server.Server, st store.Store, source clock.Source, workers int, log *slog.Logger) *core {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &core{
-		clock: source, commits: newCommitter(st, log), input: wake.New(), jobs: make(chan server.Job, jobsAhead),
-		cancel: cancel, stopped: ctx.Done(), server: s, links: map[server.Conn]*sendqueue.Queue{},
+		clock: source, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
+		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
+		server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}
-	c.input.Raise()
 	c.running.Go(func() { c.pump(ctx) })
 	c.running.Go(func() { c.commits.run(ctx) })
 	// The server keeps no more long jobs under way than it has workers, and short ones must not queue behind them.
@@ -57,10 +58,6 @@ func startCore(s *server.Server, st store.Store, source clock.Source, workers in
 // stop drops every link and returns once nothing touches the server or its store.
 func (c *core) stop() {
 	c.cancel()
-	c.mu.Lock()
-	c.server = nil
-	c.dropLinks()
-	c.mu.Unlock()
 	c.running.Wait()
 }
 
@@ -70,27 +67,27 @@ func (c *core) dropLinks() {
 	}
 }
 
-// feed calls f with the server to itself. It is false if the core has stopped.
-func (c *core) feed(f func(*server.Server)) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.server == nil {
-		return false
+// feed has f called with the server to itself, unless the core stops first.
+func (c *core) feed(f func(*server.Server)) {
+	select {
+	case c.inputs <- f:
+	case <-c.stopped:
 	}
-	f(c.server)
-	c.input.Raise()
-	return true
 }
 
-// peek is feed for a caller whose panics are recovered, as a handler's are. A server that has panicked halfway
-// through a change must not go on, so f runs on a goroutine of its own.
+// peek is feed, and waits for f.
 func (c *core) peek(f func(*server.Server)) error {
-	fed := make(chan bool)
-	go func() { fed <- c.feed(f) }()
-	if !<-fed {
+	done := make(chan struct{})
+	c.feed(func(s *server.Server) {
+		f(s)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-c.stopped:
 		return ErrUnavailable
 	}
-	return nil
 }
 
 // do is peek, and then waits until all that f saw or did is durable.
@@ -120,16 +117,18 @@ func (c *core) do(ctx context.Context, f func(*server.Server)) error {
 func (c *core) serve(conn phonehost.Link) {
 	defer conn.Close()
 	var id server.Conn
-	open := c.feed(func(s *server.Server) {
+	err := c.peek(func(s *server.Server) {
 		c.lastConn++
 		id = c.lastConn
 		c.links[id] = sendqueue.New(conn)
 		s.Accept(c.clock(), id, conn.Binding())
 	})
-	for open {
-		message, err := conn.Read()
-		now := c.clock()
-		open = err == nil && c.feed(func(s *server.Server) { s.Receive(now, id, message) })
+	for err == nil {
+		var message []byte
+		if message, err = conn.Read(); err == nil {
+			now := c.clock()
+			c.feed(func(s *server.Server) { s.Receive(now, id, message) })
+		}
 	}
 	c.feed(func(s *server.Server) {
 		delete(c.links, id)

@@ -31,7 +31,7 @@ func (h *Host) lead(ctx context.Context) error {
 		var term event.Term
 		var leader peer.Sighting
 		var outranked bool
-		c.feed(func(s *server.Server) {
+		_ = c.peek(func(s *server.Server) { // the core stops only when this returns
 			term = s.Term()
 			leader, outranked = h.outrankedBy(s.Roster(), term)
 			h.shareAddresses(s)

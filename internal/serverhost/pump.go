@@ -8,33 +8,40 @@ import (
 	"lifeboat/internal/server"
 )
 
-// pump drains the server after each batch of input and each tick.
+// pump drains the server after each batch of inputs and each tick.
 func (c *core) pump(ctx context.Context) {
+	defer close(c.stopped)
+	defer c.dropLinks()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
 	var backlog []server.Job
-	for {
+	for ctx.Err() == nil {
 		select {
-		case <-ctx.Done():
-			return
 		case <-ticker.C:
-			c.feed(func(s *server.Server) { s.Tick(c.clock()) })
-		case <-c.input:
-			backlog = append(backlog, c.drain()...)
-			for len(backlog) > 0 && len(c.jobs) < cap(c.jobs) {
-				c.jobs <- backlog[0]
-				backlog[0], backlog = nil, backlog[1:]
-			}
+			c.takeInputs() // or phones whose messages are waiting would seem silent
+			c.server.Tick(c.clock())
+		case input := <-c.inputs:
+			input(c.server)
+			c.takeInputs()
 		}
+		backlog = append(backlog, c.drain()...)
+		for len(backlog) > 0 && len(c.jobs) < cap(c.jobs) {
+			c.jobs <- backlog[0]
+			backlog[0], backlog = nil, backlog[1:]
+		}
+	}
+}
+
+func (c *core) takeInputs() {
+	for range len(c.inputs) {
+		(<-c.inputs)(c.server)
 	}
 }
 
 // drain sends what is urgent, hands the rest to the committer, and returns the new jobs.
 func (c *core) drain() []server.Job {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	// A server whose disk has hung says nothing at all. If it answered pings, its phones and its spare would wait on.
-	if c.server == nil || c.commits.stalled() {
+	if c.commits.stalled() {
 		return nil
 	}
 	out := c.server.Drain(c.clock())
