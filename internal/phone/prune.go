@@ -18,18 +18,22 @@ const (
 	bytesInLine = 200  // allowed for each line of the roster
 )
 
-// room is how many bytes of runs fit in the budget. It is never nothing: phones whose outboxes have all filled their
-// budgets can only empty them by taking copies of each other's writes.
-func (p *Phone) room() int64 {
-	other := p.outbox.bytes + p.charts.bytes + int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
-	return max(p.leastRoom(), p.cfg.Budget*liveShare/100-other)
+// capacity is how many bytes of runs would fit in the budget if the outbox were empty.
+func (p *Phone) capacity() int64 {
+	return p.cfg.Budget*liveShare/100 - p.charts.bytes - int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
 }
 
+// room is how many bytes of runs fit now.
+func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes) }
+
+// leastRoom always lets a phone with a long outbox take on a little more. At a small site, its outbox can only be
+// emptied if it keeps copies too, and they are far smaller than the writes that they free.
 func (p *Phone) leastRoom() int64 {
-	if p.outbox.bytes < p.cfg.Budget/2 {
+	step := p.cfg.Budget / 16
+	if p.outbox.bytes < step {
 		return 0
 	}
-	return p.cfg.Budget / 16
+	return min(p.dutyBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step
 }
 
 func (p *Phone) onDuty(it stock.Item) bool {
@@ -38,7 +42,7 @@ func (p *Phone) onDuty(it stock.Item) bool {
 
 // dutyBytes is what the phone has promised to keep, apart from what a run over the given span would replace.
 func (p *Phone) dutyBytes(except event.Span) (bytes int64) {
-	if p.stock.Bytes() < p.room()/4 {
+	if p.stock.Bytes() < p.capacity()/16 {
 		return 0 // too little to matter, and a mirror holds too much to count each time
 	}
 	for _, it := range p.stock.Items() {
@@ -52,14 +56,15 @@ func (p *Phone) dutyBytes(except event.Span) (bytes int64) {
 // keepToBudget prunes at once, unless the outbox alone has filled the budget. Pruning cannot end that, and each
 // try reads the whole outbox, so then it is only done now and again.
 func (p *Phone) keepToBudget(now clock.Now) {
-	if p.room() > p.leastRoom() || len(p.outbox.writes) < longOutbox || now.Mono-p.prunedAt >= time.Second {
+	if len(p.outbox.writes) < longOutbox || p.room() > p.leastRoom() || now.Mono-p.prunedAt >= time.Second {
 		p.prunedAt = now.Mono
 		p.makeRoom(0)
 	}
 }
 
 // makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
-// half the space, essential bodies another quarter, and indexes the rest. Custody is broken only as a last resort.
+// half the space, essential bodies another quarter, and indexes the rest. Custody is broken only if the budget itself
+// is too small for it, and never for the outbox's sake.
 func (p *Phone) makeRoom(incoming int64) {
 	room := p.room() - incoming
 	if p.stock.Bytes() <= room {
@@ -70,7 +75,7 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
-	p.strip(p.room(), 0, 0, true)
+	p.strip(p.capacity(), 0, 0, true)
 	if p.stock.Version() != before {
 		p.stockShrank()
 	}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,32 @@ func TestABacklogIsSharedAmongKeepers(t *testing.T) {
 	for _, p := range s.phones {
 		if held := p.Stock().Holdings().Whole.Len(); held > backlog/4 {
 			t.Errorf("%s was sent %d of the %d writes", p.Status().Self.Name, held, backlog)
+		}
+	}
+}
+
+func TestOneOfThreePhonesEmptiesAnOutboxFarOverItsBudget(t *testing.T) {
+	s := newSite(t, server.Config{PageSize: 256}, slices.Repeat([]phone.Config{{Budget: 400_000}}, 3)...)
+	s.replace()
+	all := s.phones
+	s.phones = all[:1]
+	s.write(16_000)
+	s.phones = all
+	s.connect(all...)
+	s.run(time.Minute)
+	s.expectAllSafe()
+}
+
+func TestWritingOfflineBreaksNoCustody(t *testing.T) {
+	s := newSite(t, server.Config{PageSize: 256}, slices.Repeat([]phone.Config{{Budget: 400_000}}, 3)...)
+	s.write(6000)
+	s.syncAll()
+	s.expectAllSafe()
+	s.replace()
+	s.write(3 * 4000)
+	for _, p := range s.phones {
+		if p.Drain(s.now); p.Stock().Holdings().Whole.Len() < 6000 {
+			t.Fatalf("%s holds %d of 6000 safe writes", p.Status().Self.Name, p.Stock().Holdings().Whole.Len())
 		}
 	}
 }
