@@ -26,6 +26,7 @@ type holder struct {
 	conn        Conn // its latest
 	boots       []uint64
 	takenBack   int
+	heldBack    bool // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
 	speed       flow.Speed
 	duty        event.Spans
 	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
@@ -145,7 +146,8 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.unsafe, s.countDue = s.unsafe.Union(c.pending), true
 	s.noteBacklog(c.pending)
 	unheld := c.pending.Len() - s.ledger.Held(c.pending).Len()
-	if c.backlog, c.resent, c.declared = max(m.Local, 0)+unheld, m.Resent || unheld > 0, s.now.Mono; c.backlog > 0 {
+	if c.backlog, c.resent, c.declared = max(m.Local, 0)+unheld, (m.Resent || unheld > 0) && !h.heldBack, s.now.Mono; c.backlog > 0 {
+		h.heldBack = h.heldBack || c.resent
 		s.wantOutbox(c)
 	} else {
 		h.heard = true
