@@ -109,8 +109,6 @@ func (k *Keeper) copy(ctx context.Context) error {
 		return err
 	}
 	defer v.Close()
-	same := sameDisk(k.cfg.Dir, k.cfg.ServerDir)
-	k.update(func(s *Status) { s.State, s.Error, s.SameDisk = Behind, "", same })
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	paced := &pacedStore{Store: v, fail: fail}
@@ -118,6 +116,11 @@ func (k *Keeper) copy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	found := Status{ // it may be another stick than the last
+		Dir: k.cfg.Dir, State: Behind, Entries: engine.Stock().Holdings().Whole.Len(), Bytes: engine.Status().Bytes,
+		SameDisk: sameDisk(k.cfg.Dir, k.cfg.ServerDir),
+	}
+	k.update(func(s *Status) { *s = found })
 	mirror := phonehost.Start(engine, phonehost.Config{
 		Store: paced, Clock: k.cfg.Clock, Dial: k.dialer(ctx),
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },

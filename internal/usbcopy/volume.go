@@ -67,9 +67,6 @@ func open(dir string, site Site, options diskstore.Options) (*Volume, error) {
 		if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
-		if err := durable.SyncDir(dir); err != nil {
-			return nil, err
-		}
 	}
 	disk, err := diskstore.Open(path, options)
 	if err != nil {
