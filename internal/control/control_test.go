@@ -108,6 +108,16 @@ func TestOnlyTheFoldersOwnRunningServerAnswers(t *testing.T) {
 	}
 }
 
+func TestPublishingAgainTakesNoNewFile(t *testing.T) {
+	dir, e := publish(t)
+	before, errBefore := os.Stat(filepath.Join(dir, ticketFile))
+	check(t, e.Publish())
+	after, errAfter := os.Stat(filepath.Join(dir, ticketFile))
+	if check(t, errors.Join(errBefore, errAfter)); !os.SameFile(before, after) {
+		t.Error("a full disk would have had no room for it")
+	}
+}
+
 func TestDescribe(t *testing.T) {
 	for want, standing := range map[string]server.Standing{
 		"whole as of 2027-01-05T02:58:00Z; except phone b, written off": {

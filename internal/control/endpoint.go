@@ -16,8 +16,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"lifeboat/internal/durable"
 )
 
 const (
@@ -54,13 +52,14 @@ func Listen(dir string, backend Backend) (*Endpoint, error) {
 	return e, nil
 }
 
-// Publish lets other processes find the endpoint through the folder.
+// Publish lets other processes find the endpoint through the folder. It writes over the last ticket in place, which
+// needs no free space: a server that restarts on a full disk must still be able to say so.
 func (e *Endpoint) Publish() error {
 	text, err := json.Marshal(e.ticket)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(e.dir, ticketFile), text)
+	return os.WriteFile(filepath.Join(e.dir, ticketFile), text, 0o600)
 }
 
 // Client returns a client of this endpoint.

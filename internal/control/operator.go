@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"errors"
+	"unicode/utf8"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
@@ -20,6 +22,9 @@ type inviteArgs struct {
 
 // Invite returns a one-use join link. With override, the enrolment does not wait for other phones to hold it.
 func (c *Client) Invite(ctx context.Context, name, ward string, override bool) (link string, err error) {
+	if !utf8.ValidString(name + ward) { // JSON would mangle it before the server could refuse it
+		return "", errors.New("a name or a ward must be UTF-8 text")
+	}
 	return inviteCommand.call(ctx, c, inviteArgs{name, ward, override})
 }
 

@@ -44,6 +44,7 @@ func TestMistakesAreNamedAndHarmNothing(t *testing.T) {
 		{"nobody", "revoke", "phone", "--data", first.dir, "nobody"},
 		{`no phone is named ""`, "write-off", "phone", "--data", first.dir, ""},
 		{"not a position", "write-off", "gap", "--data", first.dir, "2.9f3a41c7:1045–1060"},
+		{"UTF-8", "invite", "--data", first.dir, "--name", "M\xfcller"},
 		{"LINK", "phone", "join", "--data", blank},
 		{"not a folder", "serve", "--data", site.path("notes"), "--listen", anyPort, "--setup"},
 		{"wrong kit", "revoke", "server", "--data", first.dir, "--kit", other.kit, "1"},
