@@ -34,6 +34,7 @@ type Config struct {
 	SyncJitter time.Duration
 	MaxAge     time.Duration // of bodies, unless in custody
 	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
+	Hurried    func() bool   // if set and true, a write is about to come, and pages stay uncut until a later sync
 	Random     io.Reader
 	Shortcuts  Shortcuts
 }
