@@ -35,8 +35,9 @@ func main() {
 }
 
 func open() (*app.App, error) {
-	records, err := browser.OpenStore("lifeboat")
-	charts, chartsErr := browser.OpenStore("lifeboat-charts-1")
+	// The engine reads hundreds of its small records as it opens, and the app reads none of the thousands of charts.
+	records, err := browser.OpenStore("lifeboat", 4<<10)
+	charts, chartsErr := browser.OpenStore("lifeboat-charts-1", 0)
 	if err := errors.Join(err, chartsErr); err != nil {
 		return nil, err
 	}

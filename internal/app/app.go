@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/app/cabinet"
@@ -38,7 +39,8 @@ type Config struct {
 // An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
 // for a sync or a server.
 type App struct {
-	cfg Config
+	cfg      Config
+	formSeen atomic.Int64 // when a form was last open, in Unix milliseconds
 
 	mu      sync.Mutex
 	host    *phonehost.Host  // nil until the phone has an identity
@@ -65,7 +67,7 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phone.Open(a.cfg.Store, phone.Config{Scope: keeps})
+	p, err := phone.Open(a.cfg.Store, phone.Config{Scope: keeps, Hurried: a.hurried})
 	if err != nil {
 		return err
 	}
@@ -144,9 +146,9 @@ func (a *App) report(out phone.Output) {
 }
 
 // touch notes that something was filed in a chart.
-func (a *App) touch(entity event.Entity) {
+func (a *App) touch(entity event.Entity, e *event.Entry) {
 	a.board.stale[entity] = true
-	a.open.touch(entity)
+	a.open.touch(entity, e)
 }
 
 // site gives the fold the cabinet's charts and the roster's names.

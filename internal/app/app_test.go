@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/phonehost"
@@ -163,6 +164,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 		{joined, "write", `{"type":"patient","key":"","kind":"note","body":{}}`, `"key" is missing`},
 		{joined, "chart", `[]`, "cannot unmarshal"},
 		{joined, "lookAt", `"http://10.0.0.1:7443"`, "an address looks like"},
+		{blank, "scan", `{"width":9,"pixels":"AAAA"}`, "picture is empty"},
 		{joined, "other", `null`, "no call named"},
 		{blank, "join", `"https://example.test/"`, "not a join link"},
 		{blank, "board", `null`, "not joined"},
@@ -170,6 +172,20 @@ func TestBadCallsAreRefused(t *testing.T) {
 	} {
 		if _, err := c.app.Call(c.method, []byte(c.argument)); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s %s: got %v, want %q", c.method, c.argument, err, c.want)
+		}
+	}
+}
+
+func TestAFormHearsOfOthersDosesOnce(t *testing.T) {
+	a, focus := newOffline(t), `{"focus":{"type":"patient","key":"P"}}`
+	ask[Chart](a, "chart", `{"key":"P"}`)
+	others := clinictest.New()
+	others.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
+	others.Write(1, "P", "vitals", `{}`)
+	for _, want := range []string{"Given: morphine ()", ""} {
+		a.report(phone.Output{Charts: []phone.Chart{{Entity: patient("P"), Entries: others.Entries}}})
+		if got := strings.Join(ask[Status](a, "work", focus).News, "; "); got != want {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }

@@ -37,14 +37,22 @@ type UnitChart struct {
 type opened struct {
 	entities []event.Entity
 	shown    map[event.ID]bool
-	changed  bool            // since news was last given
+	news     []event.Event   // the last that were filed since, apart from the routine
 	patient  *clinic.Patient // its fold, for as long as that stands
 	key      string
 }
 
-func (o *opened) touch(entity event.Entity) {
+// mostNews is how many records a form is told of at once.
+const mostNews = 3
+
+var routine = []string{clinic.KindVitals, clinic.KindNote, clinic.KindAcknowledge}
+
+func (o *opened) touch(entity event.Entity, e *event.Entry) {
 	if slices.Contains(o.entities, entity) {
-		o.changed, o.patient = true, nil
+		o.patient = nil
+		if e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
+			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], e.Event)
+		}
 	} else if entity.Type == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
 		o.patient = nil
 	}
@@ -120,19 +128,15 @@ func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines in
 // news tells someone who is filling in a form of what others have written since the chart was shown to them.
 // The engine will take it that they knew, so a second dose would otherwise raise no alert.
 func (a *App) news(focus event.Entity) (lines []string) {
-	if !a.open.changed || !slices.Contains(a.open.entities, focus) {
+	if !slices.Contains(a.open.entities, focus) {
 		return nil
 	}
-	a.open.changed = false
 	site, self := a.site(), a.host.Status().Self.Phone
-	for _, entity := range a.open.entities {
-		for _, e := range a.files().History(entity) {
-			routine := e.Kind == clinic.KindVitals || e.Kind == clinic.KindNote || e.Kind == clinic.KindAcknowledge
-			if e.Body != nil && !routine && e.ID.Phone != self && !a.open.shown[e.ID] {
-				a.open.shown[e.ID] = true
-				lines = append(lines, clinic.NewRecord(&e).Describe()+" ("+site.Author(e.ID)+")")
-			}
+	for _, e := range a.open.news {
+		if e.ID.Phone != self {
+			lines = append(lines, clinic.NewRecord(&event.Entry{Event: e}).Describe()+" ("+site.Author(e.ID)+")")
 		}
 	}
-	return lines[max(len(lines)-3, 0):]
+	a.open.news = nil
+	return lines
 }

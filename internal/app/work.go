@@ -48,11 +48,19 @@ func (a *App) Work(on Occasion) (Status, error) {
 	if a.cfg.Erased != nil && a.cfg.Erased() {
 		return Status{Erased: true}, nil
 	}
+	if on.Focus != nil {
+		a.formSeen.Store(now())
+	}
 	status, save, err := a.work(on)
 	if save {
 		_ = a.cfg.Cache.Sync() // on failure the charts stay in memory, and the next save tries again
 	}
 	return status, err
+}
+
+// hurried tells the engine to put off cutting pages, which takes seconds on a slow phone. One form often follows another.
+func (a *App) hurried() bool {
+	return time.Since(time.UnixMilli(a.formSeen.Load())).Abs() < 10*time.Second
 }
 
 func (a *App) work(on Occasion) (status Status, save bool, err error) {

@@ -13,7 +13,6 @@ import (
 // others; a large one has only its length there, and is read from large when it is wanted. Owners has one row.
 const (
 	layoutVersion = 1
-	smallRecord   = 1 << 10
 	records       = "records"
 	large         = "large"
 	owners        = "owners"
@@ -27,12 +26,13 @@ var tables = []any{records, large, owners}
 type database struct {
 	*connection
 	owner string
+	small int // the most bytes in a small record
 }
 
 // openDatabase takes the database over, and returns the keys and values of records as two arrays.
-func openDatabase(name string) (d database, keys, values js.Value, err error) {
+func openDatabase(name string, small int) (d database, keys, values js.Value, err error) {
 	defer catch(&err)
-	d = database{connection: &connection{name: name}, owner: rand.Text()}
+	d = database{connection: &connection{name: name}, owner: rand.Text(), small: small}
 	db, err := d.get(true)
 	if err != nil {
 		return d, keys, values, err
@@ -63,7 +63,7 @@ func (d database) commit(changes map[string]js.Value) error {
 				tx.Call("abort")
 			}
 		})()
-		if err := request(tx, changes); err != nil {
+		if err := d.request(tx, changes); err != nil {
 			tx.Call("abort") // left alone, it would commit the requests that it has
 			return err
 		}
@@ -75,7 +75,7 @@ func (d database) commit(changes map[string]js.Value) error {
 }
 
 // request adds the changes to a transaction. It must not wait: a transaction ends when its task does.
-func request(tx js.Value, changes map[string]js.Value) (err error) {
+func (d database) request(tx js.Value, changes map[string]js.Value) (err error) {
 	defer catch(&err)
 	first, second := tx.Call("objectStore", records), tx.Call("objectStore", large)
 	for key, record := range changes {
@@ -83,7 +83,7 @@ func request(tx js.Value, changes map[string]js.Value) (err error) {
 		case record.IsUndefined():
 			first.Call("delete", key)
 			second.Call("delete", key)
-		case record.Length() <= smallRecord:
+		case record.Length() <= d.small:
 			first.Call("put", record, key)
 			second.Call("delete", key)
 		default:

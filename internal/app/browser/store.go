@@ -36,8 +36,9 @@ type record struct {
 }
 
 // OpenStore opens the named store, making it if need be. Every earlier opening can no longer sync.
-func OpenStore(name string) (*Store, error) {
-	db, keys, values, err := openDatabase(name)
+// Records of up to small bytes are read at each opening, and the rest when they are wanted.
+func OpenStore(name string, small int) (*Store, error) {
+	db, keys, values, err := openDatabase(name, small)
 	if err != nil {
 		return nil, fmt.Errorf("opening the browser's storage: %w", err)
 	}
@@ -146,7 +147,7 @@ func (s *Store) Sync() error {
 		return fmt.Errorf("writing to the browser's storage: %w", err)
 	}
 	for key := range keys {
-		if r := s.records[key]; r != nil && !s.changed[key] && r.size+crc32.Size > smallRecord {
+		if r := s.records[key]; r != nil && !s.changed[key] && r.size+crc32.Size > s.db.small {
 			r.array = js.Undefined()
 		}
 	}

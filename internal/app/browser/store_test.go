@@ -15,8 +15,10 @@ import (
 
 // These tests need a real IndexedDB. web/test/store.test.js runs them in Chromium.
 
+const smallRecord = 1 << 10
+
 func open(t *testing.T) *Store {
-	s, err := OpenStore(t.Name())
+	s, err := OpenStore(t.Name(), smallRecord)
 	storetest.Must(t, err)
 	return s
 }
@@ -100,7 +102,7 @@ func TestAStoreGivesWayAndStaysGone(t *testing.T) {
 		ErrErased:    func(name string) js.Value { return factory.Call("deleteDatabase", name) },
 		ErrTakenOver: func(name string) js.Value { return factory.Call("open", name, layoutVersion+1) },
 	} {
-		s, err := OpenStore(want.Error())
+		s, err := OpenStore(want.Error(), smallRecord)
 		storetest.Must(t, err)
 		storetest.Must(t, await(change(want.Error()), "success", "blocked"))
 		s.Put("key", []byte("value"))

@@ -19,7 +19,7 @@ const contentsKey = "contents"
 // A Cabinet has a card for every patient and blood unit that it has met, and the charts of those that it follows.
 type Cabinet struct {
 	store   store.Store
-	changed func(event.Entity)
+	changed func(event.Entity, *event.Entry)
 	cards   map[event.Entity]*Card
 	tray    map[event.Entity][]byte // canonical entries that are not yet merged into their charts
 	read    progress
@@ -37,8 +37,8 @@ type contents struct {
 	Read  progress
 }
 
-// Open reads a cabinet, or starts an empty one. It calls changed for each chart that it files anything in.
-func Open(st store.Store, changed func(event.Entity)) *Cabinet {
+// Open reads a cabinet, or starts an empty one. It calls changed for each entry that it files, with the chart.
+func Open(st store.Store, changed func(event.Entity, *event.Entry)) *Cabinet {
 	var saved contents
 	if pack.Load(st, contentsKey, &saved) != nil {
 		saved = contents{Read: progress{Slices: map[string]event.Span{}}}

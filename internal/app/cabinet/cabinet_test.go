@@ -61,7 +61,7 @@ func read(c *Cabinet, items ...stock.Item) {
 	}
 }
 
-func open(st *memstore.Store) *Cabinet { return Open(st, func(event.Entity) {}) }
+func open(st *memstore.Store) *Cabinet { return Open(st, func(event.Entity, *event.Entry) {}) }
 
 func want(t *testing.T, c *Cabinet, entity event.Entity, entries []event.Entry) {
 	t.Helper()

@@ -22,23 +22,26 @@ func (c *Cabinet) hasChart(entity event.Entity) bool {
 // stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
 // writes that have no known stamp, as they were written. A chart that was damaged is owed again.
 func (c *Cabinet) stamps(entity event.Entity) []event.Entry {
-	entries, err := c.load(entity)
+	filed, entries, err := c.load(entity)
 	if err != nil && !errors.Is(err, store.ErrMissing) {
-		entries = nil
+		filed, entries = nil, nil
 		c.store.Delete(chartKey(entity))
 		if card := c.cards[entity]; card != nil {
 			card.Owed = true
 		}
 	}
-	if c.tray[entity] == nil {
+	tray := c.tray[entity]
+	if tray == nil {
 		return entries
 	}
-	entries, _ = event.ReadEntries(entries, c.tray[entity]) // the tray never leaves memory
 	delete(c.tray, entity)
-	entries = merge(entries)
-	var canonical []byte
-	for i := range entries {
-		canonical = entries[i].Append(canonical)
+	entries, _ = event.ReadEntries(entries, tray) // the tray never leaves memory
+	canonical := slices.Concat(filed, tray)
+	if !merged(entries) {
+		entries, canonical = merge(entries), canonical[:0]
+		for i := range entries {
+			canonical = entries[i].Append(canonical)
+		}
 	}
 	c.store.Put(chartKey(entity), pack.Record(canonical))
 	return entries
@@ -54,12 +57,25 @@ func (c *Cabinet) History(entity event.Entity) []event.Entry {
 	return append(order.Arrange(entries[:stamped:stamped]), entries[stamped:]...)
 }
 
-func (c *Cabinet) load(entity event.Entity) ([]event.Entry, error) {
-	var canonical []byte
-	if err := pack.Load(c.store, chartKey(entity), &canonical); err != nil {
-		return nil, err
+// load makes room for the entries at once, and for the tray's: growing cost as much as reading.
+func (c *Cabinet) load(entity event.Entity) (canonical []byte, entries []event.Entry, err error) {
+	const smallEntry = 150 // bytes
+	if err = pack.Load(c.store, chartKey(entity), &canonical); err == nil {
+		entries, err = event.ReadEntries(make([]event.Entry, 0, (len(canonical)+len(c.tray[entity]))/smallEntry), canonical)
 	}
-	return event.ReadEntries(nil, canonical)
+	return canonical, entries, err
+}
+
+// merged reports whether merge would change nothing, as when the newest entries have just been added at the end.
+func merged(entries []event.Entry) bool {
+	var last event.Position
+	for i := range entries {
+		if entries[i].Body == nil || !last.Before(entries[i].Position) {
+			return false
+		}
+		last = entries[i].Position
+	}
+	return true
 }
 
 // merge keeps one entry for each position, gives every stamp of an event whatever body any copy had, and drops an
@@ -84,14 +100,14 @@ func merge(entries []event.Entry) []event.Entry {
 	}
 	slices.SortFunc(stamped, func(a, b *event.Entry) int { return a.Position.Compare(b.Position) })
 	stamped = slices.CompactFunc(stamped, func(a, b *event.Entry) bool { return a.Position == b.Position })
-	merged := make([]event.Entry, 0, len(stamped)+len(unstamped))
+	kept := make([]event.Entry, 0, len(stamped)+len(unstamped))
 	for _, e := range append(stamped, unstamped...) {
 		if known := events[e.ID]; e.Position.Seq != 0 || !known.taken {
 			e.Body, events[e.ID] = known.body, copies{body: known.body, taken: true}
-			merged = append(merged, *e)
+			kept = append(kept, *e)
 		}
 	}
-	return merged
+	return kept
 }
 
 // Broken reports whether an entity's stamps skip a count, which shows that some are not even known by name.

@@ -81,7 +81,7 @@ func (c *Cabinet) FileWrite(e event.Event, now int64) {
 func (c *Cabinet) file(card *Card, e *event.Entry) {
 	if card.note(e); card.Followed {
 		c.tray[card.Entity] = e.Append(c.tray[card.Entity])
-		c.changed(card.Entity)
+		c.changed(card.Entity, e)
 	}
 }
 
