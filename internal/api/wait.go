@@ -13,10 +13,16 @@ import (
 	"lifeboat/internal/wake"
 )
 
-// poll calls try until it is done, fails, or has had the time given. It tries less and less often.
-func poll(ctx context.Context, patience time.Duration, try func() (done bool, err error)) error {
+// The longest pauses between tries. A read may be a whole fold, and a look at a write costs almost nothing.
+const (
+	betweenReads = 250 * time.Millisecond
+	betweenLooks = 20 * time.Millisecond
+)
+
+// poll calls try until it is done, fails, or has had the time given. It tries less and less often, down to a limit.
+func poll(ctx context.Context, patience, longestPause time.Duration, try func() (done bool, err error)) error {
 	deadline := time.Now().Add(patience)
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		if done, err := try(); done || err != nil || time.Now().After(deadline) {
 			return err
 		}
@@ -44,7 +50,7 @@ func (a *api) awaitSettled(r *http.Request, read func() (server.Standing, error)
 		return err
 	}
 	var st server.Standing
-	err = poll(r.Context(), a.waits.whole, func() (done bool, err error) {
+	err = poll(r.Context(), a.waits.whole, betweenReads, func() (done bool, err error) {
 		st, err = read()
 		return partial || !st.Unsettled(), err
 	})

@@ -59,7 +59,7 @@ func parseWrite(w http.ResponseWriter, r *http.Request) (key string, write event
 // submit waits briefly for a server that has not opened its term.
 func (a *api) submit(ctx context.Context, key string, write event.Write) (id event.ID, _ error) {
 	var refusal error
-	err := poll(ctx, a.waits.whole, func() (bool, error) {
+	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {
 		err := a.do(ctx, func(s *server.Server) { id, refusal = s.Submit(key, write) })
 		return !errors.Is(refusal, server.ErrNotStamping), err
 	})
@@ -72,7 +72,7 @@ func (a *api) submit(ctx context.Context, key string, write event.Write) (id eve
 // awaitCopies waits until the write is safe or, in a site too small for that, is on every phone.
 func (a *api) awaitCopies(ctx context.Context, id event.ID) (receipt, error) {
 	got := receipt{ID: id}
-	err := poll(ctx, a.waits.safe, func() (bool, error) {
+	err := poll(ctx, a.waits.safe, betweenLooks, func() (bool, error) {
 		phones := 0
 		err := a.peek(ctx, func(s *server.Server) {
 			got.State, got.Position, got.Copies = s.WriteState(id)
