@@ -21,12 +21,13 @@ type Speed struct{ nanos, bytes, gaps float64 }
 func (s *Speed) Measured() bool { return s.bytes > 0 }
 
 // measure also moves the typical speed towards the median by bytes. Slow phones count for little in that, so that
-// one does not come to seem typical by sending alone for a while.
+// one does not come to seem typical by sending alone for a while. Each vote is the phone's average, not its last gap:
+// a busy host reads most pairs of chunks together, and the rest late.
 func (w *Window) measure(s *Speed, gap time.Duration, bytes int) {
 	const keep = 0.8
 	first := !s.Measured()
 	s.nanos, s.bytes, s.gaps = s.nanos*keep+float64(gap), s.bytes*keep+float64(bytes), s.gaps*keep+1
-	sample, step := max(float64(gap)/float64(bytes), fastEnough), min(float64(bytes)/(128<<10), 0.1)
+	sample, step := max(s.nanos/s.bytes, fastEnough), min(float64(bytes)/(128<<10), 0.1)
 	switch {
 	case w.typical == 0:
 		w.typical = sample
