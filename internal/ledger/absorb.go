@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -127,6 +128,7 @@ func (l *Ledger) end(y *layout) {
 // absorb makes a page's next sheet from its last one and some fresh items.
 func (f *files) absorb(y *layout, old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
 	m := newMerger(old.page)
+	m.room = &y.room
 	if len(old.known) > 0 && (old.name == "" || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
@@ -154,6 +156,7 @@ type merger struct {
 	page   event.Span
 	slots  []*event.Entry
 	sliced *stock.Item // the last slice added
+	room   *run.Room   // if set, where the next run is opened
 }
 
 func newMerger(page event.Span) *merger {
@@ -178,7 +181,7 @@ func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) 
 		r, err := st.Read(it)
 		var entries []event.Entry
 		if err == nil {
-			entries, err = r.Open()
+			entries, err = m.open(&r)
 		}
 		if err == nil && it.Parts.Has(run.Sliced) {
 			m.sliced = &it
@@ -191,6 +194,13 @@ func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) 
 		m.add(entries)
 	}
 	return faults
+}
+
+// open gives the room to the first run, which is nearly always the only one.
+func (m *merger) open(r *run.Run) ([]event.Entry, error) {
+	room := cmp.Or(m.room, new(run.Room))
+	m.room = nil
+	return r.OpenIn(room)
 }
 
 func (m *merger) has(span event.Span, bodies bool) bool {

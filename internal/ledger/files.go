@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
 )
@@ -40,6 +41,7 @@ func (f *files) write(y *layout, page event.Span, items []stock.Item, entries []
 	d := y.draft(page, items, &f.charts)
 	if f.shelf.Put(d.sheet.name, y.file) != nil {
 		d.sheet.name, d.sheet.entries = "", copies(entries)
+		y.room = run.Room{} // the sheet keeps its bodies
 	}
 	return d
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/run"
 )
 
 // pagePrefix starts the input of a page's fingerprint.
@@ -15,7 +16,8 @@ const pagePrefix = 'G'
 // so the summary's lists and the file are valid only until then.
 type layout struct {
 	summary
-	canonical []byte // what the page's fingerprint is the hash of: the prefix, then every entry in order
+	room      run.Room // for the entries
+	canonical []byte   // what the page's fingerprint is the hash of: the prefix, then every entry in order
 	file      []byte
 	members   []member
 	lists     []list // one for each entity
