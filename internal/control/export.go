@@ -8,8 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
-	"time"
 
 	"lifeboat/internal/export"
 	"lifeboat/internal/server"
@@ -18,8 +16,6 @@ import (
 const (
 	exportPath     = "/export"
 	standingHeader = "Lifeboat-Standing"
-	// namesShown is how many unheard phones a sentence names.
-	namesShown = 12
 )
 
 // ExportOptions say what to export.
@@ -83,24 +79,4 @@ func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapsho
 		err = fmt.Errorf("the history is not complete (%s); add --partial to export what there is", Describe(st))
 	}
 	return format, snapshot, err
-}
-
-// Describe puts a standing in one line, which starts with its state.
-func Describe(st server.Standing) string {
-	parts := []string{string(st.State)}
-	if st.State == server.Whole {
-		parts[0] += " as of " + st.AsOf.Format(time.RFC3339)
-	}
-	if st.Missing > 0 {
-		parts = append(parts, fmt.Sprintf("%d missing", st.Missing))
-	}
-	if n := len(st.Unheard); n > namesShown {
-		parts = append(parts, fmt.Sprintf("not heard: %s and %d more", strings.Join(st.Unheard[:namesShown], ", "), n-namesShown))
-	} else if n > 0 {
-		parts = append(parts, "not heard: "+strings.Join(st.Unheard, ", "))
-	}
-	for _, exception := range st.Except {
-		parts = append(parts, "except "+exception)
-	}
-	return strings.Join(parts, "; ")
 }

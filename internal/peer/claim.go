@@ -19,10 +19,7 @@ import (
 // Path is where a server answers its peers.
 const Path = "/peer"
 
-const (
-	forClaim     trust.Purpose = "lifeboat 1 peer claim\n"
-	maxClaimSize               = 4 << 10
-)
+const maxClaimSize = 4 << 10
 
 // A Claim is what a server says of itself.
 type Claim struct {
@@ -65,7 +62,7 @@ func seal(c Claim, id trust.Server, binding []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	signature := id.Secret.Sign(forClaim, slices.Concat(binding, claim))
+	signature := id.Secret.Sign(trust.ForPeerClaim, slices.Concat(binding, claim))
 	return json.Marshal(envelope{Claim: claim, Key: id.Cert.Key[:], Cert: id.Cert.Signature[:], Signature: signature[:]})
 }
 
@@ -83,7 +80,7 @@ func open(r io.Reader, site trust.Key, binding []byte) (Claim, error) {
 	if !cert.From(site) {
 		return Claim{}, errors.New("that server was made with another site's kit")
 	}
-	if !cert.Key.Signed(forClaim, slices.Concat(binding, e.Claim), signature) {
+	if !cert.Key.Signed(trust.ForPeerClaim, slices.Concat(binding, e.Claim), signature) {
 		return Claim{}, errors.New("the claim was not signed for this connection")
 	}
 	c := Claim{Key: cert.Key}

@@ -23,6 +23,7 @@ const (
 	ForSeal        Purpose = "lifeboat 1 seal\n"
 	ForServerProof Purpose = "lifeboat 1 server proof\n"
 	ForClientProof Purpose = "lifeboat 1 client proof\n"
+	ForPeerClaim   Purpose = "lifeboat 1 peer claim\n"
 )
 
 // A Secret is an Ed25519 private key.

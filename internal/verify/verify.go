@@ -5,7 +5,6 @@ package verify
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/folder"
-	"lifeboat/internal/ledger"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/stock"
@@ -100,25 +98,6 @@ func audit(held *stock.Stock, known *roster.Roster) []error {
 	}
 	_ = workers.Wait() // each verdict is kept apart
 	return verdicts
-}
-
-// sheets checks a server's cache of decoded pages. They are never synced, so a power cut can leave one empty:
-// that is an unfinished write, and no fault of the disk.
-func sheets(shelf fs.FS) (damage []string) {
-	files, _ := fs.ReadDir(shelf, ".") // a cache may be absent
-	for _, file := range files {
-		if file.IsDir() {
-			continue
-		}
-		data, err := fs.ReadFile(shelf, file.Name())
-		if err == nil && len(data) > 0 {
-			err = ledger.CheckSheet(data)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			damage = append(damage, fmt.Sprintf("shelf/%s, a cache that the server makes again: %v", file.Name(), err))
-		}
-	}
-	return damage
 }
 
 // everSealed accepts the seals of servers that have since been revoked. Those runs are held for review,
