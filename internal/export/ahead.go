@@ -3,31 +3,34 @@ package export
 import (
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 
 	"lifeboat/internal/event"
 )
 
-// ahead is how many stretches are worked on at once. It leaves threads for live writes, and bounds the memory.
+// piece is how many entries are encoded at a time. A whole page's FHIR would be 40 MB.
+const piece = 1024
+
+// ahead is how many jobs run beyond the one that is awaited. It leaves threads for live writes, and bounds the memory.
 func ahead() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 
-// inOrder runs work on several stretches of the history at once, and gives the results to use, one by one and in order.
-func inOrder[T any](src Source, work func([]*event.Entry) T, use func(T) error) error {
+// inOrder runs several jobs at once, and gives their results to use, one by one and in order.
+func inOrder[T any](jobs []func() (T, error), use func(T) error) (err error) {
 	type result struct {
 		value T
 		err   error
 	}
-	stretches, err := src.Stretches()
 	var running sync.WaitGroup
 	defer running.Wait()
 	var queue []chan result
-	for ; err == nil && len(stretches)+len(queue) > 0; queue = queue[1:] {
-		for ; len(stretches) > 0 && len(queue) <= ahead(); stretches = stretches[1:] {
-			read, done := stretches[0], make(chan result, 1)
+	for ; err == nil && len(jobs)+len(queue) > 0; queue = queue[1:] {
+		for ; len(jobs) > 0 && len(queue) <= ahead(); jobs = jobs[1:] {
+			job, done := jobs[0], make(chan result, 1)
 			queue = append(queue, done)
 			running.Go(func() {
-				entries, err := read()
-				done <- result{work(entries), err}
+				value, err := job()
+				done <- result{value, err}
 			})
 		}
 		next := <-queue[0]
@@ -38,9 +41,18 @@ func inOrder[T any](src Source, work func([]*event.Entry) T, use func(T) error) 
 	return err
 }
 
-// visitAll visits the history in order, on the caller's goroutine.
+// eachStretch gives the history to use, in order, on the caller's goroutine.
+func eachStretch(src Source, use func([]*event.Entry) error) error {
+	stretches, err := src.Stretches()
+	if err != nil {
+		return err
+	}
+	return inOrder(stretches, use)
+}
+
+// visitAll visits the history in order.
 func visitAll(src Source, visit func(*event.Entry)) error {
-	return inOrder(src, func(entries []*event.Entry) []*event.Entry { return entries }, func(entries []*event.Entry) error {
+	return eachStretch(src, func(entries []*event.Entry) error {
 		for _, e := range entries {
 			visit(e)
 		}
@@ -50,19 +62,23 @@ func visitAll(src Source, visit func(*event.Entry)) error {
 
 // writeAll writes the history in order. It calls encode, which appends one entry's text, on several goroutines at once.
 func writeAll(w io.Writer, src Source, encode func([]byte, *event.Entry) []byte) error {
-	spare := make(chan []byte, ahead()+1)
-	return inOrder(src, func(entries []*event.Entry) (text []byte) {
-		select {
-		case text = <-spare:
-		default:
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
+	return eachStretch(src, func(entries []*event.Entry) error {
+		var jobs []func() (*[]byte, error)
+		for some := range slices.Chunk(entries, piece) {
+			jobs = append(jobs, func() (*[]byte, error) {
+				text := buffers.Get().(*[]byte)
+				for _, e := range some {
+					*text = encode(*text, e)
+				}
+				return text, nil
+			})
 		}
-		for _, e := range entries {
-			text = encode(text, e)
-		}
-		return text
-	}, func(text []byte) error {
-		_, err := w.Write(text)
-		spare <- text[:0]
-		return err
+		return inOrder(jobs, func(text *[]byte) error {
+			_, err := w.Write(*text)
+			*text = (*text)[:0]
+			buffers.Put(text)
+			return err
+		})
 	})
 }
