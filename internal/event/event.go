@@ -61,7 +61,7 @@ type Seen struct {
 // An Event is one immutable write.
 type Event struct {
 	ID       ID
-	After    ID    // on a boot's first event, the last event on that disk; otherwise zero
+	After    ID    // the last event on that disk before this boot; on its first event, and on some others
 	Time     int64 // the author's clock, in Unix milliseconds
 	Kind     string
 	Entities []Entity // at least one, all different

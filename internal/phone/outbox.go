@@ -65,6 +65,7 @@ type outbox struct {
 	byForm map[string]*pending
 	forms  []string // of safe writes, oldest first
 	last   trace    // the newest write of this disk
+	link   event.ID // the newest before this boot
 	next   event.ID
 	bytes  int64
 }
@@ -82,6 +83,7 @@ func openOutbox(st store.Store, next event.ID) *outbox {
 		}
 	}
 	slices.SortStableFunc(o.forms, func(a, b string) int { return int(numbers[a] - numbers[b]) })
+	o.link = o.last.ID
 	return o
 }
 
@@ -128,14 +130,21 @@ func (o *outbox) add(e event.Event, form string) Notice {
 			return Notice{ID: t.ID, State: event.Safe, Position: t.Position}
 		}
 	}
-	if e.ID = o.next; e.ID.Counter == 1 {
-		e.After = o.last.ID
+	if e.ID = o.next; e.ID.Counter == 1 || o.mayBeOvertaken() {
+		e.After = o.link
 	}
 	o.next.Counter++
 	w := &pending{Pending: Pending{Event: e, State: event.Local}, number: o.last.Number + 1, form: form}
 	o.track(w)
 	o.save(w)
 	return w.notice()
+}
+
+// mayBeOvertaken reports whether a write of an earlier boot could yet be stamped again, after this boot's.
+// Then any one of this boot's events must be enough to put the two in order.
+func (o *outbox) mayBeOvertaken() bool {
+	i := slices.IndexFunc(o.writes, func(w *pending) bool { return w.State != event.Refused })
+	return i >= 0 && o.writes[i].Event.ID.Boot != o.next.Boot
 }
 
 func formKey(form string) string {
