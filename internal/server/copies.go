@@ -61,7 +61,7 @@ func (s *Server) countCopies() {
 		if c := h.session; c != nil && len(c.pending) > 0 {
 			if own := c.pending.Intersect(safe); len(own) > 0 {
 				c.pending = c.pending.Minus(own)
-				s.deliver(c, express, ready(&wire.Safe{Positions: own}))
+				s.deliver(c, prompt, ready(&wire.Safe{Positions: own}))
 			}
 		}
 	}
@@ -105,7 +105,7 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans)
 	like := wire.Runs{Keep: c.holder.mirror == nil}
 	var from []source
 	if like.Keep {
-		from = s.witnesses(made, s.indexToGoWith(c, lane, set))
+		from = s.witnesses(made, s.unnamedBefore(c, set).Minus(c.named))
 		c.promised = c.promised.Union(set).Intersect(s.unsafe)
 	}
 	limit := func(page event.Span) event.Spans {
@@ -128,15 +128,4 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans)
 		}
 	}
 	return set
-}
-
-// indexToGoWith is what must be named to a session along with some copies. Only the express lane can count on what
-// it has carried before, since either lane may overtake the other.
-func (s *Server) indexToGoWith(c *session, lane int, set event.Spans) event.Spans {
-	earlier := s.unnamedBefore(c, set)
-	if lane == express {
-		earlier = earlier.Minus(c.named)
-		c.named = c.named.Union(earlier).Union(set).Intersect(s.unnamed)
-	}
-	return earlier
 }

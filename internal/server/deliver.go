@@ -8,16 +8,18 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// The lanes down to each session. Each keeps its order.
+// The lanes down to each session. Each keeps its order. Nothing overtakes the first, so the others can count on the
+// indexes that it has been given.
 const (
-	express = iota // receipts, the copies that make live writes safe, and the charts that staff have open
+	prompt  = iota // receipts, and the indexes that they wait for
+	express        // the copies that make live writes safe, and the charts that staff have open
 	routine        // the backlog's copies and periodic ones, which wait for a rebuild to end
 	laneCount
 )
 
 // A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
 // phones, which together would fill a slow channel.
-var unpacedBytes = [laneCount]int{express: 12 << 10, routine: 256}
+var unpacedBytes = [laneCount]int{prompt: 12 << 10, express: 12 << 10, routine: 256}
 
 type delivering struct {
 	queued    [laneCount]queue
@@ -75,8 +77,10 @@ func (s *Server) startParcels(which int) {
 // startParcel takes one step for a lane that is not busy, and reports whether it could.
 func (s *Server) startParcel(c *session, which int) bool {
 	l := &c.lanes[which]
-	room := which == express || s.windowOf(c.holder).HasRoom(s.now.Mono)
+	room := which != routine || s.windowOf(c.holder).HasRoom(s.now.Mono)
 	switch {
+	case which != prompt && !c.lanes[prompt].idle():
+		return false
 	case l.ready != nil:
 		s.shareRoster(c)
 		switch {

@@ -54,7 +54,7 @@ func (s *Server) spread(want event.Spans, what cargo) {
 
 // late reports whether a session has been sent something and is slow to answer.
 func (s *Server) late(c *session) bool {
-	if c.stalled || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.air.Latency() {
+	if c.stalled || !c.lanes[prompt].idle() || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.air.Latency() {
 		return c.stalled
 	}
 	copies := c.promised.Intersect(s.unsafe)

@@ -73,7 +73,7 @@ func (s *Server) spreadIndexes() {
 
 func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {
 	set = set.Union(s.unnamedBefore(c, set).Minus(c.named))
-	s.deliver(c, express, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set)...))
+	s.deliver(c, prompt, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set)...))
 	c.named = c.named.Union(set).Intersect(s.unnamed)
 	return set
 }

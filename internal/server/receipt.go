@@ -32,7 +32,7 @@ func (s *Server) sendReceipts() {
 		if !s.mayCarry(c, due.Len(), earlier.Len()) {
 			return false
 		}
-		s.deliver(c, express, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
+		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
 		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
 		c.owed, c.pending = c.owed.Minus(due), c.pending.Union(due)
 		s.unsafe, s.countDue = s.unsafe.Union(due), s.countDue || len(due.Minus(s.unsafe)) > 0

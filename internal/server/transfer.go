@@ -83,8 +83,10 @@ func (s *Server) endTransfers(test func(*transfer) bool) {
 func (s *Server) pump() {
 	s.air.Channels = 1 + len(s.holders)/phonesOnChannel
 	s.keepOneUploadGoing()
-	s.startParcels(express)
-	s.grant(false, func(t *transfer) bool { return t.lane != nil && t.lane == &t.session.lanes[express] })
+	for _, which := range []int{prompt, express} {
+		s.startParcels(which)
+		s.grant(false, func(t *transfer) bool { return t.lane == &t.session.lanes[which] })
+	}
 	s.grant(false, func(t *transfer) bool { return t.lane == nil })
 	for s.startUpload() {
 	}
