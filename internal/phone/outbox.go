@@ -77,11 +77,15 @@ func openOutbox(st store.Store, next event.ID) *outbox {
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
 		var t trace
 		if form, ok := strings.CutPrefix(key, formPrefix); ok && pack.Load(st, key, &t) == nil {
-			o.forms, numbers[form] = append(o.forms, form), t.Number
+			numbers[form] = t.Number
 		} else if number, ok := strings.CutPrefix(key, outboxPrefix); ok && len(number) == 8 {
 			o.load(key, binary.BigEndian.Uint64([]byte(number)))
 		}
 	}
+	for form := range o.byForm { // a power cut can bring back a write that was safe
+		delete(numbers, formKey(form)[len(formPrefix):])
+	}
+	o.forms = slices.Sorted(maps.Keys(numbers))
 	slices.SortStableFunc(o.forms, func(a, b string) int { return int(numbers[a] - numbers[b]) })
 	o.link = o.last.ID
 	return o
