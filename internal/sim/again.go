@@ -14,7 +14,7 @@ import (
 
 // rebuildAgain has a blank server take the phones first and the other servers after, and demands the same answer.
 func (w *World) rebuildAgain() error {
-	w.outside = nil
+	w.outside, w.calm = nil, nil
 	first := w.chief()
 	// The two must have the same entries. A server can show more than it can hand over, if it has damage that it has
 	// not found yet or has lost a term's opening. A forger may give one server what it kept from the other.
@@ -42,6 +42,7 @@ func (w *World) rebuildAgain() error {
 	}
 	w.wait(w.upTo(2 * time.Second))
 	w.joinSides()
+	w.calm = &calm{since: w.now}
 	return w.waitFor(patience, func() error {
 		if err := w.settled(); err != nil || unequal {
 			return err

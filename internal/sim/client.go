@@ -41,21 +41,23 @@ func (c *client) dial(l *leader) {
 	if c.link != nil || w.now < c.redialAt || !w.reaches(c.radio, &l.machine.radio) {
 		return
 	}
-	c.link = w.connect(c, l)
-	binding := []byte{byte(w.dice.Uint32()), byte(c.link.conn)}
-	l.accept(c.link, binding)
+	k := w.connect(c, l)
+	c.link = k
+	binding := []byte{byte(w.dice.Uint32()), byte(k.conn)}
+	l.whenAwake(func() { l.accept(k, binding) })
 	c.engine.Connected(w.clock(*c.offset), binding)
 	c.fed()
 }
 
 func (c *client) receive(k *link, data []byte) {
 	switch {
-	case c.ended || k != c.link:
+	case k != c.link:
 	case data == nil:
 		c.act()
 		c.hangUp()
 	default:
 		c.noteRelease(data)
+		k.welcomed = k.welcomed || data[0] == welcomeKind
 		c.engine.Receive(c.world.clock(*c.offset), data)
 		c.fed()
 	}
@@ -63,6 +65,7 @@ func (c *client) receive(k *link, data []byte) {
 
 func (c *client) hangUp() {
 	if k := c.link; k != nil {
+		c.world.checkHangUp(k)
 		c.link, c.failures = nil, min(c.failures+1, 4)
 		c.redialAt = c.world.now + c.world.upTo(tickEvery<<c.failures)
 		k.send(&k.up, nil)
@@ -127,9 +130,9 @@ func (c *client) tell(notices []phone.Notice, k *link) {
 }
 
 func (c *client) noteOutbox() {
-	var ids []event.ID
+	queued := map[event.ID]event.State{}
 	for _, pending := range c.engine.Outbox() {
-		ids = append(ids, pending.Event.ID)
+		queued[pending.Event.ID] = pending.State
 	}
-	c.disk.truth.Outbox(ids)
+	c.disk.truth.Outbox(queued)
 }

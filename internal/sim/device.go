@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,9 @@ type device struct {
 	joined   time.Duration // when its enrolment was done, or zero
 	override bool
 	lastForm event.Write
+
+	written     int
+	leastBudget int
 }
 
 func (w *World) newDevice(name, ward string, site trust.Key) *device {
@@ -58,10 +62,23 @@ func (d *device) boot() {
 		}
 		return
 	}
-	d.disk.truth.Prunes = d.disk.truth.Prunes || d.world.noCustody || d.cfg.Budget != 0
+	d.disk.cramped = func(runBytes int) bool { return d.cramped(runBytes, engine.Roster().Size()) }
 	d.app = d.world.newClient(d.name, engine, d.disk, &d.radio, &d.offset)
 	d.app.stranger = d.stranger
 	d.app.noteOutbox()
+}
+
+// cramped reports whether runs and records have come near the phone's least budget. A long outbox is no excuse.
+func (d *device) cramped(runBytes, rosterLines int) bool {
+	const perRecord = 200 // bytes
+	return d.leastBudget > 0 && runBytes+perRecord*(rosterLines+d.written) > d.leastBudget*3/4
+}
+
+// setBudget takes zero for the default, which no story fills.
+func (d *device) setBudget(bytes int) {
+	if d.cfg.Budget, d.world.choosy = int64(bytes), true; bytes > 0 {
+		d.leastBudget = min(bytes, cmp.Or(d.leastBudget, bytes))
+	}
 }
 
 func (d *device) stop() {
@@ -83,7 +100,7 @@ func (d *device) lose() {
 
 func (d *device) tick() {
 	c, w := d.app, d.world
-	if c == nil {
+	if c == nil || c.paused > 0 {
 		return
 	}
 	if d.joined == 0 && c.engine.Status().Enrolled && !d.disk.Dirty() {
@@ -107,7 +124,7 @@ func (d *device) findServer() {
 		return
 	}
 	l := found[w.dice.IntN(len(found))]
-	if d.app.refused && d.joined == 0 && !d.stranger && !l.machine.stranger {
+	if d.app.refused && d.joined == 0 && !d.stranger && !l.machine.stranger && l.paused == 0 {
 		d.takeInvitation(l)
 	}
 	if d.app != nil {
@@ -143,7 +160,7 @@ func (w *World) join(number int) *device {
 }
 
 func (d *device) write(content event.Write) {
-	if d.app == nil || d.joined == 0 {
+	if d.app == nil || d.app.paused > 0 || d.joined == 0 {
 		return
 	}
 	w := d.world
@@ -157,6 +174,6 @@ func (d *device) write(content event.Write) {
 			Kind: content.Kind, Entities: content.Entities, Body: content.Body,
 		})
 	}
-	d.lastForm = content
+	d.lastForm, d.written = content, d.written+1
 	d.app.fed()
 }

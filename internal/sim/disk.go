@@ -4,11 +4,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/run"
 	"lifeboat/internal/sim/check"
+	"lifeboat/internal/store"
 	"lifeboat/internal/store/memstore"
 )
 
@@ -37,15 +39,17 @@ type disk struct {
 	world   *World
 	truth   *check.Disk
 	touched map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
-	held    map[string]bool
+	held    map[string]int  // the size of each run
 	rotten  map[string]bool
+	cramped func(runBytes int) bool // whether a phone's budget may be too small for its runs
 	full    int
+	slowBy  time.Duration // the least that a sync takes
 }
 
 func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store) *disk {
 	return &disk{
 		Store: st, world: w, truth: w.record.NewDisk(name, enrolment),
-		touched: map[string]bool{}, held: map[string]bool{}, rotten: map[string]bool{},
+		touched: map[string]bool{}, held: map[string]int{}, rotten: map[string]bool{},
 	}
 }
 
@@ -79,7 +83,7 @@ func (d *disk) Delete(key string) {
 	}
 }
 
-func (d *disk) touch(key string) { d.touched[key] = d.touched[key] || d.held[key] }
+func (d *disk) touch(key string) { d.touched[key] = d.touched[key] || d.held[key] > 0 }
 
 // Sync implements store.Store.
 func (d *disk) Sync() error {
@@ -111,12 +115,19 @@ func (d *disk) account(keys []string) {
 	var gone []string
 	for _, key := range keys {
 		delete(d.rotten, key)
-		if _, err := d.Get(key); err != nil {
+		if value, err := d.Get(key); err != nil {
 			gone = append(gone, key)
 		} else {
-			d.held[key] = true
+			d.held[key] = len(key) + len(value) + store.Overhead
 			d.truth.Keep(key, d.world.library.byKey[key])
 		}
+	}
+	if d.cramped != nil && len(gone) > 0 {
+		bytes := 0
+		for _, size := range d.held {
+			bytes += size
+		}
+		d.truth.Prunes = d.world.noCustody || d.cramped(bytes)
 	}
 	for _, key := range gone {
 		delete(d.held, key)
@@ -163,6 +174,10 @@ func (d *disk) rot(key string) {
 func (d *disk) setFull(by int) {
 	d.full += by
 	d.SetFull(d.full > 0)
+}
+
+func (d *disk) slow(l line) {
+	d.world.lasting(l, func(by int) { d.slowBy += time.Duration(by) * l.duration("fsync", time.Second) })
 }
 
 // An image is a backup of a phone or a server.

@@ -11,6 +11,11 @@ var faults = []func(*author){
 	func(a *author) { a.say("server_corrupted %s records=%d sheets=%d", a.server(), a.IntN(4), a.IntN(4)) },
 	func(a *author) { a.say("channel_down for=%s", a.while()) },
 	func(a *author) { a.say("channel_degraded latency=%s for=%s", pick(a, "300ms", "2s"), a.while()) },
+	func(a *author) { a.strain("server_paused %s for=%s", a.server(), 3*a.while()) },
+	func(a *author) { a.strain("phone_paused %s for=%s", a.some(), 3*a.while()) },
+	func(a *author) { a.strain("server_disk_slow %s fsync=%s for=%s", a.server(), a.while(), 3*a.while()) },
+	func(a *author) { a.strain("phone_disk_slow %s fsync=%s for=%s", a.some(), a.while(), 3*a.while()) },
+	func(a *author) { a.say("faults_end") },
 	(*author).partition,
 	(*author).partition,
 	func(a *author) { a.say("partition_heals") },
@@ -43,6 +48,17 @@ var faults = []func(*author){
 	func(a *author) { a.say("operator_revokes_server %s", a.server()) },
 	func(a *author) { a.say("foreign_phones") },
 	func(a *author) { a.say("foreign_server X cert=%s", pick(a, "own", "copied")) },
+}
+
+// strain starts a fault while writes are on their way, and may then see whether they arrive with no other to help.
+func (a *author) strain(format string, args ...any) {
+	a.say("write %s %s", a.some(), pick(a, "n=1", "n=20", "n=2 bytes=5000"))
+	a.say("wait %s", a.between(time.Millisecond, time.Second))
+	a.say(format, args...)
+	a.awhile()
+	if a.IntN(3) == 0 {
+		a.say("wait %s\nfaults_end", 3*a.while())
+	}
 }
 
 func (a *author) fate() string { return pick(a, "destroyed", "unsynced_lost") }

@@ -35,9 +35,10 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 	}
 	status := m.leader.core.Status()
 	gaps, err := gapsOf(m.leader.core.Snapshot())
+	history, errHistory := historyOf(m.leader.core.Snapshot())
 	return map[string]any{
 		"spare": false, "state": status.State, "events": status.Events, "positions": status.Positions, "missing": status.Missing,
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
-		"term": m.leader.core.Term().Number(), "lines": len(status.Phones),
-	}, err
+		"term": m.leader.core.Term().Number(), "lines": len(status.Phones), "listed": len(history),
+	}, errors.Join(err, errHistory)
 }

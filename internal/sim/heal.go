@@ -18,6 +18,24 @@ const patience = 3 * time.Minute
 
 // heal ends every fault, and demands recovery: first within the phones' budgets, then with room for every copy.
 func (w *World) heal() error {
+	w.endFaults()
+	if err := w.waitFor(patience, w.recovered); err != nil {
+		return err
+	}
+	if err := w.awaitDelivery(); err != nil {
+		return err
+	}
+	for _, d := range w.living() {
+		d.cfg.Budget = 0
+		d.app.engine.SetBudget(0)
+	}
+	if err := w.waitFor(patience, w.quiet); err != nil {
+		return err
+	}
+	return w.rebuildAgain()
+}
+
+func (w *World) endFaults() {
 	w.logf("the faults end")
 	w.healed = w.now
 	for _, undo := range w.undo {
@@ -32,19 +50,8 @@ func (w *World) heal() error {
 			m.stop(false)
 		}
 	}
-	w.visitors = nil
+	w.visitors, w.calm = nil, &calm{since: w.now}
 	w.wait(w.work + w.fsync + tickEvery) // the last writes reach their disks
-	if err := w.waitFor(patience, w.recovered); err != nil {
-		return err
-	}
-	for _, d := range w.living() {
-		d.cfg.Budget = 0
-		d.app.engine.SetBudget(0)
-	}
-	if err := w.waitFor(patience, w.quiet); err != nil {
-		return err
-	}
-	return w.rebuildAgain()
 }
 
 func (w *World) living() []*device {

@@ -54,7 +54,7 @@ func (l *leader) accept(k *link, binding []byte) {
 
 func (l *leader) receive(k *link, data []byte) {
 	switch {
-	case l.ended || l.links[k.conn] == nil:
+	case l.links[k.conn] == nil:
 	case data == nil:
 		l.close(k)
 	default:

@@ -42,6 +42,14 @@ func (w *World) machine(name string) *machine {
 
 func (m *machine) running() bool { return m.leader != nil || m.spare != nil }
 
+// life is the process of a machine that is running.
+func (m *machine) life() *process {
+	if m.leader != nil {
+		return &m.leader.process
+	}
+	return &m.spare.process
+}
+
 // format gives the machine a blank disk, and a key made with a kit.
 func (m *machine) format(root trust.Secret) {
 	m.id = must(trust.NewServer(root, "simulated", epoch, m.world.keys))
@@ -94,6 +102,7 @@ func (m *machine) tick() {
 	w := m.world
 	review := w.dice.IntN(4) == 0
 	switch {
+	case !m.running() || m.life().paused > 0:
 	case m.leader != nil && review && m.outrankedBy(m.leader.core.Roster(), m.leader.core.Term()) != nil,
 		m.spare != nil && review && w.now-m.lastLed > spareWaits:
 		m.stop(false)
@@ -111,7 +120,7 @@ func (m *machine) tick() {
 
 // hears reports whether another machine answers that it is leading, and may be believed.
 func (m *machine) hears(other *machine, known *roster.Roster) bool {
-	return other != m && other.leader != nil && !m.stranger && !other.stranger && other.disk.full == 0 &&
+	return other != m && other.leader != nil && other.leader.paused == 0 && !m.stranger && !other.stranger && other.disk.full == 0 &&
 		m.world.reaches(&m.radio, &other.radio) && !known.ServerRevoked(other.id.Cert.Key)
 }
 
@@ -137,7 +146,7 @@ func (w *World) leaders(strangers bool) (leaders []*leader) {
 // chief is the server that an operator would go to: the one in the highest term. It is nil if none is stamping.
 func (w *World) chief() (chief *leader) {
 	for _, l := range w.leaders(false) {
-		if l.core.Term() != 0 && (chief == nil || l.core.Term() > chief.core.Term()) {
+		if l.core.Term() != 0 && l.paused == 0 && (chief == nil || l.core.Term() > chief.core.Term()) {
 			chief = l
 		}
 	}

@@ -65,6 +65,15 @@ var mutants = []struct {
 	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
 		{"order/walk.go", "exceptions{w.moves,", "exceptions{nil,"},
 	}},
+	{"6 a boot is not linked to writes that have no receipt", check.ErrReordered, []edit{
+		{"phone/outbox.go", "w.number > o.last.Number {", "w.number > o.last.Number {\nif w.tried && w.State == event.Local {\no.last.Number = w.number\nreturn\n}"},
+	}},
+	{"6 an entry whose place is not known is listed", check.ErrReordered, []edit{
+		{"order/walk.go", "unplaced(lines)}", "unplaced(lines[:0])}"},
+	}},
+	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
+		{"server/session.go", "case *wire.Waiting:\n		s.wantOutbox(c)", "case *wire.Waiting:"},
+	}},
 	{"a page is released before others have it", check.ErrLost, []edit{
 		{"custody/custody.go", "counts[i].confirmed >= event.SafeCopies", "true"},
 	}},

@@ -26,6 +26,8 @@ type link struct {
 	world    *World
 	conn     server.Conn
 	client   *client
+	opened   time.Duration
+	welcomed bool
 	leader   *leader
 	up, down pipe
 	asks     map[uint32]bool // the transfers that carry history up
@@ -48,9 +50,9 @@ type packet struct {
 
 func (w *World) connect(c *client, l *leader) *link {
 	l.lastConn++
-	k := &link{world: w, conn: l.lastConn, client: c, leader: l, asks: map[uint32]bool{}}
-	k.up.deliver = func(data []byte) { l.receive(k, data) }
-	k.down.deliver = func(data []byte) { c.receive(k, data) }
+	k := &link{world: w, conn: l.lastConn, client: c, leader: l, opened: w.now, asks: map[uint32]bool{}}
+	k.up.deliver = func(data []byte) { l.whenAwake(func() { l.receive(k, data) }) }
+	k.down.deliver = func(data []byte) { c.whenAwake(func() { c.receive(k, data) }) }
 	return k
 }
 

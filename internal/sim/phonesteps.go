@@ -27,6 +27,8 @@ var phoneSteps = map[string]func(*device, line){
 	"phone_offline":         func(d *device, l line) { d.world.lasting(l, func(by int) { d.offline += by }) },
 	"phone_blackholed":      func(d *device, l line) { d.world.lasting(l, func(by int) { d.blackholed += by }) },
 	"phone_garbled":         func(d *device, l line) { d.world.lasting(l, func(by int) { d.garbled += by; d.hangUp() }) },
+	"phone_paused":          func(d *device, l line) { d.world.lasting(l, d.app.pause) },
+	"phone_disk_slow":       func(d *device, l line) { d.disk.slow(l) },
 	"phone_changes_side":    func(d *device, l line) { d.side = l.number("side", 0) },
 	"phone_roams":           func(d *device, l line) { d.slowBy = l.duration("latency", 0); d.hangUp() },
 	"phone_clock":           func(d *device, l line) { d.offset = l.duration("offset", 0) },
@@ -70,14 +72,14 @@ func (d *device) writeAgain(line) {
 
 // retain restarts the app with a policy.
 func (d *device) retain(l line) {
-	d.cfg.Budget, d.cfg.MaxAge, d.cfg.Scope = int64(l.number("budget", 0)), l.duration("max_age", 0), scopes[l.options["scope"]]
-	d.world.choosy = true
+	d.cfg.MaxAge, d.cfg.Scope = l.duration("max_age", 0), scopes[l.options["scope"]]
+	d.setBudget(l.number("budget", 0))
 	d.hangUp()
 	d.cutPower()
 }
 
 func (d *device) squeeze(l line) {
-	d.cfg.Budget, d.disk.truth.Prunes, d.world.choosy = int64(l.number("budget", 1)), true, true
+	d.setBudget(l.number("budget", 1))
 	d.app.engine.SetBudget(d.cfg.Budget)
 }
 
@@ -118,7 +120,7 @@ func (d *device) restore(l line) {
 	d.lose()
 	w.harmed, w.copied[img.device.id] = true, true
 	d.id, d.joined, d.lastForm = img.device.id, img.device.joined, event.Write{}
-	d.name = img.device.name
+	d.name, d.written = img.device.name, img.device.written
 	d.disk = w.diskFrom(img, d.name, d.id)
 	d.boot()
 }

@@ -11,14 +11,30 @@ type process struct {
 	due     bool
 	waiting []func(synced bool)
 	syncing bool
+	paused  int
+	held    []func() // what has come due while it was paused
 }
 
 func (p *process) after(delay time.Duration, do func()) {
-	p.world.after(delay, func() {
-		if !p.ended {
-			do()
-		}
-	})
+	p.world.after(delay, func() { p.whenAwake(do) })
+}
+
+func (p *process) whenAwake(do func()) {
+	if p.paused > 0 {
+		p.held = append(p.held, do)
+	} else if !p.ended {
+		do()
+	}
+}
+
+// pause freezes the process, as SIGSTOP does. Its connections stay open, and what they bring waits.
+func (p *process) pause(by int) {
+	p.paused += by
+	held := p.held
+	p.held = nil
+	for _, do := range held {
+		p.whenAwake(do)
+	}
 }
 
 // fed follows each input. Inputs that come close together share a drain.
@@ -40,11 +56,19 @@ func (p *process) whenSynced(do func(synced bool)) {
 		return
 	}
 	p.syncing = true
-	p.after(p.world.upTo(p.world.fsync), func() {
-		waiting, err := p.waiting, p.disk.Sync()
-		p.waiting, p.syncing = nil, false
-		for _, do := range waiting {
-			do(err == nil)
-		}
-	})
+	began := p.world.now
+	p.after(p.world.upTo(p.world.fsync), func() { p.sync(began) })
+}
+
+// sync takes as long as a slow disk does, or until the disk recovers.
+func (p *process) sync(began time.Duration) {
+	if p.world.now-began < p.disk.slowBy {
+		p.after(tickEvery, func() { p.sync(began) })
+		return
+	}
+	waiting, err := p.waiting, p.disk.Sync()
+	p.waiting, p.syncing = nil, false
+	for _, do := range waiting {
+		do(err == nil)
+	}
 }

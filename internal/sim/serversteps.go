@@ -16,6 +16,8 @@ var serverSteps = map[string]func(*machine, line){
 	"server_dies":             (*machine).dieStep,
 	"server_backup":           (*machine).backUp,
 	"server_disk_full":        (*machine).fillDisk,
+	"server_disk_slow":        (*machine).slowDisk,
+	"server_paused":           (*machine).pause,
 	"server_corrupted":        (*machine).corrupt,
 	"server_changes_side":     func(m *machine, l line) { m.side = l.number("side", 0) },
 	"operator_revokes_server": (*machine).revoke,
@@ -29,6 +31,7 @@ var siteSteps = map[string]func(*World, line){
 	"channel_down":             func(w *World, l line) { w.lasting(l, func(by int) { w.channelDown += by }) },
 	"channel_degraded":         (*World).degrade,
 	"partition_heals":          func(w *World, _ line) { w.joinSides() },
+	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
 	"phone_joins":              func(w *World, _ line) { w.join(len(w.phones)) },
 	"operator_accepts_review":  (*World).acceptReview,
 	"foreign_phones":           (*World).addStrangers,
@@ -79,8 +82,21 @@ func (m *machine) fillDisk(l line) {
 	}
 }
 
+func (m *machine) slowDisk(l line) {
+	if m.disk != nil {
+		m.disk.slow(l)
+	}
+}
+
+func (m *machine) pause(l line) {
+	if m.running() {
+		m.world.lasting(l, m.life().pause)
+	}
+}
+
 func (m *machine) corrupt(l line) {
 	if m.disk != nil {
+		m.world.rotted = true
 		m.disk.corrupt(l)
 		m.shelf.Corrupt(m.world.dice, l.number("sheets", 1))
 	}

@@ -42,14 +42,17 @@ type World struct {
 	images   map[string]*image
 	outside  []*outsideWrite
 	writes   int
+	padding  int                    // the bytes in them that do not compress
 	undo     []func()               // each ends a fault, unless that has ended
 	copied   map[event.PhoneID]bool // enrolments that have been on more than one disk
 	stolen   map[trust.Key]bool
 
 	channelDown int           // faults that overlap are counted
 	healed      time.Duration // when the faults ended
+	calm        *calm         // nil while there may be faults
 	slowBy      time.Duration
 	skewed      bool // some server's clock has been wrong
+	rotted      bool // some server's disk has been damaged
 	choosy      bool // some phone has had a budget, an age limit or a scope
 	harmed      bool // some phone has lost something, or been written off
 }
@@ -86,6 +89,7 @@ func (w *World) tick() {
 		}
 	}
 	w.followOutsideWrites()
+	w.watchOutboxes()
 	w.after(tickEvery, w.tick)
 }
 

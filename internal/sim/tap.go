@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/wire"
 )
 
-var planKind = wire.Encode(&wire.Plan{})[0]
+var planKind, welcomeKind = wire.Encode(&wire.Plan{})[0], wire.Encode(&wire.Welcome{})[0]
 
 // noteRelease tells the record what a server has let a phone drop.
 func (c *client) noteRelease(data []byte) {

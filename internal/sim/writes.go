@@ -17,7 +17,7 @@ func (w *World) anyEntity() event.Entity { return entity(w.dice.IntN(1 + w.dice.
 func (w *World) compose(bytes int) event.Write {
 	w.writes++
 	padding := make([]byte, w.dice.IntN(bytes+1))
-	must(w.keys.Read(padding))
+	w.padding += must(w.keys.Read(padding))
 	content := event.Write{
 		Entities: []event.Entity{w.anyEntity()}, Kind: "note",
 		Body: fmt.Appendf(nil, `{"write":%4d,"note":"%x"}`, w.writes, padding), Form: fmt.Sprint(w.writes),

@@ -57,11 +57,11 @@ func (s *site) write(phone int, seen event.Seen) event.Entry {
 
 func (s *site) inOrder(history []event.Entry) error { return s.InOrder(history, check.Doubt{}) }
 
-// reboot cuts the power of the first phone, whose outbox is then found to hold the given writes.
-func (s *site) reboot(survivors ...event.ID) {
+// reboot cuts the power of the first phone, whose outbox is then found to hold one write.
+func (s *site) reboot(survivor event.ID) {
 	s.boot++
 	s.disks[0].Rebooted()
-	s.disks[0].Outbox(survivors)
+	s.disks[0].Outbox(map[event.ID]event.State{survivor: event.Local})
 }
 
 // twoBoots has the first phone write once, and after a power cut twice more, with none of it confirmed. The first
@@ -136,6 +136,11 @@ var plants = map[string]struct {
 		survivor, link, _ := s.twoBoots()
 		return s.inOrder([]event.Entry{link, survivor})
 	}},
+	"a boot's link passes over an unconfirmed write": {check.ErrReordered, func(s *site) error {
+		s.reboot(s.write(0, event.Seen{}).ID)
+		s.Wrote(s.disks[0], "", event.Event{ID: event.ID{Phone: 1, Boot: 1, Counter: 1}, After: s.history[2].ID})
+		return nil
+	}},
 	"two boots are swapped, with no link and no admission": {check.ErrReordered, func(s *site) error {
 		survivor, _, next := s.twoBoots()
 		return s.inOrder([]event.Entry{next, survivor})
@@ -189,8 +194,12 @@ var plants = map[string]struct {
 	"a receipt leaves a hole unnamed": {check.ErrHidden, func(s *site) error { s.disks[3].Receipted(at(5)); return nil }},
 
 	"a write never leaves its outbox": {check.ErrWaited, func(s *site) error {
-		s.disks[0].Outbox([]event.ID{s.history[0].ID})
+		s.disks[0].Outbox(map[event.ID]event.State{s.history[0].ID: event.Stamped})
 		return s.disks[0].AllSafe()
+	}},
+	"a write is not stamped in time": {check.ErrWaited, func(s *site) error {
+		s.reboot(s.write(0, event.Seen{}).ID)
+		return s.disks[0].Reached(event.Stamped, time.Second)
 	}},
 	"a good write is set aside": {check.ErrWaited, func(s *site) error { s.Told(s.history[0].ID, event.Refused, at(0)); return nil }},
 

@@ -1,7 +1,10 @@
 package check
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"lifeboat/internal/event"
 )
@@ -46,15 +49,18 @@ func (r *Record) namedByFew(span event.Span) event.Spans {
 	return atLeast[0].Minus(atLeast[event.SafeCopies])
 }
 
-// AllSafe checks that no write is still waiting in the phone's outbox.
-func (d *Disk) AllSafe() error {
+// Reached checks that each write which was in the phone's outbox before some time has reached a state.
+func (d *Disk) Reached(state event.State, before time.Duration) error {
 	for _, w := range d.record.order {
-		if h := d.copies[w]; h != nil && h.outbox {
-			return finding(ErrWaited, "%s is still %s on %s", w, w.state, d.Name)
+		if h := d.copies[w]; h != nil && h.outbox && h.since < before && (state == event.Safe || h.local) {
+			return finding(ErrWaited, "%s is still %s on %s", w, cmp.Or(w.state, event.Local), d.Name)
 		}
 	}
 	return nil
 }
+
+// AllSafe checks that no write is still waiting in the phone's outbox.
+func (d *Disk) AllSafe() error { return d.Reached(event.Safe, math.MaxInt64) }
 
 // Survives checks that the disks, between them, have every safe write.
 func (r *Record) Survives(disks []*Disk) error {

@@ -30,6 +30,7 @@ type Disk struct {
 type holding struct {
 	runs   int
 	outbox bool
+	local  bool // it is in the outbox with no receipt
 	since  time.Duration
 }
 
@@ -47,15 +48,18 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 type Past struct {
 	shown   map[*write]bool
 	durable *write
+	damaged bool
 }
 
 // Past is for an image of the disk as it is now.
-func (d *Disk) Past() Past { return Past{shown: maps.Clone(d.shown), durable: d.durable} }
+func (d *Disk) Past() Past {
+	return Past{shown: maps.Clone(d.shown), durable: d.durable, damaged: d.damaged}
+}
 
 // Inherit marks the disk as made from an image.
 func (d *Disk) Inherit(p Past) {
 	maps.Copy(d.shown, p.shown)
-	d.latest, d.durable = p.durable, p.durable
+	d.latest, d.durable, d.damaged = p.durable, p.durable, p.damaged
 }
 
 // Rebooted notes that writes which were never synced may be gone. The next Outbox shows those that are not.
@@ -120,16 +124,15 @@ func (d *Disk) remove(key string, excused func(event.Position) bool) {
 }
 
 // Outbox notes which of its own writes the phone has durably queued.
-func (d *Disk) Outbox(ids []event.ID) {
-	queued := map[*write]bool{}
-	for _, id := range ids {
+func (d *Disk) Outbox(queued map[event.ID]event.State) {
+	for id, state := range queued {
 		if w := d.record.writes[id]; w != nil {
-			queued[w], d.hold(w).outbox = true, true
+			d.hold(w).outbox, d.hold(w).local = true, state == event.Local
 			d.durable, d.latest = newer(d.durable, w), newer(d.latest, w)
 		}
 	}
 	for _, w := range d.record.order {
-		if w.ID.Phone == d.Enrolment && !queued[w] && d.copies[w] != nil && d.copies[w].outbox {
+		if w.ID.Phone == d.Enrolment && queued[w.ID] == "" && d.copies[w] != nil && d.copies[w].outbox {
 			d.copies[w].outbox = false
 			d.settle(w)
 		}

@@ -80,6 +80,9 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 	w := r.add(e)
 	w.author, w.form, w.follows, author.latest = author, form, author.latest, w
 	r.checkSeen(w)
+	if last := w.follows; last != nil && e.ID.Counter == 1 && e.After != last.ID && !author.damaged {
+		r.Fail(finding(ErrReordered, "%s is linked to %s, but the last write on its disk is %s", w, e.After, last))
+	}
 }
 
 func (r *Record) add(e event.Event) *write {
