@@ -45,12 +45,40 @@ func TestOnePhoneOfFiveOpensATermInASecondAndAHalf(t *testing.T) {
 	}
 }
 
-func TestStampsDoNotGoBackWithTheClock(t *testing.T) {
+func TestStampsKeepThePhonesTimeThroughAServersWrongClock(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	step := func(skew time.Duration) {
+		s.skew = skew
+		s.write(3)
+		s.syncAll()
+	}
+	step(0)
+	step(-3 * time.Hour)
+	s.replace()
+	s.connect(s.phones...)
+	s.syncAll()
+	step(-3 * time.Hour)
+	step(3 * time.Hour) // nothing can tell this from a server that has slept
+	step(0)
+	s.expect(server.Whole, 15)
+	var n int
+	err := s.server.Snapshot().History(func(e *event.Entry) error {
+		if n++; (n <= 9 || n > 12) && max(e.Stamped-e.Time/1000, e.Time/1000-e.Stamped) > 10 {
+			return fmt.Errorf("write %d was made at %d, and stamped at %d", n, e.Time/1000, e.Stamped)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestStampsDoNotGoBackWithTheServersClock(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	for range 2 {
 		s.write(3)
 		s.syncAll()
-		s.now.Wall -= 3 * time.Hour.Milliseconds()
+		s.skew -= 3 * time.Hour
 	}
 	s.replace()
 	s.connect(s.phones...)

@@ -160,27 +160,6 @@ func (s *Server) advance(now clock.Now) {
 	}
 }
 
-// wall is the site's time in Unix milliseconds: the clock, unless that is behind the kit or the ledger.
-func (s *Server) wall() int64 { return max(s.now.Wall, s.earliest()) }
-
-// earliest is the time that the site must have reached by now, whatever the clock says.
-func (s *Server) earliest() int64 { return s.floor.Wall + (s.now.Mono - s.floor.Mono).Milliseconds() }
-
-// present is the time that "as of" is stated in. It does not follow the ledger, which one server's fast clock would
-// put ahead for good, unless the clock is plainly unset.
-func (s *Server) present() int64 {
-	if s.now.Wall < s.cfg.Identity.Founded*1000 {
-		return s.wall()
-	}
-	return s.now.Wall
-}
-
-func (s *Server) reached(seconds int64) {
-	if seconds*1000 > s.earliest() {
-		s.floor = clock.Now{Wall: seconds * 1000, Mono: s.now.Mono}
-	}
-}
-
 // later runs work off the server's thread.
 func (s *Server) later(work Job) {
 	epoch := s.epoch

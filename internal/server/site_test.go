@@ -21,6 +21,7 @@ type site struct {
 	root   trust.Secret
 	cfg    server.Config
 	now    clock.Now
+	skew   time.Duration // of the server's clock
 	server *server.Server
 	store  *memstore.Store
 	shelf  *memstore.Shelf
@@ -58,6 +59,10 @@ func newSite(t *testing.T, cfg server.Config, phones ...phone.Config) *site {
 	return s
 }
 
+func (s *site) serverNow() clock.Now {
+	return clock.Now{Wall: s.now.Wall + s.skew.Milliseconds(), Mono: s.now.Mono}
+}
+
 // replace starts a blank server.
 func (s *site) replace() {
 	s.cfg.Identity, s.store, s.shelf = must(trust.NewServer(s.root, "test", 0, s.random)), memstore.New(), memstore.NewShelf()
@@ -65,7 +70,7 @@ func (s *site) replace() {
 }
 
 func (s *site) restart() {
-	s.server, s.conns = must(server.Open(s.store, s.shelf, s.cfg, s.now)), map[server.Conn]*phone.Phone{}
+	s.server, s.conns = must(server.Open(s.store, s.shelf, s.cfg, s.serverNow())), map[server.Conn]*phone.Phone{}
 	for _, p := range s.phones {
 		p.Disconnected(s.now)
 	}
@@ -75,14 +80,14 @@ func (s *site) connect(phones ...*phone.Phone) {
 	for _, p := range phones {
 		s.last++
 		s.conns[s.last] = p
-		s.server.Accept(s.now, s.last, nil)
+		s.server.Accept(s.serverNow(), s.last, nil)
 		p.Connected(s.now, nil)
 	}
 }
 
 func (s *site) run(d time.Duration) {
 	for end := s.now.Mono + d; s.now.Mono < end; s.now.Mono, s.now.Wall = s.now.Mono+20*time.Millisecond, s.now.Wall+20 {
-		s.server.Tick(s.now)
+		s.server.Tick(s.serverNow())
 		for _, p := range s.phones {
 			p.Tick(s.now)
 		}
@@ -105,11 +110,11 @@ func (s *site) step() (busy bool) {
 			s.told[n.ID] = n.State
 		}
 		for _, data := range out.Send {
-			s.server.Receive(s.now, conn, data)
+			s.server.Receive(s.serverNow(), conn, data)
 			busy, s.bytes = true, s.bytes+len(data)
 		}
 	}
-	out := s.server.Drain(s.now)
+	out := s.server.Drain(s.serverNow())
 	for _, send := range append(out.Urgent, out.Durable...) {
 		if p := s.conns[send.Conn]; p != nil && send.Data != nil {
 			p.Receive(s.now, send.Data)

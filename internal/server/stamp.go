@@ -68,9 +68,7 @@ func (s *Server) place(e event.Event, from *session) event.Position {
 		}
 		return stamps[0]
 	}
-	seconds := s.wall() / 1000
-	s.reached(seconds)
-	at := s.ledger.Stamp(e, seconds, slices.Contains(s.cfg.Essential, e.Kind))
+	at := s.ledger.Stamp(e, s.stampTime(e.Time), slices.Contains(s.cfg.Essential, e.Kind))
 	s.uncommitted = s.uncommitted.Extend(at.Span())
 	return at
 }

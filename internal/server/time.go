@@ -1,0 +1,49 @@
+package server
+
+import (
+	"time"
+
+	"lifeboat/internal/clock"
+)
+
+const (
+	// Two clocks this close agree.
+	clocksAgree = time.Minute
+	// Stamps that have run ahead by less than this are not worth setting back.
+	farAhead = 5 * time.Minute
+)
+
+// wall is the site's time in Unix milliseconds: the clock, unless that is behind the kit or the ledger.
+func (s *Server) wall() int64 { return max(s.now.Wall, s.earliest()) }
+
+// earliest is the time that the site must have reached by now, whatever the clock says.
+func (s *Server) earliest() int64 { return s.floor.Wall + (s.now.Mono - s.floor.Mono).Milliseconds() }
+
+// present is the time that "as of" is stated in. It does not follow the ledger, which one server's fast clock would
+// put ahead for good, unless the clock is plainly unset.
+func (s *Server) present() int64 {
+	if s.now.Wall < s.cfg.Identity.Founded*1000 {
+		return s.wall()
+	}
+	return s.now.Wall
+}
+
+// reached notes a time that some server of the site has stamped.
+func (s *Server) reached(seconds int64) {
+	if seconds*1000 > s.earliest() {
+		s.floor = clock.Now{Wall: seconds * 1000, Mono: s.now.Mono}
+	}
+}
+
+// stampTime is the time, in Unix seconds, to stamp on a write with the given author's time. It follows the earlier
+// stamps, unless they are far ahead of a time that both this server and the author's phone keep. Otherwise a clock
+// that was fast for a moment would make every prompt write look late.
+func (s *Server) stampTime(authored int64) int64 {
+	present, near := s.present(), clocksAgree.Milliseconds()
+	if s.earliest()-present > farAhead.Milliseconds() && present-near < authored && authored < present+near {
+		s.floor = clock.Now{Wall: present, Mono: s.now.Mono}
+	}
+	seconds := s.wall() / 1000
+	s.reached(seconds)
+	return seconds
+}
