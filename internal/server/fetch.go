@@ -125,7 +125,11 @@ func (s *Server) askOutbox() bool {
 		return false
 	}
 	var next *session
+	coming := 0 // writes; a wide window could ask for far more than keepers can name
 	for _, c := range s.outboxes {
+		if c.sending && !c.stalled {
+			coming += min(c.backlog, wire.MaxBatch)
+		}
 		if c.sending || c.stalled || c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing() {
 			continue
 		}
@@ -133,7 +137,7 @@ func (s *Server) askOutbox() bool {
 			next = c
 		}
 	}
-	if next == nil {
+	if next == nil || coming > mostNamedAtOnce {
 		return false
 	}
 	next.waiting, next.sending = false, true
