@@ -70,36 +70,39 @@ func (f *files) entries(s *sheet) ([]event.Entry, error) {
 	if s.name == "" {
 		return s.entries, nil
 	}
-	entries, err := f.list(s)
-	return copies(entries), err
+	if entries, err := f.load(s, nil); err == nil {
+		return entries, nil
+	}
+	return f.recompute(s)
 }
 
-// list is entries without the copying.
-func (f *files) list(s *sheet) ([]*event.Entry, error) {
-	if s.name == "" {
-		return event.Pointers(s.entries), nil
-	}
+// load puts the entries of a sheet's file in order, in the given memory if that is enough.
+func (f *files) load(s *sheet, entries []event.Entry) ([]event.Entry, error) {
 	var size uint32
 	for _, g := range s.groups {
 		size = max(size, g.end)
 	}
 	file, err := f.shelf.Read(s.name, 0, int(size))
-	all := make([]event.Entry, 0, s.known.Len()+s.known.Len()/8)
+	if err != nil || len(s.known) == 0 {
+		return nil, err
+	}
+	hull, r := s.known.Hull(), event.NewReader(nil)
+	entries = append(entries[:0], make([]event.Entry, hull.Len())...)
 	for _, g := range s.groups {
-		var data []byte
-		if err == nil {
-			data, err = checkSum(file[g.offset:g.end])
+		data, err := checkSum(file[g.offset:g.end])
+		if err != nil {
+			return nil, err
 		}
-		if err == nil {
-			all, err = event.ReadEntries(all, data)
+		for r.Continue(data); r.More(); {
+			if e := r.Entry(); hull.Covers(e.Position.Span()) {
+				entries[e.Position.Seq-hull.From] = e
+			}
 		}
 	}
-	if err != nil {
-		return f.recompute(s)
+	if len(s.known) > 1 {
+		entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Position.Seq == 0 })
 	}
-	m := newMerger(s.page)
-	m.add(all)
-	return m.entries(), nil
+	return entries, r.Close()
 }
 
 // chart appends one entity's entries of a sheet.
@@ -113,17 +116,17 @@ func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number ch
 			return event.ReadEntries(to, data)
 		}
 	}
-	entries, err := f.list(s)
-	for _, e := range entries {
-		if slices.Contains(e.Entities, entity) {
-			to = append(to, *e)
+	entries, err := f.entries(s)
+	for i := range entries {
+		if slices.Contains(entries[i].Entities, entity) {
+			to = append(to, entries[i])
 		}
 	}
 	return to, err
 }
 
 // recompute answers from the runs when a sheet's file fails, and has the file written again.
-func (f *files) recompute(s *sheet) ([]*event.Entry, error) {
+func (f *files) recompute(s *sheet) ([]event.Entry, error) {
 	f.mutex.Lock()
 	if !slices.Contains(f.damaged, s.page) {
 		f.damaged = append(f.damaged, s.page)
@@ -133,7 +136,7 @@ func (f *files) recompute(s *sheet) ([]*event.Entry, error) {
 	if m.addItems(f.stock, s.items); !m.covers(s) {
 		return nil, ErrStale
 	}
-	return m.entries(), nil
+	return m.copies(), nil
 }
 
 func (f *files) takeDamaged() []event.Span {

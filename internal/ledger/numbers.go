@@ -17,16 +17,18 @@ type numbers struct {
 	entities []event.Entity
 }
 
-// give returns an entity's number, which may be new.
-func (n *numbers) give(entity event.Entity) chartNumber {
+// give visits the number of each entity, which may be new.
+func (n *numbers) give(entities []event.Entity, visit func(i int, number chartNumber)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	number, ok := n.byEntity[entity]
-	if !ok {
-		number = chartNumber(len(n.entities))
-		n.byEntity[entity], n.entities = number, append(n.entities, entity)
+	for i, entity := range entities {
+		number, ok := n.byEntity[entity]
+		if !ok {
+			number = chartNumber(len(n.entities))
+			n.byEntity[entity], n.entities = number, append(n.entities, entity)
+		}
+		visit(i, number)
 	}
-	return number
 }
 
 func (n *numbers) find(entity event.Entity) (chartNumber, bool) {

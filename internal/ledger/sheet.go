@@ -71,9 +71,7 @@ type draft struct {
 // draft numbers and sorts a summary's groups.
 func (s *summary) draft(page event.Span, items []stock.Item, charts *numbers) *draft {
 	groups := s.groups()
-	for i, entity := range s.Entities {
-		groups[i].chart = charts.give(entity)
-	}
+	charts.give(s.Entities, func(i int, chart chartNumber) { groups[i].chart = chart })
 	slices.SortFunc(groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
 	return &draft{authors: s.Authors, sheet: &sheet{
 		page: page, known: s.Known, essential: s.Essential, held: s.Held, heldCount: s.Held.Len(), fingerprint: s.Fingerprint,

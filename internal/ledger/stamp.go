@@ -38,12 +38,11 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	t.last.Seq++
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
-	for i, entity := range e.Entities {
-		chart := l.files.charts.give(entity)
+	l.files.charts.give(e.Entities, func(i int, chart chartNumber) {
 		t.counts[chart]++
 		entry.Counts[i] = t.counts[chart]
 		l.touch(chart)
-	}
+	})
 	page := t.last.Page()
 	s := l.sheets[page]
 	if s == nil {

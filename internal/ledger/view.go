@@ -103,9 +103,9 @@ func (v *View) placedBy(at event.Position, moved []event.Entry) (by, rest []even
 }
 
 func (v *View) stretch(s *sheet, moved []event.Entry) ([]*event.Entry, error) {
-	entries, err := v.files.list(s)
+	entries, err := v.files.entries(s)
 	history := make([]*event.Entry, 0, len(entries)+len(moved))
-	for _, e := range entries {
+	for _, e := range event.Pointers(entries) {
 		var before []event.Entry
 		before, moved = v.placedBy(e.Position, moved)
 		history = append(history, event.Pointers(before)...)
@@ -167,12 +167,12 @@ func (v *View) Holes(visit func(*event.Entry)) error {
 
 func (v *View) each(sheets []*sheet, visit func(*event.Entry)) error {
 	for _, s := range sheets {
-		entries, err := v.files.list(s)
+		entries, err := v.files.entries(s)
 		if err != nil {
 			return err
 		}
-		for _, e := range entries {
-			visit(e)
+		for i := range entries {
+			visit(&entries[i])
 		}
 	}
 	return nil
