@@ -1,27 +1,20 @@
 package event
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 )
 
 // A Reader takes canonical bytes apart. After the first fault every method returns zeros, and Close fails.
-// Bodies share the memory that is being read, and neighbours may share their Entities.
+// Bodies share the memory that is being read.
 type Reader struct {
 	rest  []byte
 	bad   bool
 	names map[string]string
-
-	entities []Entity // the last event's
-	spelt    []byte   // and the bytes that gave them
 }
 
 // NewReader reads from b.
 func NewReader(b []byte) *Reader { return &Reader{rest: b} }
-
-// Continue goes on to another stretch of bytes, and keeps the names that have been read.
-func (r *Reader) Continue(b []byte) { r.rest = b }
 
 // More reports whether there is more to read.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
@@ -114,25 +107,13 @@ func (r *Reader) Spans() Spans {
 	return out
 }
 
-// nextEntities is quick where they are those of the last event, as in a chart.
-func (r *Reader) nextEntities() []Entity {
-	if rest, same := bytes.CutPrefix(r.rest, r.spelt); same && len(r.spelt) > 0 {
-		r.rest = rest
-		return r.entities
-	}
-	from := r.rest
-	r.entities = make([]Entity, r.uvarint(MaxEntities))
-	for i := range r.entities {
-		r.entities[i] = Entity{Type: r.name(), Key: r.name()}
-	}
-	r.spelt = from[:len(from)-len(r.rest)]
-	return r.entities
-}
-
 // Event reads one event.
 func (r *Reader) Event() (e Event) {
 	e.ID, e.After, e.Time, e.Kind = r.id(), r.id(), r.varint(), r.name()
-	e.Entities = r.nextEntities()
+	e.Entities = make([]Entity, r.uvarint(MaxEntities))
+	for i := range e.Entities {
+		e.Entities[i] = Entity{Type: r.name(), Key: r.name()}
+	}
 	e.Seen = Seen{All: r.Spans(), Essential: r.Spans()}
 	if n := r.uvarint(MaxBody); n > 0 {
 		e.Body = r.take(n)

@@ -127,9 +127,6 @@ func (l *Ledger) end(y *layout) {
 
 // absorb makes a page's next sheet from its last one and some fresh items.
 func (f *files) absorb(y *layout, old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
-	if f.complete(y, old, items) {
-		return f.write(y, old.page, items, event.Pointers(y.entries), old.slice), nil
-	}
 	m := newMerger(old.page)
 	m.room = &y.room
 	if len(old.known) > 0 && (old.name == "" || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
@@ -152,23 +149,6 @@ func (f *files) absorb(y *layout, old *sheet, fresh, items []stock.Item) (*draft
 		slice = sliceState{m.sliced.Seal, run.Lacking(Between(m.copies(), m.sliced.Span))}
 	}
 	return f.write(y, old.page, items, m.entries(), slice), faults
-}
-
-// complete is a short cut for the second stage of a rebuild, when a page's only run has gained its other bodies.
-// It reads the index and the essentials back from the sheet, which is quicker than decoding them again.
-func (f *files) complete(y *layout, old *sheet, items []stock.Item) bool {
-	if len(items) != 1 || len(old.items) != 1 || old.name == "" {
-		return false
-	}
-	it, was := items[0], old.items[0]
-	if it.Seal != was.Seal || it.Parts&^was.Parts != run.Rest || !slices.Equal(old.known, old.essential) || !slices.Equal(old.essential, event.Spans{it.Span}) {
-		return false
-	}
-	r, err := f.stock.Read(it)
-	if err == nil {
-		y.entries, err = f.load(old, y.entries)
-	}
-	return err == nil && r.OpenRest(&y.room, y.entries) == nil
 }
 
 // A merger joins what several runs know of one page.

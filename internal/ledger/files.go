@@ -70,14 +70,14 @@ func (f *files) entries(s *sheet) ([]event.Entry, error) {
 	if s.name == "" {
 		return s.entries, nil
 	}
-	if entries, err := f.load(s, nil); err == nil {
+	if entries, err := f.load(s); err == nil {
 		return entries, nil
 	}
 	return f.recompute(s)
 }
 
-// load puts the entries of a sheet's file in order, in the given memory if that is enough.
-func (f *files) load(s *sheet, entries []event.Entry) ([]event.Entry, error) {
+// load reads a sheet's file, and puts its entries in order.
+func (f *files) load(s *sheet) ([]event.Entry, error) {
 	var size uint32
 	for _, g := range s.groups {
 		size = max(size, g.end)
@@ -86,23 +86,24 @@ func (f *files) load(s *sheet, entries []event.Entry) ([]event.Entry, error) {
 	if err != nil || len(s.known) == 0 {
 		return nil, err
 	}
-	hull, r := s.known.Hull(), event.NewReader(nil)
-	entries = append(entries[:0], make([]event.Entry, hull.Len())...)
+	hull := s.known.Hull()
+	entries := make([]event.Entry, hull.Len())
 	for _, g := range s.groups {
 		data, err := checkSum(file[g.offset:g.end])
 		if err != nil {
 			return nil, err
 		}
-		for r.Continue(data); r.More(); {
+		r := event.NewReader(data)
+		for r.More() {
 			if e := r.Entry(); hull.Covers(e.Position.Span()) {
 				entries[e.Position.Seq-hull.From] = e
 			}
 		}
+		if err := r.Close(); err != nil {
+			return nil, err
+		}
 	}
-	if len(s.known) > 1 {
-		entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Position.Seq == 0 })
-	}
-	return entries, r.Close()
+	return slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Position.Seq == 0 }), nil
 }
 
 // chart appends one entity's entries of a sheet.

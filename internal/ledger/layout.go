@@ -16,9 +16,8 @@ const pagePrefix = 'G'
 // so the summary's lists and the file are valid only until then.
 type layout struct {
 	summary
-	room      run.Room      // for the entries
-	entries   []event.Entry // or for those that are read back from a sheet
-	canonical []byte        // what the page's fingerprint is the hash of: the prefix, then every entry in order
+	room      run.Room // for the entries
+	canonical []byte   // what the page's fingerprint is the hash of: the prefix, then every entry in order
 	file      []byte
 	members   []member
 	lists     []list // one for each entity

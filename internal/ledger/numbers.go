@@ -17,18 +17,16 @@ type numbers struct {
 	entities []event.Entity
 }
 
-// give visits the number of each entity, which may be new.
-func (n *numbers) give(entities []event.Entity, visit func(i int, number chartNumber)) {
+// give returns an entity's number, which may be new.
+func (n *numbers) give(entity event.Entity) chartNumber {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for i, entity := range entities {
-		number, ok := n.byEntity[entity]
-		if !ok {
-			number = chartNumber(len(n.entities))
-			n.byEntity[entity], n.entities = number, append(n.entities, entity)
-		}
-		visit(i, number)
+	number, ok := n.byEntity[entity]
+	if !ok {
+		number = chartNumber(len(n.entities))
+		n.byEntity[entity], n.entities = number, append(n.entities, entity)
 	}
+	return number
 }
 
 func (n *numbers) find(entity event.Entity) (chartNumber, bool) {

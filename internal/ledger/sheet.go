@@ -71,7 +71,9 @@ type draft struct {
 // draft numbers and sorts a summary's groups.
 func (s *summary) draft(page event.Span, items []stock.Item, charts *numbers) *draft {
 	groups := s.groups()
-	charts.give(s.Entities, func(i int, chart chartNumber) { groups[i].chart = chart })
+	for i, entity := range s.Entities {
+		groups[i].chart = charts.give(entity)
+	}
 	slices.SortFunc(groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
 	return &draft{authors: s.Authors, sheet: &sheet{
 		page: page, known: s.Known, essential: s.Essential, held: s.Held, heldCount: s.Held.Len(), fingerprint: s.Fingerprint,

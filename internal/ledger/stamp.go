@@ -38,11 +38,12 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	t.last.Seq++
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
-	l.files.charts.give(e.Entities, func(i int, chart chartNumber) {
+	for i, entity := range e.Entities {
+		chart := l.files.charts.give(entity)
 		t.counts[chart]++
 		entry.Counts[i] = t.counts[chart]
 		l.touch(chart)
-	})
+	}
 	page := t.last.Page()
 	s := l.sheets[page]
 	if s == nil {

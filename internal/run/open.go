@@ -23,7 +23,8 @@ func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 	entries, err := room.parts[indexPart].DecodeIndex(r.Data[indexPart], span.First(), span.Len())
 	for _, place := range []int{essentialPart, restPart} {
 		if err == nil && len(r.Data[place]) > 0 {
-			err = r.openPart(room, entries, place)
+			room.group = ofPart(room.group, entries, place)
+			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
 		}
 	}
 	if err == nil && r.Slice != nil {
@@ -33,16 +34,6 @@ func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 		return nil, fmt.Errorf("%w: %s to %d: %w", ErrForged, span.First(), span.To, err)
 	}
 	return entries, nil
-}
-
-// OpenRest gives the bodies of the Rest part to entries that an earlier Open of the same run has named.
-func (r *Run) OpenRest(room *Room, entries []event.Entry) error {
-	return r.openPart(room, entries, restPart)
-}
-
-func (r *Run) openPart(room *Room, entries []event.Entry, place int) error {
-	room.group = ofPart(room.group, entries, place)
-	return room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
 }
 
 // Audit is the deepest check of a run: its seal, its parts, and every chain whose entries it holds.
