@@ -72,7 +72,7 @@ A new format would have to save 5% of a rebuild's bytes to be worth a second dec
 | Bytes an event | Index | Spelling the words | Order of the words | Numbers | Shapes and listed values |
 | --- | --- | --- | --- | --- | --- |
 | A page | 3.6 | 2.2 | 14.1 | 4.1 | 0.9 |
-| 400 events | | 14.0 | 22.2 | about 6 | |
+| 400 events | | about 14 | about 22 | about 6 | |
 
 Outboxes cost 43 bytes an event because each spells out its own words. They are 3 MB of the 38, so a coder that made them as small as pages would save 3%.
 Better models of the order of words gave about 1% [before](body-coder.md#what-mattered-in-the-sorted-coder). These changes need no new format, and none was kept:
