@@ -8,8 +8,7 @@ import (
 
 const (
 	receiptPatience = 300 * time.Millisecond
-	// Staff are waiting for a live write's receipt, so it soon goes anyway, with the index.
-	livePatience     = 20 * time.Millisecond
+	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
 	mostWithLive     = 2048   // entries
 	carriedPerSecond = 50_000 // entries, over all live receipts
 	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
@@ -44,19 +43,17 @@ func (s *Server) sendReceipts() {
 // A long index goes only when keepers have stopped naming, and one at a time: many at once would delay the keepers,
 // and so grow longer still.
 func (s *Server) mayCarry(c *session, writes, earlier int) bool {
-	waited := s.now.Mono - c.owedSince
 	switch {
 	case earlier <= manyUnnamed:
-		return true
 	case writes <= liveWrites && earlier <= mostWithLive && !c.holder.Slow():
-		if waited >= livePatience && s.carriedUntil <= s.now.Mono {
-			s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
-			return true
+		if s.carriedUntil > s.now.Mono {
+			return false
 		}
+		s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
+	case s.now.Mono-max(c.owedSince, s.carried, s.namedAt) < receiptPatience+8*s.air.Latency():
 		return false
-	case min(waited, s.now.Mono-max(s.carried, s.namedAt)) < receiptPatience+8*s.air.Latency():
-		return false
+	default:
+		s.carried = s.now.Mono
 	}
-	s.carried = s.now.Mono
 	return true
 }
