@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"lifeboat/check/client"
 	"lifeboat/check/story"
@@ -21,8 +23,14 @@ func init() {
 
 func localCommand(flags *flag.FlagSet) action {
 	binary := flags.String("lifeboat", "", "the `binary` to check (default: build this checkout's)")
+	only := flags.String("only", "", "play only the acts whose names match this `regexp`")
 	seed := seedFlag(flags)
 	return func(ctx context.Context) error {
+		wanted, err := regexp.Compile(*only)
+		if err != nil {
+			return err
+		}
+		acts := slices.DeleteFunc(story.Full(*seed), func(act story.Act) bool { return !wanted.MatchString(act.Name) })
 		dir, err := os.MkdirTemp("", "lifeboat-check-")
 		if err != nil {
 			return err
@@ -33,7 +41,7 @@ func localCommand(flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		t := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: *seed, Acts: story.Full(*seed), Progress: os.Stderr}
+		t := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: *seed, Acts: acts, Progress: os.Stderr}
 		if err := errors.Join(t.Play(ctx), pronounce(os.Stdout, t.Record())); err != nil {
 			return fmt.Errorf("%w\nThe site and its log are kept in %s", err, dir)
 		}

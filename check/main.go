@@ -30,6 +30,7 @@ var commands = map[string]command{
 	"watch":  {"write and read at the URLs given, with $LIFEBOAT_TOKEN, until signalled", watchCommand},
 	"disk":   {"record what a stopped server or phone has on its disk", diskCommand},
 	"fault":  {"record a fault, described by the arguments", faultCommand},
+	"calm":   {"wait while nothing is done to the site, and record the spell that the arguments describe", calmCommand},
 	"settle": {"wait for one of the URLs given to be whole, and record the final history", settleCommand},
 }
 

@@ -76,6 +76,14 @@ func faultCommand(flags *flag.FlagSet) action {
 	})
 }
 
+func calmCommand(flags *flag.FlagSet) action {
+	length := flags.Duration("for", 15*time.Second, "how long the spell lasts")
+	return recording(flags, func(_ context.Context, log *record.Log) error {
+		log.Calm(strings.Join(flags.Args(), " "), func() { time.Sleep(*length) })
+		return nil
+	})
+}
+
 func watchCommand(flags *flag.FlagSet) action {
 	seed := seedFlag(flags)
 	return calling(flags, func(ctx context.Context, servers []*client.API) error {

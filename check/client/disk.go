@@ -47,16 +47,20 @@ func (l Lifeboat) ReadPhoneDisk(log *record.Log, dir, name, round string) error 
 	return l.readDisk(log, record.View{Source: record.PhoneDisk, Of: name, Round: round}, "phone", "export", "--partial", dir)
 }
 
-func (l Lifeboat) readDisk(log *record.Log, view record.View, args ...string) error {
+func (l Lifeboat) readDisk(log *record.Log, view record.View, args ...string) (err error) {
+	if view.Lines, err = l.Export(args...); err == nil {
+		log.Add(record.Record{Who: view.Of, View: &view})
+	}
+	return err
+}
+
+// Export runs a command that prints events.
+func (l Lifeboat) Export(args ...string) ([]*record.Line, error) {
 	out, err := l.Run(args...)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if view.Lines, err = parseExport([]byte(out)); err != nil {
-		return err
-	}
-	log.Add(record.Record{Who: view.Of, View: &view})
-	return nil
+	return parseExport([]byte(out))
 }
 
 func parseExport(data []byte) ([]*record.Line, error) {

@@ -23,12 +23,40 @@ type Standing struct {
 // Status is what `lifeboat status --json` prints.
 type Status struct {
 	Standing
-	Events      int    `json:"events"`
-	Fingerprint string `json:"fingerprint"`
-	Term        string `json:"term"`
-	Stamping    bool   `json:"stamping"`
-	Unsafe      int    `json:"unsafe"`
+	Events      int      `json:"events"`
+	Fingerprint string   `json:"fingerprint"`
+	Term        string   `json:"term"`
+	Stamping    bool     `json:"stamping"`
+	Unsafe      int      `json:"unsafe"`
+	Servers     []Server `json:"servers"`
 }
+
+// A Server is one that has stamped for the site.
+type Server struct {
+	Key  string `json:"key"`
+	This bool   `json:"this"`
+}
+
+// Clinical is some of what a patient's records come to.
+type Clinical struct {
+	Triage struct {
+		Category string `json:"category"`
+	} `json:"triage"`
+	Alerts []struct {
+		Kind string `json:"kind"`
+	} `json:"alerts"`
+}
+
+// Clinical reads a complete chart's clinical state.
+func (a *API) Clinical(ctx context.Context, patient Entity) (Clinical, error) {
+	var chart struct {
+		Patient Clinical `json:"patient"`
+	}
+	_, err := a.read(ctx, patient.chart(), &chart)
+	return chart.Patient, err
+}
+
+func (e Entity) chart() string { return "charts/" + e.Type + "/" + url.PathEscape(e.Key) }
 
 // Status asks where the server stands, and records the term that it is stamping in.
 func (a *API) Status(ctx context.Context) (Status, error) {
@@ -53,7 +81,7 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 			Missing bool `json:"missing"`
 		} `json:"timeline"`
 	}
-	if _, err := a.read(ctx, "charts/"+entity.Type+"/"+url.PathEscape(entity.Key)+query(plain), &chart); err != nil {
+	if _, err := a.read(ctx, entity.chart()+query(plain), &chart); err != nil {
 		return err
 	}
 	view := record.View{

@@ -46,10 +46,7 @@ func judgeCharts(h *history, v *Verdict) {
 		if !s.Final {
 			continue
 		}
-		place := map[string]int{}
-		for i, line := range s.Lines {
-			place[line.ID] = i
-		}
+		place := s.places()
 		for _, chart := range charts {
 			sorted := slices.IsSortedFunc(chart.Lines, func(a, b *record.Line) int { return place[a.ID] - place[b.ID] })
 			v.hold(chartAgree, sorted, "%v", chart)

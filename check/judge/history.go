@@ -12,7 +12,8 @@ import (
 type write struct {
 	record.Sent
 	who       string
-	turn      int // among all first sendings
+	turn      int   // among all first sendings
+	sentAt    int64 // of the first sending
 	ids       []string
 	positions []record.Position
 	told      map[string]int64 // when it was first told each state
@@ -58,6 +59,15 @@ func (s view) byID() map[string]*record.Line {
 	return lines
 }
 
+// places gives each event's index among the lines.
+func (s view) places() map[string]int {
+	places := make(map[string]int, len(s.Lines))
+	for i, line := range s.Lines {
+		places[line.ID] = i
+	}
+	return places
+}
+
 // A history is a record, sorted for the rules to look things up.
 type history struct {
 	writes       []*write
@@ -65,6 +75,7 @@ type history struct {
 	byDigest     map[string][]*write
 	byEntity     map[string][]*write
 	views        []view
+	calms        []record.Record
 	lost, cloned map[string]bool
 }
 
@@ -88,6 +99,8 @@ func gather(records []record.Record, v *Verdict) *history {
 			v.Counts[fmt.Sprintf("views: %s %s", r.View.Source, r.View.State)]++
 		case r.Probe != nil:
 			v.hold(Claim{r.Probe.Promise, r.Probe.Claim}, r.Probe.Failure == "", "%s", r.Probe.Failure)
+		case r.Calm != nil:
+			h.calms = append(h.calms, r)
 		case r.Fault != nil:
 			h.lost[r.Fault.Lost], h.cloned[r.Fault.Cloned] = true, true
 			v.Counts["faults: "+r.Fault.What]++
@@ -102,7 +115,7 @@ func (h *history) addSent(r record.Record, v *Verdict) {
 		return
 	}
 	v.Counts["writes"]++
-	w := &write{Sent: *r.Sent, who: r.Who, turn: len(h.writes), told: map[string]int64{}}
+	w := &write{Sent: *r.Sent, who: r.Who, turn: len(h.writes), sentAt: r.At, told: map[string]int64{}}
 	h.writes, h.byRef[w.Ref] = append(h.writes, w), w
 	h.byDigest[w.Digest] = append(h.byDigest[w.Digest], w)
 	for _, entity := range w.Entities {
@@ -128,6 +141,11 @@ func (h *history) addTold(r record.Record, v *Verdict) {
 // from gives the views that came from the sources.
 func (h *history) from(sources ...record.Source) []view {
 	return slices.DeleteFunc(slices.Clone(h.views), func(s view) bool { return !slices.Contains(sources, s.Source) })
+}
+
+// finals gives the whole histories that were taken at the end.
+func (h *history) finals() []view {
+	return slices.DeleteFunc(h.from(record.Export), func(s view) bool { return !s.Final || s.State != record.Whole })
 }
 
 // about gives the writes that belong in a view.

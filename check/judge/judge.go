@@ -43,7 +43,7 @@ func Judge(records []record.Record) *Verdict {
 	h := gather(records, v)
 	for _, rule := range []func(*history, *Verdict){
 		judgeFinal, judgeServerDisks, judgePhoneDisks, judgeContent, judgeIdentity,
-		judgePositions, judgeOrder, judgeStandings, judgeAnswers, judgeFingerprints,
+		judgePositions, judgeOrder, judgeSeen, judgeStandings, judgeAnswers, judgeCalms, judgeFingerprints,
 	} {
 		rule(h, v)
 	}

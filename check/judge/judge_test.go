@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,7 +14,7 @@ import (
 type day struct {
 	sent                           [3]*record.Sent
 	told                           [3]*record.Told
-	extra                          []record.Record
+	extra                          []record.Record // at 2000, unless they say when
 	export, chart, again, ownDisk  *record.View
 	phoneA, phoneB, phoneC, ending *record.View
 }
@@ -48,7 +49,7 @@ func (d *day) judge() *Verdict {
 		records = append(records, record.Record{At: 1000, Who: sent.Author, Sent: sent}, record.Record{At: 1000, Told: d.told[i]})
 	}
 	for _, r := range d.extra {
-		r.At = 2000
+		r.At = cmp.Or(r.At, 2000)
 		records = append(records, r)
 	}
 	for _, v := range []*record.View{d.export, d.chart, d.again, d.ownDisk, d.phoneA, d.phoneB, d.phoneC, d.ending} {
@@ -58,6 +59,16 @@ func (d *day) judge() *Verdict {
 }
 
 func (d *day) tell(told record.Told) { d.extra = append(d.extra, record.Record{Told: &told}) }
+
+// held has phone a's disk hold b's write, at a stamp, before a writes anything.
+func (d *day) held(stamp record.Position) {
+	disk := &record.View{Source: record.PhoneDisk, Of: "a", Round: "early", Lines: []*record.Line{{ID: d.told[2].ID, Position: stamp}}}
+	d.extra = append(d.extra, record.Record{At: 500, View: disk})
+}
+
+func (d *day) calm() {
+	d.extra = append(d.extra, record.Record{At: 3000, Calm: &record.Calm{Length: 3000}})
+}
 
 func drop(v *record.View, i int) { v.Lines = slices.Delete(v.Lines, i, i+1) }
 
@@ -82,10 +93,12 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 		oneIDAWrite: func(d *day) { d.tell(record.Told{Ref: "0", ID: "a-boot-9", State: record.Local}) },
 		oneWriteAID: func(d *day) { d.told[1].ID = d.told[0].ID },
 
-		onePerPosition: func(d *day) { d.told[2].Position = position(1) },
-		keepsPosition:  func(d *day) { d.ending.Lines[2].Position.Term++ },
-		positionOrder:  func(d *day) { swap(d.export, 1, 2) },
-		authorOrder:    func(d *day) { swap(d.export, 0, 1) },
+		onePerPosition:   func(d *day) { d.told[2].Position = position(1) },
+		keepsPosition:    func(d *day) { d.ending.Lines[2].Position.Term++ },
+		positionOrder:    func(d *day) { swap(d.export, 1, 2) },
+		authorOrder:      func(d *day) { swap(d.export, 0, 1) },
+		followsSeen:      func(d *day) { d.held(position(3)) },
+		stampedAfterSeen: func(d *day) { d.held(position(4)) },
 
 		wholeAsOf:  func(d *day) { drop(d.export, 2) },
 		gapsListed: func(d *day) { drop(d.export, 1); d.export.State = record.CaughtUp },
@@ -97,6 +110,10 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 
 		taken:      func(d *day) { d.tell(record.Told{Ref: "2", State: record.Refused}) },
 		turnedAway: func(d *day) { d.sent[2].Bar = record.Malformed },
+		safePromptly: func(d *day) {
+			d.tell(record.Told{Ref: "2", State: record.Safe})
+			d.calm()
+		},
 
 		oneHistory: func(d *day) { drop(d.again, 2) },
 		oneState:   func(d *day) { d.again.Fold = "other" },
@@ -125,6 +142,11 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			d.ending.Fingerprint, d.again.Fingerprint = "g", "g"
 		},
 		"a second stamp went back to its first place": func(d *day) { d.told[2].Position.Term++ },
+		"the stamp that an author had seen is gone":   func(d *day) { d.held(record.Position{Term: 1, Seq: 1}) },
+		"writes were safe at once": func(d *day) {
+			d.told[2].State, d.phoneC.Lines = record.Safe, d.phoneA.Lines
+			d.calm()
+		},
 		"a gap is listed": func(d *day) {
 			drop(d.export, 1)
 			d.export.State, d.export.Plain, d.export.Listed, d.export.Fingerprint = record.Gaps, false, true, "g"

@@ -20,7 +20,7 @@ var (
 )
 
 func judgeFinal(h *history, v *Verdict) {
-	finals := slices.DeleteFunc(h.from(record.Export), func(s view) bool { return !s.Final || s.State != record.Whole })
+	finals := h.finals()
 	v.hold(endsWhole, len(finals) > 0, "there is no final export")
 	for _, s := range finals {
 		lines := s.byID()

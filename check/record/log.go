@@ -51,6 +51,13 @@ func (l *Log) Add(r Record) {
 	l.err = cmp.Or(l.err, json.NewEncoder(l.file).Encode(r))
 }
 
+// Calm runs spell, and records that nothing was wrong with the site meanwhile.
+func (l *Log) Calm(what string, spell func()) {
+	began := time.Now()
+	spell()
+	l.Add(Record{Calm: &Calm{What: what, Length: time.Since(began).Milliseconds()}})
+}
+
 // abridge leaves out the lines with which the last export also began.
 func (l *Log) abridge(v View) *View {
 	for v.Shared < min(len(v.Lines), len(l.exported)) && *v.Lines[v.Shared] == *l.exported[v.Shared] {

@@ -11,6 +11,7 @@ type Record struct {
 	View  *View  `json:"view,omitempty"`
 	Probe *Probe `json:"probe,omitempty"`
 	Fault *Fault `json:"fault,omitempty"`
+	Calm  *Calm  `json:"calm,omitempty"`
 }
 
 // Sent is a write, recorded before it leaves the client. A write that is sent again keeps its Ref.
@@ -66,4 +67,10 @@ type Fault struct {
 	What   string `json:"what"`
 	Lost   string `json:"lost,omitempty"`   // a client whose disk is gone, rolled back, damaged or revoked
 	Cloned string `json:"cloned,omitempty"` // a client that shares its enrolment, so a roll call can miss it
+}
+
+// A Calm is a spell, just ended, in which the site was whole and nothing was done to it.
+type Calm struct {
+	What   string `json:"what"`
+	Length int64  `json:"length"` // in milliseconds
 }

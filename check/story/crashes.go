@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"lifeboat/check/client"
 	"lifeboat/check/record"
 )
 
@@ -19,24 +20,36 @@ func (s *site) serverIsKilled() {
 
 func (s *site) phonesAreKilled() {
 	phones := s.draw(3)
+	form := client.NewWrite(client.Patient("P-form"), "drug_dose", `{"drug":"ketamine"}`)
+	form.Form = true
+	phones[0].Send(form)
+	must(phones[0].reaches(form, record.Local, record.Stamped, record.Safe))
 	s.fault(record.Fault{What: "three phones killed"})
 	killPhones(phones...)
 	s.pause(time.Second)
 	s.work(phones...)
+	phones[0].Send(form)
+	s.expect(2, "a form that is sent again after a crash is answered", phones[0].reaches(form, record.Local, record.Stamped, record.Safe))
 }
 
 // everythingIsKilled stops all at one moment, so that the copies of each write can be counted.
 func (s *site) everythingIsKilled() {
-	v, round := s.servers[0], fmt.Sprint(len(s.started))
+	v := s.servers[0]
+	s.crashPhones(func() { s.crash(v) })
+	s.serve(v)
+	s.work(s.phones...)
+}
+
+// crashPhones kills every phone, does the rest of the damage, and records what is on the phones' disks.
+func (s *site) crashPhones(also func()) {
+	round := fmt.Sprint(len(s.started))
 	s.fault(record.Fault{What: "every phone killed at once"})
 	killPhones(s.phones...)
-	s.crash(v)
+	also()
 	for _, p := range s.phones {
 		s.lifeboat.Verify(s.log, p.dir)
 		must(s.lifeboat.ReadPhoneDisk(s.log, p.dir, p.name, round))
 	}
-	s.serve(v)
-	s.work(s.phones...)
 }
 
 // serverIsDestroyedTwice destroys the replacement too, at about the time of its rebuild.
@@ -80,20 +93,4 @@ func (s *site) processesHang() {
 		s.pause(8 * time.Second)
 		must(process.Signal(syscall.SIGCONT))
 	}
-}
-
-// spareTakesOver has a second server lead while the first hangs, and then while it is dead.
-func (s *site) spareTakesOver() {
-	first, second := s.servers[0], s.servers[1]
-	s.serve(second, "--peer", first.api.URL)
-	s.expect(6, "a second server follows as a spare", s.await(second, inState("spare")))
-	s.pause(3 * time.Second)
-	s.fault(record.Fault{What: "leader frozen, with a spare"})
-	must(first.cmd.Process.Signal(syscall.SIGSTOP))
-	s.recovers(second)
-	must(first.cmd.Process.Signal(syscall.SIGCONT))
-	s.expect(6, "of two leaders, the older steps down", s.await(first, inState("spare")))
-	s.pause(2 * time.Second)
-	s.destroy(second)
-	s.recovers(first)
 }

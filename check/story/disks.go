@@ -5,6 +5,7 @@ package story
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,9 +29,32 @@ func (s *site) serverIsRestored() {
 	s.pause(2 * time.Second)
 	s.fault(record.Fault{What: "server restored from an old backup"})
 	v.kill()
+	killPhones(s.phones...)
 	copyFolder(backup, v.dir)
 	s.serve(v)
+	s.keepsAll(s.draw(1)[0])
+	s.work(s.phones...)
 	s.recovers(v)
+}
+
+// keepsAll has one phone meet the server alone, so that whatever it deleted could not be given back to it.
+func (s *site) keepsAll(p *phone) {
+	before := s.held(p)
+	s.boot(p)
+	must(p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe))
+	killPhones(p)
+	after := s.held(p)
+	maps.DeleteFunc(before, func(id string, _ bool) bool { return after[id] })
+	s.expect(1, "a phone deletes nothing to match a restored server", unless(len(before) == 0, "%s has dropped %d events", p.who, len(before)))
+}
+
+// held gives the ids of the events on a stopped phone's disk.
+func (s *site) held(p *phone) map[string]bool {
+	ids := map[string]bool{}
+	for _, line := range get(s.lifeboat.Export("phone", "export", "--partial", p.dir)) {
+		ids[line.ID] = true
+	}
+	return ids
 }
 
 func (s *site) phoneIsRestored() {

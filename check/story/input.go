@@ -49,6 +49,19 @@ func (s *site) backlogIsLong() {
 	}
 }
 
+// backlogIsHeavy leaves more bytes in one outbox than any message could carry.
+func (s *site) backlogIsHeavy() {
+	v, p := s.servers[0], s.draw(1)[0]
+	s.crash(v)
+	for range 6 {
+		p.write("P-heavy", s.largeBody(bodyLimit), "")
+	}
+	last := p.write("P-heavy", `{}`, "")
+	must(p.reaches(last, record.Local))
+	s.serve(v)
+	s.expect(1, "a heavy backlog becomes safe", p.reaches(last, record.Safe))
+}
+
 // keyOutlivesServer sends one API write to a server and to its replacement. The judge compares the ids.
 func (s *site) keyOutlivesServer() {
 	v := s.servers[0]

@@ -5,6 +5,7 @@ package story
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,33 @@ func (s *site) phoneIsRevoked() {
 	s.excuseGaps(v)
 	s.boot(p)
 	s.getsNothing(p)
+}
+
+// serverIsStolen revokes the old server from its replacement. The thief then runs it at the site's address.
+func (s *site) serverIsStolen() {
+	const secret = "written after the theft"
+	v, stolen := s.servers[0], s.path("stolen")
+	s.recovers(v)
+	known := get(v.api.Status(s.ctx)).Servers
+	key := known[slices.IndexFunc(known, func(v client.Server) bool { return v.This })].Key
+	s.fault(record.Fault{What: "server stolen"})
+	v.kill()
+	must(os.Rename(v.dir, stolen))
+	s.serve(v)
+	s.recovers(v)
+	s.run("revoke", "server", "--data", v.dir, "--kit", s.kit(), key)
+	s.settle(false) // every phone has heard
+	s.crash(v)
+	thief := s.listen(stolen, v.address)
+	for _, p := range s.phones {
+		p.write("P-1", `{"text":"`+secret+`"}`, "")
+	}
+	time.Sleep(5 * time.Second)
+	kill(thief)
+	got := s.run("export", "--partial", "--data", stolen)
+	s.expect(7, "a revoked server gets nothing", unless(!strings.Contains(got, secret), "it has a later record"))
+	s.serve(v)
+	s.busy()
 }
 
 // doorsAreShut tries each way in that needs a credential, without one.

@@ -1,0 +1,51 @@
+package judge
+
+import (
+	"slices"
+
+	"lifeboat/check/record"
+)
+
+var (
+	stampedAfterSeen = Claim{3, "a write is stamped after every stamp that was on its phone's disk"}
+	followsSeen      = Claim{3, "an event follows all that was on its phone's disk, if that stamp is recovered"}
+)
+
+// judgeSeen takes what an author had seen from its disk, and not from what its events say of themselves.
+func judgeSeen(h *history, v *Verdict) {
+	for _, disk := range h.from(record.PhoneDisk) {
+		later := slices.DeleteFunc(slices.Clone(h.writes), func(w *write) bool { return w.who != disk.Of || w.sentAt <= disk.at })
+		judgeStampsAfter(disk, later, v)
+		for _, final := range h.finals() {
+			judgePlacesAfter(disk, later, final, v)
+		}
+	}
+}
+
+func judgeStampsAfter(disk view, later []*write, v *Verdict) {
+	var highest record.Position
+	for _, held := range disk.Lines {
+		if highest.Before(held.Position) {
+			highest = held.Position
+		}
+	}
+	for _, w := range later {
+		for _, p := range w.positions {
+			v.hold(stampedAfterSeen, highest.Before(p), "%v had seen %v", w, highest)
+		}
+	}
+}
+
+func judgePlacesAfter(disk view, later []*write, final view, v *Verdict) {
+	place, last := final.places(), -1
+	for _, held := range disk.Lines {
+		if at, listed := place[held.ID]; listed && !held.Position.Before(final.Lines[at].Position) {
+			last = max(last, at)
+		}
+	}
+	for _, w := range later {
+		if at, listed := place[w.id()]; listed && last >= 0 {
+			v.hold(followsSeen, at > last, "%v is listed before %v", w, final.Lines[last].ID)
+		}
+	}
+}
