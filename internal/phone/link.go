@@ -12,16 +12,8 @@ import (
 	"lifeboat/internal/wire"
 )
 
-const (
-	pingAfter        = 2500 * time.Millisecond
-	pongWithin       = 2500 * time.Millisecond
-	handshakeTimeout = 8 * time.Second
-	joinTimeout      = 30 * time.Second // the server waits for other phones to hold an enrolment
-	// loyalty is how long the highest term must have been silent before a phone will talk to a lower one.
-	loyalty = 8 * time.Second
-)
-
-var errSilent = errors.New("the server has gone silent")
+// loyalty is how long the highest term must have been silent before a phone will talk to a lower one.
+const loyalty = 8 * time.Second
 
 // link is the state of one connection.
 type link struct {
@@ -34,7 +26,7 @@ type link struct {
 
 	began, heard, spoke time.Duration
 	pinged              time.Duration // when an unanswered ping was sent, or zero
-	slack               time.Duration // extra patience, for a link that was slow to set up
+	lag                 time.Duration // how long the slowest recent answer took
 	rebuilding          bool
 
 	waiting    bool // for an AskOutbox
@@ -65,24 +57,6 @@ func (p *Phone) Disconnected(clock.Now) { p.hangUp(nil) }
 
 func (p *Phone) hangUp(why error) { p.link, p.out.Send, p.out.Hangup = nil, nil, why }
 
-// Tick keeps the connection alive, and gives up on a silent one.
-func (p *Phone) Tick(now clock.Now) {
-	switch l := p.link; {
-	case l == nil:
-	case !l.welcomed:
-		if now.Mono-l.heard > handshakeTimeout+l.slack && (p.id.Token == nil || now.Mono-l.heard > joinTimeout) {
-			p.hangUp(errSilent)
-		}
-	case l.pinged != 0:
-		if now.Mono-l.pinged > pongWithin+l.slack {
-			p.hangUp(errSilent)
-		}
-	case now.Mono-min(l.heard, l.spoke) > pingAfter:
-		l.pinged = now.Mono
-		p.send(&wire.Ping{})
-	}
-}
-
 // Receive takes one message from the server.
 func (p *Phone) Receive(now clock.Now, data []byte) {
 	l := p.link
@@ -97,7 +71,7 @@ func (p *Phone) Receive(now clock.Now, data []byte) {
 		p.hangUp(err)
 		return
 	}
-	l.heard, l.pinged = now.Mono, 0
+	l.noteAnswer(now.Mono)
 	if l.term != 0 {
 		p.fenceHeard = now.Mono
 	}
@@ -142,7 +116,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	case p.mirror == nil && m.Term != 0 && m.Term < p.roster.Highest() && p.fenceHeard >= 0 && now.Mono-p.fenceHeard < loyalty:
 		return errors.New("that server is behind the one that was just heard")
 	}
-	l.server, l.slack = &m.Cert.Key, 4*(now.Mono-l.began)
+	l.server, l.lag = &m.Cert.Key, now.Mono-l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.state.Boots, Roster: p.roster.Vector(), Mirror: p.mirror}
 	if p.id.Token != nil {
 		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}

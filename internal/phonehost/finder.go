@@ -52,7 +52,7 @@ func (f *finder) ended(url string, trusted bool) {
 		f.favourite = ""
 		length = min(2*max(f.rests[url].length, length), longestRest)
 	}
-	if !f.host.isAsleep() {
+	if !f.host.isAsleep() && !errors.Is(f.host.Trouble(), phone.ErrRestarted) {
 		f.rests[url] = rest{length: length, until: time.Now().Add(length)}
 	}
 }

@@ -61,6 +61,8 @@ type Host struct {
 	input   wake.Signal // the engine may have output
 	woken   wake.Signal // the phone has woken
 
+	endEnquiry context.CancelFunc // the pump's; nil unless the link is in doubt
+
 	mu       sync.Mutex // guards the engine and all below
 	phone    *phone.Phone
 	session  *session // nil without a link

@@ -34,6 +34,7 @@ type step struct {
 	phone.Output
 	session  *session
 	doze     bool
+	doubtful bool
 	flushers []chan struct{}
 }
 
@@ -45,7 +46,7 @@ func (h *Host) drain(tick bool) step {
 		h.phone.Tick(now)
 	}
 	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers}
-	h.flushers = nil
+	h.flushers, s.doubtful = nil, s.session != nil && h.phone.Doubtful(now)
 	if s.Hangup != nil {
 		h.trouble = s.Hangup
 	}
@@ -68,6 +69,7 @@ func (h *Host) commit(ctx context.Context, s step) {
 	if !h.syncStore(ctx) {
 		return
 	}
+	h.followDoubt(ctx, s)
 	if s.session != nil {
 		for _, message := range s.Send {
 			s.session.out.Send(message)
