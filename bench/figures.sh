@@ -11,7 +11,7 @@
 #   OUT       a folder in which to keep each drill's report and log
 #   LIMIT_S   the seconds after which a drill is stopped
 set -eu
-[ $# -gt 0 ] || set -- ridgeback no-limit usb-copy restart restart-at-once night thin slow-channel ordinary-day synthea charts
+[ $# -gt 0 ] || set -- ridgeback killed-halfway no-limit usb-copy restart restart-at-once night thin slow-channel ordinary-day synthea charts
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
@@ -27,7 +27,7 @@ def n: if . == null then "-" elif . >= 100 then round else (. * 100 | round) / 1
 [.state, "day", (.routine_air_share, .safe_p99_ms | n)]
 + [select(.chart_reads) | "chart", (.chart_read_p99_ms | n), .chart_reads]
 + [.rebuilds[]? | "s", (.rebuild_s, .essentials_s, .all_phones_s, .backlog_safe_s, .term_open_s, .floor_s | n),
-   "air", (.air_bytes / 1e6, .air_over_reference | n), "p99", (.write_p99_ms | round),
+   "air", (.air_bytes / 1e6, .air_over_reference, .fetched_bytes / 1e6 | n), "p99", (.write_p99_ms | round),
    "srv", (.server_cpu_s, .server_peak_mib | n), "n", .events]
 + [select(.notes) | "notes", (.notes | length)] | join(" ")'
 
@@ -47,7 +47,7 @@ charts() {
 
 cat >&2 <<'KEY'
 day: share of airtime, ms to safe at p99.  chart: ms at p99, reads.
-s: rebuild, essentials, all phones, backlog safe, term open, floor.  air: MB, over the reference size.
+s: rebuild, essentials, all phones, backlog safe, term open, floor.  air: MB, over the reference size, MB fetched.
 p99: ms to stamp a live write.  srv: CPU seconds, peak MiB.  n: events.
 KEY
 failed=0

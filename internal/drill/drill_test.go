@@ -122,7 +122,7 @@ func TestEveryLineIsWrittenAndAccountedFor(t *testing.T) {
 	if stamped := *history[2].Stamped; stamped < 60 {
 		t.Errorf("a write in the outage was stamped at %v, with no server", stamped)
 	}
-	if rebuild := report.Rebuilds[0]; rebuild.RebuildS == nil || rebuild.Events != 3 || rebuild.AirBytes == 0 {
+	if rebuild := report.Rebuilds[0]; rebuild.RebuildS == nil || rebuild.Events != 3 || rebuild.FetchedBytes == 0 || rebuild.FetchedBytes >= rebuild.AirBytes {
 		t.Errorf("the rebuild is %+v, want the 3 writes from before it", rebuild)
 	}
 }

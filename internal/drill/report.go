@@ -55,6 +55,7 @@ func (r *Report) String() string {
 		line("all phones", "%s", after(rebuild.AllPhonesS))
 		line("backlog safe", "%s", after(rebuild.BacklogSafeS))
 		line("on the air", "%.1f MB%s", megabytes(rebuild.AirBytes), times(rebuild.AirOverReference, "the reference size"))
+		line("fetched", "%.1f MB of history and outboxes", megabytes(rebuild.FetchedBytes))
 		line("live writes", "%.0f ms at p99, of %d", rebuild.WriteP99Ms, rebuild.WriteSamples)
 		line("server", "%.1f s of CPU, %.0f MiB", rebuild.ServerCPUS, rebuild.ServerPeakMiB)
 	}

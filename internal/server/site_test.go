@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/server"
 	"lifeboat/internal/store/memstore"
 	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
 )
 
 // A site is one server and its phones on a perfect network. Faults are the simulator's business.
@@ -30,6 +31,8 @@ type site struct {
 	last   server.Conn
 	told   map[event.ID]event.State
 	bytes  int
+	// fetched is the bytes of history and outboxes that phones have sent.
+	fetched int
 }
 
 func must[T any](v T, err error) T {
@@ -112,6 +115,9 @@ func (s *site) step() (busy bool) {
 		for _, data := range out.Send {
 			s.server.Receive(s.serverNow(), conn, data)
 			busy, s.bytes = true, s.bytes+len(data)
+			if chunk, ok := must(wire.Decode(data)).(*wire.Chunk); ok {
+				s.fetched += len(chunk.Data)
+			}
 		}
 	}
 	out := s.server.Drain(s.serverNow())

@@ -24,6 +24,7 @@ type Reading struct {
 	Held      event.Spans // verified, durable and readable
 	Essential event.Spans // the same, for the essential kinds at these positions; it includes Held
 	AirBytes  int64
+	Fetched   int64 // bytes of history and outboxes that phones have sent it
 	Usage     machine.Usage
 }
 

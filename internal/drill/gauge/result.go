@@ -20,6 +20,7 @@ type Result struct {
 	TermOpenS    *float64 `json:"term_open_s"`
 
 	AirBytes      int64   `json:"air_bytes"`
+	FetchedBytes  int64   `json:"fetched_bytes"`
 	WriteP99Ms    float64 `json:"write_p99_ms"`
 	WriteSamples  int     `json:"write_samples"`
 	ServerCPUS    float64 `json:"server_cpu_s"`
@@ -88,7 +89,7 @@ func (g *Gauge) Result(end float64, came func(phone int) bool) Result {
 		RebuildS: g.since(rebuilt), EssentialsS: g.since(essentials), AllPhonesS: g.since(all),
 		BacklogSafeS: g.since(safe), TermOpenS: g.since(g.opened),
 		AirBytes: until.AirBytes - g.start.AirBytes, WriteP99Ms: waits.P99Ms(), WriteSamples: len(waits),
-		ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
+		FetchedBytes: until.Fetched, ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/history"
@@ -65,9 +66,24 @@ func (p *Phone) dial(ctx context.Context, url string) (phonehost.Link, error) {
 			for _, heard := range []*Phone{p, p.stage.Phones[p.state().identity]} {
 				heard.change(func() { heard.met[server] = true })
 			}
+			conn = meteredLink{conn, &server.fetched}
 		}
 	}
 	return conn, err
+}
+
+// A meteredLink counts what a phone sends on request, which is history and outboxes, whether or not it arrives.
+type meteredLink struct {
+	phonehost.Link
+	fetched *atomic.Int64
+}
+
+func (l meteredLink) Write(message []byte) error {
+	m, _ := wire.Decode(message) // the phone has just encoded it
+	if chunk, ok := m.(*wire.Chunk); ok {
+		l.fetched.Add(int64(len(chunk.Data)))
+	}
+	return l.Link.Write(message)
 }
 
 // discover stands in for mDNS, and for the QR code on a replacement's screen.

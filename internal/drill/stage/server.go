@@ -34,6 +34,7 @@ type Server struct {
 	full         int     // how many steps have filled its disk
 	skew         float64 // of its calendar, in seconds
 	side         atomic.Int32
+	fetched      atomic.Int64 // bytes that phones have sent it on request
 	host         *radio.Host
 	station      *radio.Station // its place on the cable
 	mark         judge.Mark

@@ -17,15 +17,18 @@ import (
 )
 
 // A server is asked often at first, and then at a two-hundredth of its age, which is how far a time may be too long.
+// One that is slow to answer is given a rest, so that the questions do not lengthen what they time.
 const (
 	soonestPoll = 20 * time.Millisecond
 	latestPoll  = 250 * time.Millisecond
+	longestRest = 500 * time.Millisecond
 )
 
 func (s *Stage) watch(ctx context.Context, server *Server) {
 	for born := time.Now(); ; {
+		asked := time.Now()
 		s.poll(ctx, server)
-		if tempo.Pause(ctx, min(max(time.Since(born)/200, soonestPoll), latestPoll)) != nil {
+		if tempo.Pause(ctx, max(min(max(time.Since(born)/200, soonestPoll), latestPoll), min(3*time.Since(asked), longestRest))) != nil {
 			return
 		}
 	}
@@ -43,7 +46,7 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	}
 	r := gauge.Reading{
 		T: s.Clock.T(), State: string(c.State), Term: c.Term, Spare: c.State == control.Spare,
-		Held: c.Held.Spans, Essential: c.Essential.Spans, AirBytes: s.AirBytes(), Usage: server.Usage(),
+		Held: c.Held.Spans, Essential: c.Essential.Spans, AirBytes: s.AirBytes(), Fetched: server.fetched.Load(), Usage: server.Usage(),
 	}
 	s.Site.Book.Judge.Claimed(server.mark, judge.Status{State: r.State, Events: c.Events, Missing: c.Missing})
 	if server.Gauge != nil && server.Gauge.Observe(r) && !r.Spare {
@@ -97,7 +100,9 @@ func (s *Stage) Result(server *Server) gauge.Result {
 		end = s.Clock.T()
 	}
 	result := server.Gauge.Result(end, func(phone int) bool { return s.Phones[phone].Met(server) })
-	result.Server = server.Name
+	if result.Server = server.Name; result.RebuildS == nil {
+		result.FetchedBytes = server.fetched.Load() // some came after its last reading
+	}
 	return result
 }
 
