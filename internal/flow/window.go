@@ -9,14 +9,21 @@ import (
 )
 
 const (
-	// queueTarget is how much longer than an idle round trip a grant should take.
-	queueTarget = 22 * time.Millisecond
-	minLimit    = 12 << 10
-	startLimit  = 32 << 10
-	maxLimit    = 8 << 20
-	minGrant    = 2 << 10
-	probeGrant  = 4 << 10 // for a phone whose speed is not known
-	maxGrant    = 256 << 10
+	// queueTarget is how much longer than an idle round trip the quickest of the last few grants should take.
+	// A queue delays them all, and a busy phone or host only some.
+	queueTarget  = 16 * time.Millisecond
+	gentleTarget = 8 * time.Millisecond
+	fewGrants    = 6
+	minLimit     = 12 << 10
+	startLimit   = 32 << 10
+	maxLimit     = 8 << 20
+	// Grants wait in the channel's queue too. If they are few they pass it together, and the channel then idles
+	// until they are answered.
+	grantsInWindow = 7
+	minGrant       = 2 << 10
+	maxGrant       = 256 << 10
+	probeGrant     = 4 << 10 // for a phone whose speed is not known
+	probeWeight    = 4       // it may be slow
 	// fairShare is the most that one transfer has in flight while others could use the room. Phones may be on
 	// different channels, and only many senders keep them all busy.
 	fairShare = 32 << 10
@@ -28,6 +35,8 @@ type Window struct {
 	// Channels is a guess at how many separate channels the phones are on; zero is one. The limit then grows until
 	// the quickest of that many grants in a row has met a queue, since one busy channel says nothing of the rest.
 	Channels int
+	// Gentle keeps the queue shorter, and lets the channel idle more.
+	Gentle bool
 
 	samples   []time.Duration // how long the last few grants took
 	limit     float64
@@ -45,9 +54,12 @@ type Window struct {
 // A Transfer is one message on its way up or down.
 type Transfer struct {
 	speed    *Speed
+	size     int // Unknown if it is coming up
 	left     int // not yet granted; negative until the sender has said
 	grants   []grant
+	began    time.Duration
 	progress time.Duration
+	shared   bool // another has run beside it
 }
 
 type grant struct {
@@ -59,15 +71,18 @@ type grant struct {
 	opening bool // its time includes the sender's work to prepare the transfer
 }
 
-// Unknown is the size of a transfer whose sender has not said it yet.
+// Unknown is the size of a transfer from a phone, which says it with its first chunk.
 const Unknown = -1
 
 // Start adds a transfer with a phone whose speed is tracked in the given place.
 func (w *Window) Start(now time.Duration, speed *Speed, size int) *Transfer {
 	if len(w.transfers) == 0 && now-w.arrived > memory { // the channel may have slowed while it was not being used
-		w.limit = min(w.size(), 2*startLimit)
+		w.limit = min(w.size(), startLimit)
 	}
-	t := &Transfer{speed: speed, left: size, progress: now}
+	t := &Transfer{speed: speed, size: size, left: size, began: now, progress: now}
+	if len(w.transfers) > 0 {
+		t.shared, w.transfers[0].shared = true, true
+	}
 	w.transfers = append(w.transfers, t)
 	return t
 }
@@ -96,7 +111,21 @@ func (w *Window) size() float64 {
 }
 
 func (w *Window) grantSize() int {
-	return min(max(int(w.size())/3, minLimit/2), fairShare/2+int(w.size())/64, maxGrant)
+	return min(max(int(w.size())/grantsInWindow, minLimit/3), fairShare/2+int(w.size())/64, maxGrant)
+}
+
+// probing reports whether the transfer is coming from a phone that has yet to show its speed.
+func (t *Transfer) probing() bool { return t.size == Unknown && !t.speed.sure }
+
+// weight is the airtime that each of a transfer's bytes counts for.
+func (w *Window) weight(t *Transfer) float64 {
+	switch {
+	case t.probing():
+		return probeWeight
+	case t.speed.sure:
+		return w.Slowness(t.speed)
+	}
+	return 1
 }
 
 func (t *Transfer) inFlight() (n int) {
@@ -125,7 +154,7 @@ func (w *Window) room(now time.Duration) int {
 	room := w.size()
 	for _, t := range w.transfers {
 		if t.Quiet(now) < w.overdue() || !w.Overtaken(t) {
-			room -= float64(t.inFlight()) * w.Slowness(t.speed)
+			room -= float64(t.inFlight()) * w.weight(t)
 		}
 	}
 	return int(room)
@@ -139,14 +168,13 @@ func (w *Window) HasRoom(now time.Duration) bool {
 
 // Grant is how many more bytes of a transfer may be sent now. With greedy set, it may pass its fair share.
 func (w *Window) Grant(now time.Duration, t *Transfer, greedy bool) int {
-	slowness := w.Slowness(t.speed)
-	n := max(minGrant, int(float64(w.grantSize())/slowness))
-	if !t.speed.Measured() {
+	n := max(minGrant, int(float64(w.grantSize())/w.weight(t)))
+	if t.probing() {
 		n = probeGrant
 	}
 	busy := len(t.grants) > 0
 	switch {
-	case t.left == 0, busy && (t.left == Unknown || !t.speed.Measured()):
+	case t.left == 0, busy && (t.left == Unknown || t.probing()):
 		return 0
 	case busy && !greedy && t.inFlight()+n > max(fairShare, 2*n), !w.HasRoom(now):
 		return 0
@@ -176,17 +204,21 @@ func (w *Window) Arrived(now time.Duration, t *Transfer, n, left int) bool {
 		g.left = min(g.left, max(left, 0))
 		t.left = max(left, 0) - g.left
 	}
-	if g.chunks++; g.chunks == 2 {
-		w.measure(t.speed, now-g.half, n)
+	if g.chunks++; g.chunks == 2 && t.size == Unknown {
+		w.measure(t.speed, now-g.half, n, true)
 	}
 	g.half, t.progress = now, now
-	w.recent = w.recent*math.Exp(-float64(max(now-w.arrived, 0))/float64(memory)) + float64(n)*w.Slowness(t.speed)
+	w.recent = w.recent*math.Exp(-float64(max(now-w.arrived, 0))/float64(memory)) + float64(n)*w.weight(t)
 	w.answered, w.arrived = max(w.answered, g.at), max(w.arrived, now)
 	if g.left == 0 {
 		if !g.opening {
-			w.adjust(now, now-g.at, float64(g.size)*w.Slowness(t.speed))
+			w.adjust(now, now-g.at, float64(g.size)*w.weight(t))
 		}
 		t.grants = t.grants[1:]
+	}
+	// Gaps say nothing of a transfer to a phone, since the answer to one chunk queues behind the next.
+	if t.Done() && !t.shared && t.size >= longEnough {
+		w.measure(t.speed, now-t.began, t.size, false)
 	}
 	return true
 }
@@ -197,9 +229,12 @@ func (t *Transfer) Done() bool { return t.left == 0 && len(t.grants) == 0 }
 // adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
 func (w *Window) adjust(now, took time.Duration, cost float64) {
 	w.RoundTrip(took)
-	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, 1)):], took)
+	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, fewGrants)):], took)
 	took = slices.Min(w.samples)
 	target := w.base + w.base/4 + queueTarget
+	if w.Gentle {
+		target += gentleTarget - queueTarget
+	}
 	miss := float64(target-took) / float64(max(target, took))
 	if took < w.base+(target-w.base)/4 { // there is no queue at all, however long the round trip is
 		miss = max(miss, 0.7)

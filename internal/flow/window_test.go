@@ -18,7 +18,7 @@ func pull(w *Window, roundTrip time.Duration, speeds []Speed, mbits []float64) (
 	const end = 10 * time.Second
 	var transfers []*Transfer
 	for i := range speeds {
-		transfers = append(transfers, w.Start(0, &speeds[i], 1<<30))
+		transfers = append(transfers, w.Start(0, &speeds[i], Unknown))
 	}
 	w.RoundTrip(roundTrip)
 	var air []chunk
@@ -40,7 +40,7 @@ func pull(w *Window, roundTrip time.Duration, speeds []Speed, mbits []float64) (
 			}
 		}
 		now = air[0].at
-		w.Arrived(now, air[0].transfer, air[0].bytes, Unknown)
+		w.Arrived(now, air[0].transfer, air[0].bytes, 1<<30)
 		air = air[1:]
 	}
 	return float64(used) / float64(free), queue

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// A survey visits every holder, so there is this long between surveys for each two hundred of them.
 	surveyEvery = 50 * time.Millisecond
 	// Writes that may have reached the last server wait this long at most for its tail, so that few are stamped twice.
 	tailPatience = 3 * time.Second
@@ -38,7 +39,7 @@ func (s *Server) extend(claimed event.Spans) {
 }
 
 func (s *Server) survey() {
-	if !s.surveyDue || s.planner.Busy() && s.now.Mono-s.surveyed < surveyEvery {
+	if !s.surveyDue || s.planner.Busy() && s.now.Mono-s.surveyed < surveyEvery*time.Duration(1+len(s.holders)/200) {
 		return
 	}
 	var ready []*planner.Holder

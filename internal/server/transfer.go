@@ -82,6 +82,7 @@ func (s *Server) endTransfers(test func(*transfer) bool) {
 // pump fills the channel: first what staff are waiting for, then the rebuild, and routine copies when that is over.
 func (s *Server) pump() {
 	s.air.Channels = 1 + len(s.holders)/phonesOnChannel
+	s.air.Gentle = s.unnamed.Len() > manyUnnamed // a live write is waiting for keepers as well, and their index is not paced
 	s.keepOneUploadGoing()
 	for _, which := range []int{prompt, express} {
 		s.startParcels(which)
@@ -124,11 +125,8 @@ func (s *Server) grant(greedy bool, test func(*transfer) bool) {
 				s.sendNow(t.session, &wire.Grant{Transfer: t.id, Bytes: n})
 				continue
 			}
-			var chunks []*wire.Chunk
-			chunks, t.data = wire.Chunks(t.id, t.data, n)
-			for _, chunk := range chunks {
-				s.send(t.session, chunk)
-			}
+			s.send(t.session, &wire.Chunk{Transfer: t.id, Left: len(t.data) - n, Data: t.data[:n]})
+			t.data = t.data[n:]
 		}
 	}
 }
