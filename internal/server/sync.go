@@ -102,7 +102,7 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 	}
 	wanted := s.wantedPages(c, pages)
 	shown, asOf := loose.Minus(h.Holdings.Whole), s.present()
-	if paged, ok := s.tailCanWait(wanted, pages); ok && h.mirror == nil {
+	if paged, ok := s.tailCanWait(h, wanted, pages); ok {
 		shown, asOf = nil, min(asOf, paged)
 	} else if h.mirror == nil {
 		s.tailCopied = s.wall()

@@ -17,19 +17,20 @@ const (
 )
 
 // At least one phone copies the tail this often, so that a rebuild need not piece it together from keepers' scraps.
-const tailCopyEvery = 10 * time.Second
+const tailCopyEvery = 30 * time.Second
 
 // tailCanWait reports whether a phone is better left to get the tail as a page at its next sync, and if so the time
-// that its copy will reach. That is when pages fill faster than phones sync, where sending both would cost half as much again.
-func (s *Server) tailCanWait(wanted, pages []stock.Item) (asOf int64, ok bool) {
+// that its copy will reach. That is when a page fills within two syncs, where sending both would cost half as much again.
+func (s *Server) tailCanWait(h *holder, wanted, pages []stock.Item) (asOf int64, ok bool) {
 	n := len(pages)
-	if s.cfg.NoCustody || n < 2 || len(wanted) == 0 || wanted[len(wanted)-1] != pages[n-1] {
+	if s.cfg.NoCustody || h.mirror != nil || n < 2 || len(wanted) == 0 || wanted[len(wanted)-1] != pages[n-1] {
 		return 0, false
 	}
 	filling, _ := s.ledger.Filling()
 	last, period := pages[n-1], s.cfg.SyncPeriod.Milliseconds()
-	busy := (last.Time-pages[n-2].Time)*1000 <= period && s.wall()-last.Time*1000 <= period
-	return last.Time * 1000, busy && last.Span.Term == s.term && last.Span.To+1 == filling.From && s.wall()-s.tailCopied < tailCopyEvery.Milliseconds()
+	busy := (last.Time-pages[n-2].Time)*1000 <= 2*period && s.wall()-last.Time*1000 <= period
+	itsTurn := !h.Slow() && s.wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
+	return last.Time * 1000, busy && last.Span.Term == s.term && last.Span.To+1 == filling.From && !itsTurn
 }
 
 // tailSources is runs that cover what a phone lacks of the held stretches that are not in a page.

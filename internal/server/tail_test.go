@@ -1,0 +1,31 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/server"
+)
+
+func TestMostPhonesWaitForAPageThatFillsWithinTwoSyncs(t *testing.T) {
+	const page, period = 256, 100 * time.Second
+	const few = 1 + event.SafeCopies // one in its turn, and the keepers, who have the last page already
+	for fills, want := range map[time.Duration]int{3 * period / 2: few, 5 * period / 2: 12} {
+		s := newSite(t, server.Config{PageSize: page, SyncPeriod: period}, make([]phone.Config, 12)...)
+		s.write(page)
+		s.run(fills)
+		s.write(page + page/2)
+		s.syncAll()
+		upToDate := 0
+		for _, p := range s.phones {
+			if s.now.Wall-p.Status().AsOf <= time.Second.Milliseconds() {
+				upToDate++
+			}
+		}
+		if upToDate != want {
+			t.Errorf("with pages that fill in %v, %d phones got the tail, want %d", fills, upToDate, want)
+		}
+	}
+}
