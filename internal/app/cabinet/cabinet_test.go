@@ -137,6 +137,18 @@ func TestAnOwnWriteKeepsItsBodyUnderAReceipt(t *testing.T) {
 	want(t, c, ours, []event.Entry{own})
 }
 
+func TestAChartKeepsAnOrderThatOnlyTheServerKnows(t *testing.T) {
+	st, chart := memstore.New(), chartOf(ours)[:4]
+	chart[1].ID.Boot = 2 // an earlier boot's write, stamped late
+	chart[0], chart[1] = chart[1], chart[0]
+	c := open(st)
+	c.FileChart(ours, chart[:3], 0)
+	c.FileItem(item(7, 7, run.Whole), chart[3:], 0, func(*event.Entry, int) bool { return true })
+	want(t, c, ours, chart)
+	c.Save()
+	want(t, open(st), ours, chart)
+}
+
 func TestADamagedChartIsOwed(t *testing.T) {
 	st := memstore.New()
 	c := open(st)

@@ -109,6 +109,7 @@ func (c *Cabinet) Tidy(now int64, needed func(event.Entity) bool) {
 			card.Followed, card.Retired = false, true
 			delete(c.tray, entity)
 			c.store.Delete(chartKey(entity))
+			c.store.Delete(orderKey(entity))
 		}
 		if idle >= keepCard {
 			delete(c.cards, entity)

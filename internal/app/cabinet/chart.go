@@ -54,7 +54,7 @@ func (c *Cabinet) History(entity event.Entity) []event.Entry {
 	for stamped > 0 && entries[stamped-1].Position.Seq == 0 {
 		stamped--
 	}
-	return append(order.Arrange(entries[:stamped:stamped]), entries[stamped:]...)
+	return append(c.asServed(entity, order.Arrange(entries[:stamped:stamped])), entries[stamped:]...)
 }
 
 // load makes room for the entries at once, and for the tray's: growing cost as much as reading.

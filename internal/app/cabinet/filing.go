@@ -64,6 +64,7 @@ func (c *Cabinet) FileItem(it stock.Item, entries []event.Entry, now int64, keep
 func (c *Cabinet) FileChart(entity event.Entity, entries []event.Entry, now int64) {
 	card := c.card(entity, now)
 	card.Followed, card.Owed = true, false
+	c.noteOrder(entity, entries)
 	for i := range entries {
 		c.file(card, &entries[i])
 	}
