@@ -143,6 +143,10 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		},
 		"a second stamp went back to its first place": func(d *day) { d.told[2].Position.Term++ },
 		"the stamp that an author had seen is gone":   func(d *day) { d.held(record.Position{Term: 1, Seq: 1}) },
+		"a phone's export gave its unstamped write a position": func(d *day) {
+			d.held(position(4))
+			d.extra[0].View.Lines[0].Author = "a"
+		},
 		"writes were safe at once": func(d *day) {
 			d.told[2].State, d.phoneC.Lines = record.Safe, d.phoneA.Lines
 			d.calm()

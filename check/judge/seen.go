@@ -12,19 +12,21 @@ var (
 )
 
 // judgeSeen takes what an author had seen from its disk, and not from what its events say of themselves.
+// Its own events are left to judgeOrder, as a phone's export makes up positions for those that are not stamped.
 func judgeSeen(h *history, v *Verdict) {
 	for _, disk := range h.from(record.PhoneDisk) {
+		seen := slices.DeleteFunc(slices.Clone(disk.Lines), func(held *record.Line) bool { return held.Author == disk.Of })
 		later := slices.DeleteFunc(slices.Clone(h.writes), func(w *write) bool { return w.who != disk.Of || w.sentAt <= disk.at })
-		judgeStampsAfter(disk, later, v)
+		judgeStampsAfter(seen, later, v)
 		for _, final := range h.finals() {
-			judgePlacesAfter(disk, later, final, v)
+			judgePlacesAfter(seen, later, final, v)
 		}
 	}
 }
 
-func judgeStampsAfter(disk view, later []*write, v *Verdict) {
+func judgeStampsAfter(seen []*record.Line, later []*write, v *Verdict) {
 	var highest record.Position
-	for _, held := range disk.Lines {
+	for _, held := range seen {
 		if highest.Before(held.Position) {
 			highest = held.Position
 		}
@@ -36,9 +38,9 @@ func judgeStampsAfter(disk view, later []*write, v *Verdict) {
 	}
 }
 
-func judgePlacesAfter(disk view, later []*write, final view, v *Verdict) {
+func judgePlacesAfter(seen []*record.Line, later []*write, final view, v *Verdict) {
 	place, last := final.places(), -1
-	for _, held := range disk.Lines {
+	for _, held := range seen {
 		if at, listed := place[held.ID]; listed && !held.Position.Before(final.Lines[at].Position) {
 			last = max(last, at)
 		}
