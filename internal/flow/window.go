@@ -3,7 +3,6 @@
 package flow
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -108,11 +107,11 @@ func (w *Window) size() float64 {
 	if w.limit == 0 {
 		w.limit = startLimit
 	}
-	return cmp.Or(float64(Trial.Limit), w.limit)
+	return w.limit
 }
 
 func (w *Window) grantSize() int {
-	return cmp.Or(Trial.Grant, min(max(int(w.size())/grantsInWindow, minLimit/3), fairShare/2+int(w.size())/64, maxGrant))
+	return min(max(int(w.size())/grantsInWindow, minLimit/3), fairShare/2+int(w.size())/64, maxGrant)
 }
 
 // probing reports whether the transfer is coming from a phone that has yet to show its speed.
@@ -177,7 +176,7 @@ func (w *Window) Grant(now time.Duration, t *Transfer, greedy bool) int {
 	switch {
 	case t.left == 0, busy && (t.left == Unknown || t.probing()):
 		return 0
-	case busy && !greedy && t.inFlight()+n > max(cmp.Or(Trial.Share, fairShare), 2*n), !w.HasRoom(now):
+	case busy && !greedy && t.inFlight()+n > max(fairShare, 2*n), !w.HasRoom(now):
 		return 0
 	case t.left != Unknown:
 		if t.left < n+n/4 {
@@ -230,11 +229,11 @@ func (t *Transfer) Done() bool { return t.left == 0 && len(t.grants) == 0 }
 // adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
 func (w *Window) adjust(now, took time.Duration, cost float64) {
 	w.RoundTrip(took)
-	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, cmp.Or(Trial.Samples, fewGrants))):], took)
+	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, fewGrants)):], took)
 	took = slices.Min(w.samples)
-	target := w.base + w.base/4 + cmp.Or(time.Duration(Trial.TargetMs)*time.Millisecond, queueTarget)
+	target := w.base + w.base/4 + queueTarget
 	if w.Gentle {
-		target = w.base + w.base/4 + cmp.Or(time.Duration(Trial.GentleMs)*time.Millisecond, gentleTarget)
+		target += gentleTarget - queueTarget
 	}
 	miss := float64(target-took) / float64(max(target, took))
 	if took < w.base+(target-w.base)/4 { // there is no queue at all, however long the round trip is

@@ -83,7 +83,7 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 
 // startUpload asks for one more thing, if there is room: the tail, then outboxes, then the rest of history.
 func (s *Server) startUpload() bool {
-	room := s.air.HasRoom(s.now.Mono) && !s.air.Crowded()
+	room := s.air.HasRoom(s.now.Mono)
 	if room && !s.planner.TailBusy() && s.askOutbox() {
 		return true
 	}

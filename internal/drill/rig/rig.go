@@ -6,7 +6,6 @@
 package rig
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,7 +18,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clock"
-	"lifeboat/internal/flow"
 	"lifeboat/internal/serverhost"
 	"lifeboat/internal/store"
 )
@@ -57,9 +55,6 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	var s Settings
 	if err := json.Unmarshal([]byte(first), &s); err != nil {
 		return nil, fmt.Errorf("reading the rig's settings: %w", err)
-	}
-	if err := json.Unmarshal([]byte(cmp.Or(os.Getenv("LIFEBOAT_TRIAL"), "{}")), &flow.Trial); err != nil {
-		return nil, fmt.Errorf("reading LIFEBOAT_TRIAL: %w", err)
 	}
 	if s.Profile != "" {
 		file, err := os.Create(s.Profile)
