@@ -7,7 +7,7 @@ import { reason } from "./words.js";
 
 // An iPhone's home-screen app has storage of its own, so an invitation used in Safari would be wasted.
 const inSafariTab = "standalone" in navigator && navigator.standalone === false && navigator.maxTouchPoints > 0;
-const safariAdvice = "On an iPhone or iPad: copy this link, tap Share, then Add to Home Screen, and join from there.";
+const safariAdvice = "On an iPhone or iPad: tap Share, then Add to Home Screen, and scan the slip from there.";
 
 /**
  * @param {string} link

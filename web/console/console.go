@@ -2,9 +2,12 @@
 package console
 
 import (
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"net/http"
 	"path"
+	"regexp"
 )
 
 // Path is where the console is served.
@@ -13,11 +16,17 @@ const Path = "/console/"
 //go:embed *.html *.css *.js screens
 var files embed.FS
 
-const policy = "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+// policy allows no inline script but the page's one, which has to work when no other file has loaded.
+func policy() string {
+	page, _ := files.ReadFile("index.html") // it is part of the binary
+	sum := sha256.Sum256(regexp.MustCompile(`(?s)<script>(.*?)</script>`).FindSubmatch(page)[1])
+	return "default-src 'self'; script-src 'self' 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'; " +
+		"img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+}
 
 // Handler serves Path. The pages also need web.Common.
 func Handler() http.Handler {
-	serve := http.StripPrefix(Path, http.FileServerFS(files))
+	serve, policy := http.StripPrefix(Path, http.FileServerFS(files)), policy()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Cache-Control", "no-store")

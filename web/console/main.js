@@ -74,18 +74,21 @@ function show(site, addresses) {
   void follow(screen, live, silence);
 }
 
-const page = h("main", { class: "narrow" });
-fill(document.body, page);
-try {
-  const session = /** @type {{setup?: boolean, site: string}} */ (await call("GET", "session"));
-  if (session.setup) {
-    setup(page);
-  } else {
+/** @param {HTMLElement} page */
+async function begin(page) {
+  try {
+    const session = /** @type {{setup?: boolean, site: string}} */ (await call("GET", "session"));
+    if (session.setup) return setup(page);
     const addresses = /** @type {Addresses} */ (await call("GET", "addresses"));
     addEventListener("hashchange", () => show(session.site, addresses));
     show(session.site, addresses);
+  } catch (error) {
+    if (error instanceof Refusal && [401, 403].includes(error.status)) return signIn(page);
+    fill(page, h("p", { class: "problem" }, error instanceof Error && error.message, " Trying again…"));
+    setTimeout(() => begin(page), every);
   }
-} catch (error) {
-  if (error instanceof Refusal && [401, 403].includes(error.status)) signIn(page);
-  else fill(page, h("p", { class: "problem" }, error instanceof Error && error.message, " Reload to try again."));
 }
+
+const page = h("main", { class: "narrow" });
+fill(document.body, page);
+await begin(page);

@@ -107,4 +107,12 @@ test("the console, from first run to rebuild", async (t) => {
     await press(page, "Sign in with the kit");
     await sees("3 phones");
   });
+
+  await t.test("requests that the browser drops while the console loads are made again", async () => {
+    for (const path of ["**/ui.js", "**/api/v1/session"]) {
+      await page.route(path, (route) => route.abort(), { times: 1 });
+    }
+    await page.reload();
+    await sees("3 phones");
+  });
 });

@@ -43,7 +43,7 @@ function slip({ name, ward }, join, { server, authority }) {
     ],
     [
       h("b", {}, "iPhone: "),
-      `in Settings, install the downloaded profile, then switch it on in General, About, Certificate Trust Settings. Open ${server.url} in Safari, tap Share, then Add to Home Screen. Scan code B, copy its link, and paste it into the app on the home screen.`,
+      `in Settings, install the downloaded profile, then switch it on in General, About, Certificate Trust Settings. Open ${server.url} in Safari, tap Share, then Add to Home Screen. Open the app from the home screen, tap Scan the code, and scan code B.`,
     ],
     ["Code B works once. Destroy this slip afterwards."],
   ];

@@ -118,6 +118,7 @@ function noPhones(status, { server }) {
       "Is the address the one that the phones know? This server is at ",
       address,
       ". If the old one was elsewhere, give this machine the old address, in the router or its network settings.",
+      " Failing that, on each phone open More, press “The server has a new address”, and scan the code below.",
     ],
     ["Is the app open? A phone only connects while it is on the screen."],
     ["Are this machine and the phones on the same Wi-Fi, with no guest network or firewall between them?"],
