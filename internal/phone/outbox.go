@@ -58,21 +58,23 @@ type trace struct {
 
 // outbox holds the phone's writes, oldest first, until they are safe.
 type outbox struct {
-	store  store.Store
-	writes []*pending
-	queue  []*pending // the local ones that are not sent
-	byID   map[event.ID]*pending
-	byForm map[string]*pending
-	forms  []string // of safe writes, oldest first
-	last   trace    // the newest write of this disk
-	link   event.ID // the newest before this boot
-	next   event.ID
-	bytes  int64
+	store    store.Store
+	writes   []*pending
+	queue    []*pending // the local ones that are not sent
+	byID     map[event.ID]*pending
+	byForm   map[string]*pending
+	forms    []string // of safe writes, oldest first
+	last     trace    // the newest write of this disk
+	link     event.ID // the newest before this boot
+	released uint64   // the number of the newest that has left the outbox
+	next     event.ID
+	bytes    int64
 }
 
 func openOutbox(st store.Store, next event.ID) *outbox {
 	o := &outbox{store: st, byID: map[event.ID]*pending{}, byForm: map[string]*pending{}, next: next}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
+	o.released = o.last.Number
 	numbers := map[string]uint64{}
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
 		var t trace
@@ -175,12 +177,17 @@ func (o *outbox) encode(w *pending) []byte {
 
 // release drops the writes that are safe, and returns their notices.
 func (o *outbox) release(safe event.Spans) (notices []Notice) {
-	o.writes = slices.DeleteFunc(o.writes, func(w *pending) bool {
-		if w.State != event.Stamped || !safe.Has(w.Position) {
-			return false
+	isSafe := func(w *pending) bool { return w.State == event.Stamped && safe.Has(w.Position) }
+	// The newest write of all may not be durable yet, and the next boot must not be linked to one that is gone.
+	for _, w := range slices.Backward(o.writes) {
+		if w.number > o.released && isSafe(w) {
+			o.released = w.number
+			o.store.Put(lastKey, pack.Record(trace{Number: w.number, ID: w.Event.ID}))
 		}
-		if len(notices) == 0 {
-			o.store.Put(lastKey, pack.Record(o.last))
+	}
+	o.writes = slices.DeleteFunc(o.writes, func(w *pending) bool {
+		if !isSafe(w) {
+			return false
 		}
 		w.State = event.Safe
 		notices = append(notices, w.notice())

@@ -27,6 +27,17 @@ func TestAWriteThatIsSafeTwiceTakesOnePlaceAmongTheForms(t *testing.T) {
 	}
 }
 
+func TestABootIsNotLinkedToAWriteThatThePowerCutTook(t *testing.T) {
+	st := memstore.New()
+	o := openOutbox(st, event.ID{Phone: 1, Boot: 1, Counter: 1})
+	kept, taken := o.add(write, "").ID, o.add(write, "").ID
+	makeSafe(o, kept)
+	st.Delete(o.byID[taken].key())
+	if link := openOutbox(st, event.ID{Phone: 1, Boot: 2, Counter: 1}).link; link != kept {
+		t.Fatalf("the link is to %s, and not %s", link, kept)
+	}
+}
+
 func TestABootRepeatsItsLinkUntilTheLastOnesWritesAreSafe(t *testing.T) {
 	st := memstore.New()
 	old := openOutbox(st, event.ID{Phone: 1, Boot: 1, Counter: 1}).add(write, "").ID
