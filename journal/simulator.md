@@ -114,3 +114,31 @@ that limit; the product was not changed. We looked at guessing the link from sta
 before something that its author had seen. `journal/independent-check.md` has the review of that change.
 
 The same seeds on e001b5a broke no promise, in 8.5 minutes on 14 cores.
+
+`journal/boot-order.md` has the fix to the product that followed.
+
+## Deadlines
+
+The simulator gave a site three minutes to recover, and a stalled outbox passed if any reconnect started it again. Now, once the faults
+end, writes have deadlines and no connection may end. Processes can be paused, and disks slowed. A server that ignores `Waiting` is caught in
+12 of 200 schedules.
+
+| Fault in the product | Effect | Test |
+| --- | --- | --- |
+| A phone's patience was four times its handshake, for the life of the link | After one stall of 7 s, it waited 35 s on a dead server | `slow-handshake` |
+| A fill replaced a run that a sync had queued | The server hung up on the phone, in 9 of 1,500 schedules | `run-replaced-in-a-sync` |
+| Receipts shared a lane with paced copies | A stamped write stayed local for over 30 s | `receipts-behind-copies` |
+| A power cut brought back a safe write, and its form was counted twice | The phone thought itself fuller, and broke custody | `phone/outbox_test.go` |
+
+The last showed only when a budget stopped being an excuse for any lost copy. It now excuses one only if runs and records have filled three quarters of it.
+
+My first deadline for *safe* was a flat 45 s. It failed sites with no custody, whose copies wait for a sync, and sites that were moving steadily through
+a hundred four-entry pages, so it now grows with what there is to copy. It finds stalls, and says little about speed.
+
+## Pages full of holes
+
+A page with more than 16 holes was never copied out again. Within one disaster that lost nothing, since the phones that had undertaken to keep its pieces still did.
+But a rebuild is meant to restore three copies, and here it did not. With 20 safe writes left on one phone, a second server's death and the loss of that phone took all 20.
+
+Every stretch that came as a run of its own is now bound and given out, however many there are, so a page never has more runs than it came in.
+Bodies from slices and essential parts are still left, where they are scattered: each would need its own seal, of about 350 bytes, and a span in every report.
