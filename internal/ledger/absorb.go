@@ -121,7 +121,9 @@ func (l *Ledger) begin() (y *layout) {
 }
 
 func (l *Ledger) end(y *layout) {
-	l.running--
+	if l.running--; len(l.backlog) == 0 {
+		l.spare = nil // one is enough while it keeps up
+	}
 	l.spare, l.busyAt = append(l.spare, y), l.now
 }
 

@@ -39,7 +39,7 @@ func nameOf(page event.Span, items []stock.Item) string {
 func (f *files) write(y *layout, page event.Span, items []stock.Item, entries []*event.Entry, slice sliceState) *draft {
 	y.lay(entries, slice)
 	d := y.draft(page, items, &f.charts)
-	if f.shelf.Put(d.sheet.name, y.file) != nil {
+	if f.shelf.Put(d.sheet.name, y.write) != nil {
 		d.sheet.name, d.sheet.entries = "", copies(entries)
 		y.room = run.Room{} // the sheet keeps its bodies
 	}

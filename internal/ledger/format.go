@@ -29,9 +29,10 @@ func checkSum(b []byte) ([]byte, error) {
 	return b[:n], nil
 }
 
-func appendSummary(groups []byte, s *summary) []byte {
-	file := appendSum(append(groups, pack.Encode(s)...), len(groups))
-	return binary.BigEndian.AppendUint32(file, uint32(len(file)-len(groups)))
+func appendSummary(b []byte, s *summary) []byte {
+	start := len(b)
+	b = appendSum(append(b, pack.Encode(s)...), start)
+	return binary.BigEndian.AppendUint32(b, uint32(len(b)-start))
 }
 
 // readSummary reads the end of a file of the given size. The groups that it describes lie in order before it.

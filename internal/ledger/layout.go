@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"io"
 	"slices"
 
 	"lifeboat/internal/event"
@@ -13,12 +14,12 @@ import (
 const pagePrefix = 'G'
 
 // A layout sorts a page's entries by entity, and summarises them. It keeps its memory from one page to the next,
-// so the summary's lists and the file are valid only until then.
+// so the summary's lists are valid only until then.
 type layout struct {
 	summary
 	room      run.Room // for the entries
 	canonical []byte   // what the page's fingerprint is the hash of: the prefix, then every entry in order
-	file      []byte
+	piece     []byte   // of the file
 	members   []member
 	lists     []list // one for each entity
 	byEntity  map[event.Entity]int
@@ -28,13 +29,14 @@ type layout struct {
 // A member is where an entry lies in the canonical bytes, and the next member of its entity, if that is not zero.
 type member struct{ from, to, next uint32 }
 
-type list struct{ first, last uint32 }
+// A list is one entity's first and last members, and the bytes of them all.
+type list struct{ first, last, size uint32 }
 
 func newLayout() *layout {
 	return &layout{byEntity: map[event.Entity]int{}, byBoot: map[event.ID]int{}}
 }
 
-// lay makes the file and the summary of some entries.
+// lay makes the summary of some entries, and readies their file.
 func (y *layout) lay(entries []*event.Entry, slice sliceState) {
 	y.reset(entries)
 	y.SliceSeal, y.Lacking = slice.seal, slice.lacking
@@ -42,11 +44,11 @@ func (y *layout) lay(entries []*event.Entry, slice sliceState) {
 		y.add(e)
 	}
 	y.Fingerprint = sha256.Sum256(y.canonical)
-	y.file = slices.Grow(y.file[:0], len(y.canonical)*9/8)
+	var end uint32
 	for _, l := range y.lists {
-		y.addGroup(l)
+		end += l.size + sumSize
+		y.Ends = append(y.Ends, end)
 	}
-	y.file = appendSummary(y.file, &y.summary)
 }
 
 func (y *layout) reset(entries []*event.Entry) {
@@ -84,11 +86,11 @@ func (y *layout) addMember(entity event.Entity, m member) {
 	y.members = append(y.members, m)
 	if i, ok := y.byEntity[entity]; ok {
 		l := &y.lists[i]
-		y.members[l.last].next, l.last = n, n
+		y.members[l.last].next, l.last, l.size = n, n, l.size+m.to-m.from
 		return
 	}
 	y.byEntity[entity] = len(y.lists)
-	y.Entities, y.lists = append(y.Entities, entity), append(y.lists, list{n, n})
+	y.Entities, y.lists = append(y.Entities, entity), append(y.lists, list{n, n, m.to - m.from})
 }
 
 func (y *layout) author(id event.ID) *author {
@@ -111,11 +113,27 @@ func (a *author) add(e *event.Entry) {
 	a.counter, a.seq = e.ID.Counter, e.Position.Seq
 }
 
-func (y *layout) addGroup(l list) {
-	start := len(y.file)
-	for n := l.first; n != 0; n = y.members[n].next {
-		y.file = append(y.file, y.canonical[y.members[n].from:y.members[n].to]...)
+// write gives the file in pieces, so that it is never all in memory.
+func (y *layout) write(w io.Writer) error {
+	const pieceSize = 256 << 10
+	y.piece = y.piece[:0]
+	for _, l := range y.lists {
+		if y.piece = y.appendGroup(y.piece, l); len(y.piece) >= pieceSize {
+			if _, err := w.Write(y.piece); err != nil {
+				return err
+			}
+			y.piece = y.piece[:0]
+		}
 	}
-	y.file = appendSum(y.file, start)
-	y.Ends = append(y.Ends, uint32(len(y.file)))
+	y.piece = appendSummary(y.piece, &y.summary)
+	_, err := w.Write(y.piece)
+	return err
+}
+
+func (y *layout) appendGroup(b []byte, l list) []byte {
+	start := len(b)
+	for n := l.first; n != 0; n = y.members[n].next {
+		b = append(b, y.canonical[y.members[n].from:y.members[n].to]...)
+	}
+	return appendSum(b, start)
 }

@@ -44,6 +44,9 @@ func newFixture(t *testing.T, pages int) *fixture {
 		counters[phone]++
 		e.ID, e.Kind = event.ID{Phone: phone, Boot: 1, Counter: counters[phone]}, "note"
 		e.Body = fmt.Appendf(nil, `{"text": "pulse %d, and resting"}`, r.IntN(200))
+		if i == 2*smallPage { // its sheet is written in several pieces
+			e.Body = fmt.Appendf(nil, `{"photo": %q}`, bytes.Repeat([]byte("A"), 300_000))
+		}
 		for _, n := range r.Perm(patients)[:1+r.IntN(3)] {
 			counts[patient(n)]++
 			e.Entities, e.Counts = append(e.Entities, patient(n)), append(e.Counts, counts[patient(n)])

@@ -3,6 +3,7 @@ package serverhost
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"sync"
 
@@ -59,5 +60,5 @@ func (s *Stopped) Close() error { return s.folder.Close() }
 
 type readOnlyShelf struct{ store.Shelf }
 
-func (readOnlyShelf) Put(string, []byte) error { return fs.ErrPermission }
-func (readOnlyShelf) Delete(string)            {}
+func (readOnlyShelf) Put(string, func(io.Writer) error) error { return fs.ErrPermission }
+func (readOnlyShelf) Delete(string)                           {}

@@ -1,7 +1,10 @@
 // Package store says what the deciding code needs of a disk. Servers and phones use the same interface.
 package store
 
-import "errors"
+import (
+	"errors"
+	"io"
+)
 
 // Why a read can fail. Any other error is also treated as damage.
 var (
@@ -35,8 +38,8 @@ const Overhead = 24
 // A Shelf keeps large files that can be recomputed. Nothing on it need survive a crash, and it checks
 // nothing: its reader does. Every method is safe for concurrent use. Names are safe as file names.
 type Shelf interface {
-	// Put does not keep data after it returns.
-	Put(name string, data []byte) error
+	// Put makes a file of all that write writes. A reader sees the old file or the new one.
+	Put(name string, write func(io.Writer) error) error
 	// Read returns exactly n bytes from offset off.
 	Read(name string, off, n int) ([]byte, error)
 	Delete(name string)

@@ -32,8 +32,8 @@ func OpenShelf(dir string) (*Shelf, error) {
 // ReadShelf is for reading a shelf that may have an owner, or be on a read-only disk. It touches nothing.
 func ReadShelf(dir string) *Shelf { return &Shelf{dir: dir} }
 
-// Put implements store.Shelf. A reader sees the old file or the new one.
-func (s *Shelf) Put(name string, data []byte) error {
+// Put implements store.Shelf.
+func (s *Shelf) Put(name string, write func(io.Writer) error) error {
 	path := filepath.Join(s.dir, name)
 	if s.full.Load() {
 		return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
@@ -42,8 +42,7 @@ func (s *Shelf) Put(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(data)
-	if err = errors.Join(err, draft.Close()); err == nil {
+	if err = errors.Join(write(draft), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), path)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package memstore
 
 import (
+	"bytes"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -21,13 +22,17 @@ type Shelf struct {
 func NewShelf() *Shelf { return &Shelf{files: map[string][]byte{}} }
 
 // Put implements store.Shelf.
-func (s *Shelf) Put(name string, data []byte) error {
+func (s *Shelf) Put(name string, write func(io.Writer) error) error {
+	var file bytes.Buffer
+	if err := write(&file); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.full {
 		return ErrFull
 	}
-	s.files[name] = slices.Clone(data)
+	s.files[name] = file.Bytes()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package storetest
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"math"
 	"testing"
@@ -12,13 +13,13 @@ import (
 // Shelf checks the contract of store.Shelf on an empty one.
 func Shelf(t *testing.T, shelf store.Shelf, setFull func(full bool)) {
 	data := []byte("0123456789")
-	Must(t, shelf.Put("a", []byte("replaced")))
-	Must(t, shelf.Put("a", data))
-	Must(t, shelf.Put("gone", data))
+	Must(t, shelf.Put("a", writing([]byte("replaced"))))
+	Must(t, shelf.Put("a", writing(data)))
+	Must(t, shelf.Put("gone", writing(data)))
 	clear(data)
 	shelf.Delete("gone")
 	setFull(true)
-	if shelf.Put("a", nil) == nil {
+	if shelf.Put("a", writing(nil)) == nil {
 		t.Error("Put succeeded on a full disk")
 	}
 	if got, err := shelf.Read("a", 7, 3); err != nil || string(got) != "789" {
@@ -34,5 +35,12 @@ func Shelf(t *testing.T, shelf store.Shelf, setFull func(full bool)) {
 	}
 	if got := shelf.List(); !maps.Equal(got, map[string]int{"a": 10}) {
 		t.Errorf("listed %v", got)
+	}
+}
+
+func writing(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
 	}
 }
