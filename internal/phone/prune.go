@@ -75,10 +75,23 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
-	p.strip(p.capacity(), 0, 0, true)
+	if p.stock.Bytes() > p.capacity() {
+		p.strip(p.capacity()+p.receiptBytes(), 0, 0, true)
+	}
 	if p.stock.Version() != before {
 		p.stockShrank()
 	}
+}
+
+// receiptBytes is what is held only as receipts. It counts as part of the outbox, and goes when that does.
+func (p *Phone) receiptBytes() (bytes int64) {
+	stamped := p.outbox.stamped()
+	for _, it := range p.stock.Items() {
+		if !p.onDuty(it) && stamped.Overlaps(it.Span) {
+			bytes += int64(it.Size)
+		}
+	}
+	return bytes
 }
 
 // strip cuts items down to some parts, oldest first, until the stock fits the room. It spares the newest so many bytes.
