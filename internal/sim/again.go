@@ -28,6 +28,9 @@ func (w *World) rebuildAgain() error {
 		m.side = 1
 	}
 	for _, d := range w.living() {
+		if m, _ := first.core.Roster().Member(d.id); m.Revoked {
+			d.side = 1 // a blank server that met it first would take its outbox
+		}
 		d.app.hangUp()
 	}
 	second := w.startBlank()
