@@ -11,6 +11,10 @@ import (
 // MaxBodies bounds the bytes that the bodies of one run may expand to.
 const MaxBodies = 16 << 20
 
+// looseBodies is where a run with bodies ends, unless it is a page. A phone keeps all of a run or none of it, and
+// most of its room is taken by pages.
+const looseBodies = 1 << 20
+
 // A Signer seals runs for one term of one server.
 type Signer struct {
 	Term   event.Term
@@ -50,10 +54,14 @@ func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Ru
 
 // SealAll seals consecutive entries of one page as few runs as their size allows.
 func (s Signer) SealAll(entries []event.Entry, parts Parts, effort codec.Effort) []Run {
+	most := MaxBodies / 2
+	if parts == Whole {
+		most = looseBodies
+	}
 	var runs []Run
 	for len(entries) > 0 {
 		n := 0
-		for size := 0; n < len(entries) && size < MaxBodies/2; n++ {
+		for size := 0; n < len(entries) && size < most; n++ {
 			size += len(entries[n].Body)
 		}
 		runs, entries = append(runs, s.Seal(entries[:n], parts, effort)), entries[n:]
