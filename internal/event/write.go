@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
 )
 
 // Limits on one write.
@@ -41,8 +43,12 @@ func ParseWrite(line []byte) (Write, error) {
 	if !utf8.Valid(line) {
 		return Write{}, errors.New("the write is not UTF-8 text; save the file as UTF-8")
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(line, []byte("\ufeff")), &in); err != nil {
+	line = bytes.TrimPrefix(line, []byte("\ufeff"))
+	if err := json.Unmarshal(line, &in); err != nil {
 		return Write{}, explainJSON(err)
+	}
+	if name := repeated(gjson.ParseBytes(line), "type", "key", "kind", "also", "body", "form"); name != "" {
+		return Write{}, fmt.Errorf("%q is given twice; capitals make no difference to a field's name", name)
 	}
 	w := Write{Entities: []Entity{in.Entity}, Kind: in.Kind, Body: in.Body, Form: in.Form}
 	for _, e := range in.Also {
@@ -60,6 +66,28 @@ func ParseWrite(line []byte) (Write, error) {
 		}
 	}
 	return w, w.Check()
+}
+
+// repeated finds a name that two fields of an object have, in any case. Decoding takes the last of them in silence,
+// and so could file a record under another patient.
+func repeated(object gjson.Result, names ...string) (name string) {
+	seen := make([]bool, len(names))
+	object.ForEach(func(key, value gjson.Result) bool {
+		i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, key.Str) })
+		switch {
+		case i < 0:
+			return true
+		case seen[i]:
+			name = names[i]
+		case names[i] == "also":
+			for _, entity := range value.Array() {
+				name = cmp.Or(name, repeated(entity, "type", "key"))
+			}
+		}
+		seen[i] = true
+		return name == ""
+	})
+	return name
 }
 
 // mangled reports whether decoding put U+FFFD in a name in place of an escape. Two patients' keys could then be one.

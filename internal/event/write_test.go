@@ -39,6 +39,8 @@ func TestBadWritesSayWhy(t *testing.T) {
 		`"key" is missing`:        []byte(`{"type":"patient","kind":"note","body":{}}`),
 		`"kind" cannot be a JSON`: []byte(`{"type":"patient","key":"P-1","kind":3,"body":{}}`),
 		`"key" cannot be a JSON`:  []byte(`{"type":"patient","key":104,"kind":"note","body":{}}`),
+		`"key" is given twice`:    line(`"body":{},"Key":"P-2"`),
+		`"type" is given twice`:   line(`"body":{},"also":[{"type":"unit","key":"G1","Type":"plasma"}]`),
 		"surrogate pair":          []byte(`{"type":"patient","key":"M\udcfcller","kind":"note","body":{}}`),
 		`"body" must be a JSON`:   line(`"body":[]`),
 		`"form" is 257 bytes`:     line(`"body":{},"form":"` + strings.Repeat("f", event.MaxName+1) + `"`),
