@@ -58,6 +58,9 @@ type Seen struct {
 	Essential Spans // and, at these further positions, every entry of an essential kind
 }
 
+// SeenTerms is how many terms a phone names in a Seen: the newest that it holds anything of.
+const SeenTerms = 8
+
 // An Event is one immutable write.
 type Event struct {
 	ID       ID

@@ -76,7 +76,7 @@ type Phone struct {
 	damage      []string
 	itemsAtSync int
 	scrubs      int
-	opened      map[event.Entity]event.Spans // what the charts fetched for staff covered
+	opened      map[event.Entity]openedChart // those that were fetched for staff
 	out         Output
 }
 

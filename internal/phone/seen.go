@@ -8,29 +8,29 @@ import (
 	"lifeboat/internal/wire"
 )
 
-const (
-	seenTerms       = 8
-	maxOpenedCharts = 64
-)
+// maxOpenedCharts is more than staff open in one boot. The app does not ask again for a chart that it has.
+const maxOpenedCharts = 4096
 
-// seenOf is what the phone holds of some entities. To keep indexes small it names one stretch for each term.
+// seenOf is what the phone holds of some entities. To keep indexes small it names one stretch for each term,
+// and besides those only the ones that are known to have entries of the entities.
 func (p *Phone) seenOf(entities []event.Entity) event.Seen {
 	held := p.stock.Holdings()
-	var all event.Spans
+	var all, charted event.Spans
 	for i, entity := range entities {
 		one := held.Whole
 		if since, ok := p.charts.since[hashOf(entity)]; ok {
 			one = one.Union(from(held.Sliced, since))
 		}
-		if opened := p.opened[entity]; opened != nil {
-			one = one.Union(opened)
+		if opened, ok := p.opened[entity]; ok {
+			one, charted = one.Union(opened.covered), charted.Union(opened.used)
 		}
 		if i > 0 {
 			one = one.Intersect(all)
 		}
 		all = one
 	}
-	all = mainStretches(all)
+	all = mainStretches(all).Union(all.Intersect(charted))
+	all = all[max(0, len(all)-event.MaxSeenSpans):]
 	essential := slices.DeleteFunc(mainStretches(held.Essential), all.Covers)
 	if len(essential) == 0 {
 		essential = nil
@@ -55,7 +55,7 @@ func from(set event.Spans, p event.Position) (out event.Spans) {
 // the others are scraps of the tail.
 func mainStretches(set event.Spans) (out event.Spans) {
 	for _, s := range slices.Backward(set) {
-		if len(out) < seenTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
+		if len(out) < event.SeenTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
 			out = append(out, s)
 		}
 	}
@@ -72,6 +72,9 @@ type Chart struct {
 	AsOf     int64 // Unix milliseconds
 }
 
+// An openedChart is the positions that a fetched chart covered, and the stretches of those that had any of its entries.
+type openedChart struct{ covered, used event.Spans }
+
 // OpenChart asks the server for a chart, which comes in a later Output. With no server it does nothing.
 func (p *Phone) OpenChart(_ clock.Now, entity event.Entity) {
 	if p.link != nil && p.link.term != 0 {
@@ -85,9 +88,11 @@ func (p *Phone) onChart(m *wire.Chart) error {
 		return err
 	}
 	if p.opened == nil || len(p.opened) >= maxOpenedCharts {
-		p.opened = map[event.Entity]event.Spans{}
+		p.opened = map[event.Entity]openedChart{}
 	}
-	p.opened[m.Entity] = m.Seen
+	p.opened[m.Entity] = openedChart{covered: m.Seen, used: slices.DeleteFunc(slices.Clone(m.Seen), func(s event.Span) bool {
+		return !slices.ContainsFunc(entries, func(e event.Entry) bool { return s.Covers(e.Position.Span()) })
+	})}
 	p.out.Charts = append(p.out.Charts, Chart{Entity: m.Entity, Entries: entries, Standing: m.Standing, MayLack: m.MayLack, AsOf: m.AsOf})
 	return nil
 }
