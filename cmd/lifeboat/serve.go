@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,9 @@ import (
 	"lifeboat/internal/wake"
 	"lifeboat/web"
 )
+
+// serverGCPercent lets the heap reach 1.7 times what is live. A rebuild sets the peak, and makes little garbage.
+const serverGCPercent = 70
 
 type serveOptions struct {
 	kitPath string
@@ -47,6 +51,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 					return err
 				}
 			}
+			debug.SetGCPercent(serverGCPercent)
 			return serve(cmd, *cfg)
 		},
 	}
