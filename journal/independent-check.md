@@ -18,8 +18,7 @@ straight after a crash showed 3,399. With no fsync, all 609 stamped writes were 
 **Two tests of "nothing hidden".** One holds `whole` to its `as_of`, and needs clocks that agree. The other needs none: positions are
 dense, so whoever shows one must show or list all below it. Only the first caught the frozen server, below.
 
-**Power cuts on loop devices.** The plan was separate machines, and the clients can run that way, but none could be had in three tries. So no run of this check has
-crossed a real network or met a wrong clock. A copy of a mounted ext4 image has what the file system sent to its device and no more, which
+**Power cuts on loop devices.** Separate machines could not be had at first, so this came before the run on them, below. A copy of a mounted ext4 image has what the file system sent to its device and no more, which
 is what a cut leaves. It tears no sector, and an fsync that has begun always ends.
 
 ## What it found
@@ -47,7 +46,7 @@ used one secret text for two shut-out phones, the second of which had rightly co
 
 ## Does it catch anything?
 
-Each of the judge's 27 rules has a planted record in `judge_test.go`. Seven faults were also built into the binary, one at a time, and all were caught.
+Each of the judge's 30 rules has a planted record in `judge_test.go`. Seven faults were also built into the binary, one at a time, and all were caught.
 
 | Planted | Breaches |
 | --- | --- |
@@ -71,6 +70,82 @@ No claim was broken in any of these. The machine was busy with other work throug
 | Power cuts, seed 2 | 8a45803 | 14,482 | 13,974 | The same |
 | `local`, seed 7 | e001b5a | 28,729 | 28,280 | 25 acts |
 | Power cuts, seed 3 | e001b5a | 14,527 | 13,977 | As for seed 1 |
+
+## On separate machines
+
+One run, of commit 5419887, on seven virtual machines with 1,500-byte packets: two servers, four with two phones each, and one for the
+outside system. A cut there drops all that was not synced. The load lasted ten minutes: 38,591 writes, of which 37,712 were safe.
+
+| Fault | Count |
+| --- | --- |
+| Power cuts, each followed by a look at the disk | 31 of a server, 44 of a phones' machine; 24 of these in five rounds that took every phone at once |
+| Servers lost | One machine destroyed and replaced; twice both cut and wiped, one of those times to boot in 1970 |
+| Pauses of 8 to 10 s | 3 |
+| Partitions | A server on each side; servers from phones; the same in one direction only |
+| Full disks | Both servers twice, and one phones' machine, with cuts while full. The first fill did not stop one of the servers. |
+| Wrong clocks | Phones a year ahead and in 1970; servers in 1970, then 300 days ahead, then put right |
+| The phones' links, for the last 110 s | 5 Mbit/s, 10 to 30 ms of delay, 2% loss |
+
+All 119 folders verified. All 17,158 stamped writes that were looked for were on their server's disk, and all 133,649 looks for a safe write found three
+copies. Nothing was lost, doubled or reordered.
+
+**Promise 4 was broken, once in 9 million tests.** A chart was `whole` as of 348 ms after a write that it lacked. My first guess was a lost packet, and a limit
+that should say so. But every `as_of` around it was 5 to 42 ms old, which eight phones on such links cannot earn. The server's clock had just been put back from
+300 days ahead. It kept the latest *wall* time at which each phone was up to date, so those times stayed in the future, and `as_of` was simply now. It would have
+covered a phone that had been away for hours. Only the packet loss made it show. 06d8d00 orders those times by the monotonic clock.
+
+That led to a test by hand on one machine, with a build whose wall clock could be moved. Stamp times show from outside only through the `late` alert.
+
+| | 5419887 | With 10cec7c and 06d8d00 | With 7eb15c2 too |
+| --- | --- | --- | --- |
+| Age of `as_of` 8 s after a phone dies, once a fast clock is put right | **0 s** | 11 s | 12 s |
+| A write that is an hour old is called late, with the server set back 3 h | **No** | Yes | Yes |
+| A prompt write is called late, after the server was 3 h fast for 4 s | No | **Yes** | No |
+
+So the plain fix for stamps going back (10cec7c) traded a rare missed alert for a false one on every dose. Stamps now return to the clock when a write's author agrees
+with it. That commit replaced a test, and the new ones are not as strict on one input: a server and its phones set back together now do set stamps back, as promise 6 says.
+
+## Closing the gaps
+
+The promises, and the field's list of failures, were read against the check once more. Each new claim was then given a fault in the binary.
+
+| New claim | Planted | Breaches |
+| --- | --- | --- |
+| A write is stamped after all that its phone held | Phones and servers do not fence | 284 of 293 |
+| It follows all that in the history | Pages are exported newest first | 465 of 916 |
+| Safe within a second, at p99 | Each sync takes 250 ms | 2.7 s, and 5.7 s during first syncs |
+| A spare stamps within 10 s | It waits 12 s | 1 of 1 |
+| No false state when links are cut | Unanswered writes are not sent again | 580 false `whole` |
+| A large body that cannot pass holds up no write | None needed: 5419887 fails it | 1 of 7 phones |
+| A 12 MiB outbox goes up | Batches are bounded only by count | 1 of 1 |
+| A phone deletes nothing for a restored server | It drops its copies at each welcome | 1 of 1 |
+| A form is one event across a crash | Forms are forgotten | 2 of 2 |
+| Concurrent triages and doses raise alerts | Every author is taken to have seen all | 1 of 1 |
+| A revoked server gets nothing | Revoking does nothing | 1 of 1 |
+| The phones alone give the same history | Their export drops events with two entities | 1 of 1 |
+
+**What an author had seen is read from its disk.** A phone's export also gives each event's own claim, but a phone that claimed to have seen nothing would pass
+on that. The price is that the check only knows what was held at the last crash, and not what came since.
+
+**Cut links found a starvation.** With every connection cut after at most 1 MB and a 2 MiB body in the tail, six of nine phones were still unheard after 75 s,
+and 600 of some 6,000 new writes had been stamped. It rightly said `rebuilding`. My demand that such a rebuild end was wrong, as an answer is not resumed and no link could carry that
+one; that act now allows up to 10 MB. But the outboxes need not have waited. The product was fixed, and a second act keeps the short links.
+
+**What did not work.**
+
+- Comparing a phone's disk before and after a restore missed a phone that dropped the copies outside its custody, which it could be given again. It now meets
+  the stale server alone, and the fault that was then caught drops them all.
+- Two planted faults were never caught. One counted a phone as heard when its link was cut, which is close to the truth when it is back in a moment. The other removed the
+  phone's and the server's checks for a revoked server; I did not find what else kept the records from it.
+- The rule on what was seen first reported 2,197 breaches in the run on separate machines. `phone export` gives unstamped writes positions in a term that it makes up, and the
+  rule took them for stamps. Without each phone's own events, which another rule orders, it holds for all 51,174.
+
+| Run | Commit | Writes | Safe | Write to safe at p99: ordinary, first syncs | Broken |
+| --- | --- | --- | --- | --- | --- |
+| `local`, seed 12 | 9743bb6 | 42,566 | 41,931 | 208 ms, 207 ms | None |
+| `local`, seed 13 | 9743bb6 | 38,979 | 38,402 | 209 ms, 203 ms | None |
+
+Those times are for seven to nine phones on loopback, and say nothing of a radio.
 
 ## A change to the simulator's checker, reviewed
 
@@ -105,6 +180,6 @@ Each sentence of the README and `docs/promises.md` was matched to a test, or lis
 - The 512 remembered forms and the 1.5 s to open a term both held. The second is true of a server's first term: one that is fenced again and again backs off, for up to 16 s.
 - "A stamp's time never goes back" **failed** on e001b5a. With a running server's clock set back three hours, its next stamp was three hours earlier, since only times
   read from the ledger raised its floor. Order and fingerprints do not depend on it. A two-line fix passed the server's and the simulator's tests, but a blank server can
-  still stamp before it has read the later times. The fix was not taken: 7fbaef3 weakened the sentence, and the test that is kept checks the weaker one.
+  still stamp before it has read the later times. 7fbaef3 weakened the sentence instead; what came of fixing it later is under *On separate machines*.
 - By reading, two API keys that collide *and* carry equal writes count as one. The manual said that a collision never loses a write. It now says so.
 - With exactly half the phones heard, the code is still `rebuilding`. The manual says "fewer than half", so the code is the more cautious.
