@@ -112,6 +112,7 @@ func (l *leader) checkChart(entity event.Entity) error {
 		return unlessStale(err)
 	}
 	record, state := l.world.record, chart.Standing.State
+	record.Fail(l.checkVersion(entity, chart.Entries))
 	if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || state == server.Rebuilding {
 		return err
 	}
@@ -124,6 +125,21 @@ func (l *leader) checkChart(entity event.Entity) error {
 		return fmt.Errorf("%w: %s says that the chart of %s is %s: %w", check.ErrHidden, l.machine.name, entity.Key, state, err)
 	}
 	return nil
+}
+
+// A reading is a chart at one version.
+type reading struct {
+	version uint64
+	entries []event.Entry
+}
+
+// checkVersion checks that a chart has not changed unless its version has, since the API caches by that.
+func (l *leader) checkVersion(entity event.Entity, entries []event.Entry) error {
+	last, version := l.read[entity], l.core.Entities()[entity]
+	if l.read[entity] = (reading{version, entries}); last.version != version {
+		return nil
+	}
+	return check.Same(check.Answer{History: last.entries}, check.Answer{History: entries})
 }
 
 func unlessStale(err error) error {

@@ -24,6 +24,7 @@ type leader struct {
 	opened      time.Duration
 	tiny        bool // it has stamped while it knew of too few phones to make a write safe
 	checked     claimKey
+	read        map[event.Entity]reading
 	fuse        int // if positive, it dies after so many more messages
 	burnt       func()
 }
@@ -31,7 +32,7 @@ type leader struct {
 func (m *machine) lead(founding bool) {
 	w := m.world
 	w.logf("%s leads", m.name)
-	l := &leader{process: process{world: w, disk: m.disk}, machine: m, links: map[server.Conn]*link{}}
+	l := &leader{process: process{world: w, disk: m.disk}, machine: m, links: map[server.Conn]*link{}, read: map[event.Entity]reading{}}
 	l.core = must(server.Open(m.disk, m.shelf, server.Config{
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,

@@ -74,6 +74,7 @@ var mutants = []struct {
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"server/session.go", "case *wire.Waiting:\n		s.wantOutbox(c)", "case *wire.Waiting:"},
 	}},
+	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"server/chart.go", "versions[entity] += shared", "versions[entity] += shared >> 48 << 48"}}},
 	{"a page is released before others have it", check.ErrLost, []edit{
 		{"custody/custody.go", "counts[i].confirmed >= event.SafeCopies", "true"},
 	}},
