@@ -144,6 +144,7 @@ one; that act now allows up to 10 MB. But the outboxes need not have waited. The
 | --- | --- | --- | --- | --- | --- |
 | `local`, seed 12 | 9743bb6 | 42,566 | 41,931 | 208 ms, 207 ms | None |
 | `local`, seed 13 | 9743bb6 | 38,979 | 38,402 | 209 ms, 203 ms | None |
+| `local`, seed 14 | 149f864 | 41,185 | 40,502 | 289 ms, 204 ms | None |
 
 Those times are for seven to nine phones on loopback, and say nothing of a radio.
 
