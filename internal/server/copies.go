@@ -15,6 +15,8 @@ const (
 	copyEvery = 200 * time.Millisecond
 	// A count of copies visits every phone, so there is this long between counts for each hundred of them.
 	countPause = 500 * time.Microsecond
+	// A keeper may have no room for a page of more bytes than this, so it is sent smaller runs.
+	largePage = 2 << 20
 )
 
 // copying gets each new entry on to enough phones.
@@ -114,7 +116,7 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans)
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		for _, it := range s.stock.InPage(page) {
-			if isPage(it) && 2*part.Within(it.Span).Len() > it.Span.Len() {
+			if isPage(it) && it.Size <= largePage && 2*part.Within(it.Span).Len() > it.Span.Len() {
 				s.deliver(c, lane, runsParcel(like, append(slices.Clip(from), s.stored(it))...))
 				from, part = nil, part.Minus(event.Spans{it.Span})
 			}

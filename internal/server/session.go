@@ -70,6 +70,7 @@ type inTerm struct {
 	released  event.Spans   // a report may still list these as its duty
 
 	appetite *wire.Appetite
+	hadTail  event.Spans // what it lacks of these, it had no room for
 	lanes    [laneCount]lane
 }
 

@@ -101,11 +101,11 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 		s.planCustody(c, pages)
 	}
 	wanted := s.wantedPages(c, pages)
-	shown, asOf := loose.Minus(h.Holdings.Whole), s.present()
+	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(c.hadTail), s.present()
 	if paged, ok := s.tailCanWait(h, wanted, pages); ok {
 		shown, asOf = nil, min(asOf, paged)
 	} else if h.mirror == nil {
-		s.tailCopied = s.wall()
+		s.tailCopied, c.hadTail = s.wall(), loose
 	}
 	made := sources{}
 	tail := s.tailSources(made, shown, loose)
