@@ -13,16 +13,24 @@ type witness struct {
 
 // saw reports whether the author of later held earlier, which comes before it in history.
 func (w witness) saw(later, earlier *Record) bool {
-	if later.ID.Phone == earlier.ID.Phone {
-		return true
-	}
-	if shareEntity(later, earlier) {
-		return later.entry.Saw(earlier.entry)
+	held := later.held(earlier)
+	if later.ID.Phone == earlier.ID.Phone || shareEntity(later, earlier) {
+		return held
 	}
 	// An event only says what was held of its own entities. Whoever held a merge opened both charts as one.
-	return slices.ContainsFunc(w.merges, func(merge *Record) bool {
-		return earlier.before(merge) && merge.before(later) && shareEntity(later, merge) && w.saw(later, merge)
-	})
+	var links Links
+	for _, merge := range w.merges {
+		if merge.before(later) && later.held(merge) {
+			links.Add(merge)
+			held = held || earlier.before(merge)
+		}
+	}
+	return held && links.Survivor(later.Key(PatientType)) == links.Survivor(earlier.Key(PatientType))
+}
+
+// held goes by position alone. A record too old for the author to name counts, or nothing could ever replace it.
+func (r *Record) held(earlier *Record) bool {
+	return r.ID.Phone == earlier.ID.Phone || r.entry.Saw(earlier.entry) || r.entry.Seen.Outruns(earlier.Position.Term)
 }
 
 func shareEntity(a, b *Record) bool {

@@ -16,6 +16,7 @@ func (s Site) read(entity event.Entity) (history, error) {
 		records[i], h[i] = *NewRecord(&entries[i]), &records[i]
 	}
 	h.strike()
+	h.checkClocks()
 	return h, err
 }
 

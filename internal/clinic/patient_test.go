@@ -113,6 +113,65 @@ func TestMergesAreReversibleLinks(t *testing.T) {
 	equal(t, "allergies once undone", len(b.Allergies), 0)
 }
 
+func TestAWriteOnTheOldWristbandCanBeReplaced(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(3)
+	s.Write(1, "Q P", "merge", `{"into":"P"}`)
+	s.Write(3, "Q", "triage", `{"category":"red"}`)
+	s.Write(3, "Q", "move", `{"ward":"theatre"}`)
+	s.Write(2, "P", "triage", `{"category":"green"}`)
+	s.Write(2, "P", "discharge", `{"outcome":"home"}`)
+	p := patient(t, s, "P")
+	equal(t, "state", []any{p.Triage.Category, p.Discharged, len(p.Alerts)}, []any{"green", "home", 0})
+}
+
+func TestOneMergeVouchesForNoOther(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "R", "triage", `{"category":"red"}`)
+	s.Write(2, "Q P", "merge", `{"into":"P"}`)
+	s.Write(2, "P", "triage", `{"category":"green"}`)
+	s.Write(3, "R P", "merge", `{"into":"P"}`)
+	triage := patient(t, s, "P").Triage
+	equal(t, "triage", []any{triage.Category, triage.Disputed}, []any{"red", true})
+}
+
+func TestAReturningPatientStaysOnTheBoardWhenIdentified(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"name":"Amina","ward":"1"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "register", `{"age":31}`)
+	equal(t, "discharged after a change of details", patient(t, s, "P").Discharged, "home")
+	s.Write(1, "U", "register", `{"alias":"Mango River","ward":"2"}`)
+	s.Write(1, "U P", "merge", `{"into":"P"}`)
+	equal(t, "ward 2's board", len(clinic.Board([]clinic.Summary{patient(t, s, "P").Summary}, "2")), 1)
+	s.Write(2, "P", "discharge", `{"outcome":"transferred"}`)
+	equal(t, "discharged again", patient(t, s, "P").Discharged, "transferred")
+}
+
+func TestAWrongClockDoesNotMoveTheNextDose(t *testing.T) {
+	const year = 365 * 24 * 3600
+	for name, spoil := range map[string]func(dose *event.Entry, all []event.Entry){
+		"a phone a year ahead": func(dose *event.Entry, _ []event.Entry) { dose.Time += year * 1000 },
+		"a server a year behind": func(_ *event.Entry, all []event.Entry) {
+			for i := range all {
+				all[i].Stamped -= year
+			}
+		},
+		"a server that starts from the time of a backlog": func(dose *event.Entry, all []event.Entry) {
+			all[1].Seen, all[1].Time = event.Seen{}, all[1].Time-year*1000
+			all[1].Stamped, dose.Stamped = all[1].Stamped-year, dose.Stamped-year
+		},
+	} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{}`)
+		order := s.Write(1, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
+		due := s.Now.Add(8 * time.Hour).UnixMilli()
+		s.Write(2, "P", "drug_dose", `{"order":%q,"due":1}`, order)
+		spoil(&s.Entries[2], s.Entries)
+		equal(t, name, patient(t, s, "P").Orders[0].DueAt, due)
+	}
+}
+
 func TestBoardPutsTheUrgentFirst(t *testing.T) {
 	s := clinictest.New()
 	var all []clinic.Summary

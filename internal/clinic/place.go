@@ -40,24 +40,41 @@ func (s Site) firstPlace(p person) (place Place) {
 	return place
 }
 
+// changesOfPlace gives the moves and discharges, and each return: a patient who had left, and was registered again
+// under a new key.
+func (p person) changesOfPlace() (changes history) {
+	known := map[string]bool{}
+	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
+		key, left := r.Key(PatientType), len(changes) > 0 && changes.last().Kind == KindDischarge
+		if r.Kind != KindRegister || left && !known[key] {
+			changes = append(changes, r)
+		}
+		known[key] = true
+	}
+	return changes
+}
+
 // place follows moves and discharges. A patient is discharged only when no move is left that the discharge did not know of.
 func (in *inbox) place(w witness, place Place, changes history) (_ Place, discharged string) {
-	for _, r := range changes.of(KindMove) {
+	for _, r := range changes.of(KindMove, KindRegister) {
 		place = place.then(r.Place())
 	}
 	current := w.current(changes)
 	if current.differ(whereabouts) {
 		in.raise(AlertPlace, "Records disagree on where this patient is", current, whereabouts)
 	}
-	if len(current) > 0 && len(current.of(KindMove)) == 0 {
+	if len(current) > 0 && len(current.of(KindDischarge)) == len(current) {
 		discharged = cmp.Or(current.last().Field("outcome"), "discharged")
 	}
 	return place, discharged
 }
 
 func whereabouts(r *Record) string {
-	if r.Kind == KindDischarge {
+	switch r.Kind {
+	case KindDischarge:
 		return joined(" ", "discharged", bracketed(r.Field("outcome")))
+	case KindRegister:
+		return joined(" ", "registered again", labelled("in ward", r.Field("ward")))
 	}
 	return joined(" ", "moved", labelled("to ward", r.Field("ward")), labelled("bed", r.Field("bed")))
 }

@@ -27,6 +27,7 @@ type Record struct {
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
 
 	entry *event.Entry
+	ahead bool // its author's clock was fast
 }
 
 // NewRecord wraps an entry. It leaves Author and Text empty.
@@ -98,6 +99,9 @@ func (r *Record) Moment(path string) (ms int64, ok bool) {
 func (r *Record) At() int64 {
 	if ms, ok := r.Moment("at"); ok {
 		return ms
+	}
+	if r.ahead {
+		return r.entry.Stamped * 1000
 	}
 	return r.Time
 }

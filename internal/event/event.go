@@ -3,6 +3,7 @@ package event
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 )
 
@@ -60,6 +61,14 @@ type Seen struct {
 
 // SeenTerms is how many terms a phone names in a Seen: the newest that it holds anything of.
 const SeenTerms = 8
+
+// Outruns reports whether a term is too old to have been named, since the author held so many later ones.
+func (s Seen) Outruns(term Term) bool {
+	if len(s.All) == 0 || s.All[0].Term <= term {
+		return false
+	}
+	return len(slices.CompactFunc(slices.Clone(s.All), func(a, b Span) bool { return a.Term == b.Term })) >= SeenTerms
+}
 
 // An Event is one immutable write.
 type Event struct {

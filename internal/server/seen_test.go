@@ -35,6 +35,18 @@ func (s *site) expectDischarge(p *phone.Phone) {
 	}
 }
 
+func TestAStayCanEndAfterManyRestarts(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.admit(s.phones[0])
+	for range 20 {
+		s.restart()
+		s.connect(s.phones...)
+		s.write(3)
+		s.syncAll()
+	}
+	s.expectDischarge(s.phones[1])
+}
+
 func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
 	s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, 3)...)
 	s.admit(s.phones[0])
