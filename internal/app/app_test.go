@@ -103,6 +103,12 @@ func TestTheBoardFollowsWrites(t *testing.T) {
 	}
 }
 
+func TestAWardHasItsPatientsHoweverItIsSpelt(t *testing.T) {
+	if s := (clinic.Summary{Records: 1, Place: clinic.Place{Ward: "Ward 3"}}); !concerns(s, "3") || concerns(s, "4") {
+		t.Error(`a patient in "Ward 3" must be on the board of ward 3, and no other`)
+	}
+}
+
 func TestLosingTheCacheLosesNothing(t *testing.T) {
 	a := newOffline(t)
 	id := a.write("P-1", "register", `"body":{"name":"Imani"}`)

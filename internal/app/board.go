@@ -76,7 +76,7 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string) {
 
 // concerns reports whether a ward has the patient, has alerts left about them, or may be one of two that claim them.
 func concerns(s clinic.Summary, ward string) bool {
-	if ward == "" || s.Place.Ward == ward {
+	if ward == "" || clinic.SameWard(s.Place.Ward, ward) {
 		return s.Records > 0 && s.Discharged == "" || len(s.Alerts) > 0
 	}
 	return slices.ContainsFunc(s.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace })
