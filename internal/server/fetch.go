@@ -81,15 +81,15 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 	return event.Spans{page}.Minus(need)
 }
 
-// startUpload asks for one more thing, if there is room: the tail, then outboxes, then the rest of history.
+// startUpload asks for one more thing, if there is room: live writes, the tail, then outboxes, then the rest of history.
 func (s *Server) startUpload() bool {
 	room := s.air.HasRoom(s.now.Mono)
-	if room && !s.planner.TailBusy() && s.askOutbox() {
+	if room && s.askOutbox(s.planner.TailBusy()) {
 		return true
 	}
 	piece, ok := s.planner.Next(s.lastTerm != 0, room, s.wired.HasRoom(s.now.Mono))
 	if !ok {
-		return room && s.askOutbox()
+		return room && s.askOutbox(false)
 	}
 	h := s.holders[slices.IndexFunc(s.holders, func(h *holder) bool { return &h.Holder == piece.Holder })]
 	t := s.startTransfer(h.session, flow.Unknown)
@@ -120,7 +120,7 @@ func (s *Server) wantOutbox(c *session) {
 }
 
 // askOutbox asks the phone with the least to send, since its staff's next writes wait behind it.
-func (s *Server) askOutbox() bool {
+func (s *Server) askOutbox(onlyLive bool) bool {
 	s.outboxes.serve(func(c *session) bool { return !c.waiting && !c.sending })
 	if s.namingBehind() {
 		return false
@@ -138,7 +138,7 @@ func (s *Server) askOutbox() bool {
 			next = c
 		}
 	}
-	if next == nil || coming > mostNamedAtOnce {
+	if next == nil || coming > mostNamedAtOnce || onlyLive && next.backlog > liveWrites {
 		return false
 	}
 	next.waiting, next.sending = false, true

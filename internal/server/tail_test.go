@@ -29,3 +29,19 @@ func TestMostPhonesWaitForAPageThatFillsWithinTwoSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewWritesDoNotWaitForTheTail(t *testing.T) {
+	const page, pages, tail = 1024, 8, 1000
+	s := newSite(t, server.Config{PageSize: page}, make([]phone.Config, 4)...)
+	s.writeScans(pages*page + tail)
+	s.syncAll()
+	s.replace()
+	id := must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "dose", Body: []byte("{}")}))
+	s.connect(s.phones...)
+	for s.step() && s.told[id] == event.Local {
+		s.now.Mono += 20 * time.Millisecond
+	}
+	if held := s.server.Status().Pages[pages].Held; s.told[id] == event.Local || held == tail {
+		t.Errorf("the write is %s with %d entries of the tail in", s.told[id], held)
+	}
+}
