@@ -11,7 +11,7 @@ import (
 const (
 	// queueTarget is how much longer than an idle round trip the quickest of the last few grants should take.
 	// A queue delays them all, and a busy phone or host only some.
-	queueTarget  = 16 * time.Millisecond
+	queueTarget  = 20 * time.Millisecond
 	gentleTarget = 8 * time.Millisecond
 	fewGrants    = 6
 	minLimit     = 12 << 10
