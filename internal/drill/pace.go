@@ -19,6 +19,8 @@ const (
 	stalledAfter = 20 * time.Second
 	// backlogPause is how long the backlog may stand still before it is taken to be waiting for a sync.
 	backlogPause = 5 * time.Second
+	// lastWrites is the real time that follows a rebuild, so that no skip is added to the wait of a write at its end.
+	lastWrites = 1500 * time.Millisecond
 	// longestBacklog is the most real time that is given to the backlog after a rebuild.
 	longestBacklog = 90 * time.Second
 	// hopPatience is how long a hop waits for phones that are getting nowhere. After one that was in vain, the next
@@ -96,11 +98,11 @@ func (d *director) fetching(server *stage.Server, v *vigil) bool {
 func (d *director) securing(server *stage.Server, v *vigil) bool {
 	_, rebuilt := server.Gauge.Progress()
 	unsafe, idle := server.Gauge.Backlog()
-	if !rebuilt || unsafe == 0 || v.backlogged {
-		return false
-	}
-	if v.rebuiltAt.IsZero() {
+	if rebuilt && v.rebuiltAt.IsZero() {
 		v.rebuiltAt = time.Now()
+	}
+	if !rebuilt || unsafe == 0 || v.backlogged {
+		return time.Since(v.rebuiltAt) < lastWrites
 	}
 	overdue := time.Since(v.rebuiltAt) > longestBacklog
 	if overdue {
