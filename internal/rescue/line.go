@@ -29,8 +29,7 @@ func pairs(spans event.Spans) (list [][2]event.Position) {
 }
 
 // WriteLines writes the history as an export does, with one more field: what each author had seen,
-// by which the new site will tell a conflict from a change of mind. A write that no server stamped is marked,
-// since its position is only its place in this file.
+// by which the new site will tell a conflict from a change of mind.
 func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
@@ -38,11 +37,8 @@ func (h *History) WriteLines(w io.Writer) error {
 		author, _ := h.roster.Member(e.ID.Phone)
 		more, err := json.Marshal(seen{All: pairs(e.Seen.All), Essential: pairs(e.Seen.Essential)})
 		if err == nil {
-			line = bytes.TrimSuffix(export.AppendLine(line[:0], e, author.Name), []byte("}\n"))
-			if e.Position.Term > h.roster.Highest() {
-				line = append(line, `,"unstamped":true`...)
-			}
-			_, err = fmt.Fprintf(out, "%s,\"seen\":%s}\n", line, more)
+			line = export.AppendLine(line[:0], e, author.Name)
+			_, err = fmt.Fprintf(out, "%s,\"seen\":%s}\n", bytes.TrimSuffix(line, []byte("}\n")), more)
 		}
 		return err
 	})

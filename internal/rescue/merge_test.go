@@ -65,11 +65,6 @@ func TestMergeFillsHolesAndCountsOnce(t *testing.T) {
 	if want := (Report{Events: 8, Unstamped: 3, Unread: []string{"chen"}}); notes != "abcdefgh" || !reflect.DeepEqual(report, want) {
 		t.Errorf("got %q and %+v", notes, report)
 	}
-	for i, line := range strings.Split(strings.TrimSpace(export), "\n") {
-		if strings.Contains(line, `"unstamped":true`) != (i >= 5) {
-			t.Errorf("only the last three are unstamped, and line %d is %s", i+1, line)
-		}
-	}
 	slices.Reverse(phones)
 	if _, again, _ := merge(t, phones...); again != export {
 		t.Errorf("in another order, the phones give\n%s\nand not\n%s", again, export)
