@@ -129,8 +129,9 @@ end, writes have deadlines and no connection may end. Processes can be paused, a
 | A fill replaced a run that a sync had queued | The server hung up on the phone, in 9 of 1,500 schedules | `run-replaced-in-a-sync` |
 | Receipts shared a lane with paced copies | A stamped write stayed local for over 30 s | `receipts-behind-copies` |
 | A power cut brought back a safe write, and its form was counted twice | The phone thought itself fuller, and broke custody | `phone/outbox_test.go` |
+| Receipts, and the indexes that end terms, counted against custody | A full phone dropped a safe copy to hold them | `receipts-crowd-out-custody`, `phone/prune_test.go` |
 
-The last showed only when a budget stopped being an excuse for any lost copy. It now excuses one only if runs and records have filled three quarters of it.
+The last two showed only when a budget stopped being an excuse for any lost copy. It now excuses one only if runs and records have filled three quarters of it.
 
 My first deadline for *safe* was a flat 45 s. It failed sites with no custody, whose copies wait for a sync, and sites that were moving steadily through
 a hundred four-entry pages, so it now grows with what there is to copy. It finds stalls, and says little about speed.

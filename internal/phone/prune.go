@@ -64,7 +64,7 @@ func (p *Phone) keepToBudget(now clock.Now) {
 
 // makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
 // half the space, essential bodies another quarter, and indexes the rest. Custody is broken only if the budget itself
-// is too small for it, and never for the outbox's sake.
+// is too small for it, and never for the outbox, its receipts, or the indexes that show where terms ended.
 func (p *Phone) makeRoom(incoming int64) {
 	room := p.room() - incoming
 	if p.stock.Bytes() <= room {
@@ -75,23 +75,12 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
-	if p.stock.Bytes() > p.capacity() {
-		p.strip(p.capacity()+p.receiptBytes(), 0, 0, true)
+	if excess := p.dutyBytes(event.Span{}) - p.capacity(); excess > 0 {
+		p.strip(p.stock.Bytes()-excess, 0, 0, true)
 	}
 	if p.stock.Version() != before {
 		p.stockShrank()
 	}
-}
-
-// receiptBytes is what is held only as receipts. It counts as part of the outbox, and goes when that does.
-func (p *Phone) receiptBytes() (bytes int64) {
-	stamped := p.outbox.stamped()
-	for _, it := range p.stock.Items() {
-		if !p.onDuty(it) && stamped.Overlaps(it.Span) {
-			bytes += int64(it.Size)
-		}
-	}
-	return bytes
 }
 
 // strip cuts items down to some parts, oldest first, until the stock fits the room. It spares the newest so many bytes.
