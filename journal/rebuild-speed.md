@@ -57,7 +57,7 @@ sixty-fourths.
 
 The design suggests a fixed cap near 80 KB. We let the cap follow the time that grants take, aiming 22 ms above the idle
 round trip, since the same server must serve 2 Mbit/s, ten channels and no limit. At 20 Mbit/s it settles at 55 to 70 KB with
-three or four senders. We did not build the fixed cap: 80 KB is 320 ms at 2 Mbit/s, and a tenth of what ten channels need.
+three or four senders. [A later sweep](grants.md) compared it with the fixed cap, and changed those settings.
 
 Three guesses were wrong.
 
