@@ -103,5 +103,4 @@ seconds to the first nurse who opens a chart, so we left the miss.
 A chart can touch every page, and a page takes about 90 ms to decode, so charts cannot be read from pages. The server keeps a
 second, decoded copy: one file a page, grouped by entity, with a summary that a restart reads in place of the pages. It is about
 ten times the size of the pages, is never synced, and can be deleted. The design's own figures ruled out an indexed store for this:
-5 s in Pebble for 1.2 million rows, where writing these files takes about 3 s of CPU, hashing included. We did not build that
-alternative.
+5 s in Pebble for 1.2 million rows, where writing these files takes about 3 s of CPU, hashing included. [The alternatives](entry-store.md) were built and measured later.

@@ -81,6 +81,16 @@ It passed at the first run, which proved little, so I planted eight faults, and 
 The last also exposed a real weakness. A reader beside a busy owner reopened every segment on each attempt, and with many of them it lost
 the race 1,000 times running. It now keeps the files that it has.
 
+## What a failed fsync leaves behind
+
+That model fails steps above the file system, so it cannot see the page cache. Reading the code against what Linux promises found three gaps,
+each needing a failed or interrupted sync first. None was seen on a real disk; each has a test that plants it.
+
+- After a failed fsync, pages can stay readable and be marked clean. The owner cut them off, but if it died first, the next one read them,
+  synced to no effect, and trusted them. Opening now writes again, in place, all that lies beyond the manifest's length.
+- A new segment whose name failed to sync was only synced again. It is now removed and made afresh.
+- A folder that already existed was taken to have a durable name. That is now synced whenever the folder has no segments.
+
 ## Still weak
 
 - If damage destroys the *header* of a key's newest record, an older value of that key can return. The damage is reported. Runs are never overwritten, so this touches only outbox states and small settings.
