@@ -34,8 +34,8 @@ func (s *site) timed(b *testing.B, path string, before func()) {
 	for b.Loop() {
 		before()
 		start := time.Now()
-		if w := s.do(request{path: v1 + path}); w.Code != http.StatusOK {
-			b.Fatal(w.Body)
+		if w := s.do(request{path: v1 + path, unread: true}); w.Code != http.StatusOK {
+			b.Fatal(w.Code)
 		}
 		times = append(times, time.Since(start))
 	}
@@ -58,7 +58,7 @@ func BenchmarkReads(b *testing.B) {
 		ctx, stop := context.WithCancel(b.Context())
 		reading.Go(func() {
 			for ctx.Err() == nil {
-				s.do(request{path: v1 + "charts/patient/huge-0"})
+				s.do(request{path: v1 + "charts/patient/huge-0", unread: true})
 			}
 		})
 		s.timed(b, "charts/patient/long-7", func() {})

@@ -121,6 +121,7 @@ type request struct {
 	method, path, body, key string
 	role                    token.Role
 	header                  http.Header
+	unread                  bool // the answer is not kept, so that a benchmark's heap has only the server's share
 }
 
 const nobody token.Role = "nobody"
@@ -136,6 +137,9 @@ func (s *site) do(in request) *httptest.ResponseRecorder {
 	}
 	r.Header.Set("Idempotency-Key", in.key)
 	w := httptest.NewRecorder()
+	if in.unread {
+		w.Body = nil
+	}
 	s.mux.ServeHTTP(w, r)
 	return w
 }
