@@ -62,11 +62,63 @@ text form, and `--json` passes the server's bytes on.
 **`status` on a full disk** printed only the disk's error. It now adds what the server has in memory, marked as such. We
 checked it on a 2 MB tmpfs. `missing` and `export` still refuse there, since they promise only what is durable.
 
+## A second pass
+
+The same method, on a site from seed 9101 with 102,000 more events from seed 9102, and with every API read added.
+"Before" is `5419887` and "after" is `844d7e1`. The first pair of runs was back to back at a load average of 10 to 27.
+The second was side by side, each server pinned to two cores, while other work took the load past 300. Times are medians.
+
+| Request | n | Small, after | Large: before → after | Pinned: before → after |
+| --- | --- | --- | --- | --- |
+| `status`; `missing` with no gaps | 5 | 12; 10 ms | 14 → 14; 14 → 13 ms | |
+| `invite` and `phone join` | 3 | 34 ms | 31 → 27 ms | |
+| A phone's first sync (13 MB when large) | 1 | 0.02 s | 0.25 → 0.23 s | |
+| `verify`, server | 1 | 17 ms | 3.5 → 3.1 s | 3.8 → 3.9 s |
+| `verify`, phone | 1 | 23 ms | 1.3 → 1.2 s | 1.4 → 1.5 s |
+| `export`, JSON Lines | 1 | 14 ms | 0.67 → 0.62 s | 1.5 → 1.4 s |
+| `export`, CSV | 1 | 19 ms | 2.8 → 2.8 s | 4.8 → 4.7 s |
+| `export`, FHIR | 1 | 41 ms | 12.7 → 10.9 s | 23 → 19 s |
+| API `status`, `gaps`, `exposure`, `session`, `addresses`, invitations, metrics, health | 10 | under 4 ms | under 4 ms | |
+| First board, asked for at once | 1 | 19 ms | 1.7 → 1.4 s | 2.6 → 2.0 s |
+| Later boards ([why](late-alerts.md)) | 10 | 1 ms | 186 → **35 ms** | 247 → **24 ms** |
+| Blood list | 10 | 0.4 ms | 29 → 34 ms | |
+| Chart of 2,000, with its p99 | 300 | 12 (18) ms | 14 (28) → 13 (20) ms | 19 (44) → 13 (26) ms |
+| The same, beside a loop reading 100,000 | 500 | | 17 (37) → 12 (22) ms | 19 (62) → 12 (**39**) ms |
+| Chart of 37,600 | 10 | | 302 → 265 ms | 342 → 259 ms |
+| Chart of 100,000 | 5 | | 679 → 488 ms | 803 → 619 ms |
+| The same, `?last=50` | 5 | | 323 → 212 ms | 385 → 211 ms |
+| An outside write to safe, one after another, with the worst | 100 | 205 (225) ms | 160 (322) → 205 (208) ms | 320 (1,578) → 282 (1,427) ms |
+| The server's peak memory over the run | | | 1,104 → **430 MiB** | 988 → **430 MiB** |
+
+`missing` with many named gaps was not timed again.
+
+**The drill's slow charts were mostly the drill's.** It does not use the API. It asked the control port for raw entries
+as JSON, with each body in base 64 and each id parsed by `Sscanf`. As canonical bytes, the busiest chart takes 88 and 99 ms
+where it took 623 and 624 (two runs each, medians of 15). No user gains from that, and the drill's figure still leaves out
+the fold and the JSON that an API caller waits for.
+
+**Long charts.** A third of a read was `encoding/json`, which held the whole answer in a growing buffer. The timeline is
+now written by hand and sent in pieces, and only lines that are sent are put in words. What is left is flat: reading and
+hashing the entries is a quarter, and looking up fields another. I guessed that absent fields were the cost, and searched
+for the name before parsing. It gained nothing (330 and 354 ms of CPU against 325 and 330), and is gone. Keeping finished
+answers was not built: the charts that are long are the ones that keep changing.
+
+`BenchmarkReads` with `-cpu 2` shows no gain at p99 beside the long chart: 55 ms before and 79 after. I blamed the test's
+recorder, which keeps all 50 MB of each answer. Without it, three runs gave 63 to 64 ms before and 60 to 67 after, though
+the mean fell from 13 to 10 ms. That benchmark has two threads where the real server runs four, and a phone shares its
+heap. I have not shown which of those explains the difference from the table.
+
+**FHIR.** Maps were the cost, as guessed before, but slices of members read no worse. With them, and with fixed codes encoded
+once, CPU fell from 46 to 28 s, while the file grew from 1.9 to 2.9 GB: R4 requires one `Observation` for each vital sign.
+Encoding a page at a time then took the server to 575 MB. Pieces of 1,024 entries halve that, for about 14% more CPU.
+
+Reading the mapping against R4 found what the validator could not, as the output was well formed: the vital signs
+profiles were not followed, a dose of "20 000 units" had the quantity 20, and a year of birth was dropped.
+
+**Outside writes** wait for the next batch of copies, which go 200 ms apart. Looking at doubling intervals answered after
+160 or 320 ms; looking every 20 ms answers after 205. The median is worse and the worst better, and the rate is the batch's.
+
 ## Still slow
 
-- The large board is 35 MB, because its 2,013 patients have 125,303 alerts, and nothing bounds a patient's list. That is
-  why later boards take a quarter of a second. 122,818 of them are late arrivals, since the drill's fast-forward stamps
-  its history in batches, long after it was written. A real outage of over ten minutes would also raise one for each dose.
-- FHIR builds a map for every element. Writing the JSON directly would probably save much of its time, and be much harder to read.
-- The server's peak memory over the whole large run was 666 MiB, and 713 MiB before. `missing --json` with 853,159 gaps
-  takes it to about the same.
+- FHIR and CSV read the history twice, and put every record in words.
+- A write to a chart of 100,000 events makes the next board fold all of it again: 180 ms.

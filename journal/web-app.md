@@ -76,6 +76,67 @@ have seen an old move, and the fold would raise a false conflict and leave the p
 no server. That is reasoned from the engine's code, not measured. A rare wait seemed the smaller harm. Cutting pages in a
 second worker would remove both.
 
+## A full store, and the slowest writes
+
+The runs above seldom or never met the end of a page, so they understated the worst write. `measure.js` now ends one during the live
+traffic. It can also enrol a phone with no ward, which fills the engine's budget: runs get 85% of 16 MB, so 13.5 MB is
+full, and the new page makes it prune. The browser then holds 103 to 130 MB, nearly all of it filed charts.
+
+A trace showed three stalls for each page, unslowed: 330 ms to learn which charts it has, 660 ms to cut it once custody
+let it go, and 300 ms to file it. The first two held the engine under an open form. Now the engine leaves pages whole
+while a form is open and for 10 s after, and cuts them at a later sync. The work is put off, not removed: a tap in those
+seconds still waits. The measurement never pauses that long, so it does not show that wait.
+
+Two smaller things came from the same trace. Filing one entry sorted and encoded its whole chart again, and an open form
+read the whole chart to look for news. And opening read thousands of small charts that it did not need.
+
+Each row is two runs, with the old build (`5419887`) and the new side by side, on 1,190,000 events from seed 9102, at load
+averages of 25 to 50 and slowed 3.6 to 5.8 times. They started from a copy of one prepared site.
+
+| Phone | Build | Open: median (worst of 10) | Chart: median (worst of 20) | Write at 60 a second: median (worst of 80) |
+| --- | --- | --- | --- | --- |
+| One ward, 9.9 MB | Old | 1,514 (1,831); 1,602 (2,211) ms | 137 (1,016); 95 (980) ms | 43 (1,439); 42 (866) ms |
+| | New | 1,460 (1,598); 1,522 (1,796) | 119 (1,141); 111 (991) | 45 (160); 42 (70) |
+| No ward, 13.5 MB | Old | 1,365 (1,737); 1,989 (2,484) | 86 (670); 83 (1,031) | 40 (2,205); 46 (3,418) |
+| | New | 1,216 (1,470); 1,824 (2,002) | 69 (623); 87 (1,117) | 41 (65); 44 (74) |
+
+So one run in four still misses each limit at its worst. The gain in opening is within the spread of the slowdown.
+Opening the longest charts is no quicker: it decodes and folds all of them.
+
+## Reading the store against IndexedDB's rules
+
+| Rule | What the store did | Now |
+| --- | --- | --- |
+| A browser may close a connection at any time | Every write failed until a reload. Worse, the engine takes a failed read for damage, and drops the page. | It opens again, without taking over from another tab. A read waits while the database cannot be opened. |
+| Opening a deleted database makes an empty one | | Opening again never makes one. The app stops, and says that it was erased. |
+| An exception does not abort a transaction | The requests made before it would commit: half of a sync. | It aborts. |
+| An upgrade or a deletion waits for open connections | It would have blocked a later release. | It gives way. |
+| Durability is relaxed unless asked for; quota aborts a transaction | Both were right, but quota was only imitated. | A test sets Chromium's real quota. |
+
+That test first passed a write with a quota of one byte. Chromium goes by the room that it last saw until a write seems not
+to fit, so the test now makes such a write first. The filed charts share the quota with the records, and are not given up
+for them.
+
+## Finding a server by its QR code
+
+A link to the app's own address would need no decoder, but a blank server does not know that address, and an iPhone opens
+links outside the home-screen app. The browser's `BarcodeDetector` is not in every browser. So the engine decodes, with
+gozxing. That took the module from 1.97 to 2.42 MB compressed. As a module of its own it would not slow the opening, but
+a trial was 1.0 MB under `xz`, which passes the 3 MB limit. It is tested through Chromium's fake camera, on a small, tilted,
+blurred picture, and never with a real lens.
+
+## The console test that failed once
+
+No log of that failure was kept, so its cause is not proved. The released test passed 291 runs: 80 unhindered, 88 with
+four copies sharing one or two cores, 60 with slow syncs, and 63 with its processes frozen at random. (Six more died together
+as the browser started, most likely of the way that they were launched, and are not counted.) Holding each click for a second, in
+case a redraw moved the button, did not fail it, and nor did seven runs beside 2,000 listeners taking ports.
+
+What did fail it was a change in the machine's network, made in a namespace: 3 runs of 6 that began as an interface came up.
+Chromium then aborts its requests, even on loopback (`ERR_NETWORK_CHANGED`), and the console stayed blank for good.
+That would also meet an operator who plugs in a cable. The page now loads again, and 1 such run of 24 failed. There the
+request for the page itself was aborted, which no page can mend.
+
 ## Two things that the design alone would have got wrong
 
 **A dose that arrives under an open form.** The engine records what the phone held, not what the nurse saw. If another
