@@ -103,7 +103,13 @@ var plants = map[string]struct {
 	want  error
 	plant func(s *site) error
 }{
-	"an event is absent":               {check.ErrLost, func(s *site) error { return s.Includes(s.pick(0, 1, 3), s.claim()) }},
+	"an event is absent": {check.ErrLost, func(s *site) error { return s.Includes(s.pick(0, 1, 3), s.claim()) }},
+	"an event with a void stamp and a good one is absent": {check.ErrLost, func(s *site) error {
+		again, claim := s.history[2], s.claim()
+		again.Position, claim.Void = at(9), event.Spans{at(9).Span()}
+		s.Stamped([]event.Entry{again})
+		return s.Includes(s.pick(0, 1, 3), claim)
+	}},
 	"the last holders are lost":        {check.ErrLost, func(s *site) error { return s.Survives(s.disks[3:]) }},
 	"a roomy phone drops a third copy": {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},
 	"a third copy is released": {check.ErrLost, func(s *site) error {

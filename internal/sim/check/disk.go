@@ -46,20 +46,20 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 
 // A Past is what a disk's image remembers besides its contents.
 type Past struct {
-	shown   map[*write]bool
-	durable *write
-	damaged bool
+	shown           map[*write]bool
+	durable         *write
+	damaged, forges bool
 }
 
 // Past is for an image of the disk as it is now.
 func (d *Disk) Past() Past {
-	return Past{shown: maps.Clone(d.shown), durable: d.durable, damaged: d.damaged}
+	return Past{shown: maps.Clone(d.shown), durable: d.durable, damaged: d.damaged, forges: d.Forges}
 }
 
 // Inherit marks the disk as made from an image.
 func (d *Disk) Inherit(p Past) {
 	maps.Copy(d.shown, p.shown)
-	d.latest, d.durable, d.damaged = p.durable, p.durable, p.damaged
+	d.latest, d.durable, d.damaged, d.Forges = p.durable, p.durable, p.damaged, p.forges
 }
 
 // Rebooted notes that writes which were never synced may be gone. The next Outbox shows those that are not.
@@ -173,6 +173,14 @@ func (d *Disk) eachBody(entries []event.Entry, visit func(*write, event.Position
 			visit(w, entries[i].Position)
 		}
 	}
+}
+
+// holdsOutside reports whether the disk has a write's body at some position that is not in a set.
+func (d *Disk) holdsOutside(w *write, set event.Spans) (held bool) {
+	for _, entries := range d.runs {
+		d.eachBody(entries, func(other *write, at event.Position) { held = held || other == w && !set.Has(at) })
+	}
+	return held
 }
 
 func (d *Disk) hold(w *write) *holding {

@@ -120,11 +120,12 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 		present[entries[i].ID] = true
 	}
 	for _, w := range r.order {
-		if present[w.ID] || c.Entity != nil && !names(&w.Event, *c.Entity) || slices.ContainsFunc(w.stamps, c.Void.Has) {
+		if present[w.ID] || c.Entity != nil && !names(&w.Event, *c.Entity) {
 			continue
 		}
+		void := slices.ContainsFunc(w.stamps, c.Void.Has)
 		for i, d := range slices.Concat(c.Disks, c.Revoked) {
-			if h := d.copies[w]; h != nil && h.since < c.Since && (h.runs > 0 && !d.Forges || h.outbox && i < len(c.Disks)) {
+			if h := d.copies[w]; h != nil && h.since < c.Since && (!d.Forges && d.holdsOutside(w, c.Void) || h.outbox && !void && i < len(c.Disks)) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
 		}
