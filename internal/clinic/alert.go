@@ -11,6 +11,7 @@ import (
 const (
 	AlertTriage = "triage"
 	AlertPlace  = "place"
+	AlertGroup  = "group"
 	AlertDose   = "dose"
 	AlertHolder = "holder"
 	AlertUnit   = "unit"

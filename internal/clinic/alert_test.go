@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/event"
 )
 
 func TestAlerts(t *testing.T) {
@@ -132,5 +133,27 @@ func TestLacks(t *testing.T) {
 			s.Write(41, "P", kind, "")
 		}
 		equal(t, "sentence", site(s).Lacks(patient(t, s, "P").Timeline, c.doubt), c.want)
+	}
+}
+
+func TestADisputedBloodGroupIsUnknownUntilSettled(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"blood_group":"O+"}`)
+	s.Offline(2)
+	s.Offline(3)
+	s.Write(1, "P", "register", `{"blood_group":"a pos"}`)
+	for _, step := range []struct {
+		phone       event.PhoneID
+		body, group string
+		alerts      int
+	}{
+		{2, `{"age":40}`, "a pos", 0},
+		{2, `{"blood_group":"A+"}`, "A+", 0},
+		{3, `{"blood_group":"O+"}`, "", 1},
+		{4, `{"blood_group":"A+"}`, "A+", 0},
+	} {
+		s.Write(step.phone, "P", "register", "%s", step.body)
+		p := patient(t, s, "P")
+		equal(t, "after "+step.body, []any{p.BloodGroup, len(p.Alerts)}, []any{step.group, step.alerts})
 	}
 }

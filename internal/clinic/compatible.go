@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -63,6 +64,21 @@ func (u *Unit) mismatch(patientGroup string) string {
 		return "RhD: the unit is " + u.Group + " and the patient is " + patientGroup + ". Give RhD negative if there is any."
 	}
 	return ""
+}
+
+// bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
+func (in *inbox) bloodGroup(w witness, registrations history) string {
+	written := func(r *Record) string { return r.Field("blood_group") }
+	current := w.current(slices.DeleteFunc(registrations, func(r *Record) bool { return written(r) == "" }))
+	if len(current) == 0 {
+		return ""
+	}
+	shown, _ := parseGroup(written(current.last()))
+	if slices.ContainsFunc(current, func(r *Record) bool { g, _ := parseGroup(written(r)); return g != shown }) {
+		in.raise(AlertGroup, "Records disagree on the blood group", current, written)
+		return ""
+	}
+	return written(current.last())
 }
 
 const (

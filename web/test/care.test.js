@@ -50,6 +50,11 @@ test("a shift on the ward", async (t) => {
     await eventually(async () => assert.deepEqual(await a.states(), Array(6).fill("Sending")));
   });
 
+  await t.test("the details form writes only what was changed", async () => {
+    await a.record("Details", { Age: "35" });
+    await eventually(() => assert.deepEqual(site.events().at(-1).body, { age: "35", by: "Dara" }));
+  });
+
   await t.test("an open form tells of a dose that someone else has just given", async () => {
     await a.record("Order", { Drug: "ketamine", [amount]: "20 mg" });
     await a.press("Give");

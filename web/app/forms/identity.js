@@ -66,7 +66,17 @@ export async function registerUnknown(ward) {
 /** @param {Chart} chart */
 export function detailsForm(chart) {
   const fields = [text("name", "Name", { value: chart.name, autocapitalize: "words" }), personalFields(chart)];
-  return chartForm(chart, { title: "Details", kind: "register", fields });
+  const shown = new Map(Object.entries(chart));
+  /**
+   * Only what was changed is written. The rest would undo whatever someone else has corrected meanwhile.
+   * @param {Body} filled
+   */
+  const prepare = (filled) => {
+    const changes = Object.entries(filled).filter(([field, value]) => value !== shown.get(field));
+    if (changes.length === 0) throw new Error("Nothing has been changed");
+    return { body: Object.fromEntries(changes) };
+  };
+  return chartForm(chart, { title: "Details", kind: "register", fields, prepare });
 }
 
 /** @param {Chart} chart */
