@@ -117,6 +117,10 @@ That test first passed a write with a quota of one byte. Chromium goes by the ro
 to fit, so the test now makes such a write first. The filed charts share the quota with the records, and are not given up
 for them.
 
+`mishaps.test.js` failed once, at a load average near 300: after the quota step and the server's death, the app neither
+showed that it was offline nor noticed the erasure, so its loop had hung or stopped. It passed 56 further runs of that build, and the
+cause is not known. A failure now prints the screen.
+
 ## Finding a server by its QR code
 
 A link to the app's own address would need no decoder, but a blank server does not know that address, and an iPhone opens

@@ -101,12 +101,17 @@ export class Phone {
 
   /** @param {string | RegExp} name */
   press(name) {
-    return this.button(name).click();
+    return this.button(name).click().catch(this.#explain);
   }
+
+  /** Fails with what is on the screen, and what the page has thrown. @param {Error} cause */
+  #explain = async (cause) => {
+    throw new Error([cause.message, await this.page.innerText("body"), ...this.errors].join("\n"), { cause });
+  };
 
   /** @param {string | RegExp} text */
   async sees(text) {
-    await this.page.getByText(text).filter({ visible: true }).first().waitFor();
+    await this.page.getByText(text).filter({ visible: true }).first().waitFor().catch(this.#explain);
     assert.doesNotMatch(await this.page.innerText("body"), jargon);
   }
 
