@@ -143,3 +143,12 @@ But a rebuild is meant to restore three copies, and here it did not. With 20 saf
 
 Every stretch that came as a run of its own is now bound and given out, however many there are, so a page never has more runs than it came in.
 Bodies from slices and essential parts are still left, where they are scattered: each would need its own seal, of about 350 bytes, and a span in every report.
+
+## Runs with the deadlines
+
+| Seeds | Failures | What they were |
+| --- | --- | --- |
+| 600,001 to 612,000 | 3 | The product twice: a link to a write that a power cut took, and receipts against custody. Once the simulator, which let a revoked phone reach the second server first. |
+| 700,001 to 715,000 | 0 | |
+| 800,001 to 820,000 | 2 | Both the checker's: it forgot that a restored image held a forgery, and it excused a write with one void stamp and one good one. |
+| 900,001 to 918,000, on a18a3a3 | 0 | |
