@@ -32,7 +32,8 @@ func (s *Server) loose(page event.Span) event.Spans {
 	})
 }
 
-// bindPages leaves other terms' pages until the rebuild is over, since more of them may be coming.
+// bindPages leaves other terms' pages until the rebuild is over, since more of them may be coming, and
+// until its own term is durable: a page that outlived the term that sealed it could be checked by nobody.
 func (s *Server) bindPages() {
 	if len(s.unbound) == 0 {
 		return
@@ -45,7 +46,7 @@ func (s *Server) bindPages() {
 		return
 	}
 	s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool {
-		if working && page.Term != s.term || s.ledger.Absorbing(page) || slices.Contains(s.inPress, page) {
+		if (working || !s.durable) && page.Term != s.term || s.ledger.Absorbing(page) || slices.Contains(s.inPress, page) {
 			return false
 		}
 		if _, known := s.roster.ServerOf(page.Term); !known || page == filling {

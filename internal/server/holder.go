@@ -138,7 +138,7 @@ func (s *Server) plausible(claimed event.Spans) bool {
 // onFenced takes a session's first report in the open term.
 func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.holder
-	c.fenced, h.counted, c.rosterHeld = true, true, c.rosterHeld.Union(c.rosterSent)
+	s.durable, c.fenced, h.counted, c.rosterHeld = true, true, true, c.rosterHeld.Union(c.rosterSent)
 	if s.plausible(m.Stamped) {
 		c.pending = m.Stamped
 	}

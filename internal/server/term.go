@@ -31,6 +31,7 @@ type terms struct {
 	openedAt    time.Duration
 	reopenAt    time.Duration
 	backoff     time.Duration
+	durable     bool // a client has answered the term's welcome, which was sent only after a sync
 	rollCalled  bool // most of the roster has been heard, or has had a sync period to be
 	void        event.Spans
 	mustReload  bool
@@ -96,7 +97,7 @@ func (s *Server) setTerm(term event.Term, atStart func()) {
 	if page, _ := s.ledger.Filling(); s.term != 0 {
 		s.unbound = append(s.unbound, page)
 	}
-	s.term = term
+	s.term, s.durable = term, false
 	s.ledger.OpenTerm(term)
 	s.planner.Wake()
 	sessions := s.seated()
