@@ -20,7 +20,7 @@ func (s *Server) noteBacklog(writes event.Spans) {
 	}
 }
 
-// spreadBacklog gives each idle keeper one page of it. A large backlog fits no one phone, and would keep the
+// spreadBacklog gives each keeper one page of it at a time. A large backlog fits no one phone, and would keep the
 // keepers of live writes busy for minutes.
 func (s *Server) spreadBacklog(made sources) {
 	want := s.ledger.Held(s.unsafe.Intersect(s.backlog))
@@ -31,10 +31,9 @@ func (s *Server) spreadBacklog(made sources) {
 		}
 	}
 	s.spread(want, s.copies(func(c *session, lacked event.Spans) event.Spans {
-		if !c.lanes[routine].idle() {
+		if !c.lanes[bulk].idle() {
 			return nil
 		}
-		s.queued[routine] = slices.Insert(s.queued[routine], 0, c) // ahead of the syncs
-		return s.sendCopies(made, c, routine, lacked.Within(lacked[0].First().Page()))
+		return s.sendCopies(made, c, bulk, lacked.Within(lacked[0].First().Page()))
 	}))
 }

@@ -13,13 +13,14 @@ import (
 const (
 	prompt  = iota // receipts, and the indexes that they wait for
 	express        // the copies that make live writes safe, and the charts that staff have open
-	routine        // the backlog's copies and periodic ones, which wait for a rebuild to end
+	bulk           // the backlog's copies; from here on, lanes wait for a rebuild to end, and for room
+	routine        // periodic copies
 	laneCount
 )
 
 // A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
 // phones, which together would fill a slow channel.
-var unpacedBytes = [laneCount]int{prompt: 12 << 10, express: 12 << 10, routine: 256}
+var unpacedBytes = [laneCount]int{prompt: 12 << 10, express: 12 << 10, bulk: 256, routine: 256}
 
 type delivering struct {
 	queued    [laneCount]queue
@@ -65,7 +66,7 @@ func (s *Server) deliver(c *session, which int, p parcel) {
 
 // startParcels serves sessions in the order that they began to wait.
 func (s *Server) startParcels(which int) {
-	held := which == routine && s.working()
+	held := which >= bulk && s.working()
 	s.queued[which].serve(func(c *session) bool {
 		l := &c.lanes[which]
 		for !l.busy && (!held || c.holder.Wired) && s.startParcel(c, which) {
@@ -77,7 +78,7 @@ func (s *Server) startParcels(which int) {
 // startParcel takes one step for a lane that is not busy, and reports whether it could.
 func (s *Server) startParcel(c *session, which int) bool {
 	l := &c.lanes[which]
-	room := which != routine || s.windowOf(c.holder).HasRoom(s.now.Mono)
+	room := which < bulk || s.windowOf(c.holder).HasRoom(s.now.Mono)
 	switch {
 	case which != prompt && !c.lanes[prompt].idle():
 		return false

@@ -58,7 +58,7 @@ func (s *Server) late(c *session) bool {
 		return c.stalled
 	}
 	copies := c.promised.Intersect(s.unsafe)
-	if !c.lanes[routine].idle() {
+	if !c.lanes[bulk].idle() {
 		copies = copies.Minus(s.backlog) // they may not have been sent yet
 	}
 	return len(copies) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0

@@ -37,6 +37,8 @@ type transfer struct {
 	data []byte
 }
 
+func (t *transfer) in(lane int) bool { return t.lane == &t.session.lanes[lane] }
+
 func (s *Server) startTransfer(c *session, size int) *transfer {
 	s.lastTransfer++
 	t := &transfer{id: s.lastTransfer, session: c, window: s.windowOf(c.holder)}
@@ -83,22 +85,27 @@ func (s *Server) endTransfers(test func(*transfer) bool) {
 func (s *Server) pump() {
 	s.air.Channels = 1 + len(s.holders)/phonesOnChannel
 	s.air.Gentle = s.unnamed.Len() > manyUnnamed // a live write is waiting for keepers as well, and their index is not paced
+	s.serveLane(prompt)
 	s.keepOneUploadGoing()
-	for _, which := range []int{prompt, express} {
-		s.startParcels(which)
-		s.grant(false, func(t *transfer) bool { return t.lane == &t.session.lanes[which] })
-	}
+	s.serveLane(express)
 	s.grant(false, func(t *transfer) bool { return t.lane == nil })
 	for s.startUpload() {
 	}
 	if working := s.working(); !working || s.hasMirror() {
-		s.grant(false, func(t *transfer) bool { return !working || t.session.holder.Wired })
-		s.startParcels(routine)
+		for _, which := range []int{bulk, routine} {
+			s.grant(false, func(t *transfer) bool { return t.in(which) && (!working || t.session.holder.Wired) })
+			s.startParcels(which)
+		}
 	}
-	s.grant(true, func(t *transfer) bool { return t.lane != &t.session.lanes[routine] || !s.working() })
+	s.grant(true, func(t *transfer) bool { return !t.in(bulk) && !t.in(routine) || !s.working() })
 }
 
-// keepOneUploadGoing gives one upload the first turn, or large copies on a slow channel would starve every outbox.
+func (s *Server) serveLane(which int) {
+	s.startParcels(which)
+	s.grant(false, func(t *transfer) bool { return t.in(which) })
+}
+
+// keepOneUploadGoing gives one upload its turn before copies, or large ones on a slow channel would starve every outbox.
 func (s *Server) keepOneUploadGoing() {
 	if i := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.lane == nil }); i >= 0 {
 		s.grant(false, func(t *transfer) bool { return t == s.transfers[i] })
