@@ -179,6 +179,9 @@ func (s *Server) rosterChanged() {
 	}
 	if void := s.roster.Void(); !slices.Equal(void, s.void) {
 		s.void, s.extent = void, s.extent.Minus(void)
+		for _, h := range s.holders {
+			s.extend(h.Holdings.Index) // another server's revocation may allow more than the one that was known
+		}
 	}
 	s.mustReload = s.mustReload || len(s.void) > 0 && slices.ContainsFunc(s.stock.Items(), s.revokedItem)
 }
