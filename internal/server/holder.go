@@ -158,6 +158,10 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 func (s *Server) onAck(c *session, m *wire.Ack) {
 	h := c.holder
 	c.rosterHeld = c.rosterHeld.Union(m.Roster)
+	if len(m.Roster) > 0 && len(s.void) > 0 { // it may have withheld a run that its older roster had revoked
+		h.Retry(false)
+		s.surveyDue = true
+	}
 	for _, held := range m.Runs {
 		if len(held.Span) != 1 || !s.ledger.Known().Covers(held.Span[0]) {
 			continue
