@@ -149,7 +149,10 @@ func (d *device) takeInvitation(l *leader) {
 func (w *World) join(number int) *device {
 	d := w.newDevice(fmt.Sprint("phone-", number), fmt.Sprint("ward-", number%w.wards), w.root.Key())
 	if number < len(w.phones) {
-		d.name = w.phones[number].name + "+"
+		d.name = w.phones[number].name
+		for slices.ContainsFunc(w.phones, func(other *device) bool { return other.name == d.name }) {
+			d.name += "+"
+		}
 		d.disk.truth.Name, w.phones[number] = d.name, d
 	} else {
 		w.phones = append(w.phones, d)
