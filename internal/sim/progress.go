@@ -41,7 +41,7 @@ func (w *World) watchOutboxes() {
 		return
 	}
 	members, safeWithin := w.members(chief), w.safeWithin()
-	if w.choosy || len(slices.DeleteFunc(slices.Clone(members), (*device).isCopy)) < event.SafeCopies {
+	if w.mayDecline() || len(slices.DeleteFunc(slices.Clone(members), (*device).isCopy)) < event.SafeCopies {
 		c.kept = w.now
 	}
 	for _, d := range members {
@@ -52,6 +52,11 @@ func (w *World) watchOutboxes() {
 			w.record.Fail(d.disk.truth.Reached(event.Safe, w.now-safeWithin))
 		}
 	}
+}
+
+// mayDecline reports whether phones may rightly keep too few copies. A scope or an age limit does not apply to custody.
+func (w *World) mayDecline() bool {
+	return w.choosy && w.noCustody || slices.ContainsFunc(w.phones, func(d *device) bool { return d.leastBudget > 0 })
 }
 
 // safeWithin allows for copies of all that was written at the slowest pace: a page or the least grant to a round trip.
