@@ -12,13 +12,16 @@ type chunk struct {
 	bytes    int
 }
 
-// pull runs endless transfers from phones of the given speeds through one first-in first-out channel for ten
+const endless = 1 << 30
+
+// pull runs endless transfers with phones of the given speeds through one first-in first-out channel for ten
 // seconds. It returns the share of the time that the channel was busy, and the longest queue after the first second.
-func pull(w *Window, roundTrip time.Duration, speeds []Speed, mbits []float64) (busy float64, queue time.Duration) {
+// The size is Unknown for uploads, and endless for downloads.
+func pull(w *Window, size int, roundTrip time.Duration, speeds []Speed, mbits []float64) (busy float64, queue time.Duration) {
 	const end = 10 * time.Second
 	var transfers []*Transfer
 	for i := range speeds {
-		transfers = append(transfers, w.Start(0, &speeds[i], Unknown))
+		transfers = append(transfers, w.Start(0, &speeds[i], size))
 	}
 	w.RoundTrip(roundTrip)
 	var air []chunk
@@ -40,7 +43,7 @@ func pull(w *Window, roundTrip time.Duration, speeds []Speed, mbits []float64) (
 			}
 		}
 		now = air[0].at
-		w.Arrived(now, air[0].transfer, air[0].bytes, 1<<30)
+		w.Arrived(now, air[0].transfer, air[0].bytes, endless)
 		air = air[1:]
 	}
 	return float64(used) / float64(free), queue
@@ -56,16 +59,18 @@ func TestWindowFillsAChannelAndKeepsItsQueueShort(t *testing.T) {
 		{20, 200 * time.Millisecond, 100 * time.Millisecond},
 		{300, 5 * time.Millisecond, 40 * time.Millisecond},
 	} {
-		busy, queue := pull(&Window{}, c.roundTrip, make([]Speed, 3), slices.Repeat([]float64{c.mbit}, 3))
-		if least := 0.97 - 8*c.roundTrip.Seconds()/10; busy < least || queue > c.queue {
-			t.Errorf("%+v: busy %.3f of the time, with a queue of %v", c, busy, queue)
+		for _, size := range []int{Unknown, endless} {
+			busy, queue := pull(&Window{}, size, c.roundTrip, make([]Speed, 3), slices.Repeat([]float64{c.mbit}, 3))
+			if least := 0.97 - 8*c.roundTrip.Seconds()/10; busy < least || queue > c.queue {
+				t.Errorf("%+v, size %d: busy %.3f of the time, with a queue of %v", c, size, busy, queue)
+			}
 		}
 	}
 }
 
 func TestASlowPhoneIsSpotted(t *testing.T) {
 	w, speeds := &Window{}, make([]Speed, 3)
-	_, queue := pull(w, 5*time.Millisecond, speeds, []float64{2, 20, 20})
+	_, queue := pull(w, Unknown, 5*time.Millisecond, speeds, []float64{2, 20, 20})
 	if w.Slowness(&speeds[0]) < 5 || w.Slowness(&speeds[1]) != 1 || queue > 60*time.Millisecond {
 		t.Fatalf("slowness %.1f and %.1f, queue %v", w.Slowness(&speeds[0]), w.Slowness(&speeds[1]), queue)
 	}

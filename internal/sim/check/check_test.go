@@ -147,6 +147,14 @@ var plants = map[string]struct {
 		s.Wrote(s.disks[0], "", event.Event{ID: event.ID{Phone: 1, Boot: 1, Counter: 1}, After: s.history[2].ID})
 		return nil
 	}},
+	"a boot's link goes back to an older write that is still in the outbox": {check.ErrReordered, func(s *site) error {
+		older := s.write(0, event.Seen{})
+		s.history = append(s.history, older)
+		s.reboot(s.write(0, event.Seen{}).ID)
+		s.reboot(older.ID)
+		s.Wrote(s.disks[0], "", event.Event{ID: event.ID{Phone: 1, Boot: 2, Counter: 1}, After: older.ID})
+		return nil
+	}},
 	"two boots are swapped, with no link and no admission": {check.ErrReordered, func(s *site) error {
 		survivor, _, next := s.twoBoots()
 		return s.inOrder([]event.Entry{next, survivor})
