@@ -132,6 +132,15 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 	}
 }
 
+func TestAPhonesOwnReceiptCountsAsSeen(t *testing.T) {
+	d := newDay()
+	d.held(position(3))
+	d.extra[0].View.Lines[0].Author = "a"
+	if broken := d.judge().Broken(); !slices.Contains(broken, stampedAfterSeen) {
+		t.Errorf("a stamp before the phone's own receipt broke only %v", broken)
+	}
+}
+
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]func(*day){
 		"nothing went wrong": func(*day) {},

@@ -12,16 +12,22 @@ var (
 )
 
 // judgeSeen takes what an author had seen from its disk, and not from what its events say of themselves.
-// Its own events are left to judgeOrder, as a phone's export makes up positions for those that are not stamped.
 func judgeSeen(h *history, v *Verdict) {
 	for _, disk := range h.from(record.PhoneDisk) {
-		seen := slices.DeleteFunc(slices.Clone(disk.Lines), func(held *record.Line) bool { return held.Author == disk.Of })
+		seen := slices.DeleteFunc(slices.Clone(disk.Lines), func(held *record.Line) bool { return held.Author == disk.Of && !h.wasTold(held) })
 		later := slices.DeleteFunc(slices.Clone(h.writes), func(w *write) bool { return w.who != disk.Of || w.sentAt <= disk.at })
 		judgeStampsAfter(seen, later, v)
 		for _, final := range h.finals() {
 			judgePlacesAfter(seen, later, final, v)
 		}
 	}
+}
+
+// wasTold reports whether a line's position is one that its client was told. A phone's export makes up positions for
+// its own writes that are not stamped.
+func (h *history) wasTold(line *record.Line) bool {
+	w := h.byID[line.ID]
+	return w != nil && slices.Contains(w.positions, line.Position)
 }
 
 func judgeStampsAfter(seen []*record.Line, later []*write, v *Verdict) {
