@@ -18,7 +18,7 @@ only the symptom of thousands of phones waiting. Reading the order of a keeper's
 
 | Change | Why this, and not something else |
 | --- | --- |
-| Each page of the backlog goes to three idle phones of its own, once it is a page. | A limit on what one keeper is promised would also have worked, but sends entries that are compressed twice and later sent again as a page. |
+| Each page of the backlog goes to three phones of its own, once it is a page. | A limit on what one keeper is promised would also have worked, but sends entries that are compressed twice and later sent again as a page. |
 | Receipts and indexes have a lane that nothing overtakes. | The simulator found a receipt waiting 50 s behind one copy on a slow link. Copies can count on the first lane's indexes, so none goes twice. |
 | A waiting receipt is looked at again after 20 µs for each that waits. | It bounds their share of the thread with three lines. A queue ordered by position would need rebuilding at every resend. |
 | At most 32,768 writes are asked for at once, and a keeper is sent only the oldest 32,768 of the index. | See the second table. |
@@ -40,7 +40,7 @@ In the first of those runs the window had grown to 8 MB and asked 1,192 phones a
 since it counted only what had arrived.
 
 One step made things worse. With the backlog in the lane of the routine syncs, Ridgeback's took 38 s to be safe, not 23: its last
-page waited behind 48 syncs. Its keepers now go to the front of that lane's queue.
+page waited behind 48 syncs. It now has a lane of its own, ahead of them.
 
 ## Phones that only looked slow
 

@@ -152,3 +152,17 @@ Bodies from slices and essential parts are still left, where they are scattered:
 | 700,001 to 715,000 | 0 | |
 | 800,001 to 820,000 | 2 | Both the checker's: it forgot that a restored image held a forgery, and it excused a write with one void stamp and one good one. |
 | 900,001 to 918,000, on a18a3a3 | 0 | |
+| 2,000,000 to 2,099,999, on 47042eb | 5 | Four were the product, below. One was the simulator, which gave two wiped phones' successors one name. |
+
+| Fault | Effect | Story |
+| --- | --- | --- |
+| A second revocation of a server allowed entries that the first had voided, and they were not counted as missing | A false `caught-up` | `revocation-widened` |
+| A request overtook that revocation, the phone withheld the run, and was not asked again | A gap that a connected phone could fill | `asked-before-the-roster` |
+| A power cut kept a page, and took the opening of the term that had sealed it | Phones hung up at every sync | `page-outlives-its-sealer` |
+| The backlog's copies waited for a phone that was not syncing | Minutes to be safe on a very slow link | `backlog-behind-syncs` |
+
+The last took three tries, and its story failed in a new way after each of the first two changes. Moving the copies to the front of the syncs' lane was not
+enough, since a phone that had been moved up kept its place for its sync. They now have a lane of their own. On the way it showed that one
+upload had its turn before receipts, which then got no room in the smallest window.
+
+18,000 clean schedules had said nothing of these: each shows about once in 100,000. More such faults are likely.
