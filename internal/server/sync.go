@@ -46,7 +46,7 @@ func (s *Server) planSyncs() {
 	working := s.working()
 	if working || len(s.inPress)+len(s.unbound) == 0 {
 		s.bound = s.now.Mono
-	} else if s.now.Mono-s.bound < bindPatience {
+	} else if s.now.Mono-s.bound < min(bindPatience, s.cfg.SyncPeriod) {
 		return
 	}
 	catalogue := sync.OnceValues(s.catalogue)
