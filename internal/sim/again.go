@@ -29,7 +29,7 @@ func (w *World) rebuildAgain() error {
 	}
 	for _, d := range w.living() {
 		if m, _ := first.core.Roster().Member(d.id); m.Revoked {
-			d.side = 1 // a blank server that met it first would take its outbox
+			d.side = 2 // any blank server that met it first would take its outbox
 		}
 		d.app.hangUp()
 	}

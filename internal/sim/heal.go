@@ -29,6 +29,7 @@ func (w *World) heal() error {
 		d.cfg.Budget = 0
 		d.app.engine.SetBudget(0)
 	}
+	w.wait(max(0, w.healed+retryStuckEvery+w.latency+tickEvery-w.now)) // a lost phone's last write may still be on its way
 	if err := w.waitFor(patience, w.quiet); err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"lifeboat/internal/server"
 )
 
+const retryStuckEvery = 4 * tickEvery
+
 // A radio is how one phone or server stands to the network. Each fault is a count, since faults overlap.
 type radio struct {
 	side       int
@@ -82,7 +84,7 @@ func (k *link) move(p *pipe) {
 		case stuck && (p.closed || k.leader.ended || k.client.link != k):
 			p.queue, p.closed = nil, true
 		case stuck:
-			w.after(4*tickEvery, func() { k.move(p) })
+			w.after(retryStuckEvery, func() { k.move(p) })
 			return
 		default:
 			p.queue = p.queue[1:]
