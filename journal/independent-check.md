@@ -184,3 +184,65 @@ Each sentence of the README and `docs/promises.md` was matched to a test, or lis
   still stamp before it has read the later times. 7fbaef3 weakened the sentence instead; what came of fixing it later is under *On separate machines*.
 - By reading, two API keys that collide *and* carry equal writes count as one. The manual said that a collision never loses a write. It now says so.
 - With exactly half the phones heard, the code is still `rebuilding`. The manual says "fewer than half", so the code is the more cautious.
+
+## The check repeated for 0.2.0
+
+The code was frozen three times, as long runs of the simulator found more, and the check was repeated each time with new seeds. No claim
+was broken, and no run is left out. Each run of power cuts had 67 cuts of one machine and 14 of all five. The seven trials of wrong
+clocks gave the right answers on all three commits.
+
+| Commit | Run | Writes | Safe | Write to safe at p99: ordinary, first syncs |
+| --- | --- | --- | --- | --- |
+| 47042eb | `local`, seed 4701 | 41,339 | 40,668 | 220 ms, 213 ms |
+| | `local`, seed 4702 | 45,288 | 44,527 | 216 ms, 220 ms |
+| | Power cuts, seed 47 | 14,987 | 14,363 | |
+| 45ac9b1 | `local`, seed 4703 | 43,949 | 43,211 | 215 ms, 196 ms |
+| | `local`, seed 4704 | 39,674 | 39,035 | 211 ms, 197 ms |
+| | Power cuts, seed 48 | 15,030 | 14,579 | |
+| ee6524e | `local`, seed 4708 | 44,654 | 43,975 | 209 ms, 207 ms |
+| | `local`, seed 4709 | 42,945 | 42,261 | 219 ms, 220 ms |
+| | Power cuts, seed 49 | 15,273 | 14,690 | |
+
+These passes are not proof: the simulator found faults in the product on the first two commits, which this check had passed. And separate
+machines could not be had again. So the fix for the one breach found there has been tried only with a moved clock on one machine.
+
+### Two versions at once
+
+The changelog says that phones, spares and folders of 0.1.0 work with 0.2.0, and the reverse. Only old folders had a test. So `local` was
+given a script for a binary, which started 5419887 or 45ac9b1 at random. The act with short links was left out, as 0.1.0 is known to fail it.
+
+The first run stopped in its second act: the old `write-off gap` is refused by a running new server. In the second, an operator's command
+matched its server. That had 20 old and 15 new starts of a server, 47 and 49 of a phone, and 37,906 writes. Nothing was lost, doubled, reordered or hidden.
+But **one fingerprint gave two clinical states**, in 75 of 486 comparisons. I opened two of those charts under both versions. In each, 0.1.0 had a disputed triage and
+0.2.0 had none; in one, red became yellow. There the earlier triage was twelve terms old, and 0.2.0 counts anything over eight as seen. That is meant, and in the manual.
+The changelog now warns of both differences.
+
+## Tests that were changed for 0.2.0, reviewed
+
+Each was changed after it failed, or to suit a change. None hid a broken promise. Counts are of 400 schedules, with a fault planted in the product.
+The old and new simulators draw different schedules from one seed.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| A deadline for *safe* that grows with the site | There was none. In 5,550 schedules only sites with no custody took over the flat 45 s first tried. | Yes, but it bound only 19% of schedules, since any scope excused it. Now 29%. |
+| Hang-ups are excused for clones and after damage | There was no such check. Without the second excuse, 3 of 4,050 schedules with a damaged server fail. | It is broad, but no excused hang-up came over 30 s into a calm, and the deadline for a stamp still applies. |
+| Revoked phones are kept from the second server (919442d) | Yes. Seed 604364 fails before it and passes after. A blank server not knowing of a revocation is a stated limit. | A revoked phone's outbox is stamped: caught 25 times with it, and 25 without. |
+| They are kept from every blank server, and the first server waits for a lost phone's last write (ee6524e) | Yes. The logs of seeds 4036036 and 4039940 show the extra writes being taken, by one side only. | Three faults: caught 25, 100 and 35 times before, and 24, 97 and 35 after. |
+| A restored phone keeps a forger's excuse | Yes. Seed 818400 restores an image made after the forgery, and passes with that file's change alone. | Only disks made from a forger's image are touched. |
+| The excuse for a missing link between boots | It was too wide: it needed no admission from the server. | Stricter. No event is ever moved: caught 53 times, and 19 before. |
+| When a budget excuses a lost copy | Yes, any budget excused any loss. | Stricter. Two ways of dropping custody: caught 20 and 13 times, and never before. |
+| One of the checker's own tests was replaced | It tested a mechanism that is gone. | **No.** An older write could displace a boot's last unnoticed. A case for that is added. |
+| The window's test plays uploads | For spotting a slow phone, yes: only uploads are timed that way now. | **No.** Nothing held downloads to filling the channel. Both directions are now tested. |
+| The drill stays in real time for 1.5 s after a rebuild | Yes, a skip of 15 s was counted as waiting. | By reading: the same writes are timed, and one that waits longer still has the skip added. |
+| The read benchmark keeps no answers | They were the caller's cost. | It only ever checked the status. Its figures cannot be set beside 0.1.0's. |
+| Cut links may carry 10 MB | It asked for what the product does not do, but no limit said so. Promise 1 now does. | The second act keeps links of 100 kB to 1 MB. See below for shorter ones. |
+| What was seen leaves out a phone's own events | Yes, for the positions that an export makes up. | **No.** It left out real receipts too. They count again, and the record from separate machines still passes. |
+
+**The window's old test did show a cost.** With three downloads, one to a slow phone whose speed is not yet known, its model has a queue of 64 ms. It was 18 ms in 0.1.0, and the
+test's limit was 60. No test covers that case now.
+
+**Shorter links.** I also ran the second act with the first one's old links, of 100 bytes to 1 MB. Of 14 writes in two runs, 13 were stamped within the minute. The other stayed
+local for 75 s, until the relay was taken away. Two such links in three cannot carry 5 kB each way, one in eight hangs, and a phone rests for up to 5 s after a failure,
+so bad luck could explain it. I did not show that it does.
+
+**One more fault of the simulator's.** Seed 3112602 wiped a phone and its clone, and gave both successors one name. The server rightly refused the second. e5776ed has the story.
