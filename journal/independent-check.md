@@ -224,8 +224,8 @@ The old and new simulators draw different schedules from one seed.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 | --- | --- | --- |
-| A deadline for *safe* that grows with the site | There was none. In 5,550 schedules only sites with no custody took over the flat 45 s first tried. | Yes, but it bound only 19% of schedules, since any scope excused it. Now 29%. |
-| Hang-ups are excused for clones and after damage | There was no such check. Without the second excuse, 3 of 4,050 schedules with a damaged server fail. | It is broad, but no excused hang-up came over 30 s into a calm, and the deadline for a stamp still applies. |
+| A deadline for *safe* that grows with the site | There was none. Where it applied in 5,550 schedules, only sites with no custody took over the flat 45 s first tried. | Yes, but it bound only 19% of schedules, since any scope excused it. Now 29%. |
+| Hang-ups are excused for clones and after damage | There was no such check. Without the second excuse, 3 of 4,050 schedules with a damaged server fail. | It is broad, but no clone's hang-up came over 30 s into a calm, and the deadline for a stamp still applies. |
 | Revoked phones are kept from the second server (919442d) | Yes. Seed 604364 fails before it and passes after. A blank server not knowing of a revocation is a stated limit. | A revoked phone's outbox is stamped: caught 25 times with it, and 25 without. |
 | They are kept from every blank server, and the first server waits for a lost phone's last write (ee6524e) | Yes. The logs of seeds 4036036 and 4039940 show the extra writes being taken, by one side only. | Three faults: caught 25, 100 and 35 times before, and 24, 97 and 35 after. |
 | A restored phone keeps a forger's excuse | Yes. Seed 818400 restores an image made after the forgery, and passes with that file's change alone. | Only disks made from a forger's image are touched. |
