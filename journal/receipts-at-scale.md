@@ -33,6 +33,11 @@ the run on separate machines has not been repeated, and on one machine with no c
 | The backlog shared out, and compressed afterwards | 50.7 | 64.2 | 174 |
 | The queue, with quicker decoding and sheets | 44 | 55 | 155 |
 
+The 44 s did not hold. After the grants were made smaller, three quiet runs on fresh seeds took 52 to 57 s, and one more here took 52 s with
+173 s of CPU. A page then cost 4.5 µs an event to decode, against 2.7 in other runs of the same decoder, so the machine may explain much of the gap.
+The two builds were not run in turn, and we do not know how much is the pacing. That profile also had 9 s of compressing the backlog, which starts
+whenever the decoders are idle for a moment.
+
 | 4,000 phones, a backlog of 720,000 and little history | Rebuild, s | Backlog safe, s | Most unnamed | Write p99, ms |
 | --- | --- | --- | --- | --- |
 | Any number of outboxes at once | 24.0 | 36.8 | 313,000 | 7,908 |

@@ -153,6 +153,9 @@ Bodies from slices and essential parts are still left, where they are scattered:
 | 800,001 to 820,000 | 2 | Both the checker's: it forgot that a restored image held a forgery, and it excused a write with one void stamp and one good one. |
 | 900,001 to 918,000, on a18a3a3 | 0 | |
 | 2,000,000 to 2,099,999, on 47042eb | 5 | Four were the product, below. One was the simulator, which gave two wiped phones' successors one name. |
+| The same, on 45ac9b1 | 1 | The simulator's naming, not yet mended in that build |
+| From 4,000,000, on e3ea961, stopped part way | 3 | Once the product: syncs waited 20 s for pages at a site with no custody and a 3 s period. Twice the simulator, which compared servers that had taken different writes. |
+| 4,000,000 to 4,099,999, on ee6524e | 0 | |
 
 | Fault | Effect | Story |
 | --- | --- | --- |
