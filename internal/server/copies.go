@@ -81,8 +81,8 @@ func (s *Server) spreadCopies() {
 	if s.copied = s.now.Mono; working {
 		s.unmirrored = s.unmirrored.Minus(s.backlog) // mirrors get it when they sync
 	}
-	for _, h := range s.holders {
-		if c := h.session; h.mirror != nil && c != nil && c.fenced && !c.stalled {
+	for _, c := range s.seated() {
+		if c.holder.mirror != nil && c.fenced && !c.stalled {
 			s.sendCopies(made, c, express, s.unmirrored)
 		}
 	}
