@@ -53,6 +53,7 @@ func (a *App) submit(w event.Write) (*phonehost.Host, event.Event, error) {
 	if a.host == nil {
 		return nil, event.Event{}, errNotJoined
 	}
+	w.Basis, _ = a.site().Basis(w) // reading the cabinet cannot fail
 	id, err := a.host.Write(w)
 	if err != nil {
 		return nil, event.Event{}, err

@@ -66,19 +66,25 @@ func (u *Unit) mismatch(patientGroup string) string {
 	return ""
 }
 
+func writtenGroup(r *Record) string { return r.Field("blood_group") }
+
+// groupings gives the registrations that have a blood group.
+func (p person) groupings() history {
+	return slices.DeleteFunc(p.of(KindRegister), func(r *Record) bool { return writtenGroup(r) == "" })
+}
+
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
-func (in *inbox) bloodGroup(w witness, registrations history) string {
-	written := func(r *Record) string { return r.Field("blood_group") }
-	current := w.current(slices.DeleteFunc(registrations, func(r *Record) bool { return written(r) == "" }))
+func (in *inbox) bloodGroup(w witness, groupings history) string {
+	current := w.current(groupings)
 	if len(current) == 0 {
 		return ""
 	}
-	shown, _ := parseGroup(written(current.last()))
-	if slices.ContainsFunc(current, func(r *Record) bool { g, _ := parseGroup(written(r)); return g != shown }) {
-		in.raise(AlertGroup, "Records disagree on the blood group", current, written)
+	shown, _ := parseGroup(writtenGroup(current.last()))
+	if slices.ContainsFunc(current, func(r *Record) bool { g, _ := parseGroup(writtenGroup(r)); return g != shown }) {
+		in.raise(AlertGroup, "Records disagree on the blood group", current, writtenGroup)
 		return ""
 	}
-	return written(current.last())
+	return writtenGroup(current.last())
 }
 
 const (

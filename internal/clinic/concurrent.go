@@ -14,7 +14,7 @@ type witness struct {
 // saw reports whether the author of later held earlier, which comes before it in history.
 func (w witness) saw(later, earlier *Record) bool {
 	held := later.held(earlier)
-	if later.ID.Phone == earlier.ID.Phone || shareEntity(later, earlier) {
+	if !held || later.ID.Phone == earlier.ID.Phone || shareEntity(later, earlier) {
 		return held
 	}
 	// An event only says what was held of its own entities. Whoever held a merge opened both charts as one.
@@ -22,15 +22,14 @@ func (w witness) saw(later, earlier *Record) bool {
 	for _, merge := range w.merges {
 		if merge.before(later) && later.held(merge) {
 			links.Add(merge)
-			held = held || earlier.before(merge)
 		}
 	}
-	return held && links.Survivor(later.Key(PatientType)) == links.Survivor(earlier.Key(PatientType))
+	return links.Survivor(later.Key(PatientType)) == links.Survivor(earlier.Key(PatientType))
 }
 
-// held goes by position alone. A record too old for the author to name counts, or nothing could ever replace it.
+// held goes by position alone. What the author did not name is taken as unseen, however old it is.
 func (r *Record) held(earlier *Record) bool {
-	return r.ID.Phone == earlier.ID.Phone || r.entry.Saw(earlier.entry) || r.entry.Seen.Outruns(earlier.Position.Term)
+	return r.ID.Phone == earlier.ID.Phone || r.entry.Saw(earlier.entry)
 }
 
 func shareEntity(a, b *Record) bool {

@@ -125,6 +125,16 @@ func TestAWriteOnTheOldWristbandCanBeReplaced(t *testing.T) {
 	equal(t, "state", []any{p.Triage.Category, p.Discharged, len(p.Alerts)}, []any{"green", "home", 0})
 }
 
+func TestAMergeVouchesForNothingThatWasMissing(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "Q", "triage", `{"category":"red"}`)
+	s.Write(2, "Q P", "merge", `{"into":"P"}`)
+	s.Write(2, "P", "triage", `{"category":"green"}`)
+	s.Entries[2].Seen.All = event.Spans{s.Entries[1].Position.Span()}
+	triage := patient(t, s, "P").Triage
+	equal(t, "triage", []any{triage.Category, triage.Disputed}, []any{"red", true})
+}
+
 func TestOneMergeVouchesForNoOther(t *testing.T) {
 	s := clinictest.New()
 	s.Write(1, "R", "triage", `{"category":"red"}`)

@@ -71,8 +71,8 @@ func (s Site) summarise(key string, p person) Summary {
 	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
 	w := witness{merges: p.of(KindMerge)}
-	sum.BloodGroup = in.bloodGroup(w, p.of(KindRegister))
-	sum.Triage = in.triage(w, p.of(KindTriage))
+	sum.BloodGroup = in.bloodGroup(w, p.groupings())
+	sum.Triage = in.triage(w, p.triages())
 	sum.Place, sum.Discharged = in.place(w, s.firstPlace(p), p.changesOfPlace())
 	in.doubleDoses(w, p.of(KindDose))
 	in.lateArrivals(w, p.history)

@@ -37,9 +37,14 @@ func urgency(category string) int {
 	return 4
 }
 
+// triages gives those that have a category.
+func (p person) triages() history {
+	return slices.DeleteFunc(p.of(KindTriage), func(r *Record) bool { return category(r) == "" })
+}
+
 // triage gives the most urgent of the triages that nobody has knowingly replaced.
 func (in *inbox) triage(w witness, triages history) Triage {
-	current := w.current(slices.DeleteFunc(triages, func(r *Record) bool { return category(r) == "" }))
+	current := w.current(triages)
 	var shown Triage
 	for i, r := range current {
 		if i == 0 || urgency(category(r)) >= urgency(shown.Category) {

@@ -16,6 +16,9 @@ const (
 	FateDiscarded  = "discarded"
 )
 
+// custodyKinds are the records that say where a unit is.
+var custodyKinds = []string{KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard, KindTransfusion}
+
 // A Unit is one bag of blood.
 type Unit struct {
 	Key      string   `json:"key"`
@@ -41,7 +44,7 @@ func (s Site) Unit(key string) (*Unit, error) {
 		return nil, err
 	}
 	u := &Unit{Key: key, Fate: FateUnknown, Timeline: h}
-	custody := h.of(KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard, KindTransfusion)
+	custody := h.of(custodyKinds...)
 	for _, r := range custody {
 		u.Apply(r)
 	}

@@ -3,7 +3,6 @@ package event
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 )
 
@@ -57,17 +56,6 @@ type Entity struct {
 type Seen struct {
 	All       Spans // it held every entry of those entities at these positions
 	Essential Spans // and, at these further positions, every entry of an essential kind
-}
-
-// SeenTerms is how many terms a phone names in a Seen: the newest that it holds anything of.
-const SeenTerms = 8
-
-// Outruns reports whether a term is too old to have been named, since the author held so many later ones.
-func (s Seen) Outruns(term Term) bool {
-	if len(s.All) == 0 || s.All[0].Term <= term {
-		return false
-	}
-	return len(slices.CompactFunc(slices.Clone(s.All), func(a, b Span) bool { return a.Term == b.Term })) >= SeenTerms
 }
 
 // An Event is one immutable write.

@@ -28,7 +28,16 @@ type Write struct {
 	Kind     string
 	Body     []byte
 	// Form, if set, names one filling-in of a form. A phone records a form once, however often it is submitted.
-	Form string
+	Form  string
+	Basis Basis
+}
+
+// A Basis is what an author had read before a write, which its phone puts in the event's Seen. It may be empty.
+type Basis struct {
+	// Charts is the entities that were read as one with the write's. The Seen is true of those too.
+	Charts []Entity
+	// Entries is what the Seen should name, however old. Only so much fits, so the most important come first.
+	Entries []Position
 }
 
 // ParseWrite reads one line of JSON as a write. Unknown fields are ignored.

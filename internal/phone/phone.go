@@ -121,7 +121,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
-	notice := p.outbox.add(event.Event{Time: now.Wall, Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w.Entities), Body: w.Body}, w.Form)
+	notice := p.outbox.add(event.Event{Time: now.Wall, Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
 	p.out.Notices = append(p.out.Notices, notice)
 	return notice.ID, nil
 }

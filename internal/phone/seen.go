@@ -8,15 +8,19 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// maxOpenedCharts is more than staff open in one boot. The app does not ask again for a chart that it has.
-const maxOpenedCharts = 4096
+const (
+	// maxOpenedCharts is more than staff open in one boot. The app does not ask again for a chart that it has.
+	maxOpenedCharts = 4096
+	// mainTerms is how many terms every write names: the newest that the phone holds anything of.
+	mainTerms = 8
+)
 
-// seenOf is what the phone holds of some entities. To keep indexes small it names one stretch for each term,
-// and besides those only the ones that are known to have entries of the entities.
-func (p *Phone) seenOf(entities []event.Entity) event.Seen {
+// seenOf is what the phone holds of a write's entities. To keep indexes small it names one stretch for each of the
+// newest terms, and besides those only the ones that are known to have entries of the entities.
+func (p *Phone) seenOf(w event.Write) event.Seen {
 	held := p.stock.Holdings()
 	var all, charted event.Spans
-	for i, entity := range entities {
+	for i, entity := range slices.Concat(w.Entities, w.Basis.Charts) {
 		one := held.Whole
 		if since, ok := p.charts.since[hashOf(entity)]; ok {
 			one = one.Union(from(held.Sliced, since))
@@ -29,13 +33,34 @@ func (p *Phone) seenOf(entities []event.Entity) event.Seen {
 		}
 		all = one
 	}
-	all = mainStretches(all).Union(all.Intersect(charted))
-	all = all[max(0, len(all)-event.MaxSeenSpans):]
-	essential := slices.DeleteFunc(mainStretches(held.Essential), all.Covers)
+	named := mainStretches(all)
+	for _, at := range w.Basis.Entries {
+		named = naming(named, stretchAt(all, at))
+	}
+	for _, s := range slices.Backward(all.Intersect(charted)) {
+		named = naming(named, s)
+	}
+	essential := slices.DeleteFunc(mainStretches(held.Essential), named.Covers)
 	if len(essential) == 0 {
 		essential = nil
 	}
-	return event.Seen{All: all, Essential: essential}
+	return event.Seen{All: named, Essential: essential}
+}
+
+// naming adds a stretch to those that a write names, if there is room.
+func naming(named event.Spans, s event.Span) event.Spans {
+	if len(named) >= event.MaxSeenSpans || named.Covers(s) {
+		return named
+	}
+	return named.Union(event.Spans{s})
+}
+
+// stretchAt is the span of a set that has a position, or failing that the position alone.
+func stretchAt(set event.Spans, at event.Position) event.Span {
+	if i := slices.IndexFunc(set, func(s event.Span) bool { return s.Covers(at.Span()) }); i >= 0 {
+		return set[i]
+	}
+	return at.Span()
 }
 
 // from is the part of a set at or after a position.
@@ -55,7 +80,7 @@ func from(set event.Spans, p event.Position) (out event.Spans) {
 // the others are scraps of the tail.
 func mainStretches(set event.Spans) (out event.Spans) {
 	for _, s := range slices.Backward(set) {
-		if len(out) < event.SeenTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
+		if len(out) < mainTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
 			out = append(out, s)
 		}
 	}

@@ -2,11 +2,13 @@ package server_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
+	"lifeboat/internal/order"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
 )
@@ -15,9 +17,42 @@ import (
 
 var inpatient = event.Entity{Type: "patient", Key: "Q"}
 
+func clinical(kind, body string, entities ...event.Entity) event.Write {
+	return event.Write{Entities: entities, Kind: kind, Body: []byte(body)}
+}
+
+// treat writes as a program does, with no chart before it.
 func (s *site) treat(p *phone.Phone, kind, body string) {
-	must(p.Write(s.now, event.Write{Entities: []event.Entity{inpatient}, Kind: kind, Body: []byte(body)}))
+	must(p.Write(s.now, clinical(kind, body, inpatient)))
 	s.syncAll()
+}
+
+// treatFromChart writes as the app does, having shown what the phone holds of the chart.
+func (s *site) treatFromChart(p *phone.Phone, kind, body string) {
+	read := func(entity event.Entity) (chart []event.Entry, _ error) {
+		for _, it := range p.Stock().Items() {
+			chart = append(chart, must(p.Read(it))...)
+		}
+		return order.Arrange(slices.DeleteFunc(chart, func(e event.Entry) bool { return !slices.Contains(e.Entities, entity) })), nil
+	}
+	w := clinical(kind, body, inpatient)
+	w.Basis = must(clinic.Site{Read: read}.Basis(w))
+	must(p.Write(s.now, w))
+	s.syncAll()
+}
+
+func (s *site) summary() clinic.Summary {
+	read := func(e event.Entity) ([]event.Entry, error) { return s.server.Entries(e)() }
+	return must(clinic.Site{Read: read}.Summary(inpatient.Key))
+}
+
+// restartOften has some phones go through so many terms, each with a record of the patient, that no Seen can name them all.
+func (s *site) restartOften(phones ...*phone.Phone) {
+	for range event.MaxSeenSpans + 4 {
+		s.restart()
+		s.connect(phones...)
+		s.treat(phones[0], "vitals", `{}`)
+	}
 }
 
 func (s *site) admit(p *phone.Phone) {
@@ -25,12 +60,11 @@ func (s *site) admit(p *phone.Phone) {
 	s.treat(p, "move", `{"ward":"3"}`)
 }
 
-func (s *site) expectDischarge(p *phone.Phone) {
+func (s *site) expectDischarge(p *phone.Phone, treat func(p *phone.Phone, kind, body string)) {
 	s.t.Helper()
-	s.treat(p, "triage", `{"category":"green"}`)
-	s.treat(p, "discharge", `{"outcome":"home"}`)
-	read := func(e event.Entity) ([]event.Entry, error) { return s.server.Entries(e)() }
-	if got := must(clinic.Site{Read: read}.Summary(inpatient.Key)); got.Triage.Category != "green" || got.Discharged != "home" {
+	treat(p, "triage", `{"category":"green"}`)
+	treat(p, "discharge", `{"outcome":"home"}`)
+	if got := s.summary(); got.Triage.Category != "green" || got.Discharged != "home" || len(got.Alerts) > 0 {
 		s.t.Fatalf("got %+v", got)
 	}
 }
@@ -38,13 +72,29 @@ func (s *site) expectDischarge(p *phone.Phone) {
 func TestAStayCanEndAfterManyRestarts(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	s.admit(s.phones[0])
-	for range 20 {
-		s.restart()
-		s.connect(s.phones...)
-		s.write(3)
-		s.syncAll()
+	s.restartOften(s.phones...)
+	s.phones[1].OpenChart(s.now, inpatient)
+	s.run(time.Second)
+	s.expectDischarge(s.phones[1], s.treatFromChart)
+}
+
+func TestAnOldTriageIsNotReplacedUnseen(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+	away, others := s.phones[0], s.phones[1:]
+	s.restart()
+	s.connect(away)
+	s.treat(away, "triage", `{"category":"red"}`)
+	s.replace()
+	s.connect(others...)
+	s.restartOften(others...)
+	s.treatFromChart(others[0], "triage", `{"category":"green"}`)
+	s.connect(away)
+	s.syncAll()
+	if got := s.summary().Triage; got.Category != "red" || !got.Disputed {
+		t.Fatalf("got %+v", got)
 	}
-	s.expectDischarge(s.phones[1])
+	s.syncAll()
+	s.expectDischarge(others[1], s.treatFromChart)
 }
 
 func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
@@ -68,5 +118,18 @@ func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
 		s.phones[1].OpenChart(s.now, event.Entity{Type: "patient", Key: fmt.Sprint(n)})
 		s.run(20 * time.Millisecond)
 	}
-	s.expectDischarge(s.phones[1])
+	s.expectDischarge(s.phones[1], s.treat)
+}
+
+func TestAMergeDoesNotVouchForAChartThatThePhoneLacks(t *testing.T) {
+	s := newSite(t, server.Config{PageSize: 4, NoCustody: true}, phone.Config{}, phone.Config{}, phone.Config{}, phone.Config{Scope: phone.Touched})
+	other, narrow := event.Entity{Type: "patient", Key: "R"}, s.phones[3]
+	s.treat(narrow, "register", `{}`)
+	must(s.phones[0].Write(s.now, clinical("triage", `{"category":"red"}`, other)))
+	must(s.phones[0].Write(s.now, clinical("merge", `{"into":"Q"}`, other, inpatient)))
+	s.treat(s.phones[0], "vitals", `{}`)
+	s.treatFromChart(narrow, "triage", `{"category":"green"}`)
+	if got := s.summary().Triage; got.Category != "red" || !got.Disputed {
+		t.Fatalf("got %+v", got)
+	}
 }
