@@ -45,7 +45,7 @@ func (c *connection) get(create bool) (_ js.Value, err error) {
 			request.Get("result").Call("createObjectStore", table)
 		}
 	})()
-	if err := await(request, "success", "error"); err != nil {
+	if err := await(signal{request, "success"}, signal{request, "error"}); err != nil {
 		if request.Get("error").Get("name").String() == "VersionError" {
 			c.lost = ErrTakenOver // by a newer release
 		}

@@ -41,7 +41,7 @@ func openDatabase(name string, small int) (d database, keys, values js.Value, er
 	tx.Call("objectStore", owners).Call("put", d.owner, ownerKey)
 	table := tx.Call("objectStore", records)
 	keys, values = table.Call("getAllKeys"), table.Call("getAll")
-	if err := await(tx, "complete", "abort"); err != nil {
+	if err := finish(tx); err != nil {
 		return d, keys, values, err
 	}
 	return d, keys.Get("result"), values.Get("result"), nil
@@ -67,7 +67,7 @@ func (d database) commit(changes map[string]js.Value) error {
 			tx.Call("abort") // left alone, it would commit the requests that it has
 			return err
 		}
-		if err = await(tx, "complete", "abort"); replaced {
+		if err = finish(tx); replaced {
 			return ErrTakenOver
 		}
 		return err
@@ -102,8 +102,9 @@ func (d database) readLarge(key string) (record js.Value, err error) {
 		err = d.use(func(db js.Value) (err error) {
 			defer catch(&err)
 			get := db.Call("transaction", large).Call("objectStore", large).Call("get", key)
-			err = await(get, "success", "error")
-			record = get.Get("result")
+			if err = await(signal{get, "success"}, signal{get, "error"}, signal{db, "close"}); err == nil {
+				record = get.Get("result")
+			}
 			return err
 		})
 		if _, passing := errors.AsType[unreachable](err); !passing {

@@ -26,12 +26,26 @@ func on(target js.Value, name string, f func(event js.Value)) (stop func()) {
 	}
 }
 
-// await waits for one of two events on an IndexedDB request or transaction, and returns its error after the second.
-func await(target js.Value, success, failure string) error {
-	done := make(chan error, 1)
-	defer on(target, success, func(js.Value) { done <- nil })()
-	defer on(target, failure, func(js.Value) { done <- failureOf(target) })()
+// A signal is an event of one name on one target.
+type signal struct {
+	target js.Value
+	name   string
+}
+
+// await waits for the first of some signals. After a failure it returns the error of that signal's target.
+func await(success signal, failures ...signal) error {
+	done := make(chan error, 1+len(failures))
+	defer on(success.target, success.name, func(js.Value) { done <- nil })()
+	for _, failure := range failures {
+		defer on(failure.target, failure.name, func(js.Value) { done <- failureOf(failure.target) })()
+	}
 	return <-done
+}
+
+// finish waits for a transaction to end. IndexedDB promises one of the first two events, but Chromium may fire
+// neither for a transaction that began just as it was closing the connection.
+func finish(tx js.Value) error {
+	return await(signal{tx, "complete"}, signal{tx, "abort"}, signal{tx.Get("db"), "close"})
 }
 
 func failureOf(target js.Value) error {

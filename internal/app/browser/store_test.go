@@ -86,6 +86,17 @@ func TestAClosedDatabaseIsOpenedAgain(t *testing.T) {
 	storetest.Want(t, open(t), "small", []byte("value"))
 }
 
+func TestATransactionThatNeverEndsIsMadeAgain(t *testing.T) {
+	s := open(t)
+	stub(t, "IDBDatabase", "transaction", 1, `const tx = real.apply(this, args);
+		tx.onabort = (e) => { e.stopImmediatePropagation(); this.dispatchEvent(new Event("close")); };
+		queueMicrotask(() => tx.abort());
+		return tx;`)
+	s.Put("large", largeValue)
+	storetest.Must(t, s.Sync())
+	storetest.Want(t, open(t), "large", largeValue)
+}
+
 func TestOpeningAgainTakesNothingOver(t *testing.T) {
 	first := open(t)
 	first.db.db.Call("close")
@@ -104,7 +115,8 @@ func TestAStoreGivesWayAndStaysGone(t *testing.T) {
 	} {
 		s, err := OpenStore(want.Error(), smallRecord)
 		storetest.Must(t, err)
-		storetest.Must(t, await(change(want.Error()), "success", "blocked"))
+		request := change(want.Error())
+		storetest.Must(t, await(signal{request, "success"}, signal{request, "blocked"}))
 		s.Put("key", []byte("value"))
 		if err := s.Sync(); !errors.Is(err, want) || s.Erased() != errors.Is(want, ErrErased) {
 			t.Errorf("got %v, want %v", err, want)
