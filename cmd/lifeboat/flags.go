@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,22 +43,4 @@ func (l *urlList) Set(text string) error {
 	url, err := link.CleanURL(text)
 	*l = append(*l, url)
 	return err
-}
-
-// group returns a command that only holds others. Unlike cobra's default, it fails on a name it does not know.
-func group(use, short string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{
-		Use: use, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(commands...)
-	return cmd
-}
-
-// oneArgument is cobra.ExactArgs(1), with an error that says what the argument is.
-func oneArgument(cmd *cobra.Command, args []string) error {
-	if len(args) != 1 {
-		return fmt.Errorf("one argument is needed, and %d were given: %s", len(args), cmd.UseLine())
-	}
-	return nil
 }

@@ -13,9 +13,7 @@ import (
 )
 
 func newFleetCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "fleet", Short: "Drill many sites at once, across many machines"}
-	cmd.AddCommand(newFleetShareCommand(), newFleetMergeCommand())
-	return cmd
+	return group("fleet", "Drill many sites at once, across many machines", newFleetShareCommand(), newFleetMergeCommand())
 }
 
 type shareOptions struct {

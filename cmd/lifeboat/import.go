@@ -23,7 +23,7 @@ func newImportCommand() *cobra.Command {
 		Short: "Carry an export's events into a new site",
 		Long: "Carry the events of a `lifeboat phone export` or `lifeboat export` into a running site, with their ids and times.\n" +
 			"It succeeds only when every event is safe on three phones. Running it again imports nothing twice.",
-		Args: oneArgument,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {

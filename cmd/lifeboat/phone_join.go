@@ -25,7 +25,7 @@ func newPhoneJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join --data DIR LINK",
 		Short: "Enrol a phone with a link from `lifeboat invite`",
-		Args:  oneArgument,
+		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			invitation, err := wire.ParseInvitation(strings.TrimSpace(args[0]))
 			if err != nil {

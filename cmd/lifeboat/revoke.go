@@ -19,7 +19,7 @@ func newRevokePhoneCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "phone --data DIR NAME",
 		Short: "Shut out a phone; it gets nothing more, and its new writes are held for review",
-		Args:  oneArgument,
+		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				return confirm(cmd, c.Revoke(ctx, args[0]), "Revoked the phone %s.", args[0])
@@ -36,7 +36,7 @@ func newRevokeServerCommand() *cobra.Command {
 		Use:   "server --data DIR --kit FILE KEY",
 		Short: "Shut out a server; what it stamps from now on is held for review",
 		Long:  "Shut out a server, from its replacement. KEY is as `lifeboat status` lists it.",
-		Args:  oneArgument,
+		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			k, err := kit.Load(kitPath)
 			if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"runtime/debug"
@@ -69,6 +70,9 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 }
 
 func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err error) {
+	if _, _, err := net.SplitHostPort(cfg.Listen); err != nil {
+		return fmt.Errorf("--listen %q must be HOST:PORT, or only :PORT for every interface, such as :7443", cfg.Listen)
+	}
 	cfg.MDNS = !o.noMDNS
 	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
 	cfg.Server.Essential = clinic.EssentialKinds

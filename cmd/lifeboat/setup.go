@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,7 @@ import (
 
 const setupAdvice = `This server is blank. To start a new site, or to replace a dead server:
 
-  1. Open  %s  in a browser. It will warn about the certificate this once.
+  1. Open  %s  in a browser, with the https://. Go past its warning about the certificate.
   2. Give it this code:  %s
 `
 
@@ -27,7 +28,7 @@ func firstRun(cmd *cobra.Command, cfg *serverhost.Config) error {
 	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; if Lifeboat has already started on this machine, use that one's address and code", err)
 	}
 	cfg.Listen = listener.Addr().String() // the server takes the same port, even if the system chose it
 	url := serverhost.DefaultURL(listener.Addr().(*net.TCPAddr))

@@ -33,7 +33,7 @@ func writeOffCommand(use, short string, apply func(ctx context.Context, c *contr
 	var dir string
 	var undo bool
 	cmd := &cobra.Command{
-		Use: use, Short: short, Args: oneArgument,
+		Use: use, Short: short, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			done := "Wrote off %s. The standing says so for as long as it is absent."
 			if undo {
