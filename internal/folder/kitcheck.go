@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"time"
@@ -22,7 +23,8 @@ func CheckKit(dir string, k *kit.Kit) error {
 
 // NoteKitChecked records that someone has just shown this server a sound copy of the kit.
 func NoteKitChecked(dir string, now time.Time) error {
-	return durable.WriteFile(filepath.Join(dir, kitCheckedFile), []byte(now.UTC().Format(time.RFC3339)))
+	path := filepath.Join(dir, kitCheckedFile)
+	return cmp.Or(durable.WriteFile(path, []byte(now.UTC().Format(time.RFC3339))), durable.HandOver(path))
 }
 
 // KitChecked is when NoteKitChecked was last called. It is zero if that cannot be told.

@@ -5,6 +5,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -73,11 +74,11 @@ func (s Store) Issue(name string, role Role) (secret string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if err := durable.MkdirAll(s.dir); err != nil {
+	if err := cmp.Or(durable.MkdirAll(s.dir), durable.HandOver(s.dir)); err != nil {
 		return "", err
 	}
 	secret = "lb1_" + rand.Text()
-	return secret, durable.WriteFile(s.path(secret), text)
+	return secret, cmp.Or(durable.WriteFile(s.path(secret), text), durable.HandOver(s.path(secret)))
 }
 
 // Check finds the token of a secret.
