@@ -51,7 +51,7 @@ func readSummary(size int, read func(offset, n int) ([]byte, error)) (*summary, 
 		data, err = checkSum(data)
 	}
 	var s summary
-	if err != nil || pack.Decode(data, &s) != nil || !s.describes(start) {
+	if err != nil || pack.DecodeStored(data, &s) != nil || !s.describes(start) {
 		return nil, store.ErrDamaged
 	}
 	return &s, nil

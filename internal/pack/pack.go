@@ -3,15 +3,23 @@ package pack
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
-var decoder = must(cbor.DecOptions{
-	IndefLength:      cbor.IndefLengthForbidden,
-	TagsMd:           cbor.TagsForbidden,
-	MaxArrayElements: 1 << 17,
-}.DecMode())
+// An item of one byte can take hundreds in memory, so a peer may send only so many. Encoding has no such limit, and
+// what this program has written it must be able to read.
+var (
+	fromPeer = decoder(1 << 17)
+	fromDisk = decoder(math.MaxInt32)
+)
+
+func decoder(items int) cbor.DecMode {
+	return must(cbor.DecOptions{
+		IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden, MaxArrayElements: items, MaxMapPairs: items,
+	}.DecMode())
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -24,8 +32,11 @@ func must[T any](v T, err error) T {
 // It panics on a type that CBOR cannot express, which is a bug in the caller.
 func Encode(v any) []byte { return must(cbor.Marshal(v)) }
 
-// Decode reads exactly one value into v.
-func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+// Decode reads exactly one value, which may have come from anyone, into v.
+func Decode(data []byte, v any) error { return fromPeer.Unmarshal(data, v) }
+
+// DecodeStored is Decode for bytes that this program wrote and a checksum vouches for. Its lists may be of any length.
+func DecodeStored(data []byte, v any) error { return fromDisk.Unmarshal(data, v) }
 
 // version leads every stored record.
 const version = 1
@@ -47,5 +58,5 @@ func Load(from Getter, key string, v any) error {
 	if len(data) == 0 || data[0] != version {
 		return fmt.Errorf("record %q is not in format %d", key, version)
 	}
-	return Decode(data[1:], v)
+	return DecodeStored(data[1:], v)
 }

@@ -63,7 +63,7 @@ func (b Bundle) Marshal() []byte {
 func Parse(file []byte) (b Bundle, err error) {
 	const sumSize = len(event.Hash{})
 	rest, ok := bytes.CutPrefix(file, []byte(magic))
-	if !ok || len(rest) < sumSize || event.Hash(rest) != event.Digest(rest[sumSize:]) || pack.Decode(rest[sumSize:], &b) != nil {
+	if !ok || len(rest) < sumSize || event.Hash(rest) != event.Digest(rest[sumSize:]) || pack.DecodeStored(rest[sumSize:], &b) != nil {
 		return Bundle{}, ErrNotBundle
 	}
 	return b, nil
