@@ -40,7 +40,7 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 		member, listed := l.core.Roster().Member(d.id)
 		switch {
 		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id]:
-		case !listed && (w.harmed || d.early() || len(standing.Unheard) > 0):
+		case !listed && (w.harmed || d.untraceable(l.core.Roster()) || len(standing.Unheard) > 0):
 		case member.Revoked || member.WrittenOff || slices.Contains(standing.Unheard, d.name):
 		default:
 			c.Disks = append(c.Disks, d.disk.truth)
@@ -77,6 +77,25 @@ func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
 
 // early reports whether the phone's enrolment did not wait for other phones to hold it.
 func (d *device) early() bool { return d.app.engine.Status().Self.Early }
+
+// untraceable reports whether a phone that is not on a roster had an early enrolment, or only such phones to hold it.
+func (d *device) untraceable(known *roster.Roster) bool {
+	if _, listed := known.Member(d.id); listed {
+		return false
+	}
+	return d.early() || len(d.witnesses) > 0 && !slices.ContainsFunc(d.witnesses, func(other *device) bool { return !other.untraceable(known) })
+}
+
+// knowing is the enrolled phones that have a phone on their roster.
+func (w *World) knowing(id event.PhoneID) []*device {
+	return slices.DeleteFunc(slices.Clone(w.phones), func(d *device) bool {
+		if d.app == nil || d.joined == 0 {
+			return true
+		}
+		_, listed := d.app.engine.Roster().Member(id)
+		return !listed
+	})
+}
 
 // checkStanding holds the server's present word against the record.
 func (l *leader) checkStanding() error {

@@ -29,7 +29,9 @@ type device struct {
 	stranger bool
 	joined   time.Duration // when its enrolment was done, or zero
 	override bool
-	lastForm event.Write
+	// witnesses is the phones that had joined before it, and held its enrolment when that was done.
+	witnesses []*device
+	lastForm  event.Write
 
 	written     int
 	leastBudget int
@@ -104,7 +106,7 @@ func (d *device) tick() {
 		return
 	}
 	if d.joined == 0 && c.engine.Status().Enrolled && !d.disk.Dirty() {
-		d.joined = w.now
+		d.witnesses, d.joined = w.knowing(d.id), w.now
 	}
 	if d.offline > 0 || d.asleep > 0 && !c.engine.Status().Busy {
 		c.hangUp()

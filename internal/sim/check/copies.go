@@ -12,7 +12,7 @@ import (
 // checkCopies is the first promise, at every moment. A write is on its author's phone until three phones have it,
 // and from then on it falls below three only by as many copies as faults have destroyed.
 func (r *Record) checkCopies(w *write) {
-	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.author.copies[w] != nil) {
+	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.lostWithClone() || w.author.copies[w] != nil) {
 		return
 	}
 	var holders []event.PhoneID
@@ -27,6 +27,9 @@ func (r *Record) checkCopies(w *write) {
 	}
 	r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, and faults took %d copies", w, w.state, holders, len(w.lost)))
 }
+
+// lostWithClone reports whether only an image of its author's disk ever had the write durably, and a fault took that.
+func (w *write) lostWithClone() bool { return !w.queued && w.lost[w.ID.Phone] }
 
 // Receipted checks that a phone which is shown a position can name every earlier one that three phones cannot.
 func (d *Disk) Receipted(at event.Position) {

@@ -128,6 +128,7 @@ func (d *Disk) Outbox(queued map[event.ID]event.State) {
 	for id, state := range queued {
 		if w := d.record.writes[id]; w != nil {
 			d.hold(w).outbox, d.hold(w).local = true, state == event.Local
+			w.queued = w.queued || w.author == d
 			d.durable, d.latest = newer(d.durable, w), newer(d.latest, w)
 		}
 	}

@@ -43,6 +43,7 @@ type write struct {
 	state    event.State
 	stamps   []event.Position
 	served   bool                   // it has been durable on a server
+	queued   bool                   // it has been durable in its author's outbox
 	orphaned bool                   // its author's copy was destroyed
 	lost     map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
 }
