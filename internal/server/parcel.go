@@ -98,15 +98,27 @@ func runsParcel(like wire.Runs, from ...source) parcel {
 	}}
 }
 
-// pieces cuts a set at page ends. Where a page's share is in many pieces it takes in what lies between them too,
-// as far as that is within the limit for the page.
+// pieces cuts a set at page ends. Where a page's share is in many pieces it takes in the short gaps between them too,
+// as far as those are within the limit for the page.
 func pieces(set event.Spans, limit func(page event.Span) event.Spans) (out []event.Span) {
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		if len(part) > fewSpans/4 {
-			part = slices.DeleteFunc(limit(page).Within(part.Hull()), func(span event.Span) bool { return !set.Overlaps(span) })
+			part = slices.DeleteFunc(limit(page).Intersect(bridged(part)), func(span event.Span) bool { return !set.Overlaps(span) })
 		}
 		out = append(out, part...)
+	}
+	return out
+}
+
+// bridged fills the gaps, in a set of one term, whose entries cost about as little to send as another seal would.
+func bridged(set event.Spans) (out event.Spans) {
+	const shortGap = 32
+	for i, span := range set {
+		if i > 0 && span.From-set[i-1].To <= shortGap {
+			span.From = set[i-1].To
+		}
+		out = out.Extend(span)
 	}
 	return out
 }
