@@ -94,7 +94,7 @@ func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 	case *wire.Refusal:
 		return fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	case *wire.AskRoster:
-		p.send(&wire.Roster{Pieces: p.roster.Beyond(m.Have)})
+		p.send(&wire.Roster{Pieces: wire.Fitting(p.roster.Beyond(m.Have))})
 		return nil
 	case *wire.Welcome:
 		return p.onWelcome(now, m)

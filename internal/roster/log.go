@@ -29,6 +29,16 @@ type Piece struct {
 	Signature trust.Signature
 }
 
+// Size is the most bytes that the piece takes in a message.
+func (p Piece) Size() int {
+	const fields, header = 22 + len(p.Signature), 5
+	size := fields
+	for _, record := range p.Records {
+		size += header + len(record)
+	}
+	return size
+}
+
 type log struct {
 	server    trust.Key
 	records   [][]byte

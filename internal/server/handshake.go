@@ -163,7 +163,7 @@ func (s *Server) welcome(c *session) {
 	c.inTerm = inTerm{}
 	m := &wire.Welcome{Revoked: c.holder.Revoked}
 	if s.term != 0 && !m.Revoked {
-		m.Term, m.Pieces, c.rosterSent = s.term, s.roster.Beyond(c.rosterSent), s.roster.Vector()
+		m.Term, m.Pieces, c.rosterSent = s.term, wire.Fitting(s.roster.Beyond(c.rosterSent)), s.roster.Vector()
 	}
 	s.send(c, m)
 }

@@ -78,6 +78,18 @@ type Roster struct {
 	Pieces []roster.Piece
 }
 
+// Fitting is as many of the first pieces as one message can carry. Every start of a server adds a piece, so a roster
+// can outgrow a message. A side that is sent too few keeps them and hangs up, and gets more on the next connection.
+func Fitting(pieces []roster.Piece) []roster.Piece {
+	room := MaxMessage - 64 // less the message's other fields
+	for i := range pieces {
+		if room -= pieces[i].Size(); room < 0 {
+			return pieces[:max(i, 1)]
+		}
+	}
+	return pieces
+}
+
 // Welcome admits the client, and comes again whenever the term changes. The client answers with a Report.
 type Welcome struct {
 	_       struct{}   `cbor:",toarray"`
