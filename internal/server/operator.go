@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
 )
 
 // named finds a line by what the status calls it.
@@ -45,10 +46,22 @@ func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
 		if gap = gap.Minus(s.ledger.Held(gap)); len(gap) == 0 {
 			return errors.New("nothing is missing at those positions")
 		}
-	} else if gap = gap.Intersect(s.roster.WrittenOff()); len(gap) == 0 {
+		if !s.termHasRoom(len(gap.Append(nil))) {
+			return errors.New("those gaps are in too many pieces to record; write off one range at a time, and restart the server when that is refused too")
+		}
+	} else if len(gap.Intersect(s.roster.WrittenOff())) == 0 {
 		return errors.New("nothing is written off at those positions")
 	}
 	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: !off}})
+}
+
+// termHasRoom keeps the open term's log well within a message, since a replacement could take no longer one.
+func (s *Server) termHasRoom(bytes int) bool {
+	vector := s.roster.Vector()
+	for _, piece := range s.roster.Beyond(vector.Minus(vector.OfTerm(s.term))) {
+		bytes += piece.Size()
+	}
+	return bytes <= wire.MaxMessage/2
 }
 
 // RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.

@@ -1,0 +1,33 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/server"
+	"lifeboat/internal/wire"
+)
+
+func TestWriteOffsCannotOutgrowAMessage(t *testing.T) {
+	half := func(e *event.Entry, i int, _, _ roster.Member) bool { return e.Entities[i].Key < "P-5" }
+	s := newSite(t, server.Config{PageSize: 1024, NoCustody: true}, phone.Config{Scope: half}, phone.Config{}, phone.Config{})
+	s.write(8 * 1024)
+	s.syncAll()
+	all := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}
+	s.replace()
+	s.connect(s.phones[0])
+	s.run(5 * time.Second)
+
+	accepted := 0
+	for ; s.server.WriteOffGap(all, true) == nil; accepted++ {
+		if size := len(wire.Encode(&wire.Roster{Pieces: s.server.Roster().Beyond(nil)})); size > wire.MaxMessage {
+			t.Fatalf("after %d write-offs the roster is %d bytes, which no replacement could be sent", accepted, size)
+		}
+	}
+	if err := s.server.WriteOffGap(all, false); err != nil || accepted == 0 || len(s.server.Roster().WrittenOff()) > 0 {
+		t.Fatalf("undoing %d write-offs: %v", accepted, err)
+	}
+}
