@@ -194,4 +194,5 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 func (s *Server) absorbed() {
 	s.planner.Wake()
 	s.fillsDue, s.countDue = true, true
+	s.offerSecondStamps() // or, until the next Drain, a reader would be told that the site is rebuilding
 }

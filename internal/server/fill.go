@@ -40,10 +40,7 @@ func (s *Server) fill() {
 	if s.fillBusy {
 		return
 	}
-	if s.fillsDue && len(s.fills) == 0 && !s.planner.Busy() && !s.ledger.Behind() {
-		s.fillsDue = false
-		s.offerSecondStamps()
-	}
+	s.offerSecondStamps()
 	maps.DeleteFunc(s.fills, func(at event.Position, _ fillOffer) bool { return s.ledger.Holds(at) })
 	var page event.Span
 	for at := range s.fills {
@@ -56,7 +53,12 @@ func (s *Server) fill() {
 	}
 }
 
+// offerSecondStamps looks for holes whose events are held at another position, once nothing else is coming.
 func (s *Server) offerSecondStamps() {
+	if !s.fillsDue || len(s.fills) > 0 || s.planner.Busy() || s.ledger.Behind() {
+		return
+	}
+	s.fillsDue = false
 	readers := map[event.Span]func() ([]event.Entry, error){}
 	for _, id := range s.ledger.StampedTwice() {
 		stamps := s.ledger.Stamps(id)

@@ -33,6 +33,8 @@ type site struct {
 	bytes  int
 	// fetched is the bytes of history and outboxes that phones have sent.
 	fetched int
+	// afterJob sees the server between a job and the next Drain, as a host's reader may.
+	afterJob func()
 }
 
 func must[T any](v T, err error) T {
@@ -132,7 +134,9 @@ func (s *site) step() (busy bool) {
 	}
 	for _, job := range out.Jobs {
 		job()()
-		busy = true
+		if busy = true; s.afterJob != nil {
+			s.afterJob()
+		}
 	}
 	return busy
 }
