@@ -20,3 +20,15 @@ func TestALaneLetsGoOfWhatItHasSent(t *testing.T) {
 	}
 	runtime.KeepAlive(&l)
 }
+
+func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
+	s, c := &Server{}, &session{holder: &holder{}}
+	c.batches = append(c.batches, &batch{unpacked: true})
+	taken := weak.Make(c.batches[0])
+	s.takeBatches(c)
+	runtime.GC()
+	if taken.Value() != nil {
+		t.Error("the session keeps its last batch alive")
+	}
+	runtime.KeepAlive(c)
+}

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"lifeboat/internal/event"
 	"lifeboat/internal/wire"
 )
@@ -55,7 +57,7 @@ func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
 func (s *Server) takeBatches(c *session) {
 	for len(c.batches) > 0 && c.batches[0].unpacked {
 		b, h := c.batches[0], c.holder
-		c.batches = c.batches[1:]
+		c.batches = slices.Delete(c.batches, 0, 1) // which clears its place, so that its events can be freed
 		switch {
 		case b.err != nil:
 			s.drop(c)
