@@ -81,9 +81,10 @@ func (c *crew) playHistory(ctx context.Context, lines *feed) error {
 	}
 	c.writeHistory(ctx, lines)
 	syncS := c.Plan.EnrolS + c.Plan.HistoryS + min(c.Plan.SettleS/4, 3)
+	before := map[int]int64{}
 	for c.record.Unsettled = len(c.phones); c.record.Unsettled > 0 && tempo.Pause(ctx, settleBeat) == nil; {
 		if c.now() >= syncS {
-			c.record.Unsettled = c.unsettled(syncS)
+			c.record.Unsettled = c.unsettled(before)
 		}
 	}
 	c.say(c.site, "crew %d has %d phones still to settle", c.number, c.record.Unsettled)
@@ -128,15 +129,15 @@ func (c *crew) enrol(ctx context.Context) error {
 	return err
 }
 
-// unsettled counts the phones that have writes to hand over, or have not synced since a time. Each that can sync does.
-func (c *crew) unsettled(sinceS float64) (count int) {
-	since := c.at(sinceS).UnixMilli()
-	for _, h := range c.phones {
+// unsettled counts the phones that have writes to hand over, or have not synced since. Each that can sync does.
+// A sync shows as a change in how far a phone's copy reaches, which at a busy site stops short of the present.
+func (c *crew) unsettled(before map[int]int64) (count int) {
+	for n, h := range c.phones {
 		status, _ := h.Status()
 		if idle := status.Local == 0 && !status.Syncing; !idle {
 			count++
-		} else if status.AsOf < since {
-			count++
+		} else if asOf, asked := before[n]; !asked || asOf == status.AsOf {
+			count, before[n] = count+1, status.AsOf
 			h.SyncNow()
 		}
 	}
