@@ -127,6 +127,31 @@ func TestOnlyAPlainAmountBecomesAQuantity(t *testing.T) {
 	}
 }
 
+func TestNothingIsLeftToDoOrCountedTwice(t *testing.T) {
+	s, out := clinictest.New(), &strings.Builder{}
+	give := func(order, dose string) event.ID {
+		return s.Write(1, "P", "drug_dose", `{"order":%q,%s}`, s.Write(1, "P", "drug_order", "%s", order), dose)
+	}
+	give(`{}`, `"given":true`)
+	give(`{}`, `"given":false`)
+	give(`{"every_h":4}`, `"given":true`)
+	s.Write(1, "P", "correction", `{"target":%q}`, give(`{}`, `"given":true`))
+	s.Write(1, "P", "surgery", `{"addendum_to":%q}`, s.Write(1, "P", "surgery", `{"procedure":"laparotomy"}`))
+	s.Write(1, "Q P", "merge", `{"into":"P"}`)
+	if err := write(t, out, "fhir", s); err != nil {
+		t.Fatal(err)
+	}
+	for resource, want := range map[string]string{
+		"MedicationRequest": `["completed","active","active","active"]`,
+		"Procedure":         `["completed"]`,
+		"Encounter":         `["in-progress","entered-in-error"]`,
+	} {
+		if got := gjson.Get(out.String(), `..#(resourceType=="`+resource+`")#.status`).Raw; got != want {
+			t.Errorf("%s: got %s, want %s", resource, got, want)
+		}
+	}
+}
+
 type fullDisk struct{}
 
 func (fullDisk) Write([]byte) (int, error) { return 0, io.ErrShortWrite }

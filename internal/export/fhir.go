@@ -55,7 +55,7 @@ type survey struct {
 	entities []event.Entity                 // patients and units, in order of first mention
 	chains   map[event.Entity][]event.Entry // of each, only the entries of surveyedKinds
 	struck   map[event.ID]bool
-	orders   map[event.ID]bool // every order, and whether it was stopped
+	orders   orders
 }
 
 var surveyedKinds = []string{
@@ -64,30 +64,16 @@ var surveyedKinds = []string{
 }
 
 func takeSurvey(src Source) (*survey, error) {
-	s := &survey{chains: map[event.Entity][]event.Entry{}, orders: map[event.ID]bool{}}
+	s := &survey{chains: map[event.Entity][]event.Entry{}, orders: orders{}}
 	var corrections clinic.Corrections
-	stops := map[event.ID]event.ID{}
 	err := visitAll(src, func(e *event.Entry) {
 		r := clinic.NewRecord(e)
 		corrections.Add(r)
 		s.keep(e)
-		if isOrder(r) {
-			s.orders[r.ID] = false
-		} else if r.Kind == clinic.KindOrder {
-			stops[r.ID] = r.Ref("stop")
-		}
+		s.orders.add(r)
 	})
 	s.struck = corrections.Struck()
-	for stop, order := range stops {
-		if _, known := s.orders[order]; known && !s.struck[stop] {
-			s.orders[order] = true
-		}
-	}
 	return s, err
-}
-
-func isOrder(r *clinic.Record) bool {
-	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
 }
 
 func (s *survey) keep(e *event.Entry) {

@@ -48,7 +48,10 @@ func isDate(text string) bool {
 
 func encounter(p clinic.Summary) object {
 	status := "in-progress"
-	if p.Discharged != "" {
+	switch {
+	case p.MergedInto != "":
+		status = "entered-in-error" // the stay is the surviving patient's, and must count once
+	case p.Discharged != "":
 		status = "finished"
 	}
 	return resource("Encounter", keyID(p.Key), object{

@@ -23,7 +23,7 @@ func (s *survey) eventResources(r *clinic.Record) []object {
 		return []object{s.order(r)}
 	case patient && r.Kind == clinic.KindDose:
 		return []object{s.dose(r)}
-	case patient && (r.Kind == clinic.KindSurgery || r.Kind == clinic.KindTransfusion):
+	case patient && (isOperation(r) || r.Kind == clinic.KindTransfusion):
 		return []object{procedure(r)}
 	}
 	return []object{document(r)}
@@ -73,13 +73,10 @@ func medication(r *clinic.Record) member {
 }
 
 func (s *survey) order(r *clinic.Record) object {
-	o, standing := r.Order(), "active"
-	if o.Stopped || s.orders[r.ID] {
-		standing = "stopped"
-	}
+	o := r.Order()
 	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
 	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, standing), subject(r), note(r), medication(r),
+		status(r, s.orders[r.ID].status(o, s.struck)), subject(r), note(r), medication(r),
 		{"intent", "order"},
 		{"authoredOn", instant(o.Time)},
 		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", when(o.EveryH > 0, object{{"repeat", repeat}})}}}},
@@ -92,13 +89,12 @@ func (s *survey) dose(r *clinic.Record) object {
 		standing, reason = "not-done", r.Field("reason")
 	}
 	order := r.Ref("order")
-	_, ordered := s.orders[order]
 	return resource("MedicationAdministration", r.ID.String(), object{
 		status(r, standing), subject(r), note(r), medication(r),
 		{"statusReason", list{concept(reason)}},
 		{"effectiveDateTime", instant(r.At())},
 		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
-		{"request", when(ordered, object{{"reference", "MedicationRequest/" + order.String()}})},
+		{"request", when(s.orders[order].known, object{{"reference", "MedicationRequest/" + order.String()}})},
 		{"dosage", dosage(r)},
 	})
 }
@@ -114,6 +110,11 @@ func dosage(r *clinic.Record) any {
 	}
 	value, err := strconv.ParseFloat(parts[1], 64)
 	return when(err == nil, object{{"dose", object{{"value", value}, {"unit", parts[2]}}}, {"route", concept(r.Field("route"))}})
+}
+
+// isOperation is false of an addendum, which as a Procedure would count as a second operation.
+func isOperation(r *clinic.Record) bool {
+	return r.Kind == clinic.KindSurgery && r.Field("addendum_to") == ""
 }
 
 func procedure(r *clinic.Record) object {
