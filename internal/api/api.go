@@ -59,6 +59,7 @@ func (a *api) mount(mux *http.ServeMux) {
 		v1.Handle(pattern, a.require(role, handler))
 	}
 	route("GET /charts/{type}/{key...}", token.Read, a.chart)
+	route("GET /charts", token.Read, a.chart)
 	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.board)))
 	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.blood)))
 	route("GET /status", token.Read, a.status)

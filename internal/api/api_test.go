@@ -37,7 +37,7 @@ func TestRequests(t *testing.T) {
 	s := newSite(t, 3, server.Config{})
 	s.write(0,
 		line("P/1", "register", `{"name":"<b>Amina</b>","ward":2}`), line("P/1", "triage", `{"category":"red"}`), line("P-2", "allergy", `{"substance":"latex"}`),
-		`{"type":"blood_unit","key":"G1","kind":"blood_handover","body":{"to":"theatre"}}`, `{"type":"fridge","key":"F","kind":"check","body":{}}`)
+		`{"type":"blood_unit","key":"G1","kind":"blood_handover","body":{"to":"theatre"}}`, `{"type":"fridge","key":"F","kind":"check","body":{},"also":[{"type":".","key":".."}]}`)
 	otherKit := kitRequest(must(kit.New("Other", nil, time.Now(), rand.Reader)))
 	merge := `{"type":"patient","key":"P-2","also":[{"type":"patient","key":"P/1"}],"kind":"merge","body":{},"form":"f"}`
 	for _, c := range []struct {
@@ -61,6 +61,8 @@ func TestRequests(t *testing.T) {
 		{request{path: v1 + "blood"}, 200, fields{"units.0.holder": "theatre"}},
 		{request{path: v1 + "charts/blood_unit/G1"}, 200, fields{"unit.fate": "out", "timeline.0.author": "phone-0"}},
 		{request{path: v1 + "charts/fridge/F"}, 200, fields{"timeline.0.kind": "check"}},
+		{request{path: v1 + "charts?type=.&key=.."}, 200, fields{"key": "..", "timeline.0.kind": "check"}},
+		{request{path: v1 + "charts/patient/"}, 400, fields{"error": "key=KEY"}},
 		{request{path: v1 + "charts/patient/nobody"}, 404, fields{"detail.standing.state": "whole"}},
 		{request{path: v1 + "charts/patient/P-2?last=-1"}, 400, fields{"error": "last"}},
 		{request{path: v1 + "charts/patient/P-2?partial=perhaps"}, 400, fields{"error": "partial"}},

@@ -47,12 +47,23 @@ type chart struct {
 	names    *server.Snapshot
 }
 
+// entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
+func entityOf(r *http.Request) (event.Entity, error) {
+	part := func(name string) string { return cmp.Or(r.PathValue(name), r.URL.Query().Get(name)) }
+	e := event.Entity{Type: part("type"), Key: part("key")}
+	if e.Type == "" || e.Key == "" {
+		return e, reply.Errorf(http.StatusBadRequest, "ask for charts/TYPE/KEY, or charts?type=TYPE&key=KEY")
+	}
+	return e, nil
+}
+
 func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
+	entity, errEntity := entityOf(r)
 	last, err := limit(r, "last")
-	if err != nil {
+	if err := cmp.Or(errEntity, err); err != nil {
 		return err
 	}
-	c := chart{Entity: event.Entity{Type: r.PathValue("type"), Key: r.PathValue("key")}}
+	c := chart{Entity: entity}
 	err = a.awaitSettled(r, func() (server.Standing, error) {
 		err := a.foldChart(r.Context(), &c)
 		return c.Standing, err
