@@ -14,6 +14,8 @@ async function download() {
     if (!response.ok) throw new Error(await response.text());
     await cache.put(path, response);
   }
+  // A cache that is deleted still takes files, and a release that took over meanwhile has deleted this one.
+  if (!(await caches.has(cacheName))) throw new Error("The download was discarded.");
 }
 
 async function takeOver() {
