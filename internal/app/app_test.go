@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,14 +129,21 @@ func TestAFullDiskIsNeverCalledRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, dose := newOffline(t), `"body":{"drug":"ketamine"},"form":"one"`
 		a.records.SetFull(true)
-		if _, err := a.Write([]byte(`{"type":"patient","key":"P-1","kind":"drug_dose",` + dose + `}`)); !errors.Is(err, errDisk) {
-			t.Fatalf("got %v", err)
+		var pressing sync.WaitGroup
+		for range 2 {
+			pressing.Go(func() {
+				if a.write("P-1", "drug_dose", dose); a.records.Dirty() {
+					t.Error("a write was answered before the disk had it")
+				}
+			})
+		}
+		doses := func() int { return len(ask[Chart](a, "chart", `{"key":"P-1","lines":10}`).Timeline) }
+		if time.Sleep(time.Minute); doses() != 0 {
+			t.Error("the chart shows a dose that the disk does not have")
 		}
 		a.records.SetFull(false)
-		time.Sleep(time.Second)
-		a.write("P-1", "drug_dose", dose)
-		if chart := ask[Chart](a, "chart", `{"key":"P-1","lines":10}`); len(chart.Timeline) != 1 {
-			t.Errorf("pressing again left %d doses", len(chart.Timeline))
+		if pressing.Wait(); doses() != 1 {
+			t.Errorf("two presses left %d doses", doses())
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,12 +15,8 @@ import (
 	"lifeboat/internal/phonehost"
 )
 
-const diskTimeout = 10 * time.Second
-
-var errDisk = errors.New("this is NOT recorded yet: the phone cannot write to its storage. " +
-	"Write it on paper, keep the app open, free some space, and press again")
-
-// Write takes one write in the command line's JSON form, and returns once it is on this phone's disk.
+// Write takes one write in the command line's JSON form, and returns once it is on this phone's disk. On a full disk
+// it waits for room: the engine cannot take a write back, so an error would leave one that nobody expects.
 func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	w, err := event.ParseWrite(line)
 	if err != nil {
@@ -31,10 +26,8 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	if err != nil {
 		return event.ID{}, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), diskTimeout)
-	defer cancel()
-	if host.Flush(ctx) != nil {
-		return event.ID{}, errDisk
+	if err := host.Flush(context.Background()); err != nil {
+		return event.ID{}, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

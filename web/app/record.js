@@ -1,4 +1,5 @@
 // The one way that a screen writes.
+import { h } from "../common/dom.js";
 import { carer } from "./carer.js";
 import { call } from "./engine.js";
 import { part } from "./parts.js";
@@ -6,6 +7,14 @@ import { showReceipt } from "./standing.js";
 /** @import { Write } from "./types.js" */
 
 const doubleTapMs = 400;
+const stuckMs = 5_000;
+
+const stuck = h(
+  "p",
+  { class: "problem", role: "alert" },
+  "NOT recorded yet: this phone cannot write to its storage. Write it on paper, keep the app open, and free some " +
+    "space. It will then be recorded, so do not enter it again.",
+);
 
 /**
  * Resolves once the write is on this phone's disk. The engine keeps one write for each `form`, however often it is sent.
@@ -14,10 +23,10 @@ const doubleTapMs = 400;
 export async function record(write) {
   const recorder = await carer();
   const { by } = write.body;
-  await call("write", {
-    ...write,
-    body: { ...write.body, ...(by && by !== recorder ? { recorder } : { by: recorder }) },
-  });
+  const body = { ...write.body, ...(by && by !== recorder ? { recorder } : { by: recorder }) };
+  const patience = setTimeout(() => part("banners").after(stuck), stuckMs);
+  await call("write", { ...write, body }).finally(() => clearTimeout(patience));
+  stuck.remove();
   showReceipt();
   steady();
 }

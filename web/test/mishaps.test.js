@@ -57,9 +57,13 @@ test("a phone's mishaps", async (t) => {
     await phone.fill({ Note: "with no room" });
     await phone.press("Record");
     await phone.sees("NOT recorded yet");
+    await phone.page.locator("textarea").focus();
+    await phone.page.keyboard.type("a change that would be lost");
+    assert.equal(await phone.page.locator("textarea").inputValue(), "with no room");
+    await phone.press("Record");
     assert.equal(notes().length, 1);
     await devtools.send("Storage.overrideQuotaForOrigin", { origin });
-    await phone.press("Record");
+    await phone.page.getByText("NOT recorded yet").waitFor({ state: "detached" });
     await eventually(() => assert.deepEqual(notes(), ["after the close", "with no room"]));
   });
 

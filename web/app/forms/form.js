@@ -63,7 +63,8 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
       say(warnings, "Record anyway");
       return steady();
     }
-    await record({ ...entity, kind, also, body, form: token });
+    answers.inert = true; // the engine keeps the first body that it is sent, so a later change would be lost
+    await record({ ...entity, kind, also, body, form: token }).finally(() => (answers.inert = false));
     form.inert = true;
     if (current() === screen) await leave(next);
   }
@@ -78,7 +79,8 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
     say([], "Record");
   };
   const footer = h("footer", {}, news, messages, submit);
-  const form = h("form", { onsubmit, oninput }, ...fields, fromPaper(), footer);
+  const answers = h("div", {}, ...fields, fromPaper());
+  const form = h("form", { onsubmit, oninput }, answers, footer);
   /** @type {Screen} */
   const screen = {
     title,
