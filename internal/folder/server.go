@@ -127,7 +127,7 @@ func newIdentity(dir string, k *kit.Kit) (*kit.Identity, error) {
 }
 
 // New reports whether the folder was made by Init, and has yet to open the site's first term.
-func (s *Server) New() bool { return exists(s.Dir, newSiteFile) }
+func (s *Server) New() bool { return NeverServed(s.Dir) }
 
 // Founded notes that the site's first term is durable. From now on a lost store means a rebuild, not a new site.
 func (s *Server) Founded() error {

@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"fmt"
-
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
@@ -114,7 +112,7 @@ func trim(r run.Run, m *wire.Ask) run.Run {
 func (p *Phone) read(it stock.Item) (run.Run, error) {
 	r, err := p.stock.Read(it)
 	if err != nil && p.stock.Remove(it) {
-		p.damage = append(p.damage, fmt.Sprintf("entries %s to %d: %v", it.Span.First(), it.Span.To, err))
+		p.damage = append(p.damage, it.Fault(err))
 		p.stockShrank()
 	}
 	return r, err

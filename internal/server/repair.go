@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -64,7 +63,7 @@ func (s *Server) noteDamage(span event.Span, err error) {
 	if errors.Is(err, ledger.ErrStale) {
 		err = errors.New("the record is gone")
 	}
-	s.damage = append(s.damage[max(0, len(s.damage)-maxDamage):], fmt.Sprintf("entries %s to %d: %v", span.First(), span.To, err))
+	s.damage = append(s.damage[max(0, len(s.damage)-maxDamage):], stock.Item{Span: span}.Fault(err))
 }
 
 // scrub reads one stored run and its sheet now and then, so that damage is found while other copies still exist.
