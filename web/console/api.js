@@ -23,12 +23,16 @@ const patience = 15_000;
  */
 export async function call(method, path, body) {
   const request = { method, body: JSON.stringify(body), signal: AbortSignal.timeout(patience) };
-  const response = await fetch(`/api/v1/${path}`, request).catch(() => {
-    throw new Refusal("The server does not answer.", 0);
-  });
-  const answer = await response.json().catch(() => ({}));
+  const response = await fetch(`/api/v1/${path}`, request).catch(silence);
+  const isJSON = response.headers.get("Content-Type") === "application/json";
+  const answer = isJSON ? await response.json().catch(silence) : {};
   if (!response.ok) throw new Refusal(sentence(answer.error ?? response.statusText), response.status);
   return answer;
+}
+
+/** @returns {never} */
+function silence() {
+  throw new Refusal("The server does not answer.", 0);
 }
 
 /** @param {string} text */

@@ -9,6 +9,7 @@ import { firstRun, press, replaceAtConsole } from "./operator.js";
 import { binary, eventually, Site } from "./site.js";
 
 const markup = "<img src=x>";
+const cutShort = { contentType: "application/json", body: '{"server":{"url' };
 
 test("the console, from first run to rebuild", async (t) => {
   const site = new Site();
@@ -103,7 +104,12 @@ test("the console, from first run to rebuild", async (t) => {
     await page.getByLabel("Token").fill(site.run("token", "--name", "lab"));
     await press(page, "Sign in with the token");
     await sees("needs a token with the role operator");
-    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    const photo = { name: "kit.jpg", mimeType: "image/jpeg", buffer: Buffer.alloc(100_000) };
+    await page.getByLabel("Kit file").setInputFiles(photo);
+    await press(page, "Sign in with the kit");
+    await sees("Not a Lifeboat kit");
+    await page.getByText("I only have the printed page").click();
+    await page.getByLabel("The kit, typed").fill(readFileSync(site.kit, "utf8"));
     await press(page, "Sign in with the kit");
     await sees("3 phones");
   });
@@ -112,7 +118,18 @@ test("the console, from first run to rebuild", async (t) => {
     for (const path of ["**/ui.js", "**/api/v1/session"]) {
       await page.route(path, (route) => route.abort(), { times: 1 });
     }
+    await page.route("**/api/v1/addresses", (route) => route.fulfill(cutShort), { times: 1 });
     await page.reload();
     await sees("3 phones");
+    await press(page, "Overview");
+    await sees("This server's address");
+  });
+
+  await t.test("one slow answer does not leave its card stale", async () => {
+    await page.clock.install();
+    const stalled = await new Promise((asked) => void page.route("**/api/v1/exposure", asked, { times: 1 }));
+    await page.clock.fastForward(10_000);
+    await Promise.all([page.waitForResponse("**/api/v1/exposure"), stalled.continue()]);
+    await page.waitForRequest("**/api/v1/exposure");
   });
 });

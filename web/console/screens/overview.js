@@ -11,6 +11,7 @@ import { rebuildCard } from "./rebuild.js";
 
 /** Early in a rebuild nearly everything is missing, and listing it would only slow the server. */
 const mostToList = 100_000;
+const longestRestMs = 15_000;
 
 /**
  * @param {Addresses} addresses
@@ -44,7 +45,7 @@ export function overview(addresses) {
 
 /**
  * Asks for something that costs the server work. It rests for twenty times as long as the last answer took, unless
- * the state has changed, so that watching a rebuild does not slow it.
+ * the state has changed, so that watching a rebuild does not slow it. One stall must not freeze a card for minutes.
  * @param {string} path
  */
 function sparingly(path) {
@@ -53,7 +54,7 @@ function sparingly(path) {
     const start = performance.now();
     if (state !== last.state || start > last.until) {
       const answer = await call("GET", path);
-      last = { answer, state, until: start + 20 * (performance.now() - start) };
+      last = { answer, state, until: start + Math.min(20 * (performance.now() - start), longestRestMs) };
     }
     return last.answer;
   };
