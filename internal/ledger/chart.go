@@ -57,21 +57,27 @@ func (l *Ledger) chartOrNone(entity event.Entity) chart {
 	return chart{number: math.MaxUint32}
 }
 
-// chain is an entity's entries in position order. Room is made for them at once, since growing cost as much as reading.
+// chain is an entity's entries in position order. Growing the list cost as much as reading it, so room is made for
+// all the rest, going by the size of those already read.
 func (v *View) chain(entity event.Entity, number chartNumber) (entries []event.Entry, err error) {
-	const smallEntry = 160 // bytes
-	size := 0
+	var size, read int64
 	for _, s := range v.sheets {
-		g, _ := s.groupOf(number)
-		size += int(g.end - g.offset)
+		size += s.bytesOf(number)
 	}
-	entries = slices.Grow(entries, size/smallEntry)
 	for _, s := range v.sheets {
 		if entries, err = v.files.chart(entries, s, entity, number); err != nil {
 			return nil, err
 		}
+		if read += s.bytesOf(number); read > 0 {
+			entries = slices.Grow(entries, int(int64(len(entries))*(size-read)/read))
+		}
 	}
 	return entries, nil
+}
+
+func (s *sheet) bytesOf(number chartNumber) int64 {
+	g, _ := s.groupOf(number)
+	return int64(g.end - g.offset)
 }
 
 func unshown(entries []event.Entry) (later event.Spans) {
