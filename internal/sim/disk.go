@@ -40,6 +40,7 @@ type disk struct {
 	truth   *check.Disk
 	touched map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
 	held    map[string]int  // the size of each run
+	peak    int             // the most that runs have come to at the end of a batch, since the last sync
 	rotten  map[string]bool
 	cramped func(runBytes int) bool // whether a phone's budget may be too small for its runs
 	full    int
@@ -108,6 +109,18 @@ func (d *disk) endBatch() {
 			d.touched[key] = true
 		}
 	}
+	if len(d.touched) > 0 {
+		d.peak = max(d.peak, d.runBytes())
+	}
+}
+
+func (d *disk) runBytes() (bytes int) {
+	for key, size := range d.List() {
+		if strings.HasPrefix(key, runKeys) {
+			bytes += len(key) + size + store.Overhead
+		}
+	}
+	return bytes
 }
 
 // account brings the record up to date for some runs. A run that replaces another is there before the other goes.
@@ -127,8 +140,9 @@ func (d *disk) account(keys []string) {
 		for _, size := range d.held {
 			bytes += size
 		}
-		d.truth.Prunes = d.world.noCustody || d.cramped(bytes)
+		d.truth.Prunes = d.world.noCustody || d.cramped(max(bytes, d.peak))
 	}
+	d.peak = 0
 	for _, key := range gone {
 		delete(d.held, key)
 		d.truth.Drop(key)
