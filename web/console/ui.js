@@ -86,8 +86,10 @@ export function kitInput() {
     h("p", {}, "Type the rows of code."),
     typed,
   );
+  typed.addEventListener("input", () => (file.value = "")); // whichever was used last counts
   async function read() {
-    const text = (await file.files?.[0]?.slice(0, 16_000).text()) ?? typed.value;
+    const longestKit = 10_000; // so that a photo of the page is called no kit, and not too large a request
+    const text = (await file.files?.[0]?.slice(0, longestKit).text()) ?? typed.value;
     if (!text.trim()) throw new Error("Choose the kit's file, or type it from the printed page.");
     return text;
   }
