@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/discovery"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/link"
@@ -62,7 +63,9 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 	case o.period <= 0:
 		return phone.Config{}, fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.period)
 	}
-	return phone.Config{Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Random: rand.Reader}, nil
+	return phone.Config{
+		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Recalls: clinic.ReplacingKinds, Random: rand.Reader,
+	}, nil
 }
 
 func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {

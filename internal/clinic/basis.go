@@ -6,6 +6,9 @@ import (
 	"lifeboat/internal/event"
 )
 
+// ReplacingKinds are the kinds whose records replace each other, or dispute each other if they are concurrent.
+var ReplacingKinds = append([]string{KindTriage, KindMove, KindDischarge, KindRegister, KindMerge}, custodyKinds...)
+
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
 var weighedAgainst = map[string]func(witness, person) history{

@@ -70,6 +70,13 @@ func (s *site) expectDischarge(p *phone.Phone, treat func(p *phone.Phone, kind, 
 }
 
 func TestAStayCanEndAfterManyRestarts(t *testing.T) {
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Recalls: clinic.ReplacingKinds}}, 3)...)
+	s.admit(s.phones[0])
+	s.restartOften(s.phones...)
+	s.expectDischarge(s.phones[1], s.treat)
+}
+
+func TestAStayCanEndFromItsChartAfterManyRestarts(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	s.admit(s.phones[0])
 	s.restartOften(s.phones...)
@@ -79,7 +86,7 @@ func TestAStayCanEndAfterManyRestarts(t *testing.T) {
 }
 
 func TestAnOldTriageIsNotReplacedUnseen(t *testing.T) {
-	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+	s := newSite(t, server.Config{}, phone.Config{}, phone.Config{}, phone.Config{}, phone.Config{Recalls: clinic.ReplacingKinds})
 	away, others := s.phones[0], s.phones[1:]
 	s.restart()
 	s.connect(away)
@@ -87,7 +94,8 @@ func TestAnOldTriageIsNotReplacedUnseen(t *testing.T) {
 	s.replace()
 	s.connect(others...)
 	s.restartOften(others...)
-	s.treatFromChart(others[0], "triage", `{"category":"green"}`)
+	s.treatFromChart(others[0], "triage", `{"category":"yellow"}`)
+	s.treat(others[2], "triage", `{"category":"green"}`)
 	s.connect(away)
 	s.syncAll()
 	if got := s.summary().Triage; got.Category != "red" || !got.Disputed {
