@@ -43,6 +43,40 @@ a blood unit's holder.
 - **A recovered tail is not late by any clock.** It was stamped promptly, by a server that then died. So a dose or an
   allergy is also late if the first drug ordered or given under a later server was written without it.
 
+## Records too old to name
+
+A write names at most 16 stretches of positions, and a phone spends eight on its newest terms. In 0.1.0 nothing else counted
+as seen, so after nine restarts no discharge could end a stay. 0.2.0 took anything older than those eight as seen. Running the two side
+by side showed the price: one fingerprint gave two clinical states in 75 of 486 comparisons, and in one a red became a yellow with no alert.
+
+The engine stores pages without reading them, so it did not know which old terms a chart's records lie in.
+
+| Rule | A red that its successor never had, 20 terms old | A red and a move that it had, 20 terms old |
+| --- | --- | --- |
+| Only the newest eight terms (0.1.0) | Disputed | Disputed, whatever is written next |
+| Older ones count as seen (0.2.0) | **Replaced in silence** | Replaced |
+| A write names the records that it replaces | Disputed | Replaced |
+
+The stories are in `internal/server/seen_test.go`, and each rule was run on them. The app folds the chart anyway, so `clinic.Basis` picks the records that still
+stand, and the engine spends its other eight stretches on them. No format changed, so released versions understand the new writes. On a chart of 2,000
+records it takes 0.3 to 0.4 ms natively, where the whole fold takes 3.7 ms.
+
+| Not built | Why |
+| --- | --- |
+| Name every term | About 12 bytes a term in every event, without end, and released servers refuse more than 16. |
+| A mark for "all of every older term" | An old term can grow, when a late phone brings its tail. That is the very case that goes wrong. |
+| A `replaces` list of ids in the body | Exact too, but it costs bytes on every such write, and released versions would ignore it. |
+
+The command-line phone has no chart, and my first version left it with the rule of 0.1.0. That broke a released promise to scripts: their discharges
+ended no long stay. It now searches the indexes of its old terms for the kinds that replace each other, once in a boot, at the first such write. An index decodes in 0.75 µs an entry
+(`BenchmarkDecodeIndex`), so that write waits about half a second for 600,000 old entries. The app does not search: it is slower, and it shows charts whose pages it has pruned.
+
+A stored write that relied on the rule of 0.2.0 does not say whether its author had the old record. So its alert comes back, and one more write ends it.
+
+Reading the fold for this found two more silent replacements, both across a merge. Whoever held a merge was taken to hold everything before it, though
+a late phone can bring an earlier triage. And a phone that kept only one of the two charts vouched for the other. The first rule is gone, and the app's
+writes now claim only what is true of every merged key.
+
 ## A wrong guess: that every unseen write is worth an alert
 
 The stories all passed, and then the fold was run over a drill's 1.2 million events. It raised a holder conflict on
