@@ -116,6 +116,18 @@ test("a shift on the ward", async (t) => {
     await b.sees("Nobody is on this board.");
   });
 
+  await t.test("a scanner's Enter moves on, and a time in the future draws a warning", async () => {
+    await b.press("Register");
+    await b.page.getByLabel("Wristband").focus();
+    await b.page.keyboard.type("..\nImani\n");
+    await b.page.getByText("Done earlier, or by someone else").click();
+    await b.fill({ When: "2999-03-01T02:56" });
+    await b.press("Record");
+    await b.sees("is in the future");
+    await b.press("Record anyway");
+    await eventually(() => assert.equal(site.events().find(({ key }) => key === "..")?.body.name, "Imani"));
+  });
+
   await t.test("the lock hides the records from a wrong PIN", async () => {
     await a.press("More");
     await a.press("Lock");

@@ -3,7 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { current, leave } from "../navigation.js";
 import { patientHeading } from "../parts.js";
 import { record, steady } from "../record.js";
-import { reason } from "../words.js";
+import { reason, when } from "../words.js";
 import { moment, read, text } from "./fields.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
@@ -33,6 +33,19 @@ const fromPaper = () =>
   h("details", {}, h("summary", {}, "Done earlier, or by someone else"), moment("at", "When"), text("by", "By whom"));
 
 /**
+ * Has Enter go on to the next field. A scanner presses it after each code, which would record the form half filled.
+ * @param {Event} event
+ */
+function onkeydown(event) {
+  const { key, target } = /** @type {KeyboardEvent} */ (event);
+  if (key !== "Enter" || !(target instanceof HTMLInputElement)) return;
+  event.preventDefault();
+  const fields = [...(target.form?.querySelectorAll(/** @type {"input"} */ ("input, textarea")) ?? [])];
+  target.blur();
+  fields[fields.indexOf(target) + 1]?.focus();
+}
+
+/**
  * @param {Entity} focus
  * @param {Form} form
  * @returns {Screen}
@@ -58,6 +71,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
 
   async function attempt() {
     const { body, entity = focus, also, warnings = [], next } = await prepare(read(form));
+    if (Number(body.at) > Date.now()) warnings.push(`${when(Number(body.at))} is in the future.`);
     if (warnings.length > 0 && warnings.join() !== warned) {
       warned = warnings.join();
       say(warnings, "Record anyway");
@@ -79,7 +93,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
     say([], "Record");
   };
   const footer = h("footer", {}, news, messages, submit);
-  const answers = h("div", {}, ...fields, fromPaper());
+  const answers = h("div", { onkeydown }, ...fields, fromPaper());
   const form = h("form", { onsubmit, oninput }, answers, footer);
   /** @type {Screen} */
   const screen = {
