@@ -50,6 +50,9 @@ test("the console, from first run to rebuild", async (t) => {
 
   await t.test("slips enrol phones, and the list shows which are ready", async () => {
     await press(page, "Enrol the first phones");
+    await page.getByLabel("One phone to a line").fill("red 1-2\nblue 30-1");
+    await press(page, "Make the slips");
+    await sees("blue 30-1 counts backwards");
     await page.getByLabel("One phone to a line").fill(`red 1-2, A\n${markup}, B\nunused`);
     await press(page, "Make the slips");
     await sees("0 of 4 ready");

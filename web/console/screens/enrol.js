@@ -21,6 +21,7 @@ function parse(text) {
     const [, stem, from, to] = /^(.* )(\d+)-(\d+)$/.exec(name) ?? [];
     if (stem === undefined) return name ? [{ name, ward }] : [];
     const length = Math.min(Number(to) - Number(from) + 1, mostAtOnce + 1);
+    if (length < 1) throw new Error(`${name} counts backwards.`);
     return Array.from({ length }, (_, i) => ({ name: `${stem}${Number(from) + i}`, ward }));
   });
   if (wanted.length === 0 || wanted.length > mostAtOnce) throw new Error(`List 1 to ${mostAtOnce} phones.`);

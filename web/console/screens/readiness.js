@@ -58,6 +58,7 @@ const copies = (exposure) =>
         say(a.min_copies < 3 ? "bad" : "good", number(a.min_copies)),
       ]),
     ),
+    h("p", { class: "quiet" }, "The newest records may not be in this table yet."),
   );
 
 /** @param {Status} status */
