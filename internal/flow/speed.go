@@ -10,6 +10,8 @@ const (
 	slowFactor = 3
 	// fastEnough, in nanoseconds a byte, is 50 Mbit/s. Differences above that rate are noise.
 	fastEnough = 160
+	// poor, in nanoseconds a byte, is 8 Mbit/s. If that is typical, it may be the phones and not the channel.
+	poor = 1000
 	// jitter is how much a busy host may stretch a gap. It is taken off before a phone is judged slow.
 	jitter = 2 * time.Millisecond
 	// longEnough is the smallest transfer to a phone whose time is mostly its bytes.
@@ -24,6 +26,7 @@ type Speed struct {
 	// sure is set if those are of the gap between the two chunks of a grant from the phone. Otherwise they are of
 	// whole transfers to it, in which a phone that is only slow to answer looks slow too. They then pace nothing.
 	sure bool
+	trip time.Duration // the shortest round trip on its present connection
 }
 
 // Measured reports whether anything is known.
@@ -37,7 +40,7 @@ func (w *Window) measure(s *Speed, took time.Duration, bytes int, sure bool) {
 	if sure != s.sure {
 		keep = 0
 	}
-	*s = Speed{s.nanos*keep + float64(took), s.bytes*keep + float64(bytes), s.timings*keep + 1, sure}
+	s.nanos, s.bytes, s.timings, s.sure = s.nanos*keep+float64(took), s.bytes*keep+float64(bytes), s.timings*keep+1, sure
 	sample, step := max(s.nanos/s.bytes, fastEnough), min(float64(bytes)/remembered, vote)
 	switch {
 	case sample < w.typical/slowFactor:
@@ -57,4 +60,17 @@ func (w *Window) Slowness(s *Speed) float64 {
 		return 1
 	}
 	return min(s.nanos/s.bytes/w.typical, 50)
+}
+
+// Rank orders phones that are not slow, from 0 for the best to try to 2. Where most phones are slow, so is the
+// typical one, and the few fast ones have to be looked for.
+func (w *Window) Rank(s *Speed) int {
+	const margin = 1.5
+	switch pace := max(s.nanos/s.bytes, fastEnough); {
+	case !s.Measured() && w.typical > poor, s.Measured() && pace*margin < w.typical:
+		return 0
+	case s.Measured() && pace < w.typical*margin:
+		return 1
+	}
+	return 2
 }

@@ -61,3 +61,14 @@ func TestTransfersToPhonesRankThemAndPaceNothing(t *testing.T) {
 		t.Errorf("a phone that is only slow to answer gets grants of %d bytes", grant)
 	}
 }
+
+func TestWhereMostPhonesAreSlowUntriedOnesComeFirst(t *testing.T) {
+	for perByte, want := range map[time.Duration]int{400: 2, 4000: 0} {
+		w, usual, quick := &Window{}, Speed{}, Speed{}
+		w.measure(&usual, 4096*perByte, 4096, true)
+		w.measure(&quick, 4096*perByte/2, 4096, true)
+		if got := [3]int{w.Rank(&quick), w.Rank(&usual), w.Rank(&Speed{})}; got != [3]int{0, 1, want} {
+			t.Errorf("at %v a byte, a quick, a usual and an untried phone rank %v", perByte, got)
+		}
+	}
+}

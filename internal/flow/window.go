@@ -3,6 +3,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -40,10 +41,10 @@ type Window struct {
 
 	samples   []time.Duration // how long the last few grants took
 	limit     float64
-	base      time.Duration // the shortest round trip seen
 	latency   time.Duration // of recent grants
 	typical   float64       // nanoseconds a byte
 	transfers []*Transfer
+	paths
 
 	granted  time.Duration // when the last grant was made
 	answered time.Duration // when the newest grant that has brought anything was made
@@ -68,7 +69,7 @@ type grant struct {
 	half    time.Duration // when its first chunk came
 	chunks  int
 	size    int
-	opening bool // its time includes the sender's work to prepare the transfer
+	opening bool // its time includes the sender's work to prepare the transfer, so it counts only if it is short
 }
 
 // Unknown is the size of a transfer from a phone, which says it with its first chunk.
@@ -77,7 +78,7 @@ const Unknown = -1
 // Start adds a transfer with a phone whose speed is tracked in the given place.
 func (w *Window) Start(now time.Duration, speed *Speed, size int) *Transfer {
 	if len(w.transfers) == 0 && now-w.arrived > memory { // the channel may have slowed while it was not being used
-		w.limit = min(w.size(), startLimit)
+		w.limit = min(w.size(), w.start())
 	}
 	t := &Transfer{speed: speed, size: size, left: size, began: now, progress: now}
 	if len(w.transfers) > 0 {
@@ -92,23 +93,13 @@ func (w *Window) End(t *Transfer) {
 	w.transfers = slices.DeleteFunc(w.transfers, func(u *Transfer) bool { return u == t })
 }
 
-// RoundTrip notes how long some exchange took.
-func (w *Window) RoundTrip(took time.Duration) {
-	if took = max(took, time.Microsecond); w.base == 0 || took < w.base {
-		w.base = took
-	}
-	w.latency += (took - w.latency) / 8
-}
-
 // Latency is how long exchanges have been taking.
 func (w *Window) Latency() time.Duration { return w.latency }
 
-func (w *Window) size() float64 {
-	if w.limit == 0 {
-		w.limit = startLimit
-	}
-	return w.limit
-}
+func (w *Window) size() float64 { return cmp.Or(w.limit, w.start()) }
+
+// start is the limit on a channel that has been idle. A long path holds more, and takes longer to show its rate.
+func (w *Window) start() float64 { return float64(startLimit * (1 + w.base/longPath)) }
 
 func (w *Window) grantSize() int {
 	return min(max(int(w.size())/grantsInWindow, minLimit/3), fairShare/2+int(w.size())/64, maxGrant)
@@ -211,8 +202,8 @@ func (w *Window) Arrived(now time.Duration, t *Transfer, n, left int) bool {
 	w.recent = w.recent*math.Exp(-float64(max(now-w.arrived, 0))/float64(memory)) + float64(n)*w.weight(t)
 	w.answered, w.arrived = max(w.answered, g.at), max(w.arrived, now)
 	if g.left == 0 {
-		if !g.opening {
-			w.adjust(now, now-g.at, float64(g.size)*w.weight(t))
+		if took := now - g.at; !g.opening || w.clear(took-w.extra(t.speed)) {
+			w.adjust(now, took, t.speed, float64(g.size)*w.weight(t))
 		}
 		t.grants = t.grants[1:]
 	}
@@ -226,18 +217,31 @@ func (w *Window) Arrived(now time.Duration, t *Transfer, n, left int) bool {
 // Done reports whether all of the transfer has arrived.
 func (t *Transfer) Done() bool { return t.left == 0 && len(t.grants) == 0 }
 
-// adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
-func (w *Window) adjust(now, took time.Duration, cost float64) {
-	w.RoundTrip(took)
-	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, fewGrants)):], took)
-	took = slices.Min(w.samples)
-	target := w.base + w.base/4 + queueTarget
+// target is how long a grant to the nearest phone should take.
+func (w *Window) target() time.Duration {
 	if w.Gentle {
-		target += gentleTarget - queueTarget
+		return w.base + w.base/4 + gentleTarget
 	}
-	miss := float64(target-took) / float64(max(target, took))
-	if took < w.base+(target-w.base)/4 { // there is no queue at all, however long the round trip is
+	return w.base + w.base/4 + queueTarget
+}
+
+// clear reports whether a grant met no queue at all, however long the round trip is.
+func (w *Window) clear(took time.Duration) bool { return took < w.base+(w.target()-w.base)/4 }
+
+// adjust moves the limit, over one window's worth of grants, part of the way to what would meet the target.
+func (w *Window) adjust(now, took time.Duration, s *Speed, cost float64) {
+	w.roundTrip(s, took)
+	extra := w.extra(s)
+	w.samples = append(w.samples[max(0, len(w.samples)+1-max(w.Channels, fewGrants)):], took-extra)
+	quickest, target := slices.Min(w.samples), w.target()+extra
+	miss := float64(target-extra-quickest) / float64(max(target, quickest+extra))
+	if w.clear(quickest) && w.base+extra > longPath/2 {
+		miss = 1.2
+	} else if w.clear(quickest) {
 		miss = max(miss, 0.7)
+	}
+	if own := time.Duration(minLimit * w.typical); w.limit == minLimit && quickest-own > w.target() {
+		w.proveFar(now, s, quickest+extra)
 	}
 	// It grows only while it is what holds transfers back, and never far beyond what has been getting through.
 	if miss < 0 || w.room(now) < int(w.size())/2+int(cost) && w.size() < 2*w.recent*float64(target)/float64(min(memory, 4*target)) {

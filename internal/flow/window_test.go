@@ -21,9 +21,11 @@ func pull(w *Window, size int, roundTrip time.Duration, speeds []Speed, mbits []
 	const end = 10 * time.Second
 	var transfers []*Transfer
 	for i := range speeds {
+		if speeds[i].trip == 0 {
+			w.Greeted(0, &speeds[i], roundTrip)
+		}
 		transfers = append(transfers, w.Start(0, &speeds[i], size))
 	}
-	w.RoundTrip(roundTrip)
 	var air []chunk
 	var now, free, used time.Duration
 	for turn := 0; now < end; turn++ {
@@ -81,5 +83,24 @@ func TestAChunkThatWasNotGrantedIsRefused(t *testing.T) {
 	transfer := w.Start(0, &Speed{}, Unknown)
 	if n := w.Grant(0, transfer, false); w.Arrived(1, transfer, n+1, 0) || !w.Arrived(1, transfer, 10, 0) || !transfer.Done() {
 		t.Fatal("the grant was not held to")
+	}
+}
+
+func TestFarPhonesFillTheirChannelAfterANearOneHasAnswered(t *testing.T) {
+	w := &Window{}
+	w.Greeted(0, &Speed{}, 2*time.Millisecond)
+	if busy, queue := pull(w, Unknown, 120*time.Millisecond, make([]Speed, 3), []float64{20, 20, 20}); busy < 0.7 || queue > 100*time.Millisecond {
+		t.Errorf("busy %.3f of the time, with a queue of %v", busy, queue)
+	}
+}
+
+func TestPhonesThatShookHandsInAQueueAreNotTakenToBeFar(t *testing.T) {
+	w, speeds := &Window{}, make([]Speed, 3)
+	w.Greeted(0, &Speed{}, 5*time.Millisecond)
+	for i := range speeds {
+		w.Greeted(0, &speeds[i], time.Second)
+	}
+	if _, queue := pull(w, Unknown, 5*time.Millisecond, speeds, []float64{2, 2, 2}); queue > 80*time.Millisecond {
+		t.Errorf("a queue of %v", queue)
 	}
 }

@@ -14,6 +14,7 @@ type Holder struct {
 	Ready    bool    // connected and answering
 	Wired    bool    // what it sends does not cross the air
 	Measured bool    // its speed is known
+	Rank     int     // among those that are not slow, from 0 for the best to 2
 	Slowness float64 // how many times the usual airtime its bytes take
 
 	active  int
@@ -73,13 +74,8 @@ func (h *Holder) cost() int {
 	}
 }
 
-// load prefers idle holders, and among them one that is known not to be slow.
-func (h *Holder) load() int {
-	if h.Measured {
-		return 2 * h.active
-	}
-	return 2*h.active + 1
-}
+// load prefers idle holders, and among them the best ranked.
+func (h *Holder) load() int { return 3*h.active + h.Rank }
 
 // best is the cheapest holder, then the one with the most of what is needed, then the least loaded.
 func best(holders []*Holder, turn int, need event.Spans, level run.Parts) (best *Holder, spans event.Spans) {

@@ -25,6 +25,7 @@ type fetching struct {
 	extent       event.Spans // every position that is known to have been stamped
 	surveyDue    bool
 	surveyed     time.Duration
+	rated        time.Duration
 	outboxes     queue
 	transfers    []*transfer
 	lastTransfer uint32
@@ -87,6 +88,7 @@ func (s *Server) startUpload() bool {
 	if room && s.askOutbox(s.planner.TailBusy()) {
 		return true
 	}
+	s.rateHolders()
 	piece, ok := s.planner.Next(s.lastTerm != 0, room, s.wired.HasRoom(s.now.Mono))
 	if !ok {
 		return room && s.askOutbox(false)
@@ -106,6 +108,16 @@ func (s *Server) startUpload() bool {
 	}
 	s.sendNow(h.session, ask)
 	return true
+}
+
+// rateHolders keeps the planner's view of speeds fresh.
+func (s *Server) rateHolders() {
+	if s.planner.Busy() && s.now.Mono-s.rated >= surveyEvery {
+		s.rated = s.now.Mono
+		for _, h := range s.holders {
+			s.rate(h)
+		}
+	}
 }
 
 func (s *Server) firstGrant(t *transfer) wire.Grant {

@@ -31,10 +31,7 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 		}
 	case *wire.Proof:
 		if c.transcript != nil && c.proof == nil && len(m.Boots) > 0 && len(m.Boots) <= 64 {
-			c.proof = m
-			if m.Mirror == nil {
-				s.air.RoundTrip(s.now.Mono - c.challenged)
-			}
+			c.proof, c.trip = m, s.now.Mono-c.challenged
 			s.lobby.add(c)
 			return nil
 		}
@@ -119,6 +116,7 @@ func (s *Server) identify(c *session) error {
 	if err := s.noteBoot(h, p.Boots); err != nil {
 		return err
 	}
+	s.air.Greeted(s.now.Mono, &h.speed, c.trip)
 	s.seat(c, h)
 	return nil
 }

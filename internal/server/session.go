@@ -29,6 +29,7 @@ type session struct {
 	// The handshake.
 	transcript []byte
 	challenged time.Duration
+	trip       time.Duration // from the challenge to the proof
 	proof      *wire.Proof
 	asked      time.Duration // when its roster was asked for, or zero
 	gaveRoster bool

@@ -164,11 +164,16 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 	return errors.New("an outbox that is not a batch of writes")
 }
 
+// rate compares a holder's speed with the typical one, which moves.
+func (s *Server) rate(h *holder) {
+	w := s.windowOf(h)
+	h.Measured, h.Slowness, h.Rank = h.speed.Measured(), w.Slowness(&h.speed), w.Rank(&h.speed)
+}
+
 // noteSpeed takes back what a phone was asked for when it proves slow, unless much of it has come.
 func (s *Server) noteSpeed(c *session) {
 	h := c.holder
-	h.Measured, h.Slowness = h.speed.Measured(), s.windowOf(h).Slowness(&h.speed)
-	if h.Slow() && h.takenBack < maxTakenBack {
+	if s.rate(h); h.Slow() && h.takenBack < maxTakenBack {
 		s.endTransfers(func(t *transfer) bool {
 			back := t.session == c && t.piece.Holder != nil && t.assembly.Len() < takeBackBefore
 			if back {
