@@ -152,3 +152,14 @@ func TestAServerThatIsOnlyLateKeepsItsLink(t *testing.T) {
 		})
 	})
 }
+
+func TestAPhoneThatLosesAGoodLinkDialsAgainAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, h := newMachine(t)
+		m.with(func() { m.links[m.dials].close() })
+		must(h.Write(dose))
+		if time.Sleep(100 * time.Millisecond); h.Status().Local > 0 {
+			t.Error("the write is not stamped")
+		}
+	})
+}

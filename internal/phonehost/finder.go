@@ -43,11 +43,11 @@ type attempt struct {
 
 func newFinder(h *Host) *finder { return &finder{host: h, rests: map[string]rest{}} }
 
-// ended notes how a session went.
-func (f *finder) ended(url string, trusted bool) {
+// ended notes how a session went. A phone that has lost a good link, as on moving between access points, dials again at once.
+func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 	length := redialAfter
 	if trusted {
-		f.favourite = url
+		f.favourite, length = url, max(0, length-lasted)
 	} else {
 		f.favourite = ""
 		length = min(2*max(f.rests[url].length, length), longestRest)

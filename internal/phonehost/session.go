@@ -31,7 +31,9 @@ func (h *Host) stayLinked(ctx context.Context) {
 			case <-h.woken:
 			}
 		} else if s := finder.find(ctx); s != nil {
-			finder.ended(s.url, h.converse(ctx, s))
+			began := time.Now()
+			trusted := h.converse(ctx, s)
+			finder.ended(s.url, trusted, time.Since(began))
 		}
 	}
 }
