@@ -71,6 +71,7 @@ func (r statusReport) print(w io.Writer) error {
 		}
 	}
 	if x := r.Exposure; x != nil {
+		printRoom(t, x.Room)
 		t.row("\nIf the server died now, with no spare and no USB copy:")
 		t.row("  alone\t%d entries lost", x.Server)
 		t.row("  with one phone\tat most %d", x.OnePhone)
@@ -78,6 +79,16 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("  with a ward's phones\tat most %s", strings.TrimSuffix(fmt.Sprintf("%d (%s)", x.Ward, x.WorstWard), " ()"))
 	}
 	return t.Flush()
+}
+
+func printRoom(t table, room server.Room) {
+	if room.Capacity > 0 {
+		t.row("room on phones\t%d%% used: %.1f MB of history, of the %.1f that they can keep safe",
+			100*room.History/room.Capacity, float64(room.History)/1e6, float64(room.Capacity)/1e6)
+	}
+	if room.Warning != "" {
+		t.row("warning\t%s", room.Warning)
+	}
 }
 
 func (r statusReport) printHistory(t table) {

@@ -49,6 +49,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		g.set("at_risk_entries", help, exposure.OnePhone, "with", "one_phone")
 		g.set("at_risk_entries", help, exposure.TwoPhones, "with", "two_phones")
 		g.set("at_risk_entries", help, exposure.Ward, "with", "ward")
+		if room := exposure.Room; room.Capacity > 0 {
+			g.set("phones_full_percent", "At about 100, writes stop becoming safe.", int(100*room.History/room.Capacity))
+		}
 	}
 }
 

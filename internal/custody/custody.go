@@ -3,6 +3,7 @@ package custody
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -18,6 +19,8 @@ const (
 	wardCap = 12
 	// share is the percentage of a phone's room that custody may take.
 	share = 60
+	// usable is the percentage of a phone's room that pages can fill before it may decline the copies of new writes.
+	usable = 75
 	// inertia is how many copies thinner a page must be to displace one that the phone already keeps.
 	inertia = 3
 )
@@ -88,6 +91,23 @@ func tally(pages []stock.Item, ward string, others []Keeper) (counts []count, wa
 		})
 	}
 	return counts, len(seen)
+}
+
+// Capacity is the most bytes of pages that phones with the given rooms can keep safe. A phone holds only one copy,
+// so a few large budgets do not make up for many small ones.
+func Capacity(rooms []int64) int64 {
+	if len(rooms) < event.SafeCopies {
+		return 0
+	}
+	var sum int64
+	capacity := int64(math.MaxInt64)
+	for i, room := range slices.Sorted(slices.Values(rooms)) {
+		sum += room / 100 * usable
+		if copies := event.SafeCopies - (len(rooms) - 1 - i); copies > 0 { // each larger phone takes one of the others
+			capacity = min(capacity, sum/int64(copies))
+		}
+	}
+	return capacity
 }
 
 // Each visits the place of each page that a set covers.

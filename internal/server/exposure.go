@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
+	"lifeboat/internal/stock"
 )
 
 // Exposure answers "if the server died now, what would be lost?", in entries that this server holds. It goes by
@@ -19,6 +20,36 @@ type Exposure struct {
 	Ward      int    `json:"ward"`       // lost if the worst ward's phones all go with it
 	WorstWard string `json:"worst_ward"`
 	Ages      []Age  `json:"ages"`
+	Room      Room   `json:"room,omitzero"` // absent until most phones have synced, and with fewer than three
+}
+
+// Room is how near the phones are to having no room for three copies of the history, when writes stop becoming safe.
+type Room struct {
+	History  int64  `json:"history_bytes"` // in pages
+	Capacity int64  `json:"capacity_bytes"`
+	Warning  string `json:"warning,omitempty"` // from half full
+}
+
+func (s *Server) room(pages []stock.Item) (r Room) {
+	var rooms []int64
+	for _, h := range s.holders {
+		if h.keeps() && h.room != 0 {
+			rooms = append(rooms, h.room)
+		}
+	}
+	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || 2*len(rooms) <= len(s.rollCall()) || s.cfg.NoCustody {
+		return Room{}
+	}
+	for _, it := range pages {
+		r.History += int64(it.Size)
+	}
+	const advice = " Enrol more phones, or give them larger budgets."
+	if r.History >= r.Capacity {
+		r.Warning = "The phones are full, so new writes may never become safe." + advice
+	} else if 2*r.History >= r.Capacity {
+		r.Warning = "The phones are over half full. Once they are full, new writes stop becoming safe." + advice
+	}
+	return r
 }
 
 // An Age is how well the pages of one stretch of time are copied.
@@ -49,7 +80,7 @@ func (s *Server) Exposure() Exposure {
 		byWard[h.Ward] = byWard[h.Ward].Union(whole)
 	}
 	without := func(kept event.Spans) int { return s.ledger.Held(s.extent.Minus(kept)).Len() }
-	x := Exposure{Server: without(copies[0]), OnePhone: without(copies[1]), TwoPhones: without(copies[2]), Ages: []Age{}}
+	x := Exposure{Server: without(copies[0]), OnePhone: without(copies[1]), TwoPhones: without(copies[2]), Ages: []Age{}, Room: s.room(pages)}
 	wards := make(custody.Layers, 2)
 	for _, whole := range byWard {
 		wards.Add(whole)

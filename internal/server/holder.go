@@ -28,6 +28,7 @@ type holder struct {
 	takenBack   int
 	heldBack    bool // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
 	speed       flow.Speed
+	room        int64 // as of its last sync
 	duty        event.Spans
 	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
 	contact     int64       // Unix milliseconds

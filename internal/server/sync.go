@@ -29,7 +29,7 @@ type syncing struct {
 }
 
 func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
-	if c.appetite = appetite; c.holder.Wired {
+	if c.appetite, c.holder.room = appetite, appetite.Room; c.holder.Wired {
 		s.mirrorsWaiting.add(c)
 	} else {
 		s.phonesWaiting.add(c)

@@ -45,6 +45,7 @@
  * @property {number} ward
  * @property {string} worst_ward
  * @property {{up_to: string, entries: number, min_copies: number}[]} ages
+ * @property {{history_bytes: number, capacity_bytes: number, warning?: string}} [room]
  */
 
 /**

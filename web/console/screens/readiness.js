@@ -10,6 +10,7 @@ import { count, duration, moment, number } from "../words.js";
  * @param {Exposure} exposure
  */
 export const readinessCards = (status, exposure) => [
+  exposure.room && room(exposure.room),
   loss(exposure),
   standbys(status),
   exposure.ages.length > 0 && copies(exposure),
@@ -39,6 +40,16 @@ const loss = (exposure) =>
     ),
     h("p", { class: "quiet" }, "This counts the phones alone, not a spare or a USB copy."),
   );
+
+/** @param {NonNullable<Exposure["room"]>} room */
+function room({ history_bytes, capacity_bytes, warning }) {
+  const percent = Math.floor((100 * history_bytes) / capacity_bytes);
+  return card(
+    "Room on phones",
+    h("p", {}, say(warning ? "warn" : "good", `${percent}% used`), " of what they can keep three copies of."),
+    warning ? h("p", { class: "problem" }, warning) : null,
+  );
+}
 
 /** @param {string} upTo A Go duration such as 4h0m0s, or nothing for the oldest. */
 function age(upTo) {
