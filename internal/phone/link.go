@@ -32,6 +32,7 @@ type link struct {
 	waiting    bool // for an AskOutbox
 	unanswered int
 	uploads    map[uint32]*upload
+	resume     wire.Resume // for the next upload
 	downloads  map[uint32]*wire.Assembly
 
 	ack       *wire.Ack // of the runs in this batch of inputs
@@ -145,7 +146,9 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		}
 	}
 	clear(l.downloads)
-	p.outbox.unsend()
+	if p.outbox.unsend(); !l.welcomed {
+		p.send(&wire.Got{Bytes: wire.Revision})
+	}
 	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
 	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
 	p.report(now)
@@ -160,6 +163,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onAsk(m)
 	case *wire.AskOutbox:
 		p.onAskOutbox(m)
+	case *wire.Resume:
+		p.link.resume = *m
 	case *wire.Grant:
 		p.onGrant(*m)
 	case *wire.Chunk:

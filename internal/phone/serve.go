@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"slices"
+
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
@@ -14,7 +16,14 @@ type upload struct {
 	more   bool // another batch of the outbox waits
 }
 
+// startUpload leaves out what the server kept of an earlier try.
 func (p *Phone) startUpload(g wire.Grant, up *upload) {
+	if r := p.link.resume; r.Transfer == g.Transfer {
+		if i := slices.IndexFunc(r.Prefixes, func(have wire.Prefix) bool { return have.Starts(up.data) }); i >= 0 {
+			up.data = up.data[r.Prefixes[i].Len:]
+			p.send(&wire.Resume{Transfer: g.Transfer, Prefixes: r.Prefixes[i : i+1]})
+		}
+	}
 	p.link.uploads[g.Transfer] = up
 	p.onGrant(g)
 }

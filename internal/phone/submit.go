@@ -43,17 +43,18 @@ func (p *Phone) onAskOutbox(m *wire.AskOutbox) {
 	p.startUpload(m.Grant, &upload{data: wire.Encode(batch), outbox: true, more: batch.More})
 }
 
-// batch packs as many of the writes as one batch holds, and marks them sent.
+// batch packs as many of the writes as one batch holds, and marks them sent. Those that are stamped already await no receipt.
 func (p *Phone) batch(due []*pending) *wire.Submit {
 	var events []event.Event
 	for size := 0; len(events) < min(len(due), wire.MaxBatch) && size < wire.MaxBatchBytes; {
 		w := due[len(events)]
-		w.sent, w.awaited, w.tried = true, true, true
+		if w.sent, w.awaited, w.tried = true, w.State == event.Local, true; w.awaited {
+			p.link.unanswered++
+		}
 		events, size = append(events, w.Event), size+len(w.Event.Body)
 	}
 	batch := wire.NewSubmit(events, p.cfg.Shortcuts.effort())
 	batch.More = len(events) < len(due)
-	p.link.unanswered += len(events)
 	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool { return w.sent })
 	return batch
 }
@@ -101,21 +102,11 @@ func (p *Phone) onSetAside(m *wire.SetAside) {
 
 func (p *Phone) answered(w *pending) {
 	p.outbox.save(w)
-	p.stopAwaiting(w)
-}
-
-func (p *Phone) stopAwaiting(w *pending) {
 	if w.awaited {
 		w.awaited, p.link.unanswered = false, p.link.unanswered-1
 	}
 }
 
-// onSafe also stands in for a receipt: a stamped write that was sent again may be called safe before it has one.
 func (p *Phone) onSafe(m *wire.Safe) {
-	for _, w := range p.outbox.writes {
-		if w.State == event.Stamped && m.Positions.Has(w.Position) {
-			p.stopAwaiting(w)
-		}
-	}
 	p.out.Notices = append(p.out.Notices, p.outbox.release(m.Positions)...)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lifeboat/internal/event"
@@ -29,6 +30,7 @@ type fetching struct {
 	outboxes     queue
 	transfers    []*transfer
 	lastTransfer uint32
+	remnants     []*remnant // the oldest first
 	sliceFailed  bool
 }
 
@@ -106,6 +108,7 @@ func (s *Server) startUpload() bool {
 	if seal, lacking := s.ledger.Lacking(page); piece.Level == run.Sliced && seal == ask.Seal {
 		ask.Lacking = lacking
 	}
+	s.offerRemnants(t)
 	s.sendNow(h.session, ask)
 	return true
 }
@@ -133,17 +136,18 @@ func (s *Server) wantOutbox(c *session) {
 
 // askOutbox asks the phone with the least to send, since its staff's next writes wait behind it.
 func (s *Server) askOutbox(onlyLive bool) bool {
-	s.outboxes.serve(func(c *session) bool { return !c.waiting && !c.sending })
+	s.outboxes.serve(func(c *session) bool { return !c.waiting && !c.sending && !c.deferred })
 	if s.namingBehind() {
 		return false
 	}
 	var next *session
+	history := sync.OnceValue(func() bool { return s.planner.Busy() || s.ledger.Behind() })
 	coming := 0 // writes; a wide window could ask for far more than keepers can name
 	for _, c := range s.outboxes {
 		if c.sending && !c.stalled {
 			coming += min(c.backlog, wire.MaxBatch)
 		}
-		if c.sending || c.stalled || c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing() {
+		if c.sending || c.stalled || !c.waiting && history() || c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing() {
 			continue
 		}
 		if next == nil || c.backlog < next.backlog {
@@ -153,10 +157,22 @@ func (s *Server) askOutbox(onlyLive bool) bool {
 	if next == nil || coming > mostNamedAtOnce || onlyLive && next.backlog > liveWrites {
 		return false
 	}
-	next.waiting, next.sending = false, true
-	t := s.startTransfer(next, flow.Unknown)
-	s.sendNow(next, &wire.AskOutbox{Grant: s.firstGrant(t), Held: s.ledger.Held(next.pending)})
+	s.startOutbox(next, history())
 	return true
+}
+
+// startOutbox leaves out, while history is coming, the stamped writes that are in pages. Where few writes become safe
+// those are most of the history, and would be fetched twice, or stamped twice before their index came.
+func (s *Server) startOutbox(c *session, historyComing bool) {
+	held := s.ledger.Held(c.pending)
+	var later event.Spans
+	if historyComing {
+		later = c.pending.Minus(held).Intersect(c.holder.Holdings.Paged)
+	}
+	c.waiting, c.sending, c.deferred = false, true, len(later) > 0
+	t := s.startTransfer(c, flow.Unknown)
+	s.offerRemnants(t)
+	s.sendNow(c, &wire.AskOutbox{Grant: s.firstGrant(t), Held: held.Union(later)})
 }
 
 func (s *Server) tailComing() bool {

@@ -71,7 +71,10 @@ func (s *Server) takeBatches(c *session) {
 			continue
 		}
 		c.sending, c.waiting = false, c.waiting || b.More
-		if c.backlog -= len(b.events); c.backlog <= 0 || !b.More {
+		switch c.backlog -= len(b.events); {
+		case c.deferred && (c.backlog <= 0 || !b.More):
+			c.backlog = 1 // it is not heard yet, and its next writes are live ones
+		case c.backlog <= 0 || !b.More:
 			c.backlog, h.heard = 0, h.counted
 			s.noteCurrent(h, s.now.Mono-c.declared)
 		}

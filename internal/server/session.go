@@ -39,6 +39,7 @@ type session struct {
 	holder     *holder
 	rosterSent roster.Vector
 	rosterHeld roster.Vector
+	revision   int // of the protocol
 	reported   bool
 	stalled    bool
 	patience   time.Duration // extra, earned by stalling
@@ -56,6 +57,7 @@ type inTerm struct {
 	backlog  int // of what it first declared
 	declared time.Duration
 	sending  bool
+	deferred bool // it is to be asked again once history is in
 	batches  []*batch
 
 	owed      event.Spans // receipts
@@ -133,6 +135,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onAck(c, m)
 	case *wire.Chunk:
 		return s.onChunk(now, c, m)
+	case *wire.Resume:
+		return s.onResume(c, m)
 	case *wire.Got:
 		s.onGot(now, c, m)
 	case *wire.AskChart:

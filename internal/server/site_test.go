@@ -33,6 +33,8 @@ type site struct {
 	bytes  int
 	// fetched is the bytes of history and outboxes that phones have sent.
 	fetched int
+	// passes, if set, sees every message, and says whether it arrives.
+	passes func(wire.Message) bool
 	// afterJob sees the server between a job and the next Drain, as a host's reader may.
 	afterJob func()
 }
@@ -115,7 +117,9 @@ func (s *site) step() (busy bool) {
 			s.told[n.ID] = n.State
 		}
 		for _, data := range out.Send {
-			s.server.Receive(s.serverNow(), conn, data)
+			if s.passes == nil || s.passes(must(wire.Decode(data))) {
+				s.server.Receive(s.serverNow(), conn, data)
+			}
 			busy, s.bytes = true, s.bytes+len(data)
 			if chunk, ok := must(wire.Decode(data)).(*wire.Chunk); ok {
 				s.fetched += len(chunk.Data)
@@ -124,7 +128,7 @@ func (s *site) step() (busy bool) {
 	}
 	out := s.server.Drain(s.serverNow())
 	for _, send := range append(out.Urgent, out.Durable...) {
-		if p := s.conns[send.Conn]; p != nil && send.Data != nil {
+		if p := s.conns[send.Conn]; p != nil && send.Data != nil && (s.passes == nil || s.passes(must(wire.Decode(send.Data)))) {
 			p.Receive(s.now, send.Data)
 		}
 		if send.Close {

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
+	"lifeboat/internal/wire"
 )
 
 func TestMostPhonesWaitForAPageThatFillsWithinTwoSyncs(t *testing.T) {
@@ -43,5 +44,26 @@ func TestAFewWritesDoNotWaitForTheTail(t *testing.T) {
 	}
 	if held := s.server.Status().Pages[pages].Held; s.told[id] == event.Local || held == tail {
 		t.Errorf("the write is %s with %d entries of the tail in", s.told[id], held)
+	}
+}
+
+func TestAPhoneThatConnectsDuringALongUploadHasItsWriteStampedAtOnce(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+	s.writeLarge(s.phones[0], 900_000)
+	s.syncAll()
+	s.replace()
+	s.fetched = 0
+	s.passes = func(m wire.Message) bool {
+		s.now.Mono += time.Duration(len(wire.Encode(m))) * 8 * time.Microsecond // 1 Mbit/s
+		return true
+	}
+	for s.connect(s.phones[1:]...); s.fetched < 200_000; s.now.Mono += time.Millisecond {
+		s.step()
+	}
+	id, before := s.writeLarge(s.phones[0], 10), s.fetched
+	for s.connect(s.phones[0]); s.told[id] != event.Stamped && s.step(); {
+	}
+	if s.told[id] != event.Stamped || s.fetched-before > 150_000 {
+		t.Errorf("the write is %s after %d more bytes", s.told[id], s.fetched-before)
 	}
 }

@@ -32,6 +32,7 @@ type transfer struct {
 
 	piece    planner.Piece // with a holder, if it is history
 	assembly wire.Assembly
+	offered  []*remnant // until its first chunk
 
 	lane *lane // if it is going down
 	data []byte
@@ -72,6 +73,7 @@ func (s *Server) endTransfers(test func(*transfer) bool) {
 		if !test(t) {
 			continue
 		}
+		s.keepRemnant(t)
 		if s.removeTransfer(t); t.piece.Holder == nil {
 			continue
 		}
@@ -86,6 +88,7 @@ func (s *Server) pump() {
 	s.air.Channels = 1 + len(s.holders)/phonesOnChannel
 	s.air.Gentle = s.unnamed.Len() > manyUnnamed // a live write is waiting for keepers as well, and their index is not paced
 	s.serveLane(prompt)
+	s.serveLiveOutboxes()
 	s.keepOneUploadGoing()
 	s.serveLane(express)
 	s.grant(false, func(t *transfer) bool { return t.lane == nil })
@@ -103,6 +106,16 @@ func (s *Server) pump() {
 func (s *Server) serveLane(which int) {
 	s.startParcels(which)
 	s.grant(false, func(t *transfer) bool { return t.in(which) })
+}
+
+// serveLiveOutboxes takes the few writes of a phone that has just connected, or a large one. Uploads that are under
+// way would otherwise keep all the room until one of them ended.
+func (s *Server) serveLiveOutboxes() {
+	s.grant(false, func(t *transfer) bool {
+		return t.lane == nil && t.piece.Holder == nil && t.session.backlog <= liveWrites
+	})
+	for len(s.outboxes) > 0 && s.air.HasRoom(s.now.Mono) && s.askOutbox(true) {
+	}
 }
 
 // keepOneUploadGoing gives one upload its turn before copies, or large ones on a slow channel would starve every outbox.
@@ -146,12 +159,14 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 	if !t.window.Arrived(now.Mono, t.flow, len(m.Data), m.Left) {
 		return errors.New("a chunk that was not granted")
 	}
+	t.offered = nil
 	whole, err := t.assembly.Add(m)
 	if whole == nil {
 		s.noteSpeed(c)
 		return err
 	}
 	s.removeTransfer(t)
+	s.forgetRemnants(t)
 	s.noteSpeed(c)
 	if t.piece.Holder != nil {
 		runs, _ := whole.(*wire.Runs)
@@ -175,7 +190,7 @@ func (s *Server) noteSpeed(c *session) {
 	h := c.holder
 	if s.rate(h); h.Slow() && h.takenBack < maxTakenBack {
 		s.endTransfers(func(t *transfer) bool {
-			back := t.session == c && t.piece.Holder != nil && t.assembly.Len() < takeBackBefore
+			back := t.session == c && t.piece.Holder != nil && len(t.assembly.Bytes()) < takeBackBefore
 			if back {
 				h.takenBack++
 			}
@@ -185,6 +200,9 @@ func (s *Server) noteSpeed(c *session) {
 }
 
 func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
+	if m.Transfer == 0 {
+		c.revision = m.Bytes
+	}
 	t := s.findTransfer(c, m.Transfer)
 	if t == nil || t.lane == nil || !t.window.Arrived(now.Mono, t.flow, m.Bytes, flow.Unknown) {
 		return

@@ -44,6 +44,7 @@ func (*Plan) kind() byte      { return 21 }
 func (*Synced) kind() byte    { return 22 }
 func (*AskChart) kind() byte  { return 23 }
 func (*Chart) kind() byte     { return 24 }
+func (*Resume) kind() byte    { return 25 }
 
 var blank = map[byte]func() Message{}
 
@@ -60,6 +61,7 @@ func init() {
 		register[Welcome], register[Report], register[Ping], register[Submit], register[Waiting], register[SetAside],
 		register[Runs], register[Ack], register[Safe], register[Ask], register[AskOutbox], register[Grant],
 		register[Chunk], register[Got], register[Plan], register[Synced], register[AskChart], register[Chart],
+		register[Resume],
 	} {
 		add()
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"errors"
 
 	"lifeboat/internal/event"
@@ -43,11 +44,39 @@ type Chunk struct {
 	Data     []byte
 }
 
-// Got acknowledges a chunk from the server.
+// Revision is how much of this version of the protocol a client knows. From 1, it understands Resume, and expects
+// no second receipt for a write that it reported as stamped.
+const Revision = 1
+
+// Got acknowledges a chunk from the server. For transfer 0, which every server ignores unless it knows better,
+// Bytes is the client's Revision.
 type Got struct {
 	_        struct{} `cbor:",toarray"`
 	Transfer uint32
 	Bytes    int
+}
+
+// Resume goes before an Ask or AskOutbox, with what came of earlier answers that were cut. If the answer starts with
+// any of them, the client sends Resume back with that one alone, and then only the rest.
+type Resume struct {
+	_        struct{} `cbor:",toarray"`
+	Transfer uint32
+	Prefixes []Prefix
+}
+
+// A Prefix names the first bytes of a message.
+type Prefix struct {
+	_   struct{} `cbor:",toarray"`
+	Len int
+	Sum event.Hash
+}
+
+// PrefixOf names some bytes.
+func PrefixOf(data []byte) Prefix { return Prefix{Len: len(data), Sum: sha256.Sum256(data)} }
+
+// Starts reports whether a message begins with the prefix, and has more.
+func (p Prefix) Starts(message []byte) bool {
+	return p.Len > 0 && p.Len < len(message) && PrefixOf(message[:p.Len]) == p
 }
 
 // minSplit is the smallest grant that is sent as two chunks.
@@ -71,15 +100,18 @@ func Chunks(transfer uint32, data []byte, n int) (chunks []*Chunk, rest []byte) 
 // An Assembly gathers the chunks of one transfer.
 type Assembly struct {
 	data []byte
-	left int
+	left int // zero before the first chunk
 }
 
-// Len is how many bytes have come.
-func (a *Assembly) Len() int { return len(a.data) }
+// Resumed is an assembly that already has its first bytes.
+func Resumed(prefix []byte) Assembly { return Assembly{data: prefix} }
+
+// Bytes is what has come.
+func (a *Assembly) Bytes() []byte { return a.data }
 
 // Add takes the next chunk, and returns the message once it is complete.
 func (a *Assembly) Add(c *Chunk) (Message, error) {
-	if len(c.Data) == 0 || c.Left < 0 || c.Left > MaxTransfer || a.data != nil && c.Left != a.left-len(c.Data) {
+	if len(c.Data) == 0 || c.Left < 0 || c.Left > MaxTransfer-len(a.data) || a.left > 0 && c.Left != a.left-len(c.Data) {
 		return nil, errors.New("a chunk that does not fit its transfer")
 	}
 	if a.data == nil {

@@ -1,0 +1,99 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/server"
+	"lifeboat/internal/wire"
+)
+
+// runCut runs the site until it is whole, or for a minute. Every link is cut whenever so many more bytes have come up.
+func (s *site) runCut(bytes int) {
+	s.connect(s.phones...)
+	for end, cut := s.now.Mono+time.Minute, s.fetched; s.now.Mono < end && s.server.Status().State != server.Whole; s.now.Mono += 20 * time.Millisecond {
+		s.server.Tick(s.serverNow())
+		if s.step(); s.fetched-cut >= bytes {
+			clear(s.conns) // with what is on its way, and the server is not told
+			cut = s.fetched
+			s.connect(s.phones...)
+		}
+	}
+}
+
+func (s *site) writeLarge(p *phone.Phone, bytes int) event.ID {
+	scan := make([]byte, bytes)
+	must(s.random.Read(scan))
+	return must(p.Write(s.now, event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: fmt.Appendf(nil, `{"scan":"%x"}`, scan)}))
+}
+
+func TestUploadsLargerThanAnyConnectionArrive(t *testing.T) {
+	const body = 300_000
+	s := newSite(t, server.Config{PageSize: 128}, make([]phone.Config, 4)...)
+	s.writeLarge(s.phones[0], body) // in a page
+	s.writeScans(200)
+	s.run(time.Second)
+	s.writeLarge(s.phones[1], body) // in the tail
+	s.syncAll()
+	s.replace()
+	s.writeLarge(s.phones[2], body) // in an outbox
+	s.fetched = 0
+	s.runCut(body / 6)
+	s.expect(server.Whole, 203)
+	if s.fetched > 3*body*3/2 {
+		t.Errorf("%d bytes were fetched for three bodies of %d", s.fetched, body)
+	}
+}
+
+func TestAPhoneOfTheFirstRevisionIsNeverAskedToResume(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.replace()
+	s.writeLarge(s.phones[0], 100_000)
+	s.passes = func(m wire.Message) bool {
+		if _, resume := m.(*wire.Resume); resume {
+			t.Fatal("it would hang up on that")
+		}
+		got, ok := m.(*wire.Got)
+		return !ok || got.Transfer != 0
+	}
+	for s.connect(s.phones...); s.fetched < 20_000; s.now.Mono += 20 * time.Millisecond {
+		s.step()
+	}
+	clear(s.conns)
+	s.connect(s.phones...)
+	s.run(time.Second)
+	s.expect(server.Whole, 1)
+}
+
+// With two phones no write becomes safe, so their outboxes hold all history.
+func TestWritesThatNeverBecameSafeAreFetchedOnceAndGetNoSecondReceipt(t *testing.T) {
+	const writes = 4096
+	for name, cfg := range map[string]phone.Config{"in slices": {Scope: phone.Touched}, "only in outboxes": {MaxAge: time.Second}} {
+		cfg.SyncPeriod = time.Hour
+		s := newSite(t, server.Config{PageSize: 256, NoCustody: true}, slices.Repeat([]phone.Config{cfg}, 2)...)
+		for range writes / 64 {
+			s.writeScans(64)
+			s.run(100 * time.Millisecond)
+		}
+		s.syncAll()
+		s.run(3 * time.Second)
+		s.syncAll()
+		s.replace()
+		s.fetched = 0
+		s.passes = func(m wire.Message) bool {
+			if runs, ok := m.(*wire.Runs); ok && len(runs.Receipt) > 0 {
+				t.Fatalf("%s: a second receipt for %v", name, runs.Receipt)
+			}
+			return true
+		}
+		s.runCut(wire.MaxTransfer)
+		s.expect(server.Whole, writes)
+		if s.fetched > writes*200 {
+			t.Errorf("%s: %d bytes were fetched for each write", name, s.fetched/writes)
+		}
+	}
+}
