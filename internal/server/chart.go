@@ -97,12 +97,26 @@ func (s *Server) sharedVersion() uint64 {
 	return version
 }
 
+// A chartAsked is a request for a chart, and how the site stood then.
+type chartAsked struct {
+	entity event.Entity
+	state  State
+}
+
+// onAskChart ignores a request whose answer is already on its way. The app asks again while it waits, and on a slow
+// channel the repeats would crowd out the copies.
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
-	if !c.fenced || len(c.lanes[express].parcels) > maxChartsQueued {
+	c.charts = c.charts[len(c.charts)-c.lanes[reading].undelivered():]
+	if !c.fenced || len(c.charts) > maxChartsQueued {
 		return
 	}
+	asked := chartAsked{m.Entity, s.standing().State}
+	if slices.Contains(c.charts, asked) {
+		return
+	}
+	c.charts = append(c.charts, asked)
 	read, asOf := s.Chart(m.Entity), s.present()
-	s.deliver(c, express, parcel{build: func() (wire.Message, error) {
+	s.deliver(c, reading, parcel{build: func() (wire.Message, error) {
 		chart, err := read()
 		entries, complete := abridge(chart.Entries)
 		out := &wire.Chart{Entity: m.Entity, Standing: string(chart.Standing.State), MayLack: chart.MayLack || !complete, AsOf: asOf}

@@ -12,7 +12,8 @@ import (
 // indexes that it has been given.
 const (
 	prompt  = iota // receipts, and the indexes that they wait for
-	express        // the copies that make live writes safe, and the charts that staff have open
+	express        // the copies that make live writes safe
+	reading        // the charts that staff have open
 	bulk           // the backlog's copies; from here on, lanes wait for a rebuild to end, and for room
 	routine        // periodic copies
 	laneCount
@@ -20,7 +21,7 @@ const (
 
 // A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
 // phones, which together would fill a slow channel.
-var unpacedBytes = [laneCount]int{prompt: 12 << 10, express: 12 << 10, bulk: 256, routine: 256}
+var unpacedBytes = [laneCount]int{prompt: 12 << 10, express: 12 << 10, reading: 12 << 10, bulk: 256, routine: 256}
 
 type delivering struct {
 	queued    [laneCount]queue
@@ -33,7 +34,15 @@ type lane struct {
 	ready   []byte // built, and waiting for room in the window
 }
 
-func (l *lane) idle() bool { return !l.busy && l.ready == nil && len(l.parcels) == 0 }
+func (l *lane) idle() bool { return l.undelivered() == 0 }
+
+// undelivered is how many parcels are waiting or on their way.
+func (l *lane) undelivered() int {
+	if l.busy || l.ready != nil {
+		return len(l.parcels) + 1
+	}
+	return len(l.parcels)
+}
 
 // next takes the first parcel, and clears its place: a parcel can hold a whole page in memory, and an idle phone's
 // lane would keep that alive.

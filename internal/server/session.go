@@ -75,6 +75,7 @@ type inTerm struct {
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
 	lanes    [laneCount]lane
+	charts   []chartAsked // its last are those in the reading lane
 }
 
 // Accept notes a new connection. The binding is the TLS exporter.

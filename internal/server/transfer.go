@@ -91,6 +91,7 @@ func (s *Server) pump() {
 	s.serveLiveOutboxes()
 	s.keepOneUploadGoing()
 	s.serveLane(express)
+	s.serveLane(reading)
 	s.grant(false, func(t *transfer) bool { return t.lane == nil })
 	for s.startUpload() {
 	}
