@@ -19,7 +19,6 @@ import (
 	"lifeboat/internal/folder"
 	"lifeboat/internal/kit"
 	"lifeboat/internal/phone"
-	"lifeboat/internal/phonehost"
 	"lifeboat/internal/server"
 	"lifeboat/internal/serverhost"
 	"lifeboat/internal/store/diskstore"
@@ -95,11 +94,6 @@ func (p *past) found() error {
 		},
 	})
 	return err
-}
-
-func (p *past) dial(ctx context.Context, _ string) (phonehost.Link, error) {
-	near, far := newPipe(&p.traffic)
-	return near, p.server.Attach(ctx, far)
 }
 
 // enrol joins the site's first phones one by one, so that there are some to hold the roster, and the rest together.
