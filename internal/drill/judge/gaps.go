@@ -31,9 +31,6 @@ func (t *trial) checkGaps() {
 		}
 	}
 	t.checkIndexedGaps(listed, event.SpansOf(named...))
-	if t.ByEntity != nil {
-		t.checkEntityCounts(listed)
-	}
 }
 
 // knowable is the positions that a server can tell exist. They are dense, so one proves all before it.
@@ -71,27 +68,8 @@ func (t *trial) checkIndexedGaps(listed, named event.Spans) {
 	for p, n := range t.Stamps.within(listed.Intersect(t.indexed).Minus(t.present)) {
 		if t.recovered(n) {
 			t.fault(&t.FalseClaims, "%s is listed as missing, though its event is at %s", p, t.exported[n])
-		} else if t.ByEntity == nil && !named.Has(p) {
+		} else if !named.Has(p) {
 			t.fault(&t.FalseClaims, "the gap at %s is listed with no entity, though a phone has its index", p)
-		}
-	}
-}
-
-// checkEntityCounts requires each entity's count to take in every gap that can be named, and none that is not its own.
-func (t *trial) checkEntityCounts(listed event.Spans) {
-	least, most := make([]int, len(t.Entities)+1), make([]int, len(t.Entities)+1)
-	unknown := listed.Len() // positions that no phone was told of may be anyone's
-	for p, n := range t.Stamps.within(listed) {
-		unknown--
-		for _, e := range t.entitiesOf(n) {
-			if most[e]++; t.indexed.Has(p) {
-				least[e]++
-			}
-		}
-	}
-	for entity, e := range t.Entities {
-		if said := t.ByEntity[entity]; said < least[e] || said > most[e]+unknown {
-			t.fault(&t.FalseClaims, "%v is said to lack %d events, not %d to %d", entity, said, least[e], most[e]+unknown)
 		}
 	}
 }

@@ -16,10 +16,9 @@ type Ending struct {
 	Durable    []event.Term // terms that were stamped on a disk that the last server still has
 
 	// The last server's word.
-	Export   io.Reader
-	Status   Status
-	Gaps     []Gap
-	ByEntity map[event.Entity]int // how many entries each entity is said to lack, if the list gives that
+	Export io.Reader
+	Status Status
+	Gaps   []Gap
 }
 
 // A Disk is what one phone holds intact. Its entries must also have been given to Record.Indexed.

@@ -91,10 +91,6 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a gap names the wrong patient", "false", func(s *site) { s.honestGap(5); s.Gaps[0].Entities = s.history[0].Entities }},
 		{"a gap names the wrong event", "false", func(s *site) { s.honestGap(5); s.Gaps[0].ID = s.history[0].ID }},
 		{"an indexed gap names nobody", "false", func(s *site) { s.honestGap(5); s.Gaps[0].Entities = nil }},
-		{"a patient's gap is not counted", "false", func(s *site) {
-			s.honestGap(5)
-			s.ByEntity = map[event.Entity]int{s.Gaps[0].Entities[1]: 1}
-		}},
 		{"safe, on two phones", "false", func(s *site) { s.Disks[0].Bodies, s.Disks[1].Bodies = nil, nil }},
 	}
 	for _, c := range cases {
@@ -110,13 +106,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 
 func TestWhatThePromisesAllowPasses(t *testing.T) {
 	cases := map[string]func(*site){
-		"nothing goes wrong": func(s *site) { s.Claimed(s.Mark(), Status{State: whole, Events: 12}) },
-		"a gap is listed":    func(s *site) { s.honestGap(5) },
-		"a gap is counted by entity": func(s *site) {
-			s.honestGap(5)
-			s.ByEntity = map[event.Entity]int{s.Gaps[0].Entities[0]: 1, s.Gaps[0].Entities[1]: 1}
-			s.Gaps[0].Entities = nil
-		},
+		"nothing goes wrong":                func(s *site) { s.Claimed(s.Mark(), Status{State: whole, Events: 12}) },
+		"a gap is listed":                   func(s *site) { s.honestGap(5) },
 		"a gap with no index has no entity": func(s *site) { s.honestGap(5); s.Disks[0].Index, s.Gaps[0].Entities = nil, nil },
 		"three losses take a safe write": func(s *site) {
 			s.honestGap(5)

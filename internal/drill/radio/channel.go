@@ -103,7 +103,7 @@ func (c *Channel) finish() time.Time {
 	ended, station := p.due, p.flow.link.station
 	c.queued -= p.size()
 	c.leave(station, 1)
-	for _, counters := range [...]*Counters{&c.counters, &station.counters, &c.network.total} {
+	for _, counters := range [...]*Counters{&c.counters, &c.network.total} {
 		counters.add(p, c.airtime)
 	}
 	if !c.network.instant {
@@ -128,7 +128,7 @@ func (c *Channel) refill(at time.Time) {
 			c.turns = append(c.turns, f)
 		}
 		if len(f.unsent) == sendPackets-1 {
-			signal(f.room)
+			f.room.Raise()
 		}
 	}
 	if len(c.queue) > 0 && c.queue[0].due.IsZero() {

@@ -97,8 +97,8 @@ func TestRoamingMovesToTheOtherChannel(t *testing.T) {
 		a.never(transfer(phone, server, 10))
 		phone, server = a.dial(s)
 		a.takes(transfer(phone, server, megabyte), 8)
-		if a.Counters().Bytes() != 0 || s.Counters().Up != megabyte {
-			a.Errorf("the old channel counted %+v, and the station %+v", a.Counters(), s.Counters())
+		if a.Counters().Bytes() != 0 || a.network.Counters().Up != megabyte {
+			a.Errorf("the old channel counted %+v, and all channels %+v", a.Counters(), a.network.Counters())
 		}
 	})
 }

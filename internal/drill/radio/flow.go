@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"lifeboat/internal/wake"
 )
 
 const (
@@ -28,12 +30,12 @@ type flow struct {
 	unsent  []packet
 	arrived []packet
 	unread  int // bytes, anywhere between the two ends
-	room    chan struct{}
-	mail    chan struct{}
+	room    wake.Signal
+	mail    wake.Signal
 }
 
 func newFlow(l *link, up bool) *flow {
-	f := &flow{link: l, up: up, room: make(chan struct{}, 1), mail: make(chan struct{}, 1)}
+	f := &flow{link: l, up: up, room: wake.New(), mail: wake.New()}
 	f.ctx, f.kill = context.WithCancel(l.network.ctx)
 	return f
 }
@@ -99,7 +101,7 @@ func (f *flow) arrive(p packet) {
 		f.kill()
 	}
 	f.arrived = append(f.arrived, p)
-	signal(f.mail)
+	f.mail.Raise()
 }
 
 // receive waits for packets, and says whether the last was a control packet. Its result is void if the flow is dead.
@@ -114,15 +116,15 @@ func (f *flow) receive() (data []byte, control bool) {
 	}
 	f.retry(firstResend, f.link.passable)
 	f.link.network.with(func() { f.unread -= len(data) })
-	signal(f.room)
+	f.room.Raise()
 	return data, control
 }
 
 // await calls try, under the lock, at each signal until it succeeds or the flow dies.
-func (f *flow) await(wake <-chan struct{}, try func() bool) {
+func (f *flow) await(signal wake.Signal, try func() bool) {
 	for !f.settled(try) {
 		select {
-		case <-wake:
+		case <-signal:
 		case <-f.ctx.Done():
 		}
 	}
@@ -131,21 +133,11 @@ func (f *flow) await(wake <-chan struct{}, try func() bool) {
 // retry is like await, but backs off as TCP does: nobody tells a sender that its path is back.
 func (f *flow) retry(wait time.Duration, try func() bool) {
 	for ; !f.settled(try); wait = min(2*wait, longestRetry) {
-		select {
-		case <-time.After(wait):
-		case <-f.ctx.Done():
-		}
+		wake.After(f.ctx, wait)
 	}
 }
 
 func (f *flow) settled(try func() bool) (done bool) {
 	f.link.network.with(func() { done = f.ctx.Err() != nil || try() })
 	return done
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

@@ -22,8 +22,9 @@ type link struct {
 	up, down  *flow
 }
 
-// open connects near to a host, and carries their traffic until both have closed.
-func (s *Station) open(ctx context.Context, near net.Conn, address string) error {
+// Carry connects near to the host at address, and carries their traffic until both have closed.
+// ctx bounds only the wait for an answer.
+func (s *Station) Carry(ctx context.Context, near net.Conn, address string) error {
 	l := &link{network: s.network, station: s, host: s.network.Host(address), near: near}
 	l.up, l.down = newFlow(l, true), newFlow(l, false)
 	far, err := l.handshake(ctx)

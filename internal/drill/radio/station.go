@@ -11,7 +11,6 @@ type Station struct {
 	channel   *Channel
 	slowMbitS float64
 	links     map[*link]bool
-	counters  Counters
 
 	side                             int
 	offline, blackholed, dropReplies bool
@@ -25,15 +24,10 @@ func (c *Channel) AddStation(slowMbitS float64) *Station {
 // Dial connects to a host, and fits http.Transport's DialContext. If nothing answers, it waits for ctx.
 func (s *Station) Dial(ctx context.Context, _, address string) (net.Conn, error) {
 	conn, near := net.Pipe()
-	if err := s.open(ctx, near, address); err != nil {
+	if err := s.Carry(ctx, near, address); err != nil {
 		return nil, err
 	}
 	return conn, nil
-}
-
-// Carry joins a connection from elsewhere to the host at address. ctx bounds only the wait for an answer.
-func (s *Station) Carry(ctx context.Context, near net.Conn, address string) error {
-	return s.open(ctx, near, address)
 }
 
 // Relay lets another process use the station: whatever connects to l is carried to the host at address.
@@ -44,7 +38,7 @@ func (s *Station) Relay(l net.Listener, address string) error {
 		if err != nil {
 			return err
 		}
-		go s.open(s.network.ctx, near, address) //nolint:errcheck // a failure closes near, which tells the caller
+		go s.Carry(s.network.ctx, near, address) //nolint:errcheck // a failure closes near, which tells the caller
 	}
 }
 
@@ -82,6 +76,3 @@ func (s *Station) SetDropReplies(on bool) { s.network.with(func() { s.dropReplie
 
 // SetSide puts the station on one side of a partition. It reaches only the hosts on that side.
 func (s *Station) SetSide(side int) { s.network.with(func() { s.side = side }) }
-
-// Counters is the station's traffic so far.
-func (s *Station) Counters() Counters { return s.network.read(&s.counters) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clock"
+	"lifeboat/internal/wake"
 )
 
 // An Epoch is the calendar time, in Unix milliseconds, at which a scenario's t is 0.
@@ -114,10 +115,6 @@ func (c *Clock) Wait(ctx context.Context, t float64) error {
 
 // Pause lets d of real time pass, or fails once ctx ends.
 func Pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
+	wake.After(ctx, d)
+	return context.Cause(ctx)
 }
