@@ -28,7 +28,6 @@ type entryKind struct {
 // An indexCoder codes entries one by one, each field from the fields before it.
 type indexCoder struct {
 	*writer
-	first   event.Position
 	stamped bool
 	plan    indexPlan // when encoding
 
@@ -55,7 +54,7 @@ func codeIndex(w *writer, first event.Position, entries []event.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	x := &indexCoder{writer: w, first: first, stamped: first != event.Position{}, kindNames: w.newClass()}
+	x := &indexCoder{writer: w, stamped: first != event.Position{}, kindNames: w.newClass()}
 	x.typeNames, x.inGroup = w.newClass(), w.newContext()
 	if !x.decoding {
 		x.plan = planIndex(entries)
