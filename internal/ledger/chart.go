@@ -17,7 +17,6 @@ type Chart struct {
 	Doubtful event.Spans
 	// Unshown is the second stamps of the entries whose Body is nil.
 	Unshown event.Spans
-	Version uint64
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -29,7 +28,7 @@ func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, e
 		if err != nil {
 			return Chart{}, err
 		}
-		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known)), Version: c.version}
+		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known))}
 		chart.Unshown = unshown(entries)
 		chart.Entries = v.order.Arrange(entries)
 		return chart, nil

@@ -18,8 +18,7 @@ type Chart struct {
 	Entries     []event.Entry // in history order; Body is nil where an entry is known to be missing
 	Standing    Standing      // Missing counts this chart's holes alone
 	Fingerprint event.Hash
-	MayLack     bool // missing entries that nothing names could be this entity's, or could change the order of its own
-	Version     uint64
+	MayLack     bool        // missing entries that nothing names could be this entity's, or could change the order of its own
 	covered     event.Spans // it has every entry of the entity at these positions
 }
 
@@ -32,7 +31,7 @@ func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
 	return func() (Chart, error) {
 		held, err := read()
 		doubts := order.Doubts(held.Entries)
-		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful)+len(doubts) > 0, Version: held.Version}
+		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful)+len(doubts) > 0}
 		if site.State == Rebuilding && len(doubts) > 0 {
 			chart.Entries, held.Doubtful = without(held.Entries, doubts), extent // so it vouches for no position
 		}
