@@ -139,7 +139,8 @@ func (s *Server) plausible(claimed event.Spans) bool {
 // onFenced takes a session's first report in the open term.
 func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.holder
-	s.durable, c.fenced, h.counted, c.rosterHeld = true, true, true, c.rosterHeld.Union(c.rosterSent)
+	s.durable, c.fenced, h.counted = true, true, true
+	s.noteRosterHeld(c, c.rosterSent)
 	if s.plausible(m.Stamped) {
 		c.pending = m.Stamped
 	}
@@ -156,13 +157,18 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.shareRoster(c)
 }
 
-func (s *Server) onAck(c *session, m *wire.Ack) {
-	h := c.holder
-	c.rosterHeld = c.rosterHeld.Union(m.Roster)
-	if len(m.Roster) > 0 && len(s.void) > 0 { // it may have withheld a run that its older roster had revoked
-		h.Retry(false)
+// noteRosterHeld takes a phone's word that it has some roster records. Before it knew of a revocation as the server
+// does, it may have withheld a good run, or offered a revoked one, so it is asked again.
+func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
+	if c.rosterHeld = c.rosterHeld.Union(records); len(records) > 0 && len(s.void) > 0 {
+		c.holder.Retry(false)
 		s.surveyDue = true
 	}
+}
+
+func (s *Server) onAck(c *session, m *wire.Ack) {
+	h := c.holder
+	s.noteRosterHeld(c, m.Roster)
 	for _, held := range m.Runs {
 		if len(held.Span) != 1 || !s.ledger.Known().Covers(held.Span[0]) {
 			continue
