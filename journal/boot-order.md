@@ -45,6 +45,24 @@ that can be stamped again. The format always allowed it.
 
 Repeating cannot help where the old write comes back from a backup, or where a whole boot in between is missing.
 
+## Whether more links would make it exact
+
+They would not. A story was drawn for this case alone: one phone restarts two to four times, with backups and dropped replies, while others
+go offline; then the server dies, half the time the phone is restored, and a quarter of the others are lost and a quarter stay away for 100 s. Three builds played the same 15,000 seeds.
+
+| The link is on | Out of order for good | Until a late phone came | In doubt for good, and in order |
+| --- | --- | --- | --- |
+| The first event, and while an earlier boot's are not safe (as built) | 2 | 21 | 13 |
+| And until the first event is safe | 2 | 16 | 7 |
+| Every event | 1 | 12 | 4 |
+
+`except` named the phone in every one. A link on every event would cost 6 bytes on an index entry of about 4, and it only halves the count, because what is
+left is a whole boot with no event recovered. An event has room for one link, and released servers take any second one as replacing the first. The middle
+row is within chance of the first for wrong orders. Neither was kept.
+
+What an author had seen does not decide it either. It shows that a write was made after some position, but the wrong order needs a proof that one was made *before*
+some position, and the only such proof was the first stamp, which is the thing that is missing.
+
 ## What it costs
 
 - A repeated link is 6 bytes: the index of a batch of 400 bare events went from 41 to 2,465 bytes. A phone that restarts during an outage pays that on the rest of its backlog.
