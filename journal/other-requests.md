@@ -118,6 +118,25 @@ profiles were not followed, a dose of "20 000 units" had the quantity 20, and a 
 **Outside writes** wait for the next batch of copies, which go 200 ms apart. Looking at doubling intervals answered after
 160 or 320 ms; looking every 20 ms answers after 205. The median is worse and the worst better, and the rate is the batch's.
 
+## A third pass
+
+The worst waits beside a long chart were one copy. A chart's list was sized for entries of 160 bytes; these are smaller, so it
+grew when nearly full. That copies 20 MB of pointers, which we take to hold up the collector's pause and so every other read; we
+did not trace it. The list is now sized by the entries read so far. Old and new ran in turn on two pinned cores, at load
+averages of 12 to 40.
+
+| A chart of 2,000 beside one of 100,000 | Before | After |
+| --- | --- | --- |
+| The real server over TLS, 1,000 reads: p99 | 35, 41, 36, 40 ms | 35, 33, 31, 28 ms |
+| The same: worst | 120, 174, 162, 142 ms | 48, 55, 52, 39 ms |
+| `BenchmarkReads`, unchanged: p99 | 117, 57, 54 ms | 64, 48, 40 ms |
+
+The long chart itself is hardly quicker: medians of 473 to 604 ms before, and 413 to 569 after. Three tenths of its CPU is looking up
+fields, which a parser of our own would cut, and we kept the library.
+
+**FHIR** had three faults of meaning, which no validator sees. An order for once stayed `active` after its dose, an addendum was
+a second `Procedure`, and a merged duplicate was a second stay.
+
 ## Still slow
 
 - FHIR and CSV read the history twice, and put every record in words.

@@ -117,9 +117,35 @@ That test first passed a write with a quota of one byte. Chromium goes by the ro
 to fit, so the test now makes such a write first. The filed charts share the quota with the records, and are not given up
 for them.
 
-`mishaps.test.js` failed once, at a load average near 300: after the quota step and the server's death, the app neither
-showed that it was offline nor noticed the erasure, so its loop had hung or stopped. It passed 56 further runs of that build, and the
-cause is not known. A failure now prints the screen.
+## The hang
+
+`mishaps.test.js` failed once, at a load average near 300: the app took writes, but never showed that it was offline. We
+had blamed the quota step, and 57 reruns found nothing. Only one wait could stop the screens and leave writes alone: the save of
+the filed charts. Its first one falls at about the step that has the browser close the storage.
+
+IndexedDB promises that a transaction ends in `complete` or `abort`. A bare page that wrote in a loop, while Chromium 156 closed
+its storage over and over, got neither at the 7th close in one run and the 11th in another. The connection's `close` did fire,
+so that now ends the wait too, and the transaction is made again. Writing the same changes twice is harmless.
+
+| The real app, writing without pause | Runs | Forced closes |
+| --- | --- | --- |
+| Before | 4 | Hung for good after 1, 3, 2 and 1 |
+| After | 3 | 100 each: no hang, no failed write, none counted twice |
+
+The failed run left no trace, so that this was its cause is inferred from the symptoms.
+
+## A second reading
+
+**A write that waits for room.** After 10 s on a full disk the app gave an error and asked for another press, but the engine
+still held the write. A change to the form was then dropped, as a second submission, under the word "Recorded". A new token for a
+changed form would have recorded both doses. So there is no error now: the call waits, the form is frozen, and the page says why.
+
+**An update overtaken.** A release that takes over deletes every other cache, even that of a later one still downloading. A
+deleted cache goes on accepting files, so that one installed with none, and the app could not open without a server. The download
+now checks that its cache is still there.
+
+**Enter.** A browser submits a form at Enter, which a scanner presses after each code. So a scan recorded a transfusion before its
+volume was typed. Enter now goes to the next field.
 
 ## Finding a server by its QR code
 
@@ -140,6 +166,10 @@ What did fail it was a change in the machine's network, made in a namespace: 3 r
 Chromium then aborts its requests, even on loopback (`ERR_NETWORK_CHANGED`), and the console stayed blank for good.
 That would also meet an operator who plugs in a cable. The page now loads again, and 1 such run of 24 failed. There the
 request for the page itself was aborted, which no page can mend.
+
+Reading the console later found two more ways for it to stick, and neither is proved to be that failure. A card rested for
+twenty times as long as its last answer took, so one stall of 5 s outlasted the test's 90 s; the rest is now at most 15 s. And an
+answer that was cut short was taken for an empty success. The test then passed 8 runs on one core beside a busy loop.
 
 ## Two things that the design alone would have got wrong
 
