@@ -10,9 +10,15 @@ import (
 // A batch with more packed bytes than this is unpacked off the server's thread.
 const quickBatchBytes = 2 << 10
 
+type intake struct {
+	packed    []*batch // waiting to be unpacked
+	unpacking int
+}
+
 // A batch is one Submit on its way to being stamped. A session's batches are stamped in the order that they came.
 type batch struct {
 	*wire.Submit
+	from     *session
 	asked    bool
 	unpacked bool
 	events   []event.Event
@@ -35,22 +41,36 @@ func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
 	if len(c.batches) > wire.MaxUnanswered {
 		return refusal("too many writes were sent without waiting for receipts")
 	}
-	b := &batch{Submit: m, asked: asked}
+	b := &batch{Submit: m, from: c, asked: asked}
 	c.batches = append(c.batches, b)
-	stamp := func() {
-		b.unpacked = true
-		s.takeBatches(c)
-	}
 	if len(m.Index)+len(m.Bodies) <= quickBatchBytes {
 		b.unpack()
-		stamp()
-		return nil
+		s.takeUnpacked(b)
+	} else {
+		s.packed = append(s.packed, b)
 	}
-	s.later(func() func() {
-		b.unpack()
-		return stamp
-	})
 	return nil
+}
+
+// unpackBatches has only a few under way. A storm's would otherwise queue for the host's workers, ahead of the
+// indexes that live writes are waiting for.
+func (s *Server) unpackBatches() {
+	for ; len(s.packed) > 0 && s.unpacking < s.cfg.Workers; s.unpacking++ {
+		b := s.packed[0]
+		s.packed = slices.Delete(s.packed, 0, 1)
+		s.later(func() func() {
+			b.unpack()
+			return func() {
+				s.unpacking--
+				s.takeUnpacked(b)
+			}
+		})
+	}
+}
+
+func (s *Server) takeUnpacked(b *batch) {
+	b.unpacked = true
+	s.takeBatches(b.from)
 }
 
 // takeBatches stamps what is ready. A change of term, or the end of the session, empties the list.

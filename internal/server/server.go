@@ -96,6 +96,7 @@ type memory struct {
 	terms
 	admissions
 	fetching
+	intake
 	stamping
 	filling
 	naming
@@ -200,6 +201,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.planSyncs()
 	}
 	s.pump()
+	s.unpackBatches()
 	for _, job := range s.ledger.Jobs(s.cfg.Workers) {
 		s.later(func() func() {
 			finish := job()
