@@ -21,7 +21,7 @@ Two things make it grow:
 We built only the last. It changes no message. The test with 6,000 terms, a restart and a replacement takes under 5 s.
 
 One term's log must still fit. A write-off that would take it past half a message is refused, and an undoing records only the range
-that was asked for, so it always fits. Enrolments are not checked against the limit.
+that was asked for, so it always fits. An enrolment that would do so opens a new term.
 
 The same reading found the CBOR decoder's limit of 131,072 items applied to our own files, which the encoder writes with no limit.
 A page of 8,192 writes that named 17 entities each had a shelf file that always read as damaged. The limit now holds only for peers.

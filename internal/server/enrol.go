@@ -121,9 +121,12 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 	if err := s.checkNameFree(inv.Name); err != nil {
 		return err
 	}
-	early := inv.Override || len(s.extent) == 0 || len(s.rollCall()) < event.SafeCopies
+	early := inv.Override || len(s.extent) == 0 || s.expectedLines() < event.SafeCopies
 	if !early && s.online() == 0 {
 		return notYet(waited, errNoWitness)
+	}
+	if !s.termHasRoom(0) {
+		s.openTerm()
 	}
 	inv.UsedBy = id
 	s.store.Put(inviteKey(join.Token), pack.Record(inv))

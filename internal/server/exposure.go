@@ -37,7 +37,7 @@ func (s *Server) room(pages []stock.Item) (r Room) {
 			rooms = append(rooms, h.room)
 		}
 	}
-	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || 2*len(rooms) <= len(s.rollCall()) || s.cfg.NoCustody {
+	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || 2*len(rooms) <= s.expectedLines() || s.cfg.NoCustody {
 		return Room{}
 	}
 	for _, it := range pages {

@@ -53,17 +53,21 @@ func newSite(t *testing.T, cfg server.Config, phones ...phone.Config) *site {
 	s.cfg = cfg
 	s.replace()
 	s.cfg.New = false
-	for i, pc := range phones {
-		st := memstore.New()
-		if err := phone.Create(st, must(s.server.Invite(fmt.Sprint("phone-", i), fmt.Sprint(i%2), false)), s.random); err != nil {
-			t.Fatal(err)
-		}
-		pc.Random = s.random
-		s.phones = append(s.phones, must(phone.Open(st, pc)))
-		s.connect(s.phones[i])
+	for _, pc := range phones {
+		s.enrol(pc)
 	}
 	s.run(time.Second)
 	return s
+}
+
+func (s *site) enrol(pc phone.Config) {
+	st, n := memstore.New(), len(s.phones)
+	if err := phone.Create(st, must(s.server.Invite(fmt.Sprint("phone-", n), fmt.Sprint(n%2), false)), s.random); err != nil {
+		s.t.Fatal(err)
+	}
+	pc.Random = s.random
+	s.phones = append(s.phones, must(phone.Open(st, pc)))
+	s.connect(s.phones[n])
 }
 
 func (s *site) serverNow() clock.Now {

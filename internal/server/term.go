@@ -39,8 +39,14 @@ type terms struct {
 
 func (s *Server) signer() run.Signer { return run.Signer{Term: s.term, Secret: s.cfg.Identity.Secret} }
 
-func (s *Server) rollCall() []roster.Member {
-	return slices.DeleteFunc(s.roster.Members(), func(m roster.Member) bool { return !expected(m) })
+// expectedLines is how many the roll call waits for.
+func (s *Server) expectedLines() (n int) {
+	for _, m := range s.roster.Members() {
+		if expected(m) {
+			n++
+		}
+	}
+	return n
 }
 
 // answered counts the expected lines that pass a test, and all of them.
@@ -50,7 +56,7 @@ func (s *Server) answered(test func(*holder) bool) (n, of int) {
 			n++
 		}
 	}
-	return n, len(s.rollCall())
+	return n, s.expectedLines()
 }
 
 func (s *Server) considerTerm() {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -30,4 +31,21 @@ func TestWriteOffsCannotOutgrowAMessage(t *testing.T) {
 	if err := s.server.WriteOffGap(all, false); err != nil || accepted == 0 || len(s.server.Roster().WrittenOff()) > 0 {
 		t.Fatalf("undoing %d write-offs: %v", accepted, err)
 	}
+}
+
+func TestEnrolmentsCannotOutgrowAMessage(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	long := s.server.Term()
+	if err := s.server.AddAddress("https://" + strings.Repeat("a", wire.MaxMessage/2)); err != nil { // as 8,000 enrolments would
+		t.Fatal(err)
+	}
+	s.enrol(phone.Config{})
+	s.run(time.Second)
+	if joined := s.phones[3].Status(); !joined.Enrolled || joined.Self.Record.Term == long {
+		t.Fatalf("the enrolment should be in a new term: %+v", joined.Self)
+	}
+	s.write(20)
+	s.syncAll()
+	s.expect(server.Whole, 20)
+	s.expectAllSafe()
 }
