@@ -3,6 +3,7 @@ package custody
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -16,7 +17,8 @@ const (
 	// loses a given page about one time in four thousand million.
 	Target = 32
 	// wardCap is the most of those copies that one ward is given, at a site with several.
-	wardCap = 12
+	wardCap      = 12
+	severalWards = 3
 	// share is the percentage of a phone's room that custody may take.
 	share = 60
 	// usable is the percentage of a phone's room that pages can fill before it may decline the copies of new writes.
@@ -41,10 +43,10 @@ type count struct {
 
 // Plan gives a phone the thinnest pages that fit its share of room, and releases it from others that enough
 // phones have confirmed. The pages are in order and do not nest.
-func Plan(pages []stock.Item, self Keeper, room int64, others []Keeper) (keep, release event.Spans) {
-	counts, wards := tally(pages, self.Ward, others)
+func Plan(pages []stock.Item, self Keeper, room int64, others iter.Seq[Keeper]) (keep, release event.Spans) {
+	counts, several := tally(pages, self.Ward, others)
 	copies := func(i int) int {
-		if wards >= 3 && counts[i].inWard >= wardCap && counts[i].confirmed >= wardCap {
+		if several && counts[i].inWard >= wardCap && counts[i].confirmed >= wardCap {
 			return Target
 		}
 		if self.Duty.Covers(pages[i].Span) {
@@ -76,11 +78,13 @@ func Plan(pages []stock.Item, self Keeper, room int64, others []Keeper) (keep, r
 	return keep.Minus(self.Duty), event.SpansOf(released...).Minus(keep).Intersect(self.Duty)
 }
 
-func tally(pages []stock.Item, ward string, others []Keeper) (counts []count, wards int) {
+func tally(pages []stock.Item, ward string, others iter.Seq[Keeper]) (counts []count, several bool) {
 	counts = make([]count, len(pages))
 	seen := map[string]bool{ward: true}
-	for _, k := range others {
-		seen[k.Ward] = true
+	for k := range others {
+		if len(seen) < severalWards {
+			seen[k.Ward] = true
+		}
 		Each(pages, k.Duty, func(i int) {
 			if counts[i].promised++; k.Ward == ward {
 				counts[i].inWard++
@@ -90,7 +94,7 @@ func tally(pages []stock.Item, ward string, others []Keeper) (counts []count, wa
 			}
 		})
 	}
-	return counts, len(seen)
+	return counts, len(seen) >= severalWards
 }
 
 // Capacity is the most bytes of pages that phones with the given rooms can keep safe. A phone holds only one copy,

@@ -41,7 +41,7 @@ func TestPlan(t *testing.T) {
 			others: append(keepers(wardCap, inWard("a", holds(0))), Keeper{Ward: "b"}, Keeper{Ward: "c"}),
 		},
 	} {
-		keep, release := Plan(pages, c.self, c.room, c.others)
+		keep, release := Plan(pages, c.self, c.room, slices.Values(c.others))
 		if !slices.Equal(keep, c.keep) || !slices.Equal(release, c.release) {
 			t.Errorf("%s: keep %v, release %v", name, keep, release)
 		}

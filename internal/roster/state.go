@@ -103,8 +103,8 @@ func (r *Roster) writeOff(w WriteOff) {
 	}
 }
 
-// Members is every line, in order of enrolment.
-func (r *Roster) Members() []Member { return slices.Clone(r.members) }
+// Members is every line, in order of enrolment. It is the roster's own list, to be read and not kept.
+func (r *Roster) Members() []Member { return slices.Clip(r.members) }
 
 // Size is how many lines there are.
 func (r *Roster) Size() int { return len(r.members) }

@@ -75,11 +75,22 @@ func (s *Server) missing() (all, writtenOff int) {
 	return all, off.Len() - s.ledger.Held(off).Len()
 }
 
-func (s *Server) state() State { return s.standing().State }
+func (s *Server) state() State {
+	s.commit()
+	missing, writtenOff := s.missing()
+	switch heard, of := s.answered(func(h *holder) bool { return h.heard }); {
+	case s.rebuilding():
+		return Rebuilding
+	case missing > writtenOff:
+		return Gaps
+	case heard < of:
+		return CaughtUp
+	}
+	return Whole
+}
 
 func (s *Server) standing() Standing {
-	s.commit()
-	st := Standing{State: Whole, Unheard: []string{}, Except: []string{}}
+	st := Standing{State: s.state(), Unheard: []string{}, Except: []string{}}
 	asOf := s.present()
 	for _, m := range s.roster.Members() {
 		switch heard := s.hasHeard(m); {
@@ -102,14 +113,6 @@ func (s *Server) standing() Standing {
 	}
 	st.Except = append(st.Except, s.unplaced()...)
 	st.Missing, st.AsOf = missing, time.UnixMilli(asOf).UTC()
-	switch {
-	case s.rebuilding():
-		st.State = Rebuilding
-	case missing > writtenOff:
-		st.State = Gaps
-	case len(st.Unheard) > 0:
-		st.State = CaughtUp
-	}
 	return st
 }
 

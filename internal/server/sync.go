@@ -127,10 +127,12 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 // planCustody stops counting a released copy before the phone is told.
 func (s *Server) planCustody(c *session, pages []stock.Item) {
 	h := c.holder
-	var others []custody.Keeper
-	for _, other := range s.holders {
-		if other != h && other.keeps() && s.present()-other.contact < absenceLimit.Milliseconds() {
-			others = append(others, other.keeper())
+	since := s.present() - absenceLimit.Milliseconds()
+	others := func(yield func(custody.Keeper) bool) {
+		for _, other := range s.holders {
+			if other != h && other.keeps() && other.contact > since && !yield(other.keeper()) {
+				return
+			}
 		}
 	}
 	keep, release := custody.Plan(pages, h.keeper(), c.appetite.Room, others)
