@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -16,6 +17,7 @@ type paths struct {
 	reach   time.Duration // the longest that has been proved
 	witness *Speed        // of the phone that proved it, and may yet disprove it
 	greeted time.Duration // when the last handshake ended
+	late    int           // grants in a row
 }
 
 // Greeted notes the round trip of a phone's handshake. The phone may have moved since its last one.
@@ -33,10 +35,15 @@ func (w *Window) roundTrip(s *Speed, took time.Duration) {
 	}
 }
 
-// proveFar takes a round trip that the window's own grants do not explain, unless handshakes may.
-func (p *paths) proveFar(now time.Duration, s *Speed, trip time.Duration) {
-	if now-p.greeted > 2*trip {
-		p.reach, p.witness = trip, s
+// lookFar proves a path by several grants in a row that are late for no other reason: the window is at its smallest
+// and takes little of the airtime, no handshake has just filled the channel, and they are too even for a busy host.
+func (w *Window) lookFar(now time.Duration, s *Speed, quickest, extra time.Duration) {
+	trip, own := quickest+extra, time.Duration(minLimit*w.typical)
+	recent := w.samples[max(0, len(w.samples)-fewGrants):]
+	if w.limit > minLimit || quickest < max(w.target()+own, 3*own) || now-w.greeted < 2*trip || slices.Max(recent)-quickest > trip/4 {
+		w.late = 0
+	} else if w.late++; w.late >= fewGrants {
+		w.reach, w.witness = trip, s
 	}
 }
 

@@ -240,9 +240,7 @@ func (w *Window) adjust(now, took time.Duration, s *Speed, cost float64) {
 	} else if w.clear(quickest) {
 		miss = max(miss, 0.7)
 	}
-	if own := time.Duration(minLimit * w.typical); w.limit == minLimit && quickest-own > w.target() {
-		w.proveFar(now, s, quickest+extra)
-	}
+	w.lookFar(now, s, quickest, extra)
 	// It grows only while it is what holds transfers back, and never far beyond what has been getting through.
 	if miss < 0 || w.room(now) < int(w.size())/2+int(cost) && w.size() < 2*w.recent*float64(target)/float64(min(memory, 4*target)) {
 		w.limit = min(max(w.size()+cost*miss/2, minLimit), maxLimit)

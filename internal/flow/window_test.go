@@ -104,3 +104,16 @@ func TestPhonesThatShookHandsInAQueueAreNotTakenToBeFar(t *testing.T) {
 		t.Errorf("a queue of %v", queue)
 	}
 }
+
+func TestABusyHostDoesNotMakePhonesFar(t *testing.T) {
+	w, speed, now := &Window{typical: 400}, &Speed{}, time.Second
+	w.Greeted(0, &Speed{}, 5*time.Millisecond)
+	for i := range 100 {
+		took := time.Duration(60+i*37%50) * time.Millisecond
+		now += took
+		w.adjust(now, took, speed, minLimit)
+	}
+	if w.extra(speed) > 0 {
+		t.Errorf("a phone is taken to be %v further", w.extra(speed))
+	}
+}
