@@ -26,6 +26,7 @@ type link struct {
 
 	began, heard, spoke time.Duration
 	pinged              time.Duration // when an unanswered ping was sent, or zero
+	bypassed            time.Duration // when a second link was answered before that ping, or zero
 	lag                 time.Duration // how long the slowest recent answer took
 	rebuilding          bool
 

@@ -35,7 +35,7 @@ func (p *Phone) Tick(now clock.Now) {
 			p.hangUp(errSilent)
 		}
 	case l.pinged != 0:
-		if min(now.Mono-l.pinged, silence-pingAfter) > pongWithin+l.slack() {
+		if min(now.Mono-l.pinged, silence-pingAfter) > pongWithin+l.slack() || l.bypassed != 0 && l.overdue(now, l.bypassed) {
 			p.hangUp(errSilent)
 		}
 	case now.Mono-min(l.heard, l.spoke) > pingAfter, l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.spoke):
@@ -55,7 +55,7 @@ func (l *link) noteAnswer(now time.Duration) {
 	if l.pinged != 0 {
 		l.lag = max(now-l.pinged, l.lag*3/4)
 	}
-	l.heard, l.pinged = now, 0
+	l.heard, l.pinged, l.bypassed = now, 0, 0
 }
 
 // Doubtful reports whether a ping has gone unanswered for longer than is usual on this link. That is far too soon to
@@ -67,11 +67,15 @@ func (p *Phone) Doubtful(now clock.Now) bool {
 // Enquiry is a message that any server answers with its term.
 func Enquiry() []byte { return wire.Encode(&wire.Hello{Version: wire.Version}) }
 
-// Enquired hangs up if the link is still silent, and its address is now in another term. The reply need prove
-// nothing, since whoever could forge it could also cut the link.
-func (p *Phone) Enquired(reply []byte) {
+// Enquired gives up on a link that is still silent: at once if its address is now in another term, and otherwise soon,
+// since a whole new link has been quicker. The reply need prove nothing, as whoever could forge it could also cut the link.
+func (p *Phone) Enquired(now clock.Now, reply []byte) {
 	m, _ := wire.Decode(reply) // nil if it is malformed
-	if challenge, ok := m.(*wire.Challenge); ok && p.link != nil && p.link.pinged != 0 && challenge.Term != p.link.term {
+	switch challenge, ok := m.(*wire.Challenge); {
+	case !ok || p.link == nil || p.link.pinged == 0:
+	case challenge.Term != p.link.term:
 		p.hangUp(ErrRestarted)
+	default:
+		p.link.bypassed = now.Mono
 	}
 }

@@ -32,6 +32,6 @@ func (h *Host) enquire(ctx context.Context, url string) {
 		return
 	}
 	if reply, err := link.Read(); err == nil {
-		h.Do(func(p *phone.Phone, _ clock.Now) { p.Enquired(reply) })
+		h.Do(func(p *phone.Phone, now clock.Now) { p.Enquired(now, reply) })
 	}
 }

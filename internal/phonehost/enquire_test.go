@@ -163,3 +163,14 @@ func TestAPhoneThatLosesAGoodLinkDialsAgainAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatHangsIsReplacedOnceAnotherAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, h := newMachine(t)
+		m.with(func() { delete(m.links, m.dials) }) // the server's replies go nowhere
+		must(h.Write(dose))
+		if time.Sleep(1500 * time.Millisecond); h.Status().Local > 0 {
+			t.Error("the write is not stamped")
+		}
+	})
+}
