@@ -69,6 +69,9 @@ type outbox struct {
 	released uint64   // the number of the newest that has left the outbox
 	next     event.ID
 	bytes    int64
+
+	batchHead *pending // the first write of the last batch that was asked for
+	batchLen  int
 }
 
 func openOutbox(st store.Store, next event.ID) *outbox {

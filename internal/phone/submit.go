@@ -29,7 +29,7 @@ func (p *Phone) submit() {
 		p.send(&wire.Waiting{})
 		return
 	}
-	p.send(p.batch(o.queue))
+	p.send(p.batch(o.queue, wire.MaxBatch))
 }
 
 // onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server
@@ -38,15 +38,24 @@ func (p *Phone) onAskOutbox(m *wire.AskOutbox) {
 	due := slices.DeleteFunc(slices.Clone(p.outbox.writes), func(w *pending) bool {
 		return w.sent || w.State == event.Refused || w.State == event.Stamped && m.Held.Has(w.Position)
 	})
-	batch := p.batch(due)
+	batch := p.batch(due, p.outbox.nextBatch(due))
 	p.link.waiting = true
 	p.startUpload(m.Grant, &upload{data: wire.Encode(batch), outbox: true, more: batch.More})
 }
 
+// nextBatch is how many writes may go in a batch that is asked for. One that is sent again takes none that have been
+// written since, so that it is the same bytes and can be resumed.
+func (o *outbox) nextBatch(due []*pending) int {
+	if len(due) > 0 && due[0] != o.batchHead {
+		o.batchHead, o.batchLen = due[0], min(len(due), wire.MaxBatch)
+	}
+	return o.batchLen
+}
+
 // batch packs as many of the writes as one batch holds, and marks them sent. Those that are stamped already await no receipt.
-func (p *Phone) batch(due []*pending) *wire.Submit {
+func (p *Phone) batch(due []*pending, most int) *wire.Submit {
 	var events []event.Event
-	for size := 0; len(events) < min(len(due), wire.MaxBatch) && size < wire.MaxBatchBytes; {
+	for size := 0; len(events) < min(len(due), most) && size < wire.MaxBatchBytes; {
 		w := due[len(events)]
 		if w.sent, w.awaited, w.tried = true, w.State == event.Local, true; w.awaited {
 			p.link.unanswered++

@@ -49,6 +49,21 @@ func TestUploadsLargerThanAnyConnectionArrive(t *testing.T) {
 	}
 }
 
+func TestAnOutboxThatKeepsGrowingIsResumed(t *testing.T) {
+	s := newSite(t, server.Config{}, phone.Config{})
+	s.replace()
+	id := s.writeLarge(s.phones[0], 200_000)
+	s.passes = func(m wire.Message) bool {
+		if _, connecting := m.(*wire.Hello); connecting {
+			s.write(1)
+		}
+		return true
+	}
+	if s.runCut(40_000); s.server.Status().Events == 0 {
+		t.Errorf("%s has not arrived after %d bytes", id, s.fetched)
+	}
+}
+
 func TestAPhoneOfTheFirstRevisionIsNeverAskedToResume(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	s.replace()
