@@ -187,6 +187,7 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 			c.rest = min(max(2*c.rest, minRest), maxRest)
 		}
 		c.fullUntil, c.promised = s.now.Mono+c.rest, nil
+		c.lanes[express].parcels = nil // they are offered afresh after its rest, and would pile up
 	}
 	c.awaited, s.countDue = s.now.Mono, true
 }
