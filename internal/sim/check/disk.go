@@ -47,19 +47,23 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 // A Past is what a disk's image remembers besides its contents.
 type Past struct {
 	shown           map[*write]bool
+	named           event.Spans
 	durable         *write
 	damaged, forges bool
 }
 
 // Past is for an image of the disk as it is now.
 func (d *Disk) Past() Past {
-	return Past{shown: maps.Clone(d.shown), durable: d.durable, damaged: d.damaged, forges: d.Forges}
+	return Past{shown: maps.Clone(d.shown), named: d.named, durable: d.durable, damaged: d.damaged, forges: d.Forges}
 }
 
 // Inherit marks the disk as made from an image.
 func (d *Disk) Inherit(p Past) {
 	maps.Copy(d.shown, p.shown)
 	d.latest, d.durable, d.damaged, d.Forges = p.durable, p.durable, p.damaged, p.forges
+	if p.forges { // it reports the positions of its forgery, which the record does not keep
+		d.named = p.named
+	}
 }
 
 // Rebooted notes that writes which were never synced may be gone. The next Outbox shows those that are not.

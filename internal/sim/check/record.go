@@ -81,8 +81,12 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 	w := r.add(e)
 	w.author, w.form, w.follows, author.latest = author, form, author.latest, w
 	r.checkSeen(w)
-	if last := w.follows; last != nil && e.ID.Counter == 1 && e.After != last.ID && !author.damaged {
+	switch last := w.follows; {
+	case last == nil || e.ID.Counter > 1 || e.After == last.ID:
+	case !author.damaged:
 		r.Fail(finding(ErrReordered, "%s is linked to %s, but the last write on its disk is %s", w, e.After, last))
+	case last.state != event.Safe && (author.copies[last] == nil || !author.copies[last].outbox):
+		w.follows = r.writes[e.After] // damage took the end of the outbox, as a restore would have
 	}
 }
 
