@@ -50,18 +50,18 @@ func BenchmarkZstdIndexByColumn(b *testing.B) {
 				}
 			}
 			for _, e := range run {
-				refer(0, authorOf(e.ID), (&event.Event{ID: e.ID}).Append(nil))
+				refer(0, e.ID.OfBoot(), (&event.Event{ID: e.ID}).Append(nil))
 				refer(1, e.Kind, []byte(e.Kind))
 				for i, entity := range e.Entities {
 					refer(2, entity, binary.AppendUvarint([]byte(entity.Type+entity.Key), uint64(e.Counts[i])))
 				}
 				put(6, e.Time-last.Time)
 				put(7, e.Stamped-e.Time/1000)
-				same := sameSeen(e.Seen, seen[authorOf(e.ID)])
+				same := sameSeen(e.Seen, seen[e.ID.OfBoot()])
 				if put(8, int64(one(same))); !same {
 					columns[9] = e.Seen.Essential.Append(e.Seen.All.Append(columns[9]))
 				}
-				seen[authorOf(e.ID)], last = e.Seen, e
+				seen[e.ID.OfBoot()], last = e.Seen, e
 			}
 			return len(zipColumns(columns))
 		}

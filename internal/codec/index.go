@@ -85,23 +85,20 @@ func (x *indexCoder) entry(e *event.Entry) {
 	e.Seen, a.begun = x.seen(e, a), true
 }
 
-// authorOf is an id without its counter.
-func authorOf(id event.ID) event.ID { return event.ID{Phone: id.Phone, Boot: id.Boot} }
-
 // author codes an id, and returns its author with that id as the latest.
 func (x *indexCoder) author(id event.ID) *author {
 	isNew := false
 	if len(x.authors.values) > 0 {
-		x.inRun = x.flag(&x.sameAuthor[one(x.inRun)], authorOf(id) == authorOf(x.authors.values[x.last].id))
+		x.inRun = x.flag(&x.sameAuthor[one(x.inRun)], id.OfBoot() == x.authors.values[x.last].id.OfBoot())
 	}
 	if !x.inRun {
-		x.last, isNew = x.authors.code(x.model, authorOf(id))
+		x.last, isNew = x.authors.code(x.model, id.OfBoot())
 	}
 	a := &x.authors.values[x.last]
 	switch {
 	case isNew:
 		a.id = x.newID(id, event.PhoneID(x.bits(uint64(id.Phone), 32)))
-		a.skew = x.integer(&x.skews, x.plan.skews[authorOf(id)])
+		a.skew = x.integer(&x.skews, x.plan.skews[id.OfBoot()])
 		a.group, a.time = x.count(&x.groups, x.plan.groups[id.Phone], maxGroups-1), x.latest
 		x.spend(8)
 	case x.flag(&x.nextCounter, id.Counter == a.id.Counter+1):

@@ -34,8 +34,8 @@ func findSkews(entries []event.Entry) map[event.ID]int64 {
 		// The entry that reached the server soonest is the best witness.
 		e := &entries[i]
 		lead := e.Time - e.Stamped*1000 - 999
-		if old, ok := skews[authorOf(e.ID)]; !ok || lead > old {
-			skews[authorOf(e.ID)] = lead
+		if old, ok := skews[e.ID.OfBoot()]; !ok || lead > old {
+			skews[e.ID.OfBoot()] = lead
 		}
 	}
 	if roughness(entries, skews)+16*len(skews) >= roughness(entries, nil) {
@@ -48,7 +48,7 @@ func findSkews(entries []event.Entry) map[event.ID]int64 {
 func roughness(entries []event.Entry, skews map[event.ID]int64) (n int) {
 	var last int64
 	for i := range entries {
-		t := entries[i].Time - skews[authorOf(entries[i].ID)]
+		t := entries[i].Time - skews[entries[i].ID.OfBoot()]
 		n, last = n+distanceBits(t-last)+int(one(t < last)), t
 	}
 	return n

@@ -35,7 +35,7 @@ type gapCoder struct {
 // startClocks codes a time and a stamp to measure the first entry's from.
 func (x *indexCoder) startClocks(e *event.Entry) {
 	var t tree
-	if x.latest = x.integer(&t, e.Time-x.plan.skews[authorOf(e.ID)]); x.stamped {
+	if x.latest = x.integer(&t, e.Time-x.plan.skews[e.ID.OfBoot()]); x.stamped {
 		x.lastStamp = x.near(&t, e.Stamped, x.latest/1000)
 	}
 }

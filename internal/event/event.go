@@ -19,6 +19,9 @@ type ID struct {
 	Counter uint32
 }
 
+// OfBoot is the id without its counter, which stands for the whole boot.
+func (id ID) OfBoot() ID { return ID{Phone: id.Phone, Boot: id.Boot} }
+
 func (id ID) String() string { return string(id.text(make([]byte, 0, 32))) }
 
 // MarshalText gives the form that users see: the phone and the boot in hexadecimal, then the counter.

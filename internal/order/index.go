@@ -57,10 +57,8 @@ func NewIndex() *Index {
 	}
 }
 
-func bootOf(id event.ID) event.ID { return event.ID{Phone: id.Phone, Boot: id.Boot} }
-
 func (x *Index) boot(id event.ID) *boot {
-	if id = bootOf(id); x.recent == nil || x.recent.id != id {
+	if id = id.OfBoot(); x.recent == nil || x.recent.id != id {
 		if x.recent = x.boots[id]; x.recent == nil {
 			x.recent = &boot{id: id}
 			x.boots[id], x.byPhone[id.Phone] = x.recent, append(x.byPhone[id.Phone], x.recent)
@@ -115,7 +113,7 @@ func (x *Index) touch(phone event.PhoneID) {
 
 // First is an event's earliest stamp.
 func (x *Index) First(id event.ID) (at event.Position, ok bool) {
-	if b := x.boots[bootOf(id)]; b != nil {
+	if b := x.boots[id.OfBoot()]; b != nil {
 		if i, found := b.find(id.Counter); found {
 			at = b.chunks[i].stamps[id.Counter%chunkSize]
 		}
@@ -124,7 +122,7 @@ func (x *Index) First(id event.ID) (at event.Position, ok bool) {
 }
 
 // HasBoot reports whether any event of an id's boot is stamped.
-func (x *Index) HasBoot(id event.ID) bool { return x.boots[bootOf(id)] != nil }
+func (x *Index) HasBoot(id event.ID) bool { return x.boots[id.OfBoot()] != nil }
 
 // Stamps is every stamp of an event, the earliest first.
 func (x *Index) Stamps(id event.ID) []event.Position {

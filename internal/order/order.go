@@ -39,7 +39,7 @@ func (o *Order) Place(at event.Position) Place {
 
 // Placed reports whether an entry is certain to come after every earlier event of its author.
 func (o *Order) Placed(e *event.Entry) bool {
-	until, doubtful := o.Unplaced[bootOf(e.ID)]
+	until, doubtful := o.Unplaced[e.ID.OfBoot()]
 	return !doubtful || until.Before(o.Place(e.Position).Position)
 }
 

@@ -35,11 +35,11 @@ func exceptionsOf(boots []*boot) exceptions {
 	known := map[event.ID]bool{}
 	for _, b := range boots {
 		known[b.id], b.tip = true, false
-		w.children[bootOf(b.after)] = append(w.children[bootOf(b.after)], b)
+		w.children[b.after.OfBoot()] = append(w.children[b.after.OfBoot()], b)
 	}
 	var lines []*line
 	for _, b := range boots {
-		if !known[bootOf(b.after)] {
+		if !known[b.after.OfBoot()] {
 			w.line = &line{}
 			w.line.first, lines = w.earliest(b, 0), append(lines, w.line)
 		}

@@ -76,7 +76,7 @@ func (r *Record) Wrote(line, phone int, id event.ID, w event.Write) {
 		}
 		r.Named = append(r.Named, r.Entities[e])
 	}
-	boot := event.ID{Phone: id.Phone, Boot: id.Boot}
+	boot := id.OfBoot()
 	numbers := r.Boots[boot]
 	for len(numbers) <= int(id.Counter) {
 		numbers = append(numbers, 0)
@@ -163,7 +163,7 @@ func LoadRecord(from io.Reader) (*Record, error) {
 }
 
 func (f *facts) find(id event.ID) number {
-	if numbers := f.Boots[event.ID{Phone: id.Phone, Boot: id.Boot}]; int(id.Counter) < len(numbers) {
+	if numbers := f.Boots[id.OfBoot()]; int(id.Counter) < len(numbers) {
 		return numbers[id.Counter]
 	}
 	return 0

@@ -70,7 +70,7 @@ func (d *Diary) Wrote(line workload.Event, id event.ID, refusal error, _ bool) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if id.Counter = 0; d.boots[id] == nil {
+	if id = id.OfBoot(); d.boots[id] == nil {
 		d.boots[id] = &boot{phone: line.Phone, digests: []uint32{0}}
 	}
 	b, w := d.boots[id], line.Write
@@ -83,7 +83,7 @@ func (d *Diary) Told(t float64, notices []phone.Notice) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, n := range notices {
-		if b := d.boots[event.ID{Phone: n.ID.Phone, Boot: n.ID.Boot}]; b != nil && n.State != event.Refused && b.note(n) {
+		if b := d.boots[n.ID.OfBoot()]; b != nil && n.State != event.Refused && b.note(n) {
 			d.stampedS = max(d.stampedS, t)
 		}
 	}

@@ -39,7 +39,7 @@ func place(counter uint32, p event.Position) uint32 {
 // bootKey names a boot, and its phone, so that an event under the wrong author belongs to no boot.
 func bootKey(phone int, id event.ID) string {
 	short := fnv.New32a()
-	_, _ = io.WriteString(short, event.ID{Phone: id.Phone, Boot: id.Boot}.String()) // a hash takes every write
+	_, _ = io.WriteString(short, id.OfBoot().String()) // a hash takes every write
 	return strconv.Itoa(phone) + "." + strconv.FormatUint(uint64(short.Sum32()), 36)
 }
 
@@ -93,7 +93,7 @@ const mostWrites = 1 << 24
 
 func (c *counter) take(l judge.Line) {
 	phone, err := strconv.Atoi(strings.TrimPrefix(l.Author, "phone-"))
-	boot, n := event.ID{Phone: l.ID.Phone, Boot: l.ID.Boot}, l.ID.Counter
+	boot, n := l.ID.OfBoot(), l.ID.Counter
 	if c.threads[boot] == nil && l.Err == nil && err == nil {
 		c.threads[boot] = &thread{phone: phone}
 	}
