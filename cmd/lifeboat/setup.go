@@ -14,7 +14,7 @@ import (
 
 const setupAdvice = `This server is blank. To start a new site, or to replace a dead server:
 
-  1. Open  %s  in a browser, with the https://. Go past its warning about the certificate.
+  1. Open  %s  in a browser. Go past its warning about the certificate.
   2. Give it this code:  %s
 `
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -28,7 +27,7 @@ func must[T any](value T, err error) T {
 // pair opens a link over loopback, and returns both of its ends.
 func pair(t *testing.T, dialer Dialer) (client phonehost.Link, server *Conn) {
 	id := must(must(kit.New("Test", nil, time.Now(), rand.Reader)).NewIdentity(rand.Reader))
-	listener := must(tls.Listen("tcp", "127.0.0.1:0", ServerTLS(must(id.Leaves(nil, time.Now)).GetCertificate)))
+	listener := Secure(must(net.Listen("tcp", "127.0.0.1:0")), ServerTLS(must(id.Leaves(nil, time.Now)).GetCertificate))
 	accepted := make(chan *Conn, 1)
 	web := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { accepted <- must(Accept(w, r)) })}
 	go web.Serve(listener) //nolint:errcheck // it ends only when it is closed

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/kit"
+	"lifeboat/internal/link"
 )
 
 // Serve answers on the listener until the folder is a server's or ctx ends, and then closes the listener.
@@ -25,7 +26,7 @@ func (s *Setup) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(tls.NewListener(listener, secure)) }()
+	go func() { failed <- server.Serve(link.Secure(listener, secure)) }()
 	select {
 	case err := <-failed:
 		return err
