@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -53,14 +52,6 @@ func appendRow(b []byte, cells ...string) []byte {
 	return text.Bytes()
 }
 
-// label is the state, marked unless it can be taken at its word.
-func (s Standing) label() string {
-	if s.Complete {
-		return s.State
-	}
-	return s.State + " (may be incomplete)"
-}
-
 // inert puts an apostrophe before text that a spreadsheet would run as a formula.
 func inert(cell string) string {
 	first, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }))
@@ -68,14 +59,4 @@ func inert(cell string) string {
 		return "'" + cell
 	}
 	return cell
-}
-
-// The times that RFC 3339 and FHIR can both write.
-var (
-	earliest = time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
-	latest   = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMilli()
-)
-
-func instant(ms int64) string {
-	return time.UnixMilli(min(max(ms, earliest), latest)).UTC().Format(time.RFC3339)
 }

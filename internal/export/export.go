@@ -4,6 +4,7 @@ package export
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"lifeboat/internal/event"
 )
@@ -48,4 +49,22 @@ func ParseFormat(name string) (Format, error) {
 // Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.
 func (f Format) Write(w io.Writer, src Source, standing Standing) error {
 	return f.write(w, src, standing)
+}
+
+// label is the state, marked unless it can be taken at its word.
+func (s Standing) label() string {
+	if s.Complete {
+		return s.State
+	}
+	return s.State + " (may be incomplete)"
+}
+
+// The times that RFC 3339 and FHIR can both write.
+var (
+	earliest = time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	latest   = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMilli()
+)
+
+func instant(ms int64) string {
+	return time.UnixMilli(min(max(ms, earliest), latest)).UTC().Format(time.RFC3339)
 }

@@ -2,13 +2,9 @@ package export
 
 import (
 	"cmp"
-	"regexp"
-	"strconv"
 
 	"lifeboat/internal/clinic"
 )
-
-const hl7 = "http://terminology.hl7.org/CodeSystem/"
 
 // eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
 func (s *survey) eventResources(r *clinic.Record) []object {
@@ -68,50 +64,6 @@ func allergy(r *clinic.Record) object {
 	})
 }
 
-func medication(r *clinic.Record) member {
-	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(r.Drug()), "not stated"))}
-}
-
-func (s *survey) order(r *clinic.Record) object {
-	o := r.Order()
-	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
-	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, s.orders[r.ID].status(o, s.struck)), subject(r), note(r), medication(r),
-		{"intent", "order"},
-		{"authoredOn", instant(o.Time)},
-		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", when(o.EveryH > 0, object{{"repeat", repeat}})}}}},
-	})
-}
-
-func (s *survey) dose(r *clinic.Record) object {
-	standing, reason := "completed", ""
-	if !r.Given() {
-		standing, reason = "not-done", r.Field("reason")
-	}
-	order := r.Ref("order")
-	return resource("MedicationAdministration", r.ID.String(), object{
-		status(r, standing), subject(r), note(r), medication(r),
-		{"statusReason", list{concept(reason)}},
-		{"effectiveDateTime", instant(r.At())},
-		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
-		{"request", when(s.orders[order].known, object{{"reference", "MedicationRequest/" + order.String()}})},
-		{"dosage", dosage(r)},
-	})
-}
-
-// plainAmount is one number and its unit. "20 000 units" and "10 to 20 mg" must not be taken for 20 and 10.
-var plainAmount = regexp.MustCompile(`^([0-9.]+) *(\pL\PN*)?$`)
-
-// dosage is only there for a plain amount: R4 allows none without a quantity.
-func dosage(r *clinic.Record) any {
-	parts := plainAmount.FindStringSubmatch(r.Field("dose"))
-	if parts == nil {
-		return nil
-	}
-	value, err := strconv.ParseFloat(parts[1], 64)
-	return when(err == nil, object{{"dose", object{{"value", value}, {"unit", parts[2]}}}, {"route", concept(r.Field("route"))}})
-}
-
 // isOperation is false of an addendum, which as a Procedure would count as a second operation.
 func isOperation(r *clinic.Record) bool {
 	return r.Kind == clinic.KindSurgery && r.Field("addendum_to") == ""
@@ -147,25 +99,5 @@ func document(r *clinic.Record) object {
 		{"description", r.Describe()},
 		{"content", list{object{{"attachment", attachment}}}},
 		{"context", object{{"related", list{bloodProduct(r)}}}},
-	})
-}
-
-var (
-	author    = coded(hl7+"provenance-participant-type", "author")
-	performer = coded(hl7+"provenance-participant-type", "performer")
-	enterer   = coded(hl7+"provenance-participant-type", "enterer")
-)
-
-// provenance says which phone wrote some resources, for whom, and where they are in the ledger.
-func provenance(r *clinic.Record, of []object) object {
-	agent := func(role any, name string) any {
-		return when(cleaned(name) != "", object{{"type", role}, {"who", display(name)}})
-	}
-	position := object{{"system", ownSystem + "position"}, {"value", r.Position.String()}}
-	return resource("Provenance", r.ID.String(), object{
-		{"recorded", instant(r.Time)},
-		{"target", addresses(of)},
-		{"agent", list{agent(author, cmp.Or(r.Author, "unknown phone")), agent(performer, r.Field("by")), agent(enterer, r.Field("recorder"))}},
-		{"entity", list{object{{"role", "source"}, {"what", object{{"identifier", position}}}}}},
 	})
 }

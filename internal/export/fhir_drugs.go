@@ -1,0 +1,98 @@
+package export
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+)
+
+// orders is what became of each drug order, by its id.
+type orders map[event.ID]course
+
+// A course is the records that may end an order. Whether they stand is known only at the end of the history.
+type course struct {
+	known, repeats bool
+	stops, doses   []event.ID // doses are kept only of an order for once
+}
+
+func isOrder(r *clinic.Record) bool {
+	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
+}
+
+func (all orders) add(r *clinic.Record) {
+	switch {
+	case isOrder(r):
+		c := all[r.ID]
+		c.known, c.repeats = true, r.Order().EveryH > 0
+		all[r.ID] = c
+	case r.Kind == clinic.KindOrder:
+		c := all[r.Ref("stop")]
+		c.stops = append(c.stops, r.ID)
+		all[r.Ref("stop")] = c
+	case r.Kind == clinic.KindDose:
+		if c := all[r.Ref("order")]; c.known && !c.repeats && r.Given() {
+			c.doses = append(c.doses, r.ID)
+			all[r.Ref("order")] = c
+		}
+	}
+}
+
+// status is a MedicationRequest's. One that is left active tells another system to give the drug.
+func (c course) status(o clinic.Order, struck map[event.ID]bool) string {
+	stands := func(id event.ID) bool { return !struck[id] }
+	switch {
+	case o.Stopped || slices.ContainsFunc(c.stops, stands):
+		return "stopped"
+	case slices.ContainsFunc(c.doses, stands):
+		return "completed"
+	}
+	return "active"
+}
+
+func medication(r *clinic.Record) member {
+	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(r.Drug()), "not stated"))}
+}
+
+func (s *survey) order(r *clinic.Record) object {
+	o := r.Order()
+	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
+	return resource("MedicationRequest", r.ID.String(), object{
+		status(r, s.orders[r.ID].status(o, s.struck)), subject(r), note(r), medication(r),
+		{"intent", "order"},
+		{"authoredOn", instant(o.Time)},
+		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", when(o.EveryH > 0, object{{"repeat", repeat}})}}}},
+	})
+}
+
+func (s *survey) dose(r *clinic.Record) object {
+	standing, reason := "completed", ""
+	if !r.Given() {
+		standing, reason = "not-done", r.Field("reason")
+	}
+	order := r.Ref("order")
+	return resource("MedicationAdministration", r.ID.String(), object{
+		status(r, standing), subject(r), note(r), medication(r),
+		{"statusReason", list{concept(reason)}},
+		{"effectiveDateTime", instant(r.At())},
+		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
+		{"request", when(s.orders[order].known, object{{"reference", "MedicationRequest/" + order.String()}})},
+		{"dosage", dosage(r)},
+	})
+}
+
+// plainAmount is one number and its unit. "20 000 units" and "10 to 20 mg" must not be taken for 20 and 10.
+var plainAmount = regexp.MustCompile(`^([0-9.]+) *(\pL\PN*)?$`)
+
+// dosage is only there for a plain amount: R4 allows none without a quantity.
+func dosage(r *clinic.Record) any {
+	parts := plainAmount.FindStringSubmatch(r.Field("dose"))
+	if parts == nil {
+		return nil
+	}
+	value, err := strconv.ParseFloat(parts[1], 64)
+	return when(err == nil, object{{"dose", object{{"value", value}, {"unit", parts[2]}}}, {"route", concept(r.Field("route"))}})
+}
