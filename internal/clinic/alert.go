@@ -69,28 +69,3 @@ func (s Site) attribution(r *Record) string {
 	}
 	return when
 }
-
-// doubleDoses raises each due dose that was given by someone who did not know that it had been.
-func (in *inbox) doubleDoses(w witness, doses history) {
-	type slot struct{ order, due string }
-	var slots []slot
-	given := map[slot]history{}
-	for _, r := range doses {
-		due := r.Field("due")
-		if due == "" || !r.Given() {
-			continue
-		}
-		s := slot{order: r.Field("order", "drug"), due: due}
-		if given[s] = append(given[s], r); len(given[s]) == 2 {
-			slots = append(slots, s)
-		}
-	}
-	for _, s := range slots {
-		// A later top-up does not undo a double dose, so any pair of neighbours that are concurrent counts.
-		for i, r := range given[s][1:] {
-			if !w.saw(r, given[s][i]) {
-				in.raise(AlertDose, "One dose was given twice", given[s][i:i+2], (*Record).Dose)
-			}
-		}
-	}
-}

@@ -2,8 +2,6 @@ package clinic
 
 import (
 	"cmp"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -38,13 +36,6 @@ func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string 
 	return warnings
 }
 
-func minutes(d time.Duration) string {
-	if d > time.Hour && d%time.Hour == 0 {
-		return strconv.Itoa(int(d/time.Hour)) + " hours"
-	}
-	return strconv.Itoa(int(d/time.Minute)) + " minutes"
-}
-
 // mismatch says why the unit's group may not suit the patient's, or nothing if it does.
 func (u *Unit) mismatch(patientGroup string) string {
 	unit, unitKnown := parseGroup(u.Group)
@@ -64,46 +55,4 @@ func (u *Unit) mismatch(patientGroup string) string {
 		return "RhD: the unit is " + u.Group + " and the patient is " + patientGroup + ". Give RhD negative if there is any."
 	}
 	return ""
-}
-
-func writtenGroup(r *Record) string { return r.Field("blood_group") }
-
-// groupings gives the registrations that have a blood group.
-func (p person) groupings() history {
-	return slices.DeleteFunc(p.of(KindRegister), func(r *Record) bool { return writtenGroup(r) == "" })
-}
-
-// bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
-func (in *inbox) bloodGroup(w witness, groupings history) string {
-	current := w.current(groupings)
-	if len(current) == 0 {
-		return ""
-	}
-	shown, _ := parseGroup(writtenGroup(current.last()))
-	if slices.ContainsFunc(current, func(r *Record) bool { g, _ := parseGroup(writtenGroup(r)); return g != shown }) {
-		in.raise(AlertGroup, "Records disagree on the blood group", current, writtenGroup)
-		return ""
-	}
-	return writtenGroup(current.last())
-}
-
-const (
-	antigenA = 1 << iota
-	antigenB
-)
-
-// A group is an ABO type and what is known of RhD.
-type group struct {
-	antigens           int
-	positive, negative bool
-}
-
-// parseGroup reads forms such as O+, AB-, "A pos" and "b negative".
-func parseGroup(s string) (g group, ok bool) {
-	s = strings.ToUpper(strings.ReplaceAll(s, " ", ""))
-	rh := strings.TrimLeft(s, "ABO")
-	g.antigens, ok = map[string]int{"O": 0, "A": antigenA, "B": antigenB, "AB": antigenA | antigenB}[s[:len(s)-len(rh)]]
-	g.positive = rh == "+" || strings.HasPrefix(rh, "POS")
-	g.negative = rh == "-" || rh == "−" || strings.HasPrefix(rh, "NEG")
-	return g, ok && (rh == "" || g.positive || g.negative)
 }

@@ -1,9 +1,6 @@
 package clinic
 
-import (
-	"cmp"
-	"strings"
-)
+import "cmp"
 
 // wordings puts each known kind in one line.
 var wordings = map[string]func(*Record) string{
@@ -109,25 +106,4 @@ func describeOther(r *Record) string {
 	gist := r.Field("code", "vaccineCode", "type.0", "description", "category.0", "text")
 	value := cmp.Or(joined(" ", r.Field("valueQuantity.value"), r.Field("valueQuantity.unit")), r.Field("valueCodeableConcept"))
 	return joined(": ", capital(spaced(r.Kind)), joined(" ", gist, value))
-}
-
-// around wraps a value, unless it is empty.
-func around(prefix, value, suffix string) string {
-	if value == "" {
-		return ""
-	}
-	return prefix + value + suffix
-}
-
-func labelled(label, value string) string { return around(label+" ", value, "") }
-
-func bracketed(value string) string { return around("(", value, ")") }
-
-func spaced(name string) string { return strings.ReplaceAll(name, "_", " ") }
-
-func capital(s string) string {
-	if s == "" || s[0] < 'a' || s[0] > 'z' {
-		return s
-	}
-	return strings.ToUpper(s[:1]) + s[1:]
 }

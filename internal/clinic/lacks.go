@@ -82,29 +82,3 @@ func (s Site) listMissing(missing history) string {
 	list := joined(" and ", joined(", ", slices.Clone(parts[:last])...), parts[last])
 	return list + " are missing, the latest from " + s.clock(latest) + "."
 }
-
-// A name is what staff call a kind of record. Lower ranks matter more.
-type name struct {
-	rank      int
-	one, many string
-}
-
-var nouns = map[string]name{
-	KindAllergy:     {0, "allergy", "allergies"},
-	KindDose:        {1, "dose", "doses"},
-	KindOrder:       {2, "drug order", "drug orders"},
-	KindTransfusion: {3, "transfusion", "transfusions"},
-	KindTriage:      {4, "triage", "triages"},
-	KindSurgery:     {5, "surgery note", "surgery notes"},
-	KindCorrection:  {6, "correction", "corrections"},
-	KindMove:        {7, "move", "moves"},
-	KindVitals:      {8, "set of vitals", "sets of vitals"},
-	KindNote:        {9, "note", "notes"},
-}
-
-func noun(kind string) name {
-	if n, ok := nouns[kind]; ok {
-		return n
-	}
-	return name{len(nouns), "record", "records"}
-}

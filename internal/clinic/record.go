@@ -3,7 +3,6 @@ package clinic
 import (
 	"encoding/json"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -126,8 +125,3 @@ func (r *Record) Key(entityType string) string {
 
 // stands reports whether the record counts towards state.
 func (r *Record) stands() bool { return !r.Struck && !r.Missing }
-
-// joined joins the parts that are not empty.
-func joined(separator string, parts ...string) string {
-	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), separator)
-}
