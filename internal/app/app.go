@@ -178,3 +178,10 @@ func now() int64 { return time.Now().UnixMilli() }
 func patient(key string) event.Entity { return event.Entity{Type: clinic.PatientType, Key: key} }
 
 func unit(key string) event.Entity { return event.Entity{Type: clinic.UnitType, Key: key} }
+
+func patients(keys []string) (entities []event.Entity) {
+	for _, key := range keys {
+		entities = append(entities, patient(key))
+	}
+	return entities
+}

@@ -33,46 +33,6 @@ type UnitChart struct {
 	Page
 }
 
-// opened is the chart that was last shown.
-type opened struct {
-	entities []event.Entity
-	shown    map[event.ID]bool
-	news     []event.Event   // the last that were filed since, apart from the routine
-	patient  *clinic.Patient // its fold, for as long as that stands
-	key      string
-}
-
-// mostNews is how many records a form is told of at once.
-const mostNews = 3
-
-var routine = []string{clinic.KindVitals, clinic.KindNote, clinic.KindAcknowledge}
-
-func (o *opened) touch(entity event.Entity, e *event.Entry) {
-	if slices.Contains(o.entities, entity) {
-		o.patient = nil
-		if e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
-			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], e.Event)
-		}
-	} else if entity.Type == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
-		o.patient = nil
-	}
-}
-
-func opening(entities []event.Entity, timeline []*clinic.Record) opened {
-	o := opened{entities: entities, shown: make(map[event.ID]bool, len(timeline))}
-	for _, r := range timeline {
-		o.shown[r.ID] = !r.Missing
-	}
-	return o
-}
-
-func patients(keys []string) (entities []event.Entity) {
-	for _, key := range keys {
-		entities = append(entities, patient(key))
-	}
-	return entities
-}
-
 func (a *App) chart(q Query) Chart {
 	if a.open.patient == nil || a.open.key != q.Key {
 		p, _ := a.site().Patient(q.Key) // reading the cabinet cannot fail
@@ -123,20 +83,4 @@ func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines in
 		page.States[w.Event.ID] = w.State
 	}
 	return page
-}
-
-// news tells someone who is filling in a form of what others have written since the chart was shown to them.
-// The engine will take it that they knew, so a second dose would otherwise raise no alert.
-func (a *App) news(focus event.Entity) (lines []string) {
-	if !slices.Contains(a.open.entities, focus) {
-		return nil
-	}
-	site, self := a.site(), a.host.Status().Self.Phone
-	for _, e := range a.open.news {
-		if e.ID.Phone != self {
-			lines = append(lines, clinic.NewRecord(&event.Entry{Event: e}).Describe()+" ("+site.Author(e.ID)+")")
-		}
-	}
-	a.open.news = nil
-	return lines
 }

@@ -2,14 +2,10 @@ package app
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/phonehost"
@@ -58,49 +54,4 @@ func (a *App) submit(w event.Write) (*phonehost.Host, event.Event, error) {
 		}
 	}
 	return a.host, event.Event{ID: id}, nil
-}
-
-// An Unknown is the wristband and the alias for a patient who cannot give a name.
-type Unknown struct {
-	Key   string `json:"key"`
-	Alias string `json:"alias"`
-}
-
-func unknown(any) (u Unknown, err error) {
-	u.Key, u.Alias, err = clinic.Unknown(rand.Reader)
-	return u, err
-}
-
-// A Label is what was typed or scanned from a blood unit, and who the unit is meant for, if anyone.
-type Label struct {
-	Number  string `json:"number"`
-	Code    string `json:"code"`
-	Patient string `json:"patient"`
-}
-
-// A Check is the unit that a label names, and the reasons not to give it.
-type Check struct {
-	Key      string   `json:"key"`
-	Warnings []string `json:"warnings"`
-}
-
-// checkUnit needs no product code where the phone knows of only one unit from the donation.
-func (a *App) checkUnit(label Label) (Check, error) {
-	donation, err := clinic.ParseDonation(label.Number)
-	if err != nil {
-		return Check{}, err
-	}
-	check := Check{Key: clinic.UnitKey(donation, label.Code), Warnings: []string{}}
-	if known := a.files().Find(clinic.UnitType, donation); strings.TrimSpace(label.Code) == "" && len(known) > 1 {
-		return Check{}, fmt.Errorf("%d units have this donation number; give the product code too", len(known))
-	} else if strings.TrimSpace(label.Code) == "" && len(known) == 1 {
-		check.Key = known[0].Entity.Key
-	}
-	if label.Patient != "" {
-		site := a.site()
-		u, _ := site.Unit(check.Key) // reading the cabinet cannot fail
-		who, _ := site.Summary(label.Patient)
-		check.Warnings = u.Warnings(who.BloodGroup, now(), clinic.DefaultLimits)
-	}
-	return check, nil
 }
