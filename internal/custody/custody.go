@@ -4,7 +4,6 @@ package custody
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 	"sort"
 
@@ -21,8 +20,6 @@ const (
 	severalWards = 3
 	// share is the percentage of a phone's room that custody may take.
 	share = 60
-	// usable is the percentage of a phone's room that pages can fill before it may decline the copies of new writes.
-	usable = 75
 	// inertia is how many copies thinner a page must be to displace one that the phone already keeps.
 	inertia = 3
 )
@@ -97,23 +94,6 @@ func tally(pages []stock.Item, ward string, others iter.Seq[Keeper]) (counts []c
 	return counts, len(seen) >= severalWards
 }
 
-// Capacity is the most bytes of pages that phones with the given rooms can keep safe. A phone holds only one copy,
-// so a few large budgets do not make up for many small ones.
-func Capacity(rooms []int64) int64 {
-	if len(rooms) < event.SafeCopies {
-		return 0
-	}
-	var sum int64
-	capacity := int64(math.MaxInt64)
-	for i, room := range slices.Sorted(slices.Values(rooms)) {
-		sum += room / 100 * usable
-		if copies := event.SafeCopies - (len(rooms) - 1 - i); copies > 0 { // each larger phone takes one of the others
-			capacity = min(capacity, sum/int64(copies))
-		}
-	}
-	return capacity
-}
-
 // Each visits the place of each page that a set covers.
 func Each(pages []stock.Item, set event.Spans, visit func(i int)) {
 	for _, s := range set {
@@ -123,20 +103,3 @@ func Each(pages []stock.Item, set event.Spans, visit func(i int)) {
 		}
 	}
 }
-
-// Layers counts copies by position: Layers[n] is the positions that more than n of the added sets hold.
-type Layers []event.Spans
-
-// Add counts one more phone's positions.
-func (l Layers) Add(set event.Spans) {
-	if len(set) == 0 {
-		return
-	}
-	for n := len(l) - 1; n > 0; n-- {
-		l[n] = l[n].Union(l[n-1].Intersect(set))
-	}
-	l[0] = l[0].Union(set)
-}
-
-// Top is the positions that have as many copies as there are layers.
-func (l Layers) Top() event.Spans { return l[len(l)-1] }

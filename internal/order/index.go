@@ -3,39 +3,11 @@
 package order
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"lifeboat/internal/event"
 )
-
-const chunkSize = 32
-
-// A chunk is the earliest stamps of consecutive counters. The zero position stands for none.
-type chunk struct {
-	base   uint32                     // the first counter
-	stamps *[chunkSize]event.Position // apart, so that a boot's chunks can be searched and walked in one stretch of memory
-	// While it is known that the stamps rise with the counters, these are the first and the last.
-	low, high event.Position
-}
-
-func (b *boot) find(counter uint32) (int, bool) {
-	if i := b.recent; i < len(b.chunks) && b.chunks[i].base == counter&^(chunkSize-1) {
-		return i, true
-	}
-	return slices.BinarySearchFunc(b.chunks, counter&^(chunkSize-1), func(c chunk, base uint32) int { return cmp.Compare(c.base, base) })
-}
-
-type boot struct {
-	id      event.ID // with no counter
-	after   event.ID
-	chunks  []chunk // in order
-	recent  int
-	highest uint32
-	latest  event.Position
-	tip     bool // a next event stamped after latest would change no exception
-}
 
 // An Index knows every stamp of every event.
 type Index struct {

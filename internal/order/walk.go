@@ -71,11 +71,7 @@ func unplaced(lines []*line) map[event.ID]event.Position {
 	return doubts
 }
 
-// beginsDisk reports whether the boot's first event is known, and follows nothing.
-func (b *boot) beginsDisk() bool {
-	return b.after.Counter == 0 && b.chunks[0].base == 0 && b.chunks[0].stamps[1].Seq != 0
-}
-
+// A walk is what exceptionsOf has found so far.
 type walk struct {
 	children map[event.ID][]*boot
 	moves    map[event.Position]Place
@@ -124,23 +120,4 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 	}
 	follow(0)
 	return floor
-}
-
-// rises reports whether the chunk's stamps are in the order of their counters, and remembers it if so.
-func (c *chunk) rises() bool {
-	if c.low.Seq != 0 {
-		return true
-	}
-	var low, high event.Position
-	for _, at := range c.stamps {
-		if at.Seq == 0 {
-			continue
-		}
-		if at.Before(high) {
-			return false
-		}
-		low, high = cmp.Or(low, at), at
-	}
-	c.low, c.high = low, high
-	return true
 }
