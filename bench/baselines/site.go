@@ -35,7 +35,7 @@ func newSite(s *scenario.Scenario) (*site, error) {
 	if len(params.Outages) == 0 {
 		return nil, errors.New("the scenario's server never dies")
 	}
-	died, back := params.Outages[0][0], params.Outages[0][1]
+	died, back := params.Outages[0].From, params.Outages[0].To
 	site, history, outboxes := &site{Scenario: s}, 0, map[int][]int{}
 	for e, err := range workload.Generate(params) {
 		if err != nil || e.T >= back {

@@ -89,7 +89,7 @@ func TestWhoCanWrite(t *testing.T) {
 			t.Errorf("at %v s, %v can write, want %v", at, got, want)
 		}
 	}
-	if !slices.Equal(p.Outages, [][2]float64{{1, 8}}) {
+	if !slices.Equal(p.Outages, []workload.Period{{From: 1, To: 8}}) {
 		t.Errorf("outages: %v", p.Outages)
 	}
 }
@@ -118,7 +118,7 @@ func TestDrawsAreSmallRepeatableAndCoverEveryAction(t *testing.T) {
 			t.Fatalf("seed %d does not repeat cleanly: %v %q", seed, err, s.Warnings)
 		}
 		events := s.Events + int(s.WritesPerS*(workload.LeadInS+s.RunS))
-		if outages := s.outages(); len(s.Timeline) > 10 || events > 5000 || len(outages) > 0 && outages[len(outages)-1][1] > s.RunS {
+		if outages := s.outages(); len(s.Timeline) > 10 || events > 5000 || len(outages) > 0 && outages[len(outages)-1].To > s.RunS {
 			t.Fatalf("seed %d is too big, or ends with no server: %s", seed, text)
 		}
 		for _, step := range s.Timeline {

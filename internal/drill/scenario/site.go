@@ -74,7 +74,7 @@ func (s *Scenario) Radio() (configs []radio.Config) {
 
 // Workload gives the built-in generator's settings. Only a phone that is in someone's hand writes.
 func (s *Scenario) Workload() workload.Params {
-	unused := make([][][2]float64, s.Phones.Count)
+	unused := make([][]workload.Period, s.Phones.Count)
 	for phone := range unused {
 		unused[phone] = s.outOfUse(phone)
 	}
@@ -83,48 +83,46 @@ func (s *Scenario) Workload() workload.Params {
 		Phones: s.Phones.Count, Wards: s.Phones.Wards, Outages: s.outages(),
 		Able: func(phone int, t float64) bool {
 			return s.Presence(phone, t) == Awake &&
-				!slices.ContainsFunc(unused[phone], func(u [2]float64) bool { return u[0] <= t && t < u[1] })
+				!slices.ContainsFunc(unused[phone], func(p workload.Period) bool { return p.Has(t) })
 		},
 	}
 }
 
 // outOfUse lists the times in which the timeline keeps a phone from writing.
-func (s *Scenario) outOfUse(phone int) (times [][2]float64) {
-	gone, since := false, math.Inf(-1)
-	if _, late := s.JoinsAt(phone); late {
-		gone = true
-	}
+func (s *Scenario) outOfUse(phone int) (times []workload.Period) {
+	_, gone := s.JoinsAt(phone)
+	since := math.Inf(-1)
 	for _, step := range s.Timeline {
 		switch {
 		case !step.Phones.Has(phone):
 		case step.Do == PhoneAsleep:
-			times = append(times, [2]float64{step.AtS, step.until()})
+			times = append(times, workload.Period{From: step.AtS, To: step.until()})
 		case step.Do == PhonePowerCut:
-			times = append(times, [2]float64{step.AtS, step.AtS + step.ForS})
+			times = append(times, workload.Period{From: step.AtS, To: step.AtS + step.ForS})
 		case !gone && (step.Do == PhoneLost || step.Do == PhoneWiped):
 			gone, since = true, step.AtS
 		case gone && (step.Do == PhoneJoins || step.Do == PhoneRestored):
-			gone, times = false, append(times, [2]float64{since, step.AtS})
+			gone, times = false, append(times, workload.Period{From: since, To: step.AtS})
 		}
 	}
 	if gone {
-		times = append(times, [2]float64{since, math.Inf(1)})
+		times = append(times, workload.Period{From: since, To: math.Inf(1)})
 	}
 	return times
 }
 
 // outages lists the times in which no server runs.
-func (s *Scenario) outages() (times [][2]float64) {
+func (s *Scenario) outages() (times []workload.Period) {
 	running := 1
 	for _, step := range s.Timeline {
 		switch step.Do {
 		case ServerDies:
 			if running--; running == 0 {
-				times = append(times, [2]float64{step.AtS, math.Inf(1)})
+				times = append(times, workload.Period{From: step.AtS, To: math.Inf(1)})
 			}
 		case ServerStarts:
 			if running++; running == 1 {
-				times[len(times)-1][1] = step.AtS
+				times[len(times)-1].To = step.AtS
 			}
 		}
 	}

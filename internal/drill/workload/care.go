@@ -96,7 +96,7 @@ func (s *site) order(p *patient) string {
 	if p.drugs = append(p.drugs, d); len(p.drugs) > 5 {
 		p.drugs = slices.Delete(p.drugs, 0, 1)
 	}
-	s.name(d)
+	s.nameDrug(d)
 	s.body.number("every_h", pick(s.random, []float64{2, 4, 6, 6, 8, 8, 12, 24}))
 	s.body.sometimes(0.5, "plan")
 	return "drug_order"
@@ -106,7 +106,7 @@ func (s *site) dose(p *patient) string {
 	if len(p.drugs) == 0 {
 		return s.order(p)
 	}
-	s.name(pick(s.random, p.drugs))
+	s.nameDrug(pick(s.random, p.drugs))
 	given := s.random.IntN(14) > 0
 	if s.body.flag("given", given); !given {
 		s.body.prose("reason", "withheld", 1)
@@ -117,7 +117,7 @@ func (s *site) dose(p *patient) string {
 	return "drug_dose"
 }
 
-func (s *site) name(d drug) {
+func (s *site) nameDrug(d drug) {
 	s.body.text("drug", d.name)
 	s.body.text("dose", d.dose)
 	s.body.text("route", d.route)

@@ -27,11 +27,17 @@ type Params struct {
 	RunS         float64
 	Phones       int
 	Wards        int
-	// Outages are the times, from and to, with no server. Probe phones are idle in them and busy after them.
-	Outages [][2]float64
+	// Outages are the times with no server. Probe phones are idle in them and busy after them.
+	Outages []Period
 	// Able says whether a phone can write at a time. If it is nil, all can.
 	Able func(phone int, t float64) bool
 }
+
+// A Period is the seconds from one time up to another.
+type Period struct{ From, To float64 }
+
+// Has reports whether t is in the period.
+func (p Period) Has(t float64) bool { return p.From <= t && t < p.To }
 
 // Probe picks the tenth of the phones that have no backlog after an outage, so that their writes time the server.
 // The pick drifts through the tens so as not to line up with wards or with a scenario's strides.
@@ -83,8 +89,8 @@ func (g *generator) times(yield func(float64) bool) {
 
 // author picks who writes at t. It fails only if no phone can.
 func (g *generator) author(t float64) (int, bool) {
-	idle := slices.ContainsFunc(g.Outages, func(o [2]float64) bool { return o[0]-settleS <= t && t < o[1] })
-	busy := slices.ContainsFunc(g.Outages, func(o [2]float64) bool { return o[1] <= t && t < o[1]+busyS })
+	idle := slices.ContainsFunc(g.Outages, func(o Period) bool { return Period{o.From - settleS, o.To}.Has(t) })
+	busy := slices.ContainsFunc(g.Outages, func(o Period) bool { return Period{o.To, o.To + busyS}.Has(t) })
 	can := func(phone int) bool { return (!idle || !Probe(phone)) && (g.Able == nil || g.Able(phone, t)) }
 	if busy && len(g.probes) > 0 && g.random.Float64() < probeShare {
 		if phone := pick(g.random, g.probes); can(phone) {

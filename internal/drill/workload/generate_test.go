@@ -100,7 +100,7 @@ func TestTheSiteLooksLikeAHospital(t *testing.T) {
 
 func TestRateOutagesAndAbsentPhones(t *testing.T) {
 	p := ridgeback(1000)
-	p.WritesPerS, p.RunS, p.Outages = 20, 600, [][2]float64{{0, 300}}
+	p.WritesPerS, p.RunS, p.Outages = 20, 600, []Period{{0, 300}}
 	p.Able = func(phone int, _ float64) bool { return phone != 7 }
 	history, live, probesAfter := 0, 0, 0
 	for _, e := range collect(t, Generate(p)) {

@@ -25,7 +25,7 @@ func (b *body) prose(name, rule string, sentences int) {
 		}
 		first := len(out)
 		out = b.hurry(out, b.draft)
-		if b.random.IntN(3) > 0 && isLetter(out[first]) {
+		if b.random.IntN(3) > 0 && isLower(out[first]) {
 			out[first] -= 'a' - 'A'
 		}
 	}
@@ -75,4 +75,4 @@ func withoutVowels(word []byte, from int) []byte {
 	return out
 }
 
-func isLetter(c byte) bool { return 'a' <= c && c <= 'z' }
+func isLower(c byte) bool { return 'a' <= c && c <= 'z' }

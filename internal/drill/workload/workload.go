@@ -25,11 +25,11 @@ type Source = iter.Seq2[Event, error]
 // WardName is what invitations and register bodies call ward n.
 func WardName(n int) string { return "ward-" + strconv.Itoa(n) }
 
-// Filter yields the events that keep accepts. A nil keep accepts all.
+// Filter yields the events that keep accepts.
 func Filter(src Source, keep func(Event) bool) Source {
 	return func(yield func(Event, error) bool) {
 		for e, err := range src {
-			if (err != nil || keep == nil || keep(e)) && !yield(e, err) {
+			if (err != nil || keep(e)) && !yield(e, err) {
 				return
 			}
 		}
