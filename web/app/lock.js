@@ -1,12 +1,14 @@
 // Locks the app at its start, on request, and when nobody has touched it for a while. Syncing goes on behind the lock.
 import { fill, h } from "../common/dom.js";
 import { covered, uncover } from "./cover.js";
-import { demandPin } from "./pin.js";
+import { button } from "./parts.js";
+import { choosePin, demandPin } from "./pin.js";
 import { count } from "./words.js";
 /** @import { Status } from "./types.js" */
 
 const idleMs = 5 * 60_000;
 const unsaved = h("span");
+const cancelChange = button("Cancel", uncover, "primary");
 let touched = Date.now();
 
 const idle = () => Date.now() - touched > idleMs;
@@ -23,6 +25,9 @@ export async function lock() {
   uncover();
 }
 
+/** Asks for a new PIN in place of the old one. */
+export const changePin = () => choosePin(cancelChange).then(uncover);
+
 /**
  * Locks the app if it has been left alone, and keeps the lock screen's one line true.
  * @param {Status} status
@@ -30,5 +35,6 @@ export async function lock() {
 export function watchLock(status) {
   const waiting = status.local + status.sending;
   fill(unsaved, `${status.name}: ${waiting ? `${count(waiting, "record")} not saved yet` : "all records saved"}`);
-  if (!covered() && idle()) void lock();
+  const changingPin = cancelChange.isConnected; // left open, it would let anyone in
+  if ((!covered() || changingPin) && idle()) void lock();
 }

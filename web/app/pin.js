@@ -21,9 +21,10 @@ async function hash(pin, salt) {
  * Shows the pad, and resolves to the digits that were pressed or typed.
  * @param {string} title
  * @param {Child} hint
+ * @param {Child} [wayOut] A button that takes the pad away. The promise then never resolves.
  * @returns {Promise<string>}
  */
-function ask(title, hint) {
+function ask(title, hint, wayOut) {
   return new Promise((entered) => {
     let pin = "";
     const dots = h("output", { class: "dots", "aria-label": "Digits entered" }, "○".repeat(digits));
@@ -38,16 +39,19 @@ function ask(title, hint) {
     const erase = h("button", { onclick: () => press("Backspace") }, "Erase");
     const pad = h("div", { class: "pad", tabindex: -1 }, keys, erase);
     pad.addEventListener("keydown", (event) => press(event.key));
-    cover(title, h("p", {}, hint), dots, pad);
+    cover(title, h("p", {}, hint), dots, pad, wayOut);
     pad.focus();
   });
 }
 
-/** Asks for a new PIN, twice. */
-export async function choosePin() {
+/**
+ * Asks for a new PIN, twice.
+ * @param {Child} [wayOut]
+ */
+export async function choosePin(wayOut) {
   for (let hint = "Four digits, shared by everyone who uses this phone."; ; hint = "Those differed. Start again.") {
-    const pin = await ask("Choose a PIN", hint);
-    if (pin === (await ask("Enter it again", "To be sure of it."))) {
+    const pin = await ask("Choose a PIN", hint, wayOut);
+    if (pin === (await ask("Enter it again", "To be sure of it.", wayOut))) {
       const salt = crypto.randomUUID();
       return change({ pin: { salt, hash: await hash(pin, salt) } });
     }

@@ -41,6 +41,24 @@ test("a phone's mishaps", async (t) => {
     await phone.record("Register", { Wristband: "P-1" });
   });
 
+  await t.test("a change of PIN that is cancelled, or left open, keeps the old PIN", async () => {
+    await phone.reload();
+    await phone.press("More");
+    await phone.press("Change PIN");
+    await phone.enterPin("Choose a PIN", "1111");
+    await phone.press("Cancel");
+    await phone.press("Change PIN");
+    await phone.sees("Choose a PIN");
+    await phone.page.evaluate(() => {
+      const { now } = Date;
+      Date.now = () => now() + 6 * 60_000;
+    });
+    await phone.enterPin();
+    await phone.sees("This phone");
+    await phone.reload();
+    await phone.openChart("P-1");
+  });
+
   await t.test("storage that the browser closes is opened again", async () => {
     const internals = await browser.newPage();
     await internals.goto("chrome://indexeddb-internals");

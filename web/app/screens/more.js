@@ -1,13 +1,11 @@
 // This phone's own state and settings.
 import { fill, h } from "../../common/dom.js";
 import { beep, screenMaySleep } from "../alarm.js";
-import { uncover } from "../cover.js";
 import { call } from "../engine.js";
 import { applyUpdate, updateReady } from "../install.js";
-import { lock } from "../lock.js";
+import { changePin, lock } from "../lock.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
-import { choosePin } from "../pin.js";
 import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
 import { mayBeEvicted } from "../standing.js";
@@ -110,12 +108,7 @@ export function moreScreen(status) {
     updateReady() && button("Restart with the update", applyUpdate, "primary wide"),
     !status().online && button("The server has a new address", () => open(addressScreen()), "wide"),
     button("Handover sheet", () => open(handoverScreen(status())), "wide"),
-    h(
-      "div",
-      { class: "grid" },
-      button("Lock", lock),
-      button("Change PIN", () => choosePin().then(uncover)),
-    ),
+    h("div", { class: "grid" }, button("Lock", lock), button("Change PIN", changePin)),
     alwaysOnSwitch(),
     h("h2", {}, "This phone"),
     facts(status()),
