@@ -157,3 +157,16 @@ func TestADisputedBloodGroupIsUnknownUntilSettled(t *testing.T) {
 		equal(t, "after "+step.body, []any{p.BloodGroup, len(p.Alerts)}, []any{step.group, step.alerts})
 	}
 }
+
+func TestGroupsThatCannotBeReadAreComparedAsWritten(t *testing.T) {
+	for _, c := range []struct {
+		first, second string
+		alerts        int
+	}{{"A Rh+", "A Rh-", 1}, {"Rh+ B", "O", 1}, {"A Rh+", "a rh+", 0}} {
+		s := clinictest.New()
+		s.Offline(2)
+		s.Write(1, "P", "register", `{"blood_group":%q}`, c.first)
+		s.Write(2, "P", "register", `{"blood_group":%q}`, c.second)
+		equal(t, "alerts of "+c.first+" and "+c.second, len(patient(t, s, "P").Alerts), c.alerts)
+	}
+}

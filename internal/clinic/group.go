@@ -26,6 +26,13 @@ func parseGroup(s string) (g group, ok bool) {
 	return g, ok && (rh == "" || g.positive || g.negative)
 }
 
+// sameGroup compares groups by their meaning or, where one cannot be read, as they are written.
+func sameGroup(a, b string) bool {
+	x, xKnown := parseGroup(a)
+	y, yKnown := parseGroup(b)
+	return xKnown && yKnown && x == y || strings.EqualFold(a, b)
+}
+
 func writtenGroup(r *Record) string { return r.Field("blood_group") }
 
 // groupings gives the registrations that have a blood group.
@@ -39,10 +46,10 @@ func (in *inbox) bloodGroup(w witness, groupings history) string {
 	if len(current) == 0 {
 		return ""
 	}
-	shown, _ := parseGroup(writtenGroup(current.last()))
-	if slices.ContainsFunc(current, func(r *Record) bool { g, _ := parseGroup(writtenGroup(r)); return g != shown }) {
+	shown := writtenGroup(current.last())
+	if slices.ContainsFunc(current, func(r *Record) bool { return !sameGroup(writtenGroup(r), shown) }) {
 		in.raise(AlertGroup, "Records disagree on the blood group", current, writtenGroup)
 		return ""
 	}
-	return writtenGroup(current.last())
+	return shown
 }
