@@ -22,9 +22,9 @@ type Chart struct {
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
 // The extent is every position that is known to have been stamped.
 func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, error) {
-	v, c := l.View(), l.chartOrNone(entity)
+	v, number := l.View(), l.numberOf(entity)
 	return func() (Chart, error) {
-		entries, err := v.chain(entity, c.number)
+		entries, err := v.chain(entity, number)
 		if err != nil {
 			return Chart{}, err
 		}
@@ -37,23 +37,19 @@ func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, e
 
 // Entries is Chart for a caller who needs only the entries.
 func (l *Ledger) Entries(entity event.Entity) func() ([]event.Entry, error) {
-	v, c := l.View(), l.chartOrNone(entity)
+	v, number := l.View(), l.numberOf(entity)
 	return func() ([]event.Entry, error) {
-		entries, err := v.chain(entity, c.number)
+		entries, err := v.chain(entity, number)
 		return v.order.Arrange(entries), err
 	}
 }
 
-type chart struct {
-	number  chartNumber
-	version uint64
-}
-
-func (l *Ledger) chartOrNone(entity event.Entity) chart {
+// numberOf gives an entity that has no chart a number that no sheet has.
+func (l *Ledger) numberOf(entity event.Entity) chartNumber {
 	if number, ok := l.files.charts.find(entity); ok && int(number) < len(l.versions) {
-		return chart{number, l.versions[number]}
+		return number
 	}
-	return chart{number: math.MaxUint32}
+	return math.MaxUint32
 }
 
 // chain is an entity's entries in position order. Growing the list cost as much as reading it, so room is made for

@@ -23,8 +23,8 @@ type Holder struct {
 }
 
 // Retry forgets what the holder failed to deliver, and if asked, which of its slices were fetched.
-func (h *Holder) Retry(slices bool) {
-	if h.failed = nil; slices {
+func (h *Holder) Retry(slicesToo bool) {
+	if h.failed = nil; slicesToo {
 		h.drained = nil
 	}
 }

@@ -53,14 +53,14 @@ type want struct {
 type Planner struct {
 	library Library
 	queue   []want
-	asked   map[event.Span]stage
+	asked   map[event.Span]bool
 	turn    int  // spreads requests among holders that are equally good
 	stuck   bool // Next found nothing, and nothing has changed since
-	wired   bool // some holder is
+	wired   bool // some holder is wired
 }
 
 // New makes a planner with nothing to do.
-func New(library Library) *Planner { return &Planner{library: library, asked: map[event.Span]stage{}} }
+func New(library Library) *Planner { return &Planner{library: library, asked: map[event.Span]bool{}} }
 
 // Survey lists again what the ready holders could supply of the extent, which is every position known to exist.
 func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
@@ -106,7 +106,7 @@ func compareWants(a, b want) int {
 
 // spent reports whether no ready holder has anything more for a want.
 func (p *Planner) spent(w want) bool {
-	if _, asked := p.asked[w.page]; asked {
+	if p.asked[w.page] {
 		return false
 	}
 	return !slices.ContainsFunc(levelsOf[w.stage], func(level run.Parts) bool {
@@ -131,7 +131,7 @@ func (p *Planner) Next(settled, air, wired bool) (Piece, bool) {
 	}
 	for i := 0; i < len(p.queue) && !p.stuck; i++ {
 		w := p.queue[i]
-		if _, asked := p.asked[w.page]; asked || !settled && p.inTail(w.page) {
+		if p.asked[w.page] || !settled && p.inTail(w.page) {
 			continue
 		}
 		piece, wanted := p.choose(w)
@@ -142,7 +142,7 @@ func (p *Planner) Next(settled, air, wired bool) (Piece, bool) {
 		case h.Wired && !wired, !h.Wired && !air:
 			return Piece{}, false
 		default:
-			p.asked[w.page] = w.stage
+			p.asked[w.page] = true
 			h.active++
 			p.turn++
 			return piece, true
