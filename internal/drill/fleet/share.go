@@ -95,3 +95,12 @@ func (sh *Share) follow(ctx context.Context, site *plan.Site, do func(plan.Cue))
 func (sh *Share) say(site *plan.Site, format string, args ...any) {
 	fmt.Fprintf(sh.Progress, "%6.1fs  %s: %s\n", sh.now(), site.Name, fmt.Sprintf(format, args...))
 }
+
+// lag is the most that any sleep overran, from the lead-in to the end. It tells a starved machine from a stuck phone.
+func (sh *Share) lag(ctx context.Context) (worstS float64) {
+	const beatS = 0.25
+	for due := max(sh.liveS(), sh.now()); due < sh.Plan.EndS() && sh.await(ctx, due) == nil; due = sh.now() + beatS {
+		worstS = max(worstS, sh.now()-due)
+	}
+	return round(worstS)
+}

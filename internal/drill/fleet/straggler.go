@@ -2,15 +2,11 @@ package fleet
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 )
 
-const (
-	stragglersOfCrew = 3
-	lagBeatS         = 0.25
-)
+const stragglersOfCrew = 3
 
 // A Straggler is a phone that ended with writes in its outbox, and what might explain that.
 type Straggler struct {
@@ -48,12 +44,4 @@ func (c *crew) stragglers() (all []Straggler) {
 		all = append(all, s)
 	}
 	return all
-}
-
-// lag is the most that any sleep overran, from the lead-in to the end. It tells a starved machine from a stuck phone.
-func (sh *Share) lag(ctx context.Context) (worstS float64) {
-	for due := max(sh.liveS(), sh.now()); due < sh.Plan.EndS() && sh.await(ctx, due) == nil; due = sh.now() + lagBeatS {
-		worstS = max(worstS, sh.now()-due)
-	}
-	return round(worstS)
 }
