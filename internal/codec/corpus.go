@@ -18,6 +18,7 @@ type corpus struct {
 	counts  []uint32 // the rows of each symbol
 	starts  []uint32 // where each symbol's group starts, and last how many rows there are
 	rows    []link
+	groups  groupCoder // kept for its memory
 }
 
 // token is what a symbol beyond the classes stands for.

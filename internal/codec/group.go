@@ -34,7 +34,9 @@ const (
 
 // codeGroups codes the successors of all rows.
 func (c *corpus) codeGroups(with *coder) {
-	g := &groupCoder{coder: with, starts: c.starts, places: make([]uint32, len(c.counts))}
+	g := &c.groups
+	*g = groupCoder{coder: with, outside: g.outside, inside: g.inside, members: g.members, starts: c.starts, places: zeroed(g.places, len(c.counts))}
+	g.outside.empty()
 	g.outside.push(sum(c.counts[:1+c.classes])) // each text ends once
 	for s, n := range c.counts[1:] {
 		g.outside.push(n * uint32(one(s >= c.classes)))

@@ -90,5 +90,7 @@ func (c *coder) draw(u *urn, s symbol) symbol {
 	return s
 }
 
-// empty removes every symbol.
-func (u *urn) empty() { *u = urn{sums: u.sums[:0]} }
+// empty removes every symbol, and leaves room for a few.
+func (u *urn) empty() {
+	*u = urn{sums: zeroed(u.sums, 2*fanOut*fanOut), base: fanOut * fanOut, top: fanOut}
+}
