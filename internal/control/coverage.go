@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
@@ -56,15 +57,13 @@ func (h handlers) coverage(ctx context.Context, _ struct{}) (c Coverage, err err
 		return c, err
 	}
 	c.State, c.Missing, c.Events = snapshot.Standing().State, snapshot.Standing().Missing, snapshot.Events()
+	var held, essential []event.Spans
 	for _, page := range snapshot.Pages() {
-		c.Held.extend(page.Held)
-		c.Essential.extend(page.Essential)
+		held, essential = append(held, page.Held), append(essential, page.Essential)
 	}
+	c.Held, c.Essential = joined(held), joined(essential)
 	return c, nil
 }
 
-func (p *Positions) extend(later event.Spans) {
-	for _, span := range later {
-		p.Spans = p.Extend(span)
-	}
-}
+// joined allocates once, since a large site that has only its essentials has a million spans.
+func joined(sets []event.Spans) Positions { return Positions{event.SpansOf(slices.Concat(sets...)...)} }

@@ -50,7 +50,8 @@ func (l *Ledger) Absorbing(page event.Span) bool { return l.backlog[page] != nil
 // Behind reports whether any sheet lacks something that the stock has.
 func (l *Ledger) Behind() bool {
 	for page := range l.backlog {
-		if h := stock.Sum(l.stock.InPage(page)); len(h.Index.Minus(l.HeldIn(page))) > 0 {
+		held := l.HeldIn(page)
+		if slices.ContainsFunc(l.stock.InPage(page), func(it stock.Item) bool { return !held.Covers(it.Span) }) {
 			return true
 		}
 	}
@@ -121,10 +122,8 @@ func (l *Ledger) begin() (y *layout) {
 }
 
 func (l *Ledger) end(y *layout) {
-	if l.running--; len(l.backlog) == 0 {
-		l.spare = nil // one is enough while it keeps up
-	}
-	l.spare, l.busyAt = append(l.spare, y), l.now
+	l.running--
+	l.spare, y.usedAt = append(l.spare, y), l.now
 }
 
 // absorb makes a page's next sheet from its last one and some fresh items.

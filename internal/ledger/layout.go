@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
@@ -24,6 +25,7 @@ type layout struct {
 	lists     []list // one for each entity
 	byEntity  map[event.Entity]int
 	byBoot    map[event.ID]int
+	usedAt    time.Duration
 }
 
 // A member is where an entry lies in the canonical bytes, and the next member of its entity, if that is not zero.
@@ -94,7 +96,7 @@ func (y *layout) addMember(entity event.Entity, m member) {
 }
 
 func (y *layout) author(id event.ID) *author {
-	boot := event.ID{Phone: id.Phone, Boot: id.Boot}
+	boot := id.OfBoot()
 	i, ok := y.byBoot[boot]
 	if !ok {
 		i, y.byBoot[boot] = len(y.Authors), len(y.Authors)

@@ -16,8 +16,12 @@ import (
 // A Job is work that may run on any goroutine. What it returns must be called back on the ledger's.
 type Job = func() (finish func())
 
-// A replaced sheet's file stays this long, for the readers that still have it in view.
-const retireAfter = 2 * time.Minute
+const (
+	// A replaced sheet's file stays this long, for the readers that still have it in view.
+	retireAfter = 2 * time.Minute
+	// A finished job's memory stays long enough for the next page of a rebuild.
+	keepSpareFor = 500 * time.Millisecond
+)
 
 // A Ledger has one sheet for each page that any run touches.
 type Ledger struct {
@@ -33,8 +37,7 @@ type Ledger struct {
 	backlog map[event.Span]*work
 	queue   []event.Span // pages with work that has not started
 	running int
-	spare   []*layout     // the memory of finished jobs
-	busyAt  time.Duration // when the last one finished
+	spare   []*layout // the memory of finished jobs, the least recent first
 	retired []retiredFile
 	now     time.Duration
 	version uint64
@@ -78,8 +81,11 @@ func (l *Ledger) install(d *draft) {
 	for _, g := range s.groups {
 		l.touch(g.chart)
 	}
-	d.eachStamp(l.stamps)
-	if old := l.sheets[s.page]; old != nil && old.name != "" && old.name != s.name {
+	old := l.sheets[s.page]
+	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
+		d.eachStamp(l.stamps)
+	}
+	if old != nil && old.name != "" && old.name != s.name {
 		l.retired = append(l.retired, retiredFile{old.name, l.now})
 	}
 	l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == s.name })
@@ -102,9 +108,7 @@ func (l *Ledger) Tick(now time.Duration) {
 		l.files.shelf.Delete(l.retired[0].name)
 	}
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
-	if now-l.busyAt > keepReadFor {
-		l.spare = nil
-	}
+	l.spare = slices.DeleteFunc(l.spare, func(y *layout) bool { return now-y.usedAt > keepSpareFor })
 	for _, page := range l.files.takeDamaged() {
 		l.schedule(page)
 	}

@@ -74,9 +74,13 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 	p := l.s.ledger.Page(page)
 	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
 	stamped := l.s.extent.Within(page)
+	scattered := len(has) > fewSpans
+	if scattered { // as essential bodies are, in thousands of pieces; only the two ends matter to the hull
+		has = event.Spans{has[0], has[len(has)-1]}
+	}
 	need := stamped.Minus(has)
-	if len(need) > 0 && (len(need) > fewSpans || l.Absorbing(page)) {
-		if len(need) > fewSpans {
+	if len(need) > 0 && (scattered || l.Absorbing(page)) {
+		if scattered {
 			need = stamped.Within(need.Hull())
 		}
 		need = need.Minus(planner.AtLevel(stock.Sum(l.s.stock.InPage(page)), level))
