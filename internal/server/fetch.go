@@ -168,10 +168,10 @@ func (s *Server) askOutbox(onlyLive bool) bool {
 // startOutbox leaves out, while history is coming, the stamped writes that are in pages. Where few writes become safe
 // those are most of the history, and would be fetched twice, or stamped twice before their index came.
 func (s *Server) startOutbox(c *session, historyComing bool) {
-	held := s.ledger.Held(c.pending)
+	held := s.ledger.Held(c.stamped) // or it would send what its backlog did not count, and be heard too soon
 	var later event.Spans
 	if historyComing {
-		later = c.pending.Minus(held).Intersect(c.holder.Holdings.Paged)
+		later = c.stamped.Minus(held).Intersect(c.holder.Holdings.Paged)
 	}
 	c.waiting, c.sending, c.deferred = false, true, len(later) > 0
 	t := s.startTransfer(c, flow.Unknown)

@@ -142,7 +142,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.durable, c.fenced, h.counted = true, true, true
 	s.noteRosterHeld(c, c.rosterSent)
 	if s.plausible(m.Stamped) {
-		c.pending = m.Stamped
+		c.stamped, c.pending = m.Stamped, m.Stamped
 	}
 	s.extend(c.pending)
 	s.unsafe, s.countDue = s.unsafe.Union(c.pending), true

@@ -56,6 +56,7 @@ type inTerm struct {
 	resent   bool
 	backlog  int // of what it first declared
 	declared time.Duration
+	stamped  event.Spans // what it declared as that
 	sending  bool
 	deferred bool // it is to be asked again once history is in
 	batches  []*batch
