@@ -47,13 +47,13 @@ func (c *redirectingConn) Read(p []byte) (int, error) {
 	}
 	plain := io.MultiReader(bytes.NewReader(p[:n]), io.LimitReader(c.Conn, maxPlainRequest))
 	if r, err := http.ReadRequest(bufio.NewReader(plain)); err == nil {
-		_ = redirection(r).Write(c.Conn) // the connection ends either way
+		_ = redirect(c.Conn, r) // the connection ends either way
 	}
 	return 0, errPlain
 }
 
-// redirection refuses a request that has a token or data. A program that was sent on would keep sending them in clear.
-func redirection(r *http.Request) *http.Response {
+// redirect refuses a request that has a token or data. A program that was sent on would keep sending them in clear.
+func redirect(w io.Writer, r *http.Request) error {
 	secure := "https://" + r.Host + r.URL.RequestURI()
 	answer := &http.Response{
 		StatusCode: http.StatusBadRequest, ProtoMajor: 1, ProtoMinor: 1, Close: true,
@@ -64,5 +64,5 @@ func redirection(r *http.Request) *http.Response {
 		answer.StatusCode = http.StatusFound
 		answer.Header.Set("Location", secure)
 	}
-	return answer
+	return answer.Write(w)
 }

@@ -29,7 +29,10 @@ func TestAnAddressTypedWithoutHTTPSLeadsThere(t *testing.T) {
 	} {
 		r := must(http.NewRequestWithContext(t.Context(), c.method, "http://"+page, nil))
 		r.Header.Set("Authorization", c.token)
-		answer := must(new(http.Transport).RoundTrip(r))
+		answer, err := new(http.Transport).RoundTrip(r)
+		if err != nil {
+			t.Fatal(err)
+		}
 		text := string(must(io.ReadAll(answer.Body)))
 		answer.Body.Close()
 		if answer.StatusCode != c.status || answer.Header.Get("Location") != c.location || !strings.Contains(text, "https://"+page) {
