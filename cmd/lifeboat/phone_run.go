@@ -64,7 +64,7 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 		return phone.Config{}, fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.period)
 	}
 	return phone.Config{
-		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Recalls: clinic.ReplacingKinds, Random: rand.Reader,
+		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Recalls: clinic.RelatedKinds, Random: rand.Reader,
 	}, nil
 }
 

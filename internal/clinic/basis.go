@@ -6,8 +6,12 @@ import (
 	"lifeboat/internal/event"
 )
 
-// ReplacingKinds are the kinds whose records replace each other, or dispute each other if they are concurrent.
-var ReplacingKinds = append([]string{KindTriage, KindMove, KindDischarge, KindRegister, KindMerge}, custodyKinds...)
+// RelatedKinds groups the kinds whose records can raise an alert if one is written without another.
+var RelatedKinds = [][]string{
+	{KindTriage, KindMove, KindDischarge, KindRegister, KindMerge},
+	{KindAllergy, KindOrder, KindDose, KindAcknowledge},
+	custodyKinds,
+}
 
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.

@@ -35,7 +35,7 @@ type Config struct {
 	MaxAge     time.Duration // of bodies, unless in custody
 	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
 	Hurried    func() bool   // if set and true, a write is about to come, and pages stay uncut until a later sync
-	Recalls    []string      // if set, a write of these kinds has for its basis the old entries of these kinds
+	Recalls    [][]string    // groups of kinds; a write of one has in its basis the old entries of its group
 	Random     io.Reader
 	Shortcuts  Shortcuts
 }
@@ -111,7 +111,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
 	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
-	p.recall = recall{searched: map[string]bool{}, found: map[event.Entity][]event.Position{}}
+	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.startBoot(next.Boot)
 	return p, nil
 }
@@ -123,9 +123,6 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	}
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
-	}
-	if slices.Contains(p.cfg.Recalls, w.Kind) {
-		w.Basis.Entries = p.recalled(w.Entities)
 	}
 	notice := p.outbox.add(event.Event{Time: now.Wall, Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
 	p.out.Notices = append(p.out.Notices, notice)

@@ -11,12 +11,25 @@ import (
 // A recall finds the basis of writes for a host that shows no charts. It reads each old index once in a boot.
 type recall struct {
 	searched map[string]bool // by the item's key
-	found    map[event.Entity][]event.Position
+	found    map[subject][]event.Position
 }
 
-// recalled gives the entries of some entities that are of the recalled kinds and too old for every write to name,
-// the newest first.
-func (p *Phone) recalled(entities []event.Entity) (positions []event.Position) {
+// A subject is one entity's entries of one of the groups of kinds in Config.Recalls.
+type subject struct {
+	entity event.Entity
+	group  int
+}
+
+func (p *Phone) groupOf(kind string) int {
+	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
+}
+
+// recalled gives the entries of a write's subjects that are too old for every write to name, the newest first.
+func (p *Phone) recalled(w event.Write) (positions []event.Position) {
+	group := p.groupOf(w.Kind)
+	if group < 0 {
+		return nil
+	}
 	named := mainStretches(p.stock.Holdings().Whole)
 	for _, it := range p.stock.Items() {
 		if len(named) == 0 || it.Span.Term >= named[0].Term {
@@ -26,8 +39,8 @@ func (p *Phone) recalled(entities []event.Entity) (positions []event.Position) {
 			p.search(it)
 		}
 	}
-	for _, entity := range entities {
-		positions = append(positions, p.recall.found[entity]...)
+	for _, entity := range w.Entities {
+		positions = append(positions, p.recall.found[subject{entity, group}]...)
 	}
 	slices.SortFunc(positions, func(a, b event.Position) int { return b.Compare(a) })
 	return positions
@@ -41,9 +54,10 @@ func (p *Phone) search(it stock.Item) {
 	entries, _ := new(r.Only(run.Index)).Open() // what cannot be read is not named
 	p.recall.searched[it.Key] = true
 	for i := range entries {
-		if e := &entries[i]; slices.Contains(p.cfg.Recalls, e.Kind) && (e.Essential || it.Parts.Has(run.Whole)) {
+		e := &entries[i]
+		if group := p.groupOf(e.Kind); group >= 0 && (e.Essential || it.Parts.Has(run.Whole)) {
 			for _, entity := range e.Entities {
-				p.recall.found[entity] = append(p.recall.found[entity], e.Position)
+				p.recall.found[subject{entity, group}] = append(p.recall.found[subject{entity, group}], e.Position)
 			}
 		}
 	}

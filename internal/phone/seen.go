@@ -34,7 +34,7 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		all = one
 	}
 	named := mainStretches(all)
-	for _, at := range w.Basis.Entries {
+	for _, at := range slices.Concat(w.Basis.Entries, p.recalled(w)) {
 		named = naming(named, stretchAt(all, at))
 	}
 	for _, s := range slices.Backward(all.Intersect(charted)) {

@@ -70,7 +70,7 @@ func (s *site) expectDischarge(p *phone.Phone, treat func(p *phone.Phone, kind, 
 }
 
 func TestAStayCanEndAfterManyRestarts(t *testing.T) {
-	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Recalls: clinic.ReplacingKinds}}, 3)...)
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Recalls: clinic.RelatedKinds}}, 3)...)
 	s.admit(s.phones[0])
 	s.restartOften(s.phones...)
 	s.expectDischarge(s.phones[1], s.treat)
@@ -85,8 +85,22 @@ func TestAStayCanEndFromItsChartAfterManyRestarts(t *testing.T) {
 	s.expectDischarge(s.phones[1], s.treatFromChart)
 }
 
+func TestAnOldAllergyThatWasHeldIsNotLate(t *testing.T) {
+	s := newSite(t, server.Config{}, phone.Config{}, phone.Config{}, phone.Config{Recalls: clinic.RelatedKinds})
+	s.treat(s.phones[0], "allergy", `{"substance":"latex"}`)
+	s.treat(s.phones[0], "drug_dose", `{"drug":"ketamine"}`)
+	s.restartOften(s.phones...)
+	s.treat(s.phones[2], "drug_order", `{"drug":"morphine"}`)
+	s.treat(s.phones[0], "allergy", `{"substance":"iodine"}`)
+	s.restartOften(s.phones...)
+	s.treatFromChart(s.phones[1], "drug_dose", `{"drug":"morphine"}`)
+	if got := s.summary().Alerts; len(got) > 0 {
+		t.Fatalf("got %+v", got)
+	}
+}
+
 func TestAnOldTriageIsNotReplacedUnseen(t *testing.T) {
-	s := newSite(t, server.Config{}, phone.Config{}, phone.Config{}, phone.Config{}, phone.Config{Recalls: clinic.ReplacingKinds})
+	s := newSite(t, server.Config{}, phone.Config{}, phone.Config{}, phone.Config{}, phone.Config{Recalls: clinic.RelatedKinds})
 	away, others := s.phones[0], s.phones[1:]
 	s.restart()
 	s.connect(away)

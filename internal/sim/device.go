@@ -39,7 +39,7 @@ type device struct {
 
 func (w *World) newDevice(name, ward string, site trust.Key) *device {
 	d := &device{world: w, name: name, ward: ward}
-	d.cfg = phone.Config{SyncPeriod: w.syncPeriod, SyncJitter: w.syncPeriod / 4, Recalls: []string{"note", essentialKind}, Random: w.keys}
+	d.cfg = phone.Config{SyncPeriod: w.syncPeriod, SyncJitter: w.syncPeriod / 4, Recalls: [][]string{{"note", essentialKind}}, Random: w.keys}
 	st, key := memstore.New(), make([]byte, 32)
 	must(w.keys.Read(key))
 	d.id = roster.IDOf(must(trust.NewSecret(repeat(key))).Key())
