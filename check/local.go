@@ -24,13 +24,17 @@ func init() {
 func localCommand(flags *flag.FlagSet) action {
 	binary := flags.String("lifeboat", "", "the `binary` to check (default: build this checkout's)")
 	only := flags.String("only", "", "play only the acts whose names match this `regexp`")
+	skip := flags.String("skip", "^$", "leave out the acts whose names match this `regexp`")
 	seed := seedFlag(flags)
 	return func(ctx context.Context) error {
-		wanted, err := regexp.Compile(*only)
-		if err != nil {
+		wanted, errOnly := regexp.Compile(*only)
+		unwanted, errSkip := regexp.Compile(*skip)
+		if err := errors.Join(errOnly, errSkip); err != nil {
 			return err
 		}
-		acts := slices.DeleteFunc(story.Full(*seed), func(act story.Act) bool { return !wanted.MatchString(act.Name) })
+		acts := slices.DeleteFunc(story.Full(*seed), func(act story.Act) bool {
+			return !wanted.MatchString(act.Name) || unwanted.MatchString(act.Name)
+		})
 		dir, err := os.MkdirTemp("", "lifeboat-check-")
 		if err != nil {
 			return err

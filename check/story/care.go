@@ -26,23 +26,54 @@ func (s *site) dayIsCalm() {
 // nursesDisagree has two nurses triage and dose one patient with no server. The milder triage is stamped last.
 func (s *site) nursesDisagree() {
 	v, nurses, patient := s.servers[0], s.draw(2), client.Patient("P-disputed")
-	chart := func(p *phone, kind, body string) client.Write {
-		w := client.NewWrite(patient, kind, body)
-		p.Send(w)
-		must(p.reaches(w, record.Local, record.Stamped, record.Safe))
-		return w
-	}
 	s.destroy(v)
 	for i, category := range []string{"red", "green"} {
-		chart(nurses[i], "triage", `{"category":"`+category+`"}`)
-		chart(nurses[i], "drug_dose", `{"drug":"morphine","order":"o","due":1}`)
+		nurses[i].chart(patient, "triage", `{"category":"`+category+`"}`)
+		nurses[i].chart(patient, "drug_dose", `{"drug":"morphine","order":"o","due":1}`)
 	}
 	killPhones(nurses[1])
 	s.serve(v)
-	must(nurses[0].reaches(chart(nurses[0], "note", `{}`), record.Safe))
+	must(nurses[0].reaches(nurses[0].chart(patient, "note", `{}`), record.Safe))
 	s.work(nurses[1])
 	s.recovers(v)
 	s.expect(6, "writes that did not know of each other are both kept, and raise an alert", s.shows(patient, "red", "dose", "triage"))
+}
+
+// staysAreLong has two patients' first records grow older than the eight terms that every write names. A nurse who
+// has one's, and never had the other's, then triages both.
+func (s *site) staysAreLong() {
+	v, phones := s.servers[0], s.draw(len(s.phones))
+	away, first, last := phones[0], phones[1], phones[2]
+	known, unknown := client.Patient("P-long-known"), client.Patient("P-long-unknown")
+	first.chart(known, "allergy", `{"substance":"latex"}`)
+	must(first.reaches(first.chart(known, "triage", `{"category":"red"}`), record.Safe))
+
+	killPhones(phones[1:]...)
+	must(away.reaches(away.chart(unknown, "triage", `{"category":"red"}`), record.Stamped))
+	killPhones(away)
+	s.destroy(v)
+	s.work(phones[1:]...)
+	for range 12 {
+		v.kill()
+		s.serve(v)
+		must(last.reaches(last.write("P-1", `{}`, ""), record.Safe))
+	}
+	time.Sleep(6 * time.Second) // three sync periods
+	last.chart(known, "drug_order", `{"drug":"morphine"}`)
+	last.chart(known, "triage", `{"category":"green"}`)
+	must(last.reaches(last.chart(unknown, "triage", `{"category":"green"}`), record.Safe))
+	s.work(away)
+	s.recovers(v)
+	s.expect(6, "an old record that its successor had raises no alert", s.shows(known, "green"))
+	s.expect(6, "an old triage that its successor never had still stands", s.shows(unknown, "red", "triage"))
+}
+
+// chart records care, and waits for the phone to have it.
+func (p *phone) chart(patient client.Entity, kind, body string) client.Write {
+	w := client.NewWrite(patient, kind, body)
+	p.Send(w)
+	must(p.reaches(w, record.Local, record.Stamped, record.Safe))
+	return w
 }
 
 // shows is a failure unless a patient has the category, and alerts of just these kinds.

@@ -55,6 +55,24 @@ func (s *site) fewPhonesReturn() {
 	s.recovers(v)
 }
 
+// phoneJoinsAlone enrols a phone while every other is off, and again once they are back. The server is lost straight after.
+func (s *site) phoneJoinsAlone() {
+	v, p := s.servers[0], s.newPhone("alone", "alone")
+	s.recovers(v)
+	killPhones(s.phones...)
+	s.pause(time.Second)
+	join := []string{"phone", "join", "--data", p.dir, s.run("invite", "--data", v.dir, "--name", p.name)}
+	s.expect(4, "an enrolment is not done until another phone holds it", s.refuses("--override", join...))
+	s.work(s.phones...)
+	s.run(join...)
+	s.destroy(v)
+	s.serve(v)
+	s.staysUnheard(v, []*phone{p})
+	s.phones = append(s.phones, p)
+	s.work(p)
+	s.recovers(v)
+}
+
 // withholds expects plain reads to fail, and partial ones to work.
 func (s *site) withholds(v *server, patient string) {
 	const claim = "an incomplete chart or export is given only to a caller who asks for what there is"

@@ -21,23 +21,26 @@ func (l lifetime) draw(random *rand.Rand) int64 {
 	return int64(l.least * math.Pow(l.most/l.least, random.Float64()))
 }
 
-// linksAreCut rebuilds the site over links that do not last. An answer is not resumed, so some have room for the largest.
+// linksAreCut rebuilds the site over links that do not last.
 func (s *site) linksAreCut() {
-	s.behindRelay(lifetime{100, 10e6}, func(v *server) {
+	s.behindRelay(lifetime{100, 1e6}, func(v *server) {
 		time.Sleep(15 * time.Second)
 		s.expect(1, "a rebuild ends although every link keeps being cut", s.await(v, inState(record.Whole)))
 	})
 }
 
-// linksAreTooShort leaves a piece of history that no link can carry.
+// linksAreTooShort leaves a piece of history, and then a new write, that no one link can carry.
 func (s *site) linksAreTooShort() {
-	p := s.draw(1)[0]
-	must(p.reaches(p.write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
-	s.behindRelay(lifetime{100e3, 1e6}, func(*server) {
+	author := s.draw(1)[0]
+	must(author.reaches(author.write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
+	s.behindRelay(lifetime{100e3, 1e6}, func(v *server) {
 		for _, p := range s.phones {
 			stamped := p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe)
-			s.expect(5, "history that cannot get through does not hold up new writes", stamped)
+			s.expect(5, "history that is slow to get through does not hold up new writes", stamped)
 		}
+		const claim = "an upload that is cut goes on where it stopped"
+		s.expect(1, claim, s.await(v, inState(record.Whole)))
+		s.expect(1, claim, author.reaches(author.write("P-large", s.largeBody(bodyLimit), ""), record.Stamped, record.Safe))
 	})
 }
 
