@@ -63,7 +63,10 @@ func (w *World) quiet() error {
 	known := w.chief().core.Roster()
 	revoked := len(known.Void()) > 0 || slices.ContainsFunc(known.Members(), func(m roster.Member) bool { return m.Revoked })
 	for _, d := range w.living() {
-		if member, _ := known.Member(d.id); revoked && !member.Revoked && len(known.Beyond(d.app.engine.Roster().Vector())) > 0 {
+		switch member, _ := known.Member(d.id); {
+		case member.Revoked && w.now-max(w.healed, w.chief().opened) < reconnectWithin:
+			return fmt.Errorf("%w: %s is not in the roll call, and may have history still to hand over", check.ErrWaited, d.name)
+		case revoked && !member.Revoked && len(known.Beyond(d.app.engine.Roster().Vector())) > 0:
 			return fmt.Errorf("%w: %s has not been told of a revocation", check.ErrStranger, d.name)
 		}
 	}
