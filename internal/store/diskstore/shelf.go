@@ -53,7 +53,7 @@ func (s *Shelf) Put(name string, write func(io.Writer) error) error {
 
 // Read implements store.Shelf.
 func (s *Shelf) Read(name string, off, n int) ([]byte, error) {
-	file, err := os.Open(filepath.Join(s.dir, name))
+	file, err := openToRead(filepath.Join(s.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, store.ErrMissing
 	} else if err != nil {

@@ -106,7 +106,7 @@ func (s *Store) open(l label, use func(*os.File) error) error {
 	if file := s.pinned[l]; file != nil {
 		return use(file)
 	}
-	file, err := os.Open(s.folder.path(l.name()))
+	file, err := openToRead(s.folder.path(l.name()))
 	if err != nil {
 		return err
 	}
