@@ -109,7 +109,12 @@ type process struct {
 }
 
 func start(t *testing.T, args ...string) *process {
-	p := &process{t: t, cmd: exec.Command(binary, args...)}
+	return launch(t, exec.Command(binary, args...))
+}
+
+func launch(t *testing.T, cmd *exec.Cmd) *process {
+	t.Helper()
+	p := &process{t: t, cmd: cmd}
 	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, &p.stderr
 	var err error
 	p.stdin, err = p.cmd.StdinPipe()
@@ -118,7 +123,7 @@ func start(t *testing.T, args ...string) *process {
 	t.Cleanup(func() {
 		p.kill()
 		if t.Failed() {
-			t.Logf("%q logged:\n%s", args, &p.stderr)
+			t.Logf("%q logged:\n%s", cmd.Args[1:], &p.stderr)
 		}
 	})
 	return p

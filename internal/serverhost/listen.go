@@ -61,7 +61,7 @@ func (h *Host) listen() error {
 		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug),
 	}}
-	go h.web.server.Serve(link.Secure(listener, secure)) //nolint:errcheck // it ends only when it is closed
+	go h.web.server.Serve(link.Secure(sparingFiles(listener), secure)) //nolint:errcheck // it ends only when it is closed
 	if h.cfg.MDNS && !ip.IsLoopback() {
 		if h.web.unannounce, err = discovery.Announce(h.Identity(), []net.IP{ip}, address.Port); err != nil {
 			h.cfg.Log.Warn("cannot announce the server by mDNS; phones need its address", "error", err)
