@@ -91,7 +91,7 @@ func (d Dialer) knock(ctx context.Context, network, address string) (net.Conn, e
 			return a.conn, a.err
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
-		case <-time.After(knockEvery):
+		case <-time.After(phonehost.Pace(ctx, knockEvery)):
 		}
 	}
 }

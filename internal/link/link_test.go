@@ -111,6 +111,26 @@ func TestServerThatAppearsIsReachedAtTheNextKnock(t *testing.T) {
 	})
 }
 
+func TestALargeSiteKnocksNoMoreOftenThanASmallerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		siteKnocks := func(phones int) int {
+			var knocks atomic.Int32
+			dialer := Dialer{Connect: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				knocks.Add(1)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}}
+			ctx, cancel := context.WithTimeout(phonehost.Among(t.Context(), phones), 63900*time.Millisecond)
+			defer cancel()
+			_, _ = dialer.knock(ctx, "tcp", "server:1")
+			return phones * int(knocks.Load())
+		}
+		if small, large := siteKnocks(2000), siteKnocks(16000); large > small || large == 0 {
+			t.Errorf("2,000 phones knock %d times, and 16,000 knock %d times", small, large)
+		}
+	})
+}
+
 func TestCleanURL(t *testing.T) {
 	for text, want := range map[string]string{
 		"https://192.0.2.1:7443": "https://192.0.2.1:7443",

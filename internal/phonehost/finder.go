@@ -59,7 +59,9 @@ func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 
 // find dials until a link opens. It returns nil if the phone falls asleep or is stopped first.
 func (f *finder) find(ctx context.Context) *session {
-	ctx, cancel := context.WithCancel(ctx)
+	f.host.mu.Lock()
+	ctx, cancel := context.WithCancel(Among(ctx, f.host.phone.Status().Phones))
+	f.host.mu.Unlock()
 	defer cancel()
 	attempts, discoveries := make(chan attempt), make(chan []string)
 	if f.host.cfg.Discover != nil {
@@ -90,7 +92,7 @@ func (f *finder) find(ctx context.Context) *session {
 				}
 			}
 			first = false
-			round.Reset(redialAfter + rand.N(redialJitter))
+			round.Reset(Pace(ctx, redialAfter+rand.N(redialJitter)))
 		}
 	}
 }
