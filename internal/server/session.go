@@ -16,6 +16,9 @@ import (
 const (
 	silenceLimit = 40 * time.Second
 	watchEvery   = time.Second
+	// An idle phone falls no further behind the roster than this many records. A new term sends every phone all that
+	// it lacks at once, which after thousands of enrolments would be gigabytes.
+	rosterLag = 256
 )
 
 // A session is one connection.
@@ -193,9 +196,12 @@ func (s *Server) watchSessions() {
 		return
 	}
 	s.watched = s.now.Mono
+	records := s.roster.Vector().Len()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		if c := s.sessions[conn]; s.now.Mono-c.heard > silenceLimit {
 			s.drop(c)
+		} else if records-c.rosterSent.Len() > rosterLag {
+			s.shareRoster(c)
 		}
 	}
 }

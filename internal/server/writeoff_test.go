@@ -33,6 +33,19 @@ func TestWriteOffsCannotOutgrowAMessage(t *testing.T) {
 	}
 }
 
+func TestIdlePhonesKeepUpWithALongRoster(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 10)...)
+	for range 290 {
+		s.enrol(phone.Config{})
+	}
+	s.run(2 * time.Second)
+	for i, p := range s.phones {
+		if known := p.Status().Phones; known < 300-256 {
+			t.Fatalf("phone %d knows of only %d others, and the next term would have to send it the rest", i, known)
+		}
+	}
+}
+
 func TestEnrolmentsCannotOutgrowAMessage(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	long := s.server.Term()
