@@ -246,3 +246,52 @@ local for 75 s, until the relay was taken away. Two such links in three cannot c
 so bad luck could explain it. I did not show that it does.
 
 **One more fault of the simulator's.** Seed 3112602 wiped a phone and its clone, and gave both successors one name. The server rightly refused the second. e5776ed has the story.
+
+## After 0.2.0
+
+Every change was read for what it could break, and each suspicion was tried.
+
+| Found | How | In 0.2.0 too |
+| --- | --- | --- |
+| **A form was recorded twice.** A live write became safe, and then its phone's older backlog did, whose forms pushed it out of the 512 that are remembered. It was sent again 110 ms after the first time. | One run of `local`, in 41,115 writes | Yes |
+| A false `gaps`, for 9 s at 1 Mbit/s. An outbox that had been put off until history was in counted as handed over after its first batch. | Reading, then a test | No |
+| An allergy that the command-line phone had held for nine terms was called late at the next order. | Reading, then a test and a new act | No |
+| A patient whom 0.2.0 discharged over eight terms after the last move is back on the board. That is [meant](conflicts.md#records-too-old-to-name), and is an upgrade step. | A test | No |
+| No test failed when an enrolment needed no other phone to hold it: not the server's, nor the simulator's stories, nor 1,000 schedules. | A planted fault | Yes |
+
+The test of the outbox that is put off had a case for writes that are only in outboxes, but its phones kept no pages, so nothing was put off. My own
+first three tries missed the fault too.
+
+Three acts are new or stricter, and each fails where it should.
+
+| Act | Fails on |
+| --- | --- |
+| Two stays outlast a dozen restarts | 0.2.0, where a red becomes a green in silence; 7e2e0b4, for the late allergy |
+| A phone joins while every other is off | A build whose enrolments wait for nobody |
+| A large page and a large outbox come up over links that carry at most 1 MB | 0.2.0 |
+
+**A demand that I withdrew.** The last of those first had a 2 MiB body written after the rebuild, and demanded its receipt in a minute. In one run of two it
+reached the server after 24 s, and its phone had no receipt 36 s later, so that phone's next writes stayed local. Links were then lasting about 10 ms. I take that to be
+large copies going down, which are not resumed, using up each link's bytes; and an upload that has ended is sent again in full if its receipt is lost. Only the upload is promised,
+so the body is now written before the rebuild and looked for on the server. The stall remains, and no test covers it.
+
+**Two versions at once**, 0.2.0 and 7e2e0b4 and then ad76d95, had 37 and 34 starts of a server and 96 and 105 of a phone. Besides the form, only one claim was broken: one fingerprint
+gave two clinical states, in 52 of 496 comparisons and 2 of 519. The second run left out the dozen restarts and the cut links, and its two were across a change of version. The codec's
+reuse of memory changed no byte of 150 runs, with a damaged one decoded after each.
+
+### Tests that were changed
+
+Eight faults were planted in the product, and 1,000 schedules played with the simulator's checker as it was and as it is. They caught the same seeds: 74 and 145 for two ways
+of losing an outbox, 22 and 38 for two of breaking custody, 108 and 410 for two of misordering, 979 for receipts with no index, and none for the enrolment above.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| A write that only a lost clone had; a witness that nobody knows (5cfbbd6) | Yes: the write was never durable on its author's phone. The second narrows promise 4, which now says so. | The first, yes. Neither checker tested the second's rule; the new act does. |
+| A run that came and went between two syncs counts against a budget (464c029) | Yes | Yes |
+| A clone's record inherits damage and forgery (c50f356) | Yes, though promise 3 had to gain the limit | Yes |
+| Revoked phones are waited for before two servers are compared (dd0d307) | Yes | By reading: it only waits longer. |
+| The drill's rule for counts by entity is gone (fe1d79e) | No run ever gave it any | Yes: the rule that it stood in for now always applies. |
+| A full disk makes a write wait, in the app's test and the browser's | The behaviour changed | Stricter. Answering before the disk has the write fails it. |
+| A merged duplicate's `Encounter` in `story.ndjson` | It held a stay that was counted twice | Yes: one value changed, and a new test names it. |
+| A stay can end after many restarts | No. **The old story now fails**, which is the upgrade step above. | Its phones now name old records, and it also demands no alert. |
+| The window's tests greet each phone | Only the call changed | Yes: the limits are the same. |

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"time"
 
 	"lifeboat/check/record"
@@ -29,18 +30,21 @@ func (s *site) linksAreCut() {
 	})
 }
 
-// linksAreTooShort leaves a piece of history, and then a new write, that no one link can carry.
+// linksAreTooShort leaves a piece of history, and a write in an outbox, that no one link can carry.
 func (s *site) linksAreTooShort() {
-	author := s.draw(1)[0]
-	must(author.reaches(author.write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
+	phones := s.draw(len(s.phones))
+	author, others := phones[0], phones[1:]
+	must(others[0].reaches(others[0].write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
+	s.servers[0].kill()
+	must(author.reaches(author.write("P-resumed", s.largeBody(bodyLimit), ""), record.Local))
 	s.behindRelay(lifetime{100e3, 1e6}, func(v *server) {
-		for _, p := range s.phones {
+		for _, p := range others { // the author's next writes wait for the large one's receipt
 			stamped := p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe)
 			s.expect(5, "history that is slow to get through does not hold up new writes", stamped)
 		}
 		const claim = "an upload that is cut goes on where it stopped"
 		s.expect(1, claim, s.await(v, inState(record.Whole)))
-		s.expect(1, claim, author.reaches(author.write("P-large", s.largeBody(bodyLimit), ""), record.Stamped, record.Safe))
+		s.expect(1, claim, s.answers(v.api, "charts/patient/P-resumed", http.StatusOK))
 	})
 }
 
