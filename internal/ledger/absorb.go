@@ -66,13 +66,13 @@ func (l *Ledger) Faults() []Fault {
 }
 
 // Jobs starts work on queued pages, keeping no more than limit under way. Items that come for a page while it
-// waits are absorbed together. The newest page goes first, since resent writes wait for it.
+// waits are absorbed together.
 func (l *Ledger) Jobs(limit int) (jobs []Job) {
 	// While it keeps up, it leaves one core to the links: a late grant idles the channel.
 	for l.running < limit && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
 		next := -1
 		for i, page := range l.queue {
-			if !l.backlog[page].running && (next < 0 || event.CompareSpans(page, l.queue[next]) > 0) {
+			if !l.backlog[page].running && (next < 0 || l.sooner(page, l.queue[next])) {
 				next = i
 			}
 		}
@@ -84,6 +84,19 @@ func (l *Ledger) Jobs(limit int) (jobs []Job) {
 		jobs = append(jobs, l.job(page))
 	}
 	return jobs
+}
+
+// sooner puts last the pages that lack only ordinary bodies. Otherwise the newer goes first, since resent writes wait for it.
+func (l *Ledger) sooner(a, b event.Span) bool {
+	if canWait := l.hasEssentialsOnly(b); canWait != l.hasEssentialsOnly(a) {
+		return canWait
+	}
+	return event.CompareSpans(a, b) > 0
+}
+
+func (l *Ledger) hasEssentialsOnly(page event.Span) bool {
+	s := l.sheets[page]
+	return s != nil && s.heldCount < page.Len() && s.essential.Covers(page)
 }
 
 func (l *Ledger) job(page event.Span) Job {

@@ -58,12 +58,16 @@ func newFixture(t *testing.T, pages int) *fixture {
 
 // fetch absorbs some parts of every page.
 func (f *fixture) fetch(parts run.Parts) {
-	for page := range slices.Chunk(f.entries, smallPage) {
+	f.receive(f.entries, parts)
+	f.work()
+}
+
+func (f *fixture) receive(entries []event.Entry, parts run.Parts) {
+	for page := range slices.Chunk(entries, smallPage) {
 		it, _, err := f.stock.Add(signer(f.t, smallTerm).Seal(page, run.Page, codec.Best).Only(parts))
 		storetest.Must(f.t, err)
 		f.Absorb(it)
 	}
-	f.work()
 }
 
 // work runs two jobs before it finishes either, and says how many there were.
@@ -131,6 +135,19 @@ func TestChartsAreRightAtEachStageAndAfterARestart(t *testing.T) {
 			t.Errorf("with a full disk %v, a restart decoded %d pages", full, decoded)
 		}
 		f.check(all)
+	}
+}
+
+func TestOldEssentialsDoNotWaitForNewerNotes(t *testing.T) {
+	f := newFixture(t, 3)
+	oldest, newer := f.entries[:smallPage], f.entries[smallPage:]
+	f.receive(newer, run.Index|run.Essential)
+	f.work()
+	f.receive(oldest, run.Index|run.Essential)
+	f.receive(newer, run.Rest)
+	f.Jobs(1)[0]()()
+	if page := oldest[0].Position.Page(); !f.Page(page).Essential.Covers(page) {
+		t.Error("the first job was not for the page whose essentials were missing")
 	}
 }
 
