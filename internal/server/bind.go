@@ -40,8 +40,8 @@ func (s *Server) bindPages() {
 	}
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
-	// Its own pages wait too while the workers have the rebuild to do.
-	if working && (s.ledger.Behind() || s.outboxesComing()) {
+	// Its own pages wait too while the workers have the rebuild to do. Several channels soon bring them more.
+	if working && (s.ledger.Behind() || s.outboxesComing() || s.air.Channels > 1) {
 		s.ledger.Shelve(maxInMemory)
 		return
 	}
