@@ -8,6 +8,8 @@ import (
 
 const (
 	receiptPatience = 300 * time.Millisecond
+	// Keepers that are full can name so slowly that they never seem to have stopped. A short index waits no longer than this.
+	receiptOverdue = 5 * time.Second
 	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
 	mostWithLive     = 2048   // entries
 	carriedPerSecond = 50_000 // entries, over all live receipts
@@ -50,6 +52,8 @@ func (s *Server) mayCarry(c *session, writes, earlier int) bool {
 			return false
 		}
 		s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
+	case earlier <= mostWithLive && s.now.Mono-c.owedSince > receiptOverdue && s.now.Mono-s.carried > receiptPatience:
+		s.carried = s.now.Mono
 	case s.now.Mono-max(c.owedSince, s.carried, s.namedAt) < receiptPatience+8*s.air.Latency():
 		return false
 	default:
