@@ -173,14 +173,15 @@ upload had its turn before receipts, which then got no room in the smallest wind
 ## After 0.2.0
 
 The soak ran on fresh seeds all through this version's changes, rebuilt from the newest commit after every 4,000 schedules. Beside it ran a
-denser draw, which is not kept: 50 to 90% of steps are faults, often from a deck of only three to five kinds, on 3 to 14 phones. Two of the three faults
-below came from that, in a quarter as many schedules.
+denser draw, which is not kept: 50 to 90% of steps are faults, often from a deck of only three to five kinds, on 3 to 14 phones. Three of the four faults
+below showed there first, in under half as many schedules. All four are older than this version.
 
 | Fault in the product | Effect | Test |
 | --- | --- | --- |
 | Every request for a chart was answered, though the same chart was on its way | Nine phones asking twice kept a backlog's copies waiting for over 100 s | `server/chart_test.go` |
 | A phone that learnt of a revocation in its welcome was not asked again | A good index stayed on the phone, and two servers gave different histories | `revocation-in-a-welcome` |
 | Copies that were queued for a full phone were still sent after it declined, and queued again after its rest | One run was sent 26 times at a site of 14 phones, and writes were not safe after three minutes | `server/declined_test.go` |
+| A receipt waited for keepers as long as they named anything, however slowly | With small budgets, writes stayed local for over 30 s: in 9 of 60 seeds of one story, and now in none | `receipts-behind-full-keepers` |
 
 It also caught one change within a minute of its commit: resending a cut batch unchanged gave a false `whole` in about 3 of 1,000 schedules, until that was mended.
 
@@ -198,8 +199,7 @@ Six failures were the simulator's. Each has a story that fails under the old che
 With those changes, 16 of the 17 mutants were caught in 400 schedules. The other, which lists an entry whose place is not known, was caught in 10 of 6,000, where
 0.2.0 gave 26. Undoing the one change to the check of order left it at 10.
 
-Three failures were not mended. Each is a slow site that was still moving, on links of 200 ms or more:
+Two failures were not mended. Each is a slow site that was still moving, on links of 200 ms or more:
 
 - With custody off, ten phones 700 ms away took their syncs in turn, and a write missed its deadline for *safe*. That story fails in 12 of 150 seeds on 0.2.0, and in 8 now.
-- A receipt waited over 7 s for keepers to take its index, at the end of a rebuild, and missed the 30 s for *stamped*. I did not find why they were so slow.
 - A sync's message was built from a sheet that had been deleted, two minutes after it was replaced, so the server ended the connection.
