@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -56,6 +57,14 @@ type trace struct {
 	Position event.Position
 }
 
+// A safeForm is the key of a form's trace, and the number of its write.
+type safeForm struct {
+	key    string
+	number uint64
+}
+
+func (f safeForm) compare(other safeForm) int { return cmp.Compare(f.number, other.number) }
+
 // outbox holds the phone's writes, oldest first, until they are safe.
 type outbox struct {
 	store    store.Store
@@ -63,10 +72,10 @@ type outbox struct {
 	queue    []*pending // the local ones that are not sent
 	byID     map[event.ID]*pending
 	byForm   map[string]*pending
-	forms    []string // of safe writes, oldest first
-	last     trace    // the newest write of this disk
-	link     event.ID // the newest before this boot
-	released uint64   // the number of the newest that has left the outbox
+	forms    []safeForm // of the newest safe writes, oldest first
+	last     trace      // the newest write of this disk
+	link     event.ID   // the newest before this boot
+	released uint64     // the number of the newest that has left the outbox
 	next     event.ID
 	bytes    int64
 
@@ -78,20 +87,19 @@ func openOutbox(st store.Store, next event.ID) *outbox {
 	o := &outbox{store: st, byID: map[event.ID]*pending{}, byForm: map[string]*pending{}, next: next}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
 	o.released = o.last.Number
-	numbers := map[string]uint64{}
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
 		var t trace
-		if form, ok := strings.CutPrefix(key, formPrefix); ok && pack.Load(st, key, &t) == nil {
-			numbers[form] = t.Number
+		if strings.HasPrefix(key, formPrefix) && pack.Load(st, key, &t) == nil {
+			o.forms = append(o.forms, safeForm{key, t.Number})
 		} else if number, ok := strings.CutPrefix(key, outboxPrefix); ok && len(number) == 8 {
 			o.load(key, binary.BigEndian.Uint64([]byte(number)))
 		}
 	}
 	for form := range o.byForm { // a power cut can bring back a write that was safe
-		delete(numbers, formKey(form)[len(formPrefix):])
+		key := formKey(form)
+		o.forms = slices.DeleteFunc(o.forms, func(f safeForm) bool { return f.key == key })
 	}
-	o.forms = slices.Sorted(maps.Keys(numbers))
-	slices.SortStableFunc(o.forms, func(a, b string) int { return int(numbers[a] - numbers[b]) })
+	slices.SortStableFunc(o.forms, safeForm.compare)
 	o.link = o.last.ID
 	return o
 }
@@ -204,8 +212,10 @@ func (o *outbox) forget(w *pending) {
 	if w.form != "" {
 		key := formKey(w.form)
 		o.store.Put(key, pack.Record(trace{Number: w.number, ID: w.Event.ID, Position: w.Position}))
-		if o.forms = append(o.forms, key[len(formPrefix):]); len(o.forms) > maxForms {
-			o.store.Delete(formPrefix + o.forms[0])
+		form := safeForm{key, w.number}
+		i, _ := slices.BinarySearchFunc(o.forms, form, safeForm.compare) // a backlog is safe after the live writes that follow it
+		if o.forms = slices.Insert(o.forms, i, form); len(o.forms) > maxForms {
+			o.store.Delete(o.forms[0].key)
 			o.forms = o.forms[1:]
 		}
 	}
