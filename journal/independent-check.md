@@ -259,6 +259,8 @@ Every change was read for what it could break, and each suspicion was tried.
 | A patient whom 0.2.0 discharged over eight terms after the last move is back on the board. That is [meant](conflicts.md#records-too-old-to-name), and is an upgrade step. | A test | No |
 | No test failed when an enrolment needed no other phone to hold it: not the server's, nor the simulator's stories, nor 1,000 schedules. | A planted fault | Yes |
 
+The first three are fixed. With those fixes on 3fff476, `local` broke no claim in 43,358 writes (seed 7341).
+
 The test of the outbox that is put off had a case for writes that are only in outboxes, but its phones kept no pages, so nothing was put off. My own
 first three tries missed the fault too.
 
