@@ -172,6 +172,8 @@ func (s *Server) startOutbox(c *session, historyComing bool) {
 	var later event.Spans
 	if historyComing {
 		later = c.stamped.Minus(held).Intersect(c.holder.Holdings.Paged)
+	} else if c.deferred {
+		c.backlog += c.stamped.Minus(held).Len() // it is not heard until these have come too
 	}
 	c.waiting, c.sending, c.deferred = false, true, len(later) > 0
 	t := s.startTransfer(c, flow.Unknown)

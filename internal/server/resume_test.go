@@ -87,7 +87,7 @@ func TestAPhoneOfTheFirstRevisionIsNeverAskedToResume(t *testing.T) {
 // With two phones no write becomes safe, so their outboxes hold all history.
 func TestWritesThatNeverBecameSafeAreFetchedOnceAndGetNoSecondReceipt(t *testing.T) {
 	const writes = 4096
-	for name, cfg := range map[string]phone.Config{"in slices": {Scope: phone.Touched}, "only in outboxes": {MaxAge: time.Second}} {
+	for name, cfg := range map[string]phone.Config{"in slices": {Scope: phone.Touched}, "only in outboxes": {MaxAge: 30 * time.Second}} {
 		cfg.SyncPeriod = time.Hour
 		s := newSite(t, server.Config{PageSize: 256, NoCustody: true}, slices.Repeat([]phone.Config{cfg}, 2)...)
 		for range writes / 64 {
@@ -95,11 +95,15 @@ func TestWritesThatNeverBecameSafeAreFetchedOnceAndGetNoSecondReceipt(t *testing
 			s.run(100 * time.Millisecond)
 		}
 		s.syncAll()
-		s.run(3 * time.Second)
+		s.run(cfg.MaxAge + 3*time.Second)
 		s.syncAll()
 		s.replace()
 		s.fetched = 0
+		deferred := false
 		s.passes = func(m wire.Message) bool {
+			if ask, ok := m.(*wire.AskOutbox); ok && ask.Held.Len()-s.server.Status().Events >= writes/2 {
+				deferred = true
+			}
 			if runs, ok := m.(*wire.Runs); ok && len(runs.Receipt) > 0 {
 				t.Fatalf("%s: a second receipt for %v", name, runs.Receipt)
 			}
@@ -107,8 +111,42 @@ func TestWritesThatNeverBecameSafeAreFetchedOnceAndGetNoSecondReceipt(t *testing
 		}
 		s.runCut(wire.MaxTransfer)
 		s.expect(server.Whole, writes)
+		if !deferred {
+			t.Errorf("%s: no outbox was put off whole", name)
+		}
 		if s.fetched > writes*200 {
 			t.Errorf("%s: %d bytes were fetched for each write", name, s.fetched/writes)
 		}
 	}
+}
+
+// One phone's stamped writes are only in its outbox, and are put off while the other's slices come over 1 Mbit/s.
+func TestADeferredOutboxIsNotCalledAGap(t *testing.T) {
+	s := newSite(t, server.Config{PageSize: 1024, NoCustody: true},
+		phone.Config{MaxAge: 30 * time.Second, SyncPeriod: time.Hour}, phone.Config{Scope: phone.Touched, SyncPeriod: time.Hour})
+	for range 64 {
+		for i := range 192 {
+			var scan [160]byte
+			must(s.random.Read(scan[:]))
+			who := i % 3 / 2
+			must(s.phones[who].Write(s.now, clinical("note", fmt.Sprintf(`{"scan":"%x"}`, scan), event.Entity{Type: "patient", Key: fmt.Sprint(who)})))
+		}
+		s.run(100 * time.Millisecond)
+	}
+	s.syncAll()
+	s.run(40 * time.Second)
+	s.syncAll()
+	s.replace()
+	s.passes = func(m wire.Message) bool {
+		s.now.Mono += time.Duration(len(wire.Encode(m))) * 8 * time.Microsecond
+		return true
+	}
+	s.connect(s.phones...)
+	for end := s.now.Mono + 2*time.Minute; s.now.Mono < end && s.server.Status().State != server.Whole; s.now.Mono += 5 * time.Millisecond {
+		s.server.Tick(s.serverNow())
+		if s.step(); s.server.Status().State == server.Gaps {
+			t.Fatalf("%d entries are called a gap, while their phone is sending them", s.server.Status().Missing)
+		}
+	}
+	s.expect(server.Whole, 64*192)
 }
