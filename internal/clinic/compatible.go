@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -15,6 +16,9 @@ type Limits struct {
 // DefaultLimits are the usual 30 minutes and 4 hours.
 var DefaultLimits = Limits{Return: 30 * time.Minute, Transfuse: 4 * time.Hour}
 
+// products are those whose rules are known. A unit of any other is checked as red cells.
+var products = []string{"red_cells", "whole_blood", "plasma", "platelets"}
+
 // Warnings lists the reasons not to give the unit, at a time in Unix milliseconds, to a patient of a blood group.
 // They are advice: the record of a transfusion is always kept.
 func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string {
@@ -26,6 +30,8 @@ func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string 
 	}
 	mismatch := u.mismatch(patientGroup)
 	warn(mismatch != "", mismatch)
+	warn(u.Product != "" && !slices.Contains(products, u.Product),
+		"This unit's product ("+u.Product+") is not known, so its group was checked as for red cells. Check its label.")
 	warn(u.Fate == FateTransfused, "This unit is already recorded as given"+around(" to ", strings.Join(u.Patients, " and "), "")+".")
 	warn(u.Fate == FateDiscarded, "This unit was discarded.")
 	warn(u.Expires != 0 && now > u.Expires, "This unit has expired.")
@@ -34,6 +40,16 @@ func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string 
 	warn(u.OutSince != 0 && now-u.OutSince > limits.Transfuse.Milliseconds(),
 		"This unit has been out of the cold store for over "+minutes(limits.Transfuse)+".")
 	return warnings
+}
+
+// productOf reads a receipt's product. One that is listed may be in any case, with spaces or hyphens between its words.
+func productOf(r *Record) string {
+	written := r.Field("product")
+	words := strings.Fields(strings.ReplaceAll(strings.ToLower(written), "-", " "))
+	if name := strings.Join(words, "_"); slices.Contains(products, name) {
+		return name
+	}
+	return written
 }
 
 // mismatch says why the unit's group may not suit the patient's, or nothing if it does.

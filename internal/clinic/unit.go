@@ -74,7 +74,7 @@ func (u *Unit) Apply(r *Record) {
 	fate, holder := custodyAfter(r)
 	switch r.Kind {
 	case KindBloodReceive:
-		u.Group, u.Product = cmp.Or(r.Field("group"), u.Group), cmp.Or(r.Field("product"), u.Product)
+		u.Group, u.Product = cmp.Or(r.Field("group"), u.Group), cmp.Or(productOf(r), u.Product)
 		expires, _ := r.Moment("expires")
 		u.Expires = cmp.Or(expires, u.Expires)
 		if u.Fate != FateUnknown { // a receipt written offline can land after what followed it

@@ -76,6 +76,19 @@ func TestEveryPairOfGroups(t *testing.T) {
 	}
 }
 
+func TestNoOtherProductPassesForRedCells(t *testing.T) {
+	for product, want := range map[string][]string{
+		"Plasma":      {"Not compatible: the unit is O- plasma and the patient is A+."},
+		"Whole blood": {"Not compatible: the unit is O- whole blood and the patient is A+."},
+		" RED-CELLS ": {},
+		"FFP":         {"This unit's product (FFP) is not known, so its group was checked as for red cells. Check its label."},
+	} {
+		s := clinictest.New()
+		s.Write(1, "G1", "blood_receive", `{"group":"O-","product":%q}`, product)
+		equal(t, product, unit(t, s).Warnings("A+", 0, clinic.DefaultLimits), want)
+	}
+}
+
 func TestParseDonation(t *testing.T) {
 	for input, valid := range map[string]bool{
 		"G123498654321H": true, "g1234 98 654321 h": true, "G123498654321 00 H": true, "=G12349865432100": true,
