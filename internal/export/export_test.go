@@ -136,13 +136,18 @@ func TestNothingIsLeftToDoOrCountedTwice(t *testing.T) {
 	give(`{}`, `"given":false`)
 	give(`{"every_h":4}`, `"given":true`)
 	s.Write(1, "P", "correction", `{"target":%q}`, give(`{}`, `"given":true`))
+	give(`{"every_h":4}`, `"given":false`)
+	s.Write(1, "P", "correction", `{"target":%q}`, give(`{}`, `"given":false`))
+	delayed := s.Write(1, "P", "drug_order", `{}`)
+	s.Write(1, "P", "drug_dose", `{"order":%q,"given":false}`, delayed)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, delayed)
 	s.Write(1, "P", "surgery", `{"addendum_to":%q}`, s.Write(1, "P", "surgery", `{"procedure":"laparotomy"}`))
 	s.Write(1, "Q P", "merge", `{"into":"P"}`)
 	if err := write(t, out, "fhir", s); err != nil {
 		t.Fatal(err)
 	}
 	for resource, want := range map[string]string{
-		"MedicationRequest": `["completed","active","active","active"]`,
+		"MedicationRequest": `["completed","on-hold","active","active","active","active","completed"]`,
 		"Procedure":         `["completed"]`,
 		"Encounter":         `["in-progress","entered-in-error"]`,
 	} {

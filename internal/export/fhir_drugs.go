@@ -15,8 +15,9 @@ type orders map[event.ID]course
 
 // A course is the records that may end an order. Whether they stand is known only at the end of the history.
 type course struct {
-	known, repeats bool
-	stops, doses   []event.ID // doses are kept only of an order for once
+	known, repeats  bool
+	stops           []event.ID
+	given, withheld []event.ID // doses, kept only of an order for once
 }
 
 func isOrder(r *clinic.Record) bool {
@@ -34,8 +35,12 @@ func (all orders) add(r *clinic.Record) {
 		c.stops = append(c.stops, r.ID)
 		all[r.Ref("stop")] = c
 	case r.Kind == clinic.KindDose:
-		if c := all[r.Ref("order")]; c.known && !c.repeats && r.Given() {
-			c.doses = append(c.doses, r.ID)
+		if c := all[r.Ref("order")]; c.known && !c.repeats {
+			if r.Given() {
+				c.given = append(c.given, r.ID)
+			} else {
+				c.withheld = append(c.withheld, r.ID)
+			}
 			all[r.Ref("order")] = c
 		}
 	}
@@ -47,8 +52,10 @@ func (c course) status(o clinic.Order, struck map[event.ID]bool) string {
 	switch {
 	case o.Stopped || slices.ContainsFunc(c.stops, stands):
 		return "stopped"
-	case slices.ContainsFunc(c.doses, stands):
+	case slices.ContainsFunc(c.given, stands):
 		return "completed"
+	case slices.ContainsFunc(c.withheld, stands): // it is no longer due, but may yet be given
+		return "on-hold"
 	}
 	return "active"
 }
