@@ -70,6 +70,7 @@ test("the console, from first run to rebuild", async (t) => {
     await press(page, "Overview");
     await sees("1 record held. 3 phones connected.");
     await page.getByRole("row", { name: "Any two phones Nothing" }).waitFor();
+    await sees("0% used of what they can keep");
     await press(page, "Exports and kit");
     assert.match(readFileSync(await (await download("CSV")).path(), "utf8"), /Allergy: latex.*,whole\n$/);
     await site.destroy();
