@@ -12,7 +12,7 @@ minute and 4.6 in another, so only runs made side by side can be compared. A *qu
 ## Three faults
 
 **Receipts that each carried up to a page of index.** The first ten-times run of 0.2.0 stood at 3% from its 6th second to its 100th. It had
-225 transfers under way, one for each phone that it had heard, and a profile showed it encoding indexes and nothing else of note. A set in more than four pieces
+225 transfers under way, one for each phone that it had heard, and its workers were doing nothing but encode indexes. A set in more than four pieces
 was sent as all that lay between its ends, so twenty scattered entries could cost 16,000, while the limit on receipts counted twenty.
 Only gaps of up to 32 are now taken in (564e1fd). That cause was read from the code, and the stall was not made to happen again. Six later rebuilds of 2,000 phones did not stall, but neither
 had 0.2.0's own.
@@ -69,7 +69,7 @@ The CPU fell by far more than the table of waste explains, so much of this is th
 
 **The gentle window** is what holds the first phase at 4 MB/s. While keepers are behind, the window aims at [a queue of 8 ms](grants.md), which is about one
 grant's own time on its channel. Without it the target was met once. We kept it, because staff would wait twice as long for a write and the last outboxes came in
-5 to 11 s later. **Compressing the backlog** took 14 s of the bold run, in moments when the decoders were idle. On the 800-phone site, side by side:
+5 to 15 s later. **Compressing the backlog** took 14 s of the bold run, in moments when the decoders were idle. On the 800-phone site, side by side:
 
 | | Rebuild, s | Write p99, ms |
 | --- | --- | --- |
