@@ -24,6 +24,7 @@ type copying struct {
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
 	unmirrored event.Spans
 	backlog    event.Spans // writes that came in bulk; their copies give way to everything that is more urgent
+	copiers    shortlist
 	counted    time.Duration
 	countDue   bool
 	copied     time.Duration
@@ -47,8 +48,10 @@ func (s *Server) countCopies() {
 	}
 	s.countDue, s.counted = false, s.now.Mono
 	named, kept := make(custody.Layers, max(1, min(event.SafeCopies, s.roster.Phones()))), make(custody.Layers, event.SafeCopies)
-	for _, h := range s.holders {
+	for _, h := range s.amongNamers() {
 		named.Add(namedOn(h, s.unnamed))
+	}
+	for _, h := range s.amongCopiers() {
 		kept.Add(s.kept(h, s.unsafe))
 	}
 	if len(named.Top()) > 0 {
@@ -99,7 +102,7 @@ func (s *Server) spreadCopies() {
 
 // copies is the cargo of whole entries.
 func (s *Server) copies(send func(c *session, lacked event.Spans) event.Spans) cargo {
-	return cargo{has: s.kept, coming: func(c *session) event.Spans { return c.promised }, send: send}
+	return cargo{among: s.amongCopiers, has: s.kept, coming: func(c *session) event.Spans { return c.promised }, send: send}
 }
 
 // sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.

@@ -140,24 +140,26 @@ func (s *Server) wantOutbox(c *session) {
 
 // askOutbox asks the phone with the least to send, since its staff's next writes wait behind it.
 func (s *Server) askOutbox(onlyLive bool) bool {
-	s.outboxes.serve(func(c *session) bool { return !c.waiting && !c.sending && !c.deferred })
 	if s.namingBehind() {
 		return false
 	}
 	var next *session
 	history := sync.OnceValue(func() bool { return s.planner.Busy() || s.ledger.Behind() })
 	coming := 0 // writes; a wide window could ask for far more than keepers can name
-	for _, c := range s.outboxes {
-		if c.sending && !c.stalled {
+	s.outboxes.serve(func(c *session) bool {
+		switch {
+		case !c.waiting && !c.sending && !c.deferred:
+			return true
+		case c.stalled:
+		case c.sending:
 			coming += min(c.backlog, wire.MaxBatch)
-		}
-		if c.sending || c.stalled || !c.waiting && history() || c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing() {
-			continue
-		}
-		if next == nil || c.backlog < next.backlog {
+		case next != nil && c.backlog >= next.backlog:
+		case !c.waiting && history(), c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing():
+		default:
 			next = c
 		}
-	}
+		return false
+	})
 	if next == nil || coming > mostNamedAtOnce || onlyLive && next.backlog > liveWrites {
 		return false
 	}

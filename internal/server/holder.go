@@ -110,6 +110,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 			s.hearOf(claimed)
 		}
 		s.surveyDue, s.countDue = true, true
+		s.involve(h)
 	}
 	c.reported = true
 	s.setReady(h, true)
@@ -169,6 +170,7 @@ func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
 func (s *Server) onAck(c *session, m *wire.Ack) {
 	h := c.holder
 	s.noteRosterHeld(c, m.Roster)
+	s.involve(h)
 	for _, held := range m.Runs {
 		if len(held.Span) != 1 || !s.ledger.Known().Covers(held.Span[0]) {
 			continue

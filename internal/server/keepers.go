@@ -20,6 +20,7 @@ const (
 
 // A cargo is something that keepers are sent: indexes, or whole entries.
 type cargo struct {
+	among  func() []*holder
 	has    func(h *holder, of event.Spans) event.Spans
 	coming func(c *session) event.Spans
 	send   func(c *session, lacked event.Spans) (sent event.Spans)
@@ -31,7 +32,7 @@ func (s *Server) spread(want event.Spans, what cargo) {
 		return
 	}
 	copies := make(custody.Layers, event.SafeCopies)
-	for _, h := range s.holders {
+	for _, h := range what.among() {
 		set := what.has(h, want)
 		if c := h.session; c != nil && h.keeps() {
 			if coming := want.Intersect(what.coming(c)); len(coming) > 0 && !s.late(c) {
@@ -47,6 +48,7 @@ func (s *Server) spread(want event.Spans, what cargo) {
 		}
 		if lacked := short.Minus(what.has(c.holder, short)).Minus(what.coming(c)).Minus(c.released); len(lacked) > 0 {
 			copies.Add(what.send(c, lacked))
+			s.involve(c.holder)
 			short = want.Minus(copies.Top())
 		}
 	}

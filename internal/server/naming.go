@@ -26,6 +26,7 @@ const (
 // so that a write whose reply dies with the server leaves a hole that can be named.
 type naming struct {
 	unnamed     event.Spans   // this server's entries whose index too few phones have
+	namers      shortlist     // of that
 	namedAt     time.Duration // when that last shrank
 	witnessed   sources       // the indexes that keepers have been sent, while receipts may need them too
 	witnessedAt time.Duration
@@ -68,7 +69,7 @@ func (s *Server) spreadIndexes() {
 	s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
 	oldest := s.unnamed[0].First().Span()
 	oldest.To += min(mostNamedAtOnce, event.MaxSeq-oldest.To)
-	s.spread(s.unnamed.Within(oldest), cargo{has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
+	s.spread(s.unnamed.Within(oldest), cargo{among: s.amongNamers, has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
 }
 
 func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {

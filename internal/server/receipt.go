@@ -35,6 +35,7 @@ func (s *Server) sendReceipts() {
 		}
 		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
 		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
+		s.involve(c.holder)
 		c.owed, c.pending = c.owed.Minus(due), c.pending.Union(due)
 		s.unsafe, s.countDue = s.unsafe.Union(due), s.countDue || len(due.Minus(s.unsafe)) > 0
 		return len(c.owed) == 0
