@@ -199,7 +199,8 @@ Six failures were the simulator's. Each has a story that fails under the old che
 With those changes, 16 of the 17 mutants were caught in 400 schedules. The other, which lists an entry whose place is not known, was caught in 10 of 6,000, where
 0.2.0 gave 26. Undoing the one change to the check of order left it at 10.
 
-Two failures were not mended. Each is a slow site that was still moving, on links of 200 ms or more:
+Two kinds of failure were not mended. Each is a slow site that was still moving:
 
-- With custody off, ten phones 700 ms away took their syncs in turn, and a write missed its deadline for *safe*. That story fails in 12 of 150 seeds on 0.2.0, and in 8 now.
+- Where every phone had roamed to a 500 ms link, a write missed its deadline for *safe* while copies went out at a steady rate (seeds 9,224,612 and 9,387,477, and one of the denser draw).
+  The deadline allows for the site's latency and not for a roamer's. I left it so, since a longer one might no longer catch what `backlog-behind-syncs` did. The first story, shrunk, fails in 12 of 150 seeds on 0.2.0, and in 8 now.
 - A sync's message was built from a sheet that had been deleted, two minutes after it was replaced, so the server ended the connection.
