@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/event"
 )
@@ -11,6 +12,8 @@ const (
 	liveWrites = 16
 	// While so many writes wait for copies, more of them in bulk would hold up the live ones.
 	manyUnsafe = 2048
+	// A backlog in many pieces takes long to count, so it sits out a round of copies for each so many.
+	spansPerRound = 500
 )
 
 // noteBacklog puts off the copies of one phone's writes, if they are many and the channel has other work.
@@ -23,6 +26,10 @@ func (s *Server) noteBacklog(writes event.Spans) {
 // spreadBacklog gives each keeper one page of it at a time. A large backlog fits no one phone, and would keep the
 // keepers of live writes busy for minutes.
 func (s *Server) spreadBacklog(made sources) {
+	if s.now.Mono-s.backlogSpread < time.Duration(len(s.backlog)/spansPerRound)*copyEvery {
+		return
+	}
+	s.backlogSpread = s.now.Mono
 	want := s.ledger.Held(s.unsafe.Intersect(s.backlog))
 	filling, _ := s.ledger.Filling()
 	for _, page := range slices.Concat(s.unbound, s.inPress) {

@@ -28,6 +28,8 @@ type copying struct {
 	counted    time.Duration
 	countDue   bool
 	copied     time.Duration
+
+	backlogSpread time.Duration
 }
 
 // kept is those of some positions that a phone can be relied on to keep.

@@ -73,6 +73,21 @@ func (s *Server) deliver(c *session, which int, p parcel) {
 	s.queued[which].add(c)
 }
 
+// paced is how many sessions have a parcel of a lane that is on its way bit by bit, or is waiting for room.
+func (s *Server) paced(which int) (n int) {
+	for _, c := range s.queued[which] {
+		if c.lanes[which].ready != nil && !c.stalled {
+			n++
+		}
+	}
+	for _, t := range s.transfers {
+		if t.in(which) && !t.session.stalled {
+			n++
+		}
+	}
+	return n
+}
+
 // startParcels serves sessions in the order that they began to wait.
 func (s *Server) startParcels(which int) {
 	held := which >= bulk && s.working()

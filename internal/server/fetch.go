@@ -32,6 +32,7 @@ type fetching struct {
 	lastTransfer uint32
 	remnants     []*remnant // the oldest first
 	sliceFailed  bool
+	wasWorking   bool // at the last Drain; asking again for each ping would visit every waiting outbox
 }
 
 // extend notes positions that exist. Positions are dense, so all earlier ones in their terms do too.

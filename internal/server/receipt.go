@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/event"
 	"lifeboat/internal/wire"
 )
 
@@ -13,6 +14,8 @@ const (
 	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
 	mostWithLive     = 2048   // entries
 	carriedPerSecond = 50_000 // entries, over all live receipts
+	// None goes with it while this many parcels of that lane are being paced. More would only hold up the keepers' own.
+	mostPaced = 2 * event.SafeCopies
 	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
 	// them take a bounded share of the server's thread.
 	retryPause = 20 * time.Microsecond
@@ -20,6 +23,7 @@ const (
 
 func (s *Server) sendReceipts() {
 	pause := time.Duration(len(s.debtors)) * retryPause
+	crowded := s.paced(prompt) > mostPaced
 	s.debtors.serve(func(c *session) bool {
 		if s.now.Mono < c.owedRetry {
 			return false
@@ -30,7 +34,7 @@ func (s *Server) sendReceipts() {
 			return len(c.owed) == 0
 		}
 		earlier := s.unnamedBefore(c, due).Minus(c.named)
-		if !s.mayCarry(c, due.Len(), earlier.Len()) {
+		if crowded && earlier.Len() > manyUnnamed || !s.mayCarry(c, due.Len(), earlier.Len()) {
 			return false
 		}
 		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))

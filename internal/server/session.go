@@ -129,7 +129,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Ping:
-		s.sendNow(c, &wire.Ping{Rebuilding: s.working()})
+		s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking})
 	case *wire.Report:
 		return s.onReport(c, m)
 	case *wire.Submit:

@@ -95,13 +95,13 @@ func (s *Server) pump() {
 	s.grant(false, func(t *transfer) bool { return t.lane == nil })
 	for s.startUpload() {
 	}
-	if working := s.working(); !working || s.hasMirror() {
+	if s.wasWorking = s.working(); !s.wasWorking || s.hasMirror() {
 		for _, which := range []int{bulk, routine} {
-			s.grant(false, func(t *transfer) bool { return t.in(which) && (!working || t.session.holder.Wired) })
+			s.grant(false, func(t *transfer) bool { return t.in(which) && (!s.wasWorking || t.session.holder.Wired) })
 			s.startParcels(which)
 		}
 	}
-	s.grant(true, func(t *transfer) bool { return !t.in(bulk) && !t.in(routine) || !s.working() })
+	s.grant(true, func(t *transfer) bool { return !t.in(bulk) && !t.in(routine) || !s.wasWorking })
 }
 
 func (s *Server) serveLane(which int) {
