@@ -25,7 +25,7 @@ type Exposure struct {
 
 // Room is how near the phones are to having no room for three copies of the history, when writes stop becoming safe.
 type Room struct {
-	History  int64  `json:"history_bytes"` // in pages
+	History  int64  `json:"history_bytes"` // in pages, and in the one that is being filled
 	Capacity int64  `json:"capacity_bytes"`
 	Warning  string `json:"warning,omitempty"` // from half full
 }
@@ -40,7 +40,8 @@ func (s *Server) room(pages []stock.Item) (r Room) {
 	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || 2*len(rooms) <= s.expectedLines() || s.cfg.NoCustody {
 		return Room{}
 	}
-	for _, it := range pages {
+	filling, _ := s.ledger.Filling()
+	for _, it := range slices.Concat(pages, s.stock.InPage(filling)) {
 		r.History += int64(it.Size)
 	}
 	const advice = " Enrol more phones, or give them larger budgets."

@@ -25,3 +25,14 @@ func TestTheOperatorIsWarnedWellBeforeThePhonesAreFull(t *testing.T) {
 		t.Errorf("first warned at %+v, and writes stopped becoming safe at %+v", warned, full)
 	}
 }
+
+func TestThePageThatIsBeingFilledCountsTowardsFull(t *testing.T) {
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: 300_000}}, 4)...)
+	for s.server.Status().Unsafe == 0 {
+		s.writeScans(32)
+		s.syncAll()
+	}
+	if room := s.server.Exposure().Room; room.Warning == "" {
+		t.Errorf("writes have stopped becoming safe, with no warning: %+v", room)
+	}
+}
