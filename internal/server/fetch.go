@@ -211,6 +211,7 @@ func (s *Server) takeRuns(piece planner.Piece, m *wire.Runs) planner.Outcome {
 func (s *Server) keep(r run.Run) (added bool, err error) {
 	it, added, err := s.stock.Add(r)
 	if err != nil {
+		s.checkParts(r)
 		return false, err
 	}
 	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(it.Span.Page()).Covers(it.Span) {

@@ -59,6 +59,19 @@ func (s *Server) discard(it stock.Item, err error) {
 	}
 }
 
+// checkParts reads the stored parts that a run could not be joined with. If they have rotted, every holder would
+// be asked for the rest alone, and taken to have failed.
+func (s *Server) checkParts(r run.Run) {
+	for _, it := range slices.Clone(s.stock.InPage(r.Seal.Span().Page())) {
+		if it.Seal != r.Seal.ID() {
+			continue
+		}
+		if _, err := s.stock.Read(it); err != nil {
+			s.discard(it, err)
+		}
+	}
+}
+
 func (s *Server) noteDamage(span event.Span, err error) {
 	if errors.Is(err, ledger.ErrStale) {
 		err = errors.New("the record is gone")
