@@ -297,3 +297,50 @@ of losing an outbox, 22 and 38 for two of breaking custody, 108 and 410 for two 
 | A merged duplicate's `Encounter` in `story.ndjson` | It held a stay that was counted twice | Yes: one value changed, and a new test names it. |
 | A stay can end after many restarts | No. **The old story now fails**, which is the upgrade step above. | Its phones now name old records, and it also demands no alert. |
 | The window's tests greet each phone | Only the call changed | Yes: the limits are the same. |
+
+## The check repeated for 0.3.0
+
+The code was frozen twice. Between the two came a fix for the warning below, and one for a fault that the simulator found and this check had passed.
+Each run of power cuts had 67 cuts of one machine and 14 of all five. The seven trials of wrong clocks gave the right answers on both commits.
+
+| Commit | Run | Writes | Safe | Write to safe at p99: ordinary, first syncs | Broken |
+| --- | --- | --- | --- | --- | --- |
+| bd9d7f1 | `local`, seed 8411 | 41,877 | 41,168 | 210 ms, 213 ms | None |
+| | With 0.2.0 at random, seed 8412 | 38,697 | 38,114 | 214 ms, 214 ms | Clinical state, 14 of 540 |
+| | Power cuts | 14,789 | 14,150 | | None |
+| 832f26d | `local`, seed 8511 | 44,153 | 43,349 | 213 ms, 213 ms | None |
+| | With 0.2.0 at random, seed 8512 | 39,204 | 38,428 | 222 ms, 206 ms | Clinical state, 1 of 476 |
+| | Power cuts, seed 8513 | 14,959 | 14,253 | | None |
+| | 60 drawn drills, from seed 851500 | 134,777 | | | None |
+
+Two more runs on bd9d7f1 were stopped part of the way: `local` with seed 8414, which has no verdict, and drawn drills from 841500, of which the 49 that ended had passed.
+There, 3,000 schedules also passed with an added assertion that the server's shortlists of phones leave nobody out.
+
+**The two versions differ on clinical state**, as before. The one difference on 832f26d was between a server of this version and its replacement, of 0.2.0. I opened that chart
+under both, from the same folder: this version has a `late` alert for a dose that 0.2.0 lacks, and nothing else in the patient's state differs. The 14 on bd9d7f1 were not opened again.
+These runs leave out the cut links and the dozen restarts, which 0.2.0 fails.
+
+**One statement was false on bd9d7f1:** that `status` warns from half full. It counted only finished pages. Four phones with default budgets were given 150 kB photos;
+writes stopped becoming safe at the 83rd, while it said 0%. On 832f26d the warning came first in each of these:
+
+| Phones | First warning seen, at write | Last safe write |
+| --- | --- | --- |
+| 3 | 30 | 74 |
+| 4 | 50 | 82 |
+| 4, with the server restarted every 15 writes | 60 | 93 |
+| 8 | 90 | 181 |
+
+It now errs the other way, as the page that is being filled counts uncompressed. With 200 kB bodies of one repeated sentence, four phones were called 184% full
+while all 125 writes were safe, and 35% full once the page was made. The tests of both fixes fail without them.
+
+**The stall behind a large write was measured**, three times, with a 2 MiB body on links that carry 0.1 to 1 MB. It reached the server in 29 to 44 s, and its receipt came after
+44 to 149 s. Its phone's next write stayed local until then, and neither was safe at 150 s. Promise 1 now says so.
+
+| Changed test | Is the new one as strict? |
+| --- | --- |
+| Writes that are only in outboxes (e9e0cca) | Stricter: it asserts that an outbox was put off. |
+| A withheld one-off order is `on-hold` (6f2279b) | Stricter |
+| A fleet's phone is settled after one sync (8b4c778) | **No**, but the verdict does not use it. |
+| The large body on short links is written before the rebuild | **No**: that is the demand that was withdrawn, above. |
+
+By hand on 832f26d, the README's site and replacement worked, and 0.2.0 opened the folders that are kept for 0.3.0.
