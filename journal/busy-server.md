@@ -117,3 +117,30 @@ Each cell is the median, with the worst run in brackets.
 | | Write p99, ms | 103 (185) | 89 (101) |
 | | On the air, MB | 38.4 (38.5) | 38.2 (38.6) |
 | | Server's memory, MiB | 242 (248) | 243 (266) |
+
+## The release against 0.2.0
+
+Quiet, in turn, on seeds that nothing was tuned on. [The method](../docs/performance.md#method) gives the commits. Each cell lists every run, in order.
+
+| Case | Measure | 0.2.0 | 0.3.0 |
+| --- | --- | --- | --- |
+| `ten-times` | Rebuild, s | stopped, 51.2, 50.6 | 42.4, 43.1, 42.1 |
+| | Essentials, s | 24.2, 23.5 | 21.5, 20.8, 20.9 |
+| | Backlog safe, s | 59.1, 60.5 | 63.8, 56.5, 54.6 |
+| | Write p99, ms | 303, 278 | 277, 279, 290 |
+| | On the air, MB | 442, 442 | 425, 427, 424 |
+| | Server's CPU, s | 174, 167 | 139, 131, 129 |
+| | Server's memory, MiB | 1,318, 1,348 | 1,243, 1,206, 1,180 |
+| `ridgeback` | Rebuild, s | 19.2, 19.0, 19.0 | 19.1, 19.8, 19.3 |
+| | Essentials, s | 8.8, 8.8, 8.6 | 8.7, 9.4, 9.0 |
+| | Write p99, ms | 92, 105, 103 | 87, 114, 92 |
+| | Server's CPU, s | 15.7, 16.8, 15.9 | 17.6, 16.9, 15.9 |
+| `no-limit` | Rebuild, s | 4.2, 4.7, 4.6 | 5.3, 4.5, 4.4 |
+| | Write p99, ms | 536, 338, 415 | 172, 169, 134 |
+| `usb-copy` | Rebuild, s | 5.2, 5.2, 5.3 | 5.7, 5.5, 5.2 |
+
+Ten times is 17% quicker, on 23% less CPU, and still misses its 39 s. Both versions ran on one site, which 0.2.0 prepared. So 0.2.0's first run included the preparation, and reached
+the benchmark's limit of 14 minutes with 46% fetched after 62 s. The machine's cores waited 1,352 s in all for their host in that run, against 3 to 21 s in the others.
+
+Small sites are no quicker. `no-limit` was published at 5.6 s for 0.2.0 and is now 4.5, but that is the machine: here 0.2.0 met the 5 s in all three runs, and 0.3.0 in two.
+`ridgeback` and `usb-copy` have medians 0.3 s slower. The seven rounds above showed no such loss for `ridgeback`, and 0.2 s for `usb-copy`, so that one may be real.
