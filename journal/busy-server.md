@@ -144,3 +144,6 @@ the benchmark's limit of 14 minutes with 46% fetched after 62 s. The machine's c
 
 Small sites are no quicker. `no-limit` was published at 5.6 s for 0.2.0 and is now 4.5, but that is the machine: here 0.2.0 met the 5 s in all three runs, and 0.3.0 in two.
 `ridgeback` and `usb-copy` have medians 0.3 s slower. The seven rounds above showed no such loss for `ridgeback`, and 0.2 s for `usb-copy`, so that one may be real.
+
+`slices-only` took 34 to 36 s in six runs, where [its own record](untried-sites.md) has 24 and 25. Side by side on the scenario's seed, cd7981a took 32.0 s and the release 33.4,
+so the changes since are not the cause. We did not find what is.
