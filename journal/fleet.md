@@ -1,13 +1,12 @@
 # The drill across many machines
 
 One machine cannot show what a real power cut does to a flush, or what thousands of real sockets do to one server.
-The aim was 1,000 machines. **We got 411**: a request for 850 more was refused, and of a later 304, 36 did not start.
-The fleet of 1,000 sites ran on those. The machines were virtual, most with one core, and their traffic went through
-tunnels that used their own cores. Each figure is from one run. The reports are in `bench/fleet/`.
+The fleet of 1,000 sites passed on 1,000 machines, at the second try. One site passed with 2,000 phones and 13 million events, and,
+after more fixes, with 16,000 phones.
 
-That run failed. We found the cause and prepared a second, but **got no machines for it**: five requests in 75 minutes, for 204,
-100, 10, 100 and 100, were all refused. So every run on separate machines is of an earlier build, and
-[the later runs](#later-runs-on-one-machine) are on one.
+The machines were virtual, nearly all with one core, and their traffic went through tunnels that used their own cores. Processors differ by up to
+a factor of two between machines, and each figure is from one run, so times from different runs say little about builds. The latest reports are in `bench/fleet/`, and
+the rest, failures included, in its `earlier/`.
 
 ## Choices
 
@@ -27,9 +26,9 @@ after 67 s. With 30 batches a second across the site, it had all 1.2 million in 
 busy shared machine.) Long runs by one author are kinder to the codec than a real day: 37 to 39 MB crossed the air,
 where the drill on one machine measured 40.5 on a slightly earlier build.
 
-## The fleet
+## The fleet, at the first try
 
-Every first server was destroyed in the same second, under load. Most sites have 50 phones, about 10,000 events and
+We asked for 1,000 machines and got 411. Every first server was destroyed in the same second, under load. Most sites have 50 phones, about 10,000 events and
 their own drawn faults. The rest are full Ridgebacks, whose servers had machines to themselves.
 
 | Machines | 10 | 100 | 411 |
@@ -52,7 +51,7 @@ their own drawn faults. The rest are full Ridgebacks, whose servers had machines
 A small site's floor is about a tenth of a second, less than the time that a server listens before it opens a term, so
 its ratio says little. The 28.3 s is a server that lost its power in mid-rebuild.
 
-**The largest run failed, and was not repeated.** It put a fleet meant for 1,000 machines on 411, with the timetable
+**The largest run failed.** It put a fleet meant for 1,000 machines on 411, with the timetable
 that had suited 100. We had not rehearsed that density, which was our mistake.
 
 - 2,358 of the Ridgebacks' 3,600 phones had not settled by the lead-in, and one first server had taken little more than
@@ -62,19 +61,39 @@ that had suited 100. We had not rehearsed that density, which was our mistake.
 - The 80 lost writes were the last ones of eight phones at one small site, whose server said whole. They were still in
   their outboxes. That was [a fault in the product](#eighty-writes-that-stayed-in-outboxes).
 
+The timetable was then measured. On one pinned core, a Ridgeback's first server needed 74 s of CPU for its history, which that run
+gave 80 s on cores that also ran the tunnels. Its phones settled within 50 s more. Each crew of ten spent 30 s of CPU: nearly half on cutting pages down to a
+ward, which is the product's own work, and 5 s on generating the whole site's workload. We left that, since a crew that generated only its own lines would
+not share patients with the others. The plans now allow 200 s for the history and 200 s to settle. The lead-in, the run and the quiet spell did not change.
+
+## The fleet on 1,000 machines
+
+The same plan and seed ran on 0.2.0 (6ab6c79), first with 100 machines and then with 1,000, of which four had four cores.
+[The manual](../docs/fleet.md#what-has-been-run) has the result. It broke no promise, and showed no new fault.
+
+- Fifty machines were cut off for about a minute, from just before the first servers died. Ten were destroyed, with 698 phones lost in all, drawn losses included. Twenty lost their power.
+- Four sites ended with five entries listed as gaps, and 585 writes went with their phones. The judge allows those only where the promises do.
+- The slowest Ridgeback, at 41.6 s, was whole in 30 s and then lost its power, so its time runs to the end of its restart. Of the eight slowest small sites, seven
+  had a machine that lost its power or was destroyed, and the other's server opened no term for 56 s, presumably because it was cut off.
+- A Ridgeback's server had one core for itself, the emulated radio and the tunnel. Its rebuild time follows its CPU: 23 s at 14.9 s of CPU, and 33 s at 20.5.
+- A small site's floor is a tenth of a second, so its ratio mostly measures the faults.
+
 ### How cost grew
 
-| Machines | 10 | 100 | 411 |
+| Machines | 10 | 100 | 1,000 |
 | --- | --- | --- | --- |
-| Length of the timetable, s | 315 | 355 | 370 |
-| Machine-hours in it | 0.9 | 9.9 | 42 |
-| CPU of a small site's rebuild, s: median, worst | 1.0, 1.4 | 0.8, 2.2 | 1.1, 6.2 |
-| CPU of a Ridgeback's rebuild, s | 18.0 | 18.4 at worst | 32 at the median, 77 at worst |
-| Largest result file, KB | 29 | 26 | 24, under gzip |
+| Build | a85127e | 6ab6c79 | 6ab6c79 |
+| Phones on each shared machine | 73 | 55 | 55 |
+| Length of the timetable, s | 315 | 590 | 590 |
+| Machine-hours in it | 0.9 | 16 | 164 |
+| Writes | 1.2 million | 3.6 million | 36.5 million |
+| CPU of a small site's rebuild, s: median, worst | 1.0, 1.4 | 0.85, 3.9 | 0.81, 4.0 |
+| CPU of a Ridgeback's rebuild, s | 18.0 | 13.4 at worst | 16.4 at the median, 20.5 at worst |
+| A small site's rebuild at the median, s | 3.5 | 5.7 | 4.8 |
+| Largest result file, KB | 29, plain | 10 | 11 |
 
-Sites share nothing but machines, so a small one cost the same among a thousand as among nine. The Ridgebacks' rise goes with their
-unsettled phones. What grew was waiting for machines to start: all the runs together cost 239 core-hours, and the five refusals
-169 more.
+Sites share nothing but machines, so each cost the same among a thousand as among nine, and the total grew in step with their number. What grew faster was the waiting.
+A hundred machines started in 80 s. The thousand took 16 minutes to start and load, and a partition took 17 to 30 s to reach them all. So that run cost 550 core-hours, over three times its timetable.
 
 ## Eighty writes that stayed in outboxes
 
@@ -114,9 +133,9 @@ told the two explanations apart at once.
 | Linux `htb` at 20 Mbit/s, shared by both directions, 1,500-byte packets (one machine, `capped.sh`) | 18.4 s | 0.97 |
 | The same, on a later build (e50b698) | 17.6 s | 0.93 |
 | 20 Mbit/s each way, set from outside the server's machine, 60,000-byte packets (4 machines) | 15.9 s | 0.83 |
+| The same, with 1,500-byte packets (8 machines, 832f26d) | 17.9 s | 0.94 |
 
-The emulation is the hardest of these, as it should be. We did not get ordinary packets and separate machines in
-the same run.
+The emulation is the hardest of these, as it should be.
 
 ## One very large site
 
@@ -128,6 +147,8 @@ the last quarter of an hour.
 | --- | --- |
 | a85127e | **Starved.** After 112 s it had 367,000 old entries, and had fetched almost none since its fifth second. Only live writes and outboxes moved. |
 | e6ca141 | Whole in 55.4 s, 2.84 times the floor, with 196 s of CPU and 1,548 MiB. All 13,142,084 writes matched by digest. |
+| 6ab6c79, on 52 machines | Whole in 50.0 s, with 145 s of CPU and 1,149 MiB. |
+| bd9d7f1, on 122 other machines | Whole in 78.9 s, with 207 s of CPU. We suspect that server's processor, since [run in turn on one machine](busy-server.md) the later build is the quicker. We did not run both on it. |
 
 The second run also had 280 s to settle, not 100; 1,177 phones had still not synced. Its first 25 s went on the
 backlog. After that it took in 420,000 entries a second with all four cores busy, so the limit was CPU, not the link.
@@ -140,7 +161,7 @@ What these runs showed:
 | A lane kept its last parcel, and with it a decoded page, after sending it. | The first server reached 14.5 GiB while taking the history. The next run reached 5.4, with other changes too. | `TestALaneLetsGoOfWhatItHasSent` |
 | Indexes sent to keepers crowded out the rebuild. | The starved run: the server's thread was 80% busy, two fifths of that in `spreadCopies`. | Several changes between the two builds, among them c1a792e and 0903185. We did not find out which one mattered. |
 
-## What gave way first: receipts, between 2,000 and 5,000 phones
+## What gave way first: receipts, at 5,000 phones
 
 With 5,000 phones on 101 machines, 2.4 million events and the same 600 writes a second (e6ca141), enrolment, the
 roster and the rebuild all held: the server said whole about 45 s after it started. Then it fell behind and stayed there.
@@ -156,16 +177,56 @@ roster and the rebuild all held: the server said whole about 45 s after it start
 We had guessed that the roster would give way first, and it did not. We then blamed a loop of long indexes, which was also wrong:
 [the cause](receipts-at-scale.md) was the backlog's copies, all sent to three phones. `TestABacklogIsSharedAmongKeepers` holds the fix.
 
-**This run has not been repeated on separate machines.** On one machine, 5,000 phones with 460,000 old events and no cap pass with the
-fix (4fc68eb, whole in 40 s). But they also pass without it (5419887, 30 s, on a less busy machine), so that says nothing about the fix.
-We did not try 10,000: the phones alone took 18 GB at 5,000.
+## Up to 16,000 phones
 
-So the next limit is not measured. The likeliest is the server's one deciding thread. With the fix, at 5,000 phones, it was 72 s of
-the server's 244 s of CPU, and 28 s of that went on serving its queues of waiting phones.
+Each run has 2.4 million events, of which 0.7 million are backlog, 600 writes a second, a server on 4 cores and a cap of 200 Mbit/s. *Stuck* writes were not in the export
+when the run ended, while their phones were alive and waiting for receipts. The reports count them as lost.
 
-## Later runs, on one machine
+| Phones | Build | Rebuild, s | Verdict |
+| --- | --- | --- | --- |
+| 5,000 | 6ab6c79 | 32.7 | Pass |
+| 10,000 | 6ab6c79 | 34.0 | Pass |
+| 16,000 | 31b5aa2 | | **Collapsed during enrolment.** We stopped it, so it has no report. |
+| 16,000 | e63fd81 | 91.2 | **Fail**: 199 stuck |
+| 16,000 | 11029ce | 61.9 | **Fail**: 2,796 stuck |
+| 10,000 | 11029ce | 52.2 | **Fail**: 5,105 stuck |
+| 10,000 | bd9d7f1 | 57.6 | Pass |
+| 16,000 | bd9d7f1 | 71.8 | Pass |
 
-These are over loopback, on 32 cores that other work kept busy. They check the promises on a later build, and their times
+The 10,000 are slower than on 0.2.0, and we do not know why. A traced run of nearly the last build, on the same machines and with a third of the history, took about 31 s.
+
+**The passing runs showed two faults in their logs.** A whole site said `rebuilding` for a moment, since a reader could come between the end of a ledger job and the look over second stamps
+(66242be). And the first server grew to 2.4 GiB, since each session kept its last batch of events. With that freed (9df4785), the same history took 1.1 GiB.
+
+**The collapse** was three faults in a row, and our own fix for long rosters set it off. At about 10,000 enrolments the server opened a new term, as it now must.
+
+1. The welcome gave every idle phone all the roster that it lacked, at once: memory went from 0.2 to 3.1 GiB. Phones heard nothing, and dialled again.
+   Idle phones are now kept within 256 records (e63fd81). Pacing the welcome would also cover phones that come back together, but needs a new step in the handshake; we did not build it.
+2. Old and new connections used all 20,000 open files, and the store could not open its own. Reading that code showed worse: a failed open counted as damage, so the server would have *discarded* an intact run.
+   Reads now wait (42fd59a), and connections cannot take the last 256 files (5cee61a).
+3. Each unanswered phone had seven connects under way. The server's machine sent 5.8 million SYN cookies in three minutes, and 1,600 phones of 13,600 were online, with the server nearly idle.
+   Beyond 2,000 phones, a site now dials no more often than one of 2,000 (efa8e3b).
+
+**The stuck receipts.** The profile showed the deciding thread 70% busy, with 47 of its 108 s spent visiting every phone to count copies. Lists of the phones that matter (11029ce) took a third off the rebuild,
+and **we took that for the cure. It was not**, and 10,000 phones then failed too. A trace of the queues found the loop:
+
+1. As a rebuild ends, the server compresses its backlog and counts it in 3,800 pieces, and stalls for a second or two.
+2. Live receipts then carry up to 2,048 entries of index each. That is enough to be paced, in a window that the stall has shrunk to its least.
+3. Over 500 of them shared the window with the keepers' index. Keepers fell further behind, so the next receipts were long too.
+
+The allowance for carried index was in entries a second, whatever the channel was doing. A receipt now carries none while more than six messages of its lane are being paced (bd9d7f1).
+0.2.0 has the same loop, and its runs did not fall into it. With the fix, a traced run (with the gentle window off) entered that state, and was out of it 17 s later.
+
+### The next limit
+
+- **The deciding thread.** At 16,000 phones it takes about 14,000 writes of backlog a second, against 35,000 at 5,000 on other machines. Choosing an outbox and planning a sync still visit every phone.
+- **Routine copies.** Each of these phones wants the last quarter of an hour, so the traffic is phones times writes: about 150 MB/s for 10,000, on a link of 25. The link stayed full after each traced rebuild.
+  Writes became safe, since they go first. Most phones of these runs had not finished a sync by the lead-in, though all had in one run of 0.2.0. We first blamed the way that the fleet
+  counted them, and changed it (8b4c778). The counts stayed high, and we have not explained the difference.
+
+## Between the two tries, on one machine
+
+These are over loopback, on 32 cores that other work kept busy. Their times
 cannot be compared with those above.
 
 | Plan | Build | Verdict | Rebuild |
@@ -174,9 +235,3 @@ cannot be compared with those above.
 | `large`: 2,000 phones and 13,142,084 writes, under `htb` at 200 Mbit/s for both directions together | e50b698 | Pass, with every write matched and no phone unsettled | 65.0 s, 3.3 times the floor, with 135 s of CPU and 1,173 MiB |
 
 A killed process keeps what it had not flushed, so these do not test a power cut.
-
-**The timetable, measured this time.** On one pinned core, a Ridgeback's first server needed 74 s of CPU for its history, which the failed run
-gave 80 s on cores that also ran the tunnels. Its phones settled within 50 s more. Each crew of ten spent 30 s of CPU: nearly half on cutting pages down to a
-ward, which is the product's own work, and 5 s on generating the whole site's workload. We left that, since a crew that generated only its own lines would
-not share patients with the others. Small sites at the failed run's density, 150 phones and 6 servers to a core, kept it 40% busy, and 64 of 600 phones had not
-settled in 40 s. The fleets' plans now allow 200 s for the history and 200 s to settle. The lead-in, the run and the quiet spell are those of the failed run.

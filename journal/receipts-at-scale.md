@@ -7,9 +7,8 @@ and a ten-times rebuild took 62.5 s. The figures below are single runs on a mach
 ## The cause
 
 The profile blamed `sendReceipts`, which looked at every waiting phone at every step, and we first took that for the fault. It was
-only the symptom of thousands of phones waiting. The order of a keeper's messages gives a likelier cause. It is not proved:
-the run on separate machines has not been repeated, and on one machine with no cap 5,000 phones pass with the old code too.
-
+only the symptom of thousands of phones waiting. The order of a keeper's messages gives a likelier cause. With the changes below,
+5,000 and 10,000 phones passed on separate machines. [Another loop](fleet.md#up-to-16000-phones) remained.
 
 1. When a rebuild ended, the whole backlog went to the three phones that were keeping live writes: 720,000 entries, 18 MB, for a budget of 16.
 2. Each declined when it was full. What was already queued for it stayed queued, and the next phone was offered all the rest.
