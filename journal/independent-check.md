@@ -73,7 +73,7 @@ No claim was broken in any of these. The machine was busy with other work throug
 
 ## On separate machines
 
-One run, of commit 5419887, on seven virtual machines with 1,500-byte packets: two servers, four with two phones each, and one for the
+The first run, of commit 5419887, was on seven virtual machines with 1,500-byte packets: two servers, four with two phones each, and one for the
 outside system. A cut there drops all that was not synced. The load lasted ten minutes: 38,591 writes, of which 37,712 were safe.
 
 | Fault | Count |
@@ -104,6 +104,13 @@ That led to a test by hand on one machine, with a build whose wall clock could b
 
 So the plain fix for stamps going back (10cec7c) traded a rare missed alert for a false one on every dose. Stamps now return to the clock when a write's author agrees
 with it. That commit replaced a test, and the new ones are not as strict on one input: a server and its phones set back together now do set stamps back, as promise 6 says.
+
+### The second run
+
+The same kinds of fault, on 832f26d and seven machines with 1,500-byte packets, for eight minutes: 61 power cuts, 5 servers destroyed or wiped, 4 partitions, 3 pauses, full disks and
+wrong clocks. It added a partition just after the clocks were put right, which would show the first run's fault again. **Every promise held.** Of 31,933 writes, 31,106 were
+called safe, and all of those are in the final history. All 102 folders verified, and all 122,640 looks for a safe write found three copies.
+The recorder, the judge and the list of faults are the checker's; an author of the product started the faults.
 
 ## Closing the gaps
 

@@ -204,3 +204,10 @@ Two kinds of failure were not mended. Each is a slow site that was still moving:
 - Where every phone had roamed to a 500 ms link, a write missed its deadline for *safe* while copies went out at a steady rate (seeds 9,224,612 and 9,387,477, and one of the denser draw).
   The deadline allows for the site's latency and not for a roamer's. I left it so, since a longer one might no longer catch what `backlog-behind-syncs` did. The first story, shrunk, fails in 12 of 150 seeds on 0.2.0, and in 8 now.
 - A sync's message was built from a sheet that had been deleted, two minutes after it was replaced, so the server ended the connection.
+
+## The last runs before 0.3.0
+
+Of 60,000 fresh schedules on bd9d7f1, one ended with gaps that the phones could have filled. A page's index and essential bodies had rotted on the server
+after they were absorbed. Each holder was asked for the rest alone, which could not be joined to anything, and was taken to have failed. The server now reads its own
+parts when a join fails (`rot-between-stages`). That run and 80,000 more on the fix each also missed one deadline for *safe*, again with every phone on a 500 ms link
+(seeds 15,041,681 and 16,054,235). Those are not mended.
