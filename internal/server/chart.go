@@ -109,7 +109,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.fenced || len(c.charts) > maxChartsQueued {
 		return
 	}
-	asked := chartAsked{m.Entity, s.standing().State}
+	asked := chartAsked{m.Entity, s.state()}
 	if slices.Contains(c.charts, asked) {
 		return
 	}

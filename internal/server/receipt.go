@@ -34,7 +34,7 @@ func (s *Server) sendReceipts() {
 			return len(c.owed) == 0
 		}
 		earlier := s.unnamedBefore(c, due).Minus(c.named)
-		if crowded && earlier.Len() > manyUnnamed || !s.mayCarry(c, due.Len(), earlier.Len()) {
+		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
 		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
@@ -49,9 +49,11 @@ func (s *Server) sendReceipts() {
 // mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
 // A long index goes only when keepers have stopped naming, and one at a time: many at once would delay the keepers,
 // and so grow longer still.
-func (s *Server) mayCarry(c *session, writes, earlier int) bool {
+func (s *Server) mayCarry(c *session, writes, earlier int, crowded bool) bool {
 	switch {
 	case earlier <= manyUnnamed:
+	case crowded:
+		return false
 	case writes <= liveWrites && earlier <= mostWithLive && !c.holder.Slow():
 		if s.carriedUntil > s.now.Mono {
 			return false

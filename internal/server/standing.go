@@ -77,13 +77,13 @@ func (s *Server) missing() (all, writtenOff int) {
 
 func (s *Server) state() State {
 	s.commit()
-	missing, writtenOff := s.missing()
-	switch heard, of := s.answered(func(h *holder) bool { return h.heard }); {
-	case s.rebuilding():
+	if s.rebuilding() {
 		return Rebuilding
-	case missing > writtenOff:
+	}
+	if missing, writtenOff := s.missing(); missing > writtenOff {
 		return Gaps
-	case heard < of:
+	}
+	if heard, of := s.answered(func(h *holder) bool { return h.heard }); heard < of {
 		return CaughtUp
 	}
 	return Whole
