@@ -20,6 +20,8 @@ import (
 	"lifeboat/web/console"
 )
 
+const prefix = "/api/v1"
+
 // waits are how long requests are held.
 type waits struct {
 	server time.Duration // for the server to answer at all
@@ -59,6 +61,7 @@ func (a *api) mount(mux *http.ServeMux) {
 		v1.Handle(pattern, a.require(role, handler))
 	}
 	route("GET /charts/{type}/{key...}", token.Read, a.chart)
+	route("GET /charts/{type}", token.Read, a.chart) // or net/http would redirect it, without the prefix
 	route("GET /charts", token.Read, a.chart)
 	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.board)))
 	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.blood)))
@@ -75,8 +78,9 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /session", token.Monitor, a.session)
 	v1.Handle("POST /session", reply.Handler(a.signIn))
 	v1.Handle("DELETE /session", reply.Handler(a.signOut))
+	v1.Handle(anyPath, unrouted(v1))
 
-	mux.Handle("/api/v1/", http.NewCrossOriginProtection().Handler(http.StripPrefix("/api/v1", v1)))
+	mux.Handle(prefix+"/", sameOrigin(http.StripPrefix(prefix, v1)))
 	mux.Handle("GET "+console.Path, console.Handler())
 	mux.Handle("GET /metrics", a.require(token.Monitor, a.metrics()))
 	mux.Handle("GET /healthz", reply.Handler(a.healthy))
