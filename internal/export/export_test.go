@@ -157,6 +157,19 @@ func TestNothingIsLeftToDoOrCountedTwice(t *testing.T) {
 	}
 }
 
+// An order whose first stamp died with its server is stamped again, after doses that were given against it.
+func TestADoseCountsThoughItsOrderComesLater(t *testing.T) {
+	s, out := clinictest.New(), &strings.Builder{}
+	for _, order := range []string{`{}`, `{"every_h":4}`} {
+		s.Write(2, "P", "drug_dose", `{"order":%q}`, s.NextID(1, 1))
+		s.Write(1, "P", "drug_order", "%s", order)
+	}
+	err := write(t, out, "fhir", s)
+	if got := gjson.Get(out.String(), `..#(resourceType=="MedicationRequest")#.status`).Raw; err != nil || got != `["completed","active"]` {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
 type fullDisk struct{}
 
 func (fullDisk) Write([]byte) (int, error) { return 0, io.ErrShortWrite }

@@ -17,7 +17,7 @@ type orders map[event.ID]course
 type course struct {
 	known, repeats  bool
 	stops           []event.ID
-	given, withheld []event.ID // doses, kept only of an order for once
+	given, withheld []event.ID // doses, which are not kept once the order is known to repeat
 }
 
 func isOrder(r *clinic.Record) bool {
@@ -28,20 +28,23 @@ func (all orders) add(r *clinic.Record) {
 	switch {
 	case isOrder(r):
 		c := all[r.ID]
-		c.known, c.repeats = true, r.Order().EveryH > 0
+		if c.known, c.repeats = true, r.Order().EveryH > 0; c.repeats {
+			c.given, c.withheld = nil, nil
+		}
 		all[r.ID] = c
 	case r.Kind == clinic.KindOrder:
 		c := all[r.Ref("stop")]
 		c.stops = append(c.stops, r.ID)
 		all[r.Ref("stop")] = c
 	case r.Kind == clinic.KindDose:
-		if c := all[r.Ref("order")]; c.known && !c.repeats {
+		order := r.Ref("order") // which comes later in the history if its first stamp was lost
+		if c := all[order]; order != (event.ID{}) && !c.repeats {
 			if r.Given() {
 				c.given = append(c.given, r.ID)
 			} else {
 				c.withheld = append(c.withheld, r.ID)
 			}
-			all[r.Ref("order")] = c
+			all[order] = c
 		}
 	}
 }
