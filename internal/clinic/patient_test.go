@@ -57,6 +57,25 @@ func TestAStayFoldsIntoCurrentState(t *testing.T) {
 	equal(t, "readmitted", patient(t, s, "P").Discharged, "")
 }
 
+func TestARegistrationKeepsTheBedUnlessItChangesTheWard(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"ward":"3","bed":"4"}`)
+	s.Write(1, "P", "register", `{"ward":"Ward 3","name":"Amina"}`)
+	equal(t, "place in the same ward", patient(t, s, "P").Place, clinic.Place{Ward: "Ward 3", Bed: "4"})
+	s.Write(1, "P", "register", `{"ward":"5"}`)
+	equal(t, "place in another", patient(t, s, "P").Place, clinic.Place{Ward: "5"})
+}
+
+func TestMovesToOneWardAgreeHoweverItIsSpelt(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Write(1, "P", "move", `{"ward":"3","bed":"4"}`)
+	s.Write(2, "P", "move", `{"ward":"Ward 3","bed":"4"}`)
+	equal(t, "alerts", len(patient(t, s, "P").Alerts), 0)
+	s.Write(2, "P", "move", `{"ward":"Ward 3","bed":"5"}`)
+	equal(t, "alerts once the beds differ", len(patient(t, s, "P").Alerts), 1)
+}
+
 func TestOrdersCountTheirDoses(t *testing.T) {
 	s := clinictest.New()
 	order := s.Write(1, "P", "drug_order", `{"drug":"cefazolin","dose":"1 g","every_h":8}`)

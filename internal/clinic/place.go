@@ -35,7 +35,11 @@ func (s Site) firstPlace(p person) (place Place) {
 		place.Ward = s.Ward(p.history[0].ID)
 	}
 	for _, r := range p.registrations() {
-		place = place.then(r.Place())
+		next := r.Place()
+		if SameWard(next.Ward, place.Ward) {
+			next.Bed = cmp.Or(next.Bed, place.Bed)
+		}
+		place = place.then(next)
 	}
 	return place
 }
@@ -60,7 +64,7 @@ func (in *inbox) place(w witness, place Place, changes history) (_ Place, discha
 		place = place.then(r.Place())
 	}
 	current := w.current(changes)
-	if current.differ(whereabouts) {
+	if current.differ(destination) {
 		in.raise(AlertPlace, "Records disagree on where this patient is", current, whereabouts)
 	}
 	if len(current) > 0 && len(current.of(KindDischarge)) == len(current) {
@@ -69,12 +73,17 @@ func (in *inbox) place(w witness, place Place, changes history) (_ Place, discha
 	return place, discharged
 }
 
-func whereabouts(r *Record) string {
+func whereabouts(r *Record) string { return placeInWords(r, r.Field("ward")) }
+
+// destination is the same for records that differ only in how they spell a ward.
+func destination(r *Record) string { return placeInWords(r, wardName(r.Field("ward"))) }
+
+func placeInWords(r *Record, ward string) string {
 	switch r.Kind {
 	case KindDischarge:
 		return joined(" ", "discharged", bracketed(r.Field("outcome")))
 	case KindRegister:
-		return joined(" ", "registered again", labelled("in ward", r.Field("ward")))
+		return joined(" ", "registered again", labelled("in ward", ward))
 	}
-	return joined(" ", "moved", labelled("to ward", r.Field("ward")), labelled("bed", r.Field("bed")))
+	return joined(" ", "moved", labelled("to ward", ward), labelled("bed", r.Field("bed")))
 }
