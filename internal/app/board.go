@@ -52,8 +52,8 @@ func (b *board) shows(entity event.Entity) bool {
 	return ok
 }
 
-// refold cannot fail, since reading the cabinet cannot.
-func (b *board) refold(site clinic.Site, entity event.Entity, ward string) {
+// refold gives a patient's new summary to folded. It cannot fail, since reading the cabinet cannot.
+func (b *board) refold(site clinic.Site, entity event.Entity, ward string, folded func(clinic.Summary)) {
 	delete(b.stale, entity)
 	delete(b.Lines, entity)
 	switch entity.Type {
@@ -65,6 +65,7 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string) {
 		}
 	case clinic.PatientType:
 		s, _ := site.Summary(entity.Key)
+		folded(s)
 		s.Alerts = openAlerts(s.Alerts)
 		if s.MergedInto != "" {
 			b.stale[patient(s.MergedInto)] = true

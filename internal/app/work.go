@@ -128,7 +128,7 @@ func (a *App) fold(until time.Time) {
 	site, ward := a.site(), a.host.Status().Self.Ward
 	a.board.recheck()
 	for entity := range a.board.stale {
-		a.board.refold(site, entity, ward)
+		a.board.refold(site, entity, ward, a.files().Relabel)
 		a.pace.unsaved = true
 		if a.version++; time.Now().After(until) {
 			return

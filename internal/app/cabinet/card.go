@@ -57,6 +57,15 @@ func (card *Card) note(e *event.Entry) {
 	}
 }
 
+// Relabel puts a patient's card right from the folded chart, since note knows of no corrections, and takes names in the
+// order that they arrive. A merged chart is left out, as the merge may be undone.
+func (c *Cabinet) Relabel(s clinic.Summary) {
+	card := c.cards[event.Entity{Type: clinic.PatientType, Key: s.Key}]
+	if card != nil && !card.Owed && s.Missing == 0 && len(s.Keys) == 1 {
+		card.Name, card.Alias, card.Ward = cmp.Or(s.Name, card.Name), cmp.Or(s.Alias, card.Alias), cmp.Or(s.Place.Ward, card.Ward)
+	}
+}
+
 func (card *Card) follow() {
 	if !card.Followed {
 		card.Followed, card.Owed = true, card.Owed || len(card.Pages) > 0
@@ -74,7 +83,8 @@ func (c *Cabinet) Card(entity event.Entity) Card {
 	return Card{Entity: entity}
 }
 
-// Find gives the cards of one type that have every word of some text, in any case. An exact key comes first.
+// Find gives the cards of one type that have every word of some text, in any case. An exact key comes first,
+// and then one that differs only in case.
 func (c *Cabinet) Find(entityType, text string) (found []Card) {
 	words := strings.Fields(strings.ToLower(text))
 	for entity, card := range c.cards {
@@ -87,10 +97,13 @@ func (c *Cabinet) Find(entityType, text string) (found []Card) {
 		}
 	}
 	inexact := func(card Card) int {
-		if strings.EqualFold(card.Entity.Key, text) {
+		switch {
+		case card.Entity.Key == text:
 			return 0
+		case strings.EqualFold(card.Entity.Key, text):
+			return 1
 		}
-		return 1
+		return 2
 	}
 	slices.SortFunc(found, func(a, b Card) int {
 		return cmp.Or(inexact(a)-inexact(b), cmp.Compare(a.Entity.Key, b.Entity.Key))
