@@ -203,3 +203,16 @@ func TestAFormHearsOfOthersDosesOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAChartSaysWhenCareFromPaperWasGiven(t *testing.T) {
+	a, taken := newOffline(t), time.Date(2026, time.March, 1, 2, 56, 0, 0, time.UTC)
+	now := a.write("P", "register", `"body":{}`)
+	dose := a.write("P", "drug_dose", fmt.Sprintf(`"body":{"at":%q}`, taken.Format(time.RFC3339)))
+	vitals := a.write("P", "vitals", fmt.Sprintf(`"body":{"pulse":80,"at":%d}`, taken.UnixMilli()))
+	if at := ask[Chart](a, "chart", `{"key":"P","lines":10}`).At; at[dose] != taken.UnixMilli() || at[now] != 0 {
+		t.Errorf("the chart has %v", at)
+	}
+	if at := ask[[]Chart](a, "handover", "null")[0].At; at[vitals] != taken.UnixMilli() {
+		t.Errorf("the handover sheet has %v", at)
+	}
+}

@@ -19,6 +19,7 @@ type Page struct {
 	Complete bool                     `json:"complete"` // that sentence is good news
 	Earlier  int                      `json:"earlier"`  // how many records are left out
 	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes
+	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
 }
 
 // A Chart is a patient's screen. Its orders are the current ones.
@@ -47,6 +48,9 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	page := a.page(patients(p.Keys), &p.Timeline, lines)
 	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return o.DueAt == 0 })
 	p.Doses, p.Transfusions = nil, nil
+	if p.Vitals != nil {
+		page.noteTime(p.Vitals)
+	}
 	return Chart{Patient: p, Page: page}
 }
 
@@ -70,12 +74,12 @@ func (a *App) handover() []Chart {
 
 // page judges a whole timeline, and then cuts it to its last lines.
 func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines int) Page {
-	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}}
+	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline)
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	self := a.host.Status().Self.Phone
 	for _, r := range *timeline {
-		if r.ID.Phone == self {
+		if page.noteTime(r); r.ID.Phone == self {
 			page.States[r.ID] = event.Safe // nothing else leaves the outbox
 		}
 	}
@@ -83,4 +87,10 @@ func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines in
 		page.States[w.Event.ID] = w.State
 	}
 	return page
+}
+
+func (p Page) noteTime(r *clinic.Record) {
+	if at := r.At(); at != r.Time {
+		p.At[r.ID] = at
+	}
 }

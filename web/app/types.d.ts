@@ -84,6 +84,8 @@ export interface Page {
   complete: boolean;
   earlier: number;
   states: Record<string, State>;
+  /** When care was given, by record, where that is not when it was written. */
+  at: Record<string, number>;
   timeline: Line[];
   alerts: Alert[];
 }

@@ -1,5 +1,5 @@
 // Puts values into the words that staff see.
-/** @import { Order, State, Summary, Unit } from "./types.js" */
+/** @import { Chart, Order, State, Summary, Unit } from "./types.js" */
 
 /** @type {Record<State, string>} */
 export const states = { local: "Only on this phone", stamped: "Sending", safe: "Saved", refused: "Not accepted" };
@@ -52,6 +52,12 @@ export const orderText = ({ drug, dose, route, every_h }) =>
 /** @param {Order} order */
 export const orderTimes = ({ last_dose, due_at }) =>
   dotted(last_dose ? `Last given ${when(last_dose)}` : "Not given yet", due_at && `due ${when(due_at)}`);
+
+/**
+ * The latest vitals, with when they were taken.
+ * @param {Chart} chart
+ */
+export const vitalsText = ({ vitals, at }) => vitals && `${vitals.text} (${when(at[vitals.id] ?? vitals.time)})`;
 
 /** @param {string} ward */
 export const wardName = (ward) => (/^(\d+|\w)$/.test(ward) ? `Ward ${ward}` : ward);

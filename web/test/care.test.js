@@ -116,6 +116,17 @@ test("a shift on the ward", async (t) => {
     await b.sees("Nobody is on this board.");
   });
 
+  await t.test("vitals that were copied from paper show when they were taken", async () => {
+    await b.openChart("P-1");
+    await b.press("Vitals");
+    await b.page.getByText("Done earlier, or by someone else").click();
+    await b.fill({ Pulse: "72", When: "2020-03-01T02:56" });
+    await b.press("Record");
+    await b.sees("Vitals: pulse 72 (1 Mar 02:56)");
+    await b.sees("1 Mar 02:56 (written ");
+    await b.press("Ward");
+  });
+
   await t.test("a scanner's Enter moves on, and a time in the future draws a warning", async () => {
     await b.press("Register");
     await b.page.getByLabel("Wristband").focus();

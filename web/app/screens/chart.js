@@ -7,7 +7,7 @@ import { doseForm, orderForm, stopForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, mergeForm, moveForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
 import { button, patientHeading, section } from "../parts.js";
-import { orderText, orderTimes, when } from "../words.js";
+import { orderText, orderTimes, vitalsText } from "../words.js";
 import { caveats, history, linesAtATime } from "./history.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Order } from "../types.js" */
@@ -58,7 +58,7 @@ export function chartScreen(key) {
       ...caveats(chart),
       keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
       complaint && h("p", {}, complaint),
-      vitals && h("p", {}, `${vitals.text} (${when(vitals.time)})`),
+      vitals && h("p", {}, vitalsText(chart)),
       h("div", { class: "grid three" }, buttons),
       section(
         "Drugs",

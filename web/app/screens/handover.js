@@ -2,7 +2,7 @@
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { button, empty, substances, triageTag } from "../parts.js";
-import { count, dotted, nameOf, orderText, orderTimes, wardName, when } from "../words.js";
+import { count, dotted, nameOf, orderText, orderTimes, vitalsText, wardName } from "../words.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
 
@@ -11,7 +11,7 @@ const line = (text) => text && h("p", {}, text);
 
 /** @param {Chart} chart */
 function row(chart) {
-  const { key, place, sex, age, blood_group, vitals, orders, surgeries } = chart;
+  const { key, place, sex, age, blood_group, orders, surgeries } = chart;
   const alerts = chart.alerts.filter((alert) => !alert.acknowledged);
   return h(
     "tr",
@@ -23,13 +23,7 @@ function row(chart) {
       h("small", {}, dotted(place.bed && `Bed ${place.bed}`, key, sex, age && `age ${age}`, blood_group)),
       chart.allergies.length > 0 && h("p", { class: "danger" }, `Allergic to ${substances(chart)}`),
     ),
-    h(
-      "td",
-      {},
-      line(chart.complaint),
-      line(surgeries.at(-1)?.text),
-      vitals && line(`${vitals.text} (${when(vitals.time)})`),
-    ),
+    h("td", {}, line(chart.complaint), line(surgeries.at(-1)?.text), line(vitalsText(chart))),
     h(
       "td",
       {},

@@ -24,9 +24,13 @@ export function caveats(page) {
   ];
 }
 
-/** @param {Line} line */
-function byline({ time, author, body }) {
-  const at = typeof body?.at === "number" ? `${when(body.at)} (written ${when(time)})` : when(time);
+/**
+ * @param {Line} line
+ * @param {Page} page
+ */
+function byline({ id, time, author, body }, page) {
+  const given = page.at[id];
+  const at = given === undefined ? when(time) : `${when(given)} (written ${when(time)})`;
   return dotted(at, typeof body?.by === "string" && body.by, author);
 }
 
@@ -40,7 +44,13 @@ function row(line, page) {
   return h(
     "li",
     { class: line.missing ? "caution" : undefined },
-    h("div", {}, h(line.struck ? "s" : "span", {}, line.text), h("small", {}, byline(line)), state && stateTag(state)),
+    h(
+      "div",
+      {},
+      h(line.struck ? "s" : "span", {}, line.text),
+      h("small", {}, byline(line, page)),
+      state && stateTag(state),
+    ),
     addendum && button("Add", () => open(addendumForm(page, line)), "quiet"),
     !line.missing && !line.struck && button("Correct", () => open(correctionForm(line)), "quiet"),
   );
