@@ -204,6 +204,22 @@ func TestAFormHearsOfOthersDosesOnce(t *testing.T) {
 	}
 }
 
+func TestAFormIsToldWhenThereIsMoreNewsThanItShows(t *testing.T) {
+	a, others := newOffline(t), clinictest.New()
+	ask[Chart](a, "chart", `{"key":"P"}`)
+	others.Write(1, "P", "allergy", `{"substance":"morphine"}`)
+	for range mostNews {
+		others.Write(1, "P", "drug_dose", `{}`)
+	}
+	for _, want := range []int{mostNews + 1, 0} {
+		a.report(phone.Output{Charts: []phone.Chart{{Entity: patient("P"), Entries: others.Entries}}})
+		news := ask[Status](a, "work", `{"focus":{"type":"patient","key":"P"}}`).News
+		if len(news) != want || want > 0 && !strings.Contains(news[want-1], "Go back to the chart") {
+			t.Errorf("got %q, want %d lines", news, want)
+		}
+	}
+}
+
 func TestAChartSaysWhenCareFromPaperWasGiven(t *testing.T) {
 	a, taken := newOffline(t), time.Date(2026, time.March, 1, 2, 56, 0, 0, time.UTC)
 	now := a.write("P", "register", `"body":{}`)

@@ -12,6 +12,7 @@ type opened struct {
 	entities []event.Entity
 	shown    map[event.ID]bool
 	news     []event.Event   // the last that were filed since, apart from the routine
+	moreNews bool            // there were others before those
 	patient  *clinic.Patient // its fold, for as long as that stands
 	key      string
 }
@@ -33,6 +34,7 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) {
 	if slices.Contains(o.entities, entity) {
 		o.patient = nil
 		if e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
+			o.moreNews = o.moreNews || len(o.news) == mostNews
 			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], e.Event)
 		}
 	} else if entity.Type == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
@@ -52,6 +54,9 @@ func (a *App) news(focus event.Entity) (lines []string) {
 			lines = append(lines, clinic.NewRecord(&event.Entry{Event: e}).Describe()+" ("+site.Author(e.ID)+")")
 		}
 	}
-	a.open.news = nil
+	if a.open.moreNews {
+		lines = append(lines, "More records than these, which may be allergies or doses. Go back to the chart to read them.")
+	}
+	a.open.news, a.open.moreNews = nil, false
 	return lines
 }
