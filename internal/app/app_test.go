@@ -169,6 +169,19 @@ func TestAProductCodeIsNeededOnlyToTellUnitsApart(t *testing.T) {
 	}
 }
 
+func TestReceivingAUnitAgainDrawsAWarning(t *testing.T) {
+	a := newOffline(t)
+	warnings := func(code string) string {
+		label := fmt.Sprintf(`{"number":"G123498654321H","code":%q,"receiving":true}`, code)
+		return strings.Join(ask[Check](a, "checkUnit", label).Warnings, " ")
+	}
+	first := warnings("")
+	ask[event.ID](a, "write", `{"type":"blood_unit","key":"G123498654321-E0336V00","kind":"blood_receive","body":{"group":"AB+","product":"red_cells"}}`)
+	if again, other := warnings(""), warnings("E0701V00"); first != "" || !strings.Contains(again, "AB+ red cells") || other != "" {
+		t.Errorf("a new unit draws %q, the same one %q, and another product %q", first, again, other)
+	}
+}
+
 func TestBadCallsAreRefused(t *testing.T) {
 	joined, blank := newOffline(t), openOffline(t, memstore.New(), memstore.New())
 	for _, c := range []struct {

@@ -12,9 +12,11 @@ type Label struct {
 	Number  string `json:"number"`
 	Code    string `json:"code"`
 	Patient string `json:"patient"`
+	// Receiving says that the unit is about to be taken into stock.
+	Receiving bool `json:"receiving"`
 }
 
-// A Check is the unit that a label names, and the reasons not to give it.
+// A Check is the unit that a label names, and the reasons not to give it, or to receive it.
 type Check struct {
 	Key      string   `json:"key"`
 	Warnings []string `json:"warnings"`
@@ -34,9 +36,12 @@ func (a *App) checkUnit(label Label) (Check, error) {
 	case len(known) == 1:
 		check.Key = known[0].Entity.Key
 	}
-	if label.Patient != "" {
-		site := a.site()
+	switch site := a.site(); {
+	case label.Receiving:
 		u, _ := site.Unit(check.Key) // reading the cabinet cannot fail
+		check.Warnings = u.ReceiptWarnings()
+	case label.Patient != "":
+		u, _ := site.Unit(check.Key)
 		who, _ := site.Summary(label.Patient)
 		check.Warnings = u.Warnings(who.BloodGroup, now(), clinic.DefaultLimits)
 	}

@@ -42,6 +42,17 @@ func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string 
 	return warnings
 }
 
+// ReceiptWarnings lists the reasons not to receive the unit. The products of one donation share its number, and a
+// receipt of its plasma that replaced that of its red cells would have them checked as plasma.
+func (u *Unit) ReceiptWarnings() []string {
+	received := joined(" ", u.Group, spaced(u.Product))
+	if received == "" {
+		return []string{}
+	}
+	return []string{u.Key + " was received already, as " + received + ", and this would change that unit. " +
+		"For another product of the same donation, give its product code."}
+}
+
 // productOf reads a receipt's product. One that is listed may be in any case, with spaces or hyphens between its words.
 func productOf(r *Record) string {
 	written := r.Field("product")

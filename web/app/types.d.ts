@@ -106,6 +106,13 @@ export interface Unit {
   out_since?: number;
 }
 
+export interface Label {
+  number: string;
+  code: string;
+  patient?: string;
+  receiving?: boolean;
+}
+
 export interface Match {
   key: string;
   name: string;
@@ -131,7 +138,7 @@ export interface Calls {
   handover(): Chart[];
   units(): Unit[];
   unit(which: { key: string; lines: number }): Unit & Page;
-  checkUnit(label: { number: string; code: string; patient?: string }): { key: string; warnings: string[] };
+  checkUnit(label: Label): { key: string; warnings: string[] };
   inbox(): Notice[];
   dismiss(id: string): void;
   /** The file, in base 64. */

@@ -94,6 +94,11 @@ test("a shift on the ward", async (t) => {
     await a.sees("The number does not match its check character");
     await a.fill({ [number]: "=G12349865432100" });
     await a.press("Record");
+    await a.press("Receive");
+    await a.fill({ [number]: "=G12349865432100", "O-": true, Plasma: true });
+    await a.press("Record");
+    await a.sees("was received already, as O- red cells");
+    await a.page.goBack();
     await a.press(/G123498654321-E0336V00/);
     await a.record("Hand over", { "To whom, or where": "Theatre" });
     await a.sees(/Out · Theatre · since/);

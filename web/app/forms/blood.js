@@ -21,17 +21,17 @@ const labelFields = () => [
 /**
  * Checks the label's number, and gives the rest of the form apart.
  * @param {Body} filled
- * @param {string} [patient] Who it is meant for.
+ * @param {{ patient?: string, receiving?: boolean }} [use] What to warn of: giving it to a patient, or receiving it.
  */
-async function checkLabel({ number, code = "", ...body }, patient) {
-  return { body, ...(await call("checkUnit", { number: String(number), code: String(code), patient })) };
+async function checkLabel({ number, code = "", ...body }, use) {
+  return { body, ...(await call("checkUnit", { number: String(number), code: String(code), ...use })) };
 }
 
 export function receiveForm() {
   /** @param {Body} filled */
   const prepare = async (filled) => {
-    const { key, body } = await checkLabel(filled);
-    return { entity: bloodUnit(key), body };
+    const { key, body, warnings } = await checkLabel(filled, { receiving: true });
+    return { entity: bloodUnit(key), body, warnings };
   };
   const fields = [
     labelFields(),
@@ -47,7 +47,7 @@ export function receiveForm() {
 export function transfusionForm(chart) {
   /** @param {Body} filled */
   const prepare = async (filled) => {
-    const { key, body, warnings } = await checkLabel(filled, chart.key);
+    const { key, body, warnings } = await checkLabel(filled, { patient: chart.key });
     return { body, also: [bloodUnit(key)], warnings };
   };
   const fields = [
