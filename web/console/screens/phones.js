@@ -32,15 +32,7 @@ function actions({ name, revoked, written_off: undo }) {
 export const phones = () => ({
   live(status) {
     const sorted = status.phones.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
-    // A name can be used again once its phone is gone, and then it means the newest.
-    const newest = new Map(status.phones.map((phone) => [phone.name, phone]));
-    const rows = sorted.map((p) => [
-      p.name,
-      p.ward,
-      state(p),
-      p.online ? "Now" : lastContact(p),
-      newest.get(p.name) === p && actions(p),
-    ]);
+    const rows = sorted.map((p) => [p.name, p.ward, state(p), p.online ? "Now" : lastContact(p), actions(p)]);
     const advice = h(
       "p",
       { class: "quiet" },
