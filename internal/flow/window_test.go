@@ -70,6 +70,16 @@ func TestWindowFillsAChannelAndKeepsItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestAGentleWindowKeepsAShorterQueue(t *testing.T) {
+	queueOf := func(w *Window) time.Duration {
+		_, queue := pull(w, Unknown, 5*time.Millisecond, make([]Speed, 3), []float64{20, 20, 20})
+		return queue
+	}
+	if usual, gentle := queueOf(&Window{}), queueOf(&Window{Gentle: true}); gentle > usual*2/3 {
+		t.Errorf("a queue of %v, against the usual %v", gentle, usual)
+	}
+}
+
 func TestASlowPhoneIsSpotted(t *testing.T) {
 	w, speeds := &Window{}, make([]Speed, 3)
 	_, queue := pull(w, Unknown, 5*time.Millisecond, speeds, []float64{2, 20, 20})

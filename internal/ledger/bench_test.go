@@ -135,7 +135,12 @@ func (h *host) alone(f func()) {
 
 // fetch absorbs some parts of every page.
 func (h *host) fetch(pages *stock.Stock, parts run.Parts) {
-	for _, it := range slices.Backward(pages.Items()) {
+	h.receive(pages, pages.Items(), parts)
+	h.work()
+}
+
+func (h *host) receive(pages *stock.Stock, items []stock.Item, parts run.Parts) {
+	for _, it := range slices.Backward(items) {
 		r, err := pages.Read(it)
 		storetest.Must(h.b, err)
 		h.alone(func() {
@@ -145,6 +150,9 @@ func (h *host) fetch(pages *stock.Stock, parts run.Parts) {
 		storetest.Must(h.b, err)
 		storetest.Must(h.b, h.store.Sync())
 	}
+}
+
+func (h *host) work() {
 	var running sync.WaitGroup
 	var start func()
 	start = func() {
@@ -198,6 +206,30 @@ func BenchmarkRebuild(b *testing.B) {
 		}
 		h.report()
 	})
+}
+
+// BenchmarkRebuildInBursts lets the queue empty after every few pages. Their jobs' memory should serve the next few.
+func BenchmarkRebuildInBursts(b *testing.B) {
+	pages := history(b, ridgeback)
+	b.ReportAllocs()
+	for b.Loop() {
+		h := newHost(b)
+		for burst := range slices.Chunk(pages.Items(), 4) {
+			h.receive(pages, burst, run.Whole)
+			h.work()
+		}
+	}
+}
+
+// BenchmarkBehind asks while pages that have only their essentials, in thousands of spans, wait for the rest.
+func BenchmarkBehind(b *testing.B) {
+	pages, h := history(b, ridgeback), newHost(b)
+	h.fetch(pages, run.Index|run.Essential)
+	h.receive(pages, pages.Items(), run.Rest)
+	b.ReportAllocs()
+	for b.Loop() {
+		h.Behind()
+	}
 }
 
 // BenchmarkRebuilt times a restart, and the reading of charts.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"weak"
 
+	"lifeboat/internal/event"
 	"lifeboat/internal/wire"
 )
 
@@ -31,4 +32,41 @@ func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
 		t.Error("the session keeps its last batch alive")
 	}
 	runtime.KeepAlive(c)
+}
+
+// Receipts wait for the keepers' index, which once queued behind the copies that those keepers were being sent.
+func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
+	c := newCrowd(t, event.SafeCopies)
+	c.occupy(express, c.phones...)
+	c.pump()
+	c.stamp(manyUnnamed + 1)
+	c.spreadIndexes()
+	if c.pump(); len(sent[*wire.Runs](c)) != len(c.phones) {
+		t.Error("an index is waiting")
+	}
+	c.write(c.phones...)
+	c.sendReceipts()
+	if c.pump(); len(sent[*wire.Runs](c)) != len(c.phones) {
+		t.Error("a receipt is waiting")
+	}
+}
+
+func TestNothingOvertakesAnIndex(t *testing.T) {
+	for lane := prompt + 1; lane < laneCount; lane++ {
+		c := newCrowd(t, 1)
+		c.occupy(prompt, c.phones...)
+		c.deliver(c.phones[0], lane, ready(&wire.Runs{}))
+		if c.pump(); len(sent[*wire.Runs](c)) > 0 {
+			t.Errorf("lane %d went ahead of an index that it may count on", lane)
+		}
+	}
+}
+
+func TestCopiesThatFillTheWindowLeaveOneUploadGoing(t *testing.T) {
+	c := newCrowd(t, 10)
+	c.occupy(express, c.phones...)
+	c.declare(1000, c.phones...)
+	if c.pump(); len(sent[*wire.AskOutbox](c)) != 1 {
+		t.Error("there should be room for exactly one outbox")
+	}
 }

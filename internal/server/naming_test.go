@@ -1,0 +1,79 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/wire"
+)
+
+// Sending keepers each new entry's index at every step once crowded out the rebuild of 2,000 phones.
+func TestKeepersAreSentTheIndexInBatches(t *testing.T) {
+	c := newCrowd(t, 10)
+	for i, step := range []struct {
+		stamps   int
+		after    time.Duration
+		messages int
+	}{
+		{manyUnnamed + 1, 0, event.SafeCopies},
+		{1, 10 * time.Millisecond, 0},
+		{1, 40 * time.Millisecond, event.SafeCopies},
+		{manyUnnamed + 1, 0, event.SafeCopies},
+	} {
+		c.stamp(step.stamps)
+		c.now.Mono += step.after
+		c.spreadIndexes()
+		c.pump()
+		if got := len(sent[*wire.Runs](c)); got != step.messages {
+			t.Errorf("step %d sent %d indexes, not %d", i, got, step.messages)
+		}
+	}
+}
+
+func TestAKeeperIsSentOnlyTheOldestOfALongIndex(t *testing.T) {
+	c := newCrowd(t, event.SafeCopies)
+	c.stamp(40_000)
+	c.spreadIndexes()
+	for _, keeper := range c.phones {
+		if named := keeper.named; len(named) != 1 || named[0].From != 1 || named.Len() > 33_000 {
+			t.Errorf("a keeper is being sent %v", named)
+		}
+	}
+}
+
+func TestOutboxesWaitForKeepersThatAreBehindUntilTheyStopNaming(t *testing.T) {
+	c := newCrowd(t, 10)
+	c.stamp(3 * mostWithLive)
+	c.namedAt = c.now.Mono
+	c.declare(1000, c.phones...)
+	if c.pump(); len(sent[*wire.AskOutbox](c)) > 0 {
+		t.Error("more writes were asked for, with thousands still to be named")
+	}
+	c.now.Mono += namingPatience
+	if c.pump(); len(sent[*wire.AskOutbox](c)) == 0 {
+		t.Error("outboxes wait for keepers that name nothing")
+	}
+}
+
+// A wide window once asked 1,192 phones together, and 313,000 entries then had no index on any phone.
+func TestNoMoreWritesAreAskedForThanKeepersCanName(t *testing.T) {
+	const outbox = 1000
+	c := newCrowd(t, 100)
+	c.declare(outbox, c.phones...)
+	for c.askOutbox(false) { // as if the window had room for all
+	}
+	if asked := outbox * len(sent[*wire.AskOutbox](c)); asked != 33*outbox {
+		t.Errorf("%d writes were asked for at once", asked)
+	}
+}
+
+func TestTheWindowIsGentleOnlyWhileKeepersAreBehind(t *testing.T) {
+	c := newCrowd(t, 0)
+	for _, stamps := range []int{manyUnnamed, 1} {
+		c.stamp(stamps)
+		if c.pump(); c.air.Gentle != (c.unnamed.Len() > manyUnnamed) {
+			t.Errorf("with %d unnamed, gentle is %v", c.unnamed.Len(), c.air.Gentle)
+		}
+	}
+}
