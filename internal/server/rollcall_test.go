@@ -30,6 +30,25 @@ func TestAClockThatJumpsDoesNotEndTheRollCall(t *testing.T) {
 	}
 }
 
+func TestTheRollCallWaitsForMoreThanHalfThePhonesOrASyncPeriod(t *testing.T) {
+	const period = 30 * time.Second
+	for _, c := range []struct {
+		heard, of int
+		want      server.State
+	}{{2, 4, server.Rebuilding}, {3, 4, server.CaughtUp}, {2, 5, server.Rebuilding}, {3, 5, server.CaughtUp}} {
+		s := newSite(t, server.Config{SyncPeriod: period}, make([]phone.Config, c.of)...)
+		s.replace()
+		s.connect(s.phones[:c.heard]...)
+		for _, wait := range []time.Duration{2 * time.Second, period - 2*time.Second} {
+			if s.run(wait); s.server.Status().State != c.want {
+				t.Errorf("with %d of %d phones heard, the site is %s", c.heard, c.of, s.server.Status().State)
+			}
+		}
+		s.run(2 * time.Second) // the period runs from the term's opening
+		s.expect(server.CaughtUp, 0)
+	}
+}
+
 func TestAStolenPhoneCanBeRevokedAfterItsNameIsReused(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
 	if err := s.server.WriteOffPhone("phone-0", true); err != nil {

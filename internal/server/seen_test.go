@@ -119,6 +119,25 @@ func TestAnOldTriageIsNotReplacedUnseen(t *testing.T) {
 	s.expectDischarge(others[1], s.treatFromChart)
 }
 
+func TestOneWriteSettlesADisputeThatSpansEightOlderTerms(t *testing.T) {
+	for terms, writes := range map[int]int{8: 1, 9: 2} {
+		s := newSite(t, server.Config{}, make([]phone.Config, terms+1)...)
+		for _, p := range s.phones[1:] { // each triages alone, and is stamped in a term of its own
+			s.restart()
+			must(p.Write(s.now, clinical("triage", `{"category":"red"}`, inpatient)))
+			s.connect(p)
+			s.run(2 * time.Second)
+		}
+		s.restartOften(s.phones...)
+		for n := 1; n <= writes; n++ {
+			s.treatFromChart(s.phones[0], "triage", `{"category":"green"}`)
+			if got := s.summary().Triage; got.Disputed != (n < writes) || n == writes && got.Category != "green" {
+				t.Errorf("after write %d over %d terms, got %+v", n, terms, got)
+			}
+		}
+	}
+}
+
 func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
 	s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, 3)...)
 	s.admit(s.phones[0])
