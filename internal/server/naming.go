@@ -68,7 +68,7 @@ func (s *Server) spreadIndexes() {
 	}
 	s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
 	oldest := s.unnamed[0].First().Span()
-	oldest.To += min(mostNamedAtOnce, event.MaxSeq-oldest.To)
+	oldest.To += min(mostNamedAtOnce-1, event.MaxSeq-oldest.To)
 	s.spread(s.unnamed.Within(oldest), cargo{among: s.amongNamers, has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
 }
 
