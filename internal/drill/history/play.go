@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"lifeboat/internal/drill/scenario"
@@ -165,6 +166,9 @@ func (p *past) syncAll(ctx context.Context) error {
 			here = append(here, n)
 		}
 	}
+	// Custody goes to whoever syncs first, so an order by number would leave the last channels' phones with none.
+	turns := rand.New(rand.NewPCG(p.Scenario.Seed, math.Float64bits(p.clock.T())))
+	turns.Shuffle(len(here), func(i, j int) { here[i], here[j] = here[j], here[i] })
 	p.clock.StopAt(p.clock.T()+0.001, false) // so that an earlier sync cannot be taken for this one
 	began := p.clock.Now().Wall
 	return wake.Each(ctx, here, syncersAtOnce, func(ctx context.Context, n int) error {
