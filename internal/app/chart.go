@@ -46,7 +46,7 @@ func (a *App) chart(q Query) Chart {
 
 func (a *App) trim(p clinic.Patient, lines int) Chart {
 	page := a.page(patients(p.Keys), &p.Timeline, lines)
-	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return o.DueAt == 0 })
+	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
 	p.Doses, p.Transfusions = nil, nil
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)

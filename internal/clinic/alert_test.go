@@ -69,7 +69,7 @@ func TestAlerts(t *testing.T) {
 			s.Write(2, "P", "discharge", `{"outcome":"home"}`)
 		}, []string{"Records disagree on where this patient is: moved to ward theatre by phone 1 at 02:00; discharged (home) by phone 2 at 02:01."}},
 		"a dose from a long outage": {func(s *clinictest.Story) {
-			s.Write(1, "P", "drug_dose", dose)
+			s.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
 			s.Entries[0].Stamped += int64(20 * time.Minute / time.Second)
 		}, []string{"Arrived late: Given: morphine by phone 1 at 02:00."}},
 		"an allergy in a dead server's tail": {func(s *clinictest.Story) {

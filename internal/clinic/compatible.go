@@ -35,6 +35,8 @@ func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string 
 	warn(u.Fate == FateTransfused, "This unit is already recorded as given"+around(" to ", strings.Join(u.Patients, " and "), "")+".")
 	warn(u.Fate == FateDiscarded, "This unit was discarded.")
 	warn(u.Expires != 0 && now > u.Expires, "This unit has expired.")
+	warn(u.UnreadExpires != "", "This unit's expiry ("+u.UnreadExpires+") was not understood, so it may have expired. Check its label.")
+	warn(u.untimed, "A time in this unit's chart was not understood, so it may have been out of the cold store for too long.")
 	warn(u.LongestOut > limits.Return.Milliseconds(),
 		"This unit was out for over "+minutes(limits.Return)+" before it went back to stock.")
 	warn(u.OutSince != 0 && now-u.OutSince > limits.Transfuse.Milliseconds(),
@@ -45,7 +47,7 @@ func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string 
 // ReceiptWarnings lists the reasons not to receive the unit. The products of one donation share its number, and a
 // receipt of its plasma that replaced that of its red cells would have them checked as plasma.
 func (u *Unit) ReceiptWarnings() []string {
-	received := joined(" ", u.Group, spaced(u.Product))
+	received := u.Contents()
 	if received == "" {
 		return []string{}
 	}
@@ -53,9 +55,12 @@ func (u *Unit) ReceiptWarnings() []string {
 		"For another product of the same donation, give its product code."}
 }
 
+// Contents gives words such as "O- red cells".
+func (u *Unit) Contents() string { return joined(" ", u.Group, spaced(u.Product)) }
+
 // productOf reads a receipt's product. One that is listed may be in any case, with spaces or hyphens between its words.
 func productOf(r *Record) string {
-	written := r.Field("product")
+	written := cmp.Or(r.Field("product"), asWritten(r.get("product")))
 	words := strings.Fields(strings.ReplaceAll(strings.ToLower(written), "-", " "))
 	if name := strings.Join(words, "_"); slices.Contains(products, name) {
 		return name

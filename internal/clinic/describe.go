@@ -34,9 +34,9 @@ func (r *Record) Describe() string {
 	}
 	describe, ok := wordings[r.Kind]
 	if !ok {
-		describe = describeOther
+		return joined(". ", describeOther(r), r.Field("note"))
 	}
-	return joined(". ", describe(r), r.Field("note"))
+	return joined(". ", describe(r), r.unread(), r.Field("note"))
 }
 
 func describeRegister(r *Record) string {
@@ -66,7 +66,11 @@ func describeOrder(r *Record) string {
 	if r.Field("stop") != "" {
 		return joined(": ", "Order stopped", joined(", ", r.Drug(), r.Field("reason")))
 	}
-	return joined(": ", "Ordered", joined(" ", r.Dose(), around("every ", r.Field("every_h"), " h")))
+	every := ""
+	if hours, _ := interval(r.get("every_h")); hours > 0 {
+		every = "every " + r.Field("every_h") + " h"
+	}
+	return joined(": ", "Ordered", joined(" ", r.Dose(), every))
 }
 
 func describeDose(r *Record) string {

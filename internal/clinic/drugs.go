@@ -1,9 +1,12 @@
 package clinic
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/event"
 )
@@ -22,7 +25,15 @@ type Order struct {
 	Due int `json:"due"`
 	// DueAt is when that dose should be given. It is zero if no more are scheduled.
 	DueAt int64 `json:"due_at,omitempty"`
+	// UnreadEvery is an interval that was not understood, as it was written. Only the first dose is then scheduled.
+	UnreadEvery string `json:"unread_every,omitempty"`
 }
+
+// Repeats reports whether the order is, or may be, for more than one dose.
+func (o Order) Repeats() bool { return o.EveryH > 0 || o.UnreadEvery != "" }
+
+// Open reports whether more doses may be wanted.
+func (o Order) Open() bool { return !o.Stopped && (o.DueAt != 0 || o.Repeats()) }
 
 // A Dose is a drug that was given, or withheld.
 type Dose struct {
@@ -59,11 +70,24 @@ func orders(events, doseRecords history, doses []Dose) []Order {
 
 // Order reads an order event, as it stood before any dose.
 func (r *Record) Order() Order {
-	every, _ := r.Number("every_h")
-	return Order{
+	every, ok := interval(r.get("every_h"))
+	o := Order{
 		ID: r.ID, Drug: r.Drug(), Dose: r.Field("dose"), Route: r.Field("route"), EveryH: every, Time: r.At(),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled"}, r.Field("status")), Due: 1, DueAt: r.At(),
 	}
+	if !ok {
+		o.UnreadEvery = cmp.Or(asWritten(r.get("every_h")), asWritten(r.get("dosageInstruction.0.timing.repeat")))
+	}
+	return o
+}
+
+// interval reads the hours between doses. Zero is for once.
+func interval(v gjson.Result) (hours float64, ok bool) {
+	const century = 100 * 365 * 24
+	if hours, ok = number(v); !ok || hours < 0 || hours > century {
+		return 0, false
+	}
+	return hours, true
 }
 
 // record moves the order on past a dose, given or withheld.

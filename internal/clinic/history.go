@@ -35,18 +35,6 @@ func (s Site) Describe(records []*Record) []*Record {
 	return records
 }
 
-// strike marks what corrections withdraw.
-func (h history) strike() {
-	var corrections Corrections
-	for _, r := range h {
-		corrections.Add(r)
-	}
-	struck := corrections.Struck()
-	for _, r := range h {
-		r.Struck = struck[r.ID]
-	}
-}
-
 // of gives the records of some kinds that stand.
 func (h history) of(kinds ...string) history {
 	found := history{}

@@ -40,12 +40,14 @@ func NewRecord(e *event.Entry) *Record {
 // Field gives the text at the first of the paths that has any. A path is a field's name, or names joined by dots.
 func (r *Record) Field(paths ...string) string {
 	for _, path := range paths {
-		if s := text(gjson.GetBytes(r.Body, path)); s != "" {
+		if s := text(r.get(path)); s != "" {
 			return s
 		}
 	}
 	return ""
 }
+
+func (r *Record) get(path string) gjson.Result { return gjson.GetBytes(r.Body, path) }
 
 // text reads any JSON value as words. Of an object it takes what FHIR would display.
 func text(v gjson.Result) string {
@@ -70,8 +72,10 @@ func scalar(v gjson.Result) string {
 }
 
 // Number reads a field as a number, which may be written as text.
-func (r *Record) Number(path string) (n float64, ok bool) {
-	n, err := strconv.ParseFloat(r.Field(path), 64)
+func (r *Record) Number(path string) (n float64, ok bool) { return number(r.get(path)) }
+
+func number(v gjson.Result) (n float64, ok bool) {
+	n, err := strconv.ParseFloat(text(v), 64)
 	if err != nil || math.IsInf(n, 0) || math.IsNaN(n) {
 		return 0, false
 	}
@@ -79,9 +83,13 @@ func (r *Record) Number(path string) (n float64, ok bool) {
 }
 
 // Moment reads a field as a time in Unix milliseconds.
-func (r *Record) Moment(path string) (ms int64, ok bool) {
-	v := gjson.GetBytes(r.Body, path)
-	if v.Type == gjson.Number {
+func (r *Record) Moment(path string) (ms int64, ok bool) { return moment(r.get(path)) }
+
+// year10000 is beyond any date. A time in microseconds comes after it.
+const year10000 = 253_402_300_800_000
+
+func moment(v gjson.Result) (ms int64, ok bool) {
+	if v.Type == gjson.Number && math.Abs(v.Num) < year10000 {
 		return v.Int(), true
 	} else if v.Type != gjson.String {
 		return 0, false
@@ -106,11 +114,16 @@ func (r *Record) At() int64 {
 }
 
 // Ref reads a field as the id of another event. It is zero if the field is not one.
-func (r *Record) Ref(path string) (id event.ID) {
-	if s := r.Field(path); s == "" || id.UnmarshalText([]byte(s)) != nil {
-		return event.ID{}
-	}
+func (r *Record) Ref(path string) event.ID {
+	id, _ := ref(r.get(path))
 	return id
+}
+
+func ref(v gjson.Result) (id event.ID, ok bool) {
+	if s := text(v); s == "" || id.UnmarshalText([]byte(s)) != nil {
+		return event.ID{}, false
+	}
+	return id, true
 }
 
 // Key is the key of the first entity of a type that the record names, or empty.

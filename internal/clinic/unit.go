@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/event"
 )
 
@@ -34,6 +36,11 @@ type Unit struct {
 	LongestOut int64     `json:"longest_out,omitempty"`
 	Alerts     []Alert   `json:"alerts"`
 	Timeline   []*Record `json:"timeline,omitzero"`
+	// UnreadExpires is an expiry that was not understood, as it was written. Expires is then zero. A stored board does
+	// without it until the unit is folded again.
+	UnreadExpires string `json:"unread_expires,omitempty" cbor:"-"`
+
+	untimed bool // the time of a handover or a return was not understood
 }
 
 // Unit folds a blood unit's chart.
@@ -75,14 +82,14 @@ func (u *Unit) Apply(r *Record) {
 	switch r.Kind {
 	case KindBloodReceive:
 		u.Group, u.Product = cmp.Or(r.Field("group"), u.Group), cmp.Or(productOf(r), u.Product)
-		expires, _ := r.Moment("expires")
-		u.Expires = cmp.Or(expires, u.Expires)
+		u.takeExpiry(r.get("expires"))
 		if u.Fate != FateUnknown { // a receipt written offline can land after what followed it
 			return
 		}
 	case KindBloodHandover:
-		u.OutSince = cmp.Or(u.OutSince, r.At())
+		u.OutSince, u.untimed = cmp.Or(u.OutSince, r.At()), u.untimed || r.misfit(atForm) != ""
 	case KindBloodReturn:
+		u.untimed = u.untimed || r.misfit(atForm) != ""
 		if u.OutSince != 0 {
 			u.OutSince, u.LongestOut = 0, max(u.LongestOut, r.At()-u.OutSince)
 		}
@@ -94,6 +101,19 @@ func (u *Unit) Apply(r *Record) {
 	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
 		u.Fate, u.Holder = fate, holder
 	}
+}
+
+func (u *Unit) takeExpiry(v gjson.Result) {
+	if expires, ok := expiry(v); ok {
+		u.Expires, u.UnreadExpires = expires, ""
+	} else if written := asWritten(v); written != "" {
+		u.Expires, u.UnreadExpires = 0, written
+	}
+}
+
+func expiry(v gjson.Result) (ms int64, ok bool) {
+	ms, _ = moment(v)
+	return ms, ms != 0
 }
 
 // custodyAfter says where one record leaves a unit.

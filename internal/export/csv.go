@@ -19,11 +19,14 @@ var columns = []string{"position", "id", "time", "author", "type", "key", "also"
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
 func writeCSV(w io.Writer, src Source, standing Standing) error {
-	var corrections clinic.Corrections
-	if err := visitAll(src, func(e *event.Entry) { corrections.Add(clinic.NewRecord(e)) }); err != nil {
+	amending := chains{}
+	if err := visitAll(src, func(e *event.Entry) { amending.keep(e, clinic.AmendingKinds) }); err != nil {
 		return err
 	}
-	struck := corrections.Struck()
+	amended, err := amending.amendments()
+	if err != nil {
+		return err
+	}
 	const mark = "\ufeff" // spreadsheets take a file without it for Latin-1
 	if _, err := w.Write(appendRow([]byte(mark), columns...)); err != nil {
 		return err
@@ -36,7 +39,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), inert(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(clinic.NewRecord(e).Describe()), strconv.FormatBool(struck[e.ID]), string(e.Body), standing.label(),
+			inert(clinic.NewRecord(e).Describe()), strconv.FormatBool(amended.Struck(&e.Event)), string(e.Body), standing.label(),
 		)
 	})
 }

@@ -46,6 +46,7 @@ func story() *clinictest.Story {
 	s.Write(1, "P-2", "register", `{"born":1987}`)
 	s.Write(2, "P-2", "vitals", `{"systolic":90,"resp":22,"spo2":91,"gcs":14,"pain":2.5}`)
 	s.Write(2, "P-2", "vitals", `{"gcs":15}`)
+	s.Write(1, "P-2", "drug_order", `{"drug":"cefazolin","every_h":"q8h"}`)
 	return s
 }
 

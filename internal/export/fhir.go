@@ -33,7 +33,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	}
 	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {
 		r := clinic.NewRecord(e)
-		r.Struck, r.Author = s.struck[r.ID], src.Author(r.ID)
+		r.Struck, r.Author = s.amended.Struck(&e.Event), src.Author(r.ID)
 		resources := s.eventResources(r)
 		return encode(lines, append(resources, provenance(r, resources))...)
 	})

@@ -16,9 +16,17 @@ type orders map[event.ID]course
 // A course is the records that may end an order. Whether they stand is known only at the end of the history.
 type course struct {
 	known, repeats  bool
-	stops           []event.ID
-	given, withheld []event.ID // doses, which are not kept once the order is known to repeat
+	stops           []mention
+	given, withheld []mention // doses, which are not kept once the order is known to repeat
 }
+
+// A mention is a record that names an order. It counts only if it is on the order's chart.
+type mention struct {
+	id       event.ID
+	entities []event.Entity
+}
+
+func mentionBy(r *clinic.Record) mention { return mention{r.ID, slices.Clone(r.Entities)} }
 
 func isOrder(r *clinic.Record) bool {
 	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
@@ -28,21 +36,21 @@ func (all orders) add(r *clinic.Record) {
 	switch {
 	case isOrder(r):
 		c := all[r.ID]
-		if c.known, c.repeats = true, r.Order().EveryH > 0; c.repeats {
+		if c.known, c.repeats = true, r.Order().Repeats(); c.repeats {
 			c.given, c.withheld = nil, nil
 		}
 		all[r.ID] = c
 	case r.Kind == clinic.KindOrder:
 		c := all[r.Ref("stop")]
-		c.stops = append(c.stops, r.ID)
+		c.stops = append(c.stops, mentionBy(r))
 		all[r.Ref("stop")] = c
 	case r.Kind == clinic.KindDose:
 		order := r.Ref("order") // which comes later in the history if its first stamp was lost
 		if c := all[order]; order != (event.ID{}) && !c.repeats {
 			if r.Given() {
-				c.given = append(c.given, r.ID)
+				c.given = append(c.given, mentionBy(r))
 			} else {
-				c.withheld = append(c.withheld, r.ID)
+				c.withheld = append(c.withheld, mentionBy(r))
 			}
 			all[order] = c
 		}
@@ -50,8 +58,8 @@ func (all orders) add(r *clinic.Record) {
 }
 
 // status is a MedicationRequest's. One that is left active tells another system to give the drug.
-func (c course) status(o clinic.Order, struck map[event.ID]bool) string {
-	stands := func(id event.ID) bool { return !struck[id] }
+func (c course) status(o clinic.Order, patient string, amended clinic.Amendments) string {
+	stands := func(m mention) bool { return amended.Stands(patient, m.id, m.entities) }
 	switch {
 	case o.Stopped || slices.ContainsFunc(c.stops, stands):
 		return "stopped"
@@ -70,11 +78,12 @@ func medication(r *clinic.Record) member {
 func (s *survey) order(r *clinic.Record) object {
 	o := r.Order()
 	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
+	timing := object{{"repeat", when(o.EveryH > 0, repeat)}, {"code", concept(o.UnreadEvery)}}
 	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, s.orders[r.ID].status(o, s.struck)), subject(r), note(r), medication(r),
+		status(r, s.orders[r.ID].status(o, r.Key(clinic.PatientType), s.amended)), subject(r), note(r), medication(r),
 		{"intent", "order"},
 		{"authoredOn", instant(o.Time)},
-		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", when(o.EveryH > 0, object{{"repeat", repeat}})}}}},
+		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", timing}}}},
 	})
 }
 

@@ -72,6 +72,7 @@ export interface Order {
   dose?: string;
   route?: string;
   every_h?: number;
+  unread_every?: string;
   stopped?: boolean;
   last_dose?: number;
   due: number;
@@ -101,6 +102,7 @@ export interface Unit {
   group?: string;
   product?: string;
   expires?: number;
+  unread_expires?: string;
   fate: "unknown" | "in_stock" | "out" | "transfused" | "discarded";
   holder?: string;
   out_since?: number;

@@ -50,8 +50,12 @@ export const orderText = ({ drug, dose, route, every_h }) =>
   [drug, dose, route, every_h && `every\u00a0${every_h}\u00a0h`].filter(Boolean).join(" ");
 
 /** @param {Order} order */
-export const orderTimes = ({ last_dose, due_at }) =>
-  dotted(last_dose ? `Last given ${when(last_dose)}` : "Not given yet", due_at && `due ${when(due_at)}`);
+export const orderTimes = ({ last_dose, due_at, unread_every }) =>
+  dotted(
+    last_dose ? `Last given ${when(last_dose)}` : "Not given yet",
+    due_at && `due ${when(due_at)}`,
+    unread_every && `may repeat: “${unread_every}” was not understood, so no later dose will show as due`,
+  );
 
 /**
  * The latest vitals, with when they were taken.

@@ -132,6 +132,23 @@ test("a shift on the ward", async (t) => {
     await b.press("Ward");
   });
 
+  await t.test("an outside system's expiry and interval are shown though they are not understood", async () => {
+    const [order, receipt] = [
+      { drug: "cefazolin", every_h: "q8h" },
+      { group: "A+", expires: "01/02/2020" },
+    ];
+    await Promise.all([
+      site.api("writes", { type: "patient", key: "P-7", kind: "drug_order", body: order }),
+      site.api("writes", { type: "blood_unit", key: "G7", kind: "blood_receive", body: receipt }),
+    ]);
+    await a.press("Blood");
+    await a.sees("MAY HAVE EXPIRED: “01/02/2020” was not understood");
+    await a.openChart("P-7");
+    await a.record("Give", {});
+    await a.sees(/Last given .* may repeat: “q8h” was not understood/);
+    await a.record("Discharge", { Home: true });
+  });
+
   await t.test("a scanner's Enter moves on, and a time in the future draws a warning", async () => {
     await b.press("Register");
     await b.page.getByLabel("Wristband").focus();

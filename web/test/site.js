@@ -112,7 +112,8 @@ export class Site {
    * @returns {Promise<any>}
    */
   async api(path, body) {
-    const headers = { Authorization: `Bearer ${this.run("token", "--name", "test", "--role", "operator")}` };
+    const token = this.run("token", "--name", "test", "--role", "operator");
+    const headers = { Authorization: `Bearer ${token}`, "Idempotency-Key": crypto.randomUUID() };
     const options = { method: body ? "POST" : "GET", headers, ca: readFileSync(this.authority) };
     const [response] = await once(request(`${this.url}/api/v1/${path}`, options).end(JSON.stringify(body)), "response");
     return json(response);

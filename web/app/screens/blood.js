@@ -10,9 +10,16 @@ import { caveats, history, linesAtATime } from "./history.js";
 /** @import { Unit } from "../types.js" */
 
 /** @param {Unit} unit */
-function whereabouts({ fate, holder, out_since, expires }) {
-  const expiry = expires && (expires < Date.now() ? "EXPIRED" : `expires ${when(expires)}`);
-  return dotted(fates[fate], holder, fate === "out" && out_since && `since ${when(out_since)}`, expiry);
+function expiry({ expires, unread_expires }) {
+  if (unread_expires) return `MAY HAVE EXPIRED: “${unread_expires}” was not understood`;
+  if (!expires) return "expiry not known";
+  return expires < Date.now() ? "EXPIRED" : `expires ${when(expires)}`;
+}
+
+/** @param {Unit} unit */
+function whereabouts(unit) {
+  const { fate, holder, out_since } = unit;
+  return dotted(fates[fate], holder, fate === "out" && out_since && `since ${when(out_since)}`, expiry(unit));
 }
 
 /** @param {Unit} unit */

@@ -33,7 +33,7 @@ const actions = () => ({
  * @param {Order} order
  */
 function orderRow(chart, order) {
-  const due = order.due_at !== undefined && order.due_at <= Date.now();
+  const due = order.due_at === undefined || order.due_at <= Date.now(); // one with no time may be
   return h(
     "div",
     { class: "card split" },
