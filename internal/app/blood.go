@@ -2,8 +2,9 @@ package app
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 
+	"lifeboat/internal/app/cabinet"
 	"lifeboat/internal/clinic"
 )
 
@@ -22,28 +23,49 @@ type Check struct {
 	Warnings []string `json:"warnings"`
 }
 
-// checkUnit needs no product code where the phone knows of only one unit from the donation.
 func (a *App) checkUnit(label Label) (Check, error) {
-	donation, err := clinic.ParseDonation(label.Number)
+	check, err := a.identify(label)
 	if err != nil {
 		return Check{}, err
-	}
-	check := Check{Key: clinic.UnitKey(donation, label.Code), Warnings: []string{}}
-	switch known := a.files().Find(clinic.UnitType, donation); {
-	case strings.TrimSpace(label.Code) != "":
-	case len(known) > 1:
-		return Check{}, fmt.Errorf("%d units have this donation number; give the product code too", len(known))
-	case len(known) == 1:
-		check.Key = known[0].Entity.Key
 	}
 	switch site := a.site(); {
 	case label.Receiving:
 		u, _ := site.Unit(check.Key) // reading the cabinet cannot fail
-		check.Warnings = u.ReceiptWarnings()
+		if check.Warnings = u.ReceiptWarnings(); len(check.Warnings) == 0 && a.files().Card(unit(check.Key)).Owed {
+			check.Warnings = []string{check.Key + " has older records, and may have been received already. " +
+				"For another product of the same donation, give its product code."}
+		}
 	case label.Patient != "":
 		u, _ := site.Unit(check.Key)
 		who, _ := site.Summary(label.Patient)
-		check.Warnings = u.Warnings(who.BloodGroup, now(), clinic.DefaultLimits)
+		check.Warnings = append(check.Warnings, u.Warnings(who.BloodGroup, now(), clinic.DefaultLimits)...)
 	}
 	return check, nil
+}
+
+// identify needs no product code where the phone knows of only one unit from the donation. A label that fits no
+// other unit is taken, with a warning, for one that was received without its code.
+func (a *App) identify(label Label) (Check, error) {
+	donation, err := clinic.ParseDonation(label.Number)
+	if err != nil {
+		return Check{}, err
+	}
+	key, known := clinic.UnitKey(donation, label.Code), a.files().Find(clinic.UnitType, donation)
+	isKnown := func(key string) bool {
+		return slices.ContainsFunc(known, func(card cabinet.Card) bool { return card.Entity.Key == key })
+	}
+	ambiguous := key == donation && len(known) > 1
+	if !label.Receiving && isKnown(donation) && (ambiguous || !isKnown(key)) {
+		if u, _ := a.site().Unit(donation); u.Contents() != "" {
+			return Check{Key: donation, Warnings: []string{"This is taken to be the unit that was received with no product code, as " +
+				u.Contents() + ". If the bag is another, give its product code, and receive it first if nobody has."}}, nil
+		}
+	}
+	if ambiguous {
+		return Check{}, fmt.Errorf("%d units have this donation number; give the product code too", len(known))
+	}
+	if key == donation && len(known) == 1 {
+		key = known[0].Entity.Key
+	}
+	return Check{Key: key, Warnings: []string{}}, nil
 }
