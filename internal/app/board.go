@@ -52,8 +52,8 @@ func (b *board) shows(entity event.Entity) bool {
 	return ok
 }
 
-// refold gives a patient's new summary to folded. It cannot fail, since reading the cabinet cannot.
-func (b *board) refold(site clinic.Site, entity event.Entity, ward string, folded func(clinic.Summary)) {
+// refold gives a patient's ward and names to relabel. It cannot fail, since reading the cabinet cannot.
+func (b *board) refold(site clinic.Site, entity event.Entity, ward string, relabel func(string, map[string]clinic.Naming)) {
 	delete(b.stale, entity)
 	delete(b.Lines, entity)
 	switch entity.Type {
@@ -64,8 +64,8 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, folde
 			b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
 		}
 	case clinic.PatientType:
-		s, _ := site.Summary(entity.Key)
-		folded(s)
+		s, namings, _ := site.Named(entity.Key)
+		relabel(s.Place.Ward, namings)
 		s.Alerts = openAlerts(s.Alerts)
 		if s.MergedInto != "" {
 			b.stale[patient(s.MergedInto)] = true

@@ -1,6 +1,11 @@
 package clinic
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/event"
+)
 
 // An Identity is who a patient is.
 type Identity struct {
@@ -23,6 +28,29 @@ func (id *Identity) Update(r *Record) {
 	id.Born = cmp.Or(r.Field("born", "birthDate"), id.Born)
 	id.BloodGroup = cmp.Or(r.Field("blood_group"), id.BloodGroup)
 	id.Complaint = cmp.Or(r.Field("complaint"), id.Complaint)
+}
+
+// A Naming is what the registrations of one key call a patient, whichever others it is merged with.
+type Naming struct {
+	Name, Alias string
+	Struck      []string // the names and aliases that corrections withdrew
+}
+
+func (p person) naming(key string) (n Naming) {
+	var standing Identity
+	for _, r := range p.history {
+		switch {
+		case r.Kind != KindRegister || !slices.Contains(r.Entities, event.Entity{Type: PatientType, Key: key}):
+		case r.Struck:
+			var struck Identity
+			struck.Update(r)
+			n.Struck = append(n.Struck, struck.Name, struck.Alias)
+		default:
+			standing.Update(r)
+		}
+	}
+	n.Name, n.Alias = standing.Name, standing.Alias
+	return n
 }
 
 // registrations gives the register events with the survivor's last, so that a duplicate's only fill blanks.

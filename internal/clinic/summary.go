@@ -28,6 +28,19 @@ func (s Site) Summary(key string) (Summary, error) {
 	return s.summarise(key, p), nil
 }
 
+// Named is Summary, with the naming of each of the patient's keys.
+func (s Site) Named(key string) (Summary, map[string]Naming, error) {
+	p, err := s.person(key)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	namings := map[string]Naming{}
+	for _, k := range p.keys {
+		namings[k] = p.naming(k)
+	}
+	return s.summarise(key, p), namings, nil
+}
+
 func (s Site) summarise(key string, p person) Summary {
 	sum := Summary{Key: key, Keys: p.keys, Allergies: []Allergy{}, Records: len(p.history)}
 	if p.survivor != key {

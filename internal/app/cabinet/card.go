@@ -57,13 +57,30 @@ func (card *Card) note(e *event.Entry) {
 	}
 }
 
-// Relabel puts a patient's card right from the folded chart, since note knows of no corrections, and takes names in the
-// order that they arrive. A merged chart is left out, as the merge may be undone.
-func (c *Cabinet) Relabel(s clinic.Summary) {
-	card := c.cards[event.Entity{Type: clinic.PatientType, Key: s.Key}]
-	if card != nil && !card.Owed && s.Missing == 0 && len(s.Keys) == 1 {
-		card.Name, card.Alias, card.Ward = cmp.Or(s.Name, card.Name), cmp.Or(s.Alias, card.Alias), cmp.Or(s.Place.Ward, card.Ward)
+// Relabel puts a patient's cards right from the folded chart, since note knows of no corrections, and takes names in the
+// order that they arrive. Each of a merged patient's cards keeps its own name, as the merge may be undone.
+func (c *Cabinet) Relabel(ward string, namings map[string]clinic.Naming) {
+	var cards []*Card
+	for key, n := range namings {
+		card := c.cards[event.Entity{Type: clinic.PatientType, Key: key}]
+		if card == nil || card.Owed {
+			ward = "" // it may lack the last move
+			continue
+		}
+		card.Name, card.Alias = cmp.Or(n.Name, unless(n.Struck, card.Name)), cmp.Or(n.Alias, unless(n.Struck, card.Alias))
+		cards = append(cards, card)
 	}
+	for _, card := range cards {
+		card.Ward = cmp.Or(ward, card.Ward)
+	}
+}
+
+// unless keeps a name whose record the chart may no longer have, unless it is known to be struck.
+func unless(struck []string, name string) string {
+	if slices.Contains(struck, name) {
+		return ""
+	}
+	return name
 }
 
 func (card *Card) follow() {
