@@ -210,4 +210,51 @@ Two kinds of failure were not mended. Each is a slow site that was still moving:
 Of 60,000 fresh schedules on bd9d7f1, one ended with gaps that the phones could have filled. A page's index and essential bodies had rotted on the server
 after they were absorbed. Each holder was asked for the rest alone, which could not be joined to anything, and was taken to have failed. The server now reads its own
 parts when a join fails (`rot-between-stages`). That run and 80,000 more on the fix each also missed one deadline for *safe*, again with every phone on a 500 ms link
-(seeds 15,041,681 and 16,054,235). Those are not mended.
+(seeds 15,041,681 and 16,054,235). The next section mends those.
+
+## Uneven links
+
+Both seeds, and the two like them after 0.2.0, had one cause. I had put the earlier two down to the deadline, which was wrong.
+
+A roamer's link delays each message by anything from nothing to over 500 ms. The server reads the gap between a grant's two chunks as the speed of the
+phone's radio, so one late chunk gave a phone the greatest weight, 50. Only an upload measures it again, and after a rebuild there are few. The same delays look
+like a queue, so the window was mostly at its smallest, 12 KiB. A page of 500 bytes then counted as 25 KB, and closed the window to every phone until it
+was answered. In seed 15,041,681 five of six phones had that weight, and the whole site moved about 5 KB a second.
+
+Now a transfer to a phone weighs at most 2 while that phone's round trips run over 200 ms above its shortest. Three least grants then fit the smallest window.
+Uploads keep their weight, and the planner's choice of holders is as it was.
+
+Each story was played again with other seeds in its first line. Failures in 200 plays, or in 400 for the last row:
+
+| Change | 15,041,681 | 16,054,235 | 9,224,612 | 9,387,477 |
+| --- | --- | --- | --- | --- |
+| None | 4 | 27 | 52 | 48 |
+| A sync's small pages share a message, up to 4 KiB | 3 | 0 | 34 | 4 |
+| Weight 1 while the channel's round trips are over 200 ms | 0 | 0 | 0 | 0 |
+| Weight 2, likewise | 0 | 0 | 0 | 0 |
+| **Weight 2 while the phone's own are 200 ms over its shortest** | 0 | 0 | 0 | 0 |
+
+The last is the narrowest: on a long and steady link the gap can be believed, and a slow phone keeps its weight. The cost is that a phone which is
+truly slow, and has just met a long queue, is sent more at once until its round trips shorten or the window shrinks.
+
+The shrunk stories are `backlog-on-a-long-link` and `syncs-on-a-long-link`. They fail under only 8 and 4 of 200 other seeds without the change, so they will
+drift; `flow/uneven_test.go` holds the rule itself. Seeds 18,000,000 to 18,079,999 broke no promise.
+
+Drills on seed 9601, on ten cores of a busy machine:
+
+| Rebuild, in seconds | Before | After |
+| --- | --- | --- |
+| `ridgeback` | 18.6, 20.1 | 19.0, 18.8 |
+| `far-annex` | 10.0, 7.1 | 7.8, 6.4 |
+| `mostly-slow` | 12.2 | 11.2 |
+| The same at 250 ms, with 20 phones at 1 Mbit/s in place of its slow ones | 10.8 | 10.8 |
+
+A build that logged each use of the lower weight logged none in one run each of `ridgeback` and `far-annex`. In the last scenario it did, around the end of the rebuild and after.
+
+Wrong guesses:
+
+- The log of 16,054,235 shows one small page to a round trip, and I took that for its cause. Sharing messages did cure that seed, but not the others, and is not kept.
+- In the last scenario, the time to *safe* before the disaster seemed to double with the change, from 0.7 s to 1.4 s at p99. The old code then gave 1.0 s and 4.0 s on the same seeds.
+
+Not mended: the window still takes such delays for a queue, and the planner still takes such phones for slow. With every phone roamed from the start of 10,000
+drawn stories, the old code failed one and the new none. One of those stories missed the deadline for *stamped*, only in the builds that shared messages. I did not trace it.

@@ -30,6 +30,7 @@ func (w *Window) roundTrip(s *Speed, took time.Duration) {
 	took = max(took, time.Microsecond)
 	w.base, s.trip = min(cmp.Or(w.base, took), took), min(cmp.Or(s.trip, took), took)
 	w.latency += (took - w.latency) / 8
+	s.delay += (took - s.trip - s.delay) / 4
 	if s == w.witness {
 		w.reach = min(w.reach, took)
 	}

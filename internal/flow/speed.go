@@ -25,8 +25,9 @@ type Speed struct {
 	nanos, bytes, timings float64 // the recent ones, added up
 	// sure is set if those are of the gap between the two chunks of a grant from the phone. Otherwise they are of
 	// whole transfers to it, in which a phone that is only slow to answer looks slow too. They then pace nothing.
-	sure bool
-	trip time.Duration // the shortest round trip on its present connection
+	sure  bool
+	trip  time.Duration // the shortest round trip on its present connection
+	delay time.Duration // how much longer the recent ones have been
 }
 
 // Measured reports whether anything is known.

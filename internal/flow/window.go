@@ -29,6 +29,10 @@ const (
 	// different channels, and only many senders keep them all busy.
 	fairShare = 32 << 10
 	memory    = 200 * time.Millisecond
+	// On a link that delays messages by this much, a late chunk makes a phone look slow, and transfers to the phone
+	// never correct that. At its full weight, one grant to it would close the window for a whole round trip.
+	unevenLink   = 200 * time.Millisecond
+	unevenWeight = 2 // three of the least grants then fit the smallest window
 )
 
 // A Window is the airtime in flight, counted in bytes at the speed of a typical phone. The zero value is ready.
@@ -113,6 +117,8 @@ func (w *Window) weight(t *Transfer) float64 {
 	switch {
 	case t.probing():
 		return probeWeight
+	case t.speed.sure && t.size != Unknown && t.speed.delay > unevenLink:
+		return min(w.Slowness(t.speed), unevenWeight)
 	case t.speed.sure:
 		return w.Slowness(t.speed)
 	}
