@@ -21,9 +21,9 @@ type Phone struct {
 	sending sync.Mutex // keeps the input and the record in one order
 	input   io.Writer
 
-	mu     sync.Mutex
-	refs   []string // by line of input
-	states map[string]string
+	mu   sync.Mutex
+	refs []string // by line of input
+	told map[string]record.Told
 }
 
 // StartPhone starts cmd, and records its answers as those to the client who, enrolled as name.
@@ -39,7 +39,7 @@ func StartPhone(cmd *exec.Cmd, log *record.Log, who, name string) (*Phone, error
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p := &Phone{who: who, name: name, log: log, cmd: cmd, input: input, ended: make(chan struct{}), states: map[string]string{}}
+	p := &Phone{who: who, name: name, log: log, cmd: cmd, input: input, ended: make(chan struct{}), told: map[string]record.Told{}}
 	go p.listen(output)
 	return p, nil
 }
@@ -55,11 +55,11 @@ func (p *Phone) Send(w Write) {
 	fmt.Fprintln(p.input, w.line())
 }
 
-// State is the last that this run has said of a write.
-func (p *Phone) State(w Write) string {
+// Told is the last that this run has said of a write.
+func (p *Phone) Told(w Write) record.Told {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.states[w.Ref]
+	return p.told[w.Ref]
 }
 
 // Ended is closed once the process has gone and all its answers are recorded.
@@ -90,6 +90,6 @@ func (p *Phone) hear(line []byte) error {
 	}
 	answer.Ref = p.refs[answer.Line-1]
 	p.log.Add(record.Record{Who: p.who, Told: &answer.Told})
-	p.states[answer.Ref] = answer.State
+	p.told[answer.Ref] = answer.Told
 	return nil
 }

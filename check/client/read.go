@@ -45,6 +45,13 @@ type Clinical struct {
 	Alerts []struct {
 		Kind string `json:"kind"`
 	} `json:"alerts"`
+	Orders []Order `json:"orders"`
+}
+
+// An Order is a drug order that stands on a chart.
+type Order struct {
+	ID      string `json:"id"`
+	Stopped bool   `json:"stopped"`
 }
 
 // Clinical reads a complete chart's clinical state.

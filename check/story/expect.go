@@ -61,9 +61,9 @@ func (s *site) settle(final bool) {
 
 // reaches waits for a phone to say one of the states of a write.
 func (p *phone) reaches(w client.Write, states ...string) error {
-	for deadline := time.Now().Add(patience); !slices.Contains(states, p.State(w)); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !slices.Contains(states, p.Told(w).State); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%s says %q of write %s, not %v", p.who, p.State(w), w.Ref, states)
+			return fmt.Errorf("%s says %q of write %s, not %v", p.who, p.Told(w).State, w.Ref, states)
 		}
 	}
 	return nil

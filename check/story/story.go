@@ -47,6 +47,7 @@ func Full(seed uint64) []Act {
 		{"a spare takes over, and is destroyed", (*site).spareTakesOver},
 		{"the old leader wakes after its spare is destroyed", (*site).oldLeaderWakesAlone},
 		{"two nurses disagree, with no server", (*site).nursesDisagree},
+		{"orders are amended with no server, and arrive last", (*site).ordersAreAmended},
 		{"two stays outlast a dozen restarts", (*site).staysAreLong},
 		{"the server is stolen, revoked, and brought back", (*site).serverIsStolen},
 		{"the kit is lost", (*site).kitIsLost},

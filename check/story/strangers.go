@@ -101,7 +101,7 @@ func (s *site) doorsAreShut() {
 	revoked := s.run("token", "--data", v.dir, "--name", "revoked")
 	s.run("token", "--data", v.dir, "--revoke", "revoked")
 	for _, token := range []string{"", "wrong", revoked} {
-		for _, path := range []string{"status", "export", "gaps", "board", "charts/patient/P-1"} {
+		for _, path := range []string{"status", "export", "gaps", "board", "blood", "exposure", "charts/patient/P-1", "charts/patient?key=P-1", "charts?type=patient&key=P-1"} {
 			s.expect(7, "the API needs a live token", s.answers(withToken(v.api, token), path, http.StatusUnauthorized))
 		}
 	}
