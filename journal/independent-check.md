@@ -351,3 +351,38 @@ while all 125 writes were safe, and 35% full once the page was made. The tests o
 | The large body on short links is written before the rebuild | **No**: that is the demand that was withdrawn, above. |
 
 By hand on 832f26d, the README's site and replacement worked, and 0.2.0 opened the folders that are kept for 0.3.0.
+
+## The last check of 0.3.0
+
+On af7ed48, by a model that wrote none of the product. Each run was made once. **This version broke no claim.**
+
+| Run | Writes | Safe | Write to safe at p99: ordinary, first syncs | Broken |
+| --- | --- | --- | --- | --- |
+| `local`, seed 9611 | 42,399 | 41,604 | 209 ms, 210 ms | None |
+| `local`, seed 9612 | 45,098 | 44,246 | 206 ms, 210 ms | None |
+| Power cuts, seed 9613: 67 of one machine, 14 of all five | 14,855 | 14,188 | | None |
+| Separate machines, seed 9614 | 46,980 | 45,895 | 214 ms | None |
+| With 0.2.0 at random, seed 9615 | 38,034 | 37,377 | 209 ms, 209 ms | A token is needed, 2 of 27 |
+
+Those two were a server of 0.2.0 giving 404, not 401, at the two chart paths that it does not have. That run left out the cut links, the dozen restarts and the new act.
+The README's site and replacement worked by hand.
+
+**One act is new,** since the exports had changed most and the check read only JSON Lines. Twelve orders are dosed, stopped or corrected with no server, some on the wrong patient,
+and are stamped after what amends them. The chart, CSV and FHIR must agree. 3a76e8b fails four of the twelve. A full trial of it on c27a2bb, with seed 9601, passed.
+
+**The separate machines** were seven of one core, with 1,500-byte packets, under load for twelve minutes.
+
+| Fault | Count |
+| --- | --- |
+| Power cuts | 63: 24 of a server and 39 of a phones' machine, 32 of those in eight rounds that took every phone |
+| Both servers lost | Once with their machines, and twice cut and wiped, one of those times to boot in 1970 |
+| Partitions, and pauses of 8 or 9 s | 4 and 3 |
+| Wrong clocks | Phones a year ahead and in 1970; servers in 1970, then 300 days ahead, then put right just before a partition |
+| Full disks | Both servers and one phones' machine. One of the servers never ran short. |
+| The phones' links | 5 Mbit/s with 2% loss for 77 s, then up to 510 ms of uneven delay for 60 s |
+
+All 98 folders verified. All 52,550 looks for a stamped write found it on its server's disk, and all 165,507 for a safe write found three copies.
+The server that replaced both machines said `gaps` for 11 s, while every phone was heard. Two outside writes had not been answered; their caller sent them again, and they kept their positions.
+
+**What it could not see.** Many changes since 3a76e8b are in the app, which this check never opens. It does not time writes on uneven links, so it shows only that the change
+for those breaks nothing. 162 `whole` answers had a time from a fast clock, and were held only to the test of gaps that needs none.
