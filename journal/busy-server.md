@@ -120,7 +120,7 @@ Each cell is the median, with the worst run in brackets.
 
 ## The release against 0.2.0
 
-Quiet, in turn, on seeds that nothing was tuned on. [The method](../docs/performance.md#method) gives the commits. Each cell lists every run, in order.
+Quiet, in turn, on seeds that nothing was tuned on. Here 0.3.0 is 832f26d, and cb0d0dd for ten times. Each cell lists every run, in order.
 
 | Case | Measure | 0.2.0 | 0.3.0 |
 | --- | --- | --- | --- |
@@ -142,8 +142,39 @@ Quiet, in turn, on seeds that nothing was tuned on. [The method](../docs/perform
 Ten times is 17% quicker, on 23% less CPU, and still misses its 39 s. Both versions ran on one site, which 0.2.0 prepared. So 0.2.0's first run included the preparation, and reached
 the benchmark's limit of 14 minutes with 46% fetched after 62 s. The machine's cores waited 1,352 s in all for their host in that run, against 3 to 21 s in the others.
 
+On its last commit (af7ed48) and three more seeds, `ridgeback` took 18.9, 19.1 and 19.5 s, in turn with 0.2.0's 19.1, 18.7 and 18.9.
+
 Small sites are no quicker. `no-limit` was published at 5.6 s for 0.2.0 and is now 4.5, but that is the machine: here 0.2.0 met the 5 s in all three runs, and 0.3.0 in two.
 `ridgeback` and `usb-copy` have medians 0.3 s slower. The seven rounds above showed no such loss for `ridgeback`, and 0.2 s for `usb-copy`, so that one may be real.
 
 `slices-only` took 34 to 36 s in six runs, where [its own record](untried-sites.md) has 24 and 25. Side by side on the scenario's seed, cd7981a took 32.0 s and the release 33.4,
 so the changes since are not the cause. We did not find what is.
+
+## Four idle channels
+
+We had put the rest of the miss down to CPU. On a quicker machine, though, ten times took 38 and 40 s with only 2.5 to 2.8 of the four cores busy, and never passed
+12.5 MB/s of the 25. A log of every transfer showed why: **four of the ten channels sent next to nothing.** These are MB/s of history from the 30th second to the 33rd.
+
+| Channel | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| MB/s | 1.9 | 2.0 | 1.8 | 1.9 | 2.0 | 2.1 | 0.2 | 0.0 | 0.2 | 0.1 |
+
+Custody goes to whoever syncs first, until each page has 32 copies. The drill plays this site's whole history and then has the phones sync once, by number. So the first 1,200 took
+it all, and channels are given out by number too. A running site hands out each page as it is made, to phones at their own moments.
+
+| Option | For and against |
+| --- | --- |
+| **The drill's phones sync in a drawn order** (b87029f) | It corrects the measurement, and makes the product no quicker. |
+| A phone takes only its fair share of custody | It would also help a site that imports its history and then enrols tent by tent. But the first phones would leave pages thin until the last had come. Not built. |
+
+Quiet, in turn, on seed 9701:
+
+| | By number (3a76e8b) | Drawn (c27a2bb) |
+| --- | --- | --- |
+| Rebuild, s | 51.4, 46.8, 46.6 | 42.8, 41.9, 39.0 |
+| Write p99, ms | 323, 289, 296 | 281, 293, 291 |
+| Server's CPU, s | 183, 158, 151 | 149, 147, 137 |
+| The busiest channel's routine airtime | 54%, 59%, 47% | 63%, 64%, 80% |
+
+The same code took 42.4 s by number a day before, on 131 s of CPU, so machines of one kind differ by as much as this change. Here CPU is the limit again. On the quicker machine the drawn order took 32.5 s, with a write p99 of 470 ms where it had been 293 and 355.
+There the outboxes took 25 s of it. Grants of 8 KB while keepers are behind gave 32.2 s and 351 ms in one run, and we left them out.

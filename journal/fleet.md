@@ -148,7 +148,7 @@ the last quarter of an hour.
 | a85127e | **Starved.** After 112 s it had 367,000 old entries, and had fetched almost none since its fifth second. Only live writes and outboxes moved. |
 | e6ca141 | Whole in 55.4 s, 2.84 times the floor, with 196 s of CPU and 1,548 MiB. All 13,142,084 writes matched by digest. |
 | 6ab6c79, on 52 machines | Whole in 50.0 s, with 145 s of CPU and 1,149 MiB. |
-| bd9d7f1, on 122 other machines | Whole in 78.9 s, with 207 s of CPU. We suspect that server's processor, since [run in turn on one machine](busy-server.md) the later build is the quicker. We did not run both on it. |
+| bd9d7f1, on 122 other machines | Whole in 78.9 s, with 207 s of CPU. That was the machines: [on the same ones](#both-builds-on-the-same-machines) the later build is the quicker. |
 
 The second run also had 280 s to settle, not 100; 1,177 phones had still not synced. Its first 25 s went on the
 backlog. After that it took in 420,000 entries a second with all four cores busy, so the limit was CPU, not the link.
@@ -157,9 +157,9 @@ What these runs showed:
 
 | Fault | How we knew | Fix |
 | --- | --- | --- |
-| Each grant looked through all transfers once for every transfer. | 40% of the server's thread, in a profile with 2,000 phones. | Once for each grant. It changes no behaviour, so it has no test of its own. |
+| Each grant looked through all transfers once for every transfer. | 40% of the server's thread, in a profile with 2,000 phones. | Once for each grant. It changes no behaviour, so its guard is `BenchmarkGrant`: 8 µs, where it was 8.8 ms. |
 | A lane kept its last parcel, and with it a decoded page, after sending it. | The first server reached 14.5 GiB while taking the history. The next run reached 5.4, with other changes too. | `TestALaneLetsGoOfWhatItHasSent` |
-| Indexes sent to keepers crowded out the rebuild. | The starved run: the server's thread was 80% busy, two fifths of that in `spreadCopies`. | Several changes between the two builds, among them c1a792e and 0903185. We did not find out which one mattered. |
+| Indexes sent to keepers crowded out the rebuild. | The starved run: the server's thread was 80% busy, two fifths of that in `spreadCopies`. | Several changes between the two builds, among them c1a792e and 0903185. We did not find out which one mattered, so each has a test of its own in `internal/server`. None reproduces the starvation itself. |
 
 ## What gave way first: receipts, at 5,000 phones
 
@@ -193,7 +193,7 @@ when the run ended, while their phones were alive and waiting for receipts. The 
 | 10,000 | bd9d7f1 | 57.6 | Pass |
 | 16,000 | bd9d7f1 | 71.8 | Pass |
 
-The 10,000 are slower than on 0.2.0, and we do not know why. A traced run of nearly the last build, on the same machines and with a third of the history, took about 31 s.
+The 10,000 look much slower than on 0.2.0. [Most of that](#both-builds-on-the-same-machines) was the machines.
 
 **The passing runs showed two faults in their logs.** A whole site said `rebuilding` for a moment, since a reader could come between the end of a ledger job and the look over second stamps
 (66242be). And the first server grew to 2.4 GiB, since each session kept its last batch of events. With that freed (9df4785), the same history took 1.1 GiB.
@@ -222,7 +222,22 @@ The allowance for carried index was in entries a second, whatever the channel wa
 - **The deciding thread.** At 16,000 phones it takes about 14,000 writes of backlog a second, against 35,000 at 5,000 on other machines. Choosing an outbox and planning a sync still visit every phone.
 - **Routine copies.** Each of these phones wants the last quarter of an hour, so the traffic is phones times writes: about 150 MB/s for 10,000, on a link of 25. The link stayed full after each traced rebuild.
   Writes became safe, since they go first. Most phones of these runs had not finished a sync by the lead-in, though all had in one run of 0.2.0. We first blamed the way that the fleet
-  counted them, and changed it (8b4c778). The counts stayed high, and we have not explained the difference.
+  counted them, and changed it (8b4c778). The counts stayed high. Settling 10,000 phones takes about all of its 100 s even on quick machines, where both builds left some.
+
+## Both builds on the same machines
+
+Two large runs of 0.3.0 were over half as slow again as 0.2.0's, each on machines of its own. So we held 14 machines of four cores and ran both builds on them in turn, once each.
+All four runs passed, with every write matched by digest.
+
+| Plan | Build | Rebuild, s | Server's CPU, s | Server's memory, MiB | Phones unsettled |
+| --- | --- | --- | --- | --- | --- |
+| `large` | 6ab6c79 (0.2.0) | 36.2 | 114 | 1,130 | 0 |
+| | 65e2b2c | 31.2 | 95 | 1,197 | 0 |
+| `phones-10000` | 6ab6c79 | 17.4 | 39 | 1,353 | 1,756 |
+| | 65e2b2c | 20.5 | 49 | 939 | 49 |
+
+The machines mattered far more than the build. With 10,000 phones the newer one was still 3 s slower, which one pair of runs cannot confirm. Its history began to come in later, and its outboxes came no quicker.
+It unpacks only a few of those at once, but we did not test whether that is why. The two builds also count unsettled phones differently.
 
 ## Between the two tries, on one machine
 
