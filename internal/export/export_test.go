@@ -160,14 +160,13 @@ func TestNothingIsLeftToDoOrCountedTwice(t *testing.T) {
 
 // An order whose first stamp died with its server is stamped again, after doses that were given against it.
 func TestADoseCountsThoughItsOrderComesLater(t *testing.T) {
-	s, out := clinictest.New(), &strings.Builder{}
+	s := clinictest.New()
 	for _, order := range []string{`{}`, `{"every_h":4}`} {
 		s.Write(2, "P", "drug_dose", `{"order":%q}`, s.NextID(1, 1))
 		s.Write(1, "P", "drug_order", "%s", order)
 	}
-	err := write(t, out, "fhir", s)
-	if got := gjson.Get(out.String(), `..#(resourceType=="MedicationRequest")#.status`).Raw; err != nil || got != `["completed","active"]` {
-		t.Errorf("got %s, %v", got, err)
+	if got := gjson.Get(exportOf(t, s, "fhir"), `..#(resourceType=="MedicationRequest")#.status`).Raw; got != `["completed","active"]` {
+		t.Errorf("got %s", got)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// A site of 13,600 phones once redialled so often that its server could answer few of them.
+// At a small site's pace, thousands of phones would redial so often that the server could answer few of them.
 func TestAPhoneOfALargeSiteRedialsLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := newFixture(t)

@@ -24,7 +24,7 @@ func (s *site) stepUntil(done func(server.Status) bool) {
 	}
 }
 
-// With several channels the decoders are idle only for moments, and compressing in those took a tenth of the CPU.
+// With several channels the decoders are idle only for moments, and compressing in those would take CPU from them.
 func TestASiteOfSeveralChannelsCompressesItsBacklogOnlyAfterTheRebuild(t *testing.T) {
 	const history, backlog = 4096, 512
 	for phones, early := range map[int]bool{4: true, 250: false} {

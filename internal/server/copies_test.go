@@ -32,7 +32,7 @@ func TestALargeSiteCountsCopiesLessOften(t *testing.T) {
 	}
 }
 
-// Counting a backlog of 3,800 pieces in every round stalled a server of 10,000 phones as its rebuild ended.
+// Counting thousands of pieces in every round would stall a large site's server as its rebuild ends.
 func TestABacklogInThousandsOfPiecesSitsOutRoundsOfCopies(t *testing.T) {
 	for pieces, want := range map[uint32]int{400: 20, 2000: 5} {
 		c := newCrowd(t, 0)
@@ -46,7 +46,7 @@ func TestABacklogInThousandsOfPiecesSitsOutRoundsOfCopies(t *testing.T) {
 	}
 }
 
-// In the lane of the routine syncs, the backlog's last page once waited behind 48 of them.
+// In the lane of the routine syncs, the backlog's last page would wait behind dozens of them.
 func TestTheBacklogsCopiesGoAheadOfSyncs(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
 	c.stamp(100)

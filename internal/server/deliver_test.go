@@ -34,7 +34,7 @@ func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
 	runtime.KeepAlive(c)
 }
 
-// Receipts wait for the keepers' index, which once queued behind the copies that those keepers were being sent.
+// Receipts wait for the keepers' index, so it must not queue behind the copies that those keepers are being sent.
 func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
 	c.occupy(express, c.phones...)

@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// Sending keepers each new entry's index at every step once crowded out the rebuild of 2,000 phones.
+// Sending keepers each new entry's index at every step would crowd out a large site's rebuild.
 func TestKeepersAreSentTheIndexInBatches(t *testing.T) {
 	c := newCrowd(t, 10)
 	for i, step := range []struct {
@@ -56,7 +56,7 @@ func TestOutboxesWaitForKeepersThatAreBehindUntilTheyStopNaming(t *testing.T) {
 	}
 }
 
-// A wide window once asked 1,192 phones together, and 313,000 entries then had no index on any phone.
+// A wide window could ask a thousand phones together, and their entries would have no index on any phone.
 func TestNoMoreWritesAreAskedForThanKeepersCanName(t *testing.T) {
 	const outbox = 1000
 	c := newCrowd(t, 100)

@@ -21,7 +21,7 @@ func TestALiveReceiptDoesNotWaitForKeepers(t *testing.T) {
 	c.expectOwed(0, 0)
 }
 
-// At 2,000 phones every waiting receipt once took the whole unnamed index at the same moment, and starved the rebuild.
+// If every waiting receipt took the whole unnamed index at the same moment, they would starve the rebuild.
 func TestLongIndexesGoWithOneReceiptAtATime(t *testing.T) {
 	c := newCrowd(t, 20)
 	c.stamp(2 * mostWithLive)
@@ -43,7 +43,7 @@ func TestNoReceiptCarriesALongIndexWhileKeepersAreNaming(t *testing.T) {
 	c.expectOwed(receiptPatience, 0)
 }
 
-// Looking at every waiting receipt at every step was a third of the CPU with 5,000 phones.
+// Looking at every waiting receipt at every step would fill a large site's deciding thread.
 func TestThousandsOfWaitingReceiptsAreLookedAtLessOften(t *testing.T) {
 	c := newCrowd(t, 1000)
 	c.stamp(2 * mostWithLive)

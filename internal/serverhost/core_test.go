@@ -28,8 +28,8 @@ func (l inbound) Read() ([]byte, error) {
 	return nil, io.EOF
 }
 
-// A phone's speed is the gap between two of its messages. When a link waited for the server between them, a busy
-// server took 70% of its fast phones for slow ones.
+// A phone's speed is the gap between two of its messages. If a link waited for the server between them, a busy
+// server would take fast phones for slow ones.
 func TestALinkReadsOnWhileTheServerIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		random, st, source := rand.NewChaCha8([32]byte{1}), memstore.New(), clock.System()
