@@ -28,12 +28,16 @@ Whoever has the kit can read every record. Next: lifeboat serve --data %[2]s --l
 func newInitCommand() *cobra.Command {
 	var dir, kitPath, name string
 	var hosts []string
+	var practice bool
 	cmd := &cobra.Command{
 		Use:   "init --data DIR --kit FILE --name SITE",
 		Short: "Make a new site and its kit",
 		Long:  "Make a new site and its kit, with a second copy of the kit for printing. Nothing is overwritten.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if practice {
+				name = kit.PracticeName(name)
+			}
 			k, err := kit.New(name, hosts, time.Now(), rand.Reader)
 			if err != nil {
 				return err
@@ -52,6 +56,7 @@ func newInitCommand() *cobra.Command {
 	requiredFlag(cmd, &kitPath, "kit", "the `FILE` to write the kit to")
 	requiredFlag(cmd, &name, "name", "the name of the `SITE`")
 	cmd.Flags().StringArrayVar(&hosts, "host", nil, "a public `NAME` or address that browsers will use; private ones need no mention")
+	cmd.Flags().BoolVar(&practice, "practice", false, "make a site for training, which says so on every screen; it can never be made a real one")
 	return cmd
 }
 

@@ -40,7 +40,7 @@ func Start(ctx context.Context, binary string) (*Site, error) {
 }
 
 func (s *Site) found(ctx context.Context) error {
-	if _, err := s.run("init", "--kit", s.kit(), "--name", "Demo clinic"); err != nil {
+	if _, err := s.run("init", "--kit", s.kit(), "--name", "Demo clinic", "--practice"); err != nil {
 		return err
 	}
 	if err := s.serve(); err != nil {

@@ -58,6 +58,16 @@ func (k *Kit) authority() (signer, error) {
 	return signer{template, key}.issue(template, key)
 }
 
+// intermediate signs the certificate with which one server makes its leaves. It repeats the root's name
+// constraints, because Java, among others, does not read those of a root.
+func (s signer) intermediate(name string, key *ecdsa.PrivateKey) (signer, error) {
+	template := caTemplate(name, 0)
+	template.PermittedDNSDomainsCritical = true
+	template.PermittedDNSDomains = s.cert.PermittedDNSDomains
+	template.PermittedIPRanges = s.cert.PermittedIPRanges
+	return s.issue(template, key)
+}
+
 func caTemplate(name string, below int) *x509.Certificate {
 	return &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, NotBefore: always, NotAfter: never,

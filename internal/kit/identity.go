@@ -41,16 +41,22 @@ func (k *Kit) NewIdentity(random io.Reader) (*Identity, error) {
 			return nil, err
 		}
 	}
+	return id, k.Certify(id)
+}
+
+// Certify gives a server of the site its TLS certificates. Its keys stay as they are, so this can be done again.
+func (k *Kit) Certify(id *Identity) error {
 	root, err := k.authority()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	issuer, err := root.issue(caTemplate("Lifeboat server "+Code(server.Cert.Key), 0), p256(id.IssuerSeed[:]))
+	issuer, err := root.intermediate("Lifeboat server "+Code(id.Server.Cert.Key), p256(id.IssuerSeed[:]))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	id.Authority, id.Issuer = root.cert.Raw, issuer.cert.Raw
-	return id, nil
+	id.Authority = root.cert.Raw
+	id.Issuer = issuer.cert.Raw
+	return nil
 }
 
 // AuthorityPEM is the certificate that browsers install.

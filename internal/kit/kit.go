@@ -69,6 +69,22 @@ func (k *Kit) validate() error {
 	return nil
 }
 
+// practiceMark begins the name of a site that is for training. As part of the name it is in the kit, so it is on
+// every slip and page that names the site, and a replacement cannot lose it.
+const practiceMark = "PRACTICE: "
+
+// PracticeName is the name of a site that is for training.
+func PracticeName(name string) string {
+	name = strings.TrimSpace(name)
+	if name == "" || IsPractice(name) {
+		return name
+	}
+	return practiceMark + name
+}
+
+// IsPractice reports whether a site's name marks it as being for training.
+func IsPractice(name string) bool { return strings.HasPrefix(name, practiceMark) }
+
 // Root is the secret that signs, and revokes, the site's servers.
 func (k *Kit) Root() trust.Secret { return trust.Secret(ed25519.NewKeyFromSeed(k.derive("site key"))) }
 

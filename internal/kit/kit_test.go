@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -62,6 +63,34 @@ func TestRetypedKitsReadTheSame(t *testing.T) {
 		if got, err := kit.Parse([]byte(typed)); err != nil || !reflect.DeepEqual(got, k) {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
+	}
+}
+
+func TestAKitIsFoundInWhateverSurroundsIt(t *testing.T) {
+	k := newKit(t, 1, "clinic.example")
+	eachLine := func(prefix, text string) string { return prefix + strings.ReplaceAll(text, "\n", "\n"+prefix) }
+	for _, text := range []string{string(k.Marshal()), string(k.Printable())} {
+		for name, sent := range map[string]string{
+			"greeting":       "Hello Amina, here is the Lifeboat kit 2 of us asked for. It starts GHC2.\n\n" + text,
+			"signature":      text + "\n-- \nBen Okafor, logistics, +1 555 0100\nSent from my phone",
+			"chat":           eachLine("[06/01/2027, 10:32] Ben: ", text),
+			"quoted reply":   text + "\nOn Tuesday Ben wrote:\n" + eachLine("> ", text),
+			"joined":         strings.ReplaceAll(text, "\n", " "),
+			"wrapped":        regexp.MustCompile(`(.{1,72}) `).ReplaceAllString(strings.ReplaceAll(text, "\n", " "), "$1\n"),
+			"narrow":         eachLine("> ", regexp.MustCompile(`(.{20})`).ReplaceAllString(text, "$1\n")),
+			"after a failed": text[:len(text)/3] + "\nSorry, that was cut off. Again:\n" + text,
+		} {
+			if got, err := kit.Parse([]byte(sent)); err != nil || !reflect.DeepEqual(got, k) {
+				t.Errorf("%s: got %v, %v", name, got, err)
+			}
+		}
+	}
+}
+
+func TestTwoSitesKitsInOneTextAreRefused(t *testing.T) {
+	both := append(newKit(t, 1).Marshal(), newKit(t, 2).Marshal()...)
+	if _, err := kit.Parse(both); err == nil || !strings.Contains(err.Error(), "two sites") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -22,6 +22,13 @@ const (
 	step     = 30 * day  // a leaf stays the same for this long
 )
 
+// TLS extensions that Apple's clients do not send. Chromium sends one of the first two, and Firefox the last.
+const (
+	oldApplicationSettings = 17513
+	applicationSettings    = 17613
+	delegatedCredentials   = 34
+)
+
 // Leaves makes a server's certificates.
 type Leaves struct {
 	id      *Identity
@@ -33,8 +40,8 @@ type Leaves struct {
 }
 
 // Leaves prepares to serve. Hosts are the names and addresses that the server is known by; the name that a
-// browser asks for, and the address that it reaches, are added to them. Now should be the latest time
-// that the server can vouch for.
+// browser asks for, and the address that it reaches, are added to them. Now should be the
+// server's best guess at the time.
 func (id *Identity) Leaves(hosts []string, now func() time.Time) (*Leaves, error) {
 	root, err := x509.ParseCertificate(id.Authority)
 	if err != nil {
@@ -57,18 +64,30 @@ func (l *Leaves) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, e
 		return l.minimal, nil
 	}
 	reached, _, _ := net.SplitHostPort(hello.Conn.LocalAddr().String())
-	leaf, err := l.issuer.issue(l.template(hello.ServerName, reached), p256(l.id.LeafSeed[:]))
+	template := l.template(hello.ServerName, reached)
+	if !acceptsAnyLifetime(hello) {
+		template.NotBefore = l.start()
+		template.NotAfter = template.NotBefore.Add(lifetime)
+	}
+	leaf, err := l.issuer.issue(template, p256(l.id.LeafSeed[:]))
 	if err != nil {
 		return nil, err
 	}
 	return &tls.Certificate{Certificate: [][]byte{leaf.cert.Raw, l.id.Issuer}, PrivateKey: leaf.key, Leaf: leaf.cert}, nil
 }
 
+// acceptsAnyLifetime reports whether the client is Chromium or Firefox. Those limit a leaf's life only under a public
+// authority, so they can have one that no wrong clock spoils. Any other client may rely on Apple's checks.
+func acceptsAnyLifetime(hello *tls.ClientHelloInfo) bool {
+	return slices.ContainsFunc(hello.Extensions, func(extension uint16) bool {
+		return extension == oldApplicationSettings || extension == applicationSettings || extension == delegatedCredentials
+	})
+}
+
 // template leaves out each host that the authority does not cover, as one would spoil the whole leaf.
 func (l *Leaves) template(more ...string) *x509.Certificate {
-	start := l.start()
 	leaf := &x509.Certificate{
-		NotBefore: start, NotAfter: start.Add(lifetime),
+		NotBefore: always, NotAfter: never,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	leaf.Subject.CommonName = "Lifeboat server"
@@ -86,13 +105,14 @@ func (l *Leaves) template(more ...string) *x509.Certificate {
 	return leaf
 }
 
-// start is when a leaf's life begins. A clock that is older than the kit is not believed.
+// start is when the life of a leaf that must expire begins.
 func (l *Leaves) start() time.Time {
-	start := l.now().Add(-backdate)
-	if earliest := time.Unix(l.id.Server.Founded, 0).Add(-step); start.Before(earliest) {
-		return earliest
+	founded := time.Unix(l.id.Server.Founded, 0)
+	if l.now().Before(founded.Add(-backdate)) {
+		// The clock has been reset, and all that is known is that the site has begun.
+		return founded.Add(-2 * step)
 	}
-	return start.Truncate(step)
+	return l.now().Add(-backdate).Truncate(step)
 }
 
 func minimalCertificate(seed [32]byte) (*tls.Certificate, error) {

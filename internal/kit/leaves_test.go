@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -81,15 +82,50 @@ func TestAStolenServerCannotForgeAPublicSite(t *testing.T) {
 	}
 }
 
+func TestTheIntermediateHasTheRootsConstraints(t *testing.T) {
+	id := newIdentity(t, newKit(t, 1, "clinic.example", "203.0.113.7"), 1)
+	root, _ := x509.ParseCertificate(id.Authority)
+	issuer, _ := x509.ParseCertificate(id.Issuer)
+	limits := func(c *x509.Certificate) string {
+		return fmt.Sprint(c.PermittedDNSDomainsCritical, c.PermittedDNSDomains, c.PermittedIPRanges)
+	}
+	if limits(issuer) != limits(root) {
+		t.Errorf("got %s, want %s", limits(issuer), limits(root))
+	}
+}
+
+func TestNoClockSpoilsTheLeafOfChromiumOrFirefox(t *testing.T) {
+	id := newIdentity(t, newKit(t, 1), 1)
+	issuer, _ := x509.ParseCertificate(id.Issuer)
+	conn, _ := net.Pipe()
+	clocks := []time.Time{time.Unix(0, 0), founded.Add(-5 * year), founded, founded.AddDate(0, 15, 0), founded.Add(30 * year)}
+	for _, extension := range []uint16{17513, 17613, 34} {
+		for _, server := range clocks {
+			leaves, _ := id.Leaves(nil, func() time.Time { return server })
+			cert, err := leaves.GetCertificate(&tls.ClientHelloInfo{Conn: conn, Extensions: []uint16{0, extension}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, browser := range clocks {
+				if err := verify(id, []*x509.Certificate{cert.Leaf, issuer}, "localhost", browser); err != nil {
+					t.Errorf("server at %v, browser at %v: %v", server, browser, err)
+				}
+			}
+		}
+	}
+}
+
 func TestLeavesOutliveWrongClocks(t *testing.T) {
 	id := newIdentity(t, newKit(t, 1), 1)
 	later := founded.Add(20 * year)
 	for name, c := range map[string]struct{ server, browser time.Time }{
-		"1970":               {time.Unix(0, 0), founded.Add(2 * year)},
-		"twenty years on":    {later, later},
-		"a year ahead":       {later.Add(year), later},
-		"a year behind":      {later.Add(-year), later},
-		"a browser day slow": {founded, founded.AddDate(0, 0, -1)},
+		"1970":                         {time.Unix(0, 0), founded.Add(2 * year)},
+		"twenty years on":              {later, later},
+		"a year ahead":                 {later.Add(year), later},
+		"a year behind":                {later.Add(-year), later},
+		"a browser day slow":           {founded, founded.AddDate(0, 0, -1)},
+		"a slow browser at a new site": {founded, founded.AddDate(0, 0, -35)},
+		"a kit made on a fast clock":   {founded.AddDate(0, 0, -62), founded.AddDate(0, 0, -62)},
 	} {
 		certs := chain(t, id, nil, c.server, "localhost")
 		if err := verify(id, certs, "localhost", c.browser); err != nil {

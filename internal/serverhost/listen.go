@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	headerTimeout = 30 * time.Second
-	idleTimeout   = 2 * time.Minute
+	headerTimeout  = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10 // anyone on the network can make the server hold this much for each connection
 	// holdLinks is how long a server that cannot take a phone yet leaves its request unanswered. When the server
 	// takes over, the phone is linked at once, and meanwhile it spends no airtime on new handshakes.
 	holdLinks = link.DialTimeout - 2*time.Second
@@ -58,7 +59,7 @@ func (h *Host) listen() error {
 		Identity: h.Identity(), URL: h.URL(), Standing: h.standing, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
 	})
 	h.web = &web{address: address.String(), server: &http.Server{
-		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug),
 	}}
 	go h.web.server.Serve(link.Secure(sparingFiles(listener), secure)) //nolint:errcheck // it ends only when it is closed
@@ -103,6 +104,10 @@ func (h *Host) tlsConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	now := time.UnixMilli(h.Now().Wall)
+	if founded := time.Unix(h.Identity().Founded, 0); now.Before(founded) {
+		h.cfg.Log.Warn("this machine's clock is earlier than the kit; if it is wrong, set it, or iPhones may refuse the server", "clock", now, "kit", founded)
+	}
 	for _, host := range hosts {
 		if !leaves.Covers(host) {
 			h.cfg.Log.Warn("browsers will refuse this address, which the kit does not cover; use a private one", "host", host)
@@ -111,14 +116,14 @@ func (h *Host) tlsConfig() (*tls.Config, error) {
 	return link.ServerTLS(leaves.GetCertificate), nil
 }
 
-// believedTime is the wall clock, unless that is before the site was founded. Then it is that of the newest stamp.
+// believedTime is the wall clock, unless that is before the site was founded. Then it is that of the newest stamp,
+// if there is one.
 func (h *Host) believedTime() time.Time {
-	latest := h.Identity().Founded
-	if now := time.UnixMilli(h.Now().Wall); now.Unix() >= latest {
-		return now
-	}
-	for _, it := range stock.Open(h.store).Items() {
-		latest = max(latest, it.Time)
+	latest := time.UnixMilli(h.Now().Wall).Unix()
+	if latest < h.Identity().Founded {
+		for _, it := range stock.Open(h.store).Items() {
+			latest = max(latest, it.Time)
+		}
 	}
 	return time.Unix(latest, 0)
 }

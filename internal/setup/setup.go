@@ -3,10 +3,12 @@
 package setup
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,13 +31,13 @@ type Setup struct {
 	done chan struct{}
 
 	mu    sync.Mutex
-	drawn map[[32]byte]bool // the seeds of the kits made here; only one of these may found a site
+	drawn []*kit.Kit // the kits made here; only the last may found a site
 }
 
 // New prepares the first run of a folder, and draws its code.
 func New(dir string) *Setup {
 	code := rand.Text() // 12 of its characters are 60 bits, too many to guess
-	return &Setup{Code: code[:4] + "-" + code[4:8] + "-" + code[8:12], dir: dir, done: make(chan struct{}), drawn: map[[32]byte]bool{}}
+	return &Setup{Code: code[:4] + "-" + code[4:8] + "-" + code[8:12], dir: dir, done: make(chan struct{})}
 }
 
 // Handler serves the console and the first run's requests.
@@ -60,6 +62,10 @@ type request struct {
 	Name string `json:"name"`
 	Kit  string `json:"kit"`
 	New  bool   `json:"new"`
+	// Practice asks for the kit of a site that is for training.
+	Practice bool `json:"practice"`
+	// Paper is the site code on the printed page, which shows that the page is a copy of the same kit.
+	Paper string `json:"paper"`
 }
 
 // guarded checks the code, and runs one step at a time until one has made the server.
@@ -87,13 +93,32 @@ func plain(code string) []byte {
 }
 
 // drawKit makes a kit and stores nothing. The site only begins when the kit comes back, which proves it was saved.
+// Asked again for the same site, as after a reload, it gives the same kit, so copies made before and after agree.
 func (s *Setup) drawKit(w http.ResponseWriter, in request) error {
+	if in.Practice {
+		in.Name = kit.PracticeName(in.Name)
+	}
 	k, err := kit.New(in.Name, nil, time.Now(), rand.Reader)
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}
-	s.drawn[k.Seed] = true
+	if last := len(s.drawn) - 1; last >= 0 && s.drawn[last].Name == k.Name {
+		k = s.drawn[last]
+	} else {
+		s.drawn = append(s.drawn, k)
+	}
 	return reply.JSON(w, http.StatusOK, map[string]string{"kit": string(k.Marshal()), "printable": string(k.Printable())})
+}
+
+// found starts a new site, if the file and the page are both copies of the last kit that was made.
+func (s *Setup) found(k *kit.Kit, paper string) error {
+	if s.drawn[len(s.drawn)-1].Seed != k.Seed {
+		return reply.Errorf(http.StatusBadRequest, "that kit was made before the last one, and is of no use; destroy it, and choose the newer file")
+	}
+	if paper != "" && !bytes.Equal(plain(paper), plain(kit.Code(k.Site()))) {
+		return reply.Errorf(http.StatusBadRequest, "the page with that site code is a copy of another kit; destroy it, then save and print the page again")
+	}
+	return folder.Init(s.dir, k)
 }
 
 func (s *Setup) start(w http.ResponseWriter, in request) error {
@@ -101,10 +126,10 @@ func (s *Setup) start(w http.ResponseWriter, in request) error {
 	switch {
 	case err != nil:
 		return reply.With(http.StatusBadRequest, err)
-	case in.New && !s.drawn[k.Seed]:
+	case slices.ContainsFunc(s.drawn, func(drawn *kit.Kit) bool { return drawn.Seed == k.Seed }):
+		err = s.found(k, in.Paper)
+	case in.New:
 		return reply.Errorf(http.StatusBadRequest, `that is not the kit that was just made; to use the kit of %q, choose "Replace a dead server"`, k.Name)
-	case in.New || s.drawn[k.Seed]:
-		err = folder.Init(s.dir, k)
 	default:
 		err = replace(s.dir, k)
 	}

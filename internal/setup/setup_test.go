@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -78,5 +79,33 @@ func TestAKitMakesAReplacementAndSignsItsHolderIn(t *testing.T) {
 	}
 	if isNewSite(t, s.dir) {
 		t.Error("a replacement may open a first term")
+	}
+}
+
+func TestThePaperAndTheFileAreOneKit(t *testing.T) {
+	s := New(filepath.Join(t.TempDir(), "data"))
+	_, first := post(t, s, "kit", request{Code: s.Code, Name: "Ridge"}, http.StatusOK)
+	_, reloaded := post(t, s, "kit", request{Code: s.Code, Name: "Ridge "}, http.StatusOK)
+	if first["printable"] != reloaded["printable"] {
+		t.Error("a reload made a second kit for the same site")
+	}
+	_, renamed := post(t, s, "kit", request{Code: s.Code, Name: "Ridgeback"}, http.StatusOK)
+	codeOn := func(page string) string { return regexp.MustCompile(`Site code (\w+)`).FindStringSubmatch(page)[1] }
+
+	post(t, s, "start", request{Code: s.Code, New: true, Kit: first["kit"]}, http.StatusBadRequest)
+	post(t, s, "start", request{Code: s.Code, Kit: first["kit"]}, http.StatusBadRequest)
+	post(t, s, "start", request{Code: s.Code, New: true, Kit: renamed["kit"], Paper: codeOn(first["printable"])}, http.StatusBadRequest)
+	if folder.IsServer(s.dir) {
+		t.Fatal("the site began with a copy of another kit")
+	}
+	post(t, s, "start", request{Code: s.Code, New: true, Kit: renamed["kit"], Paper: codeOn(renamed["printable"])}, http.StatusOK)
+}
+
+func TestAPracticeSiteSaysSoInItsKit(t *testing.T) {
+	s := New(filepath.Join(t.TempDir(), "data"))
+	_, made := post(t, s, "kit", request{Code: s.Code, Name: "Ridge", Practice: true}, http.StatusOK)
+	k, err := kit.Parse([]byte(made["kit"]))
+	if err != nil || k.Name != "PRACTICE: Ridge" {
+		t.Errorf("got %+v, %v", k, err)
 	}
 }

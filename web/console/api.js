@@ -1,4 +1,5 @@
 // The console's only way to the server.
+import { compareClocks } from "./clock.js";
 
 /** A request that the server refused, or that never reached it (status 0). */
 export class Refusal extends Error {
@@ -24,6 +25,7 @@ const patience = 15_000;
 export async function call(method, path, body) {
   const request = { method, body: JSON.stringify(body), signal: AbortSignal.timeout(patience) };
   const response = await fetch(`/api/v1/${path}`, request).catch(silence);
+  compareClocks(response);
   const isJSON = response.headers.get("Content-Type") === "application/json";
   const answer = isJSON ? await response.json().catch(silence) : {};
   if (!response.ok) throw new Refusal(sentence(answer.error ?? response.statusText), response.status);

@@ -1,6 +1,7 @@
 // Chooses between the first run, the sign-in and the console, and keeps the open screen up to date.
 import { fill, h } from "../common/dom.js";
 import { call, Refusal } from "./api.js";
+import { clockWarning } from "./clock.js";
 import { enrol } from "./screens/enrol.js";
 import { handOver } from "./screens/handover.js";
 import { overview } from "./screens/overview.js";
@@ -68,6 +69,7 @@ function show(site, addresses) {
   fill(
     document.body,
     h("header", {}, h("strong", {}, site), links, signOut),
+    clockWarning,
     silence,
     h("main", {}, screen.before, live, screen.after),
   );
@@ -90,5 +92,5 @@ async function begin(page) {
 }
 
 const page = h("main", { class: "narrow" });
-fill(document.body, page);
+fill(document.body, clockWarning, page);
 await begin(page);

@@ -88,10 +88,10 @@ export function kitInput() {
   );
   typed.addEventListener("input", () => (file.value = "")); // whichever was used last counts
   async function read() {
-    const longestKit = 10_000; // so that a photo of the page is called no kit, and not too large a request
-    const text = (await file.files?.[0]?.slice(0, longestKit).text()) ?? typed.value;
-    if (!text.trim()) throw new Error("Choose the kit's file, or type it from the printed page.");
-    return text;
+    const chosen = (await file.files?.[0]?.slice(0, 1e6).text()) ?? typed.value;
+    if (!chosen.trim()) throw new Error("Choose the kit's file, or type it from the printed page.");
+    // Only letters and digits count. So a long mail fits in a request, and a photo of the page is called no kit.
+    return chosen.replace(/[^a-z0-9]+/gi, " ").slice(0, 60_000);
   }
   return { element: h("div", {}, field("Kit file", file), paper), read };
 }

@@ -43,6 +43,11 @@ test("the console, from first run to rebuild", async (t) => {
     await press(page, "Make the kit");
     await (await download("Save the kit")).saveAs(site.kit);
     await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await page.getByLabel("Site code on the printed page").fill("0123abcd");
+    await press(page, "Start the site");
+    await sees("a copy of another kit");
+    const paper = readFileSync(await (await download("Save the page")).path(), "utf8");
+    await page.getByLabel("Site code on the printed page").fill(/Site code (\w+)/.exec(paper)?.[1] ?? "");
     await press(page, "Start the site");
     await first.serving;
     await press(page, "Open the console");

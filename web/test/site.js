@@ -39,13 +39,21 @@ export class Site {
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #server;
 
-  /** Makes a site, and starts its first server. */
-  static async found() {
+  /**
+   * Makes a site, and starts its first server.
+   * @param {...string} options For init.
+   */
+  static async found(...options) {
     const site = new Site();
-    site.run("init", "--kit", site.kit, "--name", "Ridgeback");
+    site.run("init", "--kit", site.kit, "--name", "Ridgeback", ...options);
     await site.serve();
-    writeFileSync(site.authority, await fetchUnchecked(`${site.url}/ca.crt`));
+    await site.saveAuthority();
     return site;
+  }
+
+  /** Fetches the running server's certificate authority, as a new phone does. */
+  async saveAuthority() {
+    writeFileSync(this.authority, await fetchUnchecked(`${this.url}/ca.crt`));
   }
 
   /**

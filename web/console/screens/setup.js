@@ -43,12 +43,18 @@ function replace(page) {
 
 /** @param {HTMLElement} page */
 function found(page) {
-  const [code, name] = [codeInput(), h("input", { required: true })];
+  const code = codeInput();
+  const name = h("input", { required: true });
+  const practice = h("input", { type: "checkbox" });
   async function draw() {
-    const made = await call("POST", "setup/kit", { code: code.value, name: name.value });
+    const made = await call("POST", "setup/kit", { code: code.value, name: name.value, practice: practice.checked });
     keepKit(page, code.value, /** @type {{kit: string, printable: string}} */ (made));
   }
-  const fields = [field(codeLabel, code), field("Name of the site", name)];
+  const fields = [
+    field(codeLabel, code),
+    field("Name of the site", name),
+    h("label", { class: "tick" }, practice, "This site is for practice. Every screen will say so."),
+  ];
   fill(page, card("Start a new site", form("Make the kit", draw, fields)), back(page));
 }
 
@@ -59,7 +65,8 @@ function found(page) {
  */
 function keepKit(page, code, made) {
   const kit = kitInput();
-  const start = async () => begin(page, { code, kit: await kit.read(), new: true });
+  const paper = h("input", { required: true, autocomplete: "off", pattern: ".*\\S.*" });
+  const start = async () => begin(page, { code, kit: await kit.read(), paper: paper.value, new: true });
   fill(
     page,
     card(
@@ -75,17 +82,21 @@ function keepKit(page, code, made) {
           download("Save the page", "lifeboat-kit.txt", made.printable),
           " and print it. Then delete the file.",
         ),
-        h("li", {}, "Lock the two away in different places, far from the server."),
-        h("li", {}, "Choose the saved kit below, to prove that it can be read."),
+        h(
+          "li",
+          {},
+          "Choose the saved kit below, and type the site code from the top of the page, to prove that the two agree.",
+        ),
+        h("li", {}, "Lock them away in different places, far from the server."),
       ),
-      form("Start the site", start, kit.element),
+      form("Start the site", start, kit.element, field("Site code on the printed page", paper)),
     ),
   );
 }
 
 /**
  * @param {HTMLElement} page
- * @param {{code: string, kit: string, new?: boolean}} request
+ * @param {{code: string, kit: string, paper?: string, new?: boolean}} request
  */
 async function begin(page, request) {
   const site = /** @type {{site: string, authority: string}} */ (await call("POST", "setup/start", request));

@@ -1,0 +1,121 @@
+package kit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	rowLength = rowChars + group
+	// widestGap is how many letters and digits may come between two rows, as a chat's prefix or a page's footer does.
+	widestGap = 400
+	// mostCopies is how many first rows are followed up. With widestGap, it bounds the time that any text can take.
+	mostCopies = 16
+)
+
+// title is "Lifeboat kit" and the version, as flatten leaves them.
+var title = regexp.MustCompile(`11FEB0ATK1T(\d)`)
+
+var errIncomplete = fmt.Errorf("%w: its last rows are missing, or come from another kit", ErrDamaged)
+
+// Parse finds a kit in a text, in UTF-8 or UTF-16. Each row of the code carries its own check, and is known by that
+// alone. So case, spacing and line breaks do not matter, nor does whatever a mail or a chat has put around the rows.
+func Parse(text []byte) (*Kit, error) {
+	code := flatten(text)
+	var found *Kit
+	problem := whyNoFirstRow(code)
+	for range mostCopies {
+		start := findRow(code, 0)
+		if start < 0 {
+			break
+		}
+		k, err := readRows(code[start:])
+		if err != nil && findRow(code[:start], 1) >= 0 {
+			err = fmt.Errorf("%w: row 1 of its code comes after row 2", ErrDamaged)
+		}
+		code = code[start+rowLength:]
+		switch {
+		case err != nil:
+			problem = err
+		case found != nil && found.Seed != k.Seed:
+			return nil, fmt.Errorf("this has the kits of two sites, %q (%s) and %q (%s); keep only one",
+				found.Name, Code(found.Site()), k.Name, Code(k.Site()))
+		default:
+			found = k
+		}
+	}
+	if found == nil {
+		return nil, problem
+	}
+	return found, found.validate()
+}
+
+// flatten returns only the letters and digits of a text, in the code's alphabet.
+func flatten(text []byte) string {
+	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // what cannot be decoded fails a check
+	kept := slices.DeleteFunc(bytes.ToUpper(text), func(c byte) bool { return (c < '0' || c > '9') && (c < 'A' || c > 'Z') })
+	return lookalikes.Replace(string(kept))
+}
+
+// whyNoFirstRow is the error for a text in which no row 1 passes its check.
+func whyNoFirstRow(code string) error {
+	titled := title.FindStringSubmatchIndex(code)
+	switch {
+	case titled != nil && code[titled[2]:titled[3]] != version:
+		return fmt.Errorf("the kit says that it is of version %q, and this program reads version %s", code[titled[2]:titled[3]], version)
+	case titled != nil && len(code)-titled[1] < rowChars:
+		return errIncomplete
+	case titled != nil, strings.HasPrefix(code, opening):
+		return mistyped(0)
+	}
+	return ErrNotKit
+}
+
+func mistyped(n int) error { return fmt.Errorf("%w: look at row %d of its code", ErrDamaged, n+1) }
+
+// findRow returns where row n, counted from 0, first starts, or -1.
+func findRow(code string, n int) int {
+	for at := 0; at+rowLength <= len(code); at++ {
+		row := code[at:][:rowLength]
+		if (n > 0 || strings.HasPrefix(row, opening)) && row[rowChars:] == rowCheck(n, row[:rowChars]) {
+			return at
+		}
+	}
+	return -1
+}
+
+// readRows reads rows in order until they make a kit.
+func readRows(code string) (*Kit, error) {
+	var body []byte
+	for n := 0; code != ""; n++ {
+		at := findRow(code[:min(len(code), widestGap+rowLength)], n)
+		if at < 0 {
+			return nil, mistyped(n)
+		}
+		var err error
+		body, err = alphabet.AppendDecode(body, []byte(code[at:][:rowChars]))
+		if err != nil {
+			return nil, errors.Join(mistyped(n), err)
+		}
+		code = code[at+rowLength:]
+
+		k := new(Kit)
+		rest, err := cbor.UnmarshalFirst(body, k)
+		if err != nil || len(rest) < sumBytes {
+			continue
+		}
+		if bytes.HasPrefix(rest, checksum(body[:len(body)-len(rest)])) {
+			return k, nil
+		}
+		break
+	}
+	return nil, errIncomplete
+}
