@@ -16,6 +16,7 @@ const (
 	AlertHolder = "holder"
 	AlertUnit   = "unit"
 	AlertLate   = "late"
+	AlertOrder  = "order"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

@@ -16,16 +16,16 @@ var RelatedKinds = [][]string{
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
 var weighedAgainst = map[string]func(witness, person) history{
-	KindTriage:      func(w witness, p person) history { return w.current(p.triages()) },
+	KindTriage:      func(w witness, p person) history { return w.unreplaced(p.triages()) },
 	KindMove:        places,
 	KindDischarge:   places,
-	KindRegister:    func(w witness, p person) history { return append(places(w, p), w.current(p.groupings())...) },
+	KindRegister:    func(w witness, p person) history { return append(places(w, p), w.unreplaced(p.groupings())...) },
 	KindOrder:       drugs,
 	KindDose:        drugs,
 	KindAcknowledge: func(w witness, p person) history { return w.late(p.history).of(KindDose) },
 }
 
-func places(w witness, p person) history { return w.current(p.changesOfPlace()) }
+func places(w witness, p person) history { return w.unreplaced(p.changesOfPlace()) }
 
 func drugs(_ witness, p person) history { return append(p.of(KindDose), p.of(KindAllergy)...) }
 
@@ -50,7 +50,7 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			if err != nil {
 				return basis, err
 			}
-			records = append(records, witness{}.current(h.of(custodyKinds...))...)
+			records = append(records, witness{}.unreplaced(h.of(custodyKinds...))...)
 		}
 	}
 	for _, r := range slices.Backward(records) {

@@ -11,6 +11,8 @@ type witness struct {
 	merges history
 }
 
+func (p person) witness() witness { return witness{merges: p.of(KindMerge)} }
+
 // saw reports whether the author of later held earlier, which comes before it in history.
 func (w witness) saw(later, earlier *Record) bool {
 	held := later.held(earlier)
@@ -29,20 +31,14 @@ func (w witness) saw(later, earlier *Record) bool {
 
 // held goes by position alone. What the author did not name is taken as unseen, however old it is.
 func (r *Record) held(earlier *Record) bool {
-	return r.ID.Phone == earlier.ID.Phone || r.entry.Saw(earlier.entry)
+	// One author's earlier boots are in no Seen set. Outside systems are all one author, whose writes to two servers
+	// at once have no order.
+	sameAuthor := r.ID.Phone == earlier.ID.Phone && !overlap(earlier, r)
+	return sameAuthor || r.entry.Saw(earlier.entry)
 }
 
 func shareEntity(a, b *Record) bool {
 	return slices.ContainsFunc(a.Entities, func(e event.Entity) bool { return slices.Contains(b.Entities, e) })
-}
-
-// current gives the records that no later one was written in knowledge of: at most one from each phone.
-func (w witness) current(h history) history {
-	var kept history
-	for _, r := range h {
-		kept = append(slices.DeleteFunc(kept, func(old *Record) bool { return w.saw(r, old) }), r)
-	}
-	return kept
 }
 
 // differ reports whether the records do not all have the same value.

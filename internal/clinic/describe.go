@@ -51,17 +51,6 @@ func describeAllergy(r *Record) string {
 	return joined(" ", "Allergy:", a.Substance, bracketed(joined(", ", a.Reaction, a.Severity)))
 }
 
-func describeVitals(r *Record) string {
-	return joined(": ", "Vitals", joined(", ",
-		labelled("pulse", r.Field("pulse")),
-		labelled("BP", joined("/", r.Field("systolic"), r.Field("diastolic"))),
-		labelled("resp", r.Field("resp")),
-		labelled("SpO2", r.Field("spo2")),
-		labelled("temp", r.Field("temp")),
-		labelled("GCS", r.Field("gcs")),
-		labelled("pain", r.Field("pain"))))
-}
-
 func describeOrder(r *Record) string {
 	if r.Field("stop") != "" {
 		return joined(": ", "Order stopped", joined(", ", r.Drug(), r.Field("reason")))

@@ -7,7 +7,8 @@ type Patient struct {
 	Summary
 	Orders       []Order   `json:"orders"`
 	Doses        []Dose    `json:"doses"`
-	Vitals       *Record   `json:"vitals,omitempty"` // the latest
+	Vitals       *Record   `json:"vitals,omitempty"` // the set that was taken last
+	Signs        []Sign    `json:"signs"`            // the latest of each sign, whichever set it is in
 	Surgeries    []*Record `json:"surgeries"`
 	Transfusions []*Record `json:"transfusions"`
 	Timeline     []*Record `json:"timeline,omitzero"`
@@ -27,7 +28,9 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Transfusions: s.Describe(who.of(KindTransfusion)),
 		Timeline:     who.history,
 	}
-	if vitals := who.of(KindVitals); len(vitals) > 0 {
+	vitals := who.witness().inCareOrder(who.of(KindVitals))
+	p.Signs = signs(vitals)
+	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]
 	}
 	for _, r := range doses {

@@ -48,7 +48,7 @@ func (s Site) firstPlace(p person) (place Place) {
 // under a new key.
 func (p person) changesOfPlace() (changes history) {
 	known := map[string]bool{}
-	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
+	for _, r := range p.witness().inCareOrder(p.of(KindRegister, KindMove, KindDischarge)) {
 		key, left := r.Key(PatientType), len(changes) > 0 && changes.last().Kind == KindDischarge
 		if r.Kind != KindRegister || left && !known[key] {
 			changes = append(changes, r)

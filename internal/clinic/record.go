@@ -5,7 +5,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -25,8 +24,10 @@ type Record struct {
 	Struck   bool            `json:"struck,omitempty"`  // a correction withdrew it
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
 
-	entry *event.Entry
-	ahead bool // its author's clock was fast
+	entry      *event.Entry
+	wrongClock bool // its author's clock was plainly wrong
+	atRead     bool
+	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
 
 // NewRecord wraps an entry. It leaves Author and Text empty.
@@ -80,37 +81,6 @@ func number(v gjson.Result) (n float64, ok bool) {
 		return 0, false
 	}
 	return n, true
-}
-
-// Moment reads a field as a time in Unix milliseconds.
-func (r *Record) Moment(path string) (ms int64, ok bool) { return moment(r.get(path)) }
-
-// year10000 is beyond any date. A time in microseconds comes after it.
-const year10000 = 253_402_300_800_000
-
-func moment(v gjson.Result) (ms int64, ok bool) {
-	if v.Type == gjson.Number && math.Abs(v.Num) < year10000 {
-		return v.Int(), true
-	} else if v.Type != gjson.String {
-		return 0, false
-	}
-	for _, layout := range []string{time.RFC3339, time.DateOnly} {
-		if t, err := time.Parse(layout, v.Str); err == nil {
-			return t.UnixMilli(), true
-		}
-	}
-	return 0, false
-}
-
-// At is when the care was given, which is earlier than Time for a record copied from paper.
-func (r *Record) At() int64 {
-	if ms, ok := r.Moment("at"); ok {
-		return ms
-	}
-	if r.ahead {
-		return r.entry.Stamped * 1000
-	}
-	return r.Time
 }
 
 // Ref reads a field as the id of another event. It is zero if the field is not one.

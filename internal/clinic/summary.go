@@ -58,10 +58,11 @@ func (s Site) summarise(key string, p person) Summary {
 		sum.Allergies = append(sum.Allergies, r.Allergy())
 	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	w := witness{merges: p.of(KindMerge)}
+	w := p.witness()
 	sum.BloodGroup = in.bloodGroup(w, p.groupings())
 	sum.Triage = in.triage(w, p.triages())
 	sum.Place, sum.Discharged = in.place(w, s.firstPlace(p), p.changesOfPlace())
+	in.vitalsInDoubt(w, p.of(KindVitals))
 	in.doubleDoses(w, p.of(KindDose))
 	in.lateArrivals(w, p.history)
 	sum.Alerts = in.alerts

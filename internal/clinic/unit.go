@@ -52,7 +52,7 @@ func (s Site) Unit(key string) (*Unit, error) {
 	}
 	u := &Unit{Key: key, Fate: FateUnknown, Timeline: h}
 	custody := h.of(custodyKinds...)
-	for _, r := range custody {
+	for _, r := range (witness{}).inCareOrder(custody) {
 		u.Apply(r)
 	}
 	in := s.inbox(entity, h)

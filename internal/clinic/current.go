@@ -1,0 +1,152 @@
+package clinic
+
+import (
+	"bytes"
+	"slices"
+	"time"
+)
+
+// What is current follows from two rules. A record that was written at the time replaces every record that its author
+// had seen, whatever the clocks say. A record that is marked as done earlier takes its place by its time of care.
+// Neither rule looks at positions, so the order of typing and the numbers of terms decide nothing by themselves.
+
+const (
+	// atTheTime is how long after the care a record may be written without counting as done earlier.
+	atTheTime = time.Minute
+	// closeCare is how near in time two findings must be to be in doubt, if neither author knew of the other.
+	closeCare = 15 * time.Minute
+)
+
+// current gives the records that nothing has replaced, in order of care. More than one is a doubt.
+func (w witness) current(h history) history {
+	candidates := w.inCareOrder(w.unreplaced(h))
+	var kept history
+	for i, r := range candidates {
+		outdated := slices.ContainsFunc(candidates[i+1:], func(later *Record) bool { return w.outdates(later, r) })
+		if !outdated {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
+// unreplaced leaves out each record that was seen by the author of one that was written at the time.
+func (w witness) unreplaced(h history) history {
+	var prompt, backdated history
+	for _, r := range h {
+		if !r.doneEarlier() {
+			seen := func(old *Record) bool { return w.saw(r, old) }
+			prompt = slices.DeleteFunc(prompt, seen)
+			backdated = slices.DeleteFunc(backdated, seen)
+		}
+		switch {
+		case slices.ContainsFunc(prompt, func(old *Record) bool { return w.sawAhead(old, r) }):
+		case r.doneEarlier():
+			backdated = append(backdated, r)
+		default:
+			prompt = append(prompt, r)
+		}
+	}
+	stays := map[*Record]bool{}
+	for _, r := range append(backdated, prompt...) {
+		stays[r] = true
+	}
+	return slices.DeleteFunc(slices.Clone(h), func(r *Record) bool { return !stays[r] })
+}
+
+// outdates reports whether times of care settle it that one unreplaced record comes after another.
+func (w witness) outdates(later, earlier *Record) bool {
+	apart := later.careTime() - earlier.careTime()
+	switch {
+	case apart <= 0 || !later.doneEarlier() && !earlier.doneEarlier():
+		return false
+	case earlier.mayFollow(later):
+		return false
+	case w.saw(later, earlier) || w.saw(earlier, later):
+		return true
+	}
+	// The two were written unknown to each other. One that was written at the time stays until somebody has seen it.
+	return earlier.doneEarlier() && apart > closeCare.Milliseconds()
+}
+
+// mayFollow reports whether a record might be later than one that is marked as done earlier, though its date says
+// otherwise. One that took over a day to arrive may instead come from a phone whose clock is slow.
+func (r *Record) mayFollow(backdated *Record) bool {
+	const day = 24 * time.Hour
+	stamped := r.entry.Stamped * 1000
+	return !r.doneEarlier() && stamped-r.careTime() > day.Milliseconds() &&
+		stamped > backdated.careTime() && !backdated.slowToArrive()
+}
+
+// inCareOrder gives records in the order in which the care was given.
+func (w witness) inCareOrder(h history) history {
+	ordered := make(history, 0, len(h))
+	for _, r := range h {
+		at := len(ordered)
+		for at > 0 && w.precedes(r, ordered[at-1]) {
+			at--
+		}
+		ordered = slices.Insert(ordered, at, r)
+	}
+	return ordered
+}
+
+// precedes reports whether a record's care came before that of one which is listed before it.
+func (w witness) precedes(r, listed *Record) bool {
+	switch {
+	case !r.doneEarlier() && w.follows(r, listed):
+		return false
+	case !listed.doneEarlier() && w.sawAhead(listed, r):
+		return true
+	case !r.doneEarlier() && !listed.doneEarlier() && listed.stampedBefore(r):
+		return false // however fast the other's clock was
+	case r.careTime() != listed.careTime():
+		return r.careTime() < listed.careTime()
+	case r.doneEarlier() && listed.doneEarlier():
+		return bytes.Compare(r.Body, listed.Body) < 0 // arbitrary, but the same in any order of typing
+	}
+	return r.doneEarlier()
+}
+
+// follows is saw, for records that may no longer be in history order.
+func (w witness) follows(r, listed *Record) bool { return w.saw(r, listed) && !w.sawAhead(listed, r) }
+
+// sawAhead reports whether a record's author held one that history lists after it. That happens when a server stamps
+// in a term that sorts below one already used.
+func (w witness) sawAhead(r, listedLater *Record) bool {
+	return r.Position.Seq != 0 && r.Position.Term < listedLater.Position.Term &&
+		r.entry.Saw(listedLater.entry) && w.saw(r, listedLater)
+}
+
+// stampedBefore reports whether a server had stamped this record by the time that another was written.
+func (r *Record) stampedBefore(other *Record) bool {
+	return r.Position.Seq != 0 && (r.entry.Stamped+1)*1000 <= other.Time
+}
+
+// overlap reports whether two records are of different terms, and the one in the lower term was both written and
+// stamped later. Their order in history then says nothing.
+func overlap(a, b *Record) bool {
+	if b.Position.Term < a.Position.Term {
+		return overlap(b, a)
+	}
+	return a.Position.Seq != 0 && a.Position.Term < b.Position.Term && a.Time > b.Time && a.entry.Stamped >= b.entry.Stamped
+}
+
+// doneEarlier reports whether the record gives a time of care that is before its writing.
+func (r *Record) doneEarlier() bool {
+	at, stated := r.statedTime()
+	if !stated {
+		return false
+	}
+	margin := atTheTime.Milliseconds()
+	slowClock := at >= r.Time+margin && at <= r.entry.Stamped*1000-margin
+	return at <= r.Time-margin || slowClock
+}
+
+// careTime is At, except that a time in the future, which must be a slip, outranks nothing.
+func (r *Record) careTime() int64 {
+	if r.doneEarlier() {
+		return r.At()
+	}
+	return r.Written()
+}

@@ -1,0 +1,87 @@
+package clinic
+
+import (
+	"bytes"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A Sign is the latest reading of one vital sign.
+type Sign struct {
+	Name   string   `json:"name"`  // pulse, BP, resp, SpO2, temp, GCS or pain
+	Value  string   `json:"value"` // as it was written
+	At     int64    `json:"at"`
+	Record event.ID `json:"record"`
+}
+
+// A measure is a vital sign, and the fields that a reading of it is in.
+type measure struct {
+	name   string
+	fields []string
+}
+
+var measures = []measure{
+	{"pulse", []string{"pulse"}},
+	{"BP", []string{"systolic", "diastolic"}},
+	{"resp", []string{"resp"}},
+	{"SpO2", []string{"spo2"}},
+	{"temp", []string{"temp"}},
+	{"GCS", []string{"gcs"}},
+	{"pain", []string{"pain"}},
+}
+
+// in gives the reading that a record has, or nothing. Half a blood pressure shows which half it is.
+func (m measure) in(r *Record) string {
+	if len(m.fields) == 1 {
+		return r.Field(m.fields[0])
+	}
+	systolic := r.Field(m.fields[0])
+	diastolic := r.Field(m.fields[1])
+	if systolic == "" && diastolic != "" {
+		systolic = "?"
+	}
+	return joined("/", systolic, diastolic)
+}
+
+// mayBeIn is a quick test, for a sign that a long chart has never had.
+func (m measure) mayBeIn(r *Record) bool {
+	return slices.ContainsFunc(m.fields, func(field string) bool { return bytes.Contains(r.Body, []byte(field)) })
+}
+
+// signs gives the last reading of each sign, from vitals that are in order of care.
+func signs(vitals history) []Sign {
+	found := []Sign{}
+	for _, m := range measures {
+		for _, r := range slices.Backward(vitals) {
+			if m.mayBeIn(r) && m.in(r) != "" {
+				found = append(found, Sign{Name: m.name, Value: m.in(r), At: r.At(), Record: r.ID})
+				break
+			}
+		}
+	}
+	return found
+}
+
+func describeVitals(r *Record) string {
+	var readings []string
+	for _, m := range measures {
+		readings = append(readings, labelled(m.name, m.in(r)))
+	}
+	return joined(": ", "Vitals", joined(", ", readings...))
+}
+
+// vitalsInDoubt raises the latest vitals if only the clocks of two servers say that they are the latest.
+func (in *inbox) vitalsInDoubt(w witness, vitals history) {
+	if len(vitals) == 0 || vitals[0].Position.Term == vitals.last().Position.Term {
+		return
+	}
+	ordered := w.inCareOrder(vitals)
+	pair := ordered[len(ordered)-2:]
+	earlier := pair[0]
+	later := pair[1]
+	settled := later.doneEarlier() || earlier.doneEarlier() || w.saw(later, earlier)
+	if overlap(earlier, later) && !settled && pair.differ(describeVitals) {
+		in.raise(AlertOrder, "Two servers took these, so it is not certain which is the later", pair, describeVitals)
+	}
+}
