@@ -11,8 +11,9 @@ import (
 type opened struct {
 	entities []event.Entity
 	shown    map[event.ID]bool
-	news     []event.Event   // the last that were filed since, apart from the routine
+	news     []event.Entry   // the last that were filed since, apart from the routine
 	moreNews bool            // there were others before those
+	untold   []event.Span    // the positions of news that staff have been shown neither on the chart nor on a form
 	patient  *clinic.Patient // its fold, for as long as that stands
 	key      string
 }
@@ -35,7 +36,10 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) {
 		o.patient = nil
 		if e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
 			o.moreNews = o.moreNews || len(o.news) == mostNews
-			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], e.Event)
+			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], *e)
+			if e.Position.Seq != 0 {
+				o.untold = append(o.untold, e.Position.Span())
+			}
 		}
 	} else if entity.Type == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
 		o.patient = nil
@@ -51,12 +55,18 @@ func (a *App) news(focus event.Entity) (lines []string) {
 	site, self := a.site(), a.host.Status().Self.Phone
 	for _, e := range a.open.news {
 		if e.ID.Phone != self {
-			lines = append(lines, clinic.NewRecord(&event.Entry{Event: e}).Describe()+" ("+site.Author(e.ID)+")")
+			lines = append(lines, clinic.NewRecord(&e).Describe()+" ("+site.Author(e.ID)+")")
 		}
 	}
 	if a.open.moreNews {
 		lines = append(lines, "More records than these, which may be allergies or doses. Go back to the chart to read them.")
 	}
-	a.open.news, a.open.moreNews = nil, false
+	if !a.open.moreNews {
+		a.open.untold = slices.DeleteFunc(a.open.untold, func(at event.Span) bool {
+			return slices.ContainsFunc(a.open.news, func(e event.Entry) bool { return e.Position == at.First() })
+		})
+	}
+	a.open.news = nil
+	a.open.moreNews = false
 	return lines
 }

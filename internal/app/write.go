@@ -35,6 +35,26 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	return written.ID, nil
 }
 
+// basis is what the author of a write could have read of its charts.
+func (a *App) basis(w event.Write) event.Basis {
+	untold := event.SpansOf(a.open.untold...)
+	site := a.site()
+	read := site.Read
+	site.Read = func(entity event.Entity) ([]event.Entry, error) {
+		entries, err := read(entity)
+		return slices.DeleteFunc(entries, func(e event.Entry) bool { return untold.Has(e.Position) }), err
+	}
+	basis, _ := site.Basis(w) // reading the cabinet cannot fail
+	shown := a.files().Shown(w.Entities[0]).Minus(untold)
+	for _, entity := range slices.Concat(w.Entities[1:], basis.Charts) {
+		if entity != w.Entities[0] {
+			shown = shown.Intersect(a.files().Shown(entity))
+		}
+	}
+	basis.Shown = &shown
+	return basis
+}
+
 // submit gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.
 func (a *App) submit(w event.Write) (*phonehost.Host, event.Event, error) {
 	a.mu.Lock()
@@ -42,7 +62,7 @@ func (a *App) submit(w event.Write) (*phonehost.Host, event.Event, error) {
 	if a.host == nil {
 		return nil, event.Event{}, errNotJoined
 	}
-	w.Basis, _ = a.site().Basis(w) // reading the cabinet cannot fail
+	w.Basis = a.basis(w)
 	id, err := a.host.Write(w)
 	if err != nil {
 		return nil, event.Event{}, err

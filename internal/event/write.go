@@ -38,6 +38,9 @@ type Basis struct {
 	Charts []Entity
 	// Entries is what the Seen should name, however old. Only so much fits, so the most important come first.
 	Entries []Position
+	// Shown, if set, is the positions at which the author could read every entry of those charts. The Seen then
+	// keeps within it, whatever else the phone holds.
+	Shown *Spans
 }
 
 // ParseWrite reads one line of JSON as a write. Unknown fields are ignored.

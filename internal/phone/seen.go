@@ -18,6 +18,9 @@ const (
 // seenOf is what the phone holds of a write's entities. To keep indexes small it names one stretch for each of the
 // newest terms, and besides those only the ones that are known to have entries of the entities.
 func (p *Phone) seenOf(w event.Write) event.Seen {
+	if w.Basis.Shown != nil {
+		return seenOnScreen(w.Basis)
+	}
 	held := p.stock.Holdings()
 	var all, charted event.Spans
 	for i, entity := range slices.Concat(w.Entities, w.Basis.Charts) {
@@ -45,6 +48,21 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		essential = nil
 	}
 	return event.Seen{All: named, Essential: essential}
+}
+
+// seenOnScreen is the Seen of a write that was made from a chart. A phone can hold entries that it has not put on the
+// chart yet, and a dose that claimed to know of those would raise no alert.
+func seenOnScreen(basis event.Basis) event.Seen {
+	var named event.Spans
+	for _, s := range slices.Backward(*basis.Shown) {
+		if len(named) < mainTerms && len(named.OfTerm(s.Term)) == 0 {
+			named = naming(named, s)
+		}
+	}
+	for _, at := range basis.Entries {
+		named = naming(named, stretchAt(*basis.Shown, at))
+	}
+	return event.Seen{All: named}
 }
 
 // naming adds a stretch to those that a write names, if there is room.

@@ -1,0 +1,185 @@
+package app
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clock"
+	"lifeboat/internal/event"
+	"lifeboat/internal/link/pipe"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/phonehost"
+	"lifeboat/internal/server"
+	"lifeboat/internal/store/memstore"
+	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
+)
+
+// A testSite is a real server with apps around it, in memory. It must be made inside a synctest bubble.
+type testSite struct {
+	t     *testing.T
+	clock clock.Source
+	cfg   server.Config
+	store *memstore.Store
+	shelf *memstore.Shelf
+
+	mu     sync.Mutex
+	server *server.Server // nil while it is down
+	links  map[server.Conn]pipe.End
+	last   server.Conn
+	writes int
+	sent   map[string]int // bytes, by the type of message
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newTestSite(t *testing.T, pageSize int) *testSite {
+	identity := must(trust.NewServer(must(trust.NewSecret(rand.Reader)), "test", 0, rand.Reader))
+	s := &testSite{t: t, clock: clock.System(), store: memstore.New(), shelf: memstore.NewShelf(), sent: map[string]int{}}
+	s.cfg = server.Config{
+		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: clinic.EssentialKinds,
+	}
+	s.start()
+	s.cfg.New = false
+	go func() {
+		for t.Context().Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+			s.do(func(srv *server.Server) { srv.Tick(s.clock()) })
+		}
+	}()
+	t.Cleanup(func() { s.stop(); time.Sleep(time.Second) })
+	return s
+}
+
+func (s *testSite) start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.server = must(server.Open(s.store, s.shelf, s.cfg, s.clock()))
+	s.links = map[server.Conn]pipe.End{}
+}
+
+func (s *testSite) stop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, link := range s.links {
+		link.Close()
+	}
+	s.server = nil
+}
+
+// do calls f with the server, if there is one, and then acts on the server's output.
+func (s *testSite) do(f func(*server.Server)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.server == nil {
+		return
+	}
+	f(s.server)
+	for busy := true; busy; {
+		out := s.server.Drain(s.clock())
+		for _, send := range append(out.Urgent, out.Durable...) {
+			s.pass(send)
+		}
+		for _, job := range out.Jobs {
+			job()()
+		}
+		busy = len(out.Jobs) > 0
+	}
+}
+
+func (s *testSite) pass(send server.Send) {
+	link, ok := s.links[send.Conn]
+	if ok && send.Data != nil {
+		s.sent[fmt.Sprintf("%T", must(wire.Decode(send.Data)))] += len(send.Data)
+		_ = link.Write(send.Data) // the phone may have gone
+	}
+	if ok && send.Close {
+		link.Close()
+	}
+}
+
+func (s *testSite) dial(context.Context, string) (phonehost.Link, error) {
+	near, far := pipe.New(s.t.Context(), 1<<14)
+	var conn server.Conn
+	s.do(func(srv *server.Server) {
+		s.last++
+		conn = s.last
+		s.links[conn] = far
+		srv.Accept(s.clock(), conn, nil)
+	})
+	if conn == 0 {
+		return nil, errors.New("the server is down")
+	}
+	go func() {
+		for message, err := far.Read(); err == nil; message, err = far.Read() {
+			s.do(func(srv *server.Server) { srv.Receive(s.clock(), conn, message) })
+		}
+		s.do(func(srv *server.Server) { srv.Closed(s.clock(), conn) })
+	}()
+	return near, nil
+}
+
+// enrol gives the app of a new phone, once it has synced.
+func (s *testSite) enrol(name, ward string) offline {
+	records := memstore.New()
+	s.do(func(srv *server.Server) {
+		if err := phone.Create(records, must(srv.Invite(name, ward, true)), rand.Reader); err != nil {
+			s.t.Fatal(err)
+		}
+	})
+	a := s.open(Config{Store: records, Cache: memstore.New()})
+	a.use(5*time.Second, onScreen)
+	return a
+}
+
+func (s *testSite) open(cfg Config) offline {
+	cfg.Dial = s.dial
+	cfg.Origin = "https://site.test"
+	a := must(Open(cfg))
+	s.t.Cleanup(a.Close)
+	return offline{a, s.t, cfg.Store.(*memstore.Store), cfg.Cache.(*memstore.Store)}
+}
+
+// write records care that none of the test's phones gave.
+func (s *testSite) write(entity event.Entity, kind, body string, also ...event.Entity) (id event.ID) {
+	s.do(func(srv *server.Server) {
+		s.writes++
+		w := event.Write{Entities: append([]event.Entity{entity}, also...), Kind: kind, Body: []byte(body)}
+		id = must(srv.Submit(fmt.Sprint(s.writes), w))
+	})
+	return id
+}
+
+// truth folds the server's own history.
+func (s *testSite) truth() clinic.Site {
+	var names *server.Snapshot
+	s.do(func(srv *server.Server) { names = srv.Snapshot() })
+	return clinic.Site{Author: names.Author, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
+		s.do(func(srv *server.Server) { entries, err = srv.Entries(entity)() })
+		return entries, err
+	}}
+}
+
+const onScreen = `{"visible":true}`
+
+// use keeps the app working for a while, as its page does.
+func (a offline) use(d time.Duration, occasion string) {
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		if ask[Status](a, "work", occasion).Busy {
+			time.Sleep(time.Millisecond)
+		} else {
+			time.Sleep(250 * time.Millisecond)
+		}
+	}
+}
