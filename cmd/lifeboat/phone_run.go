@@ -82,7 +82,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
-	engine, err := phone.Open(st, cfg)
+	engine, err := phonehost.OpenEngine(st, cfg)
 	switch {
 	case errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0:
 		return fmt.Errorf("%s is damaged, and has lost its identity. Keep it: `lifeboat phone export` saves its writes, for `lifeboat import`. "+

@@ -67,7 +67,7 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phone.Open(a.cfg.Store, phone.Config{Scope: keeps, Hurried: a.hurried})
+	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Scope: keeps, Hurried: a.hurried})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"lifeboat/internal/store"
 )
 
 // An item of one byte can take hundreds in memory, so a peer may send only so many. Encoding has no such limit, and
@@ -44,19 +46,22 @@ const version = 1
 // Record encodes a value for a store, behind the format's version.
 func Record(v any) []byte { return append([]byte{version}, Encode(v)...) }
 
-// A Getter is the reading side of a store.
-type Getter interface {
-	Get(key string) ([]byte, error)
-}
-
-// Load reads what Record wrote.
-func Load(from Getter, key string, v any) error {
-	data, err := from.Get(key)
+// Load reads what Record wrote. It returns store.ErrUnreadable if the record may yet be intact.
+func Load(from store.Getter, key string, v any) error {
+	data, err := store.Read(from, key)
 	if err != nil {
 		return err
 	}
+	if err := Unrecord(data, v); err != nil {
+		return fmt.Errorf("record %q: %w", key, err)
+	}
+	return nil
+}
+
+// Unrecord undoes Record.
+func Unrecord(data []byte, v any) error {
 	if len(data) == 0 || data[0] != version {
-		return fmt.Errorf("record %q is not in format %d", key, version)
+		return fmt.Errorf("it is not in format %d", version)
 	}
 	return DecodeStored(data[1:], v)
 }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -37,11 +38,14 @@ type identity struct {
 // An enrolment that was begun and not done keeps its key, so that it can be finished.
 func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
 	id, err := loadIdentity(st)
+	if errors.Is(err, store.ErrUnreadable) {
+		return err
+	}
 	if err == nil && id.Token == nil {
 		return ErrEnrolled
 	}
 	if err != nil || id.Site != inv.Site {
-		if len(openOutbox(st, event.ID{}).writes) > 0 {
+		if old := openOutbox(st, event.ID{}); len(old.writes)+len(old.unread) > 0 {
 			return errStranded
 		}
 		if id.Secret, err = trust.NewSecret(random); err != nil {
@@ -60,16 +64,20 @@ func (id identity) save(st store.Store) {
 
 func loadIdentity(st store.Store) (identity, error) {
 	var found []identity
+	var unreadable error
 	for _, key := range identityKeys {
 		var id identity
-		if pack.Load(st, key, &id) == nil {
+		err := pack.Load(st, key, &id)
+		if err == nil {
 			found = append(found, id)
+		} else if errors.Is(err, store.ErrUnreadable) {
+			unreadable = err
 		}
 	}
 	if len(found) == 0 {
-		return identity{}, ErrNotEnrolled
+		return identity{}, cmp.Or(unreadable, ErrNotEnrolled)
 	}
-	if len(found) < len(identityKeys) {
+	if len(found) < len(identityKeys) && unreadable == nil {
 		found[0].save(st)
 	}
 	return found[0], nil

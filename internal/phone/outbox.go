@@ -3,6 +3,7 @@ package phone
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -57,13 +58,13 @@ type trace struct {
 	Position event.Position
 }
 
-// A safeForm is the key of a form's trace, and the number of its write.
+// A safeForm is a form's trace, with its key. It is kept in memory, so that no failed read lets a form count twice.
 type safeForm struct {
-	key    string
-	number uint64
+	key string
+	trace
 }
 
-func (f safeForm) compare(other safeForm) int { return cmp.Compare(f.number, other.number) }
+func (f safeForm) compare(other safeForm) int { return cmp.Compare(f.Number, other.Number) }
 
 // outbox holds the phone's writes, oldest first, until they are safe.
 type outbox struct {
@@ -78,6 +79,7 @@ type outbox struct {
 	released uint64     // the number of the newest that has left the outbox
 	next     event.ID
 	bytes    int64
+	unread   []error // one for each write that the disk could not read at boot
 
 	batchHead *pending // the first write of the last batch that was asked for
 	batchLen  int
@@ -90,7 +92,7 @@ func openOutbox(st store.Store, next event.ID) *outbox {
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
 		var t trace
 		if strings.HasPrefix(key, formPrefix) && pack.Load(st, key, &t) == nil {
-			o.forms = append(o.forms, safeForm{key, t.Number})
+			o.forms = append(o.forms, safeForm{key, t})
 		} else if number, ok := strings.CutPrefix(key, outboxPrefix); ok && len(number) == 8 {
 			o.load(key, binary.BigEndian.Uint64([]byte(number)))
 		}
@@ -104,10 +106,15 @@ func openOutbox(st store.Store, next event.ID) *outbox {
 	return o
 }
 
-// load skips a damaged write, which the store reports.
+// load skips a damaged write, which the store reports, and notes an unreadable one. No later write takes the key of either.
 func (o *outbox) load(key string, number uint64) {
+	defer func() { o.last.Number = max(o.last.Number, number) }()
 	var record pendingRecord
-	if pack.Load(o.store, key, &record) != nil {
+	value, err := store.Insist(o.store, key)
+	if errors.Is(err, store.ErrUnreadable) {
+		o.unread = append(o.unread, err)
+	}
+	if err != nil || pack.Unrecord(value, &record) != nil {
 		return
 	}
 	r := event.NewReader(record.Event)
@@ -140,11 +147,12 @@ func (o *outbox) track(w *pending) {
 // add records an event, unless its form is already recorded.
 func (o *outbox) add(e event.Event, form string) Notice {
 	if form != "" {
-		var t trace
 		if w := o.byForm[form]; w != nil {
 			return w.notice()
-		} else if pack.Load(o.store, formKey(form), &t) == nil {
-			return Notice{ID: t.ID, State: event.Safe, Position: t.Position}
+		}
+		key := formKey(form)
+		if i := slices.IndexFunc(o.forms, func(f safeForm) bool { return f.key == key }); i >= 0 {
+			return Notice{ID: o.forms[i].ID, State: event.Safe, Position: o.forms[i].Position}
 		}
 	}
 	if e.ID = o.next; e.ID.Counter == 1 || o.mayBeOvertaken() {
@@ -210,9 +218,8 @@ func (o *outbox) release(safe event.Spans) (notices []Notice) {
 
 func (o *outbox) forget(w *pending) {
 	if w.form != "" {
-		key := formKey(w.form)
-		o.store.Put(key, pack.Record(trace{Number: w.number, ID: w.Event.ID, Position: w.Position}))
-		form := safeForm{key, w.number}
+		form := safeForm{formKey(w.form), trace{Number: w.number, ID: w.Event.ID, Position: w.Position}}
+		o.store.Put(form.key, pack.Record(form.trace))
 		i, _ := slices.BinarySearchFunc(o.forms, form, safeForm.compare) // a backlog is safe after the live writes that follow it
 		if o.forms = slices.Insert(o.forms, i, form); len(o.forms) > maxForms {
 			o.store.Delete(o.forms[0].key)

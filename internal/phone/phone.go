@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clock"
@@ -36,8 +37,11 @@ type Config struct {
 	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
 	Hurried    func() bool   // if set and true, a write is about to come, and pages stay uncut until a later sync
 	Recalls    [][]string    // groups of kinds; a write of one has in its basis the old entries of its group
-	Random     io.Reader
-	Shortcuts  Shortcuts
+	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
+	// They stay on the disk, and the next boot that can read them sends them.
+	LeaveUnreadableWrites bool
+	Random                io.Reader
+	Shortcuts             Shortcuts
 }
 
 // Output is what the host must do, once the store has been synced.
@@ -45,6 +49,8 @@ type Output struct {
 	Send    [][]byte
 	Notices []Notice
 	Charts  []Chart
+	// Warnings are for the log: what the phone could not read, and copies that it had to give up.
+	Warnings []string
 	// Hangup, if set, is why the host must close the link and call Disconnected.
 	Hangup error
 }
@@ -71,8 +77,10 @@ type Phone struct {
 	recall recall
 	link   *link // nil while there is no connection
 
-	fenceHeard  time.Duration // when a server in the highest term last spoke; negative if none has
-	prunedAt    time.Duration
+	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
+	pruning
+	rereadAt    time.Duration
+	recovered   bool  // runs have become readable again, and the server has not been told
 	lastSync    int64 // by the wall clock
 	syncAfter   time.Duration
 	damage      []string
@@ -83,6 +91,7 @@ type Phone struct {
 }
 
 // Open starts a new boot of an enrolled or enrolling phone.
+// After store.ErrUnreadable nothing has been changed, and it may be called again.
 func Open(st store.Store, cfg Config) (*Phone, error) {
 	id, err := loadIdentity(st)
 	if err != nil {
@@ -102,6 +111,10 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 }
 
 func open(st store.Store, cfg Config, id identity) (*Phone, error) {
+	st, err := store.Preload(st, neededAtBoot)
+	if err != nil {
+		return nil, err
+	}
 	cfg.Budget, cfg.SyncPeriod = cmp.Or(cfg.Budget, DefaultBudget), cmp.Or(cfg.SyncPeriod, DefaultSyncPeriod)
 	cfg.Random = cmp.Or(cfg.Random, rand.Reader)
 	var boot [8]byte
@@ -111,10 +124,19 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
 	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
+	for _, err := range p.outbox.unread {
+		if !cfg.LeaveUnreadableWrites {
+			return nil, err
+		}
+		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
+	}
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.startBoot(next.Boot)
 	return p, nil
 }
+
+// neededAtBoot picks every record but the runs, which are read when they are wanted, and the outbox, which has its own rule.
+func neededAtBoot(key string) bool { return !stock.IsKey(key) && !strings.HasPrefix(key, outboxPrefix) }
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.
 func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
@@ -131,6 +153,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 
 // Drain ends a batch of inputs.
 func (p *Phone) Drain(now clock.Now) Output {
+	p.reread(now)
 	p.keepToBudget(now)
 	if l := p.link; l != nil && l.welcomed {
 		p.acknowledge()
@@ -148,7 +171,10 @@ func (p *Phone) Drain(now clock.Now) Output {
 func (p *Phone) send(m wire.Message) { p.out.Send = append(p.out.Send, wire.Encode(m)) }
 
 // SetBudget changes how much the phone may keep.
-func (p *Phone) SetBudget(bytes int64) { p.cfg.Budget = cmp.Or(bytes, DefaultBudget) }
+func (p *Phone) SetBudget(bytes int64) {
+	p.cfg.Budget = cmp.Or(bytes, DefaultBudget)
+	p.overfull = false
+}
 
 // Roster is the phone's copy of the roster.
 func (p *Phone) Roster() *roster.Roster { return p.roster }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,12 +12,23 @@ import (
 )
 
 const (
-	liveShare   = 85   // percent of the budget; the store needs the rest to compact in
-	dutyShare   = 90   // percent of the room for runs; the rest takes new writes and receipts without breaking custody
-	bytesInSeal = 350  // allowed for a run's seal and key
-	longOutbox  = 4096 // writes
-	bytesInLine = 200  // allowed for each line of the roster
+	liveShare   = 85  // percent of the budget; the store needs the rest to compact in
+	dutyShare   = 90  // percent of the room for runs; the rest takes new writes and receipts without breaking custody
+	bytesInSeal = 350 // allowed for a run's seal and key
+	bytesInLine = 200 // allowed for each line of the roster
+
+	pruneAgainAfter = time.Second
 )
+
+// pruning is what saves a full phone from going through its runs at every input.
+type pruning struct {
+	prunedAt time.Duration
+	overfull bool // the last try left the runs larger than their room
+
+	dutyWeight    int64
+	dutyWeighed   bool   // the duty has not changed since it was weighed
+	dutyWeighedAt uint64 // the stock's version then
+}
 
 // capacity is how many bytes of runs would fit in the budget if the outbox were empty.
 func (p *Phone) capacity() int64 {
@@ -41,32 +53,48 @@ func (p *Phone) onDuty(it stock.Item) bool {
 }
 
 // dutyBytes is what the phone has promised to keep, apart from what a run over the given span would replace.
-func (p *Phone) dutyBytes(except event.Span) (bytes int64) {
-	if p.stock.Bytes() < p.capacity()/16 {
-		return 0 // too little to matter, and a mirror holds too much to count each time
+func (p *Phone) dutyBytes(except event.Span) int64 {
+	if p.mirror != nil {
+		return 0 // it has no duty, and holds too much to count each time
 	}
-	for _, it := range p.stock.Items() {
-		if p.onDuty(it) && !except.Covers(it.Span) {
+	if !p.dutyWeighed || p.dutyWeighedAt != p.stock.Version() {
+		p.dutyWeight = p.weighDuty(p.stock.Items()) + p.weighDuty(p.stock.Suspended())
+		p.dutyWeighed = true
+		p.dutyWeighedAt = p.stock.Version()
+	}
+	if !except.Valid() {
+		return p.dutyWeight
+	}
+	replaced := slices.DeleteFunc(slices.Clone(p.stock.InPage(except.Page())), func(it stock.Item) bool { return !except.Covers(it.Span) })
+	return p.dutyWeight - p.weighDuty(replaced)
+}
+
+func (p *Phone) weighDuty(items []stock.Item) (bytes int64) {
+	for _, it := range items {
+		if p.onDuty(it) {
 			bytes += int64(it.Size)
 		}
 	}
 	return bytes
 }
 
-// keepToBudget prunes at once, unless the outbox alone has filled the budget. Pruning cannot end that, and each
-// try reads the whole outbox, so then it is only done now and again.
+// free is the size of the largest run over a span that the phone would keep with its bodies.
+func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.dutyBytes(span) }
+
+// keepToBudget prunes at once, unless the last try failed. Each try visits every run and the whole outbox, so a phone
+// that has nothing left to drop tries only now and again.
 func (p *Phone) keepToBudget(now clock.Now) {
-	if len(p.outbox.writes) < longOutbox || p.room() > p.leastRoom() || now.Mono-p.prunedAt >= time.Second {
+	if !p.overfull || now.Mono-p.prunedAt >= pruneAgainAfter {
 		p.prunedAt = now.Mono
 		p.makeRoom(0)
 	}
 }
 
 // makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
-// half the space, essential bodies another quarter, and indexes the rest. Custody is broken only if the budget itself
-// is too small for it, and never for the outbox, its receipts, or the indexes that show where terms ended.
+// half the space, essential bodies another quarter, and indexes the rest.
 func (p *Phone) makeRoom(incoming int64) {
 	room := p.room() - incoming
+	p.overfull = false
 	if p.stock.Bytes() <= room {
 		return
 	}
@@ -75,11 +103,24 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
-	if excess := p.dutyBytes(event.Span{}) - p.capacity(); excess > 0 {
-		p.strip(p.stock.Bytes()-excess, 0, 0, true)
-	}
+	p.shedDuty()
+	p.overfull = p.stock.Bytes() > room
 	if p.stock.Version() != before {
 		p.stockShrank()
+	}
+}
+
+// shedDuty breaks custody, but only by as much as the duty alone passes the whole budget. Nothing else that the
+// phone stores is a reason to, since these may be the last copies.
+func (p *Phone) shedDuty() {
+	excess := p.dutyBytes(event.Span{}) - p.cfg.Budget
+	if excess <= 0 {
+		return
+	}
+	before := p.state.Duty
+	p.strip(p.stock.Bytes()-excess, 0, 0, true)
+	if dropped := before.Minus(p.state.Duty).Len(); dropped > 0 {
+		p.noteDamage(fmt.Sprintf("a budget of %d bytes is less than this phone had undertaken to keep, so it dropped its copies of %d entries", p.cfg.Budget, dropped))
 	}
 }
 

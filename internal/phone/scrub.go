@@ -11,7 +11,7 @@ func (p *Phone) scrub() {
 	p.scrubs++
 	if items := p.stock.Items(); len(items) > 0 {
 		if it := items[p.scrubs%len(items)]; it.Parts.Has(run.Paged) {
-			_, _ = p.read(it) // which drops and reports what is damaged
+			_, _ = p.read(it) // which sets aside and reports what fails
 		}
 	}
 	if p.mirror == nil && p.scrubs%16 == 1 {

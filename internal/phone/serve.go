@@ -117,16 +117,6 @@ func trim(r run.Run, m *wire.Ask) run.Run {
 	return r.Only(want &^ (m.Have & run.Page))
 }
 
-// read gets a run. A damaged one is dropped and reported, so that it is fetched again.
-func (p *Phone) read(it stock.Item) (run.Run, error) {
-	r, err := p.stock.Read(it)
-	if err != nil && p.stock.Remove(it) {
-		p.damage = append(p.damage, it.Fault(err))
-		p.stockShrank()
-	}
-	return r, err
-}
-
 // Read decodes one item. An entry's Body is nil where the item does not hold it.
 func (p *Phone) Read(it stock.Item) ([]event.Entry, error) {
 	r, err := p.read(it)

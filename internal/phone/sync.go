@@ -34,7 +34,8 @@ func (p *Phone) report(now clock.Now) {
 	if !sync && !l.reportDue {
 		return
 	}
-	m := &wire.Report{Term: l.term, Stamped: p.outbox.stamped()}
+	m := &wire.Report{Term: l.term, Stamped: p.outbox.stamped(), Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered}
+	p.recovered = false
 	if l.waiting {
 		m.Local = len(p.outbox.queue)
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
@@ -64,6 +65,7 @@ func (p *Phone) onPlan(m *wire.Plan) {
 
 func (p *Phone) setDuty(duty event.Spans) {
 	p.state.Duty = duty
+	p.dutyWeighed = false
 	p.saveState()
 }
 
@@ -152,6 +154,7 @@ func (p *Phone) acknowledge() {
 		return gone
 	})
 	p.link.ack, p.link.reported = nil, nil // the server's picture now includes the acknowledgement
+	ack.Free = new(p.free(event.Span{}))
 	p.send(ack)
 }
 
@@ -161,10 +164,12 @@ func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 	for _, data := range r.Data {
 		size += int64(len(data))
 	}
-	if r.Parts().Has(run.Whole) && size > p.room()/100*dutyShare-p.dutyBytes(span) {
+	if r.Parts().Has(run.Whole) && size > p.free(span) {
 		return p.keep(r.Only(run.Witness), false) // the server takes it as named from now on
 	}
-	p.makeRoom(size)
+	if !p.overfull || r.Parts().Has(run.Whole) {
+		p.makeRoom(size)
+	}
 	it, added, err := p.stock.Add(r)
 	if err == nil && !added {
 		// What is already held is acknowledged only if it is still intact.

@@ -69,6 +69,9 @@ func (h *Host) commit(ctx context.Context, s step) {
 	if !h.syncStore(ctx) {
 		return
 	}
+	for _, warning := range s.Warnings {
+		h.cfg.Log.Warn(warning)
+	}
 	h.followDoubt(ctx, s)
 	if s.session != nil {
 		for _, message := range s.Send {

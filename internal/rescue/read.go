@@ -53,7 +53,7 @@ func readPhone(path string) (bundle.Bundle, error) {
 		return bundle.Bundle{}, err
 	}
 	defer st.Close()
-	p, err := phone.Open(st, phone.Config{}) // its note of a new boot stays in memory
+	p, err := phone.Open(st, phone.Config{LeaveUnreadableWrites: true}) // its note of a new boot stays in memory
 	if errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0 {
 		return readNameless(st, path)
 	} else if err != nil {

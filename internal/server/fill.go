@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
 	"lifeboat/internal/wire"
 )
 
@@ -101,7 +103,7 @@ func (s *Server) fillPage(page event.Span) {
 		if err == nil {
 			entries = slices.Clone(entries)
 			var filled event.Spans
-			filled, wrong = applyFills(entries, offers, witnesses, st)
+			filled, wrong, err = applyFills(entries, offers, witnesses, st)
 			for _, span := range filled {
 				runs = append(runs, signer.SealAll(ledger.Between(entries, span), run.Whole, codec.Quick)...)
 			}
@@ -112,7 +114,7 @@ func (s *Server) fillPage(page event.Span) {
 
 // applyFills gives entries the offered bodies. It refuses a copy that differs from the index, and an author's batch
 // that differs from its sealed head.
-func applyFills(entries []event.Entry, offers map[event.Position]fillOffer, witnesses []stock.Item, st *stock.Stock) (filled event.Spans, wrong []event.Entry) {
+func applyFills(entries []event.Entry, offers map[event.Position]fillOffer, witnesses []stock.Item, st *stock.Stock) (filled event.Spans, wrong []event.Entry, err error) {
 	refuted := map[event.Position]bool{}
 	for i := range entries {
 		e := &entries[i]
@@ -123,7 +125,11 @@ func applyFills(entries []event.Entry, offers map[event.Position]fillOffer, witn
 		}
 	}
 	for _, it := range witnesses {
-		if r, err := st.Read(it); err == nil && len(ledger.Between(entries, it.Span)) == it.Span.Len() {
+		r, err := st.Read(it)
+		if errors.Is(err, store.ErrUnreadable) {
+			return nil, nil, err // it may refute an offer
+		}
+		if err == nil && len(ledger.Between(entries, it.Span)) == it.Span.Len() {
 			for _, at := range r.Refutes(ledger.Between(entries, it.Span)) {
 				refuted[at] = true
 			}
@@ -136,7 +142,7 @@ func applyFills(entries []event.Entry, offers map[event.Position]fillOffer, witn
 			filled = filled.Extend(e.Position.Span())
 		}
 	}
-	return filled, wrong
+	return filled, wrong, nil
 }
 
 func sameHeader(named, copied event.Event) bool {

@@ -112,6 +112,10 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.surveyDue, s.countDue = true, true
 		s.involve(h)
 	}
+	if m.Recovered {
+		h.Retry(true)
+		s.surveyDue = true
+	}
 	c.reported = true
 	s.setReady(h, true)
 	if h.Revoked && m.Local+len(m.Stamped) > 0 && !c.sending {

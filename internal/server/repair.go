@@ -42,10 +42,10 @@ func (s *Server) repair() {
 	}
 }
 
-// discard drops a stored run that cannot be read. It is made again from the ledger if it can be, and otherwise
+// discard sets aside a stored run that cannot be read. It is made again from the ledger if it can be, and otherwise
 // the server forgets it and fetches it like anything else that is missing.
 func (s *Server) discard(it stock.Item, err error) {
-	if !s.stock.Remove(it) {
+	if !s.stock.SetAside(it, err) {
 		return // a better run has replaced it
 	}
 	s.noteDamage(it.Span, err)
@@ -89,6 +89,9 @@ func (s *Server) scrub() {
 	pages := s.stock.Pages()
 	items := s.stock.InPage(pages[s.scrubs%len(pages)])
 	it, st := items[s.scrubs/len(pages)%len(items)], s.stock
+	if page := it.Span.Page(); !slices.Contains(s.unbound, page) {
+		s.unbound = append(s.unbound, page) // a failed read may have kept it from being bound
+	}
 	readSheet, _ := s.ledger.Reader(it.Span)
 	s.later(func() func() {
 		_, _ = readSheet() // the ledger rewrites a sheet that it finds damaged

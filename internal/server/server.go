@@ -105,6 +105,7 @@ type memory struct {
 	binding
 	syncing
 	scrubbing
+	rereading
 	reviewing
 }
 
@@ -115,22 +116,30 @@ func Open(st store.Store, shelf store.Shelf, cfg Config, now clock.Now) (*Server
 	}
 	cfg.PageSize, cfg.Workers = cmp.Or(cfg.PageSize, DefaultPageSize), cmp.Or(cfg.Workers, defaultWorkers)
 	cfg.SyncPeriod, cfg.Random = cmp.Or(cfg.SyncPeriod, defaultSyncPeriod), cmp.Or(cfg.Random, rand.Reader)
+	st, err := store.Preload(st, roster.IsKey)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{cfg: cfg, store: st, shelf: shelf, now: now}
+	s.roster = roster.Load(st, cfg.Identity.Site)
+	s.stock = stock.Open(st)
 	s.load()
 	s.considerTerm()
 	return s, nil
 }
 
+// load starts the memory afresh. The roster and the stock stay: they mirror the store, and a disk that is failing
+// might not give them back.
 func (s *Server) load() {
 	s.memory = memory{
-		roster: roster.Load(s.store, s.cfg.Identity.Site), stock: stock.Open(s.store),
+		roster: s.roster, stock: s.stock,
 		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
 	}
 	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
 	s.sections, s.witnessed = sources{}, sources{}
 	s.loadReview()
 	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
-	for _, it := range s.stock.Items() {
+	for _, it := range slices.Clone(s.stock.Items()) {
 		if s.revokedItem(it) {
 			s.quarantine(it)
 		} else {
@@ -181,6 +190,7 @@ func (s *Server) Tick(now clock.Now) {
 	s.watchTransfers()
 	s.watchSessions()
 	s.scrub()
+	s.reread()
 }
 
 // Drain ends a batch of inputs. Everything stamped in the batch is committed as one run.

@@ -20,6 +20,7 @@ type progressLog struct {
 	began, looked, logged time.Time
 	waitingFor            string
 	last                  server.Status
+	damageLogged          map[string]bool // the status keeps only the latest lines, so a count would not say which are new
 }
 
 // review is told how many links have come and gone.
@@ -34,13 +35,23 @@ func (p *progressLog) review(s *server.Server, endedLinks int) {
 		p.log.Info("standing", "state", now.State, "term", now.Term, "events", now.Events, "missing", now.Missing, "unheard", len(now.Unheard))
 		p.logged = p.looked
 	}
-	for _, damage := range now.Damage[min(len(p.last.Damage), len(now.Damage)):] {
-		p.log.Warn("damage found; it is fetched again", "what", damage)
-	}
+	p.logDamage(now.Damage)
 	p.last = now
 	if len(now.Phones) == 0 && !now.Stamping {
 		p.explainWait(endedLinks)
 	}
+}
+
+// logDamage logs the lines that the last status did not have.
+func (p *progressLog) logDamage(lines []string) {
+	listed := make(map[string]bool, len(lines))
+	for _, line := range lines {
+		if !p.damageLogged[line] {
+			p.log.Warn("damage found; it is fetched again", "what", line)
+		}
+		listed[line] = true
+	}
+	p.damageLogged = listed
 }
 
 // explainWait says why a blank server may still have no roster. It cannot know that its kit is the wrong one,

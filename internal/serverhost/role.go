@@ -2,13 +2,16 @@ package serverhost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/peer"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/store"
 	"lifeboat/internal/usbcopy"
+	"lifeboat/internal/wake"
 )
 
 const (
@@ -18,6 +21,8 @@ const (
 	fresh = 1500 * time.Millisecond
 	// reviewEvery is how often a server checks that its role is still the right one.
 	reviewEvery = 100 * time.Millisecond
+	// rereadEvery is how often a server tries again to start on a disk that it could not read.
+	rereadEvery = time.Second
 )
 
 // takeRoles leads and follows by turns, until ctx ends.
@@ -35,7 +40,10 @@ func (h *Host) takeRoles(ctx context.Context) error {
 		} else {
 			err = h.lead(ctx)
 		}
-		if err != nil {
+		if errors.Is(err, store.ErrUnreadable) {
+			h.cfg.Log.Error("cannot read the disk; trying again", "error", err)
+			wake.After(ctx, rereadEvery)
+		} else if err != nil {
 			return err
 		}
 		known = roster.Load(h.store, h.Identity().Site)

@@ -41,9 +41,12 @@ func keyOf(r *run.Run) string {
 	return string(key)
 }
 
+// IsKey reports whether a store's key is that of a run.
+func IsKey(key string) bool { return key != "" && key[0] == keyPrefix }
+
 func itemOf(key string, size int) (Item, bool) {
 	var f keyFields
-	if key == "" || key[0] != keyPrefix {
+	if !IsKey(key) {
 		return Item{}, false
 	}
 	if _, err := binary.Decode([]byte(key), binary.BigEndian, &f); err != nil || !f.Span.Valid() {

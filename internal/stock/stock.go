@@ -13,13 +13,15 @@ import (
 	"lifeboat/internal/store"
 )
 
-// A Stock is the runs in one store. Only Read may be called from other goroutines.
+// A Stock is the runs in one store. Only Read and Readable may be called from other goroutines.
 type Stock struct {
 	store store.Store
 	pages map[event.Span][]Item // each in order
 	reach map[event.Span]uint32 // no item of the page ends later
 	bytes int64
 	count int
+	// suspended items are in the store, and in nothing above.
+	suspended []Item
 
 	// items and holdings are cached until the next change.
 	items    []Item
@@ -119,13 +121,22 @@ func (s *Stock) Shrink(it Item, r run.Run) {
 func (s *Stock) put(r run.Run) Item {
 	value := pack.Record(r)
 	it, _ := itemOf(keyOf(&r), len(value))
-	page := it.Span.Page()
-	if i, found := slices.BinarySearchFunc(s.pages[page], it, compare); !found {
+	if s.insert(it) {
 		s.store.Put(it.Key, value)
+		s.supersede(it)
+	}
+	return it
+}
+
+// insert lists an item, and reports whether it is new.
+func (s *Stock) insert(it Item) bool {
+	page := it.Span.Page()
+	i, found := slices.BinarySearchFunc(s.pages[page], it, compare)
+	if !found {
 		s.pages[page] = slices.Insert(s.pages[page], i, it)
 		s.changed(it, +1)
 	}
-	return it
+	return !found
 }
 
 // Remove drops an item, and reports whether it was there.
@@ -136,11 +147,18 @@ func (s *Stock) Remove(it Item) bool {
 }
 
 func (s *Stock) drop(page event.Span, test func(Item) bool) {
+	for _, it := range s.take(page, test) {
+		s.store.Delete(it.Key)
+	}
+}
+
+// take stops listing some items of a page, and leaves the store alone.
+func (s *Stock) take(page event.Span, test func(Item) bool) (taken []Item) {
 	s.pages[page] = slices.DeleteFunc(s.pages[page], func(it Item) bool {
 		if !test(it) {
 			return false
 		}
-		s.store.Delete(it.Key)
+		taken = append(taken, it)
 		s.changed(it, -1)
 		return true
 	})
@@ -148,6 +166,7 @@ func (s *Stock) drop(page event.Span, test func(Item) bool) {
 		delete(s.pages, page)
 		delete(s.reach, page)
 	}
+	return taken
 }
 
 // InPage is the items of one page, in order. The slice is valid until the next change.
@@ -173,6 +192,9 @@ func (s *Stock) Items() []Item {
 func (s *Stock) Holdings() Holdings {
 	if s.holdings == nil {
 		s.holdings = new(Sum(s.Items()))
+		for _, it := range s.suspended {
+			*s.holdings = s.holdings.With(it.Span, run.Index)
+		}
 	}
 	return *s.holdings
 }

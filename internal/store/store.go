@@ -6,10 +6,12 @@ import (
 	"io"
 )
 
-// Why a read can fail. Any other error is also treated as damage.
+// Why a read can fail. Only a failed checksum proves damage. Any other error, such as a device's, proves nothing about
+// the record, and must never lead to its being deleted or written over: Read turns those into ErrUnreadable.
 var (
-	ErrMissing = errors.New("no such record")
-	ErrDamaged = errors.New("the record is damaged")
+	ErrMissing    = errors.New("no such record")
+	ErrDamaged    = errors.New("the record is damaged")
+	ErrUnreadable = errors.New("the record cannot be read just now")
 )
 
 // A Store keeps values under keys of up to 255 arbitrary bytes. Every method is safe for concurrent use,

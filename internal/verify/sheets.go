@@ -13,7 +13,7 @@ import (
 func sheets(shelf fs.FS) (damage []string) {
 	files, _ := fs.ReadDir(shelf, ".") // a cache may be absent
 	for _, file := range files {
-		if file.IsDir() {
+		if file.IsDir() || !ledger.IsSheet(file.Name()) { // a file manager may leave files of its own
 			continue
 		}
 		data, err := fs.ReadFile(shelf, file.Name())

@@ -110,6 +110,12 @@ type Report struct {
 	// Stamped is the positions of the client's own writes that are not yet safe.
 	Stamped event.Spans
 	Sync    *Appetite // set when the client wants a copy of what is new
+	// Free is how many more bytes of runs the client would undertake to keep.
+	Free int64
+	// Synced is set if every sync that the client asked for before this report has reached its end.
+	Synced bool
+	// Recovered is set if runs that the client could not read are readable again, so that it is worth asking once more.
+	Recovered bool
 }
 
 // Stock is the runs that a client holds.

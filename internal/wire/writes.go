@@ -87,6 +87,7 @@ type Ack struct {
 	Runs     []Held
 	Declined bool // it had no room for what it was asked to keep
 	Roster   roster.Vector
+	Free     *int64 // as in a Report; nil if no runs came
 }
 
 // Held is one acknowledged run.

@@ -16,13 +16,16 @@ func chartKey(entity event.Entity) string {
 
 func (c *Cabinet) hasChart(entity event.Entity) bool {
 	_, err := c.store.Get(chartKey(entity))
-	return err == nil || c.tray[entity] != nil
+	return !errors.Is(err, store.ErrMissing) && !errors.Is(err, store.ErrDamaged) || c.tray[entity] != nil
 }
 
 // stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
 // writes that have no known stamp, as they were written. A chart that was damaged is owed again.
 func (c *Cabinet) stamps(entity event.Entity) []event.Entry {
 	filed, entries, err := c.load(entity)
+	if errors.Is(err, store.ErrUnreadable) {
+		return c.unfiled(entity)
+	}
 	if err != nil && !errors.Is(err, store.ErrMissing) {
 		filed, entries = nil, nil
 		c.store.Delete(chartKey(entity))
@@ -45,6 +48,16 @@ func (c *Cabinet) stamps(entity event.Entity) []event.Entry {
 	}
 	c.store.Put(chartKey(entity), pack.Record(canonical))
 	return entries
+}
+
+// unfiled stands in for a chart that the store cannot read just now. It gives only the tray's entries, and writes
+// nothing over the chart, which is owed so that it is not shown as complete.
+func (c *Cabinet) unfiled(entity event.Entity) []event.Entry {
+	if card := c.cards[entity]; card != nil {
+		card.Owed = true
+	}
+	entries, _ := event.ReadEntries(nil, c.tray[entity]) // the tray never leaves memory
+	return merge(entries)
 }
 
 // History gives an entity's events in history order, once each, and then the phone's own unstamped writes.

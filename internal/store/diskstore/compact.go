@@ -100,16 +100,25 @@ func (s *Store) matters(seg *segment, p piece) bool {
 	return needed && !live
 }
 
-// bury deletes the keys whose records could not be read, so that no older value takes their place.
+// bury deletes the keys whose records are proved damaged or gone, so that no older value takes their place.
+// It reads each once more, since the fault may have passed.
 func (s *Store) bury(seg *segment) error {
-	var lost []record
+	var records []record
 	for key, at := range s.index.places {
-		if at.segment == seg {
+		if at.segment != seg {
+			continue
+		}
+		switch value, err := s.read(key, at); {
+		case err == nil:
+			records = append(records, record{kindPut, key, value})
+		case errors.Is(err, store.ErrDamaged), errors.Is(err, fs.ErrNotExist) && s.folder.inPlace():
 			s.report(seg, store.DamagedRecord(key))
-			lost = append(lost, record{kind: kindTombstone, key: key})
+			records = append(records, record{kind: kindTombstone, key: key})
+		default:
+			return err
 		}
 	}
-	_, err := s.write(lost)
+	_, err := s.write(records)
 	return err
 }
 

@@ -9,8 +9,8 @@ import (
 
 const descriptorPause = 10 * time.Millisecond
 
-// openToRead waits while the process or the machine has too many files open. Callers take a failed read for damage,
-// and would throw away what is intact.
+// openToRead waits while the process or the machine has too many files open. That passes soon,
+// and a failed read would put an intact record out of use.
 func openToRead(path string) (*os.File, error) {
 	for {
 		file, err := os.Open(path)

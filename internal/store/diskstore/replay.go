@@ -19,7 +19,7 @@ const fileMissing = "the file is missing"
 func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte, err error) {
 	var buf []byte
 	for i, l := range labels {
-		data, err := s.contents(l, buf)
+		data, err := s.load(l, buf)
 		if err != nil {
 			return nil, err
 		}

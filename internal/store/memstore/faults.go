@@ -54,6 +54,13 @@ func (s *Store) SetFull(full bool) {
 	s.full = full
 }
 
+// FailReads makes each Get for which fail is true return ErrIO, and leaves the record intact. Nil ends that.
+func (s *Store) FailReads(fail func(key string) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failRead = fail
+}
+
 // Clone returns an independent copy, unsynced changes included. Crash the copy to make an image of the disk.
 func (s *Store) Clone() *Store {
 	s.mu.Lock()

@@ -13,6 +13,9 @@ import (
 // ErrFull is what a write returns while the disk is full.
 var ErrFull = errors.New("no space left on the disk")
 
+// ErrIO is what a read returns when it is made to fail.
+var ErrIO = errors.New("input/output error")
+
 // undoable is how many of the latest synced deletes a crash may still undo.
 const undoable = 32
 
@@ -25,15 +28,16 @@ type change struct {
 
 // A Store is a store.Store in memory.
 type Store struct {
-	mu      sync.Mutex
-	visible map[string][]byte
-	synced  map[string][]byte
-	pending []change
-	deleted []change        // synced deletes that a crash may undo
-	rotten  map[string]bool // keys whose synced record is damaged
-	damage  []string
-	dirty   bool // pending holds a put
-	full    bool
+	mu       sync.Mutex
+	visible  map[string][]byte
+	synced   map[string][]byte
+	pending  []change
+	deleted  []change        // synced deletes that a crash may undo
+	rotten   map[string]bool // keys whose synced record is damaged
+	damage   []string
+	dirty    bool // pending holds a put
+	full     bool
+	failRead func(key string) bool
 }
 
 // New returns an empty store.
@@ -48,6 +52,9 @@ func (s *Store) Get(key string) ([]byte, error) {
 	value, ok := s.visible[key]
 	if !ok {
 		return nil, store.ErrMissing
+	}
+	if s.failRead != nil && s.failRead(key) {
+		return nil, ErrIO
 	}
 	if s.rotten[key] && !slices.ContainsFunc(s.pending, about(key)) {
 		s.report(key)

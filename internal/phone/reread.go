@@ -1,0 +1,45 @@
+package phone
+
+import (
+	"time"
+
+	"lifeboat/internal/clock"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+)
+
+const (
+	rereadEvery = time.Second
+	maxDamage   = 100 // lines kept for the status
+)
+
+// read gets a run. One that fails is set aside and no longer reported, so that the server makes another copy.
+func (p *Phone) read(it stock.Item) (run.Run, error) {
+	r, err := p.stock.Read(it)
+	if err != nil && p.stock.SetAside(it, err) {
+		p.noteDamage(it.Fault(err))
+		p.stockShrank()
+	}
+	return r, err
+}
+
+// noteDamage keeps a line for the status, and has the host log it.
+func (p *Phone) noteDamage(line string) {
+	p.damage = append(p.damage[max(0, len(p.damage)+1-maxDamage):], line)
+	p.out.Warnings = append(p.out.Warnings, line)
+}
+
+// reread tries the unreadable runs again now and then, and offers the server those that have come back.
+func (p *Phone) reread(now clock.Now) {
+	if now.Mono-p.rereadAt < rereadEvery {
+		return
+	}
+	p.rereadAt = now.Mono
+	for _, it := range p.stock.Readable(p.stock.Suspended()) {
+		p.stock.Reinstate(it)
+		if l := p.link; l != nil {
+			l.reportDue = true
+			p.recovered = true
+		}
+	}
+}
