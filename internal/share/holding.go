@@ -1,0 +1,55 @@
+package share
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A Holding is the blocks of one layer of which a phone has the same number of symbols.
+type Holding struct {
+	_     struct{} `cbor:",toarray"`
+	Layer Layer
+	Count int
+	Spans event.Spans
+	// Seals is the sum of the blocks' seals, modulo 2⁶⁴. A server that has the pages can tell from it whether the
+	// shares are of the seals that it has, without being sent a list of thousands.
+	Seals uint64
+}
+
+// Holdings is all of a phone's shares. Most have the same count, so it is short however long the mission.
+type Holdings []Holding
+
+// Sum adds up items, which must be in order.
+func Sum(items []Item) (all Holdings) {
+	for _, it := range items {
+		i := slices.IndexFunc(all, func(h Holding) bool { return h.Layer == it.Block.Layer && h.Count == it.Count })
+		if i < 0 {
+			i = len(all)
+			all = append(all, Holding{Layer: it.Block.Layer, Count: it.Count})
+		}
+		all[i].Spans = all[i].Spans.Extend(it.Block.Span)
+		all[i].Seals += it.Block.Seal
+	}
+	slices.SortFunc(all, func(a, b Holding) int { return cmp.Or(cmp.Compare(a.Layer, b.Layer), b.Count-a.Count) })
+	return all
+}
+
+// Count is the most symbols that are held of a layer of any block that overlaps a span.
+func (all Holdings) Count(span event.Span, layer Layer) (count int) {
+	for _, h := range all {
+		if h.Layer == layer && h.Spans.Overlaps(span) {
+			count = max(count, h.Count)
+		}
+	}
+	return min(count, Half)
+}
+
+// Spans is the positions of which any symbol is held.
+func (all Holdings) Spans() (spans event.Spans) {
+	for _, h := range all {
+		spans = spans.Union(h.Spans)
+	}
+	return spans
+}
