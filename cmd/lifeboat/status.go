@@ -100,6 +100,9 @@ func (r statusReport) printHistory(t table) {
 	if r.ForReview > 0 {
 		t.row("for review\t%d events of revoked phones or servers; see `lifeboat review`", r.ForReview)
 	}
+	for _, clash := range r.KeyClashes {
+		t.row("warning\t%v", clash)
+	}
 	for _, damage := range r.Damage {
 		t.row("damage\t%s", damage)
 	}

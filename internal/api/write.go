@@ -25,7 +25,11 @@ func (a *api) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	id, err := a.submit(r.Context(), key, write)
+	after, err := parseAfter(r)
+	if err != nil {
+		return err
+	}
+	id, err := a.submit(r.Context(), key, write, after)
 	if err != nil {
 		return err
 	}
@@ -56,13 +60,33 @@ func parseWrite(w http.ResponseWriter, r *http.Request) (key string, write event
 	return key, write, err
 }
 
+// afterHeader carries the position of the caller's last write. It keeps the caller's order while two servers lead.
+const afterHeader = "Lifeboat-After"
+
+var errNoSuchPosition = errors.New(afterHeader + " is not a position of this site")
+
+func parseAfter(r *http.Request) (after event.Position, err error) {
+	if text := r.Header.Get(afterHeader); text != "" {
+		err = after.UnmarshalText([]byte(text))
+	}
+	return after, reply.With(http.StatusBadRequest, err)
+}
+
 // submit waits briefly for a server that has not opened its term.
-func (a *api) submit(ctx context.Context, key string, write event.Write) (id event.ID, _ error) {
+func (a *api) submit(ctx context.Context, key string, write event.Write, after event.Position) (id event.ID, _ error) {
 	var refusal error
 	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {
-		err := a.do(ctx, func(s *server.Server) { id, refusal = s.Submit(key, write) })
+		err := a.do(ctx, func(s *server.Server) {
+			refusal = errNoSuchPosition
+			if s.StampAfter(after) {
+				id, refusal = s.Submit(key, write)
+			}
+		})
 		return !errors.Is(refusal, server.ErrNotStamping), err
 	})
+	if errors.Is(refusal, errNoSuchPosition) {
+		return id, reply.With(http.StatusBadRequest, refusal)
+	}
 	if errors.Is(refusal, server.ErrKeyReused) {
 		return id, reply.With(http.StatusUnprocessableEntity, refusal)
 	}

@@ -16,6 +16,7 @@ type Index struct {
 	later    map[event.ID][]event.Position // second stamps
 	found    map[event.PhoneID]exceptions
 	dirty    map[event.PhoneID]bool // their exceptions must be worked out again
+	keys     map[event.ID]bool      // the boots of outside writes that have more than one event
 	revision uint64
 	frozen   *Order
 	recent   *boot
@@ -25,7 +26,7 @@ type Index struct {
 func NewIndex() *Index {
 	return &Index{
 		boots: map[event.ID]*boot{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
-		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{},
+		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
 	}
 }
 
@@ -53,6 +54,9 @@ func (x *Index) Add(id event.ID, at event.Position) {
 		return
 	case first.Seq == 0:
 		*first = at
+		if id.Phone == 0 && b.highest != 0 {
+			x.keys[b.id] = true
+		}
 	case slices.Contains(x.later[id], at):
 		return
 	case at.Before(*first):

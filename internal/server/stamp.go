@@ -116,6 +116,10 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 		return e.ID, ErrNotStamping
 	case s.ledger.HasBoot(e.ID) && s.ledger.Stamps(e.ID) == nil:
 		return e.ID, ErrKeyReused
+	case len(s.ledger.OfKey(e.ID)) > 1:
+		return e.ID, s.keyClash(e.ID)
+	case s.mayBeReplaced():
+		s.replaceTerm()
 	case s.pageFull():
 		s.openTerm()
 	}

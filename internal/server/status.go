@@ -16,13 +16,15 @@ type Status struct {
 	Term        string     `json:"term"` // empty while not stamping
 	Stamping    bool       `json:"stamping"`
 	// Positions is how many are known to have been stamped, second stamps included.
-	Positions int           `json:"positions"`
-	Unsafe    int           `json:"unsafe"`     // stamped, and waiting for copies
-	ForReview int           `json:"for_review"` // events of revoked phones and servers
-	Damage    []string      `json:"damage"`
-	Phones    []PhoneStatus `json:"phones"`
-	Mirrors   []Mirror      `json:"mirrors"`
-	Pages     []PageStatus  `json:"pages"`
+	Positions int      `json:"positions"`
+	Unsafe    int      `json:"unsafe"`     // stamped, and waiting for copies
+	ForReview int      `json:"for_review"` // events of revoked phones and servers
+	Damage    []string `json:"damage"`
+	// KeyClashes is the idempotency keys that have more than one event.
+	KeyClashes []KeyClash    `json:"key_clashes"`
+	Phones     []PhoneStatus `json:"phones"`
+	Mirrors    []Mirror      `json:"mirrors"`
+	Pages      []PageStatus  `json:"pages"`
 }
 
 // PhoneStatus is one line of the roster.
@@ -61,6 +63,7 @@ func (s *Server) Status() Status {
 		Stamping: s.term != 0, Positions: s.extent.Len(), Unsafe: s.unsafe.Len(), ForReview: s.reviewCount(),
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
+	st.KeyClashes = s.keyClashes()
 	if st.Stamping {
 		st.Term = s.term.String()
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -25,7 +26,8 @@ const (
 type terms struct {
 	term        event.Term // zero while not stamping
 	lastTerm    event.Term
-	rumoured    event.Term    // the highest that a phone holds entries of and no roster has
+	callTerm    event.Term    // the one in which the roll call began; zero until it has
+	rumoured    event.Term    // the highest that a phone or a caller has spoken of and no roster has
 	firstOpened time.Duration // not by the wall clock, whose jumps must not end a roll call
 	listening   time.Duration // since when it has had a roster
 	openedAt    time.Duration
@@ -82,7 +84,7 @@ func (s *Server) openTerm() {
 	if _, err := io.ReadFull(s.cfg.Random, tieBreak[:]); err != nil {
 		return
 	}
-	term := event.NewTerm(max(s.roster.Highest(), s.rumoured).Number()+1, binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
+	term := event.NewTerm(s.nextNumber(), binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
 	opening := roster.Change{Open: &roster.Opening{Cert: s.cfg.Identity.Cert, Time: s.wall() / 1000}}
 	if s.roster.Append(term, s.cfg.Identity.Secret, opening) != nil {
 		return
@@ -90,7 +92,10 @@ func (s *Server) openTerm() {
 	if s.lastTerm == 0 {
 		s.firstOpened = s.now.Mono + s.now.Skipped
 	}
-	s.openedAt, s.lastTerm, s.cfg.New = s.now.Mono, term, false
+	s.openedAt = s.now.Mono
+	s.lastTerm = term
+	s.callTerm = cmp.Or(s.callTerm, term)
+	s.cfg.New = false
 	s.setTerm(term, func() {
 		for _, url := range slices.Backward(s.cfg.Addresses) {
 			_ = s.addAddress(url) // the term is open, so it cannot fail
@@ -128,13 +133,13 @@ func (s *Server) seated() (sessions []*session) {
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things
 // behind this server's back, so if it is higher, stamping stops and the roll call starts again.
 func (s *Server) mergeRoster(pieces []roster.Piece) error {
-	terms := len(s.roster.Vector())
+	before := s.roster.Vector()
 	err := s.roster.Merge(pieces)
-	if len(s.roster.Vector()) > terms {
+	if len(s.roster.Vector()) > len(before) {
 		s.unbound = s.stock.Pages() // those of a term that the roster had lost could not be bound
 	}
 	s.reached(s.roster.Opened())
-	if s.term != 0 && (s.roster.Highest() > s.term || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
+	if s.callTerm != 0 && (s.overtaken(before) || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
 		s.stopStamping()
 	}
 	s.rosterChanged()
@@ -142,11 +147,17 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 }
 
 func (s *Server) stopStamping() {
-	s.commit()
 	if s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff); s.now.Mono-s.openedAt > 2*maxBackoff {
 		s.backoff = 0
 	}
 	s.reopenAt = s.now.Mono + s.backoff
+	s.closeTerm()
+}
+
+// closeTerm ends the open term and its roll call, since another server may have had the phones.
+func (s *Server) closeTerm() {
+	s.commit()
+	s.callTerm = 0
 	for _, h := range s.holders {
 		h.counted, h.heard = false, false
 		h.Retry(true)
@@ -161,8 +172,9 @@ func (s *Server) hearOf(held event.Spans) {
 		return
 	}
 	term, known := held[len(held)-1].Term, s.roster.Highest()
-	if term > max(known, s.rumoured) && term.Number()-known.Number() <= maxRumour {
-		if s.rumoured = term; s.term != 0 {
+	if term > max(known, s.rumoured) && term.Number() <= max(known.Number(), s.clockNumber())+maxRumour {
+		s.rumoured = term
+		if s.callTerm != 0 {
 			s.stopStamping()
 		}
 	}

@@ -31,20 +31,23 @@ type core struct {
 	cancel  context.CancelFunc
 	stopped chan struct{} // closed once no more inputs will run
 	running sync.WaitGroup
+	// hasPeers reports whether another server has ever answered.
+	hasPeers func() bool
 
 	// Only the pump and its inputs touch these.
 	server   *server.Server
 	links    map[server.Conn]*sendqueue.Queue
 	lastConn server.Conn
 	barriers []chan error
+	pauses   pauseWatch
 }
 
-func startCore(s *server.Server, st store.Store, source clock.Source, workers int, log *slog.Logger) *core {
+func startCore(s *server.Server, st store.Store, source clock.Source, workers int, hasPeers func() bool, log *slog.Logger) *core {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &core{
 		clock: source, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
 		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
-		server: s, links: map[server.Conn]*sendqueue.Queue{},
+		hasPeers: hasPeers, server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}
 	c.running.Go(func() { c.pump(ctx) })
 	c.running.Go(func() { c.commits.run(ctx) })

@@ -21,7 +21,7 @@ func (h *Host) lead(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
-	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, h.cfg.Log)
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, h.hasPeers, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()
 	defer h.setRole(role{})
@@ -45,6 +45,8 @@ func (h *Host) lead(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (h *Host) hasPeers() bool { return len(h.peers.Since(time.Time{})) > 0 }
 
 // found marks the site as no longer new, once its first term is durable.
 func (h *Host) found(ctx context.Context, c *core) error {

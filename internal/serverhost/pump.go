@@ -18,10 +18,11 @@ func (c *core) pump(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ticker.C:
+			c.noticePause()
 			c.takeInputs() // or phones whose messages are waiting would seem silent
 			c.server.Tick(c.clock())
 		case input := <-c.inputs:
-			input(c.server)
+			c.take(input)
 			c.takeInputs()
 		}
 		backlog = append(backlog, c.drain()...)
@@ -34,8 +35,13 @@ func (c *core) pump(ctx context.Context) {
 
 func (c *core) takeInputs() {
 	for range len(c.inputs) {
-		(<-c.inputs)(c.server)
+		c.take(<-c.inputs)
 	}
+}
+
+func (c *core) take(input func(*server.Server)) {
+	c.noticePause()
+	input(c.server)
 }
 
 // drain sends what is urgent, hands the rest to the committer, and returns the new jobs.

@@ -42,6 +42,8 @@ var faults = []func(*author){
 	(*author).reboots,
 	(*author).thinOut,
 	(*author).theft,
+	(*author).freeze,
+	(*author).oversleep,
 	func(a *author) { a.say("operator_accepts_review") },
 	func(a *author) { a.say("operator_writes_off %d undo=%s", a.one(), pick(a, "", "", "yes")) },
 	func(a *author) { a.say("operator_writes_off_gaps undo=%s", pick(a, "", "", "yes")) },

@@ -39,6 +39,6 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 	return map[string]any{
 		"spare": false, "state": status.State, "events": status.Events, "positions": status.Positions, "missing": status.Missing,
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
-		"term": m.leader.core.Term().Number(), "lines": len(status.Phones), "listed": len(history),
+		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
 	}, errors.Join(err, errHistory)
 }

@@ -27,6 +27,7 @@ type leader struct {
 	read        map[event.Entity]reading
 	fuse        int // if positive, it dies after so many more messages
 	burnt       func()
+	wakings     []time.Duration // the end of each long freeze
 }
 
 func (m *machine) lead(founding bool) {
@@ -38,6 +39,7 @@ func (m *machine) lead(founding bool) {
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 	}, l.now()))
 	l.drain, m.leader = l.act, l
+	l.thawed = l.woke
 	l.fed()
 }
 
@@ -87,6 +89,7 @@ func (l *leader) act() {
 	if term != 0 && term != l.term {
 		w.logf("%s opens %s", l.machine.name, term)
 		l.term, l.opened = term, w.now
+		w.openings[term] = opening{at: w.now, by: l}
 	}
 	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
 	l.checkDown(out)

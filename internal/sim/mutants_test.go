@@ -42,7 +42,7 @@ var mutants = []struct {
 	{"2 phones do not fence", check.ErrReordered, []edit{
 		{"phone/link.go", "m.Term != p.roster.Highest() ||", "false ||"},
 		{"phone/link.go", "p.link.term != p.roster.Highest()", "false"},
-		{"server/term.go", "s.roster.Highest() > s.term ||", "false ||"},
+		{"server/term.go", "s.overtaken(before) ||", "false ||"},
 	}},
 	{"3 a receipt comes without earlier indexes", check.ErrHidden, []edit{
 		{"server/naming.go", "shown event.Spans) event.Spans {", "shown event.Spans) event.Spans {\nreturn nil"},
@@ -71,6 +71,8 @@ var mutants = []struct {
 	{"6 an entry whose place is not known is listed", check.ErrReordered, []edit{
 		{"order/walk.go", "unplaced(lines)}", "unplaced(lines[:0])}"},
 	}},
+	{"a term's number ignores the clock", check.ErrReordered, []edit{{"server/overlap.go", "max(highest+1, s.clockNumber())", "highest + 1"}}},
+	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"server/overlap.go", "if s.lastTerm == 0 {", "if true {"}}},
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"server/session.go", "case *wire.Waiting:\n		s.wantOutbox(c)", "case *wire.Waiting:"},
 	}},

@@ -12,7 +12,9 @@ type process struct {
 	waiting []func(synced bool)
 	syncing bool
 	paused  int
-	held    []func() // what has come due while it was paused
+	frozen  time.Duration                 // when the pause began
+	thawed  func(frozenFor time.Duration) // if set, the first thing that it does after one
+	held    []func()                      // what has come due while it was paused
 }
 
 func (p *process) after(delay time.Duration, do func()) {
@@ -29,7 +31,13 @@ func (p *process) whenAwake(do func()) {
 
 // pause freezes the process, as SIGSTOP does. Its connections stay open, and what they bring waits.
 func (p *process) pause(by int) {
+	if p.paused == 0 {
+		p.frozen = p.world.now
+	}
 	p.paused += by
+	if p.paused == 0 && p.thawed != nil && !p.ended {
+		p.thawed(p.world.now - p.frozen)
+	}
 	held := p.held
 	p.held = nil
 	for _, do := range held {

@@ -21,6 +21,7 @@ var serverSteps = map[string]func(*machine, line){
 	"server_corrupted":        (*machine).corrupt,
 	"server_changes_side":     func(m *machine, l line) { m.side = l.number("side", 0) },
 	"operator_revokes_server": (*machine).revoke,
+	"outside_write_to":        (*machine).takeOutsideWrite,
 	"foreign_server":          (*machine).startForeign,
 }
 

@@ -46,6 +46,7 @@ type World struct {
 	undo     []func()               // each ends a fault, unless that has ended
 	copied   map[event.PhoneID]bool // enrolments that have been on more than one disk
 	stolen   map[trust.Key]bool
+	openings map[event.Term]opening
 
 	channelDown int           // faults that overlap are counted
 	healed      time.Duration // when the faults ended
@@ -60,7 +61,7 @@ type World struct {
 func newWorld(s settings, log io.Writer) *World {
 	w := &World{
 		settings: s, log: log, dice: rand.New(rand.NewPCG(s.seed, 1)), library: newLibrary(), images: map[string]*image{},
-		copied: map[event.PhoneID]bool{}, stolen: map[trust.Key]bool{},
+		copied: map[event.PhoneID]bool{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.seed))

@@ -36,16 +36,17 @@ type Record struct {
 
 type write struct {
 	event.Event
-	author   *Disk  // nil if no phone made it
-	number   int    // in order of writing
-	follows  *write // the author's write before it
-	form     string
-	state    event.State
-	stamps   []event.Position
-	served   bool                   // it has been durable on a server
-	queued   bool                   // it has been durable in its author's outbox
-	orphaned bool                   // its author's copy was destroyed
-	lost     map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
+	author     *Disk  // nil if no phone made it
+	number     int    // in order of writing
+	follows    *write // the author's write before it
+	form       string
+	state      event.State
+	sent, safe time.Duration // when it was made, and first called safe
+	stamps     []event.Position
+	served     bool                   // it has been durable on a server
+	queued     bool                   // it has been durable in its author's outbox
+	orphaned   bool                   // its author's copy was destroyed
+	lost       map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
 }
 
 // New starts a record, on the simulator's clock.
@@ -91,7 +92,7 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 }
 
 func (r *Record) add(e event.Event) *write {
-	w := &write{Event: e, number: len(r.order), lost: map[event.PhoneID]bool{}}
+	w := &write{Event: e, sent: r.now(), number: len(r.order), lost: map[event.PhoneID]bool{}}
 	r.writes[e.ID], r.order = w, append(r.order, w)
 	return w
 }
@@ -150,6 +151,7 @@ func (r *Record) Told(id event.ID, state event.State, at event.Position) {
 	default:
 		if w.state != event.Safe {
 			w.state = state
+			w.safe = r.now()
 		}
 		r.checkCopies(w)
 	}

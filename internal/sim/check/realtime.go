@@ -1,0 +1,32 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/event"
+)
+
+// An Overlap reports whether, at some time, a server could stamp in a lower term with no way to know of a higher one.
+type Overlap func(lower, higher event.Term, at time.Duration) bool
+
+// AfterWhatWasSafe checks that no write is stamped below one that was safe before it was sent, unless their terms overlapped.
+func (r *Record) AfterWhatWasSafe(overlap Overlap) error {
+	for _, earlier := range r.order {
+		if earlier.state != event.Safe {
+			continue
+		}
+		safeAt := earlier.firstStamp()
+		for _, later := range r.order[earlier.number+1:] {
+			if len(later.stamps) == 0 || later.sent <= earlier.safe {
+				continue
+			}
+			if at := later.firstStamp(); at.Before(safeAt) && !overlap(at.Term, safeAt.Term, later.sent) {
+				return finding(ErrReordered, "%s was sent after %s was safe, and is put before it", later, earlier)
+			}
+		}
+	}
+	return nil
+}
+
+func (w *write) firstStamp() event.Position { return slices.MinFunc(w.stamps, event.Position.Compare) }
