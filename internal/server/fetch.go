@@ -18,6 +18,8 @@ const (
 	surveyEvery = 50 * time.Millisecond
 	// Writes that may have reached the last server wait this long at most for its tail, so that few are stamped twice.
 	tailPatience = 3 * time.Second
+	// The site does not wait for one phone's outbox once that has been coming for this long.
+	outboxPatience = 3 * time.Second
 	// A set in more pieces than this is handled by its hull, or not at all.
 	fewSpans = 16
 )
@@ -28,6 +30,7 @@ type fetching struct {
 	surveyed     time.Duration
 	rated        time.Duration
 	outboxes     queue
+	awaitedUntil map[*holder]time.Duration // when the site stops waiting for a phone's outbox
 	transfers    []*transfer
 	lastTransfer uint32
 	remnants     []*remnant // the oldest first
@@ -62,8 +65,26 @@ func (s *Server) working() bool {
 	return s.term == 0 || s.planner.Busy() || s.ledger.Behind() || s.outboxesComing()
 }
 
+// outboxesComing reports whether the site is waiting for any outbox. It never waits long for one, nor for one that
+// turns up after the rebuild, unless that fills a gap. Such a phone stays unheard, and only its own staff wait.
 func (s *Server) outboxesComing() bool {
-	return slices.ContainsFunc(s.outboxes, func(c *session) bool { return c.backlog > 0 && !c.holder.heard && !c.stalled })
+	return slices.ContainsFunc(s.outboxes, func(c *session) bool {
+		if c.backlog <= 0 || c.holder.heard || c.stalled {
+			return false
+		}
+		until, limited := s.awaitedUntil[c.holder]
+		return !limited || s.now.Mono < until || s.ledger.Held(c.stamped).Len() < c.stamped.Len()
+	})
+}
+
+// awaitOutbox limits the wait for a phone's outbox, unless it has a limit already.
+func (s *Server) awaitOutbox(h *holder, patience time.Duration) {
+	if s.awaitedUntil == nil {
+		s.awaitedUntil = map[*holder]time.Duration{}
+	}
+	if _, limited := s.awaitedUntil[h]; !limited {
+		s.awaitedUntil[h] = s.now.Mono + patience
+	}
 }
 
 // library is the server as the planner sees it.
@@ -135,6 +156,9 @@ func (s *Server) firstGrant(t *transfer) wire.Grant {
 func (s *Server) wantOutbox(c *session) {
 	if c.fenced || c.holder.Revoked {
 		c.waiting = true
+		if s.rollCalled && !s.wasWorking {
+			s.awaitOutbox(c.holder, 0)
+		}
 		s.outboxes.add(c)
 	}
 }
@@ -171,6 +195,7 @@ func (s *Server) askOutbox(onlyLive bool) bool {
 // startOutbox leaves out, while history is coming, the stamped writes that are in pages. Where few writes become safe
 // those are most of the history, and would be fetched twice, or stamped twice before their index came.
 func (s *Server) startOutbox(c *session, historyComing bool) {
+	s.awaitOutbox(c.holder, outboxPatience)
 	held := s.ledger.Held(c.stamped) // or it would send what its backlog did not count, and be heard too soon
 	var later event.Spans
 	if historyComing {

@@ -18,17 +18,19 @@ const (
 	witnessEvery = 50 * time.Millisecond
 	// Only the oldest are sent, so that a keeper who takes a late one's place has a bounded amount to catch up on.
 	mostNamedAtOnce = 1 << 15
-	// Outboxes stop waiting for keepers that have named nothing for this long. There may be too few of them.
+	// Outboxes stop waiting for keepers that have made no progress for this long. There may be too few of them.
 	namingPatience = 2 * time.Second
 )
 
 // naming gets the index of each new entry on to enough phones before a later position is shown to any,
 // so that a write whose reply dies with the server leaves a hole that can be named.
 type naming struct {
-	unnamed     event.Spans   // this server's entries whose index too few phones have
-	namers      shortlist     // of that
-	namedAt     time.Duration // when that last shrank
-	witnessed   sources       // the indexes that keepers have been sent, while receipts may need them too
+	unnamed     event.Spans    // this server's entries whose index too few phones have
+	namers      shortlist      // of that
+	namedAt     time.Duration  // when that last shrank
+	oldest      event.Position // the first of that
+	oldestSince time.Duration  // when it became the first
+	witnessed   sources        // the indexes that keepers have been sent, while receipts may need them too
 	witnessedAt time.Duration
 	witnessedTo event.Spans // what was unnamed then
 }
@@ -62,6 +64,10 @@ func (s *Server) witnesses(made sources, set event.Spans) (from []source) {
 }
 
 func (s *Server) spreadIndexes() {
+	if len(s.unnamed) > 0 && s.unnamed[0].First() != s.oldest {
+		s.oldest = s.unnamed[0].First()
+		s.oldestSince = s.now.Mono
+	}
 	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
 	if s.unnamed.Len() <= manyUnnamed || s.now.Mono-s.witnessedAt < witnessEvery && s.unnamed.Minus(s.witnessedTo).Len() <= manyUnnamed {
 		return
@@ -80,6 +86,7 @@ func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {
 }
 
 // namingBehind reports whether keepers are still working through so much index that more outboxes should wait.
+// Only the oldest entry shows progress: full phones go on naming live writes while they drop a backlog's index.
 func (s *Server) namingBehind() bool {
-	return s.unnamed.Len() > 2*mostWithLive && s.now.Mono-s.namedAt < namingPatience
+	return s.unnamed.Len() > 2*mostWithLive && s.now.Mono-s.oldestSince < namingPatience
 }

@@ -45,12 +45,13 @@ func TestAKeeperIsSentOnlyTheOldestOfALongIndex(t *testing.T) {
 func TestOutboxesWaitForKeepersThatAreBehindUntilTheyStopNaming(t *testing.T) {
 	c := newCrowd(t, 10)
 	c.stamp(3 * mostWithLive)
-	c.namedAt = c.now.Mono
+	c.spreadIndexes()
 	c.declare(1000, c.phones...)
 	if c.pump(); len(sent[*wire.AskOutbox](c)) > 0 {
 		t.Error("more writes were asked for, with thousands still to be named")
 	}
 	c.now.Mono += namingPatience
+	c.namedAt = c.now.Mono // a live write has just been named
 	if c.pump(); len(sent[*wire.AskOutbox](c)) == 0 {
 		t.Error("outboxes wait for keepers that name nothing")
 	}
