@@ -32,10 +32,11 @@ type phone struct {
 
 func newSite(s *scenario.Scenario) (*site, error) {
 	params := s.Workload()
-	if len(params.Outages) == 0 {
+	outages := s.Outages()
+	if len(outages) == 0 {
 		return nil, errors.New("the scenario's server never dies")
 	}
-	died, back := params.Outages[0].From, params.Outages[0].To
+	died, back := outages[0].From, outages[0].To
 	site, history, outboxes := &site{Scenario: s}, 0, map[int][]int{}
 	for e, err := range workload.Generate(params) {
 		if err != nil || e.T >= back {

@@ -85,7 +85,7 @@ func dwell(action scenario.Action, servers int) float64 {
 		servers > 1 && slices.Contains([]scenario.Action{scenario.ServerStarts, scenario.Partition, scenario.PhoneChangesSide}, action):
 		return takeoverS
 	case slices.Contains([]scenario.Action{
-		scenario.DropReplies, scenario.PhoneBlackholed, scenario.ChannelDown, scenario.ChannelDegraded,
+		scenario.DropReplies, scenario.PhoneBlackholed, scenario.PhoneFades, scenario.ChannelDown, scenario.ChannelDegraded,
 		scenario.Partition, scenario.ServerDiskFull, scenario.ChartReads,
 	}, action):
 		return silenceS

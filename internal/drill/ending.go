@@ -87,7 +87,7 @@ func (r *routine) begin(s *stage.Stage) error {
 }
 
 func (r *routine) end(s *stage.Stage) error {
-	r.to, r.airBytes = s.Clock.T(), s.Site.AirBytes+s.AirBytes()
+	r.to, r.airBytes = s.Clock.T(), s.Site.AirBytes+s.Traffic().Bytes()
 	for i, c := range s.Channels {
 		r.airShare = max(r.airShare, (c.Counters().Airtime-r.airtimes[i]).Seconds()/max(1, r.to-r.from))
 	}

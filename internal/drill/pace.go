@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/stage"
+	"lifeboat/internal/event"
 )
 
 const (
@@ -15,14 +17,11 @@ const (
 	shortHopS = handset.WakeS / 2
 	// hopsInGap is about how many hops cross a long gap between two steps.
 	hopsInGap = 20
-	// stalledAfter is how long a rebuild may fetch nothing, on a quiet channel, before the drill skips on regardless.
+	// stalledAfter is how long a rebuild may fetch nothing, or make nothing safe, on a quiet channel, before the
+	// drill says so and skips on.
 	stalledAfter = 20 * time.Second
-	// backlogPause is how long the backlog may stand still before it is taken to be waiting for a sync.
-	backlogPause = 5 * time.Second
 	// lastWrites is the real time that follows a rebuild, so that no skip is added to the wait of a write at its end.
 	lastWrites = 1500 * time.Millisecond
-	// longestBacklog is the most real time that is given to the backlog after a rebuild.
-	longestBacklog = 90 * time.Second
 	// hopPatience is how long a hop waits for phones that are getting nowhere. After one that was in vain, the next
 	// waits a quarter as long.
 	hopPatience = time.Second
@@ -45,7 +44,7 @@ type vigil struct {
 	newcomerAt time.Time // when that last rose
 	stalled    bool
 	rebuiltAt  time.Time
-	backlogged bool // the backlog has stood still, so it no longer holds the drill in real time
+	unsecured  bool // its writes have stood still for stalledAfter
 }
 
 func newPace() pace { return pace{rebuilds: map[*stage.Server]*vigil{}} }
@@ -53,7 +52,7 @@ func newPace() pace { return pace{rebuilds: map[*stage.Server]*vigil{}} }
 // pressed reports whether some rebuild can get further with the phones that are awake, so that time must be real.
 func (d *director) pressed() (pressed bool) {
 	if since := time.Since(d.looked); since > time.Second {
-		airtime := d.Airtime()
+		airtime := d.Traffic().Airtime
 		if airtime-d.airtime > since/2 {
 			d.busyAt = time.Now()
 		}
@@ -95,21 +94,31 @@ func (d *director) fetching(server *stage.Server, v *vigil) bool {
 	return false
 }
 
+// securing reports whether a write whose wait is being timed could become safe with the phones that are awake.
 func (d *director) securing(server *stage.Server, v *vigil) bool {
-	_, rebuilt := server.Gauge.Progress()
-	unsafe, idle := server.Gauge.Backlog()
-	if rebuilt && v.rebuiltAt.IsZero() {
+	if _, rebuilt := server.Gauge.Progress(); rebuilt && v.rebuiltAt.IsZero() {
 		v.rebuiltAt = time.Now()
 	}
-	if !rebuilt || unsafe == 0 || v.backlogged {
-		return time.Since(v.rebuiltAt) < lastWrites
+	if time.Since(v.rebuiltAt) < lastWrites {
+		return true
 	}
-	overdue := time.Since(v.rebuiltAt) > longestBacklog
-	if overdue {
-		d.Note("%d writes were not safe %s after server %s had rebuilt; time was then skipped, so backlog_safe_s is too low", unsafe, longestBacklog, server.Name)
+	waiting, idle := server.Gauge.Waiting()
+	inReach := func(n int) bool { return d.Phones[n].Reaches(server) }
+	if server.Last().Term == 0 || !slices.ContainsFunc(waiting, inReach) || d.InReach(server) < event.SafeCopies {
+		return false
 	}
-	v.backlogged = overdue || min(idle, time.Since(d.busyAt)) > backlogPause
-	return !v.backlogged
+	patience := stalledAfter
+	if v.unsecured {
+		patience = hopPatience
+	}
+	if min(idle, time.Since(d.busyAt)) < patience {
+		return true
+	}
+	if !v.unsecured {
+		v.unsecured = true
+		d.Note("server %s made no write of %d phones safe for %s, so time was skipped, and the waits for safe are rough", server.Name, len(waiting), patience)
+	}
+	return false
 }
 
 // awaited reports whether a server has yet to hear from a phone that will wake in time.
@@ -124,7 +133,7 @@ func (d *director) awaited() bool {
 			}
 		}
 		if server.Gauge != nil && d.Clock.T() < d.lastCue+lastHopeS {
-			if unsafe, _ := server.Gauge.Backlog(); unsafe > 0 {
+			if server.Gauge.Backlog() > 0 {
 				return true
 			}
 		}
@@ -164,7 +173,7 @@ func (d *director) hop(ctx context.Context, to float64) error {
 		patience /= 4
 	}
 	calm, err := d.Calm(ctx, patience)
-	d.restless, d.busyAt, d.airtime, d.looked = !calm, time.Time{}, d.Airtime(), time.Now()
+	d.restless, d.busyAt, d.airtime, d.looked = !calm, time.Time{}, d.Traffic().Airtime, time.Now()
 	d.tell()
 	d.SetSkipping(false)
 	return errors.Join(err, d.Run())

@@ -52,12 +52,23 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "Server %s started at t=%.0f, when %d awake phones held %d events\n", rebuild.Server, rebuild.StartedS, rebuild.AwakePhones, rebuild.Events)
 		line("rebuilt", "%s%s", after(rebuild.RebuildS), times(rebuild.RebuildOverFloor, fmt.Sprintf("the floor of %.1f s", rebuild.FloorS)))
 		line("essentials", "%s%s", after(rebuild.EssentialsS), times(rebuild.EssentialsOverFloor, "the floor"))
+		line("charts in use", "%s", after(rebuild.ChartsInUseS))
 		line("all phones", "%s", after(rebuild.AllPhonesS))
 		line("backlog safe", "%s", after(rebuild.BacklogSafeS))
+		line("settled", "%s%s", after(rebuild.SettledS), times(rebuild.SettledOverFloor, "the floor"))
+		if rebuild.SkippedS > 0 {
+			line("skipped", "%.0f s of that", rebuild.SkippedS)
+		}
 		line("on the air", "%.1f MB%s", megabytes(rebuild.AirBytes), times(rebuild.AirOverReference, "the reference size"))
 		line("fetched", "%.1f MB of history and outboxes", megabytes(rebuild.FetchedBytes))
-		line("live writes", "%.0f ms at p99, of %d", rebuild.WriteP99Ms, rebuild.WriteSamples)
+		line("every write", "stamped in %.0f ms and safe in %.0f ms at p99, of %d", rebuild.AllStampedP99Ms, rebuild.AllSafeP99Ms, rebuild.AllSamples)
+		line("with no backlog", "stamped in %.0f ms at p99, of %d", rebuild.WriteP99Ms, rebuild.WriteSamples)
 		line("server", "%.1f s of CPU, %.0f MiB", rebuild.ServerCPUS, rebuild.ServerPeakMiB)
+		air := rebuild.Air
+		line("airtime", "%-27s %-27s %s", "small turns", "large turns", "slow phones")
+		line("  up", "%-27s %-27s %s", turns(air.UpSmall), turns(air.UpLarge), turns(air.UpSlow))
+		line("  down", "%-27s %-27s %s", turns(air.DownSmall), turns(air.DownLarge), turns(air.DownSlow))
+		line("  idle", "%4.1f s", air.IdleS)
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(&b, "Note:", note)
@@ -80,6 +91,10 @@ func (r *Report) Summary() string {
 }
 
 func megabytes(bytes int64) float64 { return float64(bytes) / handset.MB }
+
+func turns(t gauge.Turns) string {
+	return fmt.Sprintf("%4.1f s, %d with %.1f MB", t.AirtimeS, t.Turns, megabytes(t.Bytes))
+}
 
 func after(seconds *float64) string {
 	if seconds == nil {

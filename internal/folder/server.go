@@ -80,6 +80,7 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 		st.Close()
 		return nil, err
 	}
+	s.Shelf.Throttle = options.Throttle
 	return s, nil
 }
 

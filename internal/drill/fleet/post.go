@@ -156,7 +156,8 @@ func (p *post) machineConfig(life plan.Life) machine.Config {
 		Program: p.Program, Dir: p.path(life.Name), Kit: p.path("kit"), URL: history.URL(0), Log: p.path("log"),
 		Cores: min(s.Server.Cores, runtime.NumCPU()),
 		Rig: rig.Settings{
-			SyncDelay: tempo.Seconds(s.Server.FsyncMs / 1000), SyncPeriod: tempo.Seconds(s.Sync.PeriodS), NoCustody: !s.Custody,
+			SyncDelay: tempo.Seconds(s.Server.FsyncMs / 1000), DiskMBS: s.Server.DiskMBS,
+			SyncPeriod: tempo.Seconds(s.Sync.PeriodS), NoCustody: !s.Custody,
 			PageSize: s.Server.PageSize, Hasty: inHistory && s.Hasty(), ClockOffset: p.skew(life),
 		},
 	}

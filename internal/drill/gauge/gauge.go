@@ -3,12 +3,15 @@
 package gauge
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/logbook"
 	"lifeboat/internal/drill/machine"
+	"lifeboat/internal/drill/radio"
 	"lifeboat/internal/event"
 )
 
@@ -19,12 +22,13 @@ const recentS = 4 * 3600
 type Reading struct {
 	T         float64
 	State     string
-	Term      event.Term  // zero unless it is stamping
-	Spare     bool        // it follows another server
-	Held      event.Spans // verified, durable and readable
-	Essential event.Spans // the same, for the essential kinds at these positions; it includes Held
-	AirBytes  int64
-	Fetched   int64 // bytes of history and outboxes that phones have sent it
+	Term      event.Term     // zero unless it is stamping
+	Spare     bool           // it follows another server
+	Held      event.Spans    // verified, durable and readable
+	Essential event.Spans    // the same, for the essential kinds at these positions; it includes Held
+	Air       radio.Counters // of all the scenario's channels
+	Skipped   float64        // seconds that the drill has skipped so far
+	Fetched   int64          // bytes of history and outboxes that phones have sent it
 	Usage     machine.Usage
 }
 
@@ -41,33 +45,40 @@ type Gauge struct {
 
 	mu         sync.Mutex
 	debts      map[int]*debt
-	target     event.Spans // the bodies that awake phones held
-	everything event.Spans // and that all phones held
+	excused    map[int]bool
+	target     event.Spans       // the bodies that awake phones held
+	essential  event.Spans       // the positions at which they held the body, if it is of an essential kind
+	outboxes   map[event.ID]bool // the writes in their outboxes
+	everything event.Spans       // the bodies that all phones held
+	charts     []*chart          // of the patients in care
 
 	start, last Reading
 	done        *Reading // the one that completed the rebuild
+	settled     *Reading // the first, from then on, at which the backlog was safe
 	opened      float64  // when the server was first seen stamping
 	series      []Point
 
-	lacking, lackedAtFirst int       // events, of the awake phones'
-	owed, unsafe           int       // events of any phone's, and unsafe writes of the awake ones'
-	advanced, secured      time.Time // when each of those last changed
+	lacking, lackedAtFirst int         // events, of the awake phones'
+	owed, unsafe           int         // events of any phone's, and unsafe writes of the awake ones'
+	waiting                map[int]int // by phone: its unsafe writes that some figure is still timing
+	advanced, secured      time.Time   // when each of those last changed
 }
 
 // New makes a gauge of what the phones hold. t is about now.
 func New(book *logbook.Book, t float64, shares []Share) *Gauge {
-	g := &Gauge{book: book, debts: map[int]*debt{}, opened: logbook.Never}
+	g := &Gauge{book: book, debts: map[int]*debt{}, excused: map[int]bool{}, opened: logbook.Never}
 	recent := book.Positions(t - recentS)
 	for _, s := range shares {
 		g.debts[s.Phone] = newDebt(s.Held, s.Awake, recent, book)
 	}
 	g.sum()
+	g.charts = chartsInUse(book, t)
 	return g
 }
 
 // Begin starts the clock. The server's process must start next.
-func (g *Gauge) Begin(t float64, airBytes int64) {
-	g.start = Reading{T: t, AirBytes: airBytes}
+func (g *Gauge) Begin(start Reading) {
+	g.start = start
 	g.last, g.advanced, g.secured = g.start, time.Now(), time.Now()
 }
 
@@ -85,10 +96,37 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 		}
 	}
 	g.track(r, unstamped, unsafe)
-	if completes = paid && g.done == nil; completes {
+	g.claimCharts(r)
+	completes = paid && g.done == nil
+	if completes {
 		g.done = &r
 	}
+	if g.done != nil && g.settled == nil && unsafe == 0 {
+		g.settled = &r
+	}
+	g.countWaiting()
 	return completes
+}
+
+// countWaiting finds the writes whose wait to be safe is being timed: the backlog, and those made in the rebuild.
+func (g *Gauge) countWaiting() {
+	waiting := map[int]int{}
+	for phone, d := range g.debts {
+		if d.awake && len(d.unsafe) > 0 {
+			waiting[phone] = len(d.unsafe)
+		}
+	}
+	if g.done != nil {
+		g.book.EachBetween(g.start.T, g.done.T, func(phone int, w logbook.Write) {
+			if w.Safe == logbook.Never && !w.SetAside && !g.excused[phone] {
+				waiting[phone]++
+			}
+		})
+	}
+	if !maps.Equal(waiting, g.waiting) {
+		g.secured = time.Now()
+	}
+	g.waiting = waiting
 }
 
 func (g *Gauge) track(r Reading, unstamped, unsafe int) {
@@ -98,9 +136,6 @@ func (g *Gauge) track(r Reading, unstamped, unsafe int) {
 	}
 	if owed != g.owed {
 		g.advanced = time.Now()
-	}
-	if unsafe != g.unsafe || g.done == nil {
-		g.secured = time.Now()
 	}
 	if g.done == nil || unsafe != g.unsafe {
 		g.plot(r, lacking, unsafe)
@@ -112,6 +147,7 @@ func (g *Gauge) track(r Reading, unstamped, unsafe int) {
 func (g *Gauge) Excuse(phone int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.excused[phone] = true
 	if d := g.debts[phone]; d != nil && d.paidAt == logbook.Never {
 		delete(g.debts, phone)
 		g.sum()
@@ -121,10 +157,17 @@ func (g *Gauge) Excuse(phone int) {
 }
 
 func (g *Gauge) sum() {
-	g.target, g.everything = nil, nil
+	g.target, g.essential, g.everything = nil, nil, nil
+	g.outboxes = map[event.ID]bool{}
 	for _, d := range g.debts {
-		if g.everything = g.everything.Union(d.held.Bodies); d.awake {
-			g.target = g.target.Union(d.held.Bodies)
+		g.everything = g.everything.Union(d.held.Bodies)
+		if !d.awake {
+			continue
+		}
+		g.target = g.target.Union(d.held.Bodies)
+		g.essential = g.essential.Union(d.held.Essential)
+		for _, id := range d.held.Outbox {
+			g.outboxes[id] = true
 		}
 	}
 }
@@ -163,10 +206,17 @@ func (g *Gauge) Idle() time.Duration {
 	return time.Since(g.advanced)
 }
 
-// Backlog is how many writes from the awake phones' outboxes are not yet safe, and for how long in real time that
-// has not changed.
-func (g *Gauge) Backlog() (unsafe int, idle time.Duration) {
+// Backlog is how many writes from the awake phones' outboxes are not yet safe.
+func (g *Gauge) Backlog() (unsafe int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.unsafe, time.Since(g.secured)
+	return g.unsafe
+}
+
+// Waiting is the phones that have a write whose wait to be safe is being timed, and for how long in real time none
+// of those writes has become safe.
+func (g *Gauge) Waiting() (phones []int, idle time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Keys(g.waiting)), time.Since(g.secured)
 }

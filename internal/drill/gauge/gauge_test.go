@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/drill/gauge"
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/logbook"
+	"lifeboat/internal/drill/radio"
 	"lifeboat/internal/drill/workload"
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
@@ -33,11 +34,11 @@ func TestTimesFollowWhatThePhonesHeldAndNotWhatTheServerSays(t *testing.T) {
 		{Phone: 1, Held: holding(20)}, // comes later
 		{Phone: 2, Held: holding(30)}, // never comes
 	})
-	g.Begin(100, 1000)
+	g.Begin(gauge.Reading{T: 100, Air: radio.Counters{Up: 1000}})
 	stamp := event.Position{Term: fresh, Seq: 1}
 	read := func(at float64, bodies, essential uint32, stamped ...event.Span) bool {
 		return g.Observe(gauge.Reading{
-			T: at, State: "whole", Term: fresh, AirBytes: int64(at) * 10,
+			T: at, State: "whole", Term: fresh, Air: radio.Counters{Up: int64(at) * 10},
 			Held: upTo(bodies).Union(stamped), Essential: upTo(essential).Union(stamped),
 		})
 	}
@@ -60,6 +61,13 @@ func TestTimesFollowWhatThePhonesHeldAndNotWhatTheServerSays(t *testing.T) {
 	if want := [...]float64{3, 4, 6, 300, 40, 1, 250}; got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
+	// The write behind the backlog was never stamped, and counts with its wait until the end.
+	if *r.SettledS != 6 || r.AllSamples != 2 || r.AllStampedP99Ms != 398_500 || r.AllSafeP99Ms != 398_500 {
+		t.Errorf("settled at %v; %d writes, stamped in %v and safe in %v", *r.SettledS, r.AllSamples, r.AllStampedP99Ms, r.AllSafeP99Ms)
+	}
+	if waiting, _ := g.Waiting(); len(waiting) != 1 {
+		t.Errorf("phones %v are waiting, though one has writes from the rebuild that are not safe", waiting)
+	}
 	if r := g.Result(500, func(int) bool { return true }); r.AllPhonesS != nil {
 		t.Errorf("all_phones_s is %v, though a phone came and was not emptied", *r.AllPhonesS)
 	}
@@ -67,7 +75,7 @@ func TestTimesFollowWhatThePhonesHeldAndNotWhatTheServerSays(t *testing.T) {
 
 func TestALostPhoneIsNotWaitedFor(t *testing.T) {
 	g := gauge.New(logbook.New(2), 0, []gauge.Share{{Phone: 0, Awake: true, Held: holding(10)}, {Phone: 1, Awake: true, Held: holding(20)}})
-	g.Begin(0, 0)
+	g.Begin(gauge.Reading{})
 	reading := gauge.Reading{T: 1, Term: fresh, Held: upTo(10), Essential: upTo(10)}
 	if g.Observe(reading) || g.Result(1, func(int) bool { return true }).RebuildS != nil {
 		t.Fatal("half of what was held ended the rebuild")

@@ -1,10 +1,10 @@
 package gauge
 
 import (
+	"cmp"
 	"math"
 
 	"lifeboat/internal/drill/logbook"
-	"lifeboat/internal/event"
 )
 
 // A Result is what one server's start took. A time is null if it never came, as when the server died first.
@@ -18,6 +18,14 @@ type Result struct {
 	AllPhonesS   *float64 `json:"all_phones_s"`
 	BacklogSafeS *float64 `json:"backlog_safe_s"`
 	TermOpenS    *float64 `json:"term_open_s"`
+	SettledS     *float64 `json:"settled_s"`
+	ChartsInUseS *float64 `json:"charts_in_use_s"`
+	SkippedS     float64  `json:"skipped_s"` // of the time until it had settled
+
+	AllStampedP99Ms float64 `json:"all_stamped_p99_ms"`
+	AllSafeP99Ms    float64 `json:"all_safe_p99_ms"`
+	AllSamples      int     `json:"all_samples"`
+	Air             Air     `json:"air"`
 
 	AirBytes      int64   `json:"air_bytes"`
 	FetchedBytes  int64   `json:"fetched_bytes"`
@@ -40,6 +48,7 @@ type Floor struct {
 	FloorS              float64 `json:"floor_s,omitempty"`
 	RebuildOverFloor    float64 `json:"rebuild_over_floor,omitempty"`
 	EssentialsOverFloor float64 `json:"essentials_over_floor,omitempty"`
+	SettledOverFloor    float64 `json:"settled_over_floor,omitempty"`
 	AirOverReference    float64 `json:"air_over_reference,omitempty"`
 }
 
@@ -62,7 +71,7 @@ func (g *Gauge) plot(r Reading, lacking, unsafe int) {
 	}
 	g.series = append(g.series, Point{
 		S: round(s), State: r.State, Lacking: lacking, LackingEssential: g.target.Minus(r.Essential).Len(), Unsafe: unsafe,
-		AirBytes: r.AirBytes - g.start.AirBytes, CPUS: r.Usage.CPUSeconds,
+		AirBytes: r.Air.Bytes() - g.start.Air.Bytes(), CPUS: r.Usage.CPUSeconds,
 	})
 }
 
@@ -84,11 +93,15 @@ func (g *Gauge) Result(end float64, came func(phone int) bool) Result {
 		}
 	}
 	waits := g.book.StampWaits(g.opened, until.T, end)
+	allStamped, allSafe := g.book.AllWaits(g.start.T, until.T, end)
+	settled := *cmp.Or(g.settled, &g.last)
 	return Result{
+		SettledS: g.since(max(rebuilt, safe)), ChartsInUseS: g.since(g.chartsBackAt()), SkippedS: round(settled.Skipped - g.start.Skipped),
+		AllStampedP99Ms: allStamped.P99Ms(), AllSafeP99Ms: allSafe.P99Ms(), AllSamples: len(allSafe), Air: airBetween(g.start, settled),
 		StartedS: round(g.start.T), Spare: until.Spare, AwakePhones: awake, Series: g.series,
 		RebuildS: g.since(rebuilt), EssentialsS: g.since(essentials), AllPhonesS: g.since(all),
 		BacklogSafeS: g.since(safe), TermOpenS: g.since(g.opened),
-		AirBytes: until.AirBytes - g.start.AirBytes, WriteP99Ms: waits.P99Ms(), WriteSamples: len(waits),
+		AirBytes: until.Air.Bytes() - g.start.Air.Bytes(), WriteP99Ms: waits.P99Ms(), WriteSamples: len(waits),
 		FetchedBytes: until.Fetched, ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
 	}
 }
@@ -106,15 +119,9 @@ func round(x float64) float64 { return math.Round(x*1000) / 1000 }
 func (g *Gauge) Lines() (held []bool, count int, bytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	outbox := map[event.ID]bool{}
-	for _, d := range g.debts {
-		for _, id := range d.held.Outbox {
-			outbox[id] = outbox[id] || d.awake
-		}
-	}
 	g.book.Each(func(boot *logbook.Boot) {
 		for i, w := range boot.Writes {
-			if w.Position.Term != 0 && g.target.Has(w.Position) || outbox[boot.ID(i)] {
+			if w.Position.Term != 0 && g.target.Has(w.Position) || g.outboxes[boot.ID(i)] {
 				held = append(held, make([]bool, max(0, int(w.Line)+1-len(held)))...)
 				held[w.Line], count, bytes = true, count+1, bytes+int64(w.Bytes)
 			}
@@ -133,6 +140,9 @@ func (r *Result) SetFloor(reference int64, estimated bool, mbitS float64) {
 	floor := float64(reference) * 8 / (mbitS * 1e6)
 	if r.FloorS = round(floor); r.RebuildS != nil {
 		r.RebuildOverFloor = round(*r.RebuildS / floor)
+	}
+	if r.SettledS != nil {
+		r.SettledOverFloor = round(*r.SettledS / floor)
 	}
 	if r.EssentialsS != nil {
 		r.EssentialsOverFloor = round(*r.EssentialsS / floor)

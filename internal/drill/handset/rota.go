@@ -37,11 +37,11 @@ func (r Rota) Awake(t float64) (awake, toSync bool) {
 	case presence == scenario.Away:
 		return false, false
 	case presence == scenario.Dozing:
-		awake = into(t, dozeEvery, r.wake) < WakeS
+		awake = sync.Background && into(t, dozeEvery, r.wake) < WakeS
 	case into(t, screenCycle, r.screen) < screenCycle*sync.ScreenOnShare:
 		return true, false
 	default:
-		awake = into(t, sync.PeriodS, r.wake) < WakeS
+		awake = sync.Background && into(t, sync.PeriodS, r.wake) < WakeS
 	}
 	return awake, awake
 }

@@ -17,9 +17,9 @@ func planOf(t testing.TB, s *scenario.Scenario) history.Plan {
 }
 
 func BenchmarkPrepare(b *testing.B) {
-	s, err := scenario.Load("../../../../shared/scenarios/ridgeback.json")
+	s, err := scenario.Load("../../../bench/scenarios/ridgeback.json")
 	if err != nil {
-		b.Skip("it needs the shared scenarios: ", err)
+		b.Fatal(err)
 	}
 	for i := 0; b.Loop(); i++ {
 		site, err := history.Prepare(b.Context(), fmt.Sprint(b.TempDir(), "/", i), planOf(b, s))

@@ -161,7 +161,8 @@ func (p *past) syncAll(ctx context.Context) error {
 		if h == nil {
 			continue
 		}
-		present := p.Scenario.Presence(n, p.clock.T()) != scenario.Away
+		presence := p.Scenario.Presence(n, p.clock.T())
+		present := presence == scenario.Awake || presence == scenario.Dozing && p.Scenario.Sync.Background
 		if h.SetAwake(present); present {
 			here = append(here, n)
 		}

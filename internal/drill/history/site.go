@@ -22,7 +22,7 @@ import (
 )
 
 // siteVersion changes with the layout of a site's folder, and with how its past is played.
-const siteVersion = 2
+const siteVersion = 3
 
 // Address is the host and port of a site's nth server address. Only the emulated radio answers there.
 func Address(n int) string { return fmt.Sprintf("127.77.%d.%d:7443", n/250, 1+n%250) }

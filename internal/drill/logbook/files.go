@@ -30,9 +30,12 @@ type Reader interface {
 
 // Load reads what Save wrote.
 func Load(r Reader) (b *Book, err error) {
-	b = &Book{contents: contents{Boots: map[uint64]*Boot{}}}
+	b = New(0)
 	if err := gob.NewDecoder(r).Decode(&b.contents); err != nil {
 		return nil, err
+	}
+	for i, p := range b.Patients {
+		b.patients[p.Entity] = int32(i + 1)
 	}
 	b.Judge, err = judge.LoadRecord(r)
 	return b, err

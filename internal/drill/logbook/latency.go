@@ -3,6 +3,7 @@ package logbook
 import (
 	"math"
 	"slices"
+	"sort"
 )
 
 // Waits is how long each of some writes waited, in seconds.
@@ -45,4 +46,36 @@ func (b *Book) StampWaits(opened, to, end float64) (waits Waits) {
 		}
 	})
 	return waits
+}
+
+// CutOff notes that a line is being written on a phone which a fault, or its shift, keeps from the servers.
+func (b *Book) CutOff(line int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.cutOff[int32(line)] = true
+}
+
+// EachBetween calls f for every write that was due from one time to another, unless its phone was cut off.
+func (b *Book) EachBetween(from, to float64, f func(phone int, w Write)) {
+	b.Each(func(boot *Boot) {
+		first := sort.Search(len(boot.Writes), func(i int) bool { return boot.Writes[i].Due >= from })
+		for _, w := range boot.Writes[first:] {
+			if w.Due > to {
+				break
+			}
+			if !b.cutOff[w.Line] {
+				f(boot.Phone, w)
+			}
+		}
+	})
+}
+
+// AllWaits times every write that EachBetween gives, from due to stamped and to safe. One that never got there
+// waited until end.
+func (b *Book) AllWaits(from, to, end float64) (stamped, safe Waits) {
+	b.EachBetween(from, to, func(_ int, w Write) {
+		stamped = append(stamped, min(w.Stamped, end)-w.Due)
+		safe = append(safe, min(w.Safe, end)-w.Due)
+	})
+	return stamped, safe
 }

@@ -5,8 +5,10 @@ package logbook
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/drill/judge"
 	"lifeboat/internal/drill/workload"
 	"lifeboat/internal/event"
@@ -18,11 +20,13 @@ var Never = math.Inf(1)
 
 // A Write is one line that a phone took. Times are the scenario's.
 type Write struct {
-	Line     int32
-	Bytes    int32 // of the line, with its end
-	SetAside bool
-	Timed    bool // it was made in real time, on an awake phone that is not slow
-	Position event.Position
+	Line      int32
+	Bytes     int32 // of the line, with its end
+	Patient   int32 // its place in the book's patients, from 1; 0 if it names none
+	Essential bool
+	SetAside  bool
+	Timed     bool // it was made in real time, on an awake phone that is not slow
+	Position  event.Position
 
 	Due, Local, Stamped, Safe float64
 }
@@ -51,11 +55,12 @@ const maxSamples = 4096
 
 // contents is what a book saves.
 type contents struct {
-	Boots   map[uint64]*Boot
-	Samples []Sample // drawn evenly from all writes
-	Written int
-	Skipped int // lines whose phone was gone or switched off
-	Refused int
+	Boots    map[uint64]*Boot
+	Samples  []Sample // drawn evenly from all writes
+	Patients []Patient
+	Written  int
+	Skipped  int // lines whose phone was gone or switched off
+	Refused  int
 }
 
 // A Book is safe for concurrent use.
@@ -64,11 +69,16 @@ type Book struct {
 
 	mu sync.Mutex
 	contents
+	patients map[event.Entity]int32 // the place of each in Patients, from 1
+	cutOff   map[int32]bool         // the lines that were written on a phone which could not reach the servers
 }
 
 // New makes an empty book.
 func New(phones int) *Book {
-	return &Book{Judge: judge.NewRecord(phones), contents: contents{Boots: map[uint64]*Boot{}}}
+	return &Book{
+		Judge: judge.NewRecord(phones), contents: contents{Boots: map[uint64]*Boot{}},
+		patients: map[event.Entity]int32{}, cutOff: map[int32]bool{},
+	}
 }
 
 // Wrote notes what a phone answered to a line. It must come before the phone's next output.
@@ -88,6 +98,7 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 	boot := b.Boots[id.Boot]
 	boot.Writes = append(boot.Writes, Write{
 		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed,
+		Patient: b.patientOf(e), Essential: slices.Contains(clinic.EssentialKinds, e.Write.Kind),
 		Due: e.T, Local: Never, Stamped: Never, Safe: Never,
 	})
 	b.Written++

@@ -16,13 +16,13 @@ type Config struct {
 	MbitS      float64 // shared by all stations and both directions; 0 is no limit
 	RTT        time.Duration
 	Loss       float64 // the chance, below 1, that a transmission must be repeated
-	QueueBytes int
+	QueueBytes int     // of the one queue that a channel without Wifi has
 	Contention float64 // the rate is divided by 1 + Contention × stations waiting
 	WifiServer bool    // the server is on the air too, so each packet crosses twice
+	Wifi       *Wifi   // nil is a plain channel, on which only bytes take time
 }
 
-// A Channel carries one packet at a time, from one first-in first-out queue. When that is full, senders wait, and
-// take turns to add a packet each.
+// A Channel carries one turn at a time, whoever sends it. Its medium says whose turn is next, and what that costs.
 type Channel struct {
 	network     *Network
 	normal, cfg Config
@@ -30,19 +30,35 @@ type Channel struct {
 	random      *rand.Rand
 	timer       *time.Timer
 	counters    Counters
+	medium      medium
 
-	turns   []*flow          // those with packets that are not yet in the queue
-	queue   []packet         // the first is on the air
-	queued  int              // bytes
-	airtime time.Duration    // of the packet on the air
+	onAir   *turn            // nil while the air is idle
 	flying  []packet         // sent, and not yet arrived
 	waiting map[*Station]int // each station's packets, in either direction, that are not yet sent
+}
+
+// A medium shares a channel's air among the flows that have something to send.
+type medium interface {
+	// offer is told of a flow that had no unsent packets, and now has some.
+	offer(f *flow, now time.Time)
+	// take gives the turn that starts at a moment when the air is idle, or nil if nobody can send then.
+	take(at time.Time) *turn
+	// resumes is when take will next have a turn, if only time stands in its way. It is zero otherwise.
+	resumes() time.Time
+}
+
+// A turn is one use of the air: packets of one flow, which all arrive together.
+type turn struct {
+	packets []packet
+	airtime time.Duration
+	flight  time.Duration // from its end to its arrival
+	ends    time.Time
 }
 
 type packet struct {
 	flow *flow
 	data []byte    // nil opens or closes the connection
-	due  time.Time // when it leaves the air, and then when it arrives
+	due  time.Time // when it arrives, once it has been sent
 }
 
 func (p packet) size() int { return cmp.Or(len(p.data), controlBytes) }
@@ -54,7 +70,8 @@ func (c *Channel) SetDown(down bool) { c.network.with(func() { c.down = down }) 
 func (c *Channel) Degrade(mbitS, loss float64) {
 	c.network.with(func() {
 		c.advance()
-		c.cfg.MbitS, c.cfg.Loss = cmp.Or(mbitS, c.normal.MbitS), cmp.Or(loss, c.normal.Loss)
+		c.cfg.MbitS = cmp.Or(mbitS, c.normal.MbitS)
+		c.cfg.Loss = cmp.Or(loss, c.normal.Loss)
 	})
 }
 
@@ -66,100 +83,113 @@ func (c *Channel) Counters() Counters { return c.network.read(&c.counters) }
 
 // submit takes a flow's next packets.
 func (c *Channel) submit(f *flow, packets []packet) {
-	c.advance()
-	if len(f.unsent) == 0 {
-		c.turns = append(c.turns, f)
-	}
+	now := time.Now()
+	c.playUntil(now)
+	wasIdle := len(f.unsent) == 0
 	f.unsent = append(f.unsent, packets...)
 	c.waiting[f.link.station] += len(packets)
-	c.refill(time.Now())
+	if wasIdle {
+		c.medium.offer(f, now)
+	}
+	if c.onAir == nil {
+		c.start(now)
+	}
 	c.advance()
 }
 
 // advance plays out all that has happened by now, and sets the timer for what comes next.
 func (c *Channel) advance() {
 	now := time.Now()
-	for len(c.queue) > 0 && !c.queue[0].due.After(now) {
-		c.refill(c.finish())
-	}
-	for len(c.flying) > 0 && !c.flying[0].due.After(now) {
-		p := shift(&c.flying)
-		p.flow.arrive(p)
-	}
-	var next time.Time
-	for _, list := range [...][]packet{c.queue, c.flying} {
-		if len(list) > 0 && (next.IsZero() || list[0].due.Before(next)) {
-			next = list[0].due
-		}
+	c.playUntil(now)
+	next := c.nextOnAir()
+	if len(c.flying) > 0 && (next.IsZero() || c.flying[0].due.Before(next)) {
+		next = c.flying[0].due
 	}
 	if !next.IsZero() {
 		c.timer.Reset(next.Sub(now))
 	}
 }
 
-// finish takes the first packet off the air, and returns the moment at which that happened.
-func (c *Channel) finish() time.Time {
-	p := shift(&c.queue)
-	ended, station := p.due, p.flow.link.station
-	c.queued -= p.size()
-	c.leave(station, 1)
-	for _, counters := range [...]*Counters{&c.counters, &c.network.total} {
-		counters.add(p, c.airtime)
+func (c *Channel) playUntil(now time.Time) {
+	for at := c.nextOnAir(); !at.IsZero() && !at.After(now); at = c.nextOnAir() {
+		if c.onAir != nil {
+			c.finish()
+		}
+		c.start(at)
 	}
-	if !c.network.instant {
-		p.due = ended.Add(c.cfg.RTT / 2)
+	for len(c.flying) > 0 && !c.flying[0].due.After(now) {
+		p := shift(&c.flying)
+		p.flow.arrive(p)
 	}
-	c.flying = append(c.flying, p)
-	return ended
 }
 
-// refill lets senders into the queue by turns, and puts a packet on the air if none is.
-func (c *Channel) refill(at time.Time) {
-	for len(c.turns) > 0 && (len(c.queue) == 0 || c.queued+c.turns[0].unsent[0].size() <= c.cfg.QueueBytes) {
-		f := shift(&c.turns)
-		if f.ctx.Err() != nil {
-			c.leave(f.link.station, len(f.unsent))
-			f.unsent = nil
-			continue
-		}
-		p := shift(&f.unsent)
-		c.queue, c.queued = append(c.queue, p), c.queued+p.size()
-		if len(f.unsent) > 0 {
-			c.turns = append(c.turns, f)
-		}
-		if len(f.unsent) == sendPackets-1 {
-			f.room.Raise()
-		}
+// nextOnAir is when a turn next ends or starts, or zero if none will.
+func (c *Channel) nextOnAir() time.Time {
+	if c.onAir != nil {
+		return c.onAir.ends
 	}
-	if len(c.queue) > 0 && c.queue[0].due.IsZero() {
-		c.airtime, c.queue[0].due = c.cost(c.queue[0]), at
-		if !c.network.instant {
-			c.queue[0].due = at.Add(c.airtime)
-		}
+	return c.medium.resumes()
+}
+
+// start puts the next turn on the air, if there is one.
+func (c *Channel) start(at time.Time) {
+	c.onAir = c.medium.take(at)
+	if c.onAir != nil {
+		c.onAir.ends = c.after(at, c.onAir.airtime)
 	}
+}
+
+// finish takes the turn off the air.
+func (c *Channel) finish() {
+	t := c.onAir
+	c.onAir = nil
+	station := t.packets[0].flow.link.station
+	station.lastTurn = t.ends
+	c.leave(station, len(t.packets))
+	c.counters.add(t)
+	c.network.total.add(t)
+	station.counters.add(t)
+	for _, p := range t.packets {
+		p.due = c.after(t.ends, t.flight)
+		c.flying = append(c.flying, p)
+	}
+}
+
+// after adds a delay to a time, unless the network is in fast-forward.
+func (c *Channel) after(t time.Time, delay time.Duration) time.Time {
+	if c.network.instant {
+		return t
+	}
+	return t.Add(delay)
+}
+
+// discardIfDead drops the unsent packets of a flow that has been killed, and reports whether it was.
+func (c *Channel) discardIfDead(f *flow) bool {
+	if f.ctx.Err() == nil {
+		return false
+	}
+	c.leave(f.link.station, len(f.unsent))
+	f.unsent = nil
+	return true
 }
 
 func (c *Channel) leave(s *Station, packets int) {
-	if c.waiting[s] -= packets; c.waiting[s] == 0 {
+	c.waiting[s] -= packets
+	if c.waiting[s] == 0 {
 		delete(c.waiting, s)
 	}
 }
 
-// cost is how long a packet holds the channel.
-func (c *Channel) cost(p packet) time.Duration {
-	rate := c.cfg.MbitS
-	if slow := p.flow.link.slowMbitS; slow > 0 && (rate == 0 || slow < rate) {
-		rate = slow
+// rateOf is the Mbit/s at which a link's packets cross the air, or 0 for no limit.
+func (c *Channel) rateOf(l *link) float64 {
+	if l.slowMbitS > 0 && (c.cfg.MbitS == 0 || l.slowMbitS < c.cfg.MbitS) {
+		return l.slowMbitS
 	}
-	seconds := c.crossing(p, rate)
-	if c.cfg.WifiServer {
-		seconds += c.crossing(p, c.cfg.MbitS)
-	}
-	return time.Duration(seconds * (1 + c.cfg.Contention*float64(len(c.waiting))) * float64(time.Second))
+	return c.cfg.MbitS
 }
 
-// crossing is the seconds that one hop takes, with its repeats.
-func (c *Channel) crossing(p packet, mbitS float64) float64 {
+// crossing is the seconds that one packet takes over one hop, with its repeats.
+func (c *Channel) crossing(bytes int, mbitS float64) float64 {
 	if mbitS == 0 {
 		return 0
 	}
@@ -167,7 +197,12 @@ func (c *Channel) crossing(p packet, mbitS float64) float64 {
 	for c.random.Float64() < c.cfg.Loss {
 		tries++
 	}
-	return float64(tries*p.size()*8) / (mbitS * 1e6)
+	return float64(tries*bytes*8) / (mbitS * 1e6)
+}
+
+// contended is how long so many seconds of sending take among the stations that are now waiting.
+func (c *Channel) contended(seconds float64) time.Duration {
+	return time.Duration(seconds * (1 + c.cfg.Contention*float64(len(c.waiting))) * float64(time.Second))
 }
 
 func shift[T any](list *[]T) T {

@@ -46,7 +46,7 @@ func (f *flow) pumpIn(from net.Conn) {
 	for {
 		n, err := from.Read(buffer)
 		if n > 0 {
-			f.send(bytes.Clone(buffer[:n]))
+			f.sendFaded(bytes.Clone(buffer[:n]))
 		}
 		if err != nil {
 			_ = from.Close() // it has failed or been closed already
@@ -76,6 +76,24 @@ func (f *flow) pumpOut(to net.Conn) {
 	}
 }
 
+// sendFaded is send, but a packet at a time and slowly for as long as the station's link has faded.
+func (f *flow) sendFaded(data []byte) {
+	for len(data) > 0 {
+		size, pause := len(data), time.Duration(0)
+		f.link.network.with(func() {
+			if mbitS := f.link.station.fadeMbitS; mbitS > 0 && !f.link.network.instant {
+				size = min(size, packetBytes)
+				pause = time.Duration(float64(size*8) / mbitS * float64(time.Microsecond))
+			}
+		})
+		if pause > 0 {
+			wake.After(f.ctx, pause)
+		}
+		f.send(data[:size])
+		data = data[size:]
+	}
+}
+
 // send waits for a path and for room, then gives the channel some data, or a control packet if data is nil.
 func (f *flow) send(data []byte) {
 	var packets []packet
@@ -94,6 +112,15 @@ func (f *flow) send(data []byte) {
 		f.link.channel.submit(f, packets)
 		return true
 	})
+}
+
+// nextPacket takes the first unsent packet, which makes room for the sender.
+func (f *flow) nextPacket() packet {
+	p := shift(&f.unsent)
+	if len(f.unsent) == sendPackets-1 {
+		f.room.Raise()
+	}
+	return p
 }
 
 func (f *flow) arrive(p packet) {

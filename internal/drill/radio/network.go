@@ -26,23 +26,6 @@ type Network struct {
 	total    Counters
 }
 
-// Counters measure traffic. Bytes are all that was given to the sockets, TLS included, once each.
-type Counters struct {
-	Up, Down int64         // from stations, and to them
-	Airtime  time.Duration // with repeats, second crossings, slow stations and contention
-}
-
-// Bytes is the traffic in both directions.
-func (c Counters) Bytes() int64 { return c.Up + c.Down }
-
-func (c *Counters) add(p packet, airtime time.Duration) {
-	if c.Airtime += airtime; p.flow.up {
-		c.Up += int64(len(p.data))
-	} else {
-		c.Down += int64(len(p.data))
-	}
-}
-
 // New makes a network with no channels. The seed decides which packets are lost.
 func New(seed uint64) *Network {
 	n := &Network{seed: seed, hosts: map[string]*Host{}, connect: connect}
@@ -62,6 +45,10 @@ func (n *Network) AddChannel(cfg Config) *Channel {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c := &Channel{network: n, normal: cfg, cfg: cfg, waiting: map[*Station]int{}}
+	c.medium = &plain{Channel: c}
+	if cfg.Wifi != nil {
+		c.medium = &wifi{Channel: c, Wifi: *cfg.Wifi, epoch: time.Now()}
+	}
 	c.random = rand.New(rand.NewPCG(n.seed, uint64(len(n.channels))))
 	c.timer = time.AfterFunc(time.Hour, func() { n.with(c.advance) })
 	c.timer.Stop()

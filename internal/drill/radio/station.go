@@ -3,6 +3,7 @@ package radio
 import (
 	"context"
 	"net"
+	"time"
 )
 
 // A Station is one phone's radio.
@@ -11,6 +12,9 @@ type Station struct {
 	channel   *Channel
 	slowMbitS float64
 	links     map[*link]bool
+	counters  Counters
+	lastTurn  time.Time // when a packet to it or from it last left the air
+	fadeMbitS float64   // the most that gets through, in each direction; 0 is no limit
 
 	side                             int
 	offline, blackholed, dropReplies bool
@@ -76,3 +80,10 @@ func (s *Station) SetDropReplies(on bool) { s.network.with(func() { s.dropReplie
 
 // SetSide puts the station on one side of a partition. It reaches only the hosts on that side.
 func (s *Station) SetSide(side int) { s.network.with(func() { s.side = side }) }
+
+// Fade lets only a trickle through, as when a phone is carried to the edge of the range. Zero ends that.
+// The trickle takes no more airtime than it would have.
+func (s *Station) Fade(mbitS float64) { s.network.with(func() { s.fadeMbitS = mbitS }) }
+
+// Counters is the station's traffic so far.
+func (s *Station) Counters() Counters { return s.network.read(&s.counters) }

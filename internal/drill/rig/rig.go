@@ -29,6 +29,7 @@ const Answer = "rig:"
 type Settings struct {
 	// These are read once, at the start.
 	SyncDelay  time.Duration
+	DiskMBS    float64 // the most that the store and the shelf together write in a second; 0 is no limit
 	SyncPeriod time.Duration
 	NoCustody  bool
 	PageSize   int
@@ -68,6 +69,9 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	r, system := &Rig{out: out}, clock.System()
 	r.settings.Store(&s)
 	cfg.Disk.SyncDelay = s.SyncDelay
+	if s.DiskMBS > 0 {
+		cfg.Disk.Throttle = card(s.DiskMBS)
+	}
 	cfg.Server.SyncPeriod, cfg.Server.NoCustody, cfg.Server.PageSize = s.SyncPeriod, s.NoCustody, s.PageSize
 	cfg.Server.Hasty = s.Hasty
 	cfg.Dialer.Connect = r.connect

@@ -66,6 +66,9 @@ func (s *Scenario) checkNumbers(c *checker) {
 	c.between("server.cores", float64(s.Server.Cores), 1, 1024)
 	c.between("server.memory_mib", float64(s.Server.MemoryMiB), 16, 1<<24)
 	c.between("server.fsync_ms", s.Server.FsyncMs, 0, 60_000)
+	if s.Server.DiskMBS != 0 {
+		c.between("server.disk_mb_s", s.Server.DiskMBS, 0.01, 1e6)
+	}
 	c.between("server.page_size", float64(s.Server.PageSize), 0, 1<<16)
 }
 
@@ -94,6 +97,9 @@ func (s *Scenario) checkChannels(c *checker) {
 		c.between("queue_kb", ch.QueueKB, 0, 1e6)
 		c.between("contention_penalty", ch.ContentionPenalty, 0, 100)
 		c.oneOf("server_link", ch.ServerLink, "wired", "wifi")
+		if ch.Wifi != nil {
+			ch.Wifi.check(c)
+		}
 		for _, slow := range ch.SlowPhones {
 			c.between("slow_phones.mbit_s", slow.MbitS, minMbitS, maxMbitS)
 		}
@@ -105,6 +111,17 @@ func (s *Scenario) checkChannels(c *checker) {
 			return
 		}
 	}
+}
+
+func (w *Wifi) check(c *checker) {
+	c.between("wifi.access_us", w.AccessUs, 0, 1e6)
+	c.between("wifi.slow_access_us", w.SlowAccessUs, 0, 1e6)
+	c.between("wifi.header_bytes", float64(w.HeaderBytes), 0, 1e4)
+	c.between("wifi.collisions", w.Collisions, 0, 100)
+	c.between("wifi.aggregate_ms", w.AggregateMs, 0, 1000)
+	c.between("wifi.doze_after_ms", w.DozeAfterMs, 0, 1e6)
+	c.between("wifi.dtim_ms", w.DTIMMs, 0, 60_000)
+	c.require(w.DozeAfterMs == 0 || w.DTIMMs > 0, "wifi.doze_after_ms needs a dtim_ms, at which a dozing phone wakes")
 }
 
 func (s *Scenario) channelNames() (names []string) {

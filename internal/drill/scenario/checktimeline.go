@@ -79,6 +79,8 @@ func (r *rehearsal) networkStep(step Step) {
 		r.oneOf("channel", step.Channel, r.scenario.channelNames()...)
 		r.rate(step.MbitS)
 		r.between("loss", step.Loss, 0, maxLoss)
+	case PhoneFades:
+		r.rate(step.MbitS)
 	case Partition:
 		r.sides = len(step.Sides)
 		r.require(r.sides >= 2, "it needs two or more sides")
@@ -91,6 +93,7 @@ func (r *rehearsal) phoneStep(step Step) {
 	count := r.scenario.Phones.Count
 	if step.Do.takesPhones() {
 		r.require(!step.Phones.IsZero(), "it needs phones")
+		r.between("busiest", float64(step.Busiest), 0, maxPhones)
 		if len(step.Phones.List(count)) == 0 {
 			r.warn("it selects none of the site's phones")
 		}

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	defaultMaxMB   = 16
-	defaultQueueKB = 256
-	defaultTailS   = 600 // the run goes on for this long after its last step
-	maxPhones      = 100_000
+	defaultMaxMB     = 16
+	defaultQueueKB   = 256
+	defaultFadeMbitS = 0.05
+	defaultTailS     = 600 // the run goes on for this long after its last step
+	maxPhones        = 100_000
 )
 
 // blank has the defaults of the fields in which zero means something.
@@ -18,7 +19,7 @@ func blank() *Scenario {
 	return &Scenario{
 		Name: "drill", Seed: 1, LeadInS: 10, Events: 20_000, HistoryHours: 72, WritesPerS: 5, Custody: true,
 		Phones: Phones{Count: 24, Wards: 6},
-		Sync:   Sync{PeriodS: 300, JitterS: 30, ScreenOnShare: 1},
+		Sync:   Sync{PeriodS: 300, JitterS: 30, ScreenOnShare: 1, Background: true},
 		Server: Server{Cores: 2, MemoryMiB: 1024},
 	}
 }
@@ -39,6 +40,9 @@ func (s *Scenario) fillDefaults() {
 		c := &s.Channels[i]
 		c.Name, c.Phones = cmp.Or(c.Name, fmt.Sprint("channel-", i)), c.Phones.orAll()
 		c.QueueKB, c.ServerLink = cmp.Or(c.QueueKB, defaultQueueKB), cmp.Or(c.ServerLink, "wired")
+		if c.Wifi != nil {
+			c.Wifi.SlowAccessUs = cmp.Or(c.Wifi.SlowAccessUs, c.Wifi.AccessUs)
+		}
 	}
 	s.fillTimeline()
 }
@@ -73,6 +77,8 @@ func (s *Scenario) fillStep(step *Step, latestServer string) {
 		step.Channel = cmp.Or(step.Channel, s.Channels[0].Name)
 	case PhoneCorrupted:
 		step.Mode, step.Amount = cmp.Or(step.Mode, "bit_flips"), cmp.Or(step.Amount, 1)
+	case PhoneFades:
+		step.MbitS = cmp.Or(step.MbitS, defaultFadeMbitS)
 	case ForeignPhones:
 		step.Count = cmp.Or(step.Count, 1)
 	case ChartReads:

@@ -24,6 +24,7 @@ func Draw(seed uint64) *Scenario {
 			oneOf(d, mishaps...)(d)
 		}
 	}
+	d.radioTroubles()
 	for _, step := range d.Timeline {
 		d.RunS = max(d.RunS, step.AtS+step.ForS+drawnQuiet)
 	}
@@ -43,7 +44,7 @@ func (d *draw) site() {
 	d.Phones = Phones{Count: 6 + d.random.IntN(11), Wards: 1 + d.random.IntN(3)}
 	d.Events, d.HistoryHours, d.WritesPerS = 200+d.random.IntN(2400), oneOf(d, 1.0, 6, 24), oneOf(d, 1.0, 2)
 	d.Custody = d.random.IntN(4) > 0
-	d.Sync = Sync{PeriodS: oneOf(d, 30.0, 120, 300), JitterS: 10, ScreenOnShare: oneOf(d, 1, 1, 1, 0.5)}
+	d.Sync = Sync{PeriodS: oneOf(d, 30.0, 120, 300), JitterS: 10, ScreenOnShare: oneOf(d, 1, 1, 1, 0.5), Background: true}
 	d.Server.FsyncMs, d.Server.PageSize = oneOf(d, 0.0, 5, 20), oneOf(d, 64, 256, 1024)
 	for range 2 {
 		d.Retention = append(d.Retention, Retention{
@@ -56,6 +57,18 @@ func (d *draw) site() {
 		c.QueueKB, c.ContentionPenalty, c.ServerLink = oneOf(d, 32.0, 256), 0.004, oneOf(d, "wired", "wifi")
 		c.SlowPhones = []SlowPhones{{Phones: Select(d.random.IntN(d.Phones.Count)), MbitS: 1}}
 		d.Channels = append(d.Channels, c)
+	}
+}
+
+// radioTroubles gives some sites Wi-Fi's costs, and some a link that fades.
+func (d *draw) radioTroubles() {
+	if d.random.IntN(3) == 0 {
+		d.Channels[1].Wifi = &Wifi{
+			AccessUs: 70, SlowAccessUs: 700, HeaderBytes: 90, Collisions: 0.07, AggregateMs: 4, DozeAfterMs: 50, DTIMMs: 307,
+		}
+	}
+	if d.random.IntN(8) == 0 && len(d.Timeline) < drawnSteps {
+		passing(PhoneFades)(d)
 	}
 }
 

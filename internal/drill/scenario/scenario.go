@@ -47,6 +47,8 @@ type Sync struct {
 	PeriodS       float64 `json:"period_s"`
 	JitterS       float64 `json:"jitter_s"`
 	ScreenOnShare float64 `json:"screen_on_share"`
+	// Background lets a phone sync with its screen off, as a native program can and a web app cannot.
+	Background bool `json:"background"`
 }
 
 // A Shift is the hours in which some phones are in use.
@@ -78,6 +80,18 @@ type Channel struct {
 	ContentionPenalty float64      `json:"contention_penalty"`
 	ServerLink        string       `json:"server_link"` // wired or wifi
 	SlowPhones        []SlowPhones `json:"slow_phones,omitempty"`
+	Wifi              *Wifi        `json:"wifi,omitempty"`
+}
+
+// Wifi is what frames cost on a channel. radio.Wifi explains each field.
+type Wifi struct {
+	AccessUs     float64 `json:"access_us"`
+	SlowAccessUs float64 `json:"slow_access_us"`
+	HeaderBytes  int     `json:"header_bytes"`
+	Collisions   float64 `json:"collisions"`
+	AggregateMs  float64 `json:"aggregate_ms"`
+	DozeAfterMs  float64 `json:"doze_after_ms"` // 0 is never
+	DTIMMs       float64 `json:"dtim_ms"`
 }
 
 // SlowPhones are phones whose bytes hold the whole channel at a lower rate.
@@ -91,6 +105,7 @@ type Server struct {
 	Cores     int     `json:"cores"`
 	MemoryMiB int     `json:"memory_mib"`
 	FsyncMs   float64 `json:"fsync_ms"`
+	DiskMBS   float64 `json:"disk_mb_s,omitempty"` // 0 is no limit
 	PageSize  int     `json:"page_size,omitempty"` // 0 is the product's own
 }
 

@@ -89,18 +89,18 @@ func TestWhoCanWrite(t *testing.T) {
 			t.Errorf("at %v s, %v can write, want %v", at, got, want)
 		}
 	}
-	if !slices.Equal(p.Outages, []workload.Period{{From: 1, To: 8}}) {
-		t.Errorf("outages: %v", p.Outages)
+	if !slices.Equal(s.Outages(), []workload.Period{{From: 1, To: 8}}) {
+		t.Errorf("outages: %v", s.Outages())
 	}
 }
 
-func TestTheSharedScenariosAndTheDefaultLoadCleanly(t *testing.T) {
+func TestTheBenchScenariosAndTheDefaultLoadCleanly(t *testing.T) {
 	if s := Default(); len(s.Warnings) > 0 {
 		t.Error(s.Warnings)
 	}
-	paths, _ := filepath.Glob("../../../../shared/scenarios/*.json")
+	paths, _ := filepath.Glob("../../../bench/scenarios/*.json")
 	if len(paths) == 0 {
-		t.Skip("no ../shared/scenarios beside the repository")
+		t.Fatal("bench/scenarios has none")
 	}
 	for _, path := range paths {
 		if s, err := Load(path); err != nil || len(s.Warnings) > 0 {
@@ -118,7 +118,7 @@ func TestDrawsAreSmallRepeatableAndCoverEveryAction(t *testing.T) {
 			t.Fatalf("seed %d does not repeat cleanly: %v %q", seed, err, s.Warnings)
 		}
 		events := s.Events + int(s.WritesPerS*(workload.LeadInS+s.RunS))
-		if outages := s.outages(); len(s.Timeline) > 10 || events > 5000 || len(outages) > 0 && outages[len(outages)-1].To > s.RunS {
+		if outages := s.Outages(); len(s.Timeline) > 10 || events > 5000 || len(outages) > 0 && outages[len(outages)-1].To > s.RunS {
 			t.Fatalf("seed %d is too big, or ends with no server: %s", seed, text)
 		}
 		for _, step := range s.Timeline {

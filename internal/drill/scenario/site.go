@@ -67,9 +67,21 @@ func (s *Scenario) Radio() (configs []radio.Config) {
 		configs = append(configs, radio.Config{
 			MbitS: c.MbitS, RTT: time.Duration(c.RTTMs * float64(time.Millisecond)), Loss: c.Loss,
 			QueueBytes: int(c.QueueKB * 1024), Contention: c.ContentionPenalty, WifiServer: c.ServerLink == "wifi",
+			Wifi: c.Wifi.radio(),
 		})
 	}
 	return configs
+}
+
+func (w *Wifi) radio() *radio.Wifi {
+	if w == nil {
+		return nil
+	}
+	ms := func(n float64) time.Duration { return time.Duration(n * float64(time.Millisecond)) }
+	return &radio.Wifi{
+		Access: ms(w.AccessUs / 1000), SlowAccess: ms(w.SlowAccessUs / 1000), HeaderBytes: w.HeaderBytes,
+		Collisions: w.Collisions, Aggregate: ms(w.AggregateMs), DozeAfter: ms(w.DozeAfterMs), Beacon: ms(w.DTIMMs),
+	}
 }
 
 // Workload gives the built-in generator's settings. Only a phone that is in someone's hand writes.
@@ -80,7 +92,7 @@ func (s *Scenario) Workload() workload.Params {
 	}
 	return workload.Params{
 		Seed: s.Seed, Events: s.Events, HistoryHours: s.HistoryHours, WritesPerS: s.WritesPerS, RunS: s.RunS,
-		Phones: s.Phones.Count, Wards: s.Phones.Wards, Outages: s.outages(),
+		Phones: s.Phones.Count, Wards: s.Phones.Wards,
 		Able: func(phone int, t float64) bool {
 			return s.Presence(phone, t) == Awake &&
 				!slices.ContainsFunc(unused[phone], func(p workload.Period) bool { return p.Has(t) })
@@ -111,8 +123,8 @@ func (s *Scenario) outOfUse(phone int) (times []workload.Period) {
 	return times
 }
 
-// outages lists the times in which no server runs.
-func (s *Scenario) outages() (times []workload.Period) {
+// Outages lists the times in which no server runs.
+func (s *Scenario) Outages() (times []workload.Period) {
 	running := 1
 	for _, step := range s.Timeline {
 		switch step.Do {

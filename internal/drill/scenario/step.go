@@ -27,6 +27,7 @@ const (
 	PhoneAsleep         Action = "phone_asleep"
 	PhoneOffline        Action = "phone_offline"
 	PhoneBlackholed     Action = "phone_blackholed"
+	PhoneFades          Action = "phone_fades"
 	PhonePowerCut       Action = "phone_power_cut"
 	PhoneLost           Action = "phone_lost"
 	PhoneWiped          Action = "phone_wiped"
@@ -47,7 +48,7 @@ var Actions = []Action{
 	ServerDies, ServerStarts, ServerBackup, ServerDiskFull, ChannelDown, ChannelDegraded, Partition, PhoneChangesSide,
 	DropReplies, PhoneAsleep, PhoneOffline, PhoneBlackholed, PhonePowerCut, PhoneLost, PhoneWiped, PhoneJoins,
 	PhoneBackup, PhoneRestored, PhoneCorrupted, PhoneClock, PhoneStorageSqueeze, PhoneRoams, OperatorWritesOff,
-	ForeignPhones, ChartReads,
+	ForeignPhones, ChartReads, PhoneFades,
 }
 
 func (a Action) takesPhones() bool {
@@ -74,6 +75,7 @@ type Step struct {
 	Side    int     `json:"side,omitempty"` // from 0, in the last partition's list
 
 	Phones  Selector `json:"phones,omitzero"`
+	Busiest int      `json:"busiest,omitempty"` // only so many of Phones: those that are sending most just then
 	CopyOf  *Phone   `json:"copy_of,omitempty"`
 	Mode    string   `json:"mode,omitempty"`
 	Amount  float64  `json:"amount,omitempty"`

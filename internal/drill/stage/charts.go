@@ -16,6 +16,9 @@ const (
 	confirmations = 8
 	// mostReaders bounds the chart reads that wait on a server at once.
 	mostReaders = 64
+	// chartRest is the least pause after a read that found a chart in use still lacking. It is longer after a slow
+	// read, so that the reads do not lengthen what they time.
+	chartRest = 100 * time.Millisecond
 )
 
 func has(chart server.Chart, id event.ID) bool {
@@ -31,6 +34,20 @@ func (s *Stage) confirm(server *Server, held event.Spans) {
 		}
 		if chart, err := server.Chart(s.ctx, sample.Entity); err == nil && !has(chart, sample.ID) {
 			s.lie("server %s said that it held %s, but line %d is not in the chart of %v", server.Name, w.Position, w.Line, sample.Entity)
+		}
+	}
+}
+
+// readChartsInUse reads the charts that a server's gauge asks for, until those of all patients in care are back.
+func (s *Stage) readChartsInUse(ctx context.Context, server *Server) {
+	for entity, more := server.Gauge.ChartToRead(); more; entity, more = server.Gauge.ChartToRead() {
+		began, asked := time.Now(), s.Clock.T()
+		chart, err := server.Chart(ctx, entity)
+		if err == nil && server.Gauge.ChartRead(entity, chart.Entries, asked, s.Clock.T()) {
+			continue
+		}
+		if tempo.Pause(ctx, min(max(chartRest, 20*time.Since(began)), longestRest)) != nil {
+			return
 		}
 	}
 }

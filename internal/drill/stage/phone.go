@@ -32,19 +32,21 @@ type Phone struct {
 }
 
 type phoneState struct {
-	channel, side int
-	identity      int  // the phone whose enrolment is on its disk
-	present       bool // it has a disk that boots
-	enrolled      bool // it is, or once was, on the roster
-	writtenOff    bool
-	away, awake   bool
-	offline       bool
-	awakeUntil    float64
+	channel, side   int
+	identity        int  // the phone whose enrolment is on its disk
+	present         bool // it has a disk that boots
+	enrolled        bool // it is, or once was, on the roster
+	writtenOff      bool
+	away, awake     bool
+	offline         bool
+	awakeUntil      float64
+	unansweredSince float64 // when a browser's present run of failed dials began; infinite if there is none
 }
 
 func (s *Stage) newPhone(n int) *Phone {
 	p := &Phone{N: n, stage: s, rota: handset.RotaOf(s.Scenario, n), faults: map[scenario.Action]int{}, met: map[*Server]bool{}}
 	p.identity, p.channel, p.awakeUntil = n, s.Scenario.ChannelOf(n), math.Inf(-1)
+	p.unansweredSince = math.Inf(1)
 	p.station = s.Channels[p.channel].AddStation(s.Scenario.SlowMbitS(p.channel, n))
 	p.Handset = handset.New(handset.Config{
 		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n, s.pages), Clock: s.Clock, Book: s.Site.Book,
@@ -60,7 +62,11 @@ func (p *Phone) boot(invitation *wire.Invitation) error {
 }
 
 func (p *Phone) dial(ctx context.Context, url string) (phonehost.Link, error) {
-	conn, err := link.Dialer{Connect: p.station.Dial}.Dial(ctx, url)
+	dial := link.Dialer{Connect: p.station.Dial}.Dial
+	if !p.stage.Scenario.Sync.Background {
+		dial = p.dialAsBrowser
+	}
+	conn, err := dial(ctx, url)
 	for _, server := range p.stage.Live() {
 		if err == nil && history.URL(server.address) == url {
 			for _, heard := range []*Phone{p, p.stage.Phones[p.state().identity]} {
@@ -130,6 +136,16 @@ func (p *Phone) linkable(server *Server) bool {
 // Reaches reports whether the phone is awake, and can talk to the server.
 func (p *Phone) Reaches(server *Server) bool { return p.state().awake && p.linkable(server) }
 
+// InReach counts the phones that reach a server.
+func (s *Stage) InReach(server *Server) (count int) {
+	for _, p := range s.Phones {
+		if p.Reaches(server) {
+			count++
+		}
+	}
+	return count
+}
+
 // WillReach reports whether the phone will be able to talk to the server by some time, if no more steps come.
 func (p *Phone) WillReach(server *Server, by float64) bool {
 	if !p.linkable(server) {
@@ -142,19 +158,45 @@ func (p *Phone) WillReach(server *Server, by float64) bool {
 // Tend wakes each phone, or lets it sleep, as its rota says for a stretch of time that ends now. A waking that fell
 // within a skip is not missed: the phone has it now.
 func (s *Stage) Tend(from, to float64, staggerSyncs bool) {
+	lateWaking := s.lateWaking()
 	for _, p := range s.Phones {
 		awake, toSync := p.rota.Awake(to)
 		_, woke := p.rota.NextWaking(from, to)
 		was := p.state().awake
+		held := was && p.heldOpen()
 		p.change(func() {
-			if p.away = p.rota.Away(to); woke && !awake && !was {
-				p.awakeUntil, toSync = to+handset.WakeS/2, true
+			p.away = p.rota.Away(to)
+			if woke && !awake && !was {
+				p.awakeUntil = to + lateWaking
+				toSync = true
+			}
+			if held {
+				p.awakeUntil = max(p.awakeUntil, to+screenHeldS)
 			}
 		})
 		p.apply(awake, to)
 		if toSync && !was || staggerSyncs && p.rota.SyncDue(from, to) {
 			p.SyncNow()
 		}
+	}
+}
+
+// lateWaking is how long a phone stays awake for a waking that a skip stepped over. An app that would have found
+// no server gets none, or more would be open when one starts than the scenario says.
+func (s *Stage) lateWaking() float64 {
+	if !s.Scenario.Sync.Background && len(s.Live()) == 0 {
+		return 0
+	}
+	return handset.WakeS / 2
+}
+
+// wakeToWrite keeps the phone awake after a write that was due at some time.
+func (p *Phone) wakeToWrite(due float64) {
+	s := p.stage
+	if s.Scenario.Sync.Background {
+		p.keepAwake(s.Clock.T() + handset.WakeS)
+	} else {
+		p.keepAwake(max(due+handset.WakeS, s.Clock.T()+s.lateWaking()))
 	}
 }
 
@@ -177,13 +219,16 @@ func (p *Phone) apply(byRota bool, t float64) {
 	p.mu.Lock()
 	was := p.phoneState
 	dark := p.away || p.faults[scenario.PhoneAsleep]+p.faults[scenario.PhonePowerCut] > 0
-	p.awake, p.offline = !dark && (byRota || t < p.awakeUntil), dark || p.faults[scenario.PhoneOffline] > 0
+	p.awake = !dark && (byRota || t < p.awakeUntil)
+	frozen := !p.awake && !p.stage.Scenario.Sync.Background // a browser does not let the app finish what it has begun
+	p.offline = dark || frozen || p.faults[scenario.PhoneOffline] > 0
 	now := p.phoneState
 	p.mu.Unlock()
 	if now.offline != was.offline {
 		p.station.SetOffline(now.offline)
 	}
 	if now.awake != was.awake {
+		p.change(func() { p.unansweredSince = math.Inf(1) })
 		p.SetAwake(now.awake)
 	}
 }

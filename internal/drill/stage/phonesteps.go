@@ -36,6 +36,13 @@ func (p *Phone) moveTo(channel int) error {
 	return nil
 }
 
+func fade(p *Phone, step scenario.Step) error {
+	p.station.Fade(step.MbitS)
+	return nil
+}
+
+func unfade(p *Phone, _ scenario.Step) error { return fade(p, scenario.Step{}) }
+
 func afflict(p *Phone, step scenario.Step) error { return p.count(step.Do, +1) }
 
 func relieve(p *Phone, step scenario.Step) error { return p.count(step.Do, -1) }

@@ -84,7 +84,7 @@ func (s *Stage) launch(server *Server, withKit bool) error {
 		cfg.Kit = s.Site.Kit()
 	}
 	if server.mark, server.startS = s.Site.Book.Judge.Mark(), s.Clock.T(); server.Gauge != nil {
-		server.Gauge.Begin(server.startS, s.AirBytes())
+		server.Gauge.Begin(gauge.Reading{T: server.startS, Air: s.Traffic(), Skipped: s.Clock.Skipped()})
 	}
 	if err == nil {
 		server.Machine, err = machine.Start(ctx, cfg)
@@ -98,6 +98,9 @@ func (s *Stage) launch(server *Server, withKit bool) error {
 	defer s.mu.Unlock()
 	s.servers = append(s.servers, server)
 	s.chores.Go(func() { s.watch(ctx, server) })
+	if server.Gauge != nil {
+		s.chores.Go(func() { s.readChartsInUse(ctx, server) })
+	}
 	return nil
 }
 
@@ -109,7 +112,7 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 		Log: filepath.Join(s.LogDir, LogFile(server.Name)),
 		Rig: rig.Settings{
 			SyncDelay: tempo.Seconds(settings.FsyncMs / 1000), SyncPeriod: tempo.Seconds(s.Scenario.Sync.PeriodS),
-			NoCustody: !s.Scenario.Custody, PageSize: settings.PageSize, Routes: routes,
+			DiskMBS: settings.DiskMBS, NoCustody: !s.Scenario.Custody, PageSize: settings.PageSize, Routes: routes,
 			ClockOffset: s.Clock.Offset() + tempo.Seconds(server.skew),
 		},
 	}

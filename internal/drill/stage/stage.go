@@ -124,20 +124,12 @@ func (s *Stage) Close() error {
 	return errors.Join(err, each(s.Phones, func(p *Phone) error { return p.CutPower() }))
 }
 
-// AirBytes is all the traffic on the scenario's channels so far.
-func (s *Stage) AirBytes() (bytes int64) {
+// Traffic is that of the scenario's channels so far, added together.
+func (s *Stage) Traffic() (all radio.Counters) {
 	for _, c := range s.Channels {
-		bytes += c.Counters().Bytes()
+		all = all.Plus(c.Counters())
 	}
-	return bytes
-}
-
-// Airtime is how long the scenario's channels have been in use, added together.
-func (s *Stage) Airtime() (airtime time.Duration) {
-	for _, c := range s.Channels {
-		airtime += c.Counters().Airtime
-	}
-	return airtime
+	return all
 }
 
 // SetSkipping lifts the radio's limits while time is being skipped, or puts them back.

@@ -1,9 +1,12 @@
 package stage
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/wake"
 )
 
 // An Undo ends a step that lasts.
@@ -29,6 +32,7 @@ var actions = map[scenario.Action]action{
 	scenario.PhoneAsleep:         onPhones(afflict, relieve),
 	scenario.PhoneOffline:        onPhones(afflict, relieve),
 	scenario.PhoneBlackholed:     onPhones(afflict, relieve),
+	scenario.PhoneFades:          onPhones(fade, unfade),
 	scenario.PhonePowerCut:       onPhones(cutPower, relieve),
 	scenario.PhoneLost:           onPhones(lose, nil),
 	scenario.PhoneWiped:          onPhones(lose, nil),
@@ -54,12 +58,35 @@ type phoneAction func(*Phone, scenario.Step) error
 func onPhones(do, undo phoneAction) action {
 	return func(s *Stage, step scenario.Step) (Undo, error) {
 		chosen := slices.DeleteFunc(slices.Clone(s.Phones), func(p *Phone) bool { return !step.Phones.Has(p.N) })
+		if step.Busiest > 0 {
+			chosen = s.busiest(chosen, step.Busiest)
+		}
 		err := each(chosen, func(p *Phone) error { return do(p, step) })
 		if undo == nil {
 			return nil, err
 		}
 		return func() error { return each(chosen, func(p *Phone) error { return undo(p, step) }) }, err
 	}
+}
+
+// busiest watches some phones for a moment, and returns those that sent most. That is how a scenario hits a phone
+// in the middle of a transfer, whichever phones the server has chosen to ask.
+func (s *Stage) busiest(phones []*Phone, count int) []*Phone {
+	const moment = 200 * time.Millisecond
+	sent := map[*Phone]int64{}
+	for _, p := range phones {
+		sent[p] = -p.station.Counters().Up
+	}
+	wake.After(s.ctx, moment)
+	for _, p := range phones {
+		sent[p] += p.station.Counters().Up
+	}
+	slices.SortStableFunc(phones, func(a, b *Phone) int { return cmp.Compare(sent[b], sent[a]) })
+	phones = phones[:min(count, len(phones))]
+	for _, p := range phones {
+		s.Say("%s is among the busiest: it sent %d bytes in %s", scenario.PhoneName(p.N), sent[p], moment)
+	}
+	return phones
 }
 
 func (s *Stage) channelNumber(name string) int {

@@ -46,7 +46,8 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	}
 	r := gauge.Reading{
 		T: s.Clock.T(), State: string(c.State), Term: c.Term, Spare: c.State == control.Spare,
-		Held: c.Held.Spans, Essential: c.Essential.Spans, AirBytes: s.AirBytes(), Fetched: server.fetched.Load(), Usage: server.Usage(),
+		Held: c.Held.Spans, Essential: c.Essential.Spans, Air: s.Traffic(), Skipped: s.Clock.Skipped(),
+		Fetched: server.fetched.Load(), Usage: server.Usage(),
 	}
 	s.Site.Book.Judge.Claimed(server.mark, judge.Status{State: r.State, Events: c.Events, Missing: c.Missing})
 	if server.Gauge != nil && server.Gauge.Observe(r) && !r.Spare {
@@ -87,7 +88,7 @@ func (server *Server) Summary() string {
 	if share, done := server.Gauge.Progress(); !done {
 		return fmt.Sprintf("%s; %.0f%% fetched", line, 100*share)
 	}
-	if unsafe, _ := server.Gauge.Backlog(); unsafe > 0 {
+	if unsafe := server.Gauge.Backlog(); unsafe > 0 {
 		return fmt.Sprintf("%s; %d writes of the backlog are not yet safe", line, unsafe)
 	}
 	return line
@@ -100,7 +101,9 @@ func (s *Stage) Result(server *Server) gauge.Result {
 		end = s.Clock.T()
 	}
 	result := server.Gauge.Result(end, func(phone int) bool { return s.Phones[phone].Met(server) })
-	if result.Server = server.Name; result.RebuildS == nil {
+	result.Server = server.Name
+	result.Air.SetChannels(len(s.Channels))
+	if result.RebuildS == nil {
 		result.FetchedBytes = server.fetched.Load() // some came after its last reading
 	}
 	return result

@@ -3,10 +3,10 @@ package stage
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
-	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/tempo"
 	"lifeboat/internal/drill/workload"
@@ -62,10 +62,11 @@ func (s *Stage) hand(p *Phone, line workload.Event) {
 		return
 	}
 	state, w := p.state(), s.writer
-	timed := state.awake && s.Scenario.SlowMbitS(state.channel, p.N) == 0 && s.Clock.RanAt(line.T)
-	for _, server := range s.Live() {
-		timed = timed && p.linkable(server)
+	cutOff := state.away || slices.ContainsFunc(s.Live(), func(server *Server) bool { return !p.linkable(server) })
+	if cutOff {
+		s.Site.Book.CutOff(line.Line)
 	}
+	timed := !cutOff && state.awake && s.Scenario.SlowMbitS(state.channel, p.N) == 0 && s.Clock.RanAt(line.T)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if _, running := w.queues[p]; !running {
@@ -76,7 +77,7 @@ func (s *Stage) hand(p *Phone, line workload.Event) {
 
 func (w *writer) enter(p *Phone) {
 	for due := w.take(p); len(due) > 0; due = w.take(p) {
-		p.keepAwake(p.stage.Clock.T() + handset.WakeS)
+		p.wakeToWrite(due[len(due)-1].T)
 		lines := make([]workload.Event, len(due))
 		for i, line := range due {
 			lines[i] = line.Event

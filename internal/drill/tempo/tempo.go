@@ -28,6 +28,7 @@ type Clock struct {
 	mu      sync.Mutex
 	set     float64       // t when it was last stopped or moved
 	since   time.Time     // when it was last started; zero while it stands
+	skipped float64       // seconds, in all
 	aged    time.Duration // how much skipped time the phones' timeouts have seen
 	changed chan struct{} // closed, and replaced, when it is started or moved
 }
@@ -67,10 +68,20 @@ func (c *Clock) Offset() time.Duration {
 // time pass as well, which is right only while no server is there to answer them.
 func (c *Clock) StopAt(t float64, expire bool) {
 	c.change(func(now float64) {
-		if c.set, c.since = max(now, t), (time.Time{}); expire {
+		c.set = max(now, t)
+		c.since = time.Time{}
+		c.skipped += c.set - now
+		if expire {
 			c.aged += Seconds(c.set - now)
 		}
 	})
+}
+
+// Skipped is how many seconds the calendar has been moved on, in all.
+func (c *Clock) Skipped() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.skipped
 }
 
 // Run has the calendar go on in real time.

@@ -12,12 +12,6 @@ import (
 // LeadInS is how long before t = 0 the history gives way to the steady rate.
 const LeadInS = 600
 
-const (
-	settleS    = 5   // probes stop this long before an outage, so that none starts it with a write unanswered
-	busyS      = 300 // and are busy for this long after it,
-	probeShare = 0.3 // making this share of the writes
-)
-
 // Params describes a generated workload. The same Params always give the same events.
 type Params struct {
 	Seed         uint64
@@ -27,8 +21,6 @@ type Params struct {
 	RunS         float64
 	Phones       int
 	Wards        int
-	// Outages are the times with no server. Probe phones are idle in them and busy after them.
-	Outages []Period
 	// Able says whether a phone can write at a time. If it is nil, all can.
 	Able func(phone int, t float64) bool
 }
@@ -39,20 +31,11 @@ type Period struct{ From, To float64 }
 // Has reports whether t is in the period.
 func (p Period) Has(t float64) bool { return p.From <= t && t < p.To }
 
-// Probe picks the tenth of the phones that have no backlog after an outage, so that their writes time the server.
-// The pick drifts through the tens so as not to line up with wards or with a scenario's strides.
-func Probe(phone int) bool { return phone%10 == (phone/10+1)%10 }
-
 // Generate plays a field hospital's days: see the site type.
 func Generate(p Params) Source {
 	return func(yield func(Event, error) bool) {
 		g := generator{Params: p, random: rand.New(rand.NewPCG(p.Seed, 0x776f726b))}
 		g.site = newSite(g.random, p.Phones, p.Wards)
-		for phone := range p.Phones {
-			if Probe(phone) {
-				g.probes = append(g.probes, phone)
-			}
-		}
 		for t := range g.times {
 			t = math.Round(t*1000) / 1000
 			if phone, ok := g.author(t); ok && !yield(g.event(phone, t), nil) {
@@ -66,7 +49,6 @@ type generator struct {
 	Params
 	random *rand.Rand
 	site   *site
-	probes []int
 	line   int
 	text   []byte
 }
@@ -89,14 +71,7 @@ func (g *generator) times(yield func(float64) bool) {
 
 // author picks who writes at t. It fails only if no phone can.
 func (g *generator) author(t float64) (int, bool) {
-	idle := slices.ContainsFunc(g.Outages, func(o Period) bool { return Period{o.From - settleS, o.To}.Has(t) })
-	busy := slices.ContainsFunc(g.Outages, func(o Period) bool { return Period{o.To, o.To + busyS}.Has(t) })
-	can := func(phone int) bool { return (!idle || !Probe(phone)) && (g.Able == nil || g.Able(phone, t)) }
-	if busy && len(g.probes) > 0 && g.random.Float64() < probeShare {
-		if phone := pick(g.random, g.probes); can(phone) {
-			return phone, true
-		}
-	}
+	can := func(phone int) bool { return g.Able == nil || g.Able(phone, t) }
 	const draws = 16 // and then a search, for when hardly any phone can
 	phone := 0
 	for try := range draws + g.Phones {

@@ -98,25 +98,29 @@ func TestTheSiteLooksLikeAHospital(t *testing.T) {
 	}
 }
 
-func TestRateOutagesAndAbsentPhones(t *testing.T) {
+func TestRateAndAbsentPhones(t *testing.T) {
 	p := ridgeback(1000)
-	p.WritesPerS, p.RunS, p.Outages = 20, 600, []Period{{0, 300}}
+	p.WritesPerS, p.RunS = 20, 600
 	p.Able = func(phone int, _ float64) bool { return phone != 7 }
-	history, live, probesAfter := 0, 0, 0
+	history, live, byPhone := 0, 0, map[int]int{}
 	for _, e := range collect(t, Generate(p)) {
 		switch {
-		case e.Phone == 7, e.T > p.RunS, e.T < -72*3600, Probe(e.Phone) && e.T >= 0 && e.T < 300:
+		case e.Phone == 7, e.T > p.RunS, e.T < -72*3600:
 			t.Fatalf("should not be written: %s", e.Text)
 		case e.T < -LeadInS:
 			history++
 			continue
-		case Probe(e.Phone) && e.T >= 300:
-			probesAfter++
 		}
+		byPhone[e.Phone]++
 		live++
 	}
-	if history != 1000 || live < 23_000 || live > 25_000 || probesAfter < 1500 {
-		t.Errorf("%d in the history, %d live, %d by probes after the outage", history, live, probesAfter)
+	if history != 1000 || live < 23_000 || live > 25_000 {
+		t.Errorf("%d in the history, and %d live", history, live)
+	}
+	for phone, writes := range byPhone {
+		if mean := live / len(byPhone); writes < mean*2/3 || writes > mean*4/3 {
+			t.Errorf("phone %d made %d writes, and the mean is %d", phone, writes, mean)
+		}
 	}
 }
 

@@ -14,11 +14,12 @@ import (
 
 // A folder makes every change to a store's files. It keeps none of them open.
 type folder struct {
-	dir    string
-	delay  time.Duration
-	noSync atomic.Bool
-	full   atomic.Bool
-	closed atomic.Bool
+	dir      string
+	delay    time.Duration
+	throttle throttle
+	noSync   atomic.Bool
+	full     atomic.Bool
+	closed   atomic.Bool
 	// intercept, in tests, stands between the store and each step that changes the disk.
 	intercept func(step func() error) error
 }
@@ -30,6 +31,7 @@ func (f *folder) extend(name string, off int64, data []byte) error {
 	if f.full.Load() {
 		return &fs.PathError{Op: "write", Path: f.path(name), Err: syscall.ENOSPC}
 	}
+	f.throttle.wait(len(data))
 	err := f.edit(name, off == 0, true, func(file *os.File) error {
 		_, err := file.WriteAt(data, off)
 		return err
@@ -50,6 +52,7 @@ func (f *folder) cut(name string, size int64) error {
 
 // overwrite replaces a file's content in place, which a crash may tear.
 func (f *folder) overwrite(name string, data []byte, sync bool) error {
+	f.throttle.wait(len(data))
 	return f.edit(name, true, sync, func(file *os.File) error {
 		if _, err := file.Write(data); err != nil || !sync {
 			return err

@@ -14,7 +14,7 @@ import (
 // Open reads and checks every record in a folder. Unless the store is read-only, it makes the folder
 // if need be, and fails with durable.ErrLocked if it has an owner already.
 func Open(dir string, options Options) (*Store, error) {
-	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay}, index: index{places: map[string]place{}}}
+	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}, index: index{places: map[string]place{}}}
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)
 	start := s.own

@@ -19,6 +19,8 @@ const drafts = ".drafts"
 type Shelf struct {
 	dir  string
 	full atomic.Bool
+	// Throttle is as in Options. It must be set before the first Put.
+	Throttle func(bytes int)
 }
 
 // OpenShelf makes the folder if need be. The caller must own it, as by holding the store beside it.
@@ -42,7 +44,7 @@ func (s *Shelf) Put(name string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(draft), draft.Close()); err == nil {
+	if err = errors.Join(write(throttled{draft, s.Throttle}), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), path)
 	}
 	if err != nil {

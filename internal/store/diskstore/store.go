@@ -26,6 +26,8 @@ type Options struct {
 	ReadOnly bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
+	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.
+	Throttle func(bytes int)
 	// NoSync lets Sync return before puts are durable, or even written. It is for filling a drill's site.
 	NoSync bool
 }
