@@ -23,7 +23,8 @@ const (
 // pruning is what saves a full phone from going through its runs at every input.
 type pruning struct {
 	prunedAt time.Duration
-	overfull bool // the last try left the runs larger than their room
+	overfull bool  // the last try left the runs larger than their room
+	toldFree int64 // the room for copies that the server was last told of
 
 	dutyWeight    int64
 	dutyWeighed   bool   // the duty has not changed since it was weighed
@@ -80,6 +81,11 @@ func (p *Phone) weighDuty(items []stock.Item) (bytes int64) {
 
 // free is the size of the largest run over a span that the phone would keep with its bodies.
 func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.dutyBytes(span) }
+
+// roomHasGrown reports whether the server takes the phone to be nearly full, and would send it more if it knew better.
+func (p *Phone) roomHasGrown() bool {
+	return p.toldFree < p.cfg.Budget/4 && p.free(event.Span{}) > p.toldFree+p.cfg.Budget/32
+}
 
 // keepToBudget prunes at once, unless the last try failed. Each try visits every run and the whole outbox, so a phone
 // that has nothing left to drop tries only now and again.

@@ -31,11 +31,12 @@ func (p *Phone) syncDue(now clock.Now) bool {
 func (p *Phone) report(now clock.Now) {
 	l := p.link
 	sync := l.term != 0 && !l.syncing && p.syncDue(now)
-	if !sync && !l.reportDue {
+	if !sync && !l.reportDue && !p.roomHasGrown() {
 		return
 	}
 	m := &wire.Report{Term: l.term, Stamped: p.outbox.stamped(), Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered}
 	p.recovered = false
+	p.toldFree = m.Free
 	if l.waiting {
 		m.Local = len(p.outbox.queue)
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
@@ -154,7 +155,8 @@ func (p *Phone) acknowledge() {
 		return gone
 	})
 	p.link.ack, p.link.reported = nil, nil // the server's picture now includes the acknowledgement
-	ack.Free = new(p.free(event.Span{}))
+	p.toldFree = p.free(event.Span{})
+	ack.Free = new(p.toldFree)
 	p.send(ack)
 }
 

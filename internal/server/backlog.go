@@ -41,6 +41,6 @@ func (s *Server) spreadBacklog(made sources) {
 		if !c.lanes[bulk].idle() {
 			return nil
 		}
-		return s.sendCopies(made, c, bulk, lacked.Within(lacked[0].First().Page()))
+		return s.sendCopies(made, c, bulk, lacked.Within(lacked[0].First().Page()), c.holder.free)
 	}))
 }

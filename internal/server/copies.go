@@ -88,14 +88,14 @@ func (s *Server) spreadCopies() {
 	}
 	for _, c := range s.seated() {
 		if c.holder.mirror != nil && c.fenced && !c.stalled {
-			s.sendCopies(made, c, express, s.unmirrored)
+			s.sendCopies(made, c, express, s.unmirrored, 0)
 		}
 	}
 	if s.unmirrored = nil; s.cfg.NoCustody {
 		return
 	}
 	s.spread(s.ledger.Held(s.unsafe.Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
-		return s.sendCopies(made, c, express, lacked)
+		return s.sendCopies(made, c, express, lacked, c.holder.free)
 	}))
 	if !working {
 		s.spreadBacklog(made)
@@ -108,10 +108,16 @@ func (s *Server) copies(send func(c *session, lacked event.Spans) event.Spans) c
 }
 
 // sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
-func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans) event.Spans {
+// A phone is sent only about so many bytes of them, and a mirror all. It returns what it sent.
+func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans, room int64) event.Spans {
 	like := wire.Runs{Keep: c.holder.mirror == nil}
 	var from []source
+	largest := int64(largePage)
 	if like.Keep {
+		var bytes int64
+		set, bytes = s.fitting(c.holder, set, room)
+		largest = min(largest, c.holder.free)
+		c.holder.free -= bytes
 		from = s.witnesses(made, s.unnamedBefore(c, set).Minus(c.named))
 		c.promised = c.promised.Union(set).Intersect(s.unsafe)
 	}
@@ -121,7 +127,7 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans)
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		for _, it := range s.stock.InPage(page) {
-			if isPage(it) && it.Size <= largePage && 2*part.Within(it.Span).Len() > it.Span.Len() {
+			if isPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
 				s.deliver(c, lane, runsParcel(like, append(slices.Clip(from), s.stored(it))...))
 				from, part = nil, part.Minus(event.Spans{it.Span})
 			}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,15 +11,19 @@ import (
 )
 
 // Exposure answers "if the server died now, what would be lost?", in entries that this server holds. It goes by
-// what each phone last reported, and counts no spare, no copy and no slice, so it errs on the bad side.
+// what each phone last reported, and counts no spare, no copy, no slice and no phone long silent, so it errs on the bad side.
 type Exposure struct {
 	Server    int    `json:"server"`     // lost with the server alone
 	OnePhone  int    `json:"one_phone"`  // at risk if any one phone goes with it
 	TwoPhones int    `json:"two_phones"` // or any two
 	Ward      int    `json:"ward"`       // lost if the worst ward's phones all go with it
 	WorstWard string `json:"worst_ward"`
-	Ages      []Age  `json:"ages"`
-	Room      Room   `json:"room,omitzero"` // absent until most phones have synced, and with fewer than three
+	// Away is lost if only the phones that are connected now outlive the server.
+	Away int `json:"away"`
+	// Uncounted is the phones whose copies are left out: not heard since the server started, or for 16 hours.
+	Uncounted int   `json:"uncounted"`
+	Ages      []Age `json:"ages"`
+	Room      Room  `json:"room,omitzero"` // absent until most phones have synced, and with fewer than three
 }
 
 // Room is how near the phones are to having no room for three copies of the history, when writes stop becoming safe.
@@ -53,7 +56,7 @@ func (s *Server) room(pages []stock.Item) (r Room) {
 	return r
 }
 
-// An Age is how well the pages of one stretch of time are copied.
+// An Age is how well the entries of one stretch of time are copied.
 type Age struct {
 	UpTo      string `json:"up_to"` // such as 4h0m0s; empty for the oldest
 	Entries   int    `json:"entries"`
@@ -65,23 +68,28 @@ var ages = []time.Duration{10 * time.Minute, time.Hour, 4 * time.Hour, 24 * time
 // Exposure counts the copies on phones.
 func (s *Server) Exposure() Exposure {
 	s.commit()
-	copies, byWard := make(custody.Layers, event.SafeCopies), map[string]event.Spans{}
-	pages, _ := s.catalogue()
-	counts := make([]int, len(pages))
+	copies, connected := make(custody.Layers, event.SafeCopies), make(custody.Layers, 1)
+	byWard := map[string]event.Spans{}
+	var sets []event.Spans
 	for _, h := range s.holders {
-		if !h.keeps() {
+		if !s.reliedOn(h) {
 			continue
 		}
 		whole := h.Holdings.Whole
-		custody.Each(pages, whole, func(i int) { counts[i]++ })
 		if h.session != nil {
 			whole = whole.Union(h.session.pending) // its own writes stay in its outbox until they are safe
+			connected.Add(whole)
 		}
+		sets = append(sets, whole)
 		copies.Add(whole)
 		byWard[h.Ward] = byWard[h.Ward].Union(whole)
 	}
+	pages, loose := s.catalogue()
 	without := func(kept event.Spans) int { return s.ledger.Held(s.extent.Minus(kept)).Len() }
-	x := Exposure{Server: without(copies[0]), OnePhone: without(copies[1]), TwoPhones: without(copies[2]), Ages: []Age{}, Room: s.room(pages)}
+	x := Exposure{
+		Server: without(copies[0]), OnePhone: without(copies[1]), TwoPhones: without(copies[2]), Away: without(connected.Top()),
+		Uncounted: s.expectedLines() - len(sets), Ages: s.byAge(pages, loose, custody.CountOf(sets)), Room: s.room(pages),
+	}
 	wards := make(custody.Layers, 2)
 	for _, whole := range byWard {
 		wards.Add(whole)
@@ -92,16 +100,31 @@ func (s *Server) Exposure() Exposure {
 			x.Ward, x.WorstWard = lost, ward
 		}
 	}
-	byAge := make([]Age, len(ages)+1)
-	for i, it := range pages {
-		n, _ := slices.BinarySearch(ages, time.Duration(s.wall()/1000-it.Time)*time.Second)
-		if byAge[n].Entries == 0 || counts[i] < byAge[n].MinCopies {
-			byAge[n].MinCopies = counts[i]
+	return x
+}
+
+// byAge gives the fewest copies of any entry, in each stretch of time that has some. New writes that are not yet
+// safe are left out until they are in a page.
+func (s *Server) byAge(pages []stock.Item, loose event.Spans, count custody.Count) []Age {
+	rows := make([]Age, len(ages)+1)
+	add := func(span event.Span, stamped int64) {
+		n, _ := slices.BinarySearch(ages, time.Duration(s.wall()/1000-stamped)*time.Second)
+		row := &rows[n]
+		if fewest := count.Fewest(span); row.Entries == 0 || fewest < row.MinCopies {
+			row.MinCopies = fewest
 		}
-		if byAge[n].Entries += it.Span.Len(); n < len(ages) {
-			byAge[n].UpTo = cmp.Or(byAge[n].UpTo, ages[n].String())
+		row.Entries += span.Len()
+		if n < len(ages) {
+			row.UpTo = ages[n].String()
 		}
 	}
-	x.Ages = append(x.Ages, slices.DeleteFunc(byAge, func(a Age) bool { return a.Entries == 0 })...)
-	return x
+	for _, it := range pages {
+		add(it.Span, it.Time)
+	}
+	for span := range loose.Minus(stock.Sum(pages).Whole).Minus(s.unsafe).ByPage() {
+		if items := s.stock.InPage(span.Page()); len(items) > 0 {
+			add(span, items[len(items)-1].Time)
+		}
+	}
+	return slices.DeleteFunc(rows, func(a Age) bool { return a.Entries == 0 })
 }

@@ -21,6 +21,7 @@ const maxClaimedPages = 1 << 17
 type holder struct {
 	roster.Member
 	planner.Holder
+	space
 	mirror      *trust.Key
 	session     *session
 	conn        Conn // its latest
@@ -112,6 +113,10 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.surveyDue, s.countDue = true, true
 		s.involve(h)
 	}
+	h.noteFree(m.Free, false)
+	if m.Synced && len(c.hadTail) > 0 && !s.cfg.NoCustody {
+		h.noRoomFor = c.hadTail.Minus(h.Holdings.Whole)
+	}
 	if m.Recovered {
 		h.Retry(true)
 		s.surveyDue = true
@@ -187,6 +192,9 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 		if held.Kept || h.mirror != nil && held.Parts.Has(run.Whole) {
 			c.promised = c.promised.Minus(held.Span)
 		}
+	}
+	if m.Free != nil {
+		h.noteFree(*m.Free, m.Declined)
 	}
 	if m.Declined {
 		if s.now.Mono >= c.fullUntil {

@@ -101,6 +101,7 @@ type memory struct {
 	filling
 	naming
 	copying
+	recopying
 	delivering
 	binding
 	syncing
@@ -206,6 +207,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.countCopies()
 		s.spreadIndexes()
 		s.spreadCopies()
+		s.recopy()
 		s.sendReceipts()
 		s.bindPages()
 		s.planSyncs()

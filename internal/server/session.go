@@ -71,6 +71,7 @@ type inTerm struct {
 
 	named     event.Spans // indexes on their way to it
 	promised  event.Spans // copies on their way to it
+	recopies  event.Spans // and those that replace lost ones
 	awaited   time.Duration
 	rest      time.Duration
 	fullUntil time.Duration // it has declined a copy, and is offered no more before then

@@ -29,7 +29,13 @@ type syncing struct {
 }
 
 func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
-	if c.appetite, c.holder.room = appetite, appetite.Room; c.holder.Wired {
+	h := c.holder
+	if appetite.Room > h.room+h.room/4 {
+		h.noRoomFor = nil
+	}
+	c.appetite = appetite
+	h.room = appetite.Room
+	if h.Wired {
 		s.mirrorsWaiting.add(c)
 	} else {
 		s.phonesWaiting.add(c)
@@ -101,7 +107,7 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 		s.planCustody(c, pages)
 	}
 	wanted := s.wantedPages(c, pages)
-	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(c.hadTail), s.present()
+	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(c.hadTail).Minus(h.noRoomFor), s.present()
 	if paged, ok := s.tailCanWait(h, wanted, pages); ok {
 		shown, asOf = nil, min(asOf, paged)
 	} else if h.mirror == nil {
@@ -127,10 +133,9 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 // planCustody stops counting a released copy before the phone is told.
 func (s *Server) planCustody(c *session, pages []stock.Item) {
 	h := c.holder
-	since := s.present() - absenceLimit.Milliseconds()
 	others := func(yield func(custody.Keeper) bool) {
 		for _, other := range s.holders {
-			if other != h && other.keeps() && other.contact > since && !yield(other.keeper()) {
+			if other != h && s.reliedOn(other) && !yield(other.keeper()) {
 				return
 			}
 		}
@@ -139,6 +144,7 @@ func (s *Server) planCustody(c *session, pages []stock.Item) {
 	if len(keep)+len(release) > 0 {
 		h.duty, c.released = h.duty.Minus(release).Union(keep), c.released.Union(release)
 		h.unconfirmed = h.unconfirmed.Union(keep)
+		custody.Each(pages, release, func(i int) { h.free += int64(pages[i].Size) })
 		s.send(c, &wire.Plan{Keep: keep, Release: release})
 	}
 }
@@ -147,7 +153,7 @@ func (h *holder) keeper() custody.Keeper {
 	return custody.Keeper{Ward: h.Ward, Duty: h.duty, Whole: h.Holdings.Whole.Minus(h.unconfirmed)}
 }
 
-// wantedPages is the pages of its duty that a phone lacks, and the newest ones that it has room for and has not
+// wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones that it has room for and has not
 // had before, oldest first.
 func (s *Server) wantedPages(c *session, pages []stock.Item) (wanted []stock.Item) {
 	h, room := c.holder, c.appetite.Room
@@ -155,7 +161,8 @@ func (s *Server) wantedPages(c *session, pages []stock.Item) (wanted []stock.Ite
 	for _, it := range slices.Backward(pages) {
 		want := !h.Holdings.Paged.Covers(it.Span)
 		if h.duty.Covers(it.Span) || h.mirror != nil {
-			want = want || !h.Holdings.Whole.Covers(it.Span)
+			lacked := it.Span.Len() - h.Holdings.Whole.Within(it.Span).Len()
+			want = (want || lacked > 0) && (h.mirror != nil || lacked == 0 || shareOf(it, lacked) <= h.free)
 		} else if room -= int64(it.Size); room < 0 || c.appetite.MaxAge > 0 && it.Time < s.wall()/1000-c.appetite.MaxAge {
 			continue
 		}

@@ -44,6 +44,8 @@
  * @property {number} two_phones
  * @property {number} ward
  * @property {string} worst_ward
+ * @property {number} away
+ * @property {number} uncounted
  * @property {{up_to: string, entries: number, min_copies: number}[]} ages
  * @property {{history_bytes: number, capacity_bytes: number, warning?: string}} [room]
  */

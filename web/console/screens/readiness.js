@@ -22,8 +22,17 @@ export const readinessCards = (status, exposure) => [
  */
 const say = (tone, text) => h("span", { class: tone }, text);
 
-/** @param {number} records */
-const lost = (records) => (records === 0 ? say("good", "Nothing") : say("bad", `Up to ${count(records, "record")}`));
+/**
+ * @param {number} records
+ * @param {"warn" | "bad"} tone
+ */
+const lost = (records, tone = "bad") =>
+  records === 0 ? say("good", "Nothing") : say(tone, `Up to ${count(records, "record")}`);
+
+/** @param {Exposure} exposure */
+const leftOut = ({ uncounted }) =>
+  uncounted > 0 &&
+  h("p", { class: "quiet" }, `Copies on ${count(uncounted, "phone")} not heard lately are not counted.`);
 
 /** @param {Exposure} exposure */
 const loss = (exposure) =>
@@ -36,9 +45,11 @@ const loss = (exposure) =>
         ["Any one phone", lost(exposure.one_phone)],
         ["Any two phones", lost(exposure.two_phones)],
         [exposure.worst_ward ? `A whole ward (${exposure.worst_ward})` : "A whole ward", lost(exposure.ward)],
+        ["Every phone that is not connected now", lost(exposure.away, "warn")],
       ],
     ),
     h("p", { class: "quiet" }, "This counts the phones alone, not a spare or a USB copy."),
+    leftOut(exposure),
   );
 
 /** @param {NonNullable<Exposure["room"]>} room */
@@ -70,6 +81,7 @@ const copies = (exposure) =>
       ]),
     ),
     h("p", { class: "quiet" }, "The newest records may not be in this table yet."),
+    leftOut(exposure),
   );
 
 /** @param {Status} status */

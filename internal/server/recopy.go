@@ -1,0 +1,162 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"lifeboat/internal/custody"
+	"lifeboat/internal/event"
+	"lifeboat/internal/stock"
+)
+
+const (
+	// A census of copies visits every phone, so there is this long between two for each five hundred of them.
+	censusEvery = time.Second
+	// One parcel of new copies is about this large at most, so that a cut link wastes little.
+	recopyBytes = 2 << 20
+	// A phone that has been sent copies has this long to confirm them before another is sent them too.
+	recopyPatience = 5 * time.Second
+	// The operator is warned once entries have been short of copies, with no gain, for this long.
+	warnAfter = 10 * time.Second
+	// While phones that may have copies are unheard, one part in this many of each room is left for new writes.
+	reserveShare = 4
+	// A page that is held in more stretches than this is copied only where it came in whole runs.
+	maxRecopySpans = 256
+)
+
+// recopying brings every entry that the server holds back to its copies, when phones have left or lost theirs.
+// It works by position, so it covers the page that is being filled, pages with holes, and pages too large for one phone.
+// Entries that have never had their copies are the business of copying.
+type recopying struct {
+	thin        event.Spans   // held entries that too few phones keep, as of the last census
+	thinSince   time.Duration // when that last was empty or shrank
+	uncounted   int           // phones that have not reported to this server, and may keep some of it
+	censusAt    time.Duration
+	censusLines int // the roster's records then
+}
+
+// Thin is the entries that are on fewer than three phones, apart from new writes on their way there.
+type Thin struct {
+	Entries int    `json:"entries"`
+	Warning string `json:"warning,omitempty"` // set while the server cannot put that right
+}
+
+// reliedOn reports whether a holder's copies count, and it has been heard lately enough to believe in them.
+func (s *Server) reliedOn(h *holder) bool {
+	return h.keeps() && h.contact > s.present()-absenceLimit.Milliseconds()
+}
+
+// recopy takes a census now and then, and at once when a phone has been written off or revoked.
+func (s *Server) recopy() {
+	records := s.roster.Vector().Len()
+	due := s.now.Mono-s.censusAt >= censusEvery*time.Duration(1+len(s.holders)/500) || records != s.censusLines && len(s.holders) < 500
+	if !due || s.cfg.NoCustody || s.working() {
+		return
+	}
+	s.censusAt = s.now.Mono
+	s.censusLines = records
+	copies := s.census()
+	if len(s.thin) > 0 && !s.awaitingReports() {
+		s.sendRecopies(copies)
+	}
+}
+
+// awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
+func (s *Server) awaitingReports() bool {
+	return s.uncounted > 0 && s.now.Mono-s.firstOpened < s.cfg.SyncPeriod
+}
+
+// census finds the thin entries, and returns the copies that it counted.
+func (s *Server) census() custody.Layers {
+	held := s.ledger.Held(s.extent).Minus(s.unsafe)
+	copies := make(custody.Layers, event.SafeCopies)
+	short := held
+	for _, h := range s.holders {
+		if len(short) > 0 && s.reliedOn(h) {
+			copies.Add(s.kept(h, short))
+			short = short.Minus(copies.Top())
+		}
+	}
+	counted, of := s.answered(func(h *holder) bool { return h.counted })
+	s.uncounted = of - counted
+	if len(s.thin) == 0 || short.Len() < s.thin.Len() || s.awaitingReports() {
+		s.thinSince = s.now.Mono
+	}
+	s.thin = short
+	return copies
+}
+
+// sendRecopies gives each idle keeper one parcel, of the entries with the fewest copies first.
+func (s *Server) sendRecopies(copies custody.Layers) {
+	for c := range s.phonesOnline {
+		if s.now.Mono < c.fullUntil || c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience {
+			c.recopies = nil
+		}
+		c.recopies = c.recopies.Intersect(s.thin).Minus(s.kept(c.holder, c.recopies))
+		copies.Add(c.recopies)
+	}
+	want := s.copiable(s.thin)
+	made := sources{}
+	for c := range s.keepers {
+		if want = want.Minus(copies.Top()); len(want) == 0 {
+			return
+		}
+		if h := c.holder; c.lanes[bulk].idle() && len(c.recopies) == 0 && s.recopyRoom(h) > 0 {
+			lacked := want.Minus(s.kept(h, want)).Minus(c.released)
+			c.recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), s.recopyRoom(h))
+			c.awaited = s.now.Mono
+			copies.Add(c.recopies)
+		}
+	}
+}
+
+func (s *Server) recopyRoom(h *holder) int64 {
+	free := h.free
+	if s.uncounted > 0 {
+		free -= h.room / reserveShare
+	}
+	return min(free, recopyBytes)
+}
+
+// thinnest is the part of a set that has the fewest copies.
+func thinnest(set event.Spans, copies custody.Layers) event.Spans {
+	for _, layer := range copies {
+		if fewer := set.Minus(layer); len(fewer) > 0 {
+			return fewer
+		}
+	}
+	return nil
+}
+
+// copiable leaves out of a set the lone bodies of a page that is full of holes. Each would take a seal and a line of
+// every report. They stay thin, so the operator is told of them.
+func (s *Server) copiable(set event.Spans) event.Spans {
+	for _, page := range set.Pages() {
+		if held := s.ledger.HeldIn(page); len(held) > maxRecopySpans {
+			set = set.Minus(held.Minus(stock.Sum(s.stock.InPage(page)).Whole))
+		}
+	}
+	return set
+}
+
+// Thin says how much is short of copies, and warns if that is not being put right.
+func (s *Server) Thin() Thin {
+	t := Thin{Entries: s.thin.Len()}
+	if t.Entries == 0 || s.censusAt-s.thinSince < warnAfter {
+		return t
+	}
+	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones, and the server cannot make more copies. "+
+		"Open the app on more phones, enrol more, or give them larger budgets.", t.Entries)
+	if s.uncounted > 0 {
+		t.Warning += fmt.Sprintf(" Copies on the %d phones that have not been heard are not counted.", s.uncounted)
+	}
+	return t
+}
+
+// waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
+func (s *Server) waitingForCopies() int {
+	if s.uncounted > 0 {
+		return s.unsafe.Len()
+	}
+	return s.unsafe.Union(s.thin).Len()
+}
