@@ -104,7 +104,9 @@ func (s *Server) sendRecopies(copies custody.Layers) {
 		if h := c.holder; c.lanes[bulk].idle() && len(c.recopies) == 0 && s.recopyRoom(h) > 0 {
 			lacked := want.Minus(s.kept(h, want)).Minus(c.released)
 			c.recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), s.recopyRoom(h))
-			c.awaited = s.now.Mono
+			if len(c.recopies) > 0 {
+				c.awaited = s.now.Mono
+			}
 			copies.Add(c.recopies)
 		}
 	}
@@ -128,11 +130,14 @@ func thinnest(set event.Spans, copies custody.Layers) event.Spans {
 	return nil
 }
 
-// copiable leaves out of a set the lone bodies of a page that is full of holes. Each would take a seal and a line of
-// every report. They stay thin, so the operator is told of them.
+// copiable leaves out of a set the terms whose opening is lost, which no phone could check, and the lone bodies of a
+// page that is full of holes, which would each take a seal and a line of every report. Both stay thin, so the
+// operator is told of them.
 func (s *Server) copiable(set event.Spans) event.Spans {
 	for _, page := range set.Pages() {
-		if held := s.ledger.HeldIn(page); len(held) > maxRecopySpans {
+		if _, opened := s.roster.ServerOf(page.Term); !opened {
+			set = set.Minus(event.Spans{page})
+		} else if held := s.ledger.HeldIn(page); len(held) > maxRecopySpans {
 			set = set.Minus(held.Minus(stock.Sum(s.stock.InPage(page)).Whole))
 		}
 	}

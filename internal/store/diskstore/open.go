@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"lifeboat/internal/durable"
 )
@@ -95,7 +96,7 @@ func (s *Store) pin(labels []label) (err error) {
 		if delete(old, l); !ok {
 			if file, err = os.Open(s.folder.path(l.name())); errors.Is(err, fs.ErrNotExist) {
 				continue
-			} else if err != nil {
+			} else if err != nil && !errors.Is(err, syscall.EIO) { // replay reports that one, and goes on
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lifeboat/internal/store"
 	"lifeboat/internal/store/storetest"
 )
 
@@ -52,6 +53,9 @@ func TestAFolderThatIsAwayForAMomentLosesNothing(t *testing.T) {
 	s := open(t, dir, small)
 	settle(t, s)
 	must(t, os.Rename(dir, dir+".away"))
+	if _, err := store.Read(s, "key 0000"); !errors.Is(err, store.ErrUnreadable) {
+		t.Errorf("a read gave %v", err)
+	}
 	s.Put("key 0100", value(100))
 	if s.Sync() == nil {
 		t.Error("synced to a folder that is away")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -94,7 +93,7 @@ func (s *Store) read(key string, at place) ([]byte, error) {
 		_, err := file.ReadAt(buf, int64(at.off))
 		return err
 	})
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	if p, ok := parse(buf, at.segment.salt, int64(at.off)); ok && p.whole && p.kind == kindPut && p.key == key {
