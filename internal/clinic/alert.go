@@ -28,6 +28,16 @@ type Alert struct {
 	Time         int64        `json:"time"`
 	Events       []event.ID   `json:"events"`
 	Acknowledged bool         `json:"acknowledged"`
+	// Remedy says how to end a dispute, which an acknowledgement does not. It is empty for other alerts.
+	Remedy string `json:"remedy,omitempty"`
+}
+
+var remedies = map[string]string{
+	AlertTriage: "Triage again to settle it.",
+	AlertPlace:  "Record a move or a discharge to settle it.",
+	AlertGroup:  "Record the group under Details to settle it.",
+	AlertHolder: "Record where the unit is to settle it.",
+	AlertOrder:  "Take the vitals again to settle it.",
 }
 
 // An inbox collects the alerts of one chart.
@@ -48,10 +58,10 @@ func (s Site) inbox(entity event.Entity, h history) *inbox {
 
 // raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
 func (in *inbox) raise(kind, headline string, records history, say func(*Record) string) *Alert {
-	a := Alert{Kind: kind, Entity: in.entity}
+	a := Alert{Kind: kind, Entity: in.entity, Remedy: remedies[kind]}
 	var words, ids []string
 	for _, r := range records {
-		a.Events, a.Time = append(a.Events, r.ID), max(a.Time, r.Time)
+		a.Events, a.Time = append(a.Events, r.ID), max(a.Time, r.Written())
 		words = append(words, joined(" ", say(r), in.site.attribution(r)))
 		ids = append(ids, r.ID.String())
 	}

@@ -54,6 +54,8 @@ type Site struct {
 	Ward func(event.ID) string
 	// Zone is the time zone of the times in sentences. The default is UTC.
 	Zone *time.Location
+	// DrugClasses is the site's table for warnings of allergy. The default is DefaultDrugClasses.
+	DrugClasses string
 	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
 	EachLateDose bool
 }
@@ -63,13 +65,4 @@ func (s Site) author(id event.ID) string {
 		return ""
 	}
 	return s.Author(id)
-}
-
-// clock gives a time of day, such as 02:56.
-func (s Site) clock(ms int64) string {
-	t := time.UnixMilli(ms).UTC()
-	if s.Zone != nil {
-		t = t.In(s.Zone)
-	}
-	return t.Format("15:04")
 }

@@ -36,7 +36,7 @@ func (r *Record) Describe() string {
 	if !ok {
 		return joined(". ", describeOther(r), r.Field("note"))
 	}
-	return joined(". ", describe(r), r.unread(), r.Field("note"))
+	return joined(". ", describe(r), r.unread(), labelled("Check:", joined("; ", r.doubts()...)), r.Field("note"))
 }
 
 func describeRegister(r *Record) string {
@@ -59,10 +59,24 @@ func describeOrder(r *Record) string {
 	if hours, _ := interval(r.get("every_h")); hours > 0 {
 		every = "every " + r.Field("every_h") + " h"
 	}
-	return joined(": ", "Ordered", joined(" ", r.Dose(), every))
+	return joined(": ", "Ordered", joined(" ", r.Dose(), every, bracketed(orderStanding(r))))
+}
+
+// orderStanding gives what an order from another system says of itself, unless that is simply to give the drug.
+func orderStanding(r *Record) string {
+	if r.Field("doNotPerform") == "true" {
+		return "not to be given"
+	}
+	if status := r.Field("status"); status != "active" {
+		return status
+	}
+	return ""
 }
 
 func describeDose(r *Record) string {
+	if r.EnteredInError() {
+		return joined(": ", "Entered in error", r.Dose())
+	}
 	if r.Given() {
 		return joined(": ", "Given", r.Dose())
 	}
@@ -77,6 +91,7 @@ func describeSurgery(r *Record) string {
 	return joined(": ", title, joined("; ",
 		joined(" ", r.Field("procedure"), bracketed(r.Field("side"))),
 		labelled("for", r.Field("indication")),
+		r.period(),
 		labelled("findings:", r.Field("findings")),
 		around("blood loss ", r.Field("blood_loss_ml"), " ml"),
 		labelled("packs left in:", r.Field("packs_left")),

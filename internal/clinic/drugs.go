@@ -3,7 +3,7 @@ package clinic
 import (
 	"cmp"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -13,67 +13,63 @@ import (
 
 // An Order is a drug that was prescribed.
 type Order struct {
-	ID       event.ID `json:"id"`
-	Drug     string   `json:"drug"`
-	Dose     string   `json:"dose,omitempty"`
-	Route    string   `json:"route,omitempty"`
-	EveryH   float64  `json:"every_h,omitempty"`
-	Time     int64    `json:"time"`
-	Stopped  bool     `json:"stopped,omitempty"`
-	LastDose int64    `json:"last_dose,omitempty"` // when it was last given
+	ID      event.ID `json:"id"`
+	Drug    string   `json:"drug"`
+	Dose    string   `json:"dose,omitempty"`
+	Route   string   `json:"route,omitempty"`
+	EveryH  float64  `json:"every_h,omitempty"`
+	Time    int64    `json:"time"`
+	Stopped bool     `json:"stopped,omitempty"`
+	// OnHold is an order that stands, but is not to be given for now.
+	OnHold   bool  `json:"on_hold,omitempty"`
+	LastDose int64 `json:"last_dose,omitempty"` // when it was last given
+	// Withheld is the latest dose, if that was not given. An order for one dose stays open until it is given or stopped.
+	Withheld *Dose `json:"withheld,omitempty"`
 	// Due names the next dose: one more than the last that is recorded. Two nurses who each give it write the same number.
 	Due int `json:"due"`
 	// DueAt is when that dose should be given. It is zero if no more are scheduled.
 	DueAt int64 `json:"due_at,omitempty"`
 	// UnreadEvery is an interval that was not understood, as it was written. Only the first dose is then scheduled.
 	UnreadEvery string `json:"unread_every,omitempty"`
+
+	stoppedAt int64
+	spent     bool // it was for one dose, which has been given
 }
 
 // Repeats reports whether the order is, or may be, for more than one dose.
 func (o Order) Repeats() bool { return o.EveryH > 0 || o.UnreadEvery != "" }
 
 // Open reports whether more doses may be wanted.
-func (o Order) Open() bool { return !o.Stopped && (o.DueAt != 0 || o.Repeats()) }
+func (o Order) Open() bool { return !o.Stopped && !o.spent }
+
+// Spent reports whether the order was for one dose, which has been given.
+func (o Order) Spent() bool { return o.spent }
+
+// every is the time between doses in milliseconds, or zero.
+func (o Order) every() int64 { return int64(o.EveryH * float64(time.Hour.Milliseconds())) }
 
 // A Dose is a drug that was given, or withheld.
 type Dose struct {
-	ID    event.ID `json:"id"`
-	Order event.ID `json:"order,omitzero"`
-	Drug  string   `json:"drug"`
-	Dose  string   `json:"dose,omitempty"`
-	Given bool     `json:"given"`
-	At    int64    `json:"at"`
-}
+	ID event.ID `json:"id"`
+	// Order is the order that the dose names or, if it names none, the order of that drug which it counts against.
+	Order  event.ID `json:"order,omitzero"`
+	Drug   string   `json:"drug"`
+	Dose   string   `json:"dose,omitempty"`
+	Given  bool     `json:"given"`
+	Reason string   `json:"reason,omitempty"` // why it was not given
+	At     int64    `json:"at"`
 
-// orders folds order events, and the doses against them, whose records and readings run in step.
-func orders(events, doseRecords history, doses []Dose) []Order {
-	list, index, stopped := []Order{}, map[event.ID]int{}, map[event.ID]bool{}
-	for _, r := range events {
-		if r.Field("stop") != "" {
-			stopped[r.Ref("stop")] = true
-			continue
-		}
-		index[r.ID], list = len(list), append(list, r.Order())
-	}
-	for i, d := range doses {
-		if at, ok := index[d.Order]; ok {
-			list[at].record(d, doseRecords[i].Field("due"))
-		}
-	}
-	for i := range list {
-		if list[i].Stopped = list[i].Stopped || stopped[list[i].ID]; list[i].Stopped {
-			list[i].DueAt = 0
-		}
-	}
-	return list
+	record *Record
 }
 
 // Order reads an order event, as it stood before any dose.
 func (r *Record) Order() Order {
 	every, ok := interval(r.get("every_h"))
+	status := r.Field("status")
 	o := Order{
-		ID: r.ID, Drug: r.Drug(), Dose: r.Field("dose"), Route: r.Field("route"), EveryH: every, Time: r.At(),
-		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled"}, r.Field("status")), Due: 1, DueAt: r.At(),
+		ID: r.ID, Drug: r.Drug(), Dose: r.Field("dose"), Route: r.Field("route"), EveryH: every, Time: r.At(), Due: 1, DueAt: r.At(),
+		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
+		OnHold:  status == "on-hold" || status == "draft",
 	}
 	if !ok {
 		o.UnreadEvery = cmp.Or(asWritten(r.get("every_h")), asWritten(r.get("dosageInstruction.0.timing.repeat")))
@@ -90,55 +86,39 @@ func interval(v gjson.Result) (hours float64, ok bool) {
 	return hours, true
 }
 
-// record moves the order on past a dose, given or withheld.
-func (o *Order) record(d Dose, due string) {
-	if n, err := strconv.Atoi(due); err == nil {
-		o.Due = max(o.Due, n+1)
-	} else {
-		o.Due++
+func (r *Record) dose() Dose {
+	d := Dose{ID: r.ID, Order: r.Ref("order"), Drug: r.Drug(), Dose: r.Field("dose"), Given: r.Given(), At: r.At(), record: r}
+	if !d.Given {
+		d.Reason = r.Field("reason")
 	}
-	if d.Given {
-		o.LastDose = max(o.LastDose, d.At)
-	}
-	if o.EveryH > 0 {
-		o.DueAt = max(o.DueAt, d.At+int64(o.EveryH*float64(time.Hour.Milliseconds())))
-	} else {
-		o.DueAt = 0
-	}
+	return d
 }
 
 // Drug is the drug that an order or a dose names.
 func (r *Record) Drug() string {
-	return r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.0.display")
-}
-
-// Given reports whether a dose was given, as it was unless it says otherwise.
-func (r *Record) Given() bool { return r.Field("given") != "false" && r.Field("status") != "not-done" }
-
-// Dose puts a drug, its amount and its route in words.
-func (r *Record) Dose() string { return joined(" ", r.Drug(), r.Field("dose"), r.Field("route")) }
-
-// doubleDoses raises each due dose that was given by someone who did not know that it had been.
-func (in *inbox) doubleDoses(w witness, doses history) {
-	type slot struct{ order, due string }
-	var slots []slot
-	given := map[slot]history{}
-	for _, r := range doses {
-		due := r.Field("due")
-		if due == "" || !r.Given() {
-			continue
-		}
-		s := slot{order: r.Field("order", "drug"), due: due}
-		if given[s] = append(given[s], r); len(given[s]) == 2 {
-			slots = append(slots, s)
-		}
+	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.0.display", "medicationReference.display"); name != "" {
+		return name
 	}
-	for _, s := range slots {
-		// A later top-up does not undo a double dose, so any pair of neighbours that are concurrent counts.
-		for i, r := range given[s][1:] {
-			if !w.saw(r, given[s][i]) {
-				in.raise(AlertDose, "One dose was given twice", given[s][i:i+2], (*Record).Dose)
+	reference := r.Field("medicationReference.reference")
+	if id, local := strings.CutPrefix(reference, "#"); local {
+		for _, resource := range r.get("contained").Array() {
+			if resource.Get("id").Str == id {
+				return cmp.Or(text(resource.Get("code")), text(resource.Get("code.coding.0.display")), reference)
 			}
 		}
 	}
+	// What is not at hand is still shown by its address or its code, which someone can look up.
+	return cmp.Or(reference, r.Field("medicationCodeableConcept.coding.0.code"))
 }
+
+// Given reports whether a dose was given, as it was unless it says otherwise.
+func (r *Record) Given() bool {
+	status := r.Field("status")
+	return r.Field("given") != "false" && status != "not-done" && !r.EnteredInError()
+}
+
+// EnteredInError reports whether the body is a FHIR resource that its own system has withdrawn.
+func (r *Record) EnteredInError() bool { return r.Field("status") == "entered-in-error" }
+
+// Dose puts a drug, its amount and its route in words.
+func (r *Record) Dose() string { return joined(" ", r.Drug(), r.Field("dose"), r.Field("route")) }

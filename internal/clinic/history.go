@@ -13,7 +13,9 @@ func (s Site) read(entity event.Entity) (history, error) {
 	entries, err := s.Read(entity)
 	h, records := make(history, len(entries)), make([]Record, len(entries))
 	for i := range entries {
-		records[i], h[i] = *NewRecord(&entries[i]), &records[i]
+		records[i] = *NewRecord(&entries[i])
+		records[i].zone = s.Zone
+		h[i] = &records[i]
 	}
 	h.strike()
 	h.checkClocks()

@@ -20,10 +20,11 @@ func (s Site) Patient(key string) (*Patient, error) {
 	if err != nil {
 		return nil, err
 	}
-	doses := who.of(KindDose)
+	drugs := who.drugChart()
 	p := &Patient{
-		Summary:      s.summarise(key, who),
-		Doses:        make([]Dose, 0, len(doses)),
+		Summary:      s.summariseWith(key, who, drugs),
+		Orders:       drugs.orders,
+		Doses:        drugs.doses,
 		Surgeries:    s.Describe(who.of(KindSurgery)),
 		Transfusions: s.Describe(who.of(KindTransfusion)),
 		Timeline:     who.history,
@@ -33,10 +34,6 @@ func (s Site) Patient(key string) (*Patient, error) {
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]
 	}
-	for _, r := range doses {
-		p.Doses = append(p.Doses, Dose{ID: r.ID, Order: r.Ref("order"), Drug: r.Drug(), Dose: r.Field("dose"), Given: r.Given(), At: r.At()})
-	}
-	p.Orders = orders(who.of(KindOrder), doses, p.Doses)
 	return p, s.addUnitAlerts(p)
 }
 

@@ -2,9 +2,8 @@ package clinic
 
 import (
 	"encoding/json"
-	"math"
-	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -25,7 +24,8 @@ type Record struct {
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
 
 	entry      *event.Entry
-	wrongClock bool // its author's clock was plainly wrong
+	zone       *time.Location // of the times in its line; nil is UTC
+	wrongClock bool           // its author's clock was plainly wrong
 	atRead     bool
 	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
@@ -70,17 +70,6 @@ func scalar(v gjson.Result) string {
 		return ""
 	}
 	return strings.TrimSpace(v.String())
-}
-
-// Number reads a field as a number, which may be written as text.
-func (r *Record) Number(path string) (n float64, ok bool) { return number(r.get(path)) }
-
-func number(v gjson.Result) (n float64, ok bool) {
-	n, err := strconv.ParseFloat(text(v), 64)
-	if err != nil || math.IsInf(n, 0) || math.IsNaN(n) {
-		return 0, false
-	}
-	return n, true
 }
 
 // Ref reads a field as the id of another event. It is zero if the field is not one.

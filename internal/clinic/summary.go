@@ -9,6 +9,8 @@ type Summary struct {
 	Triage    Triage    `json:"triage"`
 	Place     Place     `json:"place"`
 	Allergies []Allergy `json:"allergies"`
+	// Due is the next dose of each order, soonest first, while the stay lasts.
+	Due []Due `json:"due,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
 	Discharged string `json:"discharged,omitempty"`
 	// MergedInto is the key that stands for this patient, if it is not Key. Keys lists all of the patient's.
@@ -41,7 +43,9 @@ func (s Site) Named(key string) (Summary, map[string]Naming, error) {
 	return s.summarise(key, p), namings, nil
 }
 
-func (s Site) summarise(key string, p person) Summary {
+func (s Site) summarise(key string, p person) Summary { return s.summariseWith(key, p, p.drugChart()) }
+
+func (s Site) summariseWith(key string, p person, drugs *drugChart) Summary {
 	sum := Summary{Key: key, Keys: p.keys, Allergies: []Allergy{}, Records: len(p.history)}
 	if p.survivor != key {
 		sum.MergedInto = p.survivor
@@ -63,7 +67,10 @@ func (s Site) summarise(key string, p person) Summary {
 	sum.Triage = in.triage(w, p.triages())
 	sum.Place, sum.Discharged = in.place(w, s.firstPlace(p), p.changesOfPlace())
 	in.vitalsInDoubt(w, p.of(KindVitals))
-	in.doubleDoses(w, p.of(KindDose))
+	if sum.Discharged == "" {
+		sum.Due = drugs.due()
+	}
+	in.doubleDoses(w, drugs)
 	in.lateArrivals(w, p.history)
 	sum.Alerts = in.alerts
 	return sum

@@ -3,6 +3,7 @@ package export
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"io"
 	"strconv"
@@ -15,12 +16,19 @@ import (
 	"lifeboat/internal/event"
 )
 
-var columns = []string{"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing"}
+var columns = []string{
+	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
+}
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
 func writeCSV(w io.Writer, src Source, standing Standing) error {
 	amending := chains{}
-	if err := visitAll(src, func(e *event.Entry) { amending.keep(e, clinic.AmendingKinds) }); err != nil {
+	clocks := clinic.NewClocks()
+	err := visitAll(src, func(e *event.Entry) {
+		amending.keep(e, clinic.AmendingKinds)
+		clocks.Add(e)
+	})
+	if err != nil {
 		return err
 	}
 	amended, err := amending.amendments()
@@ -36,10 +44,13 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		for _, entity := range e.Entities[1:] {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
+		r := clocks.Record(e)
+		by := r.Field("by")
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
-			inert(e.Entities[0].Type), inert(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(clinic.NewRecord(e).Describe()), strconv.FormatBool(amended.Struck(&e.Event)), string(e.Body), standing.label(),
+			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
+			inert(r.Describe()), strconv.FormatBool(amended.Struck(&e.Event)), string(e.Body), standing.label(),
+			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 		)
 	})
 }

@@ -117,7 +117,8 @@ func TestFHIRIsTheValidatedFile(t *testing.T) {
 func TestOnlyAPlainAmountBecomesAQuantity(t *testing.T) {
 	for dose, want := range map[string]string{
 		"20 mg": `{"value":20,"unit":"mg"}`, "0.5мг": `{"value":0.5,"unit":"мг"}`, "2": `{"value":2}`,
-		"20 000 units": "", "10 to 20 mg": "", "1 ½ tablets": "", "2 x 500 mg": "", "1,5 g": "", "1.2.3 g": "",
+		"20 000 units": "", "10 to 20 mg": "", "1 ½ tablets": "", "2 x 500 mg": "", "1,5 g": `{"value":1.5,"unit":"g"}`, "1.2.3 g": "",
+		"5.000 IU": "", "5,000 IU": "", "0.125 mg": `{"value":0.125,"unit":"mg"}`, "٢٫٥ mg": `{"value":2.5,"unit":"mg"}`,
 	} {
 		s, out := clinictest.New(), &strings.Builder{}
 		s.Write(1, "P", "drug_dose", `{"dose":%q}`, dose)

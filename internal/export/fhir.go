@@ -3,7 +3,6 @@ package export
 import (
 	"io"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 )
 
@@ -32,7 +31,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 		return err
 	}
 	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {
-		r := clinic.NewRecord(e)
+		r := s.clocks.Record(e)
 		r.Struck, r.Author = s.amended.Struck(&e.Event), src.Author(r.ID)
 		resources := s.eventResources(r)
 		return encode(lines, append(resources, provenance(r, resources))...)

@@ -2,70 +2,55 @@ package export
 
 import (
 	"cmp"
-	"regexp"
-	"slices"
-	"strconv"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 )
 
-// orders is what became of each drug order, by its id.
-type orders map[event.ID]course
-
-// A course is the records that may end an order. Whether they stand is known only at the end of the history.
-type course struct {
-	known, repeats  bool
-	stops           []mention
-	given, withheld []mention // doses, which are not kept once the order is known to repeat
-}
-
-// A mention is a record that names an order. It counts only if it is on the order's chart.
-type mention struct {
-	id       event.ID
-	entities []event.Entity
-}
-
-func mentionBy(r *clinic.Record) mention { return mention{r.ID, slices.Clone(r.Entities)} }
+// orders is what became of each drug order, by its id. Until the whole history has been read, it is as it was written.
+type orders map[event.ID]clinic.Order
 
 func isOrder(r *clinic.Record) bool {
 	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
 }
 
-func (all orders) add(r *clinic.Record) {
-	switch {
-	case isOrder(r):
-		c := all[r.ID]
-		if c.known, c.repeats = true, r.Order().Repeats(); c.repeats {
-			c.given, c.withheld = nil, nil
-		}
-		all[r.ID] = c
-	case r.Kind == clinic.KindOrder:
-		c := all[r.Ref("stop")]
-		c.stops = append(c.stops, mentionBy(r))
-		all[r.Ref("stop")] = c
-	case r.Kind == clinic.KindDose:
-		order := r.Ref("order") // which comes later in the history if its first stamp was lost
-		if c := all[order]; order != (event.ID{}) && !c.repeats {
-			if r.Given() {
-				c.given = append(c.given, mentionBy(r))
-			} else {
-				c.withheld = append(c.withheld, mentionBy(r))
-			}
-			all[order] = c
-		}
+// noteDrugs keeps the records that decide whether an order is still open. Most doses are of orders that repeat, and do not.
+func (s *survey) noteDrugs(e *event.Entry) {
+	r := clinic.NewRecord(e)
+	if isOrder(r) {
+		s.orders[r.ID] = r.Order()
+		s.treated[r.Key(clinic.PatientType)] = true
+	}
+	if r.Kind == clinic.KindOrder || r.Kind == clinic.KindDose && !s.orders[r.Ref("order")].Repeats() {
+		s.keep(e, []string{r.Kind})
 	}
 }
 
-// status is a MedicationRequest's. One that is left active tells another system to give the drug.
-func (c course) status(o clinic.Order, patient string, amended clinic.Amendments) string {
-	stands := func(m mention) bool { return amended.Stands(patient, m.id, m.entities) }
+// foldOrders asks the fold what became of each order, and which order each dose that names none counts against.
+func (s *survey) foldOrders() error {
+	for key := range s.treated {
+		folded, doses, err := s.site().Orders(key)
+		if err != nil {
+			return err
+		}
+		for _, o := range folded {
+			s.orders[o.ID] = o
+		}
+		for _, d := range doses {
+			s.orderOf[d.ID] = d.Order
+		}
+	}
+	return nil
+}
+
+// orderStatus is a MedicationRequest's. One that is left active tells another system to give the drug.
+func orderStatus(o clinic.Order) string {
 	switch {
-	case o.Stopped || slices.ContainsFunc(c.stops, stands):
+	case o.Stopped:
 		return "stopped"
-	case slices.ContainsFunc(c.given, stands):
+	case o.Spent():
 		return "completed"
-	case slices.ContainsFunc(c.withheld, stands): // it is no longer due, but may yet be given
+	case o.OnHold || o.Withheld != nil && !o.Repeats(): // it is not due, but may yet be given
 		return "on-hold"
 	}
 	return "active"
@@ -80,7 +65,7 @@ func (s *survey) order(r *clinic.Record) object {
 	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
 	timing := object{{"repeat", when(o.EveryH > 0, repeat)}, {"code", concept(o.UnreadEvery)}}
 	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, s.orders[r.ID].status(o, r.Key(clinic.PatientType), s.amended)), subject(r), note(r), medication(r),
+		status(r, orderStatus(s.orders[r.ID])), subject(r), note(r), medication(r),
 		{"intent", "order"},
 		{"authoredOn", instant(o.Time)},
 		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", timing}}}},
@@ -92,26 +77,20 @@ func (s *survey) dose(r *clinic.Record) object {
 	if !r.Given() {
 		standing, reason = "not-done", r.Field("reason")
 	}
-	order := r.Ref("order")
+	order := cmp.Or(s.orderOf[r.ID], r.Ref("order"))
+	_, known := s.orders[order]
 	return resource("MedicationAdministration", r.ID.String(), object{
 		status(r, standing), subject(r), note(r), medication(r),
 		{"statusReason", list{concept(reason)}},
 		{"effectiveDateTime", instant(r.At())},
 		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
-		{"request", when(s.orders[order].known, object{{"reference", "MedicationRequest/" + order.String()}})},
+		{"request", when(known, object{{"reference", "MedicationRequest/" + order.String()}})},
 		{"dosage", dosage(r)},
 	})
 }
 
-// plainAmount is one number and its unit. "20 000 units" and "10 to 20 mg" must not be taken for 20 and 10.
-var plainAmount = regexp.MustCompile(`^([0-9.]+) *(\pL\PN*)?$`)
-
 // dosage is only there for a plain amount: R4 allows none without a quantity.
 func dosage(r *clinic.Record) any {
-	parts := plainAmount.FindStringSubmatch(r.Field("dose"))
-	if parts == nil {
-		return nil
-	}
-	value, err := strconv.ParseFloat(parts[1], 64)
-	return when(err == nil, object{{"dose", object{{"value", value}, {"unit", parts[2]}}}, {"route", concept(r.Field("route"))}})
+	value, unit, plain := clinic.Amount(r.Field("dose"))
+	return when(plain, object{{"dose", object{{"value", value}, {"unit", unit}}}, {"route", concept(r.Field("route"))}})
 }

@@ -27,7 +27,7 @@ func (s *survey) eventResources(r *clinic.Record) []object {
 
 // status gives a resource's status, unless its record is struck.
 func status(r *clinic.Record, standing string) member {
-	if r.Struck {
+	if r.Struck || (r.Kind == clinic.KindOrder || r.Kind == clinic.KindDose) && r.EnteredInError() {
 		return member{"status", "entered-in-error"}
 	}
 	return member{"status", standing}

@@ -10,7 +10,10 @@ type survey struct {
 	chains                  // of surveyedKinds
 	entities []event.Entity // patients and units, in order of first mention
 	amended  clinic.Amendments
+	clocks   *clinic.Clocks
 	orders   orders
+	orderOf  map[event.ID]event.ID // for the doses that were folded
+	treated  map[string]bool       // the patients who have orders
 }
 
 var surveyedKinds = []string{
@@ -19,7 +22,8 @@ var surveyedKinds = []string{
 }
 
 func takeSurvey(src Source) (*survey, error) {
-	s, met := &survey{chains: chains{}, orders: orders{}}, map[event.Entity]bool{}
+	s := &survey{chains: chains{}, clocks: clinic.NewClocks(), orders: orders{}, orderOf: map[event.ID]event.ID{}, treated: map[string]bool{}}
+	met := map[event.Entity]bool{}
 	err := visitAll(src, func(e *event.Entry) {
 		for _, entity := range e.Entities {
 			if (entity.Type == clinic.PatientType || entity.Type == clinic.UnitType) && !met[entity] {
@@ -27,8 +31,12 @@ func takeSurvey(src Source) (*survey, error) {
 			}
 		}
 		s.keep(e, surveyedKinds)
-		s.orders.add(clinic.NewRecord(e))
+		s.noteDrugs(e)
+		s.clocks.Add(e)
 	})
+	if err == nil {
+		err = s.foldOrders()
+	}
 	if err == nil {
 		s.amended, err = s.amendments()
 	}

@@ -1,0 +1,69 @@
+package clinic
+
+import (
+	"slices"
+	"time"
+)
+
+// sameDose is how near in time two doses of a drug must be to count as one dose given twice, if no order says more.
+const sameDose = 30 * time.Minute
+
+// doubleDoses raises each dose that was given by someone who did not know that it had been.
+func (in *inbox) doubleDoses(w witness, c *drugChart) {
+	raised := map[[2]*Record]bool{}
+	raise := func(a, b *Dose) {
+		pair := [2]*Record{a.record, b.record}
+		if b.record.before(a.record) {
+			slices.Reverse(pair[:])
+		}
+		unknowing := !w.saw(pair[1], pair[0]) && !w.sawAhead(pair[0], pair[1])
+		if unknowing && !raised[pair] {
+			raised[pair] = true
+			in.raise(AlertDose, "One dose was given twice", pair[:], (*Record).Dose)
+		}
+	}
+	c.eachRepeatedSlot(raise)
+	c.eachClosePair(raise)
+}
+
+// eachRepeatedSlot visits the doses that were written as the same due dose of one order. A later top-up does not undo a
+// double dose, so every pair of neighbours counts.
+func (c *drugChart) eachRepeatedSlot(visit func(a, b *Dose)) {
+	type slot struct{ order, due string }
+	last := map[slot]*Dose{}
+	for i := range c.doses {
+		d := &c.doses[i]
+		s := slot{due: d.record.Field("due")}
+		if s.due == "" || !d.Given {
+			continue
+		}
+		s.order = d.record.Field("order", "drug")
+		if previous := last[s]; previous != nil && !c.apartOnPaper(previous, d) {
+			visit(previous, d)
+		}
+		last[s] = d
+	}
+}
+
+// apartOnPaper reports whether two doses of a course are different ones, typed up by two people at once.
+func (c *drugChart) apartOnPaper(a, b *Dose) bool {
+	o := c.byID[b.Order]
+	fromPaper := a.record.doneEarlier() || b.record.doneEarlier()
+	return fromPaper && o != nil && o.EveryH > 0 && max(a.At-b.At, b.At-a.At) > o.every()/2
+}
+
+// eachClosePair visits the doses of one drug that follow each other too closely, whichever orders they name.
+func (c *drugChart) eachClosePair(visit func(a, b *Dose)) {
+	last := map[string]*Dose{}
+	for _, d := range slices.DeleteFunc(slices.Clone(c.byTime), func(d *Dose) bool { return !d.Given }) {
+		key := c.keys.of(c.drugOf(d))
+		near := sameDose.Milliseconds()
+		if o := c.byID[d.Order]; o != nil && o.EveryH > 0 {
+			near = o.every() / 2
+		}
+		if previous := last[key]; previous != nil && key != "" && d.At-previous.At <= near {
+			visit(previous, d)
+		}
+		last[key] = d
+	}
+}

@@ -1,0 +1,62 @@
+package clinic
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A likelyRange is where a number lies unless a finger slipped. It is wide: it does not judge a patient.
+type likelyRange struct {
+	field, name string
+	least, most float64
+}
+
+var likelyRanges = map[string][]likelyRange{
+	KindVitals: {
+		{"pulse", "pulse", 0, 300},
+		{"systolic", "systolic", 0, 300},
+		{"diastolic", "diastolic", 0, 200},
+		{"resp", "resp", 0, 100},
+		{"spo2", "SpO2", 30, 100},
+		{"temp", "temp", 20, 45},
+		{"gcs", "GCS", 3, 15},
+		{"pain", "pain", 0, 10},
+	},
+	KindOrder:   {{"every_h", "the interval in hours", 0, 720}},
+	KindSurgery: {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
+}
+
+// doubts lists what can be read in a record, but is unlikely to be what was meant.
+func (r *Record) doubts() (doubts []string) {
+	for _, likely := range likelyRanges[r.Kind] {
+		if n, ok := r.Number(likely.field); ok && (n < likely.least || n > likely.most) {
+			doubts = append(doubts, fmt.Sprintf("%s %v is outside %v to %v", likely.name, n, likely.least, likely.most))
+		}
+	}
+	var doubt string
+	switch r.Kind {
+	case KindVitals:
+		doubt = r.pressureDoubt()
+	case KindOrder, KindDose:
+		doubt = cmp.Or(ambiguity(r.Field("dose")), ambiguity(r.Field("drug")))
+	case KindSurgery:
+		start, started := r.Moment("start")
+		end, ended := r.Moment("end")
+		if started && ended && end < start {
+			doubt = "it ends before it starts"
+		}
+	}
+	if doubt != "" {
+		doubts = append(doubts, doubt)
+	}
+	return doubts
+}
+
+func (r *Record) pressureDoubt() string {
+	systolic, hasSystolic := r.Number("systolic")
+	diastolic, hasDiastolic := r.Number("diastolic")
+	if hasSystolic && hasDiastolic && diastolic >= systolic && diastolic > 0 {
+		return fmt.Sprintf("BP %v/%v does not have the higher number first", systolic, diastolic)
+	}
+	return ""
+}

@@ -1,0 +1,184 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lifeboat/internal/event"
+)
+
+// A drugChart is a patient's orders and doses, both in history order, with each dose counted against its order.
+type drugChart struct {
+	orders []Order
+	doses  []Dose
+	byTime []*Dose
+	byID   map[event.ID]*Order
+	keys   drugKeys
+}
+
+// A Due is the next dose of one order.
+type Due struct {
+	Drug string `json:"drug"`
+	At   int64  `json:"at"`
+}
+
+// Orders folds a patient's orders. It needs only their records of orders and doses, and those of AmendingKinds.
+func (s Site) Orders(key string) ([]Order, []Dose, error) {
+	who, err := s.person(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	chart := who.drugChart()
+	return chart.orders, chart.doses, nil
+}
+
+func (h history) drugChart() *drugChart {
+	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, keys: drugKeys{}}
+	c.readOrders(h.of(KindOrder))
+	for _, r := range h.of(KindDose) {
+		if !r.EnteredInError() {
+			c.doses = append(c.doses, r.dose())
+		}
+	}
+	for i := range c.doses {
+		c.byTime = append(c.byTime, &c.doses[i])
+	}
+	slices.SortStableFunc(c.byTime, func(a, b *Dose) int { return cmp.Compare(a.At, b.At) })
+	for _, d := range c.byTime {
+		c.count(d)
+	}
+	for i := range c.orders {
+		if o := &c.orders[i]; o.Stopped || o.OnHold {
+			o.DueAt = 0
+		}
+	}
+	return c
+}
+
+func (c *drugChart) readOrders(events history) {
+	var stops history
+	for _, r := range events {
+		if r.Field("stop") != "" {
+			stops = append(stops, r)
+		} else {
+			c.orders = append(c.orders, r.Order())
+		}
+	}
+	for i := range c.orders {
+		c.byID[c.orders[i].ID] = &c.orders[i]
+	}
+	for _, stop := range stops {
+		if o := c.byID[stop.Ref("stop")]; o != nil {
+			o.Stopped = true
+			o.stoppedAt = stop.At()
+		}
+	}
+}
+
+// count takes the next dose in time.
+func (c *drugChart) count(d *Dose) {
+	o := c.orderOf(d)
+	switch {
+	case o == nil:
+	case d.Order == o.ID || o.Repeats() || sameAmount(o.Dose, d.Dose):
+		d.Order = o.ID
+		o.record(d)
+	case d.Given: // the drug was given, but not the one dose that was ordered
+		o.LastDose = d.At
+	}
+}
+
+// orderOf gives the order that a dose names. For one that names none, it gives the order of that drug which fits best.
+func (c *drugChart) orderOf(d *Dose) *Order {
+	if d.Order != (event.ID{}) || d.Drug == "" {
+		return c.byID[d.Order]
+	}
+	var best *Order
+	bestFit := 0
+	for i := range c.orders {
+		o := &c.orders[i]
+		if o.spent || c.keys.of(o.Drug) != c.keys.of(d.Drug) {
+			continue
+		}
+		if fit := o.fit(d); fit > bestFit {
+			best = o
+			bestFit = fit
+		}
+	}
+	return best
+}
+
+// fit says how well a dose of the order's drug suits it, from zero for not at all.
+func (o *Order) fit(d *Dose) int {
+	route := d.record.Field("route")
+	begun := o.Time < d.At+atTheTime.Milliseconds()
+	switch {
+	case route != "" && o.Route != "" && !strings.EqualFold(route, o.Route):
+		return 0
+	case o.Stopped && o.stoppedAt <= d.At:
+		return 0
+	case !begun && !o.Repeats():
+		return 0 // a further dose was ordered
+	case !begun:
+		return 1 // the first dose of a course is often given before the course is written up
+	case !sameAmount(o.Dose, d.Dose) && !o.Repeats():
+		return 2
+	case !sameAmount(o.Dose, d.Dose):
+		return 3
+	case o.Repeats():
+		return 4
+	}
+	return 5
+}
+
+// sameAmount is true unless both are given, and differ.
+func sameAmount(a, b string) bool {
+	first, firstUnit, firstPlain := Amount(a)
+	second, secondUnit, secondPlain := Amount(b)
+	if firstPlain && secondPlain {
+		return first == second && strings.EqualFold(firstUnit, secondUnit)
+	}
+	return a == "" || b == "" || strings.EqualFold(a, b)
+}
+
+// record moves the order on past its next dose in time, given or withheld.
+func (o *Order) record(d *Dose) {
+	if n, err := strconv.Atoi(d.record.Field("due")); err == nil {
+		o.Due = max(o.Due, n+1)
+	} else {
+		o.Due++
+	}
+	if d.Given {
+		o.LastDose = d.At
+		o.Withheld = nil
+		o.spent = !o.Repeats()
+	} else if !o.spent {
+		o.Withheld = d
+	}
+	if o.EveryH > 0 {
+		o.DueAt = max(o.DueAt, d.At+o.every())
+	} else {
+		o.DueAt = 0
+	}
+}
+
+// due gives the doses that are scheduled, soonest first.
+func (c *drugChart) due() (all []Due) {
+	for _, o := range c.orders {
+		if o.DueAt != 0 {
+			all = append(all, Due{Drug: o.Drug, At: o.DueAt})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Due) int { return cmp.Compare(a.At, b.At) })
+	return all
+}
+
+// drugOf is a dose's drug, which one that names its order may leave out.
+func (c *drugChart) drugOf(d *Dose) string {
+	if o := c.byID[d.Order]; o != nil {
+		return cmp.Or(d.Drug, o.Drug)
+	}
+	return d.Drug
+}

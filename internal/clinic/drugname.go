@@ -1,0 +1,87 @@
+package clinic
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// salts are words that do not tell one drug from another. Without them morphine sulfate is morphine, and no sulfa drug.
+var salts = spellings("sulfate hydrochloride hcl sodium potassium acid phosphate citrate acetate tartrate maleate " +
+	"injection tablet tablets drug drugs allergy and the")
+
+// spellings gives the words of a name, each in a form that its usual spellings share: gentamycin and gentamicin,
+// sulpha and sulfa, penicilin and pénicilline.
+func spellings(name string) []string {
+	unaccented := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Mn, r) || unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFKD.String(plainDigits(name)))
+	words := strings.FieldsFunc(unaccented, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) || unicode.IsSymbol(r) })
+	for i, word := range words {
+		word = strings.ReplaceAll(word, "ph", "f")
+		word = strings.ReplaceAll(word, "y", "i")
+		word = strings.ReplaceAll(word, "ll", "l")
+		if len(word) > 4 {
+			word = strings.TrimSuffix(word, "e")
+		}
+		words[i] = word
+	}
+	return words
+}
+
+// drugWords gives the words that identify a drug. Sodium acetate has no others, and keeps its own.
+func drugWords(name string) []string {
+	words := spellings(name)
+	own := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return slices.Contains(salts, word) })
+	if len(own) == 0 {
+		return words
+	}
+	return own
+}
+
+// drugKey is the same for two names of one drug. Only a salt that follows the name is left out, since potassium
+// chloride is not sodium chloride.
+func drugKey(name string) string {
+	words := spellings(name)
+	for len(words) > 1 && slices.Contains(salts, words[len(words)-1]) && !slices.Contains(salts, words[len(words)-2]) {
+		words = words[:len(words)-1]
+	}
+	return strings.Join(words, " ")
+}
+
+// drugKeys remembers each name's key, since a long chart has few drugs and many doses.
+type drugKeys map[string]string
+
+func (known drugKeys) of(name string) string {
+	key, ok := known[name]
+	if !ok {
+		key = drugKey(name)
+		known[name] = key
+	}
+	return key
+}
+
+// mentions reports whether some words have a given one, alone or as part of a longer one, as benzylpenicillin has
+// penicillin. It errs towards yes, and so serves for warnings only.
+func mentions(words []string, word string) bool {
+	const shortestWord, shortestPart = 3, 5 // bytes
+	if len(word) < shortestWord || unicode.IsDigit(rune(word[0])) {
+		return false
+	}
+	return slices.ContainsFunc(words, func(other string) bool {
+		return other == word || len(word) >= shortestPart && strings.Contains(other, word)
+	})
+}
+
+// alike reports whether two names may be of one substance.
+func alike(a, b string) bool {
+	first := drugWords(a)
+	second := drugWords(b)
+	return slices.ContainsFunc(first, func(word string) bool { return mentions(second, word) }) ||
+		slices.ContainsFunc(second, func(word string) bool { return mentions(first, word) })
+}

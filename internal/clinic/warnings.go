@@ -1,0 +1,170 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"lifeboat/internal/event"
+)
+
+// onTime is how early a dose may be without a warning, or a quarter of its interval if that is less.
+const onTime = 30 * time.Minute
+
+// Warnings lists the reasons to think again before making a write, by its patient's chart as it stands now, which is a
+// time in Unix milliseconds. They are advice: a record of care is always kept.
+func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
+	draft := NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	var warnings []string
+	if key := draft.Key(PatientType); key != "" && slices.Contains([]string{KindOrder, KindDose, KindAllergy}, w.Kind) {
+		who, err := s.person(key)
+		if err != nil {
+			return nil, err
+		}
+		warnings, err = s.drugWarnings(who, draft)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, doubt := range draft.doubts() {
+		warnings = append(warnings, "Check: "+doubt+".")
+	}
+	if draft.At() > now+atTheTime.Milliseconds() {
+		warnings = append(warnings, s.date(draft.At())+" is in the future.")
+	}
+	return append([]string{}, slices.DeleteFunc(warnings, func(text string) bool { return text == "" })...), nil
+}
+
+// A drugCheck weighs one draft against a patient's drugs and allergies. Its methods give a warning, or nothing.
+type drugCheck struct {
+	site    Site
+	who     person
+	chart   *drugChart
+	classes DrugClasses
+	draft   *Record
+}
+
+func (s Site) drugWarnings(who person, draft *Record) ([]string, error) {
+	classes, err := ParseDrugClasses(cmp.Or(s.DrugClasses, DefaultDrugClasses))
+	if err != nil {
+		return nil, err
+	}
+	c := drugCheck{site: s, who: who, chart: who.drugChart(), classes: classes, draft: draft}
+	switch {
+	case draft.Kind == KindAllergy:
+		return c.ordersAgainst(draft.Allergy()), nil
+	case draft.Kind == KindOrder && draft.Field("stop") == "":
+		return append(c.allergies(draft.Drug()), c.gone(), c.alreadyOrdered()), nil
+	case draft.Kind == KindDose && draft.Given():
+		dose := draft.dose()
+		order := c.chart.orderOf(&dose)
+		drug := c.chart.drugOf(&dose)
+		return append(c.allergies(drug), c.gone(), c.notToBeGiven(drug, order), c.tooSoon(drug, order)), nil
+	}
+	return nil, nil
+}
+
+func (c drugCheck) allergies(drug string) (warnings []string) {
+	for _, r := range c.who.of(KindAllergy) {
+		a := r.Allergy()
+		if class, clashes := c.classes.clash(drug, a.Substance); clashes {
+			warnings = append(warnings, joined(" ", "Allergic to "+joined(" ", a.Substance, bracketed(a.Reaction))+".",
+				around(capital(drug)+" is in the same class: ", class, ".")))
+		}
+	}
+	return warnings
+}
+
+func (c drugCheck) ordersAgainst(a Allergy) (warnings []string) {
+	for _, o := range c.chart.orders {
+		if _, clashes := c.classes.clash(o.Drug, a.Substance); clashes && o.Open() {
+			warnings = append(warnings, "There is an open order for "+o.Drug+". Record this allergy, and then have that order reviewed.")
+		}
+	}
+	return warnings
+}
+
+// gone warns of a patient whose stay had ended by the time of the draft.
+func (c drugCheck) gone() string {
+	changes := c.who.witness().current(c.who.changesOfPlace())
+	end := changes.last()
+	if end == nil || len(changes.of(KindDischarge)) < len(changes) || c.draft.doneEarlier() && c.draft.At() < end.At() {
+		return ""
+	}
+	if end.Field("outcome") == "died" {
+		return "This patient is recorded as having died, at " + c.site.date(end.At()) + "."
+	}
+	return "This patient was " + whereabouts(end) + " at " + c.site.date(end.At()) + "."
+}
+
+func (c drugCheck) alreadyOrdered() string {
+	for _, o := range c.chart.orders {
+		if o.Open() && drugKey(o.Drug) == drugKey(c.draft.Drug()) {
+			return "There is already an open order for " + joined(" ", o.Drug, o.Dose, o.Route) + "."
+		}
+	}
+	return ""
+}
+
+// notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.
+func (c drugCheck) notToBeGiven(drug string, o *Order) string {
+	if o == nil {
+		o = c.lastOrderOf(drug)
+		if o == nil || !o.Stopped {
+			return ""
+		}
+	}
+	due, err := strconv.Atoi(c.draft.Field("due"))
+	switch {
+	case o.Stopped && (!c.draft.doneEarlier() || o.stoppedAt <= c.draft.At()):
+		return "The order for " + o.Drug + " has been stopped."
+	case o.OnHold:
+		return "The order for " + o.Drug + " is on hold."
+	case o.spent:
+		return "This order was for one dose, which has been given."
+	case err == nil && due < o.Due && o.Withheld != nil:
+		return "This dose has just been recorded as not given" + around(": ", o.Withheld.Reason, "") + "."
+	case err == nil && due < o.Due:
+		return "Someone has recorded a dose of this order since this form was opened."
+	}
+	return ""
+}
+
+func (c drugCheck) lastOrderOf(drug string) *Order {
+	for i, o := range slices.Backward(c.chart.orders) {
+		if drugKey(o.Drug) == drugKey(drug) {
+			return &c.chart.orders[i]
+		}
+	}
+	return nil
+}
+
+// tooSoon warns of the nearest dose of the same drug, under any order or none. For a dose from paper that may be a later one.
+func (c drugCheck) tooSoon(drug string, o *Order) string {
+	least := doseMatters.Milliseconds()
+	if o != nil && o.EveryH > 0 {
+		least = o.every() - min(onTime.Milliseconds(), o.every()/4)
+	}
+	at := c.draft.At()
+	var nearest *Dose
+	for _, d := range c.chart.byTime {
+		apart := max(at-d.At, d.At-at)
+		if d.Given && apart < least && (o != nil && d.Order == o.ID || alike(c.chart.drugOf(d), drug)) {
+			nearest = d
+			least = apart
+		}
+	}
+	if nearest == nil {
+		return ""
+	}
+	given := joined(" ", capital(c.chart.drugOf(nearest)), nearest.Dose, "was given", c.site.attribution(nearest.record))
+	span := duration(time.Duration(least) * time.Millisecond)
+	switch {
+	case nearest.At > at+atTheTime.Milliseconds():
+		return given + ", " + span + " after this dose."
+	case o != nil && o.EveryH > 0:
+		return "This dose is early. " + given + ", " + span + " before."
+	}
+	return given + ", " + span + " before this dose."
+}

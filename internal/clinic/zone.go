@@ -1,0 +1,51 @@
+package clinic
+
+import (
+	"cmp"
+	"strconv"
+	"time"
+)
+
+func inZone(ms int64, zone *time.Location) time.Time {
+	return time.UnixMilli(ms).In(cmp.Or(zone, time.UTC))
+}
+
+// clock gives a time of day at the site, such as 02:56.
+func (s Site) clock(ms int64) string { return inZone(ms, s.Zone).Format("15:04") }
+
+// date gives a date and a time at the site.
+func (s Site) date(ms int64) string { return inZone(ms, s.Zone).Format("2 Jan 2006 15:04") }
+
+// period puts a record's start and end in words. It names the zone, since a record's line also goes into exports.
+func (r *Record) period() string {
+	const layout = "2 Jan 2006 15:04 MST"
+	start, started := r.Moment("start")
+	end, ended := r.Moment("end")
+	from := inZone(start, r.zone)
+	to := inZone(end, r.zone)
+	switch {
+	case started && ended && from.Format("2 Jan 2006 MST") == to.Format("2 Jan 2006 MST"):
+		return "from " + from.Format("2 Jan 2006 15:04") + " to " + to.Format("15:04 MST")
+	case started && ended:
+		return "from " + from.Format(layout) + " to " + to.Format(layout)
+	case started:
+		return "started " + from.Format(layout)
+	case ended:
+		return "ended " + to.Format(layout)
+	}
+	return ""
+}
+
+// duration gives words such as "2 h 5 min".
+func duration(d time.Duration) string {
+	whole := int(d.Round(time.Minute) / time.Minute)
+	switch {
+	case whole == 0:
+		return "under a minute"
+	case whole < 60:
+		return strconv.Itoa(whole) + " min"
+	case whole%60 == 0:
+		return strconv.Itoa(whole/60) + " h"
+	}
+	return strconv.Itoa(whole/60) + " h " + strconv.Itoa(whole%60) + " min"
+}
