@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newRevokeCommand(),
 		newReviewCommand(),
 		newWriteOffCommand(),
+		newConfirmRosterCommand(),
 		newDrillCommand(),
 		newFleetCommand(),
 	)

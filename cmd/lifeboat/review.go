@@ -48,7 +48,7 @@ func newReviewAcceptCommand() *cobra.Command {
 				}
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirm(cmd, c.Accept(ctx, ids), "Accepted %d.", len(ids))
+				return confirmAct(cmd, c, c.Accept(ctx, ids), "Accepted %d.", len(ids))
 			})
 		},
 	}

@@ -22,7 +22,7 @@ func newRevokePhoneCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirm(cmd, c.Revoke(ctx, args[0]), "Revoked the phone %s.", args[0])
+				return confirmAct(cmd, c, c.Revoke(ctx, args[0]), "Revoked the phone %s.", args[0])
 			})
 		},
 	}
@@ -46,7 +46,7 @@ func newRevokeServerCommand() *cobra.Command {
 				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirm(cmd, c.RevokeServer(ctx, k.Root(), args[0]), "Revoked the server %s.", args[0])
+				return confirmAct(cmd, c, c.RevokeServer(ctx, k.Root(), args[0]), "Revoked the server %s.", args[0])
 			})
 		},
 	}

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/control"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/token"
 )
@@ -15,7 +18,7 @@ func newTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token --data DIR --name NAME",
 		Short: "Make a token for the API or the console",
-		Long: "Print a new token. It is shown once, and works at once, on this server only.\n" +
+		Long: "Print a new token. It is shown once, and works at once, and on any later server of the site.\n" +
 			"Roles: monitor (metrics), read, write, operator (the console). Each includes those before it.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -23,14 +26,17 @@ func newTokenCommand() *cobra.Command {
 				return err
 			}
 			tokens := token.In(dir)
+			if !cmd.Flags().Changed("name") {
+				_ = control.NewClient(dir).ShareTokens(cmd.Context()) // with no server, the folder has all that is known
+			}
 			switch {
 			case list:
 				return listTokens(cmd, tokens)
 			case cmd.Flags().Changed("revoke"):
-				return tokens.Revoke(revoke)
+				return spreadTokens(cmd, dir, tokens.Revoke(revoke))
 			}
 			secret, err := tokens.Issue(name, token.Role(role))
-			return confirm(cmd, err, "%s", secret)
+			return spreadTokens(cmd, dir, confirm(cmd, err, "%s", secret))
 		},
 	}
 	serverDataFlag(cmd, &dir)
@@ -41,6 +47,25 @@ func newTokenCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired("name", "revoke", "list")
 	cmd.MarkFlagsMutuallyExclusive("name", "revoke", "list")
 	return cmd
+}
+
+// spreadTokens has the folder's server, if one is stamping, hand a change of tokens to the phones.
+func spreadTokens(cmd *cobra.Command, dir string, err error) error {
+	if err != nil {
+		return err
+	}
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+	defer cancel()
+	client := control.NewClient(dir)
+	var pending []string
+	if err = client.ShareTokens(ctx); err == nil {
+		pending, err = client.AwaitSafe(ctx)
+	}
+	if err != nil || len(pending) > 0 {
+		tell(cmd, "%s", pendingNotice)
+	}
+	return nil
 }
 
 func listTokens(cmd *cobra.Command, tokens token.Store) error {

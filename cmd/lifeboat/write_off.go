@@ -40,7 +40,7 @@ func writeOffCommand(use, short string, apply func(ctx context.Context, c *contr
 				done = "Waiting again for %s."
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirm(cmd, apply(ctx, c, args[0], !undo), done, args[0])
+				return confirmAct(cmd, c, apply(ctx, c, args[0], !undo), done, args[0])
 			})
 		},
 	}

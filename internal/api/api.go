@@ -43,6 +43,7 @@ type api struct {
 func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
 	a := newAPI(host, log)
 	a.mount(mux)
+	go a.shareTokens(ctx)
 	go a.warm(ctx, 2*time.Second)
 }
 
@@ -72,6 +73,9 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /writes", token.Write, a.write)
 	route("GET /addresses", token.Operator, a.addresses)
 	route("POST /invitations", token.Operator, a.invite)
+	route("GET /invitations", token.Operator, a.slips)
+	route("POST /cancellations", token.Operator, a.cancelSlip)
+	route("POST /roster-confirmations", token.Operator, a.confirmRoster)
 	route("POST /revocations", token.Operator, a.revoke)
 	route("POST /write-offs", token.Operator, a.writeOff)
 	route("POST /kit-checks", token.Operator, a.checkKit)

@@ -159,7 +159,7 @@ func TestReadsSayWhatARebuildLacks(t *testing.T) {
 	s.expect(request{path: v1 + "export?format=csv&partial"}, 200, fields{"": "gaps (may be incomplete)"})
 	s.expect(request{path: v1 + "gaps?limit=1"}, 200, fields{"entities.0.key": "P-1", "find.0.name": "phone-0"})
 
-	s.expect(request{path: v1 + "write-offs", body: `{"gaps":true}`}, 204, nil)
+	s.expect(request{path: v1 + "write-offs", body: `{"gaps":true}`}, 202, fields{"pending.0": "write-off of 1 missing"})
 	s.expect(request{path: v1 + "write-offs", body: `{"phone":"phone-0"}`}, 204, nil)
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"standing.state": "whole", "standing.except.#": "2", "partial": "true"})
 	s.expect(request{path: v1 + "write-offs", body: `{"gaps":true,"undo":true}`}, 204, nil)

@@ -97,7 +97,11 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	st, mayLack := read.standing(c.Entity)
 	c.mark, c.Fingerprint, c.Records = markOf(st), read[c.Entity].Fingerprint, len(c.timeline)
 	c.Partial = c.Partial || mayLack
-	c.Lacks = site.Lacks(c.timeline, clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)})
+	doubt := clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
+	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
+		doubt.Unheard = -1
+	}
+	c.Lacks = site.Lacks(c.timeline, doubt)
 	return nil
 }
 

@@ -52,6 +52,22 @@ func (a *api) change(r *http.Request, f func(*server.Server) error) error {
 	return reply.With(http.StatusUnprocessableEntity, refusal)
 }
 
+// act makes an operator's change. It answers 204 once that is safe on the phones, and otherwise 202 with what is pending.
+func (a *api) act(w http.ResponseWriter, r *http.Request, f func(*server.Server) error) error {
+	if err := a.change(r, f); err != nil {
+		return err
+	}
+	pending, err := control.AwaitSafe(r.Context(), a.host)
+	if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
+	if len(pending) > 0 {
+		return reply.JSON(w, http.StatusAccepted, map[string][]string{"pending": pending})
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 func (a *api) invite(w http.ResponseWriter, r *http.Request) error {
 	var in struct {
 		Name, Ward string
@@ -80,11 +96,31 @@ func (a *api) revoke(w http.ResponseWriter, r *http.Request) error {
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
-	if err := a.change(r, func(s *server.Server) error { return s.Revoke(in.Phone) }); err != nil {
+	return a.act(w, r, func(s *server.Server) error { return s.Revoke(in.Phone) })
+}
+
+func (a *api) slips(w http.ResponseWriter, r *http.Request) error {
+	var slips []server.Slip
+	var errSlips error
+	if err := a.do(r.Context(), func(s *server.Server) { slips, errSlips = s.Slips() }); err != nil {
 		return err
 	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	if errSlips != nil {
+		return reply.With(http.StatusServiceUnavailable, errSlips)
+	}
+	return reply.JSON(w, http.StatusOK, map[string][]server.Slip{"slips": slips})
+}
+
+func (a *api) cancelSlip(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Name string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.CancelSlip(in.Name) })
+}
+
+func (a *api) confirmRoster(w http.ResponseWriter, r *http.Request) error {
+	return a.act(w, r, (*server.Server).ConfirmRoster)
 }
 
 // writeOff takes a phone's name, or all the gaps that there are now.
@@ -99,15 +135,10 @@ func (a *api) writeOff(w http.ResponseWriter, r *http.Request) error {
 	if (in.Phone != "") == in.Gaps {
 		return reply.Errorf(http.StatusBadRequest, `give either a "phone" or "gaps": true`)
 	}
-	err := a.change(r, func(s *server.Server) error {
+	return a.act(w, r, func(s *server.Server) error {
 		if in.Gaps {
 			return s.WriteOffGap(control.EveryPosition(s), !in.Undo)
 		}
 		return s.WriteOffPhone(in.Phone, !in.Undo)
 	})
-	if err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
 }

@@ -14,7 +14,7 @@ import (
 // require lets through only requests whose token has a role. It logs what operators change.
 func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		who, err := a.authorise(w, token.Presented(r), role)
+		who, err := a.authorise(w, r, token.Presented(r), role)
 		if err != nil {
 			return err
 		}
@@ -26,8 +26,8 @@ func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 	}
 }
 
-func (a *api) authorise(w http.ResponseWriter, secret string, role token.Role) (token.Token, error) {
-	who, err := a.tokens.Check(secret)
+func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {
+	who, err := a.findToken(r.Context(), secret)
 	switch {
 	case errors.Is(err, token.ErrUnknown):
 		w.Header().Set("WWW-Authenticate", "Bearer")
@@ -39,7 +39,7 @@ func (a *api) authorise(w http.ResponseWriter, secret string, role token.Role) (
 }
 
 func (a *api) session(w http.ResponseWriter, r *http.Request) error {
-	who, err := a.authorise(w, token.Presented(r), token.Monitor)
+	who, err := a.authorise(w, r, token.Presented(r), token.Monitor)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	who, err := a.authorise(w, in.Token, token.Operator)
+	who, err := a.authorise(w, r, in.Token, token.Operator)
 	if err != nil {
 		return err
 	}

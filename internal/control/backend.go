@@ -28,10 +28,13 @@ type Backend interface {
 }
 
 // handlers is the server's side of each command.
-type handlers struct{ backend Backend }
+type handlers struct {
+	dir     string
+	backend Backend
+}
 
-func routes(backend Backend) http.Handler {
-	mux, h := http.NewServeMux(), handlers{backend}
+func routes(dir string, backend Backend) http.Handler {
+	mux, h := http.NewServeMux(), handlers{dir, backend}
 	roleCommand.handle(mux, h.role)
 	statusCommand.handle(mux, h.status)
 	coverageCommand.handle(mux, h.coverage)
@@ -41,6 +44,11 @@ func routes(backend Backend) http.Handler {
 	inviteCommand.handle(mux, h.invite)
 	revokeCommand.handle(mux, h.revoke)
 	revokeServerCommand.handle(mux, h.revokeServer)
+	slipsCommand.handle(mux, h.slips)
+	cancelSlipCommand.handle(mux, h.cancelSlip)
+	confirmRosterCommand.handle(mux, h.confirmRoster)
+	awaitSafeCommand.handle(mux, h.awaitSafe)
+	shareTokensCommand.handle(mux, h.shareTokens)
 	writeOffCommand.handle(mux, h.writeOff)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)

@@ -73,7 +73,7 @@ func TestFullDiskIsAStateAndClaimsNothing(t *testing.T) {
 	stopped, err := serverhost.ReadStopped(dir)
 	check(t, err)
 	defer stopped.Close()
-	status, err := handlers{fullDisk{stopped}}.status(t.Context(), struct{}{})
+	status, err := handlers{backend: fullDisk{stopped}}.status(t.Context(), struct{}{})
 	if err != nil || status.State != DiskFailed || status.Role.DiskError == "" {
 		t.Errorf("got %+v, %v", status, err)
 	}

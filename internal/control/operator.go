@@ -13,6 +13,10 @@ const (
 	inviteCommand   command[inviteArgs, string]     = "/invite"
 	revokeCommand   command[string, struct{}]       = "/revoke"
 	writeOffCommand command[writeOffArgs, struct{}] = "/write-off"
+
+	slipsCommand         command[struct{}, []server.Slip] = "/slips"
+	cancelSlipCommand    command[string, struct{}]        = "/cancel-slip"
+	confirmRosterCommand command[struct{}, struct{}]      = "/confirm-roster"
 )
 
 type inviteArgs struct {
@@ -35,6 +39,36 @@ func (h handlers) invite(ctx context.Context, args inviteArgs) (link string, err
 		return err
 	})
 	return link, err
+}
+
+// Slips lists the server's unused invitations.
+func (c *Client) Slips(ctx context.Context) ([]server.Slip, error) {
+	return slipsCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) slips(ctx context.Context, _ struct{}) (slips []server.Slip, errSlips error) {
+	err := h.backend.Do(ctx, func(s *server.Server) { slips, errSlips = s.Slips() })
+	return slips, errors.Join(err, errSlips)
+}
+
+// CancelSlip kills the unused invitation in a name.
+func (c *Client) CancelSlip(ctx context.Context, name string) error {
+	_, err := cancelSlipCommand.call(ctx, c, name)
+	return err
+}
+
+func (h handlers) cancelSlip(ctx context.Context, name string) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.CancelSlip(name) })
+}
+
+// ConfirmRoster gives the operator's word that the roster has every phone of the site.
+func (c *Client) ConfirmRoster(ctx context.Context) error {
+	_, err := confirmRosterCommand.call(ctx, c, struct{}{})
+	return err
+}
+
+func (h handlers) confirmRoster(ctx context.Context, _ struct{}) (struct{}, error) {
+	return change(ctx, h.backend, (*server.Server).ConfirmRoster)
 }
 
 // Revoke shuts a phone out for good.

@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"slices"
 	"time"
 
 	"lifeboat/internal/event"
@@ -23,6 +25,8 @@ type Held struct {
 	Also []event.Entity  `json:"also,omitempty"`
 	Kind string          `json:"kind"`
 	Body json.RawMessage `json:"body"`
+	// InHistory is set if a server that had not heard of the revocation stamped it. It is flagged there until accepted.
+	InHistory bool `json:"in_history,omitempty"`
 }
 
 // ForReview lists the held events, in each author's order.
@@ -31,16 +35,20 @@ func (c *Client) ForReview(ctx context.Context) ([]Held, error) {
 }
 
 func (h handlers) forReview(ctx context.Context, _ struct{}) ([]Held, error) {
-	return query(ctx, h.backend, func(s *server.Server) (held []Held) {
+	var errIntruded error
+	held, err := query(ctx, h.backend, func(s *server.Server) (held []Held) {
+		var intruded []event.Event
+		intruded, errIntruded = s.Intruded()
 		snapshot := s.Snapshot()
-		for _, e := range s.ForReview() {
+		for i, e := range slices.Concat(intruded, s.ForReview()) {
 			held = append(held, Held{
 				ID: e.ID, Author: snapshot.Author(e.ID), Time: time.UnixMilli(e.Time).UTC().Format(time.RFC3339),
-				Entity: e.Entities[0], Also: e.Entities[1:], Kind: e.Kind, Body: e.Body,
+				Entity: e.Entities[0], Also: e.Entities[1:], Kind: e.Kind, Body: e.Body, InHistory: i < len(intruded),
 			})
 		}
 		return held
 	})
+	return held, errors.Join(err, errIntruded)
 }
 
 // Accept puts held events into the history, under their own ids and authors.
@@ -50,5 +58,5 @@ func (c *Client) Accept(ctx context.Context, ids []event.ID) error {
 }
 
 func (h handlers) accept(ctx context.Context, ids []event.ID) (struct{}, error) {
-	return change(ctx, h.backend, func(s *server.Server) error { return s.AcceptReviewed(ids) })
+	return change(ctx, h.backend, func(s *server.Server) error { return s.AcceptEvents(ids) })
 }

@@ -91,6 +91,7 @@ func SiteOf(st store.Store) (trust.Key, error) {
 
 const (
 	stateKey = "ps"
+	heardKey = "pw" // the last boot that a server welcomed
 	maxBoots = 8
 )
 
@@ -105,18 +106,31 @@ type state struct {
 
 func (p *Phone) saveState() { p.store.Put(stateKey, pack.Record(p.state)) }
 
-// startBoot adds a boot to the disk's lineage. It forgets the oldest that does not mark this device as a clone.
+// startBoot adds a boot to the disk's lineage. It forgets the oldest that does not mark this device as a clone, and
+// is not the last that a server heard: by that one, a server tells this device from a copy of it.
 func (p *Phone) startBoot(boot uint64) {
 	if err := pack.Load(p.store, stateKey, &p.state); err != nil {
 		p.state = state{Duty: p.stock.Holdings().Whole} // it may have promised to keep any of it
 	}
 	line := p.self().Line
+	var heard uint64
+	_ = pack.Load(p.store, heardKey, &heard) // there is none before the first welcome
 	p.state.Boots = append(p.state.Boots, boot)
 	if len(p.state.Boots) > maxBoots {
-		oldest := slices.IndexFunc(p.state.Boots, func(b uint64) bool { return roster.Clone{Phone: p.outbox.next.Phone, Boot: b}.Line() != line })
+		oldest := slices.IndexFunc(p.state.Boots, func(b uint64) bool {
+			return b != heard && roster.Clone{Phone: p.outbox.next.Phone, Boot: b}.Line() != line
+		})
 		p.state.Boots = slices.Delete(p.state.Boots, oldest, oldest+1)
 	}
 	p.saveState()
+}
+
+// noteWelcomed records, once in a boot, that a server has heard it.
+func (p *Phone) noteWelcomed() {
+	var heard uint64
+	if pack.Load(p.store, heardKey, &heard) != nil || heard != p.outbox.next.Boot {
+		p.store.Put(heardKey, pack.Record(p.outbox.next.Boot))
+	}
 }
 
 func (p *Phone) self() roster.Member {

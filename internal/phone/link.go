@@ -133,6 +133,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	if err := p.roster.Merge(m.Pieces); err != nil {
 		return err
 	}
+	p.noteWelcomed()
 	l := p.link
 	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != *l.server) {
 		return errors.New("the server's term is not the highest")

@@ -11,7 +11,8 @@ import (
 	"lifeboat/internal/trust"
 )
 
-// A Change is one record of a term's log. Exactly one field is set, and the first of a log is an Opening.
+// A Change is one record of a term's log. The first of a log is an Opening.
+// Exactly one field is set, apart from those at the end, which each qualify another.
 type Change struct {
 	Open         *Opening      `cbor:"1,keyasint,omitempty"`
 	Enrol        *Enrolment    `cbor:"2,keyasint,omitempty"`
@@ -20,6 +21,18 @@ type Change struct {
 	WriteOff     *WriteOff     `cbor:"5,keyasint,omitempty"`
 	RevokeServer *Revocation   `cbor:"6,keyasint,omitempty"`
 	Address      string        `cbor:"7,keyasint,omitempty"`
+	Founding     *Founding     `cbor:"20,keyasint,omitempty"`
+	Token        *Token        `cbor:"21,keyasint,omitempty"`
+	Review       *Review       `cbor:"22,keyasint,omitempty"`
+	Cancel       *Cancellation `cbor:"23,keyasint,omitempty"`
+
+	// Follows goes with an Opening or a Founding. Append sets it.
+	Follows *Link `cbor:"30,keyasint,omitempty"`
+	// Override goes with an Enrolment that the operator let through before other phones held it.
+	Override bool `cbor:"31,keyasint,omitempty"`
+	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
+	// Its line starts as written off.
+	Superseded bool `cbor:"32,keyasint,omitempty"`
 }
 
 // An Opening names the server whose key signs the term's log and seals.
@@ -34,7 +47,7 @@ type Enrolment struct {
 	_          struct{} `cbor:",toarray"`
 	Key        trust.Key
 	Name, Ward string
-	// Early is set for a new site's first phones and by an operator's override: no other phone need hold the record first.
+	// Early is set for the phones that join before the Founding: no other phone need hold the record first.
 	Early bool
 }
 
@@ -91,8 +104,11 @@ type Member struct {
 	Key        trust.Key
 	Revoked    bool
 	WrittenOff bool
-	Early      bool
+	Superseded bool           // it was written off because another copy took its place, and not by the operator
+	Early      bool           // it joined before the Founding
+	Override   bool           // it joined on the operator's word, with no witnesses
 	Record     event.Position // the record that added the line, counting from 1 in its term's log
+	RevokedIn  event.Term
 }
 
 // A Vector says how much of a roster is held: for each term, records 1 to n.

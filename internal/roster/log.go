@@ -105,6 +105,9 @@ func (r *Roster) Merge(pieces []Piece) error {
 
 // Append signs a change into the log of a term that this server opened, or is opening with it.
 func (r *Roster) Append(term event.Term, secret trust.Secret, change Change) error {
+	if change.Open != nil || change.Founding != nil {
+		change.Follows = &Link{Records: r.Vector().Minus(r.cited)}
+	}
 	l := r.logOf(term)
 	p := Piece{Term: term, Skip: uint32(len(l.records)), Records: [][]byte{pack.Encode(change)}}
 	head := link(l.head, p.Records)

@@ -18,6 +18,8 @@ type state struct {
 	writtenOff event.Spans
 	revoked    map[trust.Key]Revocation
 	opened     int64
+	lineage
+	decisions
 }
 
 // refold starts from nothing. Revocations of servers go first, since they void other records.
@@ -58,22 +60,33 @@ func (r *Roster) apply(at event.Position, c Change) {
 	if v, revoked := r.revoked[r.logs[at.Term].server]; revoked && !v.Roster.Has(at) {
 		return
 	}
+	r.lineage.apply(at, c)
+	r.decisions.apply(at, c)
 	switch {
 	case c.Open != nil:
 		r.opened = c.Open.Time
 	case c.Enrol != nil:
 		id := IDOf(c.Enrol.Key)
-		r.admit(Member{Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, Key: c.Enrol.Key, Early: c.Enrol.Early, Record: at})
+		r.admit(Member{
+			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, Key: c.Enrol.Key,
+			Early: c.Enrol.Early, Override: c.Override, Record: at,
+		})
 	case c.Clone != nil:
 		if m, ok := r.Member(c.Clone.Phone); ok {
-			m.Line, m.Record, m.WrittenOff = c.Clone.Line(), at, false
+			m.Line = c.Clone.Line()
+			m.Record = at
+			m.WrittenOff = c.Superseded
+			m.Superseded = c.Superseded
 			m.Name = fmt.Sprintf("%s (copy %04x)", m.Name, uint16(m.Line))
 			r.admit(m)
 			r.clones = append(r.clones, *c.Clone)
 		}
 	case c.Revoke != 0:
 		for i := range r.members {
-			r.members[i].Revoked = r.members[i].Revoked || r.members[i].Phone == c.Revoke
+			if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
+				m.Revoked = true
+				m.RevokedIn = at.Term
+			}
 		}
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff)
@@ -95,6 +108,7 @@ func (r *Roster) admit(m Member) {
 func (r *Roster) writeOff(w WriteOff) {
 	if i, ok := r.byLine[w.Line]; ok {
 		r.members[i].WrittenOff = !w.Undo
+		r.members[i].Superseded = false
 	}
 	if w.Undo {
 		r.writtenOff = r.writtenOff.Minus(w.Gap)

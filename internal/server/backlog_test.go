@@ -13,12 +13,13 @@ import (
 func TestABacklogIsSharedAmongKeepers(t *testing.T) {
 	const backlog = 6000
 	s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, 30)...)
+	s.write(1) // a site with no record cannot prove its roster to a replacement
 	s.syncAll()
 	s.replace()
 	s.write(backlog)
 	s.connect(s.phones...)
 	s.run(5 * time.Second)
-	s.expect(server.Whole, backlog)
+	s.expect(server.Whole, 1+backlog)
 	s.expectAllSafe()
 	for _, p := range s.phones {
 		if held := p.Stock().Holdings().Whole.Len(); held > backlog/4 {

@@ -1,67 +1,21 @@
 package server
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"lifeboat/internal/event"
-	"lifeboat/internal/pack"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/wire"
 )
 
-const (
-	invitePrefix = "si"
-	maxNameBytes = 64
-	// An enrolment is done when two other phones hold it, or one has and a second has had this long.
-	secondWitnessWait = 2 * time.Second
-	enrolTimeout      = 15 * time.Second
-)
+const enrolTimeout = 15 * time.Second
 
-var errNoWitness = errors.New("no enrolled phone is awake to hold this enrolment, and a replacement server would not know of it; " +
-	"open the app on one and join again with the same link, or invite with --override")
-
-type invite struct {
-	_          struct{} `cbor:",toarray"`
-	Name, Ward string
-	Override   bool
-	UsedBy     event.PhoneID
-}
-
-// inviteKey hides the token, so that a copy of the server's folder holds no usable invitation.
-func inviteKey(token wire.Token) string {
-	sum := sha256.Sum256(append([]byte{'I'}, token[:]...))
-	return invitePrefix + string(sum[:16])
-}
-
-// Invite makes a one-use invitation. With override, the enrolment does not wait for other phones to hold it.
-func (s *Server) Invite(name, ward string, override bool) (inv wire.Invitation, err error) {
-	switch {
-	case strings.TrimSpace(name) == "":
-		return inv, errors.New("a phone needs a name")
-	case len(name) > maxNameBytes || len(ward) > maxNameBytes:
-		return inv, fmt.Errorf("a name or a ward is at most %d bytes", maxNameBytes)
-	case !utf8.ValidString(name+ward) || strings.ContainsFunc(name+ward, unicode.IsControl):
-		return inv, errors.New("a name or a ward must be plain text on one line")
-	case len(s.cfg.Addresses) == 0:
-		return inv, errors.New("the server has no address to give to phones")
-	}
-	if err := s.checkNameFree(name); err != nil {
-		return inv, err
-	}
-	inv = wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site}
-	if _, err := io.ReadFull(s.cfg.Random, inv.Token[:]); err != nil {
-		return inv, err
-	}
-	s.store.Put(inviteKey(inv.Token), pack.Record(invite{Name: name, Ward: ward, Override: override}))
-	return inv, nil
+func errTooFewWitnesses(needed int) error {
+	return fmt.Errorf("too few enrolled phones are awake to hold this enrolment, and a replacement server might not know of it; "+
+		"open the app on %d of them and join again with the same link, or invite with --override", needed)
 }
 
 func (s *Server) checkNameFree(name string) error {
@@ -71,7 +25,7 @@ func (s *Server) checkNameFree(name string) error {
 	return nil
 }
 
-// enrol returns nil once the joining phone is on the roster and other phones know it.
+// enrol returns nil once the joining phone is on the roster, and that is as safe on earlier phones as a write would be.
 func (s *Server) enrol(c *session) error {
 	waited := s.now.Mono - c.challenged
 	if s.term == 0 {
@@ -88,18 +42,26 @@ func (s *Server) enrol(c *session) error {
 	if member.Key != join.Key {
 		return errors.New("this phone's number is taken; join again from an empty folder")
 	}
-	witnesses, offered := 0, 0
+	offered := 0
 	for other := range s.phonesOnline {
-		if other.rosterHeld.Has(member.Record) {
-			witnesses++
-		} else if offered++; offered <= 2*event.SafeCopies {
+		if !other.rosterHeld.Has(member.Record) && offered < 2*event.SafeCopies {
+			offered++
 			s.shareRoster(other)
 		}
 	}
-	if member.Early || witnesses >= event.SafeCopies-1 || witnesses > 0 && (offered == 0 || waited > secondWitnessWait) {
+	if member.Early || member.Override {
 		return nil
 	}
-	return notYet(waited, errNoWitness)
+	witnesses := s.witnessing()
+	if witnesses.proves(member) {
+		return nil
+	}
+	if waited > time.Second { // those that were offered it are slow, or do not count
+		for other := range s.phonesOnline {
+			s.shareRoster(other)
+		}
+	}
+	return notYet(waited, errTooFewWitnesses(witnesses.needed(member)))
 }
 
 func notYet(waited time.Duration, otherwise error) error {
@@ -109,26 +71,25 @@ func notYet(waited time.Duration, otherwise error) error {
 	return otherwise
 }
 
+// addMember puts a phone on the roster, unless its enrolment plainly cannot be finished: the roll call would wait for it.
 func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
-	var inv invite
-	if pack.Load(s.store, inviteKey(join.Token), &inv) != nil {
-		return errors.New("this server did not make that invitation; ask for a new one")
-	}
-	id := roster.IDOf(join.Key)
-	if inv.UsedBy != 0 && inv.UsedBy != id {
-		return errors.New("that invitation has already been used; ask for a new one")
-	}
-	if err := s.checkNameFree(inv.Name); err != nil {
+	made, err := s.slipFor(join)
+	if err != nil {
 		return err
 	}
-	early := inv.Override || len(s.extent) == 0 || s.expectedLines() < event.SafeCopies
-	if !early && s.online() == 0 {
-		return notYet(waited, errNoWitness)
+	s.considerFounding()
+	early := s.founder
+	if !early && !made.Override {
+		if needed := roster.Witnesses(s.witnessing().enrolled); s.online() < needed {
+			return notYet(waited, errTooFewWitnesses(needed))
+		}
 	}
 	if !s.termHasRoom(0) {
 		s.openTerm()
 	}
-	inv.UsedBy = id
-	s.store.Put(inviteKey(join.Token), pack.Record(inv))
-	return s.record(roster.Change{Enrol: &roster.Enrolment{Key: join.Key, Name: inv.Name, Ward: inv.Ward, Early: early}})
+	made.UsedBy = roster.IDOf(join.Key)
+	s.saveSlip(made)
+	return s.record(roster.Change{
+		Enrol: &roster.Enrolment{Key: join.Key, Name: made.Name, Ward: made.Ward, Early: early}, Override: made.Override && !early,
+	})
 }

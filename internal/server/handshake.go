@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +19,7 @@ type admissions struct {
 	lobby       queue // they have sent a proof, and are not admitted yet
 	lastArrival time.Duration
 	watched     time.Duration
+	upkeep
 }
 
 func (s *Server) handshake(c *session, m wire.Message) error {
@@ -121,35 +121,13 @@ func (s *Server) identify(c *session) error {
 	return nil
 }
 
-// noteBoot spots a clone: a boot that another has followed can only be heard again if there are two devices.
-// One of them gets a line of its own. It is marked by a boot that is not in the other's past.
-func (s *Server) noteBoot(h *holder, boots []uint64) error {
-	n, boot := len(h.boots), boots[len(boots)-1]
-	switch i := slices.Index(h.boots, boot); {
-	case i < 0:
-		h.boots = append(h.boots[max(0, n-64):], boot)
-	case i < n-1 && !h.Revoked:
-		if s.term == 0 {
-			return errNotYet
-		}
-		stays, moves := boot, h.boots[n-1]
-		if slices.Contains(boots, moves) {
-			stays, moves = moves, stays
-		}
-		if h.boots, h.heard = []uint64{stays}, false; h.session != nil {
-			s.drop(h.session)
-		}
-		return cmp.Or(s.announce(roster.Change{Clone: &roster.Clone{Phone: h.Phone, Boot: moves}}), errNotYet)
-	}
-	return nil
-}
-
 func (s *Server) seat(c *session, h *holder) {
 	if h.session != nil {
 		s.drop(h.session)
 	}
 	c.holder, h.session, h.conn, h.contact = h, c, c.conn, s.present()
 	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
+	h.rosterHeld = c.proof.Roster
 	h.Retry(s.sliceFailed)
 	s.welcome(c)
 }

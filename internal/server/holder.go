@@ -26,6 +26,7 @@ type holder struct {
 	session     *session
 	conn        Conn // its latest
 	boots       []uint64
+	rosterHeld  roster.Vector // as it last said
 	takenBack   int
 	heldBack    bool // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
 	speed       flow.Speed
@@ -170,7 +171,9 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 // noteRosterHeld takes a phone's word that it has some roster records. Before it knew of a revocation as the server
 // does, it may have withheld a good run, or offered a revoked one, so it is asked again.
 func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
-	if c.rosterHeld = c.rosterHeld.Union(records); len(records) > 0 && len(s.void) > 0 {
+	c.rosterHeld = c.rosterHeld.Union(records)
+	c.holder.rosterHeld = c.rosterHeld
+	if len(records) > 0 && len(s.void) > 0 {
 		c.holder.Retry(false)
 		s.surveyDue = true
 	}

@@ -21,8 +21,16 @@ func (s *Server) named(name string) (roster.Member, error) {
 }
 
 // Revoke shuts a phone out for good. It may still hand over sealed history, and its writes are held for review.
+// Any unused slip in its name dies with it.
 func (s *Server) Revoke(name string) error {
+	cancelled, err := s.cancelSlips(name)
+	if err != nil {
+		return err
+	}
 	m, err := s.named(name)
+	if err != nil && cancelled > 0 {
+		return nil // no phone had joined yet
+	}
 	if err != nil || m.Revoked {
 		return err
 	}
@@ -32,7 +40,7 @@ func (s *Server) Revoke(name string) error {
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (s *Server) WriteOffPhone(name string, off bool) error {
 	m, err := s.named(name)
-	if err != nil || m.WrittenOff == off {
+	if err != nil || m.WrittenOff == off && !m.Superseded {
 		return err
 	}
 	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}})
@@ -77,4 +85,19 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 	revocation := &roster.Revocation{Key: key, Positions: s.extent, Roster: s.roster.Vector()}
 	revocation.Sign(root)
 	return s.announce(roster.Change{RevokeServer: revocation})
+}
+
+// RecordToken puts an API token, or its revocation, on the roster, unless that is no news.
+func (s *Server) RecordToken(token roster.Token) error {
+	if known, ok := s.roster.Token(token.Hash); ok && (known.Revoked || !token.Revoked) {
+		return nil
+	}
+	if s.term != 0 && !s.termHasRoom(0) {
+		s.openTerm()
+	}
+	if err := s.record(roster.Change{Token: &token}); err != nil {
+		return err
+	}
+	s.shareActs()
+	return nil
 }

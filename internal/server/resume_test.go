@@ -66,6 +66,8 @@ func TestAnOutboxThatKeepsGrowingIsResumed(t *testing.T) {
 
 func TestAPhoneOfTheFirstRevisionIsNeverAskedToResume(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.write(1) // a site with no record cannot prove its roster to a replacement
+	s.run(time.Second)
 	s.replace()
 	s.writeLarge(s.phones[0], 100_000)
 	s.passes = func(m wire.Message) bool {
@@ -81,7 +83,7 @@ func TestAPhoneOfTheFirstRevisionIsNeverAskedToResume(t *testing.T) {
 	clear(s.conns)
 	s.connect(s.phones...)
 	s.run(time.Second)
-	s.expect(server.Whole, 1)
+	s.expect(server.Whole, 2)
 }
 
 // With two phones no write becomes safe, so their outboxes hold all history.

@@ -43,6 +43,8 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
+	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
+	Disk string
 	// Hasty sends uncompressed the runs that a page will replace. It is for a drill's fast-forwarded history.
 	Hasty bool
 }
@@ -139,6 +141,7 @@ func (s *Server) load() {
 	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
 	s.sections, s.witnessed = sources{}, sources{}
 	s.loadReview()
+	s.loadFounding()
 	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
 	for _, it := range slices.Clone(s.stock.Items()) {
 		if s.revokedItem(it) {
@@ -203,6 +206,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.survey()
 	s.commit()
 	if s.term != 0 {
+		s.tendRoster()
 		s.fill()
 		s.countCopies()
 		s.spreadIndexes()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lifeboat/internal/event"
@@ -21,6 +22,7 @@ type Snapshot struct {
 	writtenOff event.Spans
 	members    map[event.PhoneID]roster.Member
 	absent     []absentee
+	intruded   []event.ID // in the order of compareIDs
 }
 
 // An absentee is a phone that is not connected.
@@ -36,7 +38,7 @@ func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
 	snap := &Snapshot{
 		View: s.ledger.View(), standing: standing, extent: s.extent, known: s.ledger.Known(),
-		writtenOff: s.roster.WrittenOff(), members: map[event.PhoneID]roster.Member{},
+		writtenOff: s.roster.WrittenOff(), members: map[event.PhoneID]roster.Member{}, intruded: s.intruded(),
 	}
 	snap.Sure = standing.State == Rebuilding
 	for _, m := range s.roster.Members() {
@@ -53,8 +55,14 @@ func (s *Server) Snapshot() *Snapshot {
 // Standing is the site's.
 func (s *Snapshot) Standing() Standing { return s.standing }
 
-// Author is the name of the phone that wrote an event.
-func (s *Snapshot) Author(id event.ID) string { return nameOf(s.members[id.Phone], id.Phone) }
+// Author is the name of the phone that wrote an event, flagged if the event came in after that phone was revoked.
+func (s *Snapshot) Author(id event.ID) string {
+	name := nameOf(s.members[id.Phone], id.Phone)
+	if _, flagged := slices.BinarySearchFunc(s.intruded, id, compareIDs); flagged {
+		return name + " (after it was revoked)"
+	}
+	return name
+}
 
 func nameOf(m roster.Member, phone event.PhoneID) string {
 	switch {

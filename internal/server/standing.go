@@ -7,7 +7,6 @@ import (
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
-	"lifeboat/internal/roster"
 )
 
 // A State is where a site or a chart stands.
@@ -17,8 +16,8 @@ type State string
 const (
 	Rebuilding State = "rebuilding" // more is on its way, or too few phones have been heard to know
 	Gaps       State = "gaps"       // something is known to be missing, and no reachable phone has it
-	CaughtUp   State = "caught-up"  // nothing is known to be missing, and some phones have not been heard
-	Whole      State = "whole"
+	CaughtUp   State = "caught-up"  // nothing is known to be missing, and the evidence for Whole is lacking
+	Whole      State = "whole"      // see rollCall
 )
 
 // A Standing says how far the history can be relied on.
@@ -28,15 +27,21 @@ type Standing struct {
 	Unheard []string `json:"unheard"` // phones that have not reported in this term
 	// AsOf is a time by which every heard phone had handed over all that it had written. Writes made after it may still be on phones.
 	AsOf   time.Time `json:"as_of"`
-	Except []string  `json:"except"` // what is written off or revoked, and any order that is in doubt
+	Except []string  `json:"except"` // all else that the state does not vouch for, in words
+	// Stale is set when so many phones have been silent since AsOf that a later write could be safe on another server.
+	Stale bool `json:"stale"`
+}
+
+// Now is the state for a reader who is not shown AsOf, and will take it for the present.
+func (st Standing) Now() State {
+	if st.State == Whole && st.Stale {
+		return CaughtUp
+	}
+	return st.State
 }
 
 // Unsettled reports whether a reader must be refused, unless it asks for what there is.
 func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State == Gaps }
-
-func (s *Server) hasHeard(m roster.Member) bool {
-	return s.byLine[m.Line] != nil && s.byLine[m.Line].heard
-}
 
 // noteCurrent notes that a phone had no writes left to hand over so long ago.
 func (s *Server) noteCurrent(h *holder, ago time.Duration) {
@@ -75,7 +80,19 @@ func (s *Server) missing() (all, writtenOff int) {
 	return all, off.Len() - s.ledger.Held(off).Len()
 }
 
-func (s *Server) state() State {
+func (s *Server) state() State { return s.stateGiven(s.rollCall) }
+
+// stateNow is Standing.Now, for less work.
+func (s *Server) stateNow() State {
+	return s.stateGiven(func() rollCall {
+		roll := s.rollCall()
+		roll.doubted = roll.doubted || roll.stale
+		return roll
+	})
+}
+
+// stateGiven asks for the roll call only if nothing worse settles the matter, since that visits every line.
+func (s *Server) stateGiven(roll func() rollCall) State {
 	s.commit()
 	if s.rebuilding() {
 		return Rebuilding
@@ -83,36 +100,28 @@ func (s *Server) state() State {
 	if missing, writtenOff := s.missing(); missing > writtenOff {
 		return Gaps
 	}
-	if heard, of := s.answered(func(h *holder) bool { return h.heard }); heard < of {
-		return CaughtUp
-	}
-	return Whole
+	return roll().state()
 }
 
 func (s *Server) standing() Standing {
-	st := Standing{State: s.state(), Unheard: []string{}, Except: []string{}}
-	asOf := s.present()
-	for _, m := range s.roster.Members() {
-		switch heard := s.hasHeard(m); {
-		case m.Revoked:
-		case m.WrittenOff && !heard:
-			st.Except = append(st.Except, fmt.Sprintf("phone %s, written off", m.Label))
-		case !heard:
-			st.Unheard = append(st.Unheard, m.Label)
-		case !m.WrittenOff:
-			asOf = min(asOf, s.currentAt(s.byLine[m.Line]))
-		}
+	roll := s.rollCall()
+	st := Standing{
+		State: s.stateGiven(func() rollCall { return roll }), Unheard: roll.unheard, Except: roll.except,
+		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale,
 	}
 	slices.Sort(st.Unheard)
 	missing, writtenOff := s.missing()
+	st.Missing = missing
 	if writtenOff > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
 	}
 	if n := s.voided().Len(); n > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries stamped by a server after it was revoked", n))
 	}
-	st.Except = append(st.Except, s.unplaced()...)
-	st.Missing, st.AsOf = missing, time.UnixMilli(asOf).UTC()
+	st.Except = slices.Concat(st.Except, s.unreviewed(), s.unplaced())
+	if st.Except == nil {
+		st.Except = []string{}
+	}
 	return st
 }
 

@@ -20,6 +20,8 @@ type Status struct {
 	Unsafe    int      `json:"unsafe"`     // stamped, and waiting for copies
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
 	Damage    []string `json:"damage"`
+	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
+	Pending []string `json:"pending"`
 	// KeyClashes is the idempotency keys that have more than one event.
 	KeyClashes []KeyClash    `json:"key_clashes"`
 	Phones     []PhoneStatus `json:"phones"`
@@ -63,6 +65,7 @@ func (s *Server) Status() Status {
 		Stamping: s.term != 0, Positions: s.extent.Len(), Unsafe: s.unsafe.Len(), ForReview: s.reviewCount(),
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
+	st.Pending = s.Pending()
 	st.KeyClashes = s.keyClashes()
 	if st.Stamping {
 		st.Term = s.term.String()
@@ -92,12 +95,4 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 	return phones
 }
 
-func (s *Server) reviewCount() (n int) {
-	for key := range s.review {
-		var id event.ID
-		if id.UnmarshalText([]byte(key[len(reviewPrefix):])) == nil && s.ledger.Stamps(id) == nil {
-			n++
-		}
-	}
-	return n
-}
+func (s *Server) reviewCount() int { return len(s.heldIDs()) + len(s.intruded()) }

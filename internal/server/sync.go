@@ -127,7 +127,7 @@ func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
 	for some := range slices.Chunk(tail, sectionsInPart) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, some...))
 	}
-	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.state())}))
+	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow())}))
 }
 
 // planCustody stops counting a released copy before the phone is told.

@@ -17,6 +17,7 @@ import (
 func (h *Host) lead(ctx context.Context) error {
 	cfg := h.cfg.Server
 	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), h.cfg.URLs
+	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
 	s, err := server.Open(h.store, h.folder.Shelf, cfg, h.Now())
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)

@@ -22,6 +22,7 @@ type claimKey struct {
 	version uint64
 	state   server.State
 	unheard int
+	except  int
 	since   time.Duration
 }
 
@@ -39,8 +40,12 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 	for _, d := range w.phones {
 		member, listed := l.core.Roster().Member(d.id)
 		switch {
-		case d.app == nil || d.joined == 0 || d.joined > l.opened || w.copied[d.id]:
-		case !listed && (w.harmed || d.untraceable(l.core.Roster()) || len(standing.Unheard) > 0):
+		case d.app == nil || d.joined == 0 || d.joined > l.opened:
+		case standing.State == server.Whole && len(standing.Except) == 0:
+			if l.vouchesFor(d) {
+				c.Disks = append(c.Disks, d.disk.truth)
+			}
+		case w.copied[d.id] || !listed:
 		case member.Revoked || member.WrittenOff || slices.Contains(standing.Unheard, d.name):
 		default:
 			c.Disks = append(c.Disks, d.disk.truth)
@@ -75,34 +80,12 @@ func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
 	return d
 }
 
-// early reports whether the phone's enrolment did not wait for other phones to hold it.
-func (d *device) early() bool { return d.app.engine.Status().Self.Early }
-
-// untraceable reports whether a phone that is not on a roster had an early enrolment, or only such phones to hold it.
-func (d *device) untraceable(known *roster.Roster) bool {
-	if _, listed := known.Member(d.id); listed {
-		return false
-	}
-	return d.early() || len(d.witnesses) > 0 && !slices.ContainsFunc(d.witnesses, func(other *device) bool { return !other.untraceable(known) })
-}
-
-// knowing is the enrolled phones that have a phone on their roster.
-func (w *World) knowing(id event.PhoneID) []*device {
-	return slices.DeleteFunc(slices.Clone(w.phones), func(d *device) bool {
-		if d.app == nil || d.joined == 0 {
-			return true
-		}
-		_, listed := d.app.engine.Roster().Member(id)
-		return !listed
-	})
-}
-
 // checkStanding holds the server's present word against the record.
 func (l *leader) checkStanding() error {
 	snapshot := l.core.Snapshot()
 	standing := snapshot.Standing()
 	claim := l.claim(standing)
-	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), claim.Since.Truncate(time.Second)}
+	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second)}
 	if key == l.checked {
 		return nil
 	}

@@ -29,9 +29,10 @@ type device struct {
 	stranger bool
 	joined   time.Duration // when its enrolment was done, or zero
 	override bool
-	// witnesses is the phones that had joined before it, and held its enrolment when that was done.
-	witnesses []*device
-	lastForm  event.Write
+	// heardBy is the server that last admitted this very disk.
+	heardBy  *leader
+	imaged   *client // the boot in which it was last backed up; a copy of that looks like its next boot
+	lastForm event.Write
 
 	written     int
 	leastBudget int
@@ -106,8 +107,9 @@ func (d *device) tick() {
 		return
 	}
 	if d.joined == 0 && c.engine.Status().Enrolled && !d.disk.Dirty() {
-		d.witnesses, d.joined = w.knowing(d.id), w.now
+		d.joined = w.now
 	}
+	d.noteHeard()
 	if d.offline > 0 || d.asleep > 0 && !c.engine.Status().Busy {
 		c.hangUp()
 	} else if c.link == nil {

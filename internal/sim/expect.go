@@ -40,5 +40,6 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"spare": false, "state": status.State, "events": status.Events, "positions": status.Positions, "missing": status.Missing,
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
+		"pending": len(status.Pending), "stale": status.Stale,
 	}, errors.Join(err, errHistory)
 }

@@ -70,7 +70,7 @@ func (w *World) operate() (*leader, error) {
 	for _, d := range w.living() {
 		line := d.app.engine.Status().Self.Line
 		member, listed := chief.core.Roster().Member(d.id)
-		if !listed && d.joined != 0 && (w.harmed || d.early()) && w.now-max(chief.opened, w.healed) > patience/6 {
+		if !listed && d.joined != 0 && (w.harmed || d.early() || d.override) && w.now-max(chief.opened, w.healed) > patience/6 {
 			w.harmed = true
 			d.lose() // every record of its enrolment is gone
 			continue
@@ -85,9 +85,11 @@ func (w *World) operate() (*leader, error) {
 	}
 	for ; keepers < event.SafeCopies; keepers++ {
 		w.join(len(w.phones)).override = true
+		w.onWord = true
 	}
 	for _, m := range chief.core.Roster().Members() {
 		if off := !lines[m.Line]; off != m.WrittenOff && w.harmed {
+			w.forgetful[m.Phone] = true
 			w.record.Fail(chief.core.WriteOffPhone(m.Name, off))
 		}
 	}

@@ -51,7 +51,14 @@ var mutants = []struct {
 		{"server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},
 	}},
 	{"4 there is no roll call", check.ErrHidden, []edit{
-		{"server/standing.go", "st.Unheard = append(st.Unheard, m.Label)", ""},
+		{"server/rollcall.go", "roll.unheard = append(roll.unheard, m.Label)", ""},
+	}},
+	{"a roster from before the founding proves whole", check.ErrHidden, []edit{{"server/rollcall.go", "case s.founder ||", "case true ||"}}},
+	{"an enrolment needs one witness", check.ErrHidden, []edit{{"roster/lineage.go", "min(event.SafeCopies, phones)", "min(1, phones)"}}},
+	{"a revoked phone is no exception", check.ErrHidden, []edit{{"server/rollcall.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
+	{"a written-off phone is no exception", check.ErrHidden, []edit{{"server/rollcall.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
+	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{
+		{"server/clones.go", "case slices.Contains(boots, h.lastBoot()):", "case slices.Contains(boots, h.lastBoot()) || !slices.Contains(h.boots, present):"},
 	}},
 	{"5 a second stamp counts", check.ErrTwice, []edit{
 		{"order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},

@@ -37,7 +37,8 @@ var phoneSteps = map[string]func(*device, line){
 	"phone_wiped":           (*device).wipe,
 	"phone_backup":          (*device).backUp,
 	"phone_restored":        (*device).restore,
-	"phone_corrupted":       func(d *device, l line) { d.world.harmed = true; d.disk.corrupt(l) },
+	"phone_corrupted":       func(d *device, l line) { d.harm(); d.disk.corrupt(l) },
+	"phone_roster_rots":     func(d *device, _ line) { d.harm(); d.disk.rotRoster(); d.cutPower() },
 	"phone_forges":          (*device).forge,
 	"phone_storage_squeeze": (*device).squeeze,
 }
@@ -104,6 +105,8 @@ func (d *device) imageName(l line) string {
 
 func (d *device) backUp(l line) {
 	if d.joined != 0 {
+		d.imaged = d.app
+		d.heardBy = nil
 		img := d.disk.backUp()
 		img.device = *d
 		d.world.images[d.imageName(l)] = img
@@ -118,7 +121,9 @@ func (d *device) restore(l line) {
 		return
 	}
 	d.lose()
-	w.harmed, w.copied[img.device.id] = true, true
+	w.copied[img.device.id] = true
+	img.device.harm()
+	d.heardBy = nil
 	d.id, d.joined, d.lastForm = img.device.id, img.device.joined, event.Write{}
 	d.name, d.written = img.device.name, img.device.written
 	d.disk = w.diskFrom(img, d.name, d.id)
@@ -152,11 +157,11 @@ func (d *device) forge(line) {
 }
 
 func (d *device) writeOff(l line) {
-	d.world.harmed = true
+	d.harm()
 	d.world.asOperator(func(chief *leader) error { return chief.core.WriteOffPhone(d.name, l.options["undo"] == "") })
 }
 
 func (d *device) revoke(line) {
-	d.world.harmed = true
+	d.harm()
 	d.world.asOperator(func(chief *leader) error { return chief.core.Revoke(d.name) })
 }

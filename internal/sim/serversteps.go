@@ -22,6 +22,7 @@ var serverSteps = map[string]func(*machine, line){
 	"server_changes_side":     func(m *machine, l line) { m.side = l.number("side", 0) },
 	"operator_revokes_server": (*machine).revoke,
 	"outside_write_to":        (*machine).takeOutsideWrite,
+	"server_roster_rots":      (*machine).rotRoster,
 	"foreign_server":          (*machine).startForeign,
 }
 
@@ -35,6 +36,7 @@ var siteSteps = map[string]func(*World, line){
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
 	"phone_joins":              func(w *World, _ line) { w.join(len(w.phones)) },
 	"operator_accepts_review":  (*World).acceptReview,
+	"operator_confirms_roster": (*World).confirmRoster,
 	"foreign_phones":           (*World).addStrangers,
 	"operator_writes_off_gaps": (*World).writeOffGaps,
 }
@@ -171,7 +173,7 @@ func (w *World) acceptReview(line) {
 		for _, e := range chief.core.ForReview() {
 			ids = append(ids, e.ID)
 		}
-		return chief.core.AcceptReviewed(ids)
+		return chief.core.AcceptEvents(ids)
 	})
 }
 

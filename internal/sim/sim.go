@@ -48,6 +48,9 @@ type World struct {
 	stolen   map[trust.Key]bool
 	openings map[event.Term]opening
 
+	forgetful map[event.PhoneID]bool // phones that may have lost part of their roster, or that an operator has given up
+	onWord    bool                   // the roster rests on an operator's word: an override or a confirmation
+
 	channelDown int           // faults that overlap are counted
 	healed      time.Duration // when the faults ended
 	calm        *calm         // nil while there may be faults
@@ -61,7 +64,7 @@ type World struct {
 func newWorld(s settings, log io.Writer) *World {
 	w := &World{
 		settings: s, log: log, dice: rand.New(rand.NewPCG(s.seed, 1)), library: newLibrary(), images: map[string]*image{},
-		copied: map[event.PhoneID]bool{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
+		copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.seed))

@@ -2,16 +2,20 @@
 //
 // Each token is one file, named by the hash of its secret. The server looks for the file at each request, so a
 // command beside it can add or revoke a token with nothing to lock, and a copy of the folder gives no secret away.
+// A revocation is a second file, which nothing removes. A running server keeps these files and its roster in step,
+// which is how tokens outlive it.
 package token
 
 import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,7 +25,7 @@ import (
 	"lifeboat/internal/durable"
 )
 
-// ErrUnknown means that a secret was never issued by this server, or has been revoked.
+// ErrUnknown means that a secret was never issued at this site, or has been revoked.
 var ErrUnknown = errors.New("this server does not know that token; make one with: lifeboat token --data DIR --name NAME")
 
 // A Role is what a token may do. Each role includes those before it.
@@ -43,6 +47,9 @@ func (r Role) Allows(needed Role) bool { return slices.Index(roles, r) >= slices
 const (
 	version = 1
 	maxName = 64
+
+	issuedExt  = ".json"
+	revokedExt = ".revoked"
 )
 
 // A Token is what is known of a secret's holder.
@@ -50,7 +57,16 @@ type Token struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
+	// These two are in the file's name.
+	Hash    Hash `json:"-"`
+	Revoked bool `json:"-"`
 }
+
+// A Hash names a token without giving its secret away.
+type Hash = [sha256.Size]byte
+
+// HashOf is the hash of a secret.
+func HashOf(secret string) Hash { return sha256.Sum256([]byte(secret)) }
 
 // A Store is the tokens of one server.
 type Store struct{ dir string }
@@ -58,8 +74,8 @@ type Store struct{ dir string }
 // In gives the store of the server whose data folder is dir.
 func In(dir string) Store { return Store{dir: filepath.Join(dir, "tokens")} }
 
-func (s Store) path(secret string) string {
-	return filepath.Join(s.dir, fmt.Sprintf("%x.json", sha256.Sum256([]byte(secret))))
+func (s Store) path(hash Hash, ext string) string {
+	return filepath.Join(s.dir, hex.EncodeToString(hash[:])+ext)
 }
 
 // Issue makes a token and gives its secret, which is not kept.
@@ -70,19 +86,47 @@ func (s Store) Issue(name string, role Role) (secret string, err error) {
 	if name == "" || len(name) > maxName || strings.ContainsFunc(name, unicode.IsControl) {
 		return "", fmt.Errorf("a token's name is 1 to %d bytes of plain text", maxName)
 	}
-	text, err := json.Marshal(Token{Version: version, Name: name, Role: role})
+	secret = "lb1_" + rand.Text()
+	return secret, s.Put(Token{Name: name, Role: role, Hash: HashOf(secret)})
+}
+
+// Put stores a token, or its revocation.
+func (s Store) Put(t Token) error {
+	t.Version = version
+	text, err := json.Marshal(t)
 	if err != nil {
-		return "", err
+		return err
 	}
 	if err := cmp.Or(durable.MkdirAll(s.dir), durable.HandOver(s.dir)); err != nil {
-		return "", err
+		return err
 	}
-	secret = "lb1_" + rand.Text()
-	return secret, cmp.Or(durable.WriteFile(s.path(secret), text), durable.HandOver(s.path(secret)))
+	path := s.path(t.Hash, issuedExt)
+	if t.Revoked {
+		path = s.path(t.Hash, revokedExt)
+	}
+	if err := cmp.Or(durable.WriteFile(path, text), durable.HandOver(path)); err != nil || !t.Revoked {
+		return err
+	}
+	if err := os.Remove(s.path(t.Hash, issuedExt)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Revoked reports whether this folder has a token's revocation.
+func (s Store) Revoked(hash Hash) bool {
+	_, err := os.Stat(s.path(hash, revokedExt))
+	return err == nil
 }
 
 // Check finds the token of a secret.
-func (s Store) Check(secret string) (Token, error) { return read(s.path(secret)) }
+func (s Store) Check(secret string) (Token, error) {
+	hash := HashOf(secret)
+	if s.Revoked(hash) {
+		return Token{}, ErrUnknown
+	}
+	return read(s.path(hash, issuedExt))
+}
 
 // read takes a file that is damaged, or from a later version, for no token at all.
 func read(path string) (t Token, err error) {
@@ -96,53 +140,60 @@ func read(path string) (t Token, err error) {
 	return t, nil
 }
 
-// List gives every token, by name.
-func (s Store) List() (tokens []Token, err error) {
-	err = s.each(func(_ string, t Token) error { tokens = append(tokens, t); return nil })
-	slices.SortFunc(tokens, func(a, b Token) int { return strings.Compare(a.Name, b.Name) })
+// All gives every token and every revocation, by hash.
+func (s Store) All() (map[Hash]Token, error) {
+	files, err := os.ReadDir(s.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	all := map[Hash]Token{}
+	for _, file := range files {
+		ext := filepath.Ext(file.Name())
+		hash, err := hex.DecodeString(strings.TrimSuffix(file.Name(), ext))
+		if err != nil || len(hash) != sha256.Size || ext != issuedExt && ext != revokedExt {
+			continue
+		}
+		t, err := read(filepath.Join(s.dir, file.Name()))
+		if err != nil && !errors.Is(err, ErrUnknown) {
+			return nil, err
+		}
+		t.Hash = Hash(hash)
+		t.Revoked = ext == revokedExt // even if its file is damaged
+		if t.Revoked || err == nil && !all[t.Hash].Revoked {
+			all[t.Hash] = t
+		}
+	}
+	return all, nil
+}
+
+// List gives every token that works, by name.
+func (s Store) List() ([]Token, error) {
+	all, err := s.All()
+	tokens := slices.DeleteFunc(slices.Collect(maps.Values(all)), func(t Token) bool { return t.Revoked })
+	slices.SortFunc(tokens, func(a, b Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role)) })
 	return tokens, err
 }
 
-// Revoke removes every token of a name.
+// Revoke revokes every token of a name.
 func (s Store) Revoke(name string) error {
-	found := false
-	err := s.each(func(path string, t Token) error {
-		if t.Name != name {
-			return nil
-		}
-		found = true
-		return s.remove(path)
-	})
-	if err == nil && !found {
+	tokens, err := s.List()
+	if err != nil {
+		return err
+	}
+	tokens = slices.DeleteFunc(tokens, func(t Token) bool { return t.Name != name })
+	if len(tokens) == 0 {
 		return fmt.Errorf("no token is named %q", name)
 	}
-	return err
-}
-
-// Forget removes the token of one secret.
-func (s Store) Forget(secret string) error { return s.remove(s.path(secret)) }
-
-func (s Store) remove(path string) error {
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return durable.SyncDir(s.dir)
-}
-
-func (s Store) each(visit func(path string, t Token) error) error {
-	files, err := os.ReadDir(s.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, file := range files {
-		path := filepath.Join(s.dir, file.Name())
-		t, err := read(path)
-		if err == nil {
-			err = visit(path, t)
-		}
-		if err != nil && !errors.Is(err, ErrUnknown) {
+	for _, t := range tokens {
+		t.Revoked = true
+		if err := s.Put(t); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Forget revokes the token of one browser's session.
+func (s Store) Forget(secret string) error {
+	return s.Put(Token{Name: KitSession, Role: Operator, Hash: HashOf(secret), Revoked: true})
 }

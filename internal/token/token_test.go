@@ -20,10 +20,10 @@ func TestATokensLife(t *testing.T) {
 	if got, err := s.Check(lab); err != nil || !got.Role.Allows(Read) || got.Role.Allows(Operator) {
 		t.Errorf("the token is %+v, %v", got, err)
 	}
-	if text, _ := os.ReadFile(s.path(lab)); strings.Contains(s.path(lab)+string(text), lab) {
+	if text, _ := os.ReadFile(s.path(HashOf(lab), issuedExt)); strings.Contains(s.path(HashOf(lab), issuedExt)+string(text), lab) {
 		t.Error("the secret is on the disk")
 	}
-	if err := errors.Join(s.Revoke("lab"), os.WriteFile(s.path("torn"), []byte(`{"ver`), 0o600)); err != nil {
+	if err := errors.Join(s.Revoke("lab"), os.WriteFile(s.path(HashOf("torn"), issuedExt), []byte(`{"ver`), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	for _, secret := range []string{lab, "", "torn"} {

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/event"
+)
+
+// vouchesFor reports whether a server that says whole, with no exception, owes all that a device holds.
+// It does unless one of the limits in docs/whole.md applies. Being revoked, written off or unknown is none of them.
+func (l *leader) vouchesFor(d *device) bool {
+	w := l.world
+	_, listed := l.core.Roster().Member(d.id)
+	switch {
+	case w.copied[d.id]:
+		return d.heardBy == l && w.forgotNothing(d.id)
+	case listed:
+		return true
+	}
+	return !w.onWord && len(w.stolen) == 0 && len(w.forgetful) < event.SafeCopies
+}
+
+// forgotNothing reports whether every device with a phone's key still has its list of boots.
+func (w *World) forgotNothing(id event.PhoneID) bool {
+	return !slices.ContainsFunc(w.phones, func(d *device) bool { return d.id == id && len(d.disk.rotten) > 0 })
+}
+
+// early reports whether the phone joined before the site's founding, with no witness.
+func (d *device) early() bool { return d.app.engine.Status().Self.Early }
+
+func (d *device) noteHeard() {
+	if k := d.app.link; k != nil && k.welcomed && d.app != d.imaged {
+		d.heardBy = k.leader
+	}
+}
+
+// harm notes that a phone can no longer be relied on to bear witness.
+func (d *device) harm() {
+	d.world.harmed = true
+	d.world.forgetful[d.id] = true
+}
+
+// rotRoster damages one piece of the roster, and leaves no trace of that, as after a compaction.
+func (d *disk) rotRoster() {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(d.List())), func(key string) bool { return !strings.HasPrefix(key, rosterKeys) })
+	if len(keys) > 0 && d.full == 0 {
+		d.Store.Put(keys[d.world.dice.IntN(len(keys))], nil)
+		d.world.record.Fail(d.Sync())
+	}
+}
+
+func (m *machine) rotRoster(line) {
+	if m.disk != nil && !m.running() {
+		m.world.rotted = true
+		m.disk.rotRoster()
+	}
+}
+
+func (w *World) confirmRoster(line) {
+	w.onWord = true
+	w.asOperator(func(chief *leader) error { return chief.core.ConfirmRoster() })
+}
