@@ -54,6 +54,7 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&o.Out, "out", "", "the `DIR` for the report, the export, the history and the servers' logs")
 	flags.BoolVar(&o.json, "json", false, "print the report as JSON")
 	flags.StringVar(&o.Site, "site", "", "keep the prepared site in `DIR`, and reuse it from there")
+	flags.BoolVar(&o.AnyBuild, "any-build", false, "with --site: reuse a site even if another build prepared it")
 	flags.Uint64Var(&o.seed, "seed", 0, "use this seed in place of the scenario's")
 	flags.BoolVar(&o.ExactFloor, "exact-floor", false, "compress every line for the reference size, rather than a sample of a large history")
 	flags.BoolVar(&o.Profile, "profile", false, "write a CPU profile of each rebuild to --out")
@@ -76,6 +77,8 @@ func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, e
 		return nil, errors.New("give a scenario or --draw, not both")
 	case o.count < 1 || o.atOnce < 1 || o.count > 1 && !drawn:
 		return nil, errors.New("--count and --parallel go with --draw, and are at least 1")
+	case o.AnyBuild && o.Site == "":
+		return nil, errors.New("--any-build goes with --site")
 	case o.count > 1:
 		return drill.RunSeries(cmd.Context(), o.Options, o.draw, o.count, o.atOnce, o.Progress)
 	case drawn:

@@ -75,7 +75,10 @@ func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
 }
 
 func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) error {
-	ending := d.stage.Ending(last)
+	ending, err := d.stage.Ending(ctx, last)
+	if err != nil {
+		return err
+	}
 	if err := d.writeFile(exportFile, func(w io.Writer) error {
 		_, err := last.Export(ctx, w, control.ExportOptions{Partial: true})
 		return err
@@ -105,6 +108,9 @@ func (d *drill) remark(report *Report) {
 	if report.UnwrittenLines = book.Skipped + book.Refused + d.input.late; report.UnwrittenLines > 0 {
 		d.stage.Note("%d lines were not written: %d found their phone gone or off, %d were refused, and %d come after run_s",
 			report.UnwrittenLines, book.Skipped, book.Refused, d.input.late)
+	}
+	if d.site.Borrowed {
+		d.stage.Note("another build prepared this site, so what its phones held need not be what this build would have left on them")
 	}
 	notes, lies, reads := d.stage.Remarks()
 	report.Notes, report.FalseClaims = notes, report.FalseClaims+len(lies)

@@ -27,6 +27,7 @@ type Options struct {
 	Events     string             // a file of event lines, in place of the generator
 	Out        string             // the folder for the results
 	Site       string             // a folder in which prepared sites are kept, and found again
+	AnyBuild   bool               // a kept site will do even if another build prepared it
 	ExactFloor bool               // compress every line for the reference size, however long that takes
 	Profile    bool               // write a CPU profile of each rebuild to Out
 	Progress   io.Writer
@@ -115,7 +116,7 @@ func (d *drill) prepare(ctx context.Context) (err error) {
 	if dir := filepath.Join(d.work, "site"); d.Site == "" {
 		d.site, err = history.Prepare(ctx, dir, plan)
 	} else {
-		d.site, err = history.Reuse(ctx, d.Site, dir, plan)
+		d.site, err = history.Reuse(ctx, d.Site, dir, plan, d.AnyBuild)
 	}
 	if err != nil {
 		return fmt.Errorf("preparing the site: %w", err)

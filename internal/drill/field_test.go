@@ -69,6 +69,11 @@ var fieldFailures = map[string]func(*testing.T){
 		wantAll(t, pass(t, drill.Options{Scenario: small(t, `"retention": [{"max_age_h": 1}],`,
 			`{"at_s": -200, "do": "phone_clock", "phones": "2", "offset_s": 31536000}`, destroyed, replaced)}), "whole")
 	},
+	"a phone that joins and is made a clone at the same instant is judged as a clone": func(t *testing.T) {
+		pass(t, drill.Options{Scenario: small(t, "",
+			`{"at_s": -100, "do": "phone_joins", "phones": "6"}`,
+			`{"at_s": -100, "do": "phone_restored", "phones": "6", "copy_of": 1}`, destroyed, replaced)})
+	},
 	"a restored phone and its clone keep both branches, and go on writing": func(t *testing.T) {
 		report := pass(t, drill.Options{Scenario: small(t, "",
 			`{"at_s": -200, "do": "phone_backup", "phones": "1", "image": "old"}`,

@@ -43,6 +43,7 @@ func (d *drill) readInput() error {
 	if d.Events == "" {
 		d.input = input{source: workload.Generate(s.Workload()), first: -max(s.HistoryHours*3600, workload.LeadInS)}
 		d.input.writes = s.Events + int(s.WritesPerS*max(0, liveFrom(s)+workload.LeadInS))
+		d.input.writes += int(s.Photos.PerDay * max(0, liveFrom(s)+s.HistoryHours*3600) / 86400)
 		return nil
 	}
 	path, err := rereadable(d.Events, d.work)

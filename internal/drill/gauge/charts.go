@@ -34,7 +34,8 @@ func chartsInUse(book *logbook.Book, t float64) (charts []*chart) {
 
 // due reports whether the awake phones held a write, so that the server must come to show it.
 func (g *Gauge) due(id event.ID, w logbook.Write) bool {
-	return !w.SetAside && (g.outboxes[id] || g.target.Has(w.Position) || w.Essential && g.essential.Has(w.Position))
+	held := g.awake.yield
+	return !w.SetAside && (g.awake.outboxes[id] || held.Bodies.Has(w.Position) || w.Essential && held.Essential.Has(w.Position))
 }
 
 // claimCharts notes the charts whose positions a reading covers.

@@ -30,14 +30,14 @@ func ward() (g *gauge.Gauge, chart []event.Entry) {
 			chart = append(chart, event.Entry{Event: event.Event{ID: id, Body: []byte("{}")}})
 		}
 	}
-	g = gauge.New(book, 0, []gauge.Share{{Awake: true, Held: holding(5)}})
+	g = gauge.New(book, 0, []gauge.Phone{{Awake: true, Held: holding(5)}})
 	g.Begin(gauge.Reading{})
 	return g, chart
 }
 
 func wantChartsAt(t *testing.T, g *gauge.Gauge, want float64) {
 	t.Helper()
-	got := g.Result(100, func(int) bool { return true }).ChartsInUseS
+	got := g.Result(100).ChartsInUseS
 	if _, more := g.ChartToRead(); more || got == nil || *got != want {
 		t.Errorf("the charts were back at %v, with more to read: %t; want %v", got, more, want)
 	}

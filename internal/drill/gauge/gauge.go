@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/logbook"
 	"lifeboat/internal/drill/machine"
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/drill/radio"
 	"lifeboat/internal/event"
 )
@@ -32,25 +32,26 @@ type Reading struct {
 	Usage     machine.Usage
 }
 
-// A Share is what one phone held when the server started.
-type Share struct {
-	Phone int
+// A Phone is one as it was when the server started.
+type Phone struct {
+	N     int
 	Awake bool // and within the server's reach
-	Held  handset.Holding
+	Held  pool.Holding
 }
 
 // A Gauge is safe for concurrent use.
 type Gauge struct {
-	book *logbook.Book
+	book   *logbook.Book
+	recent event.Spans // the positions whose bodies all count as essentials
 
 	mu         sync.Mutex
-	debts      map[int]*debt
+	accounts   map[int]*account
 	excused    map[int]bool
-	target     event.Spans       // the bodies that awake phones held
-	essential  event.Spans       // the positions at which they held the body, if it is of an essential kind
-	outboxes   map[event.ID]bool // the writes in their outboxes
-	everything event.Spans       // the bodies that all phones held
-	charts     []*chart          // of the patients in care
+	awake      *debt      // of the phones that were awake at the start
+	came       *debt      // of those, and all that have come since
+	newcomers  bool       // some have come since that was worked out
+	everything pool.Yield // of all phones
+	charts     []*chart   // of the patients in care
 
 	start, last Reading
 	done        *Reading // the one that completed the rebuild
@@ -65,14 +66,15 @@ type Gauge struct {
 }
 
 // New makes a gauge of what the phones hold. t is about now.
-func New(book *logbook.Book, t float64, shares []Share) *Gauge {
-	g := &Gauge{book: book, debts: map[int]*debt{}, excused: map[int]bool{}, opened: logbook.Never}
-	recent := book.Positions(t - recentS)
-	for _, s := range shares {
-		g.debts[s.Phone] = newDebt(s.Held, s.Awake, recent, book)
+func New(book *logbook.Book, t float64, phones []Phone) *Gauge {
+	g := &Gauge{
+		book: book, recent: book.Positions(t - recentS), accounts: map[int]*account{}, excused: map[int]bool{},
+		charts: chartsInUse(book, t), opened: logbook.Never,
 	}
-	g.sum()
-	g.charts = chartsInUse(book, t)
+	for _, p := range phones {
+		g.accounts[p.N] = newAccount(p, book)
+	}
+	g.reckonAll()
 	return g
 }
 
@@ -86,18 +88,26 @@ func (g *Gauge) Begin(start Reading) {
 func (g *Gauge) Observe(r Reading) (completes bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.last = r; r.Term != 0 {
+	if g.newcomers {
+		g.reckonCame()
+	}
+	g.last = r
+	if r.Term != 0 {
 		g.opened = min(g.opened, r.T)
 	}
-	unstamped, unsafe, paid := 0, 0, r.Term != 0 || r.Spare
-	for _, d := range g.debts {
-		if d.settle(r, g.book); d.awake {
-			unstamped, unsafe, paid = unstamped+len(d.unstamped), unsafe+len(d.unsafe), paid && d.paidAt != logbook.Never
+	g.awake.settle(r, g.book)
+	g.came.settle(r, g.book)
+	unstamped, unsafe := 0, 0
+	for _, a := range g.accounts {
+		a.settle(r, g.book)
+		if a.Awake {
+			unstamped += len(a.part.unstamped)
+			unsafe += len(a.unsafe)
 		}
 	}
 	g.track(r, unstamped, unsafe)
 	g.claimCharts(r)
-	completes = paid && g.done == nil
+	completes = g.done == nil && g.awake.paid() && (r.Term != 0 || r.Spare)
 	if completes {
 		g.done = &r
 	}
@@ -111,9 +121,9 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 // countWaiting finds the writes whose wait to be safe is being timed: the backlog, and those made in the rebuild.
 func (g *Gauge) countWaiting() {
 	waiting := map[int]int{}
-	for phone, d := range g.debts {
-		if d.awake && len(d.unsafe) > 0 {
-			waiting[phone] = len(d.unsafe)
+	for phone, a := range g.accounts {
+		if a.Awake && len(a.unsafe) > 0 {
+			waiting[phone] = len(a.unsafe)
 		}
 	}
 	if g.done != nil {
@@ -130,9 +140,10 @@ func (g *Gauge) countWaiting() {
 }
 
 func (g *Gauge) track(r Reading, unstamped, unsafe int) {
-	lacking, owed := g.target.Minus(r.Held).Len()+unstamped, g.everything.Minus(r.Held).Len()+g.everything.Minus(r.Essential).Len()
-	for _, d := range g.debts {
-		owed += len(d.unstamped)
+	lacking := g.awake.yield.Bodies.Minus(r.Held).Len() + unstamped
+	owed := g.everything.Bodies.Minus(r.Held).Len() + g.everything.Essential.Minus(r.Essential).Len()
+	for _, a := range g.accounts {
+		owed += len(a.part.unstamped)
 	}
 	if owed != g.owed {
 		g.advanced = time.Now()
@@ -141,35 +152,6 @@ func (g *Gauge) track(r Reading, unstamped, unsafe int) {
 		g.plot(r, lacking, unsafe)
 	}
 	g.lacking, g.lackedAtFirst, g.owed, g.unsafe = lacking, max(g.lackedAtFirst, lacking), owed, unsafe
-}
-
-// Excuse forgets a phone whose disk is gone or harmed, unless it has paid.
-func (g *Gauge) Excuse(phone int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.excused[phone] = true
-	if d := g.debts[phone]; d != nil && d.paidAt == logbook.Never {
-		delete(g.debts, phone)
-		g.sum()
-	} else if d != nil {
-		d.unsafe = nil
-	}
-}
-
-func (g *Gauge) sum() {
-	g.target, g.essential, g.everything = nil, nil, nil
-	g.outboxes = map[event.ID]bool{}
-	for _, d := range g.debts {
-		g.everything = g.everything.Union(d.held.Bodies)
-		if !d.awake {
-			continue
-		}
-		g.target = g.target.Union(d.held.Bodies)
-		g.essential = g.essential.Union(d.held.Essential)
-		for _, id := range d.held.Outbox {
-			g.outboxes[id] = true
-		}
-	}
 }
 
 // Progress is the share that has been fetched of what the server lacked, and whether that is all of it.
@@ -182,21 +164,18 @@ func (g *Gauge) Progress() (share float64, done bool) {
 	return float64(g.lackedAtFirst-g.lacking) / float64(max(1, g.lackedAtFirst)), false
 }
 
-// Owes reports whether the server has yet to show all that a phone held.
+// Owes reports whether the server has yet to show all that a phone can help it to get.
 func (g *Gauge) Owes(phone int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.debts[phone] != nil && g.debts[phone].paidAt == logbook.Never
+	return g.accounts[phone] != nil && !g.accounts[phone].part.paid()
 }
 
-// Paid is the bodies that a phone held, if the server has said that it has them all.
-func (g *Gauge) Paid(phone int) event.Spans {
+// Fetched is the bodies that phones could recover when the server started, and that it has said that it holds.
+func (g *Gauge) Fetched() event.Spans {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if d := g.debts[phone]; d != nil && d.paidAt != logbook.Never {
-		return d.held.Bodies
-	}
-	return nil
+	return g.everything.Bodies.Intersect(g.last.Held)
 }
 
 // Idle is how long, in real time, the server has fetched nothing that it is owed.

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"lifeboat/internal/drill/gauge"
-	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/logbook"
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/drill/radio"
 	"lifeboat/internal/drill/workload"
 	"lifeboat/internal/event"
@@ -16,8 +16,8 @@ var old, fresh = event.NewTerm(1, 0), event.NewTerm(2, 0)
 
 func upTo(seq uint32) event.Spans { return event.Spans{{Term: old, From: 1, To: seq}} }
 
-func holding(seq uint32, outbox ...event.ID) handset.Holding {
-	return handset.Holding{Index: upTo(seq), Essential: upTo(seq), Bodies: upTo(seq), Outbox: outbox}
+func holding(seq uint32, outbox ...event.ID) pool.Holding {
+	return pool.Holding{Index: upTo(seq), Essential: upTo(seq), Bodies: upTo(seq), Outbox: outbox}
 }
 
 func write(book *logbook.Book, counter uint32, due float64, timed bool) event.ID {
@@ -29,10 +29,10 @@ func write(book *logbook.Book, counter uint32, due float64, timed bool) event.ID
 func TestTimesFollowWhatThePhonesHeldAndNotWhatTheServerSays(t *testing.T) {
 	book := logbook.New(3)
 	backlog := write(book, 1, 50, false)
-	g := gauge.New(book, 100, []gauge.Share{
-		{Phone: 0, Awake: true, Held: holding(10, backlog)},
-		{Phone: 1, Held: holding(20)}, // comes later
-		{Phone: 2, Held: holding(30)}, // never comes
+	g := gauge.New(book, 100, []gauge.Phone{
+		{N: 0, Awake: true, Held: holding(10, backlog)},
+		{N: 1, Held: holding(20)}, // comes later
+		{N: 2, Held: holding(30)}, // never comes
 	})
 	g.Begin(gauge.Reading{T: 100, Air: radio.Counters{Up: 1000}})
 	stamp := event.Position{Term: fresh, Seq: 1}
@@ -54,9 +54,10 @@ func TestTimesFollowWhatThePhonesHeldAndNotWhatTheServerSays(t *testing.T) {
 	}
 	book.Told(106, []phone.Notice{{ID: backlog, State: event.Safe, Position: stamp}})
 	read(106, 10, 10, stamp.Span())
+	g.Came(1)
 	read(400, 20, 20, stamp.Span())
 
-	r := g.Result(500, func(phone int) bool { return phone < 2 })
+	r := g.Result(500)
 	got := [...]float64{*r.EssentialsS, *r.RebuildS, *r.BacklogSafeS, *r.AllPhonesS, float64(r.AirBytes), float64(r.WriteSamples), r.WriteP99Ms}
 	if want := [...]float64{3, 4, 6, 300, 40, 1, 250}; got != want {
 		t.Errorf("got %v, want %v", got, want)
@@ -68,16 +69,17 @@ func TestTimesFollowWhatThePhonesHeldAndNotWhatTheServerSays(t *testing.T) {
 	if waiting, _ := g.Waiting(); len(waiting) != 1 {
 		t.Errorf("phones %v are waiting, though one has writes from the rebuild that are not safe", waiting)
 	}
-	if r := g.Result(500, func(int) bool { return true }); r.AllPhonesS != nil {
+	g.Came(2)
+	if r := g.Result(500); r.AllPhonesS != nil {
 		t.Errorf("all_phones_s is %v, though a phone came and was not emptied", *r.AllPhonesS)
 	}
 }
 
 func TestALostPhoneIsNotWaitedFor(t *testing.T) {
-	g := gauge.New(logbook.New(2), 0, []gauge.Share{{Phone: 0, Awake: true, Held: holding(10)}, {Phone: 1, Awake: true, Held: holding(20)}})
+	g := gauge.New(logbook.New(2), 0, []gauge.Phone{{N: 0, Awake: true, Held: holding(10)}, {N: 1, Awake: true, Held: holding(20)}})
 	g.Begin(gauge.Reading{})
 	reading := gauge.Reading{T: 1, Term: fresh, Held: upTo(10), Essential: upTo(10)}
-	if g.Observe(reading) || g.Result(1, func(int) bool { return true }).RebuildS != nil {
+	if g.Observe(reading) || g.Result(1).RebuildS != nil {
 		t.Fatal("half of what was held ended the rebuild")
 	}
 	if g.Excuse(1); !g.Observe(reading) {

@@ -70,26 +70,28 @@ func (g *Gauge) plot(r Reading, lacking, unsafe int) {
 		return
 	}
 	g.series = append(g.series, Point{
-		S: round(s), State: r.State, Lacking: lacking, LackingEssential: g.target.Minus(r.Essential).Len(), Unsafe: unsafe,
+		S: round(s), State: r.State, Lacking: lacking, LackingEssential: g.awake.yield.Bodies.Minus(r.Essential).Len(), Unsafe: unsafe,
 		AirBytes: r.Air.Bytes() - g.start.Air.Bytes(), CPUS: r.Usage.CPUSeconds,
 	})
 }
 
-// Result sums up. end is when the server died or the drill ended, and came says whether a phone ever reached it.
-func (g *Gauge) Result(end float64, came func(phone int) bool) Result {
+// Result sums up. end is when the server died or the drill ended.
+func (g *Gauge) Result(end float64) Result {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	until, rebuilt := g.last, logbook.Never
 	if g.done != nil {
 		until, rebuilt = *g.done, g.done.T
 	}
-	essentials, safe, all, awake := min(g.opened, rebuilt), g.start.T, rebuilt, 0
-	for phone, d := range g.debts {
-		if d.awake {
-			essentials, safe, awake = max(essentials, d.essentialsAt), max(safe, d.safeAt), awake+1
-		}
-		if d.paidAt != logbook.Never || came(phone) {
-			all = max(all, d.paidAt)
+	if g.newcomers {
+		g.reckonCame()
+	}
+	essentials, all := max(min(g.opened, rebuilt), g.awake.essentialsAt), max(rebuilt, g.came.paidAt)
+	safe, awake := g.start.T, 0
+	for _, a := range g.accounts {
+		if a.Awake {
+			safe = max(safe, a.safeAt)
+			awake++
 		}
 	}
 	waits := g.book.StampWaits(g.opened, until.T, end)
@@ -121,7 +123,7 @@ func (g *Gauge) Lines() (held []bool, count int, bytes int64) {
 	defer g.mu.Unlock()
 	g.book.Each(func(boot *logbook.Boot) {
 		for i, w := range boot.Writes {
-			if w.Position.Term != 0 && g.target.Has(w.Position) || g.outboxes[boot.ID(i)] {
+			if w.Position.Term != 0 && g.awake.yield.Bodies.Has(w.Position) || g.awake.outboxes[boot.ID(i)] {
 				held = append(held, make([]bool, max(0, int(w.Line)+1-len(held)))...)
 				held[w.Line], count, bytes = true, count+1, bytes+int64(w.Bytes)
 			}

@@ -2,19 +2,12 @@ package handset
 
 import (
 	"lifeboat/internal/clock"
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 )
-
-// A Holding is what is on a phone's disk at one moment.
-type Holding struct {
-	Index     event.Spans // entries that it can name
-	Essential event.Spans // entries whose bodies it has, if they are of an essential kind
-	Bodies    event.Spans // entries whose bodies it has, in runs or in its outbox
-	Outbox    []event.ID  // its own writes that are not yet safe
-}
 
 // Whole is the positions of the runs that the phone holds entire.
 func (h *Handset) Whole() (whole event.Spans) {
@@ -24,12 +17,12 @@ func (h *Handset) Whole() (whole event.Spans) {
 
 // Holding reads what the phone holds. A slice must be decoded to see what is in it, so those that lie within
 // known, which the caller has found entire elsewhere, are passed over.
-func (h *Handset) Holding(known event.Spans) (held Holding) {
+func (h *Handset) Holding(known event.Spans) (held pool.Holding) {
 	var slices []stock.Item
 	h.do(func(p *phone.Phone, _ clock.Now) {
 		runs := p.Stock().Holdings()
-		held = Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
-		held.addOutbox(p.Outbox())
+		held = pool.Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
+		addOutbox(&held, p.Outbox())
 		for _, it := range p.Stock().Items() {
 			if it.Parts.Has(run.Sliced) && !known.Covers(it.Span) {
 				slices = append(slices, it)
@@ -51,7 +44,7 @@ func (h *Handset) Holding(known event.Spans) (held Holding) {
 	return held
 }
 
-func (held *Holding) addOutbox(outbox []phone.Pending) {
+func addOutbox(held *pool.Holding, outbox []phone.Pending) {
 	var stamped []event.Span
 	for _, w := range outbox {
 		if w.State != event.Refused {

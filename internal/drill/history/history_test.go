@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 
@@ -16,8 +17,10 @@ func planOf(t testing.TB, s *scenario.Scenario) history.Plan {
 	}
 }
 
+var benched = flag.String("scenario", "../../../bench/scenarios/ridgeback.json", "the scenario whose site BenchmarkPrepare makes")
+
 func BenchmarkPrepare(b *testing.B) {
-	s, err := scenario.Load("../../../bench/scenarios/ridgeback.json")
+	s, err := scenario.Load(*benched)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -10,9 +9,7 @@ import (
 
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/workload"
-	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
-	"lifeboat/internal/server"
 	"lifeboat/internal/wake"
 )
 
@@ -30,10 +27,6 @@ const (
 	// brings the index of all that is in flight.
 	writersAtOnce = 40
 	syncersAtOnce = 256
-	// mostSyncs is how often a phone syncs in all, if copiedAtMost allows it.
-	mostSyncs = 40
-	// copiedAtMost bounds phones × entries, beyond which phones sync only at the end, and do not see every page go by.
-	copiedAtMost = 1e9
 )
 
 // A round is consecutive writes, in one batch for each phone, in the order that the phones first wrote.
@@ -84,10 +77,13 @@ func (p *past) playRound(ctx context.Context, r round) error {
 // cut reads the history into rounds.
 func (p *past) cut(ctx context.Context, rounds chan<- round) {
 	defer close(rounds)
-	size := p.roundSize()
+	size, syncs, backups := p.roundSize(), p.newTimetable(), p.Backups
 	var r round
-	places, total, every := map[int]int{}, 0, p.syncEvery()
+	places, total := map[int]int{}, 0
 	send := func() bool {
+		if r.sync {
+			syncs.last = r.end
+		}
 		select {
 		case rounds <- r:
 		case <-ctx.Done():
@@ -95,31 +91,48 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 		r, places = round{}, map[int]int{}
 		return ctx.Err() == nil
 	}
-	backups := p.Backups
-	backUpBefore := func(t float64) {
-		for ; len(backups) > 0 && backups[0].AtS <= t; backups = backups[1:] {
-			r.end, r.sync, r.backup = backups[0].AtS, true, &backups[0]
+	// pauseBefore ends the round at each backup, and each sync that can wait no longer for the end of a page.
+	pauseBefore := func(t float64) {
+		for ctx.Err() == nil {
+			r.backup = nil
+			at := syncs.latest()
+			if len(backups) > 0 && backups[0].AtS <= min(at, t) {
+				r.backup = &backups[0]
+				at = backups[0].AtS
+				backups = backups[1:]
+			} else if at > t {
+				return
+			}
+			r.end = at
+			r.sync = true
 			send()
 		}
 	}
 	for e, err := range p.Source {
-		if r.err = err; err != nil || e.T >= p.Until {
+		r.err = err
+		if err != nil || e.T >= p.Until {
 			break
 		}
-		if backUpBefore(e.T); p.phones[e.Phone] == nil {
+		pauseBefore(e.T)
+		if p.phones[e.Phone] == nil {
 			p.site.Book.Skip(1)
 			continue
 		}
 		if _, ok := places[e.Phone]; !ok {
-			places[e.Phone], r.batches = len(r.batches), append(r.batches, nil)
+			places[e.Phone] = len(r.batches)
+			r.batches = append(r.batches, nil)
 		}
 		r.batches[places[e.Phone]] = append(r.batches[places[e.Phone]], e)
 		total++
-		if r.writes, r.end, r.sync = r.writes+1, e.T, total%every == 0; (r.sync || total%size == 0) && !send() {
+		r.writes++
+		r.end = e.T
+		r.sync = syncs.dueAfter(total, e.T)
+		if (r.sync || total%size == 0) && !send() {
 			return
 		}
 	}
-	if backUpBefore(p.Until); r.writes > 0 || r.err != nil {
+	pauseBefore(p.Until)
+	if r.writes > 0 || r.err != nil {
 		send()
 	}
 }
@@ -141,19 +154,6 @@ func (p *past) roundSize() int {
 // hasty reports whether the history is so long that what its pages replace should not be compressed first.
 func (p *past) hasty() bool { return p.Writes > longHistory }
 
-// syncEvery is how many writes lie between the syncs of all phones. It is a whole number of pages: a sync at any
-// other moment would have the server seal the unfinished page afresh for each phone.
-func (p *past) syncEvery() int {
-	if float64(p.Writes)*float64(len(p.phones)) > copiedAtMost {
-		return math.MaxInt
-	}
-	every := event.Position{Term: event.Term(0).WithPageSize(cmp.Or(p.Scenario.Server.PageSize, server.DefaultPageSize)), Seq: 1}.Page().Len()
-	for p.Writes/every > mostSyncs {
-		every *= 2
-	}
-	return every
-}
-
 // syncAll brings up to date every phone that is on the site, and sends off the others.
 func (p *past) syncAll(ctx context.Context) error {
 	var here []int
@@ -163,7 +163,8 @@ func (p *past) syncAll(ctx context.Context) error {
 		}
 		presence := p.Scenario.Presence(n, p.clock.T())
 		present := presence == scenario.Awake || presence == scenario.Dozing && p.Scenario.Sync.Background
-		if h.SetAwake(present); present {
+		h.SetAwake(present)
+		if present {
 			here = append(here, n)
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +24,8 @@ import (
 	"lifeboat/internal/drill/tempo"
 )
 
-// siteVersion changes with the layout of a site's folder, and with how its past is played.
-const siteVersion = 3
+// siteVersion changes with the layout of a site's folder, so that no build borrows a site that it cannot read.
+const siteVersion = 4
 
 // Address is the host and port of a site's nth server address. Only the emulated radio answers there.
 func Address(n int) string { return fmt.Sprintf("127.77.%d.%d:7443", n/250, 1+n%250) }
@@ -34,6 +37,8 @@ func URL(n int) string { return "https://" + Address(n) }
 type Site struct {
 	Dir  string        `json:"-"`
 	Book *logbook.Book `json:"-"`
+	// Borrowed means that another build prepared it.
+	Borrowed bool `json:"-"`
 
 	Epoch     tempo.Epoch `json:"epoch"`
 	AirBytes  int64       `json:"air_bytes"`
@@ -49,11 +54,20 @@ func (s *Site) ServerDir(name string) string { return filepath.Join(s.Dir, "serv
 // PhoneDir is the path of a phone's folder.
 func (s *Site) PhoneDir(n int) string { return filepath.Join(s.Dir, "phones", strconv.Itoa(n)) }
 
-// Reuse is Prepare by way of a folder of kept sites. It copies the one with this past, and makes that first if need be.
-func Reuse(ctx context.Context, kept, dir string, plan Plan) (*Site, error) {
-	kept = filepath.Join(kept, plan.key())
+// Reuse is Prepare by way of a folder of kept sites. It copies the one that this build made with this past, and makes
+// that first if need be. With anyBuild, the newest that another build made will do.
+func Reuse(ctx context.Context, sites, dir string, plan Plan, anyBuild bool) (*Site, error) {
+	build, err := thisBuild()
+	if err != nil {
+		return nil, fmt.Errorf("naming this build: %w", err)
+	}
+	kept := filepath.Join(sites, plan.key()+"-"+build)
+	borrowed := false
 	if _, err := os.Stat(kept); err != nil {
-		if err := keep(ctx, kept, plan); err != nil {
+		if other := newest(sites, plan.key()); anyBuild && other != "" {
+			kept = other
+			borrowed = true
+		} else if err := keep(ctx, kept, plan); err != nil {
 			return nil, err
 		}
 	}
@@ -64,10 +78,34 @@ func Reuse(ctx context.Context, kept, dir string, plan Plan) (*Site, error) {
 	}
 	from := *site
 	site.Dir = dir
+	site.Borrowed = borrowed
 	return site, copySite(ctx, &from, site, plan)
 }
 
-// key names all that a site's past depends on, the product's own code aside.
+// thisBuild names the running program by its bytes. What phones hold depends on the code that filled them.
+var thisBuild = sync.OnceValues(func() (string, error) {
+	path, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	program, err := os.ReadFile(path)
+	return fmt.Sprintf("%.6x", sha256.Sum256(program)), err
+})
+
+// newest is the path of the last site that any build kept with some past, or "" if there is none.
+func newest(sites, key string) (path string) {
+	var made time.Time
+	entries, _ := os.ReadDir(sites) // a folder that cannot be read has none
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && strings.HasPrefix(entry.Name(), key+"-") && info.ModTime().After(made) {
+			path = filepath.Join(sites, entry.Name())
+			made = info.ModTime()
+		}
+	}
+	return path
+}
+
+// key names all that a site's past depends on, the build aside.
 func (p Plan) key() string {
 	s, late := p.Scenario, []int{}
 	for n := range s.Phones.Count {
@@ -77,7 +115,7 @@ func (p Plan) key() string {
 	}
 	past := []any{
 		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones, s.Retention,
-		s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize,
+		s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize, s.Photos,
 	}
 	for _, step := range p.Backups {
 		past = append(past, step)

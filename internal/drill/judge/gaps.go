@@ -36,7 +36,7 @@ func (t *trial) checkGaps() {
 // knowable is the positions that a server can tell exist. They are dense, so one proves all before it.
 func (t *trial) knowable() event.Spans {
 	var spans []event.Span
-	for _, s := range slices.Concat(t.indexed, t.present) {
+	for _, s := range slices.Concat(t.reachable.Index, t.Fetched, t.present) {
 		spans = append(spans, event.Span{Term: s.Term, From: 1, To: s.To})
 	}
 	return event.SpansOf(spans...)
@@ -65,7 +65,7 @@ func (t *trial) checkGap(gap Gap) {
 
 // checkIndexedGaps is for the gaps whose index a reachable phone has: those can be named, and perhaps filled.
 func (t *trial) checkIndexedGaps(listed, named event.Spans) {
-	for p, n := range t.Stamps.within(listed.Intersect(t.indexed).Minus(t.present)) {
+	for p, n := range t.Stamps.within(listed.Intersect(t.reachable.Index).Minus(t.present)) {
 		if t.recovered(n) {
 			t.fault(&t.FalseClaims, "%s is listed as missing, though its event is at %s", p, t.exported[n])
 		} else if !named.Has(p) {

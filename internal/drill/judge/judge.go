@@ -4,6 +4,7 @@ import (
 	"io"
 	"slices"
 
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/event"
 )
 
@@ -16,18 +17,17 @@ type Ending struct {
 	Durable    []event.Term // terms that were stamped on a disk that the last server still has
 
 	// The last server's word.
-	Export io.Reader
-	Status Status
-	Gaps   []Gap
+	Fetched event.Spans // what it said that it had got from phones, which may have pruned it since
+	Export  io.Reader
+	Status  Status
+	Gaps    []Gap
 }
 
 // A Disk is what one phone holds intact. Its entries must also have been given to Record.Indexed.
 type Disk struct {
 	Phone     int
-	Reachable bool        // it had time to talk to the last server
-	Bodies    event.Spans // positions held with their bodies
-	Index     event.Spans // positions held, with or without
-	Outbox    []event.ID
+	Reachable bool // it had time to talk to the last server
+	pool.Holding
 }
 
 // A Status is what lifeboat status prints.
@@ -50,9 +50,9 @@ type trial struct {
 	*facts
 	Ending
 	Verdict
-	exported []event.Position // by write number; zero if absent
-	present  event.Spans      // the export's positions
-	indexed  event.Spans      // what reachable phones can name
+	exported  []event.Position // by write number; zero if absent
+	present   event.Spans      // the export's positions
+	reachable pool.Yield       // what the reachable phones can recover between them
 }
 
 // Judge holds the ending against the record. It fails only if the export cannot be read.
@@ -61,11 +61,7 @@ func (r *Record) Judge(end Ending) (Verdict, error) {
 	defer r.mu.Unlock()
 	t := &trial{facts: &r.facts, Ending: end, Verdict: r.Noted, exported: make([]event.Position, len(r.Writes))}
 	t.Findings = slices.Clone(t.Findings)
-	for _, d := range end.Disks {
-		if d.Reachable {
-			t.indexed = t.indexed.Union(d.Index).Union(d.Bodies)
-		}
-	}
+	t.reachable = pool.Recover(t.held(func(d Disk) bool { return d.Reachable }), 0)
 	history, err := t.readExport()
 	if err != nil {
 		return Verdict{}, err
@@ -80,3 +76,13 @@ func (r *Record) Judge(end Ending) (Verdict, error) {
 func (t *trial) recovered(n number) bool { return t.exported[n].Seq != 0 }
 
 func (t *trial) line(n number) int32 { return t.Writes[n].Line }
+
+// held is what is on some of the disks.
+func (t *trial) held(counts func(Disk) bool) (held []pool.Holding) {
+	for _, d := range t.Disks {
+		if counts(d) {
+			held = append(held, d.Holding)
+		}
+	}
+	return held
+}

@@ -1,15 +1,15 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/event"
 )
 
 // A holding says where a write's body is, among the surviving phones.
 type holding struct {
-	copies    int32
+	copies    int32 // how many phones must be lost for it to be gone, counted no further than a safe write needs
 	reachable bool
 }
 
@@ -35,7 +35,7 @@ func (t *trial) owed(n number, h holding) string {
 	switch w := &t.Writes[n]; {
 	case t.recovered(n):
 	case h.reachable:
-		return "a reachable phone holds it"
+		return "reachable phones hold it, or the server said that it had fetched it"
 	case slices.Contains(t.Durable, w.Position.Term):
 		return "it was stamped on a disk that the server still has"
 	case h.copies > 0: // it waits on a phone that has not come
@@ -53,42 +53,21 @@ func (t *trial) survives(phone int32) bool {
 
 func (t *trial) holdings() []holding {
 	held := make([]holding, len(t.Writes))
-	var reachable event.Spans
 	for _, d := range t.Disks {
-		if d.Reachable {
-			reachable = reachable.Union(d.Bodies)
-		}
 		for _, id := range d.Outbox {
 			h := &held[t.find(id)]
-			h.copies, h.reachable = h.copies+1, h.reachable || d.Reachable
+			h.copies++
+			h.reachable = h.reachable || d.Reachable
 		}
 	}
-	for _, n := range t.Stamps.within(reachable) {
+	for _, n := range t.Stamps.within(t.reachable.Bodies.Union(t.Fetched)) {
 		held[n].reachable = true
 	}
-	t.countCopies(held)
+	all := t.held(func(Disk) bool { return true })
+	for losses := range event.SafeCopies {
+		for _, n := range t.Stamps.within(pool.Recover(all, losses).Bodies) {
+			held[n].copies++
+		}
+	}
 	return held
-}
-
-// countCopies sweeps the edges of all the disks' spans, so its cost does not grow with phones times writes.
-func (t *trial) countCopies(held []holding) {
-	type edge struct {
-		at     event.Position
-		change int32
-	}
-	var edges []edge
-	for _, d := range t.Disks {
-		for _, s := range d.Bodies {
-			edges = append(edges, edge{s.First(), 1}, edge{event.Position{Term: s.Term, Seq: s.To + 1}, -1})
-		}
-	}
-	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(a.at.Compare(b.at), cmp.Compare(a.change, b.change)) })
-	copies := int32(0)
-	for i, e := range edges {
-		if copies += e.change; copies > 0 { // so a later edge closes the span, in the same term
-			for _, n := range t.Stamps.within(event.Spans{{Term: e.at.Term, From: e.at.Seq, To: edges[i+1].at.Seq - 1}}) {
-				held[n].copies += copies
-			}
-		}
-	}
 }

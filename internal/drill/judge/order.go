@@ -13,7 +13,7 @@ func (t *trial) checkOrder(history []placed) {
 	for _, h := range history {
 		t.checkPosition(h.write)
 	}
-	for p, n := range t.Stamps.within(t.indexed) {
+	for p, n := range t.Stamps.within(t.reachable.Index) {
 		if p.Before(t.exported[n]) {
 			t.fault(&t.Reordered, "line %d is at %s, though a phone has its earlier stamp, %s", t.line(n), t.exported[n], p)
 		}

@@ -15,7 +15,8 @@ import (
 
 // A Record is what happened in a drill, as seen from the phones. It is safe for concurrent use.
 type Record struct {
-	mu sync.Mutex
+	mu     sync.Mutex
+	closed bool // no more writes are taken to be safe
 	facts
 }
 
@@ -48,7 +49,7 @@ type write struct {
 }
 
 type phone struct {
-	Life int32 // how many of its disks have been lost
+	Life int32 // how many times its disk has been lost or replaced
 	Saw  event.Position
 }
 
@@ -97,7 +98,8 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 		return
 	}
 	w := &r.Writes[n]
-	w.Local, w.Safe = true, w.Safe || state == event.Safe
+	w.Local = true
+	w.Safe = w.Safe || state == event.Safe && !r.closed
 	if p.Seq == 0 {
 		return
 	}
@@ -109,6 +111,14 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 	if r.intact(w) { // otherwise it was told on a restored disk, or on a clone
 		r.saw(int(w.Phone), p)
 	}
+}
+
+// Close is called once the disks have been read for the ending. A write that is called safe after that is judged as
+// one that is not, since its copies may have come too late to be seen.
+func (r *Record) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed = true
 }
 
 // Saw records a position that is on a phone's disk. All that the phone writes from now on must come after it.
@@ -133,6 +143,13 @@ func (r *Record) Lost(n int) {
 	defer r.mu.Unlock()
 	r.Phones[n] = phone{Life: r.Phones[n].Life + 1}
 	r.Losses++
+}
+
+// Restored records that a phone which had no disk was given an image. Nothing is lost, but it may now be a clone.
+func (r *Record) Restored(n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Phones[n] = phone{Life: r.Phones[n].Life + 1}
 }
 
 // Squeezed records that a phone had to prune without release. That counts as one of the two losses that a safe

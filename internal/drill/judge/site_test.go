@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/event"
 	"lifeboat/internal/export"
 )
@@ -40,7 +41,7 @@ func newSite(n int) *site {
 		s.history = append(s.history, e)
 	}
 	for phone := range phones {
-		s.Disks = append(s.Disks, Disk{Phone: phone, Reachable: true, Bodies: event.Spans{span(first, 1, n)}})
+		s.Disks = append(s.Disks, Disk{Phone: phone, Reachable: true, Holding: pool.Holding{Bodies: event.Spans{span(first, 1, n)}}})
 	}
 	s.Custody, s.Status.State = true, whole
 	return s

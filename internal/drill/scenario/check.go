@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"lifeboat/internal/drill/workload"
 )
 
 const (
@@ -57,6 +59,10 @@ func (s *Scenario) checkNumbers(c *checker) {
 	c.between("events", float64(s.Events), 0, 1e9)
 	c.between("history_hours", s.HistoryHours, 0, maxSeconds/3600)
 	c.between("writes_per_s", s.WritesPerS, 0, 1e6)
+	c.between("photos.per_day", s.Photos.PerDay, 0, 1e6)
+	if s.Photos.PerDay > 0 {
+		c.between("photos.kb", s.Photos.KB, 0.001, workload.LargestPhotoKB)
+	}
 	c.between("phones.count", float64(s.Phones.Count), 1, maxPhones)
 	c.between("phones.wards", float64(s.Phones.Wards), 1, maxPhones)
 	c.between("sync.period_s", s.Sync.PeriodS, 0.1, maxSeconds)

@@ -1,7 +1,11 @@
 // Package scenario describes a drill: the site, its radio, its workload and a timeline of faults.
 package scenario
 
-import "strconv"
+import (
+	"strconv"
+
+	"lifeboat/internal/drill/workload"
+)
 
 // A Scenario is a whole drill. One from Load, Parse, Default or Draw is valid, and has its defaults filled in.
 type Scenario struct {
@@ -10,9 +14,10 @@ type Scenario struct {
 	RunS    float64 `json:"run_s"`
 	LeadInS float64 `json:"lead_in_s"` // played in real time before the first fault
 
-	Events       int     `json:"events"`
-	HistoryHours float64 `json:"history_hours"`
-	WritesPerS   float64 `json:"writes_per_s"`
+	Events       int             `json:"events"`
+	HistoryHours float64         `json:"history_hours"`
+	WritesPerS   float64         `json:"writes_per_s"`
+	Photos       workload.Photos `json:"photos,omitzero"`
 
 	Phones          Phones      `json:"phones"`
 	Retention       []Retention `json:"retention"`

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/drill/judge"
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/drill/rig"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/event"
@@ -82,10 +83,13 @@ func (s *Stage) Unrest() string {
 }
 
 // Ending is the drill's own side of the judgement: what every surviving phone holds, and which could talk to the
-// last server. What that server claimed to have fetched counts as held too, so that its export must confirm it.
-func (s *Stage) Ending(last *Server) judge.Ending {
+// last server. Its export must also confirm what that server claimed to have fetched.
+func (s *Stage) Ending(ctx context.Context, last *Server) (judge.Ending, error) {
 	ending := judge.Ending{Custody: s.Scenario.Custody, Durable: last.Stamped()}
-	held := s.holdings(func(p *Phone) bool { return p.Reaches(last) })
+	if last.Gauge != nil {
+		ending.Fetched = last.Gauge.Fetched()
+	}
+	held, err := s.lastHoldings(ctx, last)
 	named := s.Site.Book.Positions(math.Inf(-1))
 	for _, p := range s.Phones {
 		state := p.state()
@@ -99,13 +103,22 @@ func (s *Stage) Ending(last *Server) judge.Ending {
 			continue
 		}
 		named = p.Name(named)
-		disk := judge.Disk{Phone: p.N, Reachable: p.Reaches(last), Bodies: held[p.N].Bodies, Index: held[p.N].Index, Outbox: held[p.N].Outbox}
-		if disk.Reachable && last.Gauge != nil {
-			disk.Bodies = disk.Bodies.Union(last.Gauge.Paid(p.N))
-		}
-		ending.Disks = append(ending.Disks, disk)
+		ending.Disks = append(ending.Disks, judge.Disk{Phone: p.N, Reachable: p.Reaches(last), Holding: held[p.N]})
 	}
-	return ending
+	return ending, err
+}
+
+// lastHoldings reads the disks with the radio stopped. A site whose phones are full never quite comes to rest, and
+// a copy that moved between two reads, or made its write safe after them, would seem to be missing.
+func (s *Stage) lastHoldings(ctx context.Context, last *Server) ([]pool.Holding, error) {
+	for _, c := range s.Channels {
+		c.SetDown(true)
+		defer c.SetDown(c.down.Load() > 0)
+	}
+	held := s.holdings(func(p *Phone) bool { return p.Reaches(last) })
+	err := each(s.Phones, func(p *Phone) error { return p.Flush(ctx) })
+	s.Site.Book.Judge.Close()
+	return held, err
 }
 
 // Stamped is the terms that were stamped on the server's disk.

@@ -23,6 +23,7 @@ type Phone struct {
 	stage   *Stage
 	rota    handset.Rota
 	station *radio.Station
+	disk    sync.Mutex // held while the phone is enrolled, or given an image
 	screen  sync.Mutex // held while the phone is woken or put to sleep
 
 	mu sync.Mutex // guards all below
@@ -71,6 +72,9 @@ func (p *Phone) dial(ctx context.Context, url string) (phonehost.Link, error) {
 		if err == nil && history.URL(server.address) == url {
 			for _, heard := range []*Phone{p, p.stage.Phones[p.state().identity]} {
 				heard.change(func() { heard.met[server] = true })
+			}
+			if server.Gauge != nil {
+				server.Gauge.Came(p.N)
 			}
 			conn = meteredLink{conn, &server.fetched}
 		}

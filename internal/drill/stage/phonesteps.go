@@ -102,6 +102,11 @@ func join(p *Phone, _ scenario.Step) error {
 	}
 	s, name := p.stage, scenario.PhoneName(p.N)
 	s.operate("inviting "+name, p, func(ctx context.Context, server *Server) error {
+		p.disk.Lock()
+		defer p.disk.Unlock()
+		if p.state().present { // it has been given an image meanwhile
+			return nil
+		}
 		if p.state().enrolled {
 			p.change(func() { p.writtenOff = true })
 			if err := server.WriteOffPhone(ctx, name, true); err != nil {
@@ -149,6 +154,11 @@ func restore(p *Phone, step scenario.Step) error {
 	if _, err := os.Stat(image); err != nil {
 		s.Note("there is no image %q of %s, so %s is left as it is", step.Image, scenario.PhoneName(original.N), scenario.PhoneName(p.N))
 		return nil //nolint:nilerr // the timeline lost the phone before its backup
+	}
+	p.disk.Lock()
+	defer p.disk.Unlock()
+	if !p.state().present {
+		s.Site.Book.Judge.Restored(p.N)
 	}
 	identity := original.state().identity
 	p.change(func() { p.identity = identity })

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lifeboat/internal/drill/gauge"
-	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/history"
+	"lifeboat/internal/drill/pool"
 	"lifeboat/internal/drill/rig"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/tempo"
@@ -43,7 +43,7 @@ func (s *Stage) serverStarts(step scenario.Step) error {
 		err = history.ReplaceDir(dir, "")
 	}
 	server.side.Store(int32(s.sides[step.Server]))
-	server.Gauge = gauge.New(s.Site.Book, s.Clock.T(), s.shares(server))
+	server.Gauge = gauge.New(s.Site.Book, s.Clock.T(), s.inventory(server))
 	if err := errors.Join(err, s.Run()); err != nil {
 		return err
 	}
@@ -71,27 +71,27 @@ func (s *Stage) addressFor(step scenario.Step) (address int) {
 	return address
 }
 
-// shares reads what every phone holds, as a server is about to start.
-func (s *Stage) shares(server *Server) []gauge.Share {
+// inventory reads what every phone holds, as a server is about to start.
+func (s *Stage) inventory(server *Server) []gauge.Phone {
 	held := s.holdings(func(p *Phone) bool { return p.Reaches(server) })
-	var shares []gauge.Share
+	var phones []gauge.Phone
 	for _, p := range s.Phones {
 		if p.state().present {
-			shares = append(shares, gauge.Share{Phone: p.N, Awake: p.Reaches(server), Held: held[p.N]})
+			phones = append(phones, gauge.Phone{N: p.N, Awake: p.Reaches(server), Held: held[p.N]})
 		}
 	}
-	return shares
+	return phones
 }
 
 // holdings reads every phone's disk, but for the slices of pages that a phone which counts has entire.
-func (s *Stage) holdings(counts func(*Phone) bool) []handset.Holding {
+func (s *Stage) holdings(counts func(*Phone) bool) []pool.Holding {
 	var whole event.Spans
 	for _, p := range s.Phones {
 		if counts(p) {
 			whole = whole.Union(p.Whole())
 		}
 	}
-	held := make([]handset.Holding, len(s.Phones))
+	held := make([]pool.Holding, len(s.Phones))
 	_ = each(s.Phones, func(p *Phone) error { // it cannot fail
 		held[p.N] = p.Holding(whole)
 		return nil

@@ -100,7 +100,7 @@ func (s *Stage) Result(server *Server) gauge.Result {
 	if slices.Contains(s.Live(), server) {
 		end = s.Clock.T()
 	}
-	result := server.Gauge.Result(end, func(phone int) bool { return s.Phones[phone].Met(server) })
+	result := server.Gauge.Result(end)
 	result.Server = server.Name
 	result.Air.SetChannels(len(s.Channels))
 	if result.RebuildS == nil {

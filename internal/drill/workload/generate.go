@@ -21,6 +21,7 @@ type Params struct {
 	RunS         float64
 	Phones       int
 	Wards        int
+	Photos       Photos // in addition to the events
 	// Able says whether a phone can write at a time. If it is nil, all can.
 	Able func(phone int, t float64) bool
 }
@@ -36,14 +37,21 @@ func Generate(p Params) Source {
 	return func(yield func(Event, error) bool) {
 		g := generator{Params: p, random: rand.New(rand.NewPCG(p.Seed, 0x776f726b))}
 		g.site = newSite(g.random, p.Phones, p.Wards)
+		camera := newCamera(p)
 		for t := range g.times {
-			t = math.Round(t*1000) / 1000
-			if phone, ok := g.author(t); ok && !yield(g.event(phone, t), nil) {
+			if !camera.shootUntil(t, &g, yield) {
+				return
+			}
+			t = toMillisecond(t)
+			if phone, ok := g.author(g.random, t); ok && !yield(g.event(phone, t, g.site.write(phone, t)), nil) {
 				return
 			}
 		}
+		camera.shootUntil(p.RunS, &g, yield)
 	}
 }
+
+func toMillisecond(t float64) float64 { return math.Round(t*1000) / 1000 }
 
 type generator struct {
 	Params
@@ -70,13 +78,13 @@ func (g *generator) times(yield func(float64) bool) {
 }
 
 // author picks who writes at t. It fails only if no phone can.
-func (g *generator) author(t float64) (int, bool) {
+func (g *generator) author(random *rand.Rand, t float64) (int, bool) {
 	can := func(phone int) bool { return g.Able == nil || g.Able(phone, t) }
 	const draws = 16 // and then a search, for when hardly any phone can
 	phone := 0
 	for try := range draws + g.Phones {
 		if phone++; try < draws {
-			phone = g.random.IntN(g.Phones)
+			phone = random.IntN(g.Phones)
 		}
 		if can(phone % g.Phones) {
 			return phone % g.Phones, true
@@ -85,8 +93,7 @@ func (g *generator) author(t float64) (int, bool) {
 	return 0, false
 }
 
-func (g *generator) event(phone int, t float64) Event {
-	w := g.site.write(phone, t)
+func (g *generator) event(phone int, t float64, w event.Write) Event {
 	b := strconv.AppendInt(append(g.text[:0], `{"phone":`...), int64(phone), 10)
 	b = strconv.AppendFloat(append(b, `,"t":`...), t, 'f', -1, 64)
 	b = appendEntity(append(b, ','), w.Entities[0])
