@@ -1,68 +1,84 @@
 package web
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"io/fs"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
-	"golang.org/x/time/rate"
+	"lifeboat/internal/app/about"
+	"lifeboat/internal/kit"
+	"lifeboat/internal/trust"
 )
 
 // NotBuilt is what a binary made without the phone app says in its place.
 const NotBuilt = "this binary was built without the phone app. To add it, run this in the source folder:\n\n" +
 	"    go generate ./web/... && go build ./cmd/lifeboat"
 
-// Paces, in bytes a second for the whole site. A 20 Mbit/s channel carries 2,500,000.
-const (
-	installPace = 1_000_000 // someone is standing and waiting
-	updatePace  = 250_000   // nobody is
-	chunk       = 16 << 10
-)
-
-// updateHeader marks the requests of a phone that already has a working app.
-const updateHeader = "Lifeboat-Update"
+// updateFlag is in the query of a phone that already has a working app.
+const updateFlag = "update"
 
 // policy lets the app reach a spare or a replacement at another address, which must then prove itself to the engine.
-const policy = "default-src 'self'; connect-src 'self' wss:; script-src 'self' 'wasm-unsafe-eval'; " +
+const policy = "default-src 'self'; connect-src 'self' wss: https:; script-src 'self' 'wasm-unsafe-eval'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Config is what the app is served with.
+type Config struct {
+	Server  trust.Server
+	Version string // the program's
+	// Rebuilding holds back the updates that phones can do without, for as long as it says so.
+	Rebuilding func(context.Context) bool
+}
 
 // An App serves the phone app, and paces it so that it never crowds out records.
 type App struct {
-	release           *release
-	rebuilding        func(context.Context) bool
-	installs, updates *rate.Limiter
-	updating          chan struct{} // holds a token while a phone is downloading an update
+	release    *release
+	about      []byte // the server's signed statement of its site and this release
+	rebuilding func(context.Context) bool
+	installs   *queue
+	updates    *queue // nobody waits in it: a phone keeps the app that it has, and asks again later
 }
 
-// NewApp serves the embedded app. Updates wait for as long as rebuilding says so.
-func NewApp(rebuilding func(context.Context) bool) *App { return newApp(embedded, rebuilding) }
+// NewApp serves the embedded app.
+func NewApp(cfg Config) *App { return newApp(embedded, cfg) }
 
-func newApp(folder fs.FS, rebuilding func(context.Context) bool) *App {
-	r, err := readRelease(folder)
+func newApp(folder fs.FS, cfg Config) *App {
+	r, err := readRelease(folder, cfg.Version)
 	if err != nil {
 		panic(err) // the files are part of the binary
 	}
+	name := cfg.Server.SiteName
+	signed, err := about.Sign(about.Statement{Site: name, Practice: kit.IsPractice(name), Release: r.Release}, cfg.Server)
+	if err != nil {
+		panic(err) // it is only strings and numbers
+	}
 	return &App{
 		release:    r,
-		rebuilding: rebuilding,
-		installs:   rate.NewLimiter(installPace, chunk),
-		updates:    rate.NewLimiter(updatePace, chunk),
-		updating:   make(chan struct{}, 1),
+		about:      signed,
+		rebuilding: cfg.Rebuilding,
+		installs:   newQueue(installsAtOnce, installPace, longestQueue),
+		updates:    newQueue(1, updatePace, 0),
 	}
 }
 
 // Built reports whether the binary has the app in it.
 func Built() bool {
-	_, err := fs.Stat(embedded, modulePath[1:]+".br")
+	_, err := fs.Stat(embedded, moduleHashFile)
 	return err == nil
 }
 
 func (a *App) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Nothing here is secret, and a phone that was installed from another address must be able to fetch it all.
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "Content-Security-Policy, X-Content-Type-Options")
 	f, found := a.release.files[r.URL.Path]
 	switch version := r.URL.Query().Get("v"); {
+	case r.URL.Path == about.Path:
+		a.sendAbout(w, r)
 	case !found:
 		http.NotFound(w, r)
 	case !a.release.built():
@@ -72,31 +88,21 @@ func (a *App) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path != modulePath:
 		describe(w, f)
 		_, _ = w.Write(f.data) // a phone that has gone will ask again
-	case r.Header.Get(updateHeader) == "":
-		sendModule(w, r, f, a.installs)
-	default:
-		a.update(w, r, f)
-	}
-}
-
-// update serves one phone at a time. The rest keep the app that they have, and ask again later.
-func (a *App) update(w http.ResponseWriter, r *http.Request, module file) {
-	if a.rebuilding(r.Context()) {
+	case !r.URL.Query().Has(updateFlag):
+		a.installs.send(w, r, f)
+	case a.rebuilding(r.Context()):
 		later(w, "The update waits until the rebuild is over.")
-		return
-	}
-	select {
-	case a.updating <- struct{}{}:
-		defer func() { <-a.updating }()
-		sendModule(w, r, module, a.updates)
 	default:
-		later(w, "Another phone is being updated.")
+		a.updates.send(w, r, f)
 	}
 }
 
-func later(w http.ResponseWriter, reason string) {
-	w.Header().Set("Retry-After", "120")
-	http.Error(w, reason, http.StatusServiceUnavailable)
+// sendAbout lets a browser keep the statement, since every phone asks for it every few minutes.
+func (a *App) sendAbout(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-cache")
+	w.Header().Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(a.about)))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(a.about))
 }
 
 func describe(w http.ResponseWriter, f file) {
@@ -105,20 +111,4 @@ func describe(w http.ResponseWriter, f file) {
 	w.Header().Set("Content-Security-Policy", policy)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store") // the service worker is the only cache
-}
-
-// sendModule sends Brotli, which every browser that can run the app accepts over HTTPS.
-func sendModule(w http.ResponseWriter, r *http.Request, module file, pace *rate.Limiter) {
-	describe(w, module)
-	w.Header().Set("Content-Encoding", "br")
-	for part := range slices.Chunk(module.data, chunk) {
-		if pace.WaitN(r.Context(), len(part)) != nil {
-			return
-		}
-		// A phone that falls asleep halfway must not keep its turn for ever.
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(30 * time.Second))
-		if _, err := w.Write(part); err != nil {
-			return
-		}
-	}
 }

@@ -4,12 +4,16 @@ package web
 import (
 	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"path"
 	"slices"
+
+	"lifeboat/internal/app/about"
+	"lifeboat/internal/wire"
 )
 
 //go:generate go run ./build
@@ -25,6 +29,9 @@ const (
 	modulePath        = "/app/built/lifeboat.wasm" // kept compressed, with .br after its name
 	serviceWorkerPath = "/sw.js"                   // at the root, so that it may control the root
 )
+
+// moduleHashFile has the SHA-256 of the module as a browser gets it, once it is decompressed.
+const moduleHashFile = "app/built/lifeboat.wasm.sha256"
 
 // moved gives the files whose path on the server is not their path here.
 var moved = map[string]string{
@@ -49,17 +56,17 @@ type file struct {
 	data        []byte
 }
 
-// A release is one version of the app: all that a phone keeps so as to open with no server.
+// A release is the app's files, and the list of them that phones are given.
 type release struct {
-	Version string   `json:"version"`
-	Paths   []string `json:"paths"` // the module first: it is the one file that a phone may be told to wait for
-	files   map[string]file
+	about.Release
+	files map[string]file
 }
 
-// readRelease reads the app's files. The service worker is given their list and their hash, so its bytes change
+// readRelease reads the app's files. The service worker is given their list and their hashes, so its bytes change
 // whenever theirs do, which is how a browser learns of an update.
-func readRelease(folder fs.FS) (*release, error) {
-	r, hash := &release{files: map[string]file{}}, sha256.New()
+func readRelease(folder fs.FS, name string) (*release, error) {
+	r := &release{Release: about.Release{Name: name, Protocol: wire.Version}, files: map[string]file{}}
+	hash := sha256.New()
 	err := fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
 		contentType, served := contentTypes[path.Ext(name)]
 		if err != nil || !served {
@@ -73,8 +80,14 @@ func readRelease(folder fs.FS) (*release, error) {
 	if err != nil {
 		return nil, err
 	}
+	moduleHash, err := fs.ReadFile(folder, moduleHashFile)
+	if err == nil {
+		r.Files = slices.Insert(r.Files, 0, about.File{Path: modulePath, Integrity: integrity(moduleHash)})
+	} else {
+		r.Files = []about.File{} // phones must keep the app that they have
+	}
 	r.Version = fmt.Sprintf("%.6x", hash.Sum(nil))
-	list, err := json.Marshal(r)
+	list, err := json.Marshal(r.Release)
 	worker := r.files[serviceWorkerPath]
 	worker.data = fmt.Appendf(nil, "const release = %s;\n%s", list, worker.data)
 	r.files[serviceWorkerPath] = worker
@@ -87,15 +100,12 @@ func (r *release) add(name string, f file) {
 		served = "/" + name
 	}
 	r.files[served] = f
-	switch {
-	case served == modulePath:
-		r.Paths = slices.Insert(r.Paths, 0, served)
-	case served != serviceWorkerPath:
-		r.Paths = append(r.Paths, served)
+	if served != modulePath && served != serviceWorkerPath {
+		sum := sha256.Sum256(f.data)
+		r.Files = append(r.Files, about.File{Path: served, Integrity: integrity(sum[:])})
 	}
 }
 
-func (r *release) built() bool {
-	_, ok := r.files[modulePath]
-	return ok
-}
+func integrity(sum []byte) string { return "sha256-" + base64.StdEncoding.EncodeToString(sum) }
+
+func (r *release) built() bool { return len(r.Files) > 0 }

@@ -36,8 +36,9 @@ func main() {
 
 func open() (*app.App, error) {
 	// The engine reads hundreds of its small records as it opens, and the app reads none of the thousands of charts.
-	records, err := browser.OpenStore("lifeboat", 4<<10)
-	charts, chartsErr := browser.OpenStore("lifeboat-charts-1", 0)
+	name := js.Global().Get("name").String() // each site has its own stores, and the page names the worker after them
+	records, err := browser.OpenStore(name, 4<<10)
+	charts, chartsErr := browser.OpenStore(name+"-charts-1", 0)
 	if err := errors.Join(err, chartsErr); err != nil {
 		return nil, err
 	}

@@ -124,10 +124,11 @@ func republish(ctx context.Context, endpoint *control.Endpoint) {
 func mount(ctx context.Context, host *serverhost.Host, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	api.Mount(ctx, mux, host, log)
-	mux.Handle("/", web.NewApp(func(ctx context.Context) (rebuilding bool) {
+	rebuilding := func(ctx context.Context) (rebuilding bool) {
 		err := host.Peek(ctx, func(s *server.Server) { rebuilding = s.Status().State == server.Rebuilding })
 		return err == nil && rebuilding
-	}))
+	}
+	mux.Handle("/", web.NewApp(web.Config{Server: host.Identity(), Version: versionText(), Rebuilding: rebuilding}))
 	return mux
 }
 

@@ -14,6 +14,10 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.Work)
 	case "write":
 		return call(argument, a.Write)
+	case "checkStatement":
+		return call(argument, a.checkStatement)
+	case "slipAddress":
+		return call(argument, slipAddress)
 	case "scan":
 		return call(argument, scan)
 	}
@@ -38,6 +42,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return json.Marshal(a.inbox())
 	case "handover":
 		return json.Marshal(a.handover())
+	case "servers":
+		return json.Marshal(a.servers())
 	case "rescue":
 		return json.Marshal(a.rescue())
 	case "find":

@@ -6,18 +6,26 @@ import { settings } from "./settings.js";
 
 const patienceMs = 20_000; // longer than a restart, or a spare's takeover
 const beepEveryMs = 2_000;
+const askAgainMs = 10_000; // for a wake lock, which a browser refuses while it is saving the battery
 
 /** @type {AudioContext | undefined} */
 let audio;
 /** @type {Promise<WakeLockSentinel | undefined> | undefined} */
 let awake;
 let refusedWakeLock = false;
+let askedForWakeLock = 0;
 let heard = performance.now();
 let beeped = 0;
 let silenced = false;
 
-// A page may make sound only after a touch. Entering the PIN is one.
-addEventListener("click", () => settings().alwaysOn && (audio ??= new AudioContext()).resume());
+// A page may make sound only after a touch, and Safari wants one for the wake lock too. Entering the PIN is one.
+addEventListener("click", () => {
+  if (!settings().alwaysOn) return;
+  // Without this, an iPhone's silent switch mutes the alarm.
+  if ("audioSession" in navigator) Object.assign(/** @type {object} */ (navigator.audioSession), { type: "playback" });
+  void (audio ??= new AudioContext()).resume();
+  if (refusedWakeLock) awake = requestWakeLock();
+});
 
 /** Sounds the alarm once. */
 export function beep() {
@@ -34,14 +42,17 @@ export function beep() {
 export const screenMaySleep = () => refusedWakeLock;
 
 async function requestWakeLock() {
+  refusedWakeLock = false; // so that one request is made at a time
   const sentinel = await navigator.wakeLock?.request("screen").catch(() => undefined);
   refusedWakeLock = !sentinel;
+  askedForWakeLock = performance.now();
   sentinel?.addEventListener("release", () => (awake = undefined));
   return sentinel;
 }
 
 /** @param {boolean} wanted */
 function keepAwake(wanted) {
+  if (refusedWakeLock && performance.now() - askedForWakeLock > askAgainMs) awake = undefined;
   if (wanted && !document.hidden) awake ??= requestWakeLock();
   else void awake?.then((sentinel) => sentinel?.release());
 }

@@ -1,34 +1,112 @@
-// Keeps the app on the phone, and looks for updates. The server decides when one may be fetched.
+// Keeps the app on the phone, whole and up to date. The service worker holds the files, and the server decides when
+// they may be fetched.
+import { call } from "./engine.js";
+import { askAbout, noteSite } from "./sites.js";
+/** @import { Kept, Release, Status } from "./types.js" */
 
-const checkEvery = 120_000;
+/** How long to leave between looks at the phone's own files. */
+const lookEveryMs = 5_000;
+/** How long to leave between questions to the server, when all is well and when it is not. Each phone adds as much again, at random. */
+const askEveryMs = { calm: 120_000, troubled: 15_000 };
+/** A worker that has not answered in this time has been ended by the browser. */
+const patienceMs = 330_000;
 
-/** @type {ServiceWorkerRegistration | undefined} */
-let registration;
+/** The release that this page is. @type {Release | undefined} */
+let running;
+/** @type {Kept | undefined} */
+let kept;
 
-/** Whether the whole app is already kept on this phone. */
+/** Whether the app was opened from the phone's own copy. */
 export const installed = () => Boolean(navigator.serviceWorker?.controller);
+
+/** The server answered, and the app did not arrive. That passes, as when many phones are waiting for it. */
+export class CutShort extends Error {}
 
 /** Resolves once the app can open with no server. It fails if the browser does not trust the site. */
 export async function install() {
-  registration = await navigator.serviceWorker.register("/sw.js");
+  const registration = await navigator.serviceWorker.register("/sw.js");
   const arriving = registration.active ? undefined : (registration.installing ?? registration.waiting);
   while (arriving && arriving.state !== "activated") {
-    if (arriving.state === "redundant") throw new Error("The download was cut short.");
+    if (arriving.state === "redundant") throw new CutShort();
     await new Promise((changed) => arriving.addEventListener("statechange", changed, { once: true }));
   }
 }
 
-/** Asks for a newer release every few minutes, at a time of this phone's own. */
-export async function watchForUpdates() {
-  registration = await navigator.serviceWorker.ready;
-  navigator.serviceWorker.addEventListener("controllerchange", () => location.reload());
-  setInterval(() => registration?.update().catch(() => {}), checkEvery * (1 + Math.random())); // fails with no server
+/**
+ * Asks the service worker what the phone has, after it has tried to fetch a release if one is given.
+ * It gives nothing if there is no worker, or if the worker is replaced before it answers.
+ * @param {{ release?: Release, from?: string }} request
+ * @returns {Promise<Kept | undefined>}
+ */
+async function askWorker(request) {
+  const worker = (await navigator.serviceWorker.getRegistration())?.active;
+  if (!worker) return undefined;
+  const { port1: answers, port2 } = new MessageChannel();
+  const over = new AbortController();
+  const answer = await new Promise((answered) => {
+    const timer = setTimeout(answered, patienceMs);
+    over.signal.onabort = () => clearTimeout(timer);
+    worker.addEventListener("statechange", () => answered(undefined), { signal: over.signal });
+    answers.onmessage = ({ data }) => answered(data);
+    worker.postMessage(request, [port2]);
+  });
+  over.abort();
+  answers.close();
+  return answer;
 }
 
-/** Whether a newer release has been fetched whole. It is used at the next start, or after applyUpdate. */
-export const updateReady = () => Boolean(registration?.waiting);
+let looked = false;
 
-/** Restarts the app in the newer release. */
-export function applyUpdate() {
-  registration?.waiting?.postMessage("take over");
+async function look() {
+  kept = await askWorker({}).catch(() => undefined);
+  running ??= kept?.release;
+  looked = true;
 }
+
+/** Learns the site's name from whichever server answers, and has its release fetched. */
+async function askServer() {
+  const { statement, from } = await askAbout(await call("servers"));
+  noteSite(statement);
+  if (!kept) await install(); // the browser has removed the worker
+  if (
+    !kept?.whole ||
+    statement.release.version !== kept.release.version ||
+    statement.release.name !== kept.release.name
+  ) {
+    await askWorker({ release: statement.release, from });
+  }
+}
+
+/** @param {number} ms */
+const rest = (ms) => new Promise((rested) => setTimeout(rested, ms));
+
+/**
+ * Mends the phone's copy of the app if the browser clears it, and fetches newer releases.
+ * @param {() => Status} status
+ */
+export async function keepInstalled(status) {
+  for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs)) {
+    await look();
+    const calm = kept?.whole && status().online;
+    if (performance.now() - asked < askEveryMs[calm ? "calm" : "troubled"] * spread) continue;
+    await askServer().catch(() => {}); // there may be no server
+    await look();
+    asked = performance.now();
+    spread = 1 + Math.random();
+  }
+}
+
+/** Whether the browser has cleared some of the app, so that it would not open with no server. */
+export const incomplete = () => looked && !kept?.whole;
+
+/** The release that is running, in words. */
+export function version() {
+  const current = updateReady() ? running : kept?.release;
+  return current ? `${current.name} (${current.version})` : "Not known";
+}
+
+/** Whether a newer release has been fetched whole. It is used at the next start. */
+export const updateReady = () => Boolean(kept?.whole && running && kept.release.version !== running.version);
+
+/** Whether the server will not admit this phone until it has restarted in the newer release. */
+export const updateNeeded = () => updateReady() && kept?.release.protocol !== running?.protocol;

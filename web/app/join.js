@@ -2,8 +2,12 @@
 import { h } from "../common/dom.js";
 import { cover } from "./cover.js";
 import { call } from "./engine.js";
+import { button } from "./parts.js";
 import { scanner } from "./scanner.js";
+import { showSite } from "./site-bar.js";
+import { moveTo, noteSite, otherSites, siteOfSlip } from "./sites.js";
 import { reason } from "./words.js";
+/** @import { Status } from "./types.js" */
 
 // An iPhone's home-screen app has storage of its own, so an invitation used in Safari would be wasted.
 const inSafariTab = "standalone" in navigator && navigator.standalone === false && navigator.maxTouchPoints > 0;
@@ -12,9 +16,10 @@ const safariAdvice = "On an iPhone or iPad: tap Share, then Add to Home Screen, 
 /**
  * @param {string} link
  * @param {string} problem
+ * @param {Status} status
  * @returns {Promise<string>}
  */
-function askForLink(link, problem) {
+function askForLink(link, problem, status) {
   return new Promise((given) => {
     const input = h("input", { type: "url", required: true, value: link, placeholder: "https://…/#join=…" });
     /** @param {Event} event */
@@ -22,27 +27,51 @@ function askForLink(link, problem) {
       event.preventDefault();
       given(input.value.trim());
     };
+    const needsSlip = link === "" || problem !== "";
     cover(
       "Join this site",
-      h("p", {}, link ? "This invitation works once, on one phone." : "Scan the code on your slip, or paste its link."),
+      h(
+        "p",
+        {},
+        needsSlip ? "Scan code B on your slip, or paste its link." : "This invitation works once, on one phone.",
+      ),
       inSafariTab && h("p", { class: "problem" }, safariAdvice),
       problem !== "" && h("p", { class: "problem", role: "alert" }, problem),
-      link === "" && scanner(input, () => given(input.value)),
+      needsSlip && scanner(input, () => given(input.value)),
       h("form", { onsubmit }, h("label", {}, "Invitation link", input), h("button", { class: "primary" }, "Join")),
+      otherSites().map(([store, { name }]) =>
+        button(`Go back to ${name || "the earlier site"}`, () => moveTo(store, status), "wide"),
+      ),
     );
   });
 }
 
-/** Resolves once the phone is enrolled. */
-export async function join() {
-  addEventListener("hashchange", () => location.reload()); // a slip was scanned while this page was open
-  // An invitation is always https, though the demo serves this page from a loopback address without it.
-  let link = location.hash.startsWith("#join=") ? `https://${location.host}/${location.hash}` : "";
+/**
+ * Puts the name of an invitation's site on the screen. A phone never joins without it, as it marks a practice site.
+ * @param {string} link
+ */
+async function nameSite(link) {
+  noteSite(await siteOfSlip(link));
+  showSite();
+}
+
+/**
+ * Resolves once the phone is enrolled.
+ * @param {string} link An invitation, or nothing.
+ * @param {Status} status
+ */
+export async function join(link, status) {
+  const reload = () => location.reload();
+  addEventListener("hashchange", reload); // a slip was scanned while this page was open
+  const named = link === "" ? undefined : nameSite(link).catch(() => {}); // pressing Join tries again, and says why it fails
   for (let problem = ""; ;) {
-    link = await askForLink(link, problem);
+    link = await askForLink(link, problem, status);
     cover("Joining…");
     try {
-      return await call("join", link);
+      await named;
+      await nameSite(link);
+      await call("join", link);
+      return removeEventListener("hashchange", reload);
     } catch (error) {
       problem = reason(error);
     }

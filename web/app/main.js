@@ -4,11 +4,13 @@ import { watchServer } from "./alarm.js";
 import { carer } from "./carer.js";
 import { cover, covered } from "./cover.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
-import { install, installed, watchForUpdates } from "./install.js";
+import { CutShort, install, installed, keepInstalled, updateNeeded } from "./install.js";
 import { join } from "./join.js";
 import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
+import { showSite } from "./site-bar.js";
+import { takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
 import { reason } from "./words.js";
@@ -61,38 +63,56 @@ async function keepUp() {
   for (let drawn = status.version; ;) {
     await work();
     if (status.erased) return halt("The browser has cleared this phone", erasedAdvice);
-    for (const watch of [showStanding, showBadge, watchLock, watchServer]) watch(status);
+    for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
+    if (updateNeeded() && !document.querySelector("#screen form")) return location.reload(); // a form is never taken from under someone
     const { version, busy } = status;
     if (version !== drawn && !covered() && (await refresh())) drawn = version;
     if (!busy) await new Promise((rested) => setTimeout(rested, restMs));
   }
 }
 
+/** Acts on a slip that is scanned on a phone that has joined a site. */
+async function followSlip() {
+  const link = takeSlip();
+  history.replaceState(null, "", "/");
+  if (link === "") return;
+  const { offerSlip } = await import("./screens/sites.js");
+  await offerSlip(link, () => status);
+}
+
 async function main() {
+  showSite();
   await claimTab(waitForTab, () => halt("Moved to another tab", "Lifeboat runs in one tab at a time."));
   loadEngine();
   void engineFailure.then(fail);
   cover("Opening…");
   status = await call("status");
   if (!status.enrolled) {
-    await join();
+    await join(takeSlip(), status);
+    history.replaceState(null, "", "/");
     status = await call("status");
   }
-  history.replaceState(null, "", "/");
   const unlocked = lock();
   await (await screens).showTabs(() => status);
   performance.mark("ready");
-  await Promise.all([keepUp(), unlocked.then(carer), askToPersist(), watchForUpdates()]);
+  addEventListener("hashchange", followSlip);
+  await Promise.all([keepUp(), unlocked.then(carer), askToPersist(), followSlip(), keepInstalled(() => status)]);
 }
 
-const trustAdvice = "Check the Wi-Fi, and that this phone trusts the site's certificate, as the slip explains.";
+const trustAdvice =
+  "Check the Wi-Fi, that this phone's date is right, and that it trusts the site's certificate, as the slip explains.";
 
-if (installed()) {
-  main().catch(fail);
-} else {
-  cover("Getting the app…", h("p", {}, "This happens once."));
-  install().then(
-    () => main().catch(fail),
-    () => halt("The app could not be installed", trustAdvice),
-  );
+/** Fetches the app, however many phones are ahead of this one, and starts it. */
+async function firstOpening() {
+  cover("Getting the app…", h("p", {}, "This happens once. Phones take turns, so keep this page open."));
+  try {
+    await install();
+  } catch (error) {
+    if (error instanceof CutShort) setTimeout(firstOpening, 2_000);
+    else halt("The app could not be installed", trustAdvice);
+    return;
+  }
+  await main().catch(fail);
 }
+
+void (installed() ? main().catch(fail) : firstOpening());

@@ -6,7 +6,7 @@ import { capital, dotted, nameOf, wardName } from "./words.js";
 
 /**
  * One of the fixed elements of index.html.
- * @param {"alarm" | "cover" | "app" | "top" | "banners" | "screen" | "receipt" | "tabs"} id
+ * @param {"site" | "alarm" | "cover" | "app" | "top" | "banners" | "screen" | "receipt" | "tabs"} id
  */
 export const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 

@@ -1,7 +1,17 @@
 // What this phone remembers besides records. None of it leaves the phone.
 
 /**
+ * @typedef {object} Site
+ * @property {string} name
+ * @property {string} key
+ * @property {boolean} practice
+ * @property {number} unsaved How many records were not yet saved when the phone last left it.
+ */
+
+/**
  * @typedef {object} Settings
+ * @property {string} store The name of the store of the site that the phone is working in.
+ * @property {Record<string, Site>} sites By the name of their store.
  * @property {string} carer Who is giving care now.
  * @property {string[]} carers Everyone who has lately, most recent first.
  * @property {boolean} alwaysOn
@@ -13,7 +23,8 @@ const key = "lifeboat-settings-1";
 
 /** @returns {Settings} */
 export function settings() {
-  return { carer: "", carers: [], alwaysOn: false, wrongPins: 0, ...JSON.parse(localStorage.getItem(key) ?? "{}") };
+  const defaults = { store: "lifeboat", sites: {}, carer: "", carers: [], alwaysOn: false, wrongPins: 0 };
+  return { ...defaults, ...JSON.parse(localStorage.getItem(key) ?? "{}") };
 }
 
 /** @param {Partial<Settings>} changes */

@@ -130,7 +130,33 @@ export interface Notice {
   time: number;
 }
 
+/** One version of the app. */
+export interface Release {
+  name: string;
+  version: string;
+  protocol: number;
+  files: { path: string; integrity: string }[];
+}
+
+/** The service worker's word on the newest release that the phone has. */
+export interface Kept {
+  release: Release;
+  whole: boolean;
+}
+
+/** What a server has signed about its site. */
+export interface Statement {
+  site: string;
+  key: string;
+  practice: boolean;
+  release: Release;
+}
+
 export interface Calls {
+  /** Fails unless a server of the invitation's site signed it or, with no invitation, one of this phone's. */
+  checkStatement(asked: { signed: string; link?: string }): Statement;
+  slipAddress(link: string): string;
+  servers(): string[];
   join(link: string): void;
   status(): Status;
   work(how: { visible: boolean; focus?: Entity }): Status;

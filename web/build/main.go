@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log"
@@ -47,10 +48,12 @@ func build() error {
 		return err
 	}
 	log.Printf("phone app: %.2f MB of WebAssembly, %.2f MB compressed", float64(len(module))/1e6, float64(packed.Len())/1e6)
+	sum := sha256.Sum256(module)
 	return errors.Join(
 		os.MkdirAll(folder, 0o755),
 		os.WriteFile(filepath.Join(folder, "wasm_exec.js"), loader, 0o644),
 		os.WriteFile(filepath.Join(folder, "lifeboat.wasm.br"), packed.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(folder, "lifeboat.wasm.sha256"), sum[:], 0o644),
 	)
 }
 

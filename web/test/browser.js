@@ -40,10 +40,11 @@ export function openProfile(home, authority, options = {}) {
  * @param {string} home
  * @param {string} authority
  */
-function trust(home, authority) {
+export function trust(home, authority) {
   const folder = join(home, ".pki", "nssdb");
-  if (existsSync(folder)) return;
-  mkdirSync(folder, { recursive: true });
-  execFileSync("certutil", ["-d", `sql:${folder}`, "-N", "--empty-password"]);
-  execFileSync("certutil", ["-d", `sql:${folder}`, "-A", "-t", "C,,", "-n", "site", "-i", authority]);
+  if (!existsSync(folder)) {
+    mkdirSync(folder, { recursive: true });
+    execFileSync("certutil", ["-d", `sql:${folder}`, "-N", "--empty-password"]);
+  }
+  execFileSync("certutil", ["-d", `sql:${folder}`, "-A", "-t", "C,,", "-n", authority, "-i", authority]);
 }

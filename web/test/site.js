@@ -34,6 +34,7 @@ export class Site {
   /** The path of the site's certificate authority, once a server has started. */
   authority = join(this.folder, "authority.pem");
   url = "";
+  binary = binary;
   /** All that the servers have printed. */
   log = "";
   /** @type {import("node:child_process").ChildProcess | undefined} */
@@ -61,7 +62,7 @@ export class Site {
    * @param {...string} args
    */
   run(...args) {
-    return execFileSync(binary, [...args, "--data", this.data], {
+    return execFileSync(this.binary, [...args, "--data", this.data], {
       encoding: "utf8",
       stdio: "pipe",
       maxBuffer: 1 << 30,
@@ -75,7 +76,7 @@ export class Site {
    */
   async #start(ready, ...args) {
     const listen = this.url ? new URL(this.url).host : "127.0.0.1:0";
-    const server = spawn(binary, ["serve", "--data", this.data, "--listen", listen, ...args]);
+    const server = spawn(this.binary, ["serve", "--data", this.data, "--listen", listen, ...args]);
     process.on("exit", () => server.kill("SIGKILL"));
     this.#server = server;
     const from = this.log.length;
@@ -107,9 +108,14 @@ export class Site {
     return { code, certificate };
   }
 
+  /** Kills the server outright. */
+  async stop() {
+    if (this.#server?.kill("SIGKILL")) await once(this.#server, "exit");
+  }
+
   /** Kills the server outright, and deletes its folder. */
   async destroy() {
-    if (this.#server?.kill("SIGKILL")) await once(this.#server, "exit");
+    await this.stop();
     rmSync(this.data, { recursive: true, force: true });
   }
 

@@ -2,15 +2,17 @@
 import { fill, h } from "../../common/dom.js";
 import { beep, screenMaySleep } from "../alarm.js";
 import { call } from "../engine.js";
-import { applyUpdate, updateReady } from "../install.js";
+import { updateReady, version } from "../install.js";
 import { changePin, lock } from "../lock.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
+import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
 import { count, reason, wardName } from "../words.js";
 import { handoverScreen } from "./handover.js";
+import { sitesScreen } from "./sites.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Status } from "../types.js" */
 
@@ -31,12 +33,14 @@ function warnings({ phones }) {
 /** @param {Status} status */
 function facts({ name, ward, online, local, sending, bytes }) {
   const rows = {
+    Site: currentSite()?.name || "Not known yet",
     Name: name,
     Ward: wardName(ward) || "All wards",
     Server: online ? "Connected" : "Not connected",
     "Only on this phone": count(local, "record"),
     Sending: count(sending, "record"),
     "Kept for the site": `${(bytes / 1e6).toFixed(1)} MB`,
+    Version: version(),
   };
   return h(
     "dl",
@@ -105,7 +109,7 @@ function rescueScreen({ name }) {
  */
 export function moreScreen(status) {
   const draw = () => [
-    updateReady() && button("Restart with the update", applyUpdate, "primary wide"),
+    updateReady() && button("Restart with the update", () => location.reload(), "primary wide"),
     !status().online && button("The server has a new address", () => open(addressScreen()), "wide"),
     button("Handover sheet", () => open(handoverScreen(status())), "wide"),
     h("div", { class: "grid" }, button("Lock", lock), button("Change PIN", changePin)),
@@ -113,6 +117,7 @@ export function moreScreen(status) {
     h("h2", {}, "This phone"),
     facts(status()),
     ...warnings(status()),
+    button("Sites", () => open(sitesScreen(status)), "wide"),
     button("If the kit is lost", () => open(rescueScreen(status())), "quiet wide"),
   ];
   return { title: "More", live: true, draw };

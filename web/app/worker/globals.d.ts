@@ -1,5 +1,8 @@
-/** The release that this service worker keeps. The server defines it. */
-declare const release: { version: string; paths: string[] };
+type Release = import("../types.js").Release;
+type Kept = import("../types.js").Kept;
+
+/** The release that this service worker came with. The server defines it. */
+declare const release: Release;
 
 /** Defined by Go's wasm_exec.js. */
 declare class Go {

@@ -1,35 +1,138 @@
 // The service worker keeps one whole release of the app, so that it opens at once, with or without a server.
 // The server puts `release` in front of this file.
+//
+// A browser fetches this script only from the address that the app was installed from. A phone whose server has moved
+// therefore runs it for good, under the pages of later releases: what it is asked, and answers, must not change.
 
 const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
-const cacheName = `lifeboat-${release.version}`;
 
-/** Fetches every file, or fails, in which case the release in use stays. */
-async function download() {
-  const cache = await caches.open(cacheName);
-  const headers = new Headers(worker.registration.active ? { "Lifeboat-Update": "1" } : {});
-  for (const path of release.paths) {
-    if (await cache.match(path)) continue; // from an attempt that was cut short
-    const response = await fetch(`${path}?v=${release.version}`, { headers });
-    if (!response.ok) throw new Error(await response.text());
-    await cache.put(path, response);
-  }
-  // A cache that is deleted still takes files, and a release that took over meanwhile has deleted this one.
-  if (!(await caches.has(cacheName))) throw new Error("The download was discarded.");
+/** The cache that names the newest release to have been fetched whole. */
+const pointerCache = "lifeboat-newest";
+const pointerPath = "/release";
+/** Held while caches are filled or deleted, as an old worker and a new one may run at once. */
+const cachesLock = "lifeboat-caches";
+/** A browser ends a worker that has been at one task for five minutes. */
+const longestWaitMs = 200_000;
+
+/** The release that pages are being served. It changes only when one opens, so none is a mixture of two. */
+let serving = newest();
+
+/** @param {Release} which */
+const cacheOf = ({ version }) => `lifeboat-${version}`;
+
+/** @returns {Promise<Release | undefined>} */
+async function pointer() {
+  return (await caches.match(pointerPath, { cacheName: pointerCache }))?.json();
 }
 
-async function takeOver() {
-  await worker.clients.claim();
-  for (const name of await caches.keys()) {
-    if (name !== cacheName) await caches.delete(name);
+async function newest() {
+  return (await pointer()) ?? release;
+}
+
+/**
+ * The files of a release that the phone does not have.
+ * @param {Release} which
+ */
+async function lacking(which) {
+  const kept = await (await caches.open(cacheOf(which))).keys();
+  const paths = new Set(kept.map(({ url }) => new URL(url).pathname));
+  return which.files.filter(({ path }) => !paths.has(path));
+}
+
+/**
+ * Fetches one file. A phone that cannot do without it goes on asking for its turn.
+ * @param {string} address
+ * @param {string} integrity
+ * @param {boolean} needed
+ */
+async function fetchFile(address, integrity, needed) {
+  for (const deadline = Date.now() + longestWaitMs; ;) {
+    const response = await fetch(needed ? address : `${address}&update`);
+    if (response.ok) {
+      const body = await response.arrayBuffer();
+      const hash = String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", body)));
+      if (`sha256-${btoa(hash)}` !== integrity) throw new Error("A file is not the one that the server named.");
+      // A new response has no address of its own, so a script from another server imports from this phone's copy.
+      return new Response(body, { headers: response.headers });
+    }
+    if (!needed || response.status !== 503 || Date.now() > deadline) throw new Error(await response.text());
+    await new Promise((rested) => setTimeout(rested, 1000));
   }
 }
 
-worker.addEventListener("install", (event) => event.waitUntil(download()));
-worker.addEventListener("activate", (event) => event.waitUntil(takeOver()));
-worker.addEventListener("message", () => worker.skipWaiting());
+/**
+ * Fetches what the phone lacks of a release, and makes it the one that opens next. On failure nothing changes.
+ * @param {Release} wanted
+ * @param {string} from A server's address.
+ */
+function keep(wanted, from) {
+  return navigator.locks.request(cachesLock, async () => {
+    const had = await pointer();
+    if (wanted.files.length === 0) throw new Error("That server was built without the app.");
+    if (had && wanted.protocol < had.protocol) throw new Error("That server is older than this app.");
+    const needed = !had || had.protocol !== wanted.protocol || (await lacking(had)).length > 0;
+    const cache = await caches.open(cacheOf(wanted));
+    for (const { path, integrity } of await lacking(wanted)) {
+      await cache.put(path, await fetchFile(`${from}${path}?v=${wanted.version}`, integrity, needed));
+    }
+    // A cache that the browser has cleared meanwhile still takes files.
+    if ((await lacking(wanted)).length > 0) throw new Error("The download was discarded.");
+    await (await caches.open(pointerCache)).put(pointerPath, new Response(JSON.stringify(wanted)));
+  });
+}
+
+/** Deletes every release but the newest and the one being served, unless a download is under way. */
+function tidy() {
+  return navigator.locks.request(cachesLock, { ifAvailable: true }, async (lock) => {
+    if (!lock) return;
+    const wanted = [pointerCache, cacheOf(await newest()), cacheOf(await serving)];
+    for (const name of await caches.keys()) {
+      if (!wanted.includes(name)) await caches.delete(name);
+    }
+  });
+}
+
+async function install() {
+  const first = !(await pointer());
+  await keep(release, "");
+  // A worker that keeps no pointer would go on serving its own release, which the server no longer admits.
+  if (first) await worker.skipWaiting();
+}
+
+/**
+ * Answers a page: keeps the release that it names, if it names one, and says what the phone then has.
+ * @param {{ release?: Release, from?: string }} asked
+ * @returns {Promise<Kept>}
+ */
+async function answer({ release: wanted, from = "" }) {
+  if (wanted) await keep(wanted, from).catch(() => {}); // the page sees that it is not kept, and asks again later
+  const kept = await newest();
+  return { release: kept, whole: (await lacking(kept)).length === 0 };
+}
+
+/**
+ * @param {Request} request
+ * @param {string} path
+ */
+async function serve(request, path) {
+  return (await caches.match(path, { cacheName: cacheOf(await serving) })) ?? fetch(request);
+}
+
+worker.addEventListener("install", (event) => event.waitUntil(install()));
+worker.addEventListener("activate", (event) => {
+  serving = newest();
+  event.waitUntil(worker.clients.claim());
+});
+worker.addEventListener("message", (event) => {
+  event.waitUntil(answer(event.data).then((kept) => event.ports[0]?.postMessage(kept)));
+});
 worker.addEventListener("fetch", (event) => {
-  const { pathname } = new URL(event.request.url);
-  if (!release.paths.includes(pathname) || event.request.referrer.includes("/console/")) return;
-  event.respondWith(caches.match(pathname, { cacheName }).then((kept) => kept ?? fetch(event.request)));
+  const { origin, pathname } = new URL(event.request.url);
+  const ours = origin === location.origin && /^\/($|app\/|common\/)/.test(pathname);
+  if (!ours || event.request.referrer.includes("/console/")) return;
+  if (event.request.mode === "navigate") {
+    serving = newest();
+    event.waitUntil(tidy());
+  }
+  event.respondWith(serve(event.request, pathname));
 });

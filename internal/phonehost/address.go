@@ -1,0 +1,11 @@
+package phonehost
+
+// Address is where the phone is linked to a server that it has accepted, or "" if it is not.
+func (h *Host) Address() string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.session == nil || !h.session.trusted {
+		return ""
+	}
+	return h.session.url
+}

@@ -1,0 +1,94 @@
+// The sites that this phone has joined. It works in one at a time. Each has a store of its own, which stays as it is
+// when the phone leaves, so a record can neither go to the wrong site nor be lost by the move.
+import { call } from "./engine.js";
+import { change, settings } from "./settings.js";
+/** @import { Site } from "./settings.js" */
+/** @import { Statement, Status } from "./types.js" */
+
+const patienceMs = 15_000;
+/** Carries an invitation over the restart into a new store. */
+const slipKey = "lifeboat-slip";
+
+/** The store that this page's engine has open. */
+const { store } = settings();
+
+/** The site that the phone is working in, if its name is known. @returns {Site | undefined} */
+export const currentSite = () => settings().sites[store];
+
+/** The sites that the phone has left, each with the name of its store. */
+export const otherSites = () => Object.entries(settings().sites).filter(([name]) => name !== store);
+
+/** @param {Partial<Site>} facts About the current site. */
+function note(facts) {
+  const site = { name: "", key: "", practice: false, unsaved: 0, ...currentSite(), ...facts };
+  change({ sites: { ...settings().sites, [store]: site } });
+}
+
+/** @param {Statement} statement From a server of the current site. */
+export const noteSite = ({ site, key, practice }) => note({ name: site, key, practice });
+
+/**
+ * Asks some addresses about their site, and gives the first answer that the right site has signed.
+ * @param {string[]} addresses
+ * @param {string} [link] An invitation, if it is that site that is wanted and not the current one.
+ */
+export function askAbout(addresses, link) {
+  return Promise.any(
+    addresses.map(async (from) => {
+      const response = await fetch(`${from}/about.json`, { signal: AbortSignal.timeout(patienceMs) });
+      return { from, statement: await call("checkStatement", { signed: await response.text(), link }) };
+    }),
+  );
+}
+
+/**
+ * Finds out which site an invitation is for.
+ * @param {string} link
+ */
+export async function siteOfSlip(link) {
+  const address = await call("slipAddress", link);
+  const { statement } = await askAbout([...new Set([address, location.origin])], link).catch(() => {
+    throw new Error(
+      "the site of this slip does not answer. Check the Wi-Fi, that this phone's date is right, and that it trusts the site's certificate",
+    );
+  });
+  return statement;
+}
+
+/** Gives the invitation that the app was opened with, or nothing. */
+export function takeSlip() {
+  // An invitation is always https, though the demo serves this page from a loopback address without it.
+  const opened = location.hash.startsWith("#join=") ? `https://${location.host}/${location.hash}` : undefined;
+  const carried = sessionStorage.getItem(slipKey);
+  sessionStorage.removeItem(slipKey);
+  return opened ?? carried ?? "";
+}
+
+/**
+ * Restarts the app in another store.
+ * @param {string} next
+ * @param {Status} status Of the site that is being left.
+ */
+export function moveTo(next, status) {
+  if (status.enrolled) {
+    note({ unsaved: status.local + status.sending });
+  } else {
+    change({ sites: Object.fromEntries(otherSites()) });
+  }
+  change({ store: next });
+  history.replaceState(null, "", "/");
+  location.reload();
+}
+
+/**
+ * Restarts the app in a new store, ready to join.
+ * @param {string} link An invitation, or nothing.
+ * @param {Status} status
+ */
+export function joinAnother(link, status) {
+  const taken = new Set([store, ...Object.keys(settings().sites)]);
+  let number = 2;
+  while (taken.has(`lifeboat-site-${number}`)) number++;
+  sessionStorage.setItem(slipKey, link);
+  moveTo(`lifeboat-site-${number}`, status);
+}

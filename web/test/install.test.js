@@ -1,0 +1,82 @@
+// The real app must open on the day that the server dies.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Phone } from "./phone.js";
+import { eventually, Site } from "./site.js";
+
+const clearCaches = "caches.keys().then((names) => Promise.all(names.map((name) => caches.delete(name))))";
+const cleared = "The browser has cleared part of this app";
+
+test("an app that the browser has cleared says so, and is mended from a server at another address", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
+  t.after(() => phone.close());
+  await phone.press("More");
+  await phone.sees(/\S \([0-9a-f]{12}\)$/);
+
+  await site.stop();
+  await phone.page.evaluate(clearCaches);
+  await phone.sees(cleared);
+
+  site.url = "";
+  await site.serve();
+  await phone.press("The server has a new address");
+  await phone.page.getByLabel("The address on the server's screen").fill(site.url);
+  await phone.press("Look there");
+  await phone.page.getByText(cleared).waitFor({ state: "detached" });
+
+  await site.stop();
+  await phone.restart();
+  await phone.record("Register", { Wristband: "P-1", Name: "Casualty" });
+  assert.deepEqual(phone.errors, []);
+});
+
+test("a wake lock that was refused is asked for again", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await Phone.enrol(site, { name: "desk", carer: "Amina" });
+  t.after(() => phone.close());
+  await phone.page.evaluate("navigator.wakeLock.request = () => Promise.reject(new Error('low battery'))");
+  await phone.press("More");
+  await phone.page.getByLabel("Always on").check();
+  await phone.sees("will not keep the screen on");
+  await phone.page.evaluate("navigator.wakeLock.request = async () => (self.held = new EventTarget())");
+  await eventually(async () => assert.ok(await phone.page.evaluate("Boolean(self.held)")));
+});
+
+const earlier = process.env.LIFEBOAT_EARLIER;
+
+test(
+  "the app of an earlier release updates itself, and loses nothing",
+  { skip: !earlier && "set LIFEBOAT_EARLIER" },
+  async (t) => {
+    const site = new Site();
+    t.after(() => site.destroy());
+    const current = site.binary;
+    site.binary = earlier ?? "";
+    site.run("init", "--kit", site.kit, "--name", "Ridgeback");
+    await site.serve();
+    await site.saveAuthority();
+    const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
+    t.after(() => phone.close());
+    await phone.record("Register", { Wristband: "P-1", Name: "Sent" });
+    await eventually(() => assert.equal(site.events()[0].key, "P-1"));
+    await site.destroy();
+    await phone.press("Ward");
+    await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+
+    site.binary = current;
+    await site.serve("--kit", site.kit); // a blank server, which cannot finish its rebuild until the phone has updated
+    await phone.page.evaluate("navigator.serviceWorker.ready.then((r) => void r.update())"); // as it does every few minutes
+    await phone.page.locator("#site").getByText("Ridgeback").waitFor();
+    await phone.enterPin();
+    await phone.sees("Unsent");
+    await eventually(() =>
+      assert.deepEqual(
+        site.events().map((e) => e.key),
+        ["P-1", "P-2"],
+      ),
+    );
+  },
+);
