@@ -18,6 +18,7 @@ import (
 func newImportCommand() *cobra.Command {
 	var dir string
 	var wait time.Duration
+	var samePatients bool
 	cmd := &cobra.Command{
 		Use:   "import --data DIR FILE",
 		Short: "Carry an export's events into a new site",
@@ -30,36 +31,39 @@ func newImportCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			total, err := countEvents(file)
+			survey, err := surveyFile(file)
 			if err != nil {
 				return fmt.Errorf("nothing was imported: %s: %w", args[0], err)
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				events, err := c.Import(ctx, &importProgress{Reader: file, cmd: cmd, total: total, told: time.Now()}, wait)
+				survey.SamePatients = samePatients
+				events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, wait)
+				if err == nil && survey.ForReview > 0 {
+					tell(cmd, "%d events of a revoked server are held for review, on this server alone; see `lifeboat review`", survey.ForReview)
+				}
 				return confirm(cmd, err, "All %d events are in the history, and safe.", events)
 			})
 		},
 	}
 	serverDataFlag(cmd, &dir)
 	cmd.Flags().DurationVar(&wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
+	cmd.Flags().BoolVar(&samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
 	return cmd
 }
 
-// countEvents checks every line of an export, and rewinds it.
-func countEvents(file io.ReadSeeker) (events int, err error) {
-	for _, err := range rescue.Lines(file) {
-		if err != nil {
-			return 0, err
-		}
-		events++
+// surveyFile checks every line of an export, and rewinds it.
+func surveyFile(file io.ReadSeeker) (rescue.Survey, error) {
+	survey, err := rescue.SurveyOf(file)
+	if err != nil {
+		return survey, err
 	}
-	if events == 0 {
-		return 0, errors.New("it has no events")
+	if survey.Events == 0 {
+		return survey, errors.New("it has no events")
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return 0, fmt.Errorf("it must be a file, since it is read twice: %w", err)
+		return survey, fmt.Errorf("it must be a file, since it is read twice: %w", err)
 	}
-	return events, nil
+	return survey, nil
 }
 
 // importProgress says now and then how far the server has read.

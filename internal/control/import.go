@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -12,10 +13,14 @@ import (
 
 const importPath = "/import"
 
-// Import streams an export to the server, and returns how many events it had once every one is safe.
+// Import streams the survey of an export, and then the export, to the server, and returns how many events it had once every one is safe.
 // It fails if none becomes safe for as long as wait.
-func (c *Client) Import(ctx context.Context, export io.Reader, wait time.Duration) (events int, err error) {
-	response, err := c.send(ctx, importPath+"?wait="+wait.String(), export)
+func (c *Client) Import(ctx context.Context, survey rescue.Survey, export io.Reader, wait time.Duration) (events int, err error) {
+	head, err := json.Marshal(survey)
+	if err != nil {
+		return 0, err
+	}
+	response, err := c.send(ctx, importPath+"?wait="+wait.String(), io.MultiReader(bytes.NewReader(head), export))
 	if err != nil {
 		return 0, err
 	}
@@ -27,8 +32,13 @@ func (c *Client) Import(ctx context.Context, export io.Reader, wait time.Duratio
 func (h handlers) importEvents(w http.ResponseWriter, r *http.Request) {
 	var events int
 	wait, err := time.ParseDuration(r.URL.Query().Get("wait"))
+	var survey rescue.Survey
+	head := json.NewDecoder(r.Body)
 	if err == nil {
-		events, err = rescue.Import(r.Context(), h.backend, r.Body, wait)
+		err = head.Decode(&survey)
+	}
+	if err == nil {
+		events, err = rescue.Import(r.Context(), h.backend, survey, io.MultiReader(head.Buffered(), r.Body), wait)
 	}
 	if err == nil {
 		err = json.NewEncoder(w).Encode(events)

@@ -77,7 +77,8 @@ func TestLinesReadBackAsTheSameWrites(t *testing.T) {
 		}
 	}
 	const want = `{"type":"patient","key":"P-1","also":[{"type":"blood_unit","key":"G1"}],"kind":"transfusion","body":{"volume_ml":300},` +
-		`"id":"00000001-00000000000e-1","author":"phone 1","position":"1.00000000:15","time":1772331240000}` + "\n"
+		`"id":"00000001-00000000000e-1","author":"phone 1","position":"1.00000000:15","time":1772331240000,` +
+		`"seen":{"all":[["1.00000000:1","1.00000000:14"]]},"stamped":1772331240000}` + "\n"
 	if string(lines[14]) != want {
 		t.Errorf("got  %swant %s", lines[14], want)
 	}

@@ -25,5 +25,36 @@ func AppendLine(b []byte, e *event.Entry, author string) []byte {
 	b = jsontext.AppendString(append(b, `,"author":`...), author)
 	b = jsontext.AppendString(append(b, `,"position":`...), e.Position.String())
 	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
+	b = appendSeen(append(b, `,"seen":`...), e.Seen)
+	b = strconv.AppendInt(append(b, `,"stamped":`...), e.Stamped*1000, 10)
 	return append(b, "}\n"...)
+}
+
+// appendSeen adds what the author had seen, by which a site that imports the line tells a conflict from a change of mind.
+func appendSeen(b []byte, seen event.Seen) []byte {
+	b = append(b, '{')
+	if len(seen.All) > 0 {
+		b = appendSpans(append(b, `"all":`...), seen.All)
+	}
+	if len(seen.All) > 0 && len(seen.Essential) > 0 {
+		b = append(b, ',')
+	}
+	if len(seen.Essential) > 0 {
+		b = appendSpans(append(b, `"essential":`...), seen.Essential)
+	}
+	return append(b, '}')
+}
+
+// appendSpans gives each span as its first and last position.
+func appendSpans(b []byte, spans event.Spans) []byte {
+	b = append(b, '[')
+	for i, span := range spans {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = jsontext.AppendString(append(b, '['), span.First().String())
+		b = jsontext.AppendString(append(b, ','), span.Last().String())
+		b = append(b, ']')
+	}
+	return append(b, ']')
 }

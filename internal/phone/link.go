@@ -130,7 +130,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 
 // onWelcome is the fence: the term goes into the roster, which is durable before the report leaves.
 func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
-	if err := p.roster.Merge(m.Pieces); err != nil {
+	if err := p.mergeRoster(m.Pieces); err != nil {
 		return err
 	}
 	p.noteWelcomed()
@@ -163,6 +163,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.rebuilding = m.Rebuilding
 	case *wire.Ask:
 		p.onAsk(m)
+	case *wire.AskExcluded:
+		p.onAskExcluded(m)
 	case *wire.AskOutbox:
 		p.onAskOutbox(m)
 	case *wire.Resume:
@@ -184,7 +186,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Roster:
-		err := p.roster.Merge(m.Pieces)
+		err := p.mergeRoster(m.Pieces)
 		p.send(&wire.Ack{Roster: p.roster.Vector()})
 		return err
 	case *wire.Runs:
@@ -193,6 +195,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSafe(m)
 	case *wire.SetAside:
 		p.onSetAside(m)
+	case *wire.DropExcluded:
+		p.onDropExcluded(m)
 	case *wire.Plan:
 		p.onPlan(m)
 	case *wire.Synced:

@@ -132,6 +132,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.startBoot(next.Boot)
+	p.withholdExcluded()
 	return p, nil
 }
 

@@ -83,9 +83,6 @@ func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool
 		if given[it.Key] || !it.Parts.Has(level) || !need.Overlaps(it.Span) {
 			continue
 		}
-		if key, valid := p.roster.Sealer(it.Signer, it.Span); !valid && p.roster.ServerRevoked(key) {
-			continue
-		}
 		if !ok {
 			first = need.Within(it.Span)[0].From
 		}

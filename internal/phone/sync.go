@@ -41,7 +41,7 @@ func (p *Phone) report(now clock.Now) {
 		m.Local = len(p.outbox.queue)
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
 	}
-	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty}
+	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
 		m.Stock, l.reported = held, encoded
 	}

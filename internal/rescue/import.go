@@ -28,9 +28,12 @@ type Site interface {
 
 // Import stamps the events of an export in order, and returns how many there were once every one is safe.
 // It gives up when none has become safe for as long as its patience. Running it again imports nothing twice.
-func Import(ctx context.Context, site Site, export io.Reader, patience time.Duration) (int, error) {
+func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
 	im := importer{site: site, patience: patience}
 	if err := im.checkPhones(ctx); err != nil {
+		return 0, err
+	}
+	if err := im.checkPatients(ctx, survey); err != nil {
 		return 0, err
 	}
 	var batch []Line
@@ -96,7 +99,13 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	for i, line := range batch {
 		line.Seen = event.Seen{All: im.places.translate(line.seen.All), Essential: im.places.translate(line.seen.Essential)}
-		at, err := s.Import(line.Event)
+		if line.ForReview {
+			if err := s.ImportForReview(line.Event); err != nil {
+				return batch[i:], err
+			}
+			continue
+		}
+		at, err := s.Import(line.Event, line.Stamped)
 		if err != nil {
 			return batch[i:], err
 		}

@@ -21,27 +21,21 @@ type seen struct {
 	Essential [][2]event.Position `json:"essential,omitempty"`
 }
 
-func pairs(spans event.Spans) (list [][2]event.Position) {
-	for _, s := range spans {
-		list = append(list, [2]event.Position{s.First(), s.Last()})
-	}
-	return list
-}
-
-// WriteLines writes the history as an export does, with one more field: what each author had seen,
-// by which the new site will tell a conflict from a change of mind.
+// WriteLines writes the history as an export does. Then come the events that are for review, marked as that.
 func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
-	err := h.view.History(func(e *event.Entry) error {
+	write := func(e *event.Entry, end string) error {
 		author, _ := h.roster.Member(e.ID.Phone)
-		more, err := json.Marshal(seen{All: pairs(e.Seen.All), Essential: pairs(e.Seen.Essential)})
-		if err == nil {
-			line = export.AppendLine(line[:0], e, author.Name)
-			_, err = fmt.Fprintf(out, "%s,\"seen\":%s}\n", bytes.TrimSuffix(line, []byte("}\n")), more)
-		}
+		line = export.AppendLine(line[:0], e, author.Name)
+		line = append(bytes.TrimSuffix(line, []byte("}\n")), end...)
+		_, err := out.Write(line)
 		return err
-	})
+	}
+	err := h.view.History(func(e *event.Entry) error { return write(e, "}\n") })
+	for i := 0; i < len(h.review) && err == nil; i++ {
+		err = write(&h.review[i], `,"for_review":true}`+"\n")
+	}
 	return errors.Join(err, out.Flush())
 }
 
@@ -49,7 +43,10 @@ func (h *History) WriteLines(w io.Writer) error {
 type Line struct {
 	event.Event
 	Position event.Position
-	seen     seen
+	Stamped  int64 // in Unix seconds; zero if no server stamped it, or the export does not say
+	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
+	ForReview bool
+	seen      seen
 }
 
 // Lines reads an export in JSON Lines. It ends with an error that names the first line that is not from one.
@@ -75,10 +72,12 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, err
 	}
 	var in struct {
-		ID       event.ID
-		Position event.Position
-		Time     int64
-		Seen     *seen
+		ID        event.ID
+		Position  event.Position
+		Time      int64
+		Stamped   int64
+		Seen      *seen
+		ForReview bool `json:"for_review"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(raw.Text, []byte("\ufeff")), &in); err != nil {
 		return Line{}, err
@@ -87,6 +86,8 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, errors.New(`it has no "id" or no "position", so it is not from an export`)
 	}
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
+	line.Stamped = in.Stamped / 1000
+	line.ForReview = in.ForReview
 	line.seen = *cmp.Or(in.Seen, &seen{All: everything})
 	return line, line.Check()
 }

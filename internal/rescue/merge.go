@@ -22,6 +22,7 @@ type History struct {
 	Report
 	view   *ledger.View
 	roster *roster.Roster
+	review []event.Entry
 }
 
 // Merge ends a pool, to which at least one phone must have been added. Each event counts once. Writes that
@@ -30,6 +31,10 @@ func (p *Pool) Merge() (*History, error) {
 	p.applyRoster()
 	l := ledger.Open(p.stock, memstore.NewShelf())
 	p.absorb(l)
+	valid, doubtful := p.sortOutExcluded()
+	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
+		return nil, err
+	}
 	waiting := byTime(p.outboxes)
 	if err := p.fillHoles(l, waiting); err != nil {
 		return nil, err
@@ -45,6 +50,8 @@ func (p *Pool) Merge() (*History, error) {
 	}
 	h := &History{Report: p.report, view: l.View(), roster: p.roster}
 	h.Events = h.view.Events()
+	h.review = notIn(l, doubtful)
+	h.ForReview = len(h.review)
 	return h, nil
 }
 
@@ -68,13 +75,11 @@ func (p *Pool) absorb(l *ledger.Ledger) {
 }
 
 // fillHoles gives each entry that is only named the body from its author's outbox, or from its second stamp.
-// The ledger takes only runs, so each is sealed with a key that nobody else sees.
 func (p *Pool) fillHoles(l *ledger.Ledger, waiting []event.Event) error {
 	bodies, errSeconds := secondBodies(l)
 	for _, e := range waiting {
 		bodies[e.ID] = e.Body
 	}
-	secret, errKey := trust.NewSecret(rand.Reader)
 	var filled []event.Entry
 	errHoles := l.View().Holes(func(e *event.Entry) {
 		if body := bodies[e.ID]; body != nil {
@@ -82,15 +87,24 @@ func (p *Pool) fillHoles(l *ledger.Ledger, waiting []event.Event) error {
 			filled[len(filled)-1].Body = body
 		}
 	})
-	for i, e := range filled {
-		it, _, err := p.stock.Add(run.Signer{Term: e.Position.Term, Secret: secret}.Seal(filled[i:i+1], run.Whole, codec.Quick))
+	return errors.Join(errSeconds, errHoles, p.takeIn(l, filled))
+}
+
+// takeIn adds entries to the ledger. It takes only runs, so each is sealed with a key that nobody else sees.
+func (p *Pool) takeIn(l *ledger.Ledger, entries []event.Entry) error {
+	secret, err := trust.NewSecret(rand.Reader)
+	if err != nil {
+		return err
+	}
+	for i, e := range entries {
+		it, _, err := p.stock.Add(run.Signer{Term: e.Position.Term, Secret: secret}.Seal(entries[i:i+1], run.Whole, codec.Quick))
 		if err != nil {
 			return err
 		}
 		l.Absorb(it)
 	}
 	p.absorb(l)
-	return errors.Join(errSeconds, errKey, errHoles)
+	return nil
 }
 
 // secondBodies returns the bodies of the events that were stamped twice, where either stamp has one.

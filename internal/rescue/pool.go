@@ -4,11 +4,14 @@ package rescue
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/kit"
 	"lifeboat/internal/rescue/bundle"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store/memstore"
 	"lifeboat/internal/trust"
@@ -19,6 +22,8 @@ type Pool struct {
 	site     trust.Key
 	roster   *roster.Roster
 	stock    *stock.Stock
+	runs     map[stock.Mark]run.Run // verified, and not yet in the stock
+	excluded []run.Run
 	outboxes [][]event.Event
 	read     map[event.PhoneID]bool // by line
 	report   Report
@@ -28,6 +33,7 @@ type Pool struct {
 type Report struct {
 	Events    int
 	Unstamped int         // of those, how many no server is known to have stamped
+	ForReview int         // besides those, how many a server's revocation keeps out of the history
 	Missing   event.Spans // known to have been stamped, and on none of these phones
 	Unread    []string    // phones on the roster that were not given
 	Aside     []event.ID  // left out: refused by a server, or waiting on a revoked phone
@@ -39,6 +45,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	if p.roster == nil {
 		st := memstore.New()
 		p.site, p.roster, p.stock, p.read = b.Site, roster.Load(st, b.Site), stock.Open(st), map[event.PhoneID]bool{}
+		p.runs = map[stock.Mark]run.Run{}
 	}
 	if b.Site != p.site {
 		return fmt.Errorf("it is a phone of the site %s, and those before it are of %s", kit.Code(b.Site), kit.Code(p.site))
@@ -47,12 +54,10 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		b.Damage = append(b.Damage, err.Error())
 	}
 	for _, r := range b.Runs {
-		err := r.Verify(p.roster)
-		if err == nil {
-			_, _, err = p.stock.Add(r)
-		}
-		if err != nil {
+		if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 			b.Damage = append(b.Damage, err.Error())
+		} else {
+			p.runs[stock.MarkOf(r)] = r
 		}
 	}
 	for _, line := range b.Damage {
@@ -65,9 +70,13 @@ func (p *Pool) Add(b bundle.Bundle) error {
 
 // applyRoster acts on the revocations, now that every phone has told of those it knows.
 func (p *Pool) applyRoster() {
-	for _, it := range p.stock.Items() {
-		if _, ok := p.roster.Sealer(it.Signer, it.Span); !ok {
-			p.stock.Remove(it)
+	for _, mark := range slices.Sorted(maps.Keys(p.runs)) {
+		r := p.runs[mark]
+		delete(p.runs, mark)
+		if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span()) {
+			p.excluded = append(p.excluded, r)
+		} else if _, _, err := p.stock.Add(r); err != nil {
+			p.report.Damage = append(p.report.Damage, stock.Item{Span: r.Seal.Span()}.Fault(err))
 		}
 	}
 	for i, outbox := range p.outboxes {

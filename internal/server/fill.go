@@ -35,7 +35,9 @@ func (s *Server) offerFill(at event.Position, from *session, copy func() (event.
 	s.fills[at] = fillOffer{from: from, copy: copy}
 }
 
-func (s *Server) stillFilling() bool { return s.fillsDue || s.fillBusy || len(s.fills) > 0 }
+func (s *Server) stillFilling() bool {
+	return s.fillsDue || s.fillBusy || len(s.fills) > 0 || s.excludedComing()
+}
 
 // fill works on one page at a time.
 func (s *Server) fill() {

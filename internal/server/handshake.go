@@ -105,6 +105,9 @@ func (s *Server) identify(c *session) error {
 		}
 	}
 	member, ok := s.roster.Member(s.roster.LineOf(p.Phone, p.Boots))
+	if !ok {
+		member, ok = s.roster.Disowned(p.Phone)
+	}
 	if !ok || !signed(member.Key) {
 		return errors.New("this phone is not enrolled at this site")
 	}

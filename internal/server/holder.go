@@ -36,9 +36,10 @@ type holder struct {
 	contact     int64       // Unix milliseconds
 	current     clock.Now   // it had no writes left to hand over at this time
 	// counted is set once it has reported under this server's fence, after which no other server can release it.
-	counted bool
-	heard   bool            // and has handed over the outbox that it had then
-	given   map[string]bool // the items of partial pages that a mirror has been sent
+	counted  bool
+	excluded exclusions
+	heard    bool            // and has handed over the outbox that it had then
+	given    map[string]bool // the items of partial pages that a mirror has been sent
 }
 
 // expected reports whether the roll call waits for a line.
@@ -102,12 +103,13 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		c.released = nil
 	}
 	if m.Stock != nil {
-		claimed := m.Stock.Holdings.Index.Union(m.Stamped)
+		claimed := m.Stock.Holdings.Index.Union(m.Stamped).Union(m.Stock.Excluded.Spans)
 		if !s.plausible(claimed) {
 			return errors.New("an impossible report")
 		}
 		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
 		h.unconfirmed = nil
+		h.excluded.Excluded = m.Stock.Excluded
 		if s.extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}

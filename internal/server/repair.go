@@ -104,13 +104,5 @@ func (s *Server) scrub() {
 	})
 }
 
-// revokedItem reports whether a run was sealed by a revoked server after its last valid position.
-func (s *Server) revokedItem(it stock.Item) bool {
-	_, known := s.roster.ServerOf(it.Signer)
-	_, valid := s.roster.Sealer(it.Signer, it.Span)
-	_, opened := s.roster.ServerOf(it.Span.Term)
-	return known && opened && (!valid || s.void.Overlaps(it.Span))
-}
-
 // Damage describes what has been found broken on this server's disk, and repaired or fetched again.
 func (s *Server) Damage() []string { return slices.Concat(s.store.Damage(), s.damage) }

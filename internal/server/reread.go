@@ -41,8 +41,8 @@ func (s *Server) reinstate(it stock.Item) {
 	if !s.stock.Reinstate(it) {
 		return
 	}
-	if s.revokedItem(it) {
-		s.quarantine(it)
+	if s.isExcluded(it) {
+		s.quarantine()
 		return
 	}
 	page := it.Span.Page()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,7 @@ const (
 type reviewing struct {
 	review      map[string]int // store keys, with sizes
 	reviewBytes int
+	salvaging
 }
 
 func (s *Server) loadReview() {
@@ -28,6 +30,8 @@ func (s *Server) loadReview() {
 	for _, size := range s.review {
 		s.reviewBytes += size
 	}
+	s.examined = map[stock.Mark][]event.ID{}
+	s.quarantine()
 }
 
 func (s *Server) setAside(e *event.Event) {
@@ -47,9 +51,18 @@ func (s *Server) holdForReview(h *holder, events []event.Event) {
 	}
 }
 
-// quarantine takes a revoked server's run out of the history, and keeps its events for review.
-func (s *Server) quarantine(it stock.Item) {
-	if r, err := s.stock.Read(it); err == nil {
+func (s *Server) isExcluded(it stock.Item) bool { return s.roster.Excludes(it.Signer, it.Span) }
+
+// quarantine takes revoked servers' runs out of the history, and lists their events for review. The runs stay in the
+// store, so one that cannot be read or listed now is tried again at the next start.
+func (s *Server) quarantine() {
+	s.stock.Withhold(s.isExcluded)
+	for _, it := range s.stock.Withheld() {
+		r, err := s.stock.Read(it)
+		if err != nil {
+			s.noteDamage(it.Span, err)
+			continue
+		}
 		entries, _ := r.Open() // what cannot be decoded has nothing to review
 		for i := range entries {
 			if entries[i].Body != nil {
@@ -57,7 +70,11 @@ func (s *Server) quarantine(it stock.Item) {
 			}
 		}
 	}
-	s.stock.Remove(it)
+}
+
+// inHistory reports whether the server holds an event, body and all.
+func (s *Server) inHistory(id event.ID) bool {
+	return slices.ContainsFunc(s.ledger.Stamps(id), s.ledger.Holds)
 }
 
 // ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
@@ -65,7 +82,7 @@ func (s *Server) ForReview() (events []event.Event) {
 	for key := range s.review {
 		if value, err := s.store.Get(key); err == nil && len(value) > 0 && value[0] == reviewFormat {
 			r := event.NewReader(value[1:])
-			if e := r.Event(); r.Close() == nil && s.ledger.Stamps(e.ID) == nil {
+			if e := r.Event(); r.Close() == nil && !s.inHistory(e.ID) {
 				events = append(events, e)
 			}
 		}
@@ -83,7 +100,13 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if s.term == 0 {
 		return ErrNotStamping
 	}
-	events := slices.DeleteFunc(s.ForReview(), func(e event.Event) bool { return !slices.Contains(ids, e.ID) })
+	chosen := map[event.ID]bool{}
+	for _, id := range ids {
+		chosen[id] = true
+	}
+	events := slices.DeleteFunc(s.ForReview(), func(e event.Event) bool { return !chosen[e.ID] })
+	// Authors are interleaved by their clocks. History puts one author's events in order whatever its clock did.
+	slices.SortStableFunc(events, func(a, b event.Event) int { return cmp.Compare(a.Time, b.Time) })
 	if len(events) != len(ids) {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}

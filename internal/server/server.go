@@ -144,11 +144,7 @@ func (s *Server) load() {
 	s.loadFounding()
 	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
 	for _, it := range slices.Clone(s.stock.Items()) {
-		if s.revokedItem(it) {
-			s.quarantine(it)
-		} else {
-			s.reached(it.Time)
-		}
+		s.reached(it.Time)
 	}
 	s.extend(s.stock.Holdings().Index)
 	s.ledger = ledger.Open(s.stock, s.shelf)
@@ -208,6 +204,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	if s.term != 0 {
 		s.tendRoster()
 		s.fill()
+		s.salvage()
 		s.countCopies()
 		s.spreadIndexes()
 		s.spreadCopies()

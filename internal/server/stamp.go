@@ -70,7 +70,12 @@ func (s *Server) place(e event.Event, from *session) event.Position {
 		}
 		return stamps[0]
 	}
-	at := s.ledger.Stamp(e, s.stampTime(e.Time), slices.Contains(s.cfg.Essential, e.Kind))
+	return s.stamp(e, s.stampTime(e.Time))
+}
+
+// stamp gives an event the next position, at a time in Unix seconds.
+func (s *Server) stamp(e event.Event, seconds int64) event.Position {
+	at := s.ledger.Stamp(e, seconds, slices.Contains(s.cfg.Essential, e.Kind))
 	s.uncommitted = s.uncommitted.Extend(at.Span())
 	return at
 }

@@ -116,7 +116,7 @@ func (s *Server) standing() Standing {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
 	}
 	if n := s.voided().Len(); n > 0 {
-		st.Except = append(st.Except, fmt.Sprintf("%d entries stamped by a server after it was revoked", n))
+		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", n))
 	}
 	st.Except = slices.Concat(st.Except, s.unreviewed(), s.unplaced())
 	if st.Except == nil {
@@ -129,7 +129,7 @@ func (s *Server) standing() Standing {
 func (s *Server) voided() (set event.Spans) {
 	if len(s.void) > 0 {
 		for _, h := range s.holders {
-			set = set.Union(h.Holdings.Index.Intersect(s.void))
+			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Intersect(s.void))
 		}
 	}
 	return set

@@ -189,7 +189,7 @@ func (s *Server) rosterChanged() {
 		} else if h.mirror == nil || s.roster.ServerRevoked(*h.mirror) {
 			h.Revoked = true
 		}
-		if c := h.session; c != nil && (h.Revoked && !wasRevoked || h.mirror == nil && s.roster.LineOf(h.Phone, c.proof.Boots) != h.Line) {
+		if c := h.session; c != nil && (h.Revoked != wasRevoked || h.mirror == nil && s.roster.LineOf(h.Phone, c.proof.Boots) != h.Line) {
 			s.drop(c)
 		}
 		h.Retry(false) // a seal that could not be checked may pass now
@@ -198,10 +198,13 @@ func (s *Server) rosterChanged() {
 	if void := s.roster.Void(); !slices.Equal(void, s.void) {
 		s.void, s.extent = void, s.extent.Minus(void)
 		for _, h := range s.holders {
-			s.extend(h.Holdings.Index) // another server's revocation may allow more than the one that was known
+			s.extend(h.Holdings.Index.Union(h.excluded.Spans)) // another server's revocation may allow more than the one that was known
+			s.distrustPages(h)
 		}
 	}
-	s.mustReload = s.mustReload || len(s.void) > 0 && slices.ContainsFunc(s.stock.Items(), s.revokedItem)
+	if s.roster.AnyServerRevoked() && s.stock.Withhold(s.isExcluded) {
+		s.mustReload = true
+	}
 }
 
 // record adds a change to the open term's log.

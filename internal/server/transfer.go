@@ -31,6 +31,7 @@ type transfer struct {
 	flow    *flow.Transfer
 
 	piece    planner.Piece // with a holder, if it is history
+	excluded *excludedAsk  // if it is runs that a revocation excludes
 	assembly wire.Assembly
 	offered  []*remnant // until its first chunk
 
@@ -169,6 +170,10 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 	s.removeTransfer(t)
 	s.forgetRemnants(t)
 	s.noteSpeed(c)
+	if t.excluded != nil {
+		s.takeExcluded(t, whole)
+		return nil
+	}
 	if t.piece.Holder != nil {
 		runs, _ := whole.(*wire.Runs)
 		s.planner.Done(t.piece, s.takeRuns(t.piece, runs))

@@ -113,12 +113,7 @@ func (w *World) startBlank() *machine {
 
 // everything is the claim to all that any reachable disk holds intact.
 func (w *World) everything(known *roster.Roster) check.Claim {
-	c := check.Claim{Since: math.MaxInt64, Void: w.void(known)}
-	for _, seal := range w.library.seals {
-		if w.forgotten(seal.Signer()) || w.forgotten(seal.Term) {
-			c.Void = c.Void.Union(event.Spans{seal.Span()})
-		}
-	}
+	c := check.Claim{Since: math.MaxInt64, Void: w.void(known).Union(w.unprovable())}
 	for _, m := range w.machines {
 		if m.running() && !known.ServerRevoked(m.id.Cert.Key) {
 			c.Disks = append(c.Disks, m.disk.truth)
@@ -132,6 +127,16 @@ func (w *World) everything(known *roster.Roster) check.Claim {
 		}
 	}
 	return c
+}
+
+// unprovable is the positions under seals that nobody can check any more.
+func (w *World) unprovable() (set event.Spans) {
+	for _, seal := range w.library.seals {
+		if w.forgotten(seal.Signer()) || w.forgotten(seal.Term) {
+			set = set.Union(event.Spans{seal.Span()})
+		}
+	}
+	return set
 }
 
 // forgotten reports whether no reachable roster has a term's opening, without which its seals cannot be checked.
@@ -167,7 +172,7 @@ func (w *World) recovered() error {
 	doubt.Named = gaps.Named
 	return errors.Join(
 		w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, doubt), w.record.Founded(history, doubt),
-		w.record.AfterWhatWasSafe(w.overlap),
+		w.record.AfterWhatWasSafe(w.overlap), chief.reviewHasTheRest(history),
 	)
 }
 

@@ -79,6 +79,7 @@ var mutants = []struct {
 		{"order/walk.go", "unplaced(lines)}", "unplaced(lines[:0])}"},
 	}},
 	{"a term's number ignores the clock", check.ErrReordered, []edit{{"server/overlap.go", "max(highest+1, s.clockNumber())", "highest + 1"}}},
+	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"server/excluded.go", "s.setAside(&e.Event)", ""}}},
 	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"server/overlap.go", "if s.lastTerm == 0 {", "if true {"}}},
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"server/session.go", "case *wire.Waiting:\n		s.wantOutbox(c)", "case *wire.Waiting:"},

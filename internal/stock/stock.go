@@ -22,6 +22,8 @@ type Stock struct {
 	count int
 	// suspended items are in the store, and in nothing above.
 	suspended []Item
+	// So are withheld ones.
+	withheld []Item
 
 	// items and holdings are cached until the next change.
 	items    []Item

@@ -89,8 +89,8 @@ func (r *restorer) take(p parcel) error {
 	r.damage = append(r.damage, p.damage...)
 	refused := r.roster.Merge(p.roster)
 	if p.run != nil {
-		if refused = p.run.Verify(r.roster); refused == nil {
-			_, _, refused = r.stock.Add(*p.run)
+		if refused = p.run.Verify(roster.EverSealed{Roster: r.roster}); refused == nil {
+			refused = r.keep(*p.run)
 		}
 	}
 	if refused != nil {
@@ -101,4 +101,14 @@ func (r *restorer) take(p parcel) error {
 	}
 	r.synced = r.stock.Bytes()
 	return r.store.Sync()
+}
+
+// keep lets a run that a revocation excludes take the place of no other. The server lists its events for review.
+func (r *restorer) keep(sealed run.Run) error {
+	if r.roster.Excludes(sealed.Seal.Signer(), sealed.Seal.Span()) {
+		r.stock.AddWithheld(sealed)
+		return nil
+	}
+	_, _, err := r.stock.Add(sealed)
+	return err
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lifeboat/internal/event"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/roster"
@@ -90,7 +89,7 @@ func audit(held *stock.Stock, known *roster.Roster) []error {
 		workers.Go(func() error {
 			r, err := held.Read(it)
 			if err == nil {
-				err = r.Audit(everSealed{known})
+				err = r.Audit(roster.EverSealed{Roster: known}) // a run that is held for review is no fault of the disk
 			}
 			verdicts[i] = err
 			return nil
@@ -99,9 +98,3 @@ func audit(held *stock.Stock, known *roster.Roster) []error {
 	_ = workers.Wait() // each verdict is kept apart
 	return verdicts
 }
-
-// everSealed accepts the seals of servers that have since been revoked. Those runs are held for review,
-// which is no fault of the disk.
-type everSealed struct{ *roster.Roster }
-
-func (r everSealed) Sealer(by event.Term, _ event.Span) (trust.Key, bool) { return r.ServerOf(by) }

@@ -123,6 +123,7 @@ type Stock struct {
 	_        struct{} `cbor:",toarray"`
 	Holdings stock.Holdings
 	Duty     event.Spans // it will not drop these until it is released
+	Excluded Excluded
 }
 
 // Appetite is how much a client can take.

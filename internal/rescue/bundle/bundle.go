@@ -5,6 +5,7 @@ package bundle
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
@@ -35,7 +36,7 @@ type Bundle struct {
 func Of(p *phone.Phone) Bundle {
 	status := p.Status()
 	b := Bundle{Site: status.Site, Self: status.Self, Roster: p.Roster().Beyond(nil), Damage: status.Damage}
-	for _, it := range p.Stock().Items() {
+	for _, it := range slices.Concat(p.Stock().Items(), p.Stock().Withheld()) {
 		if r, err := p.Stock().Read(it); err == nil {
 			b.Runs = append(b.Runs, r)
 		} else {

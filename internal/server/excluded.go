@@ -1,0 +1,209 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/codec"
+	"lifeboat/internal/event"
+	"lifeboat/internal/flow"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+// A revocation admits only what the revoking server knew of. Phones that were away may hold more of the revoked
+// server's runs, and safe writes among them. This file fetches those runs. Their valid entries go into the history,
+// and the others to review. Phones keep the runs until every event is in the history, so review outlives a server.
+
+const (
+	releaseExcludedEvery = time.Second
+	maxMarksAsked        = 1024
+)
+
+// salvaging is the server's knowledge of excluded runs.
+type salvaging struct {
+	examined   map[stock.Mark][]event.ID // the events of each run that has been fetched
+	examining  bool                      // an answer is being decoded
+	releasedAt time.Duration
+}
+
+// exclusions is what one holder has of excluded runs.
+type exclusions struct {
+	wire.Excluded
+	// from is the session that the rest of the fields are of. A new one is asked afresh.
+	from       *session
+	withheld   map[stock.Mark]bool // it was asked for these, and did not give them
+	askedSpans event.Spans         // of a revoked phone, which is not told of revocations and so keeps nothing apart
+}
+
+// An excludedAsk is what a transfer of excluded runs was to bring.
+type excludedAsk struct {
+	marks []stock.Mark
+	spans event.Spans
+}
+
+// wantedOf is what a holder should be asked for next. It is nil if there is nothing.
+func (s *Server) wantedOf(h *holder) *excludedAsk {
+	x := &h.excluded
+	if !h.Ready || len(x.Marks) == 0 && !h.Revoked {
+		return nil
+	}
+	if x.from != h.session {
+		*x = exclusions{Excluded: x.Excluded, from: h.session, withheld: map[stock.Mark]bool{}}
+	}
+	var ask excludedAsk
+	for _, mark := range x.Marks {
+		if s.examined[mark] == nil && !x.withheld[mark] && len(ask.marks) < maxMarksAsked {
+			ask.marks = append(ask.marks, mark)
+		}
+	}
+	if len(ask.marks) > 0 {
+		return &ask
+	}
+	if spans := h.Holdings.Whole.Intersect(s.void).Minus(x.askedSpans); h.Revoked && len(spans) > 0 {
+		return &excludedAsk{spans: spans.Within(spans[0].Page())}
+	}
+	return nil
+}
+
+// excludedComing reports whether a connected phone has excluded runs that have not been looked at.
+// A slow or a stolen phone does not hold the site up.
+func (s *Server) excludedComing() bool {
+	coming := func(h *holder) bool { return !h.Slow() && !h.Revoked && s.wantedOf(h) != nil }
+	return s.examining || s.roster.AnyServerRevoked() && slices.ContainsFunc(s.holders, coming)
+}
+
+// salvage has one transfer under way at a time, since most phones hold the same runs.
+func (s *Server) salvage() {
+	if !s.roster.AnyServerRevoked() {
+		return
+	}
+	s.releaseExcluded()
+	if s.examining || slices.ContainsFunc(s.transfers, func(t *transfer) bool { return t.excluded != nil && !t.session.stalled }) {
+		return
+	}
+	for _, h := range s.holders {
+		if ask := s.wantedOf(h); ask != nil && s.windowOf(h).HasRoom(s.now.Mono) {
+			s.askExcluded(h.session, ask)
+			return
+		}
+	}
+}
+
+func (s *Server) askExcluded(c *session, ask *excludedAsk) {
+	t := s.startTransfer(c, flow.Unknown)
+	t.excluded = ask
+	s.offerRemnants(t)
+	if len(ask.marks) > 0 {
+		s.sendNow(c, &wire.AskExcluded{Grant: s.firstGrant(t), Marks: ask.marks})
+	} else {
+		s.sendNow(c, &wire.Ask{Grant: s.firstGrant(t), Spans: ask.spans, Level: run.Whole})
+	}
+}
+
+// takeExcluded decodes an answer off the server's thread. A holder that gives nothing new is not asked for the same again.
+func (s *Server) takeExcluded(t *transfer, answer wire.Message) {
+	var runs []run.Run
+	if m, ok := answer.(*wire.Runs); ok {
+		runs = slices.DeleteFunc(m.Runs, func(r run.Run) bool { return r.Verify(roster.EverSealed{Roster: s.roster}) != nil })
+	}
+	s.examining = true
+	s.later(func() func() {
+		opened := make([][]event.Entry, len(runs))
+		for i := range runs {
+			opened[i], _ = runs[i].Open() // what cannot be decoded has nothing to review
+		}
+		return func() {
+			s.examining = false
+			if s.term == 0 {
+				return // nothing can be sealed again now, so it is asked for later
+			}
+			for i, entries := range opened {
+				s.examine(runs[i], entries)
+			}
+			s.noteAnswered(t)
+		}
+	})
+}
+
+func (s *Server) noteAnswered(t *transfer) {
+	x := &t.session.holder.excluded
+	x.askedSpans = x.askedSpans.Union(t.excluded.spans)
+	if slices.ContainsFunc(t.excluded.marks, func(mark stock.Mark) bool { return s.examined[mark] != nil }) {
+		return
+	}
+	for _, mark := range t.excluded.marks {
+		x.withheld[mark] = true
+	}
+}
+
+// examine takes what is valid of an excluded run into the history, under this server's seal, and the rest to review.
+func (s *Server) examine(r run.Run, entries []event.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	valid := event.Spans{r.Seal.Span()}.Minus(s.void)
+	valid = slices.DeleteFunc(valid, func(span event.Span) bool {
+		_, sealedInTime := s.roster.Sealer(r.Seal.Signer(), span)
+		return !sealedInTime || !r.Parts().Has(run.Whole) || span.Term > s.term
+	})
+	for _, span := range valid.Minus(s.ledger.Held(valid)) {
+		for _, sealed := range s.signer().SealAll(ledger.Between(entries, span), run.Whole, codec.Quick) {
+			_, _ = s.keep(sealed) // it has its index
+		}
+	}
+	ids := make([]event.ID, len(entries))
+	for i := range entries {
+		e := &entries[i]
+		ids[i] = e.ID
+		if e.Body != nil && !valid.Has(e.Position) && !s.inHistory(e.ID) {
+			s.setAside(&e.Event)
+		}
+	}
+	s.examined[stock.MarkOf(r)] = ids
+}
+
+// releaseExcluded lets holders drop the excluded runs that nothing depends on any more.
+func (s *Server) releaseExcluded() {
+	if s.now.Mono-s.releasedAt < releaseExcludedEvery {
+		return
+	}
+	s.releasedAt = s.now.Mono
+	verdicts := map[stock.Mark]bool{}
+	for _, c := range s.seated() {
+		var drop []stock.Mark
+		for _, mark := range c.holder.excluded.Marks {
+			if _, judged := verdicts[mark]; !judged {
+				verdicts[mark] = s.examined[mark] != nil && s.allSafe(s.examined[mark])
+			}
+			if verdicts[mark] {
+				drop = append(drop, mark)
+			}
+		}
+		if c.fenced && !c.stalled && len(drop) > 0 {
+			s.send(c, &wire.DropExcluded{Marks: drop})
+		}
+	}
+}
+
+func (s *Server) allSafe(ids []event.ID) bool {
+	positions := make([]event.Span, len(ids))
+	for i, id := range ids {
+		stamps := s.provable(id)
+		if len(stamps) == 0 {
+			return false
+		}
+		positions[i] = stamps[0].Span()
+	}
+	return len(s.Unsafe(event.SpansOf(positions...))) == 0
+}
+
+// distrustPages stops counting a holder's copies of any page in which it holds void positions. Its run there may
+// reach past the last valid one, and then serves for none. Its next report says what is left.
+func (s *Server) distrustPages(h *holder) {
+	pages := event.SpansOf(h.Holdings.Index.Intersect(s.void).Pages()...)
+	h.Holdings.Whole = h.Holdings.Whole.Minus(pages)
+}
