@@ -76,6 +76,7 @@ func (g gauges) site(st server.Status) {
 	g.set("events", "Events in the history.", st.Events)
 	g.set("missing_entries", "Entries that are known to exist and are not held.", st.Missing)
 	g.set("unsafe_entries", "Entries that are waiting for their copies on phones.", st.Unsafe)
+	g.set("thin_entries", "Entries that are on fewer than three phones, apart from new writes.", st.Thin.Entries)
 	g.set("review_events", "Events of revoked phones and servers that are held for review.", st.ForReview)
 	g.set("damage_reports", "Damage found on the disk since the server started.", len(st.Damage))
 	g.set("phones", "Phones on the roster.", len(st.Phones))

@@ -130,6 +130,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		}
 		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
 	}
+	p.stock.Salvage(p.roster)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.startBoot(next.Boot)
 	p.withholdExcluded()

@@ -1,11 +1,13 @@
 package phone
 
 import (
+	"errors"
 	"time"
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
 )
 
 const (
@@ -18,9 +20,17 @@ func (p *Phone) read(it stock.Item) (run.Run, error) {
 	r, err := p.stock.Read(it)
 	if err != nil && p.stock.SetAside(it, err) {
 		p.noteDamage(it.Fault(err))
+		p.salvage(err)
 		p.stockShrank()
 	}
 	return r, err
+}
+
+// salvage keeps what is intact of a run that has proved damaged.
+func (p *Phone) salvage(fault error) {
+	if !errors.Is(fault, store.ErrUnreadable) {
+		p.stock.Salvage(p.roster)
+	}
 }
 
 // noteDamage keeps a line for the status, and has the host log it.

@@ -5,12 +5,12 @@ import (
 	"lifeboat/internal/run"
 )
 
-// scrub is done at each sync. It reads one of the pages that others rely on this phone for, so that damage is found
+// scrub is done at each sync. It reads one of the runs that others rely on this phone for, so that damage is found
 // while other copies still exist. Now and then it writes one copy of the identity afresh, which moves the two apart on disk.
 func (p *Phone) scrub() {
 	p.scrubs++
 	if items := p.stock.Items(); len(items) > 0 {
-		if it := items[p.scrubs%len(items)]; it.Parts.Has(run.Paged) {
+		if it := items[p.scrubs%len(items)]; it.Parts.Has(run.Paged) || p.onDuty(it) {
 			_, _ = p.read(it) // which sets aside and reports what fails
 		}
 	}

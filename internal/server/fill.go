@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -17,10 +18,11 @@ import (
 
 // filling puts bodies back where an index names them, from a resend or a second stamp.
 type filling struct {
-	fills    map[event.Position]fillOffer
-	fillsDue bool // second stamps must be looked over
-	fillBusy bool
-	refuted  map[event.Position]bool
+	fills     map[event.Position]fillOffer
+	fillsDue  bool // second stamps must be looked over
+	fillBusy  bool
+	fillRetry time.Duration // a read has failed, and nothing is filled before then
+	refuted   map[event.Position]bool
 }
 
 type fillOffer struct {
@@ -41,7 +43,7 @@ func (s *Server) stillFilling() bool {
 
 // fill works on one page at a time.
 func (s *Server) fill() {
-	if s.fillBusy {
+	if s.fillBusy || s.now.Mono < s.fillRetry {
 		return
 	}
 	s.offerSecondStamps()
@@ -157,6 +159,7 @@ func sameHeader(named, copied event.Event) bool {
 func (s *Server) filled(offers map[event.Position]fillOffer, runs []run.Run, wrong []event.Entry, err error) {
 	if s.fillBusy = false; err != nil {
 		s.ledger.Tick(s.now.Mono) // starts the sheet's repair, which the next try waits for
+		s.fillRetry = s.now.Mono + rereadEvery
 		return
 	}
 	for _, r := range runs {

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
 )
 
 const (
@@ -49,12 +50,19 @@ func (s *Server) discard(it stock.Item, err error) {
 		return // a better run has replaced it
 	}
 	s.noteDamage(it.Span, err)
-	page := it.Span.Page()
-	if held := s.ledger.HeldIn(page); !held.Covers(it.Span) || len(held) > fewSpans {
+	if held := s.ledger.HeldIn(it.Span.Page()); !held.Covers(it.Span) || len(held) > fewSpans {
 		s.mustReload = true
-	} else if filling, _ := s.ledger.Filling(); page == filling {
+	} else if !errors.Is(err, store.ErrUnreadable) { // a new run might not be readable either, so that waits for reread
+		s.remake(it)
+	}
+}
+
+// remake has a run stored again from the ledger, as far as that holds it.
+func (s *Server) remake(it stock.Item) {
+	page := it.Span.Page()
+	if filling, _ := s.ledger.Filling(); page == filling {
 		s.uncommitted = s.uncommitted.Union(event.Spans{it.Span})
-	} else {
+	} else if !slices.Contains(s.unbound, page) {
 		s.unbound = append(s.unbound, page)
 	}
 }

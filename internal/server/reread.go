@@ -16,6 +16,7 @@ type rereading struct {
 }
 
 // reread tries the suspended runs again, off the server's thread, since a failing disk is slow to answer.
+// Those that still fail are stored again, if the ledger has their entries.
 func (s *Server) reread() {
 	if s.rereadBusy || s.now.Mono-s.rereadAt < rereadEvery {
 		return
@@ -32,6 +33,11 @@ func (s *Server) reread() {
 			s.rereadBusy = false
 			for _, it := range readable {
 				s.reinstate(it)
+			}
+			for _, it := range st.Suspended() {
+				if slices.Contains(suspended, it) {
+					s.remake(it)
+				}
 			}
 		}
 	})

@@ -140,6 +140,7 @@ func (s *Server) load() {
 	}
 	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
 	s.sections, s.witnessed = sources{}, sources{}
+	s.stock.Salvage(s.roster)
 	s.loadReview()
 	s.loadFounding()
 	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))

@@ -98,6 +98,9 @@ func (s *Server) stateGiven(roll func() rollCall) State {
 		return Rebuilding
 	}
 	if missing, writtenOff := s.missing(); missing > writtenOff {
+		if s.awaitsStragglers() {
+			return Rebuilding
+		}
 		return Gaps
 	}
 	return roll().state()

@@ -17,7 +17,8 @@ type Status struct {
 	Stamping    bool       `json:"stamping"`
 	// Positions is how many are known to have been stamped, second stamps included.
 	Positions int      `json:"positions"`
-	Unsafe    int      `json:"unsafe"`     // stamped, and waiting for copies
+	Unsafe    int      `json:"unsafe"` // waiting for their first copies, or for lost ones to be made again
+	Thin      Thin     `json:"thin"`
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
 	Damage    []string `json:"damage"`
 	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
@@ -62,7 +63,7 @@ func (s *Server) Status() Status {
 	standing, view := s.standing(), s.ledger.View()
 	st := Status{
 		Standing: standing, Events: view.Events(), Fingerprint: view.Fingerprint(), Site: s.cfg.Identity.SiteName,
-		Stamping: s.term != 0, Positions: s.extent.Len(), Unsafe: s.unsafe.Len(), ForReview: s.reviewCount(),
+		Stamping: s.term != 0, Positions: s.extent.Len(), Unsafe: s.waitingForCopies(), Thin: s.Thin(), ForReview: s.reviewCount(),
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
 	st.Pending = s.Pending()

@@ -36,6 +36,9 @@ func (p *progressLog) review(s *server.Server, endedLinks int) {
 		p.logged = p.looked
 	}
 	p.logDamage(now.Damage)
+	if now.Thin.Warning != "" && p.last.Thin.Warning == "" {
+		p.log.Error(now.Thin.Warning)
+	}
 	p.last = now
 	if len(now.Phones) == 0 && !now.Stamping {
 		p.explainWait(endedLinks)

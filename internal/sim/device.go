@@ -65,17 +65,14 @@ func (d *device) boot() {
 		}
 		return
 	}
-	d.disk.cramped = func(runBytes int) bool { return d.cramped(runBytes, engine.Roster().Size()) }
+	d.disk.cramped = d.cramped
 	d.app = d.world.newClient(d.name, engine, d.disk, &d.radio, &d.offset)
 	d.app.stranger = d.stranger
 	d.app.noteOutbox()
 }
 
-// cramped reports whether runs and records have come near the phone's least budget. A long outbox is no excuse.
-func (d *device) cramped(runBytes, rosterLines int) bool {
-	const perRecord = 200 // bytes
-	return d.leastBudget > 0 && runBytes+perRecord*(rosterLines+d.written) > d.leastBudget*3/4
-}
+// cramped reports whether runs alone have passed the phone's least budget. Nothing else that it stores is an excuse.
+func (d *device) cramped(runBytes int) bool { return d.leastBudget > 0 && runBytes > d.leastBudget }
 
 // setBudget takes zero for the default, which no story fills.
 func (d *device) setBudget(bytes int) {

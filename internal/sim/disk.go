@@ -44,7 +44,8 @@ type disk struct {
 	rotten  map[string]bool
 	cramped func(runBytes int) bool // whether a phone's budget may be too small for its runs
 	full    int
-	slowBy  time.Duration // the least that a sync takes
+	readFaults
+	slowBy time.Duration // the least that a sync takes
 }
 
 func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store) *disk {
@@ -105,7 +106,7 @@ func (d *disk) Sync() error {
 // endBatch notes the runs that an engine may have spoken of. If one is deleted before the same sync, that is a prune.
 func (d *disk) endBatch() {
 	for key := range d.touched {
-		if _, err := d.Get(key); err == nil {
+		if _, err := d.Store.Get(key); err == nil {
 			d.touched[key] = true
 		}
 	}
@@ -128,7 +129,7 @@ func (d *disk) account(keys []string) {
 	var gone []string
 	for _, key := range keys {
 		delete(d.rotten, key)
-		if value, err := d.Get(key); err != nil {
+		if value, err := d.Store.Get(key); err != nil {
 			gone = append(gone, key)
 		} else {
 			d.held[key] = len(key) + len(value) + store.Overhead

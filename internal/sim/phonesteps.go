@@ -39,6 +39,8 @@ var phoneSteps = map[string]func(*device, line){
 	"phone_restored":        (*device).restore,
 	"phone_corrupted":       func(d *device, l line) { d.harm(); d.disk.corrupt(l) },
 	"phone_roster_rots":     func(d *device, _ line) { d.harm(); d.disk.rotRoster(); d.cutPower() },
+	"phone_reads_fail":      func(d *device, l line) { d.disk.failReads(l) },
+	"phone_budget_cut":      (*device).cutBudget,
 	"phone_forges":          (*device).forge,
 	"phone_storage_squeeze": (*device).squeeze,
 }

@@ -1,6 +1,27 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+	"strings"
+)
+
+const (
+	remainsPrefix = "!"
+	// leastRemains is the smallest value that may have parts worth salvaging.
+	leastRemains = 1 << 10
+)
+
+// KeepRemains puts the bytes of a record that has failed its checksum under a key of their own, where nobody takes them
+// for the record. Whoever can check them in parts salvages what it can, and then deletes them.
+func KeepRemains(st Store, key string, damaged []byte) {
+	if _, already := RemainsOf(key); !already && len(damaged) >= leastRemains && len(key) < math.MaxUint8 {
+		st.Put(remainsPrefix+key, damaged)
+	}
+}
+
+// RemainsOf is the key of the damaged record whose remains are under a key, if any are.
+func RemainsOf(key string) (string, bool) { return strings.CutPrefix(key, remainsPrefix) }
 
 // DamagedRecord is the line of a Damage report for a record whose key is still known.
 func DamagedRecord(key string) string { return fmt.Sprintf("the record with key %x is damaged", key) }

@@ -6,6 +6,7 @@
  * @property {string} as_of
  * @property {number} events
  * @property {number} missing
+ * @property {{entries: number, warning?: string}} [thin]
  * @property {number} for_review
  * @property {boolean} stamping
  * @property {string[]} unheard

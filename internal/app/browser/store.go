@@ -96,9 +96,11 @@ func (s *Store) Get(key string) ([]byte, error) {
 	}
 	if array.InstanceOf(byteArray) && array.Length() >= crc32.Size {
 		data := toBytes(array)
-		if value := data[:len(data)-crc32.Size]; binary.BigEndian.Uint32(data[len(value):]) == checksum(key, value) {
+		value := data[:len(data)-crc32.Size]
+		if binary.BigEndian.Uint32(data[len(value):]) == checksum(key, value) {
 			return value, nil
 		}
+		store.KeepRemains(s, key, value)
 	}
 	s.damaged(key)
 	return nil, store.ErrDamaged

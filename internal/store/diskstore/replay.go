@@ -70,13 +70,14 @@ func (s *Store) replaySegment(seg *segment, data []byte, proven int64) {
 
 // hideDamaged deletes each key whose last record is damaged, so that no older value takes its place.
 // A read-only store goes on listing it, so that a checker can say what the key stood for.
+// Either keeps the remains, by reading the record.
 func (s *Store) hideDamaged() {
-	if len(s.damage) == 0 || s.lock == nil {
+	if len(s.damage) == 0 {
 		return
 	}
 	for key, at := range s.index.places {
 		if _, queued := s.queue.find(key); at.segment.damaged && !queued {
-			if _, err := s.read(key, at); errors.Is(err, store.ErrDamaged) {
+			if _, err := s.read(key, at); errors.Is(err, store.ErrDamaged) && s.lock != nil {
 				s.Delete(key)
 			}
 		}

@@ -96,10 +96,15 @@ func (s *Store) read(key string, at place) ([]byte, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if p, ok := parse(buf, at.segment.salt, int64(at.off)); ok && p.whole && p.kind == kindPut && p.key == key {
-		return p.value, nil
+	p, ok := parse(buf, at.segment.salt, int64(at.off))
+	if !ok || p.kind != kindPut || p.key != key {
+		return nil, store.ErrDamaged
 	}
-	return nil, store.ErrDamaged
+	if !p.whole {
+		store.KeepRemains(s, key, p.value)
+		return nil, store.ErrDamaged
+	}
+	return p.value, nil
 }
 
 // open lends a segment's file for reading.

@@ -1,0 +1,23 @@
+package server
+
+import (
+	"slices"
+	"time"
+)
+
+// stragglerGrace is about how long a phone takes to dial again, or to answer after a slow write to its disk.
+const stragglerGrace = 3 * time.Second
+
+// awaitsStragglers reports whether a holder of missing entries has only just stalled or lost its link, as phones do
+// while they start after a power cut. An operator who was told "gaps" then would go looking for phones, or write
+// records off, for nothing.
+func (s *Server) awaitsStragglers() bool {
+	since := s.present() - stragglerGrace.Milliseconds()
+	return slices.ContainsFunc(s.holders, func(h *holder) bool {
+		if h.Ready || h.contact <= since || h.contact > s.present() {
+			return false
+		}
+		has := h.Holdings.Whole.Intersect(s.extent)
+		return s.ledger.Held(has).Len() < has.Len()
+	})
+}

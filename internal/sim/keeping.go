@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/sim/check"
+	"lifeboat/internal/store/memstore"
+)
+
+// This file has the faults that wear copies away without destroying a disk, and the demand that copies are made again.
+
+// readFaults is how a disk's reads fail. They leave its records intact, so they excuse no loss.
+type readFaults struct {
+	percent  int  // of the reads of runs
+	faltered bool // the last read of another record failed
+}
+
+// Get implements store.Store. On a phone every second read of the other records fails too, which a boot must ride out.
+func (d *disk) Get(key string) ([]byte, error) {
+	switch {
+	case d.percent == 0:
+	case strings.HasPrefix(key, runKeys):
+		if d.world.dice.IntN(100) < d.percent {
+			return nil, memstore.ErrIO
+		}
+	case d.truth.Enrolment != 0:
+		d.faltered = !d.faltered
+		if d.faltered {
+			return nil, memstore.ErrIO
+		}
+	}
+	return d.Store.Get(key)
+}
+
+func (d *disk) failReads(l line) {
+	d.world.lasting(l, func(by int) { d.percent += by * l.number("percent", 100) })
+}
+
+func (m *machine) failReads(l line) {
+	if m.disk != nil {
+		m.world.rotted = true // it ends connections as damage does
+		m.disk.failReads(l)
+		m.shelf.Corrupt(m.world.dice, l.number("sheets", 0))
+	}
+}
+
+// cutBudget sets the budget to a percentage of what the phone's runs take now.
+func (d *device) cutBudget(l line) {
+	d.setBudget(max(1, d.disk.runBytes()*l.number("percent", 100)/100))
+	d.app.engine.SetBudget(d.cfg.Budget)
+}
+
+// replaceStaff has each phone in turn give way to a new one, as when a team goes home. The operator writes off the
+// next only when the status shows nothing short of copies, and gives up if that takes too long.
+func (w *World) replaceStaff(line) {
+	settled := func() error {
+		chief := w.chief()
+		if chief == nil || slices.ContainsFunc(w.living(), func(d *device) bool { return d.joined == 0 }) {
+			return check.ErrWaited
+		}
+		if status := chief.core.Status(); status.Unsafe > 0 || len(status.Unheard) > 0 {
+			return check.ErrWaited
+		}
+		return nil
+	}
+	for _, d := range w.living() {
+		w.join(len(w.phones))
+		if w.waitFor(stampWithin, settled) != nil {
+			return
+		}
+		d.lose()
+		d.writeOff(line{})
+		w.wait(w.work + tickEvery)
+	}
+}
+
+// replenished checks that every safe write that the server holds is on three phones again, whatever became of its first three.
+func (w *World) replenished() error {
+	chief, err := w.operate()
+	if err != nil {
+		return err
+	}
+	// A phone goes on reporting a copy until it finds the damage, and a forger or a clone may report anything.
+	if w.noCustody || len(w.stolen) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool {
+		return len(d.disk.rotten) > 0 || d.disk.truth.Forges || w.copied[d.id]
+	}) {
+		return nil
+	}
+	history, err := historyOf(chief.core.Snapshot())
+	if err != nil {
+		return err
+	}
+	history = slices.DeleteFunc(history, func(e event.Entry) bool { return w.forgotten(e.Position.Term) })
+	var disks []*check.Disk
+	for _, d := range w.members(chief) {
+		disks = append(disks, d.disk.truth)
+	}
+	if err := w.record.Replenished(history, disks); err != nil {
+		return fmt.Errorf("%w (the server finds %d thin)", err, chief.core.Thin().Entries)
+	}
+	return nil
+}
