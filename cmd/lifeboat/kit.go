@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,7 +45,10 @@ func newKitCheckCommand() *cobra.Command {
 			if copyDir == "" {
 				return nil
 			}
-			return checkCopy(cmd, copyDir, usbcopy.SiteOf(replacement))
+			for _, site := range usbcopy.Copies(copyDir, replacement, k.Root()) {
+				err = errors.Join(err, checkCopy(cmd, copyDir, site))
+			}
+			return err
 		},
 	}
 	requiredFlag(cmd, &path, "kit", "the kit's `FILE`")

@@ -31,8 +31,7 @@ type core struct {
 	cancel  context.CancelFunc
 	stopped chan struct{} // closed once no more inputs will run
 	running sync.WaitGroup
-	// hasPeers reports whether another server has ever answered.
-	hasPeers func() bool
+	hooks
 
 	// Only the pump and its inputs touch these.
 	server   *server.Server
@@ -42,12 +41,20 @@ type core struct {
 	pauses   pauseWatch
 }
 
-func startCore(s *server.Server, st store.Store, source clock.Source, workers int, hasPeers func() bool, log *slog.Logger) *core {
+// hooks are a core's ties to its host. The pump calls them.
+type hooks struct {
+	// hasPeers reports whether another server has ever answered.
+	hasPeers func() bool
+	// drained sees the server after each drain, before anything is sent.
+	drained func(*server.Server)
+}
+
+func startCore(s *server.Server, st store.Store, source clock.Source, workers int, h hooks, log *slog.Logger) *core {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &core{
 		clock: source, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
 		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
-		hasPeers: hasPeers, server: s, links: map[server.Conn]*sendqueue.Queue{},
+		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}
 	c.running.Go(func() { c.pump(ctx) })
 	c.running.Go(func() { c.commits.run(ctx) })

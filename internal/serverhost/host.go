@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/folder"
@@ -74,6 +75,9 @@ type Host struct {
 	web    *web
 	peers  *peer.Watcher
 	usb    *usbcopy.Keeper // nil without Config.Copy
+	root   trust.Secret    // the kit's, if it was given, until the copy has been read
+	// serverRevoked is set before anything is sent that follows a server's revocation.
+	serverRevoked atomic.Bool
 
 	mu      sync.Mutex
 	role    role
@@ -104,6 +108,9 @@ func Open(cfg Config) (*Host, error) {
 	var err error
 	if h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk); err != nil {
 		return nil, err
+	}
+	if cfg.Kit != nil {
+		h.root = cfg.Kit.Root()
 	}
 	h.cfg.Kit = nil
 	h.store = h.folder.Store

@@ -22,7 +22,7 @@ func (h *Host) lead(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
-	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, h.hasPeers, h.cfg.Log)
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations}, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()
 	defer h.setRole(role{})

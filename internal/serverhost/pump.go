@@ -51,6 +51,7 @@ func (c *core) drain() []server.Job {
 		return nil
 	}
 	out := c.server.Drain(c.clock())
+	c.drained(c.server)
 	if c.commits.failure() != nil {
 		// A server that can keep nothing sends its phones away: its memory stays bounded, and a spare takes over.
 		c.dropLinks()

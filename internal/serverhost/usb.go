@@ -5,7 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"lifeboat/internal/roster"
+	"lifeboat/internal/server"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/trust"
 	"lifeboat/internal/usbcopy"
 	"lifeboat/internal/wake"
 )
@@ -22,18 +25,24 @@ func (h *Host) newKeeper() *usbcopy.Keeper {
 	}
 	return usbcopy.NewKeeper(usbcopy.Config{
 		Dir: h.cfg.Copy, ServerDir: h.Dir(), Identity: h.folder.Identity, Attach: h.Attach, Clock: h.cfg.Clock, Log: h.cfg.Log,
+		ServerRevoked: h.serverRevoked.Load,
 	})
 }
 
 // startCopy fills a blank server from the copy, and from then on keeps the copy current. A server that has
 // history already starts at once, and is offered the copy's as it is any holder's.
 func (h *Host) startCopy(ctx context.Context) (stop func()) {
+	root := h.root
+	h.root = nil
 	if h.usb == nil {
 		return func() {}
 	}
-	if !h.folder.New() && stock.Open(h.store).Len() == 0 {
-		h.restore(ctx)
+	// Other servers' private copies open only with the kit, so a start with it is the one chance to read them.
+	revoked := roster.Load(h.store, h.Identity().Site).AnyServerRevoked()
+	if !h.folder.New() && stock.Open(h.store).Len() == 0 || revoked && root != nil {
+		h.restore(ctx, root)
 	}
+	h.serverRevoked.Store(roster.Load(h.store, h.Identity().Site).AnyServerRevoked())
 	ctx, cancel := context.WithCancel(ctx)
 	running, stopped := context.WithCancel(context.Background())
 	go func() {
@@ -46,10 +55,10 @@ func (h *Host) startCopy(ctx context.Context) (stop func()) {
 	}
 }
 
-func (h *Host) restore(ctx context.Context) {
+func (h *Host) restore(ctx context.Context, root trust.Secret) {
 	ctx, cancel := context.WithTimeoutCause(ctx, restoreWithin, errors.New("the copy is too slow"))
 	defer cancel()
-	done, err := usbcopy.Restore(ctx, h.cfg.Copy, usbcopy.SiteOf(h.folder.Identity), h.store)
+	done, err := usbcopy.Restore(ctx, h.cfg.Copy, h.folder.Identity, root, h.store)
 	if len(done.Damage) > 0 {
 		h.cfg.Log.Warn("the copy is damaged; the phones will be asked for what it lacks", "first", done.Damage[0], "faults", len(done.Damage))
 	}
@@ -58,6 +67,12 @@ func (h *Host) restore(ctx context.Context) {
 		return
 	}
 	h.cfg.Log.Info("read the copy", "dir", h.cfg.Copy, "entries", done.Entries)
+}
+
+func (h *Host) noteRevocations(s *server.Server) {
+	if s.Roster().AnyServerRevoked() {
+		h.serverRevoked.Store(true)
+	}
 }
 
 func (h *Host) copyStatus() *usbcopy.Status {

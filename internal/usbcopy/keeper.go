@@ -57,8 +57,10 @@ type Config struct {
 	Identity  *kit.Identity
 	// Attach hands the server its end of a link.
 	Attach func(ctx context.Context, link phonehost.Link) error
-	Clock  clock.Source
-	Log    *slog.Logger
+	// ServerRevoked reports whether any server of the site is known to be revoked. Once true, it stays true.
+	ServerRevoked func() bool
+	Clock         clock.Source
+	Log           *slog.Logger
 }
 
 // A Keeper keeps the copy in one folder current. The server never waits for it.
@@ -93,6 +95,10 @@ func (k *Keeper) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		if errors.Is(err, errServerRevoked) {
+			k.cfg.Log.Warn(err.Error())
+			continue
+		}
 		state, rest := Failing, restAfterFailure
 		if errors.Is(err, ErrAbsent) {
 			state, rest = Absent, lookEvery
@@ -104,14 +110,18 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // copy mirrors the server until ctx ends, or the folder goes or fails.
 func (k *Keeper) copy(ctx context.Context) error {
-	v, err := open(k.cfg.Dir, SiteOf(k.cfg.Identity), diskstore.Options{})
+	site, exposed, err := k.target()
+	if err != nil {
+		return err
+	}
+	v, err := open(k.cfg.Dir, site, diskstore.Options{})
 	if err != nil {
 		return err
 	}
 	defer v.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	paced := &pacedStore{Store: v, fail: fail}
+	paced := &pacedStore{Store: v, fail: fail, exposed: exposed}
 	engine, err := phone.OpenMirror(paced, k.cfg.Identity.Server, rand.Reader)
 	if err != nil {
 		return err
@@ -133,6 +143,15 @@ func (k *Keeper) copy(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", k.cfg.Dir, ErrAbsent)
 	}
 	return cmp.Or(context.Cause(ctx), ErrAbsent) // with no cause, it was away only for a moment
+}
+
+// target is the copy to write now, and a test of whether its key has since been found in the wrong hands.
+func (k *Keeper) target() (site Site, exposed func() bool, err error) {
+	if !k.cfg.ServerRevoked() {
+		return SiteOf(k.cfg.Identity), k.cfg.ServerRevoked, nil
+	}
+	site, err = privateOf(k.cfg.Identity)
+	return site, func() bool { return false }, err
 }
 
 // review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle.

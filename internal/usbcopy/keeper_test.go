@@ -20,7 +20,8 @@ func TestAFreshStickDoesNotShowTheLastOnesFigures(t *testing.T) {
 	}
 	keeper := NewKeeper(Config{
 		Dir: t.TempDir(), Identity: id, Log: slog.New(slog.DiscardHandler),
-		Attach: func(context.Context, phonehost.Link) error { return errors.New("no server") },
+		ServerRevoked: func() bool { return false },
+		Attach:        func(context.Context, phonehost.Link) error { return errors.New("no server") },
 	})
 	keeper.status.Entries, keeper.status.AsOf = 10_000, time.Now()
 	ended, end := context.WithCancel(t.Context())

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 
+	"lifeboat/internal/kit"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
+	"lifeboat/internal/trust"
 )
 
 // syncEvery bounds how many bytes wait in memory during a restore.
@@ -19,14 +21,20 @@ type Restored struct {
 	Damage  []string // what it could not give; the phones are asked for that
 }
 
-// Restore fills a server's store from the copy in dir, before the server is opened on it. It checks the roster
+// Restore fills a server's store from the copies in dir that it, or the kit's root secret if given, can open. It does so
+// before the server is opened on it. It checks the roster
 // and every seal as if they had come from a phone. A stick that hangs holds it up only until ctx ends.
-func Restore(ctx context.Context, dir string, site Site, into store.Store) (done Restored, err error) {
+func Restore(ctx context.Context, dir string, id *kit.Identity, root trust.Secret, into store.Store) (done Restored, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	parcels := make(chan parcel, 16)
-	go unpack(ctx, dir, site, parcels)
-	r := restorer{store: into, roster: roster.Load(into, site.Key), stock: stock.Open(into)}
+	go func() {
+		defer close(parcels)
+		for _, site := range Copies(dir, id, root) {
+			unpack(ctx, dir, site, parcels)
+		}
+	}()
+	r := restorer{store: into, roster: roster.Load(into, id.Server.Site), stock: stock.Open(into)}
 	for open := true; open && err == nil; {
 		var p parcel
 		select {
@@ -36,7 +44,7 @@ func Restore(ctx context.Context, dir string, site Site, into store.Store) (done
 			err = context.Cause(ctx)
 		}
 	}
-	return Restored{Entries: r.stock.Holdings().Whole.Len(), Damage: r.damage}, errors.Join(err, into.Sync())
+	return Restored{Entries: r.stock.Holdings().Whole.Len(), Damage: r.damage}, errors.Join(err, r.unopened, into.Sync())
 }
 
 // A parcel is the next thing read from a copy.
@@ -49,7 +57,6 @@ type parcel struct {
 
 // unpack is the only side of a restore that touches the stick.
 func unpack(ctx context.Context, dir string, site Site, parcels chan<- parcel) {
-	defer close(parcels)
 	send := func(p parcel) bool {
 		select {
 		case parcels <- p:
@@ -78,15 +85,17 @@ func unpack(ctx context.Context, dir string, site Site, parcels chan<- parcel) {
 }
 
 type restorer struct {
-	store  store.Store
-	roster *roster.Roster
-	stock  *stock.Stock
-	synced int64
-	damage []string
+	store    store.Store
+	roster   *roster.Roster
+	stock    *stock.Stock
+	synced   int64
+	damage   []string
+	unopened error // why some copy could not be opened; the others are still read
 }
 
 func (r *restorer) take(p parcel) error {
 	r.damage = append(r.damage, p.damage...)
+	r.unopened = errors.Join(r.unopened, p.err)
 	refused := r.roster.Merge(p.roster)
 	if p.run != nil {
 		if refused = p.run.Verify(roster.EverSealed{Roster: r.roster}); refused == nil {
@@ -97,7 +106,7 @@ func (r *restorer) take(p parcel) error {
 		r.damage = append(r.damage, refused.Error())
 	}
 	if r.stock.Bytes() < r.synced+syncEvery {
-		return p.err
+		return nil
 	}
 	r.synced = r.stock.Bytes()
 	return r.store.Sync()

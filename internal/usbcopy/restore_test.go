@@ -27,14 +27,14 @@ func TestRestoreTakesOnlyWhatIsSealed(t *testing.T) {
 
 	for _, from := range []string{dir, SiteOf(site.Identity).path(dir)} {
 		st := memstore.New()
-		done, err := Restore(t.Context(), from, SiteOf(site.Identity), st)
+		done, err := Restore(t.Context(), from, site.Identity, nil, st)
 		must(t, err)
 		if done.Entries != 2 || len(done.Damage) != 1 || st.Dirty() || stock.Open(st).Len() != 1 || roster.Load(st, site.Kit.Site()).Size() != 1 {
 			t.Errorf("from %s: got %+v and %v", from, done, st.List())
 		}
 	}
 	stranger := runtest.NewSite(t, 2)
-	if _, err := Restore(t.Context(), dir, SiteOf(stranger.Identity), memstore.New()); !errors.Is(err, ErrNoCopy) {
+	if _, err := Restore(t.Context(), dir, stranger.Identity, nil, memstore.New()); !errors.Is(err, ErrNoCopy) {
 		t.Errorf("another site: %v", err)
 	}
 }

@@ -3,11 +3,13 @@
 package usbcopy
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"lifeboat/internal/durable"
 	"lifeboat/internal/kit"
@@ -19,14 +21,16 @@ import (
 
 // Why a folder has no copy to offer.
 var (
-	ErrAbsent = errors.New("the folder is not there")
-	ErrNoCopy = errors.New("it holds no copy of this site")
+	ErrAbsent  = errors.New("the folder is not there")
+	ErrNoCopy  = errors.New("it holds no copy of this site")
+	ErrForeign = errors.New("it holds a copy of another site, under this site's name; rename it or move it away")
 )
 
 // A Site is what it takes to find and open a copy. The kit gives it, and so does a server's identity.
 type Site struct {
 	Key    trust.Key
 	Secret [32]byte
+	writer trust.Key // of a private copy
 }
 
 // SiteOf is the site of a server.
@@ -34,10 +38,15 @@ func SiteOf(id *kit.Identity) Site { return Site{Key: id.Server.Site, Secret: id
 
 // path is the site's own folder inside dir, so that one stick can serve several sites. It may be dir itself.
 func (s Site) path(dir string) string {
-	if name := "lifeboat-copy-" + kit.Code(s.Key); filepath.Base(dir) != name {
-		return filepath.Join(dir, name)
+	name := "lifeboat-copy-" + kit.Code(s.Key)
+	dir = filepath.Clean(dir)
+	if strings.HasPrefix(filepath.Base(dir), name) {
+		dir = filepath.Dir(dir)
 	}
-	return dir
+	if s.writer != (trust.Key{}) {
+		name += privateMark + hex.EncodeToString(s.writer[:])
+	}
+	return filepath.Join(dir, name)
 }
 
 // A Volume is an open copy, decrypted.
@@ -73,8 +82,25 @@ func open(dir string, site Site, options diskstore.Options) (*Volume, error) {
 		return nil, err
 	}
 	v := &Volume{Store: cryptstore.New(disk, site.Secret), disk: disk, lock: filepath.Join(path, durable.LockName)}
+	if v.foreign() {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, ErrForeign), v.Close())
+	}
 	v.mine, _ = os.Stat(v.lock) // if it is gone already, present says so
 	return v, nil
+}
+
+// foreign reports whether records are intact on the disk, and none of them is under this copy's secret. Their keys are
+// in the clear, so a mirror would report runs that this site never had.
+func (v *Volume) foreign() (foreign bool) {
+	for key := range v.List() {
+		if _, err := v.Get(key); err == nil {
+			return false
+		}
+		if _, err := v.disk.Get(key); err == nil {
+			foreign = true
+		}
+	}
+	return foreign
 }
 
 // present reports whether the folder is still the one that was opened, and not gone or another stick's.
