@@ -103,6 +103,9 @@ func (r statusReport) printHistory(t table) {
 	for _, clash := range r.KeyClashes {
 		t.row("warning\t%v", clash)
 	}
+	for _, act := range r.Pending {
+		t.row("pending\t%s: in force here, but a rebuild would undo it until three phones hold it", act)
+	}
 	for _, damage := range r.Damage {
 		t.row("damage\t%s", damage)
 	}

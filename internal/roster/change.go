@@ -25,6 +25,8 @@ type Change struct {
 	Token        *Token        `cbor:"21,keyasint,omitempty"`
 	Review       *Review       `cbor:"22,keyasint,omitempty"`
 	Cancel       *Cancellation `cbor:"23,keyasint,omitempty"`
+	// BeganSmall is the founder's note that the site made its first record with fewer than three phones.
+	BeganSmall bool `cbor:"24,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
@@ -33,6 +35,8 @@ type Change struct {
 	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
 	// Its line starts as written off.
 	Superseded bool `cbor:"32,keyasint,omitempty"`
+	// Stamped goes with a Revoke: every position that the server knew of, unless it was still rebuilding.
+	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
 }
 
 // An Opening names the server whose key signs the term's log and seals.
@@ -109,6 +113,7 @@ type Member struct {
 	Override   bool           // it joined on the operator's word, with no witnesses
 	Record     event.Position // the record that added the line, counting from 1 in its term's log
 	RevokedIn  event.Term
+	Trusted    event.Spans // the positions that were known when it was revoked; nil stands for all in earlier terms
 }
 
 // A Vector says how much of a roster is held: for each term, records 1 to n.

@@ -22,6 +22,7 @@ type Founding struct {
 // lineage is what a roster knows of its own past.
 type lineage struct {
 	founded  bool
+	small    bool
 	cited    Vector      // by links
 	excused  Vector      // by the operator
 	unlinked event.Spans // every position of the terms that were opened before links existed
@@ -33,6 +34,7 @@ func (l *lineage) apply(at event.Position, c Change) {
 	} else if c.Open != nil {
 		l.unlinked = append(l.unlinked, event.Span{Term: at.Term, From: 1, To: event.MaxSeq})
 	}
+	l.small = l.small || c.BeganSmall
 	if c.Founding != nil {
 		l.founded = true
 		l.excused = l.excused.Union(c.Founding.Lost)
@@ -40,9 +42,9 @@ func (l *lineage) apply(at event.Position, c Change) {
 }
 
 // Founded reports whether the roster reaches the site's Founding, given the positions that are known to be stamped.
-// Servers before 0.4.0 wrote none, and asked for witnesses from their first stamp on, so that stands for it.
+// Servers before 0.4.0 wrote none, and asked for witnesses from their first stamp and third phone on, so those stand for it.
 func (r *Roster) Founded(stamped event.Spans) bool {
-	return r.founded || len(r.unlinked.Intersect(stamped)) > 0
+	return r.founded || r.Size() >= event.SafeCopies && len(r.unlinked.Intersect(stamped)) > 0
 }
 
 // Lacking is the records that are known to exist and are not held: those that are awaited, and those that the
@@ -52,15 +54,26 @@ func (r *Roster) Lacking() (awaited, excused Vector) {
 	return lacking.Minus(r.excused), lacking.Intersect(r.excused)
 }
 
-// ByFirstServer reports whether the server that opened the site's first term stamped any of some positions.
-func (r *Roster) ByFirstServer(stamped event.Spans) bool {
-	for _, span := range stamped {
-		if key, opened := r.ServerOf(span.Term); opened && key == r.logs[r.terms[0]].server {
-			return true
+// Small reports whether the site began its work with one or two phones, and its first server is not known to have
+// enrolled more. Such a site may work for ever with no Founding.
+func (r *Roster) Small(stamped event.Spans) bool {
+	early := 0
+	for _, m := range r.members {
+		if m.Early && m.Line == m.Phone {
+			early++
 		}
 	}
-	return false
+	return len(r.members) > 0 && early < event.SafeCopies && (r.small || len(r.unlinked.Intersect(stamped)) > 0)
 }
 
+// BeganSmall reports whether the roster has that note.
+func (r *Roster) BeganSmall() bool { return r.small }
+
 // Witnesses is how many phones must hold a record for it to be safe, at a site with so many left to hold it.
-func Witnesses(phones int) int { return min(event.SafeCopies, phones) }
+// A roster that is not proven may list too few, so its size lowers nothing.
+func Witnesses(phones int, proven bool) int {
+	if !proven {
+		return event.SafeCopies
+	}
+	return min(event.SafeCopies, phones)
+}

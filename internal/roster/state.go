@@ -86,6 +86,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 			if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
 				m.Revoked = true
 				m.RevokedIn = at.Term
+				m.Trusted = c.Stamped
 			}
 		}
 	case c.WriteOff != nil:

@@ -13,6 +13,9 @@ import (
 
 const enrolTimeout = 15 * time.Second
 
+var errUnproven = errors.New("this server knows of fewer than three phones, and cannot tell whether the site has more; " +
+	"open the app on any others, or run `lifeboat confirm-roster`, and join again with the same link")
+
 func errTooFewWitnesses(needed int) error {
 	return fmt.Errorf("too few enrolled phones are awake to hold this enrolment, and a replacement server might not know of it; "+
 		"open the app on %d of them and join again with the same link, or invite with --override", needed)
@@ -80,7 +83,12 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 	s.considerFounding()
 	early := s.founder
 	if !early && !made.Override {
-		if needed := roster.Witnesses(s.witnessing().enrolled); s.online() < needed {
+		witnesses := s.witnessing()
+		needed := roster.Witnesses(witnesses.enrolled, witnesses.proven)
+		if witnesses.enrolled < needed {
+			return notYet(waited, errUnproven)
+		}
+		if s.online() < needed {
 			return notYet(waited, errTooFewWitnesses(needed))
 		}
 	}

@@ -19,12 +19,11 @@ const (
 // Only the disk that enrolled them then knows that it has them all, until it closes their list with a roster.Founding.
 type founding struct {
 	founder bool          // this is that disk, undamaged and not a copy, and the list is still open
-	apart   time.Duration // when some phone was last not connected
+	apart   time.Duration // when some phone was last not connected; zero until there are three
 }
 
 // loadFounding works out whether this disk is the founder. Damage ends that for good, since what it took is unknown.
 func (s *Server) loadFounding() {
-	s.apart = s.now.Mono
 	var original string
 	marked := pack.Load(s.store, founderKey, &original) == nil
 	switch {
@@ -45,18 +44,24 @@ func (s *Server) considerFounding() {
 	if !s.founder {
 		return
 	}
-	if !s.roster.Founded(s.extent) {
-		due := len(s.extent)+len(s.uncommitted) > 0 || s.setUp()
-		if !due || s.expectedLines() < event.SafeCopies || s.announce(roster.Change{Founding: &roster.Founding{}}) != nil {
-			return
-		}
+	begun := len(s.extent)+len(s.uncommitted) > 0
+	// The term is open, so neither record can fail.
+	switch {
+	case s.roster.Founded(s.extent):
+	case s.expectedLines() >= event.SafeCopies && (begun || s.setUp()):
+		_ = s.announce(roster.Change{Founding: &roster.Founding{}})
+	case begun && s.roster.Size() > 0 && !s.roster.BeganSmall():
+		_ = s.announce(roster.Change{BeganSmall: true})
+		return
+	default:
+		return
 	}
 	s.founder = false
 	s.store.Delete(founderKey)
 }
 
 func (s *Server) setUp() bool {
-	if s.online() < max(event.SafeCopies, s.expectedLines()) {
+	if s.apart == 0 || s.online() < s.expectedLines() {
 		s.apart = s.now.Mono
 	}
 	if s.now.Mono-s.apart < setUpAfter {

@@ -34,7 +34,11 @@ func (s *Server) Revoke(name string) error {
 	if err != nil || m.Revoked {
 		return err
 	}
-	return s.announce(roster.Change{Revoke: m.Phone})
+	change := roster.Change{Revoke: m.Phone}
+	if s.state() != Rebuilding && s.termHasRoom(len(s.extent.Append(nil))) {
+		change.Stamped = s.extent
+	}
+	return s.announce(change)
 }
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.

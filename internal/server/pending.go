@@ -23,7 +23,7 @@ func (s *Server) Pending() []string {
 // that are known to be away, and reports whether enough phones are connected for the rest to be safe soon.
 func (s *Server) Unsettled() (pending []string, soon bool) {
 	witnesses := s.witnessing()
-	return s.pendingActs(witnesses), s.online() >= max(1, roster.Witnesses(witnesses.enrolled))
+	return s.pendingActs(witnesses), s.online() >= witnesses.quorum()
 }
 
 func (s *Server) pendingActs(witnesses witnessing) []string {

@@ -16,12 +16,19 @@ const maxListed = 2048
 func (s *Server) intruded() (ids []event.ID) {
 	for _, m := range s.roster.Members() {
 		if m.Revoked && m.Line == m.Phone {
-			ids = append(ids, s.ledger.StampedAfter(m.Phone, m.RevokedIn)...)
+			ids = append(ids, s.ledger.FirstStampedIn(m.Phone, s.behindRevocation(m))...)
 		}
 	}
 	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Reviewed()[id] })
 	slices.SortFunc(ids, compareIDs)
 	return ids
+}
+
+// behindRevocation is the positions that other servers stamped without the knowledge of the one that revoked a phone.
+func (s *Server) behindRevocation(m roster.Member) event.Spans {
+	return slices.DeleteFunc(slices.Clone(s.extent.Minus(m.Trusted)), func(span event.Span) bool {
+		return span.Term == m.RevokedIn || span.Term < m.RevokedIn && m.Trusted == nil
+	})
 }
 
 // listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.

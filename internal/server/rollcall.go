@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lifeboat/internal/event"
-	"lifeboat/internal/roster"
 )
 
 const (
@@ -76,7 +75,7 @@ func (s *Server) callLines(roll *rollCall) {
 			}
 		}
 	}
-	roll.stale = silent > 0 && silent >= roster.Witnesses(heard)
+	roll.stale = silent > 0 && silent >= min(event.SafeCopies, heard)
 	if lapsed > 0 && lapsed == heard {
 		roll.doubt("what has been written since this server last heard from any phone")
 	}
@@ -99,10 +98,16 @@ func (s *Server) weighRoster(roll *rollCall) {
 	}
 	switch {
 	case s.founder || s.roster.Founded(s.extent):
-	case s.roster.Size() > 0 && s.roster.Size() < event.SafeCopies && s.roster.ByFirstServer(s.extent):
-		// A site of one or two phones works for ever with no founding. All that it lacks is proof that it is still so small.
+	case s.roster.Small(s.extent):
 		roll.excuse("any phone that joined later, while the site had fewer than three; %s", remedy)
 	default:
 		roll.doubt("any phone that joined before the site's first record, of which the phones heard so far know nothing; %s", remedy)
 	}
+}
+
+// rosterProven reports whether weighRoster would raise no doubt.
+func (s *Server) rosterProven() bool {
+	var roll rollCall
+	s.weighRoster(&roll)
+	return !roll.doubted
 }

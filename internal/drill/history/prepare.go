@@ -109,7 +109,13 @@ func (p *past) enrol(ctx context.Context) error {
 	if err := wake.Each(ctx, founders[:min(first, len(founders))], 1, p.join); err != nil {
 		return err
 	}
-	return wake.Each(ctx, founders[min(first, len(founders)):], 64, p.join)
+	if err := wake.Each(ctx, founders[min(first, len(founders)):], 64, p.join); err != nil {
+		return err
+	}
+	// A real site's founding is over once its phones have run together for a while, which a fast-forwarded one's do not.
+	var refusal error
+	err := p.server.Do(ctx, func(s *server.Server) { refusal = s.ConfirmRoster() })
+	return errors.Join(err, refusal)
 }
 
 func (p *past) join(ctx context.Context, n int) error {
