@@ -43,10 +43,8 @@ func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
 		case site.State == Rebuilding && (!settled || len(lacking) > 0):
 		case len(lacking.Minus(writtenOff)) > 0:
 			chart.Standing.State = Gaps
-		case len(site.Unheard) > 0:
-			chart.Standing.State = CaughtUp
 		default:
-			chart.Standing.State = Whole
+			chart.Standing.State = site.best
 		}
 		return chart, err
 	}
@@ -109,7 +107,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.fenced || len(c.charts) > maxChartsQueued {
 		return
 	}
-	asked := chartAsked{m.Entity, s.state()}
+	asked := chartAsked{m.Entity, s.stateNow()}
 	if slices.Contains(c.charts, asked) {
 		return
 	}
@@ -118,7 +116,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	s.deliver(c, reading, parcel{build: func() (wire.Message, error) {
 		chart, err := read()
 		entries, complete := abridge(chart.Entries)
-		out := &wire.Chart{Entity: m.Entity, Standing: string(chart.Standing.State), MayLack: chart.MayLack || !complete, AsOf: asOf}
+		out := &wire.Chart{Entity: m.Entity, Standing: string(chart.Standing.Now()), MayLack: chart.MayLack || !complete, AsOf: asOf}
 		if complete {
 			out.Seen = chart.covered
 		}

@@ -30,6 +30,8 @@ type Standing struct {
 	Except []string  `json:"except"` // all else that the state does not vouch for, in words
 	// Stale is set when so many phones have been silent since AsOf that a later write could be safe on another server.
 	Stale bool `json:"stale"`
+
+	best State // what the roll call allows, where nothing is missing
 }
 
 // Now is the state for a reader who is not shown AsOf, and will take it for the present.
@@ -110,7 +112,7 @@ func (s *Server) standing() Standing {
 	roll := s.rollCall()
 	st := Standing{
 		State: s.stateGiven(func() rollCall { return roll }), Unheard: roll.unheard, Except: roll.except,
-		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale,
+		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale, best: roll.state(),
 	}
 	slices.Sort(st.Unheard)
 	missing, writtenOff := s.missing()

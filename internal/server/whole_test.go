@@ -161,6 +161,9 @@ func TestARosterFromBeforeTheFirstRecordProvesNothing(t *testing.T) {
 			s.wake(first...)
 			s.run(3 * time.Second)
 			s.expect(server.CaughtUp, 0)
+			if chart := must(s.server.Chart(event.Entity{Type: "patient", Key: "P"})()); chart.Standing.State != server.CaughtUp {
+				t.Fatalf("the chart is %s", chart.Standing.State)
+			}
 			if len(first) > 0 {
 				s.allergy(first[0])
 				s.expect(server.CaughtUp, 1)
@@ -292,6 +295,16 @@ func TestAServerThatIsCutOffStopsSayingWhole(t *testing.T) {
 	s.expect(server.CaughtUp, 1)
 	s.wake(phones[0])
 	s.expectBareWhole(1)
+}
+
+func TestAPhoneIsNotToldWholeByAServerThatTheOthersHaveLeft(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "d")
+	s.putAway(phones[1:]...)
+	s.run(15 * time.Second)
+	s.syncAll()
+	if told := phones[0].Status().Standing; told != string(server.CaughtUp) {
+		t.Fatalf("it was told %s", told)
+	}
 }
 
 func TestAWriteThatARevokedPhoneGotInFirstIsFlagged(t *testing.T) {
