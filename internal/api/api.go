@@ -34,6 +34,7 @@ type api struct {
 	tokens   token.Store
 	log      *slog.Logger
 	waits    waits
+	kin      kin
 	patients *folds[clinic.Summary]
 	units    *folds[*clinic.Unit]
 }
@@ -51,8 +52,8 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 	return &api{
 		host: host, tokens: token.In(host.Dir()), log: log,
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
-		patients: newFolds(clinic.PatientType, clinic.Site.Summary),
-		units:    newFolds(clinic.UnitType, foldUnit),
+		patients: newFolds(clinic.PatientType, clinic.Site.Family),
+		units:    newFolds(clinic.UnitType, foldDonation),
 	}
 }
 

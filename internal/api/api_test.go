@@ -57,7 +57,8 @@ func TestRequests(t *testing.T) {
 		{request{path: "/console/", role: nobody}, 200, fields{"": "Lifeboat console"}},
 
 		{request{path: v1 + "board", role: token.Read}, 200, fields{"patients.#.key": `["P/1","P-2"]`, "partial": "false"}},
-		{request{path: v1 + "board?ward=1"}, 200, fields{"patients.#.key": `["P-2"]`}},
+		{request{path: v1 + "board?ward=2"}, 200, fields{"patients.#.key": `["P/1"]`}},
+		{request{path: v1 + "board?ward=1"}, 200, fields{"patients.#.key": `["P/1","P-2"]`, "patients.0.home.ward": "1"}}, // 2 has no phone
 		{request{path: v1 + "blood"}, 200, fields{"units.0.holder": "theatre"}},
 		{request{path: v1 + "charts/blood_unit/G1"}, 200, fields{"unit.fate": "out", "timeline.0.author": "phone-0"}},
 		{request{path: v1 + "charts/fridge/F"}, 200, fields{"timeline.0.kind": "check"}},
@@ -186,7 +187,7 @@ func TestTheBoardIsFoldedBeforeItIsAskedFor(t *testing.T) {
 	s := newSite(t, 1, server.Config{})
 	s.write(0, line("P-1", "register", `{"name":"Amina"}`))
 	s.api.warm(t.Context(), time.Millisecond)
-	if got := s.api.patients.byKey["P-1"].state.Name; got != "Amina" {
+	if got := s.api.patients.byKey["P-1"].states["P-1"].Name; got != "Amina" {
 		t.Errorf("the board has %q", got)
 	}
 }

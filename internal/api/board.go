@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"lifeboat/internal/api/reply"
 	"lifeboat/internal/clinic"
@@ -37,17 +38,21 @@ func (a *api) blood(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	donation := r.URL.Query().Get("donation")
+	units = slices.DeleteFunc(units, func(u *clinic.Unit) bool {
+		return u.SameAs != "" || donation != "" && !clinic.SameDonation(u.Key, donation)
+	})
 	return reply.JSON(w, http.StatusOK, struct {
 		mark
 		Units []*clinic.Unit `json:"units"`
 	}{m, append([]*clinic.Unit{}, units...)})
 }
 
-// foldUnit leaves out the timeline, which would keep every body in memory.
-func foldUnit(site clinic.Site, key string) (*clinic.Unit, error) {
-	unit, err := site.Unit(key)
-	if err == nil {
+// foldDonation leaves out the timelines, which would keep every body in memory.
+func foldDonation(site clinic.Site, key string) (map[string]*clinic.Unit, error) {
+	units, err := site.Donation(key)
+	for _, unit := range units {
 		unit.Timeline = nil
 	}
-	return unit, err
+	return units, err
 }

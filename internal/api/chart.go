@@ -17,8 +17,9 @@ import (
 // A reading is the chains that one fold has asked for.
 type reading map[event.Entity]server.Chart
 
-func siteOf(names *server.Snapshot, read func(event.Entity) ([]event.Entry, error)) clinic.Site {
-	return clinic.Site{Author: names.Author, Ward: names.Ward, Zone: time.Local, Read: read}
+// siteOf gives the fold all that it needs but Read.
+func (a *api) siteOf(names *server.Snapshot) clinic.Site {
+	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: time.Local}
 }
 
 // load asks the server for a reader of one entity, and runs it off the server's thread.
@@ -82,17 +83,29 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) foldChart(ctx context.Context, c *chart) error {
-	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
+	var named []event.Entity
+	err := a.peek(ctx, func(s *server.Server) {
+		c.names = s.Snapshot()
+		named = s.Named()
+	})
+	if err != nil {
 		return err
 	}
+	a.kin.update(named)
 	read := reading{}
-	site := siteOf(c.names, func(e event.Entity) (_ []event.Entry, err error) {
+	site := a.siteOf(c.names)
+	site.Read = func(e event.Entity) (_ []event.Entry, err error) {
 		read[e], err = load(ctx, a, e, (*server.Server).Chart)
 		return read[e].Entries, err
-	})
+	}
 	site.EachLateDose = true
 	if err := c.fold(site); err != nil {
 		return err
+	}
+	if _, ok := read[c.Entity]; !ok { // its type is spelt oddly, and has no record under that spelling
+		if _, err := site.Read(c.Entity); err != nil {
+			return err
+		}
 	}
 	st, mayLack := read.standing(c.Entity)
 	c.mark, c.Fingerprint, c.Records = markOf(st), read[c.Entity].Fingerprint, len(c.timeline)
@@ -107,7 +120,7 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 
 // fold fills in the timeline and, for a type that has one, the state.
 func (c *chart) fold(site clinic.Site) (err error) {
-	switch c.Type {
+	switch clinic.TypeOf(c.Entity) {
 	case clinic.PatientType:
 		if c.Patient, err = site.Patient(c.Key); err == nil {
 			c.timeline, c.Patient.Timeline = c.Patient.Timeline, nil
@@ -128,7 +141,7 @@ var worstFirst = []server.State{server.Rebuilding, server.Gaps, server.CaughtUp,
 func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool) {
 	st, mayLack = read[of].Standing, read[of].MayLack
 	for entity, c := range read {
-		if entity == of || entity.Type != of.Type {
+		if entity == of || clinic.TypeOf(entity) != clinic.TypeOf(of) {
 			continue
 		}
 		st.Missing, mayLack = st.Missing+c.Standing.Missing, mayLack || c.MayLack

@@ -23,21 +23,23 @@ const (
 // folds keeps the state of every entity of one type, and folds an entity again only when a chain that it read has changed.
 type folds[T any] struct {
 	entityType string
-	fold       func(clinic.Site, string) (T, error)
+	// fold gives a key's state, and those of the keys that had to be read with it.
+	fold func(clinic.Site, string) (map[string]T, error)
 
 	mu       sync.Mutex // held throughout a refresh, so that callers share the work
 	term     event.Term // versions are only comparable within one
-	byKey    map[string]folded[T]
+	wards    []string   // that had phones
+	byKey    map[string]*folded[T]
 	standing server.Standing // as it was before the last refresh read anything
 	restTill time.Time
 }
 
 type folded[T any] struct {
-	state    T
+	states   map[string]T
 	versions map[event.Entity]uint64
 }
 
-func newFolds[T any](entityType string, fold func(clinic.Site, string) (T, error)) *folds[T] {
+func newFolds[T any](entityType string, fold func(clinic.Site, string) (map[string]T, error)) *folds[T] {
 	return &folds[T]{entityType: entityType, fold: fold}
 }
 
@@ -49,7 +51,7 @@ func (f *folds[T]) all(ctx context.Context, a *api) (states []T, _ server.Standi
 		return nil, server.Standing{}, err
 	}
 	for _, key := range slices.Sorted(maps.Keys(f.byKey)) {
-		states = append(states, f.byKey[key].state)
+		states = append(states, f.byKey[key].states[key])
 	}
 	return states, f.standing, a.settle(ctx)
 }
@@ -58,17 +60,28 @@ func (f *folds[T]) refresh(ctx context.Context, a *api) error {
 	var snap *server.Snapshot
 	var versions map[event.Entity]uint64
 	var term event.Term
-	if err := a.peek(ctx, func(s *server.Server) { snap, versions, term = s.Snapshot(), s.Entities(), s.Term() }); err != nil {
+	var named []event.Entity
+	err := a.peek(ctx, func(s *server.Server) {
+		named = s.Named()
+		snap = s.Snapshot()
+		versions = s.Entities()
+		term = s.Term()
+	})
+	if err != nil {
 		return err
 	}
 	start := time.Now()
 	if f.standing.State == server.Rebuilding && snap.Standing().State == server.Rebuilding && start.Before(f.restTill) {
 		return nil
 	}
-	if term == 0 || term != f.term {
-		f.term, f.byKey = term, map[string]folded[T]{}
+	if wards := snap.Wards(); term == 0 || term != f.term || !slices.Equal(wards, f.wards) {
+		f.term = term
+		f.wards = wards
+		f.byKey = map[string]*folded[T]{}
 	}
-	maps.DeleteFunc(f.byKey, func(_ string, old folded[T]) bool { return !old.current(versions) })
+	a.kin.update(named)
+	a.kin.shareVersions(versions)
+	f.dropStale(versions)
 	f.restTill = time.Time{} // until it is complete again
 	if err := f.foldRest(ctx, a, snap, versions); err != nil {
 		return err
@@ -77,35 +90,65 @@ func (f *folds[T]) refresh(ctx context.Context, a *api) error {
 	return nil
 }
 
+// dropStale judges each fold once, however many keys share it.
+func (f *folds[T]) dropStale(versions map[event.Entity]uint64) {
+	shared := map[*folded[T]]bool{}
+	maps.DeleteFunc(f.byKey, func(_ string, old *folded[T]) bool {
+		current, judged := shared[old]
+		if !judged {
+			current = old.current(versions)
+		}
+		if len(old.states) > 1 {
+			shared[old] = current
+		}
+		return !current
+	})
+}
+
 // foldRest folds the entities that have no state yet. What it finishes is kept, even if it fails.
 func (f *folds[T]) foldRest(ctx context.Context, a *api, names *server.Snapshot, versions map[event.Entity]uint64) error {
-	stale := slices.DeleteFunc(slices.Collect(maps.Keys(versions)), func(entity event.Entity) bool {
-		_, kept := f.byKey[entity.Key]
-		return kept || entity.Type != f.entityType
-	})
-	var keeping sync.Mutex
-	return wake.Each(ctx, stale, foldsAtOnce, func(ctx context.Context, entity event.Entity) error {
-		state, err := f.foldOne(ctx, a, names, entity.Key, versions)
-		if err == nil {
-			keeping.Lock()
-			defer keeping.Unlock()
-			f.byKey[entity.Key] = state
+	stale := map[string]bool{}
+	for entity := range versions {
+		if f.byKey[entity.Key] == nil && clinic.TypeOf(entity) == f.entityType {
+			stale[entity.Key] = true
 		}
-		return err
+	}
+	site := a.siteOf(names)
+	var keeping sync.Mutex
+	return wake.Each(ctx, slices.Collect(maps.Keys(stale)), foldsAtOnce, func(ctx context.Context, key string) error {
+		keeping.Lock()
+		done := f.byKey[key] != nil // with a key that it is merged with
+		keeping.Unlock()
+		if done {
+			return nil
+		}
+		one, err := f.foldOne(ctx, a, site, key, versions)
+		if err != nil {
+			return err
+		}
+		keeping.Lock()
+		defer keeping.Unlock()
+		for key := range one.states {
+			if stale[key] {
+				f.byKey[key] = one
+			}
+		}
+		return nil
 	})
 }
 
 // foldOne notes the versions of the chains that it reads. They date from before the read, so they can only seem too old.
-func (f *folds[T]) foldOne(ctx context.Context, a *api, names *server.Snapshot, key string, versions map[event.Entity]uint64) (folded[T], error) {
+func (f *folds[T]) foldOne(ctx context.Context, a *api, site clinic.Site, key string, versions map[event.Entity]uint64) (*folded[T], error) {
 	read := map[event.Entity]uint64{}
-	state, err := f.fold(siteOf(names, func(e event.Entity) ([]event.Entry, error) {
+	site.Read = func(e event.Entity) ([]event.Entry, error) {
 		read[e] = versions[e]
 		return load(ctx, a, e, (*server.Server).Entries)
-	}), key)
-	return folded[T]{state: state, versions: read}, err
+	}
+	states, err := f.fold(site, key)
+	return &folded[T]{states: states, versions: read}, err
 }
 
-func (f folded[T]) current(versions map[event.Entity]uint64) bool {
+func (f *folded[T]) current(versions map[event.Entity]uint64) bool {
 	for entity, version := range f.versions {
 		if versions[entity] != version {
 			return false

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -167,9 +168,11 @@ func (a *App) site() clinic.Site {
 			a.files().Follow(entity, now())
 			return a.files().History(entity), nil
 		},
-		Author: func(id event.ID) string { return member(id).Name },
-		Ward:   func(id event.ID) string { return member(id).Ward },
-		Zone:   time.Local,
+		Kin:     func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
+		Staffed: clinic.Among(a.wards()),
+		Author:  func(id event.ID) string { return member(id).Name },
+		Ward:    func(id event.ID) string { return member(id).Ward },
+		Zone:    time.Local,
 	}
 }
 
@@ -179,9 +182,8 @@ func patient(key string) event.Entity { return event.Entity{Type: clinic.Patient
 
 func unit(key string) event.Entity { return event.Entity{Type: clinic.UnitType, Key: key} }
 
-func patients(keys []string) (entities []event.Entity) {
-	for _, key := range keys {
-		entities = append(entities, patient(key))
-	}
-	return entities
+// wards are those that have a phone.
+func (a *App) wards() (wards []string) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { wards = roster.Wards(slices.Values(p.Roster().Members())) })
+	return wards
 }

@@ -1,71 +1,78 @@
 package app
 
-import (
-	"fmt"
-	"slices"
+import "lifeboat/internal/clinic"
 
-	"lifeboat/internal/app/cabinet"
-	"lifeboat/internal/clinic"
-)
-
-// A Label is what was typed or scanned from a blood unit, and who the unit is meant for, if anyone.
+// A Label is what was typed or scanned from a blood unit, and what is about to be done with it.
 type Label struct {
 	Number  string `json:"number"`
 	Code    string `json:"code"`
-	Patient string `json:"patient"`
-	// Receiving says that the unit is about to be taken into stock.
-	Receiving bool `json:"receiving"`
+	Patient string `json:"patient"` // who is to be given it
+	// Receiving says that the unit is about to be taken into stock, as Product.
+	Receiving bool   `json:"receiving"`
+	Product   string `json:"product"`
+	// Moving says that the unit whose key is Number is about to go "out" of the cold store, or "back" to it.
+	Moving string `json:"moving"`
 }
 
-// A Check is the unit that a label names, and the reasons not to give it, or to receive it.
-type Check struct {
-	Key      string   `json:"key"`
-	Warnings []string `json:"warnings"`
-}
-
-func (a *App) checkUnit(label Label) (Check, error) {
-	check, err := a.identify(label)
+func (a *App) checkUnit(label Label) (clinic.Check, error) {
+	site := a.site()
+	if label.Moving != "" {
+		return checkMovement(site, label)
+	}
+	key, err := site.UnitKey(label.Number, label.Code)
 	if err != nil {
-		return Check{}, err
+		return clinic.Check{}, err
 	}
-	switch site := a.site(); {
-	case label.Receiving:
-		u, _ := site.Unit(check.Key) // reading the cabinet cannot fail
-		if check.Warnings = u.ReceiptWarnings(); len(check.Warnings) == 0 && a.files().Card(unit(check.Key)).Owed {
-			check.Warnings = []string{check.Key + " has older records, and may have been received already. " +
-				"For another product of the same donation, give its product code."}
-		}
-	case label.Patient != "":
-		u, _ := site.Unit(check.Key)
-		who, _ := site.Summary(label.Patient)
-		check.Warnings = append(check.Warnings, u.Warnings(who.BloodGroup, now(), clinic.DefaultLimits)...)
+	if !label.Receiving {
+		who, _ := site.Summary(label.Patient) // reading the cabinet cannot fail
+		return site.CheckTransfusion(key, who.BloodGroup, now(), clinic.DefaultLimits)
 	}
-	return check, nil
+	check, err := site.CheckReceipt(key, label.Product)
+	if len(check.Warnings) == 0 && a.files().Card(unit(key)).Owed {
+		check.Warnings = []string{key + " has older records, and may have been received already. " +
+			"For another product of the same donation, give its product code."}
+	}
+	return check, err
 }
 
-// identify needs no product code where the phone knows of only one unit from the donation. A label that fits no
-// other unit is taken, with a warning, for one that was received without its code.
-func (a *App) identify(label Label) (Check, error) {
-	donation, err := clinic.ParseDonation(label.Number)
+func checkMovement(site clinic.Site, label Label) (clinic.Check, error) {
+	u, err := site.Unit(label.Number)
 	if err != nil {
-		return Check{}, err
+		return clinic.Check{}, err
 	}
-	key, known := clinic.UnitKey(donation, label.Code), a.files().Find(clinic.UnitType, donation)
-	isKnown := func(key string) bool {
-		return slices.ContainsFunc(known, func(card cabinet.Card) bool { return card.Entity.Key == key })
+	if label.Moving == "back" {
+		return clinic.Check{Key: u.Key, Warnings: u.ReturnWarnings(now(), clinic.DefaultLimits)}, nil
 	}
-	ambiguous := key == donation && len(known) > 1
-	if !label.Receiving && isKnown(donation) && (ambiguous || !isKnown(key)) {
-		if u, _ := a.site().Unit(donation); u.Contents() != "" {
-			return Check{Key: donation, Warnings: []string{"This is taken to be the unit that was received with no product code, as " +
-				u.Contents() + ". If the bag is another, give its product code, and receive it first if nobody has."}}, nil
-		}
+	return clinic.Check{Key: u.Key, Warnings: u.Cautions(now(), clinic.DefaultLimits)}, nil
+}
+
+// A Bag is a unit in a list.
+type Bag struct {
+	*clinic.Unit
+	Cautions   []string `json:"cautions"`
+	Recipients []Match  `json:"recipients"`
+}
+
+func (a *App) bag(u *clinic.Unit) Bag {
+	bag := Bag{Unit: u, Cautions: u.Cautions(now(), clinic.DefaultLimits), Recipients: []Match{}}
+	for _, key := range u.Patients {
+		bag.Recipients = append(bag.Recipients, matchOf(a.files().Card(patient(key))))
 	}
-	if ambiguous {
-		return Check{}, fmt.Errorf("%d units have this donation number; give the product code too", len(known))
+	return bag
+}
+
+// donation gives every unit of the donation that a number, a scan or a key names, whatever has become of it.
+func (a *App) donation(number string) ([]Bag, error) {
+	site := a.site()
+	key, err := site.UnitKey(number, "")
+	bags := []Bag{}
+	if err != nil || len(site.Kin(unit(key))) == 0 {
+		return bags, err
 	}
-	if key == donation && len(known) == 1 {
-		key = known[0].Entity.Key
+	units, _ := site.Bags(key) // reading the cabinet cannot fail
+	for _, u := range units {
+		u.Timeline = nil
+		bags = append(bags, a.bag(u))
 	}
-	return Check{Key: key, Warnings: []string{}}, nil
+	return bags, nil
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/app/cabinet"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
@@ -20,6 +21,7 @@ type board struct {
 	Dismissed map[event.ID]bool     // refused writes that someone has acknowledged
 	stale     map[event.Entity]bool // their charts have changed
 	inherited []event.Entity        // folded before this start, perhaps by a release that folded differently
+	wards     []string              // that have phones
 }
 
 // A line is a patient's or a unit's state, with only the alerts that are still open.
@@ -52,33 +54,101 @@ func (b *board) shows(entity event.Entity) bool {
 	return ok
 }
 
-// refold gives a patient's ward and names to relabel. It cannot fail, since reading the cabinet cannot.
-func (b *board) refold(site clinic.Site, entity event.Entity, ward string, relabel func(string, map[string]clinic.Naming)) {
+// needs gives a test of whether any line was folded from an entity's chart.
+func (b *board) needs() func(event.Entity) bool {
+	read := map[event.Entity]bool{}
+	for _, l := range b.Lines {
+		for _, entity := range l.chains() {
+			read[entity] = true
+		}
+	}
+	return func(entity event.Entity) bool { return read[entity] || b.shows(entity) }
+}
+
+func (l line) chains() []event.Entity {
+	if l.Unit != nil {
+		return l.Unit.Chains
+	}
+	return l.Patient.Chains
+}
+
+// refold folds a chart again, with all that is read with it. It cannot fail, since reading the cabinet cannot.
+func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *cabinet.Cabinet) {
 	delete(b.stale, entity)
-	delete(b.Lines, entity)
-	switch entity.Type {
+	switch clinic.TypeOf(entity) {
 	case clinic.UnitType:
-		u, _ := site.Unit(entity.Key)
-		u.Timeline, u.Alerts = nil, openAlerts(u.Alerts)
-		if inUse(u) || len(u.Alerts) > 0 {
-			b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
+		units, _ := site.Donation(entity.Key)
+		for _, u := range units {
+			b.putUnit(u, files)
 		}
 	case clinic.PatientType:
-		s, namings, _ := site.Named(entity.Key)
-		relabel(s.Place.Ward, namings)
-		s.Alerts = openAlerts(s.Alerts)
-		if s.MergedInto != "" {
-			b.stale[patient(s.MergedInto)] = true
-		} else if concerns(s, ward) {
-			b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts}
+		family, _ := site.Family(entity.Key)
+		for _, s := range family {
+			b.putPatient(s, ward)
+			if s.MergedInto == "" {
+				files.Relabel(s.Place.Ward, namings(s, family))
+			}
 		}
+	}
+}
+
+func (b *board) putUnit(u *clinic.Unit, files *cabinet.Cabinet) {
+	entity := unit(u.Key)
+	delete(b.stale, entity)
+	delete(b.Lines, entity)
+	if u.SameAs != "" {
+		return
+	}
+	u.Timeline = nil
+	u.Alerts = openAlerts(u.Alerts)
+	if inUse(u) || len(u.Alerts) > 0 {
+		b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
+	}
+	for _, key := range u.Patients { // whether it suited them may have changed
+		if files.Card(patient(key)).Followed {
+			b.stale[patient(key)] = true
+		}
+	}
+}
+
+func (b *board) putPatient(s clinic.Summary, ward string) {
+	entity := patient(s.Key)
+	delete(b.stale, entity)
+	delete(b.Lines, entity)
+	if s.MergedInto != "" {
+		return
+	}
+	s.Alerts = openAlerts(s.Alerts)
+	if concerns(s, ward) {
+		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts}
+	}
+}
+
+// namings gives what each of a patient's keys is to be found by.
+func namings(s clinic.Summary, family map[string]clinic.Summary) map[string]clinic.Naming {
+	all := map[string]clinic.Naming{}
+	for _, key := range s.Keys {
+		naming := family[key].Naming
+		if len(s.Rivals) > 0 {
+			naming.Name = s.Name
+		}
+		all[key] = naming
+	}
+	return all
+}
+
+// noteWards has every line folded again once a ward gains its first phone or loses its last.
+func (b *board) noteWards(wards []string) {
+	if !slices.Equal(wards, b.wards) {
+		b.wards = wards
+		b.inherited = slices.Collect(maps.Keys(b.Lines))
 	}
 }
 
 // concerns reports whether a ward has the patient, has alerts left about them, or may be one of two that claim them.
 func concerns(s clinic.Summary, ward string) bool {
-	if ward == "" || clinic.SameWard(s.Place.Ward, ward) {
-		return s.Records > 0 && s.Discharged == "" || len(s.Alerts) > 0
+	if ward == "" || s.InWard(ward) {
+		return s.InCare() || len(s.Alerts) > 0
 	}
 	return slices.ContainsFunc(s.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace })
 }
@@ -101,14 +171,14 @@ func (a *App) wardBoard() []clinic.Summary {
 }
 
 // units gives the blood that is out of the cold store, and then the stock by group, soonest to expire first.
-func (a *App) units() []*clinic.Unit {
-	units := []*clinic.Unit{}
+func (a *App) units() []Bag {
+	units := []Bag{}
 	for _, l := range a.board.Lines {
 		if l.Unit != nil && inUse(l.Unit) {
-			units = append(units, l.Unit)
+			units = append(units, a.bag(l.Unit))
 		}
 	}
-	slices.SortFunc(units, func(a, b *clinic.Unit) int {
+	slices.SortFunc(units, func(a, b Bag) int {
 		return cmp.Or(cmp.Compare(b.Fate, a.Fate), cmp.Compare(a.Group, b.Group), cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Key, b.Key))
 	})
 	return units

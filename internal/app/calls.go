@@ -56,6 +56,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.dismiss))
 	case "checkUnit":
 		return call(argument, a.checkUnit)
+	case "checkWard":
+		return call(argument, sure(a.checkWard))
 	case "lookAt":
 		return call(argument, a.lookAt)
 	case "unknown":

@@ -30,14 +30,14 @@ type Chart struct {
 
 // A UnitChart is a blood unit's screen.
 type UnitChart struct {
-	clinic.Unit
+	Bag
 	Page
 }
 
 func (a *App) chart(q Query) Chart {
 	if a.open.patient == nil || a.open.key != q.Key {
 		p, _ := a.site().Patient(q.Key) // reading the cabinet cannot fail
-		a.open = opening(patients(p.Keys), p.Timeline)
+		a.open = opening(p.Chains, p.Timeline)
 		a.open.patient, a.open.key = p, q.Key
 	}
 	a.fetch(a.open.entities)
@@ -45,7 +45,11 @@ func (a *App) chart(q Query) Chart {
 }
 
 func (a *App) trim(p clinic.Patient, lines int) Chart {
-	page := a.page(patients(p.Keys), &p.Timeline, lines)
+	page := a.page(p.Chains, &p.Timeline, lines)
+	if p.Records == 0 && page.Complete {
+		page.Lacks = "No record has this wristband."
+		page.Complete = false
+	}
 	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
 	p.Doses, p.Transfusions = nil, nil
 	if p.Vitals != nil {
@@ -56,10 +60,10 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 
 func (a *App) unitChart(q Query) UnitChart {
 	u, _ := a.site().Unit(q.Key)
-	a.open = opening([]event.Entity{unit(q.Key)}, u.Timeline)
+	a.open = opening(u.Chains, u.Timeline)
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)
-	return UnitChart{Unit: *u, Page: page}
+	return UnitChart{Bag: a.bag(u), Page: page}
 }
 
 // handover gives the chart of everyone on the board, without the records.

@@ -3,6 +3,7 @@ package app
 import (
 	"cmp"
 
+	"lifeboat/internal/app/cabinet"
 	"lifeboat/internal/clinic"
 )
 
@@ -13,12 +14,27 @@ type Match struct {
 	Ward string `json:"ward"`
 }
 
-// find looks for patients by wristband, name or alias.
-func (a *App) find(text string) []Match {
+func matchOf(card cabinet.Card) Match {
+	return Match{Key: card.Entity.Key, Name: cmp.Or(card.Name, card.Alias), Ward: card.Ward}
+}
+
+// Found is what some text finds.
+type Found struct {
+	Matches []Match `json:"matches"`
+	More    int     `json:"more"`  // how many others match
+	Exact   bool    `json:"exact"` // the text is the first match's wristband
+	Units   []Bag   `json:"units"` // if the text is a donation number
+}
+
+// find looks for patients by wristband, name or alias, and for blood by its donation number.
+func (a *App) find(text string) Found {
 	const most = 30
-	matches, cards := []Match{}, a.files().Find(clinic.PatientType, text)
-	for _, card := range cards[:min(len(cards), most)] {
-		matches = append(matches, Match{Key: card.Entity.Key, Name: cmp.Or(card.Name, card.Alias), Ward: card.Ward})
+	cards := a.files().Find(text)
+	found := Found{Matches: []Match{}, More: max(len(cards)-most, 0)}
+	for _, card := range cards[:len(cards)-found.More] {
+		found.Matches = append(found.Matches, matchOf(card))
 	}
-	return matches
+	found.Exact = len(cards) > 0 && clinic.KeyOf(cards[0].Entity.Key) == clinic.KeyOf(text)
+	found.Units, _ = a.donation(text) // most text is no donation number
+	return found
 }

@@ -5,23 +5,56 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/phone"
 )
 
 func (a offline) finds(text string, want ...Match) {
 	a.t.Helper()
-	if got := ask[[]Match](a, "find", fmt.Sprintf("%q", text)); !slices.Equal(got, want) {
+	if got := ask[Found](a, "find", fmt.Sprintf("%q", text)).Matches; !slices.Equal(got, want) {
 		a.t.Errorf("%q finds %+v, want %+v", text, got, want)
 	}
 }
 
-func TestTheWristbandAsTypedComesBeforeOneInAnotherCase(t *testing.T) {
+func TestAWristbandIsFoundOnceAndFirstHoweverItIsTyped(t *testing.T) {
 	a := newOffline(t)
-	for _, key := range []string{"AP-1", "P-1", "p-1"} {
-		a.write(key, "register", `"body":{}`)
+	a.write("AP-104", "register", `"body":{}`)
+	a.write("P-104", "register", `"body":{"name":"Zoë Ødegård"}`)
+	a.write("p-104", "Allergy", `"body":{"substance":"latex"}`)
+	for _, typed := range []string{"p-104", "P104", "P 104", "P-١٠٤"} {
+		a.finds(typed, Match{Key: "P-104", Name: "Zoë Ødegård"}, Match{Key: "AP-104"})
+		if chart := ask[Chart](a, "chart", fmt.Sprintf(`{"key":%q}`, typed)); len(chart.Allergies) != 1 {
+			t.Errorf("%s opens a chart with allergies %v", typed, chart.Allergies)
+		}
 	}
-	a.finds("p-1", Match{Key: "p-1"}, Match{Key: "P-1"}, Match{Key: "AP-1"})
+	a.finds("odegard zoe", Match{Key: "P-104", Name: "Zoë Ødegård"})
+	if got := a.boardKeys(); !slices.Equal(got, []string{"AP-104", "P-104"}) {
+		t.Errorf("the board is %q", got)
+	}
+}
+
+func TestFindSaysHowManyItLeavesOut(t *testing.T) {
+	a := newOffline(t)
+	for i := range 35 {
+		a.write(fmt.Sprint("P-", i), "register", `"body":{}`)
+	}
+	if found := ask[Found](a, "find", `"P"`); len(found.Matches) != 30 || found.More != 5 || found.Exact {
+		t.Errorf("%d matches, %d more, exact %v", len(found.Matches), found.More, found.Exact)
+	}
+}
+
+func TestASplitPutsBothPatientsOnTheBoardAndInFind(t *testing.T) {
+	a := newOffline(t)
+	a.write("P-1", "register", `"body":{"name":"Imani"}`)
+	second := a.write("P-1", "register", `"body":{"name":"Bashir","admit":true}`)
+	a.finds("Imani", Match{Key: "P-1", Name: "Imani or Bashir"})
+	a.write("P-1", "split", fmt.Sprintf(`"also":[{"type":"patient","key":"P-2"}],"body":{"records":["%s"]}`, second))
+	a.finds("P-", Match{Key: "P-1", Name: "Imani"}, Match{Key: "P-2", Name: "Bashir"})
+	a.write("P-1", "correction", fmt.Sprintf(`"body":{"target":"%s"}`, second))
+	if board := ask[[]clinic.Summary](a, "board", "null"); len(board) != 2 || board[1].Name != "" {
+		t.Errorf("a correction on the old key left the board as %+v", board)
+	}
 }
 
 func TestFindForgetsWhatACorrectionStruck(t *testing.T) {

@@ -32,7 +32,7 @@ func opening(entities []event.Entity, timeline []*clinic.Record) opened {
 }
 
 func (o *opened) touch(entity event.Entity, e *event.Entry) {
-	if slices.Contains(o.entities, entity) {
+	if slices.ContainsFunc(o.entities, func(one event.Entity) bool { return clinic.AreKin(one, entity) }) {
 		o.patient = nil
 		if e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
 			o.moreNews = o.moreNews || len(o.news) == mostNews
@@ -41,7 +41,7 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) {
 				o.untold = append(o.untold, e.Position.Span())
 			}
 		}
-	} else if entity.Type == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
+	} else if clinic.TypeOf(entity) == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
 		o.patient = nil
 	}
 }

@@ -126,9 +126,10 @@ func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, in
 // fold brings stale lines of the board up to date, at least one.
 func (a *App) fold(until time.Time) {
 	site, ward := a.site(), a.host.Status().Self.Ward
+	a.board.noteWards(a.wards())
 	a.board.recheck()
 	for entity := range a.board.stale {
-		a.board.refold(site, entity, ward, a.files().Relabel)
+		a.board.refold(site, entity, ward, a.files())
 		a.pace.unsaved = true
 		if a.version++; time.Now().After(until) {
 			return
@@ -143,7 +144,7 @@ func (a *App) endRound() bool {
 		return false
 	}
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.Stock().Holdings().Sliced) })
-	a.files().Tidy(now(), a.board.shows)
+	a.files().Tidy(now(), a.board.needs())
 	a.files().Save()
 	a.board.save(a.cfg.Cache)
 	a.pace.filed, a.pace.unsaved, a.pace.saved = 0, false, time.Now()
@@ -155,7 +156,11 @@ func (a *App) endRound() bool {
 func (a *App) settleOwed() {
 	const atATime = 4
 	engine, asked := a.host.Status(), 0
-	for entity := range a.board.Lines {
+	var read []event.Entity
+	for _, l := range a.board.Lines {
+		read = append(read, l.chains()...)
+	}
+	for _, entity := range read {
 		switch {
 		case !a.files().Card(entity).Owed:
 		case !serving(engine):

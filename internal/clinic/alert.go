@@ -17,6 +17,11 @@ const (
 	AlertUnit   = "unit"
 	AlertLate   = "late"
 	AlertOrder  = "order"
+
+	AlertIdentity = "identity"
+	AlertUnsorted = "unsorted"
+	AlertLabel    = "label"
+	AlertMismatch = "mismatch"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.
@@ -38,6 +43,8 @@ var remedies = map[string]string{
 	AlertGroup:  "Record the group under Details to settle it.",
 	AlertHolder: "Record where the unit is to settle it.",
 	AlertOrder:  "Take the vitals again to settle it.",
+
+	AlertIdentity: "Split the chart, or say that it is one person, to settle it.",
 }
 
 // An inbox collects the alerts of one chart.

@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"cmp"
+	"slices"
 
 	"lifeboat/internal/event"
 )
@@ -22,4 +23,36 @@ func (r *Record) Allergy() Allergy {
 		Reaction:  r.Field("reaction", "reaction.0.manifestation.0"),
 		Severity:  r.Field("severity", "criticality"),
 	}
+}
+
+// allergyFields are where a registration, such as a row of a patient list, may say what the patient is allergic to.
+var allergyFields = []string{"allergies", "allergy"}
+
+// noAllergy has the ways of filling in such a field for a patient who has none, as Fold gives them.
+var noAllergy = []string{"", "-", "no", "none", "nil", "false", "nka", "nkda", "none known", "no known allergies", "unknown", "n/a"}
+
+// Allergies gives those that a record states: an allergy's own, or the ones that a registration lists.
+func (r *Record) Allergies() (found []Allergy) {
+	switch r.Kind {
+	case KindAllergy:
+		return []Allergy{r.Allergy()}
+	case KindRegister:
+		for _, field := range allergyFields {
+			for _, item := range r.get(field).Array() {
+				substance := cmp.Or(text(item), text(item.Get("substance")), asWritten(item))
+				if !slices.Contains(noAllergy, Fold(substance)) {
+					found = append(found, Allergy{ID: r.ID, Substance: substance})
+				}
+			}
+		}
+	}
+	return found
+}
+
+func (h history) allergies() []Allergy {
+	all := []Allergy{}
+	for _, r := range h.of(KindAllergy, KindRegister) {
+		all = append(all, r.Allergies()...)
+	}
+	return all
 }

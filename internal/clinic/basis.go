@@ -8,7 +8,7 @@ import (
 
 // RelatedKinds groups the kinds whose records can raise an alert if one is written without another.
 var RelatedKinds = [][]string{
-	{KindTriage, KindMove, KindDischarge, KindRegister, KindMerge},
+	{KindTriage, KindMove, KindDischarge, KindRegister, KindMerge, KindSplit},
 	{KindAllergy, KindOrder, KindDose, KindAcknowledge},
 	custodyKinds,
 }
@@ -19,7 +19,8 @@ var weighedAgainst = map[string]func(witness, person) history{
 	KindTriage:      func(w witness, p person) history { return w.unreplaced(p.triages()) },
 	KindMove:        places,
 	KindDischarge:   places,
-	KindRegister:    func(w witness, p person) history { return append(places(w, p), w.unreplaced(p.groupings())...) },
+	KindRegister:    func(w witness, p person) history { return append(p.of(KindRegister), places(w, p)...) },
+	KindSplit:       func(_ witness, p person) history { return p.history },
 	KindOrder:       drugs,
 	KindDose:        drugs,
 	KindAcknowledge: func(w witness, p person) history { return w.late(p.history).of(KindDose) },
@@ -33,24 +34,23 @@ func drugs(_ witness, p person) history { return append(p.of(KindDose), p.of(Kin
 // their writes, so that those settle a dispute of any age, and none that was not shown.
 func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 	var records history // the most important last
+	kind := KindOf(w.Kind)
 	for _, entity := range w.Entities {
-		switch pick := weighedAgainst[w.Kind]; {
-		case entity.Type == PatientType && pick != nil:
+		switch pick := weighedAgainst[kind]; {
+		case TypeOf(entity) == PatientType && pick != nil:
 			p, err := s.person(entity.Key)
 			if err != nil {
 				return basis, err
 			}
-			merges := p.of(KindMerge)
-			records = slices.Concat(records, pick(witness{merges}, p), merges)
-			for _, key := range p.keys {
-				basis.Charts = append(basis.Charts, event.Entity{Type: PatientType, Key: key})
-			}
-		case entity.Type == UnitType && slices.Contains(custodyKinds, w.Kind):
-			h, err := s.read(entity)
+			records = slices.Concat(records, pick(p.witness(), p), p.of(KindMerge, KindSplit))
+			basis.Charts = append(basis.Charts, p.family.chains...)
+		case TypeOf(entity) == UnitType && slices.Contains(custodyKinds, kind):
+			d, err := s.donation(entity.Key)
 			if err != nil {
 				return basis, err
 			}
-			records = append(records, witness{}.unreplaced(h.of(custodyKinds...))...)
+			h := d.holding(entity.Key).chains.together()
+			records = slices.Concat(records, groupReceipts(h), witness{}.unreplaced(h.of(custodyKinds...)))
 		}
 	}
 	for _, r := range slices.Backward(records) {

@@ -10,7 +10,7 @@ import (
 func Board(all []Summary, ward string) []Summary {
 	board := []Summary{}
 	for _, s := range all {
-		if s.Records > 0 && s.Discharged == "" && s.MergedInto == "" && (ward == "" || SameWard(s.Place.Ward, ward)) {
+		if s.MergedInto == "" && s.InCare() && (ward == "" || s.InWard(ward)) {
 			board = append(board, s)
 		}
 	}

@@ -27,6 +27,7 @@ const (
 	KindMove          = "move"
 	KindDischarge     = "discharge"
 	KindMerge         = "merge"
+	KindSplit         = "split"
 	KindTransfusion   = "transfusion"
 	KindBloodReceive  = "blood_receive"
 	KindBloodHandover = "blood_handover"
@@ -40,7 +41,7 @@ const (
 var EssentialKinds = []string{
 	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,
 	KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard,
-	KindMerge, KindDischarge, KindCorrection,
+	KindMerge, KindSplit, KindDischarge, KindCorrection,
 }
 
 // A Site is what the fold needs from whoever holds the history. Only Read is required.
@@ -48,6 +49,10 @@ type Site struct {
 	// Read gives an entity's entries in history order, then any writes not yet stamped, with a zero Position.
 	// A nil Body is an entry that is known to be missing.
 	Read func(event.Entity) ([]event.Entry, error)
+	// Kin gives the entities whose chains must be read with one's, as an Index does. Without it, each key stands alone.
+	Kin func(event.Entity) []event.Entity
+	// Staffed reports whether any phone belongs to a ward. The default is that every ward has one.
+	Staffed func(ward string) bool
 	// Author names the phone that wrote an event.
 	Author func(event.ID) string
 	// Ward gives the ward of the phone that wrote an event.

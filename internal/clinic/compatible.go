@@ -23,36 +23,54 @@ var products = []string{"red_cells", "whole_blood", "plasma", "platelets"}
 // They are advice: the record of a transfusion is always kept.
 func (u *Unit) Warnings(patientGroup string, now int64, limits Limits) []string {
 	warnings := []string{}
+	if mismatch := u.mismatch(patientGroup); mismatch != "" {
+		warnings = append(warnings, mismatch)
+	}
+	if u.Product != "" && !slices.Contains(products, u.Product) {
+		warnings = append(warnings, "This unit's product ("+u.Product+") is not known, so its group was checked as for red cells. Check its label.")
+	}
+	return append(warnings, u.Cautions(now, limits)...)
+}
+
+// Cautions lists the reasons not to give the unit to anyone, and so not to take it from the cold store.
+func (u *Unit) Cautions(now int64, limits Limits) []string {
+	warnings := []string{}
 	warn := func(when bool, text string) {
 		if when {
 			warnings = append(warnings, text)
 		}
 	}
-	mismatch := u.mismatch(patientGroup)
-	warn(mismatch != "", mismatch)
-	warn(u.Product != "" && !slices.Contains(products, u.Product),
-		"This unit's product ("+u.Product+") is not known, so its group was checked as for red cells. Check its label.")
 	warn(u.Fate == FateTransfused, "This unit is already recorded as given"+around(" to ", strings.Join(u.Patients, " and "), "")+".")
 	warn(u.Fate == FateDiscarded, "This unit was discarded.")
+	warn(len(u.MaybeUsed) > 0, "This may be the unit that was "+strings.Join(u.MaybeUsed, ", or ")+".")
 	warn(u.Expires != 0 && now > u.Expires, "This unit has expired.")
 	warn(u.UnreadExpires != "", "This unit's expiry ("+u.UnreadExpires+") was not understood, so it may have expired. Check its label.")
 	warn(u.untimed, "A time in this unit's chart was not understood, so it may have been out of the cold store for too long.")
 	warn(u.LongestOut > limits.Return.Milliseconds(),
 		"This unit was out for over "+minutes(limits.Return)+" before it went back to stock.")
-	warn(u.OutSince != 0 && now-u.OutSince > limits.Transfuse.Milliseconds(),
-		"This unit has been out of the cold store for over "+minutes(limits.Transfuse)+".")
+	warn(u.Fate == FateOut && u.outFor(now) > limits.Transfuse, "This unit has been out of the cold store for over "+minutes(limits.Transfuse)+".")
 	return warnings
 }
 
-// ReceiptWarnings lists the reasons not to receive the unit. The products of one donation share its number, and a
-// receipt of its plasma that replaced that of its red cells would have them checked as plasma.
-func (u *Unit) ReceiptWarnings() []string {
-	received := u.Contents()
-	if received == "" {
-		return []string{}
+// ReturnWarnings lists the reasons not to put the unit back in stock.
+func (u *Unit) ReturnWarnings(now int64, limits Limits) []string {
+	warnings := u.Cautions(now, limits)
+	if out := u.outFor(now); u.Fate == FateOut && out > limits.Return && out <= limits.Transfuse {
+		warnings = append(warnings, "This unit has been out for over "+minutes(limits.Return)+", so it should not go back to stock.")
 	}
-	return []string{u.Key + " was received already, as " + received + ", and this would change that unit. " +
-		"For another product of the same donation, give its product code."}
+	return warnings
+}
+
+func (u *Unit) outFor(now int64) time.Duration {
+	if u.OutSince == 0 {
+		return 0
+	}
+	return time.Duration(now-u.OutSince) * time.Millisecond
+}
+
+// Available reports whether the unit is in stock, with no reason not to give it.
+func (u *Unit) Available(now int64, limits Limits) bool {
+	return u.Fate == FateInStock && len(u.Cautions(now, limits)) == 0
 }
 
 // Contents gives words such as "O- red cells".
@@ -71,20 +89,35 @@ func productOf(r *Record) string {
 // mismatch says why the unit's group may not suit the patient's, or nothing if it does.
 func (u *Unit) mismatch(patientGroup string) string {
 	unit, unitKnown := parseGroup(u.Group)
-	patient, patientKnown := parseGroup(patientGroup)
-	plasma := u.Product == "plasma" || u.Product == "platelets"
-	cells, both := !plasma, u.Product == "whole_blood"
+	_, patientKnown := parseGroup(patientGroup)
+	cells, plasma := u.carries()
 	switch {
 	case !unitKnown:
 		return "This unit's group is not recorded. Check its label."
-	case !patientKnown && (both || cells && unit != group{negative: true} || plasma && unit.antigens != antigenA|antigenB):
+	case !patientKnown && (cells && unit != group{negative: true} || plasma && unit.antigens != antigenA|antigenB):
 		return "The patient's group is not known. Only O negative red cells and AB plasma suit everyone."
-	case !patientKnown:
+	}
+	return u.clash(patientGroup)
+}
+
+// clash says why the unit's group does not suit the patient's. It says nothing unless both are known.
+func (u *Unit) clash(patientGroup string) string {
+	unit, unitKnown := parseGroup(u.Group)
+	patient, patientKnown := parseGroup(patientGroup)
+	cells, plasma := u.carries()
+	switch {
+	case !unitKnown || !patientKnown:
 		return ""
-	case cells && unit.antigens&^patient.antigens != 0, (plasma || both) && patient.antigens&^unit.antigens != 0:
+	case cells && unit.antigens&^patient.antigens != 0, plasma && patient.antigens&^unit.antigens != 0:
 		return "Not compatible: the unit is " + u.Group + " " + spaced(cmp.Or(u.Product, "red cells")) + " and the patient is " + patientGroup + "."
 	case u.Product != "plasma" && !unit.negative && !patient.positive:
 		return "RhD: the unit is " + u.Group + " and the patient is " + patientGroup + ". Give RhD negative if there is any."
 	}
 	return ""
+}
+
+// carries says whether the unit has red cells, plasma, or both.
+func (u *Unit) carries() (cells, plasma bool) {
+	onlyPlasma := u.Product == "plasma" || u.Product == "platelets"
+	return !onlyPlasma, onlyPlasma || u.Product == "whole_blood"
 }

@@ -9,24 +9,38 @@ import (
 // A witness says what each author of a chart had seen.
 type witness struct {
 	merges history
+	opened map[*Record]*Links // the merges that some records' authors held, since each is weighed against many
 }
 
-func (p person) witness() witness { return witness{merges: p.of(KindMerge)} }
+func (p person) witness() witness {
+	return witness{merges: p.of(KindMerge), opened: map[*Record]*Links{}}
+}
 
 // saw reports whether the author of later held earlier, which comes before it in history.
 func (w witness) saw(later, earlier *Record) bool {
 	held := later.held(earlier)
-	if !held || later.ID.Phone == earlier.ID.Phone || shareEntity(later, earlier) {
+	if !held || len(w.merges) == 0 || shareEntity(later, earlier) {
 		return held
 	}
 	// An event only says what was held of its own entities. Whoever held a merge opened both charts as one.
-	var links Links
-	for _, merge := range w.merges {
-		if merge.before(later) && later.held(merge) {
-			links.Add(merge)
+	links := w.linksOf(later)
+	return links.Survivor(later.band()) == links.Survivor(earlier.band())
+}
+
+func (w witness) linksOf(r *Record) *Links {
+	const mostLinks = 1 << 18 // in all, which is some megabytes
+	if w.opened[r] == nil {
+		if len(w.opened)*len(w.merges) > mostLinks {
+			clear(w.opened)
+		}
+		w.opened[r] = &Links{}
+		for _, merge := range w.merges {
+			if r.knew(merge) {
+				w.opened[r].Add(merge)
+			}
 		}
 	}
-	return links.Survivor(later.Key(PatientType)) == links.Survivor(earlier.Key(PatientType))
+	return w.opened[r]
 }
 
 // held goes by position alone. What the author did not name is taken as unseen, however old it is.

@@ -5,6 +5,7 @@ import "cmp"
 // wordings puts each known kind in one line.
 var wordings = map[string]func(*Record) string{
 	KindRegister:      describeRegister,
+	KindSplit:         describeSplit,
 	KindVitals:        describeVitals,
 	KindOrder:         describeOrder,
 	KindDose:          describeDose,
@@ -39,12 +40,7 @@ func (r *Record) Describe() string {
 	return joined(". ", describe(r), r.unread(), labelled("Check:", joined("; ", r.doubts()...)), r.Field("note"))
 }
 
-func describeRegister(r *Record) string {
-	var id Identity
-	id.Update(r)
-	return joined(": ", "Registered", joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, labelled("age", id.Age),
-		labelled("born", id.Born), labelled("group", id.BloodGroup), labelled("ward", r.Field("ward")), id.Complaint))
-}
+func describeRegister(r *Record) string { return joined(": ", "Registered", particulars(r)) }
 
 func describeAllergy(r *Record) string {
 	a := r.Allergy()

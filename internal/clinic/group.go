@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -35,21 +36,23 @@ func sameGroup(a, b string) bool {
 
 func writtenGroup(r *Record) string { return r.Field("blood_group") }
 
-// groupings gives the registrations that have a blood group.
-func (p person) groupings() history {
-	return slices.DeleteFunc(p.of(KindRegister), func(r *Record) bool { return writtenGroup(r) == "" })
+// groupings gives the registrations that give a blood group, or clear it.
+func (h history) groupings() history {
+	return slices.DeleteFunc(h.of(KindRegister), func(r *Record) bool { return writtenGroup(r) == "" && !r.clears("blood_group") })
 }
 
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
-func (in *inbox) bloodGroup(w witness, groupings history) string {
+func (in *inbox) bloodGroup(w witness, groupings history) (group string, withheld bool) {
 	current := w.current(groupings)
 	if len(current) == 0 {
-		return ""
+		return "", false
 	}
 	shown := writtenGroup(current.last())
 	if slices.ContainsFunc(current, func(r *Record) bool { return !sameGroup(writtenGroup(r), shown) }) {
-		in.raise(AlertGroup, "Records disagree on the blood group", current, writtenGroup)
-		return ""
+		in.raise(AlertGroup, "Records disagree on the blood group", current, func(r *Record) string {
+			return cmp.Or(writtenGroup(r), "removed")
+		})
+		return "", true
 	}
-	return shown
+	return shown, false
 }

@@ -1,7 +1,9 @@
 package clinic
 
 import (
+	"cmp"
 	"errors"
+	"regexp"
 	"strings"
 )
 
@@ -13,7 +15,7 @@ const (
 // ParseDonation gives the 13 characters of an ISBT 128 donation number. It takes a scan ("=", the number and two
 // flag digits), or the number as typed from the label with its boxed check character. Spaces are ignored.
 func ParseDonation(input string) (string, error) {
-	s, scanned := strings.CutPrefix(strings.ToUpper(strings.Join(strings.Fields(input), "")), "=")
+	s, scanned := strings.CutPrefix(compact(input), "=")
 	if len(s) < donationLength || strings.Trim(s[:donationLength], isbtAlphabet[:36]) != "" {
 		return "", errors.New("a donation number has 13 letters and digits")
 	}
@@ -43,5 +45,38 @@ func CheckCharacter(number string) byte {
 
 // UnitKey is the key of one product made from a donation. It takes the product code as typed, or as scanned after "=<".
 func UnitKey(donation, productCode string) string {
-	return joined("-", donation, strings.ToUpper(strings.TrimPrefix(strings.TrimSpace(productCode), "=<")))
+	return joined("-", donation, strings.TrimPrefix(compact(productCode), "=<"))
+}
+
+// UnitKeyOf gives the key that something typed or scanned names. That is a donation number, which needs no check
+// character if known says that it has records, or a key as Lifeboat shows it. For blood that was collected on site it is
+// the site's own label, such as WBB-014.
+func UnitKeyOf(number, productCode string, known func(key string) bool) (string, error) {
+	donation, err := ParseDonation(number)
+	if err == nil {
+		return UnitKey(donation, productCode), nil
+	}
+	written := compact(number)
+	if shown := labelOf(written); written == UnitKey(shown.donation, shown.code) && isbtKey.MatchString(written) {
+		if !known(written) {
+			return "", err
+		}
+		return UnitKey(shown.donation, cmp.Or(productCode, shown.code)), nil
+	}
+	if !known(written) && !isOwnLabel(written) {
+		return "", err
+	}
+	return written, nil // such a bag is its donation's only product
+}
+
+// isOwnLabel is false of a scan of an ISBT 128 bar code, and of a donation number that was typed wrongly.
+func isOwnLabel(written string) bool {
+	return written != "" && !strings.ContainsAny(written[:1], "=&") && !mistypedDonation.MatchString(written)
+}
+
+var mistypedDonation = regexp.MustCompile(`[0-9]{9}|^[A-Z0-9*]{12,}$`)
+
+// compact gives a label in capitals and the digits 0 to 9, with no spaces.
+func compact(written string) string {
+	return strings.ToUpper(strings.Join(strings.Fields(Fold(written)), ""))
 }

@@ -29,7 +29,7 @@ func (s Site) Lacks(timeline []*Record, d Doubt) string {
 // allergyVerdict vouches for the allergies only if no missing record could add one, or restore one.
 func allergyVerdict(missing history, d Doubt) string {
 	doubtful := slices.ContainsFunc(missing, func(r *Record) bool {
-		return r.Kind == KindAllergy || r.Kind == KindMerge || r.Kind == KindCorrection
+		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
 	})
 	switch {
 	case doubtful || d.Rebuilding || d.Gaps:

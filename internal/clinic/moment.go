@@ -64,7 +64,7 @@ func (r *Record) statedTime() (ms int64, stated bool) {
 var fhirTimes = []string{"effectiveDateTime", "effectivePeriod.start", "authoredOn", "performedDateTime", "performedPeriod.start"}
 
 func (r *Record) readTime() int64 {
-	if bytes.Contains(r.Body, []byte(`"at"`)) { // which is quicker than parsing
+	if bytes.Contains(r.Body, []byte(`"at"`)) || r.oddField("at").Exists() { // the first is quicker than parsing
 		if ms, ok := r.Moment("at"); ok {
 			return ms
 		}

@@ -21,8 +21,12 @@ func (s Site) Patient(key string) (*Patient, error) {
 		return nil, err
 	}
 	drugs := who.drugChart()
+	summary, err := s.summariseWith(key, who, drugs)
+	if err != nil {
+		return nil, err
+	}
 	p := &Patient{
-		Summary:      s.summariseWith(key, who, drugs),
+		Summary:      summary,
 		Orders:       drugs.orders,
 		Doses:        drugs.doses,
 		Surgeries:    s.Describe(who.of(KindSurgery)),
@@ -45,10 +49,12 @@ func (s Site) addUnitAlerts(p *Patient) error {
 		if done[key] {
 			continue
 		}
-		done[key] = true
 		unit, err := s.Unit(key)
 		if err != nil {
 			return err
+		}
+		for _, label := range unit.Keys {
+			done[label] = true
 		}
 		p.Alerts = append(p.Alerts, slices.DeleteFunc(unit.Alerts, func(a Alert) bool { return a.Kind != AlertUnit })...)
 	}

@@ -2,7 +2,10 @@ package clinic
 
 import (
 	"cmp"
+	"slices"
 	"strings"
+
+	"lifeboat/internal/event"
 )
 
 // A Place is where a patient is.
@@ -15,62 +18,160 @@ type Place struct {
 func (r *Record) Place() Place { return Place{Ward: r.Field("ward"), Bed: r.Field("bed")} }
 
 // SameWard reports whether two names are one ward's, as 3, "Ward 3" and "ward-3" are.
-func SameWard(a, b string) bool { return wardName(a) == wardName(b) }
+func SameWard(a, b string) bool { return a == b || wardName(a) == wardName(b) }
 
-func wardName(name string) string {
-	return cmp.Or(strings.Trim(strings.TrimPrefix(strings.ToLower(name), "ward"), " -_"), name)
+// Among gives a Site's Staffed from the wards that have phones.
+func Among(wards []string) func(ward string) bool {
+	return func(ward string) bool {
+		return slices.Contains(wards, ward) || slices.ContainsFunc(wards, func(one string) bool { return SameWard(one, ward) })
+	}
 }
 
-// then applies a change of place. One that names no ward stays in the ward.
+func wardName(name string) string {
+	return cmp.Or(strings.Trim(strings.TrimPrefix(strings.TrimSpace(Fold(name)), "ward"), " -_"), name)
+}
+
+// then applies a change of place. One that names no ward stays in the ward, and one that stays in the ward and names
+// no bed keeps the bed.
 func (p Place) then(next Place) Place {
-	if next == (Place{}) {
-		return p
+	if next.Ward == "" || SameWard(next.Ward, p.Ward) {
+		return Place{Ward: cmp.Or(next.Ward, p.Ward), Bed: cmp.Or(next.Bed, p.Bed)}
 	}
-	return Place{Ward: cmp.Or(next.Ward, p.Ward), Bed: next.Bed}
+	return next
+}
+
+// A journey is where a patient is, and the last place that they had in a ward with a phone. While they are somewhere
+// with none, such as a theatre or a mistyped ward, that ward's board and bed stay theirs.
+type journey struct {
+	now, home Place
+	staffed   func(ward string) bool
+}
+
+func (j *journey) to(next Place) {
+	if next.Ward != "" && SameWard(next.Ward, j.home.Ward) {
+		j.now = j.home
+	}
+	j.now = j.now.then(next)
+	if j.now.Ward == "" || j.staffed == nil || j.staffed(j.now.Ward) {
+		j.home = j.now
+	}
 }
 
 // firstPlace is where the patient was registered or, failing that, the ward of whoever wrote first.
-func (s Site) firstPlace(p person) (place Place) {
-	if s.Ward != nil && len(p.history) > 0 {
-		place.Ward = s.Ward(p.history[0].ID)
+func (s Site) firstPlace(p person) journey {
+	j := journey{staffed: s.Staffed}
+	if len(p.history) > 0 {
+		j.to(Place{Ward: s.ward(p.history[0].ID)})
 	}
 	for _, r := range p.registrations() {
-		next := r.Place()
-		if SameWard(next.Ward, place.Ward) {
-			next.Bed = cmp.Or(next.Bed, place.Bed)
-		}
-		place = place.then(next)
+		j.to(r.Place())
 	}
-	return place
+	return j
 }
 
-// changesOfPlace gives the moves and discharges, and each return: a patient who had left, and was registered again
-// under a new key.
+func (s Site) ward(id event.ID) string {
+	if s.Ward == nil {
+		return ""
+	}
+	return s.Ward(id)
+}
+
+// changesOfPlace gives the moves and discharges, and each return of a patient who had left. That is a registration
+// that admits them, names a ward, or is under a new wristband. Any other only changes their details.
 func (p person) changesOfPlace() (changes history) {
 	known := map[string]bool{}
 	for _, r := range p.witness().inCareOrder(p.of(KindRegister, KindMove, KindDischarge)) {
-		key, left := r.Key(PatientType), len(changes) > 0 && changes.last().Kind == KindDischarge
-		if r.Kind != KindRegister || left && !known[key] {
+		left := len(changes) > 0 && changes.last().Kind == KindDischarge
+		if r.Kind != KindRegister || left && (r.admits() || r.Field("ward") != "" || !known[r.band()]) {
 			changes = append(changes, r)
 		}
-		known[key] = true
+		known[r.band()] = true
 	}
 	return changes
 }
 
-// place follows moves and discharges. A patient is discharged only when no move is left that the discharge did not know of.
-func (in *inbox) place(w witness, place Place, changes history) (_ Place, discharged string) {
-	for _, r := range changes.of(KindMove, KindRegister) {
-		place = place.then(r.Place())
-	}
+// whereabouts gives the records that each say where the patient is now. A merge by itself moves and discharges nobody,
+// so a wristband's registration is one of them if it disagrees with the rest, and nothing has been written knowing both.
+func (p person) whereabouts(w witness) history {
+	changes := p.changesOfPlace()
 	current := w.current(changes)
+	returned := current.of(KindRegister).last()
+	current = slices.DeleteFunc(current, func(r *Record) bool {
+		return r.Kind == KindDischarge && returned != nil && returned.knew(r)
+	})
+	if len(w.merges) == 0 {
+		return current
+	}
+	stays := p.untouchedStays(w, changes)
+	all := slices.Concat(stays, current)
+	wards := slices.DeleteFunc(slices.Clone(all), func(r *Record) bool { return r.Field("ward") == "" })
+	if len(current.of(KindDischarge)) > 0 || wards.differ(func(r *Record) string { return wardName(r.Field("ward")) }) {
+		return all
+	}
+	return current
+}
+
+// untouchedStays gives the registration that placed each wristband that has no change of place, either of its own or since its merge.
+func (p person) untouchedStays(w witness, changes history) (stays history) {
+	touched := map[string]bool{}
+	for _, r := range changes {
+		touched[r.band()] = true
+	}
+	for _, merge := range w.merges {
+		knew := func(r *Record) bool { return r.knew(merge) || r.byOutsider() && merge.before(r) }
+		if slices.ContainsFunc(changes, knew) {
+			from, into := merge.Merged()
+			touched[KeyOf(from)] = true
+			touched[KeyOf(into)] = true
+		}
+	}
+	listed := map[string]int{}
+	for _, r := range p.of(KindRegister) {
+		switch i, ok := listed[r.band()]; {
+		case touched[r.band()]:
+		case !ok:
+			listed[r.band()] = len(stays)
+			stays = append(stays, r)
+		case r.Field("ward") != "":
+			stays[i] = r
+		}
+	}
+	return stays
+}
+
+// place follows moves and discharges. A patient is discharged only when no move is left that the discharge did not know of.
+func (in *inbox) place(w witness, p person, sum *Summary) {
+	j := in.site.firstPlace(p)
+	changes := p.changesOfPlace()
+	for i, r := range changes {
+		if r.Kind == KindDischarge {
+			continue
+		}
+		if i > 0 && changes[i-1].Kind == KindDischarge { // the bed was given up
+			j.now.Bed = ""
+			j.home.Bed = ""
+		}
+		j.to(r.Place())
+	}
+	current := p.whereabouts(w)
+	if len(changes) > 0 && changes.last().Kind == KindDischarge && len(current) > len(current.of(KindDischarge)) {
+		for _, r := range current.of(KindMove, KindRegister) { // the stay that has not ended
+			j.to(r.Place())
+		}
+	}
+	sum.Place = j.now
+	if j.home != j.now && j.home.Ward != "" {
+		sum.Home = &j.home
+	}
 	if current.differ(destination) {
 		in.raise(AlertPlace, "Records disagree on where this patient is", current, whereabouts)
+		for _, r := range current.of(KindMove, KindRegister) {
+			sum.Claimed = append(sum.Claimed, r.Field("ward"))
+		}
 	}
 	if len(current) > 0 && len(current.of(KindDischarge)) == len(current) {
-		discharged = cmp.Or(current.last().Field("outcome"), "discharged")
+		sum.Discharged = cmp.Or(current.last().Field("outcome"), "discharged")
 	}
-	return place, discharged
 }
 
 func whereabouts(r *Record) string { return placeInWords(r, r.Field("ward")) }
@@ -83,7 +184,7 @@ func placeInWords(r *Record, ward string) string {
 	case KindDischarge:
 		return joined(" ", "discharged", bracketed(r.Field("outcome")))
 	case KindRegister:
-		return joined(" ", "registered again", labelled("in ward", ward))
+		return joined(" ", "registered", labelled("in ward", ward))
 	}
 	return joined(" ", "moved", labelled("to ward", ward), labelled("bed", r.Field("bed")))
 }

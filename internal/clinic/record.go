@@ -14,7 +14,7 @@ import (
 type Record struct {
 	ID       event.ID        `json:"id"`
 	Position event.Position  `json:"position,omitzero"` // zero until it is stamped
-	Kind     string          `json:"kind"`
+	Kind     string          `json:"kind"`              // as it was meant
 	Entities []event.Entity  `json:"entities"`
 	Time     int64           `json:"time"` // when it was written, by its author's clock, in Unix milliseconds
 	Author   string          `json:"author"`
@@ -26,6 +26,11 @@ type Record struct {
 	entry      *event.Entry
 	zone       *time.Location // of the times in its line; nil is UTC
 	wrongClock bool           // its author's clock was plainly wrong
+	odd        oddFields      // once searched
+	searched   bool
+	refiled    string    // the patient that a split gave it to
+	keyed      string    // its band, once worked out
+	tied       [2]string // the bands of a merge, once worked out
 	atRead     bool
 	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
@@ -33,7 +38,7 @@ type Record struct {
 // NewRecord wraps an entry. It leaves Author and Text empty.
 func NewRecord(e *event.Entry) *Record {
 	return &Record{
-		ID: e.ID, Position: e.Position, Kind: e.Kind, Entities: e.Entities, Time: e.Time,
+		ID: e.ID, Position: e.Position, Kind: KindOf(e.Kind), Entities: e.Entities, Time: e.Time,
 		Body: e.Body, Missing: e.Body == nil, entry: e,
 	}
 }
@@ -48,7 +53,15 @@ func (r *Record) Field(paths ...string) string {
 	return ""
 }
 
-func (r *Record) get(path string) gjson.Result { return gjson.GetBytes(r.Body, path) }
+func (r *Record) get(path string) gjson.Result {
+	if v := gjson.GetBytes(r.Body, path); v.Exists() {
+		return v
+	}
+	return r.oddField(path)
+}
+
+// WrittenKind is the kind byte for byte.
+func (r *Record) WrittenKind() string { return r.entry.Kind }
 
 // text reads any JSON value as words. Of an object it takes what FHIR would display.
 func text(v gjson.Result) string {
@@ -85,10 +98,17 @@ func ref(v gjson.Result) (id event.ID, ok bool) {
 	return id, true
 }
 
-// Key is the key of the first entity of a type that the record names, or empty.
+// Key is the key of the first entity of a type that the record counts for, or empty.
 func (r *Record) Key(entityType string) string {
+	if entityType == PatientType && r.refiled != "" {
+		return r.refiled
+	}
+	return r.writtenKey(entityType)
+}
+
+func (r *Record) writtenKey(entityType string) string {
 	for _, e := range r.Entities {
-		if e.Type == entityType {
+		if TypeOf(e) == entityType {
 			return e.Key
 		}
 	}

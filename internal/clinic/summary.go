@@ -1,6 +1,10 @@
 package clinic
 
-import "lifeboat/internal/event"
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+)
 
 // A Summary is a patient's line on the ward board.
 type Summary struct {
@@ -11,6 +15,16 @@ type Summary struct {
 	Allergies []Allergy `json:"allergies"`
 	// Due is the next dose of each order, soonest first, while the stay lasts.
 	Due []Due `json:"due,omitempty"`
+	// Home is the ward and bed that stay the patient's while Place is one that no phone belongs to.
+	Home *Place `json:"home,omitempty"`
+	// Claimed are the wards that records put the patient in, while they disagree. Each one's board has the patient.
+	Claimed []string `json:"claimed,omitempty"`
+	// Rivals are the people who may share the wristband. The identity then names them all.
+	Rivals []Rival `json:"rivals,omitempty"`
+	// Unsorted are the records that may be another patient's.
+	Unsorted []Unsorted `json:"unsorted,omitempty"`
+	// GroupWithheld says that a blood group is recorded, and that it may be wrong or somebody else's.
+	GroupWithheld bool `json:"group_withheld,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
 	Discharged string `json:"discharged,omitempty"`
 	// MergedInto is the key that stands for this patient, if it is not Key. Keys lists all of the patient's.
@@ -19,6 +33,10 @@ type Summary struct {
 	Alerts     []Alert  `json:"alerts"`
 	Records    int      `json:"records"`
 	Missing    int      `json:"missing"` // how many of the records are known of, but not held
+	// Chains are the patient entities that the fold read. The chart is whole only if all of them are.
+	Chains []event.Entity `json:"-" cbor:"chains"`
+	// Naming is what Key's own registrations call the patient. Only Family gives it.
+	Naming Naming `json:"-" cbor:"-"`
 }
 
 // Summary folds what the ward board shows of a patient.
@@ -27,29 +45,65 @@ func (s Site) Summary(key string) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	return s.summarise(key, p), nil
+	return s.summarise(key, p)
 }
 
-// Named is Summary, with the naming of each of the patient's keys.
-func (s Site) Named(key string) (Summary, map[string]Naming, error) {
-	p, err := s.person(key)
+// Family gives the summary under every key whose chains must be read with one key's, for the cost of about one.
+func (s Site) Family(key string) (map[string]Summary, error) {
+	f, err := s.family(key)
 	if err != nil {
-		return Summary{}, nil, err
+		return nil, err
 	}
-	namings := map[string]Naming{}
-	for _, k := range p.keys {
-		namings[k] = p.naming(k)
+	folded := map[*person]Summary{}
+	for _, p := range f.people {
+		if folded[p], err = s.summarise(p.survivor, *p); err != nil {
+			return nil, err
+		}
 	}
-	return s.summarise(key, p), namings, nil
+	all := map[string]Summary{}
+	namings := f.namings()
+	for _, entity := range f.chains {
+		sum := folded[f.wearer(entity.Key)].under(entity.Key)
+		sum.Naming = namings[KeyOf(entity.Key)]
+		all[entity.Key] = sum
+	}
+	return all, nil
 }
 
-func (s Site) summarise(key string, p person) Summary { return s.summariseWith(key, p, p.drugChart()) }
-
-func (s Site) summariseWith(key string, p person, drugs *drugChart) Summary {
-	sum := Summary{Key: key, Keys: p.keys, Allergies: []Allergy{}, Records: len(p.history)}
-	if p.survivor != key {
-		sum.MergedInto = p.survivor
+// under gives the summary of a surviving key, as it reads under any of the patient's keys.
+func (sum Summary) under(key string) Summary {
+	if key != sum.Key {
+		sum.MergedInto = sum.Key
+		sum.Key = key
 	}
+	return sum
+}
+
+func (sum *Summary) withholdGroup() {
+	sum.GroupWithheld = sum.GroupWithheld || sum.BloodGroup != ""
+	sum.BloodGroup = ""
+}
+
+// InWard reports whether a ward's board has the patient, while they are in care.
+func (sum Summary) InWard(ward string) bool {
+	return SameWard(sum.Place.Ward, ward) || sum.Home != nil && SameWard(sum.Home.Ward, ward) ||
+		slices.ContainsFunc(sum.Claimed, func(claimed string) bool { return SameWard(claimed, ward) }) ||
+		slices.ContainsFunc(sum.Rivals, func(rival Rival) bool { return SameWard(rival.Place.Ward, ward) })
+}
+
+// InCare reports whether the patient is on the boards. A wristband that may be on two people stays there after a
+// discharge, which may be only one's, until somebody has looked.
+func (sum Summary) InCare() bool {
+	open := func(a Alert) bool { return a.Kind == AlertIdentity && !a.Acknowledged }
+	return sum.Records > 0 && (sum.Discharged == "" || slices.ContainsFunc(sum.Alerts, open))
+}
+
+func (s Site) summarise(key string, p person) (Summary, error) {
+	return s.summariseWith(key, p, p.drugChart())
+}
+
+func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, error) {
+	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Allergies: p.allergies(), Records: len(p.history)}
 	for _, r := range p.history {
 		if r.Missing {
 			sum.Missing++
@@ -58,20 +112,24 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) Summary {
 	for _, r := range p.registrations() {
 		sum.Update(r)
 	}
-	for _, r := range p.of(KindAllergy) {
-		sum.Allergies = append(sum.Allergies, r.Allergy())
-	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
 	w := p.witness()
-	sum.BloodGroup = in.bloodGroup(w, p.groupings())
+	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(w, p.groupings())
+	sum.Rivals = in.rivals(w, p)
+	if len(sum.Rivals) > 0 {
+		sum.withholdGroup()
+		sum.Identity = eitherOf(sum.Rivals)
+	}
+	in.unsorted(p, &sum)
 	sum.Triage = in.triage(w, p.triages())
-	sum.Place, sum.Discharged = in.place(w, s.firstPlace(p), p.changesOfPlace())
+	in.place(w, p, &sum)
 	in.vitalsInDoubt(w, p.of(KindVitals))
 	if sum.Discharged == "" {
 		sum.Due = drugs.due()
 	}
 	in.doubleDoses(w, drugs)
 	in.lateArrivals(w, p.history)
+	err := in.mismatches(w, p)
 	sum.Alerts = in.alerts
-	return sum
+	return sum.under(key), err
 }

@@ -3,6 +3,7 @@ package clinic
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -39,31 +40,78 @@ type Unit struct {
 	// UnreadExpires is an expiry that was not understood, as it was written. Expires is then zero. A stored board does
 	// without it until the unit is folded again.
 	UnreadExpires string `json:"unread_expires,omitempty" cbor:"-"`
+	// Keys lists every label that the unit's records were written under. SameAs is its own, if that is not Key.
+	Keys   []string `json:"keys,omitempty"`
+	SameAs string   `json:"same_as,omitempty"`
+	// MaybeUsed says what was done under a label that fits this unit and another of its donation.
+	MaybeUsed []string `json:"maybe_used,omitempty"`
+	// Candidates are the units that Key could mean, if it fits several.
+	Candidates []string `json:"candidates,omitempty"`
+	// Chains are the entities that the fold read. The chart is whole only if all of them are.
+	Chains []event.Entity `json:"-" cbor:"chains"`
 
-	untimed bool // the time of a handover or a return was not understood
+	zone    *time.Location // in which an expiry date ends; nil for UTC
+	untimed bool           // the time of a handover or a return was not understood
 }
 
-// Unit folds a blood unit's chart.
+// Unit folds the chart of the bag that a label is taken for.
 func (s Site) Unit(key string) (*Unit, error) {
-	entity := event.Entity{Type: UnitType, Key: key}
-	h, err := s.read(entity)
+	units, err := s.Donation(key)
+	return units[key], err
+}
+
+// Donation gives the unit under each label that shares a key's donation number.
+func (s Site) Donation(key string) (map[string]*Unit, error) {
+	d, err := s.donation(key)
 	if err != nil {
 		return nil, err
 	}
-	u := &Unit{Key: key, Fate: FateUnknown, Timeline: h}
+	var read []event.Entity
+	for _, b := range d {
+		read = append(read, b.chains.entities()...)
+	}
+	units := map[string]*Unit{}
+	for _, b := range d {
+		own := s.unit(b)
+		own.Chains = read
+		for entity := range b.chains {
+			u := *own
+			if entity.Key != b.key {
+				u.Key = entity.Key
+				u.SameAs = b.key
+			}
+			units[entity.Key] = &u
+		}
+	}
+	return units, nil
+}
+
+func (s Site) unit(b *bag) *Unit {
+	h := b.chains.together()
+	h.refile()
+	u := &Unit{Key: b.key, Keys: b.keys(), Fate: FateUnknown, Timeline: h, MaybeUsed: b.maybeUsed(), zone: s.Zone}
+	for _, candidate := range b.candidates {
+		u.Candidates = append(u.Candidates, candidate.key)
+	}
 	custody := h.of(custodyKinds...)
 	for _, r := range (witness{}).inCareOrder(custody) {
 		u.Apply(r)
 	}
-	in := s.inbox(entity, h)
+	in := s.inbox(event.Entity{Type: UnitType, Key: b.key}, h)
 	if len(u.Patients) > 1 {
-		in.raise(AlertUnit, "Unit "+key+" is recorded as given to more than one patient", h.of(KindTransfusion),
+		in.raise(AlertUnit, "Unit "+b.key+" is recorded as given to more than one patient", h.of(KindTransfusion),
 			func(r *Record) string { return r.Key(PatientType) })
-	} else if current := claims(custody); current.differ(whose) {
-		in.raise(AlertHolder, "Records disagree on who has unit "+key, current, whose)
+	} else if current := claims(custody); current.differ(whoseBand) {
+		in.raise(AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
 	}
+	groupOf := func(r *Record) string { return r.Field("group") }
+	if receipts := groupReceipts(h); slices.ContainsFunc(receipts, func(r *Record) bool { return !sameGroup(groupOf(r), groupOf(receipts[0])) }) {
+		in.raise(AlertGroup, "Receipts disagree on the group of unit "+b.key, receipts, groupOf)
+		u.Group = ""
+	}
+	in.doubtfulLabels(b)
 	u.Alerts = in.alerts
-	return u, nil
+	return u
 }
 
 // claims gives the records that each say where the unit is now. Steps that merely led up to a later one make no
@@ -94,7 +142,7 @@ func (u *Unit) Apply(r *Record) {
 			u.OutSince, u.LongestOut = 0, max(u.LongestOut, r.At()-u.OutSince)
 		}
 	case KindTransfusion:
-		if holder != "" && !slices.Contains(u.Patients, holder) {
+		if holder != "" && !slices.ContainsFunc(u.Patients, func(key string) bool { return KeyOf(key) == r.band() }) {
 			u.Patients = append(u.Patients, holder)
 		}
 	}
@@ -104,7 +152,10 @@ func (u *Unit) Apply(r *Record) {
 }
 
 func (u *Unit) takeExpiry(v gjson.Result) {
-	if expires, ok := expiry(v); ok {
+	if day, err := time.ParseInLocation(time.DateOnly, v.Str, cmp.Or(u.zone, time.UTC)); err == nil {
+		u.Expires = day.AddDate(0, 0, 1).UnixMilli() - 1 // a date alone lasts to the end of that day
+		u.UnreadExpires = ""
+	} else if expires, ok := expiry(v); ok {
 		u.Expires, u.UnreadExpires = expires, ""
 	} else if written := asWritten(v); written != "" {
 		u.Expires, u.UnreadExpires = 0, written
@@ -135,3 +186,6 @@ func whose(r *Record) string {
 	fate, holder := custodyAfter(r)
 	return joined(" ", spaced(fate), bracketed(holder))
 }
+
+// whoseBand is the same for records that differ only in how they spell a holder.
+func whoseBand(r *Record) string { return KeyOf(whose(r)) }

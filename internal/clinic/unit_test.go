@@ -21,7 +21,7 @@ func unit(t *testing.T, s *clinictest.Story) *clinic.Unit {
 
 func TestAUnitsJourney(t *testing.T) {
 	s := clinictest.New()
-	s.Write(1, "G1", "blood_receive", `{"group":"O-","holder":"fridge","expires":"2026-03-02"}`)
+	s.Write(1, "G1", "blood_receive", `{"group":"O-","holder":"fridge","expires":"2026-03-01"}`)
 	equal(t, "holder", unit(t, s).Holder, "fridge")
 	s.Write(1, "G1", "blood_handover", `{"to":"theatre"}`)
 	s.Now = s.Now.Add(40 * time.Minute)

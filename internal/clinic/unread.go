@@ -70,7 +70,7 @@ func (r *Record) unread() string {
 
 // misfit gives a field as it was written, if it is not in its form.
 func (r *Record) misfit(f form) string {
-	if !bytes.Contains(r.Body, []byte(f.field+`"`)) { // which is quicker than parsing
+	if !bytes.Contains(r.Body, []byte(f.field+`"`)) && !r.oddField(f.field).Exists() { // which is quicker than parsing
 		return ""
 	}
 	if v := r.get(f.field); !f.fits(v) {

@@ -17,7 +17,7 @@ const onTime = 30 * time.Minute
 func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 	draft := NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	var warnings []string
-	if key := draft.Key(PatientType); key != "" && slices.Contains([]string{KindOrder, KindDose, KindAllergy}, w.Kind) {
+	if key := draft.Key(PatientType); key != "" && slices.Contains([]string{KindOrder, KindDose, KindAllergy}, draft.Kind) {
 		who, err := s.person(key)
 		if err != nil {
 			return nil, err
@@ -66,8 +66,7 @@ func (s Site) drugWarnings(who person, draft *Record) ([]string, error) {
 }
 
 func (c drugCheck) allergies(drug string) (warnings []string) {
-	for _, r := range c.who.of(KindAllergy) {
-		a := r.Allergy()
+	for _, a := range c.who.allergies() {
 		if class, clashes := c.classes.clash(drug, a.Substance); clashes {
 			warnings = append(warnings, joined(" ", "Allergic to "+joined(" ", a.Substance, bracketed(a.Reaction))+".",
 				around(capital(drug)+" is in the same class: ", class, ".")))
@@ -87,7 +86,7 @@ func (c drugCheck) ordersAgainst(a Allergy) (warnings []string) {
 
 // gone warns of a patient whose stay had ended by the time of the draft.
 func (c drugCheck) gone() string {
-	changes := c.who.witness().current(c.who.changesOfPlace())
+	changes := c.who.whereabouts(c.who.witness())
 	end := changes.last()
 	if end == nil || len(changes.of(KindDischarge)) < len(changes) || c.draft.doneEarlier() && c.draft.At() < end.At() {
 		return ""

@@ -18,11 +18,12 @@ import (
 
 var columns = []string{
 	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
+	"patient", "unit",
 }
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
 func writeCSV(w io.Writer, src Source, standing Standing) error {
-	amending := chains{}
+	amending := newChains()
 	clocks := clinic.NewClocks()
 	err := visitAll(src, func(e *event.Entry) {
 		amending.keep(e, clinic.AmendingKinds)
@@ -45,12 +46,14 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
 		r := clocks.Record(e)
+		amended.Amend(r)
 		by := r.Field("by")
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(r.Describe()), strconv.FormatBool(amended.Struck(&e.Event)), string(e.Body), standing.label(),
+			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), standing.label(),
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
+			identifier(amended.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(amended.KeyFor(clinic.UnitType, r.Key(clinic.UnitType))),
 		)
 	})
 }

@@ -32,7 +32,8 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	}
 	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {
 		r := s.clocks.Record(e)
-		r.Struck, r.Author = s.amended.Struck(&e.Event), src.Author(r.ID)
+		s.amended.Amend(r)
+		r.Author = src.Author(r.ID)
 		resources := s.eventResources(r)
 		return encode(lines, append(resources, provenance(r, resources))...)
 	})

@@ -2,6 +2,8 @@ package export
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
@@ -28,7 +30,11 @@ func (s *survey) noteDrugs(e *event.Entry) {
 
 // foldOrders asks the fold what became of each order, and which order each dose that names none counts against.
 func (s *survey) foldOrders() error {
-	for key := range s.treated {
+	patients := map[string]bool{} // each once, however many keys they have
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(s.treated)), s.amended.MovedTo()) {
+		patients[s.amended.KeyFor(clinic.PatientType, key)] = true
+	}
+	for key := range patients {
 		folded, doses, err := s.site().Orders(key)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,14 +13,25 @@ import (
 // entityResources describes a patient and their stay, or a blood unit.
 func (s *survey) entityResources(entity event.Entity) ([]object, error) {
 	if entity.Type == clinic.UnitType {
+		if s.amended.KeyFor(entity.Type, entity.Key) != entity.Key {
+			return nil, nil // a slip for another label, which would count the bag twice
+		}
 		unit, err := s.site().Unit(entity.Key)
 		if err != nil {
 			return nil, err
 		}
-		return []object{product(unit)}, nil
+		return []object{product(unit, s.now)}, nil
 	}
-	p, err := s.site().Summary(entity.Key)
-	return []object{patient(p), encounter(p)}, err
+	if _, folded := s.summaries[entity.Key]; !folded {
+		family, err := s.site().Family(entity.Key)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(s.summaries, family)
+	}
+	p := s.summaries[entity.Key]
+	delete(s.summaries, entity.Key)
+	return []object{patient(p), encounter(p)}, nil
 }
 
 var genders = map[string]string{"m": "male", "male": "male", "f": "female", "female": "female", "other": "other", "unknown": "unknown"}
@@ -64,9 +76,9 @@ func encounter(p clinic.Summary) object {
 	})
 }
 
-func product(u *clinic.Unit) object {
+func product(u *clinic.Unit, now int64) object {
 	status := "unavailable"
-	if u.Fate == clinic.FateInStock {
+	if u.Available(now, clinic.DefaultLimits) {
 		status = "available"
 	}
 	return resource("BiologicallyDerivedProduct", keyID(u.Key), object{

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"strconv"
 
 	"lifeboat/internal/clinic"
 )
@@ -14,15 +15,21 @@ func (s *survey) eventResources(r *clinic.Record) []object {
 	case patient && r.Kind == clinic.KindVitals:
 		return vitals(r)
 	case patient && r.Kind == clinic.KindAllergy:
-		return []object{allergy(r)}
+		return []object{allergy(r, r.ID.String(), r.Allergy())}
 	case isOrder(r):
 		return []object{s.order(r)}
 	case patient && r.Kind == clinic.KindDose:
 		return []object{s.dose(r)}
 	case patient && (isOperation(r) || r.Kind == clinic.KindTransfusion):
-		return []object{procedure(r)}
+		return []object{s.procedure(r)}
 	}
-	return []object{document(r)}
+	resources := []object{s.document(r)}
+	if r.Key(clinic.PatientType) != "" {
+		for i, listed := range r.Allergies() { // in a registration
+			resources = append(resources, allergy(r, r.ID.String()+"."+strconv.Itoa(i+1), listed))
+		}
+	}
+	return resources
 }
 
 // status gives a resource's status, unless its record is struck.
@@ -51,9 +58,8 @@ func triage(r *clinic.Record) object {
 	})
 }
 
-func allergy(r *clinic.Record) object {
-	a := r.Allergy()
-	return resource("AllergyIntolerance", r.ID.String(), object{
+func allergy(r *clinic.Record, id string, a clinic.Allergy) object {
+	return resource("AllergyIntolerance", id, object{
 		{"patient", subject(r).value},
 		note(r),
 		{"recordedDate", instant(r.At())},
@@ -69,13 +75,13 @@ func isOperation(r *clinic.Record) bool {
 	return r.Kind == clinic.KindSurgery && r.Field("addendum_to") == ""
 }
 
-func procedure(r *clinic.Record) object {
+func (s *survey) procedure(r *clinic.Record) object {
 	start, started := r.Moment("start")
 	performed := member{"performedDateTime", instant(cmp.Or(start, r.At()))}
 	if end, ended := r.Moment("end"); started && ended && start <= end {
 		performed = member{"performedPeriod", object{{"start", instant(start)}, {"end", instant(end)}}}
 	}
-	unit := bloodProduct(r) // R4's usedReference cannot point to one
+	unit := s.bloodProduct(r) // R4's usedReference cannot point to one
 	return resource("Procedure", r.ID.String(), object{
 		status(r, "completed"), subject(r), note(r), performed,
 		{"code", concept(cmp.Or(r.Field("procedure"), r.Kind))},
@@ -85,11 +91,11 @@ func procedure(r *clinic.Record) object {
 	})
 }
 
-func bloodProduct(r *clinic.Record) any {
-	return reference("BiologicallyDerivedProduct", r.Key(clinic.UnitType))
+func (s *survey) bloodProduct(r *clinic.Record) any {
+	return reference("BiologicallyDerivedProduct", s.amended.KeyFor(clinic.UnitType, r.Key(clinic.UnitType)))
 }
 
-func document(r *clinic.Record) object {
+func (s *survey) document(r *clinic.Record) object {
 	first := r.Entities[0]
 	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
 	return resource("DocumentReference", r.ID.String(), object{
@@ -98,6 +104,6 @@ func document(r *clinic.Record) object {
 		{"date", instant(r.Time)},
 		{"description", r.Describe()},
 		{"content", list{object{{"attachment", attachment}}}},
-		{"context", object{{"related", list{bloodProduct(r)}}}},
+		{"context", object{{"related", list{s.bloodProduct(r)}}}},
 	})
 }

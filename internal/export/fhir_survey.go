@@ -1,31 +1,36 @@
 package export
 
 import (
+	"time"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 )
 
 // A survey is what must be known of the whole history before its first resource can be written.
 type survey struct {
-	chains                  // of surveyedKinds
-	entities []event.Entity // patients and units, in order of first mention
-	amended  clinic.Amendments
-	clocks   *clinic.Clocks
-	orders   orders
-	orderOf  map[event.ID]event.ID // for the doses that were folded
-	treated  map[string]bool       // the patients who have orders
+	*chains                  // of surveyedKinds
+	entities  []event.Entity // patients and units, in order of first mention
+	amended   clinic.Amendments
+	clocks    *clinic.Clocks
+	orders    orders
+	orderOf   map[event.ID]event.ID     // for the doses that were folded
+	treated   map[string]bool           // the patients who have orders
+	now       int64                     // by which a unit has expired, or not
+	summaries map[string]clinic.Summary // that were folded with another key's, and are yet to be written
 }
 
 var surveyedKinds = []string{
-	clinic.KindRegister, clinic.KindMerge, clinic.KindMove, clinic.KindDischarge, clinic.KindCorrection, clinic.KindTransfusion,
+	clinic.KindRegister, clinic.KindMerge, clinic.KindSplit, clinic.KindMove, clinic.KindDischarge, clinic.KindCorrection, clinic.KindTransfusion,
 	clinic.KindBloodReceive, clinic.KindBloodHandover, clinic.KindBloodReturn, clinic.KindBloodDiscard,
 }
 
 func takeSurvey(src Source) (*survey, error) {
-	s := &survey{chains: chains{}, clocks: clinic.NewClocks(), orders: orders{}, orderOf: map[event.ID]event.ID{}, treated: map[string]bool{}}
+	s := &survey{chains: newChains(), now: time.Now().UnixMilli(), summaries: map[string]clinic.Summary{}, clocks: clinic.NewClocks(), orders: orders{}, orderOf: map[event.ID]event.ID{}, treated: map[string]bool{}}
 	met := map[event.Entity]bool{}
 	err := visitAll(src, func(e *event.Entry) {
 		for _, entity := range e.Entities {
+			entity.Type = clinic.TypeOf(entity)
 			if (entity.Type == clinic.PatientType || entity.Type == clinic.UnitType) && !met[entity] {
 				s.entities, met[entity] = append(s.entities, entity), true
 			}
@@ -35,10 +40,10 @@ func takeSurvey(src Source) (*survey, error) {
 		s.clocks.Add(e)
 	})
 	if err == nil {
-		err = s.foldOrders()
+		s.amended, err = s.amendments()
 	}
 	if err == nil {
-		s.amended, err = s.amendments()
+		err = s.foldOrders()
 	}
 	return s, err
 }

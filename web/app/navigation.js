@@ -11,19 +11,26 @@ import { reason } from "./words.js";
  * @property {string} title
  * @property {() => Child | Promise<Child>} draw
  * @property {boolean} [live] It is drawn again when the records change.
+ * @property {number} [restMs] How long to leave between those drawings, for a screen that is slow to draw.
  * @property {Entity} [focus] It is a form about this chart.
  * @property {(news: string[]) => void} [hear] Takes what others have just written on that chart.
+ * @property {string} [unrecorded] What going back would lose.
  */
 
 /** @type {Screen[]} */
 let stack = [];
 let pressed = false;
+let drawnAt = 0;
 
 addEventListener("popstate", () => {
   if (stack.length < 2) return;
-  stack.pop();
-  if (stack.length > 1) history.pushState("inside", "");
-  void show();
+  void back();
+  if (stack.length > 1 && history.state !== "inside") history.pushState("inside", "");
+});
+addEventListener("input", ({ target }) => {
+  const screen = current();
+  if (screen?.focus && part("screen").contains(/** @type {Node} */ (target)))
+    screen.unrecorded ??= "What you have typed is not recorded.";
 });
 addEventListener("pointerdown", () => (pressed = true));
 for (const name of ["pointerup", "pointercancel"]) addEventListener(name, () => (pressed = false));
@@ -59,8 +66,25 @@ export function leave(next) {
   return next ? open(next) : show();
 }
 
+/** Leaves this screen, but asks first if that would lose something. */
+function back() {
+  const { unrecorded, focus } = current() ?? {};
+  if (!unrecorded) return leave();
+  const discard = () => {
+    stack.pop();
+    return leave();
+  };
+  const draw = () => [
+    h("p", { class: "problem" }, unrecorded),
+    button("Back to the form", () => leave(), "primary wide"),
+    button("Throw it away", discard, "wide"),
+  ];
+  return open({ title: "Not recorded", focus, draw, hear: current()?.hear });
+}
+
 /** @param {Screen} screen */
 async function content(screen) {
+  drawnAt = performance.now();
   try {
     return h("div", {}, await screen.draw());
   } catch (error) {
@@ -72,20 +96,25 @@ async function show() {
   const screen = current();
   const drawn = screen && (await content(screen));
   if (!screen || screen !== current()) return;
-  const back = stack.length > 1 && button(h("span", { "aria-label": "Back" }, "‹"), () => leave(), "back");
-  fill(part("top"), back, h("h1", {}, screen.title), carerButton);
+  const backButton = stack.length > 1 && button(h("span", { "aria-label": "Back" }, "‹"), back, "back");
+  fill(part("top"), backButton, h("h1", {}, screen.title), carerButton);
   fill(part("screen"), drawn);
   part("tabs").hidden = Boolean(screen.focus);
   if (screen.focus) fill(part("receipt")); // under a new form, the last one's "Recorded" would mislead
   part("screen").scrollTo(0, 0);
 }
 
-/** Brings a live screen up to date. It answers false if it would have moved a button from under a finger. */
-export async function refresh() {
+/**
+ * Brings a live screen up to date. It answers false if the screen is resting, or if that would have moved a button from
+ * under a finger.
+ * @param {boolean} [urgent] Do it even then.
+ */
+export async function refresh(urgent = false) {
   const screen = current();
   if (!screen?.live) return true;
+  if (!urgent && performance.now() - drawnAt < (screen.restMs ?? 0)) return false;
   const drawn = await content(screen);
-  if (pressed || screen !== current()) return false;
+  if ((pressed && !urgent) || screen !== current()) return false;
   if (!drawn.isEqualNode(part("screen").firstChild)) fill(part("screen"), drawn);
   return true;
 }

@@ -42,6 +42,15 @@ export function triageTag({ triage }) {
   return h("span", { class: "triage", "data-category": triage.category }, label);
 }
 
+/**
+ * A patient's bed on a ward's board, and where they are if that is elsewhere.
+ * @param {Summary} patient
+ */
+export function bedOf({ place, home }) {
+  const { bed } = home ?? place;
+  return dotted(bed && `Bed ${bed}`, home && `Now in ${wardName(place.ward)}`);
+}
+
 /** @param {Summary} patient */
 export const substances = (patient) => patient.allergies.map((allergy) => allergy.substance).join(", ");
 
@@ -50,16 +59,18 @@ export const substances = (patient) => patient.allergies.map((allergy) => allerg
  * @param {Summary} patient
  */
 export function patientHeading(patient) {
-  const { key, sex, age, blood_group, place, discharged } = patient;
+  const { key, sex, age, blood_group, group_withheld, place, discharged } = patient;
   const where = discharged
     ? `Discharged: ${discharged}`
     : dotted(wardName(place.ward), place.bed && `bed ${place.bed}`);
+  const group = group_withheld ? "group in doubt" : blood_group && `group ${blood_group}`;
   return h(
     "div",
     { class: "heading" },
     h("div", { class: "split" }, h("strong", { class: "name" }, nameOf(patient)), triageTag(patient)),
     h("p", {}, dotted(key, where)),
-    h("p", {}, dotted(sex && capital(sex), age && `age ${age}`, blood_group && `group ${blood_group}`)),
+    h("p", {}, dotted(sex && capital(sex), age && `age ${age}`, group)),
+    patient.rivals && h("p", { class: "allergies" }, "This wristband may be on more than one person"),
     patient.allergies.length > 0 && h("p", { class: "allergies" }, `Allergic to ${substances(patient)}`),
   );
 }

@@ -10,6 +10,7 @@ const graceMs = 2_000; // for the first connection
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let receiptTimer;
 let evictable = false;
+let online = false;
 
 /** Asks the browser never to clear the records when it is short of room. */
 export async function askToPersist() {
@@ -20,7 +21,12 @@ export async function askToPersist() {
 export const mayBeEvicted = () => evictable;
 
 /** @param {State} state */
-export const stateTag = (state) => h("span", { class: "state", "data-state": state }, states[state]);
+export function stateTag(state) {
+  // With the server gone, nothing is on its way, and the server's copy may be gone too.
+  if (state === "stamped" && !online)
+    return h("span", { class: "state", "data-state": "local" }, "Maybe only on this phone");
+  return h("span", { class: "state", "data-state": state }, states[state]);
+}
 
 /** Tells of a write that has just become local. */
 export function showReceipt() {
@@ -30,11 +36,12 @@ export function showReceipt() {
 }
 
 /** @param {Status} status */
-function serverLine({ online, refused, rebuilding, as_of, local }) {
+function serverLine({ refused, rebuilding, as_of, local, sending }) {
   if (refused) return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
   if (online) return rebuilding && "The server is gathering records from the phones. Keep this app open.";
   if (performance.now() < graceMs) return false;
-  const unsent = local > 0 ? ` ${count(local, "record")} only on this phone.` : " Keep working.";
+  const unsaved = `${count(local + sending, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`;
+  const unsent = local + sending > 0 ? ` ${unsaved}` : " Keep working.";
   return `No server.${as_of ? ` Charts are as of ${when(as_of)}.` : ""}${unsent}`;
 }
 
@@ -49,6 +56,7 @@ function update(element, children) {
 
 /** @param {Status} status */
 export function showStanding(status) {
+  online = status.online;
   const lines = [serverLine(status), status.reading && "This phone is still reading its records."];
   update(
     part("banners"),

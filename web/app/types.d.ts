@@ -2,7 +2,7 @@
 
 export type Entity = { type: string; key: string };
 export type State = "local" | "stamped" | "safe" | "refused";
-export type Body = Record<string, string | number | boolean | undefined>;
+export type Body = Record<string, string | string[] | number | boolean | undefined>;
 export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
 
 export interface Status {
@@ -47,6 +47,21 @@ export interface Alert {
   acknowledged: boolean;
 }
 
+export type Place = { ward: string; bed?: string };
+
+/** One of the people whom a wristband's registrations describe. */
+export interface Rival {
+  name: string;
+  sex?: string;
+  age?: string;
+  born?: string;
+  place: Place;
+  records: string[];
+}
+
+/** Records that may belong to another patient. */
+export type Unsorted = { other: string; records: string[] };
+
 export interface Summary {
   key: string;
   name: string;
@@ -56,7 +71,12 @@ export interface Summary {
   blood_group?: string;
   complaint?: string;
   triage: { scheme?: string; category: string; disputed?: boolean };
-  place: { ward: string; bed?: string };
+  place: Place;
+  /** The ward and bed that are kept while the patient is where no phone belongs. */
+  home?: Place;
+  rivals?: Rival[];
+  unsorted?: Unsorted[];
+  group_withheld?: boolean;
   allergies: { substance: string; reaction?: string }[];
   discharged?: string;
   merged_into?: string;
@@ -106,6 +126,9 @@ export interface Unit {
   fate: "unknown" | "in_stock" | "out" | "transfused" | "discarded";
   holder?: string;
   out_since?: number;
+  same_as?: string;
+  cautions: string[];
+  recipients: Match[];
 }
 
 export interface Label {
@@ -113,12 +136,21 @@ export interface Label {
   code: string;
   patient?: string;
   receiving?: boolean;
+  product?: string;
+  moving?: "out" | "back";
 }
 
 export interface Match {
   key: string;
   name: string;
   ward: string;
+}
+
+export interface Found {
+  matches: Match[];
+  more: number;
+  exact: boolean;
+  units: Unit[];
 }
 
 export interface Notice {
@@ -161,7 +193,8 @@ export interface Calls {
   status(): Status;
   work(how: { visible: boolean; focus?: Entity }): Status;
   board(): Summary[];
-  find(text: string): Match[];
+  find(text: string): Found;
+  checkWard(ward: string): { staffed: boolean; wards: string[] };
   chart(which: { key: string; lines: number }): Chart;
   handover(): Chart[];
   units(): Unit[];

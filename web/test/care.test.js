@@ -36,7 +36,7 @@ test("a shift on the ward", async (t) => {
     assert.deepEqual(
       events.map(({ body }) => body),
       [
-        { name: "Zoë 李", ward: "A", sex: "female", age: "34", by: "Amina" },
+        { name: "Zoë 李", ward: "A", sex: "female", age: "34", admit: true, by: "Amina" },
         { pulse: 118, temp: 38.5, by: "Amina" },
         { procedure: "Laparotomy", side: "left", packs_left: 2, by: "Amina" },
         { findings: "Packs out", addendum_to: events[2].id, by: "Amina" },
@@ -75,7 +75,11 @@ test("a shift on the ward", async (t) => {
   await t.test("an unknown patient is merged, and a correction undoes it", async () => {
     await a.press("Ward");
     await a.record("Unknown patient", { Complaint: "Head injury" });
-    await a.record("Merge", { "The wristband that stays": "p-1" }, "will share one chart");
+    await a.press("Merge");
+    await a.fill({ "The wristband that stays": "p-1" });
+    await a.press("Compare");
+    await a.sees("Zoë 李");
+    await a.press("Record");
     await a.sees("One patient with several wristbands");
     await a.press("Ward");
     await a.sees("1 patient");
@@ -95,10 +99,11 @@ test("a shift on the ward", async (t) => {
     await a.fill({ [number]: "=G12349865432100" });
     await a.press("Record");
     await a.press("Receive");
-    await a.fill({ [number]: "=G12349865432100", "O-": true, Plasma: true });
+    await a.fill({ [number]: "=G12349865432100", "O-": true, "Red cells": true });
     await a.press("Record");
-    await a.sees("was received already, as O- red cells");
+    await a.sees("(O- red cells) was received already");
     await a.page.goBack();
+    await a.press("Throw it away");
     await a.press(/G123498654321-E0336V00/);
     await a.record("Hand over", { "To whom, or where": "Theatre" });
     await a.sees(/Out · Theatre · since/);

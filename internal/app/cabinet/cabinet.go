@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/stock"
@@ -23,6 +24,7 @@ type Cabinet struct {
 	cards   map[event.Entity]*Card
 	tray    map[event.Entity][]byte // canonical entries that are not yet merged into their charts
 	read    progress
+	index   *clinic.Index // of the cards; see kin
 }
 
 // progress is what has been filed of the engine's items.

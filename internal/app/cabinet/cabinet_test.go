@@ -108,7 +108,7 @@ func TestAChartFollowedLateIsOwedUntilItIsReadAgain(t *testing.T) {
 	c := open(memstore.New())
 	read(c, pages()...)
 	want(t, c, away, nil)
-	if found := c.Find("patient", "NAME p-2"); len(found) != 1 || found[0].Entity != away {
+	if found := c.Find("NAME p-2"); len(found) != 1 || found[0].Entity != away {
 		t.Errorf("found %v", found)
 	}
 	if c.Follow(away, 0); !c.Card(away).Owed || c.Card(ours).Owed {

@@ -3,7 +3,6 @@ package cabinet
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -35,7 +34,10 @@ func (c *Cabinet) card(entity event.Entity, now int64) *Card {
 	card := c.cards[entity]
 	if card == nil {
 		card = &Card{Entity: entity}
+		// A new spelling of a key that is followed is part of the same chart.
+		card.Followed = slices.ContainsFunc(c.kin().Kin(entity), func(kin event.Entity) bool { return c.Card(kin).Followed })
 		c.cards[entity] = card
+		c.kin().Add(entity)
 	}
 	card.Used = now
 	return card
@@ -43,11 +45,12 @@ func (c *Cabinet) card(entity event.Entity, now int64) *Card {
 
 // note takes a name and a ward from an entry.
 func (card *Card) note(e *event.Entry) {
-	if e.Body == nil || e.Kind != clinic.KindRegister && e.Kind != clinic.KindMove {
+	kind := clinic.KindOf(e.Kind)
+	if e.Body == nil || kind != clinic.KindRegister && kind != clinic.KindMove {
 		return
 	}
 	r := clinic.NewRecord(e)
-	if e.Kind == clinic.KindRegister {
+	if kind == clinic.KindRegister {
 		id := clinic.Identity{Name: card.Name, Alias: card.Alias}
 		id.Update(r)
 		card.Name, card.Alias = id.Name, id.Alias
@@ -98,34 +101,6 @@ func (c *Cabinet) Card(entity event.Entity) Card {
 		return *card
 	}
 	return Card{Entity: entity}
-}
-
-// Find gives the cards of one type that have every word of some text, in any case. An exact key comes first,
-// and then one that differs only in case.
-func (c *Cabinet) Find(entityType, text string) (found []Card) {
-	words := strings.Fields(strings.ToLower(text))
-	for entity, card := range c.cards {
-		if entity.Type != entityType || len(card.Pages) == 0 && !c.hasChart(entity) {
-			continue
-		}
-		label := strings.ToLower(entity.Key + " " + card.Name + " " + card.Alias)
-		if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(label, word) }) {
-			found = append(found, *card)
-		}
-	}
-	inexact := func(card Card) int {
-		switch {
-		case card.Entity.Key == text:
-			return 0
-		case strings.EqualFold(card.Entity.Key, text):
-			return 1
-		}
-		return 2
-	}
-	slices.SortFunc(found, func(a, b Card) int {
-		return cmp.Or(inexact(a)-inexact(b), cmp.Compare(a.Entity.Key, b.Entity.Key))
-	})
-	return found
 }
 
 // Tidy drops the charts, and later the cards, that are neither needed nor recently used.

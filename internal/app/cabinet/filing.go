@@ -42,7 +42,7 @@ func (c *Cabinet) FileItem(it stock.Item, entries []event.Entry, now int64, keep
 	for i := range entries {
 		e := &entries[i]
 		for j, entity := range e.Entities {
-			if entity.Type != clinic.PatientType && entity.Type != clinic.UnitType {
+			if meant := clinic.TypeOf(entity); meant != clinic.PatientType && meant != clinic.UnitType {
 				continue
 			}
 			card := c.card(entity, now)

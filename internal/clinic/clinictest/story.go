@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 )
 
@@ -102,3 +103,30 @@ func (s *Story) Stretches() (stretches []func() ([]*event.Entry, error), _ error
 
 // Author names a phone by its number.
 func (s *Story) Author(id event.ID) string { return fmt.Sprint("phone ", id.Phone) }
+
+// Kin is clinic.Site's, for the story so far.
+func (s *Story) Kin() func(event.Entity) []event.Entity {
+	var index clinic.Index
+	for _, e := range s.Entries {
+		for _, entity := range e.Entities {
+			index.Add(entity)
+		}
+	}
+	return index.Kin
+}
+
+// Merged is a story in which many phones each register a patient with an allergy, and all are then merged in one row.
+func Merged(keys int) *Story {
+	s := New()
+	phone := func(i int) event.PhoneID { return event.PhoneID(1 + i%140) }
+	for i := range keys {
+		key := fmt.Sprint("P-", i)
+		s.Write(phone(i), key, clinic.KindRegister, `{"name":"Name %d","blood_group":"O+"}`, i)
+		s.Write(phone(i), key, clinic.KindAllergy, `{"substance":"drug %d"}`, i)
+		if i > 0 {
+			s.Write(phone(i), fmt.Sprint("P-", i-1, " ", key), clinic.KindMerge, `{"into":%q}`, key)
+		}
+		s.Write(phone(i+1), key, clinic.KindTriage, `{"category":"red"}`)
+	}
+	return s
+}

@@ -1,12 +1,9 @@
 // Forms for a blood unit's way from the cold store to a patient.
-import { fill, h } from "../../common/dom.js";
+import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
-import { leave } from "../navigation.js";
-import { unitScreen } from "../screens/blood.js";
-import { capital, dotted, reason } from "../words.js";
-import { choice, groups, moment, number, read, required, text, tick } from "./fields.js";
+import { capital, dotted } from "../words.js";
+import { choice, groups, moment, number, required, text, tick } from "./fields.js";
 import { chartForm, formScreen } from "./form.js";
-/** @import { Screen } from "../navigation.js" */
 /** @import { Form } from "./form.js" */
 /** @import { Body, Chart, Unit } from "../types.js" */
 
@@ -16,12 +13,13 @@ const bloodUnit = (key) => ({ type: "blood_unit", key });
 const labelFields = () => [
   text("number", "Donation number, then the boxed character", { ...required, autocapitalize: "characters" }),
   text("code", "Product code", { autocapitalize: "characters" }),
+  h("small", {}, "For blood that was collected here, give the bag's own number, such as WBB-014, and no code."),
 ];
 
 /**
  * Checks the label's number, and gives the rest of the form apart.
  * @param {Body} filled
- * @param {{ patient?: string, receiving?: boolean }} [use] What to warn of: giving it to a patient, or receiving it.
+ * @param {{ patient?: string, receiving?: boolean, product?: string }} [use] What to warn of: giving it to a patient, or receiving it.
  */
 async function checkLabel({ number, code = "", ...body }, use) {
   return { body, ...(await call("checkUnit", { number: String(number), code: String(code), ...use })) };
@@ -30,7 +28,7 @@ async function checkLabel({ number, code = "", ...body }, use) {
 export function receiveForm() {
   /** @param {Body} filled */
   const prepare = async (filled) => {
-    const { key, body, warnings } = await checkLabel(filled, { receiving: true });
+    const { key, body, warnings } = await checkLabel(filled, { receiving: true, product: String(filled.product) });
     return { entity: bloodUnit(key), body, warnings };
   };
   const fields = [
@@ -63,7 +61,8 @@ export function transfusionForm(chart) {
  * @param {Unit} unit
  * @param {Form} form
  */
-function unitForm({ key, group, product }, form) {
+function unitForm({ key: label, same_as, group, product }, form) {
+  const key = same_as ?? label;
   const heading = h(
     "p",
     { class: "card" },
@@ -73,32 +72,29 @@ function unitForm({ key, group, product }, form) {
   return formScreen(bloodUnit(key), { heading, ...form });
 }
 
-/** @param {Unit} unit */
-export const handoverForm = (unit) =>
-  unitForm(unit, { title: "Hand over", kind: "blood_handover", fields: [text("to", "To whom, or where", required)] });
+/**
+ * Warns of a unit that should not leave the cold store, or go back to it, as things stand when Record is pressed.
+ * @param {Unit} unit
+ * @param {"out" | "back"} moving
+ * @returns {Form["prepare"]}
+ */
+const checkMovement = (unit, moving) => async (body) => {
+  const { warnings } = await call("checkUnit", { number: unit.key, code: "", moving });
+  return { body, warnings };
+};
 
 /** @param {Unit} unit */
-export const returnForm = (unit) =>
-  unitForm(unit, { title: "Back to stock", kind: "blood_return", fields: [text("holder", "Kept in")] });
+export function handoverForm(unit) {
+  const fields = [text("to", "To whom, or where", required)];
+  return unitForm(unit, { title: "Hand over", kind: "blood_handover", fields, prepare: checkMovement(unit, "out") });
+}
+
+/** @param {Unit} unit */
+export function returnForm(unit) {
+  const fields = [text("holder", "Kept in")];
+  return unitForm(unit, { title: "Back to stock", kind: "blood_return", fields, prepare: checkMovement(unit, "back") });
+}
 
 /** @param {Unit} unit */
 export const discardForm = (unit) =>
   unitForm(unit, { title: "Discard", kind: "blood_discard", fields: [text("reason", "Why", required)] });
-
-/**
- * Opens any unit by its label. It writes nothing.
- * @returns {Screen}
- */
-export function lookUpForm() {
-  const problem = h("div", { role: "alert" });
-  /** @type {(event: Event) => Promise<void>} */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    return checkLabel(read(form)).then(
-      ({ key }) => leave(unitScreen(key)),
-      (error) => fill(problem, h("p", { class: "problem" }, reason(error))),
-    );
-  };
-  const form = h("form", { onsubmit }, labelFields(), problem, h("button", { class: "primary wide" }, "Open"));
-  return { title: "Find a unit", draw: () => form };
-}

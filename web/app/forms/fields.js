@@ -49,11 +49,10 @@ export const tick = (name, label) => h("label", { class: "tick" }, h("input", { 
  * @param {string} name
  * @param {string} label
  * @param {string[]} values
- * @param {{ required?: boolean, chosen?: string, say?: (value: string) => string }} [options]
+ * @param {{ required?: boolean, chosen?: string, optional?: boolean, say?: (value: string) => string }} [options]
  */
-export function choice(name, label, values, { required, chosen, say = capital } = {}) {
-  const optional = !required && !chosen;
-  let last = "";
+export function choice(name, label, values, { required, chosen, optional = !required && !chosen, say = capital } = {}) {
+  let last = chosen ?? "";
   /** @param {Event} event A second press takes back a slip, such as a blood group that is not known. */
   const onclick = (event) => {
     const radio = /** @type {HTMLInputElement} */ (event.target);

@@ -109,9 +109,15 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
 export const patient = (key) => ({ type: "patient", key });
 
 /**
- * A form on a patient's chart, headed by who they are.
+ * A form on a patient's chart, headed by who they are. It writes on the wristband that was opened, so that the record
+ * stays with that person if a merge is undone. Details go on the wristband that stays, whose own are the ones shown.
  * @param {Chart} chart
  * @param {Form} form
  */
-export const chartForm = (chart, form) =>
-  formScreen(patient(chart.merged_into ?? chart.key), { heading: patientHeading(chart), ...form });
+export function chartForm(chart, form) {
+  const own = form.kind !== "register" && chart.keys.includes(chart.key);
+  return formScreen(patient(own ? chart.key : (chart.merged_into ?? chart.key)), {
+    heading: patientHeading(chart),
+    ...form,
+  });
+}

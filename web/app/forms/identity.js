@@ -3,41 +3,63 @@ import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { open } from "../navigation.js";
 import { chartScreen } from "../screens/chart.js";
-import { nameOf } from "../words.js";
-import { choice, groups, pair, required, text } from "./fields.js";
+import { dotted, nameOf } from "../words.js";
+import { choice, groups, pair, read, required, text } from "./fields.js";
 import { chartForm, formScreen, patient } from "./form.js";
 /** @import { Body, Chart, Summary } from "../types.js" */
 
 /** @param {Partial<Summary>} known */
 const personalFields = (known) => [
-  choice("sex", "Sex", ["female", "male", "unknown"], { chosen: known.sex }),
+  choice("sex", "Sex", ["female", "male", "unknown"], { chosen: known.sex, optional: true }),
   text("age", "Age", { value: known.age }),
   text("complaint", "Complaint", { value: known.complaint }),
-  choice("blood_group", "Blood group, if known", groups, { chosen: known.blood_group }),
+  choice("blood_group", "Blood group, if known", groups, { chosen: known.blood_group, optional: true }),
 ];
 
 /** @param {Summary["place"]} place */
 const placeFields = ({ ward }) => pair(text("ward", "Ward", { value: ward }), text("bed", "Bed"));
 
 /** @param {string} wristband */
-async function wearer(wristband) {
-  const [best] = await call("find", wristband);
-  return best?.key.toLowerCase() === wristband.toLowerCase() ? best : undefined;
+export async function wearer(wristband) {
+  const { exact, matches } = await call("find", wristband);
+  return exact ? matches[0] : undefined;
 }
 
-/** @param {string} ward */
-export function registerForm(ward) {
+/**
+ * Warns of a ward that no phone belongs to, which is often a slip.
+ * @param {Body} body
+ */
+async function wardWarnings({ ward }) {
+  if (!ward) return [];
+  const { staffed, wards } = await call("checkWard", String(ward));
+  if (staffed || wards.length === 0) return [];
+  return [
+    `No phone belongs to “${ward}”. The wards are: ${wards.join(", ")}. The patient will keep their present board and bed.`,
+  ];
+}
+
+/** @param {string} key */
+async function takenWarning(key) {
+  const chart = await call("chart", { key, lines: 0 });
+  const who = dotted(nameOf(chart), chart.sex, chart.age && `age ${chart.age}`);
+  const effect = chart.discharged ? `(discharged: ${chart.discharged}). This admits them again` : "and is in use";
+  return `${key} already belongs to ${who} ${effect}. For anyone else, use another wristband.`;
+}
+
+/**
+ * @param {string} ward
+ * @param {string} [wristband]
+ */
+export function registerForm(ward, wristband) {
   /** @param {Body} filled */
   const prepare = async ({ wristband, ...body }) => {
     const taken = await wearer(String(wristband));
     const key = taken?.key ?? String(wristband);
-    const warnings = taken && [
-      `${key} already belongs to ${taken.name || "a patient"}. This would change their details.`,
-    ];
-    return { entity: patient(key), body, warnings, next: chartScreen(key) };
+    const warnings = [...(taken ? [await takenWarning(key)] : []), ...(await wardWarnings(body))];
+    return { entity: patient(key), body: { ...body, admit: true }, warnings, next: chartScreen(key) };
   };
   const fields = [
-    text("wristband", "Wristband", { ...required, maxlength: 60, autocapitalize: "characters" }),
+    text("wristband", "Wristband", { ...required, value: wristband, maxlength: 60, autocapitalize: "characters" }),
     text("name", "Name", { autocapitalize: "words" }),
     placeFields({ ward }),
     personalFields({}),
@@ -59,29 +81,47 @@ export async function registerUnknown(ward) {
   );
   const fields = [placeFields({ ward }), personalFields({})];
   /** @param {Body} body */
-  const prepare = (body) => ({ body: { ...body, alias }, next: chartScreen(key) });
-  return open(formScreen(patient(key), { title: "Unknown patient", kind: "register", heading, fields, prepare }));
+  const prepare = async (body) => ({
+    body: { ...body, alias },
+    warnings: await wardWarnings(body),
+    next: chartScreen(key),
+  });
+  const screen = formScreen(patient(key), { title: "Unknown patient", kind: "register", heading, fields, prepare });
+  screen.unrecorded = `“${alias}”, ${key}, is not registered. If that is on a wristband, go back and record it.`;
+  return open(screen);
 }
+
+const details = /** @type {const} */ (["name", "sex", "age", "complaint", "blood_group"]);
 
 /** @param {Chart} chart */
 export function detailsForm(chart) {
   const fields = [text("name", "Name", { value: chart.name, autocapitalize: "words" }), personalFields(chart)];
   const shown = new Map(Object.entries(chart));
+  // A value that no button stands for, such as "F" or "A pos", was never shown, so it cannot have been taken away.
+  const hadValue = new Set(Object.keys(read(h("form", {}, personalFields(chart)))));
+  if (chart.name) hadValue.add("name");
   /**
    * Only what was changed is written. The rest would undo whatever someone else has corrected meanwhile.
    * @param {Body} filled
    */
   const prepare = (filled) => {
     const changes = Object.entries(filled).filter(([field, value]) => value !== shown.get(field));
-    if (changes.length === 0) throw new Error("Nothing has been changed");
-    return { body: Object.fromEntries(changes) };
+    const clear = details.filter((field) => hadValue.has(field) && filled[field] === undefined);
+    if (changes.length + clear.length === 0) throw new Error("Nothing has been changed");
+    return { body: { ...Object.fromEntries(changes), ...(clear.length > 0 && { clear }) } };
   };
   return chartForm(chart, { title: "Details", kind: "register", fields, prepare });
 }
 
 /** @param {Chart} chart */
-export const moveForm = (chart) =>
-  chartForm(chart, { title: "Move", kind: "move", fields: [placeFields(chart.place)] });
+export function moveForm(chart) {
+  /** @param {Body} body */
+  const prepare = async (body) => {
+    if (!body.ward && !body.bed) throw new Error("Give a ward or a bed");
+    return { body, warnings: body.ward === chart.place.ward ? [] : await wardWarnings(body) };
+  };
+  return chartForm(chart, { title: "Move", kind: "move", fields: [placeFields(chart.place)], prepare });
+}
 
 /** @param {Chart} chart */
 export function dischargeForm(chart) {
@@ -91,24 +131,4 @@ export function dischargeForm(chart) {
     text("note", "Note"),
   ];
   return chartForm(chart, { title: "Discharge", kind: "discharge", fields });
-}
-
-/** @param {Chart} chart */
-export function mergeForm(chart) {
-  /** @param {Body} body */
-  const prepare = async (body) => {
-    const other = await wearer(String(body.into));
-    if (!other) throw new Error(`This phone knows no wristband ${body.into}. Open it under Find first`);
-    if (chart.keys.includes(other.key)) throw new Error(`${other.key} is this chart already`);
-    const warnings = [
-      `${nameOf(chart)} and ${other.name || other.key} will share one chart. Be sure that they are one person.`,
-    ];
-    return { body: { ...body, into: other.key }, also: [patient(other.key)], warnings };
-  };
-  const fields = [
-    h("p", {}, "For a patient who was registered twice. Both wristbands keep working. To undo it, correct the record."),
-    text("into", "The wristband that stays", required),
-    text("reason", "How you know"),
-  ];
-  return chartForm(chart, { title: "Merge", kind: "merge", fields, prepare });
 }

@@ -1,13 +1,15 @@
 // The blood that is in stock or on its way to a patient, and one unit's chart.
-import { h } from "../../common/dom.js";
+import { fill, h } from "../../common/dom.js";
 import { call } from "../engine.js";
-import { discardForm, handoverForm, lookUpForm, receiveForm, returnForm } from "../forms/blood.js";
+import { discardForm, handoverForm, receiveForm, returnForm } from "../forms/blood.js";
+import { required, text } from "../forms/fields.js";
 import { open } from "../navigation.js";
-import { button, empty } from "../parts.js";
-import { capital, count, dotted, fates, when } from "../words.js";
+import { button, empty, section } from "../parts.js";
+import { capital, count, dotted, fates, reason, when } from "../words.js";
+import { chartScreen } from "./chart.js";
 import { caveats, history, linesAtATime } from "./history.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Unit } from "../types.js" */
+/** @import { Match, Unit } from "../types.js" */
 
 /** @param {Unit} unit */
 function expiry({ expires, unread_expires }) {
@@ -16,9 +18,17 @@ function expiry({ expires, unread_expires }) {
   return expires < Date.now() ? "EXPIRED" : `expires ${when(expires)}`;
 }
 
+/** @param {Match} patient */
+const recipient = ({ key, name }) => (name ? `${name} (${key})` : key);
+
+/** @param {Unit} unit */
+const inUse = ({ fate }) => fate === "in_stock" || fate === "out";
+
 /** @param {Unit} unit */
 function whereabouts(unit) {
   const { fate, holder, out_since } = unit;
+  if (fate === "transfused") return `Given to ${unit.recipients.map(recipient).join(" and ") || "a patient"}`;
+  if (fate === "discarded") return fates[fate];
   return dotted(fates[fate], holder, fate === "out" && out_since && `since ${when(out_since)}`, expiry(unit));
 }
 
@@ -30,10 +40,39 @@ function label(unit) {
       "span",
       {},
       h("strong", {}, capital(unit.product ?? "blood")),
-      h("small", {}, unit.key),
+      h("small", {}, unit.same_as ?? unit.key),
       h("small", { class: unit.fate === "out" && "caution" }, whereabouts(unit)),
+      inUse(unit) && unit.cautions.map((caution) => h("small", { class: "danger" }, caution)),
     ),
   ];
+}
+
+/** @param {Unit} unit */
+export const unitRow = (unit) => button(label(unit), () => open(unitScreen(unit.key)), "row");
+
+/**
+ * Lists every unit of a donation, whatever has become of it, and who was given it.
+ * @returns {Screen}
+ */
+function lookUpScreen() {
+  const results = h("div", { role: "status" });
+  const field = text("number", "Donation number, or the bag's own number", {
+    ...required,
+    autocapitalize: "characters",
+  });
+  const input = /** @type {HTMLInputElement} */ (field.querySelector("input"));
+  async function search() {
+    const { units } = await call("find", input.value);
+    if (units.length === 0) await call("checkUnit", { number: input.value, code: "" }); // which says what is wrong with it
+    fill(results, units.map(unitRow), units.length === 0 && empty("This phone knows no unit with that number."));
+  }
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    return search().catch((error) => fill(results, h("p", { class: "problem" }, reason(error))));
+  };
+  const form = h("form", { onsubmit }, field, h("button", { class: "primary wide" }, "Find"));
+  return { title: "Find a unit", draw: () => [form, results] };
 }
 
 /** @returns {Screen} */
@@ -45,10 +84,10 @@ export function bloodScreen() {
         "div",
         { class: "grid" },
         button("Receive", () => open(receiveForm()), "primary"),
-        button("Find a unit", () => open(lookUpForm())),
+        button("Find a unit", () => open(lookUpScreen())),
       ),
       h("h2", {}, count(units.length, "unit")),
-      ...units.map((unit) => button(label(unit), () => open(unitScreen(unit.key)), "row")),
+      ...units.map(unitRow),
       empty("To transfuse, open the patient's chart."),
     ];
   };
@@ -72,6 +111,10 @@ export function unitScreen(key) {
         button("Hand over", () => open(handoverForm(unit))),
         button("Return", () => open(returnForm(unit))),
         button("Discard", () => open(discardForm(unit))),
+      ),
+      section(
+        "Given to",
+        unit.recipients.map((patient) => button(recipient(patient), () => open(chartScreen(patient.key)), "row")),
       ),
       ...history(unit, query),
     ];

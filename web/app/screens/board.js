@@ -3,7 +3,7 @@ import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { registerForm, registerUnknown } from "../forms/identity.js";
 import { open, refresh } from "../navigation.js";
-import { button, empty, substances, triageTag } from "../parts.js";
+import { bedOf, button, empty, substances, triageTag } from "../parts.js";
 import { count, dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
@@ -22,7 +22,7 @@ function row(patient) {
       "span",
       {},
       h("strong", {}, nameOf(patient)),
-      h("small", {}, dotted(patient.place.bed && `Bed ${patient.place.bed}`, patient.key, patient.complaint)),
+      h("small", {}, dotted(bedOf(patient), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
       alerts > 0 && h("small", { class: "caution" }, `${count(alerts, "alert")} to check`),
     ),

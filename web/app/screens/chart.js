@@ -4,11 +4,13 @@ import { call } from "../engine.js";
 import { transfusionForm } from "../forms/blood.js";
 import { allergyForm, noteForm, surgeryForm, triageForm, vitalsForm } from "../forms/care.js";
 import { doseForm, orderForm, stopForm } from "../forms/drugs.js";
-import { detailsForm, dischargeForm, mergeForm, moveForm } from "../forms/identity.js";
-import { open } from "../navigation.js";
+import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
+import { mergeForm } from "../forms/merge.js";
+import { open, refresh } from "../navigation.js";
 import { button, patientHeading, section } from "../parts.js";
 import { orderText, orderTimes, vitalsText } from "../words.js";
 import { caveats, history, linesAtATime } from "./history.js";
+import { identityDoubts, unknownWristband } from "./identity.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Order } from "../types.js" */
 
@@ -49,13 +51,20 @@ function orderRow(chart, order) {
  */
 export function chartScreen(key) {
   const query = { key, lines: linesAtATime };
+  let meant = false; // the wristband is right, though it has no records
+  const openAnyway = () => {
+    meant = true;
+    return refresh();
+  };
   const draw = async () => {
     const chart = await call("chart", query);
+    if (chart.records === 0 && !meant) return unknownWristband(chart, openAnyway);
     const { vitals, keys, complaint } = chart;
     const buttons = Object.entries(actions()).map(([label, form]) => button(label, () => open(form(chart))));
     return [
       patientHeading(chart),
       ...caveats(chart),
+      ...identityDoubts(chart),
       keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
       complaint && h("p", {}, complaint),
       vitals && h("p", {}, vitalsText(chart)),

@@ -1,18 +1,41 @@
-// Finds a patient of any ward by wristband or name. A scanner that types and presses Enter opens the chart.
+// Finds a patient of any ward by wristband or name, and blood by its number. A scanner that types and presses Enter opens the chart.
 import { fill, h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
 import { button, empty } from "../parts.js";
 import { dotted, wardName } from "../words.js";
+import { unitRow } from "./blood.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Match } from "../types.js" */
+/** @import { Found, Match } from "../types.js" */
 
 /** @param {Match} match */
-function row({ key, name, ward }) {
+export function matchRow({ key, name, ward }) {
   const label = h("span", {}, h("strong", {}, name || "Name not known"), h("small", {}, dotted(key, wardName(ward))));
   return button(label, () => open(chartScreen(key)), "row");
+}
+
+/**
+ * @param {Found} found
+ * @param {string} text
+ * @param {string} ward
+ */
+function listed({ matches, more, exact, units }, text, ward) {
+  const nothing = matches.length + units.length === 0;
+  return [
+    more > 0 && h("p", { class: "lacks caution" }, `Showing ${matches.length} of ${matches.length + more}. Type more.`),
+    matches.map(matchRow),
+    units.map(unitRow),
+    nothing && empty("No match on this phone."),
+    // A wristband that this phone has not met may be the start of ones that it has.
+    !exact &&
+      units.length === 0 &&
+      (nothing || /\p{N}/u.test(text)) && [
+        button(`Open wristband ${text}`, () => open(chartScreen(text)), "wide"),
+        button("Register a new patient", () => open(registerForm(ward)), "wide"),
+      ],
+  ];
 }
 
 /**
@@ -25,24 +48,17 @@ export function findScreen(ward) {
 
   async function search() {
     const text = input.value.trim();
-    const matches = text ? await call("find", text) : [];
-    const others = [
-      button(`Open wristband ${text}`, () => open(chartScreen(text)), "wide"),
-      button("Register a new patient", () => open(registerForm(ward)), "wide"),
-    ];
-    fill(
-      results,
-      matches.map(row),
-      text !== "" && matches.length === 0 && [empty("No match on this phone."), ...others],
-    );
-    return matches;
+    const found = text ? await call("find", text) : undefined;
+    if (text !== input.value.trim()) return undefined; // a later search is on its way
+    fill(results, found && listed(found, text, ward));
+    return found;
   }
 
   /** @param {Event} event */
   async function onsubmit(event) {
     event.preventDefault();
-    const [best] = await search();
-    if (best?.key.toLowerCase() === input.value.trim().toLowerCase()) await open(chartScreen(best.key));
+    const found = await search();
+    if (found?.exact && found.matches[0]) await open(chartScreen(found.matches[0].key));
   }
 
   const draw = () => {

@@ -1,7 +1,8 @@
 // The sheet that one shift hands to the next. On paper it is a table, one patient to a row.
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
-import { button, empty, substances, triageTag } from "../parts.js";
+import { refresh } from "../navigation.js";
+import { bedOf, button, empty, substances, triageTag } from "../parts.js";
 import { count, dotted, nameOf, orderText, orderTimes, vitalsText, wardName } from "../words.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
@@ -11,7 +12,7 @@ const line = (text) => text && h("p", {}, text);
 
 /** @param {Chart} chart */
 function row(chart) {
-  const { key, place, sex, age, blood_group, orders, surgeries } = chart;
+  const { key, sex, age, blood_group, orders, surgeries } = chart;
   const alerts = chart.alerts.filter((alert) => !alert.acknowledged);
   return h(
     "tr",
@@ -20,7 +21,7 @@ function row(chart) {
       "th",
       { scope: "row" },
       h("div", { class: "split" }, h("span", {}, nameOf(chart)), triageTag(chart)),
-      h("small", {}, dotted(place.bed && `Bed ${place.bed}`, key, sex, age && `age ${age}`, blood_group)),
+      h("small", {}, dotted(bedOf(chart), key, sex, age && `age ${age}`, blood_group)),
       chart.allergies.length > 0 && h("p", { class: "danger" }, `Allergic to ${substances(chart)}`),
     ),
     h("td", {}, line(chart.complaint), line(surgeries.at(-1)?.text), line(vitalsText(chart))),
@@ -38,6 +39,12 @@ function row(chart) {
   );
 }
 
+/** Paper cannot catch up, so the sheet is made again first. */
+async function printAfresh() {
+  await refresh(true);
+  print();
+}
+
 /**
  * @param {Status} status
  * @returns {Screen}
@@ -48,12 +55,12 @@ export function handoverScreen({ ward, name }) {
     const made = new Date().toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
     const columns = ["Patient", "Condition", "Drugs", "To check"].map((title) => h("th", { scope: "col" }, title));
     return [
-      button("Print", () => print(), "primary wide"),
+      button("Print", printAfresh, "primary wide"),
       h("h2", {}, dotted(wardName(ward) || "All wards", count(charts.length, "patient"), made, name)),
       charts.length === 0
         ? empty("Nobody is on this board.")
         : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, charts.map(row))),
     ];
   };
-  return { title: "Handover", draw };
+  return { title: "Handover", live: true, restMs: 10_000, draw };
 }

@@ -1,0 +1,98 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A Check is the key to write under for a label that was typed or scanned, and the reasons to look at the bag again.
+type Check struct {
+	Key      string   `json:"key"`
+	Warnings []string `json:"warnings"`
+}
+
+// UnitKey gives the key that a label names. See UnitKeyOf.
+func (s Site) UnitKey(number, productCode string) (string, error) {
+	return UnitKeyOf(number, productCode, func(key string) bool {
+		return s.Kin != nil && len(s.Kin(event.Entity{Type: UnitType, Key: key})) > 0
+	})
+}
+
+// CheckTransfusion gives the reasons not to give the bag with a label to a patient of a blood group, at a time.
+// A label that is merely short for a bag's becomes that bag's. Any other is kept, since it may prove to be another bag.
+func (s Site) CheckTransfusion(key, patientGroup string, now int64, limits Limits) (Check, error) {
+	d, err := s.donation(key)
+	if err != nil {
+		return Check{}, err
+	}
+	check := Check{Key: key, Warnings: []string{}}
+	b := d.holding(key)
+	meant := []*bag{b}
+	switch {
+	case len(b.candidates) > 0:
+		meant = b.candidates
+		check.Warnings = append(check.Warnings, "This label could be "+inWords(meant)+". Give the bag's product code.")
+	case labelOf(key).shortFor(b.label):
+		check.Key = b.key
+		if b.code == "" && len(d) > 1 { // it may be another of the donation, whose code was left out
+			check.Warnings = append(check.Warnings, "This is taken to be "+b.inWords()+". Give its product code if the bag is another.")
+		}
+	default:
+		check.Warnings = append(check.Warnings, "No unit was received as "+key+", so this is taken to be "+b.inWords()+
+			". Check the product code. If the bag is another, receive it first.")
+	}
+	for _, one := range meant {
+		for _, warning := range s.unit(one).Warnings(patientGroup, now, limits) {
+			if len(meant) > 1 {
+				warning = "If it is " + one.key + ": " + warning
+			}
+			check.Warnings = append(check.Warnings, warning)
+		}
+	}
+	return check, nil
+}
+
+// CheckReceipt gives the reasons not to receive a product under a label. The products of one donation share its number,
+// and a receipt of its plasma that replaced that of its red cells would have them checked as plasma.
+func (s Site) CheckReceipt(key, product string) (Check, error) {
+	d, err := s.donation(key)
+	if err != nil {
+		return Check{}, err
+	}
+	check := Check{Key: key, Warnings: []string{}}
+	own := labelOf(key)
+	if own.code != "" && !own.whole() {
+		check.Warnings = append(check.Warnings, own.code+" is not a whole product code, such as E0336V00. "+
+			"Scan the bar code at the bottom left of the label.")
+	}
+	for _, b := range d {
+		sameProduct := cmp.Or(b.contents.Product, product) == cmp.Or(product, b.contents.Product)
+		switch {
+		case !b.received():
+		case own == b.label || sameProduct && (!own.whole() || !b.whole()):
+			check.Warnings = append(check.Warnings, b.inWords()+" was received already, and this would change that unit. "+
+				"For another product of the same donation, give its whole product code.")
+		case product != "" && product == b.contents.Product:
+			check.Warnings = append(check.Warnings, b.inWords()+" is of the same donation and product. Be sure that this is another bag.")
+		}
+	}
+	return check, nil
+}
+
+// Bags gives each unit that has records and shares a key's donation number, in order of key.
+func (s Site) Bags(key string) ([]*Unit, error) {
+	units, err := s.Donation(key)
+	bags := []*Unit{}
+	for _, u := range units {
+		if u.SameAs == "" && len(u.Timeline) > 0 {
+			bags = append(bags, u)
+		}
+	}
+	slices.SortFunc(bags, func(a, b *Unit) int { return cmp.Compare(a.Key, b.Key) })
+	return bags, err
+}
+
+// SameDonation reports whether two keys, or donation numbers, are of one donation.
+func SameDonation(a, b string) bool { return labelOf(a).donation == labelOf(b).donation }

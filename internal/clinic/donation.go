@@ -1,0 +1,174 @@
+package clinic
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A bag is one real unit: the records of its own label, and of every label that was a slip for it.
+type bag struct {
+	label
+	key      string // its own label, as that was written
+	chains   chains
+	own      history // the records of its own label that say where it is
+	contents Unit    // as its receipts give them
+
+	slips      []*bag // the labels that are taken for this one
+	candidates []*bag // if this label fits several bags, and so is taken for none, those bags
+	claimants  []*bag // the labels that have this bag among their candidates
+}
+
+func (b *bag) received() bool { return b.contents.Fate == FateInStock }
+
+// A donation is the bags that share a donation number.
+type donation []*bag
+
+// donation reads every label of a key's donation, and decides which are one bag. The label that was asked for is
+// placed too, though nothing may have been written on it yet.
+func (s Site) donation(key string) (donation, error) {
+	read := chains{}
+	if _, err := s.readKin(read, event.Entity{Type: UnitType, Key: key}); err != nil {
+		return nil, err
+	}
+	var d donation
+	for _, next := range labelsIn(read) {
+		d = d.place(next)
+	}
+	return d, nil
+}
+
+// labelsIn makes a bag of each label. The likeliest to be a real bag's come first.
+func labelsIn(read chains) (labels []*bag) {
+	byCode := map[string]*bag{}
+	for _, entity := range read.entities() {
+		l := labelOf(entity.Key)
+		if byCode[l.code] == nil {
+			byCode[l.code] = &bag{label: l, key: entity.Key, chains: chains{}, contents: Unit{Fate: FateUnknown}}
+			labels = append(labels, byCode[l.code])
+		}
+		byCode[l.code].chains[entity] = read[entity]
+	}
+	for _, b := range labels {
+		b.readOwn()
+	}
+	slices.SortStableFunc(labels, func(a, b *bag) int { return cmp.Compare(b.likelihood(), a.likelihood()) })
+	return labels
+}
+
+// readOwn takes a label's contents from its receipts, and its spelling from the first of them or of its other records.
+func (b *bag) readOwn() {
+	all := b.chains.together()
+	receipts := all.of(KindBloodReceive)
+	b.own = all.of(custodyKinds...)
+	for _, r := range receipts {
+		b.contents.Apply(r)
+	}
+	for _, r := range slices.Concat(receipts, all) {
+		if i := slices.IndexFunc(r.Entities, func(e event.Entity) bool { return b.chains[e] != nil }); i >= 0 {
+			b.key = r.Entities[i].Key
+			return
+		}
+	}
+}
+
+// likelihood ranks a label that was received over one that was only used, and then a whole one over any other.
+func (b *bag) likelihood() (rank int) {
+	for _, holds := range []bool{b.received(), len(b.own) > 0, b.whole()} {
+		rank *= 2
+		if holds {
+			rank++
+		}
+	}
+	return rank
+}
+
+// place adds a label to the bag that it must be, or else as a bag of its own.
+func (d donation) place(next *bag) donation {
+	candidates := slices.DeleteFunc(slices.Clone(d), func(b *bag) bool { return !next.couldBe(b) })
+	nearest := slices.DeleteFunc(slices.Clone(candidates), func(b *bag) bool { return !next.near(b.label) })
+	if len(nearest) > 0 {
+		candidates = nearest
+	}
+	if len(candidates) == 1 {
+		candidates[0].slips = append(candidates[0].slips, next)
+		maps.Copy(candidates[0].chains, next.chains)
+		return d
+	}
+	next.candidates = candidates
+	for _, b := range candidates {
+		b.claimants = append(b.claimants, next)
+	}
+	return append(d, next)
+}
+
+// couldBe reports whether a label may be a slip for a bag. Until a label is received it may be any bag that was.
+// Receiving it under a whole product code, or with other contents, says that it is another.
+func (b *bag) couldBe(other *bag) bool {
+	differ := func(x, y string) bool { return x != "" && y != "" && x != y }
+	switch {
+	case len(other.candidates) > 0 || len(other.own) == 0:
+		return false
+	case b.received():
+		return !b.whole() && !differ(b.contents.Product, other.contents.Product)
+	case other.received():
+		return true
+	}
+	return !b.whole() || b.near(other.label)
+}
+
+// holding gives the bag that a key is taken for.
+func (d donation) holding(key string) *bag {
+	entity := event.Entity{Type: UnitType, Key: key}
+	return d[slices.IndexFunc(d, func(b *bag) bool {
+		_, has := b.chains[entity]
+		return has
+	})]
+}
+
+// keys gives the bag's labels that have records, as they were written.
+func (b *bag) keys() (keys []string) {
+	for _, entity := range b.chains.entities() {
+		if len(b.chains[entity]) > 0 {
+			keys = append(keys, entity.Key)
+		}
+	}
+	return slices.Compact(keys)
+}
+
+// inWords gives words such as "G123498654321-E0336V00 (O- red cells)".
+func (b *bag) inWords() string { return joined(" ", b.key, bracketed(b.contents.Contents())) }
+
+func inWords(bags []*bag) string {
+	var each []string
+	for _, b := range bags {
+		each = append(each, b.inWords())
+	}
+	return joined(" or ", each...)
+}
+
+// doubtfulLabels raises the records whose label was not the bag's, and was not merely short for it either.
+func (in *inbox) doubtfulLabels(b *bag) {
+	for _, slip := range b.slips {
+		if len(slip.own) > 0 && !slip.shortFor(b.label) && !b.shortFor(slip.label) {
+			in.raise(AlertLabel, "Label "+slip.key+" is taken to be "+b.inWords()+
+				". If it is another bag, receive that under its own product code", slip.own, (*Record).Describe)
+		}
+	}
+	if len(b.candidates) > 0 && len(b.own) > 0 {
+		in.raise(AlertLabel, "Label "+b.key+" could be "+inWords(b.candidates)+
+			". Correct its records, and write them again with the bag's product code", b.own, (*Record).Describe)
+	}
+}
+
+// maybeUsed gives the records that took a bag out of stock under a label that could be this one's.
+func (b *bag) maybeUsed() (words []string) {
+	for _, claimant := range b.claimants {
+		for _, r := range claimant.own.of(KindTransfusion, KindBloodDiscard) {
+			words = append(words, whose(r)+" under the label "+claimant.key)
+		}
+	}
+	return words
+}

@@ -1,0 +1,163 @@
+package clinic_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+)
+
+const (
+	donation = "G123498654321"
+	redCells = donation + "-E0336V00"
+	plasma   = donation + "-E0701V00"
+)
+
+// slips are labels that staff have given for redCells.
+var slips = []string{
+	donation, donation + "-E0336", donation + "-E0363V00", donation + "-e0336v00", donation + "-=%5100",
+	donation + "-&>0270061200", donation + "-=G12349865432100", donation + "E0336V00", donation + "H", donation + "-E9999V00",
+}
+
+func unitAs(t *testing.T, s *clinictest.Story, key string) *clinic.Unit {
+	t.Helper()
+	u, err := site(s).Unit(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return u
+}
+
+func mentions(t *testing.T, what string, texts []string, words string) {
+	t.Helper()
+	if !strings.Contains(strings.Join(texts, "\n"), words) {
+		t.Errorf("%s: %q says nothing of %q", what, texts, words)
+	}
+}
+
+func TestASlipInTheProductCodeIsStillTheSameBag(t *testing.T) {
+	for _, slip := range slips {
+		s := clinictest.New()
+		s.Offline(2)
+		s.Offline(3)
+		s.Write(1, redCells, "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		check, _ := site(s).CheckTransfusion(slip, "O+", s.Now.UnixMilli(), clinic.DefaultLimits)
+		mentions(t, slip, check.Warnings, "Not compatible")
+
+		s.Write(2, "P "+slip, "transfusion", `{}`)
+		equal(t, slip+": the real bag", unitAs(t, s, redCells).Fate, "transfused")
+		s.Write(3, "Q "+redCells, "transfusion", `{}`)
+		for _, key := range []string{"P", "Q"} {
+			equal(t, slip+": alerts of "+key, openKinds(patient(t, s, key).Alerts), []string{"unit"})
+		}
+		bags, _ := site(s).Bags(donation)
+		equal(t, slip+": bags", []any{len(bags), bags[0].Key, bags[0].Patients}, []any{1, redCells, []string{"P", "Q"}})
+	}
+}
+
+func TestASlipAtTheReceiptIsStillTheSameBag(t *testing.T) {
+	for _, slip := range slips {
+		s := clinictest.New()
+		s.Write(1, slip, "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		s.Write(2, "P "+redCells, "transfusion", `{}`)
+		u := unitAs(t, s, slip)
+		equal(t, slip, []string{u.Fate, unitAs(t, s, redCells).Group}, []string{"transfused", "A+"})
+	}
+}
+
+func TestABagThatWasNeverReceivedIsStillOneBag(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P "+donation, "transfusion", `{}`)
+	s.Write(2, "Q "+redCells, "transfusion", `{}`)
+	equal(t, "alerts", openKinds(unitAs(t, s, redCells).Alerts), []string{"unit"})
+}
+
+func TestReceivingAnotherProductSetsItApart(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, redCells, "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	s.Write(1, "P "+plasma, "transfusion", `{}`)
+	equal(t, "before", openKinds(unitAs(t, s, redCells).Alerts), []string{"label"})
+	s.Write(1, plasma, "blood_receive", `{"group":"O-","product":"plasma"}`)
+	u := unitAs(t, s, redCells)
+	equal(t, "after", []any{u.Fate, len(u.Alerts), unitAs(t, s, plasma).Fate}, []any{"in_stock", 0, "transfused"})
+}
+
+func TestALabelThatFitsTwoBagsPutsBothInDoubt(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, redCells, "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	s.Write(1, plasma, "blood_receive", `{"group":"O-","product":"plasma"}`)
+	s.Write(1, "P", "register", `{"blood_group":"A+"}`)
+	equal(t, "a code cut short", unitAs(t, s, donation+"-E07").SameAs, plasma)
+	check, _ := site(s).CheckTransfusion(donation, "A+", 0, clinic.DefaultLimits)
+	mentions(t, "no code", check.Warnings, "If it is "+plasma+": Not compatible")
+
+	s.Write(1, "P "+donation, "transfusion", `{}`)
+	equal(t, "the label's alerts", openKinds(unitAs(t, s, donation).Alerts), []string{"label"})
+	equal(t, "the patient's", openKinds(patient(t, s, "P").Alerts), []string{"mismatch"})
+	for _, key := range []string{redCells, plasma} {
+		mentions(t, key, unitAs(t, s, key).Cautions(0, clinic.DefaultLimits), "may be the unit that was transfused (P)")
+	}
+}
+
+func TestAnIncompatibilityThatShowsAfterwardsIsRaised(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	wrong := s.Write(2, "P "+redCells, "transfusion", `{}`)
+	s.Write(1, redCells, "blood_receive", `{"group":"A+","product":"red_cells"}`)
+	equal(t, "with no group", len(patient(t, s, "P").Alerts), 0)
+	s.Write(3, "P", "register", `{"blood_group":"O+"}`)
+	sum, _ := site(s).Summary("P")
+	equal(t, "on the board", openKinds(sum.Alerts), []string{"mismatch"})
+	mentions(t, "alert", []string{sum.Alerts[0].Text}, "the unit is A+ red cells and the patient is O+")
+	s.Write(3, "P "+redCells, "correction", `{"target":%q}`, wrong)
+	equal(t, "once corrected", len(patient(t, s, "P").Alerts), 0)
+}
+
+func TestReceiptsThatDisagreeWithholdTheUnitsGroup(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Write(1, redCells, "blood_receive", `{"group":"A+"}`)
+	s.Write(2, donation, "blood_receive", `{"group":"O-"}`)
+	u := unitAs(t, s, redCells)
+	equal(t, "unit", []any{u.Group, openKinds(u.Alerts)}, []any{"", []string{"group"}})
+}
+
+func TestASplitTakesATransfusionsUnitWithIt(t *testing.T) {
+	s := clinictest.New()
+	splitOff(s, "P Q "+redCells, s.Write(1, "P "+redCells, "transfusion", `{}`))
+	equal(t, "recipients", unitAs(t, s, redCells).Patients, []string{"Q"})
+}
+
+func TestWhatALabelNames(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, redCells, "blood_receive", `{}`)
+	for typed, want := range map[[2]string]string{
+		{"=G12349865432100", "=<E0336V00"}: redCells,
+		{"g1234 98 654321 h", "e0336v00"}:  redCells,
+		{redCells, ""}:                     redCells, // as the app shows it
+		{donation, ""}:                     donation,
+		{"wbb-٠١٤", ""}:                    "WBB-014",
+		{"G123498654312", ""}:              "", // no check character, and not known
+		{"G123498654312H", ""}:             "",
+		{"G12349865432", ""}:               "",
+		{"=<E0336V00", ""}:                 "",
+		{" ", ""}:                          "",
+	} {
+		key, err := site(s).UnitKey(typed[0], typed[1])
+		equal(t, typed[0], []any{key, err == nil}, []any{want, want != ""})
+	}
+}
+
+func TestWarningsAtTheFridge(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "G1", "blood_receive", `{"expires":"2026-03-01"}`)
+	s.Write(1, "G1", "blood_handover", `{}`)
+	after := func(d time.Duration) int64 { return s.Now.Add(d).UnixMilli() }
+	equal(t, "on its last day", unit(t, s).ReturnWarnings(after(0), clinic.DefaultLimits), []string{})
+	mentions(t, "too warm", unit(t, s).ReturnWarnings(after(time.Hour), clinic.DefaultLimits), "should not go back")
+	s.Write(1, "G1", "blood_return", `{}`)
+	equal(t, "available until midnight", unit(t, s).Available(after(21*time.Hour), clinic.DefaultLimits), true)
+	equal(t, "and after it", unit(t, s).Cautions(after(22*time.Hour), clinic.DefaultLimits), []string{"This unit has expired."})
+}

@@ -1,0 +1,150 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// A person is one patient's chart: that of a key, of its other spellings and of every key merged with it, less the
+// records that splits took away and with those that they brought.
+type person struct {
+	history
+	keys     []string // as they were written, sorted
+	survivor string   // the key that stands for them all
+	family   *family
+}
+
+// A family is the patients whose chains must be read together, since a merge or a split has named them together.
+// Nearly every family is one patient.
+type family struct {
+	chains   []event.Entity // all that were read
+	all      history
+	links    Links
+	people   []*person
+	byBand   map[string]*person // by the band that survives
+	unsorted map[*person][]doubt
+}
+
+// A band is a wristband, as KeyOf gives it. band is the one that a record counts for.
+func (r *Record) band() string {
+	if r.keyed == "" {
+		r.keyed = KeyOf(r.Key(PatientType))
+	}
+	return r.keyed
+}
+
+// patientKeys are the keys of all the patients that a record is on.
+func (r *Record) patientKeys() (keys []string) {
+	if r.refiled != "" {
+		return []string{r.refiled}
+	}
+	for _, e := range r.Entities {
+		if TypeOf(e) == PatientType {
+			keys = append(keys, e.Key)
+		}
+	}
+	return keys
+}
+
+// person reads one patient's chart.
+func (s Site) person(key string) (person, error) {
+	f, err := s.family(key)
+	if err != nil {
+		return person{}, err
+	}
+	return *f.wearer(key), nil
+}
+
+// family reads a patient's chains, and every chain that a merge or a split ties to them, even one that was undone.
+func (s Site) family(key string) (*family, error) {
+	read := chains{}
+	for queue := []string{key}; len(queue) > 0; queue = queue[1:] {
+		added, err := s.readKin(read, event.Entity{Type: PatientType, Key: queue[0]})
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range added {
+			for _, r := range h {
+				if (r.Kind == KindMerge || r.Kind == KindSplit) && !r.Missing {
+					queue = append(queue, r.patientKeys()...)
+				}
+			}
+		}
+	}
+	f := &family{chains: read.entities(), all: read.together(), byBand: map[string]*person{}}
+	for _, merge := range f.all.of(KindMerge) {
+		f.links.Add(merge)
+	}
+	f.all.refile()
+	f.gather(read)
+	f.unsorted = f.doubts()
+	return f, nil
+}
+
+// wearer gives the patient who has a key, or nil if nobody in the family has.
+func (f *family) wearer(key string) *person { return f.byBand[f.links.Survivor(KeyOf(key))] }
+
+// gather makes the family's people, and gives each their keys and their records.
+func (f *family) gather(read chains) {
+	for _, entity := range f.chains {
+		p := f.wearer(entity.Key)
+		if p == nil {
+			p = &person{family: f, survivor: entity.Key}
+			f.byBand[f.links.Survivor(KeyOf(entity.Key))] = p
+			f.people = append(f.people, p)
+		}
+		if len(read[entity]) > 0 {
+			p.keys = append(p.keys, entity.Key)
+		}
+	}
+	f.shareOut()
+	for band, p := range f.byBand {
+		p.survivor = cmp.Or(p.spelling(band), p.survivor)
+		if len(p.keys) == 0 {
+			p.keys = []string{p.survivor}
+		}
+		p.keys = slices.Compact(p.keys)
+	}
+}
+
+// shareOut puts each record on the charts that it names. Each has its own copy, since a correction counts only on the
+// charts that the correction is on.
+func (f *family) shareOut() {
+	if len(f.people) == 1 {
+		f.people[0].history = f.all
+		return
+	}
+	for _, r := range f.all {
+		for _, key := range r.patientKeys() {
+			if p := f.wearer(key); p != nil && (len(p.history) == 0 || p.last().ID != r.ID) {
+				own := *r
+				p.history = append(p.history, &own)
+			}
+		}
+	}
+	undone := f.all.struck()
+	for _, p := range f.people {
+		p.strike()
+		for _, r := range p.history {
+			if r.Kind == KindMerge || r.Kind == KindSplit { // either side can undo these
+				r.Struck = undone[r.ID]
+			}
+		}
+	}
+}
+
+// spelling gives a band as it was first registered or, failing that, as it was first written.
+func (p person) spelling(band string) string {
+	for _, records := range []history{p.of(KindRegister), p.history} {
+		for _, r := range records {
+			for _, key := range r.patientKeys() {
+				if KeyOf(key) == band {
+					return key
+				}
+			}
+		}
+	}
+	return ""
+}

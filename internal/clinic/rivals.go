@@ -1,0 +1,195 @@
+package clinic
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lifeboat/internal/event"
+)
+
+// A Rival is one of the people whom the registrations of one wristband describe, when they cannot all be one person.
+type Rival struct {
+	Identity
+	Place Place `json:"place"`
+	// Records are the registrations, and the records whose authors knew of no other rival.
+	Records []event.ID `json:"records"`
+
+	registrations history
+}
+
+// A trait is a field that tells people apart.
+type trait struct {
+	field string
+	of    func(*Identity) *string
+	agree func(a, b string) bool // of two values that say something
+}
+
+var traits = []trait{
+	{"name", func(id *Identity) *string { return &id.Name }, sameName},
+	{"sex", func(id *Identity) *string { return &id.Sex }, sameSex},
+	{"age", func(id *Identity) *string { return &id.Age }, sameAge},
+	{"born", func(id *Identity) *string { return &id.Born }, sameBirth},
+}
+
+func (t trait) differs(a, b *Identity) bool {
+	x := Fold(*t.of(a))
+	y := Fold(*t.of(b))
+	blank := func(value string) bool { return value == "" || strings.HasPrefix(value, "unknown") }
+	return !blank(x) && !blank(y) && !t.agree(x, y)
+}
+
+// sameName allows for another order of the words, and for a name that is only part of the other.
+func sameName(a, b string) bool {
+	words := func(name string) []string {
+		return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
+	}
+	within := func(part, whole []string) bool {
+		return !slices.ContainsFunc(part, func(word string) bool { return !slices.Contains(whole, word) })
+	}
+	return within(words(a), words(b)) || within(words(b), words(a))
+}
+
+// sameSex takes M for male, and F for female.
+func sameSex(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+
+// sameAge allows for two people's guesses: a fifth of the age, and at least a year.
+func sameAge(a, b string) bool {
+	x, errX := strconv.ParseFloat(a, 64)
+	y, errY := strconv.ParseFloat(b, 64)
+	if errX != nil || errY != nil {
+		return a == b
+	}
+	return math.Abs(x-y) <= max(1, max(x, y)/5)
+}
+
+// sameBirth allows for a date that is only a year, or a month.
+func sameBirth(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+
+// rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
+// are not compared, since whoever merged them has said that they are one person.
+func (in *inbox) rivals(w witness, p person) (rivals []Rival) {
+	var bands []string
+	byBand := map[string]history{}
+	for _, r := range p.of(KindRegister) {
+		byBand[r.band()] = append(byBand[r.band()], r)
+		if len(byBand[r.band()]) == 2 {
+			bands = append(bands, r.band())
+		}
+	}
+	for _, band := range bands {
+		found := in.site.rivalsIn(w, byBand[band])
+		if len(found) < 2 {
+			continue
+		}
+		var disputed history
+		for i := range found {
+			disputed = append(disputed, found[i].registrations...)
+			found[i].Records = p.recordsOf(w, found, i)
+		}
+		in.raise(AlertIdentity, "Wristband "+disputed[0].Key(PatientType)+" may be on more than one person", disputed, particulars)
+		rivals = append(rivals, found...)
+	}
+	return rivals
+}
+
+// rivalsIn sorts one wristband's registrations into as few people as can be.
+func (s Site) rivalsIn(w witness, registrations history) (rivals []Rival) {
+	claims := w.claims(registrations)
+	for _, r := range registrations {
+		claim, ok := claims[r]
+		if !ok {
+			continue
+		}
+		i := slices.IndexFunc(rivals, func(rival Rival) bool {
+			return !slices.ContainsFunc(traits, func(t trait) bool { return t.differs(&rival.Identity, claim) })
+		})
+		if i < 0 {
+			i = len(rivals)
+			rivals = append(rivals, Rival{Place: Place{Ward: s.ward(r.ID)}})
+		}
+		rivals[i].take(*claim)
+		rivals[i].Place = rivals[i].Place.then(r.Place())
+		rivals[i].registrations = append(rivals[i].registrations, r)
+	}
+	return rivals
+}
+
+// claims gives what each registration says, less the traits that a later one knowingly changed. One that is left
+// with no trait has no claim. An arrival changes nothing knowingly, since it says who has come, not who was here.
+func (w witness) claims(registrations history) map[*Record]*Identity {
+	claims := map[*Record]*Identity{}
+	standing := map[string]history{} // by trait
+	spelt := map[string]bool{}
+	for _, r := range registrations {
+		arrival := r.admits() || !spelt[r.Key(PatientType)]
+		spelt[r.Key(PatientType)] = true
+		claim := identityIn(r)
+		claims[r] = &claim
+		for _, t := range traits {
+			if *t.of(&claim) == "" && !r.clears(t.field) {
+				continue
+			}
+			standing[t.field] = slices.DeleteFunc(standing[t.field], func(old *Record) bool {
+				replaced := !arrival && w.saw(r, old)
+				if replaced {
+					*t.of(claims[old]) = ""
+				}
+				return replaced
+			})
+			standing[t.field] = append(standing[t.field], r)
+		}
+	}
+	for r, claim := range claims {
+		if !slices.ContainsFunc(traits, func(t trait) bool { return *t.of(claim) != "" }) {
+			delete(claims, r)
+		}
+	}
+	return claims
+}
+
+// recordsOf gives one rival's registrations, and the records whose authors had heard of that rival alone.
+func (p person) recordsOf(w witness, rivals []Rival, own int) (ids []event.ID) {
+	for _, r := range p.history {
+		heardOf := func(rival Rival) bool {
+			return slices.ContainsFunc(rival.registrations, func(first *Record) bool { return first.before(r) && w.saw(r, first) })
+		}
+		registers := func(rival Rival) bool { return slices.Contains(rival.registrations, r) }
+		others := slices.Concat(rivals[:own], rivals[own+1:])
+		alone := heardOf(rivals[own]) && !slices.ContainsFunc(others, heardOf) && !slices.ContainsFunc(others, registers)
+		if r.movable() && (registers(rivals[own]) || alone) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// eitherOf names all the rivals, so that nothing shows one's name with another's age.
+func eitherOf(rivals []Rival) (either Identity) {
+	for _, t := range traits {
+		var values []string
+		for _, rival := range rivals {
+			values = append(values, *t.of(&rival.Identity))
+		}
+		if slices.ContainsFunc(values, func(value string) bool { return value != "" }) {
+			*t.of(&either) = alternatives(values)
+		}
+	}
+	var complaints []string
+	for _, rival := range rivals {
+		complaints = append(complaints, rival.Complaint)
+	}
+	either.Complaint = joined("; ", complaints...)
+	return either
+}
+
+// alternatives gives words such as "5 or 52", or "Amina or ?" if one of them is not known.
+func alternatives(values []string) string {
+	for i, value := range values {
+		if value == "" {
+			values[i] = "?"
+		}
+	}
+	return strings.Join(slices.Compact(values), " or ")
+}

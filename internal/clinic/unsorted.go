@@ -1,0 +1,111 @@
+package clinic
+
+import (
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// Unsorted names the records on a chart that may be another patient's, until a split says whose they are.
+type Unsorted struct {
+	Other   string     `json:"other"` // that patient's key
+	Records []event.ID `json:"records"`
+}
+
+// A doubt is the records of one chart that were written by someone who took two patients for one.
+type doubt struct {
+	holder, other *person
+	records       history
+	why           string
+}
+
+// doubts finds the records that were written while a merge stood that is now undone, and those written without knowing
+// of a split. Both patients are given each doubt.
+func (f *family) doubts() map[*person][]doubt {
+	if len(f.people) == 1 {
+		return nil
+	}
+	found := map[*person][]doubt{}
+	add := func(d doubt, suspect func(*Record) bool) {
+		for _, r := range d.holder.history {
+			if r.stands() && r.movable() && suspect(r) {
+				d.records = append(d.records, r)
+			}
+		}
+		d.records = d.unsorted()
+		if len(d.records) > 0 {
+			found[d.holder] = append(found[d.holder], d)
+			found[d.other] = append(found[d.other], d)
+		}
+	}
+	undoing := map[event.ID]*Record{}
+	for _, r := range f.all.of(KindCorrection) {
+		undoing[r.Ref("target")] = r
+	}
+	for _, tie := range f.all {
+		if tie.Missing || tie.Kind != KindMerge && tie.Kind != KindSplit {
+			continue
+		}
+		fromKey, intoKey := tie.Merged()
+		from := f.wearer(fromKey)
+		into := f.wearer(intoKey)
+		switch undo := undoing[tie.ID]; {
+		case from == into:
+		case tie.Kind == KindMerge && undo != nil:
+			const why = "Written while the two were merged"
+			whileMerged := func(r *Record) bool { return r.knew(tie) && !r.knew(undo) }
+			add(doubt{holder: from, other: into, why: why}, whileMerged)
+			add(doubt{holder: into, other: from, why: why}, whileMerged)
+		case tie.Kind == KindSplit && !tie.Struck && len(tie.moved()) > 0:
+			unaware := func(r *Record) bool { return tie.before(r) && !r.knew(tie) && !r.byOutsider() }
+			add(doubt{holder: from, other: into, why: "Written without knowing that they are two patients"}, unaware)
+		}
+	}
+	return found
+}
+
+// knew reports whether a record was written by someone who held another.
+func (r *Record) knew(other *Record) bool { return other.before(r) && r.held(other) }
+
+// byOutsider reports whether an outside system wrote the record. Those are shown no chart, and choose a key for themselves.
+func (r *Record) byOutsider() bool { return r.ID.Phone == 0 }
+
+// unsorted leaves out the records that the author of a split between the two patients had seen, or has moved.
+func (d doubt) unsorted() history {
+	splits := slices.DeleteFunc(d.holder.of(KindSplit), func(split *Record) bool {
+		from, into := split.Merged()
+		return d.holder.family.wearer(from) != d.holder || d.holder.family.wearer(into) != d.other
+	})
+	return slices.DeleteFunc(d.records, func(r *Record) bool {
+		return r.refiled != "" || slices.ContainsFunc(splits, func(split *Record) bool { return split.knew(r) })
+	})
+}
+
+// allergies has the patient's own, and those on another chart that may be theirs.
+func (p person) allergies() []Allergy {
+	all := p.history.allergies()
+	for _, d := range p.doubts() {
+		if d.holder.survivor != p.survivor {
+			all = append(all, d.records.allergies()...)
+		}
+	}
+	return all
+}
+
+func (p person) doubts() []doubt { return p.family.unsorted[p.family.wearer(p.survivor)] }
+
+// unsorted raises each doubt on both charts. Until a split ends it, a blood group in it shows on neither.
+func (in *inbox) unsorted(p person, sum *Summary) {
+	for _, d := range p.doubts() {
+		headline := d.why + ", so these records on " + d.holder.survivor + " may belong to " + d.other.survivor
+		alert := in.raise(AlertUnsorted, headline, d.records, (*Record).Describe)
+		alert.Remedy = "Open " + d.holder.survivor + " and sort its records to settle it."
+		if d.holder.survivor != p.survivor {
+			continue
+		}
+		sum.Unsorted = append(sum.Unsorted, Unsorted{Other: d.other.survivor, Records: alert.Events})
+		if len(d.records.groupings()) > 0 {
+			sum.withholdGroup()
+		}
+	}
+}

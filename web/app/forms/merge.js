@@ -1,0 +1,101 @@
+// Joins the charts of a patient who was registered twice. Both are shown before anything is written.
+import { fill, h } from "../../common/dom.js";
+import { call } from "../engine.js";
+import { leave } from "../navigation.js";
+import { button, patientHeading } from "../parts.js";
+import { count, dotted, reason } from "../words.js";
+import { read, required, text } from "./fields.js";
+import { formScreen, patient } from "./form.js";
+import { wearer } from "./identity.js";
+import { splitForm } from "./split.js";
+/** @import { Screen } from "../navigation.js" */
+/** @import { Body, Chart } from "../types.js" */
+
+/**
+ * @param {string} title
+ * @param {Chart} chart
+ */
+const side = (title, chart) => [
+  h("h2", {}, title),
+  patientHeading(chart),
+  h("small", {}, dotted(chart.complaint, count(chart.records, "record"))),
+  !chart.complete && h("p", { class: "lacks caution" }, chart.lacks),
+];
+
+/**
+ * What two charts say differently, which is the best sign that they are two people.
+ * @param {Chart} a
+ * @param {Chart} b
+ */
+function differences(a, b) {
+  /** @type {Record<string, (chart: Chart) => string | undefined>} */
+  const facts = {
+    name: ({ name }) => name,
+    sex: ({ sex }) => (sex === "unknown" ? "" : sex),
+    age: ({ age }) => age,
+    "blood group": ({ blood_group }) => blood_group,
+    triage: ({ triage }) => triage.category,
+    place: ({ discharged, place }) => (discharged ? `discharged: ${discharged}` : place.ward),
+  };
+  return Object.entries(facts)
+    .filter(([, of]) => of(a) && of(b) && of(a) !== of(b))
+    .map(([fact, of]) => `${fact} (${of(a)}; ${of(b)})`);
+}
+
+/**
+ * @param {Chart} duplicate
+ * @param {Chart} stays
+ */
+function confirmForm(duplicate, stays) {
+  const into = stays.merged_into ?? stays.key;
+  const differing = differences(duplicate, stays);
+  /** @param {Body} body */
+  const prepare = (body) => ({
+    body: { ...body, into },
+    also: [patient(into)],
+    warnings: differing.length > 0 ? [`They differ in ${differing.join(", ")}. Be sure that they are one person.`] : [],
+  });
+  const fields = [
+    ...side("This chart", duplicate),
+    ...side("The chart that stays", stays),
+    h("p", {}, "These will share one chart, and both wristbands will open it. To undo that, correct the merge."),
+    text("reason", "How you know"),
+  ];
+  return formScreen(patient(duplicate.merged_into ?? duplicate.key), {
+    title: "Merge",
+    kind: "merge",
+    fields,
+    prepare,
+  });
+}
+
+/**
+ * Asks for the other wristband. It writes nothing.
+ * @param {Chart} chart
+ * @returns {Screen}
+ */
+export function mergeForm(chart) {
+  const problem = h("div", { role: "alert" });
+  async function compare() {
+    const typed = String(read(form).into);
+    const other = await wearer(typed);
+    if (!other) throw new Error(`This phone knows no wristband ${typed}. Open it under Find first`);
+    if (chart.keys.includes(other.key)) throw new Error(`${other.key} is this chart already`);
+    await leave(confirmForm(chart, await call("chart", { key: other.key, lines: 0 })));
+  }
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    return compare().catch((error) => fill(problem, h("p", { class: "problem" }, reason(error))));
+  };
+  const form = h(
+    "form",
+    { onsubmit },
+    h("p", {}, "For a patient who was registered twice."),
+    text("into", "The wristband that stays", { ...required, autocapitalize: "characters" }),
+    problem,
+    h("button", { class: "primary wide" }, "Compare"),
+  );
+  const split = button("Two people on this chart? Split it", async () => leave(await splitForm(chart)), "wide");
+  return { title: "Merge", draw: () => [patientHeading(chart), form, split] };
+}
