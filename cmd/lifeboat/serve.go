@@ -63,6 +63,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 	flags.BoolVar(&options.setup, "setup", false, "on an empty folder, have someone start a site or give the kit in a browser")
 	flags.Var((*urlList)(&cfg.URLs), "url", "the address that phones are given, as https://HOST:PORT (default: from --listen)")
 	flags.Var((*urlList)(&cfg.Peers), "peer", "the address of another server of the site; may be repeated")
+	flags.BoolVar(&cfg.Mirror, "mirror", false, "only copy the leader, and never take over; for a place that phones cannot reach")
 	flags.StringVar(&cfg.Copy, "copy", "", "keep an encrypted copy in `DIR`, a folder on a USB stick; a replacement reads it first")
 	flags.BoolVar(&options.noMDNS, "no-mdns", false, "do not announce the server on the local network")
 	flags.BoolVar(&options.logJSON, "log-json", false, "log as JSON lines")

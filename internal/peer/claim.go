@@ -38,12 +38,29 @@ type Standing struct {
 	Leading bool `json:"leading"`
 	// Term is the term that it is stamping in, if any.
 	Term event.Term `json:"term,string"`
+	// Phones is how many are in touch with it.
+	Phones int `json:"phones,omitempty"`
+	// HadPhones is true if any has been since it began to lead.
+	HadPhones bool `json:"had_phones,omitempty"`
+	// Mirror is true of a server that only copies, and will never take over.
+	Mirror bool `json:"mirror,omitempty"`
 	// DiskFailed is true of a server that could not take over.
 	DiskFailed bool `json:"disk_failed,omitempty"`
 }
 
-// Outranks reports whether a server that is stamping in term, or in none if that is zero, must yield to c.
-func (c Claim) Outranks(term event.Term) bool { return c.Leading && c.Term > term }
+// Outranks reports whether a server that stands as other must yield to s. The one that has the phones leads, since
+// a server that they cannot reach is of no use to them however high its term.
+func (s Standing) Outranks(other Standing) bool {
+	switch {
+	case !s.Leading || s.Term == 0:
+		return false
+	case s.Phones != other.Phones:
+		return s.Phones > other.Phones
+	case s.HadPhones != other.HadPhones:
+		return s.HadPhones
+	}
+	return s.Term > other.Term
+}
 
 // An envelope is a claim on the wire.
 type envelope struct {

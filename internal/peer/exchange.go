@@ -33,14 +33,14 @@ func (w *Watcher) answer(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return seal(Claim{Process: w.process, URL: w.cfg.URL, Standing: w.cfg.Standing(r.Context())}, w.cfg.Identity, binding)
+	return seal(Claim{Process: w.process, URL: w.cfg.URL(), Standing: w.cfg.Standing(r.Context())}, w.cfg.Identity, binding)
 }
 
 // ask introduces this server to the one at url, and returns that one's claim.
 func (w *Watcher) ask(ctx context.Context, url string) (Claim, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	introduction, err := seal(Claim{Process: w.process, URL: w.cfg.URL}, w.cfg.Identity, unbound)
+	introduction, err := seal(Claim{Process: w.process, URL: w.cfg.URL()}, w.cfg.Identity, unbound)
 	if err != nil {
 		return Claim{}, err
 	}

@@ -30,7 +30,7 @@ func newKit() *kit.Kit { return must(kit.New("Test", nil, time.Now(), rand.Reade
 func start(t *testing.T, id *kit.Identity, term event.Term) *Watcher {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	w := NewWatcher(Config{
-		Identity: id.Server, URL: "https://" + listener.Addr().String(), Log: slog.New(slog.DiscardHandler),
+		Identity: id.Server, URL: func() string { return "https://" + listener.Addr().String() }, Log: slog.New(slog.DiscardHandler),
 		Standing: func(context.Context) Standing { return Standing{Leading: true, Term: term} },
 	})
 	web := http.Server{Handler: w}
@@ -52,18 +52,18 @@ func TestOneIntroductionLetsBothSeeEachOther(t *testing.T) {
 	id := must(newKit().NewIdentity(rand.Reader))
 	high := event.NewTerm(1<<31, 1)
 	a, b := start(t, id, 7), start(t, id, high)
-	a.Watch(b.cfg.URL)
-	if seen := seenBy(t, a); len(seen) != 1 || seen[0].Term != high || !seen[0].Outranks(7) || seen[0].Outranks(high) {
+	a.Watch(b.cfg.URL())
+	if seen := seenBy(t, a); len(seen) != 1 || seen[0].Term != high || !seen[0].Outranks(Standing{Term: 7}) || seen[0].Outranks(Standing{Term: high}) {
 		t.Errorf("a saw %+v", seen)
 	}
-	if seen := seenBy(t, b); len(seen) != 1 || seen[0].Term != 7 || seen[0].Address != a.cfg.URL {
+	if seen := seenBy(t, b); len(seen) != 1 || seen[0].Term != 7 || seen[0].Address != a.cfg.URL() {
 		t.Errorf("b saw %+v", seen)
 	}
 }
 
 func TestServerDoesNotSeeItselfUnderAnotherName(t *testing.T) {
 	w := start(t, must(newKit().NewIdentity(rand.Reader)), 1)
-	w.Watch(strings.Replace(w.cfg.URL, "127.0.0.1", "localhost", 1))
+	w.Watch(strings.Replace(w.cfg.URL(), "127.0.0.1", "localhost", 1))
 	if seen := seenBy(t, w); len(seen) != 0 {
 		t.Errorf("saw %+v", seen)
 	}
@@ -71,7 +71,7 @@ func TestServerDoesNotSeeItselfUnderAnotherName(t *testing.T) {
 
 func TestAnotherSitesServerIsNeitherSeenNorWatched(t *testing.T) {
 	a, b := start(t, must(newKit().NewIdentity(rand.Reader)), 1), start(t, must(newKit().NewIdentity(rand.Reader)), 9)
-	a.Watch(b.cfg.URL)
+	a.Watch(b.cfg.URL())
 	if seen := append(seenBy(t, a), seenBy(t, b)...); len(seen) != 0 || len(b.asked) != 0 {
 		t.Errorf("saw %+v, and b asks %v", seen, b.asked)
 	}

@@ -25,7 +25,7 @@ const (
 // Config is what a Watcher needs.
 type Config struct {
 	Identity trust.Server
-	URL      string // this server's
+	URL      func() string // this server's
 	// Standing says whether this server takes phones, and in which term it is stamping.
 	Standing func(context.Context) Standing
 	Dialer   link.Dialer
@@ -81,7 +81,7 @@ func (w *Watcher) Watch(urls ...string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, url := range urls {
-		if url != w.cfg.URL && w.asked[url] == nil && len(w.asked) < maxWatched {
+		if url != w.cfg.URL() && w.asked[url] == nil && len(w.asked) < maxWatched {
 			asked := make(chan struct{})
 			w.asked[url] = asked
 			go w.watch(url, sync.OnceFunc(func() { close(asked) }))

@@ -95,6 +95,9 @@ func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Refusal:
 		return fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	case *wire.Elsewhere:
+		p.sentTo = m.URL
+		return fmt.Errorf("that server is a spare, and says that the leader is at %q", m.URL)
 	case *wire.AskRoster:
 		p.send(&wire.Roster{Pieces: wire.Fitting(p.roster.Beyond(m.Have))})
 		return nil

@@ -75,7 +75,8 @@ type Phone struct {
 	outbox *outbox
 	charts *charts
 	recall recall
-	link   *link // nil while there is no connection
+	link   *link  // nil while there is no connection
+	sentTo string // where a spare last said that the leader is
 
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
 	pruning
@@ -187,8 +188,10 @@ func (p *Phone) Stock() *stock.Stock { return p.stock }
 // Addresses is where to look for a server.
 func (p *Phone) Addresses() []string {
 	addresses := p.roster.Addresses()
-	if p.id.URL != "" && !slices.Contains(addresses, p.id.URL) {
-		addresses = append(addresses, p.id.URL)
+	for _, url := range []string{p.sentTo, p.id.URL} {
+		if url != "" && !slices.Contains(addresses, url) {
+			addresses = append(addresses, url)
+		}
 	}
 	return addresses
 }

@@ -34,11 +34,12 @@ type core struct {
 	hooks
 
 	// Only the pump and its inputs touch these.
-	server   *server.Server
-	links    map[server.Conn]*sendqueue.Queue
-	lastConn server.Conn
-	barriers []chan error
-	pauses   pauseWatch
+	server    *server.Server
+	links     map[server.Conn]*sendqueue.Queue
+	lastConn  server.Conn
+	barriers  []chan error
+	pauses    pauseWatch
+	hadPhones bool
 }
 
 // hooks are a core's ties to its host. The pump calls them.

@@ -2,15 +2,19 @@ package serverhost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
+	"lifeboat/internal/peer"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/phonehost"
+	"lifeboat/internal/roster"
 	"lifeboat/internal/store"
 	"lifeboat/internal/wake"
 )
@@ -22,8 +26,46 @@ const (
 	silenceJitter = 700 * time.Millisecond
 )
 
-// follow keeps a full copy of the server at leader, and hands it what it lacks, until ctx ends or it goes silent.
-func (h *Host) follow(ctx context.Context, leader string) error {
+// follow keeps a full copy of the server at leader, and hands it what it lacks, until ctx ends or it is time to take
+// over: the leader has gone silent, or more phones are stranded here than it has.
+func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err error) {
+	patience := silence + rand.N(silenceJitter)
+	err = h.mirrorUntil(ctx, leader, func(r role, heard *pulse) bool {
+		since := time.Now().Add(-patience)
+		standing, led := h.ledSince(r.mirror, leader, since)
+		if !led && !heard.since(since) {
+			h.cfg.Log.Warn("the other server has gone silent; taking over", "peer", leader)
+			return true
+		}
+		stranded = led && r.callers.stranded(time.Now()) > standing.Phones
+		if stranded {
+			h.cfg.Log.Warn("phones cannot reach the other server; taking over", "peer", leader)
+		}
+		return stranded
+	})
+	return stranded, err
+}
+
+// copyOnly follows whichever server leads, and returns when another does. While none does, it waits.
+func (h *Host) copyOnly(ctx context.Context, known *roster.Roster) error {
+	addresses := slices.DeleteFunc(slices.Concat(h.cfg.Peers, known.Addresses()), func(url string) bool { return url == h.URL() })
+	if len(addresses) == 0 {
+		return errors.New("a mirror needs --peer, the address of the server to copy")
+	}
+	following := addresses[0]
+	if leader, ok := h.outrankedBy(known, peer.Standing{}); ok {
+		following = leader.Address
+	}
+	return h.mirrorUntil(ctx, following, func(r role, _ *pulse) (moved bool) {
+		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led {
+			r.mirror.Do(func(p *phone.Phone, _ clock.Now) { _, moved = h.outrankedBy(p.Roster(), peer.Standing{}) })
+		}
+		return moved
+	})
+}
+
+// mirrorUntil runs the mirror engine against the server at leader, until ctx ends or done says so.
+func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *pulse) bool) error {
 	engine, err := phone.OpenMirror(h.store, h.Identity(), h.cfg.Server.Random)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
@@ -36,28 +78,31 @@ func (h *Host) follow(ctx context.Context, leader string) error {
 		Store: disk, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
 		Addresses: []string{leader}, Skip: func(url string) bool { return url != leader },
 	})
-	h.setRole(role{mirror: mirror, disk: disk, following: leader})
+	spare := role{mirror: mirror, disk: disk, following: leader, callers: &callers{}}
+	h.setRole(spare)
 	defer mirror.Close()
 	defer h.setRole(role{})
 
-	for patience := silence + rand.N(silenceJitter); wake.After(ctx, reviewEvery); {
-		if since := time.Now().Add(-patience); !heard.since(since) && !h.ledSince(mirror, leader, since) {
-			h.cfg.Log.Warn("the other server has gone silent; taking over", "peer", leader)
-			return nil
+	for wake.After(ctx, reviewEvery) {
+		if done(spare, &heard) {
+			break
 		}
 	}
 	return nil
 }
 
 // ledSince reports whether the server at leader has said since t that it is leading, and may be believed.
-func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (led bool) {
+func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (standing peer.Standing, led bool) {
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
 		h.peers.Watch(p.Roster().Addresses()...)
 		for _, s := range h.peers.Since(t) {
-			led = led || s.Address == leader && s.Leading && !p.Roster().ServerRevoked(s.Key)
+			if s.Address == leader && s.Leading && !p.Roster().ServerRevoked(s.Key) {
+				standing = s.Standing
+				led = true
+			}
 		}
 	})
-	return led
+	return standing, led
 }
 
 func copyOf(mirror *phonehost.Host) *Copy {

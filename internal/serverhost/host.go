@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -40,6 +41,8 @@ type Config struct {
 	Listen string
 	URLs   []string // given to phones; by default, worked out from Listen
 	Peers  []string // other servers, beyond those on the roster
+	// Mirror makes a server that only copies the leader, and never takes over.
+	Mirror bool
 	MDNS   bool
 	Copy   string // a folder, which may come and go, for a continuous encrypted copy
 	// Server has the deciding code's settings. The host fills in Identity, New, Addresses, Workers and Random.
@@ -50,6 +53,8 @@ type Config struct {
 	Clock   clock.Source
 	Dialer  link.Dialer // reaches other servers
 	Disk    diskstore.Options
+	// Interfaces lists the machine's addresses. By default it asks the system.
+	Interfaces func() ([]net.Addr, error)
 	// Listening, if set, is told the address once the port is taken.
 	Listening func(address string)
 	// WrapStore, if set, is put between the server and its store.
@@ -60,6 +65,9 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	if c.Clock == nil {
 		c.Clock = clock.System()
+	}
+	if c.Interfaces == nil {
+		c.Interfaces = net.InterfaceAddrs
 	}
 	c.Workers = cmp.Or(c.Workers, runtime.GOMAXPROCS(0))
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
@@ -73,6 +81,7 @@ type Host struct {
 	folder *folder.Server
 	store  store.Store
 	web    *web
+	urls   atomic.Pointer[[]string] // given to phones
 	peers  *peer.Watcher
 	usb    *usbcopy.Keeper // nil without Config.Copy
 	root   trust.Secret    // the kit's, if it was given, until the copy has been read
@@ -90,6 +99,7 @@ type role struct {
 	mirror    *phonehost.Host
 	disk      *watchedStore // the mirror's
 	following string
+	callers   *callers // the mirror's
 }
 
 func (r role) diskFailure() error {
@@ -130,7 +140,12 @@ func Open(cfg Config) (*Host, error) {
 // Run serves until ctx ends or the server cannot go on. Then it syncs, and lets go of the folder and the port.
 func (h *Host) Run(ctx context.Context) error {
 	stopCopy := h.startCopy(ctx)
+	watching, stopWatching := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { h.followAddress(watching) })
 	err := h.takeRoles(ctx)
+	stopWatching()
+	watcher.Wait()
 	stopCopy()
 	h.peers.Close()
 	h.web.close()
@@ -178,7 +193,7 @@ func (h *Host) Dir() string { return h.folder.Dir }
 func (h *Host) Now() clock.Now { return h.cfg.Clock() }
 
 // URL is the address that phones are given.
-func (h *Host) URL() string { return h.cfg.URLs[0] }
+func (h *Host) URL() string { return (*h.urls.Load())[0] }
 
 // Address is where the server is listening.
-func (h *Host) Address() string { return h.web.address }
+func (h *Host) Address() string { return h.web.listening.String() }

@@ -235,7 +235,7 @@ func TestReachableIP(t *testing.T) {
 		{"10.0.0.5", lan, "10.0.0.5"},
 		{"0.0.0.0", on("127.0.0.1"), "127.0.0.1"},
 	} {
-		if got := reachableIP(net.ParseIP(c.listening), c.interfaces); got.String() != c.want {
+		if got := reachableIP(net.ParseIP(c.listening), c.interfaces, nil); got.String() != c.want {
 			t.Errorf("listening on %s gave %s, want %s", c.listening, got, c.want)
 		}
 	}

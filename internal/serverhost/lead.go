@@ -13,10 +13,11 @@ import (
 	"lifeboat/internal/wake"
 )
 
-// lead takes phones until ctx ends, or a server with a higher term answers.
-func (h *Host) lead(ctx context.Context) error {
+// lead takes phones until ctx ends, or a server that outranks it answers. If it has taken over for stranded phones,
+// it first gives them time to come.
+func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
-	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), h.cfg.URLs
+	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
 	s, err := server.Open(h.store, h.folder.Shelf, cfg, h.Now())
 	if err != nil {
@@ -34,12 +35,13 @@ func (h *Host) lead(ctx context.Context) error {
 		var outranked bool
 		_ = c.peek(func(s *server.Server) { // the core stops only when this returns
 			term = s.Term()
-			leader, outranked = h.outrankedBy(s.Roster(), term)
+			leader, outranked = h.outrankedBy(s.Roster(), c.standing())
+			s.MoveTo(*h.urls.Load())
 			h.shareAddresses(s)
 			progress.review(s, int(c.lastConn)-len(c.links))
 		})
-		if outranked {
-			h.cfg.Log.Warn("another server has a higher term; handing over", "peer", leader.Address, "term", leader.Term)
+		if outranked && (!stranded || time.Since(progress.began) > strandedFor) {
+			h.cfg.Log.Warn("another server has more phones, or a higher term; handing over", "peer", leader.Address, "phones", leader.Phones, "term", leader.Term)
 			return nil
 		}
 		cfg.New = cfg.New && (term == 0 || h.found(ctx, c) != nil)
@@ -63,7 +65,7 @@ func (h *Host) found(ctx context.Context, c *core) error {
 func (h *Host) shareAddresses(s *server.Server) {
 	h.peers.Watch(s.Roster().Addresses()...)
 	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
-		news := !slices.Contains(s.Roster().Addresses(), seen.URL) && !s.Roster().ServerRevoked(seen.Key)
+		news := !seen.Mirror && !slices.Contains(s.Roster().Addresses(), seen.URL) && !s.Roster().ServerRevoked(seen.Key)
 		if news && s.AddAddress(seen.URL) == nil {
 			h.cfg.Log.Info("phones are told of another server", "url", seen.URL, "key", hex.EncodeToString(seen.Key[:]))
 		}
@@ -74,9 +76,16 @@ func (h *Host) shareAddresses(s *server.Server) {
 // filled does not keep its spare from taking over.
 func (h *Host) standing(ctx context.Context) peer.Standing {
 	current, _ := h.currentRole()
-	var term event.Term
-	if current.core == nil || current.core.do(ctx, func(s *server.Server) { term = s.Term() }) != nil {
-		return peer.Standing{DiskFailed: current.diskFailure() != nil}
+	var standing peer.Standing
+	if current.core == nil || current.core.do(ctx, func(*server.Server) { standing = current.core.standing() }) != nil {
+		return peer.Standing{Mirror: h.cfg.Mirror, DiskFailed: current.diskFailure() != nil}
 	}
-	return peer.Standing{Leading: true, Term: term}
+	return standing
+}
+
+// standing must be called with the server to itself.
+func (c *core) standing() peer.Standing {
+	phones := c.server.PhonesInTouch()
+	c.hadPhones = c.hadPhones || phones > 0
+	return peer.Standing{Leading: true, Term: c.server.Term(), Phones: phones, HadPhones: c.hadPhones}
 }

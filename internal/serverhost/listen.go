@@ -8,10 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
-	"lifeboat/internal/discovery"
 	"lifeboat/internal/link"
 	"lifeboat/internal/peer"
 	"lifeboat/internal/stock"
@@ -28,15 +26,21 @@ const (
 
 // web is the server's one listener, and its announcement.
 type web struct {
-	address    string
+	listening  *net.TCPAddr
+	ip         net.IP // at which others reach it
 	server     *http.Server
 	unannounce func() error
 }
 
 func (w *web) close() {
 	w.server.Close()
+	w.stopAnnouncing()
+}
+
+func (w *web) stopAnnouncing() {
 	if w.unannounce != nil {
 		_ = w.unannounce() // only closes sockets
+		w.unannounce = nil
 	}
 }
 
@@ -45,55 +49,28 @@ func (h *Host) listen() error {
 	if err != nil {
 		return fmt.Errorf("cannot listen on %q: %w", h.cfg.Listen, err)
 	}
-	address := listener.Addr().(*net.TCPAddr)
-	ip := reachableIP(address.IP, net.InterfaceAddrs)
-	if len(h.cfg.URLs) == 0 {
-		h.cfg.URLs = []string{DefaultURL(address)}
-	}
+	h.web = &web{listening: listener.Addr().(*net.TCPAddr)}
+	h.useAddress(reachableIP(h.web.listening.IP, h.cfg.Interfaces, nil))
 	secure, err := h.tlsConfig()
 	if err != nil {
+		h.web.stopAnnouncing()
 		listener.Close()
 		return err
 	}
 	h.peers = peer.NewWatcher(peer.Config{
-		Identity: h.Identity(), URL: h.URL(), Standing: h.standing, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
+		Identity: h.Identity(), URL: h.URL, Standing: h.standing, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
 	})
-	h.web = &web{address: address.String(), server: &http.Server{
+	h.web.server = &http.Server{
 		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug),
-	}}
+	}
 	go h.web.server.Serve(link.Secure(sparingFiles(listener), secure)) //nolint:errcheck // it ends only when it is closed
-	if h.cfg.MDNS && !ip.IsLoopback() {
-		if h.web.unannounce, err = discovery.Announce(h.Identity(), []net.IP{ip}, address.Port); err != nil {
-			h.cfg.Log.Warn("cannot announce the server by mDNS; phones need its address", "error", err)
-		}
-	}
 	return nil
-}
-
-// DefaultURL is the address that phones are given for a listener, unless the operator names another.
-func DefaultURL(listening *net.TCPAddr) string {
-	return "https://" + net.JoinHostPort(reachableIP(listening.IP, net.InterfaceAddrs).String(), strconv.Itoa(listening.Port))
-}
-
-// reachableIP is the address at which others can reach a listener. For one on every interface, it is the
-// machine's first IPv4 address, or loopback if it has no network.
-func reachableIP(listening net.IP, interfaces func() ([]net.Addr, error)) net.IP {
-	if !listening.IsUnspecified() {
-		return listening
-	}
-	addresses, _ := interfaces() // none is the same as no network
-	for _, address := range addresses {
-		if network, ok := address.(*net.IPNet); ok && network.IP.To4() != nil && network.IP.IsGlobalUnicast() {
-			return network.IP
-		}
-	}
-	return net.IPv4(127, 0, 0, 1)
 }
 
 func (h *Host) tlsConfig() (*tls.Config, error) {
 	var hosts []string
-	for _, address := range h.cfg.URLs {
+	for _, address := range *h.urls.Load() {
 		u, err := url.Parse(address)
 		if err != nil {
 			return nil, err
@@ -141,12 +118,23 @@ func (h *Host) routes() http.Handler {
 func (h *Host) acceptLink(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), holdLinks)
 	defer cancel()
-	current, err := h.awaitRole(ctx, func(r role) bool { return r.core != nil && r.core.commits.failure() == nil })
+	began := time.Now()
+	var leader string
+	current, err := h.awaitRole(ctx, func(r role) bool {
+		leader = h.leaderFor(r, began)
+		return leader != "" || r.core != nil && r.core.commits.failure() == nil
+	})
 	if err != nil {
 		http.Error(w, "not taking phones now", http.StatusServiceUnavailable)
 		return
 	}
-	if conn, err := link.Accept(w, r); err == nil {
+	conn, err := link.Accept(w, r)
+	if err != nil {
+		return
+	}
+	if leader == "" {
 		go current.core.serve(conn)
+	} else if err := h.sendOn(conn, current, leader); err != nil {
+		h.cfg.Log.Debug("a phone could not be sent on to the leader", "error", err)
 	}
 }

@@ -33,12 +33,17 @@ func (h *Host) takeRoles(ctx context.Context) error {
 	look, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
 	h.peers.AwaitFirstRound(look)
+	var stranded bool // phones have been coming here, and cannot reach the leader
 	for ctx.Err() == nil {
 		var err error
-		if leader, ok := h.outrankedBy(known, 0); ok {
-			err = h.follow(ctx, leader.Address)
-		} else {
-			err = h.lead(ctx)
+		switch leader, outranked := h.outrankedBy(known, peer.Standing{}); {
+		case h.cfg.Mirror:
+			err = h.copyOnly(ctx, known)
+		case outranked && !stranded:
+			stranded, err = h.follow(ctx, leader.Address)
+		default:
+			err = h.lead(ctx, stranded)
+			stranded = false
 		}
 		if errors.Is(err, store.ErrUnreadable) {
 			h.cfg.Log.Error("cannot read the disk; trying again", "error", err)
@@ -51,12 +56,14 @@ func (h *Host) takeRoles(ctx context.Context) error {
 	return nil
 }
 
-// outrankedBy finds the server that is stamping in the highest term above the given one. Only that server's own
-// recent word counts, and not if it has been revoked.
-func (h *Host) outrankedBy(known *roster.Roster, term event.Term) (best peer.Sighting, ok bool) {
+// outrankedBy finds the server that ranks highest above a standing. Only that server's own recent word counts, and not
+// if it has been revoked.
+func (h *Host) outrankedBy(known *roster.Roster, own peer.Standing) (best peer.Sighting, ok bool) {
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
-		if s.Outranks(term) && !known.ServerRevoked(s.Key) {
-			best, term, ok = s, s.Term, true
+		if s.Outranks(own) && !known.ServerRevoked(s.Key) {
+			best = s
+			own = s.Standing
+			ok = true
 		}
 	}
 	return best, ok
@@ -103,6 +110,8 @@ func (h *Host) awaitCore(ctx context.Context) (*core, error) {
 // A Role says what part a server is playing.
 type Role struct {
 	Spare bool `json:"spare"`
+	// Mirror is true of a spare that only copies.
+	Mirror bool `json:"mirror,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
 	Stopped bool `json:"stopped,omitempty"`
 	// Following is the address of the server that a spare copies.
@@ -128,7 +137,7 @@ type Copy struct {
 // Role says what part the server is playing now.
 func (h *Host) Role() Role {
 	current, _ := h.currentRole()
-	r := Role{USB: h.copyStatus()}
+	r := Role{Mirror: h.cfg.Mirror, USB: h.copyStatus()}
 	if err := current.diskFailure(); err != nil {
 		r.DiskError = err.Error()
 	}
@@ -137,7 +146,7 @@ func (h *Host) Role() Role {
 		return r
 	}
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
-		if !s.Leading && !s.DiskFailed {
+		if !s.Leading && !s.DiskFailed && !s.Mirror {
 			r.Spares = append(r.Spares, s.URL)
 		}
 	}

@@ -51,6 +51,8 @@ var faults = []func(*author){
 	(*author).clonesByTurns,
 	(*author).actInTheDark,
 	(*author).foundersApart,
+	(*author).revokeTooSoon,
+	(*author).headquarters,
 	(*author).freeze,
 	(*author).oversleep,
 	func(a *author) { a.say("operator_accepts_review") },

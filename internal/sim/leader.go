@@ -29,6 +29,8 @@ type leader struct {
 	fuse        int // if positive, it dies after so many more messages
 	burnt       func()
 	wakings     []time.Duration // the end of each long freeze
+	hadPhones   bool
+	staysUntil  time.Duration // it yields to nobody before then
 }
 
 func (m *machine) lead(founding bool) {

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/peer"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/store/memstore"
@@ -35,7 +35,7 @@ func (w *World) machine(name string) *machine {
 			return m
 		}
 	}
-	m := &machine{world: w, name: name}
+	m := &machine{world: w, name: name, radio: radio{server: true}}
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -57,7 +57,7 @@ func (m *machine) format(root trust.Secret) {
 }
 
 func (m *machine) start() {
-	if better := m.outrankedBy(roster.Load(m.disk, m.id.Site), 0); better != nil {
+	if better := m.outrankedBy(roster.Load(m.disk, m.id.Site), peer.Standing{}); better != nil {
 		m.follow(better)
 	} else {
 		m.lead(false)
@@ -103,7 +103,11 @@ func (m *machine) tick() {
 	review := w.dice.IntN(4) == 0
 	switch {
 	case !m.running() || m.life().paused > 0:
-	case m.leader != nil && review && m.outrankedBy(m.leader.core.Roster(), m.leader.core.Term()) != nil,
+	case m.spare != nil && review && m.phonesAreStranded():
+		m.stop(false)
+		m.lead(false)
+		m.leader.staysUntil = w.now + strandedFor
+	case m.leader != nil && review && w.now >= m.leader.staysUntil && m.outrankedBy(m.leader.core.Roster(), m.leader.ownStanding()) != nil,
 		m.spare != nil && review && w.now-m.lastLed > spareWaits:
 		m.stop(false)
 		m.start()
@@ -124,10 +128,11 @@ func (m *machine) hears(other *machine, known *roster.Roster) bool {
 		m.world.reaches(&m.radio, &other.radio) && !known.ServerRevoked(other.id.Cert.Key)
 }
 
-func (m *machine) outrankedBy(known *roster.Roster, term event.Term) (best *machine) {
+func (m *machine) outrankedBy(known *roster.Roster, own peer.Standing) (best *machine) {
 	for _, other := range m.world.machines {
-		if m.hears(other, known) && other.leader.durableTerm > term {
-			best, term = other, other.leader.durableTerm
+		if m.hears(other, known) && other.leader.standing().Outranks(own) {
+			best = other
+			own = other.leader.standing()
 		}
 	}
 	return best

@@ -17,9 +17,14 @@ type radio struct {
 	deaf       int // it gets no replies
 	garbled    int // history that crosses its links has bits flipped
 	slowBy     time.Duration
+	server     bool
+	remote     int // a server that only other servers reach
 }
 
 func (w *World) reaches(a, b *radio) bool {
+	if a.remote > 0 && !b.server || b.remote > 0 && !a.server {
+		return false
+	}
 	return w.channelDown == 0 && a.side == b.side && a.offline+a.blackholed+b.offline+b.blackholed == 0
 }
 

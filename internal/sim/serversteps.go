@@ -24,6 +24,7 @@ var serverSteps = map[string]func(*machine, line){
 	"operator_revokes_server": (*machine).revoke,
 	"outside_write_to":        (*machine).takeOutsideWrite,
 	"server_roster_rots":      (*machine).rotRoster,
+	"server_out_of_reach":     (*machine).outOfReach,
 	"foreign_server":          (*machine).startForeign,
 }
 

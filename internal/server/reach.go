@@ -1,0 +1,30 @@
+package server
+
+import (
+	"slices"
+	"time"
+)
+
+// inTouchFor is twice the longest that a connected phone stays silent.
+const inTouchFor = 5 * time.Second
+
+// PhonesInTouch counts the phones that are connected and have spoken lately. Of two servers, the one with more leads.
+func (s *Server) PhonesInTouch() (n int) {
+	for _, c := range s.seated() {
+		if h := c.holder; h.mirror == nil && !h.Revoked && s.now.Mono-c.heard < inTouchFor {
+			n++
+		}
+	}
+	return n
+}
+
+// MoveTo changes the addresses that this server gives to phones.
+func (s *Server) MoveTo(urls []string) {
+	if slices.Equal(urls, s.cfg.Addresses) {
+		return
+	}
+	s.cfg.Addresses = urls
+	for _, url := range slices.Backward(urls) {
+		_ = s.addAddress(url) // if no term is open, the next one records it
+	}
+}
