@@ -86,6 +86,7 @@ func (w *World) operate() (*leader, error) {
 		}
 		lines[line] = true
 	}
+	w.confirmIfAsked(chief)
 	for ; keepers < event.SafeCopies; keepers++ {
 		w.join(len(w.phones)).override = true
 		w.onWord = true

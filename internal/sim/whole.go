@@ -62,3 +62,15 @@ func (w *World) confirmRoster(line) {
 	w.onWord = true
 	w.asOperator(func(chief *leader) error { return chief.core.ConfirmRoster() })
 }
+
+// confirmIfAsked does as the status says, once every phone has had time to come and one still cannot join.
+func (w *World) confirmIfAsked(chief *leader) {
+	waiting := slices.ContainsFunc(w.living(), func(d *device) bool { return d.joined == 0 })
+	if !waiting || w.now-max(chief.opened, w.healed) < patience/6 {
+		return
+	}
+	asks := func(exception string) bool { return strings.Contains(exception, "confirm-roster") }
+	if slices.ContainsFunc(chief.core.Snapshot().Standing().Except, asks) {
+		w.confirmRoster(line{})
+	}
+}
