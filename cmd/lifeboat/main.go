@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newRiggedServeCommand(),
 		newInviteCommand(),
+		newWardCommand(),
 		newTokenCommand(),
 		newPhoneCommand(),
 		newStatusCommand(),

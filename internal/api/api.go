@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"lifeboat/internal/api/bound"
 	"lifeboat/internal/api/reply"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/ledger"
@@ -34,6 +35,7 @@ type api struct {
 	tokens   token.Store
 	log      *slog.Logger
 	waits    waits
+	lanes    lanes
 	kin      kin
 	patients *folds[clinic.Summary]
 	units    *folds[*clinic.Unit]
@@ -52,6 +54,7 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 	return &api{
 		host: host, tokens: token.In(host.Dir()), log: log,
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
+		lanes:    newLanes(),
 		patients: newFolds(clinic.PatientType, clinic.Site.Family),
 		units:    newFolds(clinic.UnitType, foldDonation),
 	}
@@ -60,23 +63,25 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 func (a *api) mount(mux *http.ServeMux) {
 	v1 := http.NewServeMux()
 	route := func(pattern string, role token.Role, handler reply.Handler) {
-		v1.Handle(pattern, a.require(role, handler))
+		v1.Handle(pattern, a.require(role, bound.Work(longestWork, handler)))
 	}
-	route("GET /charts/{type}/{key...}", token.Read, a.chart)
-	route("GET /charts/{type}", token.Read, a.chart) // or net/http would redirect it, without the prefix
-	route("GET /charts", token.Read, a.chart)
-	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.board)))
-	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.blood)))
+	route("GET /charts/{type}/{key...}", token.Read, a.lanes.charts.Guard(a.chart))
+	route("GET /charts/{type}", token.Read, a.lanes.charts.Guard(a.chart)) // or net/http would redirect it, without the prefix
+	route("GET /charts", token.Read, a.lanes.charts.Guard(a.chart))
+	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.board)))))
+	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.blood)))))
 	route("GET /status", token.Read, a.status)
-	route("GET /gaps", token.Read, a.gaps)
+	route("GET /gaps", token.Read, a.lanes.gaps.Guard(a.gaps))
 	route("GET /exposure", token.Read, a.exposure)
-	route("GET /export", token.Read, a.export)
-	route("POST /writes", token.Write, a.write)
+	route("GET /export", token.Read, a.lanes.exports.Guard(a.export))
+	route("POST /writes", token.Write, a.lanes.admitWrites(a.write))
 	route("GET /addresses", token.Operator, a.addresses)
 	route("POST /invitations", token.Operator, a.invite)
 	route("GET /invitations", token.Operator, a.slips)
 	route("POST /cancellations", token.Operator, a.cancelSlip)
 	route("POST /roster-confirmations", token.Operator, a.confirmRoster)
+	route("POST /enrolment-lists", token.Operator, readList)
+	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /revocations", token.Operator, a.revoke)
 	route("POST /write-offs", token.Operator, a.writeOff)
 	route("POST /kit-checks", token.Operator, a.checkKit)
@@ -85,7 +90,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	v1.Handle("DELETE /session", reply.Handler(a.signOut))
 	v1.Handle(anyPath, unrouted(v1))
 
-	mux.Handle(prefix+"/", sameOrigin(http.StripPrefix(prefix, v1)))
+	mux.Handle(prefix+"/", bound.Readers(longestStall, sameOrigin(http.StripPrefix(prefix, v1))))
 	mux.Handle("GET "+console.Path, console.Handler())
 	mux.Handle("GET /metrics", a.require(token.Monitor, a.metrics()))
 	mux.Handle("GET /healthz", reply.Handler(a.healthy))

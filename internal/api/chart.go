@@ -46,6 +46,7 @@ type chart struct {
 
 	timeline []*clinic.Record
 	names    *server.Snapshot
+	room     *chartRoom
 }
 
 // entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
@@ -64,7 +65,8 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(errEntity, err); err != nil {
 		return err
 	}
-	c := chart{Entity: entity}
+	c := chart{Entity: entity, room: a.lanes.newChartRoom()}
+	defer c.room.claim.Release()
 	err = a.awaitSettled(r, func() (server.Standing, error) {
 		err := a.foldChart(r.Context(), &c)
 		return c.Standing, err
@@ -78,6 +80,7 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	case c.Records == 0 && !c.Partial:
 		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
 	}
+	quoteDeepBodies(c.timeline)
 	c.timeline = c.timeline[max(c.Records-last, 0):]
 	return c.send(w)
 }
@@ -95,6 +98,9 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	read := reading{}
 	site := a.siteOf(c.names)
 	site.Read = func(e event.Entity) (_ []event.Entry, err error) {
+		if err := c.room.admit(ctx, a, e); err != nil {
+			return nil, err
+		}
 		read[e], err = load(ctx, a, e, (*server.Server).Chart)
 		return read[e].Entries, err
 	}

@@ -171,7 +171,7 @@ func (a *App) site() clinic.Site {
 		Kin:     func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
 		Staffed: clinic.Among(a.wards()),
 		Author:  func(id event.ID) string { return member(id).Name },
-		Ward:    func(id event.ID) string { return member(id).Ward },
+		Ward:    func(id event.ID) string { return member(id).FirstWard },
 		Zone:    time.Local,
 	}
 }

@@ -41,6 +41,7 @@ func routes(dir string, backend Backend) http.Handler {
 	exposureCommand.handle(mux, h.exposure)
 	missingCommand.handle(mux, h.missing)
 	gapsCommand.handle(mux, h.gaps)
+	wardCommand.handle(mux, h.changeWard)
 	inviteCommand.handle(mux, h.invite)
 	revokeCommand.handle(mux, h.revoke)
 	revokeServerCommand.handle(mux, h.revokeServer)

@@ -71,6 +71,10 @@ func ParseWrite(line []byte) (Write, error) {
 	if w.mangled(line) {
 		return Write{}, errors.New(`a type, key, kind or form has half of a \u surrogate pair, which is not text`)
 	}
+	// Check does not ask this, since it also judges events that an earlier release took.
+	if TooDeep(w.Body) {
+		return Write{}, fmt.Errorf("the body is nested too deeply; the limit is %d levels", MaxDepth)
+	}
 	// In valid JSON a line break can only be white space, and exports keep one event to a line.
 	for i, c := range w.Body {
 		if c == '\n' || c == '\r' {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -112,11 +113,20 @@ func identity(dir string, k *kit.Kit) (*kit.Identity, error) {
 		if err := k.Matches(id.Server); err != nil {
 			return nil, fmt.Errorf("%w; if the kit is the right one, give it an empty folder", err)
 		}
-		return id, nil
+		return id, recertify(dir, id, k)
 	case errors.Is(err, ErrNoSite), errors.Is(err, kit.ErrIdentityDamaged):
 		return newIdentity(dir, k)
 	}
 	return nil, err
+}
+
+// recertify replaces a TLS intermediate that an earlier release made without name constraints. Only the kit can.
+func recertify(dir string, id *kit.Identity, k *kit.Kit) error {
+	old := id.Issuer
+	if err := k.Certify(id); err != nil || bytes.Equal(old, id.Issuer) {
+		return err
+	}
+	return id.Save(filepath.Join(dir, identityFile))
 }
 
 func newIdentity(dir string, k *kit.Kit) (*kit.Identity, error) {

@@ -21,6 +21,7 @@ type Change struct {
 	WriteOff     *WriteOff     `cbor:"5,keyasint,omitempty"`
 	RevokeServer *Revocation   `cbor:"6,keyasint,omitempty"`
 	Address      string        `cbor:"7,keyasint,omitempty"`
+	Assign       *Assignment   `cbor:"19,keyasint,omitempty"`
 	Founding     *Founding     `cbor:"20,keyasint,omitempty"`
 	Token        *Token        `cbor:"21,keyasint,omitempty"`
 	Review       *Review       `cbor:"22,keyasint,omitempty"`
@@ -53,6 +54,13 @@ type Enrolment struct {
 	Name, Ward string
 	// Early is set for the phones that join before the Founding: no other phone need hold the record first.
 	Early bool
+}
+
+// An Assignment gives a phone another ward to serve.
+type Assignment struct {
+	_    struct{} `cbor:",toarray"`
+	Line event.PhoneID
+	Ward string
 }
 
 // A Clone gives a second device that carries a phone's key a line of its own in the roll call.
@@ -104,6 +112,9 @@ type Member struct {
 	Line       event.PhoneID // differs from Phone only for a clone
 	Phone      event.PhoneID
 	Name, Ward string
+	// FirstWard is the ward that it was enrolled in. A patient whom it wrote of first, naming no ward, is there, and
+	// must not move when the phone does.
+	FirstWard  string
 	Label      string // what an operator calls it: the name, marked if a later line has taken that
 	Key        trust.Key
 	Revoked    bool

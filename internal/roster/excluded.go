@@ -36,7 +36,7 @@ func (r *Roster) Disowned(phone event.PhoneID) (Member, bool) {
 		}
 		for _, record := range r.logs[term].records {
 			if e := decode(record).Enrol; e != nil && IDOf(e.Key) == phone {
-				return Member{Line: phone, Phone: phone, Name: e.Name, Label: e.Name, Ward: e.Ward, Key: e.Key, Revoked: true}, true
+				return Member{Line: phone, Phone: phone, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true}, true
 			}
 		}
 	}

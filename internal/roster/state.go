@@ -68,7 +68,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case c.Enrol != nil:
 		id := IDOf(c.Enrol.Key)
 		r.admit(Member{
-			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, Key: c.Enrol.Key,
+			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
 			Early: c.Enrol.Early, Override: c.Override, Record: at,
 		})
 	case c.Clone != nil:
@@ -88,6 +88,10 @@ func (r *Roster) apply(at event.Position, c Change) {
 				m.RevokedIn = at.Term
 				m.Trusted = c.Stamped
 			}
+		}
+	case c.Assign != nil:
+		if i, ok := r.byLine[c.Assign.Line]; ok {
+			r.members[i].Ward = c.Assign.Ward
 		}
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff)

@@ -63,6 +63,8 @@ func (s *Server) describe(c roster.Change) string {
 		return "the revocation of token " + c.Token.Name
 	case c.Token != nil:
 		return "the token " + c.Token.Name
+	case c.Assign != nil:
+		return "the new ward of phone " + label(c.Assign.Line)
 	case c.Cancel != nil:
 		return "the cancellation of a slip for " + c.Cancel.Name
 	case c.Review != nil:

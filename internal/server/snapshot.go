@@ -75,4 +75,4 @@ func nameOf(m roster.Member, phone event.PhoneID) string {
 }
 
 // Ward is the ward of the phone that wrote an event.
-func (s *Snapshot) Ward(id event.ID) string { return s.members[id.Phone].Ward }
+func (s *Snapshot) Ward(id event.ID) string { return s.members[id.Phone].FirstWard }

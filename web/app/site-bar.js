@@ -28,7 +28,7 @@ export function showSite() {
       site.name !== "" &&
       h(
         "p",
-        { class: site.practice ? "practice" : "name" },
+        { class: site.practice ? "practice" : "real" },
         h("bdi", {}, site.name),
         site.practice && " · Not for real patients",
       ),

@@ -19,11 +19,15 @@ const patience = 15_000;
  * Calls the API. The caller states the type of the answer.
  * @param {"GET" | "POST" | "PUT" | "DELETE"} method
  * @param {string} path Under /api/v1/.
- * @param {object} [body]
+ * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @returns {Promise<unknown>}
  */
 export async function call(method, path, body) {
-  const request = { method, body: JSON.stringify(body), signal: AbortSignal.timeout(patience) };
+  const request = {
+    method,
+    body: body instanceof Blob ? body : JSON.stringify(body),
+    signal: AbortSignal.timeout(patience),
+  };
   const response = await fetch(`/api/v1/${path}`, request).catch(silence);
   compareClocks(response);
   const isJSON = response.headers.get("Content-Type") === "application/json";

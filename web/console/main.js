@@ -8,7 +8,9 @@ import { overview } from "./screens/overview.js";
 import { phones } from "./screens/phones.js";
 import { setup } from "./screens/setup.js";
 import { signIn } from "./screens/signin.js";
+import { forgetSlips } from "./slips.js";
 import { card, refresh } from "./ui.js";
+import { some } from "./words.js";
 
 /** @import { Addresses, Screen, Status } from "./types.js" */
 
@@ -34,6 +36,17 @@ const spare = (status) =>
     ),
   );
 
+/** What has been asked for and is not yet safe, on every screen, since it is on another that it was asked. */
+const pending = h("p", { id: "pending", role: "status" });
+
+/** @param {Status} status */
+function showPending(status) {
+  const text = status.pending?.length
+    ? `Pending: ${some(status.pending)}. It is in force, but would be undone if this server died now. Have more phones open the app.`
+    : "";
+  if (text !== pending.textContent) fill(pending, text !== "" && text);
+}
+
 /**
  * Draws a screen again and again, for as long as it is the open one.
  * @param {Screen} screen
@@ -45,6 +58,7 @@ async function follow(screen, live, silence) {
     try {
       const status = /** @type {Status} */ (await call("GET", "status"));
       refresh(live, status.state === "spare" ? spare(status) : await screen.live(status));
+      showPending(status);
       fill(silence);
     } catch (error) {
       if (error instanceof Refusal && error.status === 401) return location.reload();
@@ -70,6 +84,7 @@ function show(site, addresses) {
     document.body,
     h("header", {}, h("strong", {}, site), links, signOut),
     clockWarning,
+    pending,
     silence,
     h("main", {}, screen.before, live, screen.after),
   );
@@ -85,7 +100,10 @@ async function begin(page) {
     addEventListener("hashchange", () => show(session.site, addresses));
     show(session.site, addresses);
   } catch (error) {
-    if (error instanceof Refusal && [401, 403].includes(error.status)) return signIn(page);
+    if (error instanceof Refusal && [401, 403].includes(error.status)) {
+      forgetSlips();
+      return signIn(page);
+    }
     fill(page, h("p", { class: "problem" }, error instanceof Error && error.message, " Trying again…"));
     setTimeout(() => begin(page), every);
   }

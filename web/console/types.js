@@ -3,7 +3,10 @@
 /**
  * @typedef {object} Status
  * @property {"rebuilding" | "gaps" | "caught-up" | "whole" | "spare"} state
+ * @property {string} site
  * @property {string} as_of
+ * @property {boolean} stale
+ * @property {string[]} pending
  * @property {number} events
  * @property {number} missing
  * @property {{entries: number, warning?: string}} [thin]
@@ -62,6 +65,8 @@
  */
 
 /** @typedef {{kind: string, author: string, time: string, written_off?: boolean}} Hole */
+
+/** @typedef {{line: number, name: string, ward: string, problem?: string}} ListedPhone */
 
 /** @typedef {{url: string, qr_png: string}} Link */
 

@@ -48,3 +48,12 @@ export function trust(home, authority) {
   }
   execFileSync("certutil", ["-d", `sql:${folder}`, "-A", "-t", "C,,", "-n", authority, "-i", authority]);
 }
+
+/**
+ * Saves a picture of a page for someone to look at, if SHOTS names a folder.
+ * @param {import("playwright-core").Page} page
+ * @param {string} name
+ */
+export async function screenshot(page, name) {
+  if (process.env.SHOTS) await page.screenshot({ path: join(process.env.SHOTS, `${name}.png`), fullPage: true });
+}

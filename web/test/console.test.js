@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { screenshot } from "./browser.js";
 import { firstRun, press, replaceAtConsole } from "./operator.js";
 import { binary, eventually, Site } from "./site.js";
 
@@ -24,6 +25,8 @@ test("the console, from first run to rebuild", async (t) => {
     const [file] = await Promise.all([page.waitForEvent("download"), press(page, name)]);
     return file;
   }
+  /** @param {string} name */
+  const shot = (name) => screenshot(page, name);
   /** @param {number} i */
   const phoneFolder = (i) => join(site.folder, `phone-${i}`);
   /** @param {number} i */
@@ -55,18 +58,47 @@ test("the console, from first run to rebuild", async (t) => {
 
   await t.test("slips enrol phones, and the list shows which are ready", async () => {
     await press(page, "Enrol the first phones");
-    await page.getByLabel("One phone to a line").fill("red 1-2\nblue 30-1");
-    await press(page, "Make the slips");
+    /**
+     * @param {string} list
+     * @param {string} button
+     */
+    async function makeSlips(list, button) {
+      await page.getByLabel("One phone to a line").fill(list);
+      await press(page, "Read the list");
+      await sees("Is this right?");
+      await shot("list");
+      await press(page, button);
+    }
+    await makeSlips(`Name\tRole\tWard\nblue 30-1\n${"x".repeat(300)}\nred 1-2\tNurse\tA`, "Make 3 slips");
+    await sees("No slip was made for these");
     await sees("blue 30-1 counts backwards");
-    await page.getByLabel("One phone to a line").fill(`red 1-2, A\n${markup}, B\nunused`);
-    await press(page, "Make the slips");
+    await sees("A name or a ward is at most");
+    await makeSlips(`${markup}, B\nunused\nmistake`, "Make 3 slips");
+    await sees("0 of 5 ready");
+    await page.reload();
+    await sees("5 unused slips");
+    await sees("stay connected");
+    await shot("slips");
+    page.once("dialog", (dialog) => void dialog.accept());
+    await page.getByRole("row", { name: "mistake" }).getByRole("button", { name: "Cancel" }).click();
     await sees("0 of 4 ready");
+    await sees(`${markup}, ward B`);
+    const links = await page.getByRole("link", { name: "join" }).all();
+    const addresses = await Promise.all(links.map((link) => link.getAttribute("href")));
     for (const i of [0, 1, 2]) {
-      const link = await page.getByRole("link", { name: "join" }).nth(i).getAttribute("href");
-      execFileSync(binary, ["phone", "join", "--data", phoneFolder(i), link ?? ""], { stdio: "pipe" });
+      execFileSync(binary, ["phone", "join", "--data", phoneFolder(i), addresses[i] ?? ""], { stdio: "pipe" });
     }
     await sees("3 of 4 ready");
-    await sees(`${markup}, ward B`);
+    assert.equal(await page.locator(".slip").count(), 1);
+  });
+
+  await t.test("a phone's ward is changed, which is pending while the phones are away", async () => {
+    await page.getByRole("link", { name: "Phones" }).click();
+    page.once("dialog", (dialog) => void dialog.accept("ICU"));
+    await page.getByRole("row", { name: "red 2" }).getByRole("button", { name: "Change ward" }).click();
+    await page.getByRole("row", { name: "red 2 ICU" }).waitFor();
+    await sees(/Pending: .*the new ward of phone red 2/);
+    await shot("phones");
   });
 
   await t.test("an ordinary day shows what would be lost, and exports", async () => {
@@ -77,7 +109,7 @@ test("the console, from first run to rebuild", async (t) => {
     await page.getByRole("row", { name: "Any two phones Nothing" }).waitFor();
     await sees("0% used of what they can keep");
     await press(page, "Exports and kit");
-    assert.match(readFileSync(await (await download("CSV")).path(), "utf8"), /Allergy: latex.*,whole\n$/);
+    assert.match(readFileSync(await (await download("CSV")).path(), "utf8"), /Allergy: latex.*,whole,.*\n$/);
     await site.destroy();
     await sees("The server does not answer");
     await Promise.all(phones.filter((phone) => phone.kill()).map((phone) => once(phone, "exit")));

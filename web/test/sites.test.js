@@ -1,8 +1,7 @@
 // A phone that was trained on a practice site goes to work at a real one, at the same address. The steps follow on.
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { trust } from "./browser.js";
+import { screenshot, trust } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 
@@ -15,7 +14,7 @@ test("from a practice site to a real one", async (t) => {
   const mark = "PRACTICE: Ridgeback · Not for real patients";
   const bar = () => phone.page.innerText("#site");
   /** @param {string} name */
-  const shot = (name) => process.env.SHOTS && phone.page.screenshot({ path: join(process.env.SHOTS, `${name}.png`) });
+  const shot = (name) => screenshot(phone.page, name);
 
   await t.test("a practice site is marked on every screen, with or without a server", async () => {
     await practice.stop();

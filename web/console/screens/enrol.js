@@ -1,81 +1,128 @@
-// Printable slips for new phones, and the list of which are ready.
+// Enrolling phones: the list, what was understood of it, the slips, and which phones are ready.
 import { fill, h } from "../../common/dom.js";
-import { call } from "../api.js";
-import { card, field, form, qr, table } from "../ui.js";
+import { call, Refusal } from "../api.js";
+import { drawSlip, forgetLinks, madeHere, remember } from "../slips.js";
+import { card, careful, field, form, table } from "../ui.js";
+import { count, some } from "../words.js";
 
-/** @import { Addresses, Link, Screen, Status } from "../types.js" */
+/** @import { Slip } from "../slips.js" */
+/** @import { Addresses, Link, ListedPhone, Screen, Status } from "../types.js" */
 
-const mostAtOnce = 500;
-const invitedKey = "lifeboat-console-invited-1";
-
-/** @returns {string[]} The names that this tab has made slips for. The links are secret, and are not kept. */
-const invited = () => JSON.parse(sessionStorage.getItem(invitedKey) ?? "[]");
+const unusedSlips = async () => /** @type {{slips: Slip[]}} */ (await call("GET", "invitations")).slips;
 
 /**
- * Reads lines of "name, ward". A name such as "red 1-30" stands for thirty phones.
- * @param {string} text
+ * Makes a slip for each phone that has no problem, and gives the others, with any that the server refused.
+ * @param {ListedPhone[]} phones
  */
-function parse(text) {
-  const wanted = text.split("\n").flatMap((line) => {
-    const [name = "", ward = ""] = line.split(/[,\t]/).map((part) => part.trim());
-    const [, stem, from, to] = /^(.* )(\d+)-(\d+)$/.exec(name) ?? [];
-    if (stem === undefined) return name ? [{ name, ward }] : [];
-    const length = Math.min(Number(to) - Number(from) + 1, mostAtOnce + 1);
-    if (length < 1) throw new Error(`${name} counts backwards.`);
-    return Array.from({ length }, (_, i) => ({ name: `${stem}${Number(from) + i}`, ward }));
-  });
-  if (wanted.length === 0 || wanted.length > mostAtOnce) throw new Error(`List 1 to ${mostAtOnce} phones.`);
-  const twice = wanted.find(({ name }, i) => wanted.findIndex((other) => other.name === name) < i);
-  if (twice) throw new Error(`${twice.name} is listed twice.`);
-  return wanted;
+async function makeSlips(phones) {
+  const left = [];
+  let silence = "";
+  for (const phone of phones) {
+    const { name, ward } = phone;
+    let problem = phone.problem ?? silence;
+    try {
+      if (!problem)
+        remember({ name, ward, join: /** @type {Link} */ (await call("POST", "invitations", { name, ward })) });
+    } catch (error) {
+      if (!(error instanceof Refusal)) throw error;
+      problem = error.message;
+      if (error.status === 0) silence = problem; // each further try would take as long to fail
+    }
+    if (problem) left.push({ ...phone, problem });
+  }
+  return left;
 }
 
-/**
- * @param {{name: string, ward: string}} phone
- * @param {Link} join
- * @param {Addresses} addresses
- */
-function slip({ name, ward }, join, { server, authority }) {
-  const steps = [
-    ["Join the clinic's Wi-Fi. Scan code A, go past the warning, and save the certificate."],
-    [
-      h("b", {}, "Android: "),
-      "in Settings, search for CA certificate, and install the file. Scan code B, tap Join, then Install app in the browser's menu.",
-    ],
-    [
-      h("b", {}, "iPhone: "),
-      `in Settings, install the downloaded profile, then switch it on in General, About, Certificate Trust Settings. Open ${server.url} in Safari, tap Share, then Add to Home Screen. Open the app from the home screen, tap Scan the code, and scan code B.`,
-    ],
-    ["Code B works once. Destroy this slip afterwards."],
-  ];
-  return h(
-    "article",
-    { class: "slip" },
-    h("figure", {}, qr(authority, "small"), h("figcaption", {}, "A: certificate")),
-    h(
-      "div",
-      {},
-      h("h2", {}, name, ward && `, ward ${ward}`),
-      h(
-        "ul",
-        {},
-        steps.map((step) => h("li", {}, step)),
+/** @param {ListedPhone[]} phones */
+const phoneTable = (phones) =>
+  table(
+    ["Line", "Name", "Ward", ""],
+    phones.map(({ line, name, ward, problem }) => [
+      line,
+      h("bdi", {}, name),
+      ward || h("span", { class: "quiet" }, "Every ward"),
+      problem && h("span", { class: "bad" }, problem),
+    ]),
+  );
+
+/** Takes the list, and shows what was understood before any slip is made. */
+function listCard() {
+  const typed = h("textarea", { rows: 4, placeholder: "theatre tablet, 1\nred 1-30, 2" });
+  const file = h("input", { type: "file", accept: ".csv,.tsv,.txt", onchange: () => fill(understood) });
+  const understood = h("div");
+  typed.addEventListener("input", () => {
+    file.value = ""; // whichever was used last counts
+    fill(understood);
+  });
+  async function read() {
+    fill(understood);
+    const answer = await call("POST", "enrolment-lists", file.files?.[0] ?? new Blob([typed.value]));
+    const { phones, notes } = /** @type {{phones: ListedPhone[], notes: string[]}} */ (answer);
+    const unused = new Set((await unusedSlips()).map(({ name }) => name));
+    const again = phones.filter(({ name }) => unused.has(name)).map(({ name }) => name);
+    if (again.length > 0) notes.push(`The earlier slips of these will stop working: ${some(again)}.`);
+    const sound = phones.filter((phone) => !phone.problem).length;
+    async function make() {
+      const left = await makeSlips(phones);
+      fill(understood, left.length > 0 && [h("h2", {}, "No slip was made for these"), phoneTable(left)]);
+    }
+    fill(
+      understood,
+      h("h2", {}, "Is this right?"),
+      notes.map((note) => h("p", { class: "warn" }, note)),
+      phoneTable(phones),
+      sound > 0 && form(`Make ${count(sound, "slip")}`, make),
+    );
+  }
+  return card(
+    "Enrol phones",
+    h("p", {}, "Keep three enrolled phones open nearby while others join. A slip lets its holder read the records."),
+    form(
+      "Read the list",
+      read,
+      field(
+        'One phone to a line: its name, a comma, its ward. "red 1-30" is thirty phones. Or paste from a spreadsheet.',
+        typed,
       ),
+      field("Or choose a CSV file", file),
     ),
-    h("figure", {}, qr(join), h("figcaption", {}, "B: ", h("a", { href: join.url }, "join"))),
+    understood,
   );
 }
 
 /** @param {Status} status */
-function readyList(status) {
+function readyCard(status) {
   const enrolled = new Set(status.phones.filter((p) => !p.revoked && !p.written_off).map((p) => p.name));
-  const names = invited();
-  const [ready, waiting] = [names.filter((name) => enrolled.has(name)), names.filter((name) => !enrolled.has(name))];
-  const list = card(
-    `${ready.length} of ${names.length} ready`,
-    table(["Waiting", "Ready"], [[waiting.join(", "), ready.join(", ")]]),
+  const made = madeHere();
+  const ready = made.filter(({ name }) => enrolled.has(name)).map(({ name }) => name);
+  const waiting = made.filter(({ name, join }) => join && !enrolled.has(name));
+  const all = ready.length + waiting.length;
+  return all > 0 && card(`${ready.length} of ${all} ready`, h("p", {}, ready.join(", ")));
+}
+
+/** @param {Slip[]} unused */
+function unusedCard(unused) {
+  const printable = new Set(madeHere().flatMap(({ name, join }) => (join ? [name] : [])));
+  const rows = unused.map(({ name, ward }) => [
+    h("bdi", {}, name),
+    ward,
+    [
+      !printable.has(name) &&
+        careful("Make again", `Make a new slip for ${name}? The old one stops working.`, async () => {
+          const [refused] = await makeSlips([{ line: 0, name, ward }]);
+          if (refused) throw new Error(refused.problem);
+        }),
+      careful("Cancel", `Stop the slip for ${name} from working?`, () => call("POST", "cancellations", { name })),
+    ],
+  ]);
+  return (
+    rows.length > 0 &&
+    card(
+      count(rows.length, "unused slip"),
+      table(["Name", "Ward", ""], rows),
+      printable.size > 0 && h("button", { class: "primary", onclick: () => print() }, "Print the slips"),
+    )
   );
-  return h("div", {}, h("div", { class: "screen-only" }, names.length > 0 && list));
 }
 
 /**
@@ -83,26 +130,22 @@ function readyList(status) {
  * @returns {Screen}
  */
 export function enrol(addresses) {
-  const list = h("textarea", { rows: 4, required: true, placeholder: "theatre tablet, 1\nred 1-30, 2" });
-  const [slips, printing] = [h("div"), h("p")];
-  async function make() {
-    const wanted = parse(list.value);
-    fill(slips);
-    for (const phone of wanted) {
-      slips.append(slip(phone, /** @type {Link} */ (await call("POST", "invitations", phone)), addresses));
-      sessionStorage.setItem(invitedKey, JSON.stringify([...new Set([...invited(), phone.name])]));
-      fill(printing, h("button", { onclick: () => print() }, "Print the slips"));
-    }
+  /** @param {Status} status */
+  async function live(status) {
+    const made = madeHere(); // before asking, so that a slip made meanwhile is not taken for a dead one
+    const unused = await unusedSlips();
+    const names = new Set(unused.map(({ name }) => name));
+    forgetLinks(new Set(made.filter(({ name }) => !names.has(name)).map(({ join }) => join?.url)));
+    return h(
+      "div",
+      {},
+      h("div", { class: "screen-only" }, readyCard(status), unusedCard(unused)),
+      h(
+        "div",
+        {},
+        madeHere().map((slip) => drawSlip(slip, addresses, status.site)),
+      ),
+    );
   }
-  const ask = card(
-    "Enrol phones",
-    h("p", {}, "Keep one enrolled phone open nearby while others join. A slip lets its holder read the records."),
-    form(
-      "Make the slips",
-      make,
-      field('One phone to a line: its name, a comma, its ward. "red 1-30" is thirty phones.', list),
-    ),
-    printing,
-  );
-  return { before: h("div", { class: "screen-only" }, ask), live: readyList, after: slips };
+  return { before: h("div", { class: "screen-only" }, listCard()), live };
 }

@@ -1,7 +1,7 @@
 // Where the site stands: during a rebuild, and on an ordinary day.
 import { h } from "../../common/dom.js";
 import { call } from "../api.js";
-import { card, qr } from "../ui.js";
+import { card, careful, qr } from "../ui.js";
 import { count, moment, some } from "../words.js";
 import { gapCards, unheardCard } from "./gaps.js";
 import { readinessCards } from "./readiness.js";
@@ -66,6 +66,12 @@ function sparingly(path) {
  */
 function verdict(status) {
   const unheard = `${count(status.unheard.length, "phone")} not heard from yet: ${some(status.unheard)}.`;
+  if (status.stale && status.state !== "rebuilding" && status.state !== "gaps") {
+    return [
+      "Out of touch with the phones",
+      `This server can vouch only for what was written by ${moment(status.as_of)}.`,
+    ];
+  }
   switch (status.state) {
     case "rebuilding":
       return status.stamping
@@ -93,10 +99,16 @@ function standing(status) {
   ];
   return h(
     "section",
-    { class: "standing", "data-state": status.state },
+    { class: "standing", "data-state": status.stale && status.state === "whole" ? "stale" : status.state },
     h("h1", { role: "status" }, title),
     h("p", {}, text),
     status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`)),
+    status.except.some((exception) => exception.includes("confirm-roster")) &&
+      careful(
+        "The list of phones is complete",
+        "Does Phones list every phone that was ever enrolled at this site?",
+        () => call("POST", "roster-confirmations", {}),
+      ),
     problems.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null)),
     h("p", { class: "quiet" }, `${count(status.events, "record")} held. ${count(online, "phone")} connected.`),
   );
@@ -123,6 +135,10 @@ function noPhones(status, { server }) {
       " Failing that, on each phone open More, press “The server has a new address”, and scan the code below.",
     ],
     ["Is the app open? A phone only connects while it is on the screen."],
+    [
+      "Have Android phones left the Wi-Fi? They do when it has no internet. Join it again, choose to stay connected, and if need be turn mobile data off.",
+    ],
+    ["Is this machine's date right, and the phones'? iPhones refuse a server whose clock is over a year from theirs."],
     ["Are this machine and the phones on the same Wi-Fi, with no guest network or firewall between them?"],
     !status.stamping && [`Was it the right kit? Phones ignore a server that was made with another site's.`],
   ];

@@ -1,4 +1,4 @@
-// The roster, with revocation and write-off.
+// The roster, with each phone's ward, revocation and write-off.
 import { h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { card, careful, table } from "../ui.js";
@@ -14,12 +14,30 @@ function state(phone) {
   return phone.heard ? "Away" : h("span", { class: "warn" }, "Not heard from");
 }
 
+/**
+ * @param {string} name
+ * @param {string} ward
+ */
+function changeWard(name, ward) {
+  const question = `Which ward does ${name} serve? Leave it empty for every ward.`;
+  const onclick = async () => {
+    const answer = prompt(question, ward);
+    if (answer === null) return;
+    await call("POST", "wards", { phone: name, ward: answer }).catch((/** @type {Error} */ error) =>
+      alert(error.message),
+    );
+  };
+  // The title ties the button to its row, so that a refresh never leaves it with another phone's listener.
+  return h("button", { type: "button", title: `${name}: ${ward}`, onclick }, "Change ward");
+}
+
 /** @param {Phone} phone */
-function actions({ name, revoked, written_off: undo }) {
+function actions({ name, ward, revoked, written_off: undo }) {
   const writeOff = () => call("POST", "write-offs", { phone: name, undo });
   const revoke = () => call("POST", "revocations", { phone: name });
   return (
     !revoked && [
+      changeWard(name, ward),
       undo
         ? careful("Undo write-off", `Wait for ${name} again?`, writeOff)
         : careful("Write off", `Stop waiting for ${name}? This can be undone.`, writeOff),

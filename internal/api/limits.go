@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"lifeboat/internal/api/bound"
+	"lifeboat/internal/api/reply"
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
+	"lifeboat/internal/export/jsontext"
+	"lifeboat/internal/server"
+)
+
+// The lanes are sized for a server with 1 GiB, most of which its history may need.
+const (
+	exportsAtOnce = 2  // each keeps several pages decoded
+	gapsAtOnce    = 4  // each may read every page that has a hole
+	listsAtOnce   = 32 // boards and blood lists, which share their folds
+	chartsAtOnce  = 64
+	writesAtOnce  = 512 // they spend most of their time waiting for phones
+
+	// A chart or a write of up to smallBytes is bounded by the counts above, and never waits behind a large one.
+	smallBytes      = 64 << 10
+	smallChartBytes = 4 * smallBytes
+	// How many bytes of larger ones are in hand at once. A write is copied several times on its way to the disk.
+	largeWriteBytes = 16 << 20
+	largeChartBytes = 96 << 20
+	// largestChart is the most that one request may read. A chart that is over largeChartBytes is read alone.
+	largestChart = 256 << 20
+
+	longestWork  = time.Minute
+	longestStall = 30 * time.Second
+)
+
+// lanes is the room that requests share.
+type lanes struct {
+	exports, gaps, lists, charts, writes *bound.Lane // in requests
+	largeCharts, largeWrites             *bound.Lane // in bytes
+}
+
+func newLanes() lanes {
+	return lanes{
+		exports:     bound.NewLane("exports", exportsAtOnce),
+		gaps:        bound.NewLane("lists of gaps", gapsAtOnce),
+		lists:       bound.NewLane("boards and blood lists", listsAtOnce),
+		charts:      bound.NewLane("charts", chartsAtOnce),
+		writes:      bound.NewLane("writes", writesAtOnce),
+		largeCharts: bound.NewLane("large charts", largeChartBytes),
+		largeWrites: bound.NewLane("large writes", largeWriteBytes),
+	}
+}
+
+// admitWrites finds room for a write before any of it is read.
+func (l lanes) admitWrites(next reply.Handler) reply.Handler {
+	small := l.writes.Guard(next)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		size := r.ContentLength
+		if size < 0 {
+			size = event.MaxLine // the caller has not said
+		}
+		if size <= smallBytes {
+			return small(w, r)
+		}
+		claim := l.largeWrites.Claim()
+		defer claim.Release()
+		if err := claim.Raise(r.Context(), min(size, event.MaxLine)); err != nil {
+			// A caller that is still sending would see a broken connection, and not the refusal.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longestStall))
+			_, _ = io.CopyN(io.Discard, r.Body, event.MaxLine)
+			return err
+		}
+		return next(w, r)
+	}
+}
+
+// A chartRoom is the room that one request has for the chains of its chart.
+type chartRoom struct {
+	claim *bound.Claim
+	sizes map[event.Entity]int64
+	total int64
+}
+
+func (l lanes) newChartRoom() *chartRoom {
+	return &chartRoom{claim: l.largeCharts.Claim(), sizes: map[event.Entity]int64{}}
+}
+
+// admit finds room for one more entity's chain before it is read.
+func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity) error {
+	var size int64
+	if err := a.peek(ctx, func(s *server.Server) { size = s.ChartBytes(e) }); err != nil {
+		return err
+	}
+	room.total += size - room.sizes[e]
+	room.sizes[e] = size
+	switch {
+	case room.total > largestChart:
+		return reply.Errorf(http.StatusInsufficientStorage, "this chart is over %d MiB, too much for one answer; an export has all of it", largestChart>>20)
+	case room.total > smallChartBytes:
+		return room.claim.Raise(ctx, room.total)
+	}
+	return nil
+}
+
+// quoteDeepBodies puts in a string each body that an earlier release took and that JSON readers would give up on,
+// and the whole chart with it.
+func quoteDeepBodies(records []*clinic.Record) {
+	for _, r := range records {
+		if event.TooDeep(r.Body) {
+			r.Body = append(jsontext.AppendString([]byte(`{"nested_too_deeply":`), string(r.Body)), '}')
+		}
+	}
+}
