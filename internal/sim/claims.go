@@ -84,6 +84,9 @@ func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
 func (l *leader) checkStanding() error {
 	snapshot := l.core.Snapshot()
 	standing := snapshot.Standing()
+	if err := l.checkActs(standing); err != nil {
+		return err
+	}
 	claim := l.claim(standing)
 	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second)}
 	if key == l.checked {

@@ -55,6 +55,7 @@ var mutants = []struct {
 	}},
 	{"a roster from before the founding proves whole", check.ErrHidden, []edit{{"server/rollcall.go", "case s.founder ||", "case true ||"}}},
 	{"an enrolment needs one witness", check.ErrHidden, []edit{{"roster/lineage.go", "min(event.SafeCopies, phones)", "min(1, phones)"}}},
+	{"an act is done at once", check.ErrStranger, []edit{{"server/pending.go", "!safe.Has(act.Record) ||", "len(safe) < 0 ||"}}},
 	{"a revoked phone is no exception", check.ErrHidden, []edit{{"server/rollcall.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
 	{"a written-off phone is no exception", check.ErrHidden, []edit{{"server/rollcall.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
 	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{

@@ -49,8 +49,9 @@ type World struct {
 	stolen     map[trust.Key]bool
 	openings   map[event.Term]opening
 
-	forgetful map[event.PhoneID]bool // phones that may have lost part of their roster, or that an operator has given up
-	onWord    bool                   // the roster rests on an operator's word: an override or a confirmation
+	forgetful map[event.PhoneID]bool          // phones that may have lost part of their roster, or that an operator has given up
+	revokedAt map[event.PhoneID]time.Duration // when each revocation was first called done
+	onWord    bool                            // the roster rests on an operator's word: an override or a confirmation
 
 	channelDown int           // faults that overlap are counted
 	healed      time.Duration // when the faults ended
@@ -65,7 +66,8 @@ type World struct {
 func newWorld(s settings, log io.Writer) *World {
 	w := &World{
 		settings: s, log: log, dice: rand.New(rand.NewPCG(s.seed, 1)), library: newLibrary(), images: map[string]*image{},
-		copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
+		copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{},
+		revokedAt: map[event.PhoneID]time.Duration{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.seed))
