@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newInviteCommand(),
 		newWardCommand(),
 		newTokenCommand(),
+		newSettingCommand(),
 		newPhoneCommand(),
 		newStatusCommand(),
 		newMissingCommand(),

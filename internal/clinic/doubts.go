@@ -22,8 +22,9 @@ var likelyRanges = map[string][]likelyRange{
 		{"gcs", "GCS", 3, 15},
 		{"pain", "pain", 0, 10},
 	},
-	KindOrder:   {{"every_h", "the interval in hours", 0, 720}},
-	KindSurgery: {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
+	KindTransfusion: {{"volume_ml", "the volume in ml", 0, 2000}},
+	KindOrder:       {{"every_h", "the interval in hours", 0, 720}},
+	KindSurgery:     {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
 }
 
 // doubts lists what can be read in a record, but is unlikely to be what was meant.

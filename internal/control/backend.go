@@ -51,6 +51,8 @@ func routes(dir string, backend Backend) http.Handler {
 	awaitSafeCommand.handle(mux, h.awaitSafe)
 	shareTokensCommand.handle(mux, h.shareTokens)
 	writeOffCommand.handle(mux, h.writeOff)
+	settingCommand.handle(mux, h.setting)
+	setCommand.handle(mux, h.set)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)
 	mux.HandleFunc("POST "+chartPath, h.chart)

@@ -202,6 +202,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onDropExcluded(m)
 	case *wire.Plan:
 		p.onPlan(m)
+	case *wire.SetClock:
+		p.onSetClock(now, m)
 	case *wire.Synced:
 		p.onSynced(now, m)
 	case *wire.Chart:

@@ -40,6 +40,7 @@ type Config struct {
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool
+	Zone                  string // the phone's own time zone, which a site that has none takes
 	Random                io.Reader
 	Shortcuts             Shortcuts
 }
@@ -78,6 +79,7 @@ type Phone struct {
 	link   *link  // nil while there is no connection
 	sentTo string // where a spare last said that the leader is
 
+	siteClock  siteClock
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
 	pruning
 	rereadAt    time.Duration
@@ -133,6 +135,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.stock.Salvage(p.roster)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
+	p.siteClock = loadSiteClock(st)
 	p.startBoot(next.Boot)
 	p.withholdExcluded()
 	return p, nil
@@ -149,7 +152,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
-	notice := p.outbox.add(event.Event{Time: now.Wall, Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
+	notice := p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
 	p.out.Notices = append(p.out.Notices, notice)
 	return notice.ID, nil
 }
@@ -158,6 +161,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 func (p *Phone) Drain(now clock.Now) Output {
 	p.reread(now)
 	p.keepToBudget(now)
+	p.watchClock(now)
 	if l := p.link; l != nil && l.welcomed {
 		p.acknowledge()
 		p.report(now)

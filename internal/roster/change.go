@@ -21,6 +21,7 @@ type Change struct {
 	WriteOff     *WriteOff     `cbor:"5,keyasint,omitempty"`
 	RevokeServer *Revocation   `cbor:"6,keyasint,omitempty"`
 	Address      string        `cbor:"7,keyasint,omitempty"`
+	Set          *Setting      `cbor:"8,keyasint,omitempty"`
 	Assign       *Assignment   `cbor:"19,keyasint,omitempty"`
 	Founding     *Founding     `cbor:"20,keyasint,omitempty"`
 	Token        *Token        `cbor:"21,keyasint,omitempty"`

@@ -15,6 +15,7 @@ type state struct {
 	byName     map[string]int
 	clones     []Clone
 	addresses  []string
+	settings   map[string]string
 	writtenOff event.Spans
 	revoked    map[trust.Key]Revocation
 	opened     int64
@@ -95,6 +96,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		}
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff)
+	case c.Set != nil:
+		r.set(*c.Set)
 	case c.Address != "":
 		r.addresses = slices.Insert(slices.DeleteFunc(r.addresses, func(a string) bool { return a == c.Address }), 0, c.Address)
 	}

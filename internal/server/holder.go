@@ -132,6 +132,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if m.Term == 0 || m.Term != s.term || h.Revoked {
 		return nil
 	}
+	s.onClock(c, m.Clock)
 	if !c.fenced {
 		s.onFenced(c, m)
 	}

@@ -65,6 +65,8 @@ func (s *Server) describe(c roster.Change) string {
 		return "the token " + c.Token.Name
 	case c.Assign != nil:
 		return "the new ward of phone " + label(c.Assign.Line)
+	case c.Set != nil:
+		return "the setting of " + c.Set.Name
 	case c.Cancel != nil:
 		return "the cancellation of a slip for " + c.Cancel.Name
 	case c.Review != nil:

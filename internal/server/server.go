@@ -17,6 +17,7 @@ import (
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/planner"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/sitetime"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
 	"lifeboat/internal/trust"
@@ -75,7 +76,8 @@ type Server struct {
 	store  store.Store
 	shelf  store.Shelf
 	now    clock.Now
-	floor  clock.Now // the latest time that the site is known to have reached, and when that was learnt
+	floor  clock.Now     // the latest time that the site is known to have reached, and when that was learnt
+	clocks sitetime.Poll // corrects the wall time in now
 	out    Output
 	damage []string
 	epoch  int // counts reloads; a job from an earlier one is dropped
@@ -167,7 +169,7 @@ func (s *Server) reload() {
 // advance never lets the monotonic clock go back, since readings come from several goroutines.
 func (s *Server) advance(now clock.Now) {
 	if now.Mono >= s.now.Mono {
-		s.now = now
+		s.now = s.clocks.Correct(now)
 	}
 }
 

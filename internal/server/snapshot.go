@@ -22,6 +22,7 @@ type Snapshot struct {
 	writtenOff event.Spans
 	members    map[event.PhoneID]roster.Member
 	absent     []absentee
+	zone       string
 	intruded   []event.ID // in the order of compareIDs
 }
 
@@ -40,6 +41,7 @@ func (s *Server) Snapshot() *Snapshot {
 		View: s.ledger.View(), standing: standing, extent: s.extent, known: s.ledger.Known(),
 		writtenOff: s.roster.WrittenOff(), members: map[event.PhoneID]roster.Member{}, intruded: s.intruded(),
 	}
+	snap.zone = s.roster.Setting(roster.SettingZone)
 	snap.Sure = standing.State == Rebuilding
 	for _, m := range s.roster.Members() {
 		snap.members[m.Line] = m
@@ -54,6 +56,9 @@ func (s *Server) Snapshot() *Snapshot {
 
 // Standing is the site's.
 func (s *Snapshot) Standing() Standing { return s.standing }
+
+// Zone is the name of the site's time zone, or empty if it has none.
+func (s *Snapshot) Zone() string { return s.zone }
 
 // Author is the name of the phone that wrote an event, flagged if the event came in after that phone was revoked.
 func (s *Snapshot) Author(id event.ID) string {

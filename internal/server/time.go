@@ -20,12 +20,14 @@ func (s *Server) wall() int64 { return max(s.now.Wall, s.earliest()) }
 func (s *Server) earliest() int64 { return s.floor.Wall + (s.now.Mono - s.floor.Mono).Milliseconds() }
 
 // present is the time that "as of" is stated in. It does not follow the ledger, which one server's fast clock would
-// put ahead for good, unless the clock is plainly unset.
+// put ahead for good, unless the clock is plainly unset. Nor can phones vote it forward: they might all be wrong, and
+// an "as of" that is too early is still true.
 func (s *Server) present() int64 {
-	if s.now.Wall < s.cfg.Identity.Founded*1000 {
+	own := s.now.Wall - s.clocks.Correction().Milliseconds()
+	if own < s.cfg.Identity.Founded*1000 {
 		return s.wall()
 	}
-	return s.now.Wall
+	return min(own, s.now.Wall)
 }
 
 // reached notes a time that some server of the site has stamped.

@@ -174,7 +174,7 @@ func (d *device) write(content event.Write) {
 	if outbox := d.app.engine.Outbox(); err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {
 		stored := outbox[len(outbox)-1].Event
 		w.record.Wrote(d.disk.truth, content.Form, event.Event{
-			ID: id, After: stored.After, Time: w.clock(d.offset).Wall, Seen: stored.Seen,
+			ID: id, After: stored.After, Time: d.app.engine.SiteTime(w.clock(d.offset)), Seen: stored.Seen,
 			Kind: content.Kind, Entities: content.Entities, Body: content.Body,
 		})
 	}

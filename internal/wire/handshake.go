@@ -116,6 +116,7 @@ type Report struct {
 	Synced bool
 	// Recovered is set if runs that the client could not read are readable again, so that it is worth asking once more.
 	Recovered bool
+	Clock     ClockReading
 }
 
 // Stock is the runs that a client holds.

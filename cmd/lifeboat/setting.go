@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/control"
+	"lifeboat/internal/roster"
+)
+
+func newSettingCommand() *cobra.Command {
+	return group("setting", "Show or change the site's time zone, or its classes of drug", newZoneCommand(), newDrugClassesCommand())
+}
+
+func newZoneCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "zone --data DIR [NAME]",
+		Short: "Show or set the time zone in which every phone shows and reads times, such as Africa/Nairobi",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return showSetting(cmd, dir, roster.SettingZone, "None yet: the site will take the zone of the first app that connects.")
+			}
+			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				return confirmAct(cmd, c, c.SetZone(ctx, args[0]), "The site's zone is now %s.", args[0])
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	return cmd
+}
+
+func newDrugClassesCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "drug-classes --data DIR [FILE]",
+		Short: "Show or replace the table by which an allergy warns of other drugs in its class",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return showSetting(cmd, dir, roster.SettingDrugClasses, clinic.DefaultDrugClasses)
+			}
+			table, err := os.ReadFile(args[0])
+			if err != nil {
+				return err
+			}
+			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				return confirmAct(cmd, c, c.SetDrugClasses(ctx, string(table)), "The site now uses the classes in %s.", args[0])
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	return cmd
+}
+
+func showSetting(cmd *cobra.Command, dir, name, otherwise string) error {
+	return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
+		value, err := c.Setting(ctx, name)
+		return confirm(cmd, err, "%s", strings.TrimSpace(cmp.Or(value, otherwise)))
+	})
+}

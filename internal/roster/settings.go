@@ -1,0 +1,30 @@
+package roster
+
+// The names of the site's settings.
+const (
+	SettingZone        = "zone"         // a name in the IANA time zone database
+	SettingDrugClasses = "drug-classes" // the table for warnings of allergy
+)
+
+// MaxSetting is the most bytes in a setting's value. Every phone keeps every value that a setting has had.
+const MaxSetting = 16 << 10
+
+// A Setting is one choice that holds for the whole site. The roster carries it, so it outlives the server.
+type Setting struct {
+	_           struct{} `cbor:",toarray"`
+	Name, Value string
+	// Default is set on a value that no operator chose. It replaces nothing.
+	Default bool
+}
+
+func (r *Roster) set(s Setting) {
+	if r.settings == nil {
+		r.settings = map[string]string{}
+	}
+	if !s.Default || r.settings[s.Name] == "" {
+		r.settings[s.Name] = s.Value
+	}
+}
+
+// Setting is the value of a setting, or empty if it has none.
+func (r *Roster) Setting(name string) string { return r.settings[name] }

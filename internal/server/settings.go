@@ -1,0 +1,40 @@
+package server
+
+import (
+	"fmt"
+
+	"lifeboat/internal/roster"
+	"lifeboat/internal/wire"
+)
+
+// longestZone is more than the bytes in any zone's name.
+const longestZone = 64
+
+// Set changes one of the site's settings, for every phone and every later server.
+func (s *Server) Set(name, value string) error {
+	if len(value) > roster.MaxSetting {
+		return fmt.Errorf("a setting may have at most %d bytes, and this has %d", roster.MaxSetting, len(value))
+	}
+	return s.announce(roster.Change{Set: &roster.Setting{Name: name, Value: value}})
+}
+
+// onClock counts a phone's vote on the time, and tells it if its clock is wrong. A site with no zone takes the phone's,
+// since a small server is often left on UTC.
+func (s *Server) onClock(c *session, reading wire.ClockReading) {
+	if c.holder.mirror != nil {
+		return
+	}
+	before := s.clocks.Correction()
+	s.clocks.Vote(c.holder.Phone, reading.Wall, s.now.Mono)
+	if change := s.clocks.Correction() - before; change != 0 {
+		s.now.Wall += change.Milliseconds()
+		s.floor = s.now // the stamps that set it were made by a clock that has been outvoted
+	}
+	if verdict, news := s.clocks.Judge(reading, s.now.Mono, s.cfg.Identity.Founded*1000); news {
+		s.send(c, &wire.SetClock{Wall: reading.Wall, Verdict: verdict})
+	}
+	if reading.Zone != "" && len(reading.Zone) <= longestZone && s.roster.Setting(roster.SettingZone) == "" {
+		zone := roster.Setting{Name: roster.SettingZone, Value: reading.Zone, Default: true}
+		_ = s.announce(roster.Change{Set: &zone}) // the phone offers it again with its next report
+	}
+}
