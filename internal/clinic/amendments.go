@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 
@@ -12,8 +13,9 @@ var AmendingKinds = append([]string{KindCorrection, KindMerge, KindSplit}, custo
 
 // Amendments says what counts on each chart, to a reader of the whole history who cannot fold every one in full.
 type Amendments struct {
-	charts map[event.Entity]*amended // by the type that was meant, and the key as it was written
-	moved  map[event.ID]string       // the key that a split gave each record
+	charts   map[event.Entity]*amended // by the type that was meant, and the key as it was written
+	moved    map[event.ID]string       // the key that a split gave each record
+	followed map[event.ID]string       // and the key of each correction that went with one
 }
 
 type amended struct {
@@ -27,7 +29,7 @@ func meant(entity event.Entity) event.Entity {
 
 // Amendments folds the charts of some entities, each family or donation once. It needs only their records of AmendingKinds.
 func (s Site) Amendments(entities iter.Seq[event.Entity]) (Amendments, error) {
-	a := Amendments{charts: map[event.Entity]*amended{}, moved: map[event.ID]string{}}
+	a := Amendments{charts: map[event.Entity]*amended{}, moved: map[event.ID]string{}, followed: map[event.ID]string{}}
 	for entity := range entities {
 		if a.charts[meant(entity)] != nil {
 			continue
@@ -63,8 +65,6 @@ func (a Amendments) add(s Site, entity event.Entity) error {
 }
 
 func (a Amendments) addFamily(f *family) {
-	// The records that splits name are not among those read, so their corrections have not followed them.
-	corrected := f.all.struck()
 	charts := map[*person]*amended{}
 	for _, p := range f.people {
 		charts[p] = &amended{key: p.survivor, struck: p.struck()}
@@ -77,16 +77,22 @@ func (a Amendments) addFamily(f *family) {
 	for _, entity := range f.chains {
 		a.charts[meant(entity)] = charts[f.wearer(entity.Key)]
 	}
-	for id, key := range f.all.moves() {
-		a.moved[id] = key
-		charts[f.wearer(key)].struck[id] = corrected[id]
+	maps.Copy(a.moved, f.all.moves())
+	for _, r := range f.all {
+		if r.refiled != "" {
+			a.followed[r.ID] = r.refiled
+		}
 	}
 }
 
 // Amend marks a record as its chart has it: struck or not, and on the patient that a split gave it to.
 func (a Amendments) Amend(r *Record) {
-	if key, ok := a.moved[r.ID]; ok && r.movable() {
-		r.Refile(key)
+	switch {
+	case len(a.moved) == 0:
+	case r.movable():
+		r.refileTo(a.moved[r.ID])
+	default:
+		r.refileTo(cmp.Or(a.followed[r.ID], a.moved[r.subject()]))
 	}
 	on := meant(r.Entities[0])
 	if key := r.Key(PatientType); key != "" {

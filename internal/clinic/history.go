@@ -13,7 +13,7 @@ func (s Site) read(entity event.Entity) (history, error) {
 	entries, err := s.Read(entity)
 	h, records := make(history, len(entries)), make([]Record, len(entries))
 	for i := range entries {
-		records[i] = *NewRecord(&entries[i])
+		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
 		h[i] = &records[i]
 	}

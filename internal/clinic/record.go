@@ -37,7 +37,12 @@ type Record struct {
 
 // NewRecord wraps an entry. It leaves Author and Text empty.
 func NewRecord(e *event.Entry) *Record {
-	return &Record{
+	r := recordOf(e)
+	return &r
+}
+
+func recordOf(e *event.Entry) Record {
+	return Record{
 		ID: e.ID, Position: e.Position, Kind: KindOf(e.Kind), Entities: e.Entities, Time: e.Time,
 		Body: e.Body, Missing: e.Body == nil, entry: e,
 	}

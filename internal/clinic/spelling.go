@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -34,16 +35,6 @@ func KeyOf(key string) string {
 	return kept.String()
 }
 
-// plainName reads the name of a type, a kind or a field without its case or whatever is between its words.
-func plainName(name string) string {
-	return strings.Map(func(r rune) rune {
-		if r == '_' || r == '-' || unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) {
-			return -1
-		}
-		return unicode.ToLower(r)
-	}, name)
-}
-
 // A vocabulary gives the name that was meant, by its plain name.
 type vocabulary map[string]string
 
@@ -51,7 +42,7 @@ func vocabularyOf(names ...string) vocabulary {
 	v := vocabulary{}
 	for _, name := range names {
 		v[name] = name // so that the usual case needs no more than this look
-		v[plainName(name)] = name
+		v[event.PlainName(name)] = name
 	}
 	return v
 }
@@ -60,7 +51,7 @@ func (v vocabulary) meant(written string) string {
 	if name, ok := v[written]; ok {
 		return name
 	}
-	if name, ok := v[plainName(written)]; ok {
+	if name, ok := v[event.PlainName(written)]; ok {
 		return name
 	}
 	return written
@@ -81,25 +72,44 @@ func TypeOf(entity event.Entity) string { return knownTypes.meant(entity.Type) }
 // KindOf gives a kind as it was meant: "Drug Dose" is KindDose. Any other kind is given as it was written.
 func KindOf(written string) string { return knownKinds.meant(written) }
 
-// IsEssential reports whether a kind, however it is spelt, is one of EssentialKinds.
-func IsEssential(kind string) bool { return slices.Contains(EssentialKinds, KindOf(kind)) }
-
-// oddFields are the fields of a body that are not named as the manual names them, by their plain names.
+// oddFields are the fields of a body by their plain names, if any is not named as the manual names them.
 type oddFields map[string]gjson.Result
 
-func oddFieldsOf(body []byte) (odd oddFields) {
+func oddFieldsOf(body []byte) oddFields {
+	if !mayHaveOddName(body) {
+		return nil
+	}
+	odd := oddFields{}
 	gjson.ParseBytes(body).ForEach(func(name, value gjson.Result) bool {
-		usual := !strings.ContainsFunc(name.Str, func(r rune) bool { return r != '_' && !unicode.IsLower(r) && !unicode.IsDigit(r) })
-		if usual {
-			return true
-		}
-		if odd == nil {
-			odd = oddFields{}
-		}
-		odd[plainName(name.Str)] = value
+		odd[event.PlainName(name.Str)] = value
 		return true
 	})
 	return odd
+}
+
+// mayHaveOddName looks at what comes before each colon, which is much quicker than parsing. Nearly no body has one.
+func mayHaveOddName(body []byte) bool {
+	usual := func(c byte) bool { return 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '_' }
+	for {
+		before, rest, found := bytes.Cut(body, []byte(":"))
+		if !found {
+			return false
+		}
+		end := len(before) - 1
+		for end >= 0 && before[end] <= ' ' {
+			end--
+		}
+		if end >= 0 && before[end] == '"' {
+			start := end - 1
+			for start >= 0 && usual(before[start]) {
+				start--
+			}
+			if start < 0 || before[start] != '"' {
+				return true
+			}
+		}
+		body = rest
+	}
 }
 
 // oddField finds a field that is named in another case or with other separators, as "Blood Group" is for blood_group.
@@ -111,7 +121,7 @@ func (r *Record) oddField(name string) gjson.Result {
 	if r.odd == nil {
 		return gjson.Result{}
 	}
-	return r.odd[plainName(name)]
+	return r.odd[event.PlainName(name)]
 }
 
 // An Index finds the entities whose chains must be read together: the spellings of one wristband, or the labels of one

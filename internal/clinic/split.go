@@ -13,7 +13,7 @@ import (
 // moved gives the records that a split names.
 func (r *Record) moved() (ids []event.ID) {
 	for _, item := range r.get("records").Array() {
-		if id, ok := ref(item); ok {
+		if id, ok := ref(item); ok && id != (event.ID{}) {
 			ids = append(ids, id)
 		}
 	}
@@ -44,32 +44,39 @@ func (h history) refile() {
 	}
 	followers := map[event.ID]history{}
 	for _, r := range h {
-		if r.Kind == KindCorrection {
-			followers[r.Ref("target")] = append(followers[r.Ref("target")], r)
-		} else if r.Kind == KindOrder && r.Field("stop") != "" {
-			followers[r.Ref("stop")] = append(followers[r.Ref("stop")], r)
+		if key, named := moved[r.ID]; named && r.movable() {
+			r.refileTo(key)
+		} else if !r.movable() {
+			delete(moved, r.ID)
+			followers[r.subject()] = append(followers[r.subject()], r)
 		}
 	}
-	for _, r := range h {
-		key, named := moved[r.ID]
-		if !named || !r.movable() {
-			continue
-		}
-		for queue := (history{r}); len(queue) > 0; queue = queue[1:] {
-			queue[0].Refile(key)
+	for id, key := range moved { // which need not be in this history
+		for queue := slices.Clone(followers[id]); len(queue) > 0; queue = queue[1:] {
+			queue[0].refileTo(key)
 			queue = append(queue, followers[queue[0].ID]...)
-			delete(followers, queue[0].ID) // which also ends a ring of corrections
 		}
 	}
+}
+
+// subject is the record that a correction strikes, or the order that a record stops. Other records have none.
+func (r *Record) subject() event.ID {
+	switch r.Kind {
+	case KindCorrection:
+		return r.Ref("target")
+	case KindOrder:
+		return r.Ref("stop")
+	}
+	return event.ID{}
 }
 
 // movable is false of the records that only say something of other records.
 func (r *Record) movable() bool {
-	return !slices.Contains([]string{KindMerge, KindSplit, KindCorrection, KindAcknowledge}, r.Kind)
+	return !slices.Contains([]string{KindMerge, KindSplit, KindCorrection, KindAcknowledge}, r.Kind) && r.subject() == event.ID{}
 }
 
-// Refile has the record count for the patient with a key, whichever it was written on.
-func (r *Record) Refile(key string) {
+// refileTo has the record count for the patient with a key, whichever it was written on.
+func (r *Record) refileTo(key string) {
 	r.refiled = key
 	r.keyed = ""
 }

@@ -75,7 +75,7 @@ func (s *Server) place(e event.Event, from *session) event.Position {
 
 // stamp gives an event the next position, at a time in Unix seconds.
 func (s *Server) stamp(e event.Event, seconds int64) event.Position {
-	at := s.ledger.Stamp(e, seconds, slices.Contains(s.cfg.Essential, e.Kind))
+	at := s.ledger.Stamp(e, seconds, s.isEssential(e.Kind))
 	s.uncommitted = s.uncommitted.Extend(at.Span())
 	return at
 }
@@ -152,4 +152,10 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 		return event.Safe, at, copies
 	}
 	return event.Stamped, at, copies
+}
+
+// isEssential takes a kind however it is spelt, so that a rebuild fetches an "Allergy" as early as an "allergy".
+func (s *Server) isEssential(kind string) bool {
+	plain := event.PlainName(kind)
+	return slices.ContainsFunc(s.cfg.Essential, func(essential string) bool { return event.PlainName(essential) == plain })
 }

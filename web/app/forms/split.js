@@ -23,7 +23,9 @@ export const rivalText = ({ name, sex, age, born, place }) =>
  */
 async function movable({ key, records }) {
   const { timeline } = await call("chart", { key, lines: records });
-  return timeline.filter((line) => !line.missing && !line.struck && !unmovable.includes(line.kind)).toReversed();
+  return timeline
+    .filter((line) => !line.missing && !line.struck && !unmovable.includes(line.kind) && !line.body?.stop)
+    .toReversed();
 }
 
 /**
