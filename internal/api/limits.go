@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -53,27 +55,36 @@ func newLanes() lanes {
 	}
 }
 
-// admitWrites finds room for a write before any of it is read.
+// admitWrites finds room for a large write before the bulk of it is read.
 func (l lanes) admitWrites(next reply.Handler) reply.Handler {
-	small := l.writes.Guard(next)
-	return func(w http.ResponseWriter, r *http.Request) error {
-		size := r.ContentLength
-		if size < 0 {
-			size = event.MaxLine // the caller has not said
-		}
+	return l.writes.Guard(func(w http.ResponseWriter, r *http.Request) error {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longestStall)) // only a test's recorder has none
+		size := sizeOf(r)
 		if size <= smallBytes {
-			return small(w, r)
+			return next(w, r)
 		}
 		claim := l.largeWrites.Claim()
 		defer claim.Release()
 		if err := claim.Raise(r.Context(), min(size, event.MaxLine)); err != nil {
 			// A caller that is still sending would see a broken connection, and not the refusal.
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longestStall))
 			_, _ = io.CopyN(io.Discard, r.Body, event.MaxLine)
 			return err
 		}
 		return next(w, r)
+	})
+}
+
+// sizeOf is the most that a request's body can be. If the caller has not said, it reads enough to tell a small one.
+func sizeOf(r *http.Request) int64 {
+	if r.ContentLength >= 0 {
+		return r.ContentLength
 	}
+	body := bufio.NewReaderSize(r.Body, smallBytes+1)
+	r.Body = io.NopCloser(body)
+	if start, err := body.Peek(smallBytes + 1); errors.Is(err, io.EOF) {
+		return int64(len(start))
+	}
+	return event.MaxLine
 }
 
 // A chartRoom is the room that one request has for the chains of its chart.

@@ -102,6 +102,16 @@ func TestALargeWriteWithNoRoomIsRefusedWhole(t *testing.T) {
 	}
 	s.expect(request{path: "/api/v1/charts/patient/P-1"}, http.StatusNotFound, nil)
 	s.careGoesOn()
+
+	chunked := httptest.NewRequest(http.MethodPost, "/api/v1/writes", strings.NewReader(line("P-2", "note", `{}`)))
+	chunked.ContentLength = -1
+	chunked.Header = http.Header{"Authorization": {"Bearer " + s.secrets[token.Write]}, "Idempotency-Key": {"chunked"}}
+	w = httptest.NewRecorder()
+	s.mux.ServeHTTP(w, chunked)
+	if w.Code != http.StatusCreated {
+		t.Errorf("a small write of unstated length got %d %s", w.Code, w.Body)
+	}
+
 	others.Release()
 	s.expect(large, http.StatusCreated, nil)
 }

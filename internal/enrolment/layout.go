@@ -30,6 +30,10 @@ type layout struct {
 func findLayout(rows []row) layout {
 	for i, r := range rows {
 		l := layoutUnder(r)
+		if i == 0 && len(l.names) == 0 && l.ward > 0 {
+			l.names = []int{slices.IndexFunc(r.cells[:l.ward+1], func(cell string) bool { return cell != "" })}
+			l.notes = []string{fmt.Sprintf("The column headed %q is taken for the name.", r.cell(l.names[0])) + headingAdvice}
+		}
 		if len(l.names) == 0 || i > 0 && l.ward < 0 {
 			continue
 		}

@@ -25,15 +25,16 @@ func read(text string) string {
 func TestAListReadsAlikeHoweverItIsSaved(t *testing.T) {
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Name\tWard\r\nZoé Park\tHDU\r\nLi Wei\t3\r\n")
 	for name, text := range map[string]string{
-		"typed":              "Zoé Park, HDU\nLi Wei,3",
-		"headings":           "Name,Ward\nZoé Park,HDU\nLi Wei,3\n",
-		"semicolons":         "sep=;\nZoé Park;HDU;;\r\n;;;\r\nLi Wei;3;;\r\n",
-		"pasted":             "\tZoe\u0301\u00a0Park \tHDU\r\tLi  Wei\t3",
-		"a role between":     "Zoé Park\tMidwife\tHDU\nLi Wei\tPorter\t3",
-		"a title, any order": "\ufeffNight shift\n\nNo.,WARD,Phone,Full name\n1,HDU,555,Zoé Park\nNo.,WARD,Phone,Full name\n2,3,556,Li Wei",
-		"names in two":       "First name;Surname;Unit;Role\nZoé;Park;HDU;Midwife\nLi;Wei;3",
-		"quoted":             `"Zoé Park", "HDU"` + "\n" + `"Li` + "\n" + `Wei","3"`,
-		"UTF-16":             wide,
+		"typed":                  "Zoé Park, HDU\nLi Wei,3",
+		"headings":               "Name,Ward\nZoé Park,HDU\nLi Wei,3\n",
+		"semicolons":             "sep=;\nZoé Park;HDU;;\r\n;;;\r\nLi Wei;3;;\r\n",
+		"pasted":                 "\tZoe\u0301\u00a0Park \tHDU\r\tLi  Wei\t3",
+		"a role between":         "Zoé Park\tMidwife\tHDU\nLi Wei\tPorter\t3",
+		"a title, any order":     "\ufeffNight shift\n\nNo.,WARD,Phone,Full name\n1,HDU,555,Zoé Park\nNo.,WARD,Phone,Full name\n2,3,556,Li Wei",
+		"names in two":           "First name;Surname;Unit;Role\nZoé;Park;HDU;Midwife\nLi;Wei;3",
+		"quoted":                 `"Zoé Park", "HDU"` + "\n" + `"Li` + "\n" + `Wei","3"`,
+		"unknown heading, ruled": "Employee,Ward\n-----,---\nZoé Park,HDU\nLi Wei,3",
+		"UTF-16":                 wide,
 	} {
 		if got := read(text); got != "Zoé Park@HDU / Li Wei@3" {
 			t.Errorf("%s: got %s", name, got)

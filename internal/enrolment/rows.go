@@ -24,6 +24,8 @@ type row struct {
 var (
 	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	quoted   = regexp.MustCompile(`"[^"\n]*"`)
+	// wordy tells a row from a blank line or a ruled one.
+	wordy = regexp.MustCompile(`[\pL\pN]`)
 	// sepLine is how some exports tell Excel their separator.
 	sepLine = regexp.MustCompile(`^sep=.\n`)
 )
@@ -51,8 +53,8 @@ func readRows(data []byte) (rows []row, err error) {
 		if strings.Contains(strings.Join(cells, ""), "\n") && strings.Count(text, `"`)%2 == 1 {
 			return nil, fmt.Errorf("line %d has a quotation mark that is never closed", line)
 		}
-		if cells = tidy(cells); len(cells) > 0 {
-			rows = append(rows, row{line, cells})
+		if wordy.MatchString(strings.Join(cells, "")) {
+			rows = append(rows, row{line, tidy(cells)})
 		}
 	}
 }
