@@ -10,17 +10,21 @@ import (
 	"lifeboat/internal/folder"
 )
 
-// answer is the status of a request to the API with a token.
-func (s *server) answer(secret string) int {
+// client trusts the server's authority.
+func (s *server) client() *http.Client {
 	identity, err := folder.LoadIdentity(s.dir)
 	check(s.t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(identity.AuthorityPEM())
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+}
+
+// answer is the status of a request to the API with a token.
+func (s *server) answer(secret string) int {
 	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.url+"/api/v1/status", nil)
 	check(s.t, err)
 	request.Header.Set("Authorization", "Bearer "+secret)
-	response, err := client.Do(request)
+	response, err := s.client().Do(request)
 	check(s.t, err)
 	defer response.Body.Close()
 	return response.StatusCode

@@ -46,7 +46,7 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			survey.Authors = append(survey.Authors, line.ID.Phone)
 		}
 		for _, entity := range line.Entities {
-			if _, listed := survey.Patients[entity.Key]; !listed && entity.Type == clinic.PatientType {
+			if _, listed := survey.Patients[entity.Key]; !listed && clinic.TypeOf(entity) == clinic.PatientType {
 				survey.Patients[entity.Key] = line.ID
 			}
 		}
@@ -103,12 +103,12 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 func sharedPatients(s *server.Server, survey Survey) (shared []string) {
 	here := map[string]bool{}
 	for entity := range s.Entities() {
-		if entity.Type == clinic.PatientType {
-			here[entity.Key] = true
+		if clinic.TypeOf(entity) == clinic.PatientType {
+			here[clinic.KeyOf(entity.Key)] = true
 		}
 	}
 	for key, first := range survey.Patients {
-		if here[key] && !s.Has(first) {
+		if here[clinic.KeyOf(key)] && !s.Has(first) {
 			shared = append(shared, key)
 		}
 	}

@@ -16,8 +16,8 @@ const (
 	termEvery = 250 * time.Millisecond
 	// maxClockNumber is 17 years of those. A clock beyond it is wrong, and must not use up the numbers.
 	maxClockNumber = math.MaxInt32
-	// maxCallerLead is how far ahead of this server's clock another's may be, for a caller's word of its term to count.
-	maxCallerLead = uint32(2 * 365 * 24 * time.Hour / termEvery)
+	// maxClockLead is how far ahead of this server's clock another's may be, for a mere word of its term to count.
+	maxClockLead = uint32(2 * 365 * 24 * time.Hour / termEvery)
 
 	// A spare that hears nothing from its leader opens a term of its own between these times afterwards.
 	takeoverEarliest = 3 * time.Second
@@ -43,6 +43,12 @@ func (s *Server) nextNumber() uint32 {
 	return max(highest+1, s.clockNumber())
 }
 
+// credible reports whether some server could have opened a term that no roster has. Nothing proves such a term, and
+// one that is far ahead would use up the numbers.
+func (s *Server) credible(term event.Term) bool {
+	return term.Number() <= max(s.roster.Highest().Number()+maxRumour, s.clockNumber()+maxClockLead)
+}
+
 // Interrupted tells the server that it has been frozen, or silent, for long enough that another may have taken over.
 // It stamps no more in its term. It opens the next after the wait, in which the host can find that other server.
 func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
@@ -62,7 +68,7 @@ func (s *Server) StampAfter(at event.Position) bool {
 	if at.Term <= max(s.term, s.rumoured) {
 		return true
 	}
-	if at.Term.Number() >= s.nextNumber() && at.Term.Number()-s.nextNumber() > maxCallerLead {
+	if !s.credible(at.Term) {
 		return false
 	}
 	s.rumoured = at.Term

@@ -166,13 +166,12 @@ func (s *Server) closeTerm() {
 }
 
 // hearOf stands in for the fence of a phone that has lost its roster to damage, and still holds entries of a higher term.
-// Nothing proves such a term, so one that is far ahead is not believed.
 func (s *Server) hearOf(held event.Spans) {
 	if len(held) == 0 {
 		return
 	}
 	term, known := held[len(held)-1].Term, s.roster.Highest()
-	if term > max(known, s.rumoured) && term.Number() <= max(known.Number(), s.clockNumber())+maxRumour {
+	if term > max(known, s.rumoured) && s.credible(term) {
 		s.rumoured = term
 		if s.callTerm != 0 {
 			s.stopStamping()
