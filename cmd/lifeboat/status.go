@@ -55,7 +55,11 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("\tIt confirms nothing, and phones keep their writes. Make room, and it goes on by itself.")
 		t.row("in memory\t%d events, the latest not yet on its disk; %s", r.InMemory.Events, control.Describe(r.InMemory.Standing))
 	case held != nil:
-		t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
+		if r.Role.Mirror {
+			t.row("state\tmirror; it copies %s, and never takes over", r.Role.Following)
+		} else {
+			t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
+		}
 		t.row("copy\t%d entries; connected: %v", held.Entries, held.Connected)
 		if r.Role.DiskError != "" {
 			t.row("warning\tit can neither keep that copy nor take over: %s", r.Role.DiskError)

@@ -59,7 +59,7 @@ func TestAServerThatKnowsOnlyOldTermsStampsAfterTheNewOnes(t *testing.T) {
 			s.restartDated()
 			must(slept.Write(s.now, pressure(70)))
 			s.connect(slept)
-			s.run(2 * time.Second)
+			s.run(10 * time.Second) // the others have stopped waiting for their own server
 			s.connect(awake...)
 			s.run(5 * time.Second)
 			s.expect(server.Whole, 2)
