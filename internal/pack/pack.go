@@ -48,20 +48,12 @@ func Record(v any) []byte { return append([]byte{version}, Encode(v)...) }
 
 // Load reads what Record wrote. It returns store.ErrUnreadable if the record may yet be intact.
 func Load(from store.Getter, key string, v any) error {
-	data, err := store.Read(from, key)
+	data, err := store.Insist(from, key)
 	if err != nil {
 		return err
 	}
-	if err := Unrecord(data, v); err != nil {
-		return fmt.Errorf("record %q: %w", key, err)
-	}
-	return nil
-}
-
-// Unrecord undoes Record.
-func Unrecord(data []byte, v any) error {
 	if len(data) == 0 || data[0] != version {
-		return fmt.Errorf("it is not in format %d", version)
+		return fmt.Errorf("record %q is not in format %d", key, version)
 	}
 	return DecodeStored(data[1:], v)
 }

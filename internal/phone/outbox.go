@@ -110,11 +110,11 @@ func openOutbox(st store.Store, next event.ID) *outbox {
 func (o *outbox) load(key string, number uint64) {
 	defer func() { o.last.Number = max(o.last.Number, number) }()
 	var record pendingRecord
-	value, err := store.Insist(o.store, key)
+	err := pack.Load(o.store, key, &record)
 	if errors.Is(err, store.ErrUnreadable) {
 		o.unread = append(o.unread, err)
 	}
-	if err != nil || pack.Unrecord(value, &record) != nil {
+	if err != nil {
 		return
 	}
 	r := event.NewReader(record.Event)

@@ -34,7 +34,10 @@ func (p *Phone) report(now clock.Now) {
 	if !sync && !l.reportDue && !p.roomHasGrown() {
 		return
 	}
-	m := &wire.Report{Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now), Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered}
+	m := &wire.Report{
+		Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now),
+		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered, Unreadable: len(p.outbox.unread),
+	}
 	p.recovered = false
 	p.toldFree = m.Free
 	if l.waiting {

@@ -28,6 +28,7 @@ type holder struct {
 	boots       []uint64
 	rosterHeld  roster.Vector // as it last said
 	takenBack   int
+	unreadable  int  // writes of its outbox that it cannot read
 	heldBack    bool // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
 	speed       flow.Speed
 	room        int64 // as of its last sync
@@ -117,6 +118,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.involve(h)
 	}
 	h.noteFree(m.Free, false)
+	h.unreadable = m.Unreadable
 	if m.Synced && len(c.hadTail) > 0 && !s.cfg.NoCustody {
 		h.noRoomFor = c.hadTail.Minus(h.Holdings.Whole)
 	}

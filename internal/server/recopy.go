@@ -30,7 +30,6 @@ const (
 type recopying struct {
 	thin        event.Spans   // held entries that too few phones keep, as of the last census
 	thinSince   time.Duration // when that last was empty or shrank
-	uncounted   int           // phones that have not reported to this server, and may keep some of it
 	censusAt    time.Duration
 	censusLines int // the roster's records then
 }
@@ -50,7 +49,7 @@ func (s *Server) reliedOn(h *holder) bool {
 func (s *Server) recopy() {
 	records := s.roster.Vector().Len()
 	due := s.now.Mono-s.censusAt >= censusEvery*time.Duration(1+len(s.holders)/500) || records != s.censusLines && len(s.holders) < 500
-	if !due || s.cfg.NoCustody || s.working() {
+	if !due || s.cfg.NoCustody || s.planner.Busy() || s.ledger.Behind() {
 		return
 	}
 	s.censusAt = s.now.Mono
@@ -63,22 +62,26 @@ func (s *Server) recopy() {
 
 // awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
 func (s *Server) awaitingReports() bool {
-	return s.uncounted > 0 && s.now.Mono-s.firstOpened < s.cfg.SyncPeriod
+	return s.now.Mono-s.firstOpened < s.cfg.SyncPeriod && s.uncounted() > 0
+}
+
+// uncounted is how many phones have not reported to this server, and so may keep anything.
+func (s *Server) uncounted() int {
+	counted, of := s.answered(func(h *holder) bool { return h.counted })
+	return of - counted
 }
 
 // census finds the thin entries, and returns the copies that it counted.
 func (s *Server) census() custody.Layers {
-	held := s.ledger.Held(s.extent).Minus(s.unsafe)
 	copies := make(custody.Layers, event.SafeCopies)
-	short := held
+	short := s.extent.Minus(s.unsafe)
 	for _, h := range s.holders {
 		if len(short) > 0 && s.reliedOn(h) {
 			copies.Add(s.kept(h, short))
 			short = short.Minus(copies.Top())
 		}
 	}
-	counted, of := s.answered(func(h *holder) bool { return h.counted })
-	s.uncounted = of - counted
+	short = s.ledger.Held(short) // last, since a page with holes is held in thousands of stretches
 	if len(s.thin) == 0 || short.Len() < s.thin.Len() || s.awaitingReports() {
 		s.thinSince = s.now.Mono
 	}
@@ -97,13 +100,15 @@ func (s *Server) sendRecopies(copies custody.Layers) {
 	}
 	want := s.copiable(s.thin)
 	made := sources{}
+	reserving := s.uncounted() > 0
 	for c := range s.keepers {
 		if want = want.Minus(copies.Top()); len(want) == 0 {
 			return
 		}
-		if h := c.holder; c.lanes[bulk].idle() && len(c.recopies) == 0 && s.recopyRoom(h) > 0 {
+		h := c.holder
+		if room := recopyRoom(h, reserving); c.lanes[bulk].idle() && len(c.recopies) == 0 && room > 0 {
 			lacked := want.Minus(s.kept(h, want)).Minus(c.released)
-			c.recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), s.recopyRoom(h))
+			c.recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), room)
 			if len(c.recopies) > 0 {
 				c.awaited = s.now.Mono
 			}
@@ -112,9 +117,9 @@ func (s *Server) sendRecopies(copies custody.Layers) {
 	}
 }
 
-func (s *Server) recopyRoom(h *holder) int64 {
+func recopyRoom(h *holder, reserving bool) int64 {
 	free := h.free
-	if s.uncounted > 0 {
+	if reserving {
 		free -= h.room / reserveShare
 	}
 	return min(free, recopyBytes)
@@ -133,15 +138,20 @@ func thinnest(set event.Spans, copies custody.Layers) event.Spans {
 // copiable leaves out of a set the terms whose opening is lost, which no phone could check, and the lone bodies of a
 // page that is full of holes, which would each take a seal and a line of every report. Both stay thin, so the
 // operator is told of them.
-func (s *Server) copiable(set event.Spans) event.Spans {
+func (s *Server) copiable(set event.Spans) (can event.Spans) {
 	for _, page := range set.Pages() {
 		if _, opened := s.roster.ServerOf(page.Term); !opened {
-			set = set.Minus(event.Spans{page})
-		} else if held := s.ledger.HeldIn(page); len(held) > maxRecopySpans {
-			set = set.Minus(held.Minus(stock.Sum(s.stock.InPage(page)).Whole))
+			continue
+		}
+		part := set.Within(page)
+		if len(s.ledger.HeldIn(page)) > maxRecopySpans {
+			part = part.Intersect(stock.Sum(s.stock.InPage(page)).Whole)
+		}
+		for _, span := range part {
+			can = can.Extend(span)
 		}
 	}
-	return set
+	return can
 }
 
 // Thin says how much is short of copies, and warns if that is not being put right.
@@ -152,15 +162,15 @@ func (s *Server) Thin() Thin {
 	}
 	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones, and the server cannot make more copies. "+
 		"Open the app on more phones, enrol more, or give them larger budgets.", t.Entries)
-	if s.uncounted > 0 {
-		t.Warning += fmt.Sprintf(" Copies on the %d phones that have not been heard are not counted.", s.uncounted)
+	if n := s.uncounted(); n > 0 {
+		t.Warning += fmt.Sprintf(" Copies on the %d phones that have not been heard are not counted.", n)
 	}
 	return t
 }
 
 // waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
 func (s *Server) waitingForCopies() int {
-	if s.uncounted > 0 {
+	if len(s.thin) == 0 || s.uncounted() > 0 {
 		return s.unsafe.Len()
 	}
 	return s.unsafe.Union(s.thin).Len()

@@ -52,7 +52,10 @@ func (s *Server) discard(it stock.Item, err error) {
 	s.noteDamage(it.Span, err)
 	if held := s.ledger.HeldIn(it.Span.Page()); !held.Covers(it.Span) || len(held) > fewSpans {
 		s.mustReload = true
-	} else if !errors.Is(err, store.ErrUnreadable) { // a new run might not be readable either, so that waits for reread
+	} else if errors.Is(err, store.ErrUnreadable) {
+		// A new run might not be readable either, so making one waits for the next reread.
+		s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool { return page == it.Span.Page() })
+	} else {
 		s.remake(it)
 	}
 }

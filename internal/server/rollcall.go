@@ -53,6 +53,9 @@ func (s *Server) callLines(roll *rollCall) {
 	for _, m := range s.roster.Members() {
 		h := s.byLine[m.Line]
 		reported := h != nil && h.heard
+		if reported && h.unreadable > 0 {
+			roll.excuse("%d writes that phone %s cannot read from its disk; restart it", h.unreadable, m.Label)
+		}
 		switch {
 		case m.Revoked:
 			roll.excuse("phone %s, revoked", m.Label)

@@ -102,9 +102,14 @@ func TestAnUnreadableWriteIsNotWrittenOver(t *testing.T) {
 	disk.FailReads(func(key string) bool { return key[0] == 'o' })
 	s.phones[0] = must(phone.Open(disk, phone.Config{LeaveUnreadableWrites: true}))
 	s.write(1)
+	s.connect(s.phones...)
+	s.run(3 * time.Second)
+	if except := s.server.Status().Except; !slices.ContainsFunc(except, func(e string) bool { return strings.Contains(e, "cannot read") }) {
+		t.Errorf("the server excepts only %q", except)
+	}
 	disk.FailReads(failingTimes(1))
-	if outbox := must(phone.Open(disk, phone.Config{})).Outbox(); len(outbox) != 2 {
-		t.Fatalf("%d of 2 writes are left", len(outbox))
+	if outbox := must(phone.Open(disk, phone.Config{})).Outbox(); len(outbox) != 1 || s.server.Status().Events != 1 {
+		t.Fatalf("%d writes are left to send, not the unreadable one", len(outbox))
 	}
 }
 

@@ -25,6 +25,7 @@ func (a *author) budgetCut() {
 // rotation replaces the whole staff.
 func (a *author) rotation() {
 	if a.phones <= 6 { // a larger staff shows nothing more, and takes long
+		a.say("write %s n=3\nwait %s", a.some(), a.while())
 		a.say("staff_replaced")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
 	"lifeboat/internal/sim/check"
 	"lifeboat/internal/store/memstore"
 )
@@ -66,10 +67,15 @@ func (w *World) replaceStaff(line) {
 		}
 		return nil
 	}
+	// The status can be held to its word only if nothing has taken copies that the server has not been told of.
+	informed := !w.harmed && len(w.machines) == 1 && !slices.ContainsFunc(w.phones, func(d *device) bool { return d.disk.truth.Prunes })
 	for _, d := range w.living() {
 		w.join(len(w.phones))
 		if w.waitFor(stampWithin, settled) != nil {
 			return
+		}
+		if informed {
+			w.record.Fail(w.checkCopies(w.chief()))
 		}
 		d.lose()
 		d.writeOff(line{})
@@ -83,6 +89,19 @@ func (w *World) replenished() error {
 	if err != nil {
 		return err
 	}
+	if thin := chief.core.Thin().Entries; thin > 0 && !w.hasForgottenTerm(chief) && !w.noCustody {
+		return fmt.Errorf("%w: the server has left %d entries on too few phones", check.ErrLost, thin)
+	}
+	return w.checkCopies(chief)
+}
+
+// hasForgottenTerm reports whether a server holds entries that no phone could check.
+func (w *World) hasForgottenTerm(l *leader) bool {
+	return slices.ContainsFunc(l.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
+}
+
+// checkCopies goes by the phones' disks, whatever the server believes.
+func (w *World) checkCopies(chief *leader) error {
 	// A phone goes on reporting a copy until it finds the damage, and a forger or a clone may report anything.
 	if w.noCustody || len(w.stolen) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool {
 		return len(d.disk.rotten) > 0 || d.disk.truth.Forges || w.copied[d.id]
@@ -91,15 +110,12 @@ func (w *World) replenished() error {
 	}
 	history, err := historyOf(chief.core.Snapshot())
 	if err != nil {
-		return err
+		return unlessStale(err)
 	}
 	history = slices.DeleteFunc(history, func(e event.Entry) bool { return w.forgotten(e.Position.Term) })
 	var disks []*check.Disk
 	for _, d := range w.members(chief) {
 		disks = append(disks, d.disk.truth)
 	}
-	if err := w.record.Replenished(history, disks); err != nil {
-		return fmt.Errorf("%w (the server finds %d thin)", err, chief.core.Thin().Entries)
-	}
-	return nil
+	return w.record.Replenished(history, disks)
 }

@@ -89,6 +89,11 @@ var mutants = []struct {
 	{"a page is released before others have it", check.ErrLost, []edit{
 		{"custody/custody.go", "counts[i].confirmed >= event.SafeCopies", "true"},
 	}},
+	{"a failed read deletes the run", check.ErrLost, []edit{{"stock/suspend.go", "return s.Suspend(it)", "return s.Remove(it)"}}},
+	{"lost copies are not made again", check.ErrLost, []edit{{"server/recopy.go", "if len(s.thin) > 0 &&", "if false &&"}}},
+	{"duty gives way to the phone's other records", check.ErrLost, []edit{
+		{"phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
+	}},
 	{"a clone's copy counts", check.ErrLost, []edit{{"server/holder.go", "&& h.Line == h.Phone", ""}}},
 	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
 		{"server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},

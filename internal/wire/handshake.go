@@ -117,6 +117,8 @@ type Report struct {
 	// Recovered is set if runs that the client could not read are readable again, so that it is worth asking once more.
 	Recovered bool
 	Clock     ClockReading
+	// Unreadable counts the writes of its outbox that the client had to start without.
+	Unreadable int
 }
 
 // Stock is the runs that a client holds.

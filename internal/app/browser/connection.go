@@ -49,7 +49,7 @@ func (c *connection) get(create bool) (_ js.Value, err error) {
 		if request.Get("error").Get("name").String() == "VersionError" {
 			c.lost = ErrTakenOver // by a newer release
 		}
-		return c.db, cmp.Or(c.lost, err)
+		return c.db, cmp.Or[error](c.lost, unreachable{err})
 	}
 	c.adopt(request.Get("result"))
 	return c.db, nil
@@ -89,3 +89,6 @@ func (c *connection) use(f func(db js.Value) error) (err error) {
 	}
 	return err
 }
+
+// unreachable is a failure to open the database, which says nothing of any record in it.
+type unreachable struct{ error }

@@ -4,7 +4,9 @@ package browser
 
 import (
 	"crypto/rand"
+	"errors"
 	"syscall/js"
+	"time"
 )
 
 // The layout of a database. Keys are hexadecimal. A small record is in records, and is read at opening with all the
@@ -92,15 +94,21 @@ func (d database) request(tx js.Value, changes map[string]js.Value) (err error) 
 	return nil
 }
 
-// readLarge gives a large record, or undefined. An error says nothing about the record, which is asked for again later.
+// readLarge gives a large record, or undefined. While the database cannot be reached it waits, since nothing can be
+// written then either. Any other error says nothing about the record, and the engine asks for it again later.
 func (d database) readLarge(key string) (record js.Value, err error) {
-	err = d.use(func(db js.Value) (err error) {
-		defer catch(&err)
-		get := db.Call("transaction", large).Call("objectStore", large).Call("get", key)
-		if err = await(signal{get, "success"}, signal{get, "error"}, signal{db, "close"}); err == nil {
-			record = get.Get("result")
+	const retryEvery = 500 * time.Millisecond
+	for ; ; time.Sleep(retryEvery) {
+		err = d.use(func(db js.Value) (err error) {
+			defer catch(&err)
+			get := db.Call("transaction", large).Call("objectStore", large).Call("get", key)
+			if err = await(signal{get, "success"}, signal{get, "error"}, signal{db, "close"}); err == nil {
+				record = get.Get("result")
+			}
+			return err
+		})
+		if _, passing := errors.AsType[unreachable](err); !passing {
+			return record, err
 		}
-		return err
-	})
-	return record, err
+	}
 }

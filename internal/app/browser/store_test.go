@@ -86,6 +86,17 @@ func TestAClosedDatabaseIsOpenedAgain(t *testing.T) {
 	storetest.Want(t, open(t), "small", []byte("value"))
 }
 
+func TestAFailedReadIsNotDamage(t *testing.T) {
+	s := open(t)
+	s.Put("large", largeValue)
+	storetest.Must(t, s.Sync())
+	stub(t, "IDBObjectStore", "get", 2, `throw new DOMException("internal error", "UnknownError");`)
+	if _, err := store.Read(s, "large"); !errors.Is(err, store.ErrUnreadable) || len(s.Damage()) > 0 {
+		t.Errorf("got %v, and the damage %q", err, s.Damage())
+	}
+	storetest.Want(t, s, "large", largeValue)
+}
+
 func TestATransactionThatNeverEndsIsMadeAgain(t *testing.T) {
 	s := open(t)
 	stub(t, "IDBDatabase", "transaction", 1, `const tx = real.apply(this, args);
