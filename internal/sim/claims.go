@@ -40,7 +40,7 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 	for _, d := range w.phones {
 		member, listed := l.core.Roster().Member(d.id)
 		switch {
-		case d.app == nil || d.joined == 0 || d.joined > l.opened:
+		case d.app == nil || d.joined == 0 || d.joined > l.opened && !listed:
 		case standing.State == server.Whole && len(standing.Except) == 0:
 			if l.vouchesFor(d) {
 				c.Disks = append(c.Disks, d.disk.truth)
