@@ -55,14 +55,15 @@ type inTerm struct {
 	fenced bool // it has reported in the open term
 
 	// Its outbox.
-	waiting  bool
-	resent   bool
-	backlog  int // of what it first declared
-	declared time.Duration
-	stamped  event.Spans // what it declared as that
-	sending  bool
-	deferred bool // it is to be asked again once history is in
-	batches  []*batch
+	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
+	waiting     bool
+	resent      bool
+	backlog     int // of what it first declared
+	declared    time.Duration
+	stamped     event.Spans // what it declared as that
+	sending     bool
+	deferred    bool // it is to be asked again once history is in
+	batches     []*batch
 
 	owed      event.Spans // receipts
 	owedSince time.Duration
@@ -122,8 +123,8 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 		s.refuse(c, string(refusal))
 	} else if err != nil {
 		s.drop(c)
-	} else if c.fenced && !c.waiting && !c.sending {
-		s.noteCurrent(c.holder, c.lull.age(s.now.Mono))
+	} else if c.fenced {
+		s.weighMessage(c, m)
 	}
 }
 

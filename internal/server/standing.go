@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
+	"lifeboat/internal/wire"
 )
 
 // A State is where a site or a chart stands.
@@ -44,6 +45,20 @@ func (st Standing) Now() State {
 
 // Unsettled reports whether a reader must be refused, unless it asks for what there is.
 func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State == Gaps }
+
+// weighMessage decides whether a message shows that its phone has nothing left to hand over. A phone holds new writes
+// back during an upload, and while it awaits many receipts, and says so only just after. Until then, only writes that
+// it sends unasked show it, since those empty its queue.
+func (s *Server) weighMessage(c *session, m wire.Message) {
+	uploading := c.waiting || c.sending || len(c.batches) > 0
+	if uploading || len(c.owed) > 0 || !c.lanes[prompt].idle() {
+		c.handingOver = s.now.Mono
+	}
+	_, unasked := m.(*wire.Submit)
+	if !uploading && (unasked || s.now.Mono-c.handingOver > burst) {
+		s.noteCurrent(c.holder, c.lull.age(s.now.Mono))
+	}
+}
 
 // noteCurrent notes that a phone had no writes left to hand over so long ago.
 func (s *Server) noteCurrent(h *holder, ago time.Duration) {
