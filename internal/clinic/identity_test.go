@@ -2,6 +2,7 @@ package clinic_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -292,5 +293,31 @@ func TestAMergeByItselfMovesAndDischargesNobody(t *testing.T) {
 		s.Write(2, "A", "discharge", `{"outcome":"home"}`)
 		p = patient(t, s, "A")
 		equal(t, kind+", settled", []any{p.Discharged, openKinds(p.Alerts)}, []any{"home", []string{"triage"}})
+	}
+}
+
+// Any order in which phones' outboxes reach the server must give each of two people all of their own records.
+func TestASplitAsProposedSortsEveryRecordOfAnOutage(t *testing.T) {
+	for seed := range uint64(200) {
+		random, s := rand.New(rand.NewPCG(seed, 1)), clinictest.New()
+		s.Offline(1)
+		s.Offline(2)
+		written := map[event.PhoneID][]string{}
+		for i := 0; i < 12 || len(written) < 2; i++ {
+			phone := event.PhoneID(1 + random.IntN(2))
+			key := []string{"P-1", "p-1", "P1"}[random.IntN(3)]
+			if written[phone] == nil {
+				s.Write(phone, key, "register", `{"name":"Name %d"}`, phone)
+			}
+			written[phone] = append(written[phone], fmt.Sprint("drug ", i))
+			s.Write(phone, key, "allergy", `{"substance":"drug %d"}`, i)
+		}
+		leaves := patient(t, s, "P-1").Rivals[random.IntN(2)]
+		splitOff(s, "P-1 Q", leaves.Records...)
+		for _, key := range []string{"P-1", "Q"} {
+			p := patient(t, s, key)
+			phone := event.PhoneID(p.Name[len(p.Name)-1] - '0')
+			equal(t, fmt.Sprint("seed ", seed, ", ", key), []any{substances(p), len(p.Alerts)}, []any{written[phone], 0})
+		}
 	}
 }

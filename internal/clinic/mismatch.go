@@ -10,15 +10,24 @@ func (in *inbox) mismatches(w witness, p person) error {
 		return nil
 	}
 	groupings := w.current(p.groupings()) // all of them, since a group that is disputed may be the true one
+	bags := map[string]*bag{} // by label, so that each donation is read once
 	for _, r := range transfusions {
-		if r.Key(UnitType) == "" || len(groupings) == 0 {
+		key := r.Key(UnitType)
+		if key == "" || len(groupings) == 0 {
 			continue
 		}
-		d, err := in.site.donation(r.Key(UnitType))
-		if err != nil {
-			return err
+		if bags[key] == nil {
+			d, err := in.site.donation(key)
+			if err != nil {
+				return err
+			}
+			for _, b := range d {
+				for label := range b.chains {
+					bags[label.Key] = b
+				}
+			}
 		}
-		b := d.holding(r.Key(UnitType))
+		b := bags[key]
 		for _, contents := range slices.Concat([]*bag{b}, b.candidates) {
 			if why := contents.unsuitable(groupings); why != "" {
 				in.raise(AlertMismatch, why+" Check the patient for a reaction", history{r}, (*Record).Describe)
@@ -31,7 +40,7 @@ func (in *inbox) mismatches(w witness, p person) error {
 
 // unsuitable says why a bag, as any of its receipts gives it, does not suit one of a patient's groups.
 func (b *bag) unsuitable(groupings history) string {
-	for _, receipt := range groupReceipts(b.chains.together()) {
+	for _, receipt := range b.receipts() {
 		unit := Unit{Group: receipt.Field("group"), Product: b.contents.Product}
 		for _, grouping := range groupings {
 			if why := unit.clash(writtenGroup(grouping)); why != "" {
@@ -40,6 +49,17 @@ func (b *bag) unsuitable(groupings history) string {
 		}
 	}
 	return ""
+}
+
+// receipts gives the bag's groupReceipts, under all of its labels.
+func (b *bag) receipts() history {
+	all := b.own
+	for _, slip := range b.slips {
+		if slip.received() {
+			all = weave(all, slip.own)
+		}
+	}
+	return groupReceipts(all)
 }
 
 // groupReceipts gives the receipts with a group that nobody has knowingly replaced. More than one must agree.

@@ -1,6 +1,6 @@
 package clinic
 
-import "slices"
+import "maps"
 
 // A Patient is a whole chart. Its lists are in history order and leave out what is struck; Timeline leaves out nothing.
 type Patient struct {
@@ -43,20 +43,26 @@ func (s Site) Patient(key string) (*Patient, error) {
 
 // addUnitAlerts tells a patient's carers when a unit that they gave is recorded in someone else too.
 func (s Site) addUnitAlerts(p *Patient) error {
-	done := map[string]bool{"": true}
+	units := map[string]*Unit{}
+	told := map[string]bool{}
 	for _, r := range p.Transfusions {
 		key := r.Key(UnitType)
-		if done[key] {
+		if key == "" {
 			continue
 		}
-		unit, err := s.Unit(key)
-		if err != nil {
-			return err
+		if units[key] == nil {
+			donation, err := s.Donation(key)
+			if err != nil {
+				return err
+			}
+			maps.Copy(units, donation)
 		}
-		for _, label := range unit.Keys {
-			done[label] = true
+		for _, a := range units[key].Alerts {
+			if a.Kind == AlertUnit && !told[a.ID] {
+				told[a.ID] = true
+				p.Alerts = append(p.Alerts, a)
+			}
 		}
-		p.Alerts = append(p.Alerts, slices.DeleteFunc(unit.Alerts, func(a Alert) bool { return a.Kind != AlertUnit })...)
 	}
 	return nil
 }

@@ -19,6 +19,9 @@ type Rival struct {
 	registrations history
 }
 
+// mostRivals keeps a wristband that was used for a whole list of patients quick to fold, and its alert readable.
+const mostRivals = 6
+
 // A trait is a field that tells people apart.
 type trait struct {
 	field string
@@ -86,8 +89,8 @@ func (in *inbox) rivals(w witness, p person) (rivals []Rival) {
 		var disputed history
 		for i := range found {
 			disputed = append(disputed, found[i].registrations...)
-			found[i].Records = p.recordsOf(w, found, i)
 		}
+		p.attribute(w, found)
 		in.raise(AlertIdentity, "Wristband "+disputed[0].Key(PatientType)+" may be on more than one person", disputed, particulars)
 		rivals = append(rivals, found...)
 	}
@@ -105,6 +108,9 @@ func (s Site) rivalsIn(w witness, registrations history) (rivals []Rival) {
 		i := slices.IndexFunc(rivals, func(rival Rival) bool {
 			return !slices.ContainsFunc(traits, func(t trait) bool { return t.differs(&rival.Identity, claim) })
 		})
+		if i < 0 && len(rivals) == mostRivals {
+			continue // it is found once some of the others have been split off
+		}
 		if i < 0 {
 			i = len(rivals)
 			rivals = append(rivals, Rival{Place: Place{Ward: s.ward(r.ID)}})
@@ -149,20 +155,28 @@ func (w witness) claims(registrations history) map[*Record]*Identity {
 	return claims
 }
 
-// recordsOf gives one rival's registrations, and the records whose authors had heard of that rival alone.
-func (p person) recordsOf(w witness, rivals []Rival, own int) (ids []event.ID) {
+// attribute gives each rival their registrations, and the records whose authors had heard of that rival alone.
+func (p person) attribute(w witness, rivals []Rival) {
 	for _, r := range p.history {
-		heardOf := func(rival Rival) bool {
-			return slices.ContainsFunc(rival.registrations, func(first *Record) bool { return first.before(r) && w.saw(r, first) })
-		}
-		registers := func(rival Rival) bool { return slices.Contains(rival.registrations, r) }
-		others := slices.Concat(rivals[:own], rivals[own+1:])
-		alone := heardOf(rivals[own]) && !slices.ContainsFunc(others, heardOf) && !slices.ContainsFunc(others, registers)
-		if r.movable() && (registers(rivals[own]) || alone) {
-			ids = append(ids, r.ID)
+		if i := owner(w, r, rivals); i >= 0 && r.movable() {
+			rivals[i].Records = append(rivals[i].Records, r.ID)
 		}
 	}
-	return ids
+}
+
+// owner gives the index of the rival whom a record must be about, or -1.
+func owner(w witness, r *Record, rivals []Rival) int {
+	if i := slices.IndexFunc(rivals, func(rival Rival) bool { return slices.Contains(rival.registrations, r) }); i >= 0 {
+		return i
+	}
+	heardOf := func(rival Rival) bool {
+		return slices.ContainsFunc(rival.registrations, func(first *Record) bool { return first.before(r) && w.saw(r, first) })
+	}
+	i := slices.IndexFunc(rivals, heardOf)
+	if slices.ContainsFunc(rivals[i+1:], heardOf) {
+		return -1
+	}
+	return i
 }
 
 // eitherOf names all the rivals, so that nothing shows one's name with another's age.

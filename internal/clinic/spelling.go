@@ -146,6 +146,9 @@ func AreKin(a, b event.Entity) bool {
 	if a == b {
 		return true
 	}
+	if TypeOf(a) != TypeOf(b) {
+		return false
+	}
 	x, _ := kinship(a)
 	y, _ := kinship(b)
 	return x == y

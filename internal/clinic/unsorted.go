@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"slices"
+	"strconv"
 
 	"lifeboat/internal/event"
 )
@@ -97,13 +98,22 @@ func (p person) doubts() []doubt { return p.family.unsorted[p.family.wearer(p.su
 // unsorted raises each doubt on both charts. Until a split ends it, a blood group in it shows on neither.
 func (in *inbox) unsorted(p person, sum *Summary) {
 	for _, d := range p.doubts() {
+		const mostNamed = 3
+		named := d.records[max(len(d.records)-mostNamed, 0):]
 		headline := d.why + ", so these records on " + d.holder.survivor + " may belong to " + d.other.survivor
-		alert := in.raise(AlertUnsorted, headline, d.records, (*Record).Describe)
+		if more := len(d.records) - len(named); more > 0 {
+			headline += ", as may " + strconv.Itoa(more) + " before them"
+		}
+		alert := in.raise(AlertUnsorted, headline, named, (*Record).Describe)
 		alert.Remedy = "Open " + d.holder.survivor + " and sort its records to settle it."
 		if d.holder.survivor != p.survivor {
 			continue
 		}
-		sum.Unsorted = append(sum.Unsorted, Unsorted{Other: d.other.survivor, Records: alert.Events})
+		unsorted := Unsorted{Other: d.other.survivor}
+		for _, r := range d.records {
+			unsorted.Records = append(unsorted.Records, r.ID)
+		}
+		sum.Unsorted = append(sum.Unsorted, unsorted)
 		if len(d.records.groupings()) > 0 {
 			sum.withholdGroup()
 		}

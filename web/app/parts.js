@@ -60,6 +60,7 @@ export const substances = (patient) => patient.allergies.map((allergy) => allerg
  */
 export function patientHeading(patient) {
   const { key, sex, age, blood_group, group_withheld, place, discharged } = patient;
+  const wards = patient.rivals && [...new Set(patient.rivals.map((rival) => wardName(rival.place.ward)))].join(" or ");
   const where = discharged
     ? `Discharged: ${discharged}`
     : dotted(wardName(place.ward), place.bed && `bed ${place.bed}`);
@@ -68,7 +69,7 @@ export function patientHeading(patient) {
     "div",
     { class: "heading" },
     h("div", { class: "split" }, h("strong", { class: "name" }, nameOf(patient)), triageTag(patient)),
-    h("p", {}, dotted(key, where)),
+    h("p", {}, dotted(key, wards ?? where)),
     h("p", {}, dotted(sex && capital(sex), age && `age ${age}`, group)),
     patient.rivals && h("p", { class: "allergies" }, "This wristband may be on more than one person"),
     patient.allergies.length > 0 && h("p", { class: "allergies" }, `Allergic to ${substances(patient)}`),

@@ -170,5 +170,13 @@ test("patients and bags are never mixed up", async (t) => {
     await eventually(async () => assert.match(await a.page.locator(".heading").innerText(), /^Girl\s[^]*age 5$/));
   });
 
+  await t.test("registrations that disagree can be said to be one person's", async () => {
+    await b.press("Ward");
+    await b.record("Register", { Wristband: "P-202", Name: "Mann" }, "already belongs to Man");
+    await b.sees("group in doubt");
+    await b.record("It is one person", { "Mann · Ward B": true });
+    await eventually(async () => assert.match(await b.page.locator(".heading").innerText(), /^Mann\s[^]*group AB\+/));
+  });
+
   assert.deepEqual([...a.errors, ...b.errors], []);
 });

@@ -56,11 +56,11 @@ export const identityDoubts = (chart) => [
  * @param {Chart} chart
  * @param {() => unknown} openAnyway
  */
-export async function unknownWristband({ key, lacks }, openAnyway) {
-  const [{ ward }, { matches }] = await Promise.all([call("status"), call("find", key.match(/\p{N}+/u)?.[0] ?? key)]);
+export async function unknownWristband({ key }, openAnyway) {
+  const [{ ward, online }, { matches }] = await Promise.all([call("status"), call("find", key.match(/\p{N}+/u)?.[0] ?? key)]);
   return [
     h("p", { class: "problem" }, `This phone has no patient with wristband ${key}.`),
-    h("p", { class: "lacks caution" }, lacks),
+    !online && h("p", { class: "lacks caution" }, "With no server, another ward may have it, and allergies with it."),
     section("Did you mean", matches.slice(0, 5).map(matchRow)),
     button(`Register ${key}`, () => leave(registerForm(ward, key)), "primary wide"),
     button("Record care on it anyway", openAnyway, "wide"),
