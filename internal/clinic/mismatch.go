@@ -10,7 +10,7 @@ func (in *inbox) mismatches(w witness, p person) error {
 		return nil
 	}
 	groupings := w.current(p.groupings()) // all of them, since a group that is disputed may be the true one
-	bags := map[string]*bag{} // by label, so that each donation is read once
+	bags := map[string]*bag{}             // by label, so that each donation is read once
 	for _, r := range transfusions {
 		key := r.Key(UnitType)
 		if key == "" || len(groupings) == 0 {
