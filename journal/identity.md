@@ -60,7 +60,7 @@ summary. Five records a key, all merged into one, through the API's handler; sin
 ## What it cost
 
 Looking for oddly named fields by parsing each body at its first absent field took `BenchmarkPatient/2000` from 4.2–4.7 ms to
-7.5–8.3 ms, and from 7,665 allocations to 11,692. Half of those allocations were not the parsing, as first guessed, but a constructor that had grown
+7.5–8.3 ms, and from 7,665 allocations to 11,692. Half of the extra allocations were not the parsing, as first guessed, but a constructor that had grown
 too big to inline. With a scan of the bytes before each colon, and records built in place, there are 7,692. Later timings ran from
 5.7 to 8.7 ms as the machine's load changed, so they do not say how much of the time came back.
 

@@ -43,13 +43,14 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64, limits Limit
 		check.Warnings = append(check.Warnings, "No unit was received as "+key+", so this is taken to be "+b.inWords()+
 			". Check the product code. If the bag is another, receive it first.")
 	}
-	var reasons []string // which matter more than the label, and so come first
+	var reasons []string // about a bag that is known, which matter more than its label, and so come first
 	for _, one := range meant {
 		for _, warning := range s.unit(one).Warnings(patientGroup, now, limits) {
 			if len(meant) > 1 {
-				warning = "If it is " + one.key + ": " + warning
+				check.Warnings = append(check.Warnings, "If it is "+one.key+": "+warning)
+			} else {
+				reasons = append(reasons, warning)
 			}
-			reasons = append(reasons, warning)
 		}
 	}
 	check.Warnings = slices.Insert(check.Warnings, 0, reasons...)

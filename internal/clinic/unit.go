@@ -106,7 +106,7 @@ func (s Site) unit(b *bag) *Unit {
 	}
 	groupOf := func(r *Record) string { return r.Field("group") }
 	if receipts := groupReceipts(h); slices.ContainsFunc(receipts, func(r *Record) bool { return !sameGroup(groupOf(r), groupOf(receipts[0])) }) {
-		in.raise(AlertGroup, "Receipts disagree on the group of unit "+b.key, receipts, groupOf)
+		in.raise(AlertGroup, "Receipts disagree on the group of unit "+b.key, receipts, groupOf).Remedy = "Read its label, and receive it again to settle it."
 		u.Group = ""
 	}
 	in.doubtfulLabels(b)
