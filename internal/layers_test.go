@@ -31,7 +31,7 @@ var layers = []layer{
 	{"medicine", "clinic", "words formats", true},
 	{"disks", "durable store/diskstore store/memstore store/cryptstore kit folder token", "words", false},
 	{"hosts", "wake link discovery peer phonehost serverhost usbcopy", "words time formats deciding disks", false},
-	{"services", "export rescue verify control api setup app demo web", "words time formats deciding medicine disks hosts", false},
+	{"services", "export rescue verify control api enrolment setup app demo web", "words time formats deciding medicine disks hosts", false},
 	{"trials", "sim drill e2e run/runtest store/storetest bench", "words time formats deciding medicine disks hosts services", false},
 	{"commands", "cmd", "words time formats deciding medicine disks hosts services trials", false},
 	{"outside check", "check", "", false},
@@ -58,7 +58,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		{"internal/run/x.go", `func f() { go f() }`, "uses a goroutine"},
 		{"internal/novel/x.go", ``, "is in no layer"},
 	} {
-		faults := faultsIn(t, fstest.MapFS{c.file: {Data: []byte("package x\n" + c.source)}})
+		faults := faultsIn(t, fstest.MapFS{".git": {}, c.file: {Data: []byte("package x\n" + c.source)}})
 		if len(faults) != 1 || !strings.Contains(faults[0], c.want) {
 			t.Errorf("%s with %q: got %q, want %q", c.file, c.source, faults, c.want)
 		}
@@ -67,8 +67,9 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 
 // faultsIn reads every source file, whatever its build tags, apart from tests.
 func faultsIn(t *testing.T, tree fs.FS) (faults []string) {
-	err := fs.WalkDir(tree, ".", func(name string, _ fs.DirEntry, err error) error {
-		if path.Base(name) == "node_modules" || name == ".git" {
+	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+		// In a git worktree .git is a file, and to skip a file is to skip all that is beside it.
+		if err == nil && entry.IsDir() && (entry.Name() == "node_modules" || name == ".git") {
 			return fs.SkipDir
 		}
 		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
