@@ -22,9 +22,13 @@ type Invitation struct {
 
 const joinMark = "/#join="
 
+// linkVersion is apart from the protocol's, so that a printed slip outlasts an upgrade, and an app that is out of date
+// can still read a new one.
+const linkVersion = 1
+
 // Link is the invitation as a URL. The secret is in the fragment, which browsers never send.
 func (i Invitation) Link() string {
-	code := slices.Concat([]byte{Version}, i.Site[:], i.Token[:])
+	code := slices.Concat([]byte{linkVersion}, i.Site[:], i.Token[:])
 	return strings.TrimRight(i.URL, "/") + joinMark + base64.RawURLEncoding.EncodeToString(code)
 }
 
@@ -36,7 +40,7 @@ func ParseInvitation(link string) (inv Invitation, err error) {
 		return inv, errors.New("not a join link: one looks like https://HOST:PORT/#join=CODE")
 	}
 	code, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(code) != 1+len(inv.Site)+len(inv.Token) || code[0] != Version {
+	if err != nil || len(code) != 1+len(inv.Site)+len(inv.Token) || code[0] != linkVersion {
 		return inv, errors.New("the join link is cut short or mistyped")
 	}
 	return Invitation{URL: base, Site: trust.Key(code[1:]), Token: Token(code[1+len(inv.Site):])}, nil

@@ -58,13 +58,21 @@ async function work() {
   if (status.news) screen?.hear?.(status.news);
 }
 
+/** A form is never taken from under someone. */
+const formOpen = () => document.querySelector("#screen form") !== null;
+
 async function keepUp() {
-  const { showBadge } = await screens;
+  const { showBadge, showTabs } = await screens;
+  let { ward } = status;
   for (let drawn = status.version; ;) {
     await work();
     if (status.erased) return halt("The browser has cleared this phone", erasedAdvice);
     for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
-    if (updateNeeded() && !document.querySelector("#screen form")) return location.reload(); // a form is never taken from under someone
+    if (updateNeeded() && !formOpen()) return location.reload();
+    if (status.ward !== ward && !formOpen()) {
+      ward = status.ward;
+      await showTabs(() => status);
+    }
     const { version, busy } = status;
     if (version !== drawn && !covered() && (await refresh())) drawn = version;
     if (!busy) await new Promise((rested) => setTimeout(rested, restMs));

@@ -80,3 +80,44 @@ test(
     );
   },
 );
+
+const later = process.env.LIFEBOAT_LATER;
+
+test(
+  "a later protocol at another address updates the app, and loses nothing",
+  { skip: !later && "set LIFEBOAT_LATER" },
+  async (t) => {
+    const site = await Site.found();
+    t.after(() => site.destroy());
+    const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
+    t.after(() => phone.close());
+    await site.stop();
+    await phone.record("Register", { Wristband: "P-1", Name: "Unsent" });
+
+    site.binary = later ?? "";
+    site.url = "";
+    await site.serve();
+    await phone.press("More");
+    await phone.press("The server has a new address");
+    await phone.page.getByLabel("The address on the server's screen").fill(site.url);
+    await phone.press("Look there");
+    await phone.enterPin();
+    await eventually(() => assert.equal(site.events()[0].key, "P-1"));
+  },
+);
+
+test("a phone whose ward is changed shows the new ward's patients", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await Phone.enrol(site, { name: "red", carer: "Amina", ward: "A" });
+  t.after(() => phone.close());
+  await site.api("writes", { type: "patient", key: "P-2", kind: "register", body: { name: "Elsewhere", ward: "B" } });
+  await phone.record("Register", { Wristband: "P-1", Name: "Left behind" });
+  await phone.press("Ward");
+  await phone.sees("Left behind");
+
+  site.run("ward", "red", "B");
+  await phone.sees("Elsewhere");
+  await phone.sees("Ward B");
+  assert.doesNotMatch(await phone.page.innerText("#screen"), /Left behind/);
+});
