@@ -77,6 +77,7 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	cfg.MDNS = !o.noMDNS
 	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
 	cfg.Server.Essential = clinic.EssentialKinds
+	cfg.Server.Care = clinic.Care{}
 	cfg.Log = newLog(cmd)
 	if o.logJSON {
 		cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))

@@ -3,13 +3,13 @@
 package app
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/app/cabinet"
@@ -24,7 +24,10 @@ import (
 	"lifeboat/internal/wire"
 )
 
-const joinTimeout = 20 * time.Second
+const (
+	joinTimeout = 20 * time.Second
+	cacheShare  = 6 // the filed charts and the board take one part in this many of the budget
+)
 
 var errNotJoined = errors.New("this phone has not joined a site")
 
@@ -34,14 +37,14 @@ type Config struct {
 	Cache  store.Store // for what can be made again; it must keep all of one sync or none of it
 	Erased func() bool // if set, reports that Store is gone for good
 	Dial   phonehost.Dialer
+	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
 }
 
 // An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
 // for a sync or a server.
 type App struct {
-	cfg      Config
-	formSeen atomic.Int64 // when a form was last open, in Unix milliseconds
+	cfg Config
 
 	mu      sync.Mutex
 	host    *phonehost.Host  // nil until the phone has an identity
@@ -53,6 +56,9 @@ type App struct {
 	last    phone.Notice // how far the latest write has got
 	version int          // changes whenever a screen may have to
 	pace    pace
+	listed  listed
+	behind  behind
+	saving  saving
 	typed   []string // a server's address, from the user
 }
 
@@ -68,7 +74,7 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Scope: keeps, Hurried: a.hurried})
+	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Budget: a.budget() - a.budget()/cacheShare})
 	if err != nil {
 		return err
 	}
@@ -79,10 +85,12 @@ func (a *App) start() error {
 	return nil
 }
 
+func (a *App) budget() int64 { return cmp.Or(a.cfg.Budget, phone.DefaultBudget) }
+
 // files opens the cabinet when it is first wanted, which is after the board has been drawn.
 func (a *App) files() *cabinet.Cabinet {
 	if a.cabinet == nil {
-		a.cabinet = cabinet.Open(a.cfg.Cache, a.touch)
+		a.cabinet = cabinet.Open(a.cfg.Cache, int(a.budget()/cacheShare), a.touch)
 		for _, e := range a.unfiled {
 			a.cabinet.FileWrite(e.Event, now())
 		}
@@ -101,6 +109,7 @@ func (a *App) Close() {
 	a.mu.Lock()
 	host := a.host
 	a.host = nil
+	a.saving.abandon()
 	a.mu.Unlock()
 	if host != nil {
 		host.Close()
@@ -141,15 +150,18 @@ func (a *App) report(out phone.Output) {
 		}
 	}
 	for _, chart := range out.Charts {
-		a.takeAnswer(chart)
+		a.takeChart(chart)
 	}
 	a.version++
 }
 
-// touch notes that something was filed in a chart.
+// touch notes that an entry was filed in a chart or, if there is none, that the chart changed in some other way.
 func (a *App) touch(entity event.Entity, e *event.Entry) {
-	a.board.stale[entity] = true
+	a.behind.counted = false
 	a.open.touch(entity, e)
+	if a.board.shows(entity) || a.cabinet.Card(entity).Depth == cabinet.Full {
+		a.board.touch(entity, e, a.pace.term)
+	}
 }
 
 // site gives the fold the cabinet's charts and the roster's names.
@@ -164,10 +176,7 @@ func (a *App) site() clinic.Site {
 		return m
 	}
 	return clinic.Site{
-		Read: func(entity event.Entity) ([]event.Entry, error) {
-			a.files().Follow(entity, now())
-			return a.files().History(entity), nil
-		},
+		Read:    func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil },
 		Kin:     func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
 		Staffed: clinic.Among(a.wards()),
 		Author:  func(id event.ID) string { return member(id).Name },

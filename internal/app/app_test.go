@@ -210,7 +210,7 @@ func TestAFormHearsOfOthersDosesOnce(t *testing.T) {
 	others.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
 	others.Write(1, "P", "vitals", `{}`)
 	for _, want := range []string{"Given: morphine ()", ""} {
-		a.report(phone.Output{Charts: []phone.Chart{{Entity: patient("P"), Entries: others.Entries}}})
+		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P"), Recent: 1}, Entries: others.Entries}}})
 		if got := strings.Join(ask[Status](a, "work", focus).News, "; "); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
@@ -225,7 +225,7 @@ func TestAFormIsToldWhenThereIsMoreNewsThanItShows(t *testing.T) {
 		others.Write(1, "P", "drug_dose", `{}`)
 	}
 	for _, want := range []int{mostNews + 1, 0} {
-		a.report(phone.Output{Charts: []phone.Chart{{Entity: patient("P"), Entries: others.Entries}}})
+		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P"), Recent: 1}, Entries: others.Entries}}})
 		news := ask[Status](a, "work", `{"focus":{"type":"patient","key":"P"}}`).News
 		if len(news) != want || want > 0 && !strings.Contains(news[want-1], "Go back to the chart") {
 			t.Errorf("got %q, want %d lines", news, want)

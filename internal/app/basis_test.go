@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/wire"
 )
 
 func TestAWriteWithNoServerSettlesWhatItsChartShowed(t *testing.T) {
@@ -26,10 +27,7 @@ func TestAWriteWithNoServerSettlesWhatItsChartShowed(t *testing.T) {
 	}
 	for _, entity := range []event.Entity{patient("P"), unit(unitKey)} {
 		entries, _ := others.Read(entity)
-		for i := range entries {
-			entries[i].Counts = []uint32{1}
-		}
-		a.report(phone.Output{Charts: []phone.Chart{{Entity: entity, Entries: entries}}})
+		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: entity, Recent: 1}, Entries: entries}}})
 	}
 	alerts := func() []clinic.Alert {
 		return append(ask[Chart](a, "chart", `{"key":"P"}`).Alerts, ask[UnitChart](a, "unit", fmt.Sprintf(`{"key":%q}`, unitKey)).Alerts...)

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"lifeboat/internal/app/cabinet"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/event"
@@ -51,6 +53,10 @@ func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
 	others.Write(1, donation, "blood_receive", `{"group":"AB+","product":"red_cells"}`)
 	item := stock.Item{Span: others.Entries[0].Position.Span(), Parts: run.Whole}
 	a.files().FileItem(item, others.Entries, now(), func(*event.Entry, int) bool { return false })
+	a.checks("", `"receiving":true`, donation, "was received already")
+	for range a.files().Tidy(now()+(4*24*time.Hour).Milliseconds(), func(event.Entity) cabinet.Need { return cabinet.Spare }) {
+		continue
+	}
 	a.checks("", `"receiving":true`, donation, "may have been received already")
 }
 

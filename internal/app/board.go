@@ -19,6 +19,7 @@ const boardKey = "board"
 type board struct {
 	Lines     map[event.Entity]line
 	Dismissed map[event.ID]bool     // refused writes that someone has acknowledged
+	Ward      string                // the phone's, when the lines were folded
 	stale     map[event.Entity]bool // their charts have changed
 	inherited []event.Entity        // folded before this start, perhaps by a release that folded differently
 	wards     []string              // that have phones
@@ -47,22 +48,26 @@ func (b *board) recheck() {
 	}
 }
 
-func (b *board) save(st store.Store) { st.Put(boardKey, pack.Record(b)) }
+// save gives the number of bytes that it stored.
+func (b *board) save(st store.Store) int {
+	record := pack.Record(b)
+	st.Put(boardKey, record)
+	return len(record)
+}
+
+// touch has a line folded again, unless all that has come is a new observation. No line shows those, and they are
+// most of what is written.
+func (b *board) touch(entity event.Entity, e *event.Entry, term event.Term) {
+	l := b.Lines[entity]
+	settled := l.Patient != nil && l.Patient.Missing == 0 && len(l.Alerts) == 0
+	if !settled || e == nil || !clinic.Observation(e.Kind) || e.Position.Term != term {
+		b.stale[entity] = true
+	}
+}
 
 func (b *board) shows(entity event.Entity) bool {
 	_, ok := b.Lines[entity]
 	return ok
-}
-
-// needs gives a test of whether any line was folded from an entity's chart.
-func (b *board) needs() func(event.Entity) bool {
-	read := map[event.Entity]bool{}
-	for _, l := range b.Lines {
-		for _, entity := range l.chains() {
-			read[entity] = true
-		}
-	}
-	return func(entity event.Entity) bool { return read[entity] || b.shows(entity) }
 }
 
 func (l line) chains() []event.Entity {
@@ -101,11 +106,11 @@ func (b *board) putUnit(u *clinic.Unit, files *cabinet.Cabinet) {
 	}
 	u.Timeline = nil
 	u.Alerts = openAlerts(u.Alerts)
-	if inUse(u) || len(u.Alerts) > 0 {
+	if u.InStock() || len(u.Alerts) > 0 {
 		b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
 	}
 	for _, key := range u.Patients { // whether it suited them may have changed
-		if files.Card(patient(key)).Followed {
+		if files.Card(patient(key)).Depth == cabinet.Full {
 			b.stale[patient(key)] = true
 		}
 	}
@@ -157,8 +162,6 @@ func openAlerts(alerts []clinic.Alert) []clinic.Alert {
 	return slices.DeleteFunc(alerts, func(a clinic.Alert) bool { return a.Acknowledged })
 }
 
-func inUse(u *clinic.Unit) bool { return u.Fate == clinic.FateInStock || u.Fate == clinic.FateOut }
-
 // wardBoard gives the ward's patients, most urgent first.
 func (a *App) wardBoard() []clinic.Summary {
 	var all []clinic.Summary
@@ -174,7 +177,7 @@ func (a *App) wardBoard() []clinic.Summary {
 func (a *App) units() []Bag {
 	units := []Bag{}
 	for _, l := range a.board.Lines {
-		if l.Unit != nil && inUse(l.Unit) {
+		if l.Unit != nil && l.Unit.InStock() {
 			units = append(units, a.bag(l.Unit))
 		}
 	}

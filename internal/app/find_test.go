@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/wire"
 )
 
 func (a offline) finds(text string, want ...Match) {
@@ -72,7 +73,7 @@ func TestFindKeepsTheNewerNameWhenAnOlderOneArrivesLate(t *testing.T) {
 	others.Write(1, "P-1", "register", `{"name":"Bashir"}`)
 	for _, i := range []int{1, 0} {
 		others.Entries[i].Counts = []uint32{uint32(i + 1)}
-		a.report(phone.Output{Charts: []phone.Chart{{Entity: patient("P-1"), Entries: others.Entries[i : i+1]}}})
+		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P-1"), Recent: 1}, Entries: others.Entries[i : i+1]}}})
 		a.settle()
 	}
 	a.finds("P-1", Match{Key: "P-1", Name: "Bashir"})
@@ -105,7 +106,7 @@ func TestFindFollowsCorrectionsThoughRecordsAreMissing(t *testing.T) {
 	for i := range others.Entries {
 		others.Entries[i].Counts = []uint32{uint32(i + 1)}
 	}
-	a.report(phone.Output{Charts: []phone.Chart{{Entity: patient("P-1"), Entries: others.Entries}}})
+	a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: patient("P-1"), Recent: 1}, Entries: others.Entries}}})
 	a.settle()
 	a.finds("P-1", Match{Key: "P-1", Name: "Imani"})
 }

@@ -54,7 +54,7 @@ func (a *App) refusals() []Notice {
 
 // dismiss takes a refused write out of the inbox. The write stays on the phone.
 func (a *App) dismiss(id event.ID) any {
-	a.board.Dismissed[id], a.pace.unsaved = true, true
+	a.board.Dismissed[id], a.saving.unsaved = true, true
 	a.version++
 	return nil
 }

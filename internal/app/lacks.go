@@ -1,6 +1,8 @@
 package app
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/wire"
 )
 
 const (
@@ -22,9 +25,10 @@ const (
 	rebuilding = "rebuilding"
 	gaps       = "gaps"
 	caughtUp   = "caught-up"
+	checking   = "checking" // the app's own, until it has a list to go by
 )
 
-// An answer is the server's word on one chart. It holds while syncs keep the chart current and the site stands as it did.
+// An answer is the server's word on one chart. It holds while the list of charts in use keeps coming and the site stands as it did.
 type answer struct {
 	term     event.Term
 	site     string // its standing when the chart was asked for
@@ -36,7 +40,9 @@ type answer struct {
 // fetch completes the charts that staff have open.
 func (a *App) fetch(entities []event.Entity) {
 	engine := a.host.Status()
+	a.behind.settled = a.behind.settled && !slices.ContainsFunc(a.open.units, a.files().Behind)
 	for _, entity := range entities {
+		a.files().Follow(entity, now())
 		if serving(engine) {
 			a.ask(entity, engine)
 		} else {
@@ -55,17 +61,11 @@ func (a *App) ask(entity event.Entity, engine phone.Status) {
 		last = &answer{term: engine.Term, site: engine.Standing}
 		a.answers[entity] = last
 	}
-	final := last.standing != "" && last.standing != rebuilding && a.pace.current() && !a.files().Card(entity).Owed
+	final := last.standing != "" && last.standing != rebuilding && a.listed.fresh() && !a.files().Card(entity).Owed
 	if !final && time.Since(last.asked) >= askAgain {
 		last.asked = time.Now()
-		a.host.Do(func(p *phone.Phone, now clock.Now) { p.OpenChart(now, entity) })
-	}
-}
-
-func (a *App) takeAnswer(chart phone.Chart) {
-	a.files().FileChart(chart.Entity, chart.Entries, now())
-	if asked := a.answers[chart.Entity]; asked != nil {
-		asked.standing, asked.mayLack = chart.Standing, chart.MayLack
+		request := &wire.AskChart{Entity: entity, Have: a.files().Filed(entity), Recent: a.files().Recent()}
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(request) })
 	}
 }
 
@@ -73,32 +73,117 @@ func (a *App) takeAnswer(chart phone.Chart) {
 func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, named bool) {
 	said := a.answers[entity]
 	switch {
+	case serving(engine) && !a.listed.fresh() && !a.rebuilding(engine):
+		return checking, false
 	case said != nil && said.standing != "" && said.term == engine.Term && said.site == engine.Standing &&
-		(a.pace.current() || time.Since(said.asked) < 2*askAgain):
+		(a.listed.fresh() || since(said.asked) < 2*askAgain):
 		return said.standing, !said.mayLack
-	case !a.pace.current() && serving(engine):
-		return rebuilding, false // that is when a server holds syncs back
+	case serving(engine) && a.rebuilding(engine):
+		return rebuilding, false
 	}
 	return engine.Standing, false
 }
 
-// lacks gives a chart's one sentence, and whether it says that nothing is missing.
+// lacks gives a chart's sentence, and whether it says that nothing that care needs is missing.
 func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentence string, complete bool) {
 	engine := a.host.Status()
-	doubt := clinic.Doubt{Offline: !serving(engine), AsOf: engine.AsOf}
+	doubt := clinic.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine)}
+	var brief, unchecked bool
+	leftOut := 0
 	for _, entity := range entities {
 		standing, named := a.judge(entity, engine)
-		if !named && (a.pace.unread > farBehind || !begun(timeline) || a.files().Card(entity).Owed || a.files().Broken(entity)) {
+		if a.partial(entity, named) || !named && !begun(timeline) {
 			return "This phone has only part of this chart, and may lack allergies.", false
 		}
+		n := a.files().LeftOut(entity)
+		leftOut += n
+		brief = brief || n > 0 && a.files().Card(entity).Owed
+		unchecked = unchecked || standing == checking
 		doubt.Rebuilding = doubt.Rebuilding || standing == rebuilding
 		doubt.Gaps = doubt.Gaps || standing == gaps && !named
 		if standing == caughtUp {
 			doubt.Unheard = uncounted
 		}
 	}
+	unchecked = unchecked || a.bloodIsBehind(entities, timeline)
 	sentence = a.site().Lacks(timeline, doubt)
-	return sentence, sentence == clinic.Site{}.Lacks(nil, clinic.Doubt{})
+	complete = sentence == clinic.Site{}.Lacks(nil, clinic.Doubt{})
+	switch {
+	case unchecked && !doubt.Offline:
+		return "This phone is checking this chart with the server. It may lack anything recent.", false
+	case brief && complete:
+		return onlyBrief, false
+	case brief:
+		return onlyBrief + " " + sentence, false
+	case leftOut > 0 && complete:
+		return fmt.Sprintf("Nothing is missing but older notes and vital signs (%d), which the server has.", leftOut), true
+	case leftOut > 0:
+		return fmt.Sprintf("%s Older notes and vital signs (%d) are not on this phone.", sentence, leftOut), false
+	}
+	return sentence, complete
+}
+
+const onlyBrief = "This phone has only a summary of this chart, with its allergies, open orders and last doses."
+
+// bloodIsBehind reports whether the phone is behind on a unit that could give a chart an alert.
+func (a *App) bloodIsBehind(entities []event.Entity, timeline []*clinic.Record) bool {
+	list, _ := a.files().List()
+	_, inUse := list.Find(entities[0]) // if so, the list also names each unit that gives it an alert
+	return slices.ContainsFunc(unitsGiven(timeline), func(given event.Entity) bool {
+		_, listed := list.Find(given)
+		return (listed || !inUse) && a.files().Behind(given)
+	})
+}
+
+func unitsGiven(timeline []*clinic.Record) (units []event.Entity) {
+	for _, r := range timeline {
+		if key := r.Key(clinic.UnitType); r.Kind == clinic.KindTransfusion && key != "" {
+			units = append(units, unit(key))
+		}
+	}
+	return units
+}
+
+// partial reports whether a chart lacks entries that it cannot name.
+func (a *App) partial(entity event.Entity, named bool) bool {
+	files := a.files()
+	list, _ := files.List()
+	_, listed := list.Find(entity)
+	card := files.Card(entity)
+	return files.Behind(entity) || card.Owed && !listed || !named && card.Tally.With(files.Filed(entity)).Skips()
+}
+
+// asOf is the time up to which the phone can vouch for its ward, in Unix milliseconds.
+func (a *App) asOf(engine phone.Status) int64 {
+	if a.cabinet == nil {
+		return engine.AsOf
+	}
+	_, listedAt := a.cabinet.List()
+	return cmp.Or(listedAt, engine.AsOf)
+}
+
+// boardLacks says how the board and the blood list may differ from the server's, if they may.
+func (a *App) boardLacks(engine phone.Status) string {
+	const unchecked = "This phone has not yet checked with the server who is in care. Patients may be missing, or have left."
+	if a.cabinet == nil {
+		return unchecked // the stored board is drawn before anything else is read
+	}
+	_, listedAt := a.cabinet.List()
+	switch n := len(a.lagging()); {
+	case n == 1:
+		return "This phone is behind on one chart. A patient, an allergy or a unit of blood may be missing."
+	case n > 1:
+		return fmt.Sprintf("This phone is behind on %d charts. Patients, allergies and blood may be missing.", n)
+	case !serving(engine) && listedAt != 0:
+		return "No server: anything written on other phones since it was last heard is missing."
+	case !a.listed.fresh() || a.behind.folding:
+		return unchecked
+	case a.rebuilding(engine):
+		return "Records are still being gathered from the phones. Patients may be missing."
+	case engine.Standing == gaps:
+		return "Some records have not been found. Each chart says whether it may lack any."
+	}
+	return ""
 }
 
 // begun reports whether a timeline has the record that a chart starts with.

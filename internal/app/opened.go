@@ -10,6 +10,7 @@ import (
 // opened is the chart that was last shown.
 type opened struct {
 	entities []event.Entity
+	units    []event.Entity // that it says were given
 	shown    map[event.ID]bool
 	news     []event.Entry   // the last that were filed since, apart from the routine
 	moreNews bool            // there were others before those
@@ -24,17 +25,21 @@ const mostNews = 3
 var routine = []string{clinic.KindVitals, clinic.KindNote, clinic.KindAcknowledge}
 
 func opening(entities []event.Entity, timeline []*clinic.Record) opened {
-	o := opened{entities: entities, shown: make(map[event.ID]bool, len(timeline))}
+	o := opened{entities: entities, units: unitsGiven(timeline), shown: make(map[event.ID]bool, len(timeline))}
 	for _, r := range timeline {
 		o.shown[r.ID] = !r.Missing
 	}
 	return o
 }
 
+func (o *opened) has(entity event.Entity) bool {
+	return slices.Contains(o.entities, entity) || slices.Contains(o.units, entity)
+}
+
 func (o *opened) touch(entity event.Entity, e *event.Entry) {
 	if slices.ContainsFunc(o.entities, func(one event.Entity) bool { return clinic.AreKin(one, entity) }) {
 		o.patient = nil
-		if e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
+		if e != nil && e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
 			o.moreNews = o.moreNews || len(o.news) == mostNews
 			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], *e)
 			if e.Position.Seq != 0 {

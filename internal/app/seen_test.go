@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
+	"lifeboat/internal/server"
 )
 
 func TestADoseThatWasNeverShownIsNotClaimedAsSeen(t *testing.T) {
@@ -31,13 +32,15 @@ func TestADoseThatWasNeverShownIsNotClaimedAsSeen(t *testing.T) {
 			a.use(time.Second, underForm)
 
 			dose := fmt.Sprintf(`{"drug":"morphine","order":"%s","due":1}`, order)
-			s.write(patient("P"), "drug_dose", dose)
-			for range c.notes {
-				s.write(patient("Q"), "note", `{}`)
-			}
-			for range c.orders {
-				s.write(patient("P"), "drug_order", `{"drug":"saline"}`)
-			}
+			s.do(func(srv *server.Server) { // all at once, so that they come in one run
+				must(srv.Submit("dose", event.Write{Entities: []event.Entity{patient("P")}, Kind: "drug_dose", Body: []byte(dose)}))
+				for i := range c.notes {
+					must(srv.Submit(fmt.Sprint("note ", i), event.Write{Entities: []event.Entity{patient("Q")}, Kind: "note", Body: []byte(`{}`)}))
+				}
+				for i := range c.orders {
+					must(srv.Submit(fmt.Sprint("order ", i), event.Write{Entities: []event.Entity{patient("P")}, Kind: "drug_order", Body: []byte(`{}`)}))
+				}
+			})
 			a.use(10*time.Second, underForm)
 			ask[event.ID](a, "write", `{"type":"patient","key":"P","kind":"drug_dose","body":`+dose+`}`)
 			a.use(5*time.Second, onScreen)

@@ -1,16 +1,19 @@
 package app
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clock"
+	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
 	"lifeboat/internal/link/pipe"
 	"lifeboat/internal/phone"
@@ -37,6 +40,15 @@ type testSite struct {
 	sent   map[string]int // bytes, by the type of message
 }
 
+// The codec's shared zipper makes its channels when it is first used, which must not be inside a bubble.
+func TestMain(m *testing.M) {
+	large := []*event.Entry{{Event: event.Event{Body: bytes.Repeat([]byte("x"), 1<<17)}}}
+	if err := codec.DecodeBodies(codec.EncodeBodies(large, codec.Best), large, 1<<20); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -49,15 +61,10 @@ func newTestSite(t *testing.T, pageSize int) *testSite {
 	s := &testSite{t: t, clock: clock.System(), store: memstore.New(), shelf: memstore.NewShelf(), sent: map[string]int{}}
 	s.cfg = server.Config{
 		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: clinic.EssentialKinds,
+		Care: clinic.Care{},
 	}
 	s.start()
 	s.cfg.New = false
-	go func() {
-		for t.Context().Err() == nil {
-			time.Sleep(50 * time.Millisecond)
-			s.do(func(srv *server.Server) { srv.Tick(s.clock()) })
-		}
-	}()
 	t.Cleanup(func() { s.stop(); time.Sleep(time.Second) })
 	return s
 }
@@ -67,6 +74,16 @@ func (s *testSite) start() {
 	defer s.mu.Unlock()
 	s.server = must(server.Open(s.store, s.shelf, s.cfg, s.clock()))
 	s.links = map[server.Conn]pipe.End{}
+	go func(started *server.Server) {
+		for running := true; running; {
+			time.Sleep(50 * time.Millisecond)
+			running = false
+			s.do(func(srv *server.Server) {
+				running = srv == started
+				srv.Tick(s.clock())
+			})
+		}
+	}(s.server)
 }
 
 func (s *testSite) stop() {
@@ -165,7 +182,14 @@ func (s *testSite) write(entity event.Entity, kind, body string, also ...event.E
 func (s *testSite) truth() clinic.Site {
 	var names *server.Snapshot
 	s.do(func(srv *server.Server) { names = srv.Snapshot() })
-	return clinic.Site{Author: names.Author, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
+	author := func(id event.ID) string { return strings.TrimPrefix(names.Author(id), server.OutsideAuthor) }
+	var index clinic.Index
+	s.do(func(srv *server.Server) {
+		for entity := range srv.Entities() {
+			index.Add(entity)
+		}
+	})
+	return clinic.Site{Author: author, Kin: index.Kin, Staffed: clinic.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
 		s.do(func(srv *server.Server) { entries, err = srv.Entries(entity)() })
 		return entries, err
 	}}

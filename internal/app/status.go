@@ -28,6 +28,7 @@ type Status struct {
 	Last       event.State `json:"last,omitempty"` // of the latest write
 	Inbox      int         `json:"inbox"`
 	Reading    bool        `json:"reading"`
+	Lacks      string      `json:"lacks"` // what the board and the blood list may lack; empty if they are the server's
 	Busy       bool        `json:"busy"`
 	Version    int         `json:"version"`
 	News       []string    `json:"news,omitempty"` // what others have just written on the chart under a form
@@ -41,7 +42,7 @@ func (a *App) status() Status {
 	a.notice(engine)
 	s := Status{
 		Enrolled: engine.Enrolled, Name: engine.Self.Name, Ward: engine.Self.Ward, Phones: engine.Phones, Bytes: engine.Bytes,
-		Online: serving(engine), Rebuilding: a.rebuilding(engine), AsOf: engine.AsOf,
+		Online: serving(engine), Rebuilding: a.rebuilding(engine), AsOf: a.asOf(engine), Lacks: a.boardLacks(engine),
 		Refused: engine.Self.Revoked || !engine.Online && errors.Is(a.host.Trouble(), phone.ErrRefused),
 		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
 		Reading: a.pace.unread > farBehind, Version: a.version,
@@ -61,7 +62,10 @@ func serving(engine phone.Status) bool { return engine.Online && engine.Term != 
 // notice looks for a sync that has ended, and for a server that has come or gone.
 func (a *App) notice(engine phone.Status) {
 	if engine.Term != a.pace.term {
-		a.pace.term, a.pace.heard = engine.Term, time.Time{}
+		a.pace.term = engine.Term
+		a.pace.heard = time.Time{}
+		a.pace.synced = time.Time{}
+		a.listed = listed{newest: a.listed.newest}
 		a.version++
 	}
 	if engine.AsOf != a.pace.asOf {

@@ -12,28 +12,23 @@ import (
 
 const (
 	syncEvery = 4 * time.Second // while the app is on the screen
-	saveEvery = 15 * time.Second
 	// stint is how long Work goes on starting new things. A browser runs one thing at a time, so a tap waits for it.
 	stint = 20 * time.Millisecond
 	// smallItem is the most entries in an item that is quick enough to read while a form is open.
 	smallItem = 256
-	// round is how many entries are filed before the board is brought up to date and saved, though more remain.
-	round = 50_000
 )
 
 // pace is when the recurring jobs were last done, and what is left to do.
 type pace struct {
-	synced, saved time.Time
-	filed         int  // entries, in this round
-	unsaved       bool // the cabinet or the board has changed
-	unread        int  // entries
+	synced time.Time
+	unread int // entries
 
 	term  event.Term
 	asOf  int64
 	heard time.Time // when a sync last ended, in this term
 }
 
-// current reports whether syncs are keeping the charts up to date.
+// current reports whether syncs are coming.
 func (p *pace) current() bool { return time.Since(p.heard) < 3*syncEvery }
 
 // An Occasion is what the user is doing.
@@ -48,19 +43,11 @@ func (a *App) Work(on Occasion) (Status, error) {
 	if a.cfg.Erased != nil && a.cfg.Erased() {
 		return Status{Erased: true}, nil
 	}
-	if on.Focus != nil {
-		a.formSeen.Store(now())
-	}
 	status, save, err := a.work(on)
 	if save {
 		_ = a.cfg.Cache.Sync() // on failure the charts stay in memory, and the next save tries again
 	}
 	return status, err
-}
-
-// hurried tells the engine to put off cutting pages, which takes seconds on a slow phone. One form often follows another.
-func (a *App) hurried() bool {
-	return time.Since(time.UnixMilli(a.formSeen.Load())).Abs() < 10*time.Second
 }
 
 func (a *App) work(on Occasion) (status Status, save bool, err error) {
@@ -69,29 +56,63 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	if a.host == nil {
 		return status, false, errNotJoined
 	}
-	if on.Visible && time.Since(a.pace.synced) >= syncEvery {
-		a.pace.synced = time.Now()
-		a.host.SyncNow()
-		a.settleOwed()
-		a.version++ // what a screen says of time is due for a look too
-	}
 	until := time.Now().Add(stint)
+	engine := a.host.Status()
+	a.notice(engine)
+	a.noticeWard(engine.Self.Ward)
+	a.keepInTouch(on, engine)
+	a.file(until, smallItem)
 	if on.Focus != nil {
-		a.file(until, smallItem)
 		status = a.status()
 		status.News = a.news(*on.Focus)
 		return status, false, nil
 	}
-	if a.pace.filed < round {
+	// A page takes long to read, and the server's charts put the board right sooner.
+	waiting := a.behind.fetching || serving(engine) && a.listed.adopted.IsZero() && since(a.listed.asked) < syncEvery
+	if !waiting && len(a.board.stale) == 0 && a.saving.step == nil {
 		a.file(until, event.MaxPageSize)
 	}
-	if a.pace.unread == 0 || a.pace.filed >= round {
-		a.fold(until)
-		save = len(a.board.stale) == 0 && a.endRound()
+	a.fold(until)
+	a.catchUp(engine)
+	if len(a.board.stale) == 0 {
+		save = a.save(engine, until)
 	}
 	status = a.status()
-	status.Busy = a.pace.unread > 0 || len(a.board.stale) > 0
+	status.Busy = a.pace.unread > 0 && !waiting || len(a.board.stale) > 0 || a.saving.step != nil
 	return status, save, nil
+}
+
+// noticeWard makes the board afresh when the phone has been given to another ward.
+func (a *App) noticeWard(ward string) {
+	if ward == a.board.Ward {
+		return
+	}
+	a.board.Ward = ward
+	list, asOf := a.files().List()
+	a.files().Adopt(list, asOf, ward, now())
+	a.files().Reconsider()
+	a.behind.listChanged()
+	a.behind.folding = true
+}
+
+// keepInTouch asks for what is new, and for the list of charts in use. The two requests share a turn on the air.
+func (a *App) keepInTouch(on Occasion, engine phone.Status) {
+	a.takeList()
+	period := phone.DefaultSyncPeriod
+	if on.Visible {
+		period = syncEvery
+	}
+	if time.Since(a.pace.synced) < period {
+		return
+	}
+	a.pace.synced = time.Now()
+	if serving(engine) {
+		a.askForList(period * 3 / 4)
+	}
+	if on.Visible {
+		a.host.SyncNow()
+		a.version++ // what a screen says of time is due for a look too
+	}
 }
 
 // file reads items that are new to the cabinet, oldest first, so that a patient's ward is known before their doses.
@@ -119,7 +140,9 @@ func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, in
 		return // the engine has dropped it as damaged, and will fetch it again
 	}
 	a.files().FileItem(it, entries, now(), ours)
-	a.pace.filed, a.pace.unsaved = a.pace.filed+len(entries), true
+	a.saving.filed += len(entries)
+	a.saving.unsaved = true
+	a.behind.counted = false
 	a.version++
 }
 
@@ -130,44 +153,21 @@ func (a *App) fold(until time.Time) {
 	a.board.recheck()
 	for entity := range a.board.stale {
 		a.board.refold(site, entity, ward, a.files())
-		a.pace.unsaved = true
+		a.dropIfFinished(entity)
+		a.saving.unsaved = true
+		a.behind.counted = false
 		if a.version++; time.Now().After(until) {
 			return
 		}
 	}
 }
 
-// endRound puts the cabinet and the board in their store when it is time to, and reports whether it did.
-func (a *App) endRound() bool {
-	due := a.pace.unsaved && (a.pace.filed >= round || time.Since(a.pace.saved) >= saveEvery)
-	if !due {
-		return false
-	}
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.Stock().Holdings().Sliced) })
-	a.files().Tidy(now(), a.board.needs())
-	a.files().Save()
-	a.board.save(a.cfg.Cache)
-	a.pace.filed, a.pace.unsaved, a.pace.saved = 0, false, time.Now()
-	return true
-}
-
-// settleOwed completes the charts of patients who came to the ward with a past: from the server, a few at a time,
-// or failing that from whatever this phone holds.
-func (a *App) settleOwed() {
-	const atATime = 4
-	engine, asked := a.host.Status(), 0
-	var read []event.Entity
-	for _, l := range a.board.Lines {
-		read = append(read, l.chains()...)
-	}
-	for _, entity := range read {
-		switch {
-		case !a.files().Card(entity).Owed:
-		case !serving(engine):
-			a.files().Reread(entity)
-		case !a.rebuilding(engine) && asked < atATime:
-			a.ask(entity, engine)
-			asked++
-		}
+// dropIfFinished takes a line off the board on the list's word, though the record that ended its use may not be here.
+// A line with alerts stays for the inbox.
+func (a *App) dropIfFinished(entity event.Entity) {
+	l, shown := a.board.Lines[entity]
+	inUse := func(chain event.Entity) bool { return !a.files().Finished(chain) }
+	if shown && len(l.Alerts) == 0 && !inUse(entity) && !slices.ContainsFunc(l.chains(), inUse) {
+		delete(a.board.Lines, entity)
 	}
 }

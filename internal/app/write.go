@@ -29,6 +29,7 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	defer a.mu.Unlock()
 	if written.Entities != nil {
 		a.files().FileWrite(written, now())
+		a.saving.written = append(a.saving.written, written.Entities...)
 	}
 	a.pace.synced = time.Time{} // at once, but behind the answer
 	a.version++

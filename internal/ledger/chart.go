@@ -15,8 +15,8 @@ type Chart struct {
 	Fingerprint event.Hash
 	// Doubtful is the positions that nothing names and that could be this entity's.
 	Doubtful event.Spans
-	// Unshown is the second stamps of the entries whose Body is nil.
-	Unshown event.Spans
+	// Seconds is the later stamps of events that were stamped twice, which Entries leaves out.
+	Seconds []event.Entry
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -29,7 +29,11 @@ func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, e
 			return Chart{}, err
 		}
 		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known))}
-		chart.Unshown = unshown(entries)
+		for i := 0; i < len(entries) && len(v.order.Seconds) > 0; i++ {
+			if v.order.Seconds[entries[i].Position] {
+				chart.Seconds = append(chart.Seconds, entries[i])
+			}
+		}
 		chart.Entries = v.order.Arrange(entries)
 		return chart, nil
 	}
@@ -75,29 +79,12 @@ func (s *sheet) bytesOf(number chartNumber) int64 {
 	return int64(g.end - g.offset)
 }
 
-func unshown(entries []event.Entry) (later event.Spans) {
-	holes := map[event.ID]bool{}
+func fingerprint(entries []event.Entry) event.Hash {
+	var f event.Fingerprint
 	for i := range entries {
-		if e := &entries[i]; holes[e.ID] {
-			later = later.Extend(e.Position.Span())
-		} else if e.Body == nil {
-			holes[e.ID] = true
-		}
+		f.Add(&entries[i])
 	}
-	return later
-}
-
-func fingerprint(entries []event.Entry) (sum event.Hash) {
-	var head event.Hash
-	var canonical []byte
-	for i := range entries {
-		canonical = entries[i].Append(canonical[:0])
-		head = event.Link(head, event.Digest(canonical))
-		if i+1 == len(entries) || entries[i+1].Position.Term != entries[i].Position.Term {
-			sum, head = event.Link(sum, head), event.Hash{}
-		}
-	}
-	return sum
+	return f.Sum()
 }
 
 // doubtful narrows down the unnamed positions by the entries' counts: where an entry's count follows on from the

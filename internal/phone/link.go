@@ -40,6 +40,7 @@ type link struct {
 	reportDue bool
 	reported  []byte // the stock in the last report
 	syncing   bool
+	asking    asking
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -151,6 +152,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		}
 	}
 	clear(l.downloads)
+	l.asking = asking{}
 	if p.outbox.unsend(); !l.welcomed {
 		p.send(&wire.Got{Bytes: wire.Revision})
 	}
@@ -207,7 +209,11 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 	case *wire.Synced:
 		p.onSynced(now, m)
 	case *wire.Chart:
-		return p.onChart(m)
+		return p.onChart(m, false)
+	case *wire.Charts:
+		return p.onCharts(m)
+	case *wire.List:
+		p.onList(m)
 	default:
 		return fmt.Errorf("an unexpected %T", m)
 	}

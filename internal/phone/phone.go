@@ -35,7 +35,6 @@ type Config struct {
 	SyncJitter time.Duration
 	MaxAge     time.Duration // of bodies, unless in custody
 	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
-	Hurried    func() bool   // if set and true, a write is about to come, and pages stay uncut until a later sync
 	Recalls    [][]string    // groups of kinds; a write of one has in its basis the old entries of its group
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
@@ -89,7 +88,6 @@ type Phone struct {
 	damage      []string
 	itemsAtSync int
 	scrubs      int
-	opened      map[event.Entity]openedChart // those that were fetched for staff
 	out         Output
 }
 

@@ -100,9 +100,6 @@ func (c *charts) adopt(a adoption, limit int64) {
 // applyScope learns from a whole page which charts are the phone's, and cuts the page down to them unless it is
 // in custody. It returns the parts that are left.
 func (p *Phone) applyScope(it stock.Item) run.Parts {
-	if p.cfg.Hurried != nil && p.cfg.Hurried() {
-		return it.Parts
-	}
 	r, err := p.read(it)
 	if err != nil {
 		return 0

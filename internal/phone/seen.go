@@ -3,17 +3,11 @@ package phone
 import (
 	"slices"
 
-	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
-	"lifeboat/internal/wire"
 )
 
-const (
-	// maxOpenedCharts is more than staff open in one boot. The app does not ask again for a chart that it has.
-	maxOpenedCharts = 4096
-	// mainTerms is how many terms every write names: the newest that the phone holds anything of.
-	mainTerms = 8
-)
+// mainTerms is how many terms every write names: the newest that the phone holds anything of.
+const mainTerms = 8
 
 // seenOf is what the phone holds of a write's entities. To keep indexes small it names one stretch for each of the
 // newest terms, and besides those only the ones that are known to have entries of the entities.
@@ -22,14 +16,11 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		return seenOnScreen(w.Basis)
 	}
 	held := p.stock.Holdings()
-	var all, charted event.Spans
+	var all event.Spans
 	for i, entity := range slices.Concat(w.Entities, w.Basis.Charts) {
 		one := held.Whole
 		if since, ok := p.charts.since[hashOf(entity)]; ok {
 			one = one.Union(from(held.Sliced, since))
-		}
-		if opened, ok := p.opened[entity]; ok {
-			one, charted = one.Union(opened.covered), charted.Union(opened.used)
 		}
 		if i > 0 {
 			one = one.Intersect(all)
@@ -39,9 +30,6 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 	named := mainStretches(all)
 	for _, at := range slices.Concat(w.Basis.Entries, p.recalled(w)) {
 		named = naming(named, stretchAt(all, at))
-	}
-	for _, s := range slices.Backward(all.Intersect(charted)) {
-		named = naming(named, s)
 	}
 	essential := slices.DeleteFunc(mainStretches(held.Essential), named.Covers)
 	if len(essential) == 0 {
@@ -104,38 +92,4 @@ func mainStretches(set event.Spans) (out event.Spans) {
 	}
 	slices.Reverse(out)
 	return out
-}
-
-// A Chart is the server's present view of one entity.
-type Chart struct {
-	Entity   event.Entity
-	Entries  []event.Entry // in history order; Body is nil where one is known to be missing
-	Standing string
-	MayLack  bool
-	AsOf     int64 // Unix milliseconds
-}
-
-// An openedChart is the positions that a fetched chart covered, and the stretches of those that had any of its entries.
-type openedChart struct{ covered, used event.Spans }
-
-// OpenChart asks the server for a chart, which comes in a later Output. With no server it does nothing.
-func (p *Phone) OpenChart(_ clock.Now, entity event.Entity) {
-	if p.link != nil && p.link.term != 0 {
-		p.send(&wire.AskChart{Entity: entity})
-	}
-}
-
-func (p *Phone) onChart(m *wire.Chart) error {
-	entries, err := m.Entries()
-	if err != nil {
-		return err
-	}
-	if p.opened == nil || len(p.opened) >= maxOpenedCharts {
-		p.opened = map[event.Entity]openedChart{}
-	}
-	p.opened[m.Entity] = openedChart{covered: m.Seen, used: slices.DeleteFunc(slices.Clone(m.Seen), func(s event.Span) bool {
-		return !slices.ContainsFunc(entries, func(e event.Entry) bool { return s.Covers(e.Position.Span()) })
-	})}
-	p.out.Charts = append(p.out.Charts, Chart{Entity: m.Entity, Entries: entries, Standing: m.Standing, MayLack: m.MayLack, AsOf: m.AsOf})
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
+	"lifeboat/internal/wire"
 )
 
 func TestAChartOnItsWayIsNotSentAgain(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAChartOnItsWayIsNotSentAgain(t *testing.T) {
 	cost := func(keys ...string) int {
 		before := s.bytes
 		for _, key := range keys {
-			s.phones[0].OpenChart(s.now, event.Entity{Type: "patient", Key: key})
+			s.phones[0].Ask(&wire.AskChart{Entity: event.Entity{Type: "patient", Key: key}})
 		}
 		s.run(100 * time.Millisecond)
 		return s.bytes - before

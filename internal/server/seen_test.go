@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -80,8 +79,6 @@ func TestAStayCanEndFromItsChartAfterManyRestarts(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
 	s.admit(s.phones[0])
 	s.restartOften(s.phones...)
-	s.phones[1].OpenChart(s.now, inpatient)
-	s.run(time.Second)
 	s.expectDischarge(s.phones[1], s.treatFromChart)
 }
 
@@ -154,12 +151,7 @@ func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
 	s.connect(s.phones...)
 	s.syncAll()
 	s.expect(server.Gaps, 1002-256)
-	s.phones[1].OpenChart(s.now, inpatient)
-	for n := range 100 {
-		s.phones[1].OpenChart(s.now, event.Entity{Type: "patient", Key: fmt.Sprint(n)})
-		s.run(20 * time.Millisecond)
-	}
-	s.expectDischarge(s.phones[1], s.treat)
+	s.expectDischarge(s.phones[1], s.treatFromChart)
 }
 
 func TestAMergeDoesNotVouchForAChartThatThePhoneLacks(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/census"
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/flow"
@@ -40,7 +41,8 @@ type Config struct {
 	Addresses  []string
 	PageSize   int // rounded down to a power of two
 	NoCustody  bool
-	Essential  []string // the kinds whose bodies a rebuild fetches first
+	Essential  []string    // the kinds whose bodies a rebuild fetches first
+	Care       census.Care // which charts are in use; without it, phones get no list of them
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
@@ -112,6 +114,7 @@ type memory struct {
 	scrubbing
 	rereading
 	reviewing
+	listing listing
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
@@ -214,6 +217,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.recopy()
 		s.sendReceipts()
 		s.bindPages()
+		s.sendLists()
 		s.planSyncs()
 	}
 	s.pump()

@@ -148,6 +148,10 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onGot(now, c, m)
 	case *wire.AskChart:
 		s.onAskChart(c, m)
+	case *wire.AskCharts:
+		s.onAskCharts(c, m)
+	case *wire.AskList:
+		s.onAskList(c, m)
 	case *wire.Roster: // a late answer from the handshake
 	default:
 		return fmt.Errorf("an unexpected %T", m)

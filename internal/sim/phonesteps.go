@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/trust"
+	"lifeboat/internal/wire"
 )
 
 var scopes = map[string]phone.Scope{"ward": wardscope.Keep, "touched": phone.Touched}
@@ -20,7 +21,7 @@ var phoneSteps = map[string]func(*device, line){
 	"write":                 (*device).writeSome,
 	"double_tap":            (*device).writeAgain,
 	"sync":                  func(d *device, _ line) { d.app.engine.Sync(d.world.clock(d.offset)) },
-	"chart_reads":           func(d *device, _ line) { d.app.engine.OpenChart(d.world.clock(d.offset), d.world.anyEntity()) },
+	"chart_reads":           func(d *device, _ line) { d.app.engine.Ask(&wire.AskChart{Entity: d.world.anyEntity()}) },
 	"retention":             (*device).retain,
 	"drop_replies":          (*device).dropReplies,
 	"phone_asleep":          func(d *device, l line) { d.world.lasting(l, func(by int) { d.asleep += by }) },

@@ -1,28 +1,34 @@
 package wire
 
 import (
-	"bytes"
-	"compress/flate"
-	"io"
-
+	"lifeboat/internal/census"
 	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
 )
 
-// AskChart asks for the chart that staff have opened.
+// AskChart asks for what a phone lacks of a chart. Sent alone, it is for one that staff have open.
 type AskChart struct {
 	_      struct{} `cbor:",toarray"`
 	Entity event.Entity
+	Have   census.Tally
+	// Recent is how many of the newest entries are wanted beyond those that care needs. Zero asks only for what
+	// another ward would need.
+	Recent int
 }
 
-// Chart is the server's present view of one entity. It is for showing, and is not kept.
+// Chart is the server's present view of one entity, less what the phone said that it had. It is not a copy.
 type Chart struct {
-	_        struct{} `cbor:",toarray"`
-	Entity   event.Entity
-	Packed   []byte // canonical entries in history order, deflated
+	_       struct{} `cbor:",toarray"`
+	Entity  event.Entity
+	Recent  int    // as it was asked for
+	Packed  []byte // canonical entries, deflated: the history in order, and then its second stamps
+	Seconds int    // how many of them are second stamps
+	// Tally is every entry that the chart stands for, whether it is here, was had already, or was left out as old.
+	Tally    census.Tally
+	Order    []event.Position // of the history, in the rare case that it is not that of the positions
 	Standing string
 	MayLack  bool
-	Seen     event.Spans // every entry of the entity at these positions is in the chart, with its body
-	AsOf     int64       // Unix milliseconds
+	Through  event.Position // the last that the server knew of
 }
 
 // MaxChart bounds a chart's canonical bytes.
@@ -30,21 +36,16 @@ const MaxChart = 16 << 20
 
 // Pack sets the chart's entries.
 func (c *Chart) Pack(entries []event.Entry) {
-	var packed bytes.Buffer
 	var canonical []byte
 	for i := range entries {
 		canonical = entries[i].Append(canonical)
 	}
-	// The level is valid and the writer is in memory, so nothing here can fail.
-	w, _ := flate.NewWriter(&packed, flate.DefaultCompression)
-	_, _ = w.Write(canonical)
-	_ = w.Close()
-	c.Packed = packed.Bytes()
+	c.Packed = pack.Deflate(canonical)
 }
 
 // Entries unpacks the chart.
 func (c *Chart) Entries() ([]event.Entry, error) {
-	canonical, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(c.Packed)), MaxChart))
+	canonical, err := pack.Inflate(c.Packed, MaxChart)
 	if err != nil {
 		return nil, err
 	}

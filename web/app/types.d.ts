@@ -21,6 +21,7 @@ export interface Status {
   last?: State;
   inbox: number;
   reading: boolean;
+  lacks: string;
   busy: boolean;
   version: number;
   news?: string[];

@@ -154,6 +154,10 @@ test("three browsers rebuild a destroyed server", async (t) => {
         /G123498654321-E0336V00 is recorded as given to more than one patient: P-\d by \w+ at .*; P-\d by/,
       );
     }
+    await c.sees("Not compatible: the unit is A+ red cells and the patient is O+.");
+    const open = c.page.getByRole("button", { name: "Acknowledge" });
+    await c.press("Acknowledge");
+    await eventually(async () => assert.equal(await open.count(), 1));
     await c.press("Acknowledge");
     for (const phone of phones) await phone.sees("Nothing to check.");
   });

@@ -8,9 +8,12 @@ import (
 	"testing"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/phone"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store/memstore"
+	"lifeboat/internal/wire"
 )
 
 const pageSize = 8
@@ -61,7 +64,7 @@ func read(c *Cabinet, items ...stock.Item) {
 	}
 }
 
-func open(st *memstore.Store) *Cabinet { return Open(st, func(event.Entity, *event.Entry) {}) }
+func open(st *memstore.Store) *Cabinet { return Open(st, 1<<20, func(event.Entity, *event.Entry) {}) }
 
 func want(t *testing.T, c *Cabinet, entity event.Entity, entries []event.Entry) {
 	t.Helper()
@@ -84,13 +87,13 @@ func TestAnyOrderOverlapAndRestartGiveOneChart(t *testing.T) {
 			if read(c, items[:i+1]...); r.IntN(3) == 0 {
 				c.Save()
 			} else if r.IntN(3) == 0 {
-				c.History(ours) // puts the chart in the store ahead of the contents
+				c.Flush(ours) // puts the chart in the store ahead of the contents
 				c = open(st)
 			}
 		}
 		read(c, items...)
 		want(t, c, ours, chartOf(ours))
-		if c.Broken(ours) {
+		if c.Card(ours).Tally.Skips() {
 			t.Fatal("a whole chart is called broken")
 		}
 	}
@@ -107,7 +110,7 @@ func TestAPageOfRunsAlreadyFiledIsNotDecoded(t *testing.T) {
 func TestAChartFollowedLateIsOwedUntilItIsReadAgain(t *testing.T) {
 	c := open(memstore.New())
 	read(c, pages()...)
-	want(t, c, away, nil)
+	want(t, c, away, chartOf(away)[:1]) // in brief
 	if found := c.Find("NAME p-2"); len(found) != 1 || found[0].Entity != away {
 		t.Errorf("found %v", found)
 	}
@@ -121,7 +124,7 @@ func TestAChartFollowedLateIsOwedUntilItIsReadAgain(t *testing.T) {
 
 func TestAnUnheldPageBreaksTheChart(t *testing.T) {
 	c := open(memstore.New())
-	if read(c, slices.Delete(pages(), 1, 2)...); !c.Broken(ours) {
+	if read(c, slices.Delete(pages(), 1, 2)...); !c.Card(ours).Tally.Skips() {
 		t.Error("the hole went unnoticed")
 	}
 }
@@ -142,7 +145,8 @@ func TestAChartKeepsAnOrderThatOnlyTheServerKnows(t *testing.T) {
 	chart[1].ID.Boot = 2 // an earlier boot's write, stamped late
 	chart[0], chart[1] = chart[1], chart[0]
 	c := open(st)
-	c.FileChart(ours, chart[:3], 0)
+	order := []event.Position{chart[0].Position, chart[1].Position, chart[2].Position}
+	c.FileChart(phone.Chart{Chart: wire.Chart{Entity: ours, Recent: 1, Order: order}, Entries: chart[:3]}, 0)
 	c.FileItem(item(7, 7, run.Whole), chart[3:], 0, func(*event.Entry, int) bool { return true })
 	want(t, c, ours, chart)
 	c.Save()
@@ -165,10 +169,36 @@ func TestTidyDropsOnlyWhatIsIdleAndNotNeeded(t *testing.T) {
 	c.Follow(away, 0)
 	read(c, pages()[:3]...)
 	c.Save()
-	c.Tidy(keepChart.Milliseconds(), func(e event.Entity) bool { return e == ours })
+	tidy(c, keepChart.Milliseconds())
 	want(t, c, ours, chartOf(ours)[:3*pageSize/2])
 	want(t, c, away, nil)
-	if read(c, pages()...); !c.Card(away).Followed || !c.Card(away).Owed {
+	if read(c, pages()...); c.Card(away).Depth == Unfollowed || !c.Card(away).Owed {
 		t.Errorf("a new record did not bring the chart back: %+v", c.Card(away))
+	}
+}
+
+func tidy(c *Cabinet, now int64) {
+	needs := map[event.Entity]Need{ours: Needed}
+	for range c.Tidy(now, func(e event.Entity) Need { return needs[e] }) {
+		continue
+	}
+}
+
+func TestTheChartsOfTheLastReleaseOpenWhole(t *testing.T) {
+	var canonical []byte
+	for _, e := range chartOf(ours) {
+		canonical = e.Append(canonical)
+	}
+	st := memstore.New()
+	st.Put(chartKey(ours), pack.Record(canonical))
+	card := []any{ours, "Name 0", "", "A", event.Position{}, event.Spans{}, 0, true, false, false}
+	st.Put("contents", pack.Record([]any{[]any{card}, noProgress()}))
+	c := open(st)
+	want(t, c, ours, chartOf(ours))
+	tidy(c, 0)
+	c.Save()
+	c = open(st)
+	if want(t, c, ours, chartOf(ours)); c.Card(ours).Name != "Name 0" || c.Bytes() > len(canonical) {
+		t.Errorf("the card is %+v, and the cabinet has %d bytes", c.Card(ours), c.Bytes())
 	}
 }

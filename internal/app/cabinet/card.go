@@ -3,39 +3,56 @@ package cabinet
 import (
 	"cmp"
 	"slices"
-	"time"
 
+	"lifeboat/internal/census"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 )
 
-// How long after its last use a chart that is not needed is kept, and then its card.
+// A Depth is how much of a chart is kept.
+type Depth uint8
+
+// The depths, from least to most.
 const (
-	keepChart = 3 * 24 * time.Hour
-	keepCard  = 30 * 24 * time.Hour
+	Unfollowed Depth = iota // only its card
+	Brief                   // what it takes to have the patient moved here with no server
+	Full                    // all but its old observations
 )
 
-// A Card is what it takes to find a chart.
+// A Card is what it takes to find a chart, and to know what it lacks.
 type Card struct {
 	_           struct{} `cbor:",toarray"`
 	Entity      event.Entity
 	Name, Alias string
 	Ward        string
 	Placed      event.Position // of the record that Ward is from
-	Pages       event.Spans    // that have any of its entries
 	Used        int64          // Unix milliseconds
-	Followed    bool           // its entries are filed as they come
-	Retired     bool           // it was followed once, and will be again if anything is added
-	Owed        bool           // some entries went by before it was followed
+	Met         bool           // it is known to have entries
+	Depth       Depth
+	Owed        bool             // entries that a full chart needs may have been passed over
+	Tally       census.Tally     // the entries that were filed, or left out as not needed
+	Vouched     event.Position   // the tally had every entry up to here; it matters for charts that are not on the list
+	Order       []event.Position // of the server's last chart, if that was not the order of the positions
+
+	Size, Compacted int  // of the stored chart: now, and when it was last written afresh
+	Unpacked        bool // the stored chart is as release 0.3.0 wrote it
+}
+
+// doubt withdraws every claim that a card makes for its chart.
+func (card *Card) doubt() {
+	card.Tally = census.Tally{}
+	card.Vouched = event.Position{}
+	card.Owed = true
 }
 
 // card gives an entity's card, which it makes if need be, and marks it used.
 func (c *Cabinet) card(entity event.Entity, now int64) *Card {
 	card := c.cards[entity]
 	if card == nil {
-		card = &Card{Entity: entity}
-		// A new spelling of a key that is followed is part of the same chart.
-		card.Followed = slices.ContainsFunc(c.kin().Kin(entity), func(kin event.Entity) bool { return c.Card(kin).Followed })
+		card = &Card{Entity: entity, Vouched: c.listedThrough()} // if it has a past, its chart will lack a beginning
+		for _, kin := range c.kin().Kin(entity) {                // a new spelling of a key is part of the same chart
+			card.Depth = max(card.Depth, c.Card(kin).Depth)
+		}
 		c.cards[entity] = card
 		c.kin().Add(entity)
 	}
@@ -86,14 +103,16 @@ func unless(struck []string, name string) string {
 	return name
 }
 
-func (card *Card) follow() {
-	if !card.Followed {
-		card.Followed, card.Owed = true, card.Owed || len(card.Pages) > 0
+// deepen has at least so much of a chart filed from now on.
+func (card *Card) deepen(depth Depth) {
+	if card.Depth == Unfollowed && card.Met {
+		card.doubt()
 	}
+	card.Depth = max(card.Depth, depth)
 }
 
-// Follow has an entity's entries filed from now on.
-func (c *Cabinet) Follow(entity event.Entity, now int64) { c.card(entity, now).follow() }
+// Follow has all of an entity's entries filed from now on.
+func (c *Cabinet) Follow(entity event.Entity, now int64) { c.card(entity, now).deepen(Full) }
 
 // Card returns an entity's card, which is blank if nothing is known of it.
 func (c *Cabinet) Card(entity event.Entity) Card {
@@ -101,23 +120,4 @@ func (c *Cabinet) Card(entity event.Entity) Card {
 		return *card
 	}
 	return Card{Entity: entity}
-}
-
-// Tidy drops the charts, and later the cards, that are neither needed nor recently used.
-func (c *Cabinet) Tidy(now int64, needed func(event.Entity) bool) {
-	for entity, card := range c.cards {
-		idle := time.Duration(now-card.Used) * time.Millisecond
-		if idle < keepChart || needed(entity) {
-			continue
-		}
-		if card.Followed {
-			card.Followed, card.Retired = false, true
-			delete(c.tray, entity)
-			c.store.Delete(chartKey(entity))
-			c.store.Delete(orderKey(entity))
-		}
-		if idle >= keepCard {
-			delete(c.cards, entity)
-		}
-	}
 }

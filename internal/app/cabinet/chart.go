@@ -2,81 +2,170 @@ package cabinet
 
 import (
 	"errors"
+	"math"
 	"slices"
 
+	"lifeboat/internal/census"
 	"lifeboat/internal/event"
 	"lifeboat/internal/order"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/store"
 )
 
+// maxDecoded is how many entries stay in memory: about a ward's.
+const maxDecoded = 40_000
+
+// decoded is the charts that were last read, so that a new entry does not cost the reading of all the others.
+type decoded struct {
+	charts  map[event.Entity]decodedChart
+	entries int
+}
+
+type decodedChart struct {
+	entries []event.Entry
+	tray    int // how many of its tray's bytes are among them
+}
+
+func (d *decoded) put(entity event.Entity, chart decodedChart) {
+	d.drop(entity)
+	for other := range d.charts {
+		if d.entries+len(chart.entries) <= maxDecoded {
+			break
+		}
+		d.drop(other)
+	}
+	if d.charts == nil {
+		d.charts = map[event.Entity]decodedChart{}
+	}
+	d.charts[entity] = chart
+	d.entries += len(chart.entries)
+}
+
+func (d *decoded) drop(entity event.Entity) {
+	d.entries -= len(d.charts[entity].entries)
+	delete(d.charts, entity)
+}
+
+const chartPrefix = "chart/"
+
 func chartKey(entity event.Entity) string {
-	return "chart/" + event.Digest([]byte(entity.Type + "\x00" + entity.Key)).String()[:32]
-}
-
-func (c *Cabinet) hasChart(entity event.Entity) bool {
-	_, err := c.store.Get(chartKey(entity))
-	return !errors.Is(err, store.ErrMissing) && !errors.Is(err, store.ErrDamaged) || c.tray[entity] != nil
-}
-
-// stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
-// writes that have no known stamp, as they were written. A chart that was damaged is owed again.
-func (c *Cabinet) stamps(entity event.Entity) []event.Entry {
-	filed, entries, err := c.load(entity)
-	if errors.Is(err, store.ErrUnreadable) {
-		return c.unfiled(entity)
-	}
-	if err != nil && !errors.Is(err, store.ErrMissing) {
-		filed, entries = nil, nil
-		c.store.Delete(chartKey(entity))
-		if card := c.cards[entity]; card != nil {
-			card.Owed = true
-		}
-	}
-	tray := c.tray[entity]
-	if tray == nil {
-		return entries
-	}
-	delete(c.tray, entity)
-	entries, _ = event.ReadEntries(entries, tray) // the tray never leaves memory
-	canonical := slices.Concat(filed, tray)
-	if !merged(entries) {
-		entries, canonical = merge(entries), canonical[:0]
-		for i := range entries {
-			canonical = entries[i].Append(canonical)
-		}
-	}
-	c.store.Put(chartKey(entity), pack.Record(canonical))
-	return entries
-}
-
-// unfiled stands in for a chart that the store cannot read just now. It gives only the tray's entries, and writes
-// nothing over the chart, which is owed so that it is not shown as complete.
-func (c *Cabinet) unfiled(entity event.Entity) []event.Entry {
-	if card := c.cards[entity]; card != nil {
-		card.Owed = true
-	}
-	entries, _ := event.ReadEntries(nil, c.tray[entity]) // the tray never leaves memory
-	return merge(entries)
+	return chartPrefix + event.Digest([]byte(entity.Type + "\x00" + entity.Key)).String()[:32]
 }
 
 // History gives an entity's events in history order, once each, and then the phone's own unstamped writes.
+// The caller may change the slice, but nothing that its entries point to.
 func (c *Cabinet) History(entity event.Entity) []event.Entry {
-	entries := c.stamps(entity)
+	stamps := c.stamps(entity)
+	accounted := c.Card(entity).Tally.Held
+	entries := slices.DeleteFunc(slices.Clone(stamps), func(e event.Entry) bool {
+		// An entry that an index named is not missing if the server has since left it out as old.
+		return c.void.Has(e.Position) || e.Body == nil && accounted.Has(census.Number(&e, entity))
+	})
 	stamped := len(entries)
 	for stamped > 0 && entries[stamped-1].Position.Seq == 0 {
 		stamped--
 	}
-	return append(c.asServed(entity, order.Arrange(entries[:stamped:stamped])), entries[stamped:]...)
+	return append(c.asServed(entity, order.Arrange(entries[:stamped])), entries[stamped:]...)
 }
 
-// load makes room for the entries at once, and for the tray's: growing cost as much as reading.
-func (c *Cabinet) load(entity event.Entity) (canonical []byte, entries []event.Entry, err error) {
-	const smallEntry = 150 // bytes
-	if err = pack.Load(c.store, chartKey(entity), &canonical); err == nil {
-		entries, err = event.ReadEntries(make([]event.Entry, 0, (len(canonical)+len(c.tray[entity]))/smallEntry), canonical)
+// stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
+// writes that have no known stamp, as they were written. The caller must not change them.
+func (c *Cabinet) stamps(entity event.Entity) []event.Entry {
+	card := c.cards[entity]
+	if card == nil || card.Depth == Unfollowed {
+		return nil
 	}
-	return canonical, entries, err
+	chart, cached := c.decoded.charts[entity]
+	var err error
+	if !cached {
+		chart.entries, err = c.load(card)
+	}
+	tray := c.trays[entity]
+	if !cached || chart.tray < len(tray) {
+		chart.entries, _ = event.ReadEntries(chart.entries, tray[chart.tray:]) // the tray never leaves memory
+		chart.tray = len(tray)
+		if !merged(chart.entries) {
+			chart.entries = merge(chart.entries)
+		}
+	}
+	if err == nil {
+		c.decoded.put(entity, chart)
+	}
+	return chart.entries
+}
+
+// load reads the stored part of a chart. It fails only if the store cannot be read just now.
+func (c *Cabinet) load(card *Card) (entries []event.Entry, err error) {
+	frames, err := c.frames(card)
+	for _, frame := range frames {
+		// The store has checked these bytes, and this package wrote them.
+		canonical, _ := pack.Inflate(frame, math.MaxInt32)
+		entries, _ = event.ReadEntries(entries, canonical)
+	}
+	return entries, err
+}
+
+// frames gives a stored chart: the deflated entries of each save since it was last compacted. A chart that is lost or
+// cannot be read is owed, so that it is fetched again and is not shown as complete.
+func (c *Cabinet) frames(card *Card) (frames [][]byte, err error) {
+	key := chartKey(card.Entity)
+	if card.Unpacked {
+		frames, err = firstFrames(c.store, key)
+	} else {
+		err = pack.Load(c.store, key, &frames)
+	}
+	switch {
+	case err == nil:
+		return frames, nil
+	case errors.Is(err, store.ErrUnreadable):
+		card.doubt()
+		return nil, err
+	case card.Size > 0:
+		card.doubt()
+		c.resize(card, 0)
+	}
+	return nil, nil
+}
+
+// Flush adds an entity's tray to its stored chart.
+func (c *Cabinet) Flush(entity event.Entity) {
+	card, tray := c.cards[entity], c.trays[entity]
+	if tray == nil {
+		return
+	}
+	frames, err := c.frames(card)
+	if err != nil {
+		return // nothing may be written over it
+	}
+	if chart, cached := c.decoded.charts[entity]; cached {
+		chart.entries = c.stamps(entity)
+		chart.tray = 0
+		c.decoded.put(entity, chart)
+	}
+	c.put(card, append(frames, pack.Deflate(tray)))
+}
+
+// put replaces a stored chart with one that has all that was in its tray.
+func (c *Cabinet) put(card *Card, frames [][]byte) {
+	record := pack.Record(frames)
+	key := chartKey(card.Entity)
+	c.store.Put(key, record)
+	c.resize(card, len(key)+len(record)+store.Overhead)
+	card.Unpacked = false
+	if len(frames) == 1 {
+		card.Compacted = card.Size
+	}
+	c.emptyTray(card.Entity)
+}
+
+// Filed is the stamps that are on an entity's chart.
+func (c *Cabinet) Filed(entity event.Entity) census.Tally {
+	return census.TallyOf(entity, c.stamps(entity))
+}
+
+// LeftOut is how many of an entity's entries were not kept, as care did not need them.
+func (c *Cabinet) LeftOut(entity event.Entity) int {
+	return c.Filed(entity).Lacks(c.Card(entity).Tally)
 }
 
 // merged reports whether merge would change nothing, as when the newest entries have just been added at the end.
@@ -121,25 +210,4 @@ func merge(entries []event.Entry) []event.Entry {
 		}
 	}
 	return kept
-}
-
-// Broken reports whether an entity's stamps skip a count, which shows that some are not even known by name.
-func (c *Cabinet) Broken(entity event.Entity) bool {
-	stamps := c.stamps(entity)
-	var term event.Term
-	var next uint32
-	for i := range stamps {
-		e := &stamps[i]
-		if e.Position.Seq == 0 {
-			break
-		}
-		if e.Position.Term != term {
-			term, next = e.Position.Term, 1
-		}
-		if e.Counts[slices.Index(e.Entities, entity)] != next {
-			return true
-		}
-		next++
-	}
-	return false
 }

@@ -3,22 +3,42 @@ package cabinet
 import (
 	"encoding/hex"
 	"maps"
+	"slices"
 
+	"lifeboat/internal/census"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 )
 
-// Unread gives the engine's items that may hold something new. A page that only replaces the small runs it was made
-// of is not among them.
-func (c *Cabinet) Unread(items []stock.Item) (unread []stock.Item) {
+// rereading is a second pass over the engine's items, for charts that passed entries over.
+type rereading struct {
+	entities map[event.Entity]bool // true while the pass is for them
+	read     *progress             // nil between passes
+}
+
+// Unread gives the engine's items that may hold something new, oldest first. Those that the list of charts in use has
+// accounted for come last. A page that only replaces the small runs it was made of is not among them.
+func (c *Cabinet) Unread(items []stock.Item) []stock.Item {
+	var news, others []stock.Item
 	for _, it := range items {
-		if !c.read.covers(it) {
-			unread = append(unread, it)
+		switch {
+		case c.read.covers(it) && (c.again.read == nil || c.again.read.covers(it)):
+		case c.list.Header.Held.Covers(it.Span):
+			others = append(others, it)
+		default:
+			news = append(news, it)
 		}
 	}
-	return unread
+	if len(news)+len(others) == 0 && c.again.read != nil {
+		c.again.read = nil
+		for entity := range c.again.entities {
+			c.again.entities[entity] = false
+		}
+	}
+	return append(news, others...)
 }
 
 func (p *progress) covers(it stock.Item) bool {
@@ -35,67 +55,118 @@ func (p *progress) covers(it stock.Item) bool {
 	return p.Held.Index.Covers(it.Span)
 }
 
-// FileItem files one item's entries. Where keeps is true of an entry and one of its entities, that one is followed.
-func (c *Cabinet) FileItem(it stock.Item, entries []event.Entry, now int64, keeps func(e *event.Entry, entity int) bool) {
-	// A small run without bodies is a foretaste, and will be read again with them.
-	final := it.Parts&(run.Essential|run.Sliced|run.Paged) != 0
-	for i := range entries {
-		e := &entries[i]
-		for j, entity := range e.Entities {
-			if meant := clinic.TypeOf(entity); meant != clinic.PatientType && meant != clinic.UnitType {
-				continue
-			}
-			card := c.card(entity, now)
-			if !card.Followed && (card.Retired || keeps(e, j)) {
-				card.follow()
-			}
-			if final && !card.Pages.Has(e.Position) {
-				card.Pages = card.Pages.Union(event.Spans{e.Position.Page()})
-			}
-			c.file(card, e)
-		}
-	}
-	if c.read.Held = c.read.Held.With(it.Span, it.Parts); it.Parts.Has(run.Sliced) {
-		c.read.Slices[hex.EncodeToString([]byte(it.Key))] = it.Span
+func (p *progress) add(it stock.Item) {
+	p.Held = p.Held.With(it.Span, it.Parts)
+	if it.Parts.Has(run.Sliced) {
+		p.Slices[hex.EncodeToString([]byte(it.Key))] = it.Span
 	}
 }
 
-// FileChart files the server's view of one entity, which settles whatever was owed.
-func (c *Cabinet) FileChart(entity event.Entity, entries []event.Entry, now int64) {
-	card := c.card(entity, now)
-	card.Followed, card.Owed = true, false
-	c.noteOrder(entity, entries)
+// FileItem files one item's entries. Where ours is true of an entry and one of its entities, that one is followed in full.
+func (c *Cabinet) FileItem(it stock.Item, entries []event.Entry, now int64, ours func(e *event.Entry, entity int) bool) {
+	first := !c.read.covers(it)
 	for i := range entries {
-		c.file(card, &entries[i])
+		e := &entries[i]
+		for j, entity := range e.Entities {
+			if first && charted(entity) {
+				c.meet(c.card(entity, now), e, func() bool { return ours(e, j) })
+			}
+			if c.again.entities[entity] && c.cards[entity] != nil && e.Body != nil {
+				c.file(c.cards[entity], e)
+			}
+		}
 	}
+	c.read.add(it)
+	if c.again.read != nil {
+		c.again.read.add(it)
+	}
+}
+
+func charted(entity event.Entity) bool {
+	return clinic.TypeOf(entity) == clinic.PatientType || clinic.TypeOf(entity) == clinic.UnitType
+}
+
+// meet takes an entry from the engine. The list has already said what to follow of those that it covers, but every
+// unit is followed, since a bag that was used long ago must still draw a warning.
+func (c *Cabinet) meet(card *Card, e *event.Entry, ours func() bool) {
+	news := !c.list.Header.Held.Has(e.Position)
+	begins := clinic.KindOf(e.Kind) == clinic.KindRegister || clinic.KindOf(e.Kind) == clinic.KindBloodReceive
+	if !card.Met && (!news || !begins) {
+		card.Vouched = event.Position{}
+	}
+	switch {
+	case card.Depth == Full:
+	case clinic.TypeOf(card.Entity) == clinic.UnitType || news && ours():
+		card.deepen(Full)
+	case news && !c.Crowded():
+		card.deepen(Brief)
+	}
+	switch {
+	case card.Depth == Unfollowed:
+		card.note(e)
+		card.Met = true
+	case card.Tally.Has(e, card.Entity):
+	case card.Depth == Brief && clinic.Observation(e.Kind):
+		card.count(e)
+		card.Owed = true
+	default:
+		c.file(card, e)
+	}
+}
+
+// FileChart files the server's answer about one entity.
+func (c *Cabinet) FileChart(chart phone.Chart, now int64) {
+	card := c.card(chart.Entity, now)
+	if chart.Recent > 0 {
+		card.Depth = Full
+		card.Owed = false
+	} else {
+		card.Depth = max(card.Depth, Brief)
+		card.Owed = true
+	}
+	for _, e := range slices.Concat(chart.Entries, chart.Seconds) {
+		c.file(card, &e)
+	}
+	card.Tally = card.Tally.With(chart.Tally)
+	card.Vouched = chart.Through
+	card.Order = chart.Order
+	c.changed(chart.Entity, nil)
 }
 
 // FileWrite files one of the phone's own writes, which need not have been stamped.
 func (c *Cabinet) FileWrite(e event.Event, now int64) {
 	for _, entity := range e.Entities {
-		card := c.card(entity, now)
-		card.follow()
-		c.file(card, &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
+		c.Follow(entity, now)
+		c.file(c.cards[entity], &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
 	}
 }
 
 func (c *Cabinet) file(card *Card, e *event.Entry) {
-	if card.note(e); card.Followed {
-		c.tray[card.Entity] = e.Append(c.tray[card.Entity])
-		c.changed(card.Entity, e)
+	if e.Position.Seq == 0 || !card.Tally.Has(e, card.Entity) {
+		card.note(e)
 	}
+	card.count(e)
+	tray := c.trays[card.Entity]
+	c.trays[card.Entity] = e.Append(tray)
+	c.space.trays += len(c.trays[card.Entity]) - len(tray)
+	c.changed(card.Entity, e)
 }
 
-// Reread settles what is owed to a chart without a server, by having the items that mention it read again.
+func (card *Card) count(e *event.Entry) {
+	card.Met = true
+	card.Tally = card.Tally.With(census.TallyOf(card.Entity, []event.Entry{*e}))
+}
+
+// Reread gives a chart that is owed whatever the engine holds of it, for when there is no server. It does that once.
 func (c *Cabinet) Reread(entity event.Entity) {
-	card := c.cards[entity]
-	if card == nil || !card.Owed {
+	if _, done := c.again.entities[entity]; done || !c.Card(entity).Owed {
 		return
 	}
-	card.Owed = false
-	held := &c.read.Held
-	held.Index, held.Essential, held.Whole = held.Index.Minus(card.Pages), held.Essential.Minus(card.Pages), held.Whole.Minus(card.Pages)
-	maps.DeleteFunc(c.read.Slices, func(_ string, span event.Span) bool { return card.Pages.Overlaps(span) })
+	if c.again.entities == nil {
+		c.again.entities = map[event.Entity]bool{}
+	}
+	c.again.entities[entity] = true
+	c.again.read = new(noProgress())
 }
 
 // Forget drops the record of having read slices that the engine no longer holds.

@@ -29,7 +29,7 @@ func (c *Cabinet) kin() *clinic.Index {
 // hasRecords is false of a key that was only looked up.
 func (c *Cabinet) hasRecords(entity event.Entity) bool {
 	card := c.cards[entity]
-	return card != nil && (len(card.Pages) > 0 || c.hasChart(entity))
+	return card != nil && card.Met
 }
 
 // searchForm is clinic.Fold without dashes, which people leave out of both wristbands and names.

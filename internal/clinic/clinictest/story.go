@@ -57,6 +57,7 @@ func (s *Story) Write(phone event.PhoneID, keys, kind, body string, args ...any)
 	}
 	for key := range strings.FieldsSeq(keys) {
 		e.Entities = append(e.Entities, Entity(key))
+		e.Counts = append(e.Counts, s.count(Entity(key))+1)
 	}
 	if len(args) > 0 {
 		body = fmt.Sprintf(body, args...)
@@ -66,6 +67,16 @@ func (s *Story) Write(phone event.PhoneID, keys, kind, body string, args ...any)
 	}
 	s.Entries, s.written, s.Now = append(s.Entries, e), s.written.Extend(e.Position.Span()), s.Now.Add(time.Minute)
 	return e.ID
+}
+
+// count is how many entries an entity has in the present term.
+func (s *Story) count(entity event.Entity) uint32 {
+	for _, e := range slices.Backward(s.Entries) {
+		if i := slices.Index(e.Entities, entity); i >= 0 && i < len(e.Counts) && e.Position.Term == s.term {
+			return e.Counts[i]
+		}
+	}
+	return 0
 }
 
 // Entity is the entity that Write takes a key for.

@@ -3,6 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { discardForm, handoverForm, receiveForm, returnForm } from "../forms/blood.js";
 import { required, text } from "../forms/fields.js";
+import { listStanding } from "../lacks.js";
 import { open } from "../navigation.js";
 import { button, empty, section } from "../parts.js";
 import { capital, count, dotted, fates, reason, when } from "../words.js";
@@ -78,6 +79,7 @@ function lookUpScreen() {
 /** @returns {Screen} */
 export function bloodScreen() {
   const draw = async () => {
+    const { notice } = await listStanding();
     const units = await call("units");
     return [
       h(
@@ -87,6 +89,7 @@ export function bloodScreen() {
         button("Find a unit", () => open(lookUpScreen())),
       ),
       h("h2", {}, count(units.length, "unit")),
+      notice,
       ...units.map(unitRow),
       empty("To transfuse, open the patient's chart."),
     ];

@@ -2,8 +2,9 @@
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { registerForm, registerUnknown } from "../forms/identity.js";
+import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { bedOf, button, empty, substances, triageTag } from "../parts.js";
+import { bedOf, button, substances, triageTag } from "../parts.js";
 import { count, dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
@@ -40,6 +41,7 @@ export function boardScreen(ward) {
     return refresh();
   };
   const draw = async () => {
+    const { notice, nothing } = await listStanding();
     const patients = await call("board");
     return [
       h(
@@ -49,8 +51,9 @@ export function boardScreen(ward) {
         button("Unknown patient", () => registerUnknown(ward)),
       ),
       h("h2", {}, count(patients.length, "patient")),
+      notice,
       ...patients.slice(0, shown).map(row),
-      patients.length === 0 && empty("Nobody is on this board."),
+      patients.length === 0 && nothing("Nobody is on this board."),
       patients.length > shown && button(`Show more (${patients.length - shown} left)`, showMore, "wide"),
     ];
   };

@@ -1,8 +1,9 @@
 // The sheet that one shift hands to the next. On paper it is a table, one patient to a row.
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
+import { listStanding } from "../lacks.js";
 import { refresh } from "../navigation.js";
-import { bedOf, button, empty, substances, triageTag } from "../parts.js";
+import { bedOf, button, substances, triageTag } from "../parts.js";
 import { count, dotted, nameOf, orderText, orderTimes, vitalsText, wardName } from "../words.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
@@ -51,14 +52,16 @@ async function printAfresh() {
  */
 export function handoverScreen({ ward, name }) {
   const draw = async () => {
+    const { notice, nothing } = await listStanding();
     const charts = await call("handover");
     const made = new Date().toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
     const columns = ["Patient", "Condition", "Drugs", "To check"].map((title) => h("th", { scope: "col" }, title));
     return [
       button("Print", printAfresh, "primary wide"),
       h("h2", {}, dotted(wardName(ward) || "All wards", count(charts.length, "patient"), made, name)),
+      notice,
       charts.length === 0
-        ? empty("Nobody is on this board.")
+        ? nothing("Nobody is on this board.")
         : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, charts.map(row))),
     ];
   };

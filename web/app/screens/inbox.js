@@ -1,6 +1,7 @@
 // Conflicts, late arrivals and refused writes, each of which stays until someone acknowledges it.
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
+import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
 import { button, empty } from "../parts.js";
 import { record, steady } from "../record.js";
@@ -48,11 +49,13 @@ function card(notice) {
 /** @returns {Screen} */
 export function inboxScreen() {
   const draw = async () => {
+    const { notice: caveat, nothing } = await listStanding();
     const notices = await call("inbox");
     return [
+      caveat,
       ...notices.slice(0, shown).map(card),
       notices.length > shown && empty(`${notices.length - shown} more follow these.`),
-      notices.length === 0 && empty("Nothing to check."),
+      notices.length === 0 && nothing("Nothing to check."),
     ];
   };
   return { title: "Inbox", live: true, draw };

@@ -3,12 +3,11 @@
 //   go run ./internal/drill/workload/dump -events 400000 > events.jsonl && node web/test/speed/measure.js events.jsonl
 //
 // A ward may follow. With "" the phone serves every ward, which at 1,200,000 events fills its budget.
-import { spawn } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
-import { binary, eventually, Site } from "../site.js";
+import { Site } from "../site.js";
+import { commandLinePhone, load } from "../ward.js";
 import { slow, spin } from "./slow.js";
 
 const lines = readFileSync(process.argv[2] ?? "", "utf8")
@@ -49,21 +48,6 @@ async function timeTap(button, selector) {
   }, selector);
 }
 
-/**
- * @param {Site} site
- * @param {string} name
- */
-async function commandLinePhone(site, name) {
-  const data = ["--data", join(site.folder, name)];
-  const joining = spawn(binary, ["phone", "join", ...data, site.run("invite", "--name", name)]);
-  await new Promise((joined) => joining.on("exit", joined));
-  const phone = spawn(binary, ["phone", "run", ...data, "--budget", "1GB", "--sync", "5s"], {
-    stdio: ["pipe", "ignore", "ignore"],
-  });
-  process.on("exit", () => phone.kill());
-  return phone.stdin;
-}
-
 /** @param {Phone} phone */
 async function caughtUp(phone) {
   const status = () => phone.page.evaluate('import("/app/engine.js").then(({ call }) => call("work", {}))');
@@ -82,13 +66,10 @@ async function timeWrite(phone) {
 }
 
 const site = await Site.found();
-const writer = await commandLinePhone(site, "writer");
+const writer = (await commandLinePhone(site, "writer")).stdin;
 await commandLinePhone(site, "holder-1");
 await commandLinePhone(site, "holder-2");
-writer.write(`${lines.join("\n")}\n`);
-await eventually(() => {
-  if (JSON.parse(site.run("status", "--json")).events < lines.length) throw new Error("the history is not in yet");
-});
+await load(site, writer, lines);
 
 const started = performance.now();
 const phone = await Phone.enrol(site, { name: "browser", carer: "Amina", ward });

@@ -1,0 +1,139 @@
+package clinic
+
+import (
+	"reflect"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+// Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.
+func Observation(kind string) bool { return KindOf(kind) == KindVitals || KindOf(kind) == KindNote }
+
+// Keep implements census.Care. A ward's own chart loses only old observations, so that it folds to the same state as
+// the whole one. Another ward's loses them all, and the drugs that are finished with.
+func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool {
+	keep := make([]bool, len(history))
+	observations := 0
+	for i := range slices.Backward(history) {
+		e := &history[i]
+		if Observation(e.Kind) {
+			observations++
+		}
+		// The first record says which ward a patient who was never placed is in.
+		keep[i] = !Observation(e.Kind) || observations <= recent || i == 0 || e.Position.Seq == 0
+	}
+	switch {
+	case TypeOf(entity) != PatientType:
+		return slices.Repeat([]bool{true}, len(history))
+	case recent == 0:
+		return withoutFinishedDrugs(entity, history, keep)
+	case observations > recent:
+		keepLatestSigns(entity, history, keep)
+		keepAfterTies(history, keep)
+	}
+	return keep
+}
+
+func ties(e event.Entry) bool { return KindOf(e.Kind) == KindMerge || KindOf(e.Kind) == KindSplit }
+
+// keepAfterTies marks what soon followed a merge or a split. If that was a mistake, staff must sort those records.
+func keepAfterTies(history []event.Entry, keep []bool) {
+	const soon = 1024 // records
+	until := 0
+	for i := range history {
+		if ties(history[i]) {
+			until = i + soon
+		}
+		keep[i] = keep[i] || i < until
+	}
+}
+
+// alone folds one chain as if no other existed.
+func alone(entity event.Entity, history []event.Entry) *Patient {
+	p, _ := Site{Read: func(other event.Entity) ([]event.Entry, error) { // reading cannot fail
+		if other.Key != entity.Key || TypeOf(other) != PatientType {
+			return nil, nil
+		}
+		return history, nil
+	}}.Patient(entity.Key)
+	return p
+}
+
+// keepLatestSigns marks the readings that the chart shows, however old. It also marks those that it would show if they
+// were struck.
+func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool) {
+	shown := map[event.ID]bool{}
+	others := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool { return KindOf(e.Kind) != KindVitals && KindOf(e.Kind) != KindCorrection })
+	for range 2 {
+		p := alone(entity, others)
+		for _, sign := range p.Signs {
+			shown[sign.Record] = true
+		}
+		if p.Vitals != nil {
+			shown[p.Vitals.ID] = true
+		}
+		others = slices.DeleteFunc(others, func(e event.Entry) bool { return shown[e.ID] })
+	}
+	for i := range history {
+		keep[i] = keep[i] || shown[history[i].ID]
+	}
+}
+
+// withoutFinishedDrugs unmarks the orders that are closed, and the doses that others of their order and their drug have
+// followed. It gives the marks as they were if the open orders would then read differently.
+func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []bool) []bool {
+	if slices.ContainsFunc(history, ties) {
+		return keep // its orders may have their doses in another chain
+	}
+	whole := alone(entity, history)
+	finished := finishedDrugs(whole)
+	thinned := slices.Clone(keep)
+	var kept []event.Entry
+	for i := range history {
+		thinned[i] = keep[i] && (i == 0 || history[i].Position.Seq == 0 || !finished[history[i].ID])
+		if thinned[i] {
+			kept = append(kept, history[i])
+		}
+	}
+	if !reflect.DeepEqual(openOrders(alone(entity, kept)), openOrders(whole)) {
+		return keep
+	}
+	return thinned
+}
+
+func openOrders(p *Patient) []Order {
+	return slices.DeleteFunc(slices.Clone(p.Orders), func(o Order) bool { return !o.Open() })
+}
+
+func finishedDrugs(p *Patient) map[event.ID]bool {
+	finished := map[event.ID]bool{}
+	for _, o := range p.Orders {
+		finished[o.ID] = !o.Open()
+	}
+	for _, r := range history(p.Timeline).of(KindOrder) {
+		if finished[r.Ref("stop")] {
+			finished[r.ID] = true
+		}
+	}
+	type course struct {
+		order event.ID
+		drug  string
+		given bool
+	}
+	last := map[course]Dose{}
+	for _, d := range p.Doses {
+		finished[d.ID] = true
+		c := course{order: d.Order, drug: d.Drug, given: d.Given}
+		if finished[d.Order] {
+			c.order = event.ID{}
+		}
+		if old, ok := last[c]; !ok || d.At >= old.At {
+			last[c] = d
+		}
+	}
+	for _, d := range last {
+		finished[d.ID] = false
+	}
+	return finished
+}

@@ -1,0 +1,64 @@
+// Fills a site from a command-line phone, and compares an app's ward with the server's.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { binary, eventually } from "./site.js";
+/** @import { Phone } from "./phone.js" */
+/** @import { Site } from "./site.js" */
+
+/**
+ * Enrols and runs a command-line phone.
+ * @param {Site} site
+ * @param {string} name
+ */
+export async function commandLinePhone(site, name) {
+  const data = ["--data", join(site.folder, name)];
+  await once(spawn(binary, ["phone", "join", ...data, site.run("invite", "--name", name)]), "exit");
+  const phone = spawn(binary, ["phone", "run", ...data, "--budget", "1GB", "--sync", "5s"], {
+    stdio: ["pipe", "ignore", "ignore"],
+  });
+  process.on("exit", () => phone.kill());
+  return phone;
+}
+
+/**
+ * Has a command-line phone write some lines, and resolves once the server has them.
+ * @param {Site} site
+ * @param {import("node:stream").Writable} writer
+ * @param {string[]} lines
+ */
+export async function load(site, writer, lines) {
+  const events = () => JSON.parse(site.run("status", "--json")).events;
+  const wanted = events() + lines.length;
+  writer.write(`${lines.join("\n")}\n`);
+  await eventually(() => assert.ok(events() >= wanted, "the history is not in yet"));
+}
+
+/**
+ * What a board or a sheet shows of each patient.
+ * @param {any[]} patients
+ */
+const shown = (patients) =>
+  JSON.stringify(patients.map((p) => [p.key, p.name, p.blood_group, p.triage, p.place, p.allergies, p.due]));
+
+/**
+ * @param {Site} site
+ * @param {string} ward
+ */
+export async function serversWard(site, ward) {
+  const { patients } = await site.api(`board?ward=${ward}`);
+  return { shown: shown(patients), count: patients.length };
+}
+
+/**
+ * Reads the app's board or sheet as its screen does.
+ * @param {Phone} phone
+ * @param {"board" | "handover"} list
+ */
+export async function phonesWard(phone, list = "board") {
+  /** @type {{ lacks?: string, patients: any[] }} */
+  const { lacks = "", patients } = await phone.page.evaluate(`import("/app/engine.js").then(async ({ call }) =>
+    ({ lacks: (await call("status")).lacks, patients: await call("${list}") }))`);
+  return { shown: shown(patients), count: patients.length, lacks };
+}
