@@ -20,7 +20,7 @@ type Store interface {
 	// Get returns exactly what was last put, or an error. It never returns damaged bytes.
 	Get(key string) ([]byte, error)
 	// Put is visible at once, and durable once a later Sync has returned nil. A crash before then
-	// keeps any subset of such puts, each whole or not at all.
+	// keeps such puts in order up to some point, each whole or not at all.
 	Put(key string, value []byte)
 	// Delete is visible at once. It reaches the disk only after every earlier Put is durable,
 	// and a crash may undo it, even after a Sync.

@@ -29,9 +29,12 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 		}
 		proven := int64(math.MaxInt64) // a segment is synced before the next is begun
 		if i == len(labels)-1 {
-			proven = synced[l]
+			proven = max(synced[l], lastDivider(data, l.salt))
 		}
-		s.replaySegment(seg, data, proven)
+		// With neither a manifest nor a divider, as in a folder of 0.3.0, a flaw may lie far inside what was synced.
+		// A reader of a failing disk cannot tell either.
+		unsure := synced == nil && proven == 0 || s.lock == nil && len(s.damage) > 0
+		s.replaySegment(seg, data, proven, unsure)
 		unproven = data[min(proven, seg.size):seg.size]
 		s.index.segments = append(s.index.segments, seg)
 		s.index.size += seg.size
@@ -46,13 +49,13 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 }
 
 // replaySegment applies a segment's records. A flaw before offset proven is damage. A later one is
-// taken for a write that never finished: the segment ends there, and whole puts beyond it are queued again.
-// Tombstones beyond it are dropped, since a put that came before them may be lost.
-func (s *Store) replaySegment(seg *segment, data []byte, proven int64) {
+// taken for a write that never finished: the segment ends there, since what follows may depend on what is lost.
+// If unsure is set, whole puts beyond it are queued again, in case they had been confirmed.
+func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bool) {
 	for p := range pieces(data, seg.salt) {
 		switch {
 		case p.off >= seg.size:
-			if p.whole && p.kind == kindPut {
+			if unsure && p.whole && p.kind == kindPut {
 				s.Put(p.key, bytes.Clone(p.value))
 			}
 		case p.whole:

@@ -78,6 +78,9 @@ type index struct {
 
 // apply takes note of a record that is durable at offset off of a segment.
 func (x *index) apply(seg *segment, off int64, r record) {
+	if r.isDivider() {
+		return
+	}
 	since := seg.number
 	if old, ok := x.places[r.key]; ok {
 		since = old.since

@@ -65,8 +65,13 @@ func (s *Store) write(records []record) (int, error) {
 	if err := s.mend(); err != nil {
 		return 0, err
 	}
-	seg := s.headFor(records[0].size())
-	batch := s.batch(seg, records)
+	seg := s.headFor(divider.size() + records[0].size())
+	var lead []record
+	if seg.size > 0 {
+		lead = []record{divider}
+	}
+	taken := s.batch(seg, records)
+	batch := append(lead, taken...)
 	buf := make([]byte, 0, sizeOf(batch))
 	for _, r := range batch {
 		buf = appendRecord(buf, seg.salt, seg.size+int64(len(buf)), r)
@@ -78,7 +83,7 @@ func (s *Store) write(records []record) (int, error) {
 	}
 	s.commit(seg, batch)
 	_ = s.folder.overwrite(manifestName, encodeManifest(s.index.segments), false) // a stale manifest is harmless
-	return len(batch), nil
+	return len(taken), nil
 }
 
 // mend cuts off what a failed write may have left. After a failed fsync the system may call pages clean
@@ -113,7 +118,7 @@ func (s *Store) headFor(size int64) *segment {
 
 // batch returns the first records that fit in seg, at least one, and gives each new tombstone its span.
 func (s *Store) batch(seg *segment, records []record) (batch []record) {
-	room, put := s.segmentSize()-seg.size, map[string]bool{}
+	room, put := s.segmentSize()-seg.size-divider.size(), map[string]bool{}
 	for _, r := range records {
 		if r.kind == kindPut {
 			put[r.key] = true

@@ -6,20 +6,14 @@ import (
 	"slices"
 )
 
-// Crash cuts the power and opens the store again. Any subset of the unsynced puts survives, recent
+// Crash cuts the power and opens the store again. The unsynced puts survive up to some point, recent
 // deletes may be undone, and damaged records are skipped and listed by Damage.
 func (s *Store) Crash(r *rand.Rand) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	keep, undo := share(r), share(r)
-	lostPut := false
-	for _, c := range s.pending {
-		switch kept := r.Float64() < keep; {
-		case kept && (!c.deletes || !lostPut):
-			s.apply(c)
-		case !kept && !c.deletes:
-			lostPut = true
-		}
+	for _, c := range s.pending[:min(len(s.pending), int(keep*float64(len(s.pending)+1)))] {
+		s.apply(c)
 	}
 	for _, c := range s.deleted {
 		if r.Float64() < undo {

@@ -42,7 +42,7 @@ func TestCrashesReachEveryOutcomeAndReplay(t *testing.T) {
 		}
 		outcomes[fmt.Sprint(first.List())] = true
 	}
-	if len(outcomes) != 8 {
+	if len(outcomes) != 6 { // b never outlives a
 		t.Errorf("got only %v", outcomes)
 	}
 }

@@ -14,6 +14,8 @@ import (
 type Model struct {
 	Keys     int // how many keys it uses
 	MaxValue int // bytes
+	// Unordered lets a put outlive an earlier one, as it may where a store has lost its manifest too.
+	Unordered bool
 
 	changes []change
 	synced  int // how many changes a Sync has covered
@@ -107,18 +109,18 @@ func (m *Model) explain(key string, value []byte) int {
 	return unexplained
 }
 
-// checkOrder fails if a delete reached the disk, and an earlier put did not.
+// checkOrder fails if a change reached the disk, and an earlier put did not.
 func (m *Model) checkOrder(got map[string][]byte, reached map[string]int) error {
-	lastDelete := -1
+	last := -1
 	for key, i := range reached {
-		if got[key] == nil {
-			lastDelete = max(lastDelete, i)
+		if got[key] == nil || !m.Unordered {
+			last = max(last, i)
 		}
 	}
-	for i, c := range m.changes[:lastDelete+1] {
+	for i, c := range m.changes[:last+1] {
 		later := func(d change) bool { return d.key == c.key && bytes.Equal(d.value, got[c.key]) }
 		if c.value != nil && !slices.ContainsFunc(m.changes[i:], later) {
-			return fmt.Errorf("%q was deleted, but an earlier put of %q is lost", m.changes[lastDelete].key, c.key)
+			return fmt.Errorf("%q was changed, but an earlier put of %q is lost", m.changes[last].key, c.key)
 		}
 	}
 	return nil
