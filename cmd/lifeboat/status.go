@@ -81,6 +81,10 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("  with one phone\tat most %d", x.OnePhone)
 		t.row("  with two phones\tat most %d", x.TwoPhones)
 		t.row("  with a ward's phones\tat most %s", strings.TrimSuffix(fmt.Sprintf("%d (%s)", x.Ward, x.WorstWard), " ()"))
+		t.row("  with all that are not connected\tat most %d", x.Away)
+		if x.Uncounted > 0 {
+			t.row("  not counted\tcopies on %d phones that have not been heard lately", x.Uncounted)
+		}
 	}
 	return t.Flush()
 }
@@ -98,6 +102,9 @@ func printRoom(t table, room server.Room) {
 func (r statusReport) printHistory(t table) {
 	t.row("site\t%s", r.Site)
 	t.row("state\t%s", control.Describe(r.Standing))
+	if r.Thin.Warning != "" {
+		t.row("WARNING\t%s", r.Thin.Warning)
+	}
 	t.row("events\t%d", r.Events)
 	t.row("missing\t%d", r.Missing)
 	t.row("fingerprint\t%s", r.Fingerprint)
