@@ -59,7 +59,7 @@ async function work() {
 }
 
 /** A form is never taken from under someone. */
-const formOpen = () => document.querySelector("#screen form") !== null;
+const formOpen = () => current()?.focus !== undefined;
 
 async function keepUp() {
   const { showBadge, showTabs } = await screens;
