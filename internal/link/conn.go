@@ -6,6 +6,7 @@ package link
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -66,12 +67,25 @@ func (c *Conn) Read() ([]byte, error) {
 	return message, err
 }
 
-// Write sends one message.
-func (c *Conn) Write(message []byte) error {
+// Write sends some messages, in as few packets as they fit.
+func (c *Conn) Write(messages ...[]byte) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	return c.socket.WriteMessage(websocket.BinaryMessage, message)
+	if raw, ok := c.secure.NetConn().(*corkable); ok {
+		raw.cork()
+		return errors.Join(c.writeEach(messages), raw.uncork())
+	}
+	return c.writeEach(messages)
+}
+
+func (c *Conn) writeEach(messages [][]byte) error {
+	for _, message := range messages {
+		if err := c.socket.WriteMessage(websocket.BinaryMessage, message); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close drops the link without farewells, which would wait on a hung peer. The protocol needs none.

@@ -64,7 +64,7 @@ func (d Dialer) DialTLS(ctx context.Context, network, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(raw, &tls.Config{
+	secure := tls.Client(&corkable{Conn: raw}, &tls.Config{
 		InsecureSkipVerify:          true, // a certificate's dates would let a wrong clock lock phones out
 		ServerName:                  kit.PhoneName,
 		MinVersion:                  tls.VersionTLS13,

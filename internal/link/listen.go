@@ -28,7 +28,7 @@ func (l redirectingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &redirectingConn{Conn: conn}, nil
+	return &corkable{Conn: &redirectingConn{Conn: conn}}, nil
 }
 
 // A redirectingConn looks at its first byte when TLS reads it, so the handshake's deadline covers the redirection too.

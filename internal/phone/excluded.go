@@ -3,6 +3,7 @@ package phone
 import (
 	"slices"
 
+	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/stock"
@@ -50,7 +51,7 @@ func (p *Phone) excluded() (x wire.Excluded) {
 	return x
 }
 
-func (p *Phone) onAskExcluded(m *wire.AskExcluded) {
+func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 	var answer wire.Runs
 	size := 0
 	for _, it := range p.stock.Withheld() {
@@ -62,7 +63,7 @@ func (p *Phone) onAskExcluded(m *wire.AskExcluded) {
 			size += it.Size
 		}
 	}
-	p.startUpload(m.Grant, &upload{data: wire.Encode(&answer)})
+	p.answer(now, m.Read, &answer)
 }
 
 func (p *Phone) onDropExcluded(m *wire.DropExcluded) {

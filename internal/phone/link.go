@@ -32,9 +32,7 @@ type link struct {
 
 	waiting    bool // for an AskOutbox
 	unanswered int
-	uploads    map[uint32]*upload
-	resume     wire.Resume // for the next upload
-	downloads  map[uint32]*wire.Assembly
+	transfers
 
 	ack       *wire.Ack // of the runs in this batch of inputs
 	reportDue bool
@@ -51,7 +49,7 @@ func (p *Phone) Connected(now clock.Now, binding []byte) {
 		p.hangUp(err)
 		return
 	}
-	p.link = &link{hello: hello, binding: binding, began: now.Mono, heard: now.Mono, uploads: map[uint32]*upload{}, downloads: map[uint32]*wire.Assembly{}}
+	p.link = &link{hello: hello, binding: binding, began: now.Mono, heard: now.Mono}
 	p.send(hello)
 }
 
@@ -146,16 +144,10 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		p.id.Token = nil
 		p.id.save(p.store)
 	}
-	for id, up := range l.uploads {
-		if up.outbox {
-			delete(l.uploads, id)
-		}
-	}
+	l.batch = nil
 	clear(l.downloads)
 	l.asking = asking{}
-	if p.outbox.unsend(); !l.welcomed {
-		p.send(&wire.Got{Bytes: wire.Revision})
-	}
+	p.outbox.unsend()
 	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
 	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
 	p.report(now)
@@ -167,15 +159,15 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	case *wire.Ping:
 		p.link.rebuilding = m.Rebuilding
 	case *wire.Ask:
-		p.onAsk(m)
+		p.onAsk(now, m)
+	case *wire.AskSymbols:
+		p.onAskSymbols(now, m)
 	case *wire.AskExcluded:
-		p.onAskExcluded(m)
+		p.onAskExcluded(now, m)
 	case *wire.AskOutbox:
-		p.onAskOutbox(m)
-	case *wire.Resume:
-		p.link.resume = *m
-	case *wire.Grant:
-		p.onGrant(*m)
+		p.onAskOutbox(now, m)
+	case *wire.Read:
+		p.onRead(now, m)
 	case *wire.Chunk:
 		return p.onChunk(now, m)
 	default:

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
 	"lifeboat/internal/trust"
@@ -72,6 +73,7 @@ type Phone struct {
 	state  state
 	roster *roster.Roster
 	stock  *stock.Stock
+	shares *share.Store
 	outbox *outbox
 	charts *charts
 	recall recall
@@ -87,6 +89,7 @@ type Phone struct {
 	syncAfter   time.Duration
 	damage      []string
 	itemsAtSync int
+	shareUnread bool // a share could not be read when it was asked for
 	scrubs      int
 	out         Output
 }
@@ -122,7 +125,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	if _, err := io.ReadFull(cfg.Random, boot[8-event.BootBits/8:]); err != nil {
 		return nil, err
 	}
-	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), fenceHeard: -1}
+	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), shares: share.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
 	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
 	for _, err := range p.outbox.unread {

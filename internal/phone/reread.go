@@ -45,11 +45,13 @@ func (p *Phone) reread(now clock.Now) {
 		return
 	}
 	p.rereadAt = now.Mono
-	for _, it := range p.stock.Readable(p.stock.Suspended()) {
+	readable := p.stock.Readable(p.stock.Suspended())
+	for _, it := range readable {
 		p.stock.Reinstate(it)
-		if l := p.link; l != nil {
-			l.reportDue = true
-			p.recovered = true
-		}
 	}
+	if l := p.link; l != nil && (len(readable) > 0 || p.shareUnread) {
+		l.reportDue = true
+		p.recovered = true
+	}
+	p.shareUnread = false
 }

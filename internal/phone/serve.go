@@ -1,56 +1,16 @@
 package phone
 
 import (
-	"slices"
-
+	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
 )
 
-// An upload is a message that goes to the server as fast as it is granted.
-type upload struct {
-	data   []byte
-	outbox bool
-	more   bool // another batch of the outbox waits
-}
-
-// startUpload leaves out what the server kept of an earlier try.
-func (p *Phone) startUpload(g wire.Grant, up *upload) {
-	if r := p.link.resume; r.Transfer == g.Transfer {
-		if i := slices.IndexFunc(r.Prefixes, func(have wire.Prefix) bool { return have.Starts(up.data) }); i >= 0 {
-			up.data = up.data[r.Prefixes[i].Len:]
-			p.send(&wire.Resume{Transfer: g.Transfer, Prefixes: r.Prefixes[i : i+1]})
-		}
-	}
-	p.link.uploads[g.Transfer] = up
-	p.onGrant(g)
-}
-
-func (p *Phone) onGrant(g wire.Grant) {
-	up := p.link.uploads[g.Transfer]
-	if up == nil {
-		return
-	}
-	if g.Bytes > 0 {
-		var chunks []*wire.Chunk
-		chunks, up.data = wire.Chunks(g.Transfer, up.data, g.Bytes)
-		for _, c := range chunks {
-			p.send(c)
-		}
-	}
-	if g.Bytes <= 0 || len(up.data) == 0 {
-		delete(p.link.uploads, g.Transfer)
-		if up.outbox {
-			p.link.waiting = up.more
-		}
-	}
-}
-
 // onAsk hands over the fewest runs that cover what is asked for, as they are stored.
 // Two slices of one page may hold different charts, so it hands over every one.
-func (p *Phone) onAsk(m *wire.Ask) {
+func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 	var answer wire.Runs
 	given := map[string]bool{}
 	for need, size := m.Spans, 0; size < wire.MaxTransfer/2; {
@@ -67,7 +27,23 @@ func (p *Phone) onAsk(m *wire.Ask) {
 			need = need.Minus(event.Spans{it.Span})
 		}
 	}
-	p.startUpload(m.Grant, &upload{data: wire.Encode(&answer)})
+	p.answer(now, m.Read, &answer)
+}
+
+// onAskSymbols hands over the shares of some positions. A share's proof crosses only if a block has failed to decode.
+func (p *Phone) onAskSymbols(now clock.Now, m *wire.AskSymbols) {
+	var answer wire.Symbols
+	for _, it := range p.sharesOf(m.Spans, m.Layer) {
+		s, err := p.readShare(it)
+		if err != nil {
+			continue
+		}
+		if !m.Proofs {
+			s.Proof = nil
+		}
+		answer.Shares = append(answer.Shares, s.First(max(m.Count, 1)))
+	}
+	p.answer(now, m.Read, &answer)
 }
 
 // bestFor is the item that supplies the earliest of the needed positions and reaches furthest.

@@ -29,6 +29,7 @@ func (p *Phone) Tick(now clock.Now) {
 	if l == nil {
 		return
 	}
+	l.forgetAnswers(now)
 	switch silence := now.Mono - l.heard; {
 	case !l.welcomed:
 		if silence > handshakeTimeout+l.slack() && (p.id.Token == nil || silence > joinTimeout) {

@@ -36,7 +36,7 @@ func (p *Phone) Status() Status {
 	if l := p.link; l != nil && l.welcomed {
 		s.Online, s.Syncing, s.Rebuilding, s.Term = true, l.syncing, l.rebuilding, l.term
 		s.Self.Revoked = s.Self.Revoked || l.revoked
-		s.Busy = len(l.uploads)+len(l.downloads)+l.unanswered > 0 || l.waiting
+		s.Busy = l.busy() || l.unanswered > 0 || l.waiting
 	}
 	for _, w := range p.outbox.writes {
 		switch w.State {

@@ -3,6 +3,7 @@ package phone
 import (
 	"slices"
 
+	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/wire"
@@ -34,13 +35,17 @@ func (p *Phone) submit() {
 
 // onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server
 // that died before they were copied.
-func (p *Phone) onAskOutbox(m *wire.AskOutbox) {
-	due := slices.DeleteFunc(slices.Clone(p.outbox.writes), func(w *pending) bool {
-		return w.sent || w.State == event.Refused || w.State == event.Stamped && m.Held.Has(w.Position)
-	})
-	batch := p.batch(due, p.outbox.nextBatch(due))
-	p.link.waiting = true
-	p.startUpload(m.Grant, &upload{data: wire.Encode(batch), outbox: true, more: batch.More})
+func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
+	var due []*pending // one more than a batch holds, to show whether any are left
+	for _, w := range p.outbox.writes {
+		if len(due) > wire.MaxBatch {
+			break
+		}
+		if !w.sent && w.State != event.Refused && (w.State != event.Stamped || !m.Held.Has(w.Position)) {
+			due = append(due, w)
+		}
+	}
+	p.answerWithBatch(now, m.Read, p.batch(due, p.outbox.nextBatch(due)))
 }
 
 // nextBatch is how many writes may go in a batch that is asked for. One that is sent again takes none that have been

@@ -3,7 +3,6 @@ package phone
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"io"
 	"slices"
 	"time"
@@ -44,7 +43,7 @@ func (p *Phone) report(now clock.Now) {
 		m.Local = len(p.outbox.queue)
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
 	}
-	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
+	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Shares: p.shares.Holdings(), Excluded: p.excluded()}
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
 		m.Stock, l.reported = held, encoded
 	}
@@ -93,28 +92,6 @@ func (p *Phone) jitter() time.Duration {
 		return 0
 	}
 	return time.Duration(binary.BigEndian.Uint64(b[:])%uint64(2*spread)) - spread
-}
-
-const maxDownloads = 16
-
-func (p *Phone) onChunk(now clock.Now, c *wire.Chunk) error {
-	downloads := p.link.downloads
-	if downloads[c.Transfer] == nil {
-		if len(downloads) >= maxDownloads {
-			return errors.New("too many transfers at once")
-		}
-		downloads[c.Transfer] = &wire.Assembly{}
-	}
-	p.send(&wire.Got{Transfer: c.Transfer, Bytes: len(c.Data)})
-	m, err := downloads[c.Transfer].Add(c)
-	if m == nil {
-		return err
-	}
-	delete(downloads, c.Transfer)
-	if _, nested := m.(*wire.Chunk); nested {
-		return errors.New("a chunk inside a chunk")
-	}
-	return p.dispatch(now, m)
 }
 
 // onRuns keeps what the server sent, and acknowledges it.

@@ -79,8 +79,10 @@ func (m *machine) dial(context.Context, string) (Link, error) {
 	return link, nil
 }
 
-func (p *pipe) Write(message []byte) error {
-	p.machine.with(func() { p.machine.server.Receive(p.machine.clock(), p.conn, message) })
+func (p *pipe) Write(messages ...[]byte) error {
+	for _, message := range messages {
+		p.machine.with(func() { p.machine.server.Receive(p.machine.clock(), p.conn, message) })
+	}
 	return nil
 }
 

@@ -25,7 +25,8 @@ type Link interface {
 	// Binding ties the protocol's signed challenge to this connection. It is nil in a browser.
 	Binding() []byte
 	Read() ([]byte, error)
-	Write(message []byte) error
+	// Write sends some messages together.
+	Write(messages ...[]byte) error
 	// Close ends any Read or Write that is under way. It does not wait, and may be called more than once.
 	Close() error
 }

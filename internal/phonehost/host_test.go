@@ -93,7 +93,7 @@ func (l *muteLink) Read() ([]byte, error) {
 	return nil, io.EOF
 }
 
-func (l *muteLink) Write([]byte) error {
+func (l *muteLink) Write(...[]byte) error {
 	l.writes.Add(1)
 	return nil
 }

@@ -74,9 +74,7 @@ func (h *Host) commit(ctx context.Context, s step) {
 	}
 	h.followDoubt(ctx, s)
 	if s.session != nil {
-		for _, message := range s.Send {
-			s.session.out.Send(message)
-		}
+		s.session.out.Send(s.Send...)
 		if s.Hangup != nil {
 			s.session.link.Close()
 		} else if s.doze {

@@ -1,30 +1,39 @@
 package planner
 
 import (
-	"cmp"
-
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
 )
 
 // A Holder is a phone or mirror as the planner sees it. The server keeps the exported fields up to date.
 type Holder struct {
+	Owner    any // the server's own record of it
 	Holdings stock.Holdings
-	Ready    bool    // connected and answering
-	Wired    bool    // what it sends does not cross the air
-	Measured bool    // its speed is known
-	Rank     int     // among those that are not slow, from 0 for the best to 2
-	Slowness float64 // how many times the usual airtime its bytes take
+	Shares   share.Holdings
+	Number   event.PhoneID // the one that its symbols were made for
 
-	active  int
-	failed  map[run.Parts]event.Spans // asked for on this connection, and not delivered
-	drained event.Spans               // its slices of these have been fetched
+	Ready     bool    // connected and answering
+	Wired     bool    // what it sends does not cross the air
+	Measured  bool    // its speed is known
+	Promising bool    // it is not, and may well be better than those that are
+	Far       bool    // its round trip is long
+	Slowness  float64 // how many times a good phone's airtime its bytes take
+
+	active int
+	// What it has been asked for on this connection, and has not delivered.
+	failed      map[run.Parts]event.Spans
+	failedCoded [len(share.Layers)]event.Spans
+	drained     event.Spans // its slices of these have been fetched
 }
 
 // Retry forgets what the holder failed to deliver, and if asked, which of its slices were fetched.
 func (h *Holder) Retry(slicesToo bool) {
-	if h.failed = nil; slicesToo {
+	h.failed = nil
+	clear(h.failedCoded[:])
+	if slicesToo {
 		h.drained = nil
 	}
 }
@@ -32,8 +41,15 @@ func (h *Holder) Retry(slicesToo bool) {
 // Slow reports whether the holder is to be used only for what no other has.
 func (h *Holder) Slow() bool { return h.Slowness > 1 }
 
-// full allows a second request, which hides the round trip between pieces.
-func (h *Holder) full() bool { return h.active >= 2 && !h.Wired || h.active >= 4 }
+// full reports whether the holder has as many answers in hand as it keeps.
+func (h *Holder) full() bool { return h.active >= wire.MaxAnswers }
+
+func (h *Holder) hasAnyOf(page event.Span, coded bool) bool {
+	if coded {
+		return h.Shares.Overlaps(page)
+	}
+	return h.Holdings.Index.Overlaps(page)
+}
 
 func (h *Holder) offer(need event.Spans, level run.Parts) event.Spans {
 	if !h.Ready {
@@ -49,9 +65,19 @@ func (h *Holder) offer(need event.Spans, level run.Parts) event.Spans {
 	return offer
 }
 
+// symbols is how many the holder can be asked for, of a layer of some positions in one page.
+func (h *Holder) symbols(need event.Spans, layer share.Layer) int {
+	if !h.Ready || h.failedCoded[layer].Overlaps(need[0]) {
+		return 0
+	}
+	return h.Shares.Count(need, layer)
+}
+
 func (h *Holder) finished(piece Piece, outcome Outcome) {
 	h.active--
 	switch {
+	case outcome == Useless && piece.Coded():
+		h.failedCoded[piece.Layer] = h.failedCoded[piece.Layer].Union(piece.Spans)
 	case outcome == Useless:
 		if h.failed == nil {
 			h.failed = map[run.Parts]event.Spans{}
@@ -72,22 +98,4 @@ func (h *Holder) cost() int {
 	default:
 		return 1
 	}
-}
-
-// load prefers idle holders, and among them the best ranked.
-func (h *Holder) load() int { return 3*h.active + h.Rank }
-
-// best is the cheapest holder, then the one with the most of what is needed, then the least loaded.
-func best(holders []*Holder, turn int, need event.Spans, level run.Parts) (best *Holder, spans event.Spans) {
-	for i := range holders {
-		h := holders[(i+turn*7)%len(holders)]
-		if best != nil && h.cost() > best.cost() {
-			continue
-		}
-		offer := h.offer(need, level)
-		if len(offer) > 0 && (best == nil || cmp.Or(h.cost()-best.cost(), spans.Len()-offer.Len(), h.load()-best.load()) < 0) {
-			best, spans = h, offer
-		}
-	}
-	return best, spans
 }

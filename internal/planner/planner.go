@@ -1,13 +1,25 @@
-// Package planner decides which missing piece of history to fetch next, and from which one holder.
+// Package planner decides which missing piece of history to fetch next, and from whom. It moves no bytes.
+//
+// A survey lists what the server wants of each page and some ready holder can give (survey.go). The wants are in the
+// order of their stages: first what few phones hold, then what the charts in use need, then the rest. A want is met by
+// one holder's plain copy, by slices, or by any holders' symbols (choose.go).
+//
+// Its invariants:
+//  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
+//  2. A slow phone is asked only for what no fast one has.
+//  3. A holder that has failed to deliver something is not asked for it again on that connection, so a rebuild ends
+//     whatever a phone claims to have.
+//
+// It keeps to a phone that is already sending for as long as that has something urgent. Each other sender on a
+// channel costs collisions, and a phone that has been silent must first be woken.
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
-	"lifeboat/internal/stock"
+	"lifeboat/internal/share"
 )
 
 // A Library is what the server has.
@@ -16,170 +28,38 @@ type Library interface {
 	Has(page event.Span, level run.Parts) event.Spans
 	// Absorbing reports whether what was last fetched for the page is still being taken in.
 	Absorbing(page event.Span) bool
+	// Stamped is the time of the page's last entry, in Unix seconds, if the page is of an earlier term and that is known.
+	Stamped(page event.Span) (int64, bool)
+	// Symbols is which layer must be decoded next to give a page a level, for which positions, and how many more
+	// symbols that takes. With no positions there is nothing to decode.
+	Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int)
+	// Taken is how many of a phone's symbols have come.
+	Taken(page event.Span, layer share.Layer, phone event.PhoneID) int
 }
 
-// A Piece is one request to one holder.
+// Links is how the holders' links stand at this moment.
+type Links interface {
+	// Free reports whether a holder can be asked for more now.
+	Free(*Holder) bool
+	// Streaming reports whether it is awake and sending.
+	Streaming(*Holder) bool
+}
+
+// A Piece is one request to one holder, within one page.
 type Piece struct {
 	Holder *Holder
-	Spans  event.Spans // within one page
-	Level  run.Parts
+	Spans  event.Spans
+	Level  run.Parts // of plain runs; zero if symbols are asked for
+	Layer  share.Layer
+	Count  int // of the holder's first symbols
+	fresh  int // how many of those have not come before
 }
 
-// A stage is how urgent a want is.
-type stage int
+// Page is the page that the piece is of.
+func (p Piece) Page() event.Span { return p.Spans[0].Page() }
 
-const (
-	tail       stage = iota // the end of a term and whatever else is not in a page: few phones hold it
-	essentials              // indexes and essential bodies
-	rest
-)
-
-var levelsOf = map[stage][]run.Parts{
-	tail:       {run.Whole, essentialLevel, run.Index},
-	essentials: {essentialLevel, run.Index},
-	rest:       {run.Whole, run.Sliced},
-}
-
-const essentialLevel = run.Index | run.Essential
-
-type want struct {
-	page    event.Span
-	stage   stage
-	spares  int // 0 if one holder alone has it whole, and otherwise 1
-	holders []*Holder
-}
-
-// A Planner has at most one piece of each page on its way.
-type Planner struct {
-	library Library
-	queue   []want
-	asked   map[event.Span]bool
-	turn    int  // spreads requests among holders that are equally good
-	stuck   bool // Next found nothing, and nothing has changed since
-	wired   bool // some holder is wired
-}
-
-// New makes a planner with nothing to do.
-func New(library Library) *Planner { return &Planner{library: library, asked: map[event.Span]bool{}} }
-
-// Survey lists again what the ready holders could supply of the extent, which is every position known to exist.
-func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
-	var open event.Spans
-	for piece := range extent.ByPage() {
-		if !p.library.Has(piece.Page(), run.Whole).Covers(piece) {
-			open = open.Extend(piece)
-		}
-	}
-	byPage := map[event.Span][]*Holder{}
-	for _, h := range holders {
-		for _, page := range h.Holdings.Index.Intersect(open).Pages() {
-			byPage[page] = append(byPage[page], h)
-		}
-	}
-	p.queue, p.stuck = p.queue[:0], false
-	p.wired = slices.ContainsFunc(holders, func(h *Holder) bool { return h.Wired })
-	for page, holders := range byPage {
-		paged, whole := false, 0
-		for _, h := range holders {
-			paged = paged || h.Holdings.Paged.Covers(page)
-			if h.Holdings.Whole.Overlaps(page) {
-				whole++
-			}
-		}
-		first, spares := essentials, 1
-		if whole == 1 {
-			spares = 0
-		}
-		if !paged {
-			first = tail
-		}
-		p.queue = append(p.queue, want{page, first, spares, holders}, want{page, rest, spares, holders})
-	}
-	slices.SortFunc(p.queue, compareWants)
-	p.queue = slices.DeleteFunc(p.queue, p.spent)
-}
-
-// compareWants puts sole copies first within a stage, then the newest, so the last hours come before older ones.
-func compareWants(a, b want) int {
-	return cmp.Or(cmp.Compare(a.stage, b.stage), a.spares-b.spares, event.CompareSpans(b.page, a.page))
-}
-
-// spent reports whether no ready holder has anything more for a want.
-func (p *Planner) spent(w want) bool {
-	if p.asked[w.page] {
-		return false
-	}
-	return !slices.ContainsFunc(levelsOf[w.stage], func(level run.Parts) bool {
-		need := p.need(w.page, level)
-		return len(need) > 0 && slices.ContainsFunc(w.holders, func(h *Holder) bool { return len(h.offer(need, level)) > 0 })
-	})
-}
-
-func (p *Planner) need(page event.Span, level run.Parts) event.Spans {
-	if level == run.Sliced {
-		level = run.Whole
-	}
-	return event.Spans{page}.Minus(p.library.Has(page, level))
-}
-
-// Next is the most urgent piece that a holder is free to send. Until most phones have reported, it leaves alone
-// the tail and what only slow phones have, since a better holder may be about to turn up.
-// The caller says which kinds of link have room.
-func (p *Planner) Next(settled, air, wired bool) (Piece, bool) {
-	if !air && (!wired || !p.wired) {
-		return Piece{}, false
-	}
-	for i := 0; i < len(p.queue) && !p.stuck; i++ {
-		w := p.queue[i]
-		if p.asked[w.page] || !settled && p.inTail(w.page) {
-			continue
-		}
-		piece, wanted := p.choose(w)
-		switch h := piece.Holder; {
-		case !wanted:
-			p.queue, i = slices.Delete(p.queue, i, i+1), i-1
-		case h == nil, h.Slow() && !settled:
-		case h.Wired && !wired, !h.Wired && !air:
-			return Piece{}, false
-		default:
-			p.asked[w.page] = true
-			h.active++
-			p.turn++
-			return piece, true
-		}
-	}
-	p.stuck = true
-	return Piece{}, false
-}
-
-func (p *Planner) inTail(page event.Span) bool {
-	for _, w := range p.queue {
-		if w.stage != tail || w.page == page {
-			return w.stage == tail
-		}
-	}
-	return false
-}
-
-// choose finds a want's next piece. The piece has no holder if it has to wait.
-func (p *Planner) choose(w want) (piece Piece, wanted bool) {
-	for _, level := range levelsOf[w.stage] {
-		need := p.need(w.page, level)
-		if len(need) == 0 {
-			continue
-		}
-		h, spans := best(w.holders, p.turn, need, level)
-		if h == nil {
-			continue
-		}
-		// Slices overlap, so each is absorbed before the next is cut to fit.
-		if h.full() || level == run.Sliced && p.library.Absorbing(w.page) {
-			return Piece{}, true
-		}
-		return Piece{Holder: h, Spans: spans, Level: level}, true
-	}
-	return Piece{}, false
-}
+// Coded reports whether the piece is symbols.
+func (p Piece) Coded() bool { return p.Count > 0 }
 
 // An Outcome is how a request ended.
 type Outcome int
@@ -188,36 +68,115 @@ type Outcome int
 const (
 	Delivered Outcome = iota // something new came
 	Useless                  // the holder had nothing new, or sent something forged
-	Abandoned                // the holder stalled, left, or proved slow
+	Abandoned                // the holder stalled, left or proved slow, or another finished first
 )
+
+const (
+	// A phone that is sending goes on to another page while that is among this many of the most urgent wants. Symbols
+	// wait in memory until their block has enough, so the number is small.
+	horizon = 6
+	// It goes on this far while the next phone is being woken.
+	farHorizon = 48
+	// The holders of this many of the last pieces are the ones that may still be sending.
+	remembered = 8
+)
+
+// A Planner is the wants, and the pieces that are on their way.
+type Planner struct {
+	library   Library
+	holders   []*Holder // those that were ready at the last survey
+	queue     []*want   // the most urgent first
+	coming    map[event.Span][]Piece
+	recent    []*Holder
+	turn      int // spreads requests among holders that are equally good
+	shortfall int
+}
+
+// New makes a planner with nothing to do.
+func New(library Library) *Planner {
+	return &Planner{library: library, coming: map[event.Span][]Piece{}}
+}
+
+// Next is the most urgent piece that a holder is free to send. Until the roll is settled, which is when most phones have
+// reported, it leaves alone the tail and what only slow phones have, since a better holder may be about to turn up.
+func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
+	c := chooser{Planner: p, links: links, settled: settled}
+	waking := false
+	for _, h := range p.recent {
+		if links.Streaming(h) && !h.Slow() && !slices.Contains(c.streaming, h) {
+			c.streaming = append(c.streaming, h)
+		}
+		waking = waking || h.active > 0 && !links.Streaming(h)
+	}
+	piece, ok := c.first(horizon, true)
+	if !ok && waking {
+		piece, ok = c.first(farHorizon, true)
+	}
+	if !ok {
+		piece, ok = c.first(len(p.queue), false)
+	}
+	if ok {
+		p.start(piece)
+	}
+	return piece, ok
+}
+
+// Second is the same piece from another holder, which can send some of its bytes over another access point.
+func (p *Planner) Second(piece Piece, links Links) (Piece, bool) {
+	if piece.Coded() || piece.Level == run.Sliced {
+		return Piece{}, false
+	}
+	for i := range p.holders {
+		h := p.holders[(i+p.turn*stride)%len(p.holders)]
+		if h.active > 0 || h.Slow() || h.Wired != piece.Holder.Wired || !links.Free(h) {
+			continue
+		}
+		if h.Holdings.Paged.Covers(piece.Spans.Hull()) && h.offer(piece.Spans, piece.Level).Len() == piece.Spans.Len() {
+			piece.Holder = h
+			p.start(piece)
+			return piece, true
+		}
+	}
+	return Piece{}, false
+}
+
+func (p *Planner) start(piece Piece) {
+	p.coming[piece.Page()] = append(p.coming[piece.Page()], piece)
+	p.recent = append(p.recent[max(0, len(p.recent)+1-remembered):], piece.Holder)
+	piece.Holder.active++
+	p.turn++
+}
 
 // Done ends a request.
 func (p *Planner) Done(piece Piece, outcome Outcome) {
-	page := piece.Spans[0].Page()
-	delete(p.asked, page)
-	piece.Holder.finished(piece, outcome)
-	p.queue, p.stuck = slices.DeleteFunc(p.queue, func(w want) bool { return w.page == page && p.spent(w) }), false
-}
-
-// Wake says that something that Next was waiting for may have happened.
-func (p *Planner) Wake() { p.stuck = false }
-
-// Busy reports whether anything is being fetched, or could be.
-func (p *Planner) Busy() bool { return len(p.queue)+len(p.asked) > 0 }
-
-// TailBusy is Busy for the tail alone.
-func (p *Planner) TailBusy() bool { return len(p.queue) > 0 && p.queue[0].stage == tail }
-
-// AtLevel is the positions that holdings have at a level.
-func AtLevel(h stock.Holdings, level run.Parts) event.Spans {
-	switch level {
-	case run.Whole:
-		return h.Whole
-	case essentialLevel:
-		return h.Essential
-	case run.Sliced:
-		return h.Sliced
-	default:
-		return h.Index
+	page := piece.Page()
+	i := slices.IndexFunc(p.coming[page], func(other Piece) bool { return other.Holder == piece.Holder && other.Layer == piece.Layer })
+	p.coming[page] = slices.Delete(p.coming[page], i, i+1)
+	if len(p.coming[page]) == 0 {
+		delete(p.coming, page)
 	}
+	piece.Holder.finished(piece, outcome)
+	p.Review(page)
 }
+
+// Review drops those of a page's wants for which no ready holder has anything more.
+func (p *Planner) Review(page event.Span) {
+	p.queue = slices.DeleteFunc(p.queue, func(w *want) bool { return w.page == page && p.spent(w) })
+}
+
+// Stage is that of the most urgent want. With none, it is Spare.
+func (p *Planner) Stage() Stage {
+	if len(p.queue) == 0 {
+		return Spare
+	}
+	return p.queue[0].stage
+}
+
+// Busy reports whether any history is being fetched, or could be. Symbols that are too few to decode do not count.
+func (p *Planner) Busy() bool { return p.Stage() < Spare }
+
+// Idle reports whether there is nothing at all to fetch.
+func (p *Planner) Idle() bool { return len(p.queue) == 0 }
+
+// Shortfall is about how many more phones must come before every page that has symbols can be decoded.
+func (p *Planner) Shortfall() int { return p.shortfall }

@@ -23,14 +23,12 @@ func BenchmarkPing(b *testing.B) {
 	}
 }
 
-// BenchmarkGrant looks for room among 2,000 transfers in a full window, which should take one pass over them.
-func BenchmarkGrant(b *testing.B) {
+// BenchmarkPump has 2,000 long messages waiting for a full channel, which should not be visited.
+func BenchmarkPump(b *testing.B) {
 	c := newCrowd(b, 2000)
-	for _, phone := range c.phones {
-		c.startTransfer(phone, wire.MaxTransfer)
-	}
+	c.occupy(express, c.phones...)
 	for b.Loop() {
-		c.grant(false, func(*transfer) bool { return true })
+		c.pump()
 	}
 }
 

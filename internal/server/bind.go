@@ -41,7 +41,7 @@ func (s *Server) bindPages() {
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
 	// Its own pages wait too while the workers have the rebuild to do. Several channels soon bring them more.
-	if working && (s.ledger.Behind() || s.outboxesComing() || s.air.Channels > 1) {
+	if working && (s.ledger.Behind() || s.outboxesComing() || len(s.holders) > 250) {
 		s.ledger.Shelve(maxInMemory)
 		return
 	}

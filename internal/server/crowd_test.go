@@ -69,7 +69,7 @@ func (c *crowd) write(phones ...*session) {
 // declare has some phones each wait with an outbox of so many writes.
 func (c *crowd) declare(writes int, phones ...*session) {
 	for _, phone := range phones {
-		phone.backlog = writes
+		phone.outbox.owed = writes
 		c.wantOutbox(phone)
 	}
 }

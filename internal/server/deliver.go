@@ -14,8 +14,8 @@ const (
 	prompt  = iota // receipts, and the indexes that they wait for
 	express        // the copies that make live writes safe
 	reading        // the charts that staff have open
-	bulk           // the backlog's copies; from here on, lanes wait for a rebuild to end, and for room
-	routine        // periodic copies
+	bulk           // the backlog's copies, and those that replace lost ones
+	routine        // periodic copies, which wait for a rebuild to end
 	laneCount
 )
 
@@ -30,15 +30,14 @@ type delivering struct {
 
 type lane struct {
 	parcels []parcel
-	busy    bool
-	ready   []byte // built, and waiting for room in the window
+	busy    bool // its first parcel is being built or sent
 }
 
 func (l *lane) idle() bool { return l.undelivered() == 0 }
 
 // undelivered is how many parcels are waiting or on their way.
 func (l *lane) undelivered() int {
-	if l.busy || l.ready != nil {
+	if l.busy {
 		return len(l.parcels) + 1
 	}
 	return len(l.parcels)
@@ -73,64 +72,33 @@ func (s *Server) deliver(c *session, which int, p parcel) {
 	s.queued[which].add(c)
 }
 
-// paced is how many sessions have a parcel of a lane that is on its way bit by bit, or is waiting for room.
-func (s *Server) paced(which int) (n int) {
-	for _, c := range s.queued[which] {
-		if c.lanes[which].ready != nil && !c.stalled {
-			n++
-		}
-	}
-	for _, t := range s.transfers {
-		if t.in(which) && !t.session.stalled {
-			n++
-		}
-	}
-	return n
-}
-
 // startParcels serves sessions in the order that they began to wait.
 func (s *Server) startParcels(which int) {
-	held := which >= bulk && s.working()
+	if len(s.queued[which]) == 0 {
+		return
+	}
+	// Parcels are built only a little ahead of the channel, since each may hold a page in memory.
+	building := 2*s.cfg.Workers - s.preparing[which]
+	if which >= bulk {
+		building = min(building, 2*s.cfg.Workers+s.air.Depth()-s.preparing[which]-s.paced(which))
+	}
 	s.queued[which].serve(func(c *session) bool {
 		l := &c.lanes[which]
-		for !l.busy && (!held || c.holder.Wired) && s.startParcel(c, which) {
+		held := which == routine && s.wasWorking && !c.holder.Wired || which != prompt && !c.lanes[prompt].idle()
+		for !held && !c.closed && !l.busy && len(l.parcels) > 0 {
+			if l.parcels[0].quick {
+				p := l.next()
+				data, err := p.encode()
+				s.built(c, which, p, data, err)
+			} else if building > 0 || c.holder.Wired {
+				building--
+				s.prepare(c, which)
+			} else {
+				break
+			}
 		}
 		return l.idle()
 	})
-}
-
-// startParcel takes one step for a lane that is not busy, and reports whether it could.
-func (s *Server) startParcel(c *session, which int) bool {
-	l := &c.lanes[which]
-	room := which < bulk || s.windowOf(c.holder).HasRoom(s.now.Mono)
-	switch {
-	case which != prompt && !c.lanes[prompt].idle():
-		return false
-	case l.ready != nil:
-		s.shareRoster(c)
-		switch {
-		case len(l.ready) <= unpacedBytes[which]:
-			s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: l.ready})
-		case room:
-			t := s.startTransfer(c, len(l.ready))
-			t.lane, t.data, l.busy = l, l.ready, true
-			s.grant(false, func(u *transfer) bool { return u == t })
-		default:
-			return false
-		}
-		l.ready, c.awaited = nil, s.now.Mono
-	case len(l.parcels) == 0:
-		return false
-	case l.parcels[0].quick:
-		p := l.next()
-		data, err := p.encode()
-		s.built(c, l, p, data, err)
-	case room && s.preparing[which] < 2*s.cfg.Workers:
-		s.prepare(c, which)
-	default:
-		return false
-	}
-	return !c.closed
 }
 
 func (p parcel) encode() ([]byte, error) {
@@ -151,15 +119,16 @@ func (s *Server) prepare(c *session, which int) {
 		return func() {
 			if s.preparing[which]--; !c.closed && s.term == term {
 				l.busy = false
-				s.built(c, l, p, data, err)
+				s.built(c, which, p, data, err)
 			}
 		}
 	})
 }
 
-// built ends the connection if a parcel could not be made, since what follows it may depend on it.
+// built sends a parcel. It ends the connection if that could not be made, since what follows may depend on it.
 // One whose run has only given way to a better is made again from that.
-func (s *Server) built(c *session, l *lane, p parcel, data []byte, err error) {
+func (s *Server) built(c *session, which int, p parcel, data []byte, err error) {
+	l := &c.lanes[which]
 	if damaged, ok := errors.AsType[damagedItem](err); ok {
 		if better, ok := s.stock.Successor(*damaged.item); ok {
 			*damaged.item, l.parcels = better, slices.Insert(l.parcels, 0, p)
@@ -167,7 +136,15 @@ func (s *Server) built(c *session, l *lane, p parcel, data []byte, err error) {
 		}
 		s.discard(*damaged.item, damaged.error)
 	}
-	if l.ready = data; err != nil {
+	if err != nil {
 		s.drop(c)
+		return
+	}
+	s.shareRoster(c)
+	c.awaited = s.now.Mono
+	if len(data) > unpacedBytes[which] {
+		s.startDownload(c, which, data)
+	} else {
+		s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: data})
 	}
 }

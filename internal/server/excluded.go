@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
-	"lifeboat/internal/flow"
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/run"
@@ -82,11 +81,11 @@ func (s *Server) salvage() {
 		return
 	}
 	s.releaseExcluded()
-	if s.examining || slices.ContainsFunc(s.transfers, func(t *transfer) bool { return t.excluded != nil && !t.session.stalled }) {
+	if s.examining || slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.excluded != nil && !u.session.stalled }) {
 		return
 	}
 	for _, h := range s.holders {
-		if ask := s.wantedOf(h); ask != nil && s.windowOf(h).HasRoom(s.now.Mono) {
+		if ask := s.wantedOf(h); ask != nil {
 			s.askExcluded(h.session, ask)
 			return
 		}
@@ -94,18 +93,16 @@ func (s *Server) salvage() {
 }
 
 func (s *Server) askExcluded(c *session, ask *excludedAsk) {
-	t := s.startTransfer(c, flow.Unknown)
-	t.excluded = ask
-	s.offerRemnants(t)
+	first, _ := s.startUpload(&upload{session: c, kind: outboxes, excluded: ask})
 	if len(ask.marks) > 0 {
-		s.sendNow(c, &wire.AskExcluded{Grant: s.firstGrant(t), Marks: ask.marks})
+		s.sendNow(c, &wire.AskExcluded{Read: first, Marks: ask.marks})
 	} else {
-		s.sendNow(c, &wire.Ask{Grant: s.firstGrant(t), Spans: ask.spans, Level: run.Whole})
+		s.sendNow(c, &wire.Ask{Read: first, Spans: ask.spans, Level: run.Whole})
 	}
 }
 
 // takeExcluded decodes an answer off the server's thread. A holder that gives nothing new is not asked for the same again.
-func (s *Server) takeExcluded(t *transfer, answer wire.Message) {
+func (s *Server) takeExcluded(u *upload, answer wire.Message) {
 	var runs []run.Run
 	if m, ok := answer.(*wire.Runs); ok {
 		runs = slices.DeleteFunc(m.Runs, func(r run.Run) bool { return r.Verify(roster.EverSealed{Roster: s.roster}) != nil })
@@ -124,18 +121,18 @@ func (s *Server) takeExcluded(t *transfer, answer wire.Message) {
 			for i, entries := range opened {
 				s.examine(runs[i], entries)
 			}
-			s.noteAnswered(t)
+			s.noteAnswered(u)
 		}
 	})
 }
 
-func (s *Server) noteAnswered(t *transfer) {
-	x := &t.session.holder.excluded
-	x.askedSpans = x.askedSpans.Union(t.excluded.spans)
-	if slices.ContainsFunc(t.excluded.marks, func(mark stock.Mark) bool { return s.examined[mark] != nil }) {
+func (s *Server) noteAnswered(u *upload) {
+	x := &u.session.holder.excluded
+	x.askedSpans = x.askedSpans.Union(u.excluded.spans)
+	if slices.ContainsFunc(u.excluded.marks, func(mark stock.Mark) bool { return s.examined[mark] != nil }) {
 		return
 	}
-	for _, mark := range t.excluded.marks {
+	for _, mark := range u.excluded.marks {
 		x.withheld[mark] = true
 	}
 }

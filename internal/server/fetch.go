@@ -2,40 +2,40 @@ package server
 
 import (
 	"slices"
-	"sync"
 	"time"
 
+	"lifeboat/internal/answer"
 	"lifeboat/internal/event"
-	"lifeboat/internal/flow"
 	"lifeboat/internal/planner"
 	"lifeboat/internal/run"
-	"lifeboat/internal/stock"
+	"lifeboat/internal/share"
 	"lifeboat/internal/wire"
 )
 
 const (
-	// A survey visits every holder, so there is this long between surveys for each two hundred of them.
+	// A survey visits every holder and every page, so there is this long between two for each few hundred of those.
 	surveyEvery = 50 * time.Millisecond
-	// Writes that may have reached the last server wait this long at most for its tail, so that few are stamped twice.
-	tailPatience = 3 * time.Second
-	// The site does not wait for one phone's outbox once that has been coming for this long.
-	outboxPatience = 3 * time.Second
+	// In a rebuild one is made this many times less often even if no holder has changed, as more of the pages' ages
+	// and the phones' speeds become known.
+	quietSurveys = 5
+	// A second holder joins in an answer only if this many requests of it are left.
+	worthHelping = 4
 	// A set in more pieces than this is handled by its hull, or not at all.
 	fewSpans = 16
 )
 
+// fetching is the history that is to come from phones and mirrors.
 type fetching struct {
-	extent       event.Spans // every position that is known to have been stamped
-	surveyDue    bool
-	surveyed     time.Duration
-	rated        time.Duration
-	outboxes     queue
-	awaitedUntil map[*holder]time.Duration // when the site stops waiting for a phone's outbox
-	transfers    []*transfer
-	lastTransfer uint32
-	remnants     []*remnant // the oldest first
-	sliceFailed  bool
-	wasWorking   bool // at the last Drain; asking again for each ping would visit every waiting outbox
+	extent      event.Spans // every position that is known to have been stamped
+	surveyDue   bool
+	surveyed    time.Duration
+	outboxes    queue // the sessions whose outboxes may not be empty
+	requested   queue // those that may have requests in flight
+	answers     answer.Set
+	pile        *share.Pile
+	decoding    int // blocks
+	sliceFailed bool
+	wasWorking  bool // at the last Drain; asking again for each ping would visit every waiting outbox
 }
 
 // extend notes positions that exist. Positions are dense, so all earlier ones in their terms do too.
@@ -46,190 +46,146 @@ func (s *Server) extend(claimed event.Spans) {
 }
 
 func (s *Server) survey() {
-	if !s.surveyDue || s.planner.Busy() && s.now.Mono-s.surveyed < surveyEvery*time.Duration(1+len(s.holders)/200) {
+	pause := surveyEvery * time.Duration(1+len(s.holders)/200+s.extent.Len()/s.cfg.PageSize/400)
+	if !s.surveyDue {
+		pause *= quietSurveys
+	}
+	if s.planner.Busy() && s.now.Mono-s.surveyed < pause || !s.planner.Busy() && !s.surveyDue {
 		return
 	}
-	var ready []*planner.Holder
-	for _, h := range s.holders {
-		if h.Ready {
-			ready = append(ready, &h.Holder)
-		}
+	holders := make([]*planner.Holder, len(s.holders))
+	for i, h := range s.holders {
+		s.rate(h)
+		holders[i] = &h.Holder
 	}
-	s.planner.Survey(s.extent, ready)
-	s.surveyDue, s.surveyed = false, s.now.Mono
+	s.planner.Survey(s.extent, holders)
+	s.surveyDue = false
+	s.surveyed = s.now.Mono
+	s.wake()
 }
 
 // working reports whether anything that is within reach has still to be fetched or taken in.
 func (s *Server) working() bool {
 	s.survey()
-	return s.term == 0 || s.planner.Busy() || s.ledger.Behind() || s.outboxesComing()
+	return s.term == 0 || s.planner.Busy() || s.decoding > 0 || s.ledger.Behind() || s.outboxesComing()
 }
 
-// outboxesComing reports whether the site is waiting for any outbox. It never waits long for one, nor for one that
-// turns up after the rebuild, unless that fills a gap. Such a phone stays unheard, and only its own staff wait.
-func (s *Server) outboxesComing() bool {
-	return slices.ContainsFunc(s.outboxes, func(c *session) bool {
-		if c.backlog <= 0 || c.holder.heard || c.stalled {
-			return false
+// links is one medium as the planner sees it.
+type links struct {
+	s *Server
+	m *medium
+}
+
+func (l links) Free(p *planner.Holder) bool {
+	h := p.Owner.(*holder)
+	return l.s.mediumOf(h) == l.m && l.m.Free(l.s.now.Mono, &h.link)
+}
+
+func (l links) Streaming(p *planner.Holder) bool {
+	h := p.Owner.(*holder)
+	return p.Ready && l.s.mediumOf(h) == l.m && h.link.Streaming(l.s.now.Mono)
+}
+
+// helpers is links, but for the holders that have been found to keep their pages as other bytes.
+type helpers struct{ links }
+
+func (l helpers) Free(p *planner.Holder) bool {
+	c := p.Owner.(*holder).session
+	return c != nil && !c.differs && !c.alone && l.links.Free(p)
+}
+
+// askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
+// there is still room, there may be an idle access point, so another holder is asked to help with a long one.
+func (s *Server) askHistory(m *medium) time.Duration {
+	if m.stuck || s.planner.Idle() || m.Dozing(s.now.Mono) {
+		return 0
+	}
+	if piece, ok := s.planner.Next(s.lastTerm != 0, links{s, m}); ok {
+		return s.askPiece(piece, nil)
+	}
+	if u := s.longestUpload(m); u != nil {
+		if piece, ok := s.planner.Second(u.piece, helpers{links{s, m}}); ok {
+			return s.askPiece(piece, u)
 		}
-		until, limited := s.awaitedUntil[c.holder]
-		return !limited || s.now.Mono < until || s.ledger.Held(c.stamped).Len() < c.stamped.Len()
-	})
+	}
+	m.stuck = true
+	return 0
 }
 
-// awaitOutbox limits the wait for a phone's outbox, unless it has a limit already.
-func (s *Server) awaitOutbox(h *holder, patience time.Duration) {
-	if s.awaitedUntil == nil {
-		s.awaitedUntil = map[*holder]time.Duration{}
-	}
-	if _, limited := s.awaitedUntil[h]; !limited {
-		s.awaitedUntil[h] = s.now.Mono + patience
-	}
-}
-
-// library is the server as the planner sees it.
-type library struct{ s *Server }
-
-func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Absorbing(page) }
-
-func (l library) Has(page event.Span, level run.Parts) event.Spans {
-	p := l.s.ledger.Page(page)
-	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
-	stamped := l.s.extent.Within(page)
-	scattered := len(has) > fewSpans
-	if scattered { // as essential bodies are, in thousands of pieces; only the two ends matter to the hull
-		has = event.Spans{has[0], has[len(has)-1]}
-	}
-	need := stamped.Minus(has)
-	if len(need) > 0 && (scattered || l.Absorbing(page)) {
-		if scattered {
-			need = stamped.Within(need.Hull())
+// longestUpload is the piece of history with the most left for each of its senders, if that is much.
+func (s *Server) longestUpload(m *medium) (longest *upload) {
+	senders := map[*answer.Answer]int{}
+	for _, u := range s.uploads {
+		if u.helps != nil {
+			senders[u.helps]++
+		} else {
+			senders[u.answer]++
 		}
-		need = need.Minus(planner.AtLevel(stock.Sum(l.s.stock.InPage(page)), level))
 	}
-	return event.Spans{page}.Minus(need)
+	most := 0
+	for _, u := range s.uploads {
+		h := u.session.holder
+		if u.piece.Holder == nil || u.piece.Coded() || u.answer == nil || u.answer.Owner != nil || s.mediumOf(h) != m {
+			continue
+		}
+		if left := u.answer.Unasked() / senders[u.answer]; left > max(most, worthHelping*m.Size(&h.link)) {
+			longest = u
+			most = left
+		}
+	}
+	return longest
 }
 
-// startUpload asks for one more thing, if there is room: live writes, the tail, then outboxes, then the rest of history.
-func (s *Server) startUpload() bool {
-	room := s.air.HasRoom(s.now.Mono)
-	if room && s.askOutbox(s.planner.TailBusy()) {
-		return true
+// askPiece asks for a piece, or for help with the one that another upload is bringing.
+func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
+	c := piece.Holder.Owner.(*holder).session
+	u := &upload{session: c, kind: history, piece: piece}
+	if helped != nil {
+		u.helps = helped.answer
 	}
-	s.rateHolders()
-	piece, ok := s.planner.Next(s.lastTerm != 0, room, s.wired.HasRoom(s.now.Mono))
-	if !ok {
-		return room && s.askOutbox(false)
+	first, airtime := s.startUpload(u)
+	page := piece.Page()
+	if piece.Coded() {
+		proofs := s.pile.Suspect(page, piece.Layer)
+		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: proofs})
+		return airtime
 	}
-	h := s.holders[slices.IndexFunc(s.holders, func(h *holder) bool { return &h.Holder == piece.Holder })]
-	t := s.startTransfer(h.session, flow.Unknown)
-	t.piece = piece
-	ask := &wire.Ask{Grant: s.firstGrant(t), Spans: piece.Spans, Level: piece.Level}
-	page := piece.Spans[0].Page()
+	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level}
 	for _, it := range s.stock.InPage(page) {
 		if it.Parts.Has(run.Paged) && piece.Spans.Overlaps(it.Span) && !it.Parts.Has(run.Whole) && (ask.Seal == 0 || it.Seal == ask.Seal) {
-			ask.Seal, ask.Have = it.Seal, ask.Have|it.Parts
+			ask.Seal = it.Seal
+			ask.Have |= it.Parts
 		}
 	}
 	if seal, lacking := s.ledger.Lacking(page); piece.Level == run.Sliced && seal == ask.Seal {
 		ask.Lacking = lacking
 	}
-	s.offerRemnants(t)
-	s.sendNow(h.session, ask)
-	return true
+	s.sendNow(c, ask)
+	return airtime
 }
 
-// rateHolders keeps the planner's view of speeds fresh.
-func (s *Server) rateHolders() {
-	if s.planner.Busy() && s.now.Mono-s.rated >= surveyEvery {
-		s.rated = s.now.Mono
-		for _, h := range s.holders {
-			s.rate(h)
+// takeHistory keeps what checks against a seal, and drops the rest. Symbols are checked once they are decoded.
+func (s *Server) takeHistory(from *holder, piece planner.Piece, answer wire.Message) planner.Outcome {
+	delivered := false
+	switch m := answer.(type) {
+	case *wire.Runs:
+		for _, r := range m.Runs {
+			if !piece.Coded() && piece.Spans.Overlaps(r.Seal.Span()) && s.genuine(r) {
+				added, err := s.keep(r)
+				delivered = delivered || added || err == nil && piece.Level == run.Sliced
+			}
 		}
+	case *wire.Symbols:
+		delivered = piece.Coded() && s.takeSymbols(from, piece, m.Shares)
 	}
+	if delivered {
+		return planner.Delivered
+	}
+	return planner.Useless
 }
 
-func (s *Server) firstGrant(t *transfer) wire.Grant {
-	return wire.Grant{Transfer: t.id, Bytes: t.window.Grant(s.now.Mono, t.flow, true)}
-}
-
-func (s *Server) wantOutbox(c *session) {
-	if c.fenced || c.holder.Revoked {
-		c.waiting = true
-		if s.rollCalled && !s.wasWorking {
-			s.awaitOutbox(c.holder, 0)
-		}
-		s.outboxes.add(c)
-	}
-}
-
-// askOutbox asks the phone with the least to send, since its staff's next writes wait behind it.
-func (s *Server) askOutbox(onlyLive bool) bool {
-	if s.namingBehind() {
-		return false
-	}
-	var next *session
-	history := sync.OnceValue(func() bool { return s.planner.Busy() || s.ledger.Behind() })
-	coming := 0 // writes; a wide window could ask for far more than keepers can name
-	s.outboxes.serve(func(c *session) bool {
-		switch {
-		case !c.waiting && !c.sending && !c.deferred:
-			return true
-		case c.stalled:
-		case c.sending:
-			coming += min(c.backlog, wire.MaxBatch)
-		case next != nil && c.backlog >= next.backlog:
-		case !c.waiting && history(), c.resent && s.now.Mono-c.declared < tailPatience && s.tailComing():
-		default:
-			next = c
-		}
-		return false
-	})
-	if next == nil || coming > mostNamedAtOnce || onlyLive && next.backlog > liveWrites {
-		return false
-	}
-	s.startOutbox(next, history())
-	return true
-}
-
-// startOutbox leaves out, while history is coming, the stamped writes that are in pages. Where few writes become safe
-// those are most of the history, and would be fetched twice, or stamped twice before their index came.
-func (s *Server) startOutbox(c *session, historyComing bool) {
-	s.awaitOutbox(c.holder, outboxPatience)
-	held := s.ledger.Held(c.stamped) // or it would send what its backlog did not count, and be heard too soon
-	var later event.Spans
-	if historyComing {
-		later = c.stamped.Minus(held).Intersect(c.holder.Holdings.Paged)
-	} else if c.deferred {
-		c.backlog += c.stamped.Minus(held).Len() // it is not heard until these have come too
-	}
-	c.waiting, c.sending, c.deferred = false, true, len(later) > 0
-	t := s.startTransfer(c, flow.Unknown)
-	s.offerRemnants(t)
-	s.sendNow(c, &wire.AskOutbox{Grant: s.firstGrant(t), Held: held.Union(later)})
-}
-
-func (s *Server) tailComing() bool {
-	return s.planner.TailBusy() || slices.ContainsFunc(s.extent, func(term event.Span) bool {
-		return term.Term != s.term && s.ledger.Absorbing(term.Last().Page())
-	})
-}
-
-// takeRuns keeps what checks against a seal, and drops the rest.
-func (s *Server) takeRuns(piece planner.Piece, m *wire.Runs) planner.Outcome {
-	outcome := planner.Useless
-	if m == nil {
-		return outcome
-	}
-	for _, r := range m.Runs {
-		if !piece.Spans.Overlaps(r.Seal.Span()) || s.void.Overlaps(r.Seal.Span()) || r.Verify(s.roster) != nil {
-			continue
-		}
-		if added, err := s.keep(r); added || err == nil && piece.Level == run.Sliced {
-			outcome = planner.Delivered
-		}
-	}
-	return outcome
+func (s *Server) genuine(r run.Run) bool {
+	return !s.void.Overlaps(r.Seal.Span()) && r.Verify(s.roster) == nil
 }
 
 // keep stores a verified run, and has the ledger absorb it.
@@ -239,7 +195,8 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.checkParts(r)
 		return false, err
 	}
-	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(it.Span.Page()).Covers(it.Span) {
+	page := it.Span.Page()
+	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(page).Covers(it.Span) {
 		s.ledger.Absorb(it)
 	}
 	s.reached(it.Time)
@@ -247,15 +204,19 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.extend(span)
 		s.surveyDue = true
 	}
-	if page := it.Span.Page(); !slices.Contains(s.unbound, page) {
+	if !slices.Contains(s.unbound, page) {
 		s.unbound = append(s.unbound, page)
+	}
+	if it.Parts.Has(run.Whole) && len(s.extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
+		s.pile.Clear(page)
 	}
 	return added, nil
 }
 
 // absorbed follows each of the ledger's jobs.
 func (s *Server) absorbed() {
-	s.planner.Wake()
-	s.fillsDue, s.countDue = true, true
+	s.wake()
+	s.fillsDue = true
+	s.countDue = true
 	s.offerSecondStamps() // or, until the next Drain, a reader would be told that the site is rebuilding
 }

@@ -119,7 +119,7 @@ func (s *Server) identify(c *session) error {
 	if err := s.noteBoot(h, p.Boots); err != nil {
 		return err
 	}
-	s.air.Greeted(s.now.Mono, &h.speed, c.trip)
+	s.air.Greeted(s.now.Mono, &h.link, c.trip)
 	s.seat(c, h)
 	return nil
 }
@@ -138,7 +138,8 @@ func (s *Server) seat(c *session, h *holder) {
 // welcome starts a session's part in the present term. No record goes out before a term is open, by when the
 // revocations that most phones know of have been heard.
 func (s *Server) welcome(c *session) {
-	s.endTransfers(func(t *transfer) bool { return t.session == c && t.piece.Holder == nil })
+	s.endUploads(func(u *upload) bool { return u.session == c && u.piece.Holder == nil })
+	s.endDownloads(c)
 	c.inTerm = inTerm{}
 	m := &wire.Welcome{Revoked: c.holder.Revoked}
 	if s.term != 0 && !m.Revoked {

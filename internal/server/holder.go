@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
@@ -22,20 +23,21 @@ type holder struct {
 	roster.Member
 	planner.Holder
 	space
-	mirror      *trust.Key
-	session     *session
-	conn        Conn // its latest
-	boots       []uint64
-	rosterHeld  roster.Vector // as it last said
-	takenBack   int
-	unreadable  int  // writes of its outbox that it cannot read
-	heldBack    bool // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
-	speed       flow.Speed
-	room        int64 // as of its last sync
-	duty        event.Spans
-	unconfirmed event.Spans // of its duty: the phone has not yet said that it took these on
-	contact     int64       // Unix milliseconds
-	current     clock.Now   // it had no writes left to hand over at this time
+	mirror       *trust.Key
+	session      *session
+	conn         Conn // its latest
+	boots        []uint64
+	rosterHeld   roster.Vector // as it last said
+	awaitedUntil time.Duration // when the site stops waiting for its outbox, or zero
+	heldBack     bool          // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
+	unreadable   int           // writes of its outbox that it cannot read
+	link         flow.Link
+	cut          bool  // its last upload ended with its connection
+	room         int64 // as of its last sync
+	duty         event.Spans
+	unconfirmed  event.Spans // of its duty: the phone has not yet said that it took these on
+	contact      int64       // Unix milliseconds
+	current      clock.Now   // it had no writes left to hand over at this time
 	// counted is set once it has reported under this server's fence, after which no other server can release it.
 	counted  bool
 	excluded exclusions
@@ -53,18 +55,23 @@ func (h *holder) keeps() bool {
 
 func (s *Server) holderOf(m roster.Member) *holder {
 	if s.byLine[m.Line] == nil {
-		s.byLine[m.Line] = &holder{Member: m}
-		s.holders = append(s.holders, s.byLine[m.Line])
+		h := &holder{Member: m}
+		h.Owner = h
+		h.Number = m.Phone
+		s.byLine[m.Line] = h
+		s.holders = append(s.holders, h)
 	}
 	return s.byLine[m.Line]
 }
 
 func (s *Server) mirrorOf(p *wire.Proof) *holder {
 	boot := p.Boots[len(p.Boots)-1]
-	s.holders = slices.DeleteFunc(s.holders, func(h *holder) bool { return h.mirror != nil && h.session == nil })
+	gone := func(h *holder) bool { return h.mirror != nil && h.session == nil }
 	h := &holder{mirror: &p.Mirror.Key, boots: []uint64{boot}, given: map[string]bool{}}
 	h.Wired = true
-	s.holders = append(s.holders, h)
+	h.Owner = h
+	s.holders = append(slices.DeleteFunc(s.holders, gone), h)
+	s.mirrors = append(slices.DeleteFunc(s.mirrors, gone), h)
 	return h
 }
 
@@ -104,11 +111,12 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		c.released = nil
 	}
 	if m.Stock != nil {
-		claimed := m.Stock.Holdings.Index.Union(m.Stamped).Union(m.Stock.Excluded.Spans)
+		claimed := m.Stock.Holdings.Index.Union(m.Stamped).Union(m.Stock.Shares.Spans()).Union(m.Stock.Excluded.Spans)
 		if !s.plausible(claimed) {
 			return errors.New("an impossible report")
 		}
 		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
+		h.Shares = m.Stock.Shares
 		h.unconfirmed = nil
 		h.excluded.Excluded = m.Stock.Excluded
 		if s.extend(claimed); !h.Revoked {
@@ -128,7 +136,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	c.reported = true
 	s.setReady(h, true)
-	if h.Revoked && m.Local+len(m.Stamped) > 0 && !c.sending {
+	if h.Revoked && m.Local+len(m.Stamped) > 0 && c.outbox.state != outboxSending {
 		s.wantOutbox(c)
 	}
 	if m.Term == 0 || m.Term != s.term || h.Revoked {
@@ -158,18 +166,13 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.durable, c.fenced, h.counted = true, true, true
 	s.noteRosterHeld(c, c.rosterSent)
 	if s.plausible(m.Stamped) {
-		c.stamped, c.pending = m.Stamped, m.Stamped
+		c.outbox.stamped = m.Stamped
+		c.pending = m.Stamped
 	}
 	s.extend(c.pending)
 	s.unsafe, s.countDue = s.unsafe.Union(c.pending), true
 	s.noteBacklog(c.pending)
-	unheld := c.pending.Len() - s.ledger.Held(c.pending).Len()
-	if c.backlog, c.resent, c.declared = max(m.Local, 0)+unheld, (m.Resent || unheld > 0) && !h.heldBack, s.now.Mono; c.backlog > 0 {
-		h.heldBack = h.heldBack || c.resent
-		s.wantOutbox(c)
-	} else {
-		h.heard = true
-	}
+	s.declareOutbox(c, m)
 	s.shareRoster(c)
 }
 

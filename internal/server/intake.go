@@ -90,13 +90,9 @@ func (s *Server) takeBatches(c *session) {
 		if !b.asked {
 			continue
 		}
-		c.sending, c.waiting = false, c.waiting || b.More
-		switch c.backlog -= len(b.events); {
-		case c.deferred && (c.backlog <= 0 || !b.More):
-			c.backlog = 1 // it is not heard yet, and its next writes are live ones
-		case c.backlog <= 0 || !b.More:
-			c.backlog, h.heard = 0, h.counted
-			s.noteCurrent(h, s.now.Mono-c.declared)
+		if c.outbox.took(len(b.events), b.More) {
+			h.heard = h.counted
+			s.noteCurrent(h, s.now.Mono-c.outbox.declared)
 		}
 	}
 }

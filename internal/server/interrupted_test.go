@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
 	"lifeboat/internal/store/memstore"
+	"lifeboat/internal/wire"
 )
 
 // writeScans makes writes that are large enough for a rebuild to be many times what is in flight.
@@ -48,13 +49,16 @@ func TestAnInterruptedRebuildFetchesLittleTwice(t *testing.T) {
 		},
 	} {
 		s := begin()
+		s.passes = func(m wire.Message) bool {
+			s.now.Mono += time.Duration(len(wire.Encode(m))) * 4 * time.Microsecond // 2 Mbit/s, so the rebuild lasts seconds
+			return true
+		}
 		for s.fetched < alone/2 {
-			before := s.bytes
 			if err := s.store.Sync(); err != nil || !s.step() {
 				t.Fatalf("the rebuild stopped after %d of %d bytes: %v", s.fetched, alone, err)
 			}
-			s.now.Mono += time.Duration(s.bytes-before) * 4 * time.Microsecond // 2 Mbit/s, so the rebuild lasts seconds
 		}
+		s.passes = nil
 		die(s)
 		s.restart()
 		s.connect(s.phones...)

@@ -62,19 +62,9 @@ func TestNoMoreWritesAreAskedForThanKeepersCanName(t *testing.T) {
 	const outbox = 1000
 	c := newCrowd(t, 100)
 	c.declare(outbox, c.phones...)
-	for c.askOutbox(false) { // as if the window had room for all
+	for c.askOutbox(outboxes) > 0 { // as if there were room for all
 	}
 	if asked := outbox * len(sent[*wire.AskOutbox](c)); asked != 33*outbox {
 		t.Errorf("%d writes were asked for at once", asked)
-	}
-}
-
-func TestTheWindowIsGentleOnlyWhileKeepersAreBehind(t *testing.T) {
-	c := newCrowd(t, 0)
-	for _, stamps := range []int{manyUnnamed, 1} {
-		c.stamp(stamps)
-		if c.pump(); c.air.Gentle != (c.unnamed.Len() > manyUnnamed) {
-			t.Errorf("with %d unnamed, gentle is %v", c.unnamed.Len(), c.air.Gentle)
-		}
 	}
 }

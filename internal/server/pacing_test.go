@@ -24,7 +24,7 @@ func TestSmallPagesArePacedLikeLargeOnes(t *testing.T) {
 	unanswered := 0
 	for range 200 {
 		out := s.server.Drain(s.now)
-		for _, send := range out.Durable {
+		for _, send := range append(out.Urgent, out.Durable...) {
 			unanswered += len(send.Data)
 		}
 		for _, job := range out.Jobs {

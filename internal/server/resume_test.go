@@ -64,28 +64,6 @@ func TestAnOutboxThatKeepsGrowingIsResumed(t *testing.T) {
 	}
 }
 
-func TestAPhoneOfTheFirstRevisionIsNeverAskedToResume(t *testing.T) {
-	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
-	s.write(1) // a site with no record cannot prove its roster to a replacement
-	s.run(time.Second)
-	s.replace()
-	s.writeLarge(s.phones[0], 100_000)
-	s.passes = func(m wire.Message) bool {
-		if _, resume := m.(*wire.Resume); resume {
-			t.Fatal("it would hang up on that")
-		}
-		got, ok := m.(*wire.Got)
-		return !ok || got.Transfer != 0
-	}
-	for s.connect(s.phones...); s.fetched < 20_000; s.now.Mono += 20 * time.Millisecond {
-		s.step()
-	}
-	clear(s.conns)
-	s.connect(s.phones...)
-	s.run(time.Second)
-	s.expect(server.Whole, 2)
-}
-
 // With two phones no write becomes safe, so their outboxes hold all history.
 func TestWritesThatNeverBecameSafeAreFetchedOnceAndGetNoSecondReceipt(t *testing.T) {
 	const writes = 4096

@@ -14,10 +14,10 @@ import (
 	"lifeboat/internal/census"
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
-	"lifeboat/internal/flow"
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/planner"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/share"
 	"lifeboat/internal/sitetime"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
@@ -92,15 +92,15 @@ type memory struct {
 	stock   *stock.Stock
 	ledger  *ledger.Ledger
 	planner *planner.Planner
-	air     flow.Window
-	wired   flow.Window
 
 	sessions map[Conn]*session
 	holders  []*holder // in order of first contact
+	mirrors  []*holder // those of them that are not phones
 	byLine   map[event.PhoneID]*holder
 
 	terms
 	admissions
+	transferring
 	fetching
 	intake
 	stamping
@@ -155,6 +155,7 @@ func (s *Server) load() {
 	s.extend(s.stock.Holdings().Index)
 	s.ledger = ledger.Open(s.stock, s.shelf)
 	s.planner = planner.New(library{s})
+	s.pile = share.OpenPile(s.store)
 	s.unbound = s.stock.Pages()
 	s.fillsDue = true
 }
@@ -220,6 +221,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.sendLists()
 		s.planSyncs()
 	}
+	s.decodeSymbols()
 	s.pump()
 	s.unpackBatches()
 	for _, job := range s.ledger.Jobs(s.cfg.Workers) {

@@ -42,10 +42,16 @@ type session struct {
 	holder     *holder
 	rosterSent roster.Vector
 	rosterHeld roster.Vector
-	revision   int // of the protocol
 	reported   bool
 	stalled    bool
 	patience   time.Duration // extra, earned by stalling
+
+	// Its transfers.
+	requests  []*request    // in flight, the oldest first
+	answered  time.Duration // when it last finished one
+	forgotten int           // answers in a row that it has dropped before they were read
+	alone     bool          // an answer that it had a part in was spoiled, so it shares no more with others
+	differs   bool          // it keeps a page as other bytes than another holder does, so it is not asked to help
 
 	inTerm
 }
@@ -54,16 +60,9 @@ type session struct {
 type inTerm struct {
 	fenced bool // it has reported in the open term
 
-	// Its outbox.
+	outbox      outbox
 	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
-	waiting     bool
-	resent      bool
-	backlog     int // of what it first declared
-	declared    time.Duration
-	stamped     event.Spans // what it declared as that
-	sending     bool
-	deferred    bool // it is to be asked again once history is in
-	batches     []*batch
+	batches     []*batch      // of its writes, on their way to being stamped
 
 	owed      event.Spans // receipts
 	owedSince time.Duration
@@ -109,6 +108,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	c.lull.note(s.now.Mono, s.now.Mono-c.heard)
 	if c.heard = s.now.Mono; c.holder != nil {
 		c.holder.contact = s.present()
+		c.holder.link.Heard(now.Mono)
 	}
 	if c.stalled {
 		s.setStalled(c, false)
@@ -142,8 +142,6 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onAck(c, m)
 	case *wire.Chunk:
 		return s.onChunk(now, c, m)
-	case *wire.Resume:
-		return s.onResume(c, m)
 	case *wire.Got:
 		s.onGot(now, c, m)
 	case *wire.AskChart:
@@ -189,7 +187,7 @@ func (s *Server) drop(c *session) {
 func (s *Server) forget(c *session) {
 	delete(s.sessions, c.conn)
 	c.closed = true
-	s.endTransfers(func(t *transfer) bool { return t.session == c })
+	s.endTransfers(c)
 	if h := c.holder; h != nil && h.session == c {
 		h.session = nil
 		s.setReady(h, false)

@@ -49,9 +49,8 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 		c.owedSince, c.owedRetry = s.now.Mono, 0
 	}
 	placed := event.SpansOf(owed...)
-	if s.noteBacklog(placed); c.revision > 0 {
-		placed = placed.Minus(c.pending) // it has their receipts, and each new one would take a seal and part of a page's index
-	}
+	s.noteBacklog(placed)
+	placed = placed.Minus(c.pending) // it has their receipts, and each new one would take a seal and part of a page's index
 	c.owed = c.owed.Union(placed)
 	s.debtors.add(c)
 	return true

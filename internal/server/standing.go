@@ -50,7 +50,7 @@ func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State 
 // back during an upload, and while it awaits many receipts, and says so only just after. Until then, only writes that
 // it sends unasked show it, since those empty its queue.
 func (s *Server) weighMessage(c *session, m wire.Message) {
-	uploading := c.waiting || c.sending || len(c.batches) > 0
+	uploading := !c.outbox.handedOver() || len(c.batches) > 0
 	if uploading || len(c.owed) > 0 || !c.lanes[prompt].idle() {
 		c.handingOver = s.now.Mono
 	}

@@ -89,7 +89,7 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 		p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff}
 		if h := s.byLine[m.Line]; h != nil {
 			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.heard, h.Slow(), time.UnixMilli(h.contact).UTC()
-			p.Sending = h.Ready && slices.ContainsFunc(s.transfers, func(t *transfer) bool { return t.session == h.session && t.lane == nil })
+			p.Sending = h.Ready && slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.session == h.session })
 		}
 		phones = append(phones, p)
 	}

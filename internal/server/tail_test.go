@@ -12,8 +12,7 @@ import (
 
 func TestMostPhonesWaitForAPageThatFillsWithinTwoSyncs(t *testing.T) {
 	const page, period = 256, 100 * time.Second
-	const few = 1 + event.SafeCopies // one in its turn, and the keepers, who have the last page already
-	for fills, want := range map[time.Duration]int{3 * period / 2: few, 5 * period / 2: 12} {
+	for fills, want := range map[time.Duration]int{3 * period / 2: 1, 5 * period / 2: 12} {
 		s := newSite(t, server.Config{PageSize: page, SyncPeriod: period}, make([]phone.Config, 12)...)
 		s.write(page)
 		s.run(fills)

@@ -110,7 +110,7 @@ func (s *Server) setTerm(term event.Term, atStart func()) {
 	}
 	s.term, s.durable = term, false
 	s.ledger.OpenTerm(term)
-	s.planner.Wake()
+	s.wake()
 	sessions := s.seated()
 	for _, c := range sessions {
 		c.fenced = false

@@ -17,9 +17,9 @@ import (
 // An inbound link gives what is put in it, and takes whatever it is sent.
 type inbound chan []byte
 
-func (inbound) Binding() []byte    { return nil }
-func (inbound) Write([]byte) error { return nil }
-func (inbound) Close() error       { return nil }
+func (inbound) Binding() []byte       { return nil }
+func (inbound) Write(...[]byte) error { return nil }
+func (inbound) Close() error          { return nil }
 
 func (l inbound) Read() ([]byte, error) {
 	if message, ok := <-l; ok {

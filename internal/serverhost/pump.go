@@ -77,11 +77,17 @@ func (c *core) address(sends []server.Send) (parcels []parcel) {
 	return parcels
 }
 
+// deliver hands each link all its messages at once, so that they share a turn on the air.
 func deliver(parcels []parcel) {
+	messages := map[*sendqueue.Queue][][]byte{}
 	for _, p := range parcels {
 		if len(p.Data) > 0 {
-			p.out.Send(p.Data)
+			messages[p.out] = append(messages[p.out], p.Data)
 		}
+	}
+	for _, p := range parcels {
+		p.out.Send(messages[p.out]...)
+		delete(messages, p.out)
 		if p.Close {
 			p.out.End()
 		}

@@ -36,14 +36,19 @@ func Sum(items []Item) (all Holdings) {
 	return all
 }
 
-// Count is the most symbols that are held of a layer of any block that overlaps a span.
-func (all Holdings) Count(span event.Span, layer Layer) (count int) {
+// Count is the most symbols that are held of a layer of any block that has some of the given positions.
+func (all Holdings) Count(of event.Spans, layer Layer) (count int) {
 	for _, h := range all {
-		if h.Layer == layer && h.Spans.Overlaps(span) {
-			count = max(count, h.Count)
+		if h.Layer == layer && h.Count > count && slices.ContainsFunc(of, h.Spans.Overlaps) {
+			count = h.Count
 		}
 	}
 	return min(count, Half)
+}
+
+// Overlaps reports whether any symbol is held of a span.
+func (all Holdings) Overlaps(span event.Span) bool {
+	return slices.ContainsFunc(all, func(h Holding) bool { return h.Spans.Overlaps(span) })
 }
 
 // Spans is the positions of which any symbol is held.

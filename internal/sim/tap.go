@@ -49,7 +49,9 @@ func (k *link) tamper(p *pipe, data []byte) []byte {
 	m := must(wire.Decode(bytes.Clone(data)))
 	switch m := m.(type) {
 	case *wire.Ask:
-		k.asks[m.Grant.Transfer] = true
+		k.asks[m.Read.Transfer] = true
+	case *wire.AskSymbols:
+		k.asks[m.Read.Transfer] = true
 	case *wire.Chunk:
 		if p == &k.up && k.asks[m.Transfer] {
 			target = m.Data
@@ -104,7 +106,7 @@ func describe(m wire.Message) string {
 		if whole, _ := new(wire.Assembly).Add(m); whole != nil {
 			return fmt.Sprintf("%T %d: %s", m, m.Transfer, describe(whole))
 		}
-		return fmt.Sprintf("%T %d, %d left", m, m.Transfer, m.Left)
+		return fmt.Sprintf("%T %d, %d from %d of %d", m, m.Transfer, len(m.Data), m.From, m.Size)
 	case *wire.Runs:
 		text := fmt.Sprintf("%T receipt %v keep %v", m, m.Receipt, m.Keep)
 		for _, r := range m.Runs {

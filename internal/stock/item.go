@@ -108,3 +108,11 @@ func (h *Holdings) each(parts run.Parts, add func(*event.Spans)) {
 		add(&h.Paged)
 	}
 }
+
+// Union is what two sets of runs hold between them.
+func (h Holdings) Union(other Holdings) Holdings {
+	return Holdings{
+		Index: h.Index.Union(other.Index), Essential: h.Essential.Union(other.Essential), Whole: h.Whole.Union(other.Whole),
+		Sliced: h.Sliced.Union(other.Sliced), Paged: h.Paged.Union(other.Paged),
+	}
+}

@@ -16,7 +16,7 @@ type Excluded struct {
 // The client sends the first of them, and as many more as make a modest answer.
 type AskExcluded struct {
 	_     struct{} `cbor:",toarray"`
-	Grant Grant
+	Read  Read
 	Marks []stock.Mark
 }
 

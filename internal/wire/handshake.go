@@ -4,6 +4,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/trust"
 )
@@ -126,6 +127,7 @@ type Stock struct {
 	_        struct{} `cbor:",toarray"`
 	Holdings stock.Holdings
 	Duty     event.Spans // it will not drop these until it is released
+	Shares   share.Holdings
 	Excluded Excluded
 }
 

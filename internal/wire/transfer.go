@@ -6,12 +6,19 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 )
 
-// Ask starts a transfer of history from a holder, whose answer is a Runs message in chunks.
+// A transfer carries one long message in chunks. Coming up, it starts with an Ask of some kind. The client makes its
+// answer, and then sends whichever bytes of it the server reads. Going down, the server sends chunks in order.
+
+// MaxAnswers is how many answers about history a client keeps at once, for the server to read.
+const MaxAnswers = 4
+
+// Ask starts a transfer of plain history from a holder. The answer is a Runs message.
 type Ask struct {
 	_     struct{} `cbor:",toarray"`
-	Grant Grant
+	Read  Read
 	Spans event.Spans // within one page
 	// Level is the least that a run must hold to be of use: Index, Index|Essential, Whole or Sliced.
 	Level run.Parts
@@ -22,102 +29,107 @@ type Ask struct {
 	Lacking run.ChainSet
 }
 
-// AskOutbox starts a transfer of a phone's next batch of writes, whose answer is a Submit message in chunks.
-type AskOutbox struct {
-	_     struct{} `cbor:",toarray"`
-	Grant Grant
-	Held  event.Spans // stamped writes that need not be sent again
+// AskSymbols starts a transfer of a phone's shares of one layer. The answer is a Symbols message.
+type AskSymbols struct {
+	_      struct{} `cbor:",toarray"`
+	Read   Read
+	Spans  event.Spans // within one page
+	Layer  share.Layer
+	Count  int  // no share need have more symbols
+	Proofs bool // the shares must come with them
 }
 
-// Grant lets a phone send more bytes of a transfer. A grant of none cancels it.
-type Grant struct {
+// Symbols is the answer to AskSymbols.
+type Symbols struct {
+	_      struct{} `cbor:",toarray"`
+	Shares []share.Share
+}
+
+// AskOutbox starts a transfer of a phone's next batch of writes. The answer is a Submit message.
+type AskOutbox struct {
+	_    struct{} `cbor:",toarray"`
+	Read Read
+	Held event.Spans // stamped writes that need not be sent again
+}
+
+// Read asks for some bytes of an answer, or as many of them as it has. A client answers reads in order.
+type Read struct {
 	_        struct{} `cbor:",toarray"`
 	Transfer uint32
+	From     int
 	Bytes    int
 }
 
-// Chunk is the next bytes of a transfer, either way.
+// A Sum names an answer by its bytes. Holders of the same page give the same answer, so the server can read part of
+// it from each, and go on from where a cut link left it.
+type Sum [16]byte
+
+// SumOf is the first half of the answer's SHA-256.
+func SumOf(answer []byte) Sum {
+	sum := sha256.Sum256(answer)
+	return Sum(sum[:len(Sum{})])
+}
+
+// Chunk is some bytes of a transfer, either way.
 type Chunk struct {
 	_        struct{} `cbor:",toarray"`
 	Transfer uint32
-	Left     int // how many bytes follow these
+	From     int
+	Size     int  // of the whole message; zero says that the client no longer has the answer
+	Sum      *Sum // in the first chunk that answers an Ask
+	More     bool // a second chunk follows at once
 	Data     []byte
 }
 
-// Revision is how much of this version of the protocol a client knows. From 1, it understands Resume, and expects
-// no second receipt for a write that it reported as stamped.
-const Revision = 1
-
-// Got acknowledges a chunk from the server. For transfer 0, which every server ignores unless it knows better,
-// Bytes is the client's Revision.
+// Got answers the server's chunks, or each pair of them.
 type Got struct {
 	_        struct{} `cbor:",toarray"`
 	Transfer uint32
-	Bytes    int
+	Spread   int64 // microseconds between the two of a pair
 }
 
-// Resume goes before an Ask or AskOutbox, with what came of earlier answers that were cut. If the answer starts with
-// any of them, the client sends Resume back with that one alone, and then only the rest.
-type Resume struct {
-	_        struct{} `cbor:",toarray"`
-	Transfer uint32
-	Prefixes []Prefix
-}
+// Bytes that fill two packets go as two chunks, of which the first fits in one packet. The time between them shows how
+// fast the phone's radio is.
+const (
+	leastPair = 2 * 1460
+	firstPart = 256
+	mostRead  = MaxMessage / 2
+)
 
-// A Prefix names the first bytes of a message.
-type Prefix struct {
-	_   struct{} `cbor:",toarray"`
-	Len int
-	Sum event.Hash
-}
-
-// PrefixOf names some bytes.
-func PrefixOf(data []byte) Prefix { return Prefix{Len: len(data), Sum: sha256.Sum256(data)} }
-
-// Starts reports whether a message begins with the prefix, and has more.
-func (p Prefix) Starts(message []byte) bool {
-	return p.Len > 0 && p.Len < len(message) && PrefixOf(message[:p.Len]) == p
-}
-
-// minSplit is the smallest grant that is sent as two chunks.
-const minSplit = 2 << 10
-
-// Chunks takes up to n bytes off the front of data, and returns them as messages with what is left. A grant is
-// sent as two chunks back to back, since the time between them shows how fast the phone's radio is.
-func Chunks(transfer uint32, data []byte, n int) (chunks []*Chunk, rest []byte) {
-	n = min(n, len(data), MaxMessage)
-	sizes := []int{n}
-	if n >= minSplit {
-		sizes = []int{n / 2, n - n/2}
+// Chunks cuts what a read asks for out of a message.
+func Chunks(r Read, message []byte) []*Chunk {
+	from := min(max(r.From, 0), len(message))
+	data := message[from:]
+	data = data[:min(max(r.Bytes, 0), len(data), mostRead)]
+	first := &Chunk{Transfer: r.Transfer, From: from, Size: len(message), Data: data}
+	if len(data) < leastPair {
+		return []*Chunk{first}
 	}
-	for _, size := range sizes {
-		chunks = append(chunks, &Chunk{Transfer: transfer, Left: len(data) - size, Data: data[:size]})
-		data = data[size:]
-	}
-	return chunks, data
+	first.Data = data[:firstPart]
+	first.More = true
+	return []*Chunk{first, {Transfer: r.Transfer, From: from + firstPart, Size: len(message), Data: data[firstPart:]}}
 }
 
-// An Assembly gathers the chunks of one transfer.
+// An Assembly gathers chunks that come in order.
 type Assembly struct {
 	data []byte
-	left int // zero before the first chunk
+	size int
 }
 
-// Resumed is an assembly that already has its first bytes.
-func Resumed(prefix []byte) Assembly { return Assembly{data: prefix} }
-
-// Bytes is what has come.
-func (a *Assembly) Bytes() []byte { return a.data }
+// Len is how many bytes have come.
+func (a *Assembly) Len() int { return len(a.data) }
 
 // Add takes the next chunk, and returns the message once it is complete.
 func (a *Assembly) Add(c *Chunk) (Message, error) {
-	if len(c.Data) == 0 || c.Left < 0 || c.Left > MaxTransfer-len(a.data) || a.left > 0 && c.Left != a.left-len(c.Data) {
+	if a.data == nil {
+		a.size = c.Size
+		a.data = make([]byte, 0, min(max(c.Size, 0), MaxMessage))
+	}
+	if len(c.Data) == 0 || c.Size != a.size || c.Size > MaxTransfer || c.From != len(a.data) || c.From+len(c.Data) > c.Size {
 		return nil, errors.New("a chunk that does not fit its transfer")
 	}
-	if a.data == nil {
-		a.data = make([]byte, 0, min(len(c.Data)+c.Left, MaxMessage))
-	}
-	if a.data, a.left = append(a.data, c.Data...), c.Left; a.left > 0 {
+	a.data = append(a.data, c.Data...)
+	if len(a.data) < a.size {
 		return nil, nil
 	}
 	return Decode(a.data)

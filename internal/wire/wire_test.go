@@ -20,23 +20,21 @@ func dose() event.Event {
 
 func TestChunksOfAnySizeReassemble(t *testing.T) {
 	want := wire.Encode(&wire.Refusal{Reason: string(bytes.Repeat([]byte("long "), 2000))})
-	for _, grant := range []int{1, 7, 2048, 4097, len(want), 2 * wire.MaxMessage} {
+	for _, size := range []int{1, 7, 2048, 4097, len(want), 2 * wire.MaxMessage} {
 		var (
 			assembly wire.Assembly
 			got      wire.Message
 			err      error
 		)
-		for rest := want; len(rest) > 0; {
-			var chunks []*wire.Chunk
-			chunks, rest = wire.Chunks(1, rest, grant)
-			for _, c := range chunks {
+		for assembly.Len() < len(want) {
+			for _, c := range wire.Chunks(wire.Read{From: assembly.Len(), Bytes: size}, want) {
 				if got, err = assembly.Add(c); err != nil {
 					t.Fatal(err)
 				}
 			}
 		}
 		if got == nil || !bytes.Equal(wire.Encode(got), want) {
-			t.Fatalf("grants of %d gave another message", grant)
+			t.Fatalf("reads of %d gave another message", size)
 		}
 	}
 }
@@ -44,10 +42,11 @@ func TestChunksOfAnySizeReassemble(t *testing.T) {
 func TestChunksThatDoNotFitAreRefused(t *testing.T) {
 	one := []byte{1}
 	for name, chunks := range map[string][]*wire.Chunk{
-		"empty":     {{Left: 1}},
-		"negative":  {{Left: -1, Data: one}},
-		"too large": {{Left: wire.MaxTransfer + 1, Data: one}},
-		"endless":   {{Left: 5, Data: one}, {Left: 5, Data: one}},
+		"empty":     {{Size: 1}},
+		"negative":  {{Size: -1, Data: one}},
+		"too large": {{Size: wire.MaxTransfer + 1, Data: one}},
+		"endless":   {{Size: 5, Data: one}, {From: 1, Size: 6, Data: one}},
+		"repeated":  {{Size: 5, Data: one}, {Size: 5, Data: one}},
 	} {
 		var (
 			assembly wire.Assembly

@@ -96,12 +96,14 @@ func (s *socket) Read() ([]byte, error) {
 	}
 }
 
-func (s *socket) Write(message []byte) (err error) {
+func (s *socket) Write(messages ...[]byte) (err error) {
 	defer catch(&err)
 	if s.ws.Get("readyState").Int() != s.ws.Get("OPEN").Int() {
 		return errClosed
 	}
-	s.ws.Call("send", toArray(message))
+	for _, message := range messages {
+		s.ws.Call("send", toArray(message))
+	}
 	return nil
 }
 

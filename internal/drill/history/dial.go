@@ -23,10 +23,12 @@ type counted struct {
 	traffic *atomic.Int64
 }
 
-func (c counted) Write(message []byte) error {
-	err := c.End.Write(message)
-	if err == nil {
+func (c counted) Write(messages ...[]byte) error {
+	if err := c.End.Write(messages...); err != nil {
+		return err
+	}
+	for _, message := range messages {
 		c.traffic.Add(int64(len(message) + framing))
 	}
-	return err
+	return nil
 }

@@ -88,12 +88,14 @@ type meteredLink struct {
 	fetched *atomic.Int64
 }
 
-func (l meteredLink) Write(message []byte) error {
-	m, _ := wire.Decode(message) // the phone has just encoded it
-	if chunk, ok := m.(*wire.Chunk); ok {
-		l.fetched.Add(int64(len(chunk.Data)))
+func (l meteredLink) Write(messages ...[]byte) error {
+	for _, message := range messages {
+		m, _ := wire.Decode(message) // the phone has just encoded it
+		if chunk, ok := m.(*wire.Chunk); ok {
+			l.fetched.Add(int64(len(chunk.Data)))
+		}
 	}
-	return l.Link.Write(message)
+	return l.Link.Write(messages...)
 }
 
 // discover stands in for mDNS, and for the QR code on a replacement's screen.

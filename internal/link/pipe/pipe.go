@@ -38,13 +38,15 @@ func (e End) Read() ([]byte, error) {
 }
 
 // Write waits for room.
-func (e End) Write(message []byte) error {
-	select {
-	case e.out <- message:
-		return nil
-	case <-e.closed:
-		return io.ErrClosedPipe
+func (e End) Write(messages ...[]byte) error {
+	for _, message := range messages {
+		select {
+		case e.out <- message:
+		case <-e.closed:
+			return io.ErrClosedPipe
+		}
 	}
+	return nil
 }
 
 // Close ends the link, both ways.

@@ -5,7 +5,7 @@ import "sync"
 
 // A Sink is the sending half of a link. Close must end a Write that is under way, and must not wait.
 type Sink interface {
-	Write(message []byte) error
+	Write(messages ...[]byte) error
 	Close() error
 }
 
@@ -26,22 +26,29 @@ type Queue struct {
 // New returns an empty queue.
 func New(sink Sink) *Queue { return &Queue{sink: sink} }
 
-// Send queues a message, and returns at once. If it cannot be delivered, the sink is closed.
-func (q *Queue) Send(message []byte) {
+// Send queues some messages, and returns at once. If they cannot be delivered, the sink is closed.
+func (q *Queue) Send(messages ...[]byte) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
-	case q.ended:
-	case q.bytes+len(message) > Limit:
+	case q.ended, len(messages) == 0:
+	case q.bytes+size(messages) > Limit:
 		q.abandon()
 	default:
-		q.waiting = append(q.waiting, message)
-		q.bytes += len(message)
+		q.waiting = append(q.waiting, messages...)
+		q.bytes += size(messages)
 		if !q.writing {
 			q.writing = true
 			go q.write()
 		}
 	}
+}
+
+func size(messages [][]byte) (bytes int) {
+	for _, message := range messages {
+		bytes += len(message)
+	}
+	return bytes
 }
 
 // End closes the sink once all that is queued has been written. Later messages are dropped.
@@ -70,12 +77,12 @@ func (q *Queue) write() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for len(q.waiting) > 0 {
-		message := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		messages := q.waiting
+		q.waiting = nil
 		q.mu.Unlock()
-		err := q.sink.Write(message)
+		err := q.sink.Write(messages...)
 		q.mu.Lock()
-		q.bytes -= len(message)
+		q.bytes -= size(messages)
 		if err != nil {
 			q.abandon()
 		}

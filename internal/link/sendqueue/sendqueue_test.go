@@ -16,12 +16,14 @@ type gate struct {
 
 func newGate() *gate { return &gate{pass: make(chan error), closed: make(chan struct{}, 10)} }
 
-func (g *gate) Write(message []byte) error {
-	err := <-g.pass
-	if err == nil {
+func (g *gate) Write(messages ...[]byte) error {
+	for _, message := range messages {
+		if err := <-g.pass; err != nil {
+			return err
+		}
 		g.written = append(g.written, string(message))
 	}
-	return err
+	return nil
 }
 
 func (g *gate) Close() error {

@@ -1,0 +1,237 @@
+// Package flow shares radio channels whose number and rates are not known.
+//
+// Bytes cross only on a request, so the server decides who is on the air. Wi-Fi charges for each turn, and loses more
+// to collisions with each station that is sending. So a request is several aggregates long, and a channel is best
+// filled by one fast phone that always has its next request in hand. A live write must not find a long queue, so no
+// more requests are in flight than keep the channel full.
+//
+// A Pacer counts those requests in airtime, from what each Link's bytes have been seen to cost. Its limit grows while
+// some requests meet no queue, which is how it finds a second access point, and shrinks when nearly all of them do.
+// Turns says which kind of traffic has the next request.
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// quantum is the airtime of one request: two of Wi-Fi's aggregates.
+	quantum = 8 * time.Millisecond
+	// A slow phone pays over a millisecond for each turn, so it is asked for more at once.
+	slowQuantum = 32 * time.Millisecond
+	// The bounds on a request, in bytes. The least goes to a phone whose speed is not known.
+	leastRequest = 4 << 10
+	weakRequest  = leastTimed // for a link on which even the least would hold the channel for long
+	mostRequest  = 256 << 10
+
+	// The limit's bounds, and the queue that it aims at, in requests.
+	leastDepth = 2
+	startDepth = 3
+	mostDepth  = 256
+	queueDepth = 2.3
+	// The limit follows the quickest of this many requests. A queue delays them all, and a busy host only some.
+	fewRequests = 6
+	// The limit shrinks more gently than it grows. With several access points, a crowded one says nothing of the rest.
+	shrinkGain = 0.5
+
+	// Requests that are overdue take no room, since their phones may be dozing. There may be this many of them.
+	mostOverdue = 32
+	// A pacer that has had nothing to do for this long starts again, as the channel may have slowed meanwhile.
+	idleAfter = 200 * time.Millisecond
+)
+
+// A Pacer is the requests that are in flight over one kind of medium. The zero value is ready.
+type Pacer struct {
+	depth    float64         // the limit, in requests of a good phone; zero before the first
+	requests []*Request      // the oldest first
+	delays   []time.Duration // how long the last few took
+	latency  time.Duration   // their running mean
+	good     float64         // nanoseconds a byte, of the quickest phone
+	best     *Link           // that phone's
+	asked    time.Duration   // when the last request was made
+	answered time.Duration   // when the newest that has brought anything was made
+	arrived  time.Duration   // when anything last came
+	began    time.Duration   // when the pacer last stopped being idle
+	paths    paths
+}
+
+// A Request is some bytes on their way to or from a phone.
+type Request struct {
+	link    *Link
+	bytes   int
+	airtime time.Duration
+	asked   time.Duration
+	began   time.Duration // when its first bytes came, or zero
+	// unready is set if its time may include other work than the channel's: a phone's waking or reading, or a sync.
+	unready    bool
+	discounted bool
+}
+
+// Airtime is what the request is expected to take of the channel.
+func (r *Request) Airtime() time.Duration { return r.airtime }
+
+// Discount gives up waiting for the request, so that it takes no room. It may yet be answered.
+func (r *Request) Discount() { r.discounted = true }
+
+// Quiet is how long the request has brought nothing.
+func (r *Request) Quiet(now time.Duration) time.Duration { return now - max(r.asked, r.began) }
+
+// Latency is how long requests have been taking.
+func (p *Pacer) Latency() time.Duration { return p.latency }
+
+// Depth is how many requests the limit allows at once.
+func (p *Pacer) Depth() int { return int(max(p.depth, startDepth)) }
+
+// unit is the airtime of a good phone's request.
+func (p *Pacer) unit() time.Duration {
+	return min(max(quantum, time.Duration(leastRequest*p.good)), 2*quantum)
+}
+
+// target is how long a request to the nearest phone should take.
+func (p *Pacer) target() time.Duration {
+	return p.paths.base + p.paths.base/4 + time.Duration(queueDepth*float64(p.unit()))
+}
+
+// Size is how many bytes to ask of a link at once.
+func (p *Pacer) Size(l *Link) int {
+	switch {
+	case !l.Measured():
+		return leastRequest
+	case p.Slow(l):
+		return max(int(float64(slowQuantum)/l.cost), weakRequest)
+	}
+	return min(max(int(float64(quantum)/p.good), leastRequest), mostRequest)
+}
+
+// Free reports whether a link may have another request in flight.
+func (p *Pacer) Free(now time.Duration, l *Link) bool {
+	switch {
+	case !l.Measured(), p.Slow(l):
+		return l.inFlight == 0
+	case p.oneChannel(now):
+		return l.inFlight < 2*leastDepth
+	case l.queued:
+		return l.inFlight == 0
+	}
+	return l.inFlight < leastDepth
+}
+
+// oneChannel reports whether one phone may take all the room. That spares collisions where all the phones share an
+// access point, and would hide a second one. So it is allowed only while the limit is low, and for part of the time.
+func (p *Pacer) oneChannel(now time.Duration) bool {
+	const cycle, looking = 2 * time.Second, 300 * time.Millisecond
+	return p.depth <= 2*leastDepth && (now-p.began)%cycle > looking
+}
+
+// overdue reports whether a request has waited for longer than any queue of ours explains.
+func (p *Pacer) overdue(now time.Duration, r *Request) bool {
+	return r.Quiet(now) > p.target()+r.airtime+p.paths.extra(r.link)
+}
+
+// Overtaken reports whether a later request has been answered and this one has not. Then it is the phone that is late,
+// and not the channel that is full.
+func (p *Pacer) Overtaken(r *Request) bool { return r.asked < p.answered }
+
+// load is the airtime in flight, and how many requests are left out of it because their phones seem not to hear.
+func (p *Pacer) load(now time.Duration) (airtime time.Duration, unheard int) {
+	for _, r := range p.requests {
+		if r.discounted {
+			continue
+		}
+		if unheard < mostOverdue && p.overdue(now, r) && p.Overtaken(r) {
+			unheard++
+		} else {
+			airtime += r.airtime
+		}
+	}
+	return airtime, unheard
+}
+
+// Room reports whether another request may be made. While nothing at all arrives it lets one through at growing
+// intervals, to learn whether the phones or the channel are to blame.
+func (p *Pacer) Room(now time.Duration) bool {
+	airtime, _ := p.load(now)
+	if float64(airtime) <= (max(p.depth, leastDepth)-0.5)*float64(p.unit()) {
+		return true
+	}
+	since := max(p.arrived, p.began)
+	patience := max(p.target()+p.paths.reach+p.requests[len(p.requests)-1].airtime, min((p.asked-since)/2, 2*time.Second))
+	return now-max(p.asked, since) > patience
+}
+
+// Dozing reports whether so many phones are not answering that waking another would only lengthen the line.
+func (p *Pacer) Dozing(now time.Duration) bool {
+	_, unheard := p.load(now)
+	return unheard >= mostOverdue*3/4
+}
+
+// Ask notes a request for so many bytes. It is unready if the other end has work to do before the bytes can cross.
+func (p *Pacer) Ask(now time.Duration, l *Link, bytes int, unready bool) *Request {
+	if p.depth == 0 || len(p.requests) == 0 && now-p.arrived > idleAfter {
+		p.depth = float64(startDepth + p.paths.base/quantum)
+		p.began = now
+	}
+	r := &Request{link: l, bytes: bytes, airtime: p.Airtime(l, bytes), asked: now, unready: unready || !l.Awake(now)}
+	p.requests = append(p.requests, r)
+	p.asked = now
+	l.inFlight++
+	return r
+}
+
+// Began notes that the first of a request's bytes have come, and how many it will have in all.
+func (p *Pacer) Began(now time.Duration, r *Request, bytes int) {
+	r.began = now
+	r.bytes = bytes
+	r.airtime = p.Airtime(r.link, bytes)
+	p.heard(now, r)
+}
+
+func (p *Pacer) heard(now time.Duration, r *Request) {
+	p.answered = max(p.answered, r.asked)
+	p.arrived = max(p.arrived, now)
+	r.link.heard = now
+}
+
+// Done ends a request. The spread is how long its last bytes came after its first, at whichever end they arrived.
+func (p *Pacer) Done(now time.Duration, r *Request, spread time.Duration) {
+	p.heard(now, r)
+	p.measure(r.link, r.bytes, spread)
+	took := now - r.asked
+	p.paths.roundTrip(r.link, took-spread)
+	if !p.Slow(r.link) && (!r.unready || took < p.target()) {
+		p.adjust(now, r, took)
+	}
+	p.Cancel(r)
+}
+
+// Cancel forgets a request that will never be answered.
+func (p *Pacer) Cancel(r *Request) {
+	p.requests = slices.DeleteFunc(p.requests, func(other *Request) bool { return other == r })
+	r.link.inFlight--
+}
+
+// adjust moves the limit, over one round of requests, part of the way to what would meet the target.
+func (p *Pacer) adjust(now time.Duration, r *Request, took time.Duration) {
+	p.latency += (took - p.latency) / 8
+	extra := p.paths.extra(r.link)
+	kept := max(fewRequests, int(p.depth))
+	p.delays = append(p.delays[max(0, len(p.delays)+1-kept):], took-extra)
+	quick := slices.Sorted(slices.Values(p.delays))[(len(p.delays)-1)/fewRequests]
+	target := p.target()
+	r.link.queued = took-extra > target+p.unit()
+	miss := float64(target-quick) / float64(max(target, quick)+extra)
+	if p.paths.lookFar(now, r.link, p.delays, p.depth <= leastDepth && quick > 2*target, extra) {
+		p.depth += float64(p.paths.extra(r.link) / p.unit())
+		p.delays = nil
+		return
+	}
+	airtime, _ := p.load(now)
+	if holdsBack := float64(airtime) > p.depth*float64(p.unit())/2; miss < 0 || holdsBack {
+		weight := float64(r.airtime) / float64(p.unit())
+		if miss < 0 {
+			weight *= shrinkGain
+		}
+		p.depth = min(max(p.depth+weight*miss, leastDepth), mostDepth)
+	}
+}

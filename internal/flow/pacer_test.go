@@ -1,0 +1,126 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThePacerFillsEveryChannelAndKeepsItsQueueShort(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		channels int
+		mbit     float64
+		trip     time.Duration
+		jitter   time.Duration
+		busy     float64
+		queue    time.Duration
+	}{
+		{"an ordinary channel", 1, 20, 5 * ms, 0, 0.97, 60 * ms},
+		{"a busy host", 1, 20, 5 * ms, 2 * ms, 0.97, 100 * ms},
+		{"a slow channel", 1, 2, 5 * ms, 0, 0.97, 200 * ms},
+		{"a fast channel", 1, 300, 5 * ms, 0, 0.97, 80 * ms},
+		{"a long path", 1, 20, 200 * ms, 0, 0.6, 300 * ms},
+		{"two access points", 2, 20, 5 * ms, 0, 0.85, 150 * ms},
+		{"six slow access points", 6, 2, 5 * ms, 0, 0.95, 250 * ms},
+		{"ten access points", 10, 20, 5 * ms, 0, 0.95, 100 * ms},
+	} {
+		for _, wifi := range []bool{false, true} {
+			m := model{phones: phones(60, c.channels, c.mbit, c.trip), wifi: wifi, jitter: c.jitter}
+			got := m.run(8 * time.Second)
+			if got.busy < c.busy || got.queue > c.queue {
+				t.Errorf("%s, wifi %v: %+v", c.name, wifi, got)
+			}
+		}
+	}
+}
+
+func TestSlowPhonesAreFoundAtOnceAndFastOnesAreNotTakenForThem(t *testing.T) {
+	for _, wifi := range []bool{false, true} {
+		m := model{phones: phones(60, 1, 20, 5*ms), wifi: wifi, jitter: ms}
+		for _, h := range m.phones[:50] {
+			h.mbit = 2
+		}
+		m.run(3 * time.Second)
+		slowBytes, all := 0, 0
+		for _, h := range m.phones {
+			if all += h.sent; h.mbit == 2 {
+				slowBytes += h.sent
+			} else if m.pacer.Slow(&h.Link) {
+				t.Errorf("wifi %v: a fast phone is called slow", wifi)
+			}
+		}
+		if slowBytes > all/20 {
+			t.Errorf("wifi %v: slow phones sent %d of %d bytes", wifi, slowBytes, all)
+		}
+	}
+}
+
+func TestFarPhonesFillTheirChannelAfterANearOneHasAnswered(t *testing.T) {
+	m := model{phones: phones(30, 1, 20, 120*ms)}
+	m.pacer.Greeted(0, &Link{}, 2*ms)
+	if got := m.run(10 * time.Second); got.busy < 0.7 || got.queue > 100*ms {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestPhonesThatShookHandsInAQueueAreNotTakenToBeFar(t *testing.T) {
+	m := model{phones: phones(30, 1, 2, 5*ms)}
+	m.pacer.Greeted(0, &Link{}, 5*ms)
+	for _, h := range m.phones {
+		m.pacer.Greeted(0, &h.Link, time.Second)
+	}
+	if got := m.run(10 * time.Second); got.queue > 150*ms {
+		t.Errorf("a queue of %v", got.queue)
+	}
+}
+
+func TestABusyHostDoesNotMakePhonesFar(t *testing.T) {
+	p, l, now := &Pacer{}, &Link{}, time.Second
+	p.Greeted(0, &Link{}, 5*ms)
+	for i := range 100 {
+		r := p.Ask(now, l, leastRequest, false)
+		now += time.Duration(60+i*37%50) * ms
+		p.Done(now, r, ms)
+	}
+	if p.paths.extra(l) > 0 {
+		t.Errorf("a phone is taken to be %v further", p.paths.extra(l))
+	}
+}
+
+func TestADozingPhoneDoesNotIdleTheChannel(t *testing.T) {
+	p, now := &Pacer{}, time.Second
+	for p.Room(now) {
+		p.Ask(now, &Link{}, leastRequest, true)
+	}
+	now += 30 * ms
+	if !p.Room(now) {
+		t.Fatal("no other phone is tried")
+	}
+	p.Done(now+5*ms, p.Ask(now, &Link{}, leastRequest, true), 0)
+	if airtime, _ := p.load(now + 5*ms); airtime > 0 {
+		t.Errorf("phones that have been overtaken still take %v of the room", airtime)
+	}
+}
+
+func TestTurnsFollowWeightsAndNoKindStarvesOrSavesUp(t *testing.T) {
+	var turns Turns
+	var taken [3]int
+	play := func(n int, ready ...bool) {
+		taken = [3]int{}
+		for range n {
+			turns.Next([]float64{16, 1, 16}, func(kind int) time.Duration {
+				if !ready[kind] {
+					return 0
+				}
+				taken[kind]++
+				return quantum
+			})
+		}
+	}
+	if play(170, true, true, false); taken != [3]int{160, 10, 0} {
+		t.Errorf("turns went %v", taken)
+	}
+	if play(20, true, false, true); taken != [3]int{10, 0, 10} {
+		t.Errorf("after one kind had been idle, turns went %v", taken)
+	}
+}

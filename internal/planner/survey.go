@@ -1,0 +1,219 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/run"
+	"lifeboat/internal/share"
+	"lifeboat/internal/stock"
+)
+
+// A Stage is how urgent a want is.
+type Stage int
+
+// The stages, the most urgent first.
+const (
+	Tail  Stage = iota // the end of a term, and whatever else is not in a page: few phones hold it
+	InUse              // what the charts of patients in care are likely to need
+	Older              // the rest of the history
+	Spare              // symbols of blocks that the phones within reach cannot decode
+)
+
+// How long before the last stamp, in seconds, the charts in use reach.
+const (
+	essentialsInUse = 4 * 24 * 60 * 60
+	bodiesInUse     = 4 * 60 * 60
+)
+
+const essentialLevel = run.Index | run.Essential
+
+// The levels that a want tries, the best first.
+var (
+	tailLevels      = []run.Parts{run.Whole, essentialLevel, run.Index}
+	essentialLevels = []run.Parts{essentialLevel, run.Index}
+	bodyLevels      = []run.Parts{run.Whole, run.Sliced}
+)
+
+// A want is one page, to be brought up to its first level or as near as can be.
+type want struct {
+	page   event.Span
+	levels []run.Parts
+	stage  Stage
+	coded  bool // it is to be met from symbols
+	sole   bool // one holder alone has it
+	// holders is those with anything of the page. It is worked out when it is first needed.
+	holders []*Holder
+}
+
+// supply is what the ready holders have between them.
+type supply struct {
+	any, fast stock.Holdings
+	twice     event.Spans // two or more have these whole
+	coded     event.Spans // some have symbols of these
+}
+
+func supplyOf(ready []*Holder) (s supply) {
+	for _, h := range ready {
+		s.twice = s.twice.Union(s.any.Whole.Intersect(h.Holdings.Whole))
+		s.any = s.any.Union(h.Holdings)
+		s.coded = s.coded.Union(h.Shares.Spans())
+		if !h.Slow() {
+			s.fast = s.fast.Union(h.Holdings)
+		}
+	}
+	return s
+}
+
+// Survey lists again what the holders could supply of the extent, which is every position known to exist.
+func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
+	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
+	p.queue = nil
+	p.shortfall = 0
+	pieces := slices.Collect(extent.ByPage())
+	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
+	if !slices.ContainsFunc(pieces, lacking) {
+		return
+	}
+	offered := supplyOf(p.holders)
+	var last, age int64 // the newest stamp, and how much older the page in hand is at least
+	for _, piece := range slices.Backward(pieces) {
+		page := piece.Page()
+		if stamped, known := p.library.Stamped(page); known {
+			last = cmp.Or(last, stamped)
+			age = last - stamped
+		}
+		if !lacking(piece) {
+			continue
+		}
+		first := &want{page: page, levels: essentialLevels, stage: stageAt(age, essentialsInUse)}
+		if !offered.any.Paged.Covers(piece) && !offered.coded.Covers(piece) {
+			first = &want{page: page, levels: tailLevels, stage: Tail}
+		}
+		p.consider(first, &offered, holders)
+		p.consider(&want{page: page, levels: bodyLevels, stage: stageAt(age, bodiesInUse)}, &offered, holders)
+	}
+	slices.SortStableFunc(p.queue, compareWants)
+}
+
+func stageAt(age, inUse int64) Stage {
+	if age <= inUse {
+		return InUse
+	}
+	return Older
+}
+
+// compareWants puts essentials before other bodies within a stage, and then sole copies first. The survey has made
+// the wants newest first, and they stay so.
+func compareWants(a, b *want) int {
+	rank := func(w *want) (n int) {
+		if w.levels[0] == run.Whole {
+			n += 2
+		}
+		if !w.sole {
+			n++
+		}
+		return n
+	}
+	return cmp.Or(cmp.Compare(a.stage, b.stage), rank(a)-rank(b))
+}
+
+// consider queues a want if anything can be had for it, and settles whether that is to be plain runs or symbols.
+// A fast phone's plain copy is best, since it need not be decoded. Fast phones' symbols come next.
+func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
+	level := w.levels[0]
+	need := p.need(w.page, level)
+	w.sole = !offered.twice.Overlaps(w.page) && !offered.coded.Overlaps(w.page)
+	plain := len(AtLevel(offered.any, level).Intersect(need)) > 0 && p.anyOffers(need, level, false)
+	fastPlain := plain && len(need.Minus(AtLevel(offered.fast, level))) == 0 && p.anyOffers(need, level, true)
+	layer, coded, lacking := p.library.Symbols(w.page, level)
+	short := 0
+	if len(coded) > 0 && !fastPlain {
+		fast, all := p.symbolsOffered(coded, layer, lacking)
+		w.coded = fast >= lacking || all >= lacking && !plain
+		short = lacking - all
+	}
+	if !w.coded && short > 0 && !plain {
+		p.shortfall = max(p.shortfall, phonesFor(short, coded, layer, holders))
+		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
+			p.queue = append(p.queue, spare)
+		}
+	}
+	wanted := func(level run.Parts) bool { return len(AtLevel(offered.any, level).Within(w.page)) > 0 }
+	if (w.coded || slices.ContainsFunc(w.levels, wanted)) && !p.spent(w) {
+		p.queue = append(p.queue, w)
+	}
+}
+
+func (p *Planner) anyOffers(need event.Spans, level run.Parts, fast bool) bool {
+	return slices.ContainsFunc(p.holders, func(h *Holder) bool { return (!fast || !h.Slow()) && len(h.offer(need, level)) > 0 })
+}
+
+// symbolsOffered counts the symbols that fast holders, and all holders, have yet to give. It stops at enough fast ones.
+func (p *Planner) symbolsOffered(need event.Spans, layer share.Layer, enough int) (fast, all int) {
+	for _, h := range p.holders {
+		if fast >= enough {
+			break
+		}
+		_, fresh := p.symbolsOf(h, need, layer)
+		all += fresh
+		if !h.Slow() {
+			fast += fresh
+		}
+	}
+	return fast, all
+}
+
+// phonesFor is how many phones it takes to make up a lack of symbols, if they have as many as those that have been met.
+func phonesFor(lack int, need event.Spans, layer share.Layer, holders []*Holder) int {
+	var counts []int
+	for _, h := range holders {
+		if count := h.Shares.Count(need, layer); count > 0 {
+			counts = append(counts, count)
+		}
+	}
+	if len(counts) == 0 {
+		return 0
+	}
+	slices.Sort(counts)
+	usual := counts[(len(counts)-1)/2]
+	return (lack + share.Enough - share.K + usual - 1) / usual
+}
+
+// spent reports whether no ready holder has anything more for a want, and no symbols for it wait to be decoded.
+func (p *Planner) spent(w *want) bool {
+	if w.coded {
+		layer, need, lacking := p.library.Symbols(w.page, w.levels[0])
+		if len(need) == 0 || lacking == 0 || len(p.coming[w.page]) > 0 {
+			return len(need) == 0
+		}
+		_, all := p.symbolsOffered(need, layer, 1)
+		return all == 0
+	}
+	return !slices.ContainsFunc(w.levels, func(level run.Parts) bool {
+		need := p.need(w.page, level)
+		return len(need) > 0 && p.anyOffers(need, level, false)
+	})
+}
+
+func (p *Planner) need(page event.Span, level run.Parts) event.Spans {
+	if level == run.Sliced {
+		level = run.Whole
+	}
+	return event.Spans{page}.Minus(p.library.Has(page, level))
+}
+
+// AtLevel is the positions that holdings have at a level.
+func AtLevel(h stock.Holdings, level run.Parts) event.Spans {
+	switch level {
+	case run.Whole:
+		return h.Whole
+	case essentialLevel:
+		return h.Essential
+	case run.Sliced:
+		return h.Sliced
+	default:
+		return h.Index
+	}
+}

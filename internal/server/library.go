@@ -1,0 +1,62 @@
+package server
+
+import (
+	"lifeboat/internal/event"
+	"lifeboat/internal/planner"
+	"lifeboat/internal/run"
+	"lifeboat/internal/share"
+	"lifeboat/internal/stock"
+)
+
+// library is the server as the planner sees it.
+type library struct{ s *Server }
+
+func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Absorbing(page) }
+
+func (l library) Has(page event.Span, level run.Parts) event.Spans {
+	p := l.s.ledger.Page(page)
+	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
+	stamped := l.s.extent.Within(page)
+	scattered := len(has) > fewSpans
+	if scattered { // as essential bodies are, in thousands of pieces; only the two ends matter to the hull
+		has = event.Spans{has[0], has[len(has)-1]}
+	}
+	need := stamped.Minus(has)
+	if len(need) > 0 && (scattered || l.Absorbing(page)) {
+		if scattered {
+			need = stamped.Within(need.Hull())
+		}
+		need = need.Minus(planner.AtLevel(stock.Sum(l.s.stock.InPage(page)), level))
+	}
+	return event.Spans{page}.Minus(need)
+}
+
+func (l library) Stamped(page event.Span) (int64, bool) {
+	items := l.s.stock.InPage(page)
+	if len(items) == 0 || page.Term == l.s.term {
+		return 0, false
+	}
+	return items[len(items)-1].Time, true
+}
+
+func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.Spans, int) {
+	need := event.Spans{page}.Minus(l.Has(page, level))
+	if len(need) == 0 {
+		return 0, nil, 0
+	}
+	if level != run.Whole {
+		return share.Essentials, need, l.s.pile.Lacks(need, share.Essentials)
+	}
+	// The other bodies can be read only with the index of their own seal, and the page may have been sealed twice.
+	for _, block := range l.s.pile.Full() {
+		if block.Layer == share.Rest && need.Overlaps(block.Span) && !l.s.hasEssentialsOf(block) {
+			block.Layer = share.Essentials
+			return share.Essentials, event.Spans{block.Span}, l.s.pile.LacksOf(block)
+		}
+	}
+	return share.Rest, need, l.s.pile.Lacks(need, share.Rest)
+}
+
+func (l library) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
+	return l.s.pile.Taken(page, layer, phone)
+}

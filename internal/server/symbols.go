@@ -1,0 +1,63 @@
+package server
+
+import (
+	"slices"
+
+	"lifeboat/internal/planner"
+	"lifeboat/internal/run"
+	"lifeboat/internal/share"
+	"lifeboat/internal/stock"
+)
+
+// takeSymbols piles up the shares that a phone was asked for, and reports whether any was new.
+func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.Share) (added bool) {
+	const mostBlocks = 64 // of one page; a page has more than one only if it is very large or has been sealed again
+	for _, sh := range shares[:min(len(shares), mostBlocks)] {
+		if sh.Block.Layer == piece.Layer && piece.Spans.Overlaps(sh.Block.Span) && !s.void.Overlaps(sh.Block.Span) {
+			added = s.pile.Add(s.now.Mono, from.Phone, sh, s.roster) || added
+		}
+	}
+	return added
+}
+
+func (s *Server) hasEssentialsOf(block share.Block) bool {
+	return slices.ContainsFunc(s.stock.InPage(block.Span.Page()), func(it stock.Item) bool {
+		return it.Seal == block.Seal && it.Parts.Has(share.Essentials.Parts())
+	})
+}
+
+// decodeSymbols starts on the blocks that have enough, and writes out the symbols that are waiting for more phones.
+func (s *Server) decodeSymbols() {
+	s.pile.Park(s.now.Mono)
+	for _, block := range s.pile.Full() {
+		if s.decoding >= s.cfg.Workers {
+			return
+		}
+		if block.Layer == share.Rest && !s.hasEssentialsOf(block) {
+			continue
+		}
+		if decode := s.pile.Decoder(block); decode != nil {
+			s.decoding++
+			s.later(func() func() {
+				r, err := decode()
+				return func() { s.decoded(block, r, err) }
+			})
+		}
+	}
+}
+
+// decoded keeps a block's run if its seal is good. The seal is the proof, as it is for a plain copy.
+func (s *Server) decoded(block share.Block, r run.Run, err error) {
+	s.decoding--
+	if err == nil && !s.genuine(r) {
+		err = share.ErrSpoiled
+	}
+	s.pile.Decoded(block, err)
+	if err == nil {
+		_, _ = s.keep(r) // if its index has gone meanwhile, the page is fetched again
+	} else {
+		s.surveyDue = true
+	}
+	s.planner.Review(block.Span.Page())
+	s.wake()
+}
