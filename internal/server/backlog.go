@@ -10,6 +10,8 @@ import (
 const (
 	// More writes than this from one phone are not what staff are waiting on.
 	liveWrites = 16
+	// The last writes of a backlog are live ones if they were made since the server started, and this lately.
+	liveFor = 15 * time.Second
 	// While so many writes wait for copies, more of them in bulk would hold up the live ones.
 	manyUnsafe = 2048
 	// A backlog in many pieces takes long to count, so it sits out a round of copies for each so many.
@@ -21,6 +23,13 @@ func (s *Server) noteBacklog(writes event.Spans) {
 	if writes.Len() > liveWrites && (s.unsafe.Len() > manyUnsafe || s.working()) {
 		s.backlog = s.backlog.Union(writes)
 	}
+}
+
+// isLive reports whether one of a batch's writes was made just now, and only had to wait behind the backlog.
+// A wrong clock costs nothing but the order of copies.
+func (s *Server) isLive(events []event.Event, i int) bool {
+	age := time.Duration(s.present()-events[i].Time) * time.Millisecond
+	return len(events)-i <= liveWrites && age <= min(liveFor, s.now.Mono-s.listening+listenFor)
 }
 
 // spreadBacklog gives each keeper one page of it at a time. A large backlog fits no one phone, and would keep the

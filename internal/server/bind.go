@@ -40,8 +40,8 @@ func (s *Server) bindPages() {
 	}
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
-	// Its own pages wait too while the workers have the rebuild to do. Several channels soon bring them more.
-	if working && (s.ledger.Behind() || s.outboxesComing() || len(s.holders) > 250) {
+	// Its own pages hold the backlog, which has one copy. They wait only for the rest of the backlog to be stamped.
+	if s.backlogComing() {
 		s.ledger.Shelve(maxInMemory)
 		return
 	}

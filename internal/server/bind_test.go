@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
 )
 
 // compressed is how many entries of the open term are in pages.
@@ -24,32 +25,26 @@ func (s *site) stepUntil(done func(server.Status) bool) {
 	}
 }
 
-// With several channels the decoders are idle only for moments, and compressing in those would take CPU from them.
-func TestASiteOfSeveralChannelsCompressesItsBacklogOnlyAfterTheRebuild(t *testing.T) {
-	const history, backlog = 4096, 512
-	for phones, early := range map[int]bool{4: true, 250: false} {
-		s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, 4)...)
-		writers := s.phones
-		s.writeScans(history)
-		s.syncAll()
-		for len(s.phones) < phones {
-			s.enrol(phone.Config{SyncPeriod: time.Hour})
-		}
-		s.run(time.Second)
-		all := s.phones
-		s.replace()
-		s.phones = writers
-		s.write(backlog)
-		s.phones = all
-		s.connect(all...)
-		s.stepUntil(func(st server.Status) bool { return st.Events > backlog+history*3/4 })
-		if got := s.compressed(); got > 0 != early {
-			t.Errorf("%d phones: %d entries were compressed during the rebuild", phones, got)
-		}
-		s.run(time.Second)
-		if s.expect(server.Whole, history+backlog); s.compressed() != backlog {
-			t.Errorf("%d phones: %d entries are compressed after it", phones, s.compressed())
-		}
+// The backlog has one copy and the history has many, so the backlog is made safe first.
+func TestTheBacklogIsSafeBeforeOldHistoryIsIn(t *testing.T) {
+	const history, backlog = 8192, 512
+	s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, 4)...)
+	s.writeScans(history)
+	s.run(time.Second)
+	s.now.Wall += (5 * time.Hour).Milliseconds()
+	s.write(256)
+	s.syncAll()
+	s.replace()
+	s.write(backlog)
+	s.now.Wall += time.Minute.Milliseconds()
+	s.passes = func(m wire.Message) bool {
+		s.now.Mono += time.Duration(len(wire.Encode(m))) * 4 * time.Microsecond // 2 Mbit/s
+		return true
+	}
+	s.connect(s.phones...)
+	s.stepUntil(func(st server.Status) bool { return st.Events > 256+backlog+history*3/4 })
+	if s.expectAllSafe(); s.compressed() != backlog {
+		t.Errorf("%d entries of the backlog are in pages", s.compressed())
 	}
 }
 

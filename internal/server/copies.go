@@ -97,7 +97,7 @@ func (s *Server) spreadCopies() {
 	s.spread(s.ledger.Held(s.unsafe.Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
 		return s.sendCopies(made, c, express, lacked, c.holder.free)
 	}))
-	if !working {
+	if !s.backlogComing() {
 		s.spreadBacklog(made)
 	}
 }

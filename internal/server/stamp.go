@@ -29,7 +29,7 @@ type stamping struct {
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bool {
-	var owed []event.Span
+	var owed, live []event.Span
 	for i := range events {
 		e, err := &events[i], faults[i]
 		if err == nil && e.ID.Phone != c.holder.Phone {
@@ -43,13 +43,17 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 			s.openTerm()
 			return false
 		}
-		owed = append(owed, s.place(*e, c).Span())
+		at := s.place(*e, c).Span()
+		owed = append(owed, at)
+		if s.isLive(events, i) {
+			live = append(live, at)
+		}
 	}
 	if len(c.owed) == 0 {
 		c.owedSince, c.owedRetry = s.now.Mono, 0
 	}
 	placed := event.SpansOf(owed...)
-	s.noteBacklog(placed)
+	s.noteBacklog(placed.Minus(event.SpansOf(live...)))
 	placed = placed.Minus(c.pending) // it has their receipts, and each new one would take a seal and part of a page's index
 	c.owed = c.owed.Union(placed)
 	s.debtors.add(c)
