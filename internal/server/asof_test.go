@@ -9,20 +9,22 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// A phone says nothing of a write that is made during an upload until that is over.
+// A phone says nothing of a write that is made during an upload until that is over, and its receipts have come.
 func TestAsOfDoesNotPassAWriteThatWaitsBehindAnUpload(t *testing.T) {
 	s := newSite(t, server.Config{}, phone.Config{})
 	s.writeLarge(s.phones[0], 1_000)
 	s.run(time.Second)
 	var wrote time.Time
 	s.passes = func(wire.Message) bool { // a reader may come between any two messages
-		if st := s.server.Status(); !wrote.IsZero() && st.Events < 3 && st.AsOf.After(wrote) {
+		if st := s.server.Status(); !wrote.IsZero() && st.Events < 102 && st.AsOf.After(wrote) {
 			t.Fatalf("a write of %v is absent, as of %v", wrote, st.AsOf)
 		}
 		return true
 	}
-	s.writeLarge(s.phones[0], 50_000)
-	for s.server.Status().Events < 3 {
+	for range 100 {
+		s.writeLarge(s.phones[0], 1_000)
+	}
+	for s.server.Status().Events < 102 {
 		s.now.Mono += 20 * time.Millisecond
 		s.now.Wall += 20
 		s.server.Tick(s.now)

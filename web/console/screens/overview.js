@@ -61,12 +61,18 @@ function sparingly(path) {
 }
 
 /**
+ * Phones in pockets make a claim stale on an ordinary day. It is news only when too few are left to save a write.
+ * @param {Status} status
+ */
+const outOfTouch = (status) => status.stale && status.phones.filter((phone) => phone.online).length < 3;
+
+/**
  * @param {Status} status
  * @returns {[title: string, text: string]}
  */
 function verdict(status) {
   const unheard = `${count(status.unheard.length, "phone")} not heard from yet: ${some(status.unheard)}.`;
-  if (status.stale && status.state !== "rebuilding" && status.state !== "gaps") {
+  if (outOfTouch(status) && status.state !== "rebuilding" && status.state !== "gaps") {
     return [
       "Out of touch with the phones",
       `This server can vouch only for what was written by ${moment(status.as_of)}.`,
@@ -80,7 +86,7 @@ function verdict(status) {
     case "gaps":
       return ["Some records are missing", `${count(status.missing, "record")} that no phone within reach has.`];
     case "caught-up":
-      return ["Caught up", `Nothing is known to be missing, but there may be more. ${unheard}`];
+      return ["Caught up", `Nothing is known to be missing, but there may be more. ${status.unheard.length ? unheard : ""}`];
     default:
       return [status.except.length > 0 ? "Whole, with exceptions" : "Whole", `As of ${moment(status.as_of)}.`];
   }
@@ -99,7 +105,7 @@ function standing(status) {
   ];
   return h(
     "section",
-    { class: "standing", "data-state": status.stale && status.state === "whole" ? "stale" : status.state },
+    { class: "standing", "data-state": outOfTouch(status) && status.state === "whole" ? "stale" : status.state },
     h("h1", { role: "status" }, title),
     h("p", {}, text),
     status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`)),
