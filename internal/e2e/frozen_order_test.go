@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"syscall"
@@ -12,7 +13,7 @@ import (
 )
 
 // postPressure sends a blood pressure through the API, and returns the status of the answer, or 0 if there is none.
-func (s *server) postPressure(secret string, systolic int) int {
+func (s *server) postPressure(client *http.Client, secret string, systolic int) int {
 	body := fmt.Sprintf(`{"type":"patient","key":"P-1","kind":"vitals","body":{"systolic":%d}}`, systolic)
 	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, s.url+"/api/v1/writes", strings.NewReader(body))
 	if err != nil {
@@ -20,11 +21,12 @@ func (s *server) postPressure(secret string, systolic int) int {
 	}
 	request.Header.Set("Authorization", "Bearer "+secret)
 	request.Header.Set("Idempotency-Key", fmt.Sprint(systolic))
-	response, err := s.client().Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return 0
 	}
 	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body) // so that the connection is used again
 	return response.StatusCode
 }
 
@@ -38,20 +40,26 @@ func TestAWriteSentToAFrozenLeaderIsNotPutBeforeItsSparesWrites(t *testing.T) {
 	write("safe", 1, phones...)
 	second.awaitCopy(3)
 
+	client := first.client()
+	client.Transport.(*http.Transport).DisableKeepAlives = false
+	if status := first.postPressure(client, secret, 130); status != http.StatusCreated {
+		t.Fatalf("the first write was answered with %d", status)
+	}
+
 	check(t, first.cmd.Process.Signal(syscall.SIGSTOP))
 	phones[0].input(`{"type":"patient","key":"P-1","kind":"vitals","body":{"systolic":125}}`)
 	awaitAll("safe", phones...)
 	answered := make(chan int)
-	go func() { answered <- first.postPressure(secret, 70) }()
+	go func() { answered <- first.postPressure(client, secret, 70) }()
 	time.Sleep(200 * time.Millisecond) // so that the request is waiting when the server wakes
 	check(t, first.cmd.Process.Signal(syscall.SIGCONT))
 	<-answered // a refusal is as good as a later stamp
 
 	eventually(t, "the write is safe", func() bool {
-		return second.postPressure(secret, 70) == http.StatusCreated || first.postPressure(secret, 70) == http.StatusCreated
+		return second.postPressure(client, secret, 70) == http.StatusCreated || first.postPressure(client, secret, 70) == http.StatusCreated
 	})
-	leader, _ := settle(first, second, "whole", 5)
-	if last := decodeLines[exported](t, leader.export())[4]; string(last.Body) != `{"systolic":70}` {
+	leader, _ := settle(first, second, "whole", 6)
+	if last := decodeLines[exported](t, leader.export())[5]; string(last.Body) != `{"systolic":70}` {
 		t.Errorf("the history is\n%s", leader.export())
 	}
 }

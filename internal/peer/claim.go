@@ -49,10 +49,11 @@ type Standing struct {
 }
 
 // Outranks reports whether a server that stands as other must yield to s. The one that has the phones leads, since
-// a server that they cannot reach is of no use to them however high its term.
+// a server that they cannot reach is of no use to them however high its term. That holds before it has opened
+// a term too, or both would open one, and stamp side by side.
 func (s Standing) Outranks(other Standing) bool {
 	switch {
-	case !s.Leading || s.Term == 0:
+	case !s.Leading:
 		return false
 	case s.Phones != other.Phones:
 		return s.Phones > other.Phones

@@ -98,3 +98,21 @@ func TestClaimIsGoodOnlyAsSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestPhonesRankBeforeTerms(t *testing.T) {
+	ranked := []Standing{ // the lowest first
+		{Leading: true},
+		{Leading: true, Term: 7},
+		{Leading: true, Term: 9},
+		{Leading: true, HadPhones: true, Term: 5},
+		{Leading: true, HadPhones: true, Phones: 1, Term: 8},
+		{Leading: true, HadPhones: true, Phones: 3}, // just woken, and about to open a term
+	}
+	for i, s := range ranked {
+		for j, other := range ranked {
+			if s.Outranks(other) != (i > j) {
+				t.Errorf("%+v outranks %+v: %v", s, other, i <= j)
+			}
+		}
+	}
+}

@@ -18,6 +18,9 @@ func (s *Server) PhonesInTouch() (n int) {
 	return n
 }
 
+// Revoked reports whether the server knows that it has been revoked. It then never stamps again.
+func (s *Server) Revoked() bool { return s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) }
+
 // MoveTo changes the addresses that this server gives to phones.
 func (s *Server) MoveTo(urls []string) {
 	if slices.Equal(urls, s.cfg.Addresses) {

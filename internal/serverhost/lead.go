@@ -87,5 +87,5 @@ func (h *Host) standing(ctx context.Context) peer.Standing {
 func (c *core) standing() peer.Standing {
 	phones := c.server.PhonesInTouch()
 	c.hadPhones = c.hadPhones || phones > 0
-	return peer.Standing{Leading: true, Term: c.server.Term(), Phones: phones, HadPhones: c.hadPhones}
+	return peer.Standing{Leading: !c.server.Revoked(), Term: c.server.Term(), Phones: phones, HadPhones: c.hadPhones}
 }

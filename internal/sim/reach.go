@@ -18,7 +18,7 @@ func (m *machine) outOfReach(l line) {
 func (l *leader) standing() peer.Standing {
 	phones := l.core.PhonesInTouch()
 	l.hadPhones = l.hadPhones || phones > 0
-	return peer.Standing{Leading: true, Term: l.durableTerm, Phones: phones, HadPhones: l.hadPhones}
+	return peer.Standing{Leading: !l.core.Revoked(), Term: l.durableTerm, Phones: phones, HadPhones: l.hadPhones}
 }
 
 // ownStanding is what a leader compares its peers with. It need not wait for its disk to know its own term.
