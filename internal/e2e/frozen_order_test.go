@@ -47,8 +47,7 @@ func TestAWriteSentToAFrozenLeaderIsNotPutBeforeItsSparesWrites(t *testing.T) {
 	}
 
 	check(t, first.cmd.Process.Signal(syscall.SIGSTOP))
-	phones[0].input(`{"type":"patient","key":"P-1","kind":"vitals","body":{"systolic":125}}`)
-	awaitAll("safe", phones...)
+	eventually(t, "the spare has made a write safe", func() bool { return second.postPressure(client, secret, 125) == http.StatusCreated })
 	answered := make(chan int)
 	go func() { answered <- first.postPressure(client, secret, 70) }()
 	time.Sleep(200 * time.Millisecond) // so that the request is waiting when the server wakes
