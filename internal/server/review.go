@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/store"
 )
 
 const (
@@ -80,7 +82,12 @@ func (s *Server) inHistory(id event.ID) bool {
 // ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
 func (s *Server) ForReview() (events []event.Event) {
 	for key := range s.review {
-		if value, err := s.store.Get(key); err == nil && len(value) > 0 && value[0] == reviewFormat {
+		value, err := store.Insist(s.store, key)
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) {
+			s.store.Delete(key)
+			s.mustReload = true // so that it is fetched again from whoever has it
+		}
+		if err == nil && len(value) > 0 && value[0] == reviewFormat {
 			r := event.NewReader(value[1:])
 			if e := r.Event(); r.Close() == nil && !s.inHistory(e.ID) {
 				events = append(events, e)

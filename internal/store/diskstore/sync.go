@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"slices"
 )
 
 // ErrReadOnly is what Sync returns if a read-only store was given puts.
@@ -71,7 +72,7 @@ func (s *Store) write(records []record) (int, error) {
 		lead = []record{divider}
 	}
 	taken := s.batch(seg, records)
-	batch := append(lead, taken...)
+	batch := slices.Concat(lead, taken)
 	buf := make([]byte, 0, sizeOf(batch))
 	for _, r := range batch {
 		buf = appendRecord(buf, seg.salt, seg.size+int64(len(buf)), r)
