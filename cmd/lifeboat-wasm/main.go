@@ -44,5 +44,6 @@ func open() (*app.App, error) {
 	}
 	return app.Open(app.Config{
 		Store: records, Cache: charts, Erased: records.Erased, Dial: browser.Dial, Origin: js.Global().Get("origin").String(),
+		Zone: js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"lifeboat/internal/api/reply"
 	"lifeboat/internal/clinic"
@@ -19,7 +18,7 @@ type reading map[event.Entity]server.Chart
 
 // siteOf gives the fold all that it needs but Read.
 func (a *api) siteOf(names *server.Snapshot) clinic.Site {
-	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: time.Local}
+	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: zoneOf(names)}
 }
 
 // load asks the server for a reader of one entity, and runs it off the server's thread.

@@ -29,6 +29,7 @@ type folds[T any] struct {
 	mu       sync.Mutex // held throughout a refresh, so that callers share the work
 	term     event.Term // versions are only comparable within one
 	wards    []string   // that had phones
+	zone     string     // of the times in the states
 	byKey    map[string]*folded[T]
 	standing server.Standing // as it was before the last refresh read anything
 	restTill time.Time
@@ -74,7 +75,8 @@ func (f *folds[T]) refresh(ctx context.Context, a *api) error {
 	if f.standing.State == server.Rebuilding && snap.Standing().State == server.Rebuilding && start.Before(f.restTill) {
 		return nil
 	}
-	if wards := snap.Wards(); term == 0 || term != f.term || !slices.Equal(wards, f.wards) {
+	if wards := snap.Wards(); term == 0 || term != f.term || !slices.Equal(wards, f.wards) || snap.Zone() != f.zone {
+		f.zone = snap.Zone()
 		f.term = term
 		f.wards = wards
 		f.byKey = map[string]*folded[T]{}

@@ -39,6 +39,7 @@ type Config struct {
 	Dial   phonehost.Dialer
 	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
+	Zone   string // the name of the phone's own time zone
 }
 
 // An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
@@ -46,20 +47,21 @@ type Config struct {
 type App struct {
 	cfg Config
 
-	mu      sync.Mutex
-	host    *phonehost.Host  // nil until the phone has an identity
-	cabinet *cabinet.Cabinet // see files
-	unfiled []phone.Pending  // the outbox at the start, which the cabinet may not have saved
-	board   *board
-	answers map[event.Entity]*answer // the server's word on the charts that were asked for
-	open    opened
-	last    phone.Notice // how far the latest write has got
-	version int          // changes whenever a screen may have to
-	pace    pace
-	listed  listed
-	behind  behind
-	saving  saving
-	typed   []string // a server's address, from the user
+	mu       sync.Mutex
+	host     *phonehost.Host  // nil until the phone has an identity
+	cabinet  *cabinet.Cabinet // see files
+	unfiled  []phone.Pending  // the outbox at the start, which the cabinet may not have saved
+	board    *board
+	answers  map[event.Entity]*answer // the server's word on the charts that were asked for
+	open     opened
+	last     phone.Notice // how far the latest write has got
+	version  int          // changes whenever a screen may have to
+	pace     pace
+	listed   listed
+	behind   behind
+	saving   saving
+	typed    []string       // a server's address, from the user
+	lastZone *time.Location // see zone
 }
 
 // Open starts the app on whatever its stores hold.
@@ -74,7 +76,7 @@ func Open(cfg Config) (*App, error) {
 }
 
 func (a *App) start() error {
-	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Budget: a.budget() - a.budget()/cacheShare})
+	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare})
 	if err != nil {
 		return err
 	}
@@ -176,12 +178,13 @@ func (a *App) site() clinic.Site {
 		return m
 	}
 	return clinic.Site{
-		Read:    func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil },
-		Kin:     func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
-		Staffed: clinic.Among(a.wards()),
-		Author:  func(id event.ID) string { return member(id).Name },
-		Ward:    func(id event.ID) string { return member(id).FirstWard },
-		Zone:    time.Local,
+		Read:        func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil },
+		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
+		Staffed:     clinic.Among(a.wards()),
+		Author:      func(id event.ID) string { return member(id).Name },
+		Ward:        func(id event.ID) string { return member(id).FirstWard },
+		Zone:        a.zone(),
+		DrugClasses: a.setting(roster.SettingDrugClasses),
 	}
 }
 

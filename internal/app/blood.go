@@ -17,7 +17,7 @@ type Label struct {
 func (a *App) checkUnit(label Label) (clinic.Check, error) {
 	site := a.site()
 	if label.Moving != "" {
-		return checkMovement(site, label)
+		return checkMovement(site, label, a.siteNow())
 	}
 	key, err := site.UnitKey(label.Number, label.Code)
 	if err != nil {
@@ -25,7 +25,7 @@ func (a *App) checkUnit(label Label) (clinic.Check, error) {
 	}
 	if !label.Receiving {
 		who, _ := site.Summary(label.Patient) // reading the cabinet cannot fail
-		return site.CheckTransfusion(key, who.BloodGroup, now(), clinic.DefaultLimits)
+		return site.CheckTransfusion(key, who.BloodGroup, a.siteNow(), clinic.DefaultLimits)
 	}
 	check, err := site.CheckReceipt(key, label.Product)
 	if len(check.Warnings) == 0 && a.files().Card(unit(key)).Owed {
@@ -35,15 +35,15 @@ func (a *App) checkUnit(label Label) (clinic.Check, error) {
 	return check, err
 }
 
-func checkMovement(site clinic.Site, label Label) (clinic.Check, error) {
+func checkMovement(site clinic.Site, label Label, now int64) (clinic.Check, error) {
 	u, err := site.Unit(label.Number)
 	if err != nil {
 		return clinic.Check{}, err
 	}
 	if label.Moving == "back" {
-		return clinic.Check{Key: u.Key, Warnings: u.ReturnWarnings(now(), clinic.DefaultLimits)}, nil
+		return clinic.Check{Key: u.Key, Warnings: u.ReturnWarnings(now, clinic.DefaultLimits)}, nil
 	}
-	return clinic.Check{Key: u.Key, Warnings: u.Cautions(now(), clinic.DefaultLimits)}, nil
+	return clinic.Check{Key: u.Key, Warnings: u.Cautions(now, clinic.DefaultLimits)}, nil
 }
 
 // A Bag is a unit in a list.
@@ -54,7 +54,7 @@ type Bag struct {
 }
 
 func (a *App) bag(u *clinic.Unit) Bag {
-	bag := Bag{Unit: u, Cautions: u.Cautions(now(), clinic.DefaultLimits), Recipients: []Match{}}
+	bag := Bag{Unit: u, Cautions: u.Cautions(a.siteNow(), clinic.DefaultLimits), Recipients: []Match{}}
 	for _, key := range u.Patients {
 		bag.Recipients = append(bag.Recipients, matchOf(a.files().Card(patient(key))))
 	}

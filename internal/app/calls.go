@@ -3,6 +3,8 @@ package app
 import (
 	"encoding/json"
 	"fmt"
+
+	"lifeboat/internal/clinic"
 )
 
 // Call runs one of the screens' requests, with JSON in and out. web/app/types.d.ts describes them from the other side.
@@ -58,6 +60,12 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.checkUnit)
 	case "checkWard":
 		return call(argument, sure(a.checkWard))
+	case "warnings":
+		return call(argument, a.warnings)
+	case "readNumber":
+		return call(argument, clinic.ParseNumber)
+	case "readTime":
+		return call(argument, a.readTime)
 	case "lookAt":
 		return call(argument, a.lookAt)
 	case "unknown":

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/roster"
 )
 
 // farBehind is how many unread entries it takes before staff are told that the phone is still reading.
@@ -31,6 +32,8 @@ type Status struct {
 	Lacks      string      `json:"lacks"` // what the board and the blood list may lack; empty if they are the server's
 	Busy       bool        `json:"busy"`
 	Version    int         `json:"version"`
+	Clock      Clock       `json:"clock"`
+	Zone       string      `json:"zone"`           // of the site, if it has one
 	News       []string    `json:"news,omitempty"` // what others have just written on the chart under a form
 }
 
@@ -47,6 +50,8 @@ func (a *App) status() Status {
 		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
 		Reading: a.pace.unread > farBehind, Version: a.version,
 	}
+	s.Clock = a.clock(engine)
+	s.Zone = a.setting(roster.SettingZone)
 	for _, l := range a.board.Lines {
 		s.Inbox += len(l.Alerts)
 	}

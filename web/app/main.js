@@ -13,6 +13,7 @@ import { showSite } from "./site-bar.js";
 import { takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
+import { followSite } from "./time.js";
 import { reason } from "./words.js";
 /** @import { Status } from "./types.js" */
 
@@ -55,6 +56,7 @@ function waitForTab(takeOver) {
 async function work() {
   const screen = covered() ? undefined : current();
   status = await call("work", { visible: !document.hidden, focus: screen?.focus });
+  followSite(status);
   if (status.news) screen?.hear?.(status.news);
 }
 
@@ -100,6 +102,7 @@ async function main() {
     history.replaceState(null, "", "/");
     status = await call("status");
   }
+  followSite(status);
   const unlocked = lock();
   await (await screens).showTabs(() => status);
   performance.mark("ready");

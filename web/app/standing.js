@@ -1,6 +1,7 @@
 // Says, on every screen, how things stand: the server, the writes on their way, and the last one made.
 import { fill, h } from "../common/dom.js";
 import { part } from "./parts.js";
+import { clockLines } from "./time.js";
 import { count, states, when } from "./words.js";
 /** @import { State, Status } from "./types.js" */
 
@@ -57,7 +58,11 @@ function update(element, children) {
 /** @param {Status} status */
 export function showStanding(status) {
   online = status.online;
-  const lines = [serverLine(status), status.reading && "This phone is still reading its records."];
+  const lines = [
+    serverLine(status),
+    ...clockLines(status),
+    status.reading && "This phone is still reading its records.",
+  ];
   update(
     part("banners"),
     lines.filter(Boolean).map((line) => h("p", {}, line)),

@@ -24,6 +24,8 @@ export interface Status {
   lacks: string;
   busy: boolean;
   version: number;
+  clock: { correction: number; dispute: number; set_back: boolean };
+  zone: string;
   news?: string[];
 }
 
@@ -46,6 +48,7 @@ export interface Alert {
   text: string;
   time: number;
   acknowledged: boolean;
+  remedy?: string;
 }
 
 export type Place = { ward: string; bed?: string };
@@ -79,6 +82,7 @@ export interface Summary {
   unsorted?: Unsorted[];
   group_withheld?: boolean;
   allergies: { substance: string; reaction?: string }[];
+  due?: { drug: string; at: number }[];
   discharged?: string;
   merged_into?: string;
   keys: string[];
@@ -95,7 +99,9 @@ export interface Order {
   every_h?: number;
   unread_every?: string;
   stopped?: boolean;
+  on_hold?: boolean;
   last_dose?: number;
+  withheld?: { at: number; reason?: string };
   due: number;
   due_at?: number;
 }
@@ -114,7 +120,7 @@ export interface Page {
 
 export interface Chart extends Page, Summary {
   orders: Order[];
-  vitals?: Line;
+  signs: { name: string; value: string; at: number }[];
   surgeries: Line[];
 }
 
@@ -209,5 +215,9 @@ export interface Calls {
   /** Gives the text of the QR code in a picture, or nothing. The pixels are grey, in base 64. */
   scan(picture: { width: number; pixels: string }): string;
   unknown(): { key: string; alias: string };
+  warnings(draft: { write: Write; now: number }): string[];
+  readNumber(typed: string): number;
+  /** Gives two moments for a time in the hour that repeats. */
+  readTime(typed: string): number[];
   write(write: Write): string;
 }

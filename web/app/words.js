@@ -1,5 +1,6 @@
 // Puts values into the words that staff see.
-/** @import { Chart, Order, State, Summary, Unit } from "./types.js" */
+import { when } from "./time.js";
+/** @import { Alert, Chart, Order, State, Summary, Unit } from "./types.js" */
 
 /** @type {Record<State, string>} */
 export const states = { local: "Only on this phone", stamped: "Sending", safe: "Saved", refused: "Not accepted" };
@@ -13,19 +14,7 @@ export const fates = {
   discarded: "Discarded",
 };
 
-const timeOfDay = new Intl.DateTimeFormat("en-GB", { hour: "2-digit", minute: "2-digit" });
-const dayOfYear = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
-
-/**
- * A time such as 02:56, with its date unless that is today.
- * @param {number} ms
- */
-export function when(ms) {
-  const date = new Date(ms);
-  if (Number.isNaN(date.getTime())) return "an impossible time";
-  const today = date.toDateString() === new Date().toDateString();
-  return today ? timeOfDay.format(date) : `${dayOfYear.format(date)} ${timeOfDay.format(date)}`;
-}
+export { when };
 
 /**
  * @param {number} n
@@ -50,18 +39,36 @@ export const orderText = ({ drug, dose, route, every_h }) =>
   [drug, dose, route, every_h && `every\u00a0${every_h}\u00a0h`].filter(Boolean).join(" ");
 
 /** @param {Order} order */
-export const orderTimes = ({ last_dose, due_at, unread_every }) =>
+export const orderTimes = ({ last_dose, withheld, on_hold, due_at, unread_every }) =>
   dotted(
+    on_hold && "On hold",
     last_dose ? `Last given ${when(last_dose)}` : "Not given yet",
+    withheld && `withheld ${when(withheld.at)}${withheld.reason ? ` (${withheld.reason})` : ""}`,
     due_at && `due ${when(due_at)}`,
     unread_every && `may repeat: “${unread_every}” was not understood, so no later dose will show as due`,
   );
 
 /**
- * The latest vitals, with when they were taken.
+ * The latest of each vital sign, with when it was taken. The newest come first.
  * @param {Chart} chart
  */
-export const vitalsText = ({ vitals, at }) => vitals && `${vitals.text} (${when(at[vitals.id] ?? vitals.time)})`;
+export function vitalsText({ signs }) {
+  const times = [...new Set(signs.map((sign) => sign.at))].sort((a, b) => b - a);
+  const sets = times.map((at) => {
+    const readings = signs.filter((sign) => sign.at === at).map((sign) => `${sign.name} ${sign.value}`);
+    return `${readings.join(", ")} (${when(at)})`;
+  });
+  return sets.length > 0 ? `Vitals: ${sets.join("; ")}` : undefined;
+}
+
+/**
+ * The alerts that a chart shows. A dispute stays, acknowledged or not, until it is settled.
+ * @param {Alert[]} alerts
+ */
+export const standingAlerts = (alerts) => alerts.filter((alert) => !alert.acknowledged || alert.remedy);
+
+/** @param {Alert} alert */
+export const alertText = ({ text, remedy }) => (remedy ? `${text} ${remedy}` : text);
 
 /** @param {string} ward */
 export const wardName = (ward) => (/^(\d+|\w)$/.test(ward) ? `Ward ${ward}` : ward);

@@ -50,7 +50,7 @@ export function transfusionForm(chart) {
   };
   const fields = [
     labelFields(),
-    number("volume_ml", "Volume, ml", 2000),
+    number("volume_ml", "Volume, ml"),
     tick("emergency", "Emergency release"),
     text("reaction", "Reaction, if any"),
   ];

@@ -40,10 +40,10 @@ export function vitalsForm(chart) {
     return { body };
   };
   const fields = [
-    pair(number("pulse", "Pulse", 350), number("resp", "Breaths a minute", 120)),
-    pair(number("systolic", "BP systolic", 350), number("diastolic", "BP diastolic", 250)),
-    pair(number("spo2", "SpO₂ %", 100), number("temp", "Temperature °C", 47)),
-    pair(number("gcs", "GCS (3 to 15)", 15), number("pain", "Pain (0 to 10)", 10)),
+    pair(number("pulse", "Pulse"), number("resp", "Breaths a minute")),
+    pair(number("systolic", "BP systolic"), number("diastolic", "BP diastolic")),
+    pair(number("spo2", "SpO₂ %"), number("temp", "Temperature °C")),
+    pair(number("gcs", "GCS (3 to 15)"), number("pain", "Pain (0 to 10)")),
   ];
   return chartForm(chart, { title: "Vitals", kind: "vitals", fields, prepare });
 }
@@ -72,7 +72,7 @@ export function surgeryForm(chart) {
     moment("start", "Start"),
     moment("end", "End"),
     prose("findings", "Findings"),
-    pair(number("blood_loss_ml", "Blood loss, ml", 50_000), number("packs_left", "Packs left in", 100)),
+    pair(number("blood_loss_ml", "Blood loss, ml"), number("packs_left", "Packs left in")),
     text("planned_return", "Planned return to theatre"),
   ];
   return chartForm(chart, { title: "Surgery note", kind: "surgery", fields });

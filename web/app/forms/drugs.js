@@ -5,10 +5,17 @@ import { choice, number, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
 /** @import { Body, Chart, Order } from "../types.js" */
 
-const earlyMs = 30 * 60_000; // a dose within this of its time is on time
-
-const drugFields = () => [
-  text("drug", "Drug", required),
+/**
+ * It offers the names of the open orders, since a dose counts against the order of the same name.
+ * @param {Chart} chart
+ */
+const drugFields = ({ orders }) => [
+  text("drug", "Drug", { ...required, list: "ordered" }),
+  h(
+    "datalist",
+    { id: "ordered" },
+    orders.map((order) => h("option", { value: order.drug })),
+  ),
   text("dose", "Amount, with its unit", required),
   choice("route", "Route", ["IV", "IM", "oral", "other"]),
 ];
@@ -19,7 +26,7 @@ const orderCard = (order) =>
 
 /** @param {Chart} chart */
 export function orderForm(chart) {
-  const fields = [...drugFields(), number("every_h", "Every how many hours (empty for once)", 720)];
+  const fields = [...drugFields(chart), number("every_h", "Every how many hours (empty for once)")];
   return chartForm(chart, { title: "Drug order", kind: "drug_order", fields });
 }
 
@@ -37,7 +44,7 @@ export function stopForm(chart, order) {
 }
 
 /**
- * A dose of an order, or one that had none.
+ * A dose of an order, or of any drug.
  * @param {Chart} chart
  * @param {Order} [order]
  */
@@ -48,14 +55,10 @@ export function doseForm(chart, order) {
     const given = outcome === "given";
     if (!given && !body.reason) throw new Error("Say why it was not given");
     if (given && body.reason) throw new Error("There is a reason for not giving it, but it is marked as given");
-    const early = given && order?.last_dose && (order.due_at ?? 0) - earlyMs > Number(body.at ?? Date.now());
-    return {
-      body: { ...against, ...body, given },
-      warnings: early ? [`This dose is early. ${orderTimes(order)}.`] : [],
-    };
+    return { body: { ...against, ...body, given } };
   };
   const fields = [
-    order ? [orderCard(order), text("dose", "Amount, with its unit", { value: order.dose })] : drugFields(),
+    order ? [orderCard(order), text("dose", "Amount, with its unit", { value: order.dose })] : drugFields(chart),
     choice("outcome", "Was it given?", ["given", "not_given"], { chosen: "given" }),
     text("reason", "If not, why"),
   ];

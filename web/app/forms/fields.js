@@ -24,13 +24,11 @@ export const prose = (name, label, attributes) =>
   h("label", {}, label, h("textarea", { name, rows: 4, ...attributes }));
 
 /**
- * The limit is there to catch a slip of the finger, not to judge a patient.
+ * A browser's own number field drops a decimal comma, and other scripts' digits, as they are typed.
  * @param {string} name
  * @param {string} label
- * @param {number} max
  */
-export const number = (name, label, max) =>
-  text(name, label, { type: "number", inputmode: "decimal", min: 0, max, step: "any" });
+export const number = (name, label) => text(name, label, { inputmode: "decimal", dir: "ltr", "data-number": true });
 
 /**
  * @param {string} name
@@ -76,26 +74,15 @@ export const pair = (...fields) => h("div", { class: "grid" }, fields);
 export const groups = ["O-", "O+", "A-", "A+", "B-", "B+", "AB-", "AB+"];
 
 /** @param {HTMLInputElement | HTMLTextAreaElement} field */
-function valueOf(field) {
-  switch (field.type) {
-    case "checkbox":
-      return true;
-    case "number":
-      return Number(field.value);
-    case "datetime-local":
-      return new Date(field.value).getTime();
-    default:
-      return field.value.trim();
-  }
-}
+const valueOf = (field) => (field.type === "checkbox" ? true : field.value.trim());
 
 /**
- * What has been filled in. Empty fields are left out.
+ * What has been filled in, as it was typed. Empty fields are left out.
  * @param {HTMLFormElement} form
  * @returns {Body}
  */
 export function read(form) {
-  const selector = "input:checked, input:not([type=radio], [type=checkbox]), textarea";
+  const selector = "input:checked:not(.aside *), input:not([type=radio], [type=checkbox]), textarea";
   const fields = /** @type {(HTMLInputElement | HTMLTextAreaElement)[]} */ ([...form.querySelectorAll(selector)]);
   return Object.fromEntries(fields.filter((field) => field.value.trim()).map((field) => [field.name, valueOf(field)]));
 }

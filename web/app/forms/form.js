@@ -1,10 +1,13 @@
 // What every form does: it checks, warns, and records once however often it is submitted.
 import { fill, h } from "../../common/dom.js";
+import { call } from "../engine.js";
 import { current, leave } from "../navigation.js";
 import { patientHeading } from "../parts.js";
 import { record, steady } from "../record.js";
-import { reason, when } from "../words.js";
-import { moment, read, text } from "./fields.js";
+import { siteNow } from "../time.js";
+import { reason } from "../words.js";
+import { moment, text } from "./fields.js";
+import { interpret } from "./interpret.js";
 /** @import { Child } from "../../common/dom.js" */
 /** @import { Screen } from "../navigation.js" */
 /** @import { Body, Chart, Entity } from "../types.js" */
@@ -55,6 +58,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
   const [news, messages] = [h("div", { role: "alert" }), h("div", { role: "alert" })];
   const submit = h("button", { class: "primary wide" }, "Record");
   let warned = "";
+  let firstPressed = 0;
 
   /**
    * @param {string[]} texts
@@ -70,15 +74,17 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
   }
 
   async function attempt() {
-    const { body, entity = focus, also, warnings = [], next } = await prepare(read(form));
-    if (Number(body.at) > Date.now()) warnings.push(`${when(Number(body.at))} is in the future.`);
+    const { body, entity = focus, also, warnings = [], next } = await prepare(await interpret(form));
+    const write = { ...entity, kind, also, body, form: token };
+    if (!warned) firstPressed = siteNow();
+    warnings.push(...(await call("warnings", { write, now: firstPressed })));
     if (warnings.length > 0 && warnings.join() !== warned) {
       warned = warnings.join();
       say(warnings, "Record anyway");
       return steady();
     }
     answers.inert = true; // the engine keeps the first body that it is sent, so a later change would be lost
-    await record({ ...entity, kind, also, body, form: token }).finally(() => (answers.inert = false));
+    await record(write).finally(() => (answers.inert = false));
     form.inert = true;
     if (current() === screen) await leave(next);
   }

@@ -6,6 +6,7 @@ import { required, text } from "../forms/fields.js";
 import { listStanding } from "../lacks.js";
 import { open } from "../navigation.js";
 import { button, empty, section } from "../parts.js";
+import { siteNow } from "../time.js";
 import { capital, count, dotted, fates, reason, when } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { caveats, history, linesAtATime } from "./history.js";
@@ -16,7 +17,7 @@ import { caveats, history, linesAtATime } from "./history.js";
 function expiry({ expires, unread_expires }) {
   if (unread_expires) return `MAY HAVE EXPIRED: “${unread_expires}” was not understood`;
   if (!expires) return "expiry not known";
-  return expires < Date.now() ? "EXPIRED" : `expires ${when(expires)}`;
+  return expires < siteNow() ? "EXPIRED" : `expires ${when(expires)}`;
 }
 
 /** @param {Match} patient */

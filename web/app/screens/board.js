@@ -5,12 +5,24 @@ import { registerForm, registerUnknown } from "../forms/identity.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
+import { siteNow, when } from "../time.js";
 import { count, dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Summary } from "../types.js" */
 
 const rowsAtATime = 40;
+
+/**
+ * The doses that are due now or, if there are none, the next one.
+ * @param {Summary} patient
+ */
+function dueLine({ due = [] }) {
+  const late = due.filter((dose) => dose.at <= siteNow());
+  const doses = (late.length > 0 ? late : due.slice(0, 1)).map((dose) => `${dose.drug} ${when(dose.at)}`).join(", ");
+  if (late.length > 0) return h("small", { class: "caution" }, `Due: ${doses}`);
+  return due.length > 0 && h("small", {}, `Next: ${doses}`);
+}
 
 /** @param {Summary} patient */
 function row(patient) {
@@ -25,6 +37,7 @@ function row(patient) {
       h("strong", {}, nameOf(patient)),
       h("small", {}, dotted(bedOf(patient), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
+      dueLine(patient),
       alerts > 0 && h("small", { class: "caution" }, `${count(alerts, "alert")} to check`),
     ),
   );

@@ -8,6 +8,7 @@ import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
 import { open, refresh } from "../navigation.js";
 import { button, patientHeading, section } from "../parts.js";
+import { siteNow } from "../time.js";
 import { orderText, orderTimes, vitalsText } from "../words.js";
 import { caveats, history, linesAtATime } from "./history.js";
 import { identityDoubts, unknownWristband } from "./identity.js";
@@ -35,7 +36,7 @@ const actions = () => ({
  * @param {Order} order
  */
 function orderRow(chart, order) {
-  const due = order.due_at === undefined || order.due_at <= Date.now(); // one with no time may be
+  const due = order.due_at === undefined || order.due_at <= siteNow(); // one with no time may be
   return h(
     "div",
     { class: "card split" },
@@ -44,6 +45,12 @@ function orderRow(chart, order) {
     button("Give", () => open(doseForm(chart, order)), "primary"),
   );
 }
+
+/**
+ * @param {Order} a
+ * @param {Order} b
+ */
+const soonestFirst = (a, b) => (a.due_at ?? 0) - (b.due_at ?? 0);
 
 /**
  * @param {string} key
@@ -59,7 +66,7 @@ export function chartScreen(key) {
   const draw = async () => {
     const chart = await call("chart", query);
     if (chart.records === 0 && !meant) return unknownWristband(chart, openAnyway);
-    const { vitals, keys, complaint } = chart;
+    const { keys, complaint } = chart;
     const buttons = Object.entries(actions()).map(([label, form]) => button(label, () => open(form(chart))));
     return [
       patientHeading(chart),
@@ -67,12 +74,12 @@ export function chartScreen(key) {
       ...identityDoubts(chart),
       keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
       complaint && h("p", {}, complaint),
-      vitals && h("p", {}, vitalsText(chart)),
-      h("div", { class: "grid three" }, buttons),
+      chart.signs.length > 0 && h("p", {}, vitalsText(chart)),
       section(
         "Drugs",
-        chart.orders.map((order) => orderRow(chart, order)),
+        chart.orders.toSorted(soonestFirst).map((order) => orderRow(chart, order)),
       ),
+      h("div", { class: "grid three" }, buttons),
       ...history(chart, query),
     ];
   };

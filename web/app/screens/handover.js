@@ -4,7 +4,18 @@ import { call } from "../engine.js";
 import { listStanding } from "../lacks.js";
 import { refresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
-import { count, dotted, nameOf, orderText, orderTimes, vitalsText, wardName } from "../words.js";
+import { inFull, siteNow } from "../time.js";
+import {
+  alertText,
+  count,
+  dotted,
+  nameOf,
+  orderText,
+  orderTimes,
+  standingAlerts,
+  vitalsText,
+  wardName,
+} from "../words.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
 
@@ -14,7 +25,7 @@ const line = (text) => text && h("p", {}, text);
 /** @param {Chart} chart */
 function row(chart) {
   const { key, sex, age, blood_group, orders, surgeries } = chart;
-  const alerts = chart.alerts.filter((alert) => !alert.acknowledged);
+  const alerts = standingAlerts(chart.alerts);
   return h(
     "tr",
     {},
@@ -25,7 +36,13 @@ function row(chart) {
       h("small", {}, dotted(bedOf(chart), key, sex, age && `age ${age}`, blood_group)),
       chart.allergies.length > 0 && h("p", { class: "danger" }, `Allergic to ${substances(chart)}`),
     ),
-    h("td", {}, line(chart.complaint), line(surgeries.at(-1)?.text), line(vitalsText(chart))),
+    h(
+      "td",
+      {},
+      line(chart.complaint),
+      surgeries.map((note) => line(note.text)),
+      line(vitalsText(chart)),
+    ),
     h(
       "td",
       {},
@@ -34,7 +51,7 @@ function row(chart) {
     h(
       "td",
       {},
-      alerts.map((alert) => line(alert.text)),
+      alerts.map((alert) => line(alertText(alert))),
       !chart.complete && h("small", { class: "caution" }, chart.lacks),
     ),
   );
@@ -54,7 +71,7 @@ export function handoverScreen({ ward, name }) {
   const draw = async () => {
     const { notice, nothing } = await listStanding();
     const charts = await call("handover");
-    const made = new Date().toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+    const made = inFull(siteNow());
     const columns = ["Patient", "Condition", "Drugs", "To check"].map((title) => h("th", { scope: "col" }, title));
     return [
       button("Print", printAfresh, "primary wide"),

@@ -5,22 +5,29 @@ import { correctionForm } from "../forms/correction.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { stateTag } from "../standing.js";
-import { dotted, when } from "../words.js";
+import { alertText, dotted, standingAlerts, when } from "../words.js";
 /** @import { Chart, Line, Page } from "../types.js" */
 
 /** How many records a chart shows at first, and how many more each time it is asked. */
 export const linesAtATime = 30;
 
+/** An outage leaves many notices of late records, which must not bury a conflict. */
+const lateAtATime = 3;
+
 /**
- * The chart's one sentence, then its open alerts.
+ * The chart's one sentence, then every conflict, then the latest records that arrived late.
  * @param {Page} page
  */
 export function caveats(page) {
-  const alerts = page.alerts.filter((alert) => !alert.acknowledged);
+  const alerts = standingAlerts(page.alerts);
+  const conflicts = alerts.filter((alert) => alert.kind !== "late");
+  const late = alerts.filter((alert) => alert.kind === "late");
+  const more = late.length - lateAtATime;
   return [
     h("p", { class: page.complete ? "lacks" : "lacks caution" }, page.lacks),
-    ...alerts.slice(-3).map((alert) => h("p", { class: "problem" }, alert.text)),
-    alerts.length > 3 && h("p", { class: "problem" }, `${alerts.length - 3} more alerts are in the inbox.`),
+    ...conflicts.map((alert) => h("p", { class: "problem" }, alertText(alert))),
+    ...late.slice(-lateAtATime).map((alert) => h("p", { class: "lacks caution" }, alert.text)),
+    more > 0 && h("p", { class: "lacks caution" }, `${more} more that arrived late: see the inbox.`),
   ];
 }
 

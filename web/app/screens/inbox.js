@@ -5,7 +5,7 @@ import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
 import { button, empty } from "../parts.js";
 import { record, steady } from "../record.js";
-import { reason, when } from "../words.js";
+import { alertText, reason, when } from "../words.js";
 import { unitScreen } from "./blood.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
@@ -36,7 +36,7 @@ function card(notice) {
     "article",
     { class: alert?.kind === "late" ? "card late" : "card conflict" },
     h("div", { class: "split" }, h("strong", {}, about), h("small", {}, when(time))),
-    h("p", {}, text),
+    h("p", {}, alert ? alertText(alert) : text),
     h(
       "div",
       { class: "grid" },
