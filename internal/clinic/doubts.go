@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 )
@@ -27,10 +28,19 @@ var likelyRanges = map[string][]likelyRange{
 	KindSurgery:     {{"blood_loss_ml", "blood loss", 0, 50_000}, {"packs_left", "packs", 0, 100}},
 }
 
+// excludes reports whether a record has the number, and it is out of range.
+func (likely likelyRange) excludes(r *Record) (n float64, outside bool) {
+	if !bytes.Contains(r.Body, []byte(likely.field)) { // which is quicker than parsing
+		return 0, false
+	}
+	n, ok := r.Number(likely.field)
+	return n, ok && (n < likely.least || n > likely.most)
+}
+
 // doubts lists what can be read in a record, but is unlikely to be what was meant.
 func (r *Record) doubts() (doubts []string) {
 	for _, likely := range likelyRanges[r.Kind] {
-		if n, ok := r.Number(likely.field); ok && (n < likely.least || n > likely.most) {
+		if n, outside := likely.excludes(r); outside {
 			doubts = append(doubts, fmt.Sprintf("%s %v is outside %v to %v", likely.name, n, likely.least, likely.most))
 		}
 	}

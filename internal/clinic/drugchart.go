@@ -15,6 +15,7 @@ type drugChart struct {
 	doses  []Dose
 	byTime []*Dose
 	byID   map[event.ID]*Order
+	byDrug map[string][]*Order // by key, without most of those that are spent
 	keys   drugKeys
 }
 
@@ -35,7 +36,7 @@ func (s Site) Orders(key string) ([]Order, []Dose, error) {
 }
 
 func (h history) drugChart() *drugChart {
-	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, keys: drugKeys{}}
+	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, byDrug: map[string][]*Order{}, keys: drugKeys{}}
 	c.readOrders(h.of(KindOrder))
 	for _, r := range h.of(KindDose) {
 		if !r.EnteredInError() {
@@ -67,7 +68,10 @@ func (c *drugChart) readOrders(events history) {
 		}
 	}
 	for i := range c.orders {
-		c.byID[c.orders[i].ID] = &c.orders[i]
+		o := &c.orders[i]
+		key := c.keys.of(o.Drug)
+		c.byID[o.ID] = o
+		c.byDrug[key] = append(c.byDrug[key], o)
 	}
 	for _, stop := range stops {
 		if o := c.byID[stop.Ref("stop")]; o != nil {
@@ -97,12 +101,11 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 	}
 	var best *Order
 	bestFit := 0
-	for i := range c.orders {
-		o := &c.orders[i]
-		if o.spent || c.keys.of(o.Drug) != c.keys.of(d.Drug) {
-			continue
-		}
-		if fit := o.fit(d); fit > bestFit {
+	route := d.record.Field("route")
+	key := c.keys.of(d.Drug)
+	c.byDrug[key] = slices.DeleteFunc(c.byDrug[key], (*Order).Spent)
+	for _, o := range c.byDrug[key] {
+		if fit := o.fit(d, route); fit > bestFit {
 			best = o
 			bestFit = fit
 		}
@@ -111,8 +114,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 }
 
 // fit says how well a dose of the order's drug suits it, from zero for not at all.
-func (o *Order) fit(d *Dose) int {
-	route := d.record.Field("route")
+func (o *Order) fit(d *Dose, route string) int {
 	begun := o.Time < d.At+atTheTime.Milliseconds()
 	switch {
 	case route != "" && o.Route != "" && !strings.EqualFold(route, o.Route):

@@ -41,7 +41,11 @@ func ParseNumber(typed string) (float64, error) {
 
 // ambiguity says how a number in some text could be misread a thousandfold, or nothing.
 func ambiguity(text string) string {
-	found := twoWays.FindStringSubmatch(plainDigits(text))
+	plain := plainDigits(text)
+	if !strings.ContainsAny(plain, ".,") { // which is quicker than matching
+		return ""
+	}
+	found := twoWays.FindStringSubmatch(plain)
 	if found == nil {
 		return ""
 	}

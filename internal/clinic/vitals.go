@@ -13,6 +13,8 @@ type Sign struct {
 	Value  string   `json:"value"` // as it was written
 	At     int64    `json:"at"`
 	Record event.ID `json:"record"`
+	// Unlikely is set on a reading that is probably a slip of the finger.
+	Unlikely bool `json:"unlikely,omitempty"`
 }
 
 // A measure is a vital sign, and the fields that a reading of it is in.
@@ -44,6 +46,14 @@ func (m measure) in(r *Record) string {
 	return joined("/", systolic, diastolic)
 }
 
+func (m measure) unlikelyIn(r *Record) bool {
+	outside := slices.ContainsFunc(likelyRanges[KindVitals], func(likely likelyRange) bool {
+		_, outside := likely.excludes(r)
+		return outside && slices.Contains(m.fields, likely.field)
+	})
+	return outside || len(m.fields) > 1 && r.pressureDoubt() != ""
+}
+
 // mayBeIn is a quick test, for a sign that a long chart has never had.
 func (m measure) mayBeIn(r *Record) bool {
 	return slices.ContainsFunc(m.fields, func(field string) bool { return bytes.Contains(r.Body, []byte(field)) })
@@ -55,7 +65,7 @@ func signs(vitals history) []Sign {
 	for _, m := range measures {
 		for _, r := range slices.Backward(vitals) {
 			if m.mayBeIn(r) && m.in(r) != "" {
-				found = append(found, Sign{Name: m.name, Value: m.in(r), At: r.At(), Record: r.ID})
+				found = append(found, Sign{Name: m.name, Value: m.in(r), At: r.At(), Record: r.ID, Unlikely: m.unlikelyIn(r)})
 				break
 			}
 		}

@@ -120,7 +120,7 @@ export interface Page {
 
 export interface Chart extends Page, Summary {
   orders: Order[];
-  signs: { name: string; value: string; at: number }[];
+  signs: { name: string; value: string; at: number; unlikely?: boolean }[];
   surgeries: Line[];
 }
 

@@ -53,10 +53,11 @@ export const orderTimes = ({ last_dose, withheld, on_hold, due_at, unread_every 
  * @param {Chart} chart
  */
 export function vitalsText({ signs }) {
-  const times = [...new Set(signs.map((sign) => sign.at))].sort((a, b) => b - a);
-  const sets = times.map((at) => {
-    const readings = signs.filter((sign) => sign.at === at).map((sign) => `${sign.name} ${sign.value}`);
-    return `${readings.join(", ")} (${when(at)})`;
+  const newestFirst = signs.toSorted((a, b) => b.at - a.at);
+  const sets = [...new Set(newestFirst.map((sign) => when(sign.at)))].map((time) => {
+    const taken = signs.filter((sign) => when(sign.at) === time);
+    const readings = taken.map(({ name, value, unlikely }) => `${name} ${value}${unlikely ? " (check)" : ""}`);
+    return `${readings.join(", ")} (${time})`;
   });
   return sets.length > 0 ? `Vitals: ${sets.join("; ")}` : undefined;
 }
