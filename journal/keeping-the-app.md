@@ -23,6 +23,9 @@ The worker of 0.3.0 waits for someone to press a button, and its app, refused by
 pointer takes over unasked, and that page reloads. The price is a half-typed form, once. The alternative was a tablet that stayed cut off until someone restarted it.
 The same worker asks for its files as a first install does. As an update they would wait for the rebuild, which was waiting for that phone.
 
+**A wrong guess:** that a typed address need not be kept, since a server that admits the phone gives it its addresses. Against a build with a higher protocol, the app
+fetched its update from the typed address, restarted, and no longer knew where the server was. It now keeps the address that last gave it a signed statement.
+
 Nothing can reach a 0.3.0 app whose address is gone: its page may not fetch from another origin.
 
 ## The queue

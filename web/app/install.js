@@ -1,7 +1,7 @@
 // Keeps the app on the phone, whole and up to date. The service worker holds the files, and the server decides when
 // they may be fetched.
 import { call } from "./engine.js";
-import { askAbout, noteSite } from "./sites.js";
+import { askAbout, currentSite, noteSite } from "./sites.js";
 /** @import { Kept, Release, Status } from "./types.js" */
 
 /** How long to leave between looks at the phone's own files. */
@@ -66,7 +66,7 @@ async function look() {
 /** Learns the site's name from whichever server answers, and has its release fetched. */
 async function askServer() {
   const { statement, from } = await askAbout(await call("servers"));
-  noteSite(statement);
+  noteSite(statement, from);
   if (!kept) await install(); // the browser has removed the worker
   if (
     !kept?.whole ||
@@ -85,6 +85,10 @@ const rest = (ms) => new Promise((rested) => setTimeout(rested, ms));
  * @param {() => Status} status
  */
 export async function keepInstalled(status) {
+  // A server that refused the last release never gave the engine its address, and the restart forgot any that was typed.
+  const address = currentSite()?.address;
+  if (address !== undefined && !(await call("servers")).includes(address) && !status().online)
+    await call("lookAt", address);
   for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs)) {
     await look();
     const calm = kept?.whole && status().online;

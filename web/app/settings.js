@@ -5,6 +5,7 @@
  * @property {string} name
  * @property {string} key
  * @property {boolean} practice
+ * @property {string} [address] Where one of its servers last answered.
  * @property {number} unsaved How many records were not yet saved when the phone last left it.
  */
 

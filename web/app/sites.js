@@ -24,8 +24,11 @@ function note(facts) {
   change({ sites: { ...settings().sites, [store]: site } });
 }
 
-/** @param {Statement} statement From a server of the current site. */
-export const noteSite = ({ site, key, practice }) => note({ name: site, key, practice });
+/**
+ * @param {Statement} statement From a server of the current site.
+ * @param {string} [address] That server's.
+ */
+export const noteSite = ({ site, key, practice }, address) => note({ name: site, key, practice, address });
 
 /**
  * Asks some addresses about their site, and gives the first answer that the right site has signed.

@@ -166,6 +166,22 @@ test("the console, from first run to rebuild", async (t) => {
     await sees("This server's address");
   });
 
+  await t.test("a server that has lost touch is not called whole, and a roster in doubt can be confirmed", async () => {
+    await page.route("**/api/v1/status", async (route) => {
+      const status = await (await route.fetch()).json();
+      await route.fulfill({
+        json: { ...status, state: "whole", stale: true, except: ["see `lifeboat confirm-roster`"] },
+      });
+    });
+    await sees("Out of touch with the phones");
+    page.removeAllListeners("dialog").on("dialog", (dialog) => void dialog.accept());
+    await Promise.all([
+      page.waitForResponse("**/api/v1/roster-confirmations"),
+      press(page, "The list of phones is complete"),
+    ]);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   await t.test("one slow answer does not leave its card stale", async () => {
     await page.clock.install();
     const stalled = await new Promise((asked) => void page.route("**/api/v1/exposure", asked, { times: 1 }));
