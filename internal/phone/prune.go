@@ -148,10 +148,10 @@ func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 		if ofTerm := known.OfTerm(it.Span.Term); stamped.Overlaps(it.Span) || it.Span.To == ofTerm[len(ofTerm)-1].To {
 			parts |= run.Index // it is a receipt, or the proof of how far a term went
 		}
-		if duty {
+		p.shrink(it, parts)
+		if duty && !slices.Contains(p.stock.Suspended(), it) { // one that could not be read is still there
 			p.setDuty(p.state.Duty.Minus(event.Spans{it.Span}))
 		}
-		p.shrink(it, parts)
 	}
 }
 
