@@ -22,11 +22,11 @@ func TestAsOfDoesNotPassAWriteThatWaitsBehindAnUpload(t *testing.T) {
 		return true
 	}
 	for range 100 {
-		s.writeLarge(s.phones[0], 1_000)
+		s.writeLarge(s.phones[0], 2_000)
 	}
 	for s.server.Status().Events < 102 {
-		s.now.Mono += 20 * time.Millisecond
-		s.now.Wall += 20
+		s.now.Mono += 400 * time.Millisecond
+		s.now.Wall += 400
 		s.server.Tick(s.now)
 		s.step()
 		if wrote.IsZero() && s.fetched > 0 {

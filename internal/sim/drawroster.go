@@ -60,12 +60,12 @@ func (a *author) foundersApart() {
 
 // clonesByTurns uses one phone's folder on two devices that are never in reach together, and each start afresh.
 func (a *author) clonesByTurns() {
-	first, second := a.one(), a.one()
-	if first == second || a.losses == 0 {
+	first, second := a.one(), a.phones
+	if a.losses == 0 {
 		return
 	}
-	a.say("phone_backup %d image=kept\nphone_changes_side %d side=2", first, second)
-	a.lose("phone_restored %d image=kept copy_of=%d", second, first)
+	a.lose("phone_cloned %d side=2", first)
+	a.phones++
 	for range 2 + a.IntN(4) {
 		a.say("phone_changes_side %d side=2\nphone_power_cut %[1]d\nwrite %[1]d", first)
 		a.say("phone_changes_side %d side=0\nphone_power_cut %[1]d\nwait %s", second, a.between(5*time.Second, 20*time.Second))

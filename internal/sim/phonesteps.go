@@ -48,6 +48,7 @@ var phoneSteps = map[string]func(*device, line){
 
 // operatorSteps apply to lost phones too.
 var operatorSteps = map[string]func(*device, line){
+	"phone_cloned":        (*device).clone,
 	"operator_writes_off": (*device).writeOff,
 	"operator_revokes":    (*device).revoke,
 }

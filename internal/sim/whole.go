@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -40,6 +41,21 @@ func (d *device) noteHeard() {
 func (d *device) harm() {
 	d.world.harmed = true
 	d.world.forgetful[d.id] = true
+}
+
+// clone copies the phone's folder to a new device, which takes the next number, and starts on the given side.
+func (d *device) clone(l line) {
+	w := d.world
+	image := line{options: map[string]string{"image": "clone", "copy_of": fmt.Sprint(slices.Index(w.phones, d))}}
+	second := w.newDevice("clone", d.ward, w.root.Key())
+	second.side = l.number("side", 0)
+	w.phones = append(w.phones, second)
+	if d.app != nil && d.joined != 0 {
+		d.backUp(image)
+		second.restore(image)
+	} else {
+		second.lose()
+	}
 }
 
 // rotRoster damages one piece of the roster, and leaves no trace of that, as after a compaction.

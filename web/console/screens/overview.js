@@ -86,7 +86,10 @@ function verdict(status) {
     case "gaps":
       return ["Some records are missing", `${count(status.missing, "record")} that no phone within reach has.`];
     case "caught-up":
-      return ["Caught up", `Nothing is known to be missing, but there may be more. ${status.unheard.length ? unheard : ""}`];
+      return [
+        "Caught up",
+        `Nothing is known to be missing, but there may be more. ${status.unheard.length ? unheard : ""}`,
+      ];
     default:
       return [status.except.length > 0 ? "Whole, with exceptions" : "Whole", `As of ${moment(status.as_of)}.`];
   }
