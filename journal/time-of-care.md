@@ -27,7 +27,7 @@ every write then behave as they did, and a mistyped year outranks nothing.
 
 `TestTheOrderOfTypingNeverChangesWhatIsCurrent` draws 500 shifts of 2 to 13 acts. It types each once as it happened, and six times
 with a random part held back on paper and typed in a random order, between the live writes and after them. Triage, place, vitals, the next dose,
-the unit's custody and the alerts must all be equal.
+the unit's custody and the alerts must all be equal. The fold of 0.3.0 fails 383 of the 500, with the vitals left out.
 
 It failed my first version at once. I had kept the marked and the unmarked records in two lists and joined them, but the fold takes a phone to have
 seen all its own *earlier* writes without checking which is earlier. Out of history order, a phone's live triage had "seen" the paper
@@ -55,3 +55,16 @@ the open order of that drug which fits best. It is strict where a mistake hides 
 order, and potassium chloride is not sodium chloride. It is loose where a mistake costs one more tap: warnings match parts of words.
 
 `5.000` is 5 in one country and 5000 in the next, and a team has both. A number field refuses it, an amount draws a warning, and FHIR gets no quantity.
+
+## What it costs
+
+One run each of `BenchmarkPatient` and `BenchmarkExport`, on 2 threads of a busy AMD EPYC, so rough. The later figures include the new rules for keys and merges.
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| A chart of 2,000 records; of 100,000 | 3.7 ms; 200 ms | 5.0 ms; 251 ms |
+| CSV, events a second | 458,000 | 248,000 |
+| FHIR, events a second | 105,000 | 74,000 |
+| JSON Lines, which none of this touches | 2,950,000 | 1,910,000 to 2,380,000 |
+
+Matching each key against what a spreadsheet would convert was 18% of the CSV's profile, until keys such as `P-104` skipped it.

@@ -212,6 +212,8 @@ test("doses, numbers and times", async (t) => {
     await a.openChart("P-3");
     await a.sees(/Triages disagree: .* Triage again to settle it\./);
     await picture(a, "dispute");
+    const { patient } = await site.api("charts/patient/P-3");
+    assert.match(patient.alerts[0].text, new RegExp(`red by Amina at ${typed(patient.triage.time).slice(-5)}`));
     await a.record("Triage", { "Yellow: delayed": true });
     await a.page.getByText("Triages disagree").waitFor({ state: "detached" });
   });
