@@ -48,6 +48,14 @@ func TestCareThatWasDoneEarlierReplacesNothingLater(t *testing.T) {
 	equal(t, "unit", []any{u.Fate, u.LongestOut, len(u.Alerts)}, []any{clinic.FateInStock, (56 * time.Minute).Milliseconds(), 0})
 }
 
+func TestARegistrationFromPaperOnlyFillsBlanks(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"complaint":"sepsis","ward":"2","blood_group":"A+"}`)
+	s.Write(2, "P", "register", `{"complaint":"fever","ward":"1","age":30,"at":%d}`, ago(s, 4*time.Hour))
+	p := patient(t, s, "P")
+	equal(t, "state", []any{p.Complaint, p.Place.Ward, p.Age, p.BloodGroup}, []any{"sepsis", "2", "30", "A+"})
+}
+
 func TestTriageByTimeOfCare(t *testing.T) {
 	live := func(s *clinictest.Story, phone event.PhoneID, category string) *event.Entry {
 		s.Write(phone, "P", "triage", `{"category":%q}`, category)

@@ -122,11 +122,11 @@ func (f *family) namings() map[string]Naming {
 	return namings
 }
 
-// registrations gives the register events with the survivor's last, so that a duplicate's only fill blanks.
+// registrations gives the register events in order of care, with the survivor's last, so that a duplicate's only fill blanks.
 func (p person) registrations() history {
 	var others, own history
 	band := KeyOf(p.survivor)
-	for _, r := range p.of(KindRegister) {
+	for _, r := range p.witness().inCareOrder(p.of(KindRegister)) {
 		if r.band() == band {
 			own = append(own, r)
 		} else {
