@@ -120,7 +120,7 @@ test("patients and bags are never mixed up", async (t) => {
   });
 
   await t.test("blood from the site's own donors is recorded, and an expired bag warns at the fridge", async () => {
-    await a.record("Receive", { [number]: "WBB-014", "O-": true, "Whole blood": true, Expires: "2020-03-01T02:56" });
+    await a.record("Receive", { [number]: "WBB-014", "O-": true, "Whole blood": true, "Expiry date": "2020-03-01" });
     await a.press("Find a unit");
     await a.fill({ "Donation number, or the bag's own number": "wbb 014" });
     await a.page.keyboard.press("Enter");
@@ -158,6 +158,7 @@ test("patients and bags are never mixed up", async (t) => {
       await phone.press("Ward");
       await phone.press(/Girl or Man|Man or Girl/);
       await phone.sees("group in doubt");
+      assert.doesNotMatch(await screenOf(phone), /Nothing is missing/);
     }
     await b.press("Split the chart");
     await b.fill({ "Man · age 52 · Ward B": true, "Their new wristband": "P-202" });

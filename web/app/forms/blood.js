@@ -27,7 +27,8 @@ async function checkLabel({ number, code = "", ...body }, use) {
 
 export function receiveForm() {
   /** @param {Body} filled */
-  const prepare = async (filled) => {
+  const prepare = async ({ last_day, ...filled }) => {
+    filled.expires ??= last_day; // which lasts to the end of that day
     const { key, body, warnings } = await checkLabel(filled, { receiving: true, product: String(filled.product) });
     return { entity: bloodUnit(key), body, warnings };
   };
@@ -35,7 +36,8 @@ export function receiveForm() {
     labelFields(),
     choice("group", "Group", groups, { required: true }),
     choice("product", "Product", ["red_cells", "whole_blood", "plasma", "platelets"], { required: true }),
-    moment("expires", "Expires"),
+    text("last_day", "Expiry date", { type: "date" }),
+    moment("expires", "Or its date and time, if the label gives both"),
     text("holder", "Kept in"),
   ];
   return formScreen(bloodUnit(""), { title: "Receive blood", kind: "blood_receive", fields, prepare });

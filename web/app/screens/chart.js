@@ -70,8 +70,8 @@ export function chartScreen(key) {
     const buttons = Object.entries(actions()).map(([label, form]) => button(label, () => open(form(chart))));
     return [
       patientHeading(chart),
-      ...caveats(chart),
       ...identityDoubts(chart),
+      ...caveats(chart),
       keys.length > 1 && h("p", {}, `One patient with several wristbands: ${keys.join(", ")}`),
       complaint && h("p", {}, complaint),
       chart.signs.length > 0 && h("p", {}, vitalsText(chart)),

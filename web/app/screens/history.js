@@ -20,11 +20,13 @@ const lateAtATime = 3;
  */
 export function caveats(page) {
   const alerts = standingAlerts(page.alerts);
-  const conflicts = alerts.filter((alert) => alert.kind !== "late");
+  // Two people on one chart have a card of their own, which good news above it would weaken.
+  const mixed = alerts.some((alert) => alert.kind === "identity");
+  const conflicts = alerts.filter((alert) => alert.kind !== "late" && alert.kind !== "identity");
   const late = alerts.filter((alert) => alert.kind === "late");
   const more = late.length - lateAtATime;
   return [
-    h("p", { class: page.complete ? "lacks" : "lacks caution" }, page.lacks),
+    !(mixed && page.complete) && h("p", { class: page.complete ? "lacks" : "lacks caution" }, page.lacks),
     ...conflicts.map((alert) => h("p", { class: "problem" }, alertText(alert))),
     ...late.slice(-lateAtATime).map((alert) => h("p", { class: "lacks caution" }, alert.text)),
     more > 0 && h("p", { class: "lacks caution" }, `${more} more that arrived late: see the inbox.`),

@@ -57,7 +57,10 @@ export const identityDoubts = (chart) => [
  * @param {() => unknown} openAnyway
  */
 export async function unknownWristband({ key }, openAnyway) {
-  const [{ ward, online }, { matches }] = await Promise.all([call("status"), call("find", key.match(/\p{N}+/u)?.[0] ?? key)]);
+  const [{ ward, online }, { matches }] = await Promise.all([
+    call("status"),
+    call("find", key.match(/\p{N}+/u)?.[0] ?? key),
+  ]);
   return [
     h("p", { class: "problem" }, `This phone has no patient with wristband ${key}.`),
     !online && h("p", { class: "lacks caution" }, "With no server, another ward may have it, and allergies with it."),
