@@ -64,7 +64,8 @@ Looking for oddly named fields by parsing each body at its first absent field to
 too big to inline. With a scan of the bytes before each colon, and records built in place, there are 7,692. Later timings ran from
 5.7 to 8.7 ms as the machine's load changed, so they do not say how much of the time came back.
 
-Unicode's tables and the new code took the app from 2.65 to 2.72 MB, compressed.
+Unicode's tables and the new code took the app from 2.65 to 2.72 MB, compressed. With time zones it then passed its limit of
+2.90 MB, at 2.92. Six patterns in `clinic` were the app's only use of `regexp`, and matching them by hand gave 2.83 MB.
 
 ## Seen only on the screens
 

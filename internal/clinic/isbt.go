@@ -3,7 +3,6 @@ package clinic
 import (
 	"cmp"
 	"errors"
-	"regexp"
 	"strings"
 )
 
@@ -57,7 +56,7 @@ func UnitKeyOf(number, productCode string, known func(key string) bool) (string,
 		return UnitKey(donation, productCode), nil
 	}
 	written := compact(number)
-	if shown := labelOf(written); written == UnitKey(shown.donation, shown.code) && isbtKey.MatchString(written) {
+	if shown := labelOf(written); written == UnitKey(shown.donation, shown.code) && hasShape(shown.donation, donationShape) {
 		if !known(written) {
 			return "", err
 		}
@@ -71,10 +70,15 @@ func UnitKeyOf(number, productCode string, known func(key string) bool) (string,
 
 // isOwnLabel is false of a scan of an ISBT 128 bar code, and of a donation number that was typed wrongly.
 func isOwnLabel(written string) bool {
-	return written != "" && !strings.ContainsAny(written[:1], "=&") && !mistypedDonation.MatchString(written)
+	const mostDigits = 8 // in a row
+	for run := range strings.FieldsFuncSeq(written, func(r rune) bool { return !strings.ContainsRune(digits, r) }) {
+		if len(run) > mostDigits {
+			return false
+		}
+	}
+	nearlyDonation := len(written) >= donationLength-1 && only(written, isbtAlphabet)
+	return written != "" && !strings.ContainsAny(written[:1], "=&") && !nearlyDonation
 }
-
-var mistypedDonation = regexp.MustCompile(`[0-9]{9}|^[A-Z0-9*]{12,}$`)
 
 // compact gives a label in capitals and the digits 0 to 9, with no spaces.
 func compact(written string) string {

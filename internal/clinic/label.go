@@ -1,9 +1,6 @@
 package clinic
 
-import (
-	"regexp"
-	"strings"
-)
+import "strings"
 
 // A label is what a unit's key says, in the form in which keys are compared.
 type label struct {
@@ -11,23 +8,46 @@ type label struct {
 	code     string // the product code, if any was given, right or wrong
 }
 
-var (
-	// isbtKey is a donation number, as it is stored, scanned or printed, and then perhaps a product code.
-	isbtKey = regexp.MustCompile(`^=?([A-Z][0-9A-Z]{2}[0-9]{10})(?:(?:[0-9]{2})?[0-9A-Z*]?(?:-|$)|)(.*)$`)
-	// isbtCode is a whole product code: five characters for the product, one for the kind of donation, and two for the division.
-	isbtCode = regexp.MustCompile(`^[A-Z][0-9A-Z][0-9]{3}[0-9A-Z]{3}$`)
+const capitals = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+
+// The shapes of a donation number, and of a whole product code: five characters for the product, one for the kind of
+// donation, and two for the division.
+const (
+	donationShape = "Axx9999999999"
+	codeShape     = "Ax999xxx"
 )
 
+// hasShape reports whether text has a capital for each A of a shape, a digit for each 9, and either for each x.
+func hasShape(text, shape string) bool {
+	if len(text) != len(shape) {
+		return false
+	}
+	for i := range len(shape) {
+		fits := shape[i] != '9' && only(text[i:i+1], capitals) || shape[i] != 'A' && only(text[i:i+1], digits)
+		if !fits {
+			return false
+		}
+	}
+	return true
+}
+
+// labelOf reads a donation number as it is stored, scanned or printed, and then perhaps a product code.
 func labelOf(key string) label {
-	parts := isbtKey.FindStringSubmatch(compact(key))
-	if parts == nil {
+	written := strings.TrimPrefix(compact(key), "=")
+	donation := written[:min(len(written), donationLength)]
+	if !hasShape(donation, donationShape) {
 		return label{donation: KeyOf(key)}
 	}
-	return label{donation: parts[1], code: strings.TrimPrefix(parts[2], "=<")}
+	code := written[donationLength:]
+	// Two flag digits, the check character, or both may come before the dash.
+	if extra, rest, _ := strings.Cut(code, "-"); len(extra) <= 1 || len(extra) <= 3 && hasShape(extra[:2], "99") {
+		code = rest
+	}
+	return label{donation: donation, code: strings.TrimPrefix(code, "=<")}
 }
 
 // whole reports whether the label could be a bag's own, where any other must be short for one, or a slip.
-func (l label) whole() bool { return isbtCode.MatchString(l.code) }
+func (l label) whole() bool { return hasShape(l.code, codeShape) }
 
 // shortFor reports whether the label's code is left out of, or is the start of, another's.
 func (l label) shortFor(other label) bool { return strings.HasPrefix(other.code, l.code) }

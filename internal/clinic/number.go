@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -12,21 +11,52 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-var (
-	decimal = regexp.MustCompile(`^[-+]?([0-9]+[.,٫]?[0-9]*|[.,٫][0-9]+)$`)
-	// twoWays finds a number such as 5.000 or 1,250, which is thousands in some countries and a fraction in others.
-	twoWays = regexp.MustCompile(`(?:^|[^0-9.,٫])([1-9][0-9]{0,2}[.,][0-9]{3})(?:$|[^0-9.,])`)
-	// plainAmount is one number and its unit. "20 000 units" and "10 to 20 mg" must not be taken for 20 and 10.
-	plainAmount = regexp.MustCompile(`^([0-9.,٫]+) *(\pL\PN*)?$`)
+// This package matches text by hand, since the regexp package would be a large part of the app's download.
 
-	toPoint = strings.NewReplacer(",", ".", "٫", ".")
+const (
+	digits  = "0123456789"
+	numeral = digits + ".,٫"
 )
+
+var toPoint = strings.NewReplacer(",", ".", "٫", ".")
+
+// only reports whether text has no characters but some.
+func only(text, characters string) bool { return strings.Trim(text, characters) == "" }
+
+// isDecimal reports whether text is digits, with perhaps a sign and one decimal mark.
+func isDecimal(text string) bool {
+	if strings.HasPrefix(text, "-") || strings.HasPrefix(text, "+") {
+		text = text[1:]
+	}
+	whole, fraction, _ := strings.Cut(toPoint.Replace(text), ".")
+	return whole+fraction != "" && only(whole+fraction, digits)
+}
+
+// twoWays finds a number such as 5.000 or 1,250, which is thousands in some countries and a fraction in others.
+func twoWays(text string) (found string) {
+	for number := range strings.FieldsFuncSeq(text, func(r rune) bool { return !strings.ContainsRune(numeral, r) }) {
+		whole, fraction, _ := strings.Cut(strings.ReplaceAll(number, ",", "."), ".")
+		if len(whole) >= 1 && len(whole) <= 3 && whole[0] != '0' && len(fraction) == 3 && only(whole+fraction, digits) {
+			return number
+		}
+	}
+	return ""
+}
+
+// plainAmount parts one number from its unit. "20 000 units" and "10 to 20 mg" must not be taken for 20 and 10.
+func plainAmount(text string) (number, unit string, ok bool) {
+	rest := strings.TrimLeft(text, numeral)
+	number = strings.TrimSuffix(text, rest)
+	unit = strings.TrimLeft(rest, " ")
+	isUnit := strings.IndexFunc(unit, unicode.IsLetter) == 0 && !strings.ContainsFunc(unit, unicode.IsNumber)
+	return number, unit, number != "" && (unit == "" || isUnit)
+}
 
 // ParseNumber reads a number as people type one: in the digits of any script, with a decimal point or a decimal comma.
 // It refuses one that could be read in two ways.
 func ParseNumber(typed string) (float64, error) {
 	plain := strings.TrimSpace(plainDigits(typed))
-	if !decimal.MatchString(plain) {
+	if !isDecimal(plain) {
 		return 0, fmt.Errorf("“%s” is not a number", typed)
 	}
 	if doubt := ambiguity(plain); doubt != "" {
@@ -45,16 +75,16 @@ func ambiguity(text string) string {
 	if !strings.ContainsAny(plain, ".,") { // which is quicker than matching
 		return ""
 	}
-	found := twoWays.FindStringSubmatch(plain)
-	if found == nil {
+	found := twoWays(plain)
+	if found == "" {
 		return ""
 	}
-	whole, fraction, _ := strings.Cut(toPoint.Replace(found[1]), ".")
+	whole, fraction, _ := strings.Cut(toPoint.Replace(found), ".")
 	small := strings.TrimSuffix(strings.TrimRight(whole+"."+fraction, "0"), ".")
-	if len(small) == len(found[1]) {
+	if len(small) == len(found) {
 		small += "0" // so that there is a way to type it
 	}
-	return "“" + found[1] + "” could be read as " + small + " or as " + whole + fraction
+	return "“" + found + "” could be read as " + small + " or as " + whole + fraction
 }
 
 // plainDigits puts every script's digits as 0 to 9. It drops the invisible marks that right-to-left keyboards add.
@@ -102,10 +132,10 @@ func number(v gjson.Result) (n float64, ok bool) {
 
 // Amount reads an amount such as "0,5 mg". It is not ok unless there is one number, which can be read in only one way.
 func Amount(written string) (value float64, unit string, ok bool) {
-	parts := plainAmount.FindStringSubmatch(plainDigits(written))
-	if parts == nil {
+	typed, unit, plain := plainAmount(plainDigits(written))
+	if !plain {
 		return 0, "", false
 	}
-	value, err := ParseNumber(parts[1])
-	return value, parts[2], err == nil
+	value, err := ParseNumber(typed)
+	return value, unit, err == nil
 }

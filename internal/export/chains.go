@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
@@ -13,6 +14,7 @@ import (
 type chains struct {
 	entries map[event.Entity][]event.Entry
 	index   clinic.Index
+	zone    *time.Location
 }
 
 func newChains() *chains { return &chains{entries: map[event.Entity][]event.Entry{}} }
@@ -36,7 +38,7 @@ func (c *chains) keep(e *event.Entry, kinds []string) {
 }
 
 func (c *chains) site() clinic.Site {
-	return clinic.Site{Read: func(e event.Entity) ([]event.Entry, error) { return c.entries[e], nil }, Kin: c.index.Kin}
+	return clinic.Site{Read: func(e event.Entity) ([]event.Entry, error) { return c.entries[e], nil }, Kin: c.index.Kin, Zone: c.zone}
 }
 
 func (c *chains) amendments() (clinic.Amendments, error) {

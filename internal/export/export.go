@@ -16,6 +16,8 @@ type Source interface {
 	Stretches() ([]func() ([]*event.Entry, error), error)
 	// Author names the phone that wrote an event.
 	Author(event.ID) string
+	// Zone names the site's time zone, in which a day of expiry ends. Empty is UTC.
+	Zone() string
 }
 
 // A Standing says how complete an export is.

@@ -27,6 +27,7 @@ var surveyedKinds = []string{
 
 func takeSurvey(src Source) (*survey, error) {
 	s := &survey{chains: newChains(), now: time.Now().UnixMilli(), summaries: map[string]clinic.Summary{}, clocks: clinic.NewClocks(), orders: orders{}, orderOf: map[event.ID]event.ID{}, treated: map[string]bool{}}
+	s.zone, _ = time.LoadLocation(src.Zone()) // which leaves UTC for a name that this build does not know
 	met := map[event.Entity]bool{}
 	err := visitAll(src, func(e *event.Entry) {
 		for _, entity := range e.Entities {

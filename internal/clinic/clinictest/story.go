@@ -13,8 +13,9 @@ import (
 
 // A Story is a history in the making. A phone holds all of it when it writes, unless the phone is offline.
 type Story struct {
-	Entries []event.Entry
-	Now     time.Time // each write moves it on by a minute
+	Entries  []event.Entry
+	Now      time.Time // each write moves it on by a minute
+	SiteZone string
 
 	term    event.Term
 	seq     uint32
@@ -141,3 +142,6 @@ func Merged(keys int) *Story {
 	}
 	return s
 }
+
+// Zone names the site's time zone.
+func (s *Story) Zone() string { return s.SiteZone }
