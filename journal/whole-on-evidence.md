@@ -77,3 +77,4 @@ Now a bare `whole` owes everything on every phone, with only the manual's limits
 
 It also found an eleventh route, in 1 of 6,000 schedules: a phone says nothing of a new write during an upload, or while 64 receipts are due,
 and any message from it then moved `as_of` past that write.
+And it caught our clone rule taking two lists of boots with nothing in common for one device, once damage had erased their shared past.

@@ -29,8 +29,8 @@ func (s *Server) noteBoot(h *holder, boots []uint64) error {
 	switch {
 	case h.Superseded:
 		return s.welcomeBack(h)
-	case !shared:
-		h.boots = nil
+	case len(h.boots) == 0:
+	case !shared && !h.counted: // it may have started many times under another server
 	case slices.Contains(boots, h.lastBoot()):
 	case s.term == 0:
 		return errNotYet
