@@ -54,7 +54,7 @@ be in one of the seal's own hashes. Encrypted copies are all or nothing, by thei
 
 ## What went wrong on the way
 
-The new draws found two busy loops in our first version, in 8 of 4,800 schedules between them. A server that could not read a
+The new draws found busy loops in our first version, in 8 of 4,800 schedules. A server that could not read a
 page made it again from memory, could not read that, and made it again. Filling a hole retried a failed read at once. Both now wait a second.
 
 We also removed the browser's wait for a database that cannot be opened, as no longer needed. An existing test depends on it, and

@@ -11,6 +11,9 @@ history, and then lost the server and two phones:
 | 58 photos in the page being filled | 31 came back | 58 |
 | 32 photos in one closed page | 0 | 32 |
 
+With real processes, twelve 16 MB phones and 58 writes of 300 kB, each write-off left 36 to 46 entries thin, and they had their copies
+again within 2 s. All 58 then outlived the server and two phones.
+
 ## Why the simulator had not found it
 
 Its rule was that a write falls below three copies "only by as many as faults have destroyed". A lost phone was an
@@ -19,7 +22,10 @@ excuse for ever, so nothing demanded repair. It also kept two of the first phone
 
 Our first form of that demand caught nothing: with repair turned off, 0 of 500 schedules failed. The simulator lifts all budgets as it heals, so every
 phone then has everything in its cache, and a disk cannot tell a cache from a duty. It now also requires the server's own
-census, which counts duty alone, to come to zero.
+census, which counts duty alone, to come to zero, and 5 of 1,500 fail.
+
+It also holds the status to its word while the staff is replaced. That found a fault in our first census: it was put off while any outbox was coming,
+and kept a stale count of unheard phones, so `unsafe` could be 0 just after a write-off.
 
 ## Options
 
