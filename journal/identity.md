@@ -73,3 +73,4 @@ Unicode's tables and the new code took the app from 2.65 to 2.72 MB, compressed.
 - A disputed wristband was headed with one of its two wards.
 - "Not compatible" came second, below four lines about the product code.
 - An expiry needed a time of day, which many labels do not give.
+- Two doses whose times were not understood sat on the chart as given just now, and the inbox said "Nothing to check".

@@ -21,6 +21,7 @@ const (
 	AlertIdentity = "identity"
 	AlertUnsorted = "unsorted"
 	AlertLabel    = "label"
+	AlertUntimed  = "untimed"
 	AlertMismatch = "mismatch"
 )
 

@@ -128,6 +128,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		sum.Due = drugs.due()
 	}
 	in.doubleDoses(w, drugs)
+	in.untimedDoses(p.of(KindDose))
 	in.lateArrivals(w, p.history)
 	err := in.mismatches(w, p)
 	sum.Alerts = in.alerts

@@ -38,7 +38,7 @@ function facts({ name, ward, online, local, sending, bytes }) {
     Ward: wardName(ward) || "All wards",
     Server: online ? "Connected" : "Not connected",
     "Only on this phone": count(local, "record"),
-    Sending: count(sending, "record"),
+    [online ? "Sending" : "Maybe only on this phone"]: count(sending, "record"),
     "Kept for the site": `${(bytes / 1e6).toFixed(1)} MB`,
     Version: version(),
   };

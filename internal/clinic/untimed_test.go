@@ -1,0 +1,17 @@
+package clinic_test
+
+import (
+	"testing"
+
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestADosesTimeIsReadOrRaised(t *testing.T) {
+	for at, want := range map[string][]string{`1772330000`: nil, `46392.92`: {"untimed"}, `"2026-03-01 01:10"`: {"untimed"}} {
+		s := clinictest.New()
+		dose := s.Write(0, "P", "drug_dose", `{"drug":"morphine","at":%s}`, at)
+		equal(t, at, openKinds(patient(t, s, "P").Alerts), want)
+		s.Write(0, "P", "correction", `{"target":%q}`, dose)
+		equal(t, at+", corrected", openKinds(patient(t, s, "P").Alerts), nil)
+	}
+}
