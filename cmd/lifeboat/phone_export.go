@@ -49,6 +49,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	for _, gap := range report.Missing {
 		tell(cmd, "missing: entries %s to %d", gap.First(), gap.To)
 	}
+	if report.MorePhones > 0 {
+		tell(cmd, "older records are spread over the phones in shares, and these phones have too few: add about %d more, whichever they are", report.MorePhones)
+	}
 	for _, id := range report.Aside {
 		tell(cmd, "left out: %s, which was set aside or waits on a revoked phone", id)
 	}

@@ -41,6 +41,9 @@ func printReport(cmd *cobra.Command, report verify.Report) {
 		fmt.Fprintln(cmd.OutOrStdout(), "damaged:", line)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%d entries in %d sealed runs are sound\n", report.Entries, report.Runs)
+	if report.Shares > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "%d shares of older pages are as a server signed them\n", report.Shares)
+	}
 }
 
 func verdict(dir string, report verify.Report, remedy string) error {

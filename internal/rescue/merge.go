@@ -28,6 +28,7 @@ type History struct {
 // Merge ends a pool, to which at least one phone must have been added. Each event counts once. Writes that
 // no server stamped come last, in a term of their own.
 func (p *Pool) Merge() (*History, error) {
+	coded := p.decodeShares()
 	p.applyRoster()
 	l := ledger.Open(p.stock, memstore.NewShelf())
 	p.absorb(l)
@@ -39,8 +40,11 @@ func (p *Pool) Merge() (*History, error) {
 	if err := p.fillHoles(l, waiting); err != nil {
 		return nil, err
 	}
-	stamped := l.Known().FromStart()
+	stamped := l.Known().Union(coded).FromStart()
 	p.report.Missing = stamped.Minus(l.Held(stamped))
+	if len(p.report.Missing) == 0 {
+		p.report.MorePhones = 0
+	}
 	l.OpenTerm(event.NewTerm(p.roster.Highest().Number()+1, 0).WithPageSize(event.MaxPageSize))
 	for _, e := range waiting {
 		if len(l.Stamps(e.ID)) == 0 {

@@ -23,6 +23,7 @@ type Pool struct {
 	roster   *roster.Roster
 	stock    *stock.Stock
 	runs     map[stock.Mark]run.Run // verified, and not yet in the stock
+	shares   []owned
 	excluded []run.Run
 	outboxes [][]event.Event
 	read     map[event.PhoneID]bool // by line
@@ -35,9 +36,11 @@ type Report struct {
 	Unstamped int         // of those, how many no server is known to have stamped
 	ForReview int         // besides those, how many a server's revocation keeps out of the history
 	Missing   event.Spans // known to have been stamped, and on none of these phones
-	Unread    []string    // phones on the roster that were not given
-	Aside     []event.ID  // left out: refused by a server, or waiting on a revoked phone
-	Damage    []string
+	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
+	MorePhones int
+	Unread     []string   // phones on the roster that were not given
+	Aside      []event.ID // left out: refused by a server, or waiting on a revoked phone
+	Damage     []string
 }
 
 // Add takes in one phone, checking the roster's signatures and every seal.
@@ -60,6 +63,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 			p.runs[stock.MarkOf(r)] = r
 		}
 	}
+	p.shares = append(p.shares, owned{by: b.Self, shares: b.Shares})
 	for _, line := range b.Damage {
 		p.report.Damage = append(p.report.Damage, b.Self.Name+": "+line)
 	}

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 	"lifeboat/internal/sim/check"
 	"lifeboat/internal/store"
 	"lifeboat/internal/store/memstore"
@@ -17,6 +18,7 @@ import (
 // The first letters of a store's keys.
 const (
 	runKeys    = "r"
+	shareKeys  = "y"
 	outboxKeys = "o"
 	rosterKeys = "t"
 )
@@ -26,11 +28,22 @@ type library struct {
 	byValue map[string][]event.Entry
 	byKey   map[string][]event.Entry
 	seals   []run.Seal
-	forged  map[uint64]bool // the seals that the simulator made itself
+	forged  map[uint64]bool    // the seals that the simulator made itself
+	whole   map[uint64]run.Run // by seal
+	coders  map[share.Block]*share.Coder
+	shares  map[string]share.Item // by key
 }
 
 func newLibrary() library {
-	return library{byValue: map[string][]event.Entry{}, byKey: map[string][]event.Entry{}, forged: map[uint64]bool{}}
+	return library{
+		byValue: map[string][]event.Entry{}, byKey: map[string][]event.Entry{}, forged: map[uint64]bool{},
+		whole: map[uint64]run.Run{}, coders: map[share.Block]*share.Coder{}, shares: map[string]share.Item{},
+	}
+}
+
+// isHistory reports whether a key is that of a run or of a share.
+func isHistory(key string) bool {
+	return strings.HasPrefix(key, runKeys) || strings.HasPrefix(key, shareKeys)
 }
 
 // A disk is a store that tells the record what it holds.
@@ -42,6 +55,7 @@ type disk struct {
 	held    map[string]int  // the size of each run
 	peak    int             // the most that runs have come to at the end of a batch, since the last sync
 	rotten  map[string]bool
+	forged  map[string]bool         // shares whose symbols are not what their keys say
 	cramped func(runBytes int) bool // whether a phone's budget may be too small for its runs
 	full    int
 	readFaults
@@ -51,13 +65,16 @@ type disk struct {
 func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store) *disk {
 	return &disk{
 		Store: st, world: w, truth: w.record.NewDisk(name, enrolment),
-		touched: map[string]bool{}, held: map[string]int{}, rotten: map[string]bool{},
+		touched: map[string]bool{}, held: map[string]int{}, rotten: map[string]bool{}, forged: map[string]bool{},
 	}
 }
 
 // Put implements store.Store.
 func (d *disk) Put(key string, value []byte) {
 	d.Store.Put(key, value)
+	if strings.HasPrefix(key, shareKeys) && d.truth.Enrolment != 0 {
+		d.putShare(key)
+	}
 	if !strings.HasPrefix(key, runKeys) {
 		return
 	}
@@ -71,6 +88,9 @@ func (d *disk) Put(key string, value []byte) {
 		entries, _ = r.Open() // a server keeps a forged slice until it tries to open it
 		d.world.record.Stamped(entries)
 		lib.byValue[string(value)], lib.seals = entries, append(lib.seals, r.Seal)
+		if r.Parts().Has(run.Whole) {
+			lib.whole[r.Seal.ID()] = r
+		}
 	}
 	lib.byKey[key] = entries
 	d.touch(key)
@@ -80,7 +100,7 @@ func (d *disk) Put(key string, value []byte) {
 // Delete implements store.Store.
 func (d *disk) Delete(key string) {
 	d.Store.Delete(key)
-	if strings.HasPrefix(key, runKeys) {
+	if isHistory(key) {
 		d.touch(key)
 	}
 }
@@ -95,12 +115,21 @@ func (d *disk) Sync() error {
 	keys := slices.Sorted(maps.Keys(d.touched))
 	for _, key := range keys {
 		if d.touched[key] && !d.rotten[key] {
-			d.truth.Keep(key, d.world.library.byKey[key])
+			d.keep(key)
 		}
 	}
 	clear(d.touched)
 	d.account(keys)
 	return nil
+}
+
+// keep tells the record that a run or a share is durable.
+func (d *disk) keep(key string) {
+	if it, isShare := d.world.library.shares[key]; !isShare {
+		d.truth.Keep(key, d.world.library.byKey[key])
+	} else if !d.forged[key] {
+		d.truth.KeepShare(key, it.Block, it.Count)
+	}
 }
 
 // endBatch notes the runs that an engine may have spoken of. If one is deleted before the same sync, that is a prune.
@@ -117,7 +146,7 @@ func (d *disk) endBatch() {
 
 func (d *disk) runBytes() (bytes int) {
 	for key, size := range d.List() {
-		if strings.HasPrefix(key, runKeys) {
+		if isHistory(key) {
 			bytes += len(key) + size + store.Overhead
 		}
 	}
@@ -133,7 +162,7 @@ func (d *disk) account(keys []string) {
 			gone = append(gone, key)
 		} else {
 			d.held[key] = len(key) + len(value) + store.Overhead
-			d.truth.Keep(key, d.world.library.byKey[key])
+			d.keep(key)
 		}
 	}
 	if d.cramped != nil && len(gone) > 0 {
@@ -157,7 +186,7 @@ func (d *disk) crash() {
 	clear(d.rotten)
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(d.held)), maps.Keys(d.List()))
 	slices.Sort(keys)
-	d.account(slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(key, runKeys) }))
+	d.account(slices.DeleteFunc(keys, func(key string) bool { return !isHistory(key) }))
 	d.truth.Rebooted()
 }
 

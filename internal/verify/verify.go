@@ -23,6 +23,7 @@ import (
 type Report struct {
 	Runs    int      `json:"runs"`    // sound ones, each under its own seal
 	Entries int      `json:"entries"` // that those runs name
+	Shares  int      `json:"shares"`  // sound ones, each under a server's signature
 	Damage  []string `json:"damage"`
 }
 
@@ -62,22 +63,26 @@ func siteOf(dir string, st store.Store) (trust.Key, error) {
 	return id.Server.Site, nil
 }
 
-// Store checks a store's records, every signature of its roster, and every seal, part and chain of its runs.
+// Store checks a store's records, every signature of its roster, every seal, part and chain of its runs, and
+// the signature on each of its shares.
 func Store(st store.Store, site trust.Key) Report {
 	damage := []string{}
 	if err := roster.Verify(st, site); err != nil {
 		damage = strings.Split(err.Error(), "\n")
 	}
 	held := stock.Open(st)
+	known := roster.Load(st, site)
 	var sound []stock.Item
-	for i, err := range audit(held, roster.Load(st, site)) {
+	for i, err := range audit(held, known) {
 		if it := held.Items()[i]; err == nil {
 			sound = append(sound, it)
 		} else {
 			damage = append(damage, it.Fault(err))
 		}
 	}
-	return Report{Runs: len(sound), Entries: stock.Sum(sound).Index.Len(), Damage: slices.Insert(damage, 0, st.Damage()...)}
+	shares, faults := auditShares(st, known)
+	damage = append(damage, faults...)
+	return Report{Runs: len(sound), Entries: stock.Sum(sound).Index.Len(), Shares: shares, Damage: slices.Insert(damage, 0, st.Damage()...)}
 }
 
 // audit returns the verdict on each item.

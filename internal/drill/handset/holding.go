@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
 )
 
@@ -23,6 +24,8 @@ func (h *Handset) Holding(known event.Spans) (held pool.Holding) {
 		runs := p.Stock().Holdings()
 		held = pool.Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
 		addOutbox(&held, p.Outbox())
+		held.Shares = append(held.Shares, p.Shares().Items()...)
+		held.Enrolment, _ = phone.IDOf(h.store) // a phone that runs has an identity
 		for _, it := range p.Stock().Items() {
 			if it.Parts.Has(run.Sliced) && !known.Covers(it.Span) {
 				slices = append(slices, it)
@@ -75,6 +78,16 @@ func (h *Handset) Name(known event.Spans) event.Spans {
 		}
 	}
 	return known
+}
+
+// Share reads one of the phone's shares. It reports false if the share is damaged, or has gone since it was listed.
+func (h *Handset) Share(it share.Item) (s share.Share, ok bool) {
+	h.do(func(p *phone.Phone, _ clock.Now) {
+		var err error
+		s, err = p.Shares().Read(it)
+		ok = err == nil
+	})
+	return s, ok
 }
 
 // read decodes an item without the engine's help, which would mend what it found. It is empty if the item is

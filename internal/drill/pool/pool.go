@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/share"
 )
 
 // A Holding is what is on one phone's disk at one moment.
@@ -17,6 +18,10 @@ type Holding struct {
 	Essential event.Spans // entries whose bodies it has, if they are of an essential kind
 	Bodies    event.Spans // entries whose bodies it has, in runs or in its outbox
 	Outbox    []event.ID  // its own writes that are not yet safe
+
+	// Shares is the symbols that it has, in order. They were made for Enrolment. A clone has the same ones over again.
+	Shares    []share.Item
+	Enrolment event.PhoneID
 }
 
 // A Yield is positions that can be recovered, in each of three degrees. Each includes the next.
@@ -35,12 +40,19 @@ func Recover(phones []Holding, losses int) Yield {
 		essential = append(essential, own.Essential)
 		bodies = append(bodies, own.Bodies)
 	}
-	return Yield{Index: inMoreThan(losses, index), Essential: inMoreThan(losses, essential), Bodies: inMoreThan(losses, bodies)}
+	pages := codedPages(phones)
+	return Yield{
+		Index:     pages.addTo(index, share.Essentials, losses),
+		Essential: pages.addTo(essential, share.Essentials, losses),
+		Bodies:    pages.addTo(bodies, share.Rest, losses),
+	}
 }
 
 // Part is the positions of a yield that the phone can help to bring back.
 func (h Holding) Part(of Yield) Yield {
 	own := h.plain()
+	coded := h.Coded()
+	own = Yield{Index: own.Index.Union(coded), Essential: own.Essential.Union(coded), Bodies: own.Bodies.Union(coded)}
 	return Yield{Index: own.Index.Intersect(of.Index), Essential: own.Essential.Intersect(of.Essential), Bodies: own.Bodies.Intersect(of.Bodies)}
 }
 

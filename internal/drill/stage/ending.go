@@ -105,6 +105,7 @@ func (s *Stage) Ending(ctx context.Context, last *Server) (judge.Ending, error) 
 		named = p.Name(named)
 		ending.Disks = append(ending.Disks, judge.Disk{Phone: p.N, Reachable: p.Reaches(last), Holding: held[p.N]})
 	}
+	s.decodeShares(held, named)
 	return ending, err
 }
 

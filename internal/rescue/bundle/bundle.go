@@ -12,13 +12,18 @@ import (
 	"lifeboat/internal/phone"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 	"lifeboat/internal/trust"
 )
 
-const magic = "lifeboat phone bundle 1\n"
+const (
+	magic = "lifeboat phone bundle 2\n"
+	// A file of version 1 has no shares, and is otherwise the same.
+	firstMagic = "lifeboat phone bundle 1\n"
+)
 
 // ErrNotBundle is returned for a file that is no bundle, or only part of one.
-var ErrNotBundle = errors.New("not a whole Lifeboat phone bundle of version 1")
+var ErrNotBundle = errors.New("not a whole Lifeboat phone bundle of version 1 or 2")
 
 // A Bundle is what one phone holds.
 type Bundle struct {
@@ -30,6 +35,15 @@ type Bundle struct {
 	Outbox []event.Event // its own writes that are not yet safe, oldest first
 	Aside  []event.ID    // those that a server refused
 	Damage []string
+	// Shares is its symbols. They can be read only together with those of other phones.
+	Shares []share.Share `cbor:"-"`
+}
+
+// contents is what a file of version 2 holds.
+type contents struct {
+	_      struct{} `cbor:",toarray"`
+	Bundle Bundle
+	Shares []share.Share
 }
 
 // Of reads everything from a phone.
@@ -39,6 +53,13 @@ func Of(p *phone.Phone) Bundle {
 	for _, it := range slices.Concat(p.Stock().Items(), p.Stock().Withheld()) {
 		if r, err := p.Stock().Read(it); err == nil {
 			b.Runs = append(b.Runs, r)
+		} else {
+			b.Damage = append(b.Damage, it.Fault(err))
+		}
+	}
+	for _, it := range p.Shares().Items() {
+		if s, err := p.Shares().Read(it); err == nil {
+			b.Shares = append(b.Shares, s)
 		} else {
 			b.Damage = append(b.Damage, it.Fault(err))
 		}
@@ -55,17 +76,24 @@ func Of(p *phone.Phone) Bundle {
 
 // Marshal returns the file: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
-	body := pack.Encode(b)
+	body := pack.Encode(contents{Bundle: b, Shares: b.Shares})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
 
 // Parse reads what Marshal wrote.
-func Parse(file []byte) (b Bundle, err error) {
+func Parse(file []byte) (Bundle, error) {
 	const sumSize = len(event.Hash{})
+	var c contents
+	var into any = &c
 	rest, ok := bytes.CutPrefix(file, []byte(magic))
-	if !ok || len(rest) < sumSize || event.Hash(rest) != event.Digest(rest[sumSize:]) || pack.DecodeStored(rest[sumSize:], &b) != nil {
+	if !ok {
+		rest, ok = bytes.CutPrefix(file, []byte(firstMagic))
+		into = &c.Bundle
+	}
+	if !ok || len(rest) < sumSize || event.Hash(rest) != event.Digest(rest[sumSize:]) || pack.DecodeStored(rest[sumSize:], into) != nil {
 		return Bundle{}, ErrNotBundle
 	}
-	return b, nil
+	c.Bundle.Shares = c.Shares
+	return c.Bundle, nil
 }

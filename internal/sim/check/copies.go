@@ -3,29 +3,35 @@ package check
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/share"
 )
 
 // checkCopies is the first promise, at every moment. A write is on its author's phone until three phones have it,
-// and from then on it falls below three only by as many copies as faults have destroyed.
+// and from then on it outlives any two phones, less as many as faults have taken copies or symbols from.
 func (r *Record) checkCopies(w *write) {
 	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.lostWithClone() || w.author.copies[w] != nil) {
 		return
 	}
-	var holders []event.PhoneID
+	var unharmed []*Disk
 	for _, d := range r.disks {
-		if d.Enrolment != 0 && d.copies[w] != nil && !w.lost[d.Enrolment] && !slices.Contains(holders, d.Enrolment) {
-			holders = append(holders, d.Enrolment)
-		}
-		onClone := w.state != event.Safe && d.Enrolment == w.ID.Phone && d.copies[w] != nil && d.copies[w].outbox
-		if onClone || len(holders)+len(w.lost) >= event.SafeCopies {
+		if onClone := w.state != event.Safe && d.Enrolment == w.ID.Phone && d.copies[w] != nil && d.copies[w].outbox; onClone {
 			return
 		}
+		if d.Enrolment != 0 && !w.lost[d.Enrolment] {
+			unharmed = append(unharmed, d)
+		}
 	}
-	r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, and faults took %d copies", w, w.state, holders, len(w.lost)))
+	holders := plainHolders(w, unharmed)
+	switch {
+	case len(holders)+len(w.lost) >= event.SafeCopies:
+	case !r.outlives(w, unharmed, event.SafeCopies-1-len(w.lost)):
+		r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, its symbols are too few, and faults took %d copies", w, w.state, holders, len(w.lost)))
+	case len(w.lost) == 0 && !r.decodes(w, trial{disks: unharmed, before: forever, symbols: 2 * share.K}):
+		r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, and its symbols are not twice what decodes", w, w.state, holders))
+	}
 }
 
 // lostWithClone reports whether only an image of its author's disk ever had the write durably, and a fault took that.
@@ -68,27 +74,24 @@ func (d *Disk) AllSafe() error { return d.Reached(event.Safe, math.MaxInt64) }
 // Survives checks that the disks, between them, have every safe write.
 func (r *Record) Survives(disks []*Disk) error {
 	for _, w := range r.order {
-		if w.state == event.Safe && !slices.ContainsFunc(disks, func(d *Disk) bool { return d.copies[w] != nil }) {
-			return finding(ErrLost, "%s is safe, and none of the %d disks left has it", w, len(disks))
+		if w.state == event.Safe && !r.outlives(w, disks, 0) {
+			return finding(ErrLost, "%s is safe, and the %d disks that are left cannot give it", w, len(disks))
 		}
 	}
 	return nil
 }
 
-// Coverage is the fewest of the disks that any safe write is on, and the largest share of the writes that one has.
-func (r *Record) Coverage(disks []*Disk) (fewest int, share float64) {
-	copies := map[*write]int{}
+// Coverage is the fewest of the disks whose loss would take a safe write, and the largest part of the writes that one
+// can read.
+func (r *Record) Coverage(disks []*Disk) (fewest int, readable float64) {
 	for _, d := range disks {
-		share = max(share, float64(len(d.copies))/float64(len(r.order)))
-		for w := range d.copies {
-			copies[w]++
-		}
+		readable = max(readable, float64(len(d.copies))/float64(len(r.order)))
 	}
 	fewest = len(disks)
 	for _, w := range r.order {
-		if w.state == event.Safe {
-			fewest = min(fewest, copies[w])
+		for w.state == event.Safe && fewest > 0 && !r.outlives(w, disks, fewest-1) {
+			fewest--
 		}
 	}
-	return fewest, share
+	return fewest, readable
 }

@@ -2,9 +2,11 @@ package check
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/share"
 )
 
 // A Disk is the record of what one phone or server has durably and intact.
@@ -19,6 +21,8 @@ type Disk struct {
 	record   *Record
 	runs     map[string][]event.Entry
 	copies   map[*write]*holding
+	shares   map[string]*heldShare // by key
+	longest  map[share.Block]*heldShare
 	named    event.Spans     // every position that it has ever had an index of
 	released event.Spans     // what a server has told it that it may drop
 	shown    map[*write]bool // every body that it has ever been given
@@ -39,6 +43,7 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 	d := &Disk{
 		Name: name, Enrolment: enrolment, record: r,
 		runs: map[string][]event.Entry{}, copies: map[*write]*holding{}, shown: map[*write]bool{},
+		shares: map[string]*heldShare{}, longest: map[share.Block]*heldShare{},
 	}
 	r.disks = append(r.disks, d)
 	return d
@@ -104,14 +109,16 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 	})
 }
 
-// Drop notes that the disk's owner has deleted a run.
+// Drop notes that the disk's owner has deleted a run or a share.
 func (d *Disk) Drop(key string) {
+	d.removeShare(key, d.Prunes)
 	d.remove(key, func(at event.Position) bool { return d.Prunes && !d.released.Has(at) })
 }
 
-// Rot notes that a fault has destroyed a record, which may be a run.
+// Rot notes that a fault has destroyed a record, which may be a run or a share.
 func (d *Disk) Rot(key string) {
 	d.damaged = true
+	d.removeShare(key, true)
 	d.remove(key, func(event.Position) bool { return true })
 }
 
@@ -166,7 +173,7 @@ func (d *Disk) RotOutbox() {
 // Destroy notes that the disk is lost, wiped or overwritten by an image.
 func (d *Disk) Destroy() {
 	d.RotOutbox()
-	for key := range d.runs {
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(d.runs)), slices.Sorted(maps.Keys(d.shares))) {
 		d.Rot(key)
 	}
 	d.Outbox(nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/share"
 )
 
 func names(e *event.Event, entity event.Entity) bool { return slices.Contains(e.Entities, entity) }
@@ -113,6 +114,11 @@ type Claim struct {
 	Entity  *event.Entity // of this entity alone, if set
 }
 
+// honest is the claim's disks, but for those that hold forgeries.
+func (c Claim) honest() []*Disk {
+	return slices.DeleteFunc(slices.Concat(c.Disks, c.Revoked), func(d *Disk) bool { return d.Forges })
+}
+
 // Includes checks that entries include every event of a claim.
 func (r *Record) Includes(entries []event.Entry, c Claim) error {
 	present := map[event.ID]bool{}
@@ -128,6 +134,9 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 			if h := d.copies[w]; h != nil && h.since < c.Since && (!d.Forges && d.holdsOutside(w, c.Void) || h.outbox && !void && i < len(c.Disks)) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
+		}
+		if r.decodes(w, trial{disks: c.honest(), before: c.Since, void: c.Void, symbols: share.Enough}) {
+			return finding(ErrLost, "%s is absent, and the phones have had enough of its symbols since before %s", w, c.Since.Round(time.Millisecond))
 		}
 	}
 	return nil
@@ -161,8 +170,9 @@ func (r *Record) Accounts(history []event.Entry, gaps Gaps, c Claim) error {
 		}
 		listed[h.ID] = true
 	}
-	known := indexed(slices.Concat(c.Disks, c.Revoked)).Minus(c.Void)
-	for _, span := range known.FromStart() {
+	disks := c.honest()
+	known := indexed(disks).Union(r.codedIndex(disks)).Minus(c.Void)
+	for _, span := range known.Union(coded(disks).Minus(c.Void)).FromStart() {
 		for p := span.First(); p.Seq <= span.To; p.Seq++ {
 			w := r.stamps[p]
 			if w == nil {
@@ -188,9 +198,7 @@ func indexed(disks []*Disk) event.Spans {
 	var spans []event.Span
 	for _, d := range disks {
 		for _, entries := range d.runs {
-			if !d.Forges {
-				spans = append(spans, spanOf(entries))
-			}
+			spans = append(spans, spanOf(entries))
 		}
 	}
 	return event.SpansOf(spans...)

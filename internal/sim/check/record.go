@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/share"
 )
 
 // The promises. Every finding wraps one of them.
@@ -31,6 +32,7 @@ type Record struct {
 	heads    map[event.Position][]byte // each stamp's canonical bytes, without the body
 	expected map[string]event.Event
 	disks    []*Disk
+	blocks   map[event.Span][]share.Block // by page: all that any phone has had symbols of
 	broken   error
 }
 
@@ -53,7 +55,7 @@ type write struct {
 func New(now func() time.Duration) *Record {
 	return &Record{
 		now: now, writes: map[event.ID]*write{}, stamps: map[event.Position]*write{}, heads: map[event.Position][]byte{},
-		expected: map[string]event.Event{},
+		expected: map[string]event.Event{}, blocks: map[event.Span][]share.Block{},
 	}
 }
 
