@@ -15,6 +15,8 @@ import (
 
 var patient = event.Entity{Type: "patient", Key: "P-1"}
 
+var term = event.NewTerm(1, 0).WithPageSize(16)
+
 // A site has four phones. The first two have written four safe events in turn, and the first three hold them all.
 type site struct {
 	*check.Record
@@ -23,7 +25,7 @@ type site struct {
 	boot    uint64
 }
 
-func at(seq uint32) event.Position { return event.Position{Term: 1, Seq: seq} }
+func at(seq uint32) event.Position { return event.Position{Term: term, Seq: seq} }
 
 func newSite() *site {
 	s := &site{Record: check.New(func() time.Duration { return 0 })}
@@ -114,7 +116,7 @@ var plants = map[string]struct {
 	"a roomy phone drops a third copy": {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},
 	"a third copy is released": {check.ErrLost, func(s *site) error {
 		s.disks[2].Prunes = true
-		s.disks[2].Released(nil, event.Spans{{Term: 1, From: 1, To: 4}})
+		s.disks[2].Released(nil, event.Spans{{Term: term, From: 1, To: 4}})
 		s.disks[2].Drop("page")
 		return nil
 	}},

@@ -12,7 +12,7 @@ import (
 )
 
 func blockOf(seal uint64, layer share.Layer) share.Block {
-	return share.Block{Span: event.Span{Term: 1, From: 1, To: 4}, Seal: seal, Layer: layer}
+	return share.Block{Span: event.Span{Term: term, From: 1, To: 4}, Seal: seal, Layer: layer}
 }
 
 func keepShares(d *check.Disk, seal uint64, count int) {
