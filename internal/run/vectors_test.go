@@ -72,3 +72,21 @@ func TestVectors(t *testing.T) {
 		t.Fatalf("the formats have changed (%v):\n%s", err, got)
 	}
 }
+
+// An opening has since gained a link to the records before it. One that 0.3.0 stored, with none, must still be believed.
+func TestARosterPieceOfTheLastReleaseIsRead(t *testing.T) {
+	const stored = "841b000000019f3a41cd0081586da101828258208139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b39458408a3cb34eb160" +
+		"a33b5de12613a4297902d8224c0f44e36892ebeba5917a0c54dc9940045c13271cb4f5dc1939bbfc27e972bf906c926a0cbe130fbb906e99e00a1a6b" +
+		"49d2005840e2a6fdccc6e68bbdbd73734b6bebb3275b81a1b46c97729e73def83e4c4b54617a775e9b778d5cd42f95ab79d63c9e3fd49487d6d97225b3947c74eb39c54009"
+	root, _ := trust.NewSecret(bytes.NewReader(bytes.Repeat([]byte{1}, 32)))
+	data, _ := hex.DecodeString(stored)
+	var piece roster.Piece
+	if err := pack.Decode(data, &piece); err != nil {
+		t.Fatal(err)
+	}
+	book := roster.Load(memstore.New(), root.Key())
+	err := book.Merge([]roster.Piece{piece})
+	if _, opened := book.ServerOf(piece.Term); err != nil || !opened {
+		t.Errorf("its term is not open: %v", err)
+	}
+}

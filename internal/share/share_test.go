@@ -30,10 +30,10 @@ func signerOf(seed byte) run.Signer {
 func pageOf(number uint32, size int) run.Run {
 	random := rand.NewChaCha8([32]byte{byte(number)})
 	r := run.Run{Seal: run.Seal{Term: term, From: 64*number + 1, To: 64*number + 64}}
-	random.Read(r.Seal.Signature[:])
+	_, _ = random.Read(r.Seal.Signature[:])
 	for i, part := range []int{size * 14 / 100, size * 4 / 100, size * 82 / 100} {
 		r.Data[i] = make([]byte, part+1)
-		random.Read(r.Data[i])
+		_, _ = random.Read(r.Data[i])
 	}
 	return r
 }
