@@ -1,6 +1,10 @@
 package drill_test
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lifeboat/internal/drill"
@@ -51,4 +55,16 @@ func TestAnAppInAPocketNeverWakesByItself(t *testing.T) {
 func TestAppsThatAreOpenedInTurnRebuildTheSite(t *testing.T) {
 	t.Parallel()
 	wantAll(t, pass(t, drill.Options{Scenario: small(t, `"writes_per_s": 0.02, "sync": {"screen_on_share": 0.5, "background": false},`, destroyed, replaced)}), "whole")
+}
+
+func TestTheFirstServerKnowsThePhonesThatAreOffShift(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	pass(t, drill.Options{Out: out, Scenario: small(t, `"run_s": 1, "history_hours": 24, "local_hour_at_zero": 3, "shifts": [
+		{"phones": "0-2", "start_hour": 7, "off_shift": "away"}, {"phones": "3-5", "start_hour": 19, "off_shift": "away"}],`)})
+	var status struct{ Unheard []string }
+	text, err := os.ReadFile(filepath.Join(out, "status.json"))
+	if err := errors.Join(err, json.Unmarshal(text, &status)); err != nil || len(status.Unheard) > 0 {
+		t.Errorf("it has not heard %v: %v", status.Unheard, err)
+	}
 }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"lifeboat/internal/clock"
 	"lifeboat/internal/codec"
 	"lifeboat/internal/run"
 )
@@ -14,6 +15,14 @@ type Shortcuts struct {
 	AgedBefore int64
 	// Hasty sends writes uncompressed.
 	Hasty bool
+}
+
+// PostponeSync has the phone wait a whole period, as if it had just synced. A drill uses it when it has stopped and
+// started a phone for reasons of its own.
+func (p *Phone) PostponeSync(now clock.Now) {
+	p.lastSync = now.Wall
+	p.syncAfter = p.cfg.SyncPeriod
+	p.itemsAtSync = p.stock.Len()
 }
 
 func (s Shortcuts) unfold(r run.Run) (*run.Unfolded, error) {

@@ -220,6 +220,9 @@ func (h *Handset) SetAwake(awake bool) {
 // SyncNow has the phone copy recent changes without waiting for its period.
 func (h *Handset) SyncNow() { h.use((*phonehost.Host).SyncNow) }
 
+// PostponeSync has the phone wait a whole period before it syncs.
+func (h *Handset) PostponeSync() { h.do((*phone.Phone).PostponeSync) }
+
 // SetClock makes the phone's calendar wrong by so many seconds.
 func (h *Handset) SetClock(offset float64) { h.skew.Store(int64(offset * 1000)) }
 

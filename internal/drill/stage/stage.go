@@ -90,6 +90,9 @@ func Open(ctx context.Context, cfg Config) (*Stage, error) {
 	if err := s.launch(first, false); err != nil {
 		return s, err
 	}
+	if err := s.introduce(founders); err != nil {
+		return s, err
+	}
 	return s, s.awaitReady(first)
 }
 
