@@ -43,34 +43,34 @@ func (x *Index) boot(id event.ID) *boot {
 // Add notes a stamp, in any order and any number of times.
 func (x *Index) Add(id event.ID, at event.Position) {
 	b := x.boot(id)
-	i, found := b.find(id.Counter)
-	if b.recent = i; !found {
-		b.chunks = slices.Insert(b.chunks, i, chunk{base: id.Counter &^ (chunkSize - 1), stamps: new([chunkSize]event.Position)})
-	}
-	c := &b.chunks[i]
-	first := &c.stamps[id.Counter-c.base]
-	switch {
-	case *first == at:
+	switch first := b.first(id.Counter); {
+	case first == at:
 		return
 	case first.Seq == 0:
-		*first = at
+		b.setFirst(id.Counter, at)
 		if id.Phone == 0 && b.highest != 0 {
 			x.keys[b.id] = true
 		}
 	case slices.Contains(x.later[id], at):
 		return
-	case at.Before(*first):
-		x.later[id], *first, x.frozen = append(x.later[id], *first), at, nil
+	case at.Before(first):
+		b.setFirst(id.Counter, at)
+		x.addLater(id, first)
 	default:
-		x.later[id], x.frozen = append(x.later[id], at), nil
+		x.addLater(id, at)
 	}
-	c.low = event.Position{}
 	if id.Counter <= b.highest || at.Before(b.latest) || !b.tip {
 		x.touch(id.Phone)
 	}
-	if b.highest = max(b.highest, id.Counter); b.latest.Before(at) {
+	b.highest = max(b.highest, id.Counter)
+	if b.latest.Before(at) {
 		b.latest = at
 	}
+}
+
+func (x *Index) addLater(id event.ID, at event.Position) {
+	x.later[id] = append(x.later[id], at)
+	x.frozen = nil
 }
 
 // Link notes that the boot of an event began after another event of the same phone.
@@ -90,9 +90,7 @@ func (x *Index) touch(phone event.PhoneID) {
 // First is an event's earliest stamp.
 func (x *Index) First(id event.ID) (at event.Position, ok bool) {
 	if b := x.boots[id.OfBoot()]; b != nil {
-		if i, found := b.find(id.Counter); found {
-			at = b.chunks[i].stamps[id.Counter%chunkSize]
-		}
+		at = b.first(id.Counter)
 	}
 	return at, at.Seq != 0
 }

@@ -15,12 +15,8 @@ func (x *Index) OfBoot(id event.ID) (ids []event.ID) {
 	if b == nil {
 		return nil
 	}
-	for _, c := range b.chunks {
-		for i, at := range c.stamps {
-			if at.Seq != 0 {
-				ids = append(ids, event.ID{Phone: id.Phone, Boot: id.Boot, Counter: c.base + uint32(i)})
-			}
-		}
+	for counter := range b.stamps() {
+		ids = append(ids, event.ID{Phone: id.Phone, Boot: id.Boot, Counter: counter})
 	}
 	return ids
 }

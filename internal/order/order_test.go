@@ -21,7 +21,7 @@ func stamps(r *rand.Rand) (entries []event.Entry, follows func(a, b event.ID) bo
 			if len(own) > 0 {
 				last = own[r.IntN(len(own))]
 			}
-			for counter := range uint32(1 + r.IntN(40)) {
+			for counter := range uint32(1 + r.IntN(chunkSize*5/4)) {
 				e := event.Event{ID: event.ID{Phone: phone + 1, Boot: boot, Counter: counter + 1}, Body: []byte("{}")}
 				if parent[e.ID] = last; counter == 0 {
 					e.After = last

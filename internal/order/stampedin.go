@@ -8,11 +8,9 @@ func (x *Index) FirstStampedIn(phone event.PhoneID, set event.Spans) (ids []even
 		if len(set) == 0 || b.latest.Before(set[0].First()) {
 			continue
 		}
-		for _, c := range b.chunks {
-			for i, at := range c.stamps {
-				if at.Seq != 0 && set.Has(at) {
-					ids = append(ids, event.ID{Phone: phone, Boot: b.id.Boot, Counter: c.base + uint32(i)})
-				}
+		for counter, at := range b.stamps() {
+			if set.Has(at) {
+				ids = append(ids, event.ID{Phone: phone, Boot: b.id.Boot, Counter: counter})
 			}
 		}
 	}

@@ -97,20 +97,29 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			}
 		}
 	}
-	for n := range slices.Backward(b.chunks) {
-		c := &b.chunks[n]
-		follow(c.base + chunkSize - 1)
-		if (len(children) == 0 || children[0].after.Counter < c.base) && c.rises() && c.high.Before(floor) {
-			w.reach(c.high)
-			floor = c.low
+	// Nearly always, the boots that follow do so from this one's end, and nothing in it has to move.
+	follow(b.highest)
+	if len(children) == 0 && len(b.chunks) > 0 && b.rises() {
+		if last := b.chunks[len(b.chunks)-1].last(); last.Before(floor) {
+			w.reach(last)
+			return b.chunks[0].first()
+		}
+	}
+	for n, c := range slices.Backward(b.chunks) {
+		base := b.bases[n]
+		follow(base + chunkSize - 1)
+		if (len(children) == 0 || children[0].after.Counter < base) && c.rises() && c.last().Before(floor) {
+			w.reach(c.last())
+			floor = c.first()
 			continue
 		}
-		for i, at := range slices.Backward(c.stamps[:]) {
+		for i := range slices.Backward(c.seqs[:]) {
+			at := c.at(uint32(i))
 			if at.Seq == 0 {
 				continue
 			}
 			w.reach(at)
-			counter := c.base + uint32(i)
+			counter := base + uint32(i)
 			if follow(counter); at.Before(floor) {
 				floor = at
 			} else {

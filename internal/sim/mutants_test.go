@@ -68,7 +68,7 @@ var mutants = []struct {
 		{"phone/phone.go", "Boot: binary.BigEndian.Uint64(boot[:])", "Boot: 1 + binary.BigEndian.Uint64(boot[:])*0"},
 	}},
 	{"6 the stamp that arrives first counts", check.ErrReordered, []edit{
-		{"order/index.go", "case at.Before(*first):", "case false:"},
+		{"order/index.go", "case at.Before(first):", "case false:"},
 	}},
 	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
 		{"order/walk.go", "exceptions{w.moves,", "exceptions{nil,"},
