@@ -1,14 +1,12 @@
 package ledger
 
 import (
-	"cmp"
-	"errors"
 	"slices"
+	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
-	"lifeboat/internal/store"
 )
 
 // keepingUp is how many pages may wait before every worker is used.
@@ -108,11 +106,11 @@ func (l *Ledger) job(page event.Span) Job {
 	}
 	clear(w.fresh)
 	w.queued, w.running = false, true
-	y := l.begin()
+	space := l.begin()
 	return func() func() {
-		d, faults := l.files.absorb(y, &old, fresh, items)
+		d, faults := l.files.absorb(space, &old, fresh, items)
 		return func() {
-			defer l.end(y)
+			defer l.end(space)
 			if w.running = false; !w.queued {
 				delete(l.backlog, page)
 			}
@@ -124,121 +122,29 @@ func (l *Ledger) job(page event.Span) Job {
 	}
 }
 
-// begin counts a job as running, and lends it memory. A sync.Pool would keep twice as much.
-func (l *Ledger) begin() (y *layout) {
+// A workspace is the memory that a job works in. The ledger lends it to one job after another; a sync.Pool would keep
+// twice as much.
+type workspace struct {
+	layout
+	room   run.Room // for the entries of a run
+	loaded loaded   // or those of a sheet
+	usedAt time.Duration
+}
+
+// begin counts a job as running, and lends it memory.
+func (l *Ledger) begin() *workspace {
 	l.running++
-	if n := len(l.spare) - 1; n >= 0 {
-		y, l.spare = l.spare[n], l.spare[:n]
-		return y
+	n := len(l.spare) - 1
+	if n < 0 {
+		return &workspace{}
 	}
-	return newLayout()
+	w := l.spare[n]
+	l.spare = l.spare[:n]
+	return w
 }
 
-func (l *Ledger) end(y *layout) {
+func (l *Ledger) end(w *workspace) {
 	l.running--
-	l.spare, y.usedAt = append(l.spare, y), l.now
-}
-
-// absorb makes a page's next sheet from its last one and some fresh items.
-func (f *files) absorb(y *layout, old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
-	m := newMerger(old.page)
-	m.room = &y.room
-	if len(old.known) > 0 && (old.name == "" || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
-		if entries, err := f.entries(old); err == nil {
-			m.add(entries)
-		}
-	}
-	faults := m.addItems(f.stock, fresh)
-	if !m.covers(old) { // a fresh item has been replaced or damaged, or the old sheet has
-		if entries, err := f.entries(old); err == nil {
-			m.add(entries)
-		}
-	}
-	if !m.covers(old) {
-		f.shelf.Delete(old.name) // or the reopened ledger would believe its summary again
-		return nil, append(faults, Fault{Shrank: true, Err: ErrStale})
-	}
-	slice := old.slice
-	if m.sliced != nil {
-		slice = sliceState{m.sliced.Seal, run.Lacking(Between(m.copies(), m.sliced.Span))}
-	}
-	return f.write(y, old.page, items, m.entries(), slice), faults
-}
-
-// A merger joins what several runs know of one page.
-type merger struct {
-	page   event.Span
-	slots  []*event.Entry
-	sliced *stock.Item // the last slice added
-	room   *run.Room   // if set, where the next run is opened
-}
-
-func newMerger(page event.Span) *merger {
-	return &merger{page: page, slots: make([]*event.Entry, page.Len())}
-}
-
-// add never changes the entries.
-func (m *merger) add(entries []event.Entry) {
-	for i := range entries {
-		e := &entries[i]
-		if slot := &m.slots[e.Position.Seq-m.page.From]; *slot == nil || (*slot).Body == nil {
-			*slot = e
-		}
-	}
-}
-
-func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) {
-	for _, it := range items {
-		if m.has(it.Span, true) {
-			continue
-		}
-		r, err := st.Read(it)
-		var entries []event.Entry
-		if err == nil {
-			entries, err = m.open(&r)
-		}
-		if err == nil && it.Parts.Has(run.Sliced) {
-			m.sliced = &it
-		} else if err != nil {
-			if errors.Is(err, store.ErrMissing) {
-				err = ErrStale
-			}
-			faults = append(faults, Fault{Item: it, Err: err})
-		}
-		m.add(entries)
-	}
-	return faults
-}
-
-// open gives the room to the first run, which is nearly always the only one.
-func (m *merger) open(r *run.Run) ([]event.Entry, error) {
-	room := cmp.Or(m.room, new(run.Room))
-	m.room = nil
-	return r.OpenIn(room)
-}
-
-func (m *merger) has(span event.Span, bodies bool) bool {
-	return !slices.ContainsFunc(m.slots[span.From-m.page.From:][:span.Len()], func(e *event.Entry) bool {
-		return e == nil || bodies && e.Body == nil
-	})
-}
-
-// covers reports whether nothing of a sheet is absent.
-func (m *merger) covers(s *sheet) bool {
-	return !slices.ContainsFunc(s.known, func(span event.Span) bool { return !m.has(span, false) }) &&
-		!slices.ContainsFunc(s.held, func(span event.Span) bool { return !m.has(span, true) })
-}
-
-func (m *merger) entries() []*event.Entry {
-	return slices.DeleteFunc(slices.Clone(m.slots), func(e *event.Entry) bool { return e == nil })
-}
-
-func (m *merger) copies() []event.Entry { return copies(m.entries()) }
-
-func copies(entries []*event.Entry) []event.Entry {
-	out := make([]event.Entry, len(entries))
-	for i, e := range entries {
-		out[i] = *e
-	}
-	return out
+	w.usedAt = l.now
+	l.spare = append(l.spare, w)
 }

@@ -31,6 +31,7 @@ const pageSize = 16384
 var (
 	ridgeback = workload.Params{Seed: 1, Events: 1_200_000, HistoryHours: 72, Phones: 180, Wards: 6}
 	tenTimes  = workload.Params{Seed: 1, Events: 12_000_000, HistoryHours: 72, Phones: 2000, Wards: 60}
+	sixWeeks  = workload.Params{Seed: 1, Events: 16_800_000, HistoryHours: 1008, Phones: 180, Wards: 6}
 	firstTerm = event.NewTerm(1, 0).WithPageSize(pageSize)
 
 	// Charts of a set length, spread evenly through the history. No two have the same remainder by 11.
@@ -193,6 +194,7 @@ func (h *host) report() {
 func eachSize(b *testing.B, bench func(*testing.B, workload.Params)) {
 	b.Run("ridgeback", func(b *testing.B) { bench(b, ridgeback) })
 	b.Run("ten-times", func(b *testing.B) { bench(b, tenTimes) })
+	b.Run("six-weeks", func(b *testing.B) { bench(b, sixWeeks) })
 }
 
 // BenchmarkRebuild absorbs the index and essentials of every page, and then the rest.

@@ -74,11 +74,6 @@ func (v *View) chain(entity event.Entity, number chartNumber) (entries []event.E
 	return entries, nil
 }
 
-func (s *sheet) bytesOf(number chartNumber) int64 {
-	g, _ := s.groupOf(number)
-	return int64(g.end - g.offset)
-}
-
 func fingerprint(entries []event.Entry) event.Hash {
 	var f event.Fingerprint
 	for i := range entries {

@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
 	"lifeboat/internal/event"
-	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
 )
@@ -26,95 +23,131 @@ type files struct {
 	damaged []event.Span
 }
 
-// nameOf names a sheet after its format and its items, so a file is found again only while it matches them.
-func nameOf(page event.Span, items []stock.Item) string {
-	h := sha256.New()
-	for _, it := range items {
-		h.Write([]byte(it.Key))
-	}
-	return fmt.Sprintf("%016x-%08x-%x.sheet%d", uint64(page.Term), page.From, h.Sum(nil)[:12], fileFormat)
-}
-
-// write puts a sheet on the shelf. If the disk refuses it, the sheet stays in memory.
-func (f *files) write(y *layout, page event.Span, items []stock.Item, entries []*event.Entry, slice sliceState) *draft {
-	y.lay(entries, slice)
-	d := y.draft(page, items, &f.charts)
-	if f.shelf.Put(d.sheet.name, y.write) != nil {
-		d.sheet.name, d.sheet.entries = "", copies(entries)
-		y.room = run.Room{} // the sheet keeps its bodies
+// writeBase puts a sheet on the shelf. If the disk refuses it, the sheet stays in memory.
+func (f *files) writeBase(w *workspace, m *merger, items []stock.Item, slice sliceState) *draft {
+	entries := m.entries()
+	name := baseName(m.page, items)
+	w.layBase(entries, m.source())
+	w.SliceSeal = slice.seal
+	w.Lacking = slice.lacking
+	err := f.shelf.Put(name, w.write)
+	d := w.baseDraft(name, m.page, items, &f.charts)
+	if err != nil {
+		d.sheet.base = nil
+		d.sheet.refused = true
+		d.sheet.entries = copies(entries)
+		*w = workspace{} // the sheet keeps the bodies that lie in it
 	}
 	return d
 }
 
-// reopen reads the summary of the sheet that was made from exactly these items.
+// reopen reads the summaries of the sheet that was made from exactly these items.
 func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int) (*draft, error) {
-	name := nameOf(page, items)
-	s, err := readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.shelf.Read(name, offset, n) })
+	read := func(name string) (*summary, error) {
+		return readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.shelf.Read(name, offset, n) })
+	}
+	name := baseName(page, items)
+	supplement, errSupplement := read(supplementName(page, items))
+	if errSupplement == nil {
+		name = supplement.Base
+	}
+	s, err := read(name)
 	// A sheet that knows more than its items can prove was made before one of them was lost.
 	if err != nil || len(s.Known.Minus(stock.Sum(items).Index)) > 0 {
 		return nil, store.ErrDamaged
 	}
-	return s.draft(page, items, &f.charts), nil
-}
-
-func (f *files) read(name string, offset, n int) ([]byte, error) {
-	data, err := f.shelf.Read(name, offset, n)
-	if err != nil {
-		return nil, err
+	if errSupplement != nil {
+		return s.baseDraft(name, page, items, &f.charts), nil
 	}
-	return checkSum(data)
+	if supplement.BaseFingerprint != s.Fingerprint || len(supplement.Ends) != len(s.Ends) {
+		return nil, store.ErrDamaged
+	}
+	d := supplement.supplementDraft(s.baseDraft(name, page, items, &f.charts).sheet.base, page, items)
+	d.authors = s.Authors
+	return d, nil
 }
 
 // entries is every known entry of a sheet, in order. The caller must not change them.
 func (f *files) entries(s *sheet) ([]event.Entry, error) {
-	if s.name == "" {
+	if s.base == nil {
 		return s.entries, nil
 	}
-	if entries, err := f.load(s); err == nil {
-		return entries, nil
+	var page loaded
+	if f.load(s, &page) != nil {
+		return f.recompute(s)
 	}
-	return f.recompute(s)
+	if len(s.known) == 1 {
+		return page.entries, nil
+	}
+	return slices.DeleteFunc(page.entries, func(e event.Entry) bool { return e.Position.Seq == 0 }), nil
 }
 
-// load reads a sheet's file, and puts its entries in order.
-func (f *files) load(s *sheet) ([]event.Entry, error) {
-	var size uint32
-	for _, g := range s.groups {
-		size = max(size, g.end)
-	}
-	file, err := f.shelf.Read(s.name, 0, int(size))
-	if err != nil || len(s.known) == 0 {
-		return nil, err
+// loaded is a sheet's files, read whole. Its memory can serve one page after another.
+type loaded struct {
+	entries []event.Entry // one for each position from the first known to the last; zero where none is known
+	inBase  []bool        // for each of those, whether the base has its body
+	base    []byte
+	extra   []byte // the supplement
+}
+
+// load reads a sheet's files, and puts its entries in order.
+func (f *files) load(s *sheet, page *loaded) (err error) {
+	if len(s.known) == 0 {
+		return nil
 	}
 	hull := s.known.Hull()
-	entries := make([]event.Entry, hull.Len())
-	for _, g := range s.groups {
-		data, err := checkSum(file[g.offset:g.end])
-		if err != nil {
-			return nil, err
-		}
-		r := event.NewReader(data)
-		for r.More() {
-			if e := r.Entry(); hull.Covers(e.Position.Span()) {
-				entries[e.Position.Seq-hull.From] = e
+	page.entries = slices.Grow(page.entries[:0], hull.Len())[:hull.Len()]
+	page.inBase = slices.Grow(page.inBase[:0], hull.Len())[:hull.Len()]
+	if page.base, err = s.base.readAll(f.shelf, page.base); err != nil {
+		return err
+	}
+	var r rowReader
+	named := f.charts.all()
+	for _, g := range s.base.groups {
+		from, to := s.base.bounds(g.place)
+		for r.start(page.base[from:to], named[g.chart:g.chart+1:g.chart+1]); r.more(); {
+			flags, seq := r.head()
+			if seq < hull.From || seq > hull.To {
+				return store.ErrDamaged
 			}
-		}
-		if err := r.Close(); err != nil {
-			return nil, err
+			e := &page.entries[seq-hull.From]
+			r.entry(e, flags, s.base)
+			page.inBase[seq-hull.From] = e.Body != nil
 		}
 	}
-	return slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Position.Seq == 0 }), nil
+	if s.supplement == nil || r.bad {
+		return r.err()
+	}
+	return f.loadSupplement(s.supplement, hull, page)
+}
+
+func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) (err error) {
+	if page.extra, err = supplement.readAll(f.shelf, page.extra); err != nil {
+		return err
+	}
+	var r rowReader
+	for place := range supplement.ends {
+		from, to := supplement.bounds(uint32(place))
+		for r.start(page.extra[from:to], nil); r.more(); {
+			seq, body := r.body()
+			if seq < hull.From || seq > hull.To {
+				return store.ErrDamaged
+			}
+			page.entries[seq-hull.From].Body = body
+		}
+	}
+	return r.err()
 }
 
 // chart appends one entity's entries of a sheet.
 func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number chartNumber) ([]event.Entry, error) {
-	if s.name != "" {
-		g, ok := s.groupOf(number)
+	if s.base != nil {
+		place, ok := s.placeOf(number)
 		if !ok {
 			return to, nil
 		}
-		if data, err := f.read(s.name, int(g.offset), int(g.end-g.offset)); err == nil {
-			return event.ReadEntries(to, data)
+		if longer, err := f.readChart(to, s, entity, place); err == nil {
+			return longer, nil
 		}
 	}
 	entries, err := f.entries(s)
@@ -124,6 +157,37 @@ func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number ch
 		}
 	}
 	return to, err
+}
+
+func (f *files) readChart(to []event.Entry, s *sheet, entity event.Entity, place uint32) ([]event.Entry, error) {
+	rows, err := s.base.readGroup(f.shelf, place)
+	if err != nil {
+		return nil, err
+	}
+	next := len(to)
+	var r rowReader
+	for r.start(rows, []event.Entity{entity}); r.more(); {
+		flags, _ := r.head()
+		to = append(to, event.Entry{})
+		r.entry(&to[len(to)-1], flags, s.base)
+	}
+	if s.supplement == nil {
+		return to, r.err()
+	}
+	if rows, err = s.supplement.readGroup(f.shelf, place); err != nil {
+		return nil, err
+	}
+	for r.start(rows, nil); r.more(); {
+		seq, body := r.body()
+		for next < len(to) && to[next].Position.Seq != seq {
+			next++
+		}
+		if next == len(to) {
+			return nil, store.ErrDamaged
+		}
+		to[next].Body = body
+	}
+	return to, r.err()
 }
 
 // recompute answers from the runs when a sheet's file fails, and has the file written again.

@@ -37,7 +37,7 @@ type Ledger struct {
 	backlog map[event.Span]*work
 	queue   []event.Span // pages with work that has not started
 	running int
-	spare   []*layout // the memory of finished jobs, the least recent first
+	spare   []*workspace // the memory of finished jobs, the least recent first
 	retired []retiredFile
 	now     time.Duration
 	version uint64
@@ -60,7 +60,9 @@ func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
 	for _, page := range st.Pages() {
 		items := slices.Clone(st.InPage(page))
 		if d, err := l.files.reopen(page, items, unused); err == nil {
-			delete(unused, d.sheet.name)
+			for _, f := range d.sheet.files() {
+				delete(unused, f.name)
+			}
 			l.install(d)
 			continue
 		}
@@ -78,17 +80,19 @@ func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
 func (l *Ledger) install(d *draft) {
 	s := d.sheet
 	l.version++
-	for _, g := range s.groups {
+	for _, g := range d.groups {
 		l.touch(g.chart)
 	}
 	old := l.sheets[s.page]
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		d.eachStamp(l.stamps)
 	}
-	if old != nil && old.name != "" && old.name != s.name {
-		l.retired = append(l.retired, retiredFile{old.name, l.now})
+	for _, f := range old.files() {
+		l.retired = append(l.retired, retiredFile{f.name, l.now})
 	}
-	l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == s.name })
+	for _, f := range s.files() {
+		l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == f.name })
+	}
 	l.sheets[s.page], l.sorted = s, nil
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == s.page })
 	l.known = l.known.Union(s.known)
@@ -108,7 +112,7 @@ func (l *Ledger) Tick(now time.Duration) {
 		l.files.shelf.Delete(l.retired[0].name)
 	}
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
-	l.spare = slices.DeleteFunc(l.spare, func(y *layout) bool { return now-y.usedAt > keepSpareFor })
+	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
 	for _, page := range l.files.takeDamaged() {
 		l.schedule(page)
 	}

@@ -1,8 +1,31 @@
 package ledger
 
-import "regexp"
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
 
-var sheetName = regexp.MustCompile(`^[^.]+\.sheet[0-9]+$`)
+	"lifeboat/internal/event"
+	"lifeboat/internal/stock"
+)
 
-// IsSheet reports whether a file on a shelf is named as a sheet is.
-func IsSheet(name string) bool { return sheetName.MatchString(name) }
+// baseName names a file after its page and its items, so that it is found again only while it matches them.
+func baseName(page event.Span, items []stock.Item) string { return stem(page, items) + fileSuffix }
+
+func supplementName(page event.Span, items []stock.Item) string {
+	return stem(page, items) + "-bodies" + fileSuffix
+}
+
+func stem(page event.Span, items []stock.Item) string {
+	h := sha256.New()
+	for _, it := range items {
+		h.Write([]byte(it.Key))
+	}
+	return fmt.Sprintf("%016x-%08x-%x", uint64(page.Term), page.From, h.Sum(nil)[:12])
+}
+
+// IsSheet reports whether a file on a shelf is named as a sheet of this format is. A server deletes the others.
+func IsSheet(name string) bool {
+	stem, ok := strings.CutSuffix(name, fileSuffix)
+	return ok && stem != "" && !strings.Contains(stem, ".")
+}

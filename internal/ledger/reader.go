@@ -25,7 +25,7 @@ type recentRead struct {
 // are now. If quick is set, they are in memory. The caller must not change them.
 func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), quick bool) {
 	var entries []event.Entry
-	if s := l.sheets[span.Page()]; s != nil && s.name != "" {
+	if s := l.sheets[span.Page()]; s != nil && s.base != nil {
 		all := l.readFile(s)
 		return func() ([]event.Entry, error) {
 			entries, err := all()

@@ -20,12 +20,30 @@ type sheet struct {
 	heldCount   int
 	fingerprint event.Hash
 	slice       sliceState
+	items       []stock.Item // that it was made from
 
-	// The entries are in a file, grouped by entity, or else in memory.
-	name    string
-	groups  []group // in order of chart number
-	items   []stock.Item
-	entries []event.Entry
+	// The entries are in a base on the shelf, or else in memory.
+	base       *base
+	supplement *file // the bodies that came after the base was written, in the same groups; nil if none did
+	entries    []event.Entry
+	refused    bool // the shelf would not take it
+}
+
+// A base is a file with every known entry of a page, grouped by entity, and the bodies that were held at the time.
+type base struct {
+	file
+	term        event.Term
+	source      uint64 // see summary.Source
+	fingerprint event.Hash
+	groups      []group    // in order of chart number
+	authors     []event.ID // the first in the page of each boot
+	kinds       []string
+}
+
+// A group is a chart, and its place among the groups of a sheet's files.
+type group struct {
+	chart chartNumber
+	place uint32
 }
 
 // A sliceState is the seal of the last slice absorbed in a page, and its chains that miss a body.
@@ -34,80 +52,114 @@ type sliceState struct {
 	lacking []byte
 }
 
-// A group is one entity's entries in a sheet's file, in canonical bytes, followed by their checksum.
-type group struct {
-	chart       chartNumber
-	offset, end uint32
-}
-
-// summary ends a sheet's file. It is all that a restart reads.
-type summary struct {
-	_                      struct{} `cbor:",toarray"`
-	Known, Essential, Held event.Spans
-	Fingerprint            event.Hash
-	SliceSeal              uint64
-	Lacking                []byte
-	Entities               []event.Entity
-	Ends                   []uint32 // of each entity's group
-	Authors                []author
-}
-
 // An author is one boot's stamps in a page.
 type author struct {
 	_      struct{} `cbor:",toarray"`
-	Boot   event.ID
+	First  event.ID
 	After  event.ID
 	Stamps []byte // for each, how far the counter and the sequence number are from the last, as varints
 
 	counter, seq uint32
 }
 
+func (a *author) add(e *event.Entry) {
+	if e.After.Counter != 0 {
+		a.After = e.After
+	}
+	a.Stamps = binary.AppendVarint(a.Stamps, int64(e.ID.Counter)-int64(a.counter))
+	a.Stamps = binary.AppendUvarint(a.Stamps, uint64(e.Position.Seq-a.seq))
+	a.counter = e.ID.Counter
+	a.seq = e.Position.Seq
+}
+
 // A draft is a sheet on its way into the ledger.
 type draft struct {
 	sheet   *sheet
-	authors []author
+	groups  []group
+	authors []author // none if the page's last sheet had the same stamps
 }
 
-// draft numbers and sorts a summary's groups.
-func (s *summary) draft(page event.Span, items []stock.Item, charts *numbers) *draft {
-	groups := s.groups()
+// sheet is what a summary says of its page. It shares nothing that a layout uses again.
+func (s *summary) sheet(page event.Span, items []stock.Item) *sheet {
+	return &sheet{
+		page: page, known: s.Known, essential: s.Essential, held: slices.Clone(s.Held), heldCount: s.Held.Len(),
+		fingerprint: s.Fingerprint, slice: sliceState{s.SliceSeal, s.Lacking}, items: items,
+	}
+}
+
+// baseDraft is the sheet of a base alone. It numbers and sorts the groups.
+func (s *summary) baseDraft(name string, page event.Span, items []stock.Item, charts *numbers) *draft {
+	b := &base{
+		file: s.file(name), term: page.Term, source: s.Source, fingerprint: s.Fingerprint, kinds: s.Kinds,
+		groups: make([]group, len(s.Entities)), authors: make([]event.ID, len(s.Authors)),
+	}
 	for i, entity := range s.Entities {
-		groups[i].chart = charts.give(entity)
+		b.groups[i] = group{chart: charts.give(entity), place: uint32(i)}
 	}
-	slices.SortFunc(groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
-	return &draft{authors: s.Authors, sheet: &sheet{
-		page: page, known: s.Known, essential: s.Essential, held: s.Held, heldCount: s.Held.Len(), fingerprint: s.Fingerprint,
-		slice: sliceState{s.SliceSeal, s.Lacking}, name: nameOf(page, items), items: items, groups: groups,
-	}}
+	slices.SortFunc(b.groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
+	for i := range s.Authors {
+		b.authors[i] = s.Authors[i].First
+	}
+	d := &draft{sheet: s.sheet(page, items), groups: b.groups, authors: s.Authors}
+	d.sheet.base = b
+	return d
 }
 
-// groups is in the order of the entities, and has no chart numbers yet.
-func (s *summary) groups() []group {
-	groups := make([]group, len(s.Ends))
-	var offset uint32
-	for i, end := range s.Ends {
-		groups[i], offset = group{offset: offset, end: end}, end
-	}
-	return groups
+// supplementDraft is the sheet of a supplement with its base.
+func (s *summary) supplementDraft(b *base, page event.Span, items []stock.Item) *draft {
+	d := &draft{sheet: s.sheet(page, items), groups: b.groups}
+	d.sheet.base = b
+	d.sheet.supplement = new(s.file(supplementName(page, items)))
+	return d
 }
 
 func (d *draft) eachStamp(stamps *order.Index) {
 	for _, a := range d.authors {
-		id, at := a.Boot, event.Position{Term: d.sheet.page.Term}
+		id := a.First
+		at := event.Position{Term: d.sheet.page.Term}
 		for rest := a.Stamps; len(rest) > 0; {
 			counter, n := binary.Varint(rest)
 			seq, m := binary.Uvarint(rest[n:])
-			id.Counter, at.Seq, rest = id.Counter+uint32(counter), at.Seq+uint32(seq), rest[n+m:]
+			rest = rest[n+m:]
+			id.Counter += uint32(counter)
+			at.Seq += uint32(seq)
 			stamps.Add(id, at)
 		}
 		stamps.Link(id, a.After)
 	}
 }
 
-func (s *sheet) groupOf(chart chartNumber) (group, bool) {
-	i, found := slices.BinarySearchFunc(s.groups, chart, func(g group, chart chartNumber) int { return cmp.Compare(g.chart, chart) })
-	if !found {
-		return group{}, false
+// files is the sheet's files on the shelf.
+func (s *sheet) files() []*file {
+	switch {
+	case s == nil || s.base == nil:
+		return nil
+	case s.supplement == nil:
+		return []*file{&s.base.file}
 	}
-	return s.groups[i], true
+	return []*file{&s.base.file, s.supplement}
+}
+
+// placeOf finds a chart among the groups of the sheet's files.
+func (s *sheet) placeOf(chart chartNumber) (uint32, bool) {
+	if s.base == nil {
+		return 0, false
+	}
+	groups := s.base.groups
+	i, found := slices.BinarySearchFunc(groups, chart, func(g group, chart chartNumber) int { return cmp.Compare(g.chart, chart) })
+	if !found {
+		return 0, false
+	}
+	return groups[i].place, true
+}
+
+// bytesOf is the size of a chart's rows in the sheet's files.
+func (s *sheet) bytesOf(chart chartNumber) (size int64) {
+	if place, ok := s.placeOf(chart); ok {
+		for _, f := range s.files() {
+			from, to := f.bounds(place)
+			size += int64(to - from)
+		}
+	}
+	return size
 }

@@ -7,7 +7,7 @@ import "slices"
 func (l *Ledger) Shelve(keep int) {
 	filling, _ := l.Filling()
 	for _, s := range slices.Backward(l.inOrder()) {
-		if keep -= len(s.entries); keep < 0 && s.groups == nil && s.page != filling && !l.Absorbing(s.page) {
+		if keep -= len(s.entries); keep < 0 && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {
 			l.schedule(s.page)
 		}
 	}

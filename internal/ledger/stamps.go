@@ -12,7 +12,7 @@ import (
 // many charts: the pages that are in memory are sorted by entity once, and not searched for each.
 func (v *View) Stamps() func(event.Entity) ([]event.Entry, error) {
 	filed := *v
-	for n := len(filed.sheets); n > 0 && filed.sheets[n-1].name == ""; n-- {
+	for n := len(filed.sheets); n > 0 && filed.sheets[n-1].base == nil; n-- {
 		filed.sheets = filed.sheets[:n-1]
 	}
 	newest := sync.OnceValue(func() map[event.Entity][]*event.Entry {

@@ -21,11 +21,8 @@ type Room struct {
 func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 	span := r.Seal.Span()
 	entries, err := room.parts[indexPart].DecodeIndex(r.Data[indexPart], span.First(), span.Len())
-	for _, place := range []int{essentialPart, restPart} {
-		if err == nil && len(r.Data[place]) > 0 {
-			room.group = ofPart(room.group, entries, place)
-			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
-		}
+	if err == nil {
+		err = r.OpenBodies(room, entries)
 	}
 	if err == nil && r.Slice != nil {
 		err = r.openSlice(entries)
@@ -34,6 +31,17 @@ func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 		return nil, fmt.Errorf("%w: %s to %d: %w", ErrForged, span.First(), span.To, err)
 	}
 	return entries, nil
+}
+
+// OpenBodies decodes the run's parts of bodies into its entries, for a caller who has had those from its index before.
+func (r *Run) OpenBodies(room *Room, entries []event.Entry) (err error) {
+	for _, place := range []int{essentialPart, restPart} {
+		if err == nil && len(r.Data[place]) > 0 {
+			room.group = ofPart(room.group, entries, place)
+			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
+		}
+	}
+	return err
 }
 
 // Audit is the deepest check of a run: its seal, its parts, and every chain whose entries it holds.

@@ -22,9 +22,10 @@ var ErrKeyReused = errors.New("that idempotency key has already been used for a 
 
 type stamping struct {
 	uncommitted  event.Spans
-	carried      time.Duration // when a receipt last went with a long index
-	carriedUntil time.Duration // live receipts have spent their allowance of index up to this time
-	debtors      queue         // they are owed receipts
+	carried      time.Duration   // when a receipt last went with a long index
+	carriedUntil time.Duration   // live receipts have spent their allowance of index up to this time
+	debtors      queue           // they are owed receipts
+	essential    map[string]bool // the plain names of the essential kinds
 }
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
@@ -159,6 +160,11 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 
 // isEssential takes a kind however it is spelt, so that a rebuild fetches an "Allergy" as early as an "allergy".
 func (s *Server) isEssential(kind string) bool {
-	plain := event.PlainName(kind)
-	return slices.ContainsFunc(s.cfg.Essential, func(essential string) bool { return event.PlainName(essential) == plain })
+	if s.essential == nil {
+		s.essential = map[string]bool{}
+		for _, essential := range s.cfg.Essential {
+			s.essential[event.PlainName(essential)] = true
+		}
+	}
+	return s.essential[event.PlainName(kind)]
 }
