@@ -162,8 +162,14 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	a.behind.counted = false
 	a.open.touch(entity, e)
 	if a.board.shows(entity) || a.cabinet.Card(entity).Depth == cabinet.Full {
-		a.board.touch(entity, e, a.pace.term)
+		a.board.touch(entity, e, a.routine(e))
 	}
+}
+
+// routine reports whether an entry is another phone's, and has come in the ordinary way to a phone that is keeping up.
+func (a *App) routine(e *event.Entry) bool {
+	list, _ := a.cabinet.List()
+	return e != nil && e.Position.Term == a.pace.term && e.Position.Seq != 0 && a.listed.fresh() && !list.Header.Held.Has(e.Position)
 }
 
 // site gives the fold the cabinet's charts and the roster's names.

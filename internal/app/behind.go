@@ -15,6 +15,7 @@ import (
 
 // behind is the charts that the ward's screens rest on and that are known to lack something.
 type behind struct {
+	ours      map[event.Entity]bool // those that the list gives to this ward; nil until worked out
 	charts    map[event.Entity]bool
 	counted   bool                 // nothing has happened since that was worked out
 	folding   bool                 // the board has yet to show all that was fetched
@@ -25,6 +26,7 @@ type behind struct {
 }
 
 func (b *behind) listChanged() {
+	b.ours = nil
 	b.counted = false
 	b.settled = false
 	clear(b.asked)
@@ -32,14 +34,16 @@ func (b *behind) listChanged() {
 
 // needed is the charts that the ward's screens rest on: by the server's list, or by the phone's own board.
 func (a *App) needed() map[event.Entity]bool {
-	needed := map[event.Entity]bool{}
-	list, _ := a.files().List()
-	ward := a.host.Status().Self.Ward
-	for _, line := range list.Lines {
-		if cabinet.Needs(ward, line) {
-			needed[line.Entity] = true
+	if a.behind.ours == nil {
+		a.behind.ours = map[event.Entity]bool{}
+		list, _ := a.files().List()
+		for _, line := range list.Lines {
+			if cabinet.Needs(a.board.Ward, line) {
+				a.behind.ours[line.Entity] = true
+			}
 		}
 	}
+	needed := maps.Clone(a.behind.ours)
 	for entity, l := range a.board.Lines {
 		if l.Patient != nil && !l.Patient.InCare() {
 			continue
@@ -80,7 +84,7 @@ func (a *App) catchUp(engine phone.Status) {
 	if a.behind.settled || a.listed.adopted.IsZero() || a.behind.fetching || len(a.board.stale) > 0 {
 		return
 	}
-	requests := a.nextRequests(engine.Self.Ward)
+	requests := a.nextRequests()
 	a.behind.settled = len(requests) == 0
 	a.behind.fetching = len(requests) > 0
 	if a.behind.fetching {
@@ -98,7 +102,7 @@ func (a *App) noticeLostBatch() {
 }
 
 // nextRequests puts the ward's own charts first. Other wards' follow, in brief, as far as there is room.
-func (a *App) nextRequests(ward string) (requests []wire.AskChart) {
+func (a *App) nextRequests() (requests []wire.AskChart) {
 	files := a.files()
 	list, _ := files.List()
 	request := func(entity event.Entity, recent int) {
@@ -109,7 +113,7 @@ func (a *App) nextRequests(ward string) (requests []wire.AskChart) {
 		}
 	}
 	for _, entity := range slices.SortedFunc(maps.Keys(a.lagging()), func(a, b event.Entity) int { return cmp.Compare(a.Key, b.Key) }) {
-		if line, listed := list.Find(entity); listed && cabinet.Needs(ward, line) || files.Card(entity).Owed {
+		if a.behind.ours[entity] || files.Card(entity).Owed {
 			request(entity, files.Recent())
 		} else {
 			request(entity, 0) // the patient has most likely left this ward, and that is enough to show it

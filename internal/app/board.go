@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"lifeboat/internal/app/cabinet"
 	"lifeboat/internal/clinic"
@@ -18,11 +19,12 @@ const boardKey = "board"
 // opens without folding anything.
 type board struct {
 	Lines     map[event.Entity]line
-	Dismissed map[event.ID]bool     // refused writes that someone has acknowledged
-	Ward      string                // the phone's, when the lines were folded
-	stale     map[event.Entity]bool // their charts have changed
-	inherited []event.Entity        // folded before this start, perhaps by a release that folded differently
-	wards     []string              // that have phones
+	Dismissed map[event.ID]bool          // refused writes that someone has acknowledged
+	Ward      string                     // the phone's, when the lines were folded
+	stale     map[event.Entity]bool      // their charts have changed
+	later     map[event.Entity]time.Time // and so have these, which are folded at those times
+	inherited []event.Entity             // folded before this start, perhaps by a release that folded differently
+	wards     []string                   // that have phones
 }
 
 // A line is a patient's or a unit's state, with only the alerts that are still open.
@@ -37,6 +39,7 @@ func loadBoard(st store.Store) *board {
 	if pack.Load(st, boardKey, b) != nil {
 		b = &board{Lines: map[event.Entity]line{}, Dismissed: map[event.ID]bool{}}
 	}
+	b.later = map[event.Entity]time.Time{}
 	b.stale, b.inherited = map[event.Entity]bool{}, slices.Collect(maps.Keys(b.Lines))
 	return b
 }
@@ -55,13 +58,43 @@ func (b *board) save(st store.Store) int {
 	return len(record)
 }
 
-// touch has a line folded again, unless all that has come is a new observation. No line shows those, and they are
-// most of what is written.
-func (b *board) touch(entity event.Entity, e *event.Entry, term event.Term) {
+// A drug's record waits for its line to be folded again by so long for each record of the chart, up to a limit. A long
+// stay has the most records and gets the most new ones, so folding each at once would keep a phone busy.
+const (
+	waitPerRecord = 10 * time.Millisecond
+	longestWait   = 12 * time.Second
+)
+
+// touch has a line folded again. If the entry is part of the day's routine, that may be put off, or not be needed:
+// no line shows observations, which are most of what is written.
+func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 	l := b.Lines[entity]
-	settled := l.Patient != nil && l.Patient.Missing == 0 && len(l.Alerts) == 0
-	if !settled || e == nil || !clinic.Observation(e.Kind) || e.Position.Term != term {
+	if !routine || l.Patient == nil {
 		b.stale[entity] = true
+		return
+	}
+	switch kind := clinic.KindOf(e.Kind); {
+	case clinic.Observation(kind) && l.Patient.Missing == 0 && !slices.ContainsFunc(l.Alerts, restsOnObservations):
+	case clinic.Observation(kind) || kind == clinic.KindDose || kind == clinic.KindOrder || kind == clinic.KindSurgery:
+		if _, waiting := b.later[entity]; !waiting {
+			b.later[entity] = time.Now().Add(min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait))
+		}
+	default:
+		b.stale[entity] = true
+	}
+}
+
+func restsOnObservations(a clinic.Alert) bool {
+	return a.Kind == clinic.AlertOrder || a.Kind == clinic.AlertUnsorted
+}
+
+// ripen makes stale the lines that have waited long enough.
+func (b *board) ripen() {
+	for entity, due := range b.later {
+		if !time.Now().Before(due) {
+			b.stale[entity] = true
+			delete(b.later, entity)
+		}
 	}
 }
 
@@ -119,6 +152,7 @@ func (b *board) putUnit(u *clinic.Unit, files *cabinet.Cabinet) {
 func (b *board) putPatient(s clinic.Summary, ward string) {
 	entity := patient(s.Key)
 	delete(b.stale, entity)
+	delete(b.later, entity)
 	delete(b.Lines, entity)
 	if s.MergedInto != "" {
 		return

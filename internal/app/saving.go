@@ -23,6 +23,7 @@ const (
 // saving is when the cabinet and the board were last put in their store, and how far the next save has got.
 type saving struct {
 	saved          time.Time
+	earned         time.Duration // how long saveRate takes to allow for what was unsaved at the last look
 	unsaved        bool
 	fetched, filed int            // entries, since then
 	written        []event.Entity // charts with new writes of this phone's
@@ -48,8 +49,13 @@ func (a *App) saveDue(engine phone.Status) bool {
 		return true
 	case wait < saveEvery:
 		return false
+	case !serving(engine):
+		return true
+	case wait < s.earned:
+		return false
 	}
-	return !serving(engine) || wait.Seconds()*saveRate >= float64(a.files().Unsaved())
+	s.earned = time.Duration(a.files().Unsaved()) * time.Second / saveRate
+	return wait >= s.earned
 }
 
 // save does a moment's worth of putting the cabinet and the board in their store, if it is time to. It reports whether

@@ -118,12 +118,23 @@ func (s *testSite) do(f func(*server.Server)) {
 func (s *testSite) pass(send server.Send) {
 	link, ok := s.links[send.Conn]
 	if ok && send.Data != nil {
-		s.sent[fmt.Sprintf("%T", must(wire.Decode(send.Data)))] += len(send.Data)
+		m := must(wire.Decode(send.Data))
+		if chunk, ok := m.(*wire.Chunk); ok {
+			m, _ = new(wire.Assembly).Add(chunk) // nil unless the chunk is a whole message
+		}
+		s.sent[fmt.Sprintf("%T", m)] += len(send.Data)
 		_ = link.Write(send.Data) // the phone may have gone
 	}
 	if ok && send.Close {
 		link.Close()
 	}
+}
+
+func (s *testSite) forgetSent() { s.do(func(*server.Server) { clear(s.sent) }) }
+
+func (s *testSite) bytesSent(like wire.Message) (bytes int) {
+	s.do(func(*server.Server) { bytes = s.sent[fmt.Sprintf("%T", like)] })
+	return bytes
 }
 
 func (s *testSite) dial(context.Context, string) (phonehost.Link, error) {

@@ -150,6 +150,7 @@ func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, in
 func (a *App) fold(until time.Time) {
 	site, ward := a.site(), a.host.Status().Self.Ward
 	a.board.noteWards(a.wards())
+	a.board.ripen()
 	a.board.recheck()
 	for entity := range a.board.stale {
 		a.board.refold(site, entity, ward, a.files())

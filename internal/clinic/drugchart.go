@@ -11,12 +11,13 @@ import (
 
 // A drugChart is a patient's orders and doses, both in history order, with each dose counted against its order.
 type drugChart struct {
-	orders []Order
-	doses  []Dose
-	byTime []*Dose
-	byID   map[event.ID]*Order
-	byDrug map[string][]*Order // by key, without most of those that are spent
-	keys   drugKeys
+	orders  []Order
+	doses   []Dose
+	byTime  []*Dose
+	byID    map[event.ID]*Order
+	byDrug  map[string][]*Order // by key, without most of those that are spent
+	keys    drugKeys
+	amounts amounts
 }
 
 // A Due is the next dose of one order.
@@ -36,7 +37,7 @@ func (s Site) Orders(key string) ([]Order, []Dose, error) {
 }
 
 func (h history) drugChart() *drugChart {
-	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, byDrug: map[string][]*Order{}, keys: drugKeys{}}
+	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, byDrug: map[string][]*Order{}, keys: drugKeys{}, amounts: amounts{}}
 	c.readOrders(h.of(KindOrder))
 	for _, r := range h.of(KindDose) {
 		if !r.EnteredInError() {
@@ -86,7 +87,7 @@ func (c *drugChart) count(d *Dose) {
 	o := c.orderOf(d)
 	switch {
 	case o == nil:
-	case d.Order == o.ID || o.Repeats() || sameAmount(o.Dose, d.Dose):
+	case d.Order == o.ID || o.Repeats() || c.amounts.same(o.Dose, d.Dose):
 		d.Order = o.ID
 		o.record(d)
 	case d.Given: // the drug was given, but not the one dose that was ordered
@@ -105,7 +106,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 	key := c.keys.of(d.Drug)
 	c.byDrug[key] = slices.DeleteFunc(c.byDrug[key], (*Order).Spent)
 	for _, o := range c.byDrug[key] {
-		if fit := o.fit(d, route); fit > bestFit {
+		if fit := c.fit(o, d, route); fit > bestFit {
 			best = o
 			bestFit = fit
 		}
@@ -114,7 +115,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 }
 
 // fit says how well a dose of the order's drug suits it, from zero for not at all.
-func (o *Order) fit(d *Dose, route string) int {
+func (c *drugChart) fit(o *Order, d *Dose, route string) int {
 	begun := o.Time < d.At+atTheTime.Milliseconds()
 	switch {
 	case route != "" && o.Route != "" && !strings.EqualFold(route, o.Route):
@@ -125,9 +126,9 @@ func (o *Order) fit(d *Dose, route string) int {
 		return 0 // a further dose was ordered
 	case !begun:
 		return 1 // the first dose of a course is often given before the course is written up
-	case !sameAmount(o.Dose, d.Dose) && !o.Repeats():
+	case !c.amounts.same(o.Dose, d.Dose) && !o.Repeats():
 		return 2
-	case !sameAmount(o.Dose, d.Dose):
+	case !c.amounts.same(o.Dose, d.Dose):
 		return 3
 	case o.Repeats():
 		return 4
@@ -135,14 +136,35 @@ func (o *Order) fit(d *Dose, route string) int {
 	return 5
 }
 
-// sameAmount is true unless both are given, and differ.
-func sameAmount(a, b string) bool {
-	first, firstUnit, firstPlain := Amount(a)
-	second, secondUnit, secondPlain := Amount(b)
-	if firstPlain && secondPlain {
-		return first == second && strings.EqualFold(firstUnit, secondUnit)
+// amounts remembers how each amount reads. A long stay compares the same few, thousands of times.
+type amounts map[string]amount
+
+type amount struct {
+	value float64
+	unit  string
+	plain bool
+}
+
+func (known amounts) of(written string) amount {
+	a, read := known[written]
+	if !read {
+		a.value, a.unit, a.plain = Amount(written)
+		known[written] = a
 	}
-	return a == "" || b == "" || strings.EqualFold(a, b)
+	return a
+}
+
+// same is true unless both are given, and differ.
+func (known amounts) same(a, b string) bool {
+	if a == b || a == "" || b == "" {
+		return true
+	}
+	first := known.of(a)
+	second := known.of(b)
+	if first.plain && second.plain {
+		return first.value == second.value && strings.EqualFold(first.unit, second.unit)
+	}
+	return strings.EqualFold(a, b)
 }
 
 // record moves the order on past its next dose in time, given or withheld.
