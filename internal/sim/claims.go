@@ -38,16 +38,9 @@ func (l *leader) claim(standing server.Standing) check.Claim {
 		c.Since = max(c.Since, stated-asOfGrace)
 	}
 	for _, d := range w.phones {
-		member, listed := l.core.Roster().Member(d.id)
-		switch {
-		case d.app == nil || d.joined == 0 || d.joined > l.opened && !listed:
-		case standing.State == server.Whole && len(standing.Except) == 0:
-			if l.vouchesFor(d) {
-				c.Disks = append(c.Disks, d.disk.truth)
-			}
-		case w.copied[d.id] || !listed:
-		case member.Revoked || member.WrittenOff || slices.Contains(standing.Unheard, d.name):
-		default:
+		_, listed := l.core.Roster().Member(d.id)
+		joined := d.app != nil && d.joined != 0 && (listed || d.joined <= l.opened)
+		if joined && l.vouchesFor(d) && !l.disclaims(standing, d) {
 			c.Disks = append(c.Disks, d.disk.truth)
 		}
 	}

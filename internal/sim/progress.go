@@ -48,8 +48,8 @@ func (w *World) watchOutboxes() {
 		c.kept = w.now
 	}
 	for _, d := range members {
-		if limit := stampWithin + w.photoTime(); w.now-max(c.since, d.joined) > limit {
-			w.record.Fail(d.disk.truth.Reached(event.Stamped, w.now-limit))
+		if w.now-max(c.since, d.joined) > stampWithin {
+			w.record.Fail(d.disk.truth.Reached(event.Stamped, w.now-stampWithin))
 		}
 		if w.now-max(c.since, c.kept) > safeWithin {
 			w.record.Fail(d.disk.truth.Reached(event.Safe, w.now-safeWithin))
@@ -66,16 +66,11 @@ func (w *World) mayDecline() bool {
 // The deadlines are there to find stalls. Speed is for the drill to judge.
 func (w *World) safeWithin() time.Duration {
 	trips := w.writes/w.pageSize + event.SafeCopies*w.padding/leastGrant
-	limit := stampWithin + copyWithin + 2*w.photoTime() + time.Duration(trips)*(w.latency+w.fsync+w.work)
+	limit := stampWithin + copyWithin + time.Duration(trips)*(w.latency+w.fsync+w.work)
 	if w.noCustody {
 		limit += 2 * w.syncPeriod // only syncs make copies
 	}
 	return limit
-}
-
-// photoTime is how long a story's photos may take to cross the longest link once. It is zero in a story with none.
-func (w *World) photoTime() time.Duration {
-	return time.Duration(w.photoBytes/leastGrant) * time.Second
 }
 
 // members is the phones that a server should be taking writes from.

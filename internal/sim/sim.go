@@ -33,21 +33,20 @@ type World struct {
 	log    io.Writer
 	digest uint64
 
-	root       trust.Secret
-	record     *check.Record
-	library    library
-	machines   []*machine
-	phones     []*device
-	visitors   []*device // strangers, who are not in a story's numbering
-	images     map[string]*image
-	outside    []*outsideWrite
-	writes     int
-	padding    int                    // the bytes in them that do not compress
-	photoBytes int                    // those of them that are in photos
-	undo       []func()               // each ends a fault, unless that has ended
-	copied     map[event.PhoneID]bool // enrolments that have been on more than one disk
-	stolen     map[trust.Key]bool
-	openings   map[event.Term]opening
+	root     trust.Secret
+	record   *check.Record
+	library  library
+	machines []*machine
+	phones   []*device
+	visitors []*device // strangers, who are not in a story's numbering
+	images   map[string]*image
+	outside  []*outsideWrite
+	writes   int
+	padding  int                    // the bytes in them that do not compress
+	undo     []func()               // each ends a fault, unless that has ended
+	copied   map[event.PhoneID]bool // enrolments that have been on more than one disk
+	stolen   map[trust.Key]bool
+	openings map[event.Term]opening
 
 	forgetful map[event.PhoneID]bool          // phones that may have lost part of their roster, or that an operator has given up
 	revokedAt map[event.PhoneID]time.Duration // when each revocation was first called done

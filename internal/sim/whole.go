@@ -7,9 +7,26 @@ import (
 	"strings"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/server"
+	"lifeboat/internal/sim/check"
 )
 
-// vouchesFor reports whether a server that says whole, with no exception, owes all that a device holds.
+// disclaims reports whether a standing tells its reader that a device's writes may be absent. Only its words count:
+// an exception for one phone excuses no other, and nor does what the server knows and leaves unsaid.
+func (l *leader) disclaims(standing server.Standing, d *device) bool {
+	says := func(words string) bool {
+		return slices.ContainsFunc(standing.Except, func(exception string) bool { return strings.Contains(exception, words) })
+	}
+	if _, listed := l.core.Roster().Member(d.id); !listed {
+		return len(standing.Unheard) > 0 || says("any phone ") || says("lost records of the roster")
+	}
+	return slices.ContainsFunc(l.core.Roster().Members(), func(m roster.Member) bool {
+		return m.Phone == d.id && (slices.Contains(standing.Unheard, m.Label) || says("phone "+m.Label+","))
+	})
+}
+
+// vouchesFor reports whether a server that does not disclaim a device owes all that it holds.
 // It does unless one of the limits in docs/whole.md applies. Being revoked, written off or unknown is none of them.
 func (l *leader) vouchesFor(d *device) bool {
 	w := l.world
@@ -86,7 +103,18 @@ func (w *World) confirmIfAsked(chief *leader) {
 		return
 	}
 	asks := func(exception string) bool { return strings.Contains(exception, "confirm-roster") }
-	if slices.ContainsFunc(chief.core.Snapshot().Standing().Except, asks) {
-		w.confirmRoster(line{})
+	if !slices.ContainsFunc(chief.core.Snapshot().Standing().Except, asks) {
+		return
 	}
+	if slices.ContainsFunc(w.members(chief), (*device).provesRoster) && !w.harmed && !w.rotted {
+		w.record.Fail(fmt.Errorf("%w: the operator is asked to confirm a roster that a phone in reach can prove", check.ErrWaited))
+	}
+	w.confirmRoster(line{})
+}
+
+// provesRoster reports whether the phone's roster is unbroken since the founding.
+func (d *device) provesRoster() bool {
+	known := d.app.engine.Roster()
+	awaited, _ := known.Lacking()
+	return len(awaited) == 0 && known.Founded(nil)
 }

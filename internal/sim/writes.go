@@ -6,9 +6,6 @@ import (
 	"lifeboat/internal/event"
 )
 
-// photoSize is the padding above which a write stands for a photo.
-const photoSize = 10_000
-
 func entity(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)} }
 
 // anyEntity favours the first few.
@@ -19,9 +16,6 @@ func (w *World) compose(bytes int) event.Write {
 	w.writes++
 	padding := make([]byte, w.dice.IntN(bytes+1))
 	w.padding += must(w.keys.Read(padding))
-	if bytes > photoSize {
-		w.photoBytes += len(padding)
-	}
 	content := event.Write{
 		Entities: []event.Entity{w.anyEntity()}, Kind: "note",
 		Body: fmt.Appendf(nil, `{"write":%4d,"note":"%x"}`, w.writes, padding), Form: fmt.Sprint(w.writes),
