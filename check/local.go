@@ -23,6 +23,7 @@ func init() {
 
 func localCommand(flags *flag.FlagSet) action {
 	binary := flags.String("lifeboat", "", "the `binary` to check (default: build this checkout's)")
+	earlier := flags.String("earlier", "", "begin the site on this `binary` of an earlier release, and upgrade it")
 	only := flags.String("only", "", "play only the acts whose names match this `regexp`")
 	skip := flags.String("skip", "^$", "leave out the acts whose names match this `regexp`")
 	seed := seedFlag(flags)
@@ -45,7 +46,7 @@ func localCommand(flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		t := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: *seed, Acts: acts, Progress: os.Stderr}
+		t := story.Story{Lifeboat: lifeboat, Earlier: client.Lifeboat(*earlier), Dir: dir, Seed: *seed, Acts: acts, Progress: os.Stderr}
 		if err := errors.Join(t.Play(ctx), pronounce(os.Stdout, t.Record())); err != nil {
 			return fmt.Errorf("%w\nThe site and its log are kept in %s", err, dir)
 		}

@@ -28,6 +28,7 @@ type Status struct {
 	Term        string   `json:"term"`
 	Stamping    bool     `json:"stamping"`
 	Unsafe      int      `json:"unsafe"`
+	Pending     []string `json:"pending"`
 	Servers     []Server `json:"servers"`
 }
 
@@ -93,8 +94,9 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 	}
 	view := record.View{
 		Source: record.Chart, Of: a.URL, Entity: entity.String(), Plain: plain, Fingerprint: chart.Fingerprint,
-		State: chart.Standing.State, AsOf: chart.Standing.AsOf.UnixMilli(), Except: len(chart.Standing.Except) > 0,
+		State: chart.Standing.State, AsOf: chart.Standing.AsOf.UnixMilli(),
 	}
+	noteExceptions(&view, chart.Standing.Except)
 	if !chart.Partial {
 		view.Fold = digest(chart.Patient)
 	}
@@ -146,8 +148,8 @@ func (a *API) readHistory(ctx context.Context, view *record.View) error {
 		} else if i == 0 {
 			view.State = word
 		}
-		view.Except = view.Except || word == "except"
 	}
+	noteExceptions(view, strings.Split(standing, "; except ")[1:])
 	if view.Lines, err = parseExport(reply.Body); err != nil {
 		a.add(record.Record{Probe: &record.Probe{Promise: 1, Claim: "an export can be read", Failure: err.Error()}})
 	}

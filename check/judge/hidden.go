@@ -39,6 +39,7 @@ func judgeStandings(h *history, v *Verdict) {
 }
 
 // judgeWhole needs the view's time. One that has yet to come is from a wrong clock, and proves nothing.
+// An exception for a phone excuses only that phone's writes, and only those that were not yet safe.
 func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	if s.AsOf > s.at+clockSlack {
 		v.Counts["whole views whose time is from a wrong clock"]++
@@ -46,7 +47,7 @@ func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	}
 	for _, w := range h.about(s) {
 		at := h.promisedAt(w)
-		if h.cloned[w.who] {
+		if h.cloned[w.who] || slices.Contains(s.Excepted, w.Author) {
 			at = w.reached(record.Safe)
 		}
 		if at != 0 && at < s.AsOf-clockSlack {

@@ -141,6 +141,21 @@ func TestAPhonesOwnReceiptCountsAsSeen(t *testing.T) {
 	}
 }
 
+func TestAnExceptionExcusesOnlyItsPhonesUnsafeWrites(t *testing.T) {
+	for _, c := range []struct {
+		excepted string
+		absent   int
+		excused  bool
+	}{{"b", 2, true}, {"a", 2, false}, {"a", 1, false}} {
+		d := newDay()
+		d.export.Excepted = []string{c.excepted}
+		drop(d.export, c.absent)
+		if broken := d.judge().Broken(); slices.Contains(broken, wholeAsOf) == c.excused {
+			t.Errorf("%+v broke %v", c, broken)
+		}
+	}
+}
+
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]func(*day){
 		"nothing went wrong": func(*day) {},

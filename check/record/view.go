@@ -30,9 +30,11 @@ type View struct {
 
 	State       string `json:"state,omitempty"`
 	AsOf        int64  `json:"as_of,omitempty"`  // Unix milliseconds, on the server's clock
-	Except      bool   `json:"except,omitempty"` // something is written off
+	Except      bool   `json:"except,omitempty"` // there is an exception that may excuse any write
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Fold        string `json:"fold,omitempty"` // a digest of a complete chart's clinical state
+
+	Excepted []string `json:"excepted,omitempty"` // the phones that other exceptions name
 
 	Listed  bool    `json:"listed,omitempty"` // Holes and Unnamed are the gaps of the same moment as Lines
 	Holes   []Hole  `json:"holes,omitempty"`

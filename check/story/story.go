@@ -58,6 +58,11 @@ func Full(seed uint64) []Act {
 		{"an API write is sent again to a replacement", (*site).keyOutlivesServer},
 		{"another site's server and phone call", (*site).strangersCall},
 		{"tokens and invitations are misused", (*site).doorsAreShut},
+		{"a phone is written off with writes in its outbox", (*site).phoneIsWrittenOffTooSoon},
+		{"tokens are made and revoked, and the server restored", (*site).tokensOutliveServer},
+		{"an old disk meets one phone, beside an old stick", (*site).oldDiskMeetsOnePhone},
+		{"a spare is switched off for long, and comes back alone", (*site).staleSpareReturns},
+		{"the server's files cannot be read for a while", (*site).serverReadsFail},
 	}
 	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(middle), func(i, j int) { middle[i], middle[j] = middle[j], middle[i] })
 	first := []Act{
@@ -71,7 +76,10 @@ func Full(seed uint64) []Act {
 		{"no link lasts long enough for a large body", (*site).linksAreTooShort},
 	}
 	last := []Act{
+		{"no phone's files can be read as a rebuild begins", (*site).phoneReadsFail},
 		{"a heavy backlog goes up", (*site).backlogIsHeavy},
+		{"the whole staff is replaced, and then the server", (*site).staffIsReplaced},
+		{"a phone is revoked while every other is off", (*site).phoneIsRevokedInTheDark},
 		{"the server and two phones are lost", (*site).serverAndTwoPhonesAreLost},
 		{"a phone is revoked", (*site).phoneIsRevoked},
 		{"a phone's files are corrupted, and the server destroyed", (*site).phoneIsCorrupted},
@@ -83,7 +91,8 @@ func Full(seed uint64) []Act {
 // A Story is a run of acts on a new site.
 type Story struct {
 	Lifeboat client.Lifeboat
-	Dir      string // an empty folder, for the site, its processes' log and the record
+	Earlier  client.Lifeboat // if set, the site begins on this release, and is upgraded at work
+	Dir      string          // an empty folder, for the site, its processes' log and the record
 	Seed     uint64
 	Acts     []Act
 	Progress io.Writer
@@ -109,9 +118,14 @@ func (t Story) Play(ctx context.Context) (err error) {
 		}
 		err = errors.Join(failure.error, log.Close())
 	}()
+	acts := append(slices.Clip(t.Acts), Act{"the site rests, and is rebuilt once more", (*site).end})
+	if t.Earlier != "" {
+		s.lifeboat = t.Earlier
+		acts = slices.Concat(upgradeTo(t.Lifeboat), acts)
+	}
 	s.found(phones)
 	began := time.Now()
-	for _, act := range append(slices.Clip(t.Acts), Act{"the site rests, and is rebuilt once more", (*site).end}) {
+	for _, act := range acts {
 		s.pause(1500 * time.Millisecond)
 		fmt.Fprintf(io.MultiWriter(t.Progress, s.logs), "%4.0f s  %s\n", time.Since(began).Seconds(), act.Name)
 		act.play(s)
