@@ -28,13 +28,15 @@ type link struct {
 	pinged              time.Duration // when an unanswered ping was sent, or zero
 	bypassed            time.Duration // when a second link was answered before that ping, or zero
 	lag                 time.Duration // how long the slowest recent answer took
+	hushed              bool          // it pings less often
 	rebuilding          bool
 
 	waiting    bool // for an AskOutbox
 	unanswered int
 	transfers
 
-	ack       *wire.Ack // of the runs in this batch of inputs
+	ack       *wire.Ack // of the runs that have come since the last
+	ackDue    bool      // that must not wait for another message
 	reportDue bool
 	reported  []byte // the stock in the last report
 	syncing   bool
@@ -144,6 +146,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		p.id.Token = nil
 		p.id.save(p.store)
 	}
+	l.hushed = m.Hush
 	l.batch = nil
 	clear(l.downloads)
 	l.asking = asking{}
@@ -158,6 +161,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Ping:
 		p.link.rebuilding = m.Rebuilding
+		p.link.hushed = m.Hush
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

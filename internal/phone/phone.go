@@ -164,10 +164,13 @@ func (p *Phone) Drain(now clock.Now) Output {
 	p.keepToBudget(now)
 	p.watchClock(now)
 	if l := p.link; l != nil && l.welcomed {
-		p.acknowledge()
+		if l.ackDue {
+			p.acknowledge()
+		}
 		p.report(now)
 		p.submit()
 		if len(p.out.Send) > 0 {
+			p.acknowledge()
 			l.spoke = now.Mono
 		}
 	}

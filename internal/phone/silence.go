@@ -10,6 +10,7 @@ import (
 
 const (
 	pingAfter        = 2500 * time.Millisecond
+	hushedPingAfter  = 10 * time.Second
 	pongWithin       = 2500 * time.Millisecond
 	handshakeTimeout = 8 * time.Second
 	joinTimeout      = 30 * time.Second // the server waits for other phones to hold an enrolment
@@ -39,10 +40,17 @@ func (p *Phone) Tick(now clock.Now) {
 		if min(now.Mono-l.pinged, silence-pingAfter) > pongWithin+l.slack() || l.bypassed != 0 && l.overdue(now, l.bypassed) {
 			p.hangUp(errSilent)
 		}
-	case now.Mono-min(l.heard, l.spoke) > pingAfter, l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.spoke):
+	case now.Mono-min(l.heard, l.spoke) > l.pingAfter(), l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.spoke):
 		l.pinged = now.Mono
 		p.send(&wire.Ping{})
 	}
+}
+
+func (l *link) pingAfter() time.Duration {
+	if l.hushed {
+		return hushedPingAfter
+	}
+	return pingAfter
 }
 
 // slack is extra patience, for a link that has been slow.

@@ -99,6 +99,7 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 	if p.link.ack == nil {
 		p.link.ack = &wire.Ack{}
 	}
+	p.link.ackDue = p.link.ackDue || !m.AckLater
 	ack := p.link.ack
 	for _, r := range m.Runs {
 		if err := r.Verify(p.roster); err != nil {
@@ -121,7 +122,7 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 	return nil
 }
 
-// acknowledge names the runs that have come in this batch, but for any that were pruned again before its end.
+// acknowledge names the runs that have come, but for any that have been pruned again since.
 func (p *Phone) acknowledge() {
 	ack := p.link.ack
 	if ack == nil {
@@ -134,7 +135,9 @@ func (p *Phone) acknowledge() {
 		ack.Declined = ack.Declined || gone && h.Kept
 		return gone
 	})
-	p.link.ack, p.link.reported = nil, nil // the server's picture now includes the acknowledgement
+	p.link.ack = nil
+	p.link.ackDue = false
+	p.link.reported = nil // the server's picture now includes the acknowledgement
 	p.toldFree = p.free(event.Span{})
 	ack.Free = new(p.toldFree)
 	p.send(ack)

@@ -68,7 +68,7 @@ func (s *Server) countCopies() {
 		if c := h.session; c != nil && len(c.pending) > 0 {
 			if own := c.pending.Intersect(safe); len(own) > 0 {
 				c.pending = c.pending.Minus(own)
-				s.deliver(c, prompt, ready(&wire.Safe{Positions: own}))
+				s.noteSafe(c, own)
 			}
 		}
 	}

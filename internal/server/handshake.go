@@ -141,7 +141,7 @@ func (s *Server) welcome(c *session) {
 	s.endUploads(func(u *upload) bool { return u.session == c && u.piece.Holder == nil })
 	s.endDownloads(c)
 	c.inTerm = inTerm{}
-	m := &wire.Welcome{Revoked: c.holder.Revoked}
+	m := &wire.Welcome{Revoked: c.holder.Revoked, Hush: s.hush(c)}
 	if s.term != 0 && !m.Revoked {
 		m.Term, m.Pieces, c.rosterSent = s.term, wire.Fitting(s.roster.Beyond(c.rosterSent)), s.roster.Vector()
 	}

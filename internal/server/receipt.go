@@ -37,7 +37,8 @@ func (s *Server) sendReceipts() {
 		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
-		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due}, s.witnesses(sources{}, due.Union(earlier))...))
+		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due, AckLater: c.holder.Slow()}, s.witnesses(sources{}, due.Union(earlier))...))
+		s.flushSafe(c)
 		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
 		s.involve(c.holder)
 		c.owed, c.pending = c.owed.Minus(due), c.pending.Union(due)

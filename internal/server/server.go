@@ -101,6 +101,7 @@ type memory struct {
 	terms
 	admissions
 	transferring
+	hushing
 	fetching
 	intake
 	stamping
@@ -205,6 +206,8 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.advance(now)
 	s.repair()
 	s.admit()
+	s.survey()
+	s.reviewHush()
 	s.considerTerm()
 	s.survey()
 	s.commit()
@@ -217,6 +220,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.spreadCopies()
 		s.recopy()
 		s.sendReceipts()
+		s.tellSafe()
 		s.bindPages()
 		s.sendLists()
 		s.planSyncs()

@@ -43,6 +43,7 @@ type session struct {
 	rosterSent roster.Vector
 	rosterHeld roster.Vector
 	reported   bool
+	hushed     bool // it has been told to ping less often
 	stalled    bool
 	patience   time.Duration // extra, earned by stalling
 
@@ -67,7 +68,9 @@ type inTerm struct {
 	owed      event.Spans // receipts
 	owedSince time.Duration
 	owedRetry time.Duration // they could not go, and are not looked at again before then
-	pending   event.Spans   // its stamped writes that it has not been told are safe
+	safe      event.Spans   // its writes that are safe, of which it has yet to be told
+	safeSince time.Duration
+	pending   event.Spans // its stamped writes that are not yet safe
 
 	named     event.Spans // indexes on their way to it
 	promised  event.Spans // copies on their way to it
@@ -131,7 +134,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Ping:
-		s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking})
+		s.pong(c)
 	case *wire.Report:
 		return s.onReport(c, m)
 	case *wire.Submit:

@@ -97,6 +97,7 @@ type Welcome struct {
 	Term    event.Term // zero while no term is open
 	Pieces  []roster.Piece
 	Revoked bool // the phone may hand over what it has, and gets nothing
+	Hush    bool // as in a Ping
 }
 
 // Report says what is on the client's disk, after it has durably recorded the term.
@@ -142,4 +143,5 @@ type Appetite struct {
 type Ping struct {
 	_          struct{} `cbor:",toarray"`
 	Rebuilding bool
+	Hush       bool // the channel is full for a long while yet, so an idle client should ping less often
 }

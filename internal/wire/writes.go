@@ -79,6 +79,8 @@ type Runs struct {
 	// Receipt is the positions of the phone's own writes that the server now holds. The runs name them.
 	Receipt event.Spans
 	Keep    bool // the phone is asked to add the runs to its duty
+	// AckLater lets the acknowledgement wait for the phone's next message. A slow phone's turns are dear.
+	AckLater bool
 }
 
 // Ack says what the phone has just made durable.
