@@ -19,11 +19,14 @@ const (
 	// quantum is the airtime of one request: two of Wi-Fi's aggregates.
 	quantum = 8 * time.Millisecond
 	// A slow phone pays over a millisecond for each turn, so it is asked for more at once.
-	slowQuantum = 32 * time.Millisecond
+	slowQuantum = 64 * time.Millisecond
 	// The bounds on a request, in bytes. The least goes to a phone whose speed is not known.
 	leastRequest = 4 << 10
-	weakRequest  = leastTimed // for a link on which even the least would hold the channel for long
 	mostRequest  = 256 << 10
+
+	// A slow phone sends each packet in a turn of its own, so its requests fill whole packets, with their framing.
+	weakPackets = 3
+	framing     = 200
 
 	// The limit's bounds, and the queue that it aims at, in requests.
 	leastDepth = 2
@@ -90,7 +93,8 @@ func (p *Pacer) unit() time.Duration {
 
 // target is how long a request to the nearest phone should take.
 func (p *Pacer) target() time.Duration {
-	return p.paths.base + p.paths.base/4 + time.Duration(queueDepth*float64(p.unit()))
+	near := p.paths.near()
+	return near + near/4 + time.Duration(queueDepth*float64(p.unit()))
 }
 
 // Size is how many bytes to ask of a link at once.
@@ -99,7 +103,8 @@ func (p *Pacer) Size(l *Link) int {
 	case !l.Measured():
 		return leastRequest
 	case p.Slow(l):
-		return max(int(float64(slowQuantum)/l.cost), weakRequest)
+		packets := max(int(float64(slowQuantum)/l.cost)/packet, weakPackets)
+		return packets*packet - framing
 	}
 	return min(max(int(float64(quantum)/p.good), leastRequest), mostRequest)
 }
@@ -124,9 +129,10 @@ func (p *Pacer) oneChannel(now time.Duration) bool {
 	return p.depth <= 2*leastDepth && (now-p.began)%cycle > looking
 }
 
-// overdue reports whether a request has waited for longer than any queue of ours explains.
+// overdue reports whether a request's phone has been silent for longer than any queue of ours explains.
 func (p *Pacer) overdue(now time.Duration, r *Request) bool {
-	return r.Quiet(now) > p.target()+r.airtime+p.paths.extra(r.link)
+	silent := r.link.heard <= r.asked
+	return silent && now-r.asked > p.target()+r.airtime+p.paths.extra(r.link)
 }
 
 // Overtaken reports whether a later request has been answered and this one has not. Then it is the phone that is late,
@@ -169,7 +175,7 @@ func (p *Pacer) Dozing(now time.Duration) bool {
 // Ask notes a request for so many bytes. It is unready if the other end has work to do before the bytes can cross.
 func (p *Pacer) Ask(now time.Duration, l *Link, bytes int, unready bool) *Request {
 	if p.depth == 0 || len(p.requests) == 0 && now-p.arrived > idleAfter {
-		p.depth = float64(startDepth + p.paths.base/quantum)
+		p.depth = float64(startDepth + p.paths.near()/quantum)
 		p.began = now
 	}
 	r := &Request{link: l, bytes: bytes, airtime: p.Airtime(l, bytes), asked: now, unready: unready || !l.Awake(now)}
@@ -191,6 +197,7 @@ func (p *Pacer) heard(now time.Duration, r *Request) {
 	p.answered = max(p.answered, r.asked)
 	p.arrived = max(p.arrived, now)
 	r.link.heard = now
+	p.paths.calm(now)
 }
 
 // Done ends a request. The spread is how long its last bytes came after its first, at whichever end they arrived.

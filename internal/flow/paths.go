@@ -14,14 +14,35 @@ type paths struct {
 	reach   time.Duration // the longest that has been proved
 	witness *Link         // of the phone that proved it, and may yet disprove it
 	greeted time.Duration // when the last handshake ended
+	crowd   int           // handshakes in quick succession, up to that one
 	late    int           // requests in a row
 }
 
 // Greeted notes the round trip of a phone's handshake. The phone may have moved since its last one.
 func (p *Pacer) Greeted(now time.Duration, l *Link, took time.Duration) {
 	l.trip = 0
+	p.paths.calm(now)
+	p.paths.crowd++
 	p.paths.greeted = now
 	p.paths.roundTrip(l, took)
+}
+
+// calm notes that a crowd of handshakes is over, if it is.
+func (p *paths) calm(now time.Duration) {
+	const apart = 150 * time.Millisecond
+	if now-p.greeted > apart {
+		p.crowd = 0
+	}
+}
+
+// near is the round trip to the nearest phone. When a server starts, all its phones shake hands at once, and even the
+// shortest of those trips may be mostly queue.
+func (p *paths) near() time.Duration {
+	const few, usual = 4, 6 * time.Millisecond
+	if p.crowd > few {
+		return min(p.base, usual)
+	}
+	return p.base
 }
 
 func (p *paths) roundTrip(l *Link, took time.Duration) {

@@ -17,6 +17,7 @@ type chooser struct {
 	*Planner
 	links     Links
 	settled   bool
+	tailOnly  bool
 	streaming []*Holder // the fast holders that are sending
 }
 
@@ -28,13 +29,14 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 	}
 	for _, w := range c.queue {
 		later := w.stage > c.Stage() || w.levels[0] != c.queue[0].levels[0]
-		if wants == 0 || streaming && later || w.stage == Spare && c.Busy() {
+		if wants == 0 || streaming && later || w.stage == Spare && c.Busy() || w.stage != Tail && c.tailOnly {
 			break
 		}
 		if !c.settled && (w.stage == Spare || c.inTail(w.page)) {
 			continue
 		}
 		piece, open := c.pieceFor(w, streaming)
+		piece.Stage = w.stage
 		h := piece.Holder
 		switch {
 		case !open:

@@ -48,6 +48,7 @@ type Links interface {
 // A Piece is one request to one holder, within one page.
 type Piece struct {
 	Holder *Holder
+	Stage  Stage
 	Spans  event.Spans
 	Level  run.Parts // of plain runs; zero if symbols are asked for
 	Layer  share.Layer
@@ -115,6 +116,16 @@ func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
 	if !ok {
 		piece, ok = c.first(len(p.queue), false)
 	}
+	if ok {
+		p.start(piece)
+	}
+	return piece, ok
+}
+
+// NextOfTail is Next for the tail alone.
+func (p *Planner) NextOfTail(settled bool, links Links) (Piece, bool) {
+	c := chooser{Planner: p, links: links, settled: settled, tailOnly: true}
+	piece, ok := c.first(len(p.queue), false)
 	if ok {
 		p.start(piece)
 	}

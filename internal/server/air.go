@@ -12,6 +12,7 @@ import (
 const (
 	liveOutboxes = laneCount + iota // the few writes of a phone that has just connected, or a large one
 	outboxes                        // backlogs
+	tail                            // the history that few phones hold, and that resent writes wait for
 	history
 	lengthy // whatever would hold the channel for seconds on behalf of one phone
 	kindCount
@@ -24,9 +25,9 @@ const lengthyAfter = 2 * time.Second
 // few. Then come the charts in use, the backlog's copies, and the history that has dozens.
 var (
 	weights = [kindCount]float64{
-		prompt: 4096, liveOutboxes: 1024, express: 1024, reading: 512, outboxes: 256, bulk: 1, routine: 1.0 / 8, lengthy: 1.0 / 8,
+		prompt: 4096, liveOutboxes: 1024, express: 1024, reading: 512, tail: 512, outboxes: 256, bulk: 1, routine: 1.0 / 8, lengthy: 1.0 / 8,
 	}
-	historyWeights = map[planner.Stage]float64{planner.Tail: 512, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Spare: 1.0 / 8}
+	historyWeights = map[planner.Stage]float64{planner.Tail: 12, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Spare: 1.0 / 8}
 )
 
 // A medium is the radio, or the cable to the mirrors.
@@ -92,11 +93,11 @@ func (s *Server) request(m *medium, kind int) time.Duration {
 	if airtime := s.goOn(m, kind, false); airtime > 0 {
 		return airtime
 	}
-	if kind == history {
+	if kind == tail || kind == history {
 		if airtime := s.goOn(m, kind, true); airtime > 0 {
 			return airtime // the planner has found no better holder
 		}
-		return s.askHistory(m)
+		return s.askHistory(m, kind)
 	}
 	if (kind == liveOutboxes || kind == outboxes || kind == lengthy) && m == &s.air {
 		if airtime := s.askOutbox(kind); airtime > 0 {
@@ -167,7 +168,7 @@ func (s *Server) stall(c *session) {
 	for _, r := range c.requests {
 		r.Discount()
 	}
-	s.endUploads(func(u *upload) bool { return u.session == c && u.kind == history })
+	s.endUploads(func(u *upload) bool { return u.session == c && u.piece.Holder != nil })
 }
 
 // track makes a request.
@@ -197,7 +198,7 @@ func (s *Server) rate(h *holder) {
 	h.Slowness = m.Slowness(&h.link)
 	if h.Slow() && !wasSlow && h.session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
-		s.endUploads(func(u *upload) bool { return u.session == h.session && u.kind == history })
+		s.endUploads(func(u *upload) bool { return u.session == h.session && u.piece.Holder != nil })
 		s.surveyDue = s.surveyDue || s.planner.Busy()
 	}
 }

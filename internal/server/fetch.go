@@ -96,7 +96,13 @@ func (l helpers) Free(p *planner.Holder) bool {
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.
-func (s *Server) askHistory(m *medium) time.Duration {
+func (s *Server) askHistory(m *medium, kind int) time.Duration {
+	if kind == tail {
+		if piece, ok := s.planner.NextOfTail(s.lastTerm != 0, links{s, m}); ok {
+			return s.askPiece(piece, nil)
+		}
+		return 0
+	}
 	if m.stuck || s.planner.Idle() || m.Dozing(s.now.Mono) {
 		return 0
 	}
@@ -140,6 +146,9 @@ func (s *Server) longestUpload(m *medium) (longest *upload) {
 func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
 	c := piece.Holder.Owner.(*holder).session
 	u := &upload{session: c, kind: history, piece: piece}
+	if piece.Stage == planner.Tail {
+		u.kind = tail
+	}
 	if helped != nil {
 		u.helps = helped.answer
 	}
