@@ -17,6 +17,8 @@ const (
 	packet      = 1460
 	aggregate   = 6 << 10
 	leastSpread = 3 * time.Millisecond
+	// jitter is how much a busy host may stretch a spread. It is taken off before a phone is called slow.
+	jitter = 4 * time.Millisecond
 	// leastTimed is the fewest bytes whose spread says anything of a phone's speed.
 	leastTimed = 2 * packet
 	// remembered is about how many bytes a phone's speed is worked out from.
@@ -52,21 +54,40 @@ func (p *Pacer) measure(l *Link, bytes int, spread time.Duration) {
 	if bytes < leastTimed {
 		return
 	}
-	cost := max(float64(spread)/float64(bytes-packet), float64(leastSpread)/float64(max(bytes, aggregate)), leastCost)
-	if l.Measured() && !p.Slow(l) {
-		// Stations take turns, so a long request's spread has the other senders' turns in it too.
-		cost = max(cost/float64(p.senders()), min(cost, l.cost))
-	}
+	senders := p.senders()
+	cost := p.costOf(l, bytes, spread, float64(senders))
 	weight := min(max(float64(bytes)/remembered, 0.3), 1)
 	l.cost = cmp.Or(l.cost, cost)
 	l.cost += weight * (cost - l.cost)
-	if p.best == nil || p.best == l || l.cost < p.good {
+	switch {
+	case p.best == nil || p.best == l || l.cost < p.good:
 		p.best = l
 		p.good = l.cost
-	} else if p.Slow(l) {
+	case p.Slow(l):
 		p.good *= 1.005 // the best phone may have left, or the whole channel slowed
+	case senders == 1:
+		p.good = min(p.good*1.03, l.cost) // or it was timed too kindly
 	}
 }
+
+// costOf is what one spread says of a link. Stations take turns, so the spread has the other senders' turns in it too.
+// But those may be on other channels, so they excuse only so much.
+func (p *Pacer) costOf(l *Link, bytes int, spread time.Duration, senders float64) float64 {
+	timed := float64(bytes - packet)
+	cost := max(float64(spread)/timed, float64(leastSpread)/float64(max(bytes, aggregate)), leastCost)
+	slow := p.slowCost()
+	switch {
+	case l.Measured() && !p.Slow(l):
+		return max(cost/senders, min(cost, l.cost))
+	case p.best == nil || cost <= slow:
+		return cost
+	case float64(spread-jitter)/timed <= slow:
+		return slow
+	}
+	return max(cost/min(senders, 2), 1.25*slow)
+}
+
+func (p *Pacer) slowCost() float64 { return slowFactor * max(p.good, ample) }
 
 // senders is how many phones have requests in flight.
 func (p *Pacer) senders() int {
@@ -79,7 +100,7 @@ func (p *Pacer) senders() int {
 
 // Slow reports whether a link's bytes take several times the airtime of a good one's. Such a phone holds the whole
 // channel while it sends or receives, so it is used only for what no other can do.
-func (p *Pacer) Slow(l *Link) bool { return l.Measured() && l.cost > slowFactor*max(p.good, ample) }
+func (p *Pacer) Slow(l *Link) bool { return l.Measured() && l.cost > p.slowCost() }
 
 // Slowness is how many times a good link's airtime a slow one's bytes take, and 1 for any other.
 func (p *Pacer) Slowness(l *Link) float64 {

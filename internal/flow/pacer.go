@@ -55,7 +55,7 @@ type Pacer struct {
 	asked    time.Duration   // when the last request was made
 	answered time.Duration   // when the newest that has brought anything was made
 	arrived  time.Duration   // when anything last came
-	began    time.Duration   // when the pacer last stopped being idle
+	channels channels
 	paths    paths
 }
 
@@ -68,6 +68,7 @@ type Request struct {
 	began   time.Duration // when its first bytes came, or zero
 	// unready is set if its time may include other work than the channel's: a phone's waking or reading, or a sync.
 	unready    bool
+	patience   time.Duration // the most of its airtime that can pass before its phone is heard
 	discounted bool
 }
 
@@ -77,6 +78,14 @@ func (r *Request) Airtime() time.Duration { return r.airtime }
 // Discount gives up waiting for the request, so that it takes no room. It may yet be answered.
 func (r *Request) Discount() { r.discounted = true }
 
+// left is the airtime that the request has yet to take. A long one makes way for the next before it ends.
+func (r *Request) left(now, unit time.Duration) time.Duration {
+	if r.began == 0 || r.airtime < 2*unit {
+		return r.airtime
+	}
+	return max(r.airtime-(now-r.began), 2*unit)
+}
+
 // Quiet is how long the request has brought nothing.
 func (r *Request) Quiet(now time.Duration) time.Duration { return now - max(r.asked, r.began) }
 
@@ -85,6 +94,15 @@ func (p *Pacer) Latency() time.Duration { return p.latency }
 
 // Depth is how many requests the limit allows at once.
 func (p *Pacer) Depth() int { return int(max(p.depth, startDepth)) }
+
+// limit is how many requests of a good phone may be in flight now.
+func (p *Pacer) limit(now time.Duration) float64 {
+	if p.best == nil && p.arrived == 0 {
+		return 0.5 // the first is timed alone
+	}
+	onThePath := float64(max(p.paths.near(), p.paths.reach) / p.unit())
+	return min(max(p.depth, leastDepth), p.channels.mostDepth(now)+onThePath)
+}
 
 // unit is the airtime of a good phone's request.
 func (p *Pacer) unit() time.Duration {
@@ -114,25 +132,18 @@ func (p *Pacer) Free(now time.Duration, l *Link) bool {
 	switch {
 	case !l.Measured(), p.Slow(l):
 		return l.inFlight == 0
-	case p.oneChannel(now):
-		return l.inFlight < 2*leastDepth
+	case p.channels.solo(now):
+		return l.inFlight <= soloDepth
 	case l.queued:
 		return l.inFlight == 0
 	}
 	return l.inFlight < leastDepth
 }
 
-// oneChannel reports whether one phone may take all the room. That spares collisions where all the phones share an
-// access point, and would hide a second one. So it is allowed only while the limit is low, and for part of the time.
-func (p *Pacer) oneChannel(now time.Duration) bool {
-	const cycle, looking = 2 * time.Second, 300 * time.Millisecond
-	return p.depth <= 2*leastDepth && (now-p.began)%cycle > looking
-}
-
 // overdue reports whether a request's phone has been silent for longer than any queue of ours explains.
 func (p *Pacer) overdue(now time.Duration, r *Request) bool {
 	silent := r.link.heard <= r.asked
-	return silent && now-r.asked > p.target()+r.airtime+p.paths.extra(r.link)
+	return silent && now-r.asked > p.target()+min(r.airtime, r.patience)+p.paths.extra(r.link)
 }
 
 // Overtaken reports whether a later request has been answered and this one has not. Then it is the phone that is late,
@@ -148,7 +159,7 @@ func (p *Pacer) load(now time.Duration) (airtime time.Duration, unheard int) {
 		if unheard < mostOverdue && p.overdue(now, r) && p.Overtaken(r) {
 			unheard++
 		} else {
-			airtime += r.airtime
+			airtime += r.left(now, p.unit())
 		}
 	}
 	return airtime, unheard
@@ -158,11 +169,11 @@ func (p *Pacer) load(now time.Duration) (airtime time.Duration, unheard int) {
 // intervals, to learn whether the phones or the channel are to blame.
 func (p *Pacer) Room(now time.Duration) bool {
 	airtime, _ := p.load(now)
-	if float64(airtime) <= (max(p.depth, leastDepth)-0.5)*float64(p.unit()) {
+	if float64(airtime) <= (p.limit(now)-0.5)*float64(p.unit()) {
 		return true
 	}
-	since := max(p.arrived, p.began)
-	patience := max(p.target()+p.paths.reach+p.requests[len(p.requests)-1].airtime, min((p.asked-since)/2, 2*time.Second))
+	since := max(p.arrived, p.channels.began)
+	patience := max(p.target()+p.paths.reach+p.requests[len(p.requests)-1].patience, min((p.asked-since)/2, 2*time.Second))
 	return now-max(p.asked, since) > patience
 }
 
@@ -176,9 +187,13 @@ func (p *Pacer) Dozing(now time.Duration) bool {
 func (p *Pacer) Ask(now time.Duration, l *Link, bytes int, unready bool) *Request {
 	if p.depth == 0 || len(p.requests) == 0 && now-p.arrived > idleAfter {
 		p.depth = float64(startDepth + p.paths.near()/quantum)
-		p.began = now
+		p.channels.began = now
 	}
 	r := &Request{link: l, bytes: bytes, airtime: p.Airtime(l, bytes), asked: now, unready: unready || !l.Awake(now)}
+	r.patience = r.airtime
+	if !l.Awake(now) {
+		r.patience = p.unit()
+	}
 	p.requests = append(p.requests, r)
 	p.asked = now
 	l.inFlight++
@@ -204,9 +219,12 @@ func (p *Pacer) heard(now time.Duration, r *Request) {
 func (p *Pacer) Done(now time.Duration, r *Request, spread time.Duration) {
 	p.heard(now, r)
 	p.measure(r.link, r.bytes, spread)
+	p.channels.note(now, time.Duration(p.good*float64(r.bytes)))
 	took := now - r.asked
 	p.paths.roundTrip(r.link, took-spread)
-	if !p.Slow(r.link) && (!r.unready || took < p.target()) {
+	// A slow phone's turns delay every request by as much whatever the limit is.
+	slow := slices.ContainsFunc(p.requests, func(r *Request) bool { return !r.discounted && p.Slow(r.link) })
+	if !p.Slow(r.link) && (!slow || now < p.channels.several) && (!r.unready || took < p.target()) {
 		p.adjust(now, r, took)
 	}
 	p.Cancel(r)
@@ -239,6 +257,7 @@ func (p *Pacer) adjust(now time.Duration, r *Request, took time.Duration) {
 		if miss < 0 {
 			weight *= shrinkGain
 		}
-		p.depth = min(max(p.depth+weight*miss, leastDepth), mostDepth)
+		p.depth += weight * miss
+		p.depth = max(min(p.depth, p.limit(now)+1), leastDepth)
 	}
 }
