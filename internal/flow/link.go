@@ -23,6 +23,7 @@ const (
 	leastTimed = 2 * packet
 	// remembered is about how many bytes a phone's speed is worked out from.
 	remembered = 96 << 10
+	farTrip    = 90 * time.Millisecond
 	// awakeFor is the least time that a phone's radio listens after it has sent something.
 	awakeFor = 40 * time.Millisecond
 )
@@ -110,8 +111,9 @@ func (p *Pacer) Slowness(l *Link) float64 {
 	return l.cost / max(p.good, ample)
 }
 
-// Far reports whether the round trip to a phone is much longer than to the nearest, as behind a repeater.
-func (p *Pacer) Far(l *Link) bool { return p.paths.extra(l) > p.target() }
+// Far reports whether the round trip to a phone is so long that it must be behind a link of its own, such as a
+// repeater. Such phones are best given a pacer apart, which near ones cannot keep busy.
+func (l *Link) Far() bool { return l.Measured() && l.trip > farTrip }
 
 // Airtime is how long so many bytes would hold the channel on their way to or from a phone.
 func (p *Pacer) Airtime(l *Link, bytes int) time.Duration {

@@ -219,7 +219,7 @@ func (p *Pacer) heard(now time.Duration, r *Request) {
 func (p *Pacer) Done(now time.Duration, r *Request, spread time.Duration) {
 	p.heard(now, r)
 	p.measure(r.link, r.bytes, spread)
-	p.channels.note(now, time.Duration(p.good*float64(r.bytes)))
+	p.channels.note(now, time.Duration(p.good*float64(max(r.bytes-packet, 0)))) // only that much has been timed
 	took := now - r.asked
 	p.paths.roundTrip(r.link, took-spread)
 	// A slow phone's turns delay every request by as much whatever the limit is.

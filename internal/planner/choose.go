@@ -161,8 +161,6 @@ func (c *chooser) delay(h *Holder) int {
 		return 0
 	case slices.Contains(c.streaming, h):
 		return 1
-	case h.Far:
-		return 100 + h.active
 	case !h.Measured:
 		return 3 + 2*h.active
 	}

@@ -19,7 +19,6 @@ type Holder struct {
 	Wired     bool    // what it sends does not cross the air
 	Measured  bool    // its speed is known
 	Promising bool    // it is not, and may well be better than those that are
-	Far       bool    // its round trip is long
 	Slowness  float64 // how many times a good phone's airtime its bytes take
 
 	active int

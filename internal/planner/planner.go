@@ -142,7 +142,7 @@ func (p *Planner) Second(piece Piece, links Links) (Piece, bool) {
 		if h.active > 0 || h.Slow() || h.Wired != piece.Holder.Wired || !links.Free(h) {
 			continue
 		}
-		if h.Holdings.Paged.Covers(piece.Spans.Hull()) && h.offer(piece.Spans, piece.Level).Len() == piece.Spans.Len() {
+		if h.offer(piece.Spans, piece.Level).Len() == piece.Spans.Len() {
 			piece.Holder = h
 			p.start(piece)
 			return piece, true

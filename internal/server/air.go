@@ -30,7 +30,7 @@ var (
 	historyWeights = map[planner.Stage]float64{planner.Tail: 12, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Spare: 1.0 / 8}
 )
 
-// A medium is the radio, or the cable to the mirrors.
+// A medium is paced by itself: the radio, the phones that are far off behind a link of their own, or the mirrors' cable.
 type medium struct {
 	flow.Pacer
 	turns flow.Turns
@@ -40,15 +40,19 @@ type medium struct {
 
 // transferring is every transfer that is under way.
 type transferring struct {
-	air, cable   medium
-	uploads      []*upload // the oldest first
-	downloads    []*download
-	lastTransfer uint32
+	air, far, cable medium
+	anyFar          bool
+	uploads         []*upload // the oldest first
+	downloads       []*download
+	lastTransfer    uint32
 }
 
 func (t *transferring) mediumOf(h *holder) *medium {
 	if h.Wired {
 		return &t.cable
+	}
+	if h.link.Far() {
+		return &t.far
 	}
 	return &t.air
 }
@@ -61,6 +65,7 @@ func (t *transferring) nextTransfer() uint32 {
 // wake has the planner asked again.
 func (t *transferring) wake() {
 	t.air.stuck = false
+	t.far.stuck = false
 	t.cable.stuck = false
 }
 
@@ -71,6 +76,9 @@ func (s *Server) pump() {
 		s.startParcels(lane)
 	}
 	s.fillMedium(&s.air)
+	if s.anyFar {
+		s.fillMedium(&s.far)
+	}
 	if slices.ContainsFunc(s.mirrors, func(h *holder) bool { return h.session != nil }) {
 		s.fillMedium(&s.cable)
 	}
@@ -79,8 +87,8 @@ func (s *Server) pump() {
 func (s *Server) fillMedium(m *medium) {
 	shares := weights
 	shares[history] = historyWeights[s.planner.Stage()]
-	if s.wasWorking && m == &s.air {
-		shares[routine] = 0 // periodic copies wait for a rebuild to end
+	if (s.wasWorking || len(s.backlog) > 0 && s.paced(bulk) > 0) && m != &s.cable {
+		shares[routine] = 0 // periodic copies wait for a rebuild to end, and for its backlog to be safe
 	}
 	offer := func(kind int) time.Duration { return s.request(m, kind) }
 	for m.Room(s.now.Mono) && m.turns.Next(shares[:], offer) {
@@ -99,8 +107,8 @@ func (s *Server) request(m *medium, kind int) time.Duration {
 		}
 		return s.askHistory(m, kind)
 	}
-	if (kind == liveOutboxes || kind == outboxes || kind == lengthy) && m == &s.air {
-		if airtime := s.askOutbox(kind); airtime > 0 {
+	if (kind == liveOutboxes || kind == outboxes || kind == lengthy) && m != &s.cable {
+		if airtime := s.askOutbox(m, kind); airtime > 0 {
 			return airtime
 		}
 	}
@@ -135,6 +143,7 @@ const stallAfter = 600 * time.Millisecond
 // its transfer has ended, since it takes the airtime all the same.
 type request struct {
 	*flow.Request
+	medium   *medium
 	transfer uint32
 	read     *read // if the bytes are coming up
 }
@@ -147,7 +156,8 @@ func (s *Server) watchTransfers() {
 		if len(c.requests) == 0 {
 			return true
 		}
-		m, oldest := s.mediumOf(c.holder), c.requests[0]
+		oldest := c.requests[0]
+		m := oldest.medium
 		quiet := min(oldest.Quiet(s.now.Mono), s.now.Mono-c.answered)
 		limit := stallAfter + 8*m.Latency() + 2*oldest.Airtime() + c.patience
 		if !m.Overtaken(oldest.Request) {
@@ -173,8 +183,8 @@ func (s *Server) stall(c *session) {
 
 // track makes a request.
 func (s *Server) track(c *session, transfer uint32, bytes int, unready bool) *request {
-	h := c.holder
-	r := &request{Request: s.mediumOf(h).Ask(s.now.Mono, &h.link, bytes, unready), transfer: transfer}
+	m := s.mediumOf(c.holder)
+	r := &request{Request: m.Ask(s.now.Mono, &c.holder.link, bytes, unready), medium: m, transfer: transfer}
 	c.requests = append(c.requests, r)
 	s.requested.add(c)
 	return r
@@ -184,7 +194,7 @@ func (s *Server) track(c *session, transfer uint32, bytes int, unready bool) *re
 func (s *Server) finish(at time.Duration, c *session, r *request, spread time.Duration) {
 	c.requests = slices.DeleteFunc(c.requests, func(other *request) bool { return other == r })
 	c.answered = s.now.Mono
-	s.mediumOf(c.holder).Done(at, r.Request, spread)
+	r.medium.Done(at, r.Request, spread)
 	s.rate(c.holder)
 	s.wake()
 }
@@ -194,7 +204,7 @@ func (s *Server) rate(h *holder) {
 	m, wasSlow := s.mediumOf(h), h.Slow()
 	h.Measured = h.link.Measured()
 	h.Promising = m.Promising(&h.link)
-	h.Far = m.Far(&h.link)
+	s.anyFar = s.anyFar || m == &s.far
 	h.Slowness = m.Slowness(&h.link)
 	if h.Slow() && !wasSlow && h.session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
@@ -205,13 +215,10 @@ func (s *Server) rate(h *holder) {
 
 // endTransfers gives up on all that a session has under way. Its history is asked of whoever is then best.
 func (s *Server) endTransfers(c *session) {
-	if slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.session == c && u.answer != nil }) {
-		c.holder.cut = true
-	}
 	s.endUploads(func(u *upload) bool { return u.session == c })
 	s.endDownloads(c)
 	for _, r := range c.requests {
-		s.mediumOf(c.holder).Cancel(r.Request)
+		r.medium.Cancel(r.Request)
 	}
 	c.requests = nil
 }

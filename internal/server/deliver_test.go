@@ -2,7 +2,9 @@ package server
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 	"weak"
 
 	"lifeboat/internal/event"
@@ -62,11 +64,20 @@ func TestNothingOvertakesAnIndex(t *testing.T) {
 	}
 }
 
-func TestCopiesThatFillTheWindowLeaveOneUploadGoing(t *testing.T) {
+func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
 	c := newCrowd(t, 10)
 	c.occupy(express, c.phones...)
 	c.declare(1000, c.phones...)
-	if c.pump(); len(sent[*wire.AskOutbox](c)) != 1 {
-		t.Error("there should be room for exactly one outbox")
+	for range 8 {
+		c.pump()
+		c.now.Mono += 10 * time.Millisecond
+		for _, phone := range c.phones {
+			for _, r := range slices.Clone(phone.requests) {
+				c.onGot(c.now, phone, &wire.Got{Transfer: r.transfer, Spread: 2000})
+			}
+		}
+	}
+	if len(sent[*wire.AskOutbox](c)) == 0 || len(c.downloads) == 0 {
+		t.Error("no outbox is asked for while copies are on their way")
 	}
 }

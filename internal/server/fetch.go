@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ type fetching struct {
 	outboxes    queue // the sessions whose outboxes may not be empty
 	requested   queue // those that may have requests in flight
 	answers     answer.Set
+	begun       map[any]bool // the subjects of uploads that were left unfinished
 	pile        *share.Pile
 	decoding    int // blocks
 	sliceFailed bool
@@ -86,55 +88,52 @@ func (l links) Streaming(p *planner.Holder) bool {
 	return p.Ready && l.s.mediumOf(h) == l.m && h.link.Streaming(l.s.now.Mono)
 }
 
-// helpers is links, but for the holders that have been found to keep their pages as other bytes.
-type helpers struct{ links }
+// helpers is links, but for the holders that cannot help to send an answer.
+type helpers struct {
+	links
+	answer answer.Key
+}
 
 func (l helpers) Free(p *planner.Holder) bool {
 	c := p.Owner.(*holder).session
-	return c != nil && !c.differs && !c.alone && l.links.Free(p)
+	return c != nil && c.differs != l.answer && !c.alone && l.links.Free(p)
 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.
 func (s *Server) askHistory(m *medium, kind int) time.Duration {
+	if kind == tail && s.planner.Stage() != planner.Tail || m.stuck || s.planner.Idle() || m.Dozing(s.now.Mono) {
+		return 0
+	}
+	next := s.planner.Next
 	if kind == tail {
-		if piece, ok := s.planner.NextOfTail(s.lastTerm != 0, links{s, m}); ok {
-			return s.askPiece(piece, nil)
-		}
-		return 0
+		next = s.planner.NextOfTail
 	}
-	if m.stuck || s.planner.Idle() || m.Dozing(s.now.Mono) {
-		return 0
-	}
-	if piece, ok := s.planner.Next(s.lastTerm != 0, links{s, m}); ok {
+	if piece, ok := next(s.lastTerm != 0, links{s, m}); ok {
 		return s.askPiece(piece, nil)
 	}
-	if u := s.longestUpload(m); u != nil {
-		if piece, ok := s.planner.Second(u.piece, helpers{links{s, m}}); ok {
+	if u := s.longestUpload(m, kind); u != nil {
+		if piece, ok := s.planner.Second(u.piece, helpers{links{s, m}, u.answer.Key}); ok {
 			return s.askPiece(piece, u)
 		}
 	}
-	m.stuck = true
+	m.stuck = kind == history
 	return 0
 }
 
 // longestUpload is the piece of history with the most left for each of its senders, if that is much.
-func (s *Server) longestUpload(m *medium) (longest *upload) {
+func (s *Server) longestUpload(m *medium, kind int) (longest *upload) {
 	senders := map[*answer.Answer]int{}
 	for _, u := range s.uploads {
-		if u.helps != nil {
-			senders[u.helps]++
-		} else {
-			senders[u.answer]++
-		}
+		senders[cmp.Or(u.answer, u.helps)]++
 	}
 	most := 0
 	for _, u := range s.uploads {
 		h := u.session.holder
-		if u.piece.Holder == nil || u.piece.Coded() || u.answer == nil || u.answer.Owner != nil || s.mediumOf(h) != m {
+		if u.kind != kind || u.piece.Coded() || u.answer == nil || u.answer.Owner != nil || h.Wired != (m == &s.cable) {
 			continue
 		}
-		if left := u.answer.Unasked() / senders[u.answer]; left > max(most, worthHelping*m.Size(&h.link)) {
+		if left := u.answer.Unasked() / senders[u.answer]; left > max(most, worthHelping*s.mediumOf(h).Size(&h.link)) {
 			longest = u
 			most = left
 		}

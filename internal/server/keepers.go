@@ -10,6 +10,8 @@ import (
 const (
 	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
 	keeperPatience = 300 * time.Millisecond
+	// A slow phone takes its place only after this long.
+	slowKeeperAfter = 1500 * time.Millisecond
 	// The same phones are keepers for a while. Their reports stay short, and each new one must first be sent every
 	// index that is outstanding.
 	keeperShift = 10 * time.Second
@@ -43,7 +45,7 @@ func (s *Server) spread(want event.Spans, what cargo) {
 	}
 	short := want.Minus(copies.Top())
 	for c := range s.keepers {
-		if len(short) == 0 {
+		if len(short) == 0 || c.holder.Slow() && s.fastKeeperSoon(short, what) {
 			return
 		}
 		if lacked := short.Minus(what.has(c.holder, short)).Minus(what.coming(c)).Minus(c.released); len(lacked) > 0 {
@@ -52,6 +54,21 @@ func (s *Server) spread(want event.Spans, what cargo) {
 			short = want.Minus(copies.Top())
 		}
 	}
+}
+
+// fastKeeperSoon reports whether a fast phone that lacks some of a set is busy or late just now. It is then quicker
+// to wait for it than to have a slow phone hold the channel.
+func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
+	for c := range s.phonesOnline {
+		h := c.holder
+		if !h.Measured || h.Slow() || !h.keeps() || s.now.Mono < c.fullUntil || s.now.Mono-c.awaited > slowKeeperAfter {
+			continue
+		}
+		if (s.late(c) || !c.lanes[bulk].idle()) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // late reports whether a session has been sent something and is slow to answer.

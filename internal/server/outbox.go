@@ -138,14 +138,14 @@ func (s *Server) backlogComing() bool {
 // weighOutbox sends an outbox to the back once it is plain that it will take long.
 func (s *Server) weighOutbox(u *upload) {
 	h, o := u.session.holder, &u.session.outbox
-	o.lengthy = o.lengthy || o.airtime+s.air.Airtime(&h.link, u.answer.Unasked()) > lengthyAfter
+	o.lengthy = o.lengthy || o.airtime+s.mediumOf(h).Airtime(&h.link, u.answer.Unasked()) > lengthyAfter
 	u.kind = o.kind()
 }
 
 // askOutbox asks for a batch of one kind, and returns the airtime of the request. It asks the phone with the least to
 // send, since its staff's next writes wait behind it.
-func (s *Server) askOutbox(kind int) time.Duration {
-	if len(s.outboxes) == 0 || s.namingBehind() || kind != liveOutboxes && s.air.Dozing(s.now.Mono) {
+func (s *Server) askOutbox(m *medium, kind int) time.Duration {
+	if len(s.outboxes) == 0 || s.namingBehind() || kind != liveOutboxes && m.Dozing(s.now.Mono) {
 		return 0
 	}
 	var next *session
@@ -160,7 +160,7 @@ func (s *Server) askOutbox(kind int) time.Duration {
 		case c.stalled:
 		case o.state == outboxSending:
 			coming += min(o.owed, wire.MaxBatch)
-		case o.kind() != kind, next != nil && !s.sooner(c, next):
+		case o.kind() != kind, s.mediumOf(c.holder) != m, next != nil && !s.sooner(c, next):
 		case o.state == outboxDeferred && historyComing():
 		case o.resent && s.now.Mono-o.declared < tailPatience && tailComing():
 		default:

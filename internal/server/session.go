@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/answer"
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
@@ -52,7 +53,7 @@ type session struct {
 	answered  time.Duration // when it last finished one
 	forgotten int           // answers in a row that it has dropped before they were read
 	alone     bool          // an answer that it had a part in was spoiled, so it shares no more with others
-	differs   bool          // it keeps a page as other bytes than another holder does, so it is not asked to help
+	differs   answer.Key    // it keeps what that answer has as other bytes, so it cannot help to send it
 
 	inTerm
 }

@@ -39,13 +39,21 @@ type read struct {
 
 func (u *upload) isOutbox() bool { return u.piece.Holder == nil && u.excluded == nil }
 
+// subject is what the upload is of: a page, or else a holder's outbox.
+func (u *upload) subject() any {
+	if u.piece.Holder != nil {
+		return u.piece.Page()
+	}
+	return u.session.holder
+}
+
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
 func (s *Server) startUpload(u *upload) (wire.Read, time.Duration) {
 	h := u.session.holder
 	u.id = s.nextTransfer()
 	s.uploads = append(s.uploads, u)
 	first := answer.Range{To: s.mediumOf(h).Size(&h.link)}
-	if u.helps != nil || h.cut {
+	if u.helps != nil || s.begun[u.subject()] {
 		first.To = 0 // the start has probably come already
 	}
 	return s.expect(u, first)
@@ -89,7 +97,7 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 		return err
 	}
 	if !r.read.paired {
-		s.mediumOf(c.holder).Began(now.Mono, r.Request, min(r.read.asked.To, m.Size)-m.From)
+		r.medium.Began(now.Mono, r.Request, min(r.read.asked.To, m.Size)-m.From)
 		r.read.began = now.Mono
 	}
 	r.read.paired = m.More
@@ -147,7 +155,7 @@ func (s *Server) identifyAnswer(r *read, m *wire.Chunk) {
 		key.Owner = u.session
 	}
 	if u.helps != nil && key != u.helps.Key {
-		u.session.differs = true
+		u.session.differs = u.helps.Key
 		s.endUpload(u, planner.Abandoned)
 		return
 	}
@@ -166,7 +174,7 @@ func (s *Server) onForgotten(now clock.Now, r *request) error {
 		}
 		s.endUpload(u, planner.Abandoned)
 	}
-	s.mediumOf(c.holder).Began(now.Mono, r.Request, 0)
+	r.medium.Began(now.Mono, r.Request, 0)
 	s.finish(now.Mono, c, r, 0)
 	return nil
 }
@@ -175,7 +183,6 @@ func (s *Server) onForgotten(now clock.Now, r *request) error {
 func (s *Server) complete(u *upload) error {
 	c, a := u.session, u.answer
 	c.forgotten = 0
-	c.holder.cut = false
 	m, err := a.Message()
 	outcome := planner.Useless
 	if err != nil && len(a.Senders()) > 1 {
@@ -187,7 +194,7 @@ func (s *Server) complete(u *upload) error {
 	} else if u.piece.Holder != nil {
 		outcome = s.takeHistory(c.holder, u.piece, m)
 	}
-	s.endUploads(func(other *upload) bool { return other != u && other.answer == a })
+	s.endUploads(func(other *upload) bool { return other != u && (other.answer == a || other.helps == a) })
 	s.endUpload(u, outcome)
 	switch {
 	case u.excluded != nil && outcome != planner.Abandoned:
@@ -221,9 +228,22 @@ func (s *Server) endUpload(u *upload, outcome planner.Outcome) {
 			}
 		}
 		s.answers.Close(s.now.Mono, u.answer)
+		s.noteBegun(u)
 	}
 	if u.piece.Holder != nil {
 		s.planner.Done(u.piece, outcome)
 	}
 	s.wake()
+}
+
+// noteBegun remembers the subjects of answers that were left unfinished.
+func (s *Server) noteBegun(u *upload) {
+	if u.answer.Complete() {
+		delete(s.begun, u.subject())
+		return
+	}
+	if s.begun == nil {
+		s.begun = map[any]bool{}
+	}
+	s.begun[u.subject()] = true
 }
