@@ -72,9 +72,6 @@ func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *C
 		c.cards[card.Entity] = card
 		c.space.charts += card.Size
 	}
-	if err != nil {
-		c.dropStrays()
-	}
 	return c
 }
 
@@ -104,6 +101,7 @@ func (c *Cabinet) Save() {
 	c.store.Put(contentsKey, pack.Record(packed))
 	c.store.Delete(firstContentsKey)
 	c.space.contents = len(packed)
+	c.dropStrays()
 }
 
 // storedCards is the cards, with no claim made for a chart whose tray could not be put in the store.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/census"
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/phone"
@@ -200,5 +201,22 @@ func TestTheChartsOfTheLastReleaseOpenWhole(t *testing.T) {
 	c = open(st)
 	if want(t, c, ours, chartOf(ours)); c.Card(ours).Name != "Name 0" || c.Bytes() > len(canonical) {
 		t.Errorf("the card is %+v, and the cabinet has %d bytes", c.Card(ours), c.Bytes())
+	}
+}
+
+func TestChartsOutlastTheLossOfTheContentsUntilThereIsAList(t *testing.T) {
+	st := memstore.New()
+	c := open(st)
+	read(c, pages()...)
+	c.Save()
+	st.Put(contentsKey, []byte("rubbish"))
+	c = open(st)
+	c.Save()
+	c.Follow(ours, 0)
+	want(t, c, ours, chartOf(ours))
+	c.Adopt(&census.List{}, 1, "A", 0)
+	c.Save()
+	if _, err := st.Get(chartKey(away)); err == nil {
+		t.Error("a chart with no card is kept for ever")
 	}
 }

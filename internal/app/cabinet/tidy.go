@@ -44,8 +44,9 @@ const (
 // space is the cabinet's bytes in its store.
 type space struct {
 	room, charts, contents int
-	reserved               int // for others' records in the same store
-	trays                  int // before deflating
+	reserved               int  // for others' records in the same store
+	trays                  int  // before deflating
+	swept                  bool // of strays
 	recent                 int
 }
 
@@ -201,8 +202,13 @@ func (c *Cabinet) forget(card *Card) {
 	c.space.contents = max(0, c.space.contents-bytesInCard)
 }
 
-// dropStrays deletes the stored charts that no card has. They are left when the contents are lost.
+// dropStrays deletes, once, the stored charts that no card has. They are left when the contents are lost or cannot be
+// read, and may then be all that there is of the ward until a server has given a list.
 func (c *Cabinet) dropStrays() {
+	if c.space.swept || c.asOf == 0 {
+		return
+	}
+	c.space.swept = true
 	carded := map[string]bool{}
 	for entity := range c.cards {
 		carded[chartKey(entity)] = true
