@@ -29,8 +29,8 @@ Ridgeback with no dozing. The ns-3 rows have one run each, but for the first, wh
 | No live writes | 26.4; 29.5 | 24.9; 28.1 | −6%; −5% | 25.1; 28.3 |
 | Every write at p99: stamped; safe | 6.3 to 8.6; 33 to 34 | 7.0; 32.1 | | 7.0; 32.3 |
 
-I had expected to need a harsher model, with the access point as one contender among the stations, and to spend most
-of the time on it. The first run was already within 6%, so I left it. It is still on the kind side in every row. One bulk
+I had expected to need a harsher model, with the access point as one contender among the stations.
+The first run was already within 6%, so I left it. It is still on the kind side in every row. One bulk
 sender gets 18.2 Mbit/s by its formula, where ns-3 gives 17.1, so a protocol of long streams is flattered by about 6%.
 Crowds of bulk senders, and slow phones among them, are flattered far more. Check such a protocol on ns-3 too.
 
@@ -59,7 +59,23 @@ More cores would gain little. A sixteenth of six weeks took 41 s and 162 s of CP
 pages, which each sync must wait for, and 14 s was the server's one thread. Syncing during the next round's writes
 would hide both, but every phone would then be sent the unfinished page, so I did not try it.
 
-SHIFTS
+A site whose phones are really full still crawls. The history of `judged-too-soon` took from two to twelve minutes, by the build.
+
+## Shifts
+
+A server that had run through six days of shifts was known to leave 45% of the history off the night shift's phones, and
+the drill showed none missing. The guess, which I shared, was that the history's syncs were further apart than the absence
+limit. I made them two-hourly, and nothing changed.
+
+The cause was the hand-over. The history's server runs in the drill's process, and a real one then starts on its disk, one sync period
+before the fault. A server knows only the duties that phones have reported in its term. So it took the day shift's pages for
+uncopied, and gave them all to the night shift, with the radio's limits lifted. Now every phone reports to it first, and syncs nothing.
+
+| Six days scaled down: 600,000 events, pages of 2,048, 6 MB a phone; all 70 night phones answer | Missing |
+| --- | --- |
+| At most 40 syncs (`8a6e0d8`) | 0 |
+| Two-hourly syncs (`bf75193`) | 0 |
+| And the absent phones report (`379814b`) | 46% |
 
 ## The judge
 
@@ -102,7 +118,13 @@ The whole missions need the history above, so they are of commit `bf75193`, whic
 | `six-weeks` | 180 | 247 | 291 | 295 | 62.7 | 3.1; 291 | 186; 932 |
 | `six-weeks-pockets` | 37 | 231 | 241 | 241 | 60.3 | 2.0; 240 | 152; 799 |
 
-POCKETS
+The second row is from before the absent phones reported, so its night shift held the whole history. It times the transfers
+rightly, and says nothing true about what custody of whole pages leaves missing. It has not been run again.
+
+The holder that fades was measured on the busy machine, with commit `8a6e0d8`. Cut off, the rebuild took 5.3 and 6.0 s. Faded, it took 5.1 and 5.0 s
+at 0.05 Mbit/s, 22.7 s at 0.1, 5.3 s at 0.2 and 9.4 s at 0.4. The scenario uses 0.1. With one run at each of the last three rates, I cannot
+tell the rate's effect from the luck of what the phone was sending, so use several seeds. My first version had outboxes, which
+the cut-off phone then kept for ever, so that its rebuild had no end.
 
 Where the air went until `ridgeback-wifi-no-doze` had settled (seed 1, busy machine, 33.1 s):
 
