@@ -32,10 +32,27 @@ func (s *Server) loadFounding() {
 		s.store.Put(founderKey, pack.Record(s.cfg.Disk))
 	case !marked:
 	case s.roster.Torn() || s.roster.Highest() == 0 || len(s.store.Damage()) > 0:
-		s.store.Put(founderKey, nil)
+		s.resign()
 	default:
 		s.founder = original == s.cfg.Disk
 	}
+}
+
+// resign ends this disk's claim to know all of the first phones.
+func (s *Server) resign() {
+	s.founder = false
+	s.store.Put(founderKey, nil)
+}
+
+// firstPhones counts the enrolments that had no witness. If another's roster adds to them, some other disk has been
+// the founder too: this one is a copy from before its first start, or a snapshot.
+func (s *Server) firstPhones() (n int) {
+	for _, m := range s.roster.Members() {
+		if m.Early && m.Line == m.Phone {
+			n++
+		}
+	}
+	return n
 }
 
 // considerFounding closes the list once there are three phones, and either something to lose or a site that is set up.

@@ -134,7 +134,11 @@ func (s *Server) seated() (sessions []*session) {
 // behind this server's back, so if it is higher, stamping stops and the roll call starts again.
 func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	before := s.roster.Vector()
+	first := s.firstPhones()
 	err := s.roster.Merge(pieces)
+	if s.founder && s.firstPhones() > first {
+		s.resign()
+	}
 	if len(s.roster.Vector()) > len(before) {
 		s.unbound = s.stock.Pages() // those of a term that the roster had lost could not be bound
 	}

@@ -172,6 +172,23 @@ func TestARosterFromBeforeTheFirstRecordProvesNothing(t *testing.T) {
 	}
 }
 
+// Such a copy cannot be told from a new site, until a phone shows it an enrolment that it did not make.
+func TestACopyFromBeforeTheFirstStartFoundsNothing(t *testing.T) {
+	s := newSite(t, server.Config{SyncPeriod: time.Second})
+	first := s.join("a", "b", "c")
+	s.putAway(first...)
+	s.allergy(s.join("x", "y", "z")[0])
+	s.cfg.New = true
+	s.replace()
+	s.cfg.New = false
+	for range 2 {
+		s.wake(first...)
+		s.run(12 * time.Second)
+		s.expect(server.CaughtUp, 0)
+		s.restart()
+	}
+}
+
 func TestOneDamagedRosterRecordNeverGivesWhole(t *testing.T) {
 	pieces := func(disk *memstore.Store) []string {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(disk.List())), func(key string) bool { return key[0] != 't' })
