@@ -33,6 +33,8 @@ type device struct {
 	heardBy  *leader
 	imaged   *client // the boot in which it was last backed up; a copy of that looks like its next boot
 	lastForm event.Write
+	// heardAsImagedBy is the server that has admitted it in that boot, and in no later one.
+	heardAsImagedBy *leader
 
 	written     int
 	leastBudget int

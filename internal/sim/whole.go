@@ -33,7 +33,7 @@ func (l *leader) vouchesFor(d *device) bool {
 	_, listed := l.core.Roster().Member(d.id)
 	switch {
 	case w.copied[d.id]:
-		return d.heardBy == l && w.forgotNothing(d.id)
+		return d.heardBy == l && w.forgotNothing(d.id) && !l.mistakes(d)
 	case listed:
 		return true
 	}
@@ -45,12 +45,23 @@ func (w *World) forgotNothing(id event.PhoneID) bool {
 	return !slices.ContainsFunc(w.phones, func(d *device) bool { return d.id == id && len(d.disk.rotten) > 0 })
 }
 
+// mistakes reports whether the server has heard another device with this one's key, in the boot in which that was
+// copied. It cannot tell the copy's arrival from a restart of a phone that had handed over everything.
+func (l *leader) mistakes(d *device) bool {
+	return slices.ContainsFunc(l.world.phones, func(other *device) bool { return other != d && other.id == d.id && other.heardAsImagedBy == l })
+}
+
 // early reports whether the phone joined before the site's founding, with no witness.
 func (d *device) early() bool { return d.app.engine.Status().Self.Early }
 
 func (d *device) noteHeard() {
-	if k := d.app.link; k != nil && k.welcomed && d.app != d.imaged {
+	switch k := d.app.link; {
+	case k == nil || !k.welcomed:
+	case d.app == d.imaged:
+		d.heardAsImagedBy = k.leader
+	default:
 		d.heardBy = k.leader
+		d.heardAsImagedBy = nil
 	}
 }
 
