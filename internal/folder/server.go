@@ -17,12 +17,15 @@ import (
 // ErrNoSite means that a folder is no server's, and that no kit was given to make it one.
 var ErrNoSite = errors.New("holds no site")
 
+// spoolBytes is how far the shelf's files may get ahead of a slow disk. It is about forty pages' bodies.
+const spoolBytes = 64 << 20
+
 // A Server is a server's open folder.
 type Server struct {
 	Dir      string
 	Identity *kit.Identity
 	Store    *diskstore.Store
-	Shelf    *diskstore.Shelf
+	Shelf    *diskstore.Spool
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -74,14 +77,17 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 		return nil, explainLock(err, dir, "server")
 	}
 	s := &Server{Dir: dir, Store: st}
-	if s.Identity, err = identity(dir, k); err == nil {
-		s.Shelf, err = diskstore.OpenShelf(filepath.Join(dir, shelfDir))
+	var shelf *diskstore.Shelf
+	s.Identity, err = identity(dir, k)
+	if err == nil {
+		shelf, err = diskstore.OpenShelf(filepath.Join(dir, shelfDir))
 	}
 	if err != nil {
 		st.Close()
 		return nil, err
 	}
-	s.Shelf.Throttle = options.Throttle
+	shelf.Throttle = options.Throttle
+	s.Shelf = diskstore.NewSpool(shelf, spoolBytes)
 	return s, nil
 }
 
@@ -92,7 +98,8 @@ func ReadServer(dir string) (*Server, error) {
 		return nil, err
 	}
 	st, err := ReadStore(dir)
-	return &Server{Dir: dir, Identity: id, Store: st, Shelf: diskstore.ReadShelf(filepath.Join(dir, shelfDir))}, err
+	shelf := diskstore.ReadShelf(filepath.Join(dir, shelfDir))
+	return &Server{Dir: dir, Identity: id, Store: st, Shelf: diskstore.NewSpool(shelf, spoolBytes)}, err
 }
 
 // LoadIdentity reads the identity of the server whose folder is dir.
@@ -149,4 +156,7 @@ func (s *Server) Founded() error {
 }
 
 // Close syncs the store, and lets another process have the folder.
-func (s *Server) Close() error { return s.Store.Close() }
+func (s *Server) Close() error {
+	s.Shelf.Flush()
+	return s.Store.Close()
+}

@@ -14,9 +14,10 @@ const keepingUp = 2
 
 // work is what remains to be done for one page.
 type work struct {
-	fresh   map[string]bool // keys of the items that are not in the sheet
-	queued  bool
-	running bool
+	fresh     map[string]bool // keys of the items that are not in the sheet
+	queued    bool
+	running   bool
+	gathering *gathering
 }
 
 // A Fault is something that absorbing found broken.
@@ -44,6 +45,12 @@ func (l *Ledger) schedule(page event.Span) *work {
 
 // Absorbing reports whether a page's sheet is behind its items.
 func (l *Ledger) Absorbing(page event.Span) bool { return l.backlog[page] != nil }
+
+// Decoding reports whether a page has items that no job has finished with. Once it has none, Lacking is up to date.
+func (l *Ledger) Decoding(page event.Span) bool {
+	w := l.backlog[page]
+	return w != nil && (w.queued || w.running)
+}
 
 // Behind reports whether any sheet lacks something that the stock has.
 func (l *Ledger) Behind() bool {
@@ -97,28 +104,65 @@ func (l *Ledger) hasEssentialsOnly(page event.Span) bool {
 	return s != nil && s.heldCount < page.Len() && s.essential.Covers(page)
 }
 
+// A task is what one job is given, and what it finds.
+type task struct {
+	old          sheet
+	fresh, items []stock.Item
+	mayGather    bool
+
+	assembly *run.Assembly
+	slice    sliceState
+	draft    *draft // nil if the job has failed, or has only gathered slices
+	gathered bool   // the assembly is not in any sheet
+	faults   []Fault
+}
+
 func (l *Ledger) job(page event.Span) Job {
-	w, items := l.backlog[page], slices.Clone(l.stock.InPage(page))
-	fresh := slices.DeleteFunc(slices.Clone(items), func(it stock.Item) bool { return !w.fresh[it.Key] })
-	old := sheet{page: page}
+	w := l.backlog[page]
+	t := &task{old: sheet{page: page}, items: slices.Clone(l.stock.InPage(page))}
+	t.fresh = slices.DeleteFunc(slices.Clone(t.items), func(it stock.Item) bool { return !w.fresh[it.Key] })
 	if s := l.sheets[page]; s != nil {
-		old = *s
+		t.old = *s
+	}
+	t.slice = t.old.slice
+	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // with none, the job is for the sheet's own sake
+	if w.gathering != nil {
+		t.assembly = w.gathering.assembly
 	}
 	clear(w.fresh)
-	w.queued, w.running = false, true
+	w.queued = false
+	w.running = true
 	space := l.begin()
 	return func() func() {
-		d, faults := l.files.absorb(space, &old, fresh, items)
+		l.files.absorb(space, t)
 		return func() {
-			defer l.end(space)
-			if w.running = false; !w.queued {
-				delete(l.backlog, page)
-			}
-			l.faults = append(l.faults, faults...)
-			if filling, _ := l.Filling(); d != nil && page != filling && (l.sheets[page] == nil || l.sheets[page].heldCount == old.heldCount) {
-				l.install(d)
-			}
+			l.finish(w, t)
+			l.end(space)
 		}
+	}
+}
+
+func (l *Ledger) finish(w *work, t *task) {
+	page := t.old.page
+	w.running = false
+	l.faults = append(l.faults, t.faults...)
+	if t.gathered {
+		if w.gathering == nil {
+			w.gathering = &gathering{assembly: t.assembly, since: l.now}
+			l.gathered = append(l.gathered, page)
+		}
+		w.gathering.slice = t.slice
+		return
+	}
+	w.gathering = nil
+	l.gathered = slices.DeleteFunc(l.gathered, func(other event.Span) bool { return other == page })
+	if !w.queued {
+		delete(l.backlog, page)
+	}
+	filling, _ := l.Filling()
+	grown := l.sheets[page] != nil && l.sheets[page].heldCount != t.old.heldCount
+	if t.draft != nil && page != filling && !grown {
+		l.install(t.draft)
 	}
 }
 

@@ -34,15 +34,17 @@ type Ledger struct {
 	versions []uint64 // of each chart, by number; zero while it has no entries
 	open     *openTerm
 
-	backlog map[event.Span]*work
-	queue   []event.Span // pages with work that has not started
-	running int
-	spare   []*workspace // the memory of finished jobs, the least recent first
-	retired []retiredFile
-	now     time.Duration
-	version uint64
-	faults  []Fault
-	recent  []recentRead // the least recent first
+	backlog        map[event.Span]*work
+	queue          []event.Span // pages with work that has not started
+	running        int
+	gathered       []event.Span // pages with a gathering
+	slicesExpected bool
+	spare          []*workspace // the memory of finished jobs, the least recent first
+	retired        []retiredFile
+	now            time.Duration
+	version        uint64
+	faults         []Fault
+	recent         []recentRead // the least recent first
 }
 
 type retiredFile struct {
@@ -113,6 +115,7 @@ func (l *Ledger) Tick(now time.Duration) {
 	}
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
 	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
+	l.endGatherings()
 	for _, page := range l.files.takeDamaged() {
 		l.schedule(page)
 	}
@@ -159,14 +162,6 @@ func (l *Ledger) Held(set event.Spans) (held event.Spans) {
 
 // Holds reports whether the body at a position is held.
 func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(at) }
-
-// Lacking is, for the seal of the last slice absorbed in a page, the chains that miss a body.
-func (l *Ledger) Lacking(page event.Span) (seal uint64, chains []byte) {
-	if s := l.sheets[page]; s != nil {
-		return s.slice.seal, s.slice.lacking
-	}
-	return 0, nil
-}
 
 // Stamps is every position of an event, the earliest first.
 func (l *Ledger) Stamps(id event.ID) []event.Position { return l.stamps.Stamps(id) }

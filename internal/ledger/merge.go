@@ -11,14 +11,18 @@ import (
 	"lifeboat/internal/store"
 )
 
-// absorb makes a page's next sheet from its last one and some fresh items.
-func (f *files) absorb(w *workspace, old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
-	if old.completedBy(fresh) {
-		if d, err := f.supplement(w, old, fresh[0], items); err == nil {
-			return d, nil
-		}
+// absorb makes a page's next sheet from its last one and some fresh items, unless it need only gather slices.
+func (f *files) absorb(w *workspace, t *task) {
+	others := t.assemble(f.stock)
+	if t.assembly != nil {
+		named := t.old.known.Covers(t.assembly.Span())
+		t.gathered = t.mayGather && named && len(others) == 0 && !t.assembly.Complete()
+	} else if t.old.completedBy(others) {
+		t.draft, _ = f.supplement(w, &t.old, others[0], t.items)
 	}
-	return f.merge(w, old, fresh, items)
+	if !t.gathered && t.draft == nil {
+		f.merge(w, t, others)
+	}
 }
 
 // completedBy reports whether the fresh items are just the whole of the run that a sheet's index came from. That is how
@@ -53,8 +57,9 @@ func (f *files) supplement(w *workspace, old *sheet, it stock.Item, items []stoc
 	return w.supplementDraft(old.base, old.page, items), nil
 }
 
-// merge writes a new base, of all that the old sheet and the fresh items know.
-func (f *files) merge(w *workspace, old *sheet, fresh, items []stock.Item) (*draft, []Fault) {
+// merge writes a new base, of all that the old sheet, the assembly and some fresh items know.
+func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
+	old := &t.old
 	m := newMerger(old.page)
 	m.room = &w.room
 	if len(old.known) > 0 && (old.base == nil || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
@@ -62,7 +67,10 @@ func (f *files) merge(w *workspace, old *sheet, fresh, items []stock.Item) (*dra
 			m.add(entries)
 		}
 	}
-	faults := m.addItems(f.stock, fresh)
+	if t.assembly != nil {
+		m.add(t.assembly.Entries)
+	}
+	t.faults = append(t.faults, m.addItems(f.stock, fresh)...)
 	if !m.covers(old) { // a fresh item has been replaced or damaged, or the old sheet has
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
@@ -72,23 +80,19 @@ func (f *files) merge(w *workspace, old *sheet, fresh, items []stock.Item) (*dra
 		for _, file := range old.files() {
 			f.shelf.Delete(file.name) // or the reopened ledger would believe its summary again
 		}
-		return nil, append(faults, Fault{Shrank: true, Err: ErrStale})
+		t.faults = append(t.faults, Fault{Shrank: true, Err: ErrStale})
+		return
 	}
-	slice := old.slice
-	if m.sliced != nil {
-		slice = sliceState{m.sliced.Seal, run.Lacking(Between(m.copies(), m.sliced.Span))}
-	}
-	return f.writeBase(w, m, items, slice), faults
+	t.draft = f.writeBase(w, m, t.items, t.slice)
 }
 
 // A merger joins what several runs know of one page.
 type merger struct {
-	page   event.Span
-	slots  []*event.Entry
-	added  int         // how many lists of entries have been
-	seal   uint64      // of the last run added
-	sliced *stock.Item // the last slice added
-	room   *run.Room   // if set, where the next run is opened
+	page  event.Span
+	slots []*event.Entry
+	added int       // how many lists of entries have been
+	seal  uint64    // of the last run added
+	room  *run.Room // if set, where the next run is opened
 }
 
 func newMerger(page event.Span) *merger {
@@ -116,18 +120,20 @@ func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) 
 		if err == nil {
 			entries, err = m.open(&r)
 		}
-		if err == nil && it.Parts.Has(run.Sliced) {
-			m.sliced = &it
-		} else if err != nil {
-			if errors.Is(err, store.ErrMissing) {
-				err = ErrStale
-			}
-			faults = append(faults, Fault{Item: it, Err: err})
+		if err != nil {
+			faults = append(faults, faultOf(it, err))
 		}
 		m.add(entries)
 		m.seal = it.Seal
 	}
 	return faults
+}
+
+func faultOf(it stock.Item, err error) Fault {
+	if errors.Is(err, store.ErrMissing) {
+		err = ErrStale
+	}
+	return Fault{Item: it, Err: err}
 }
 
 // source is the seal of the run that all the entries came from, or zero if they came from several.

@@ -96,6 +96,15 @@ type ChainSet []byte
 
 func (s ChainSet) has(chain int) bool { return chain/8 < len(s) && s[chain/8]>>(chain%8)&1 == 1 }
 
+func (s ChainSet) overlaps(other ChainSet) bool {
+	for i := range min(len(s), len(other)) {
+		if s[i]&other[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // pick is the set of chains that pass a test.
 func (c *chains) pick(test func(chain int) bool) ChainSet {
 	s := make(ChainSet, (len(c.members)+7)/8)
@@ -111,8 +120,10 @@ func (c *chains) pick(test func(chain int) bool) ChainSet {
 func (c *chains) within(s ChainSet) []*event.Entry {
 	in := make([]bool, len(c.entries))
 	for chain, members := range c.members {
-		for _, i := range members {
-			in[i] = in[i] || s.has(chain)
+		if s.has(chain) {
+			for _, i := range members {
+				in[i] = true
+			}
 		}
 	}
 	var entries []*event.Entry
@@ -122,10 +133,4 @@ func (c *chains) within(s ChainSet) []*event.Entry {
 		}
 	}
 	return entries
-}
-
-// Lacking is the chains of these consecutive entries that miss a body.
-func Lacking(entries []event.Entry) ChainSet {
-	c := chainsOf(entries)
-	return c.pick(func(chain int) bool { return !c.complete(chain) })
 }

@@ -2,7 +2,6 @@ package run
 
 import (
 	"bytes"
-	"fmt"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -25,10 +24,11 @@ func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 		err = r.OpenBodies(room, entries)
 	}
 	if err == nil && r.Slice != nil {
-		err = r.openSlice(entries)
+		c := chainsOf(entries)
+		err = r.openSlice(c, c.within(r.Slice.Chains))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s to %d: %w", ErrForged, span.First(), span.To, err)
+		return nil, forged(r, err)
 	}
 	return entries, nil
 }

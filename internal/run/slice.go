@@ -48,8 +48,14 @@ func (u *Unfolded) Cut(keep func(event.Entity) bool, author event.PhoneID) Run {
 // Narrow drops the chains of a slice that can be of no use to a server that lacks only the given ones.
 // It leaves alone a slice that would shrink by under a twentieth, which is not worth coding again.
 func (r Run) Narrow(lacking ChainSet) (Run, error) {
+	if r.Slice == nil {
+		return r, nil
+	}
+	if !r.Slice.Chains.overlaps(lacking) {
+		return r.Only(Index), nil
+	}
 	entries, err := new(r.Only(Index)).Open()
-	if err != nil || r.Slice == nil {
+	if err != nil {
 		return r, err
 	}
 	c := chainsOf(entries)
@@ -87,11 +93,11 @@ func (r Run) sliceTo(c *chains, set ChainSet) Run {
 	return r
 }
 
-func (r *Run) openSlice(entries []event.Entry) error {
-	c := chainsOf(entries)
-	sliced := c.within(r.Slice.Chains)
+// openSlice sets the bodies of the entries that are in the slice, and checks its chains.
+func (r *Run) openSlice(c *chains, sliced []*event.Entry) error {
 	for _, e := range sliced {
 		e.Body = nil
+		c.digests[e.Position.Seq-r.Seal.From] = event.Hash{}
 	}
 	if err := codec.DecodeBodies(r.Slice.Bodies, sliced, MaxBodies); err != nil {
 		return err

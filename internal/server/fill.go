@@ -43,6 +43,7 @@ func (s *Server) stillFilling() bool {
 
 // fill works on one page at a time.
 func (s *Server) fill() {
+	s.ledger.ExpectSlices(s.planner.Busy())
 	if s.fillBusy || s.now.Mono < s.fillRetry {
 		return
 	}

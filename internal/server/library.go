@@ -11,7 +11,7 @@ import (
 // library is the server as the planner sees it.
 type library struct{ s *Server }
 
-func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Absorbing(page) }
+func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Decoding(page) }
 
 func (l library) Has(page event.Span, level run.Parts) event.Spans {
 	p := l.s.ledger.Page(page)
