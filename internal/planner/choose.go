@@ -65,7 +65,7 @@ func (c *chooser) inTail(page event.Span) bool {
 // The piece has no holder if it has to wait.
 func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 	coming := c.coming[w.page]
-	if slices.ContainsFunc(coming, func(p Piece) bool { return !p.Coded() || !w.coded }) {
+	if slices.ContainsFunc(coming, func(p Piece) bool { return !w.admits(p) }) {
 		return Piece{}, false
 	}
 	if w.holders == nil {
@@ -79,12 +79,14 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 		if len(need) == 0 {
 			continue
 		}
+		if level == run.Sliced {
+			return c.sliceFor(w, need, coming, streaming)
+		}
 		h := c.best(w.holders, func(h *Holder) int { return h.offer(need, level).Len() })
 		if h == nil {
 			continue
 		}
-		// Slices overlap, so each is absorbed before the next is cut to fit.
-		if level == run.Sliced && c.library.Absorbing(w.page) {
+		if len(coming) > 0 {
 			return Piece{}, false
 		}
 		if streaming && !slices.Contains(c.streaming, h) {

@@ -6,6 +6,7 @@
 //
 // Its invariants:
 //  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
+//     The exception is its later slices, which seldom overlap (slices.go).
 //  2. A slow phone is asked only for what no fast one has.
 //  3. A holder that has failed to deliver something is not asked for it again on that connection, so a rebuild ends
 //     whatever a phone claims to have.
