@@ -166,6 +166,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onAsk(now, m)
 	case *wire.AskSymbols:
 		p.onAskSymbols(now, m)
+	case *wire.Erase:
+		p.onErase(m)
 	case *wire.AskExcluded:
 		p.onAskExcluded(now, m)
 	case *wire.AskOutbox:
@@ -200,6 +202,12 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onDropExcluded(m)
 	case *wire.Plan:
 		p.onPlan(m)
+	case *wire.Shares:
+		return p.onShares(m)
+	case *wire.Seals:
+		p.onSeals(m)
+	case *wire.AskSample:
+		p.onAskSample(m)
 	case *wire.SetClock:
 		p.onSetClock(now, m)
 	case *wire.Synced:

@@ -24,7 +24,7 @@ import (
 
 // Defaults.
 const (
-	DefaultBudget     = 16_000_000
+	DefaultBudget     = 64_000_000
 	DefaultSyncPeriod = 5 * time.Minute
 	mirrorSyncPeriod  = 3 * time.Second
 )
@@ -36,7 +36,10 @@ type Config struct {
 	SyncJitter time.Duration
 	MaxAge     time.Duration // of bodies, unless in custody
 	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
-	Recalls    [][]string    // groups of kinds; a write of one has in its basis the old entries of its group
+	// With neither of those, a phone keeps the last day readable, within a sixth of its budget. KeepAll has it keep
+	// every page so, in place of shares. That is for a phone that is locked away.
+	KeepAll bool
+	Recalls [][]string // groups of kinds; a write of one has in its basis the old entries of its group
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool
@@ -83,6 +86,9 @@ type Phone struct {
 	siteClock  siteClock
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
 	pruning
+	purging
+	foreign     foreign
+	sharesMoved bool // this sync has changed the shares, so another may do more
 	rereadAt    time.Duration
 	recovered   bool  // runs have become readable again, and the server has not been told
 	lastSync    int64 // by the wall clock
@@ -115,6 +121,7 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 }
 
 func open(st store.Store, cfg Config, id identity) (*Phone, error) {
+	purging := loadPurging(st)
 	st, err := store.Preload(st, neededAtBoot)
 	if err != nil {
 		return nil, err
@@ -134,6 +141,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		}
 		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
 	}
+	p.purging = purging
 	p.stock.Salvage(p.roster)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
@@ -142,8 +150,10 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	return p, nil
 }
 
-// neededAtBoot picks every record but the runs, which are read when they are wanted, and the outbox, which has its own rule.
-func neededAtBoot(key string) bool { return !stock.IsKey(key) && !strings.HasPrefix(key, outboxPrefix) }
+// neededAtBoot picks every record but the runs and shares, which are read when they are wanted, and the outbox, which has its own rule.
+func neededAtBoot(key string) bool {
+	return !stock.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
+}
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.
 func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
@@ -162,6 +172,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 func (p *Phone) Drain(now clock.Now) Output {
 	p.reread(now)
 	p.keepToBudget(now)
+	p.purge(now)
 	p.watchClock(now)
 	if l := p.link; l != nil && l.welcomed {
 		if l.ackDue {

@@ -31,12 +31,12 @@ type pruning struct {
 	dutyWeighedAt uint64 // the stock's version then
 }
 
-// capacity is how many bytes of runs would fit in the budget if the outbox were empty.
+// capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
 func (p *Phone) capacity() int64 {
 	return p.cfg.Budget*liveShare/100 - p.charts.bytes - int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
 }
 
-// room is how many bytes of runs fit now.
+// room is how many bytes of runs and shares fit now.
 func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes) }
 
 // leastRoom always lets a phone with a long outbox take on a little more. At a small site, its outbox can only be
@@ -46,14 +46,17 @@ func (p *Phone) leastRoom() int64 {
 	if p.outbox.bytes < step {
 		return 0
 	}
-	return min(p.dutyBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step
+	return min(p.promisedBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step
 }
 
 func (p *Phone) onDuty(it stock.Item) bool {
 	return it.Parts.Has(run.Whole) && p.state.Duty.Overlaps(it.Span)
 }
 
-// dutyBytes is what the phone has promised to keep, apart from what a run over the given span would replace.
+// promisedBytes is what the phone may not drop unasked: its shares and its duty.
+func (p *Phone) promisedBytes(except event.Span) int64 { return p.shares.Bytes() + p.dutyBytes(except) }
+
+// dutyBytes is the runs that the phone has promised to keep, apart from what a run over the given span would replace.
 func (p *Phone) dutyBytes(except event.Span) int64 {
 	if p.mirror != nil {
 		return 0 // it has no duty, and holds too much to count each time
@@ -80,7 +83,7 @@ func (p *Phone) weighDuty(items []stock.Item) (bytes int64) {
 }
 
 // free is the size of the largest run over a span that the phone would keep with its bodies.
-func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.dutyBytes(span) }
+func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.promisedBytes(span) }
 
 // roomHasGrown reports whether the server takes the phone to be nearly full, and would send it more if it knew better.
 func (p *Phone) roomHasGrown() bool {
@@ -99,7 +102,7 @@ func (p *Phone) keepToBudget(now clock.Now) {
 // makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
 // half the space, essential bodies another quarter, and indexes the rest.
 func (p *Phone) makeRoom(incoming int64) {
-	room := p.room() - incoming
+	room := p.room() - p.shares.Bytes() - incoming
 	p.overfull = false
 	if p.stock.Bytes() <= room {
 		return
@@ -116,9 +119,12 @@ func (p *Phone) makeRoom(incoming int64) {
 	}
 }
 
-// shedDuty breaks custody, but only by as much as the duty alone passes the whole budget. Nothing else that the
-// phone stores is a reason to, since these may be the last copies.
+// shedDuty breaks custody, but only by as much as the shares and the duty alone pass the whole budget. Nothing else
+// that the phone stores is a reason to, since these may be the last copies. Symbols go first, having more to spare.
 func (p *Phone) shedDuty() {
+	if excess := p.promisedBytes(event.Span{}) - p.cfg.Budget; excess > 0 {
+		p.shedShares(excess)
+	}
 	excess := p.dutyBytes(event.Span{}) - p.cfg.Budget
 	if excess <= 0 {
 		return
@@ -145,7 +151,7 @@ func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 			return
 		}
 		parts := keep
-		if ofTerm := known.OfTerm(it.Span.Term); stamped.Overlaps(it.Span) || it.Span.To == ofTerm[len(ofTerm)-1].To {
+		if stamped.Overlaps(it.Span) || endsItsTerm(it, known) {
 			parts |= run.Index // it is a receipt, or the proof of how far a term went
 		}
 		p.shrink(it, parts)

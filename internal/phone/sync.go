@@ -43,12 +43,17 @@ func (p *Phone) report(now clock.Now) {
 		m.Local = len(p.outbox.queue)
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
 	}
-	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Shares: p.shares.Holdings(), Excluded: p.excluded()}
+	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
+	held.Shares, held.Others = p.shareHoldings()
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
 		m.Stock, l.reported = held, encoded
 	}
 	if sync {
-		m.Sync = &wire.Appetite{Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second)}
+		m.Sync = &wire.Appetite{
+			Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second), ShareBytes: p.shares.Bytes(),
+			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll,
+		}
+		p.sharesMoved = false
 	}
 	l.reportDue, l.syncing = false, l.syncing || sync
 	p.send(m)
@@ -62,8 +67,12 @@ func (p *Phone) stockShrank() {
 }
 
 func (p *Phone) onPlan(m *wire.Plan) {
-	p.setDuty(p.state.Duty.Minus(m.Release).Union(m.Keep))
-	p.link.reported = nil // the next report confirms it
+	if len(m.Keep)+len(m.Release) > 0 {
+		p.setDuty(p.state.Duty.Minus(m.Release).Union(m.Keep))
+		p.link.reported = nil // the next report confirms it
+	}
+	p.releaseShares(m)
+	p.forget(m.Forget)
 }
 
 func (p *Phone) setDuty(duty event.Spans) {
@@ -75,7 +84,12 @@ func (p *Phone) setDuty(duty event.Spans) {
 func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.link.syncing, p.link.reportDue = false, true
 	p.lastSync, p.syncAfter = now.Wall, p.cfg.SyncPeriod+p.jitter()
-	p.state.AsOf, p.state.Standing = m.AsOf, m.Standing
+	if m.More && p.sharesMoved {
+		p.syncAfter = 0
+	}
+	if !m.Lean {
+		p.state.AsOf, p.state.Standing = m.AsOf, m.Standing
+	}
 	if p.mirror == nil {
 		p.saveState()
 	}

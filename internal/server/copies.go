@@ -59,7 +59,7 @@ func (s *Server) countCopies() {
 	if len(named.Top()) > 0 {
 		s.unnamed, s.namedAt = s.unnamed.Minus(named.Top()), s.now.Mono
 	}
-	safe := s.ledger.Held(kept.Top())
+	safe := s.ledger.Held(kept.Top()).Union(s.safeInShares(s.unsafe))
 	if len(safe) == 0 {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 
 	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
-	"lifeboat/internal/stock"
 )
 
 // Exposure answers "if the server died now, what would be lost?", in entries that this server holds. It goes by
@@ -20,40 +19,14 @@ type Exposure struct {
 	WorstWard string `json:"worst_ward"`
 	// Away is lost if only the phones that are connected now outlive the server.
 	Away int `json:"away"`
-	// Uncounted is the phones whose copies are left out: not heard since the server started, or for 16 hours.
+	// Uncounted is the phones whose copies are left out: not heard since the server started, or for too long.
 	Uncounted int   `json:"uncounted"`
 	Ages      []Age `json:"ages"`
 	Room      Room  `json:"room,omitzero"` // absent until most phones have synced, and with fewer than three
-}
-
-// Room is how near the phones are to having no room for three copies of the history, when writes stop becoming safe.
-type Room struct {
-	History  int64  `json:"history_bytes"` // in pages, and in the one that is being filled
-	Capacity int64  `json:"capacity_bytes"`
-	Warning  string `json:"warning,omitempty"` // from half full
-}
-
-func (s *Server) room(pages []stock.Item) (r Room) {
-	var rooms []int64
-	for _, h := range s.holders {
-		if h.keeps() && h.room != 0 {
-			rooms = append(rooms, h.room)
-		}
-	}
-	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || 2*len(rooms) <= s.expectedLines() || s.cfg.NoCustody {
-		return Room{}
-	}
-	filling, _ := s.ledger.Filling()
-	for _, it := range slices.Concat(pages, s.stock.InPage(filling)) {
-		r.History += int64(it.Size)
-	}
-	const advice = " Enrol more phones, or give them larger budgets."
-	if r.History >= r.Capacity {
-		r.Warning = "The phones are full, so new writes may never become safe." + advice
-	} else if 2*r.History >= r.Capacity {
-		r.Warning = "The phones are over half full. Once they are full, new writes stop becoming safe." + advice
-	}
-	return r
+	// RoomUntil is the day on which room will run short at the last day's rate.
+	RoomUntil string `json:"room_until,omitempty"`
+	Promise
+	Warnings []string `json:"warnings"` // about the promise
 }
 
 // An Age is how well the entries of one stretch of time are copied.
@@ -65,7 +38,7 @@ type Age struct {
 
 var ages = []time.Duration{10 * time.Minute, time.Hour, 4 * time.Hour, 24 * time.Hour, 72 * time.Hour}
 
-// Exposure counts the copies on phones.
+// Exposure counts the copies and the symbols on phones.
 func (s *Server) Exposure() Exposure {
 	s.commit()
 	copies, connected := make(custody.Layers, event.SafeCopies), make(custody.Layers, 1)
@@ -85,32 +58,40 @@ func (s *Server) Exposure() Exposure {
 		byWard[h.Ward] = byWard[h.Ward].Union(whole)
 	}
 	pages, loose := s.catalogue()
-	without := func(kept event.Spans) int { return s.ledger.Held(s.extent.Minus(kept)).Len() }
+	tally := s.tally(pages, s.reliedOn)
+	online := s.tally(pages, func(h *holder) bool { return s.reliedOn(h) && h.session != nil })
+	without := func(plain, coded event.Spans) int { return s.ledger.Held(s.extent.Minus(plain).Minus(coded)).Len() }
 	x := Exposure{
-		Server: without(copies[0]), OnePhone: without(copies[1]), TwoPhones: without(copies[2]), Away: without(connected.Top()),
-		Uncounted: s.expectedLines() - len(sets), Ages: s.byAge(pages, loose, custody.CountOf(sets)), Room: s.room(pages),
+		Server: without(copies[0], tally.Outlives(0)), OnePhone: without(copies[1], tally.Outlives(1)),
+		TwoPhones: without(copies[2], tally.Outlives(2)), Away: without(connected.Top(), online.Outlives(0)),
+		Uncounted: s.expectedLines() - len(sets), Ages: s.byAge(tally, loose, custody.CountOf(sets)), Room: s.room(pages),
 	}
+	x.Promise = s.promise(tally)
+	x.Warnings = s.promiseWarnings(x.Promise)
+	x.RoomUntil = s.roomUntil(x.Room, pages)
 	wards := make(custody.Layers, 2)
 	for _, whole := range byWard {
 		wards.Add(whole)
 	}
 	x.Ward = x.Server
 	for _, ward := range slices.Sorted(maps.Keys(byWard)) {
-		if lost := x.Server + s.ledger.Held(byWard[ward].Minus(wards.Top())).Len(); lost > x.Ward {
-			x.Ward, x.WorstWard = lost, ward
+		others := s.tally(pages, func(h *holder) bool { return s.reliedOn(h) && h.Ward != ward })
+		if lost := without(copies[0].Minus(byWard[ward].Minus(wards.Top())), others.Outlives(0)); lost > x.Ward {
+			x.Ward = lost
+			x.WorstWard = ward
 		}
 	}
 	return x
 }
 
 // byAge gives the fewest copies of any entry, in each stretch of time that has some. New writes that are not yet
-// safe are left out until they are in a page.
-func (s *Server) byAge(pages []stock.Item, loose event.Spans, count custody.Count) []Age {
+// safe are left out until they are in a page. Shares count for as many copies as they could decode.
+func (s *Server) byAge(tally *custody.Tally, loose event.Spans, count custody.Count) []Age {
 	rows := make([]Age, len(ages)+1)
-	add := func(span event.Span, stamped int64) {
+	add := func(span event.Span, stamped int64, coded int) {
 		n, _ := slices.BinarySearch(ages, time.Duration(s.wall()/1000-stamped)*time.Second)
 		row := &rows[n]
-		if fewest := count.Fewest(span); row.Entries == 0 || fewest < row.MinCopies {
+		if fewest := count.Fewest(span) + coded; row.Entries == 0 || fewest < row.MinCopies {
 			row.MinCopies = fewest
 		}
 		row.Entries += span.Len()
@@ -118,12 +99,12 @@ func (s *Server) byAge(pages []stock.Item, loose event.Spans, count custody.Coun
 			row.UpTo = ages[n].String()
 		}
 	}
-	for _, it := range pages {
-		add(it.Span, it.Time)
+	for i, page := range tally.Pages() {
+		add(page.Span, page.Time, tally.Times(i, 0))
 	}
-	for span := range loose.Minus(stock.Sum(pages).Whole).Minus(s.unsafe).ByPage() {
+	for span := range loose.Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
 		if items := s.stock.InPage(span.Page()); len(items) > 0 {
-			add(span, items[len(items)-1].Time)
+			add(span, items[len(items)-1].Time, 0)
 		}
 	}
 	return slices.DeleteFunc(rows, func(a Age) bool { return a.Entries == 0 })

@@ -203,6 +203,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.checkParts(r)
 		return false, err
 	}
+	s.noteSize(r)
 	page := it.Span.Page()
 	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(page).Covers(it.Span) {
 		s.ledger.Absorb(it)

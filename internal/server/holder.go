@@ -23,6 +23,7 @@ type holder struct {
 	roster.Member
 	planner.Holder
 	space
+	sharesHeld
 	mirror       *trust.Key
 	session      *session
 	conn         Conn // its latest
@@ -107,16 +108,20 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if m.Stock == nil && !c.reported {
 		return errors.New("a first report with no stock")
 	}
-	if m.Sync != nil {
+	if m.Sync != nil || !c.reported { // the phone has carried out every plan, or will never get it
 		c.released = nil
+		h.trims = nil
 	}
 	if m.Stock != nil {
-		claimed := m.Stock.Holdings.Index.Union(m.Stamped).Union(m.Stock.Shares.Spans()).Union(m.Stock.Excluded.Spans)
+		shares := slices.Concat(m.Stock.Shares, m.Stock.Others)
+		claimed := m.Stock.Holdings.Index.Union(m.Stamped).Union(shares.Spans()).Union(m.Stock.Excluded.Spans)
 		if !s.plausible(claimed) {
 			return errors.New("an impossible report")
 		}
 		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
-		h.Shares = m.Stock.Shares
+		h.Shares = shares
+		h.ownShares = m.Stock.Shares
+		h.otherShares = m.Stock.Others
 		h.unconfirmed = nil
 		h.excluded.Excluded = m.Stock.Excluded
 		if s.extend(claimed); !h.Revoked {

@@ -53,5 +53,5 @@ func (s *Server) Unsafe(set event.Spans) event.Spans {
 	for _, h := range s.holders {
 		copies.Add(s.kept(h, set))
 	}
-	return set.Minus(s.ledger.Held(copies.Top()))
+	return set.Minus(s.ledger.Held(copies.Top())).Minus(s.safeInShares(set))
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // recopying brings every entry that the server holds back to its copies, when phones have left or lost theirs.
-// It works by position, so it covers the page that is being filled, pages with holes, and pages too large for one phone.
+// It works by position, so it covers the page that is being filled, pages with holes, and pages whose shares are too few.
 // Entries that have never had their copies are the business of copying.
 type recopying struct {
 	thin        event.Spans   // held entries that too few phones keep, as of the last census
@@ -34,27 +34,26 @@ type recopying struct {
 	censusLines int // the roster's records then
 }
 
-// Thin is the entries that are on fewer than three phones, apart from new writes on their way there.
+// Thin is the entries that are on fewer than three phones and have too few shares, apart from new writes on their way there.
 type Thin struct {
 	Entries int    `json:"entries"`
 	Warning string `json:"warning,omitempty"` // set while the server cannot put that right
-}
-
-// reliedOn reports whether a holder's copies count, and it has been heard lately enough to believe in them.
-func (s *Server) reliedOn(h *holder) bool {
-	return h.keeps() && h.contact > s.present()-absenceLimit.Milliseconds()
 }
 
 // recopy takes a census now and then, and at once when a phone has been written off or revoked.
 func (s *Server) recopy() {
 	records := s.roster.Vector().Len()
 	due := s.now.Mono-s.censusAt >= censusEvery*time.Duration(1+len(s.holders)/500) || records != s.censusLines && len(s.holders) < 500
-	if !due || s.cfg.NoCustody || s.planner.Busy() || s.ledger.Behind() {
+	if !due || s.planner.Busy() || s.ledger.Behind() {
 		return
 	}
 	s.censusAt = s.now.Mono
 	s.censusLines = records
-	copies := s.census()
+	s.eraseRevoked()
+	if s.cfg.NoCustody {
+		return
+	}
+	copies := s.census(s.tendShares())
 	if len(s.thin) > 0 && !s.awaitingReports() {
 		s.sendRecopies(copies)
 	}
@@ -71,10 +70,10 @@ func (s *Server) uncounted() int {
 	return of - counted
 }
 
-// census finds the thin entries, and returns the copies that it counted.
-func (s *Server) census() custody.Layers {
+// census finds the thin entries, apart from those whose shares are sound, and returns the copies that it counted.
+func (s *Server) census(sound event.Spans) custody.Layers {
 	copies := make(custody.Layers, event.SafeCopies)
-	short := s.extent.Minus(s.unsafe)
+	short := s.extent.Minus(s.unsafe).Minus(sound)
 	for _, h := range s.holders {
 		if len(short) > 0 && s.reliedOn(h) {
 			copies.Add(s.kept(h, short))
@@ -117,8 +116,9 @@ func (s *Server) sendRecopies(copies custody.Layers) {
 	}
 }
 
+// recopyRoom leaves the room for the shares that a phone is still to be sent, which mend a page in fewer bytes.
 func recopyRoom(h *holder, reserving bool) int64 {
-	free := h.free
+	free := h.free - h.owed
 	if reserving {
 		free -= h.room / reserveShare
 	}
@@ -160,7 +160,7 @@ func (s *Server) Thin() Thin {
 	if t.Entries == 0 || s.censusAt-s.thinSince < warnAfter {
 		return t
 	}
-	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones, and the server cannot make more copies. "+
+	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones and in too few shares, and the server cannot make more copies. "+
 		"Open the app on more phones, enrol more, or give them larger budgets.", t.Entries)
 	if n := s.uncounted(); n > 0 {
 		t.Warning += fmt.Sprintf(" Copies on the %d phones that have not been heard are not counted.", n)

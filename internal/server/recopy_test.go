@@ -117,11 +117,11 @@ func TestExposureDoesNotCountPhonesLongSilent(t *testing.T) {
 	if x := s.server.Exposure(); x.Server != 0 || x.Away != 9 {
 		t.Errorf("just after they left: %+v", x)
 	}
-	s.now.Wall += (17 * time.Hour).Milliseconds()
-	s.now.Mono += 17 * time.Hour
+	s.now.Wall += (25 * time.Hour).Milliseconds()
+	s.now.Mono += 25 * time.Hour
 	s.run(time.Second)
 	if x := s.server.Exposure(); x.Server != 9 || x.Uncounted != 3 {
-		t.Errorf("17 hours later: %+v", x)
+		t.Errorf("25 hours later: %+v", x)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"lifeboat/internal/census"
 	"lifeboat/internal/clock"
+	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/planner"
@@ -112,6 +113,7 @@ type memory struct {
 	delivering
 	binding
 	syncing
+	tallying
 	scrubbing
 	rereading
 	reviewing
@@ -157,6 +159,7 @@ func (s *Server) load() {
 	s.ledger = ledger.Open(s.stock, s.shelf)
 	s.planner = planner.New(library{s})
 	s.pile = share.OpenPile(s.store)
+	s.coders = custody.NewCoders(s.stock.Read)
 	s.unbound = s.stock.Pages()
 	s.fillsDue = true
 }

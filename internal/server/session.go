@@ -83,6 +83,8 @@ type inTerm struct {
 
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
+	listed   sealsListed
+	sample   *sampleAsked
 	lanes    [laneCount]lane
 	charts   []chartAsked // its last are those in the reading lane
 }
@@ -148,6 +150,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.onChunk(now, c, m)
 	case *wire.Got:
 		s.onGot(now, c, m)
+	case *wire.Sample:
+		s.onSample(c, m)
 	case *wire.AskChart:
 		s.onAskChart(c, m)
 	case *wire.AskCharts:

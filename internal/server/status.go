@@ -21,6 +21,8 @@ type Status struct {
 	Thin      Thin     `json:"thin"`
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
 	Damage    []string `json:"damage"`
+	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.
+	WaitingForPhones int `json:"waiting_for_phones"`
 	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
 	Pending []string `json:"pending"`
 	// KeyClashes is the idempotency keys that have more than one event.
@@ -66,6 +68,7 @@ func (s *Server) Status() Status {
 		Stamping: s.term != 0, Positions: s.extent.Len(), Unsafe: s.waitingForCopies(), Thin: s.Thin(), ForReview: s.reviewCount(),
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
+	st.WaitingForPhones = s.planner.Shortfall()
 	st.Pending = s.Pending()
 	st.KeyClashes = s.keyClashes()
 	if st.Stamping {

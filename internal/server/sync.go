@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// A phone that has been silent for longer than a shift off is not relied on when others are released.
-	absenceLimit = 16 * time.Hour
 	// Plans are made only a little ahead of sending, so that they are fresh.
 	maxSyncing   = 48
 	bindPatience = 20 * time.Second
+	// readableFor is how long a phone keeps records readable, unless it has a rule of its own.
+	readableFor = 24 * time.Hour
 )
 
 // syncing is the periodic copies.
@@ -55,11 +55,14 @@ func (s *Server) planSyncs() {
 	} else if s.now.Mono-s.bound < min(bindPatience, s.cfg.SyncPeriod) {
 		return
 	}
-	catalogue := sync.OnceValues(s.catalogue)
+	catalogue := sync.OnceValues(func() (*custody.Tally, event.Spans) {
+		pages, loose := s.catalogue()
+		return s.tally(pages, s.reliedOn), loose
+	})
 	plan := func(c *session) bool {
 		if c.appetite != nil {
-			pages, loose := catalogue()
-			s.planSync(c, pages, loose)
+			tally, loose := catalogue()
+			s.planSync(c, tally, loose)
 			c.appetite = nil
 		}
 		return true
@@ -82,8 +85,9 @@ func (s *Server) planSyncs() {
 }
 
 // catalogue is what can be copied: whole pages, and the stretches that are not in one yet.
-func (s *Server) catalogue() (pages []stock.Item, loose event.Spans) {
+func (s *Server) catalogue() (pages custody.Pages, loose event.Spans) {
 	filling, _ := s.ledger.Filling()
+	settled := s.settledTest()
 	for _, page := range s.stock.Pages() {
 		if page == filling {
 			loose = append(loose, s.ledger.HeldIn(page)...)
@@ -91,7 +95,7 @@ func (s *Server) catalogue() (pages []stock.Item, loose event.Spans) {
 		}
 		for _, it := range s.stock.InPage(page) {
 			if isPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
-				pages = append(pages, it)
+				pages = append(pages, custody.Page{Item: it, EssentialBytes: s.essentialBytes[it.Seal], Settled: settled(it)})
 			}
 		}
 		if slices.Contains(s.unbound, page) || slices.Contains(s.inPress, page) {
@@ -101,69 +105,120 @@ func (s *Server) catalogue() (pages []stock.Item, loose event.Spans) {
 	return pages, event.SpansOf(loose...)
 }
 
-func (s *Server) planSync(c *session, pages []stock.Item, loose event.Spans) {
-	h := c.holder
+// planSync queues one sync: the plan, the readable pages, the tail, the shares, and the end. The shares come after
+// the plain copies, so that a phone which has its share of a page can also be the freshest of a few.
+func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
+	h, pages := c.holder, tally.Pages()
+	window := s.windowOf(c, pages)
+	var plan custody.Plan
 	if h.keeps() && !s.cfg.NoCustody {
-		s.planCustody(c, pages)
+		plan = s.planCustody(c, tally, window)
 	}
-	wanted := s.wantedPages(c, pages)
+	// A slow phone's bytes cost ten times another's. While pages close quickly, it is sent only their shares.
+	lean := h.Slow() && len(plan.Gifts) > 0 && s.busy(pages)
+	h.sentLess = lean || c.appetite.Scoped
+	if lean {
+		window = len(pages)
+	}
+	wanted := s.wantedPages(c, pages, window, plan)
 	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(c.hadTail).Minus(h.noRoomFor), s.present()
-	if paged, ok := s.tailCanWait(h, wanted, pages); ok {
+	if lean {
+		shown = nil
+	} else if paged, ok := s.tailCanWait(h, wanted, pages); ok {
 		shown, asOf = nil, min(asOf, paged)
 	} else if h.mirror == nil {
 		s.tailCopied, c.hadTail = s.wall(), loose
 	}
+	s.sendRuns(c, wanted, shown, loose)
+	s.sendShares(c, plan.Gifts)
+	s.askSample(c, pages)
+	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More}))
+}
+
+// sendRuns queues some pages and some of the tail, after any index that must be shown before them.
+func (s *Server) sendRuns(c *session, pages []stock.Item, shown, loose event.Spans) {
 	made := sources{}
 	tail := s.tailSources(made, shown, loose)
-	for _, it := range wanted {
+	for _, it := range pages {
 		shown = shown.Union(event.Spans{it.Span})
 	}
 	for _, src := range s.witnesses(made, s.unnamedBefore(c, shown)) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, src))
 	}
-	for _, it := range append(wanted, s.partialPages(h)...) {
+	for _, it := range append(pages, s.partialPages(c.holder)...) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, s.stored(it)))
 	}
 	for some := range slices.Chunk(tail, sectionsInPart) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, some...))
 	}
-	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow())}))
 }
 
-// planCustody stops counting a released copy before the phone is told.
-func (s *Server) planCustody(c *session, pages []stock.Item) {
-	h := c.holder
-	others := func(yield func(custody.Keeper) bool) {
-		for _, other := range s.holders {
-			if other != h && s.reliedOn(other) && !yield(other.keeper()) {
-				return
-			}
+// windowOf is the first of the pages that a phone is to keep readable. Unless it has a rule of its own, that is the
+// last day, within a part of its room. Without shares there is no window, since old pages have no other form.
+func (s *Server) windowOf(c *session, pages custody.Pages) (first int) {
+	a := c.appetite
+	age, room := a.MaxAge, a.Room
+	if a.MaxAge == 0 && !a.Scoped && !a.KeepAll && c.holder.mirror == nil && !s.cfg.NoCustody && s.site().Codes() {
+		age = int64(readableFor / time.Second)
+		room /= custody.WindowPart
+	} else if a.MaxAge == 0 {
+		return 0
+	}
+	// A stamp's time can be wrong, so the window ends at the oldest page that is new enough, not the newest that is not.
+	first = len(pages)
+	for i, page := range slices.Backward(pages) {
+		if room -= int64(page.Size); room < 0 && a.MaxAge == 0 {
+			break
+		}
+		if page.Time >= s.wall()/1000-age {
+			first = i
 		}
 	}
-	keep, release := custody.Plan(pages, h.keeper(), c.appetite.Room, others)
-	if len(keep)+len(release) > 0 {
-		h.duty, c.released = h.duty.Minus(release).Union(keep), c.released.Union(release)
-		h.unconfirmed = h.unconfirmed.Union(keep)
-		custody.Each(pages, release, func(i int) { h.free += int64(pages[i].Size) })
-		s.send(c, &wire.Plan{Keep: keep, Release: release})
+	return first
+}
+
+// planCustody stops counting a released copy or symbol before the phone is told.
+func (s *Server) planCustody(c *session, tally *custody.Tally, window int) custody.Plan {
+	h, pages := c.holder, tally.Pages()
+	if !s.reliedOn(h) {
+		return custody.Plan{}
 	}
+	s.listSeals(c, tally)
+	before := s.keeper(h, tally)
+	plan := tally.Plan(before, custody.Wish{
+		Room: c.appetite.Room, Free: h.free, KeepAll: c.appetite.KeepAll, Lean: h.Slow(), Partial: len(h.otherShares) > 0, Site: s.site(),
+	})
+	h.duty = h.duty.Minus(plan.Release).Union(plan.Keep)
+	h.unconfirmed = h.unconfirmed.Union(plan.Keep)
+	h.trims = append(h.trims, plan.Trims...)
+	h.free = plan.Free
+	h.owed = plan.Owed
+	c.released = c.released.Union(plan.Release)
+	tally.Remove(before)
+	tally.Add(s.keeper(h, tally))
+
+	m := &wire.Plan{Keep: plan.Keep, Release: plan.Release, Trims: plan.Trims}
+	m.DropOthers = plan.DropOthers.Intersect(h.otherShares.Spans())
+	m.Forget = tally.Thick().Intersect(pages.Where(func(i int) bool { return i < window })).Intersect(h.Holdings.Index)
+	if len(m.Keep)+len(m.Release)+len(m.Trims)+len(m.DropOthers)+len(m.Forget) > 0 {
+		s.send(c, m)
+	}
+	return plan
 }
 
-func (h *holder) keeper() custody.Keeper {
-	return custody.Keeper{Ward: h.Ward, Duty: h.duty, Whole: h.Holdings.Whole.Minus(h.unconfirmed)}
-}
-
-// wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones that it has room for and has not
-// had before, oldest first.
-func (s *Server) wantedPages(c *session, pages []stock.Item) (wanted []stock.Item) {
-	h, room := c.holder, c.appetite.Room
-	custody.Each(pages, h.duty, func(i int) { room -= int64(pages[i].Size) })
-	for _, it := range slices.Backward(pages) {
+// wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones of its window
+// that it has room for and has not had before, oldest first.
+func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan custody.Plan) (wanted []stock.Item) {
+	h := c.holder
+	room := c.appetite.Room - c.appetite.ShareBytes - plan.Owed - pages.Bytes(h.duty)
+	free := h.free + pages.Bytes(plan.Keep)
+	for i, page := range slices.Backward(pages) {
+		it := page.Item
 		want := !h.Holdings.Paged.Covers(it.Span)
 		if h.duty.Covers(it.Span) || h.mirror != nil {
 			lacked := it.Span.Len() - h.Holdings.Whole.Within(it.Span).Len()
-			want = (want || lacked > 0) && (h.mirror != nil || lacked == 0 || shareOf(it, lacked) <= h.free)
-		} else if room -= int64(it.Size); room < 0 || c.appetite.MaxAge > 0 && it.Time < s.wall()/1000-c.appetite.MaxAge {
+			want = (want || lacked > 0) && (h.mirror != nil || lacked == 0 || shareOf(it, lacked) <= free)
+		} else if room -= int64(it.Size); room < 0 || i < window {
 			continue
 		}
 		if want {

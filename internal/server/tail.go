@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
@@ -21,16 +22,25 @@ const tailCopyEvery = 30 * time.Second
 
 // tailCanWait reports whether a phone is better left to get the tail as a page at its next sync, and if so the time
 // that its copy will reach. That is when a page fills within two syncs, where sending both would cost half as much again.
-func (s *Server) tailCanWait(h *holder, wanted, pages []stock.Item) (asOf int64, ok bool) {
-	n := len(pages)
-	if s.cfg.NoCustody || h.mirror != nil || n < 2 || len(wanted) == 0 || wanted[len(wanted)-1] != pages[n-1] {
+func (s *Server) tailCanWait(h *holder, wanted []stock.Item, pages custody.Pages) (asOf int64, ok bool) {
+	if s.cfg.NoCustody || h.mirror != nil || len(wanted) == 0 || !s.busy(pages) {
 		return 0, false
+	}
+	last := pages[len(pages)-1]
+	itsTurn := !h.Slow() && s.wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
+	return last.Time * 1000, wanted[len(wanted)-1] == last.Item && !itsTurn
+}
+
+// busy reports whether a page fills within two syncs, and the tail follows straight on from one that has just closed.
+func (s *Server) busy(pages custody.Pages) bool {
+	n := len(pages)
+	if n < 2 {
+		return false
 	}
 	filling, _ := s.ledger.Filling()
 	last, period := pages[n-1], s.cfg.SyncPeriod.Milliseconds()
-	busy := (last.Time-pages[n-2].Time)*1000 <= 2*period && s.wall()-last.Time*1000 <= period
-	itsTurn := !h.Slow() && s.wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
-	return last.Time * 1000, busy && last.Span.Term == s.term && last.Span.To+1 == filling.From && !itsTurn
+	quick := (last.Time-pages[n-2].Time)*1000 <= 2*period && s.wall()-last.Time*1000 <= period
+	return quick && last.Span.Term == s.term && last.Span.To+1 == filling.From
 }
 
 // tailSources is runs that cover what a phone lacks of the held stretches that are not in a page.

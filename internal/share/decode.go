@@ -52,7 +52,7 @@ func solve(shares []Held, width int) (pieces []byte, solved bool) {
 		for number := 0; number < h.Share.Count() && system.rank < K; number++ {
 			row := make([]byte, system.stride)
 			coefficients(row, h.Phone, number)
-			copy(row[K:], h.Share.symbol(number))
+			copy(row[K:], h.Share.Symbol(number))
 			system.add(row)
 		}
 	}

@@ -58,3 +58,40 @@ func (all Holdings) Spans() (spans event.Spans) {
 	}
 	return spans
 }
+
+// Valid reports whether a holding that may have come from anyone has a possible shape.
+func (h Holding) Valid() bool { return h.Layer <= Rest && h.Count > 0 && h.Count <= Half }
+
+// Layer is the positions of which any symbol of one layer is held.
+func (all Holdings) Layer(layer Layer) (spans event.Spans) {
+	for _, h := range all {
+		if h.Layer == layer {
+			spans = spans.Union(h.Spans)
+		}
+	}
+	return spans
+}
+
+// A Trim releases a phone from all but its first symbols of some blocks.
+type Trim struct {
+	_     struct{} `cbor:",toarray"`
+	Layer Layer
+	Count int // how many stay
+	Spans event.Spans
+}
+
+// After is the holdings once some trims have been carried out. Their sums of seals then mean nothing.
+func (all Holdings) After(trims []Trim) Holdings {
+	for _, t := range trims {
+		var left Holdings
+		for _, h := range all {
+			if h.Layer == t.Layer && h.Count > t.Count {
+				left = append(left, Holding{Layer: h.Layer, Count: t.Count, Spans: h.Spans.Intersect(t.Spans)})
+				h.Spans = h.Spans.Minus(t.Spans)
+			}
+			left = append(left, h)
+		}
+		all = slices.DeleteFunc(left, func(h Holding) bool { return h.Count == 0 || len(h.Spans) == 0 })
+	}
+	return all
+}

@@ -26,7 +26,7 @@ func (s *Share) chainFrom(number int, chain event.Hash) event.Hash {
 	for i := s.Count() - 1; i >= number; i-- {
 		h.Reset()
 		h.Write([]byte{'Y'})
-		h.Write(s.symbol(i))
+		h.Write(s.Symbol(i))
 		h.Write(chain[:])
 		h.Sum(chain[:0])
 	}

@@ -89,7 +89,8 @@ func (s *Share) Valid() bool {
 // Count is how many symbols the share has.
 func (s *Share) Count() int { return len(s.Symbols) / s.Width }
 
-func (s *Share) symbol(number int) []byte { return s.Symbols[number*s.Width:][:s.Width] }
+// Symbol is one of them.
+func (s *Share) Symbol(number int) []byte { return s.Symbols[number*s.Width:][:s.Width] }
 
 // First is the share with no more than its first count symbols. Its proof, if it has one, still holds.
 func (s Share) First(count int) Share {

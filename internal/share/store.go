@@ -32,9 +32,12 @@ func (it Item) key() string {
 	return string(key)
 }
 
+// IsKey reports whether a store's key is that of a share.
+func IsKey(key string) bool { return key != "" && key[0] == storePrefix }
+
 func itemOf(key string, size int) (Item, bool) {
 	var f keyFields
-	if key == "" || key[0] != storePrefix {
+	if !IsKey(key) {
 		return Item{}, false
 	}
 	if _, err := binary.Decode([]byte(key), binary.BigEndian, &f); err != nil || !f.Span.Valid() {
@@ -78,6 +81,14 @@ func Open(st store.Store) *Store {
 
 func (s *Store) find(block Block) (int, bool) {
 	return slices.BinarySearchFunc(s.items, block, func(it Item, b Block) int { return it.Block.Compare(b) })
+}
+
+// Find is the item of a block, if there is one.
+func (s *Store) Find(block Block) (Item, bool) {
+	if i, found := s.find(block); found {
+		return s.items[i], true
+	}
+	return Item{}, false
 }
 
 // Put keeps a valid share, in place of any other of its block.

@@ -34,6 +34,12 @@ type Store interface {
 	Damage() []string
 }
 
+// A Purger is a Store whose files can be cleared of what has been deleted or replaced.
+type Purger interface {
+	// Purge starts on that, for all the changes so far, once they are durable. It does not wait.
+	Purge()
+}
+
 // Overhead is the most that a store may use on disk for a record, beyond its key and value.
 const Overhead = 24
 

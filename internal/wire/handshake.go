@@ -129,14 +129,18 @@ type Stock struct {
 	Holdings stock.Holdings
 	Duty     event.Spans // it will not drop these until it is released
 	Shares   share.Holdings
+	Others   share.Holdings // shares that are not of the seals that this server has listed
 	Excluded Excluded
 }
 
 // Appetite is how much a client can take.
 type Appetite struct {
-	_      struct{} `cbor:",toarray"`
-	Room   int64    // bytes for all runs
-	MaxAge int64    // seconds, or zero
+	_          struct{} `cbor:",toarray"`
+	Room       int64    // bytes for all runs and shares
+	MaxAge     int64    // seconds, or zero
+	ShareBytes int64    // what its shares take now
+	Scoped     bool     // it keeps only some charts of the pages that it is sent
+	KeepAll    bool     // it keeps every page readable, and takes no shares
 }
 
 // Ping checks that the other side is there. The server answers with its own.

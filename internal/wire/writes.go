@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 )
 
 // Bounds on one batch of writes. A batch may pass MaxBatchBytes by its last event.
@@ -108,8 +109,11 @@ type Safe struct {
 
 // Plan answers a wish to sync. What is new follows, and then Synced.
 type Plan struct {
-	_             struct{} `cbor:",toarray"`
-	Keep, Release event.Spans
+	_             struct{}    `cbor:",toarray"`
+	Keep, Release event.Spans // of its duty
+	Trims         []share.Trim
+	DropOthers    event.Spans // its shares of these under other seals may go
+	Forget        event.Spans // these are safe in shares and too old to stay readable
 }
 
 // Synced ends a sync.
@@ -117,4 +121,6 @@ type Synced struct {
 	_        struct{} `cbor:",toarray"`
 	Standing string   // the site's
 	AsOf     int64    // the server's clock when the plan was made, in Unix milliseconds
+	Lean     bool     // it brought only shares, so what the phone can read is no newer than it was
+	More     bool     // there are more shares to send or to cut, so the phone should sync again at once
 }

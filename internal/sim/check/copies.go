@@ -15,6 +15,9 @@ func (r *Record) checkCopies(w *write) {
 	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.lostWithClone() || w.author.copies[w] != nil) {
 		return
 	}
+	if len(w.lost) >= event.SafeCopies {
+		return
+	}
 	var unharmed []*Disk
 	for _, d := range r.disks {
 		if onClone := w.state != event.Safe && d.Enrolment == w.ID.Phone && d.copies[w] != nil && d.copies[w].outbox; onClone {

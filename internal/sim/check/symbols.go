@@ -59,6 +59,9 @@ func (d *Disk) removeShare(key string, excused bool) {
 	if left := d.longest[gone.block]; left != nil && left.count >= gone.count {
 		return
 	}
+	if !excused && tallyOf(gone.block, d.record.disks, forever).without(nil, event.SafeCopies-1) >= 2*share.K {
+		return // this block still passes every test, whichever two phones a write has lost, and no other has changed
+	}
 	for at := gone.block.Span.First(); at.Seq <= gone.block.Span.To; at.Seq++ {
 		if w := d.record.stamps[at]; w != nil {
 			if excused {

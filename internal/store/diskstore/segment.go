@@ -48,6 +48,8 @@ type segment struct {
 	live       int64          // bytes of the puts that the index points to
 	tombstones map[span]int64 // bytes of tombstones, by what they overrule
 	damaged    bool           // it takes no more records, and is the next to be compacted
+	hasDead    bool           // some put in it has been deleted or replaced
+	purging    bool           // it is to be compacted for that reason, however little that frees
 	leaving    bool           // its file is about to be removed
 }
 
@@ -84,6 +86,7 @@ func (x *index) apply(seg *segment, off int64, r record) {
 	since := seg.number
 	if old, ok := x.places[r.key]; ok {
 		since = old.since
+		old.segment.hasDead = true
 		x.count(old.segment, -recordSize(r.key, int(old.length)))
 	}
 	if r.kind == kindPut {

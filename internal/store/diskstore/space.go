@@ -54,12 +54,12 @@ func (s *Store) crowded() bool {
 	return s.over(2*segment) || s.index.size-s.index.live > max(s.index.live/2, 2*segment)
 }
 
-// victim picks the next segment to compact: a damaged one, one that is all garbage,
+// victim picks the next segment to compact: a damaged one, one that is being purged, one that is all garbage,
 // or if space is short, the one with the largest share of garbage. The caller holds both locks.
 func (s *Store) victim(short bool) (best *segment) {
 	bestShare := 1.0 / worthMoving
 	for _, seg := range s.index.segments {
-		if seg.damaged {
+		if seg.damaged || seg.purging {
 			return seg
 		}
 		if !short && (seg.live > 0 || seg == s.head) {
@@ -92,6 +92,7 @@ func (s *Store) tidy() {
 	deletes := s.dueDeletes()
 	progress, err := len(deletes) > 0, s.flush(deletes)
 	if !progress {
+		s.beginPurge()
 		progress, err = s.compact(s.crowded())
 	}
 	if progress && err == nil {

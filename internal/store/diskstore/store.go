@@ -52,6 +52,8 @@ type Store struct {
 	queue  queue
 	damage []string
 	peak   int64
+	// purgeAt is what queue.written must reach for a purge to begin, or zero if none is due.
+	purgeAt uint64
 }
 
 // Get implements store.Store.

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/custody"
+)
+
+// A Promise says that any so many of the counted phones bring back everything up to the last sync of the freshest
+// among them.
+type Promise struct {
+	PhonesNeeded              int      `json:"phones_needed"` // zero while no promise holds
+	PhonesNeededForEssentials int      `json:"phones_needed_for_essentials"`
+	PhonesCounted             int      `json:"phones_counted"`
+	CountedPhones             []string `json:"counted_phones"`
+	// NeverFreshest is those of the counted phones that are sent less, or keep only some charts.
+	NeverFreshest []string `json:"never_freshest"`
+	// PromisedUntil is set where phones have no room for all that closed while others were away. Later records need
+	// more phones, or the right ones.
+	PromisedUntil time.Time `json:"promised_until,omitzero"`
+	// SmallestShift is the fewest phones that were heard in any four hours of the last day, once that is known.
+	SmallestShift int `json:"smallest_shift,omitempty"`
+}
+
+func (s *Server) promise(tally *custody.Tally) Promise {
+	p := Promise{CountedPhones: []string{}, NeverFreshest: []string{}, SmallestShift: s.shifts.Smallest()}
+	if missing, writtenOff := s.missing(); missing > writtenOff || s.cfg.NoCustody {
+		return p
+	}
+	var phones []custody.Candidate
+	for _, h := range s.holders {
+		if s.reliedOn(h) {
+			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, SentLess: h.sentLess}
+			phones = append(phones, c)
+		}
+	}
+	made := tally.Promise(phones, s.absentBefore()/1000)
+	p.PhonesNeeded = made.Needed
+	p.PhonesNeededForEssentials = made.NeededForEssentials
+	p.PhonesCounted = len(made.Counted)
+	for _, c := range made.Counted {
+		p.CountedPhones = append(p.CountedPhones, c.Name)
+		if c.SentLess {
+			p.NeverFreshest = append(p.NeverFreshest, c.Name)
+		}
+	}
+	slices.Sort(p.CountedPhones)
+	slices.Sort(p.NeverFreshest)
+	if made.Until != 0 {
+		p.PromisedUntil = time.Unix(made.Until, 0).UTC()
+	}
+	return p
+}
+
+// A promise that falls short by less than this is no news: every page is without its shares for a sync or two.
+const shortfallWorthSaying = time.Hour
+
+func (s *Server) promiseWarnings(p Promise) []string {
+	warnings := []string{}
+	if p.SmallestShift > 0 && p.PhonesNeeded > p.SmallestShift {
+		warnings = append(warnings, fmt.Sprintf("A rebuild needs %d phones, and the smallest shift has %d. "+
+			"Give the phones larger budgets, or keep more of them on the site.", p.PhonesNeeded, p.SmallestShift))
+	}
+	if behind := time.UnixMilli(s.present()).Sub(p.PromisedUntil); !p.PromisedUntil.IsZero() && behind > shortfallWorthSaying {
+		warnings = append(warnings, fmt.Sprintf("The phones have no room to keep readable all that was written while others were away. "+
+			"The last %.0f hours may need more than %d phones, or those that have synced since.", behind.Hours(), p.PhonesNeeded))
+	}
+	return warnings
+}

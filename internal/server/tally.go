@@ -1,0 +1,224 @@
+package server
+
+import (
+	"time"
+
+	"lifeboat/internal/custody"
+	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+	"lifeboat/internal/share"
+	"lifeboat/internal/stock"
+	"lifeboat/internal/wire"
+)
+
+// This file gives package custody the facts that it decides from: which phones count, and what they and the server hold.
+
+// DefaultAbsentAfter is how long a phone may be silent before nothing rests on it, unless the site has set another time.
+const DefaultAbsentAfter = 24 * time.Hour
+
+// tallying is what the server remembers between tallies.
+type tallying struct {
+	essentialBytes map[uint64]int // of each page, by its seal
+	measuring      bool           // pages are being read for that
+	thick          event.Spans    // as of the last census
+	shifts         custody.Shifts
+	coders         *custody.Coders
+}
+
+// sharesHeld is what the server knows of one phone's shares.
+type sharesHeld struct {
+	ownShares   share.Holdings // as it last reported; they may yet prove to be of other seals
+	otherShares share.Holdings // it has been told that these are
+	trims       []share.Trim   // its reports may not show these yet
+	owed        int64          // bytes of shares that it has still to be sent
+	sentLess    bool           // its last sync left out plain copies, or it keeps only some charts of them
+	syncs       int
+	doubts      int // how many samples it must get right before its shares count again
+}
+
+// sealsListed is the last list of seals that a session was sent.
+type sealsListed struct {
+	sum   uint64
+	pages event.Spans
+}
+
+func (s *Server) absentAfter() time.Duration {
+	if text := s.roster.Setting(roster.SettingAbsentAfter); text != "" {
+		if after, err := time.ParseDuration(text); err == nil {
+			return after
+		}
+	}
+	return DefaultAbsentAfter
+}
+
+// absentBefore is the time, in Unix milliseconds, since which a phone must have been heard.
+func (s *Server) absentBefore() int64 { return s.present() - s.absentAfter().Milliseconds() }
+
+// reliedOn reports whether a holder's copies count, and it has been heard lately enough to believe in them.
+func (s *Server) reliedOn(h *holder) bool { return h.keeps() && h.contact > s.absentBefore() }
+
+// onShift reports whether a holder has been heard in the last few hours.
+func (s *Server) onShift(h *holder) bool {
+	return h.keeps() && h.contact > s.present()-custody.ShiftWindow.Milliseconds()
+}
+
+// listened is how long the server has been hearing phones.
+func (s *Server) listened() time.Duration { return s.now.Mono + s.now.Skipped - s.firstOpened }
+
+func (s *Server) site() custody.Site {
+	site := custody.Site{}
+	for _, m := range s.roster.Members() {
+		if !expected(m) || m.Line != m.Phone {
+			continue
+		}
+		site.Phones++
+		if h := s.byLine[m.Line]; h == nil || !h.counted {
+			site.Unheard++
+		}
+	}
+	if s.listened() > s.absentAfter() {
+		site.Unheard = 0
+	}
+	return site
+}
+
+// settledTest says whether a page may be coded. A dead term's last page grows if a late phone brings more of it.
+func (s *Server) settledTest() func(stock.Item) bool {
+	allHeard, old := s.site().Unheard == 0, s.absentBefore()/1000
+	return func(it stock.Item) bool {
+		page := it.Span.Page()
+		if it.Span == page {
+			return true
+		}
+		holes := s.extent.Within(page).Minus(s.ledger.HeldIn(page)).Minus(s.roster.WrittenOff())
+		return len(holes) == 0 && (allHeard || it.Time < old || s.extent.Covers(page))
+	}
+}
+
+func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
+	k := custody.Keeper{Duty: h.duty, Whole: h.Holdings.Whole.Minus(h.unconfirmed), Present: s.onShift(h)}
+	if h.doubts == 0 {
+		k.Shares = h.ownShares.After(h.trims)
+		k.Proved = tally.Proves(h.ownShares)
+	}
+	return k
+}
+
+// tally counts what some phones keep of the pages.
+func (s *Server) tally(pages custody.Pages, counts func(*holder) bool) *custody.Tally {
+	tally := custody.NewTally(pages)
+	for _, h := range s.holders {
+		if !s.cfg.NoCustody && counts(h) {
+			tally.Add(s.keeper(h, tally))
+		}
+	}
+	return tally
+}
+
+// tendShares is the shares' part in a census. It returns the positions whose shares need no repair.
+func (s *Server) tendShares() (sound event.Spans) {
+	pages, _ := s.catalogue()
+	tally := s.tally(pages, s.reliedOn)
+	s.thick = tally.Thick()
+	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
+	s.measure(pages)
+	if !s.working() && len(s.inPress) == 0 {
+		for c := range s.phonesOnline {
+			s.listSeals(c, tally)
+		}
+	}
+	heard, _ := s.answered(s.onShift)
+	s.shifts.Note(s.listened(), heard)
+	return tally.Sound()
+}
+
+// safeInShares is those of some positions whose shares are thick. It tallies afresh only if the last census found any.
+func (s *Server) safeInShares(set event.Spans) event.Spans {
+	if len(set.Intersect(s.thick)) == 0 {
+		return nil
+	}
+	pages, _ := s.catalogue()
+	s.thick = s.tally(pages, s.reliedOn).Thick()
+	return set.Intersect(s.thick)
+}
+
+// listSeals has a phone sort its shares, if some are not of this server's seals, or some that were not may be now.
+func (s *Server) listSeals(c *session, tally *custody.Tally) {
+	h, pages := c.holder, tally.Pages()
+	unproved := c.listed.sum != tally.Seals() && !tally.Proves(h.ownShares)
+	gained := len(h.otherShares) > 0 && len(h.otherShares.Spans().Minus(c.listed.pages).Intersect(pages.Spans())) > 0
+	if !h.keeps() || !unproved && !gained {
+		return
+	}
+	m := &wire.Seals{}
+	for _, page := range pages {
+		m.Seals = append(m.Seals, page.Seal)
+	}
+	c.listed = sealsListed{sum: tally.Seals(), pages: pages.Spans()}
+	s.deliver(c, routine, ready(m))
+}
+
+// noteSize measures a page as it is stored.
+func (t *tallying) noteSize(r run.Run) {
+	if !r.Parts().Has(run.Paged | share.Essentials.Parts()) {
+		return
+	}
+	if t.essentialBytes == nil {
+		t.essentialBytes = map[uint64]int{}
+	}
+	t.essentialBytes[r.Seal.ID()] = custody.EssentialBytes(r)
+}
+
+// measure reads the pages that were stored before this start, one at a time. No share is planned until it is done.
+func (s *Server) measure(pages custody.Pages) {
+	var items []stock.Item
+	for _, page := range pages {
+		if page.EssentialBytes == 0 {
+			items = append(items, page.Item)
+		}
+	}
+	if s.measuring || len(items) == 0 || !s.site().Codes() {
+		return
+	}
+	s.measuring = true
+	s.measureNext(items)
+}
+
+func (s *Server) measureNext(items []stock.Item) {
+	if len(items) == 0 {
+		s.measuring = false
+		return
+	}
+	st := s.stock
+	s.later(func() func() {
+		r, err := st.Read(items[0])
+		return func() {
+			if err == nil {
+				s.noteSize(r)
+			} else {
+				s.discard(items[0], err)
+			}
+			s.measureNext(items[1:])
+		}
+	})
+}
+
+// eraseRevoked tells each revoked phone that is connected what it may erase. Runs that a server's revocation excludes
+// are fetched from it first.
+func (s *Server) eraseRevoked() {
+	for _, c := range s.seated() {
+		h := c.holder
+		if !h.Revoked || h.mirror != nil || !c.reported || s.working() {
+			continue
+		}
+		held := h.Holdings.Index.Union(h.Shares.Spans()).Intersect(s.extent)
+		if len(s.void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.released)) == 0 {
+			continue
+		}
+		if safe := held.Minus(s.Unsafe(held)); len(safe.Minus(c.released)) > 0 {
+			c.released = c.released.Union(safe)
+			s.send(c, &wire.Erase{Release: safe})
+		}
+	}
+}
