@@ -33,6 +33,7 @@ type phoneRunOptions struct {
 	budget  string
 	period  time.Duration
 	noMDNS  bool
+	keepAll bool
 }
 
 func newPhoneRunCommand() *cobra.Command {
@@ -49,7 +50,8 @@ func newPhoneRunCommand() *cobra.Command {
 	phoneDataFlag(cmd, &o.dir)
 	flags := cmd.Flags()
 	flags.Var(&o.servers, "server", "an address to try as well as those that the phone knows; may be repeated")
-	flags.StringVar(&o.budget, "budget", "16MB", "the `SIZE` that the phone may take on disk; writes that are not yet safe are kept regardless")
+	flags.StringVar(&o.budget, "budget", "64MB", "the `SIZE` that the phone may take on disk; writes that are not yet safe are kept regardless")
+	flags.BoolVar(&o.keepAll, "keep-all", false, "keep the whole history readable, as far as the budget allows, for a phone that is locked away")
 	flags.DurationVar(&o.period, "sync", 5*time.Minute, "how often to copy the site's recent changes")
 	flags.BoolVar(&o.noMDNS, "no-mdns", false, "do not look for servers on the local network")
 	return cmd
@@ -59,12 +61,13 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 	budget, err := humanize.ParseBytes(o.budget)
 	switch {
 	case err != nil || budget < leastBudget || budget > 1<<50:
-		return phone.Config{}, fmt.Errorf("--budget %q must be a size of 100kB or more, such as 16MB", o.budget)
+		return phone.Config{}, fmt.Errorf("--budget %q must be a size of 100kB or more, such as 64MB", o.budget)
 	case o.period <= 0:
 		return phone.Config{}, fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.period)
 	}
 	return phone.Config{
 		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Recalls: clinic.RelatedKinds, Random: rand.Reader,
+		KeepAll: o.keepAll,
 	}, nil
 }
 

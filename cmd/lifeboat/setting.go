@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"strings"
 
@@ -11,10 +12,12 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/control"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/server"
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, or its classes of drug", newZoneCommand(), newDrugClassesCommand())
+	return group("setting", "Show or change the site's time zone, its classes of drug, or when a phone is absent",
+		newZoneCommand(), newDrugClassesCommand(), newAbsentAfterCommand())
 }
 
 func newZoneCommand() *cobra.Command {
@@ -52,6 +55,25 @@ func newDrugClassesCommand() *cobra.Command {
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				return confirmAct(cmd, c, c.SetDrugClasses(ctx, string(table)), "The site now uses the classes in %s.", args[0])
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	return cmd
+}
+
+func newAbsentAfterCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "absent-after --data DIR [TIME]",
+		Short: "Show or set how long a phone may be silent, such as 36h, before its copies and shares are made again elsewhere",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return showSetting(cmd, dir, roster.SettingAbsentAfter, fmt.Sprintf("%.0fh", server.DefaultAbsentAfter.Hours()))
+			}
+			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				return confirmAct(cmd, c, c.SetAbsentAfter(ctx, args[0]), "A phone now stops counting after %s of silence.", args[0])
 			})
 		},
 	}

@@ -75,7 +75,8 @@ func (r statusReport) print(w io.Writer) error {
 		}
 	}
 	if x := r.Exposure; x != nil {
-		printRoom(t, x.Room)
+		printPromise(t, x)
+		printRoom(t, x)
 		t.row("\nIf the server died now, with no spare and no USB copy:")
 		t.row("  alone\t%d entries lost", x.Server)
 		t.row("  with one phone\tat most %d", x.OnePhone)
@@ -89,10 +90,26 @@ func (r statusReport) print(w io.Writer) error {
 	return t.Flush()
 }
 
-func printRoom(t table, room server.Room) {
+func printPromise(t table, x *server.Exposure) {
+	if x.PhonesNeeded > 0 {
+		t.row("rebuild\tAny %d of these %d phones can rebuild everything, up to the last sync of the freshest.", x.PhonesNeeded, x.PhonesCounted)
+	}
+	if x.PhonesNeededForEssentials < x.PhonesNeeded {
+		t.row("\tAny %d can rebuild the essentials.", x.PhonesNeededForEssentials)
+	}
+	for _, warning := range x.Warnings {
+		t.row("warning\t%s", warning)
+	}
+}
+
+func printRoom(t table, x *server.Exposure) {
+	room := x.Room
 	if room.Capacity > 0 {
 		t.row("room on phones\t%d%% used: %.1f MB of history, of the %.1f that they can keep safe",
 			100*room.History/room.Capacity, float64(room.History)/1e6, float64(room.Capacity)/1e6)
+	}
+	if x.RoomUntil != "" {
+		t.row("\tAt today's rate it will run short on %s.", x.RoomUntil)
 	}
 	if room.Warning != "" {
 		t.row("warning\t%s", room.Warning)
@@ -102,6 +119,9 @@ func printRoom(t table, room server.Room) {
 func (r statusReport) printHistory(t table) {
 	t.row("site\t%s", r.Site)
 	t.row("state\t%s", control.Describe(r.Standing))
+	if r.WaitingForPhones > 0 {
+		t.row("WAITING\tOpen the app on %d more phones.", r.WaitingForPhones)
+	}
 	if r.Thin.Warning != "" {
 		t.row("WARNING\t%s", r.Thin.Warning)
 	}

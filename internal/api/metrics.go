@@ -49,6 +49,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		g.set("at_risk_entries", help, exposure.OnePhone, "with", "one_phone")
 		g.set("at_risk_entries", help, exposure.TwoPhones, "with", "two_phones")
 		g.set("at_risk_entries", help, exposure.Ward, "with", "ward")
+		g.set("phones_needed", "Any this many of the counted phones can rebuild everything; 0 if none is promised.", exposure.PhonesNeeded)
+		g.set("phones_counted", "The phones that this promise counts.", exposure.PhonesCounted)
 		if room := exposure.Room; room.Capacity > 0 {
 			g.set("phones_full_percent", "At about 100, writes stop becoming safe.", int(100*room.History/room.Capacity))
 		}

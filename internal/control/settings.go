@@ -52,6 +52,16 @@ func (c *Client) SetDrugClasses(ctx context.Context, table string) error {
 	return err
 }
 
+// SetAbsentAfter sets how long a phone may be silent and still count. Less than an hour would have every tea break
+// set off repairs, and after a month a phone is surely gone.
+func (c *Client) SetAbsentAfter(ctx context.Context, text string) error {
+	if after, err := time.ParseDuration(text); err != nil || after < time.Hour || after > 720*time.Hour {
+		return fmt.Errorf("%q must be a time from 1h to 720h, such as 36h", text)
+	}
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingAbsentAfter, Value: text})
+	return err
+}
+
 func (h handlers) set(ctx context.Context, setting roster.Setting) (struct{}, error) {
 	return change(ctx, h.backend, func(s *server.Server) error { return s.Set(setting.Name, setting.Value) })
 }

@@ -54,6 +54,7 @@ func EngineConfig(s *scenario.Scenario, n int, pages *Pages) phone.Config {
 		Budget: int64(keep.MaxMB * MB), MaxAge: time.Duration(keep.MaxAgeH * float64(time.Hour)),
 		Scope:      map[string]phone.Scope{"ward": wardscope.Keep, "touched": phone.Touched}[keep.Scope],
 		SyncPeriod: tempo.Seconds(s.Sync.PeriodS), SyncJitter: tempo.Seconds(s.Sync.JitterS),
+		KeepAll:   keep.KeepAll,
 		Shortcuts: phone.Shortcuts{Unfold: pages.Unfold},
 	}
 }

@@ -44,7 +44,8 @@ type Retention struct {
 	Phones  Selector `json:"phones"`
 	Scope   string   `json:"scope"` // site, ward or touched
 	MaxMB   float64  `json:"max_mb"`
-	MaxAgeH float64  `json:"max_age_h,omitempty"` // 0 is no limit
+	MaxAgeH float64  `json:"max_age_h,omitempty"` // 0 leaves it to the product
+	KeepAll bool     `json:"keep_all,omitempty"`  // every page stays readable, in place of shares
 }
 
 // Sync says how often phones copy, and how many are awake.
