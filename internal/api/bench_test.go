@@ -43,6 +43,36 @@ func (s *site) timed(b *testing.B, path string, before func()) {
 	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
 }
 
+// BenchmarkLongChart has three callers at once ask for the end of half a million readings.
+func BenchmarkLongChart(b *testing.B) {
+	for path, lineOf := range map[string]func(n int) string{
+		"fridge/F":  func(n int) string { return fridgeLine("F", n) },
+		"patient/P": func(n int) string { return line("P", "vitals", fmt.Sprintf(`{"pulse":%d,"spo2":97}`, 60+n%40)) },
+	} {
+		b.Run(path, func(b *testing.B) {
+			s := newSite(b, 1, server.Config{})
+			for range 25 {
+				lines := make([]string, 20_000)
+				for n := range lines {
+					lines[n] = lineOf(n)
+				}
+				s.write(0, lines...)
+			}
+			s.await(v1+"status", fields{"state": "whole"})
+			b.ReportAllocs()
+			for b.Loop() {
+				var reading sync.WaitGroup
+				for range 3 {
+					reading.Go(func() {
+						s.expect(request{path: v1 + "charts/" + path + "?last=10"}, http.StatusOK, fields{"records": "500000"})
+					})
+				}
+				reading.Wait()
+			}
+		})
+	}
+}
+
 func BenchmarkReads(b *testing.B) {
 	s := newSite(b, 1, server.Config{})
 	s.fill("long-", 100, 2000)

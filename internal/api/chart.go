@@ -46,6 +46,7 @@ type chart struct {
 	timeline []*clinic.Record
 	names    *server.Snapshot
 	room     *chartRoom
+	last     int // how many lines of the timeline are wanted
 }
 
 // entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
@@ -64,7 +65,7 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(errEntity, err); err != nil {
 		return err
 	}
-	c := chart{Entity: entity, room: a.lanes.newChartRoom()}
+	c := chart{Entity: entity, room: a.lanes.newChartRoom(), last: last}
 	defer c.room.claim.Release()
 	err = a.awaitSettled(r, func() (server.Standing, error) {
 		err := a.foldChart(r.Context(), &c)
@@ -80,7 +81,7 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
 	}
 	quoteDeepBodies(c.timeline)
-	c.timeline = c.timeline[max(c.Records-last, 0):]
+	c.timeline = c.timeline[max(len(c.timeline)-last, 0):]
 	return c.send(w)
 }
 
@@ -100,7 +101,7 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 		if err := c.room.admit(ctx, a, e); err != nil {
 			return nil, err
 		}
-		read[e], err = load(ctx, a, e, (*server.Server).Chart)
+		read[e], err = load(ctx, a, e, c.reader)
 		return read[e].Entries, err
 	}
 	site.EachLateDose = true
@@ -113,7 +114,9 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 		}
 	}
 	st, mayLack := read.standing(c.Entity)
-	c.mark, c.Fingerprint, c.Records = markOf(st), read[c.Entity].Fingerprint, len(c.timeline)
+	c.mark = markOf(st)
+	c.Fingerprint = read[c.Entity].Fingerprint
+	c.Records = len(c.timeline) + read[c.Entity].Omitted
 	c.Partial = c.Partial || mayLack
 	doubt := clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
@@ -121,6 +124,16 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	}
 	c.Lacks = site.Lacks(c.timeline, doubt)
 	return nil
+}
+
+// reader reads one chain. A type that has no state, such as a fridge, needs only the end of a timeline that may be
+// half a million readings long.
+func (c *chart) reader(s *server.Server, e event.Entity) func() (server.Chart, error) {
+	const mostThinned = 10_000 // each page's entries are sifted with this many again
+	if kind := clinic.TypeOf(c.Entity); kind == clinic.PatientType || kind == clinic.UnitType || c.last > mostThinned {
+		return s.Chart(e)
+	}
+	return s.ThinChart(e, func(entries []event.Entry) []event.Entry { return clinic.Ending(entries, c.last) })
 }
 
 // fold fills in the timeline and, for a type that has one, the state.

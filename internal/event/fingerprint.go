@@ -20,6 +20,11 @@ func (f *Fingerprint) Add(e *Entry) {
 	f.head = Link(f.head, Digest(f.scratch))
 }
 
+// Clone is a copy that can go on by itself.
+func (f *Fingerprint) Clone() Fingerprint {
+	return Fingerprint{earlier: f.earlier, head: f.head, term: f.term}
+}
+
 // Sum is the fingerprint of the entries so far.
 func (f *Fingerprint) Sum() Hash {
 	if f.term == 0 {

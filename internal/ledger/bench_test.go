@@ -247,7 +247,7 @@ func BenchmarkRebuilt(b *testing.B) {
 		for length, entity := range charts {
 			b.Run(fmt.Sprint("chart of ", length), func(b *testing.B) {
 				for b.Loop() {
-					if chart, err := h.Chart(entity, nil)(); err != nil || len(chart.Entries) < length*9/10 {
+					if chart, err := h.Chart(entity, nil, nil)(); err != nil || len(chart.Entries) < length*9/10 {
 						b.Fatal(len(chart.Entries), err)
 					}
 				}

@@ -11,6 +11,8 @@ import (
 type Chart struct {
 	// Entries is in history order. Body is nil where an entry is known to be missing.
 	Entries []event.Entry
+	// Omitted is how many more there are, which a Thinner dropped.
+	Omitted int
 	// Fingerprint chains the heads of the entity's chains in term order, second stamps included.
 	Fingerprint event.Hash
 	// Doubtful is the positions that nothing names and that could be this entity's.
@@ -19,24 +21,100 @@ type Chart struct {
 	Seconds []event.Entry
 }
 
+// A Thinner drops entries that a reader has no use for, so that a long chart need never be all in memory. It is called
+// after each page with what it last returned, followed by that page's entries. It may reuse the slice.
+// Entries that are out of position order are not shown to it, and are all kept.
+type Thinner func([]event.Entry) []event.Entry
+
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
-// The extent is every position that is known to have been stamped.
-func (l *Ledger) Chart(entity event.Entity, extent event.Spans) func() (Chart, error) {
+// The extent is every position that is known to have been stamped. With no thinner, it gives every entry.
+func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin Thinner) func() (Chart, error) {
 	v, number := l.View(), l.numberOf(entity)
 	return func() (Chart, error) {
-		entries, err := v.chain(entity, number)
-		if err != nil {
+		r := chartReader{View: v, entity: entity, number: number, unnamed: extent.Minus(v.known)}
+		return r.read(thin)
+	}
+}
+
+// A chartReader goes through one chart a page at a time.
+type chartReader struct {
+	*View
+	entity  event.Entity
+	number  chartNumber
+	unnamed event.Spans
+
+	chart   Chart
+	moved   []event.Entry
+	cleared event.Spans // no entry of the entity that is not named lies here
+	last    event.Position
+	count   uint32 // the last entry's
+}
+
+func (r *chartReader) read(thin Thinner) (Chart, error) {
+	var entries []event.Entry
+	if thin == nil {
+		entries = make([]event.Entry, 0, r.lengthOf(r.number))
+	}
+	hasher := r.files.hashed.resume(r.View, r.number)
+	for i, s := range r.sheets {
+		from := len(entries)
+		var err error
+		if entries, err = r.files.chart(entries, s, r.entity, r.number); err != nil {
 			return Chart{}, err
 		}
-		chart := Chart{Fingerprint: fingerprint(entries), Doubtful: doubtful(entries, entity, extent.Minus(v.known))}
-		for i := 0; i < len(entries) && len(v.order.Seconds) > 0; i++ {
-			if v.order.Seconds[entries[i].Position] {
-				chart.Seconds = append(chart.Seconds, entries[i])
-			}
+		hasher.add(i, entries[from:])
+		r.clear(entries[from:])
+		entries = entries[:from+r.setAside(entries[from:], thin != nil)]
+		if thin != nil && len(entries) > from {
+			r.chart.Omitted += len(entries)
+			entries = thin(entries)
+			r.chart.Omitted -= len(entries)
 		}
-		chart.Entries = v.order.Arrange(entries)
-		return chart, nil
 	}
+	r.chart.Fingerprint = hasher.Sum()
+	r.chart.Doubtful = r.unnamed.Minus(r.cleared)
+	r.chart.Entries = r.order.Arrange(append(entries, r.moved...))
+	return r.chart, nil
+}
+
+// clear narrows down the unnamed positions by the entries' counts: where an entry's count follows on from the last
+// one's, nothing of the entity lies between them.
+func (r *chartReader) clear(entries []event.Entry) {
+	for i := 0; i < len(entries) && len(r.unnamed) > 0; i++ {
+		e := &entries[i]
+		if e.Position.Term != r.last.Term {
+			r.last = event.Position{Term: e.Position.Term, Seq: 1}
+			r.count = 0
+		}
+		count := e.Counts[slices.Index(e.Entities, r.entity)]
+		if count == r.count+1 {
+			r.cleared = r.cleared.Extend(event.Span{Term: r.last.Term, From: r.last.Seq, To: e.Position.Seq})
+		}
+		r.last = e.Position
+		r.count = count
+	}
+}
+
+// setAside takes out the second stamps, and if asked the moved entries. It says how many are left.
+func (r *chartReader) setAside(entries []event.Entry, moved bool) int {
+	if len(r.order.Seconds)+len(r.order.Moves) == 0 {
+		return len(entries)
+	}
+	left := 0
+	for i := range entries {
+		e := &entries[i]
+		_, away := r.order.Moves[e.Position]
+		switch {
+		case r.order.Seconds[e.Position]:
+			r.chart.Seconds = append(r.chart.Seconds, *e)
+		case away && moved:
+			r.moved = append(r.moved, *e)
+		default:
+			entries[left] = *e
+			left++
+		}
+	}
+	return left
 }
 
 // Entries is Chart for a caller who needs only the entries.
@@ -56,51 +134,24 @@ func (l *Ledger) numberOf(entity event.Entity) chartNumber {
 	return math.MaxUint32
 }
 
-// chain is an entity's entries in position order. Growing the list cost as much as reading it, so room is made for
-// all the rest, going by the size of those already read.
+// chain is an entity's entries in position order.
 func (v *View) chain(entity event.Entity, number chartNumber) (entries []event.Entry, err error) {
-	var size, read int64
-	for _, s := range v.sheets {
-		size += s.bytesOf(number)
-	}
+	entries = slices.Grow(entries, v.lengthOf(number))
 	for _, s := range v.sheets {
 		if entries, err = v.files.chart(entries, s, entity, number); err != nil {
 			return nil, err
-		}
-		if read += s.bytesOf(number); read > 0 {
-			entries = slices.Grow(entries, int(int64(len(entries))*(size-read)/read))
 		}
 	}
 	return entries, nil
 }
 
-func fingerprint(entries []event.Entry) event.Hash {
-	var f event.Fingerprint
-	for i := range entries {
-		f.Add(&entries[i])
+// lengthOf is how many entries to make room for: a chart's on the shelf, and if those are many, all that could be in
+// memory. Growing a long list costs as much as reading it.
+func (v *View) lengthOf(number chartNumber) int {
+	filed, unfiled := 0, 0
+	for _, s := range v.sheets {
+		filed += s.lengthOf(number)
+		unfiled += len(s.entries)
 	}
-	return f.Sum()
-}
-
-// doubtful narrows down the unnamed positions by the entries' counts: where an entry's count follows on from the
-// last one's, nothing of the entity lies between them.
-func doubtful(entries []event.Entry, entity event.Entity, unnamed event.Spans) event.Spans {
-	if len(unnamed) == 0 {
-		return nil
-	}
-	var cleared event.Spans
-	var last event.Position
-	var lastCount uint32
-	for i := range entries {
-		e := &entries[i]
-		if e.Position.Term != last.Term {
-			last, lastCount = event.Position{Term: e.Position.Term, Seq: 1}, 0
-		}
-		count := e.Counts[slices.Index(e.Entities, entity)]
-		if count == lastCount+1 {
-			cleared = cleared.Extend(event.Span{Term: last.Term, From: last.Seq, To: e.Position.Seq})
-		}
-		last, lastCount = e.Position, count
-	}
-	return unnamed.Minus(cleared)
+	return filed + min(unfiled, filed/4)
 }

@@ -18,6 +18,7 @@ type files struct {
 	shelf  store.Shelf
 	stock  *stock.Stock
 	charts numbers
+	hashed hashed
 
 	mutex   sync.Mutex
 	damaged []event.Span
@@ -142,11 +143,11 @@ func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) 
 // chart appends one entity's entries of a sheet.
 func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number chartNumber) ([]event.Entry, error) {
 	if s.base != nil {
-		place, ok := s.placeOf(number)
+		g, ok := s.groupOf(number)
 		if !ok {
 			return to, nil
 		}
-		if longer, err := f.readChart(to, s, entity, place); err == nil {
+		if longer, err := f.readChart(to, s, entity, g.place); err == nil {
 			return longer, nil
 		}
 	}

@@ -38,6 +38,7 @@ type summary struct {
 	// Only a base has these.
 	Source   uint64 // the seal of the run that all its entries came from, if they came from one
 	Entities []event.Entity
+	Lengths  []uint32 // of each group, in entries
 	Kinds    []string
 	Authors  []author
 
@@ -111,7 +112,7 @@ func (s *summary) describes(blockBytes int) bool {
 		}
 		offset = end
 	}
-	named := s.Base != "" || len(s.Entities) == len(s.Ends)
+	named := s.Base != "" || len(s.Entities) == len(s.Ends) && len(s.Lengths) == len(s.Ends)
 	return named && int(last.End) == blockBytes && offset == last.InflatedEnd
 }
 

@@ -32,11 +32,11 @@ type member struct {
 	body           []byte
 }
 
-// A list is one entity's first and last members, and the bytes of them all.
+// A list is one entity's first and last members, and the number and bytes of them all.
 type list struct {
 	rowState
-	first, last uint32
-	size        int
+	first, last, length uint32
+	size                int
 }
 
 // layBase readies a file of all of some entries.
@@ -50,6 +50,9 @@ func (y *layout) layBase(entries []*event.Entry, source uint64) {
 			l := y.listOf(entity)
 			y.addMember(l, l.appendRow(y.rows, e, key, y.scratch), e.Body)
 		}
+	}
+	for _, l := range y.lists {
+		y.Lengths = append(y.Lengths, l.length)
 	}
 }
 
@@ -109,6 +112,7 @@ func (y *layout) reset() {
 	}
 	y.summary = summary{
 		Held: y.Held[:0], Ends: y.Ends[:0], Blocks: y.Blocks[:0], Entities: y.Entities[:0], Authors: y.Authors[:0],
+		Lengths: y.Lengths[:0],
 	}
 	y.rows = y.rows[:0]
 	y.members = append(y.members[:0], member{})
@@ -142,6 +146,7 @@ func (y *layout) addMember(l *list, rows, body []byte) {
 		y.members[l.last].next = n
 	}
 	l.last = n
+	l.length++
 }
 
 // keyOf enters an entry's stamp, author and kind in the summary.

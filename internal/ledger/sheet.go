@@ -42,8 +42,9 @@ type base struct {
 
 // A group is a chart, and its place among the groups of a sheet's files.
 type group struct {
-	chart chartNumber
-	place uint32
+	chart  chartNumber
+	place  uint32
+	length uint32 // in entries
 }
 
 // A sliceState is the seal of the last slice absorbed in a page, and its chains that miss a body.
@@ -94,7 +95,7 @@ func (s *summary) baseDraft(name string, page event.Span, items []stock.Item, ch
 		groups: make([]group, len(s.Entities)), authors: make([]event.ID, len(s.Authors)),
 	}
 	for i, entity := range s.Entities {
-		b.groups[i] = group{chart: charts.give(entity), place: uint32(i)}
+		b.groups[i] = group{chart: charts.give(entity), place: uint32(i), length: s.Lengths[i]}
 	}
 	slices.SortFunc(b.groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
 	for i := range s.Authors {
@@ -140,26 +141,36 @@ func (s *sheet) files() []*file {
 	return []*file{&s.base.file, s.supplement}
 }
 
-// placeOf finds a chart among the groups of the sheet's files.
-func (s *sheet) placeOf(chart chartNumber) (uint32, bool) {
+// groupOf finds a chart in the sheet's files.
+func (s *sheet) groupOf(chart chartNumber) (group, bool) {
 	if s.base == nil {
-		return 0, false
+		return group{}, false
 	}
 	groups := s.base.groups
 	i, found := slices.BinarySearchFunc(groups, chart, func(g group, chart chartNumber) int { return cmp.Compare(g.chart, chart) })
 	if !found {
-		return 0, false
+		return group{}, false
 	}
-	return groups[i].place, true
+	return groups[i], true
 }
 
-// bytesOf is the size of a chart's rows in the sheet's files.
-func (s *sheet) bytesOf(chart chartNumber) (size int64) {
-	if place, ok := s.placeOf(chart); ok {
-		for _, f := range s.files() {
-			from, to := f.bounds(place)
-			size += int64(to - from)
-		}
+// lengthOf is how many of a chart's entries are in the sheet's files.
+func (s *sheet) lengthOf(chart chartNumber) int {
+	g, _ := s.groupOf(chart)
+	return int(g.length)
+}
+
+// bytesOf is about the size of those entries, as canonical bytes.
+func (s *sheet) bytesOf(chart chartNumber) int64 {
+	const savedByRow = 64
+	g, ok := s.groupOf(chart)
+	if !ok {
+		return 0
+	}
+	size := savedByRow * int64(g.length)
+	for _, f := range s.files() {
+		from, to := f.bounds(g.place)
+		size += int64(to - from)
 	}
 	return size
 }

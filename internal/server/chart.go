@@ -2,11 +2,13 @@ package server
 
 import (
 	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
 )
 
 // A Chart is one entity's history, with its own standing.
 type Chart struct {
 	Entries     []event.Entry // in history order; Body is nil where an entry is known to be missing
+	Omitted     int           // how many more there are, in a chart that was thinned
 	Standing    Standing      // Missing counts this chart's holes alone
 	Fingerprint event.Hash
 	MayLack     bool          // missing entries that nothing names could be this entity's, or could change the order of its own
@@ -15,18 +17,27 @@ type Chart struct {
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
 func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
-	return s.chartAt(entity, s.standing())
+	return s.chartAt(entity, s.standing(), nil)
 }
 
-func (s *Server) chartAt(entity event.Entity, site Standing) func() (Chart, error) {
+// ThinChart is Chart for a caller who needs only some of a long one. The thinner must keep the entries that have no body.
+func (s *Server) ThinChart(entity event.Entity, thin ledger.Thinner) func() (Chart, error) {
+	return s.chartAt(entity, s.standing(), thin)
+}
+
+func (s *Server) chartAt(entity event.Entity, site Standing, thin ledger.Thinner) func() (Chart, error) {
 	order := s.ledger.Order()
-	read, extent, writtenOff := s.ledger.Chart(entity, s.extent), s.extent, s.roster.WrittenOff()
+	if len(order.Unplaced) > 0 {
+		thin = nil // whether an entry is in doubt depends on all that follow it
+	}
+	read, extent, writtenOff := s.ledger.Chart(entity, s.extent, thin), s.extent, s.roster.WrittenOff()
 	// While others' bodies are still coming, a chart that has all of its own is not held back.
 	settled := s.rollCalled && s.term != 0 && !s.outboxesComing()
 	return func() (Chart, error) {
 		held, err := read()
 		doubts := order.Doubts(held.Entries)
 		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful)+len(doubts) > 0, seconds: held.Seconds}
+		chart.Omitted = held.Omitted
 		if site.State == Rebuilding && len(doubts) > 0 {
 			chart.Entries, held.Doubtful = without(held.Entries, doubts), extent // so it vouches for no position
 		}

@@ -64,7 +64,7 @@ func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
 
 // answerer returns a function, safe on any goroutine, that answers a request as things are now.
 func (s *Server) answerer(ask wire.AskChart, site Standing) func() (*wire.Chart, error) {
-	read, care := s.chartAt(ask.Entity, site), s.cfg.Care
+	read, care := s.chartAt(ask.Entity, site, nil), s.cfg.Care
 	out := wire.Chart{Entity: ask.Entity, Recent: ask.Recent}
 	if n := len(s.extent); n > 0 {
 		out.Through = s.extent[n-1].Last()
