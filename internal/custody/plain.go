@@ -47,7 +47,8 @@ func (p *planning) planPlain() {
 		default:
 			used += mine
 		}
-		if !releasable {
+		// A page that is about to get its shares will soon be released, and is no reason to cut any others for good.
+		if !releasable && (!p.coded(i) || p.held[i] != counts{}) {
 			p.bound += mine
 		}
 	}

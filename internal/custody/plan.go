@@ -69,7 +69,7 @@ type planning struct {
 
 	held      []counts // the phone's symbols of each page
 	heldBytes int64
-	bound     int64 // bytes of plain copies from which it cannot be released
+	bound     int64 // bytes of plain copies from which it cannot be released, now or soon
 }
 
 // Plan decides a sync for a phone that has been added to the tally. The caller must then tally the phone afresh,
