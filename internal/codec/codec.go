@@ -34,6 +34,8 @@ const (
 	stored   = 1
 	zipped   = 2
 	modelled = 3
+	// Bodies that are modelled with their words in families. An index has too few words to gain by that.
+	withFamilies = 4
 )
 
 // What is worth a model, and what is too much for one.
@@ -46,11 +48,14 @@ const (
 	maxTokens          = 1 << 18
 )
 
+// headroom is for the spaces that stand, for a moment, before a text and before a phrase inside it.
+const headroom = 2
+
 // EncodeIndex packs all of the entries but their bodies and positions. The positions are consecutive in one term,
 // or all zero, for events that have no stamp.
 func EncodeIndex(entries []event.Entry, effort Effort) []byte {
 	if effort == Best && len(entries) >= minModelledEntries {
-		w := newTextEncoder(event.MaxName)
+		w := newTextEncoder(modelled, event.MaxName)
 		defer w.release()
 		codeIndex(w, entries[0].Position, entries)
 		if data := w.finish([]byte{modelled}); data != nil {
@@ -80,7 +85,7 @@ func (r *Room) DecodeIndex(data []byte, first event.Position, count int) ([]even
 	if data[0] != modelled {
 		return loadIndex(data, first, count)
 	}
-	w := newTextDecoder(data[1:], event.MaxName)
+	w := newTextDecoder(modelled, data[1:], event.MaxName)
 	defer w.release()
 	r.entries = zeroed(r.entries, count)
 	if codeIndex(w, first, r.entries); w.failed {
@@ -114,9 +119,10 @@ func DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
 
 // DecodeBodies is like the function, but overwrites the bodies that it last set.
 func (r *Room) DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
-	if len(data) == 0 || data[0] != modelled {
+	if len(data) == 0 || data[0] != modelled && data[0] != withFamilies {
 		return loadBodies(data, entries, limit)
 	}
+	format := data[0]
 	size, data, sized := cutUvarint(data[1:], maxModelled)
 	apart, data, ok := cutBytes(data)
 	switch {
@@ -125,8 +131,8 @@ func (r *Room) DecodeBodies(data []byte, entries []*event.Entry, limit int) erro
 	case size > limit:
 		return ErrTooLarge
 	}
-	r.bodies = slices.Grow(r.bodies, size)
-	b := newBodyCoder(newTextDecoder(data, size), nil, r.bodies)
+	r.bodies = slices.Grow(r.bodies, size+headroom)
+	b := newBodyCoder(newTextDecoder(format, data, size+headroom), nil, r.bodies)
 	defer b.release()
 	var large []*event.Entry
 	for i := 0; i < len(entries) && !b.failed; i++ {
@@ -151,7 +157,7 @@ func modelBodies(entries []*event.Entry) []byte {
 	if size < minModelled {
 		return nil
 	}
-	b := newBodyCoder(newTextEncoder(size), newSurvey(small), make([]byte, size))
+	b := newBodyCoder(newTextEncoder(withFamilies, size+headroom), newSurvey(small), make([]byte, size+headroom))
 	defer b.release()
 	b.survey.plan(&b.phraseBook)
 	for _, e := range entries {
@@ -163,7 +169,7 @@ func modelBodies(entries []*event.Entry) []byte {
 	if len(large) > 0 {
 		apart = zip(storeBodies(large))
 	}
-	header := binary.AppendUvarint(binary.AppendUvarint([]byte{modelled}, uint64(size)), uint64(len(apart)))
+	header := binary.AppendUvarint(binary.AppendUvarint([]byte{withFamilies}, uint64(size)), uint64(len(apart)))
 	return b.finish(append(header, apart...))
 }
 

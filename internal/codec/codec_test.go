@@ -250,21 +250,21 @@ func TestSortRowsMatchesAPlainSort(t *testing.T) {
 	for range 300 {
 		c := corpus{classes: 2, counts: make([]uint32, 6)}
 		var rows []symbol
-		var keys [][]symbol // a row's text so far, backwards, then the text's number and the row's successor
+		var keys [][]symbol // a row's text so far, backwards, then the text's number and the row's index
 		for text := range symbol(r.IntN(12)) {
 			past := []symbol{1 + r.Uint32N(2), text}
 			for left := r.IntN(20); left >= 0; left-- {
 				next := (3 + r.Uint32N(3)*r.Uint32N(2)) * symbol(min(left, 1))
-				rows, keys = append(rows, past[0]), append(keys, append(slices.Clone(past), next))
+				rows, keys = append(rows, past[0]), append(keys, append(slices.Clone(past), symbol(len(rows))))
 				c.counts[past[0]]++
 				past = slices.Insert(past, 0, next)
 			}
 		}
 		slices.SortFunc(keys, slices.Compare)
 		c.findStarts()
-		for i, l := range c.sortRows(rows) {
-			if want := keys[i][len(keys[i])-1]; l.successor != want {
-				t.Fatalf("rows %v: successor %d is %d, not %d", rows, i, l.successor, want)
+		for i, row := range c.sortRows(rows) {
+			if want := keys[i][len(keys[i])-1]; row != want {
+				t.Fatalf("rows %v: place %d has row %d, not %d", rows, i, row, want)
 			}
 		}
 	}

@@ -19,6 +19,9 @@ type corpus struct {
 	starts  []uint32 // where each symbol's group starts, and last how many rows there are
 	rows    []link
 	groups  groupCoder // kept for its memory
+
+	variants  []variant
+	spellings []byte // the variants' texts, end to end
 }
 
 // token is what a symbol beyond the classes stands for.
@@ -95,15 +98,17 @@ func lookUp[K comparable](d *draft, numbers map[K]int32, key K, t token) int32 {
 	return n
 }
 
-func (d *draft) encode(m *model, classes int) {
-	order := d.sorted()
+// encode codes the corpus, given the head of each row.
+func (d *draft) encode(m *model, classes int, heads []int32, format byte) {
+	order := d.sorted(heads)
 	c := corpus{classes: classes, tokens: make([]token, len(order)), counts: make([]uint32, 1+classes+len(order))}
-	symbols := make([]symbol, len(order))
+	symbols := make([]symbol, len(d.tokens))
 	for place, n := range order {
-		c.tokens[place], symbols[n] = d.tokens[n], symbol(1+classes+place)
+		c.tokens[place] = d.tokens[n]
+		symbols[n] = symbol(1 + classes + place)
 	}
-	for _, row := range d.rows {
-		c.counts[symbolOf(row, symbols)]++
+	for _, head := range heads {
+		c.counts[symbolOf(head, symbols)]++
 	}
 	if c.vocabulary(m); m.failed {
 		return
@@ -111,12 +116,23 @@ func (d *draft) encode(m *model, classes int) {
 	for rank, key := range c.ranked {
 		symbols[order[uint32(key)]] = symbol(1 + classes + rank)
 	}
-	rows := make([]symbol, len(d.rows))
-	for i, row := range d.rows {
-		rows[i] = symbolOf(row, symbols)
+	rows := make([]symbol, len(heads))
+	for i, head := range heads {
+		rows[i] = symbolOf(head, symbols)
 	}
-	c.rows = c.sortRows(rows)
+	c.rows = make([]link, len(rows))
+	for place, i := range c.sortRows(rows) {
+		if int(i)+1 < len(rows) && heads[i+1] >= 0 {
+			c.rows[place].next = int32(rows[i+1])
+		}
+		if d.rows[i] != heads[i] {
+			c.rows[place].spelling = symbol(1 + d.rows[i])
+		}
+	}
 	c.codeGroups(&m.coder)
+	if format == withFamilies {
+		c.codeVariants(m, d.tokens)
+	}
 }
 
 func symbolOf(row int32, symbols []symbol) symbol {
@@ -126,11 +142,14 @@ func symbolOf(row int32, symbols []symbol) symbol {
 	return symbols[row]
 }
 
-// sorted lists the tokens' numbers by form, width and text.
-func (d *draft) sorted() []int32 {
-	order := make([]int32, len(d.tokens))
-	for i := range order {
-		order[i] = int32(i)
+// sorted lists the numbers of the tokens that are heads, by form, width and text.
+func (d *draft) sorted(heads []int32) (order []int32) {
+	listed := make([]bool, len(d.tokens))
+	for _, head := range heads {
+		if head >= 0 && !listed[head] {
+			listed[head] = true
+			order = append(order, head)
+		}
 	}
 	slices.SortFunc(order, func(i, j int32) int {
 		a, b := &d.tokens[i], &d.tokens[j]

@@ -43,7 +43,7 @@ func FuzzDecodeIndex(f *testing.F) {
 }
 
 func FuzzDecodeBodies(f *testing.F) {
-	entries := sample(1, 1, fuzzEntries, 0.2)
+	entries := hurried(sample(1, 1, fuzzEntries, 0.2), 1)
 	plain := storeBodies(pointersTo(entries))
 	for _, data := range [][]byte{plain, zip(plain), modelBodies(pointersTo(entries))} {
 		f.Add(data)
@@ -78,7 +78,7 @@ func TestDamagedDataIsHarmless(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	for seed := range uint64(40) {
-		entries := sample(seed, uint32(seed%3), fuzzEntries, float64(seed%4)/20)
+		entries := hurried(sample(seed, uint32(seed%3), fuzzEntries, float64(seed%4)/20), seed)
 		index, bodies := roundTrip(t, entries, Best)
 		for range 100 {
 			runtime.ReadMemStats(&before)

@@ -32,7 +32,8 @@ const (
 	commonWeight = 256 // times a new member's share of what is outside
 )
 
-// codeGroups codes the successors of all rows.
+// codeGroups codes the successors of all rows, and links the rows. An encoder's rows come with their successors
+// in place of next.
 func (c *corpus) codeGroups(with *coder) {
 	g := &c.groups
 	*g = groupCoder{coder: with, outside: g.outside, inside: g.inside, members: g.members, starts: c.starts, places: zeroed(g.places, len(c.counts))}
@@ -43,21 +44,22 @@ func (c *corpus) codeGroups(with *coder) {
 	}
 	for s, n := range c.counts {
 		if n > 0 {
-			g.group(c.rows[c.starts[s]:][:n])
+			g.group(c.group(symbol(s)))
 		}
 	}
 }
 
 func (g *groupCoder) group(rows []link) {
 	g.repeats, g.returns, g.draws = 0, 0, 0
-	last := g.admit(rows[0].successor)
+	last := g.admit(symbol(rows[0].next))
 	for i := range rows {
-		if i > 0 && !g.isAgain(&g.members[last], rows[i].successor, uint32(i)) {
-			last = g.another(last, rows[i].successor)
+		if i > 0 && !g.isAgain(&g.members[last], symbol(rows[i].next), uint32(i)) {
+			last = g.another(last, symbol(rows[i].next))
 		}
 		m := &g.members[last]
-		// The nth time that a token is a successor, it is the nth row of its group.
-		rows[i] = link{m.symbol, m.end - m.left}
+		// The nth time that a token is a successor, it is the nth row of its group. The end of a text has an
+		// empty group at 0, so its row comes out negative.
+		rows[i].next = int32(m.end - m.left)
 		m.count, m.left = m.count+1, m.left-1
 	}
 	for _, m := range g.members {

@@ -48,7 +48,7 @@ func (w *writer) scanPhrase(s string, first bool, c class) (p piece, n int) {
 	if c == phraseClass || !first && (s[0] != ' ' || w.out[len(w.out)-1] != '.') {
 		return p, 0
 	}
-	lead := int(one(!first))
+	lead := int(one(s[0] == ' '))
 	sentence := firstSentence(s[lead:])
 	if w.sentences[sentence] < 2 {
 		return p, 0

@@ -33,6 +33,16 @@ func scanPiece(s string, first bool) (p piece, n int) {
 	return piece{token: token{text: s[:n]}}, n
 }
 
+// takesSpace reports whether a text starts as a word or number in mid-sentence would, but for the space before it.
+// A text that does start with a space needs another, as the first is not part of it.
+func takesSpace(s string) bool {
+	if s == "" {
+		return false
+	}
+	r, _ := nextRune(s)
+	return s[0] == ' ' || traits[s[0]]&alnum != 0 || joins(r)
+}
+
 // scanValue cuts a time, a code or a number from s, if one starts there.
 func scanValue(s string) (p piece, n int) {
 	if n = span(s, letter, minBase64); n < minBase64 && (n == len(s) || traits[s[n]] == 0) {

@@ -62,18 +62,42 @@ func (w *writer) number(s *series, v, clock int64) int64 {
 		v, s.errors = guess+s.errors[0], s.errors[1:]
 		s.learn(v, t)
 	} else {
-		w.note(s, r)
+		w.numbers = append(w.numbers, number{r, s, w.row})
+		w.require(len(w.numbers) <= maxValues)
 	}
 	w.known.before = v
 	return v
 }
 
-func (w *writer) note(s *series, r reading) {
-	if s.readings = append(s.readings, r); len(s.readings) == 1 {
-		w.series = append(w.series, s)
+// A number is a reading that an encoder has gathered. One in a text has no series until the families are found,
+// since that depends on the head of the word before it.
+type number struct {
+	reading
+	series *series
+	row    rowPlace
+}
+
+// A rowPlace is an index into a draft's rows, or into the phrases' rows.
+type rowPlace struct {
+	index    int32
+	inPhrase bool
+}
+
+// sortNumbers gives each number to its series, and lists those in order of first use.
+func (w *writer) sortNumbers(heads []int32, phrasesAt int) (all []*series) {
+	for i := range w.numbers {
+		n := &w.numbers[i]
+		s := n.series
+		if s == nil {
+			at := int(n.row.index) + phrasesAt*int(one(n.row.inPhrase))
+			s = w.seriesAt(symbol(heads[at-1]), symbol(heads[at]))
+		}
+		if len(s.readings) == 0 {
+			all = append(all, s)
+		}
+		s.readings = append(s.readings, n.reading)
 	}
-	w.readings++
-	w.require(w.readings <= maxValues)
+	return all
 }
 
 // start readies the series to guess on a basis.

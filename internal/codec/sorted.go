@@ -9,11 +9,14 @@ import "slices"
 // endOfText is the successor of a text's last row.
 const endOfText symbol = 0
 
-// A link is a row's successor, and the successor's own row.
+// A link is how a row is spelt, and which row comes next in its text.
 type link struct {
-	successor symbol
-	row       uint32
+	spelling symbol // the group's own symbol or a variant of it
+	next     int32  // negative at the end of a text
 }
+
+// group is a symbol's rows.
+func (c *corpus) group(s symbol) []link { return c.rows[c.starts[s]:c.starts[s+1]] }
 
 func (c *corpus) findStarts() {
 	c.starts = zeroed(c.starts, len(c.counts)+1)
@@ -22,10 +25,10 @@ func (c *corpus) findStarts() {
 	}
 }
 
-// sortRows returns the successors of the rows in sorted order.
-func (c *corpus) sortRows(rows []symbol) []link {
+// sortRows returns the rows' indexes in sorted order.
+func (c *corpus) sortRows(rows []symbol) []uint32 {
 	n := len(rows)
-	s := sorter{order: make([]uint32, n), rank: make([]uint32, n), next: make([]link, n), free: make([]uint32, n)}
+	s := sorter{order: make([]uint32, n), rank: make([]uint32, n), next: make([]ranked, n), free: make([]uint32, n)}
 	free := slices.Clone(c.starts)
 	for i, row := range rows {
 		s.rank[i], s.order[free[row]] = c.starts[row], uint32(i)
@@ -37,19 +40,17 @@ func (c *corpus) sortRows(rows []symbol) []link {
 	for depth := 1; n > 0 && s.double(depth); {
 		depth *= 2
 	}
-	for place, i := range s.order {
-		if s.next[place] = (link{}); int(i)+1 < n && rows[i+1] > symbol(c.classes) {
-			s.next[place].successor = rows[i+1]
-		}
-	}
-	return s.next
+	return s.order
 }
 
 // A sorter has rows sorted to some depth. A row's rank is the place of the first row that is level with it.
 type sorter struct {
 	order, rank, free []uint32
-	next              []link // scratch: each row, and the rank of the one depth before it
+	next              []ranked // scratch
 }
+
+// A ranked row has the rank of the row that is depth before it.
+type ranked struct{ earlier, row uint32 }
 
 // double sorts to twice the depth, and reports whether any rows are still level. A row within depth of its class is
 // level with none, so it does not matter that it is compared by the text before.
@@ -60,12 +61,12 @@ func (s *sorter) double(depth int) (level bool) {
 	}
 	for _, i := range s.order {
 		row := (i + uint32(depth)) % n
-		s.next[s.free[s.rank[row]]] = link{s.rank[i], row}
+		s.next[s.free[s.rank[row]]] = ranked{s.rank[i], row}
 		s.free[s.rank[row]]++
 	}
 	var first, was uint32
 	for place, l := range s.next {
-		if place > 0 && s.rank[l.row] == was && l.successor == s.next[place-1].successor {
+		if place > 0 && s.rank[l.row] == was && l.earlier == s.next[place-1].earlier {
 			level = true
 		} else {
 			first = uint32(place)

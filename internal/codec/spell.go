@@ -52,7 +52,7 @@ func spell(m *model, tokens []token) {
 	}
 }
 
-func sharedLength(a []byte, b string) (n int) {
+func sharedLength[T string | []byte](a T, b string) (n int) {
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}

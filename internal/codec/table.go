@@ -63,6 +63,15 @@ func (t *table[T]) grow() {
 	}
 }
 
+// get is the context's value, or zero if it has none.
+func (t *table[T]) get(key context) T {
+	i := int(key >> t.shift)
+	for t.rows[i].key != key && t.rows[i].key != 0 {
+		i = (i + 1) & (len(t.rows) - 1)
+	}
+	return t.rows[i].value
+}
+
 // at finds the context's value, which starts as zero.
 func (t *table[T]) at(key context) *T {
 	for i := int(key >> t.shift); ; i = (i + 1) & (len(t.rows) - 1) {

@@ -15,11 +15,12 @@ type writer struct {
 	limit int     // of len(out)
 	known reading // of the entry that is being coded
 
-	classes  class
-	draft    draft // when encoding
-	places   table[*series]
-	series   []*series // when encoding, in order of first use
-	readings int       // in all of those
+	format  byte
+	classes class
+	draft   draft // when encoding
+	places  table[*series]
+	numbers []number // when encoding
+	row     rowPlace // when encoding: of the number in hand, if that is in a text
 
 	phraseBook
 	codeBook
@@ -34,25 +35,26 @@ type workshop struct {
 
 var workshops = sync.Pool{New: func() any { return new(workshop) }}
 
-func newWriter(main, side coder, limit int) *writer {
+func newWriter(format byte, main, side coder, limit int) *writer {
 	shop, _ := workshops.Get().(*workshop)
 	shop.main.restart(main)
 	shop.side.restart(side)
-	w := &writer{shop: shop, model: &shop.main, side: seriesCoder{model: &shop.side}, limit: limit, classes: phraseClass}
+	w := &writer{format: format, shop: shop, model: &shop.main, side: seriesCoder{model: &shop.side}, limit: limit, classes: phraseClass}
 	w.places.reset(0)
 	return w
 }
 
-func newTextEncoder(limit int) *writer {
-	w := newWriter(newEncoder(), newEncoder(), limit)
+func newTextEncoder(format byte, limit int) *writer {
+	w := newWriter(format, newEncoder(), newEncoder(), limit)
 	w.draft = draft{words: map[string]int32{}, others: map[token]int32{}, rows: make([]int32, 0, limit/6)}
+	w.numbers = make([]number, 0, limit/32)
 	return w
 }
 
-func newTextDecoder(data []byte, limit int) *writer {
+func newTextDecoder(format byte, data []byte, limit int) *writer {
 	side, main, ok := cutBytes(data)
-	w := newWriter(newDecoder(main), newDecoder(side), limit)
-	w.shop.library.decode(w.side.model)
+	w := newWriter(format, newDecoder(main), newDecoder(side), limit)
+	w.shop.library.decode(w.side.model, format)
 	w.require(ok && !w.side.failed)
 	return w
 }
@@ -62,13 +64,18 @@ func (w *writer) finish(header []byte) []byte {
 	if w.failed {
 		return nil
 	}
+	phrasesAt := len(w.draft.rows)
 	w.draft.rows = append(w.draft.rows, w.phraseRows...)
-	w.draft.encode(w.side.model, int(w.classes))
-	for _, s := range w.series {
+	heads := w.draft.rows
+	if w.format == withFamilies {
+		heads = findHeads(&w.draft, int(w.classes))
+	}
+	w.draft.encode(w.side.model, int(w.classes), heads, w.format)
+	for _, s := range w.sortNumbers(heads, phrasesAt) {
 		s.choose()
 		w.side.code(s)
 	}
-	if w.side.failed {
+	if w.failed || w.side.failed {
 		return nil
 	}
 	side := w.side.flush()
@@ -90,10 +97,18 @@ func (w *writer) newClass() class {
 // text codes a string of a class, and returns its part of out.
 func (w *writer) text(s string, c class) []byte {
 	from := len(w.out)
-	if w.decoding {
+	// With families, a space that starts a text is not part of it. So a text's first word can be like any other.
+	spaced := w.format == withFamilies
+	switch {
+	case w.decoding:
 		w.read(c)
-	} else {
+	case spaced && takesSpace(s):
+		w.gather(" "+s, c)
+	default:
 		w.gather(s, c)
+	}
+	if spaced && len(w.out) > from && w.out[from] == ' ' {
+		w.out = append(w.out[:from], w.out[from+1:]...)
 	}
 	return w.out[from:]
 }
@@ -123,17 +138,27 @@ func (w *writer) gather(s string, c class) {
 	if c == phraseClass {
 		rows = &w.phraseRows
 	}
-	before := -int32(c)
-	*rows = append(*rows, before)
+	*rows = append(*rows, -int32(c))
 	for first := true; s != ""; first = false {
 		p, n := w.scanPhrase(s, first, c)
 		if n == 0 {
 			p, n = scanPiece(s, first)
 		}
-		row := w.draft.number(p.token)
-		*rows = append(*rows, row)
-		w.piece(&p, c, symbol(before), symbol(row))
-		before, s = row, s[n:]
+		before := (*rows)[len(*rows)-1]
+		token := w.draft.number(p.token)
+		*rows = append(*rows, token)
+		w.out = append(w.out, p.text...)
+		switch {
+		case p.form == plainWord:
+		case p.form == phrase:
+			w.phrase(p.code)
+		case p.form < uuid4:
+			w.row = rowPlace{index: int32(len(*rows) - 1), inPhrase: c == phraseClass}
+			w.value(&p, nil)
+		default:
+			w.value(&p, w.codeSeries(symbol(-int32(c)), symbol(before), symbol(token)))
+		}
+		s = s[n:]
 	}
 	w.require(len(w.draft.tokens) <= maxTokens)
 }
@@ -153,27 +178,48 @@ func (w *writer) read(c class) {
 			l.shelves[c] = text
 			return
 		}
-		w.piece(&piece{token: l.token(s)}, c, before, s)
+		if int(s) >= len(l.counts) {
+			w.out = append(w.out, l.spelling(int(s)-len(l.counts))...)
+		} else {
+			w.readPiece(&piece{token: l.token(s)}, c, l.headOf(before), s)
+		}
 		before = s
 	}
 }
 
-// piece adds a token's text to out, then codes and adds what follows it. Numbers and codes belong to a series for
-// each pair of a token and the row before it, which may be numbered in any way.
-func (w *writer) piece(p *piece, c class, before, row symbol) {
+// readPiece adds a token's text to out, then decodes and adds what follows it.
+func (w *writer) readPiece(p *piece, c class, before, row symbol) {
 	w.out = append(w.out, p.text...)
 	switch {
 	case p.form == plainWord:
-	case p.form != phrase:
-		w.places.reserve()
-		s := w.places.at(pair(before, row))
-		if *s == nil {
-			*s = w.newSeries()
+	case p.form == phrase:
+		if w.require(c != phraseClass) {
+			w.phrase(p.code)
 		}
-		w.value(p, *s)
-	case w.require(c != phraseClass):
-		w.phrase(p.code)
+	case p.form < uuid4:
+		w.value(p, w.seriesAt(before, row))
+	default:
+		w.value(p, w.codeSeries(c, before, row))
 	}
+}
+
+// codeSeries is the series of a token's codes in one place. Codes are written as they come, before an encoder has
+// found any families, so with families the place is the text's class and not the row before.
+func (w *writer) codeSeries(c class, before, token symbol) *series {
+	if w.format == withFamilies {
+		return w.seriesAt(c, token)
+	}
+	return w.seriesAt(before, token)
+}
+
+// seriesAt is the series of the numbers or codes of one token in one place. Both may be numbered in any way.
+func (w *writer) seriesAt(place, token symbol) *series {
+	w.places.reserve()
+	s := w.places.at(pair(place, token))
+	if *s == nil {
+		*s = w.newSeries()
+	}
+	return *s
 }
 
 // value codes a piece's number or code, and adds it to out.

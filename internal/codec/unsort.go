@@ -17,19 +17,51 @@ const batchSize = 128
 // A word is a short plain token in a form that is quick to copy: its text, and last its length. Others are zero.
 type word [16]byte
 
-func (l *library) decode(m *model) {
+func (l *library) decode(m *model, format byte) {
 	if l.vocabulary(m); m.failed {
 		return
 	}
 	l.rows = resize(l.rows[:0], int(l.starts[len(l.counts)]))
-	l.codeGroups(&m.coder)
-	l.unsort()
-	l.words = zeroed(l.words, len(l.counts))
-	for s := 1 + l.classes; s < len(l.words); s++ {
-		if t, w := l.token(symbol(s)), &l.words[s]; t.form == plainWord && len(t.text) < len(w) {
-			w[len(w)-1] = byte(copy(w[:], t.text))
+	for s := range symbol(len(l.counts)) {
+		rows := l.group(s)
+		for i := range rows {
+			rows[i].spelling = s
 		}
 	}
+	l.codeGroups(&m.coder)
+	l.variants = l.variants[:0]
+	l.spellings = l.spellings[:0]
+	if format == withFamilies {
+		l.codeVariants(m, nil)
+	}
+	l.unsort()
+	l.listWords()
+}
+
+func (l *library) listWords() {
+	l.words = zeroed(l.words, len(l.counts)+len(l.variants))
+	for s := 1 + l.classes; s < len(l.counts); s++ {
+		if t := l.token(symbol(s)); t.form == plainWord {
+			setWord(&l.words[s], t.text)
+		}
+	}
+	for i := range l.variants {
+		setWord(&l.words[len(l.counts)+i], l.spelling(i))
+	}
+}
+
+func setWord[T string | []byte](w *word, text T) {
+	if len(text) < len(w) {
+		w[len(w)-1] = byte(copy(w[:], text))
+	}
+}
+
+// headOf is the symbol under which a spelling was sorted.
+func (l *library) headOf(s symbol) symbol {
+	if int(s) < len(l.counts) {
+		return s
+	}
+	return l.variants[int(s)-len(l.counts)].head
 }
 
 // unsort puts every text on its shelf. Doing that first keeps the rows, which are large, from crowding all else
@@ -54,12 +86,14 @@ func fetch(batch, links []link) []link {
 		batch = resize(batch, 2*to-from)
 		end := to
 		for i := from; i < to; i++ {
-			batch[end].row, batch[i].row = batch[i].row, uint32(end)
-			end += int(one(batch[i].successor != endOfText))
+			next := batch[i].next
+			batch[end].next = next
+			batch[i].next = int32(end) | next>>31 // which stays negative at the end of a text
+			end += int(one(next >= 0))
 		}
 		batch = batch[:end]
 		for i := to; i < end; i++ {
-			batch[i] = links[batch[i].row]
+			batch[i] = links[batch[i].next]
 		}
 	}
 	return batch
@@ -68,8 +102,9 @@ func fetch(batch, links []link) []link {
 // writeTexts writes a batch's texts end to end, and returns their length.
 func writeTexts(out []symbol, batch []link, texts int) (n int) {
 	for _, at := range batch[:texts] {
-		for ; at.successor != endOfText; at = batch[at.row] {
-			out[n] = at.successor
+		for at.next >= 0 {
+			at = batch[at.next]
+			out[n] = at.spelling
 			n++
 		}
 		out[n] = endOfText

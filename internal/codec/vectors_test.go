@@ -12,7 +12,7 @@ import (
 	"lifeboat/internal/event"
 )
 
-var updateVectors = flag.Bool("update-vectors", false, "rewrite testdata/*.json; only for a new format")
+var updateVectors = flag.Bool("update-vectors", false, "add any vectors that testdata lacks")
 
 // A vector is coded data and the digest of what it decodes to. In JSON, bytes are in base64.
 type vector struct {
@@ -40,9 +40,14 @@ func writeVectors(t *testing.T) {
 	large := sample(5, 1, 30, 0)
 	large[3].Body = bytes.Repeat([]byte("large "), maxModelledBody/5)
 	for name, entries := range map[string][]event.Entry{
-		"stored": sample(1, 7, 2, 0), "receipt": sample(2, 1045, 12, 0), "outbox": sample(4, 0, 40, 0.02),
-		"odd": sample(3, 1, 150, 0.2), "page": sample(7, 4097, 2048, 0.002), "large": large,
+		"stored": sample(1, 7, 2, 0), "families-receipt": sample(2, 1045, 12, 0), "families-odd": sample(3, 1, 150, 0.2),
+		"families-large": large, "families-outbox": hurried(sample(4, 0, 60, 0.02), 1),
+		"families-page": hurried(sample(7, 4097, 1024, 0.002), 2),
 	} {
+		file := filepath.Join("testdata", name+".json")
+		if _, err := os.Stat(file); err == nil {
+			continue // what was once written must stay
+		}
 		v := vector{First: firstOf(entries), Count: len(entries), SHA256: event.Digest(canonical(entries))}
 		v.Index, v.Bodies = roundTrip(t, entries, Best)
 		if len(entries) <= 12 {
@@ -52,7 +57,7 @@ func writeVectors(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := os.WriteFile(filepath.Join("testdata", name+".json"), append(text, '\n'), 0o644); err != nil {
+		if err := os.WriteFile(file, append(text, '\n'), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
