@@ -32,12 +32,15 @@ type library struct {
 	whole   map[uint64]run.Run // by seal
 	coders  map[share.Block]*share.Coder
 	shares  map[string]share.Item // by key
+
+	forgedShares map[forgedShare]bool
 }
 
 func newLibrary() library {
 	return library{
 		byValue: map[string][]event.Entry{}, byKey: map[string][]event.Entry{}, forged: map[uint64]bool{},
 		whole: map[uint64]run.Run{}, coders: map[share.Block]*share.Coder{}, shares: map[string]share.Item{},
+		forgedShares: map[forgedShare]bool{},
 	}
 }
 
@@ -65,7 +68,7 @@ type disk struct {
 func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store) *disk {
 	return &disk{
 		Store: st, world: w, truth: w.record.NewDisk(name, enrolment),
-		touched: map[string]bool{}, held: map[string]int{}, rotten: map[string]bool{}, forged: map[string]bool{},
+		touched: map[string]bool{}, held: map[string]int{}, rotten: map[string]bool{}, spoiled: map[string]bool{},
 	}
 }
 
@@ -73,7 +76,9 @@ func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store
 func (d *disk) Put(key string, value []byte) {
 	d.Store.Put(key, value)
 	if strings.HasPrefix(key, shareKeys) && d.truth.Enrolment != 0 {
-		d.putShare(key)
+		d.examineShare(key)
+		d.noteShare(key)
+		d.touch(key)
 	}
 	if !strings.HasPrefix(key, runKeys) {
 		return
@@ -109,8 +114,12 @@ func (d *disk) touch(key string) { d.touched[key] = d.touched[key] || d.held[key
 
 // Sync implements store.Store.
 func (d *disk) Sync() error {
-	if err := d.Store.Sync(); err != nil || len(d.touched) == 0 {
+	if err := d.Store.Sync(); err != nil {
 		return err
+	}
+	defer d.syncIsDurable()
+	if len(d.touched) == 0 {
+		return nil
 	}
 	keys := slices.Sorted(maps.Keys(d.touched))
 	for _, key := range keys {
@@ -125,9 +134,9 @@ func (d *disk) Sync() error {
 
 // keep tells the record that a run or a share is durable.
 func (d *disk) keep(key string) {
-	if it, isShare := d.world.library.shares[key]; !isShare {
+	if !strings.HasPrefix(key, shareKeys) {
 		d.truth.Keep(key, d.world.library.byKey[key])
-	} else if !d.forged[key] {
+	} else if it := d.world.library.shares[key]; !d.spoiled[key] {
 		d.truth.KeepShare(key, it.Block, it.Count)
 	}
 }
@@ -184,8 +193,15 @@ func (d *disk) crash() {
 	d.Crash(d.world.dice)
 	clear(d.touched)
 	clear(d.rotten)
+	clear(d.spoiled)
+	d.ending = nil
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(d.held)), maps.Keys(d.List()))
 	slices.Sort(keys)
+	for key := range d.List() {
+		if strings.HasPrefix(key, shareKeys) {
+			d.examineShare(key)
+		}
+	}
 	d.account(slices.DeleteFunc(keys, func(key string) bool { return !isHistory(key) }))
 	d.truth.Rebooted()
 }

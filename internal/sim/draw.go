@@ -13,20 +13,23 @@ import (
 type author struct {
 	*rand.Rand
 	phones int
-	losses int // phones may be lost until two of the first are left
+	losses int           // phones may be lost until two of the first are left
+	sync   time.Duration // the period, at a site with shares
 	story  strings.Builder
 }
 
 // Draw makes the story of a seed. The seed picks the site, which faults happen at all, and how often.
+// The site of an even seed has pages that are kept as shares.
 func Draw(seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 2))}
-	a.site(seed)
 	var deck []func(*author)
-	for _, fault := range faults {
-		if a.IntN(3) == 0 {
-			deck = append(deck, slices.Repeat([]func(*author){fault}, 1+a.IntN(3))...)
-		}
+	if seed%2 == 0 {
+		a.codedSite(seed)
+		deck = a.deal(shareFaults, 2)
+	} else {
+		a.site(seed)
 	}
+	deck = append(deck, a.deal(faults, 3)...)
 	deck = append(deck, slices.Repeat([]func(*author){(*author).outage}, 1+len(deck)/8)...)
 	faultShare := 0.15 + 0.5*a.Float64()
 	for range 8 + a.IntN(32) {
@@ -38,6 +41,16 @@ func Draw(seed uint64) string {
 		a.pause()
 	}
 	return a.story.String()
+}
+
+// deal takes one in so many of some faults, each up to three times.
+func (a *author) deal(from []func(*author), oneIn int) (deck []func(*author)) {
+	for _, fault := range from {
+		if a.IntN(oneIn) == 0 {
+			deck = append(deck, slices.Repeat([]func(*author){fault}, 1+a.IntN(3))...)
+		}
+	}
+	return deck
 }
 
 func pick[T any](a *author, choices ...T) T { return choices[a.IntN(len(choices))] }

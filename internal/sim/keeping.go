@@ -104,7 +104,7 @@ func (w *World) hasForgottenTerm(l *leader) bool {
 func (w *World) checkCopies(chief *leader) error {
 	// A phone goes on reporting a copy until it finds the damage, and a forger or a clone may report anything.
 	if w.noCustody || len(w.stolen) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool {
-		return len(d.disk.rotten) > 0 || d.disk.truth.Forges || w.copied[d.id]
+		return len(d.disk.rotten)+len(d.disk.spoiled) > 0 || d.disk.truth.Forges || w.copied[d.id]
 	}) {
 		return nil
 	}

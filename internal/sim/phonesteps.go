@@ -43,6 +43,8 @@ var phoneSteps = map[string]func(*device, line){
 	"phone_reads_fail":      func(d *device, l line) { d.disk.failReads(l) },
 	"phone_budget_cut":      (*device).cutBudget,
 	"phone_forges":          (*device).forge,
+	"phone_forges_symbols":  (*device).spoilShares,
+	"phone_symbols_rot":     (*device).spoilShares,
 	"phone_storage_squeeze": (*device).squeeze,
 }
 
@@ -78,6 +80,7 @@ func (d *device) writeAgain(line) {
 // retain restarts the app with a policy.
 func (d *device) retain(l line) {
 	d.cfg.MaxAge, d.cfg.Scope = l.duration("max_age", 0), scopes[l.options["scope"]]
+	d.cfg.KeepAll = l.options["keep_all"] == "yes"
 	d.setBudget(l.number("budget", 0))
 	d.hangUp()
 	d.cutPower()

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +40,7 @@ var siteSteps = map[string]func(*World, line){
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
 	"staff_replaced":           (*World).replaceStaff,
 	"phone_joins":              func(w *World, _ line) { w.join(len(w.phones)) },
+	"operator_sets":            (*World).set,
 	"operator_accepts_review":  (*World).acceptReview,
 	"operator_confirms_roster": (*World).confirmRoster,
 	"foreign_phones":           (*World).addStrangers,
@@ -178,6 +181,13 @@ func (w *World) acceptReview(line) {
 		}
 		return chief.core.AcceptEvents(ids)
 	})
+}
+
+// set changes the site's settings that the line's options name.
+func (w *World) set(l line) {
+	for _, name := range slices.Sorted(maps.Keys(l.options)) {
+		w.asOperator(func(chief *leader) error { return chief.core.Set(name, l.options[name]) })
+	}
 }
 
 // asOperator gives a command to the chief server, which may refuse it.

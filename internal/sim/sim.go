@@ -48,6 +48,8 @@ type World struct {
 	stolen   map[trust.Key]bool
 	openings map[event.Term]opening
 
+	reached map[Case]bool
+
 	forgetful map[event.PhoneID]bool          // phones that may have lost part of their roster, or that an operator has given up
 	revokedAt map[event.PhoneID]time.Duration // when each revocation was first called done
 	onWord    bool                            // the roster rests on an operator's word: an override or a confirmation
@@ -65,7 +67,7 @@ type World struct {
 func newWorld(s settings, log io.Writer) *World {
 	w := &World{
 		settings: s, log: log, dice: rand.New(rand.NewPCG(s.seed, 1)), library: newLibrary(), images: map[string]*image{},
-		copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{},
+		reached: map[Case]bool{}, copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{},
 		revokedAt: map[event.PhoneID]time.Duration{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
 	}
 	var seed [32]byte
@@ -96,6 +98,9 @@ func (w *World) tick() {
 	}
 	w.followOutsideWrites()
 	w.watchOutboxes()
+	if w.now%promiseCheckedEvery == 0 {
+		w.checkPromises()
+	}
 	w.after(tickEvery, w.tick)
 }
 

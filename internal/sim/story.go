@@ -101,7 +101,9 @@ func (w *World) Continue(story string) error {
 	for n, text := range strings.Split(story, "\n") {
 		if l := parseLine(text); l.verb != "" && l.verb != "site" {
 			w.logf("> %s", text)
-			if err := cmp.Or(w.step(l), w.record.Err()); err != nil {
+			err := w.step(l)
+			w.survey()
+			if err = cmp.Or(err, w.record.Err()); err != nil {
 				return fmt.Errorf("line %d (%s): %w", n+1, text, err)
 			}
 		}

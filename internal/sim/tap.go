@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/server"
+	"lifeboat/internal/share"
 	"lifeboat/internal/sim/check"
 	"lifeboat/internal/wire"
 )
@@ -17,6 +18,12 @@ func (c *client) noteRelease(data []byte) {
 	if data[0] == planKind {
 		plan := must(wire.Decode(data)).(*wire.Plan)
 		c.disk.truth.Released(plan.Keep, plan.Release)
+		if len(plan.Trims) > 0 {
+			c.world.reach(SymbolsReleased)
+		}
+	}
+	if data[0] == welcomeKind {
+		c.disk.obeyed = c.link.leader
 	}
 }
 
@@ -107,6 +114,12 @@ func describe(m wire.Message) string {
 			return fmt.Sprintf("%T %d: %s", m, m.Transfer, describe(whole))
 		}
 		return fmt.Sprintf("%T %d, %d from %d of %d", m, m.Transfer, len(m.Data), m.From, m.Size)
+	case *wire.Shares:
+		return describeShares(m, m.Shares)
+	case *wire.Symbols:
+		return describeShares(m, m.Shares)
+	case *wire.Sample:
+		return fmt.Sprintf("%T of %d bytes", m, len(m.Symbol))
 	case *wire.Runs:
 		text := fmt.Sprintf("%T receipt %v keep %v", m, m.Receipt, m.Keep)
 		for _, r := range m.Runs {
@@ -115,4 +128,12 @@ func describe(m wire.Message) string {
 		return text
 	}
 	return fmt.Sprintf("%T %+v", m, m)
+}
+
+func describeShares(m wire.Message, shares []share.Share) string {
+	text := fmt.Sprintf("%T", m)
+	for _, s := range shares {
+		text += fmt.Sprintf(" %v/%04x/%d×%d", s.Block.Span, s.Block.Seal>>48, s.Block.Layer, len(s.Symbols)/max(1, s.Width))
+	}
+	return text
 }

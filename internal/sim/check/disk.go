@@ -23,10 +23,12 @@ type Disk struct {
 	copies   map[*write]*holding
 	shares   map[string]*heldShare // by key
 	longest  map[share.Block]*heldShare
-	named    event.Spans     // every position that it has ever had an index of
-	released event.Spans     // what a server has told it that it may drop
-	shown    map[*write]bool // every body that it has ever been given
+	named    event.Spans              // every position that it has ever had an index of
+	released event.Spans              // what a server has told it that it may drop
+	shown    map[*write]bool          // every body that it has ever been given
+	had      map[*write]time.Duration // on a server, when each body was first durable
 	damaged  bool
+	shed     bool // it has dropped something while its budget was too small
 	latest   *write
 	durable  *write // the last write that has been in its synced outbox, confirmed to staff or not
 }
@@ -43,7 +45,7 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 	d := &Disk{
 		Name: name, Enrolment: enrolment, record: r,
 		runs: map[string][]event.Entry{}, copies: map[*write]*holding{}, shown: map[*write]bool{},
-		shares: map[string]*heldShare{}, longest: map[share.Block]*heldShare{},
+		had: map[*write]time.Duration{}, shares: map[string]*heldShare{}, longest: map[share.Block]*heldShare{},
 	}
 	r.disks = append(r.disks, d)
 	return d
@@ -106,11 +108,15 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 	d.eachBody(entries, func(w *write, _ event.Position) {
 		d.hold(w).runs++
 		w.served = w.served || d.Enrolment == 0
+		if _, had := d.had[w]; !had && d.Enrolment == 0 {
+			d.had[w] = d.record.now()
+		}
 	})
 }
 
 // Drop notes that the disk's owner has deleted a run or a share.
 func (d *Disk) Drop(key string) {
+	d.shed = d.shed || d.Prunes
 	d.removeShare(key, d.Prunes)
 	d.remove(key, func(at event.Position) bool { return d.Prunes && !d.released.Has(at) })
 }

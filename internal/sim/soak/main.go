@@ -72,14 +72,31 @@ func printShortest(seed uint64) error {
 	return play(story, nil)
 }
 
+// A tally counts the schedules that came to each case.
+type tally struct {
+	sync.Mutex
+	cases map[sim.Case]int
+}
+
+func (t *tally) add(w *sim.World) {
+	t.Lock()
+	defer t.Unlock()
+	for _, c := range w.Reached() {
+		t.cases[c]++
+	}
+}
+
 func soak(first, count uint64) error {
+	reached := tally{cases: map[sim.Case]int{}}
 	var next, failures atomic.Uint64
 	var workers sync.WaitGroup
 	start := time.Now()
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
-				if err := play(sim.Draw(first+n), nil); err != nil {
+				if w, err := sim.Play(sim.Draw(first+n), nil); err == nil {
+					reached.add(w)
+				} else {
 					failures.Add(1)
 					summary, _, _ := strings.Cut(err.Error(), "\n")
 					fmt.Printf("seed %d: %s\n", first+n, summary)
@@ -88,6 +105,9 @@ func soak(first, count uint64) error {
 		})
 	}
 	workers.Wait()
+	for _, c := range sim.Cases {
+		fmt.Printf("%7d in which %s\n", reached.cases[c], c)
+	}
 	fmt.Printf("%d schedules in %s: %d broke a promise\n", count, time.Since(start).Round(time.Second), failures.Load())
 	if failures.Load() > 0 {
 		return errors.New("see one with -shrink SEED > story.txt, then -replay story.txt")

@@ -1,0 +1,36 @@
+package sim
+
+import "slices"
+
+// A Case is something that a story may or may not come to. A soak counts them, since one that never comes to a case
+// shows nothing about it.
+type Case string
+
+// The cases.
+const (
+	PageCoded       Case = "a page was coded"
+	RestsOnSymbols  Case = "a safe write had fewer than three plain copies, and rested on symbols"
+	SymbolsReleased Case = "symbols were released"
+	SymbolsFetched  Case = "a server asked for symbols"
+	SealedTwice     Case = "a page was coded under two seals"
+	SymbolsSpoiled  Case = "symbols were forged or rotted"
+	PromiseChecked  Case = "a promise of two or more phones was checked"
+)
+
+// Cases lists them.
+var Cases = []Case{PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked}
+
+func (w *World) reach(c Case) { w.reached[c] = true }
+
+// Reached is the cases that the story has come to.
+func (w *World) Reached() []Case {
+	return slices.DeleteFunc(slices.Clone(Cases), func(c Case) bool { return !w.reached[c] })
+}
+
+// survey follows each step of a story. Copies and symbols need no check here, since the record makes one whenever any goes.
+func (w *World) survey() {
+	w.checkPromises()
+	if w.reached[PageCoded] && !w.reached[RestsOnSymbols] && w.Coded() > 0 {
+		w.reach(RestsOnSymbols)
+	}
+}
