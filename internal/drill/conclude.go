@@ -46,6 +46,7 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 	if err := group.Wait(); err != nil {
 		return nil, errors.Join(d.stage.Crashed(), err)
 	}
+	d.tryPromises(report)
 	d.remark(report)
 	report.TookS = math.Round(time.Since(d.began).Seconds()*10) / 10
 	return report, d.writeJSON(reportFile, report)
@@ -100,6 +101,24 @@ func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) e
 	verdict, err = d.site.Book.Judge.Judge(ending)
 	report.Verdict, report.State = verdict, ending.Status.State
 	return err
+}
+
+// tryPromises holds each server that died to its word on how many phones are enough.
+func (d *drill) tryPromises(report *Report) {
+	for i, server := range d.stage.Servers() {
+		draws := d.stage.TryPromise(server)
+		if i > 0 {
+			continue
+		}
+		promise := server.Promise()
+		report.PhonesNeeded = promise.PhonesNeeded
+		report.PhonesNeededForEssentials = promise.PhonesNeededForEssentials
+		report.PhonesCounted = promise.PhonesCounted
+		report.PhoneDraws = draws
+		if !promise.PromisedUntil.IsZero() {
+			report.PromisedUntilS = new(float64(promise.PromisedUntil.UnixMilli()-d.site.Epoch.Wall(0)) / 1000)
+		}
+	}
 }
 
 // remark adds what the stage saw for itself.

@@ -19,6 +19,13 @@ type Report struct {
 	State string `json:"state"`
 	judge.Verdict
 
+	// What the first server stated just before it died, and how many sets of phones that was tried on.
+	PhonesNeeded              int      `json:"phones_needed"`
+	PhonesNeededForEssentials int      `json:"phones_needed_for_essentials"`
+	PhonesCounted             int      `json:"phones_counted"`
+	PromisedUntilS            *float64 `json:"promised_until_s,omitempty"`
+	PhoneDraws                int      `json:"phone_draws"`
+
 	SafeP99Ms       float64 `json:"safe_p99_ms"`
 	SafeSamples     int     `json:"safe_samples"`
 	RoutineAirBytes int64   `json:"routine_air_bytes"`
@@ -45,6 +52,9 @@ func (r *Report) String() string {
 	line("write to safe", "%.0f ms at p99, of %d writes", r.SafeP99Ms, r.SafeSamples)
 	line("routine traffic", "%.1f MB, and %.0f%% of the airtime just before the first fault", megabytes(r.RoutineAirBytes), 100*r.RoutineAirShare)
 	line("fullest phone", "%.1f MB", r.PhonePeakMB)
+	if r.PhonesNeeded > 0 {
+		line("enough phones", "any %d of %d, or %d for the essentials; tried on %d draws", r.PhonesNeeded, r.PhonesCounted, r.PhonesNeededForEssentials, r.PhoneDraws)
+	}
 	if r.ChartReads > 0 {
 		line("chart reads", "%.1f ms at p99, of %d", r.ChartReadP99Ms, r.ChartReads)
 	}

@@ -58,7 +58,8 @@ type disk struct {
 	held    map[string]int  // the size of each run
 	peak    int             // the most that runs have come to at the end of a batch, since the last sync
 	rotten  map[string]bool
-	forged  map[string]bool         // shares whose symbols are not what their keys say
+	spoiled map[string]bool // shares that cannot be read, or whose symbols are not what their keys say
+	syncs
 	cramped func(runBytes int) bool // whether a phone's budget may be too small for its runs
 	full    int
 	readFaults

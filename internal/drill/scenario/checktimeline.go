@@ -15,6 +15,7 @@ type rehearsal struct {
 	serverImages map[string]bool
 	phoneImages  map[string]bool
 	sides        int
+	deaths       int
 }
 
 func (s *Scenario) checkTimeline(c *checker) {
@@ -46,6 +47,7 @@ func (r *rehearsal) serverStep(step Step) {
 		r.require(r.running[step.Server], "server %q is not running then", step.Server)
 		r.oneOf("disk", step.Disk, "destroyed", "unsynced_lost")
 		r.between("or_at_progress", step.OrAtProgress, 0, 1)
+		r.deaths++
 		r.running[step.Server], r.hasDisk[step.Server] = false, step.Disk != "destroyed"
 	case ServerStarts:
 		r.require(!r.running[step.Server], "server %q is running already", step.Server)
@@ -93,6 +95,7 @@ func (r *rehearsal) phoneStep(step Step) {
 	count := r.scenario.Phones.Count
 	if step.Do.takesPhones() {
 		r.require(!step.Phones.IsZero(), "it needs phones")
+		r.require(!step.ButNeeded || r.deaths > 0, "but_needed must come after a server's death")
 		r.between("busiest", float64(step.Busiest), 0, maxPhones)
 		if len(step.Phones.List(count)) == 0 {
 			r.warn("it selects none of the site's phones")

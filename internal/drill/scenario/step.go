@@ -76,13 +76,15 @@ type Step struct {
 
 	Phones  Selector `json:"phones,omitzero"`
 	Busiest int      `json:"busiest,omitempty"` // only so many of Phones: those that are sending most just then
-	CopyOf  *Phone   `json:"copy_of,omitempty"`
-	Mode    string   `json:"mode,omitempty"`
-	Amount  float64  `json:"amount,omitempty"`
-	OffsetS float64  `json:"offset_s,omitempty"`
-	MaxMB   float64  `json:"max_mb,omitempty"`
-	Count   int      `json:"count,omitempty"`
-	PerS    float64  `json:"per_s,omitempty"`
+	// ButNeeded spares as many counted phones, drawn at random, as the last server to die said are enough.
+	ButNeeded bool    `json:"but_needed,omitempty"`
+	CopyOf    *Phone  `json:"copy_of,omitempty"`
+	Mode      string  `json:"mode,omitempty"`
+	Amount    float64 `json:"amount,omitempty"`
+	OffsetS   float64 `json:"offset_s,omitempty"`
+	MaxMB     float64 `json:"max_mb,omitempty"`
+	Count     int     `json:"count,omitempty"`
+	PerS      float64 `json:"per_s,omitempty"`
 }
 
 // until is when a step that lasts is over.

@@ -38,6 +38,7 @@ type phoneState struct {
 	present         bool // it has a disk that boots
 	enrolled        bool // it is, or once was, on the roster
 	writtenOff      bool
+	harmed          bool // it has been lost, wiped, restored, corrupted or squeezed
 	away, awake     bool
 	offline         bool
 	awakeUntil      float64

@@ -85,6 +85,7 @@ func (p *Phone) harm() error {
 // excuse stops the running servers' rebuilds from waiting for what the phone held.
 func (p *Phone) excuse() {
 	p.stage.harmed.Add(1)
+	p.change(func() { p.harmed = true })
 	for _, server := range p.stage.Live() {
 		if server.Gauge != nil {
 			server.Gauge.Excuse(p.N)

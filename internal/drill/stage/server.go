@@ -38,6 +38,7 @@ type Server struct {
 	host         *radio.Host
 	station      *radio.Station // its place on the cable
 	mark         judge.Mark
+	word         lastWord
 	stopWatch    context.CancelFunc
 	dead         bool // guarded by the stage's lock
 

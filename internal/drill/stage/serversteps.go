@@ -19,7 +19,10 @@ import (
 
 func (s *Stage) serverDies(step scenario.Step) error {
 	server := s.Named(step.Server)
+	server.word = s.askPromise(server)
 	s.kill(server)
+	s.readCounted(&server.word)
+	s.lastToDie = &server.word
 	if step.Disk == "destroyed" {
 		return os.RemoveAll(server.Dir)
 	}

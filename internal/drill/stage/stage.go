@@ -45,6 +45,7 @@ type Stage struct {
 	partitions int // so far
 	strangers  []*stranger
 	writer     *writer
+	lastToDie  *lastWord
 	harmed     atomic.Int32 // phones lost, wiped, restored, corrupted or squeezed
 	skipping   atomic.Bool
 

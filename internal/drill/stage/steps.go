@@ -58,6 +58,13 @@ type phoneAction func(*Phone, scenario.Step) error
 func onPhones(do, undo phoneAction) action {
 	return func(s *Stage, step scenario.Step) (Undo, error) {
 		chosen := slices.DeleteFunc(slices.Clone(s.Phones), func(p *Phone) bool { return !step.Phones.Has(p.N) })
+		if step.ButNeeded {
+			spared, err := s.drawNeeded()
+			if err != nil {
+				return nil, err
+			}
+			chosen = slices.DeleteFunc(chosen, func(p *Phone) bool { return slices.Contains(spared, p) })
+		}
 		if step.Busiest > 0 {
 			chosen = s.busiest(chosen, step.Busiest)
 		}
