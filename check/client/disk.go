@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"lifeboat/check/record"
@@ -45,6 +47,20 @@ func (l Lifeboat) ReadServerDisk(log *record.Log, dir, url string) error {
 // ReadPhoneDisk records what is in a stopped phone's folder. A round is all the phones, stopped together.
 func (l Lifeboat) ReadPhoneDisk(log *record.Log, dir, name, round string) error {
 	return l.readDisk(log, record.View{Source: record.PhoneDisk, Of: name, Round: round}, "phone", "export", "--partial", dir)
+}
+
+// ReadAllButTwo records what a round's folders give together, once without each two of them.
+func (l Lifeboat) ReadAllButTwo(log *record.Log, dirs []string, round string) error {
+	for second := range dirs {
+		for first := range second {
+			others := slices.Concat(dirs[:first], dirs[first+1:second], dirs[second+1:])
+			view := record.View{Source: record.AllButTwo, Of: filepath.Base(dirs[first]) + " and " + filepath.Base(dirs[second]), Round: round}
+			if err := l.readDisk(log, view, append([]string{"phone", "export", "--partial"}, others...)...); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (l Lifeboat) readDisk(log *record.Log, view record.View, args ...string) (err error) {

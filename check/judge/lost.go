@@ -14,8 +14,8 @@ var (
 	safeSurvives  = Claim{1, "a safe write is in the final history"}
 	localSurvives = Claim{1, "a local or stamped write is in the final history, unless its phone was lost"}
 	stampDurable  = Claim{1, "a stamped write is on its server's disk after a crash"}
-	localDurable  = Claim{1, "a local write is on its phone's disk, or three others', after a crash"}
-	safeDurable   = Claim{1, "a safe write is on three phones' disks after a crash"}
+	localDurable  = Claim{1, "after a crash, a local write is on its phone's disk, or is as good as safe"}
+	safeDurable   = Claim{1, "after a crash, the phones' disks give a safe write without any two of them"}
 	unaltered     = Claim{1, "an event is, byte for byte, the write that was sent"}
 )
 
@@ -62,13 +62,33 @@ func judgePhoneDisks(h *history, v *Verdict) {
 				holders[line.ID] = append(holders[line.ID], s.Of)
 			}
 		}
+		together := givenWithoutAnyTwo(h, round, len(disks))
 		for _, w := range h.writes {
 			held := holders[w.id()]
+			outlivesTwo := len(held) >= safeCopies || together[w.id()]
 			if at := w.reached(record.Safe); at != 0 && at < disks[0].at {
-				v.hold(safeDurable, len(held) >= safeCopies, "%v is only on %v in round %s", w, held, round)
+				v.hold(safeDurable, outlivesTwo, "%v is only on %v in round %s", w, held, round)
 			} else if at := h.promisedAt(w); at != 0 && at < disks[0].at {
-				v.hold(localDurable, len(held) >= safeCopies || slices.Contains(held, w.Author), "%v is only on %v in round %s", w, held, round)
+				v.hold(localDurable, outlivesTwo || slices.Contains(held, w.Author), "%v is only on %v in round %s", w, held, round)
 			}
 		}
 	}
+}
+
+// givenWithoutAnyTwo is the events that a round's phones give whichever two are left out. It is empty unless every
+// pair has been tried.
+func givenWithoutAnyTwo(h *history, round string, phones int) map[string]bool {
+	sets := map[string]int{}
+	for _, s := range h.from(record.AllButTwo) {
+		for id := range s.byID() {
+			if s.Round == round {
+				sets[id]++
+			}
+		}
+	}
+	given := map[string]bool{}
+	for id, count := range sets {
+		given[id] = count == phones*(phones-1)/2
+	}
+	return given
 }

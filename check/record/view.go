@@ -9,6 +9,8 @@ const (
 	Chart      Source = "chart"       // one entity's
 	ServerDisk Source = "server-disk" // a stopped server's folder
 	PhoneDisk  Source = "phone-disk"  // a stopped phone's folder
+	// AllButTwo is what a round's phones give together, without two of them. Their shares can be read only so.
+	AllButTwo Source = "all-but-two"
 )
 
 // The standings of a site or a chart.

@@ -46,10 +46,13 @@ func (s *site) crashPhones(also func()) {
 	s.fault(record.Fault{What: "every phone killed at once"})
 	killPhones(s.phones...)
 	also()
+	var dirs []string
 	for _, p := range s.phones {
 		s.lifeboat.Verify(s.log, p.dir)
 		must(s.lifeboat.ReadPhoneDisk(s.log, p.dir, p.name, round))
+		dirs = append(dirs, p.dir)
 	}
+	must(s.lifeboat.ReadAllButTwo(s.log, dirs, round))
 }
 
 // serverIsDestroyedTwice destroys the replacement too, at about the time of its rebuild.
