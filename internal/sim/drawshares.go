@@ -18,7 +18,7 @@ var shareFaults = []func(*author){
 	func(a *author) { a.spoil("phone_forges_symbols") },
 	func(a *author) { a.spoil("phone_symbols_rot") },
 	func(a *author) { a.say("retention %d keep_all=yes", a.one()) },
-	func(a *author) { a.say("operator_sets absent_after=%s", pick(a, 3, 6)*a.sync) },
+	func(a *author) { a.say("operator_sets absent-after=%s", pick(a, 3, 6)*a.sync) },
 }
 
 // codedSite has enough phones for shares, budgets that leave little readable, and a few pages that are large enough to code.

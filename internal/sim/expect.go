@@ -41,6 +41,6 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
 		"pending": len(status.Pending), "stale": status.Stale,
-		"coded": w.Coded() > 0, "phones_needed": status.Exposure.PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
+		"coded": w.Coded() > 0, "phones_needed": m.leader.core.Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)
 }

@@ -29,8 +29,8 @@ type lastWord struct {
 func (s *Stage) askPromise(of *Server) (word lastWord) {
 	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 	defer cancel()
-	if status, err := of.Status(ctx); err == nil && of.skew == 0 {
-		word.Promise = status.Exposure.Promise
+	if exposure, err := of.Exposure(ctx); err == nil && of.skew == 0 {
+		word.Promise = exposure.Promise
 		word.held = of.Last().Held
 	}
 	return word
