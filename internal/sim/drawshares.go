@@ -18,7 +18,7 @@ var shareFaults = []func(*author){
 	func(a *author) { a.spoil("phone_forges_symbols") },
 	func(a *author) { a.spoil("phone_symbols_rot") },
 	func(a *author) { a.say("retention %d keep_all=yes", a.one()) },
-	func(a *author) { a.say("operator_sets absent-after=%s", pick(a, 3, 6)*a.sync) },
+	func(a *author) { a.say("operator_sets absent-after=%s", pick(a, 3*a.sync, 6*a.sync)) },
 }
 
 // codedSite has enough phones for shares, budgets that leave little readable, and a few pages that are large enough to code.
@@ -28,7 +28,7 @@ func (a *author) codedSite(seed uint64) {
 		a.phones = 28 + a.IntN(10) // about where each phone's part changes from a half to a quarter
 	}
 	a.losses = a.phones - 2
-	a.sync = pick(a, 3, 3, 8, 20) * time.Second
+	a.sync = time.Duration(pick(a, 3, 3, 8, 20)) * time.Second
 	a.say("site seed=%d phones=%d wards=%d patients=%d page=%d sync=%s latency=%s fsync=%s work=%s",
 		seed, a.phones, 1+a.IntN(3), 1+a.IntN(8), pick(a, 4, 8, 8), a.sync,
 		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"))
