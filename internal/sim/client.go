@@ -84,6 +84,7 @@ func (c *client) act() {
 		return
 	}
 	c.disk.endBatch()
+	c.noteReports(out.Send)
 	c.refused = c.refused || errors.Is(out.Hangup, phone.ErrRefused)
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)

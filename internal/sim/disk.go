@@ -52,16 +52,17 @@ func isHistory(key string) bool {
 // A disk is a store that tells the record what it holds.
 type disk struct {
 	*memstore.Store
-	world   *World
-	truth   *check.Disk
-	touched map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
-	held    map[string]int  // the size of each run
-	peak    int             // the most that runs have come to at the end of a batch, since the last sync
-	rotten  map[string]bool
-	spoiled map[string]bool // shares that cannot be read, or whose symbols are not what their keys say
-	syncs
-	cramped func(runBytes int) bool // whether a phone's budget may be too small for its runs
-	full    int
+	world    *World
+	truth    *check.Disk
+	touched  map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
+	held     map[string]int  // the size of each run
+	peak     int             // the most that runs have come to at the end of a batch, since the last sync
+	rotten   map[string]bool
+	spoiled  map[string]bool // shares that cannot be read, or whose symbols are not what their keys say
+	standing standing
+	reported standing                // as it was at the last report that a server had
+	cramped  func(runBytes int) bool // whether a phone's budget may be too small for its runs
+	full     int
 	readFaults
 	slowBy time.Duration // the least that a sync takes
 }
@@ -107,6 +108,7 @@ func (d *disk) Put(key string, value []byte) {
 func (d *disk) Delete(key string) {
 	d.Store.Delete(key)
 	if isHistory(key) {
+		d.standing.deletions++
 		d.touch(key)
 	}
 }
@@ -115,12 +117,8 @@ func (d *disk) touch(key string) { d.touched[key] = d.touched[key] || d.held[key
 
 // Sync implements store.Store.
 func (d *disk) Sync() error {
-	if err := d.Store.Sync(); err != nil {
+	if err := d.Store.Sync(); err != nil || len(d.touched) == 0 {
 		return err
-	}
-	defer d.syncIsDurable()
-	if len(d.touched) == 0 {
-		return nil
 	}
 	keys := slices.Sorted(maps.Keys(d.touched))
 	for _, key := range keys {
@@ -195,7 +193,7 @@ func (d *disk) crash() {
 	clear(d.touched)
 	clear(d.rotten)
 	clear(d.spoiled)
-	d.ending = nil
+	d.standing.lastSync = d.reported.lastSync
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(d.held)), maps.Keys(d.List()))
 	slices.Sort(keys)
 	for key := range d.List() {

@@ -8,77 +8,95 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// This file holds each server to the number of phones that it says are enough.
+// This file holds each server to the number of phones that it says are enough. A server can only go by what phones
+// have reported, so a sync counts, and a deletion is held against it, from when the next report reaches it.
 
 // promiseCheckedEvery is in addition to the check after each step of a story.
 const promiseCheckedEvery = 2 * time.Second
 
 var (
+	reportKind     = wire.Encode(&wire.Report{})[0]
 	syncedKind     = wire.Encode(&wire.Synced{})[0]
 	askSymbolsKind = wire.Encode(&wire.AskSymbols{})[0]
 )
 
-// syncs is what a phone's disk has been promised by servers.
-type syncs struct {
-	lastSync check.Sync
-	obeyed   *leader     // the last server that welcomed it
-	ending   *check.Sync // it has ended, and the disk has yet to be synced
+// A standing is how a phone's disk stands, as far as the eighth promise goes.
+type standing struct {
+	lastSync  check.Sync
+	deletions int     // of runs and shares, ever
+	obeyed    *leader // the last server that welcomed it
 }
 
-// noteSynced notes the end of a phone's sync.
+// noteSynced notes the end of a phone's sync. One that was lean does not count as its last.
 func (c *client) noteSynced(k *link, data []byte) {
 	if data[0] != syncedKind {
 		return
 	}
-	m := must(wire.Decode(data)).(*wire.Synced)
-	if m.AsOf > 0 {
+	if m := must(wire.Decode(data)).(*wire.Synced); !m.Lean {
 		asOf := time.Duration(m.AsOf-epoch*1000) * time.Millisecond
-		c.disk.ending = &check.Sync{With: k.leader.disk.truth, AsOf: asOf}
+		c.disk.standing.lastSync = check.Sync{With: k.leader.disk.truth, AsOf: asOf}
 	}
 }
 
-func (s *syncs) syncIsDurable() {
-	if s.ending != nil {
-		s.lastSync = *s.ending
-		s.ending = nil
+// noteReports keeps the disk's standing as it is when the phone makes each report.
+func (c *client) noteReports(messages [][]byte) {
+	for _, data := range messages {
+		if data[0] == reportKind && c.link != nil {
+			c.link.reports = append(c.link.reports, c.disk.standing)
+		}
 	}
 }
 
-// checkPromises leaves out the phones that a server cannot be blamed for: those that have lost something, and those
-// that have since obeyed another server.
+// noteHeard notes that a report has reached its server.
+func (k *link) noteHeard(data []byte) {
+	if data[0] == reportKind && len(k.reports) > 0 {
+		k.client.disk.reported = k.reports[0]
+		k.reports = k.reports[1:]
+	}
+}
+
 func (w *World) checkPromises() {
 	if w.skewed {
 		return // a sync's time is by the server's clock
 	}
 	for _, l := range w.leaders(false) {
-		if l.paused > 0 || l.machine.stranger || l.core.Term() == 0 || w.stolen[l.machine.id.Cert.Key] {
-			continue
-		}
-		stated := l.core.Exposure()
-		l.fed()
-		if stated.PhonesNeeded == 0 {
-			continue
-		}
-		p := check.Promise{
-			By: l.disk.truth, Needed: stated.PhonesNeeded, NeededForEssentials: stated.PhonesNeededForEssentials, Void: w.void(l.core.Roster()),
-		}
-		for _, d := range w.living() {
-			if !slices.Contains(stated.CountedPhones, d.name) || d.disk.truth.Harmed() || w.copied[d.id] || d.disk.obeyed != l || d.disk.percent > 0 {
-				continue
-			}
-			c := check.Counted{Disk: d.disk.truth}
-			if !slices.Contains(stated.NeverFreshest, d.name) {
-				c.Synced = d.disk.lastSync
-			}
-			if !stated.PromisedUntil.IsZero() {
-				c.Synced.AsOf = min(c.Synced.AsOf, stated.PromisedUntil.Sub(time.Unix(epoch, 0)))
-			}
-			p.Phones = append(p.Phones, c)
-		}
-		owed, err := w.record.Kept(p)
-		w.record.Fail(err)
-		if owed > 0 && len(p.Phones) >= p.Needed && p.Needed > 1 {
-			w.reach(PromiseChecked)
+		if l.paused == 0 && !l.machine.stranger && l.core.Term() != 0 && !w.stolen[l.machine.id.Cert.Key] {
+			w.record.Fail(l.checkPromise())
 		}
 	}
+}
+
+func (l *leader) checkPromise() error {
+	w, stated := l.world, l.core.Exposure()
+	l.fed()
+	if stated.PhonesNeeded == 0 {
+		return nil
+	}
+	p := check.Promise{
+		By: l.disk.truth, Needed: stated.PhonesNeeded, NeededForEssentials: stated.PhonesNeededForEssentials, Void: w.void(l.core.Roster()),
+	}
+	for _, d := range w.living() {
+		if !slices.Contains(stated.CountedPhones, d.name) || !l.knowsAllOf(d) {
+			continue
+		}
+		c := check.Counted{Disk: d.disk.truth}
+		if !slices.Contains(stated.NeverFreshest, d.name) {
+			c.Synced = d.disk.reported.lastSync
+		}
+		if !stated.PromisedUntil.IsZero() {
+			c.Synced.AsOf = min(c.Synced.AsOf, stated.PromisedUntil.Sub(time.Unix(epoch, 0)))
+		}
+		p.Phones = append(p.Phones, c)
+	}
+	owed, err := w.record.Kept(p)
+	if owed > 0 && len(p.Phones) >= p.Needed && p.Needed > 1 {
+		w.reach(PromiseChecked)
+	}
+	return err
+}
+
+// knowsAllOf reports whether a phone has lost nothing, and obeyed no other server, since this one last had its report.
+func (l *leader) knowsAllOf(d *device) bool {
+	now, reported := d.disk.standing, d.disk.reported
+	return !d.disk.truth.Harmed() && !l.world.copied[d.id] && now.obeyed == l && reported.obeyed == l && now.deletions == reported.deletions
 }

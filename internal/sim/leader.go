@@ -65,6 +65,7 @@ func (l *leader) receive(k *link, data []byte) {
 	case data == nil:
 		l.close(k)
 	default:
+		k.noteHeard(data)
 		l.core.Receive(l.now(), k.conn, data)
 		l.fed()
 		if l.fuse--; l.fuse == 0 {

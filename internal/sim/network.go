@@ -38,6 +38,7 @@ type link struct {
 	leader   *leader
 	up, down pipe
 	asks     map[uint32]bool // the transfers that carry history up
+	reports  []standing      // of the phone, at each report that is on its way
 	revoked  bool            // so the server's roster said of the client, after the last batch
 	shunned  bool            // and after the one before
 }

@@ -23,7 +23,7 @@ func (c *client) noteRelease(data []byte) {
 		}
 	}
 	if data[0] == welcomeKind {
-		c.disk.obeyed = c.link.leader
+		c.disk.standing.obeyed = c.link.leader
 	}
 }
 

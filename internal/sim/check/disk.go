@@ -28,7 +28,6 @@ type Disk struct {
 	shown    map[*write]bool          // every body that it has ever been given
 	had      map[*write]time.Duration // on a server, when each body was first durable
 	damaged  bool
-	shed     bool // it has dropped something while its budget was too small
 	latest   *write
 	durable  *write // the last write that has been in its synced outbox, confirmed to staff or not
 }
@@ -116,7 +115,6 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 
 // Drop notes that the disk's owner has deleted a run or a share.
 func (d *Disk) Drop(key string) {
-	d.shed = d.shed || d.Prunes
 	d.removeShare(key, d.Prunes)
 	d.remove(key, func(at event.Position) bool { return d.Prunes && !d.released.Has(at) })
 }

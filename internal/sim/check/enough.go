@@ -106,5 +106,5 @@ func namesOf(disks []*Disk) (names []string) {
 	return names
 }
 
-// Harmed reports whether the disk has lost anything unasked, which a server may not know of yet.
-func (d *Disk) Harmed() bool { return d.damaged || d.shed || d.Forges }
+// Harmed reports whether the disk has been damaged, which a server may not know of yet.
+func (d *Disk) Harmed() bool { return d.damaged || d.Forges }
