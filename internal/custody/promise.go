@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/event"
@@ -12,8 +12,10 @@ import (
 type Candidate struct {
 	Keeper
 	Name string
-	// SentLess is set if it is not sent, or does not keep, all that is new. It adds its symbols, and is never the freshest.
-	SentLess bool
+	// Synced is all that the server held when the phone last synced, whether or not the phone kept it.
+	Synced event.Spans
+	// NeverFreshest is set if it is not sent, or does not keep, all that is new. It only adds its symbols.
+	NeverFreshest bool
 }
 
 // A Promise says that any so many of some phones return every page up to the last sync of the freshest among them.
@@ -26,52 +28,77 @@ type Promise struct {
 	Until int64
 }
 
-// Promise works out the least that can be promised. A phone is counted if it has its part of every thick page that was
-// stamped before a time, in Unix seconds, which is as long ago as a counted phone may have been away.
-func (t *Tally) Promise(phones []Candidate, oldBefore int64) (p Promise) {
+// Promise works out the least that can be promised. Pages that were stamped before a time, in Unix seconds, are old:
+// that is as long ago as a counted phone may have been away.
+func (t *Tally) Promise(phones []Candidate, oldBefore int64) Promise {
 	thick := t.Thick()
 	due := t.pages.Where(func(i int) bool { return t.thick(i) && t.pages[i].Time < oldBefore })
-	var has []event.Spans
+	counted := t.counted(phones, thick, due)
+	if len(counted) == 0 {
+		return Promise{}
+	}
+	owed := t.owed(counted)
+	firsts := t.stretches(counted, thick, due, owed)
+	takes := make([]counts, len(firsts)) // how many phones each stretch takes, as things stand
+	needed := counts{1, 1}
+	for n, i := range firsts {
+		span := t.pages[i].Span
+		for _, layer := range share.Layers {
+			if owed.Covers(span) {
+				takes[n][layer] = worstCase(counted, span, layer)
+			}
+			if t.thick(i) {
+				needed[layer] = max(needed[layer], fewest(symbolsOf(counted, span, layer)))
+			}
+			// A recent page that takes more phones ends the promise, where there is an earlier one to end it at.
+			if i == 0 || len(thick) == 0 || t.pages[i].Time < oldBefore {
+				needed[layer] = max(needed[layer], takes[n][layer])
+			}
+		}
+	}
+	p := Promise{Needed: slices.Max(needed[:]), NeededForEssentials: needed[share.Essentials], Counted: counted}
+	if p.Needed > len(counted) {
+		return Promise{}
+	}
+	for n, i := range firsts {
+		if slices.Max(takes[n][:]) > p.Needed {
+			before := min(t.pages[i-1].Time, t.pages[i].Time)
+			p.Until = min(cmp.Or(p.Until, before), before)
+		} else {
+			p.NeededForEssentials = max(p.NeededForEssentials, takes[n][share.Essentials])
+		}
+	}
+	return p
+}
+
+// counted is the phones that have their part of every page that is due, and of some thick page if there is one.
+// One that lacks any of its last sync that is in no page yet is never the freshest, since no symbols can make up for that.
+func (t *Tally) counted(phones []Candidate, thick, due event.Spans) (counted []Candidate) {
+	paged := t.pages.Spans()
 	for _, c := range phones {
 		if !c.Proved {
 			c.Shares = nil
 		}
+		if len(c.Synced.Minus(c.Whole).Minus(paged)) > 0 {
+			c.NeverFreshest = true
+		}
 		its := c.Shares.Layer(share.Essentials).Intersect(c.Shares.Layer(share.Rest)).Union(t.whole(c.Whole))
 		if len(due.Minus(its)) == 0 && (len(thick) == 0 || len(thick.Intersect(its)) > 0) {
-			p.Counted = append(p.Counted, c)
-			has = append(has, its)
+			counted = append(counted, c)
 		}
 	}
-	if len(p.Counted) == 0 {
-		return Promise{}
-	}
-	needed := counts{1, 1}
-	recent := map[int]int{} // how many phones each stretch of recent pages takes, by its first page
-	for _, i := range t.stretches(p.Counted, thick, due) {
-		span := t.pages[i].Span
-		old := t.pages[i].Time < oldBefore || len(thick) == 0
-		for _, layer := range share.Layers {
-			exact := worstCase(p.Counted, has, span, layer)
-			recent[i] = max(recent[i], exact)
-			if t.thick(i) {
-				needed[layer] = max(needed[layer], fewest(symbolsOf(p.Counted, span, layer)))
-			} else if old {
-				needed[layer] = max(needed[layer], exact)
-			}
+	return counted
+}
+
+// owed is the pages of which some phone could be the freshest, and yet has no plain copy of what it synced.
+func (t *Tally) owed(phones []Candidate) event.Spans {
+	var lacked event.Spans
+	for _, c := range phones {
+		if !c.NeverFreshest {
+			lacked = lacked.Union(c.Synced.Minus(c.Whole))
 		}
 	}
-	p.NeededForEssentials = needed[share.Essentials]
-	p.Needed = max(needed[share.Essentials], needed[share.Rest])
-	if p.Needed > len(p.Counted) {
-		return Promise{}
-	}
-	for _, i := range slices.Sorted(maps.Keys(recent)) {
-		if recent[i] > p.Needed {
-			p.Until = t.pages[max(0, i-1)].Time
-			break
-		}
-	}
-	return p
+	return t.pages.Where(func(i int) bool { return lacked.Overlaps(t.pages[i].Span) })
 }
 
 // whole is the pages that a set covers.
@@ -118,21 +145,14 @@ func symbolsOf(phones []Candidate, page event.Span, layer share.Layer) (symbols 
 	return symbols
 }
 
-// worstCase is how many phones it takes, whichever they are, to return a block if the freshest of them has synced
-// since it closed. Any set with a plain copy in it will do, so the worst is among the others.
-func worstCase(phones []Candidate, has []event.Spans, page event.Span, layer share.Layer) int {
+// worstCase is how many phones it takes, whichever they are, to return a block. Any set with a plain copy in it will
+// do, so the worst is among the others.
+func worstCase(phones []Candidate, page event.Span, layer share.Layer) int {
 	var symbols []int
-	owed := false
-	for i, c := range phones {
-		if c.Whole.Covers(page) {
-			continue
+	for _, c := range phones {
+		if !c.Whole.Covers(page) {
+			symbols = append(symbols, c.Shares.Count(event.Spans{page}, layer))
 		}
-		symbols = append(symbols, c.Shares.Count(event.Spans{page}, layer))
-		its := has[i]
-		owed = owed || !c.SentLess && len(its) > 0 && !its[len(its)-1].Last().Before(page.Last())
-	}
-	if !owed {
-		return 0
 	}
 	return fewest(symbols)
 }

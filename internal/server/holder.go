@@ -135,6 +135,10 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if m.Synced && len(c.hadTail) > 0 && !s.cfg.NoCustody {
 		h.noRoomFor = c.hadTail.Minus(h.Holdings.Whole)
 	}
+	if m.Synced && c.syncing != nil {
+		h.synced = *c.syncing
+		c.syncing = nil
+	}
 	if m.Recovered {
 		h.Retry(true)
 		s.surveyDue = true

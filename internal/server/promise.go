@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/custody"
+	"lifeboat/internal/event"
 )
 
 // A Promise says that any so many of the counted phones bring back everything up to the last sync of the freshest
@@ -15,13 +16,20 @@ type Promise struct {
 	PhonesNeededForEssentials int      `json:"phones_needed_for_essentials"`
 	PhonesCounted             int      `json:"phones_counted"`
 	CountedPhones             []string `json:"counted_phones"`
-	// NeverFreshest is those of the counted phones that are sent less, or keep only some charts.
+	// NeverFreshest is those of the counted phones that are sent less, keep only some charts, had no room for the
+	// newest records, or have yet to sync with this server.
 	NeverFreshest []string `json:"never_freshest"`
 	// PromisedUntil is set where phones have no room for all that closed while others were away. Later records need
 	// more phones, or the right ones.
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
 	// SmallestShift is the fewest phones that were heard in any four hours of the last day, once that is known.
 	SmallestShift int `json:"smallest_shift,omitempty"`
+}
+
+// A syncRecord is what one of a phone's syncs was to bring it up to.
+type syncRecord struct {
+	covered event.Spans
+	full    bool // it left out no plain copies, and the phone keeps every chart of them
 }
 
 func (s *Server) promise(tally *custody.Tally) Promise {
@@ -32,7 +40,8 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	var phones []custody.Candidate
 	for _, h := range s.holders {
 		if s.reliedOn(h) {
-			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, SentLess: h.sentLess}
+			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: h.synced.covered}
+			c.NeverFreshest = !h.synced.full
 			phones = append(phones, c)
 		}
 	}
@@ -42,7 +51,7 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	p.PhonesCounted = len(made.Counted)
 	for _, c := range made.Counted {
 		p.CountedPhones = append(p.CountedPhones, c.Name)
-		if c.SentLess {
+		if c.NeverFreshest {
 			p.NeverFreshest = append(p.NeverFreshest, c.Name)
 		}
 	}

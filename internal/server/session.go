@@ -84,6 +84,7 @@ type inTerm struct {
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
 	listed   sealsListed
+	syncing  *syncRecord // the one that was last planned, until its end is reported
 	sample   *sampleAsked
 	lanes    [laneCount]lane
 	charts   []chartAsked // its last are those in the reading lane

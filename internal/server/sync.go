@@ -116,7 +116,7 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 	}
 	// A slow phone's bytes cost ten times another's. While pages close quickly, it is sent only their shares.
 	lean := h.Slow() && len(plan.Gifts) > 0 && s.busy(pages)
-	h.sentLess = lean || c.appetite.Scoped
+	c.syncing = &syncRecord{covered: s.ledger.Held(s.extent), full: !lean && !c.appetite.Scoped}
 	if lean {
 		window = len(pages)
 	}
@@ -126,6 +126,7 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 		shown = nil
 	} else if paged, ok := s.tailCanWait(h, wanted, pages); ok {
 		shown, asOf = nil, min(asOf, paged)
+		c.syncing.covered = c.syncing.covered.Minus(loose)
 	} else if h.mirror == nil {
 		s.tailCopied, c.hadTail = s.wall(), loose
 	}

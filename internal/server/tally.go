@@ -32,7 +32,7 @@ type sharesHeld struct {
 	otherShares share.Holdings // it has been told that these are
 	trims       []share.Trim   // its reports may not show these yet
 	owed        int64          // bytes of shares that it has still to be sent
-	sentLess    bool           // its last sync left out plain copies, or it keeps only some charts of them
+	synced      syncRecord     // the last whose end it has reported
 	syncs       int
 	doubts      int // how many samples it must get right before its shares count again
 }
