@@ -56,11 +56,8 @@ func (c *client) receive(k *link, data []byte) {
 		c.act()
 		c.hangUp()
 	default:
-		c.noteRelease(data)
+		c.noteOrders(data)
 		c.noteSynced(k, data)
-		if data[0] == askSymbolsKind {
-			c.world.reach(SymbolsFetched)
-		}
 		k.welcomed = k.welcomed || data[0] == welcomeKind
 		c.engine.Receive(c.world.clock(*c.offset), data)
 		c.fed()

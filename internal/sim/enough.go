@@ -17,6 +17,7 @@ const promiseCheckedEvery = 2 * time.Second
 var (
 	reportKind     = wire.Encode(&wire.Report{})[0]
 	syncedKind     = wire.Encode(&wire.Synced{})[0]
+	setClockKind   = wire.Encode(&wire.SetClock{})[0]
 	askSymbolsKind = wire.Encode(&wire.AskSymbols{})[0]
 )
 
@@ -56,8 +57,8 @@ func (k *link) noteHeard(data []byte) {
 }
 
 func (w *World) checkPromises() {
-	if w.skewed {
-		return // a sync's time is by the server's clock
+	if w.skewed || w.outvoted {
+		return // a sync is dated by the site's time
 	}
 	for _, l := range w.leaders(false) {
 		if l.paused == 0 && !l.machine.stranger && l.core.Term() != 0 && !w.stolen[l.machine.id.Cert.Key] {

@@ -59,6 +59,7 @@ type World struct {
 	calm        *calm         // nil while there may be faults
 	slowBy      time.Duration
 	skewed      bool // some server's clock has been wrong
+	outvoted    bool // some server has taken its time from wrong phones
 	rotted      bool // some server's disk has been damaged
 	choosy      bool // some phone has had a budget, an age limit or a scope
 	harmed      bool // some phone has lost something, or been written off

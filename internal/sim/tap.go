@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"lifeboat/internal/server"
 	"lifeboat/internal/share"
@@ -13,14 +14,21 @@ import (
 
 var planKind, welcomeKind = wire.Encode(&wire.Plan{})[0], wire.Encode(&wire.Welcome{})[0]
 
-// noteRelease tells the record what a server has let a phone drop.
-func (c *client) noteRelease(data []byte) {
+// noteOrders tells the record what a server has let a phone drop, and notes what else it has asked of it.
+func (c *client) noteOrders(data []byte) {
 	if data[0] == planKind {
 		plan := must(wire.Decode(data)).(*wire.Plan)
 		c.disk.truth.Released(plan.Keep, plan.Release)
 		if len(plan.Trims) > 0 {
 			c.world.reach(SymbolsReleased)
 		}
+	}
+	if data[0] == askSymbolsKind {
+		c.world.reach(SymbolsFetched)
+	}
+	if data[0] == setClockKind {
+		set := must(wire.Decode(data)).(*wire.SetClock)
+		c.world.outvoted = c.world.outvoted || (time.Duration(set.Verdict.Correction)*time.Millisecond+*c.offset).Abs() > time.Minute
 	}
 	if data[0] == welcomeKind {
 		c.disk.standing.obeyed = c.link.leader
