@@ -85,7 +85,7 @@ func (a *author) shrinkingBudgets() {
 func (a *author) leavers() {
 	for range 1 + a.IntN(3) {
 		a.lose("phone_lost %d", a.one())
-		a.say("phone_joins")
+		a.say("phone_joins budget=%d", a.budget())
 		a.phones++
 		a.fillPages()
 	}

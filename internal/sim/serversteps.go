@@ -39,7 +39,7 @@ var siteSteps = map[string]func(*World, line){
 	"partition_heals":          func(w *World, _ line) { w.joinSides() },
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
 	"staff_replaced":           (*World).replaceStaff,
-	"phone_joins":              func(w *World, _ line) { w.join(len(w.phones)) },
+	"phone_joins":              (*World).joinStep,
 	"operator_sets":            (*World).set,
 	"operator_accepts_review":  (*World).acceptReview,
 	"operator_confirms_roster": (*World).confirmRoster,
@@ -181,6 +181,12 @@ func (w *World) acceptReview(line) {
 		}
 		return chief.core.AcceptEvents(ids)
 	})
+}
+
+func (w *World) joinStep(l line) {
+	if d := w.join(len(w.phones)); l.number("budget", 0) > 0 {
+		d.squeeze(l)
+	}
 }
 
 // set changes the site's settings that the line's options name.
