@@ -33,7 +33,7 @@ class Site:
         self.running: dict[str, subprocess.Popen] = {}
 
     def run(self, *args: str) -> str:
-        return subprocess.run([self.binary, *args], cwd=self.root, capture_output=True, text=True, check=True).stdout
+        return subprocess.run([self.binary, *args], cwd=self.root, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def start(self, name: str, *args: str) -> subprocess.Popen:
         pipe, null = subprocess.PIPE, subprocess.DEVNULL
@@ -43,7 +43,7 @@ class Site:
 
     def serve(self, name: str, *args: str) -> None:
         url = self.start(name, "serve", "--listen", self.listen, "--no-mdns", "--rig", '{"PageSize":64}', *args).stdout.readline()
-        self.listen = url.strip().removeprefix("https://")
+        self.listen = url.strip().removeprefix("rig:")
 
     def run_phone(self, name: str) -> subprocess.Popen:
         return self.start(name, "phone", "run", "--budget", BUDGET, "--sync", "1s", "--no-mdns")
