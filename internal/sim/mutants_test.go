@@ -7,13 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"lifeboat/internal/sim/check"
 )
 
-var mutantSeeds = flag.Int("mutants", 0, "play this many schedules with each rule turned off")
+var mutantSeeds = flag.Int("mutants", 0, "play up to this many schedules with each rule turned off")
 
 // An edit replaces some of the product's source, in one build only.
 type edit struct{ file, old, new string }
@@ -98,6 +99,24 @@ var mutants = []struct {
 	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
 		{"server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},
 	}},
+	{"shares: copies go once their symbols just decode", check.ErrLost, []edit{{"custody/tally.go", "-lost-t.largest[layer] >= twice", "-lost >= share.Enough"}}},
+	{"shares: symbols go whatever is left", check.ErrLost, []edit{{"custody/symbols.go", "!p.spares(i, layer, held-level[layer]) &&", "false &&"}}},
+	{"shares: symbols of another seal count", check.ErrLost, []edit{{"custody/tally.go", "sum != h.Seals ||", "sum == 1 ||"}}},
+	{"shares: those of another seal go at once", check.ErrLost, []edit{{"custody/plan.go", "return t.thick(i) || p.copiesLeft(i) >= event.SafeCopies", "return true"}}},
+	{"shares: released symbols still count", check.ErrLost, []edit{{"share/holding.go", "for _, t := range trims {", "for _, t := range trims[:0] {"}}},
+	{"shares: they give way to the phone's other records", check.ErrLost, []edit{
+		{"phone/prune.go", "p.promisedBytes(event.Span{}) - p.cfg.Budget", "p.promisedBytes(event.Span{}) - p.capacity()"},
+	}},
+	{"shares: a page with too few is not repaired", check.ErrLost, []edit{
+		{"custody/tally.go", "min(claimed[share.Essentials], claimed[share.Rest]) >= twice", "claimed != counts{}"},
+		{"custody/symbols.go", "held < level[layer] &&", "held < level[layer] && p.copiesLeft(page) > 0 &&"},
+	}},
+	{"shares: they are not fetched", check.ErrLost, []edit{{"server/symbols.go", "if decode := s.pile.Decoder(block); decode != nil {", "if decode := s.pile.Decoder(block); decode != nil && block.Layer != share.Rest {"}}},
+	{"shares: a forged one is never named", check.ErrLost, []edit{{"share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
+	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"server/holder.go", ".Union(shares.Spans())", ""}}},
+	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"custody/promise.go", "return i + 1", "return max(1, i)"}}},
+	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"custody/promise.go", "c.NeverFreshest = true", ""}}},
+	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
 	{"a seal is not checked", check.ErrStranger, []edit{
 		{"run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
 	}},
@@ -111,11 +130,13 @@ func TestTurningOffARuleIsCaught(t *testing.T) {
 			if *mutantSeeds == 0 {
 				return
 			}
-			out, _ := exec.Command("go", "run", "-overlay", overlay, "./soak", "-n", fmt.Sprint(*mutantSeeds)).CombinedOutput()
-			caught := strings.Count(string(out), "s: "+mutant.breaks.Error()+":")
-			if t.Logf("%q in %d of %d schedules", mutant.breaks, caught, *mutantSeeds); caught == 0 {
+			broken := "s: " + mutant.breaks.Error() + ":"
+			out, _ := exec.Command("go", "run", "-overlay", overlay, "./soak", "-n", fmt.Sprint(*mutantSeeds), "-until", broken).CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+: .*` + broken + `.*`).Find(out)
+			if caught == nil {
 				t.Fatalf("not caught:\n%.2000s", out)
 			}
+			t.Logf("%.200s", caught)
 		})
 	}
 }

@@ -21,6 +21,7 @@ import (
 func main() {
 	first := flag.Uint64("first", 1, "the first seed")
 	count := flag.Uint64("n", 100_000, "how many seeds to play")
+	until := flag.String("until", "", "stop at the first failure that has these `words`")
 	draw := flag.Uint64("draw", 0, "print the story of this `seed`")
 	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
 	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
@@ -35,7 +36,7 @@ func main() {
 	case *shrink != 0:
 		err = printShortest(*shrink)
 	default:
-		err = soak(*first, *count)
+		err = soak(*first, *count, *until)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -86,20 +87,25 @@ func (t *tally) add(w *sim.World) {
 	}
 }
 
-func soak(first, count uint64) error {
+// soak stops early at a failure that has some words, unless there are none.
+func soak(first, count uint64, until string) error {
 	reached := tally{cases: map[sim.Case]int{}}
-	var next, failures atomic.Uint64
+	var next, played, failures atomic.Uint64
 	var workers sync.WaitGroup
 	start := time.Now()
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
+				played.Add(1)
 				if w, err := sim.Play(sim.Draw(first+n), nil); err == nil {
 					reached.add(w)
 				} else {
 					failures.Add(1)
 					summary, _, _ := strings.Cut(err.Error(), "\n")
 					fmt.Printf("seed %d: %s\n", first+n, summary)
+					if until != "" && strings.Contains(summary, until) {
+						next.Store(count)
+					}
 				}
 			}
 		})
@@ -108,7 +114,7 @@ func soak(first, count uint64) error {
 	for _, c := range sim.Cases {
 		fmt.Printf("%7d in which %s\n", reached.cases[c], c)
 	}
-	fmt.Printf("%d schedules in %s: %d broke a promise\n", count, time.Since(start).Round(time.Second), failures.Load())
+	fmt.Printf("%d schedules in %s: %d broke a promise\n", played.Load(), time.Since(start).Round(time.Second), failures.Load())
 	if failures.Load() > 0 {
 		return errors.New("see one with -shrink SEED > story.txt, then -replay story.txt")
 	}
