@@ -15,10 +15,11 @@ const stride = 7
 // A chooser finds one piece.
 type chooser struct {
 	*Planner
-	links     Links
-	settled   bool
-	tailOnly  bool
-	streaming []*Holder // the fast holders that are sending
+	links       Links
+	settled     bool
+	tailOnly    bool
+	streaming   []*Holder // the fast holders that are sending
+	slicedPages int       // how many wants of slices have been looked at
 }
 
 // first is a piece for the most urgent want that can have one now, among so many. If it must come from a holder
@@ -27,6 +28,7 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 	if streaming && len(c.streaming) == 0 {
 		return Piece{}, false
 	}
+	c.slicedPages = 0
 	for _, w := range c.queue {
 		later := w.stage > c.Stage() || w.levels[0] != c.queue[0].levels[0]
 		if wants == 0 || streaming && later || w.stage == Spare && c.Busy() || w.stage != Tail && c.tailOnly {
@@ -80,7 +82,7 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 			continue
 		}
 		if level == run.Sliced {
-			return c.sliceFor(w, need, coming, streaming)
+			return c.sliceFor(w, need, coming)
 		}
 		h := c.best(w.holders, func(h *Holder) int { return h.offer(need, level).Len() })
 		if h == nil {

@@ -92,6 +92,7 @@ type Planner struct {
 	recent    []*Holder
 	turn      int // spreads requests among holders that are equally good
 	shortfall int
+	slicing   int // how many of the pieces that are on their way are slices
 }
 
 // New makes a planner with nothing to do.
@@ -156,6 +157,9 @@ func (p *Planner) start(piece Piece) {
 	p.coming[piece.Page()] = append(p.coming[piece.Page()], piece)
 	p.recent = append(p.recent[max(0, len(p.recent)+1-remembered):], piece.Holder)
 	piece.Holder.active++
+	if piece.Level == run.Sliced {
+		p.slicing++
+	}
 	p.turn++
 }
 
@@ -166,6 +170,9 @@ func (p *Planner) Done(piece Piece, outcome Outcome) {
 	p.coming[page] = slices.Delete(p.coming[page], i, i+1)
 	if len(p.coming[page]) == 0 {
 		delete(p.coming, page)
+	}
+	if piece.Level == run.Sliced {
+		p.slicing--
 	}
 	piece.Holder.finished(piece, outcome)
 	p.Review(page)

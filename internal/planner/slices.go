@@ -13,7 +13,11 @@ import (
 const (
 	// One more slice of a page may be on its way for each so many that have come.
 	slicesPerPlace = 3
-	mostSlices     = 12
+	slicesOfPage   = 12
+	// Cutting a slice takes a phone far longer than sending it, so many phones are at work at once, each on one.
+	slicesInAll = 40
+	// Only the most urgent pages are worked on, since the server keeps each in memory until its slices are in.
+	slicedPages = 20
 )
 
 // admits reports whether more can be asked for a want while a piece of its page is on its way.
@@ -25,26 +29,27 @@ func (w *want) admits(p Piece) bool {
 }
 
 // sliceFor is pieceFor, for a page that no holder has whole.
-func (c *chooser) sliceFor(w *want, need event.Spans, coming []Piece, streaming bool) (piece Piece, open bool) {
+func (c *chooser) sliceFor(w *want, need event.Spans, coming []Piece) (piece Piece, open bool) {
+	c.slicedPages++
 	unabsorbed := len(coming)
 	if c.library.Absorbing(w.page) {
 		unabsorbed++
 	}
-	if unabsorbed > 0 && unabsorbed >= min(1+w.slicesFetched()/slicesPerPlace, mostSlices) {
+	full := unabsorbed > 0 && unabsorbed >= min(1+w.slicesFetched()/slicesPerPlace, slicesOfPage)
+	if full || c.slicedPages > slicedPages || c.slicing >= slicesInAll {
 		return Piece{}, false
 	}
+	gain := func(h *Holder) int { return h.offer(need, run.Sliced).Len() }
+	// A slow phone waits until the fast ones have given all that they can.
+	fastLeft := slices.ContainsFunc(w.holders, func(h *Holder) bool { return !h.Slow() && gain(h) > 0 })
 	h := c.best(w.holders, func(h *Holder) int {
-		if slices.ContainsFunc(coming, func(p Piece) bool { return p.Holder == h }) {
+		if h.active > 0 || fastLeft && h.Slow() {
 			return 0
 		}
-		return h.offer(need, run.Sliced).Len()
+		return gain(h)
 	})
-	// A slow phone waits until the fast ones have given all that they can.
-	if h == nil || h.Slow() && slices.ContainsFunc(coming, func(p Piece) bool { return !p.Holder.Slow() }) {
+	if h == nil {
 		return Piece{}, false
-	}
-	if streaming && !slices.Contains(c.streaming, h) {
-		return Piece{}, true
 	}
 	return Piece{Holder: h, Spans: h.offer(need, run.Sliced), Level: run.Sliced}, true
 }

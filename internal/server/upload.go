@@ -8,11 +8,15 @@ import (
 	"lifeboat/internal/answer"
 	"lifeboat/internal/clock"
 	"lifeboat/internal/planner"
+	"lifeboat/internal/run"
 	"lifeboat/internal/wire"
 )
 
 // A client that keeps saying that it no longer has its answers would be asked for ever.
 const maxForgotten = 16
+
+// firstOfSlice is the bytes that a request for a slice asks for: one packet's worth, which is often all of it.
+const firstOfSlice = 1200
 
 // An upload is one client's part in sending an answer: history, a batch of its outbox, or excluded runs.
 type upload struct {
@@ -56,7 +60,13 @@ func (s *Server) startUpload(u *upload) (wire.Read, time.Duration) {
 	if u.helps != nil || s.begun[u.subject()] {
 		first.To = 0 // the start has probably come already
 	}
-	return s.expect(u, first)
+	if u.piece.Level != run.Sliced {
+		return s.expect(u, first)
+	}
+	// The channel is free while a phone cuts a slice, so the request is small and takes no room.
+	m, airtime := s.expect(u, answer.Range{To: firstOfSlice})
+	u.session.requests[len(u.session.requests)-1].Discount()
+	return m, airtime
 }
 
 func (s *Server) expect(u *upload, bytes answer.Range) (wire.Read, time.Duration) {
