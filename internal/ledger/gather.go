@@ -12,7 +12,7 @@ import (
 // phones times pages, so the slices are gathered in memory, and the sheet is made when they are in.
 const (
 	// The charts in a page fall no further behind its slices than this.
-	gatherFor = 2 * time.Second
+	gatherFor = 5 * time.Second
 	// Each page that is being gathered takes about 7 MB. Any more have their sheets made for every slice.
 	mostGathered = 24
 )

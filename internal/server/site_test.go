@@ -17,7 +17,7 @@ import (
 
 // A site is one server and its phones on a perfect network. Faults are the simulator's business.
 type site struct {
-	t      *testing.T
+	t      testing.TB
 	random *rand.ChaCha8
 	root   trust.Secret
 	cfg    server.Config
@@ -46,7 +46,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newSite(t *testing.T, cfg server.Config, phones ...phone.Config) *site {
+func newSite(t testing.TB, cfg server.Config, phones ...phone.Config) *site {
 	s := &site{t: t, random: rand.NewChaCha8([32]byte{1}), told: map[event.ID]event.State{}, now: clock.Now{Wall: 1.8e12, Mono: time.Second}}
 	s.root = must(trust.NewSecret(s.random))
 	cfg.Random, cfg.Addresses, cfg.Essential, cfg.New = s.random, []string{"https://site.test"}, []string{"allergy"}, true

@@ -20,7 +20,7 @@ type handset struct {
 	disk *memstore.Store
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
