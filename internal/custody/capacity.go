@@ -7,8 +7,8 @@ import (
 	"lifeboat/internal/event"
 )
 
-// usable is the percentage of a phone's room that pages can fill before it may decline the copies of new writes.
-const usable = 75
+// fillable is the percentage of a phone's room that pages can fill before it may decline the copies of new writes.
+const fillable = 75
 
 // Capacity is the most bytes of pages that phones with the given rooms can keep safe. A phone holds only one copy,
 // so a few large budgets do not make up for many small ones.
@@ -19,7 +19,7 @@ func Capacity(rooms []int64) int64 {
 	var sum int64
 	capacity := int64(math.MaxInt64)
 	for i, room := range slices.Sorted(slices.Values(rooms)) {
-		sum += room / 100 * usable
+		sum += room / 100 * fillable
 		if copies := event.SafeCopies - (len(rooms) - 1 - i); copies > 0 { // each larger phone takes one of the others
 			capacity = min(capacity, sum/int64(copies))
 		}

@@ -1,7 +1,7 @@
 // Package custody decides what each phone must keep of the closed pages, and when it may let something go. It moves
 // no bytes: a server tallies what the phones have reported (tally.go), and asks for one phone's plan (plan.go).
 //
-// A page is kept as shares where it can be (symbols.go), and otherwise as plain copies (plain.go). From the same
+// A page is kept as shares where it can be (symbols.go, level.go), and otherwise as plain copies (plain.go). From the same
 // reports comes the number of phones that it takes to rebuild the site (promise.go).
 //
 // Its invariants:
@@ -12,6 +12,8 @@
 //  3. Repair starts below twice, and releases end a whole phone above it, so one absent phone sets off neither.
 //  4. A phone is given the same fraction of every page. If some phones had some pages, a rebuild would wait for
 //     particular phones.
+//  5. A page is coded only if the site could keep it thick beside all the earlier ones, so when room runs out it is
+//     new writes that stop becoming safe.
 package custody
 
 import (
@@ -113,6 +115,7 @@ type Keeper struct {
 	Duty   event.Spans    // what it has been told to keep
 	Whole  event.Spans    // what it holds as plain copies
 	Shares share.Holdings // less what it has been told to drop
+	Room   *int64         // for runs and shares: nil until it has synced, and zero if it takes no shares
 	// Proved is set if those are known to be shares of this server's own seals.
 	Proved bool
 	// Present is set if it has been heard in this shift.

@@ -129,7 +129,7 @@ func (m *mission) report(h *handset) {
 			}
 		}
 	}
-	h.keeper = Keeper{Duty: h.duty, Whole: h.duty, Shares: share.Sum(items), Proved: true, Present: true}
+	h.keeper = Keeper{Room: new(m.budget * 85 / 100), Duty: h.duty, Whole: h.duty, Shares: share.Sum(items), Proved: true, Present: true}
 }
 
 // needed is how many of the phones that have shares of a page it takes to decode, for the worst page that is a day old.

@@ -10,7 +10,7 @@ import (
 const (
 	// shiftCopies is how many of each shift's phones keep a page that is waiting for its shares.
 	shiftCopies = event.SafeCopies + 1
-	// plainPercent is how much of a phone's room is given to plain copies, at a site too small for shares.
+	// plainPercent is how much of a phone's room is given to plain copies, where it has no shares.
 	plainPercent = 60
 	// inertia is how many copies thinner a page must be to displace one that the phone already keeps.
 	inertia = 3
@@ -19,12 +19,13 @@ const (
 // planPlain gives the phone the thinnest of the pages that their shares do not keep, as far as they fit, and releases
 // it from the others where that is safe.
 func (p *planning) planPlain() {
-	take := p.wish.Room / 100 * plainPercent
+	room := p.wish.Room
+	take := room / 100 * plainPercent
 	hold := take
-	if p.wish.Site.Codes() {
-		// Copies that it already has give way only as its shares need their room.
-		take = min(p.wish.Room/WindowPart, p.wish.usable()-p.heldBytes)
-		hold = max(take, p.wish.usable()-p.heldBytes-p.wish.Room/batchPart)
+	if shares := max(p.heldBytes, p.load.bytes(p.level)); shares > 0 {
+		take = min(room/WindowPart, usable(room)-shares)
+		// Copies that it already has give way only as its shares come.
+		hold = max(take, usable(room)-p.heldBytes-room/batchPart)
 	}
 	var keep, release []event.Span
 	var used int64
@@ -32,8 +33,7 @@ func (p *planning) planPlain() {
 		page := &p.pages[i]
 		size := int64(page.Size)
 		has := p.self.Duty.Covers(page.Span)
-		mine := size * int64(p.self.Duty.Within(page.Span).Len()) / int64(page.Span.Len())
-		releasable := p.thick(i) || p.copiesElsewhere(i) >= event.SafeCopies
+		mine := p.dutyBytes(i)
 		switch {
 		case has && !p.thick(i) && used+size <= hold:
 			used += size
@@ -41,25 +41,41 @@ func (p *planning) planPlain() {
 			keep = append(keep, page.Span)
 			used += size
 			p.Free -= size - mine
-		case releasable:
+		case p.releasable(i):
 			release = append(release, page.Span)
 			p.Free += mine
 		default:
 			used += mine
-		}
-		// A page that is about to get its shares will soon be released, and is no reason to cut any others for good.
-		if !releasable && (!p.coded(i) || p.held[i] != counts{}) {
-			p.bound += mine
 		}
 	}
 	p.Keep = event.SpansOf(keep...).Minus(p.self.Duty)
 	p.Release = event.SpansOf(release...).Intersect(p.self.Duty)
 }
 
+func (p *planning) releasable(page int) bool {
+	return p.thick(page) || p.copiesElsewhere(page) >= event.SafeCopies
+}
+
+// dutyBytes is about what the phone's part of a page takes.
+func (p *planning) dutyBytes(page int) int64 {
+	it := &p.pages[page]
+	return int64(it.Size) * int64(p.self.Duty.Within(it.Span).Len()) / int64(it.Span.Len())
+}
+
+// weighBound leaves out a page that is about to get its shares. That will soon be released, and is no reason to cut
+// other pages' shares for good.
+func (p *planning) weighBound() {
+	for i := range p.pages {
+		if !p.releasable(i) && (!p.coded[i] || p.held[i] != counts{}) {
+			p.bound += p.dutyBytes(i)
+		}
+	}
+}
+
 // wantsCopy reports whether the phone should take on a page. One that is not coded goes to every phone, so that any
 // of them can return it.
 func (p *planning) wantsCopy(page int) bool {
-	if !p.coded(page) {
+	if !p.coded[page] {
 		return !p.thick(page)
 	}
 	if p.sound(page) || p.wish.Lean || p.of(page).present >= shiftCopies {

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"sort"
+
 	"lifeboat/internal/event"
 	"lifeboat/internal/share"
 )
@@ -31,7 +33,7 @@ type Wish struct {
 
 // A Site is the phones that there are to keep pages.
 type Site struct {
-	Phones int // on the roster
+	Phones int // on the roster, and not long gone
 	// Unheard is how many of them have not reported to this server, and may yet come with their shares.
 	Unheard int
 }
@@ -47,7 +49,7 @@ type Plan struct {
 	DropOthers event.Spans
 	Gifts      []Gift
 	Free       int64 // about what the phone will have free after all this
-	Owed       int64 // bytes of shares that it has still to be given
+	Owed       int64 // how much of that must be left for the shares that it has still to be given
 	More       bool  // there is more to do than fits one sync
 }
 
@@ -70,6 +72,11 @@ type planning struct {
 	held      []counts // the phone's symbols of each page
 	heldBytes int64
 	bound     int64 // bytes of plain copies from which it cannot be released, now or soon
+
+	coded     []bool // the pages that are kept as shares, or are on their way to that
+	load      load   // of those
+	level     counts // the symbols that the phone should have of each
+	forShares int64  // its room for them
 }
 
 // Plan decides a sync for a phone that has been added to the tally. The caller must then tally the phone afresh,
@@ -85,18 +92,48 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 			}
 		}
 	}
+	scale := scaleOf(wish.Site, t.keepers+wish.Site.Unheard)
+	p.chooseCoded(scale)
+	p.weighBound()
+	if !wish.KeepAll {
+		p.level, p.forShares = scale.target(p.load, wish.Room, p.bound)
+	}
 	p.planPlain()
 	p.DropOthers = t.pages.Where(func(i int) bool { return t.thick(i) || p.copiesLeft(i) >= event.SafeCopies })
 	if self.Proved && p.measured() {
 		p.planSymbols()
 	}
+	// Plain copies of coded pages will make way for the shares by themselves.
+	leaving := self.Duty.Minus(p.Release).Union(p.Keep).Intersect(t.pages.Where(func(i int) bool { return p.coded[i] }))
+	p.Owed = max(0, p.Owed-t.pages.Bytes(leaving))
 	return p.Plan
 }
 
-// coded reports whether a page is kept as shares, or is on its way to that.
-func (p *planning) coded(page int) bool {
-	begun := p.of(page).claimed != counts{}
-	return p.wish.Site.Codes() && p.pages[page].Size >= LeastCoded && (p.pages[page].Settled || begun)
+// chooseCoded takes every page that has any shares, and then as many others as the site can afford, the oldest first.
+// If a full site went on to new pages, each newcomer would get less of the old ones than the phone that it replaced.
+func (p *planning) chooseCoded(scale scale) {
+	p.coded = make([]bool, len(p.pages))
+	if !p.wish.Site.Codes() {
+		return
+	}
+	var waiting []int
+	for i := range p.pages {
+		if p.of(i).claimed != (counts{}) {
+			p.coded[i] = true
+			p.load = p.load.with(&p.pages[i])
+		} else if p.pages[i].Settled && p.pages[i].Size >= LeastCoded {
+			waiting = append(waiting, i)
+		}
+	}
+	loads := []load{p.load}
+	for n, i := range waiting {
+		loads = append(loads, loads[n].with(&p.pages[i]))
+	}
+	n := sort.Search(len(waiting), func(n int) bool { return !scale.affords(loads[n+1], p.rooms, p.keepers+p.wish.Site.Unheard) })
+	for _, i := range waiting[:n] {
+		p.coded[i] = true
+	}
+	p.load = loads[n]
 }
 
 func (p *planning) measured() bool {
@@ -124,6 +161,3 @@ func (p *planning) copiesLeft(page int) int {
 	}
 	return p.of(page).confirmed
 }
-
-// usable is how much of the phone's room closed pages may fill, in either form.
-func (w Wish) usable() int64 { return w.Room - w.Room/headroomPart - w.Room/reservePart }

@@ -34,6 +34,7 @@ func keepers(n int, k Keeper) []Keeper { return slices.Repeat([]Keeper{k}, n) }
 
 func planOf(self Keeper, wish Wish, others []Keeper) Plan {
 	t := NewTally(twoPages)
+	self.Room = &wish.Room
 	for _, k := range append(others, self) {
 		t.Add(k)
 	}
@@ -89,13 +90,14 @@ func TestWhatIsReleasedForShares(t *testing.T) {
 }
 
 func TestEachShiftKeepsAPageThatWaitsForItsShares(t *testing.T) {
-	wish := Wish{Room: 100 * pageBytes, Site: Site{Phones: 40}}
+	wish := Wish{Room: 100 * pageBytes, Site: Site{Phones: 40, Unheard: 30}}
+	scraps := Keeper{Duty: event.Spans{{Term: 1, From: 10, To: 11}}}
 	away := holds(0, 1)
 	away.Present = false
-	if plan := planOf(Keeper{}, wish, keepers(shiftCopies, away)); !slices.Equal(plan.Keep, set(0, 1)) {
+	if plan := planOf(scraps, wish, keepers(shiftCopies, away)); plan.Keep.Union(scraps.Duty).Len() != 20 {
 		t.Errorf("with the other shift's copies, it keeps %v", plan.Keep)
 	}
-	if plan := planOf(Keeper{}, wish, keepers(shiftCopies, holds(0, 1))); len(plan.Keep) > 0 {
+	if plan := planOf(scraps, wish, keepers(shiftCopies, holds(0, 1))); len(plan.Keep) > 0 {
 		t.Errorf("with its own shift's copies, it keeps %v", plan.Keep)
 	}
 }

@@ -7,71 +7,9 @@ import (
 	"lifeboat/internal/share"
 )
 
-const (
-	// leastSite is the fewest phones whose shares can be twice what decodes with one phone to spare.
-	leastSite = twice/share.Half + 1
-	// A site of fewer phones than this may have two on its night shift, so each gets half of what decodes.
-	smallSite = 30
-	// Shares over a quarter are cut back once a site has grown to this. Staff come and go, and each change of mind
-	// would send every share again.
-	grownSite = 36
-	// aFifth is the most symbols of the other bodies at a larger site. A quarter falls two short of letting four
-	// phones decode, so it would cost a quarter more airtime and need the same five.
-	aFifth = (share.Enough + 4) / 5
-)
-
-// ladder is the numbers of symbols that a phone may be given of the other bodies. Each is the least that lets some
-// number of phones decode. They are a fifth or so apart, since every step down writes every share again.
-var ladder = []int{share.Half, 86, aFifth, 43, 33, 26, 20, 16, 13, 10, 8, 6, 5, 4, 3, 2, 1}
-
-// level is the symbols of each layer that go with a rung. Essentials get twice as many, so that half the phones return them.
-func (p *planning) level(rung int) counts {
-	if p.wish.Site.Phones < smallSite {
-		return counts{min(2*rung, share.Half), min(rung, share.Half)}
-	}
-	return counts{min(2*rung, share.Quarter), min(rung, aFifth)}
-}
-
-// fitting is the highest rung, from the given one down, at which the phone's shares of every page fit some room.
-func (p *planning) fitting(top int, room int64) int {
-	var perSymbol [len(share.Layers)]int64
-	for i := range p.pages {
-		for _, layer := range share.Layers {
-			if p.coded(i) {
-				perSymbol[layer] += p.pages[i].shareBytes(layer, 1) - proofBytes
-				room -= proofBytes
-			}
-		}
-	}
-	for _, rung := range ladder {
-		rung = min(rung, top)
-		level := p.level(rung)
-		if int64(level[share.Essentials])*perSymbol[share.Essentials]+int64(level[share.Rest])*perSymbol[share.Rest] <= room {
-			return rung
-		}
-	}
-	return 0
-}
-
-// target is the symbols that the phone should have of each page, and its room for them. The readable window gives
-// way only if the pages could not otherwise be thick.
-func (p *planning) target() (level counts, room int64) {
-	if p.wish.KeepAll {
-		return counts{}, 0
-	}
-	most := p.wish.usable() - p.bound
-	room = min(most, p.wish.Room-p.wish.Room/reservePart-p.wish.Room/WindowPart)
-	rung := p.fitting(share.Half, room)
-	others := max(1, p.keepers+p.wish.Site.Unheard-1)
-	if needed := (twice + others - 1) / others; rung < needed {
-		return p.level(p.fitting(needed, most)), most
-	}
-	return p.level(rung), room
-}
-
 // planSymbols brings the phone's shares towards its target.
 func (p *planning) planSymbols() {
-	level, room := p.target()
+	level := p.level
 	var repairs, others []Gift
 	for i := range p.pages {
 		gift := p.lacking(i, level)
@@ -84,17 +22,17 @@ func (p *planning) planSymbols() {
 			others = append(others, gift)
 		}
 	}
-	p.trim(level, p.heldBytes+p.Owed-room)
+	p.trim(level, p.heldBytes+p.Owed-p.forShares)
 	batch := p.wish.Room / batchPart
 	batch -= p.give(repairs, batch, 0)
-	p.give(others, batch, p.wish.Room/reservePart)
+	p.give(others, batch, max(0, p.wish.Room/reservePart-p.bound))
 }
 
 // lacking is what the phone should be sent of a page. A share that grows must be sent whole, so one that is only a
 // little short is left alone unless the page needs it.
 func (p *planning) lacking(page int, level counts) Gift {
 	gift := Gift{Page: p.pages[page]}
-	if !p.coded(page) {
+	if !p.coded[page] {
 		return gift
 	}
 	for _, layer := range share.Layers {

@@ -16,6 +16,7 @@ type Tally struct {
 	sums    []kept   // nil until they are needed
 	largest counts   // the most symbols that one phone has of any block
 	keepers int
+	rooms   map[int64]int // how many phones have each room for shares, where that is known
 }
 
 // kept is what there is of one page.
@@ -40,6 +41,7 @@ func (k *kept) add(other kept, sign int) {
 // NewTally starts with no phones.
 func NewTally(pages Pages) *Tally {
 	t := &Tally{pages: pages, seals: make([]uint64, len(pages)+1), steps: make([]kept, len(pages)+1)}
+	t.rooms = map[int64]int{}
 	for i := range pages {
 		t.seals[i+1] = t.seals[i] + pages[i].Seal
 	}
@@ -77,6 +79,9 @@ func (t *Tally) Remove(k Keeper) { t.count(k, -1) }
 func (t *Tally) count(k Keeper, sign int) {
 	t.sums = nil
 	t.keepers += sign
+	if k.Room != nil {
+		t.rooms[*k.Room] += sign
+	}
 	add := func(set event.Spans, each kept) {
 		for from, to := range t.pages.covered(set) {
 			t.steps[from].add(each, sign)

@@ -33,6 +33,12 @@ func (sp *space) noteFree(free int64, declined bool) {
 // It goes by the sizes of the server's own runs, which may be packed less tightly than what it sends. So a phone that
 // has declined nothing is offered one entry even if that seems too large.
 func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Spans, bytes int64) {
+	if len(s.unsafe.Intersect(set)) > 0 { // old pages come before new writes
+		limit = min(limit, h.free-h.owed)
+		if s.phonesFull || h.owed > 0 && limit < leastRun {
+			return nil, 0
+		}
+	}
 	if h.full && limit < leastRun {
 		return nil, 0
 	}

@@ -28,7 +28,7 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 			rooms = append(rooms, h.room)
 		}
 	}
-	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || 2*len(rooms) <= s.expectedLines() || s.cfg.NoCustody {
+	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || len(rooms) <= s.site().Unheard || s.cfg.NoCustody {
 		return Room{}
 	}
 	r.History = pages.Bytes(pages.Spans())
@@ -37,12 +37,27 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 		r.History += int64(it.Size)
 	}
 	const advice = " Enrol more phones, or give them larger budgets."
+	if s.phonesFull {
+		r.Capacity = min(r.Capacity, max(r.History, 1))
+	}
 	if r.History >= r.Capacity {
 		r.Warning = "The phones are full, so new writes may never become safe." + advice
 	} else if 2*r.History >= r.Capacity {
 		r.Warning = "The phones are over half full. Once they are full, new writes stop becoming safe." + advice
 	}
 	return r
+}
+
+// noneToSpare reports whether the phones' free room is down to what repairs may need.
+func (s *Server) noneToSpare() bool {
+	var free, room int64
+	for _, h := range s.holders {
+		if s.reliedOn(h) && h.room != 0 {
+			free += max(0, h.free-h.owed)
+			room += h.room
+		}
+	}
+	return free < custody.Spare(room)
 }
 
 // roomUntil is the day on which the phones will be full at the last day's rate, or empty if there is no telling.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -280,24 +281,26 @@ func TestAWrongSampleStopsAPhoneCountingUntilItIsMended(t *testing.T) {
 }
 
 func TestSharesOfAPageThatIsSealedAgainGiveWayToTheNew(t *testing.T) {
-	s := sharingSite(t, 8, 0)
+	s := sharingSite(t, 12, 0)
 	s.writePages(1)
 	s.writePhotos(sharesPage-1, sharesBody)
 	s.syncAll()
-	early := s.phones[0] // it has the second page only as a tail
-	s.unplug(early)
+	early, late := s.phones[0], s.phones[6:]
+	for _, p := range s.phones[:6] { // they have the second page only as a tail
+		s.unplug(p)
+	}
 	s.writePages(1)
-	first := s.phones[1].Shares().Items()[2].Block
+	first := late[0].Shares().Items()[2].Block
 
-	// A replacement that meets only that phone closes the page one entry short.
-	s.rebuildFrom(early)
+	// A replacement that meets only those phones closes the page one entry short.
+	s.rebuildFrom(s.phones[:6]...)
 	s.pass(25 * time.Hour)
 	s.syncAll()
 	second := early.Shares().Items()[2].Block
 	if second.Span.Page() != first.Span.Page() || second.Seal == first.Seal {
 		t.Fatalf("the page was sealed as %+v, and then as %+v", first, second)
 	}
-	s.connect(s.phones[1:]...)
+	s.connect(late...)
 	s.run(3 * time.Second)
 	for range 3 {
 		s.pass(13 * time.Hour)
@@ -309,7 +312,7 @@ func TestSharesOfAPageThatIsSealedAgainGiveWayToTheNew(t *testing.T) {
 		}
 	}
 	want := s.expect(server.Whole, 3*sharesPage-1)
-	if got := s.rebuildFrom(early, s.phones[5]); got.Fingerprint != want.Fingerprint {
+	if got := s.rebuildFrom(early, late[0]); got.Fingerprint != want.Fingerprint {
 		t.Fatalf("%d of %d events came back", got.Events, want.Events)
 	}
 }
@@ -347,4 +350,35 @@ func TestAPhoneMayKeepEverythingReadable(t *testing.T) {
 	if got := s.rebuildFrom(safe); got.Events != 4*sharesPage || safe.Shares().Bytes() > 0 {
 		t.Fatalf("%d events came from the phone in the safe", got.Events)
 	}
+}
+
+func TestWhenRoomRunsOutItIsNewWritesThatStopBecomingSafe(t *testing.T) {
+	const staff, budget = 12, 100_000
+	s := sharingSite(t, staff, budget)
+	for s.server.Status().Unsafe < 8*sharesPage {
+		s.writePages(4)
+	}
+	for n := range 2 * staff {
+		s.unplug(s.phones[n]) // and nobody tells the server
+		s.enrol(phone.Config{Budget: budget, SyncPeriod: 1000 * time.Hour})
+		s.run(time.Second)
+		s.writePages(1)
+		s.pass(13 * time.Hour)
+	}
+	if warning := s.server.Exposure().Room.Warning; !strings.Contains(warning, "are full") {
+		t.Errorf("the warning is %q", warning)
+	}
+	s.rebuildFrom(s.phones[2*staff+2:]...)
+	safe := 0
+	for id, state := range s.told {
+		if state == event.Safe && !s.server.Has(id) {
+			t.Fatalf("%s was safe, and did not outlive the server and two phones", id)
+		} else if state == event.Safe {
+			safe++
+		}
+	}
+	if safe < 12*sharesPage {
+		t.Errorf("only %d writes became safe", safe)
+	}
+	t.Log(safe, len(s.told))
 }

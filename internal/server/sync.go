@@ -34,7 +34,11 @@ func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
 		h.noRoomFor = nil
 	}
 	c.appetite = appetite
+	if h.room == 0 && appetite.ShareBytes == 0 && h.keeps() && len(s.thick) > 0 {
+		h.owed = appetite.Room // a newcomer's room is not for new writes before its plan has said what is left
+	}
 	h.room = appetite.Room
+	h.keepsAll = appetite.KeepAll
 	if h.Wired {
 		s.mirrorsWaiting.add(c)
 	} else {

@@ -17,11 +17,15 @@ import (
 // DefaultAbsentAfter is how long a phone may be silent before nothing rests on it, unless the site has set another time.
 const DefaultAbsentAfter = 24 * time.Hour
 
+// goneAfter is how long a phone may be silent and still be in the site's size.
+const goneAfter = 7 * 24 * time.Hour
+
 // tallying is what the server remembers between tallies.
 type tallying struct {
 	essentialBytes map[uint64]int // of each page, by its seal
 	measuring      bool           // pages are being read for that
 	thick          event.Spans    // as of the last census
+	phonesFull     bool           // what room is left is kept for repairs, so new writes are not copied
 	shifts         custody.Shifts
 	coders         *custody.Coders
 }
@@ -31,8 +35,9 @@ type sharesHeld struct {
 	ownShares   share.Holdings // as it last reported; they may yet prove to be of other seals
 	otherShares share.Holdings // it has been told that these are
 	trims       []share.Trim   // its reports may not show these yet
-	owed        int64          // bytes of shares that it has still to be sent
+	owed        int64          // how much of its free room is for shares that it has still to be sent
 	synced      syncRecord     // the last whose end it has reported
+	keepsAll    bool
 	syncs       int
 	doubts      int // how many samples it must get right before its shares count again
 }
@@ -66,19 +71,24 @@ func (s *Server) onShift(h *holder) bool {
 // listened is how long the server has been hearing phones.
 func (s *Server) listened() time.Duration { return s.now.Mono + s.now.Skipped - s.firstOpened }
 
-func (s *Server) site() custody.Site {
-	site := custody.Site{}
+// site leaves out the phones that have been silent for a week, or staff who left with no word would make a small site
+// seem large. After only a day, a large site on holiday would be given half shares.
+func (s *Server) site() (site custody.Site) {
+	gone := max(goneAfter, s.absentAfter())
 	for _, m := range s.roster.Members() {
 		if !expected(m) || m.Line != m.Phone {
 			continue
 		}
-		site.Phones++
-		if h := s.byLine[m.Line]; h == nil || !h.counted {
+		h := s.byLine[m.Line]
+		silent := s.listened()
+		if h != nil && h.counted {
+			silent = time.Duration(s.present()-h.contact) * time.Millisecond
+		} else if silent <= s.absentAfter() {
 			site.Unheard++
 		}
-	}
-	if s.listened() > s.absentAfter() {
-		site.Unheard = 0
+		if silent <= gone {
+			site.Phones++
+		}
 	}
 	return site
 }
@@ -98,6 +108,11 @@ func (s *Server) settledTest() func(stock.Item) bool {
 
 func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
 	k := custody.Keeper{Duty: h.duty, Whole: h.Holdings.Whole.Minus(h.unconfirmed), Present: s.onShift(h)}
+	if h.keepsAll {
+		k.Room = new(int64)
+	} else if h.room != 0 {
+		k.Room = new(h.room)
+	}
 	if h.doubts == 0 {
 		k.Shares = h.ownShares.After(h.trims)
 		k.Proved = tally.Proves(h.ownShares)
@@ -122,6 +137,7 @@ func (s *Server) tendShares() (sound event.Spans) {
 	tally := s.tally(pages, s.reliedOn)
 	s.thick = tally.Thick()
 	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
+	s.phonesFull = s.site().Codes() && s.noneToSpare()
 	s.measure(pages)
 	if !s.working() && len(s.inPress) == 0 {
 		for c := range s.phonesOnline {
