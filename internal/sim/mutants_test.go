@@ -88,7 +88,7 @@ var mutants = []struct {
 	}},
 	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"server/chart.go", "versions[entity] += shared", "versions[entity] += shared >> 48 << 48"}}},
 	{"a page is released before others have it", check.ErrLost, []edit{
-		{"custody/plain.go", "p.copiesElsewhere(i) >= event.SafeCopies", "true"},
+		{"custody/plain.go", "p.copiesElsewhere(page) >= event.SafeCopies", "true"},
 	}},
 	{"a failed read deletes the run", check.ErrLost, []edit{{"stock/suspend.go", "return s.Suspend(it)", "return s.Remove(it)"}}},
 	{"lost copies are not made again", check.ErrLost, []edit{{"server/recopy.go", "if len(s.thin) > 0 &&", "if false &&"}}},
