@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/run"
+	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
 )
@@ -27,6 +28,7 @@ type salvaging struct {
 	examined   map[stock.Mark][]event.ID // the events of each run that has been fetched
 	examining  bool                      // an answer is being decoded
 	releasedAt time.Duration
+	coded      excludedShares
 }
 
 // exclusions is what one holder has of excluded runs.
@@ -36,18 +38,20 @@ type exclusions struct {
 	from       *session
 	withheld   map[stock.Mark]bool // it was asked for these, and did not give them
 	askedSpans event.Spans         // of a revoked phone, which is not told of revocations and so keeps nothing apart
+	askedCoded [len(share.Layers)]event.Spans
 }
 
 // An excludedAsk is what a transfer of excluded runs was to bring.
 type excludedAsk struct {
 	marks []stock.Mark
 	spans event.Spans
+	layer *share.Layer // if it was symbols of those spans
 }
 
 // wantedOf is what a holder should be asked for next. It is nil if there is nothing.
 func (s *Server) wantedOf(h *holder) *excludedAsk {
 	x := &h.excluded
-	if !h.Ready || len(x.Marks) == 0 && !h.Revoked {
+	if !h.Ready || len(x.Marks)+len(h.Shares) == 0 && !h.Revoked {
 		return nil
 	}
 	if x.from != h.session {
@@ -64,6 +68,14 @@ func (s *Server) wantedOf(h *holder) *excludedAsk {
 	}
 	if spans := h.Holdings.Whole.Intersect(s.void).Minus(x.askedSpans); h.Revoked && len(spans) > 0 {
 		return &excludedAsk{spans: spans.Within(spans[0].Page())}
+	}
+	if !slices.ContainsFunc(s.void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {
+		return nil
+	}
+	for _, layer := range share.Layers {
+		if spans := s.coded.wanted(h.Shares.Layer(layer), s.void).Minus(x.askedCoded[layer]); len(spans) > 0 {
+			return &excludedAsk{spans: spans.Within(spans[0].Page()), layer: &layer}
+		}
 	}
 	return nil
 }
@@ -94,21 +106,22 @@ func (s *Server) salvage() {
 
 func (s *Server) askExcluded(c *session, ask *excludedAsk) {
 	first, _ := s.startUpload(&upload{session: c, kind: outboxes, excluded: ask})
-	if len(ask.marks) > 0 {
+	switch {
+	case len(ask.marks) > 0:
 		s.sendNow(c, &wire.AskExcluded{Read: first, Marks: ask.marks})
-	} else {
+	case ask.layer != nil:
+		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: ask.spans, Layer: *ask.layer, Count: share.Half, Proofs: true})
+	default:
 		s.sendNow(c, &wire.Ask{Read: first, Spans: ask.spans, Level: run.Whole})
 	}
 }
 
 // takeExcluded decodes an answer off the server's thread. A holder that gives nothing new is not asked for the same again.
 func (s *Server) takeExcluded(u *upload, answer wire.Message) {
-	var runs []run.Run
-	if m, ok := answer.(*wire.Runs); ok {
-		runs = slices.DeleteFunc(m.Runs, func(r run.Run) bool { return r.Verify(roster.EverSealed{Roster: s.roster}) != nil })
-	}
+	decode := s.runsOf(u, answer)
 	s.examining = true
 	s.later(func() func() {
+		runs := decode()
 		opened := make([][]event.Entry, len(runs))
 		for i := range runs {
 			opened[i], _ = runs[i].Open() // what cannot be decoded has nothing to review
@@ -119,15 +132,48 @@ func (s *Server) takeExcluded(u *upload, answer wire.Message) {
 				return // nothing can be sealed again now, so it is asked for later
 			}
 			for i, entries := range opened {
-				s.examine(runs[i], entries)
+				if s.everSealed(runs[i]) {
+					s.examine(runs[i], entries)
+				}
 			}
 			s.noteAnswered(u)
 		}
 	})
 }
 
+func (s *Server) everSealed(r run.Run) bool {
+	return r.Verify(roster.EverSealed{Roster: s.roster}) == nil
+}
+
+// runsOf returns a function, safe on any goroutine, that gives the runs that an answer has brought or completed.
+// Nothing is decoded that a server of the site has not signed.
+func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
+	var runs []run.Run
+	switch m := answer.(type) {
+	case *wire.Runs:
+		runs = slices.DeleteFunc(m.Runs, func(r run.Run) bool { return !s.everSealed(r) })
+	case *wire.Symbols:
+		if u.excluded.layer == nil {
+			break
+		}
+		phone := u.session.holder.Phone
+		page := u.excluded.spans[0].Page()
+		for _, sh := range m.Shares {
+			if sh.Valid() && page.Covers(sh.Block.Span) && sh.Proved(phone, roster.EverSealed{Roster: s.roster}) {
+				s.coded.add(phone, sh)
+			}
+		}
+		return s.coded.decoder(page)
+	}
+	return func() []run.Run { return runs }
+}
+
 func (s *Server) noteAnswered(u *upload) {
 	x := &u.session.holder.excluded
+	if layer := u.excluded.layer; layer != nil {
+		x.askedCoded[*layer] = x.askedCoded[*layer].Union(u.excluded.spans)
+		return
+	}
 	x.askedSpans = x.askedSpans.Union(u.excluded.spans)
 	if slices.ContainsFunc(u.excluded.marks, func(mark stock.Mark) bool { return s.examined[mark] != nil }) {
 		return
@@ -161,6 +207,9 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 		}
 	}
 	s.examined[stock.MarkOf(r)] = ids
+	if r.Parts().Has(run.Whole) {
+		s.coded.noteExamined(r.Seal.Span())
+	}
 }
 
 // releaseExcluded lets holders drop the excluded runs that nothing depends on any more.

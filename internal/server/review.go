@@ -33,6 +33,7 @@ func (s *Server) loadReview() {
 		s.reviewBytes += size
 	}
 	s.examined = map[stock.Mark][]event.ID{}
+	s.coded = excludedShares{}
 	s.quarantine()
 }
 

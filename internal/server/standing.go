@@ -149,7 +149,7 @@ func (s *Server) standing() Standing {
 func (s *Server) voided() (set event.Spans) {
 	if len(s.void) > 0 {
 		for _, h := range s.holders {
-			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Intersect(s.void))
+			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Union(h.Shares.Spans()).Intersect(s.void))
 		}
 	}
 	return set

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"lifeboat/internal/event"
 	"lifeboat/internal/planner"
 	"lifeboat/internal/run"
 	"lifeboat/internal/share"
@@ -51,6 +52,9 @@ func (s *Server) decoded(block share.Block, r run.Run, err error) {
 	s.decoding--
 	if err == nil && !s.genuine(r) {
 		err = share.ErrSpoiled
+		if s.everSealed(r) {
+			s.coded.sealedLate = s.coded.sealedLate.Union(event.Spans{block.Span})
+		}
 	}
 	s.pile.Decoded(block, err)
 	if err == nil {
