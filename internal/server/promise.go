@@ -17,7 +17,7 @@ type Promise struct {
 	PhonesCounted             int      `json:"phones_counted"`
 	CountedPhones             []string `json:"counted_phones"`
 	// NeverFreshest is those of the counted phones that are sent less, keep only some charts, had no room for the
-	// newest records, or have yet to sync with this server.
+	// newest records, or have yet to sync in this term.
 	NeverFreshest []string `json:"never_freshest"`
 	// PromisedUntil is set where phones have no room for all that closed while others were away. Later records need
 	// more phones, or the right ones.
@@ -28,6 +28,7 @@ type Promise struct {
 
 // A syncRecord is what one of a phone's syncs was to bring it up to.
 type syncRecord struct {
+	term    event.Term // between two terms, the phone may have synced with a server that had more
 	covered event.Spans
 	full    bool // it left out no plain copies, and the phone keeps every chart of them
 }
@@ -41,7 +42,7 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	for _, h := range s.holders {
 		if s.reliedOn(h) {
 			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: h.synced.covered}
-			c.NeverFreshest = !h.synced.full
+			c.NeverFreshest = !h.synced.full || h.synced.term != s.term
 			phones = append(phones, c)
 		}
 	}

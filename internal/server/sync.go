@@ -120,7 +120,7 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 	}
 	// A slow phone's bytes cost ten times another's. While pages close quickly, it is sent only their shares.
 	lean := h.Slow() && len(plan.Gifts) > 0 && s.busy(pages)
-	c.syncing = &syncRecord{covered: s.ledger.Held(s.extent), full: !lean && !c.appetite.Scoped}
+	c.syncing = &syncRecord{term: s.term, covered: s.ledger.Held(s.extent), full: !lean && !c.appetite.Scoped}
 	if lean {
 		window = len(pages)
 	}

@@ -56,7 +56,7 @@ func (r *Record) Kept(p Promise) (owed int, err error) {
 			owed++
 		}
 		for _, set := range r.weakestSets(w, fresh, lacking, needed) {
-			if !r.decodes(w, trial{disks: set, before: forever, void: p.Void, symbols: share.Enough}) {
+			if !r.decodes(w, trial{disks: set, before: forever, symbols: share.Enough}) {
 				return owed, finding(ErrHidden, "any %d phones are said to be enough, but %v cannot give %s, though the first has synced since", needed, namesOf(set), w)
 			}
 		}
