@@ -139,7 +139,8 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	return e.ID, nil
 }
 
-// WriteState says how far an event has got, and how many phones keep it. The state is empty if the server lacks it.
+// WriteState says how far an event has got, and how many phones keep it: as copies, and as shares too if those
+// alone make it safe. The state is empty if the server lacks it.
 func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, copies int) {
 	s.commit()
 	stamps := s.provable(id)
@@ -147,8 +148,10 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 		return "", at, 0
 	}
 	at = stamps[0]
+	position := event.Spans{at.Span()}
+	coded := len(s.safeInShares(position)) > 0
 	for _, h := range s.holders {
-		if len(s.kept(h, event.Spans{at.Span()})) > 0 {
+		if len(s.kept(h, position)) > 0 || coded && h.keeps() && h.ownShares.Overlaps(at.Span()) {
 			copies++
 		}
 	}
