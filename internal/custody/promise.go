@@ -30,7 +30,7 @@ type Promise struct {
 
 // Promise works out the least that can be promised. Pages that were stamped before a time, in Unix seconds, are old:
 // that is as long ago as a counted phone may have been away.
-func (t *Tally) Promise(phones []Candidate, oldBefore int64) Promise {
+func (t *Tally) Promise(phones []Candidate, oldBefore int64, openedAt func(event.Term) int64) Promise {
 	thick := t.Thick()
 	due := t.pages.Where(func(i int) bool { return t.thick(i) && t.pages[i].Time < oldBefore })
 	counted := t.counted(phones, thick, due)
@@ -62,13 +62,23 @@ func (t *Tally) Promise(phones []Candidate, oldBefore int64) Promise {
 	}
 	for n, i := range firsts {
 		if slices.Max(takes[n][:]) > p.Needed {
-			before := min(t.pages[i-1].Time, t.pages[i].Time)
+			before := t.begins(i, openedAt)
 			p.Until = min(cmp.Or(p.Until, before), before)
 		} else {
 			p.NeededForEssentials = max(p.NeededForEssentials, takes[n][share.Essentials])
 		}
 	}
 	return p
+}
+
+// begins is a time before which nothing in a page was stamped. It is never zero. Terms can overlap, so the page
+// before it tells that only if it is of the same term.
+func (t *Tally) begins(page int, openedAt func(event.Term) int64) int64 {
+	term, previous := t.pages[page].Span.Term, &t.pages[page-1]
+	if previous.Span.Term == term {
+		return max(1, min(previous.Time, t.pages[page].Time))
+	}
+	return max(1, openedAt(term))
 }
 
 // counted is the phones that have their part of every page that is due, and of some thick page if there is one.

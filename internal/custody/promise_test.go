@@ -40,7 +40,7 @@ func TestWhatIsPromisedFollowsWhatEachPhoneSynced(t *testing.T) {
 		for _, p := range phones {
 			tally.Add(p.Keeper)
 		}
-		got := tally.Promise(phones, 250)
+		got := tally.Promise(phones, 250, nil)
 		if got.Needed != 2 || len(got.Counted) != len(phones) || got.Until != c.until || got.Counted[0].NeverFreshest != c.neverFreshest {
 			t.Errorf("%s: any %d of %d, until %d", name, got.Needed, len(got.Counted), got.Until)
 		}

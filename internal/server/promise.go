@@ -46,7 +46,7 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 			phones = append(phones, c)
 		}
 	}
-	made := tally.Promise(phones, s.absentBefore()/1000)
+	made := tally.Promise(phones, s.absentBefore()/1000, s.roster.OpenedAt)
 	p.PhonesNeeded = made.Needed
 	p.PhonesNeededForEssentials = made.NeededForEssentials
 	p.PhonesCounted = len(made.Counted)
