@@ -160,7 +160,9 @@ func (a *App) report(out phone.Output) {
 // touch notes that an entry was filed in a chart or, if there is none, that the chart changed in some other way.
 func (a *App) touch(entity event.Entity, e *event.Entry) {
 	a.behind.counted = false
-	a.open.touch(entity, e)
+	if a.open.touch(entity, e) {
+		a.version++
+	}
 	if a.board.shows(entity) || a.cabinet.Card(entity).Depth == cabinet.Full {
 		a.board.touch(entity, e, a.routine(e))
 	}

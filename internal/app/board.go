@@ -62,6 +62,7 @@ func (b *board) save(st store.Store) int {
 // stay has the most records and gets the most new ones, so folding each at once would keep a phone busy.
 const (
 	waitPerRecord = 10 * time.Millisecond
+	redrawEvery   = 2 * time.Second // lines that wait are folded together, so that the board is drawn once for them
 	longestWait   = 12 * time.Second
 )
 
@@ -77,7 +78,7 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 	case clinic.Observation(kind) && l.Patient.Missing == 0 && !slices.ContainsFunc(l.Alerts, restsOnObservations):
 	case clinic.Observation(kind) || kind == clinic.KindDose || kind == clinic.KindOrder || kind == clinic.KindSurgery:
 		if _, waiting := b.later[entity]; !waiting {
-			b.later[entity] = time.Now().Add(min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait))
+			b.later[entity] = time.Now().Add(min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
 		}
 	default:
 		b.stale[entity] = true

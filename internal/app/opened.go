@@ -36,9 +36,11 @@ func (o *opened) has(entity event.Entity) bool {
 	return slices.Contains(o.entities, entity) || slices.Contains(o.units, entity)
 }
 
-func (o *opened) touch(entity event.Entity, e *event.Entry) {
+// touch notes an entry, and reports whether the chart may read differently for it.
+func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 	if slices.ContainsFunc(o.entities, func(one event.Entity) bool { return clinic.AreKin(one, entity) }) {
 		o.patient = nil
+		changed = true
 		if e != nil && e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
 			o.moreNews = o.moreNews || len(o.news) == mostNews
 			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], *e)
@@ -48,7 +50,9 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) {
 		}
 	} else if clinic.TypeOf(entity) == clinic.UnitType && o.patient != nil && len(o.patient.Transfusions) > 0 {
 		o.patient = nil
+		changed = true
 	}
+	return changed
 }
 
 // news tells someone who is filling in a form of what others have written since the chart was shown to them.

@@ -21,7 +21,8 @@ const (
 // pace is when the recurring jobs were last done, and what is left to do.
 type pace struct {
 	synced time.Time
-	unread int // entries
+	unread int    // entries
+	lacks  string // as the screens were last told
 
 	term  event.Term
 	asOf  int64
@@ -76,6 +77,10 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.catchUp(engine)
 	if len(a.board.stale) == 0 {
 		save = a.save(engine, until)
+	}
+	if lacks := a.boardLacks(engine); lacks != a.pace.lacks {
+		a.pace.lacks = lacks
+		a.version++
 	}
 	status = a.status()
 	status.Busy = a.pace.unread > 0 && !waiting || len(a.board.stale) > 0 || a.saving.step != nil
@@ -143,7 +148,6 @@ func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, in
 	a.saving.filed += len(entries)
 	a.saving.unsaved = true
 	a.behind.counted = false
-	a.version++
 }
 
 // fold brings stale lines of the board up to date, at least one.

@@ -154,3 +154,14 @@ func TestChangesThatWereNotSignedAreRefused(t *testing.T) {
 		t.Errorf("another key: got %v", err)
 	}
 }
+
+func TestEveryWardThatClaimsAPatientIsOnTheirLine(t *testing.T) {
+	s := newSite(t)
+	s.Write(1, "P-1", "register", `{}`)
+	s.Offline(2)
+	s.Write(1, "P-1", "move", `{"ward":"A"}`)
+	s.Write(2, "P-1", "move", `{"ward":"B"}`)
+	if got := s.afresh().Lines[0].Wards; !slices.Equal(got, []string{"A", "B"}) {
+		t.Errorf("got %q", got)
+	}
+}

@@ -48,26 +48,23 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		return entries, err
 	}
 	family, err := s.Family(key)
+	var unsuited []event.Entity
 	for _, sum := range family {
-		if !sum.InCare() {
-			continue
-		}
-		use.Charts = append(use.Charts, sum.Chains...)
-		use.Wards = append(use.Wards, sum.Place.Ward)
-		if sum.Home != nil {
-			use.Wards = append(use.Wards, sum.Home.Ward)
-		}
-		for _, rival := range sum.Rivals {
-			use.Wards = append(use.Wards, rival.Place.Ward)
+		if sum.InCare() {
+			use.Charts = sum.Chains
+			use.Wards = append(use.Wards, sum.wards()...)
 		}
 		for _, alert := range sum.Alerts {
-			if alert.Kind != AlertMismatch || alert.Acknowledged {
-				continue
-			}
-			for _, unit := range transfused[alert.Events[0]] {
-				use.Charts = append(use.Charts, s.Kin(unit)...)
+			if alert.Kind == AlertMismatch && !alert.Acknowledged {
+				unsuited = append(unsuited, transfused[alert.Events[0]]...)
 			}
 		}
+	}
+	if len(use.Charts) == 0 {
+		return use, err
+	}
+	for _, unit := range unsuited {
+		use.Charts = slices.Concat(use.Charts, s.Kin(unit))
 	}
 	return use, err
 }

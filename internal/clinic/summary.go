@@ -86,9 +86,18 @@ func (sum *Summary) withholdGroup() {
 
 // InWard reports whether a ward's board has the patient, while they are in care.
 func (sum Summary) InWard(ward string) bool {
-	return SameWard(sum.Place.Ward, ward) || sum.Home != nil && SameWard(sum.Home.Ward, ward) ||
-		slices.ContainsFunc(sum.Claimed, func(claimed string) bool { return SameWard(claimed, ward) }) ||
-		slices.ContainsFunc(sum.Rivals, func(rival Rival) bool { return SameWard(rival.Place.Ward, ward) })
+	return slices.ContainsFunc(sum.wards(), func(own string) bool { return SameWard(own, ward) })
+}
+
+func (sum Summary) wards() []string {
+	wards := append([]string{sum.Place.Ward}, sum.Claimed...)
+	if sum.Home != nil {
+		wards = append(wards, sum.Home.Ward)
+	}
+	for _, rival := range sum.Rivals {
+		wards = append(wards, rival.Place.Ward)
+	}
+	return wards
 }
 
 // InCare reports whether the patient is on the boards. A wristband that may be on two people stays there after a

@@ -53,11 +53,14 @@ func (s *Server) onAskList(c *session, m *wire.AskList) {
 	}
 	asked := listAsked{session: c, have: m.Have}
 	if m.Fresh {
-		asked.version = s.ledger.Version()
+		asked.version = s.listVersion()
 	}
 	s.listing.askers = slices.DeleteFunc(s.listing.askers, func(a listAsked) bool { return a.session == c || a.session.closed })
 	s.listing.askers = append(s.listing.askers, asked)
 }
+
+// listVersion rises with whatever can change a list: the history, or the wards that have phones.
+func (s *Server) listVersion() uint64 { return s.ledger.Version() + uint64(s.roster.Vector().Len()) }
 
 // sendLists answers those that have asked. While a rebuild needs the channel, they wait.
 func (s *Server) sendLists() {
@@ -111,7 +114,7 @@ func (s *Server) renewList() {
 	asOf := s.present()
 	was := l.basis
 	now := listBasis{known: s.ledger.Known(), held: s.ledger.Held(s.ledger.Known()), versions: was.versions}
-	now.version = s.ledger.Version()
+	now.version = s.listVersion()
 	now.shared = s.sharedVersion()
 	now.wards = roster.Wards(slices.Values(s.roster.Members()))
 	if !slices.Equal(now.wards, was.wards) {

@@ -220,3 +220,13 @@ func TestChartsOutlastTheLossOfTheContentsUntilThereIsAList(t *testing.T) {
 		t.Error("a chart with no card is kept for ever")
 	}
 }
+
+func TestAChartThatWasOnlyLookedUpIsBehind(t *testing.T) {
+	c := open(memstore.New())
+	c.Adopt(&census.List{Header: census.Header{Held: event.Spans{{Term: term, From: 1, To: 9}}}}, 1, "A", 0)
+	c.Follow(away, 0)
+	c.FileWrite(chartOf(ours)[0].Event, 0)
+	if !c.Behind(away) || c.Behind(ours) {
+		t.Errorf("behind on a key with an unknown past: %v; on a new patient: %v", c.Behind(away), c.Behind(ours))
+	}
+}

@@ -49,8 +49,8 @@ func (card *Card) doubt() {
 func (c *Cabinet) card(entity event.Entity, now int64) *Card {
 	card := c.cards[entity]
 	if card == nil {
-		card = &Card{Entity: entity, Vouched: c.listedThrough()} // if it has a past, its chart will lack a beginning
-		for _, kin := range c.kin().Kin(entity) {                // a new spelling of a key is part of the same chart
+		card = &Card{Entity: entity}
+		for _, kin := range c.kin().Kin(entity) { // a new spelling of a key is part of the same chart
 			card.Depth = max(card.Depth, c.Card(kin).Depth)
 		}
 		c.cards[entity] = card

@@ -90,9 +90,8 @@ func charted(entity event.Entity) bool {
 // unit is followed, since a bag that was used long ago must still draw a warning.
 func (c *Cabinet) meet(card *Card, e *event.Entry, ours func() bool) {
 	news := !c.list.Header.Held.Has(e.Position)
-	begins := clinic.KindOf(e.Kind) == clinic.KindRegister || clinic.KindOf(e.Kind) == clinic.KindBloodReceive
-	if !card.Met && (!news || !begins) {
-		card.Vouched = event.Position{}
+	if news {
+		c.noteBeginning(card, e.Kind)
 	}
 	switch {
 	case card.Depth == Full:
@@ -111,6 +110,14 @@ func (c *Cabinet) meet(card *Card, e *event.Entry, ours func() bool) {
 		card.Owed = true
 	default:
 		c.file(card, e)
+	}
+}
+
+// noteBeginning takes a chart that starts after the list, with the record that charts start with, to have no past.
+// If it has one, the next list shows that.
+func (c *Cabinet) noteBeginning(card *Card, kind string) {
+	if meant := clinic.KindOf(kind); !card.Met && (meant == clinic.KindRegister || meant == clinic.KindBloodReceive) {
+		card.Vouched = c.listedThrough()
 	}
 }
 
@@ -137,6 +144,7 @@ func (c *Cabinet) FileChart(chart phone.Chart, now int64) {
 func (c *Cabinet) FileWrite(e event.Event, now int64) {
 	for _, entity := range e.Entities {
 		c.Follow(entity, now)
+		c.noteBeginning(c.cards[entity], e.Kind)
 		c.file(c.cards[entity], &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
 	}
 }

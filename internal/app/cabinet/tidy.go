@@ -111,9 +111,20 @@ func (c *Cabinet) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{
 		for _, most := range []Need{Spare, Wanted} {
 			c.shed(func(card *Card) bool { return card.Depth != Unfollowed && need(card.Entity) <= most }, c.unfollow)
 		}
-		if c.Bytes() < c.space.room/recentStep {
-			c.space.recent = min(mostRecent, c.space.recent*recentStep)
+		c.relax(need)
+	}
+}
+
+// relax lets charts grow again once those that are in use leave plenty of room. The others fill whatever is left.
+func (c *Cabinet) relax(need func(event.Entity) Need) {
+	inUse := 0
+	for _, card := range c.cards {
+		if need(card.Entity) > Spare || c.listed(card) {
+			inUse += card.Size
 		}
+	}
+	if inUse < c.space.room/3 {
+		c.space.recent = min(mostRecent, c.space.recent*recentStep)
 	}
 }
 

@@ -3,7 +3,8 @@
 //
 //   go run ./internal/drill/workload/dump -events 1260000 > events.jsonl && node web/test/speed/closed.js events.jsonl
 //
-// The seconds of live writes may follow. The default is 600.
+// The seconds of live writes may follow (600), and then how many other phones hold copies (2). With few, the app must
+// itself take copies of most writes.
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
@@ -12,6 +13,7 @@ import { commandLinePhone, load, phonesWard, serversWard } from "../ward.js";
 
 const ward = "ward-3";
 const liveSeconds = Number(process.argv[3] ?? 600);
+const holders = Number(process.argv[4] ?? 2);
 const lines = readFileSync(process.argv[2] ?? "", "utf8")
   .trim()
   .split("\n");
@@ -19,7 +21,7 @@ const live = lines.splice(-60 * liveSeconds);
 const whileClosed = lines.splice(lines.length / 2);
 
 /**
- * Watches the board until it is the server's and says so, for at most two minutes.
+ * Watches the board until it is the server's and says so, for at most a minute.
  * @param {string} what
  * @param {Phone} phone
  * @param {{ shown: string, count: number }} want
@@ -32,7 +34,7 @@ async function timeCatchingUp(what, phone, want, from) {
     await sleep(250);
     got = await phonesWard(phone);
     if (got.shown !== want.shown && got.lacks === "") silentlyWrong++;
-  } while ((got.shown !== want.shown || got.lacks !== "") && performance.now() - from < 120_000);
+  } while ((got.shown !== want.shown || got.lacks !== "") && performance.now() - from < 60_000);
   const seconds = ((performance.now() - from) / 1000).toFixed(1);
   const sheet = await phonesWard(phone, "handover");
   console.log(`${what}: after ${seconds} s, ${got.count} patients against the server's ${want.count}`);
@@ -61,10 +63,10 @@ async function spent(phone) {
   return total;
 }
 
+process.setMaxListeners(holders + 10); // each phone is ended at exit
 const site = await Site.found();
 const writer = (await commandLinePhone(site, "writer")).stdin;
-await commandLinePhone(site, "holder-1");
-await commandLinePhone(site, "holder-2");
+for (let n = 1; n <= holders; n++) await commandLinePhone(site, `holder-${n}`);
 await load(site, writer, lines);
 const phone = await Phone.enrol(site, { name: "browser", carer: "Amina", ward });
 const joined = performance.now();
