@@ -29,7 +29,8 @@ type Thinner func([]event.Entry) []event.Entry
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
 // The extent is every position that is known to have been stamped. With no thinner, it gives every entry.
 func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin Thinner) func() (Chart, error) {
-	v, number := l.View(), l.numberOf(entity)
+	number := l.numberOf(entity)
+	v := l.viewOf(l.files.charts.within(l.inOrder(), number))
 	return func() (Chart, error) {
 		r := chartReader{View: v, entity: entity, number: number, unnamed: extent.Minus(v.known)}
 		return r.read(thin)
@@ -119,7 +120,8 @@ func (r *chartReader) setAside(entries []event.Entry, moved bool) int {
 
 // Entries is Chart for a caller who needs only the entries.
 func (l *Ledger) Entries(entity event.Entity) func() ([]event.Entry, error) {
-	v, number := l.View(), l.numberOf(entity)
+	number := l.numberOf(entity)
+	v := l.viewOf(l.files.charts.within(l.inOrder(), number))
 	return func() ([]event.Entry, error) {
 		entries, err := v.chain(entity, number)
 		return v.order.Arrange(entries), err
@@ -137,7 +139,7 @@ func (l *Ledger) numberOf(entity event.Entity) chartNumber {
 // chain is an entity's entries in position order.
 func (v *View) chain(entity event.Entity, number chartNumber) (entries []event.Entry, err error) {
 	entries = slices.Grow(entries, v.lengthOf(number))
-	for _, s := range v.sheets {
+	for _, s := range v.files.charts.within(v.sheets, number) {
 		if entries, err = v.files.chart(entries, s, entity, number); err != nil {
 			return nil, err
 		}
@@ -149,7 +151,7 @@ func (v *View) chain(entity event.Entity, number chartNumber) (entries []event.E
 // memory. Growing a long list costs as much as reading it.
 func (v *View) lengthOf(number chartNumber) int {
 	filed, unfiled := 0, 0
-	for _, s := range v.sheets {
+	for _, s := range v.files.charts.within(v.sheets, number) {
 		filed += s.lengthOf(number)
 		unfiled += len(s.entries)
 	}

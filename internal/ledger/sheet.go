@@ -95,7 +95,7 @@ func (s *summary) baseDraft(name string, page event.Span, items []stock.Item, ch
 		groups: make([]group, len(s.Entities)), authors: make([]event.ID, len(s.Authors)),
 	}
 	for i, entity := range s.Entities {
-		b.groups[i] = group{chart: charts.give(entity), place: uint32(i), length: s.Lengths[i]}
+		b.groups[i] = group{chart: charts.give(entity, page), place: uint32(i), length: s.Lengths[i]}
 	}
 	slices.SortFunc(b.groups, func(a, b group) int { return cmp.Compare(a.chart, b.chart) })
 	for i := range s.Authors {

@@ -13,7 +13,7 @@ const largeBody = 4 << 10
 // large bodies that it would keep from being freed.
 func (l *Ledger) ChartBytes(entity event.Entity) (size int64) {
 	number := l.numberOf(entity)
-	for _, s := range l.inOrder() {
+	for _, s := range l.files.charts.within(l.inOrder(), number) {
 		size += s.bytesOf(number)
 		for i := range s.entries {
 			if e := &s.entries[i]; len(e.Body) >= largeBody && slices.Contains(e.Entities, entity) {

@@ -36,15 +36,15 @@ func (l *Ledger) Filling() (page event.Span, bytes int) {
 func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
 	t := l.open
 	t.last.Seq++
+	page := t.last.Page()
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
 	for i, entity := range e.Entities {
-		chart := l.files.charts.give(entity)
+		chart := l.files.charts.give(entity, page)
 		t.counts[chart]++
 		entry.Counts[i] = t.counts[chart]
 		l.touch(chart)
 	}
-	page := t.last.Page()
 	s := l.sheets[page]
 	if s == nil {
 		s, t.hash = &sheet{page: page, entries: make([]event.Entry, 0, page.Len())}, sha256.New()

@@ -22,10 +22,13 @@ type View struct {
 func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
 
 // View takes a snapshot.
-func (l *Ledger) View() *View {
-	v := &View{files: l.files, sheets: slices.Clone(l.inOrder()), order: l.stamps.Order(), known: l.known}
-	if filling, _ := l.Filling(); l.sheets[filling] != nil {
-		v.sheets[v.find(filling)] = new(*l.sheets[filling])
+func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
+
+func (l *Ledger) viewOf(sheets []*sheet) *View {
+	v := &View{files: l.files, sheets: slices.Clone(sheets), order: l.stamps.Order(), known: l.known}
+	filling, _ := l.Filling()
+	if i := v.find(filling); i < len(sheets) && sheets[i].page == filling {
+		v.sheets[i] = new(*sheets[i])
 	}
 	return v
 }

@@ -45,6 +45,10 @@ func (s *Server) bindPages() {
 		s.ledger.Shelve(maxInMemory)
 		return
 	}
+	presses := s.cfg.Workers // syncs wait for these pages
+	if working {
+		presses = max(1, presses-1)
+	}
 	s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool {
 		if (working || !s.durable) && page.Term != s.term || s.ledger.Absorbing(page) || slices.Contains(s.inPress, page) {
 			return false
@@ -53,7 +57,7 @@ func (s *Server) bindPages() {
 			return true
 		}
 		stretches := s.loose(page)
-		if len(stretches) > 0 && len(s.inPress) >= max(1, s.cfg.Workers-1) {
+		if len(stretches) > 0 && len(s.inPress) >= presses {
 			return false
 		}
 		if len(stretches) > 0 {
