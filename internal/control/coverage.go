@@ -22,19 +22,36 @@ type Coverage struct {
 	Essential       Positions // held, or named and not of an essential kind
 }
 
-// Positions travel in their binary form, since thin coverage can have a hundred thousand spans.
-type Positions struct{ event.Spans }
+// Positions travel in their binary form, and a page at a time: a large site that has only its essentials has three
+// million spans, which its server should not have to join.
+type Positions struct {
+	event.Spans
+	pages []event.Spans // more of them, which the reader joins to the rest
+}
 
-// MarshalJSON gives a string in base 64.
-func (p Positions) MarshalJSON() ([]byte, error) { return json.Marshal(p.Append(nil)) }
+// MarshalJSON gives a list of strings in base 64.
+func (p Positions) MarshalJSON() ([]byte, error) {
+	parts := [][]byte{p.Append(nil)}
+	for _, page := range p.pages {
+		parts = append(parts, page.Append(nil))
+	}
+	return json.Marshal(parts)
+}
 
 // UnmarshalJSON reads what MarshalJSON wrote.
 func (p *Positions) UnmarshalJSON(text []byte) error {
-	var data []byte
-	if err := json.Unmarshal(text, &data); err != nil {
+	var parts [][]byte
+	if err := json.Unmarshal(text, &parts); err != nil {
 		return err
 	}
-	return p.UnmarshalBinary(data)
+	sets := make([]event.Spans, len(parts))
+	for i, data := range parts {
+		if err := sets[i].UnmarshalBinary(data); err != nil {
+			return err
+		}
+	}
+	*p = Positions{Spans: event.SpansOf(slices.Concat(sets...)...)}
+	return nil
 }
 
 // Coverage asks what the server has. A spare answers with what it has copied.
@@ -57,13 +74,9 @@ func (h handlers) coverage(ctx context.Context, _ struct{}) (c Coverage, err err
 		return c, err
 	}
 	c.State, c.Missing, c.Events = snapshot.Standing().State, snapshot.Standing().Missing, snapshot.Events()
-	var held, essential []event.Spans
 	for _, page := range snapshot.Pages() {
-		held, essential = append(held, page.Held), append(essential, page.Essential)
+		c.Held.pages = append(c.Held.pages, page.Held)
+		c.Essential.pages = append(c.Essential.pages, page.Essential)
 	}
-	c.Held, c.Essential = joined(held), joined(essential)
 	return c, nil
 }
-
-// joined allocates once, since a large site that has only its essentials has a million spans.
-func joined(sets []event.Spans) Positions { return Positions{event.SpansOf(slices.Concat(sets...)...)} }

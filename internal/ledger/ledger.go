@@ -160,6 +160,21 @@ func (l *Ledger) Held(set event.Spans) (held event.Spans) {
 	return held
 }
 
+// CountHeld is the length of Held. It does not visit the thousands of stretches of each page that has only its essentials.
+func (l *Ledger) CountHeld(set event.Spans) (n int) {
+	for piece := range set.ByPage() {
+		s := l.sheets[piece.Page()]
+		switch {
+		case s == nil || s.heldCount == 0:
+		case piece.Covers(s.held.Hull()):
+			n += s.heldCount
+		default:
+			n += s.held.Within(piece).Len()
+		}
+	}
+	return n
+}
+
 // Holds reports whether the body at a position is held.
 func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(at) }
 

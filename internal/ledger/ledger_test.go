@@ -106,6 +106,11 @@ func (f *fixture) check(held func(event.Entry) bool) {
 			f.t.Fatalf("the chart of %v is wrong, or not listed", patient(n))
 		}
 	}
+	for _, set := range []event.Spans{f.Known(), {{Term: smallTerm, From: 10, To: 100}}} {
+		if got, want := f.CountHeld(set), f.Held(set).Len(); got != want {
+			f.t.Fatalf("%d entries are counted as held, and %d listed", got, want)
+		}
+	}
 	for _, e := range f.entries {
 		if stamps := f.Stamps(e.ID); !slices.Equal(stamps, []event.Position{e.Position}) {
 			f.t.Fatalf("%v is at %v, and not at %v", e.ID, stamps, e.Position)

@@ -60,7 +60,7 @@ func (s *Server) Exposure() Exposure {
 	pages, loose := s.catalogue()
 	tally := s.tally(pages, s.reliedOn)
 	online := s.tally(pages, func(h *holder) bool { return s.reliedOn(h) && h.session != nil })
-	without := func(plain, coded event.Spans) int { return s.ledger.Held(s.extent.Minus(plain).Minus(coded)).Len() }
+	without := func(plain, coded event.Spans) int { return s.ledger.CountHeld(s.extent.Minus(plain).Minus(coded)) }
 	x := Exposure{
 		Server: without(copies[0], tally.Outlives(0)), OnePhone: without(copies[1], tally.Outlives(1)),
 		TwoPhones: without(copies[2], tally.Outlives(2)), Away: without(connected.Top(), online.Outlives(0)),

@@ -85,7 +85,7 @@ func (o *outbox) took(writes int, more bool) (heard bool) {
 // declareOutbox takes what a phone's first report in the term says of its writes.
 func (s *Server) declareOutbox(c *session, m *wire.Report) {
 	h, o := c.holder, &c.outbox
-	unheld := o.stamped.Len() - s.ledger.Held(o.stamped).Len()
+	unheld := o.stamped.Len() - s.ledger.CountHeld(o.stamped)
 	o.owed = max(m.Local, 0) + unheld
 	o.resent = (m.Resent || unheld > 0) && !h.heldBack
 	o.declared = s.now.Mono
@@ -124,7 +124,7 @@ func (s *Server) outboxesComing() bool {
 			return false
 		}
 		awaited := !o.lengthy && (h.awaitedUntil == 0 || s.now.Mono < h.awaitedUntil)
-		return awaited || s.ledger.Held(o.stamped).Len() < o.stamped.Len()
+		return awaited || s.ledger.CountHeld(o.stamped) < o.stamped.Len()
 	})
 }
 

@@ -90,11 +90,8 @@ func (s *Server) rebuilding() bool {
 
 // missing counts the positions that exist and are not held, and how many of them are written off.
 func (s *Server) missing() (all, writtenOff int) {
-	for piece := range s.extent.ByPage() {
-		all += piece.Len() - s.ledger.HeldIn(piece.Page()).Len()
-	}
 	off := s.roster.WrittenOff().Intersect(s.extent)
-	return all, off.Len() - s.ledger.Held(off).Len()
+	return s.extent.Len() - s.ledger.CountHeld(s.extent), off.Len() - s.ledger.CountHeld(off)
 }
 
 func (s *Server) state() State { return s.stateGiven(s.rollCall) }

@@ -18,6 +18,6 @@ func (s *Server) awaitsStragglers() bool {
 			return false
 		}
 		has := h.Holdings.Whole.Intersect(s.extent)
-		return s.ledger.Held(has).Len() < has.Len()
+		return s.ledger.CountHeld(has) < has.Len()
 	})
 }
