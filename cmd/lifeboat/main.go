@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 		newVerifyCommand(),
 		newKitCommand(),
+		newRetireCommand(),
 		newRevokeCommand(),
 		newReviewCommand(),
 		newWriteOffCommand(),

@@ -19,6 +19,7 @@ import (
 	"lifeboat/internal/phonehost/lines"
 	"lifeboat/internal/store"
 	"lifeboat/internal/store/diskstore"
+	"lifeboat/internal/wake"
 )
 
 const (
@@ -26,6 +27,9 @@ const (
 	// lastFlush is how long a signalled phone waits for its disk to take the last lines that it read.
 	lastFlush = 5 * time.Second
 )
+
+// errRetired ends a run whose store is to be deleted.
+var errRetired = errors.New("the phone has retired")
 
 type phoneRunOptions struct {
 	dir     string
@@ -84,7 +88,13 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, st.Close()) }()
+	defer func() {
+		if closed := st.Close(); errors.Is(err, errRetired) {
+			err = confirm(cmd, folder.ErasePhone(o.dir), "This phone has been retired, and has erased itself.")
+		} else {
+			err = errors.Join(err, closed)
+		}
+	}()
 	engine, err := phonehost.OpenEngine(st, cfg)
 	switch {
 	case errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0:
@@ -98,7 +108,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	return o.host(cmd, engine, st)
 }
 
-// host feeds the engine from standard input until the command is signalled.
+// host feeds the engine from standard input until the command is signalled, or the phone has retired.
 func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.Store) error {
 	desk := lines.NewDesk(cmd.OutOrStdout(), newLog(cmd))
 	host := phonehost.Start(engine, phonehost.Config{
@@ -111,10 +121,14 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.
 			newLog(cmd).Error("cannot read standard input; the phone runs on", "error", err)
 		}
 	}()
-	<-cmd.Context().Done()
+	for !host.Needs().Retired && wake.After(cmd.Context(), time.Second) {
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastFlush)
 	defer cancel()
 	defer desk.Finish(ctx)
+	if host.Needs().Retired {
+		return errRetired
+	}
 	return host.Flush(ctx)
 }
 

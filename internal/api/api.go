@@ -83,6 +83,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /enrolment-lists", token.Operator, readList)
 	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /revocations", token.Operator, a.revoke)
+	route("POST /retirements", token.Operator, a.retire)
 	route("POST /write-offs", token.Operator, a.writeOff)
 	route("POST /kit-checks", token.Operator, a.checkKit)
 	route("GET /session", token.Monitor, a.session)

@@ -99,6 +99,14 @@ func (a *api) revoke(w http.ResponseWriter, r *http.Request) error {
 	return a.act(w, r, func(s *server.Server) error { return s.Revoke(in.Phone) })
 }
 
+func (a *api) retire(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Phone string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.Retire(in.Phone) })
+}
+
 func (a *api) slips(w http.ResponseWriter, r *http.Request) error {
 	var slips []server.Slip
 	var errSlips error

@@ -21,6 +21,9 @@ type Status struct {
 	Refused    bool        `json:"refused"` // the server will have nothing to do with this phone
 	Erased     bool        `json:"erased"`  // the browser has deleted its records, and no other field is set
 	Rebuilding bool        `json:"rebuilding"`
+	WaitingFor int         `json:"waiting_for"` // how many more phones the server needs for its rebuild
+	Retiring   bool        `json:"retiring"`
+	Retired    bool        `json:"retired"` // the page must delete the store
 	AsOf       int64       `json:"as_of"`
 	Phones     int         `json:"phones"`
 	Bytes      int64       `json:"bytes"`
@@ -50,6 +53,10 @@ func (a *App) status() Status {
 		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
 		Reading: a.pace.unread > farBehind, Version: a.version,
 	}
+	needs := a.host.Needs()
+	s.WaitingFor = needs.WaitingFor
+	s.Retiring = needs.Retiring
+	s.Retired = needs.Retired
 	s.Clock = a.clock(engine)
 	s.Zone = a.setting(roster.SettingZone)
 	for _, l := range a.board.Lines {

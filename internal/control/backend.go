@@ -44,6 +44,7 @@ func routes(dir string, backend Backend) http.Handler {
 	wardCommand.handle(mux, h.changeWard)
 	inviteCommand.handle(mux, h.invite)
 	revokeCommand.handle(mux, h.revoke)
+	retireCommand.handle(mux, h.retire)
 	revokeServerCommand.handle(mux, h.revokeServer)
 	slipsCommand.handle(mux, h.slips)
 	cancelSlipCommand.handle(mux, h.cancelSlip)

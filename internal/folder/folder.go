@@ -42,6 +42,9 @@ func OpenPhone(dir string, options diskstore.Options) (*diskstore.Store, error) 
 	return st, explainLock(err, dir, "phone")
 }
 
+// ErasePhone deletes the store of a phone that has retired, with its key.
+func ErasePhone(dir string) error { return os.RemoveAll(filepath.Join(dir, phoneDir)) }
+
 func explainLock(err error, dir, owner string) error {
 	if errors.Is(err, durable.ErrLocked) {
 		return inUseError{dir: dir, owner: owner}

@@ -62,14 +62,19 @@ func endsItsTerm(it stock.Item, known event.Spans) bool {
 // onErase empties a revoked phone of what is safe without it. A revocation needs no kit, so it must never be a way to
 // destroy history: the outbox stays with its receipts, and so does all that has not been released.
 func (p *Phone) onErase(m *wire.Erase) {
-	if !p.link.revoked {
-		return
+	if m.Last {
+		p.retire(m.Release)
+	} else if p.link.revoked {
+		p.erase(m.Release)
 	}
-	p.setDuty(p.state.Duty.Minus(m.Release))
+}
+
+func (p *Phone) erase(released event.Spans) {
+	p.setDuty(p.state.Duty.Minus(released))
 	stamped := p.outbox.stamped()
 	for _, it := range p.stock.Items() {
 		switch {
-		case !m.Release.Covers(it.Span):
+		case !released.Covers(it.Span):
 		case stamped.Overlaps(it.Span):
 			p.shrink(it, run.Index)
 		default:
@@ -77,7 +82,7 @@ func (p *Phone) onErase(m *wire.Erase) {
 		}
 	}
 	for _, it := range slices.Clone(p.shares.Items()) {
-		if m.Release.Covers(it.Block.Span) {
+		if released.Covers(it.Block.Span) {
 			p.shares.Remove(it.Block)
 		}
 	}

@@ -30,6 +30,7 @@ type link struct {
 	lag                 time.Duration // how long the slowest recent answer took
 	hushed              bool          // it pings less often
 	rebuilding          bool
+	waitingFor          int // more phones, before the server can rebuild
 
 	waiting    bool // for an AskOutbox
 	unanswered int
@@ -162,6 +163,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	case *wire.Ping:
 		p.link.rebuilding = m.Rebuilding
 		p.link.hushed = m.Hush
+		p.link.waitingFor = m.WaitingFor
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

@@ -14,6 +14,7 @@ import (
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
@@ -97,6 +98,7 @@ type Phone struct {
 	itemsAtSync int
 	shareUnread bool // a share could not be read when it was asked for
 	scrubs      int
+	erased      bool // it has retired, and takes no more writes
 	out         Output
 }
 
@@ -142,6 +144,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
 	}
 	p.purging = purging
+	p.erased = pack.Load(st, erasedKey, new(bool)) == nil
 	p.stock.Salvage(p.roster)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
@@ -159,6 +162,9 @@ func neededAtBoot(key string) bool {
 func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if p.mirror != nil {
 		return event.ID{}, errMirror
+	}
+	if p.erased {
+		return event.ID{}, errRetired
 	}
 	if err := w.Check(); err != nil {
 		return event.ID{}, err

@@ -29,6 +29,8 @@ type Change struct {
 	Cancel       *Cancellation `cbor:"23,keyasint,omitempty"`
 	// BeganSmall is the founder's note that the site made its first record with fewer than three phones.
 	BeganSmall bool `cbor:"24,keyasint,omitempty"`
+	// Retire names a phone whose user is leaving. Nothing rests on it from then on.
+	Retire event.PhoneID `cbor:"26,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
@@ -39,6 +41,8 @@ type Change struct {
 	Superseded bool `cbor:"32,keyasint,omitempty"`
 	// Stamped goes with a Revoke: every position that the server knew of, unless it was still rebuilding.
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
+	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
+	Erased bool `cbor:"36,keyasint,omitempty"`
 }
 
 // An Opening names the server whose key signs the term's log and seals.
@@ -119,6 +123,8 @@ type Member struct {
 	Label      string // what an operator calls it: the name, marked if a later line has taken that
 	Key        trust.Key
 	Revoked    bool
+	Retiring   bool // it is to erase itself, once all that it holds is safe without it
+	Retired    bool // it has done so, and is revoked
 	WrittenOff bool
 	Superseded bool           // it was written off because another copy took its place, and not by the operator
 	Early      bool           // it joined before the Founding

@@ -88,7 +88,12 @@ func (r *Roster) apply(at event.Position, c Change) {
 				m.Revoked = true
 				m.RevokedIn = at.Term
 				m.Trusted = c.Stamped
+				m.Retired = c.Erased && m.Line == m.Phone
 			}
+		}
+	case c.Retire != 0:
+		if i, ok := r.byLine[c.Retire]; ok {
+			r.members[i].Retiring = true
 		}
 	case c.Assign != nil:
 		if i, ok := r.byLine[c.Assign.Line]; ok {

@@ -51,7 +51,7 @@ func expected(m roster.Member) bool { return !m.Revoked && !m.WrittenOff }
 
 // keeps reports whether a holder's copies count. A clone's do not, since copies count per enrolment.
 func (h *holder) keeps() bool {
-	return h.counted && h.mirror == nil && h.Line == h.Phone && expected(h.Member)
+	return h.counted && h.mirror == nil && h.Line == h.Phone && expected(h.Member) && !h.Retiring
 }
 
 func (s *Server) holderOf(m roster.Member) *holder {

@@ -54,7 +54,7 @@ func (s *Server) hush(c *session) bool {
 }
 
 func (s *Server) pong(c *session) {
-	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.hush(c)})
+	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.hush(c), WaitingFor: s.planner.Shortfall()})
 }
 
 // noteSafe has an author told that some of its writes are safe.

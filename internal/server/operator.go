@@ -34,11 +34,15 @@ func (s *Server) Revoke(name string) error {
 	if err != nil || m.Revoked {
 		return err
 	}
-	change := roster.Change{Revoke: m.Phone}
+	return s.announce(s.revocationOf(m.Phone))
+}
+
+func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
+	change := roster.Change{Revoke: phone}
 	if s.state() != Rebuilding && s.termHasRoom(len(s.extent.Append(nil))) {
 		change.Stamped = s.extent
 	}
-	return s.announce(change)
+	return change
 }
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.

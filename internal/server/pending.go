@@ -55,6 +55,10 @@ func (s *Server) describe(c roster.Change) string {
 		return m.Label
 	}
 	switch {
+	case c.Retire != 0:
+		return "the retirement of phone " + label(c.Retire)
+	case c.Erased:
+		return "the end of the retirement of phone " + label(c.Revoke)
 	case c.Revoke != 0:
 		return "the revocation of phone " + label(c.Revoke)
 	case c.RevokeServer != nil:

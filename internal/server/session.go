@@ -153,6 +153,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onGot(now, c, m)
 	case *wire.Sample:
 		s.onSample(c, m)
+	case *wire.Erased:
+		s.onErased(c)
 	case *wire.AskChart:
 		s.onAskChart(c, m)
 	case *wire.AskCharts:

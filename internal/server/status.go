@@ -41,6 +41,8 @@ type PhoneStatus struct {
 	Sending     bool      `json:"sending"`
 	Slow        bool      `json:"slow"`
 	Revoked     bool      `json:"revoked"`
+	Retiring    bool      `json:"retiring"` // it has yet to erase itself
+	Retired     bool      `json:"retired"`  // it has, and is revoked too
 	WrittenOff  bool      `json:"written_off"`
 	LastContact time.Time `json:"last_contact,omitzero"` // with this server, since it started
 }
@@ -90,6 +92,8 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 	phones := []PhoneStatus{}
 	for _, m := range s.roster.Members() {
 		p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff}
+		p.Retiring = m.Retiring && !m.Revoked
+		p.Retired = m.Retired
 		if h := s.byLine[m.Line]; h != nil {
 			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.heard, h.Slow(), time.UnixMilli(h.contact).UTC()
 			p.Sending = h.Ready && slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.session == h.session })

@@ -1,14 +1,19 @@
 package server
 
-import "lifeboat/internal/roster"
+import (
+	"time"
+
+	"lifeboat/internal/roster"
+)
 
 // upkeep is what a server has still to write down or hand on about who belongs to the site.
 type upkeep struct {
 	founding
 	slips         map[roster.SlipID]*slip // nil until they are first needed
 	bootsUnsaved  []*holder
-	actsShared    int // how many acts the roster had when phones were last sent them
-	reviewsListed int // the size of the review queue when it was last put on the roster
+	actsShared    int           // how many acts the roster had when phones were last sent them
+	reviewsListed int           // the size of the review queue when it was last put on the roster
+	leaversSeen   time.Duration // when the retiring phones were last looked at
 }
 
 // tendRoster runs in each Drain of an open term, before any entry is sent to a phone.
@@ -17,4 +22,5 @@ func (s *Server) tendRoster() {
 	s.listReview()
 	s.shareActs()
 	s.saveBoots()
+	s.releaseLeavers()
 }

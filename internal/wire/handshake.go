@@ -148,4 +148,5 @@ type Ping struct {
 	_          struct{} `cbor:",toarray"`
 	Rebuilding bool
 	Hush       bool // the channel is full for a long while yet, so an idle client should ping less often
+	WaitingFor int  // about how many more phones a rebuild needs
 }

@@ -10,6 +10,7 @@ func (*Seals) kind() byte     { return 71 }
 func (*AskSample) kind() byte { return 72 }
 func (*Sample) kind() byte    { return 73 }
 func (*Erase) kind() byte     { return 74 }
+func (*Erased) kind() byte    { return 79 }
 
 func init() {
 	register[Shares]()
@@ -17,6 +18,7 @@ func init() {
 	register[AskSample]()
 	register[Sample]()
 	register[Erase]()
+	register[Erased]()
 }
 
 // Shares gives a phone shares to keep until it is released. Its next report says which it kept.
@@ -49,4 +51,11 @@ type Sample struct {
 type Erase struct {
 	_       struct{} `cbor:",toarray"`
 	Release event.Spans
+	// Last is for a retiring phone, which erases nothing unless this frees it of everything.
+	Last bool
+}
+
+// Erased says that a retiring phone has erased its records, and will take no more writes.
+type Erased struct {
+	_ struct{} `cbor:",toarray"`
 }

@@ -1,4 +1,5 @@
-// Always-on mode, for a plugged-in device: the screen stays awake, and an alarm sounds when the server goes silent.
+// Keeps the screen awake while the server needs this phone. In always-on mode, for a plugged-in device, it is always
+// awake, and an alarm sounds when the server goes silent.
 import { fill, h } from "../common/dom.js";
 import { part } from "./parts.js";
 import { settings } from "./settings.js";
@@ -20,11 +21,11 @@ let silenced = false;
 
 // A page may make sound only after a touch, and Safari wants one for the wake lock too. Entering the PIN is one.
 addEventListener("click", () => {
+  if (refusedWakeLock) awake = requestWakeLock();
   if (!settings().alwaysOn) return;
   // Without this, an iPhone's silent switch mutes the alarm.
   if ("audioSession" in navigator) Object.assign(/** @type {object} */ (navigator.audioSession), { type: "playback" });
   void (audio ??= new AudioContext()).resume();
-  if (refusedWakeLock) awake = requestWakeLock();
 });
 
 /** Sounds the alarm once. */
@@ -69,7 +70,7 @@ const notice = h(
 export function watchServer(status) {
   const { alwaysOn } = settings();
   const now = performance.now();
-  keepAwake(alwaysOn);
+  keepAwake(alwaysOn || (status.online && (status.rebuilding || status.waiting_for > 0 || status.retiring)));
   if (status.online) [heard, silenced] = [now, false];
   const ringing = alwaysOn && !silenced && now - heard > patienceMs;
   if (ringing !== notice.isConnected) fill(part("alarm"), ringing && notice);

@@ -10,7 +10,7 @@ import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
 import { showSite } from "./site-bar.js";
-import { takeSlip } from "./sites.js";
+import { eraseSite, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
 import { followSite } from "./time.js";
@@ -43,6 +43,12 @@ function halt(title, why) {
 /** @param {unknown} error */
 const fail = (error) => halt("Lifeboat has stopped", `${reason(error)} What was recorded is still on this phone.`);
 
+async function retire() {
+  stopEngine();
+  await eraseSite();
+  halt("This phone has retired", "Its records are safe on other phones, and have been erased from this one.");
+}
+
 /** @param {() => void} takeOver */
 function waitForTab(takeOver) {
   cover(
@@ -69,6 +75,7 @@ async function keepUp() {
   for (let drawn = status.version; ;) {
     await work();
     if (status.erased) return halt("The browser has cleared this phone", erasedAdvice);
+    if (status.retired) return retire();
     for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
     if (updateNeeded() && !formOpen()) return location.reload();
     if (status.ward !== ward && !formOpen()) {

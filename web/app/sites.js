@@ -83,6 +83,18 @@ export function moveTo(next, status) {
   location.reload();
 }
 
+/** Deletes the current site's stores, and all that is remembered of the site. The engine must have been stopped. */
+export async function eraseSite() {
+  // The records go last, so that a phone that is closed halfway still knows that it has retired.
+  const caches = (await indexedDB.databases())
+    .map(({ name = "" }) => name)
+    .filter((name) => name.startsWith(`${store}-charts`));
+  for (const name of [...caches, store]) {
+    await new Promise((onsuccess, onerror) => Object.assign(indexedDB.deleteDatabase(name), { onsuccess, onerror }));
+  }
+  change({ sites: Object.fromEntries(otherSites()), carer: "", carers: [], alwaysOn: false });
+}
+
 /**
  * Restarts the app in a new store, ready to join.
  * @param {string} link An invitation, or nothing.

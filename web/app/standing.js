@@ -1,5 +1,6 @@
 // Says, on every screen, how things stand: the server, the writes on their way, and the last one made.
 import { fill, h } from "../common/dom.js";
+import { screenMaySleep } from "./alarm.js";
 import { part } from "./parts.js";
 import { clockLines } from "./time.js";
 import { count, states, when } from "./words.js";
@@ -37,9 +38,18 @@ export function showReceipt() {
 }
 
 /** @param {Status} status */
-function serverLine({ refused, rebuilding, as_of, local, sending }) {
+function need({ rebuilding, waiting_for, retiring }) {
+  if (waiting_for > 0) return `Open the app on ${count(waiting_for, "more phone")}: the server needs their records.`;
+  if (rebuilding) return "The server is gathering records from the phones.";
+  return retiring && "This phone is retiring. It erases itself once its records are safe on other phones.";
+}
+
+/** @param {Status} status */
+function serverLine(status) {
+  const { refused, as_of, local, sending } = status;
+  const screen = screenMaySleep() ? "Do not let the screen go dark." : "Its screen stays on meanwhile.";
   if (refused) return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
-  if (online) return rebuilding && "The server is gathering records from the phones. Keep this app open.";
+  if (online) return need(status) && `${need(status)} Keep this app open. ${screen}`;
   if (performance.now() < graceMs) return false;
   const unsaved = `${count(local + sending, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`;
   const unsent = local + sending > 0 ? ` ${unsaved}` : " Keep working.";

@@ -13,6 +13,9 @@ export interface Status {
   refused: boolean;
   erased: boolean;
   rebuilding: boolean;
+  waiting_for: number;
+  retiring: boolean;
+  retired: boolean;
   as_of: number;
   phones: number;
   bytes: number;

@@ -10,6 +10,7 @@
  * @property {number} events
  * @property {number} missing
  * @property {{entries: number, warning?: string}} [thin]
+ * @property {number} waiting_for_phones
  * @property {number} for_review
  * @property {boolean} stamping
  * @property {string[]} unheard
@@ -31,6 +32,8 @@
  * @property {boolean} sending
  * @property {boolean} slow
  * @property {boolean} revoked
+ * @property {boolean} retiring
+ * @property {boolean} retired
  * @property {boolean} written_off
  * @property {string} [last_contact]
  */
@@ -50,6 +53,12 @@
  * @property {string} worst_ward
  * @property {number} away
  * @property {number} uncounted
+ * @property {number} phones_needed
+ * @property {number} phones_needed_for_essentials
+ * @property {number} phones_counted
+ * @property {string[]} counted_phones
+ * @property {string[]} warnings
+ * @property {string} [room_until]
  * @property {{up_to: string, entries: number, min_copies: number}[]} ages
  * @property {{history_bytes: number, capacity_bytes: number, warning?: string}} [room]
  */

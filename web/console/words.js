@@ -21,6 +21,9 @@ export function duration(seconds) {
 export const moment = (time) =>
   new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 
+/** @param {string} date Such as 2027-03-01. */
+export const day = (date) => new Date(date).toLocaleDateString("en-GB", { dateStyle: "long", timeZone: "UTC" });
+
 /** @param {{last_contact?: string}} phone */
 export const lastContact = (phone) => (phone.last_contact ? moment(phone.last_contact) : "None yet");
 

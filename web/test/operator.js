@@ -32,6 +32,20 @@ export const press = (page, name) =>
   page.getByRole("button", { name }).or(page.getByRole("link", { name })).first().click();
 
 /**
+ * Signs in to the running server's console with the kit. The caller closes the page's context.
+ * @param {Site} site
+ */
+export async function openConsole(site) {
+  const browser = await openProfile(join(site.folder, `operator-${site.log.length}`), site.authority);
+  const page = await browser.newPage();
+  page.setDefaultTimeout(patienceMs);
+  await page.goto(`${site.url}/console/`);
+  await page.getByLabel("Kit file").setInputFiles(site.kit);
+  await press(page, "Sign in with the kit");
+  return page;
+}
+
+/**
  * Replaces the site's dead server, and gives the console, signed in. The caller closes its context.
  * @param {Site} site
  */

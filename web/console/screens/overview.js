@@ -72,6 +72,12 @@ const outOfTouch = (status) => status.stale && status.phones.filter((phone) => p
  */
 function verdict(status) {
   const unheard = `${count(status.unheard.length, "phone")} not heard from yet: ${some(status.unheard)}.`;
+  if (status.waiting_for_phones > 0) {
+    return [
+      `Open the app on ${count(status.waiting_for_phones, "more phone")}`,
+      "Any of the site's phones will do. Keep it open on those that are connected. Staff can read and write already.",
+    ];
+  }
   if (outOfTouch(status) && status.state !== "rebuilding" && status.state !== "gaps") {
     return [
       "Out of touch with the phones",

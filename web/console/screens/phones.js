@@ -8,6 +8,9 @@ import { count, lastContact } from "../words.js";
 
 /** @param {Phone} phone */
 function state(phone) {
+  if (phone.retired) return h("span", { class: "quiet" }, "Retired, and erased");
+  if (phone.retiring && !phone.written_off)
+    return h("span", { class: "warn" }, phone.online ? "Retiring: handing over" : "Retiring: open the app on it");
   if (phone.revoked) return h("span", { class: "bad" }, "Revoked");
   if (phone.online) return h("span", { class: "good" }, "Connected");
   if (phone.written_off) return h("span", { class: "quiet" }, "Written off");
@@ -32,12 +35,15 @@ function changeWard(name, ward) {
 }
 
 /** @param {Phone} phone */
-function actions({ name, ward, revoked, written_off: undo }) {
+function actions({ name, ward, revoked, retiring, written_off: undo }) {
   const writeOff = () => call("POST", "write-offs", { phone: name, undo });
   const revoke = () => call("POST", "revocations", { phone: name });
+  const retire = () => call("POST", "retirements", { phone: name });
   return (
     !revoked && [
       changeWard(name, ward),
+      !retiring &&
+        careful("Retire", `Have ${name} hand over its records, then erase itself? This cannot be undone.`, retire),
       undo
         ? careful("Undo write-off", `Wait for ${name} again?`, writeOff)
         : careful("Write off", `Stop waiting for ${name}? This can be undone.`, writeOff),
@@ -54,7 +60,7 @@ export const phones = () => ({
     const advice = h(
       "p",
       { class: "quiet" },
-      "Write off a phone that is lost or broken. Revoke one that is in the wrong hands.",
+      "Retire the phone of someone who is leaving. Write off one that is lost or broken. Revoke one that is in the wrong hands.",
     );
     return h(
       "div",

@@ -1,7 +1,7 @@
 // An ordinary day: what a death of the server would cost now.
 import { h } from "../../common/dom.js";
 import { card, table } from "../ui.js";
-import { count, duration, moment, number } from "../words.js";
+import { count, day, duration, moment, number } from "../words.js";
 
 /** @import { Exposure, Status, UsbCopy } from "../types.js" */
 
@@ -10,7 +10,8 @@ import { count, duration, moment, number } from "../words.js";
  * @param {Exposure} exposure
  */
 export const readinessCards = (status, exposure) => [
-  exposure.room && room(exposure.room),
+  (exposure.phones_needed > 0 || exposure.warnings.length > 0) && promise(exposure),
+  exposure.room && room(exposure.room, exposure.room_until),
   loss(exposure),
   standbys(status),
   exposure.ages.length > 0 && copies(exposure),
@@ -52,12 +53,35 @@ const loss = (exposure) =>
     leftOut(exposure),
   );
 
-/** @param {NonNullable<Exposure["room"]>} room */
-function room({ history_bytes, capacity_bytes, warning }) {
+/** @param {Exposure} exposure */
+function promise({ phones_needed: needed, phones_needed_for_essentials: essentials, counted_phones, warnings }) {
+  const any = `Any ${number(needed)} of these ${count(counted_phones.length, "phone")}`;
+  return card(
+    "Phones for a rebuild",
+    needed > 0 && [
+      h("p", {}, say(warnings.length > 0 ? "warn" : "good", any), " can rebuild everything."),
+      h(
+        "p",
+        { class: "quiet" },
+        "That is up to the last sync of the freshest among them.",
+        essentials < needed && ` Any ${number(essentials)} bring back allergies, orders and blood.`,
+      ),
+      h("details", {}, h("summary", {}, "Which phones"), h("p", {}, counted_phones.join(", "))),
+    ],
+    warnings.map((warning) => h("p", { class: "problem" }, warning)),
+  );
+}
+
+/**
+ * @param {NonNullable<Exposure["room"]>} room
+ * @param {string} [until] A date, such as 2027-03-01.
+ */
+function room({ history_bytes, capacity_bytes, warning }, until) {
   const percent = Math.floor((100 * history_bytes) / capacity_bytes);
   return card(
     "Room on phones",
-    h("p", {}, say(warning ? "warn" : "good", `${percent}% used`), " of what they can keep three copies of."),
+    h("p", {}, say(warning ? "warn" : "good", `${percent}% used`), " of what they can keep safe."),
+    until ? h("p", {}, `At today's rate it will run short on ${day(until)}.`) : null,
     warning ? h("p", { class: "problem" }, warning) : null,
   );
 }

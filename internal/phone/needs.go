@@ -1,0 +1,24 @@
+package phone
+
+// Needs is what the site wants of a phone's user.
+type Needs struct {
+	// WaitingFor is about how many more phones the server needs for its rebuild, as it last said.
+	WaitingFor int
+	// Retiring is set while the phone hands over its records, which it does only while it is connected.
+	Retiring bool
+	// Retired is set once the server knows that it has. Its host must then delete its store.
+	Retired bool
+}
+
+// Needs says what the site wants of the phone's user.
+func (p *Phone) Needs() (n Needs) {
+	self := p.self()
+	revoked := self.Revoked
+	if l := p.link; l != nil && l.welcomed {
+		n.WaitingFor = l.waitingFor
+		revoked = revoked || l.revoked
+	}
+	n.Retiring = self.Retiring && !revoked
+	n.Retired = p.erased && revoked
+	return n
+}

@@ -1,0 +1,28 @@
+package phone
+
+import (
+	"errors"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
+	"lifeboat/internal/wire"
+)
+
+const erasedKey = "pe"
+
+var errRetired = errors.New("this phone has been retired; record it on another")
+
+// retire erases the phone's records, if the server has released every one of them and the outbox is empty.
+// Otherwise it does nothing, and the server tries again.
+func (p *Phone) retire(released event.Spans) {
+	held := p.stock.Holdings().Index.Union(p.shares.Holdings().Spans())
+	unsafe := len(p.outbox.writes) + len(p.outbox.unread)
+	unsafe += len(p.excluded().Marks)
+	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
+		return
+	}
+	p.erased = true
+	p.store.Put(erasedKey, pack.Record(true))
+	p.erase(released)
+	p.send(&wire.Erased{})
+}
