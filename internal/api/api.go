@@ -55,7 +55,7 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 		host: host, tokens: token.In(host.Dir()), log: log,
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
 		lanes:    newLanes(),
-		patients: newFolds(clinic.PatientType, clinic.Site.Family),
+		patients: newFolds(clinic.PatientType, clinic.Site.FamilyInCare),
 		units:    newFolds(clinic.UnitType, foldDonation),
 	}
 }

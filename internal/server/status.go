@@ -78,11 +78,11 @@ func (s *Server) Status() Status {
 	}
 	for piece := range s.extent.ByPage() {
 		p := s.ledger.Page(piece.Page())
-		st.Pages = append(st.Pages, PageStatus{piece.First(), piece.Len(), p.Known.Len(), p.Essential.Len(), p.Held.Len()})
+		st.Pages = append(st.Pages, PageStatus{piece.First(), piece.Len(), p.Known.Len(), p.Essential.Len(), s.ledger.CountHeld(event.Spans{piece})})
 	}
 	for _, c := range s.seated() {
 		if h := c.holder; h.mirror != nil {
-			st.Mirrors = append(st.Mirrors, Mirror{*h.mirror == s.cfg.Identity.Cert.Key, s.ledger.Held(s.extent.Minus(h.Holdings.Whole)).Len()})
+			st.Mirrors = append(st.Mirrors, Mirror{*h.mirror == s.cfg.Identity.Cert.Key, s.ledger.CountHeld(s.extent.Minus(h.Holdings.Whole))})
 		}
 	}
 	return st
