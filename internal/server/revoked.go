@@ -66,6 +66,16 @@ func (s *Server) unreviewed() (except []string) {
 	if n := len(s.intruded()); n > 0 {
 		except = append(except, fmt.Sprintf("%d events in the history that a phone handed in after it was revoked; see `lifeboat review`", n))
 	}
+	// A retired phone is no exception, unless a backup or a copy of it has turned up with writes.
+	retired := 0
+	for _, id := range s.heldIDs() {
+		if m, _ := s.roster.Member(id.Phone); m.Retired {
+			retired++
+		}
+	}
+	if retired > 0 {
+		except = append(except, fmt.Sprintf("%d events from a copy of a retired phone; see `lifeboat review`", retired))
+	}
 	gone := 0
 	for id := range s.roster.Reviewed() {
 		if _, held := s.review[reviewPrefix+id.String()]; !held && s.ledger.Stamps(id) == nil {
