@@ -83,17 +83,21 @@ type draft struct {
 
 // number finds or makes a token's number.
 func (d *draft) number(t token) int32 {
-	if t.form == plainWord {
-		return lookUp(d, d.words, t.text, t)
+	n, known := d.words[t.text]
+	if t.form != plainWord {
+		n, known = d.others[t]
 	}
-	return lookUp(d, d.others, t, t)
-}
-
-func lookUp[K comparable](d *draft, numbers map[K]int32, key K, t token) int32 {
-	n, ok := numbers[key]
-	if !ok {
-		n = int32(len(d.tokens))
-		numbers[key], d.tokens = n, append(d.tokens, t)
+	if known {
+		return n
+	}
+	// Left where it was found, the text would cost a cache miss each time that it is compared.
+	t.text = strings.Clone(t.text)
+	n = int32(len(d.tokens))
+	d.tokens = append(d.tokens, t)
+	if t.form == plainWord {
+		d.words[t.text] = n
+	} else {
+		d.others[t] = n
 	}
 	return n
 }

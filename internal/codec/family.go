@@ -203,36 +203,38 @@ func (m *matchmaker) adopt(word int32, rows []int32) bool {
 	if len(choices) == 0 {
 		return false
 	}
-	var saved cost
-	tried := 0
-	for i := 0; i < len(rows); i += 1 + len(rows)/maxTrials {
-		_, least := m.bestFor(rows[i], choices, len(rows))
+	var saved, tried cost
+	var chosen [maxTrials]int32
+	stride := 1 + len(rows)/maxTrials
+	for i := 0; i < len(rows); i += stride {
+		head, least := m.bestFor(rows[i], choices, len(rows))
 		saved += m.between(rows[i], word, 1) - least
+		chosen[tried] = head
 		tried++
 	}
-	if saved*cost(len(rows))/cost(tried)+perByte*cost(len(text)) <= 0 {
+	if saved*cost(len(rows))/tried+perByte*cost(len(text)) <= 0 {
 		return false
 	}
-	for _, row := range rows {
-		best := &choices[0]
-		if len(choices) > 1 {
-			best, _ = m.bestFor(row, choices, len(rows))
+	for i, row := range rows {
+		head := chosen[i/stride]
+		if i%stride != 0 && len(choices) > 1 {
+			head, _ = m.bestFor(row, choices, len(rows))
 		}
-		m.heads[row] = best.head
-		m.usage(best.head).count++
-		m.pair(m.heads[row-1], best.head)
-		m.pair(best.head, m.heads[row+1])
+		m.heads[row] = head
+		m.usage(head).count++
+		m.pair(m.heads[row-1], head)
+		m.pair(head, m.heads[row+1])
 	}
 	return true
 }
 
 // bestFor picks the head for one of a word's rows, and estimates its cost with a share of the edits.
-func (m *matchmaker) bestFor(row int32, choices []lookalike, rows int) (best *lookalike, least cost) {
+func (m *matchmaker) bestFor(row int32, choices []lookalike, rows int) (best int32, least cost) {
 	least = math.MaxInt32
 	for i := range choices {
 		c := &choices[i]
 		if total := m.between(row, c.head, 0) + c.each + c.edits/cost(rows); total < least {
-			best = c
+			best = c.head
 			least = total
 		}
 	}

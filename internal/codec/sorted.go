@@ -1,6 +1,9 @@
 package codec
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Texts are coded all together, block-sorted. Each text is its class followed by its tokens, and each of those is a
 // row, whose successor is the next token or the end. Rows are sorted by their own symbol, then by those before it.
@@ -37,11 +40,18 @@ func (c *corpus) sortRows(rows []symbol) []uint32 {
 		}
 		free[row]++
 	}
-	for depth := 1; n > 0 && s.double(depth); {
-		depth *= 2
+	depth := 1
+	for level := n; level > n/fewLevel; depth *= 2 {
+		level = s.double(depth)
+	}
+	for ties := s.ties(tie{0, uint32(n)}, nil); len(ties) > 0; depth *= 2 {
+		ties = s.doubleTies(ties, depth)
 	}
 	return s.order
 }
+
+// fewLevel is the share of rows, as one in so many, below which sorting only those that are level is quicker.
+const fewLevel = 3
 
 // A sorter has rows sorted to some depth. A row's rank is the place of the first row that is level with it.
 type sorter struct {
@@ -52,9 +62,9 @@ type sorter struct {
 // A ranked row has the rank of the row that is depth before it.
 type ranked struct{ earlier, row uint32 }
 
-// double sorts to twice the depth, and reports whether any rows are still level. A row within depth of its class is
+// double sorts to twice the depth, and counts the rows still level with the one before. A row within depth of its class is
 // level with none, so it does not matter that it is compared by the text before.
-func (s *sorter) double(depth int) (level bool) {
+func (s *sorter) double(depth int) (level int) {
 	n := uint32(len(s.order))
 	for i := range s.free {
 		s.free[i] = uint32(i)
@@ -67,11 +77,49 @@ func (s *sorter) double(depth int) (level bool) {
 	var first, was uint32
 	for place, l := range s.next {
 		if place > 0 && s.rank[l.row] == was && l.earlier == s.next[place-1].earlier {
-			level = true
+			level++
 		} else {
 			first = uint32(place)
 		}
 		was, s.rank[l.row], s.order[place] = s.rank[l.row], first, l.row
 	}
 	return level
+}
+
+// A tie is some places whose rows are level.
+type tie struct{ from, to uint32 }
+
+// ties appends the ties within some places.
+func (s *sorter) ties(within tie, found []tie) []tie {
+	for to := within.to; to > within.from; {
+		from := s.rank[s.order[to-1]]
+		if to-from > 1 {
+			found = append(found, tie{from, to})
+		}
+		to = from
+	}
+	return found
+}
+
+// doubleTies is like double, but only visits some ties, and returns those that are left. Ranks that it has already
+// refined only help the ties after them.
+func (s *sorter) doubleTies(ties []tie, depth int) (left []tie) {
+	for _, t := range ties {
+		rows := s.next[:0]
+		for _, row := range s.order[t.from:t.to] {
+			rows = append(rows, ranked{s.rank[int(row)-depth], row})
+		}
+		slices.SortFunc(rows, func(a, b ranked) int { return cmp.Compare(a.earlier, b.earlier) })
+		first := t.from
+		for i, r := range rows {
+			place := t.from + uint32(i)
+			if i > 0 && r.earlier != rows[i-1].earlier {
+				first = place
+			}
+			s.order[place] = r.row
+			s.rank[r.row] = first
+		}
+		left = s.ties(t, left)
+	}
+	return left
 }
