@@ -1,0 +1,7 @@
+package codec
+
+// The second decoder is in another package, so that it can share nothing with the first but these.
+var (
+	Sample  = sample
+	Hurried = hurried
+)
