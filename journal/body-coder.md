@@ -1,5 +1,7 @@
 # The body coder
 
+This is format 3. [Word families](word-families.md) were added to it later.
+
 ## The problem
 
 A rebuild is bound by the channel, so its time is in proportion to the bytes in the pages. Bodies are six sevenths of

@@ -67,6 +67,8 @@ directly. The decoder now refuses the stream, and the encoder falls back to anot
 
 ## No new format
 
+[Word families](word-families.md) later overturned this section.
+
 A new format would have to save 5% of a rebuild's bytes to be worth a second decoder, and phones that cannot read it. This is where the bytes are:
 
 | Bytes an event | Index | Spelling the words | Order of the words | Numbers | Shapes and listed values |
