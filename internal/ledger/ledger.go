@@ -1,5 +1,17 @@
 // Package ledger is what a server's runs add up to: which entries are known and held, in what order, and where to
-// find them by entity. All of it can be recomputed from the runs. It knows nothing of sync or of medicine.
+// find them by entity. It knows nothing of sync or of medicine.
+//
+// Pages are packed for the air, in order of time, and one takes about 50 ms to decode. A chart has entries in many.
+// So each page is decoded once, into a sheet: a summary in memory, and the entries, grouped by entity, in files on the
+// shelf. The ledger decides which page to decode next (absorb.go) and how little of it need be (merge.go, gather.go).
+//
+// Its invariants:
+//  1. All of it can be recomputed from the runs. So a file that is lost or damaged costs time, and never an answer.
+//  2. A body is called held only once it has been decoded and can be read. No reader waits for a page's decoding.
+//  3. A sheet only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
+//  4. Only the sheet of the page that is being stamped ever changes. The others are replaced, so a View is a snapshot
+//     that any goroutine may read.
+//  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order.
 package ledger
 
 import (

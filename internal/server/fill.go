@@ -18,12 +18,14 @@ import (
 
 // filling puts bodies back where an index names them, from a resend or a second stamp.
 type filling struct {
-	fills     map[event.Position]fillOffer
-	fillsDue  bool // second stamps must be looked over
+	fills     map[event.Span]fillOffers // by page; none is empty
+	fillsDue  bool                      // second stamps must be looked over
 	fillBusy  bool
 	fillRetry time.Duration // a read has failed, and nothing is filled before then
 	refuted   map[event.Position]bool
 }
+
+type fillOffers map[event.Position]fillOffer
 
 type fillOffer struct {
 	from *session // nil unless a phone sent it again
@@ -32,9 +34,12 @@ type fillOffer struct {
 
 func (s *Server) offerFill(at event.Position, from *session, copy func() (event.Event, error)) {
 	if s.fills == nil {
-		s.fills = map[event.Position]fillOffer{}
+		s.fills = map[event.Span]fillOffers{}
 	}
-	s.fills[at] = fillOffer{from: from, copy: copy}
+	if s.fills[at.Page()] == nil {
+		s.fills[at.Page()] = fillOffers{}
+	}
+	s.fills[at.Page()][at] = fillOffer{from: from, copy: copy}
 }
 
 func (s *Server) stillFilling() bool {
@@ -48,15 +53,14 @@ func (s *Server) fill() {
 		return
 	}
 	s.offerSecondStamps()
-	maps.DeleteFunc(s.fills, func(at event.Position, _ fillOffer) bool { return s.ledger.Holds(at) })
-	var page event.Span
-	for at := range s.fills {
-		if !s.ledger.Absorbing(at.Page()) && event.CompareSpans(at.Page(), page) > 0 {
-			page = at.Page()
+	for _, page := range slices.Backward(slices.SortedFunc(maps.Keys(s.fills), event.CompareSpans)) {
+		if s.ledger.Absorbing(page) {
+			continue
 		}
-	}
-	if page.Valid() {
-		s.fillPage(page)
+		if s.dropOffers(page, s.ledger.Holds); s.fills[page] != nil {
+			s.fillPage(page)
+			return
+		}
 	}
 }
 
@@ -91,12 +95,7 @@ func (s *Server) offerSecondStamps() {
 }
 
 func (s *Server) fillPage(page event.Span) {
-	offers := map[event.Position]fillOffer{}
-	for at, offer := range s.fills {
-		if at.Page() == page {
-			offers[at] = offer
-		}
-	}
+	offers := maps.Clone(s.fills[page])
 	read, _ := s.ledger.Reader(page)
 	witnesses := slices.DeleteFunc(slices.Clone(s.stock.InPage(page)), func(it stock.Item) bool { return !it.Parts.Has(run.Authors) })
 	signer, st := s.signer(), s.stock
@@ -113,13 +112,13 @@ func (s *Server) fillPage(page event.Span) {
 				runs = append(runs, signer.SealAll(ledger.Between(entries, span), run.Whole, codec.Quick)...)
 			}
 		}
-		return func() { s.filled(offers, runs, wrong, err) }
+		return func() { s.filled(page, offers, runs, wrong, err) }
 	})
 }
 
 // applyFills gives entries the offered bodies. It refuses a copy that differs from the index, and an author's batch
 // that differs from its sealed head.
-func applyFills(entries []event.Entry, offers map[event.Position]fillOffer, witnesses []stock.Item, st *stock.Stock) (filled event.Spans, wrong []event.Entry, err error) {
+func applyFills(entries []event.Entry, offers fillOffers, witnesses []stock.Item, st *stock.Stock) (filled event.Spans, wrong []event.Entry, err error) {
 	refuted := map[event.Position]bool{}
 	for i := range entries {
 		e := &entries[i]
@@ -157,7 +156,7 @@ func sameHeader(named, copied event.Event) bool {
 	return bytes.Equal(named.Append(nil), copied.Append(nil))
 }
 
-func (s *Server) filled(offers map[event.Position]fillOffer, runs []run.Run, wrong []event.Entry, err error) {
+func (s *Server) filled(page event.Span, offers fillOffers, runs []run.Run, wrong []event.Entry, err error) {
 	if s.fillBusy = false; err != nil {
 		s.ledger.Tick(s.now.Mono) // starts the sheet's repair, which the next try waits for
 		s.fillRetry = s.now.Mono + rereadEvery
@@ -176,7 +175,15 @@ func (s *Server) filled(offers map[event.Position]fillOffer, runs []run.Run, wro
 			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: "it differs from the event that was stamped under its id"})
 		}
 	}
-	for at := range offers {
-		delete(s.fills, at)
+	s.dropOffers(page, func(at event.Position) bool {
+		_, tried := offers[at]
+		return tried
+	})
+}
+
+func (s *Server) dropOffers(page event.Span, test func(event.Position) bool) {
+	maps.DeleteFunc(s.fills[page], func(at event.Position, _ fillOffer) bool { return test(at) })
+	if len(s.fills[page]) == 0 {
+		delete(s.fills, page)
 	}
 }
