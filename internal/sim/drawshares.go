@@ -12,6 +12,7 @@ var shareFaults = []func(*author){
 	(*author).shifts,
 	(*author).shrinkingBudgets,
 	(*author).leavers,
+	(*author).squeezeAll,
 	(*author).sealedTwice,
 	(*author).bothRelease,
 	(*author).fewAnswer,
@@ -77,6 +78,14 @@ func (a *author) shrinkingBudgets() {
 	phones := pick(a, "all", a.some())
 	for range 1 + a.IntN(3) {
 		a.say("phone_budget_cut %s percent=%d", phones, pick(a, 105, 120, 140, 170))
+		a.syncs("all", 2)
+	}
+}
+
+// squeezeAll has every phone ask at once to be released from more, until there is nothing left to spare.
+func (a *author) squeezeAll() {
+	for range 3 + a.IntN(4) {
+		a.say("phone_budget_cut all percent=%d", pick(a, 102, 110))
 		a.syncs("all", 2)
 	}
 }

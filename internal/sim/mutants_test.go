@@ -111,7 +111,7 @@ var mutants = []struct {
 		{"custody/tally.go", "min(claimed[share.Essentials], claimed[share.Rest]) >= twice", "claimed != counts{}"},
 		{"custody/symbols.go", "held < level[layer] &&", "held < level[layer] && p.copiesLeft(page) > 0 &&"},
 	}},
-	{"shares: they are not fetched", check.ErrLost, []edit{{"server/symbols.go", "if decode := s.pile.Decoder(block); decode != nil {", "if decode := s.pile.Decoder(block); decode != nil && block.Layer != share.Rest {"}}},
+	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"server/symbols.go", "_, _ = s.keep(r)", "_ = r"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
 	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"server/holder.go", ".Union(shares.Spans())", ""}}},
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"custody/promise.go", "return i + 1", "return max(1, i)"}}},

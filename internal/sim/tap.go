@@ -12,16 +12,25 @@ import (
 	"lifeboat/internal/wire"
 )
 
-var planKind, welcomeKind = wire.Encode(&wire.Plan{})[0], wire.Encode(&wire.Welcome{})[0]
+var (
+	planKind    = wire.Encode(&wire.Plan{})[0]
+	welcomeKind = wire.Encode(&wire.Welcome{})[0]
+	eraseKind   = wire.Encode(&wire.Erase{})[0]
+)
 
 // noteOrders tells the record what a server has let a phone drop, and notes what else it has asked of it.
 func (c *client) noteOrders(data []byte) {
 	if data[0] == planKind {
 		plan := must(wire.Decode(data)).(*wire.Plan)
 		c.disk.truth.Released(plan.Keep, plan.Release)
-		if len(plan.Trims) > 0 {
+		c.disk.truth.ReleasedSymbols(plan.DropOthers)
+		for _, trim := range plan.Trims {
+			c.disk.truth.ReleasedSymbols(trim.Spans)
 			c.world.reach(SymbolsReleased)
 		}
+	}
+	if data[0] == eraseKind {
+		c.disk.truth.ReleasedSymbols(c.engine.Shares().Holdings().Spans())
 	}
 	if data[0] == askSymbolsKind {
 		c.world.reach(SymbolsFetched)

@@ -18,18 +18,19 @@ type Disk struct {
 	// Forges is set once a phone holds a forgery, which it may offer in place of any run that it has.
 	Forges bool
 
-	record   *Record
-	runs     map[string][]event.Entry
-	copies   map[*write]*holding
-	shares   map[string]*heldShare // by key
-	longest  map[share.Block]*heldShare
-	named    event.Spans              // every position that it has ever had an index of
-	released event.Spans              // what a server has told it that it may drop
-	shown    map[*write]bool          // every body that it has ever been given
-	had      map[*write]time.Duration // on a server, when each body was first durable
-	damaged  bool
-	latest   *write
-	durable  *write // the last write that has been in its synced outbox, confirmed to staff or not
+	record    *Record
+	runs      map[string][]event.Entry
+	copies    map[*write]*holding
+	shares    map[string]*heldShare // by key
+	longest   map[share.Block]*heldShare
+	named     event.Spans              // every position that it has ever had an index of
+	released  event.Spans              // what a server has told it that it may drop
+	trimmable event.Spans              // where a server has ever told it that it may drop symbols
+	shown     map[*write]bool          // every body that it has ever been given
+	had       map[*write]time.Duration // on a server, when each body was first durable
+	damaged   bool
+	latest    *write
+	durable   *write // the last write that has been in its synced outbox, confirmed to staff or not
 }
 
 type holding struct {

@@ -43,7 +43,10 @@ func (h *heldShare) longer(other *heldShare) *heldShare {
 	return h
 }
 
-// removeShare notes that symbols are gone. Unless that is excused, what is left must be as safe as ever.
+// ReleasedSymbols notes that a server has let the phone drop some of its symbols of some positions.
+func (d *Disk) ReleasedSymbols(of event.Spans) { d.trimmable = d.trimmable.Union(of) }
+
+// removeShare notes that symbols are gone. Unless that is excused, they must have been released, and what is left must be as safe as ever.
 func (d *Disk) removeShare(key string, excused bool) {
 	gone := d.shares[key]
 	if gone == nil {
@@ -61,6 +64,9 @@ func (d *Disk) removeShare(key string, excused bool) {
 	}
 	if !excused && tallyOf(gone.block, d.record.disks, forever).without(nil, event.SafeCopies-1) >= 2*share.K {
 		return // this block still passes every test, whichever two phones a write has lost, and no other has changed
+	}
+	if !excused && !d.trimmable.Covers(gone.block.Span) {
+		d.record.Fail(finding(ErrLost, "%s has dropped symbols of %v with no release", d.Name, gone.block.Span))
 	}
 	for at := gone.block.Span.First(); at.Seq <= gone.block.Span.To; at.Seq++ {
 		if w := d.record.stamps[at]; w != nil {

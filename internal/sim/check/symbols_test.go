@@ -46,7 +46,14 @@ func TestSymbolsStandInForCopiesOnlyWhenTheyAreEnough(t *testing.T) {
 			keepShares(s.disks[3], 1, share.Half)
 			s.release()
 			keepShares(s.disks[3], 1, 100)
+			s.disks[3].ReleasedSymbols(event.Spans{blockOf(1, share.Rest).Span})
 			s.disks[3].Drop(fmt.Sprint(share.Rest, share.Half))
+		}},
+		"a fifth drops its own unasked": {check.ErrLost, func(s *site) {
+			fifth := s.NewDisk("fifth", 5)
+			keepShares(s.disks[3], 1, share.Half)
+			keepShares(fifth, 1, share.Half)
+			fifth.Drop(fmt.Sprint(share.Rest, share.Half))
 		}},
 	} {
 		s := newSite()
