@@ -16,6 +16,7 @@ var shareFaults = []func(*author){
 	(*author).sealedTwice,
 	(*author).bothRelease,
 	(*author).fewAnswer,
+	(*author).forgerAmongFew,
 	func(a *author) { a.spoil("phone_forges_symbols") },
 	func(a *author) { a.spoil("phone_symbols_rot") },
 	func(a *author) { a.say("retention %d keep_all=yes", a.one()) },
@@ -131,6 +132,18 @@ func (a *author) fewAnswer() {
 	_, away := a.halves()
 	a.say("phone_offline %s for=%s", away, 3*a.while())
 	a.outage()
+}
+
+// forgerAmongFew leaves three phones, of which one has forged its symbols. The server must tell which, since it needs
+// all that the other two have.
+func (a *author) forgerAmongFew() {
+	if a.losses != a.phones-2 {
+		return
+	}
+	a.losses = 0
+	a.syncs("all", 3)
+	a.say("server_dies A\nserver_dies B\nserver_dies C\nphone_lost 3-%d\nphone_forges_symbols %d n=50", a.phones-1, a.IntN(3))
+	a.say("server_starts %s disk=blank", a.server())
 }
 
 // spoil damages symbols, often just before they are needed.
