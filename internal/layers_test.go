@@ -26,7 +26,7 @@ type layer struct {
 var layers = []layer{
 	{"words", "event trust pack store", "", true},
 	{"time", "clock", "", false},
-	{"formats", "census codec run roster share stock wire", "words", true},
+	{"formats", "census codec directory run roster share stock wire", "words", true},
 	{"deciding", "order ledger flow answer planner sitetime custody server phone", "words time formats", true},
 	{"medicine", "clinic", "words formats", true},
 	{"disks", "durable store/diskstore store/memstore store/cryptstore kit folder token", "words", false},

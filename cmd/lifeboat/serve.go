@@ -101,6 +101,7 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 		return err
 	}
 	defer endpoint.Close()
+	endpoint.ServeCharts(api.Charts(host, cfg.Log))
 	if err := endpoint.Publish(); err != nil {
 		cfg.Log.Error("commands such as status cannot reach this server until its disk has room", "error", err)
 		go republish(cmd.Context(), endpoint)

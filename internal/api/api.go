@@ -50,6 +50,12 @@ func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *
 	go a.warm(ctx, 2*time.Second)
 }
 
+// Charts answers reads of a chart, named in the query, for a caller that has been let in some other way.
+func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
+	a := newAPI(host, log)
+	return a.lanes.charts.Guard(a.chart)
+}
+
 func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 	return &api{
 		host: host, tokens: token.In(host.Dir()), log: log,

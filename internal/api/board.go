@@ -14,10 +14,10 @@ func list[T any](a *api, r *http.Request, f *folds[T]) (states []T, m mark, err 
 	if _, err := a.awaitSite(r); err != nil {
 		return nil, m, err
 	}
-	err = a.awaitSettled(r, func() (st server.Standing, err error) {
+	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
 		states, st, err = f.all(r.Context(), a)
 		m = markOf(st)
-		return st, err
+		return st, false, err
 	})
 	return states, m, err
 }

@@ -37,12 +37,15 @@ type chart struct {
 	event.Entity
 	mark
 	Lacks string `json:"lacks"`
+	// Early is set if the chart is in use, and is given in mid-rebuild because it has what care needs.
+	Early *server.Early `json:"early,omitempty"`
 	// Fingerprint is of this entity's own chains, even if others are merged with it.
 	Fingerprint event.Hash      `json:"fingerprint"`
 	Patient     *clinic.Patient `json:"patient,omitempty"`
 	Unit        *clinic.Unit    `json:"unit,omitempty"`
 	Records     int             `json:"records"`
 
+	complete bool // the reader will not take it early
 	timeline []*clinic.Record
 	names    *server.Snapshot
 	room     *chartRoom
@@ -62,14 +65,15 @@ func entityOf(r *http.Request) (event.Entity, error) {
 func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	entity, errEntity := entityOf(r)
 	last, err := limit(r, "last")
-	if err := cmp.Or(errEntity, err); err != nil {
+	complete, errComplete := flag(r, "complete")
+	if err := cmp.Or(errEntity, err, errComplete); err != nil {
 		return err
 	}
-	c := chart{Entity: entity, room: a.lanes.newChartRoom(), last: last}
+	c := chart{Entity: entity, room: a.lanes.newChartRoom(), last: last, complete: complete}
 	defer c.room.claim.Release()
-	err = a.awaitSettled(r, func() (server.Standing, error) {
+	err = a.awaitSettled(r, func() (server.Standing, bool, error) {
 		err := a.foldChart(r.Context(), &c)
-		return c.Standing, err
+		return c.Standing, c.Early != nil, err
 	})
 	if err == nil {
 		err = a.settle(r.Context())
@@ -122,7 +126,19 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}
+	c.Early = nil
+	if early := read.early(c.Entity); early != nil && c.inUse() {
+		c.Early = early
+		doubt.Since = early.Since.UnixMilli()
+		doubt.Gaps = early.WrittenOff
+		if c.Patient != nil {
+			c.Patient.KnownSince(doubt.Since)
+		}
+	}
 	c.Lacks = site.Lacks(c.timeline, doubt)
+	if st.State == server.Rebuilding && c.Early == nil {
+		return a.hurry(ctx, c, read)
+	}
 	return nil
 }
 
@@ -130,7 +146,11 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 // half a million readings long.
 func (c *chart) reader(s *server.Server, e event.Entity) func() (server.Chart, error) {
 	const mostThinned = 10_000 // each page's entries are sifted with this many again
-	if kind := clinic.TypeOf(c.Entity); kind == clinic.PatientType || kind == clinic.UnitType || c.last > mostThinned {
+	folded := clinic.TypeOf(c.Entity) == clinic.PatientType || clinic.TypeOf(c.Entity) == clinic.UnitType
+	if folded && !c.complete {
+		return s.EarlyChart(e)
+	}
+	if folded || c.last > mostThinned {
 		return s.Chart(e)
 	}
 	return s.ThinChart(e, func(entries []event.Entry) []event.Entry { return clinic.Ending(entries, c.last) })

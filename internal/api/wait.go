@@ -43,18 +43,21 @@ func markOf(st server.Standing) mark {
 	return mark{Standing: st, Partial: st.Unsettled() || st.Missing > 0}
 }
 
-// awaitSettled calls read until the standing that it gives is settled. With ?partial, once is enough.
-func (a *api) awaitSettled(r *http.Request, read func() (server.Standing, error)) error {
+// awaitSettled calls read until the standing that it gives is settled, or it says that what it has will do.
+// With ?partial, once is enough.
+func (a *api) awaitSettled(r *http.Request, read func() (st server.Standing, willDo bool, err error)) error {
 	partial, err := flag(r, "partial")
 	if err != nil {
 		return err
 	}
 	var st server.Standing
-	err = poll(r.Context(), a.waits.whole, betweenReads, func() (done bool, err error) {
-		st, err = read()
-		return partial || !st.Unsettled(), err
+	var done bool
+	err = poll(r.Context(), a.waits.whole, betweenReads, func() (_ bool, err error) {
+		st, done, err = read()
+		done = done || partial || !st.Unsettled()
+		return done, err
 	})
-	if err != nil || partial || !st.Unsettled() {
+	if err != nil || done {
 		return err
 	}
 	reason := "the server is still rebuilding, so this may lack anything"
@@ -66,9 +69,9 @@ func (a *api) awaitSettled(r *http.Request, read func() (server.Standing, error)
 
 // awaitSite is awaitSettled for a read of the whole site. It gives the snapshot whose standing was accepted.
 func (a *api) awaitSite(r *http.Request) (snap *server.Snapshot, err error) {
-	err = a.awaitSettled(r, func() (st server.Standing, err error) {
+	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
 		err = a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot(); st = snap.Standing() })
-		return st, err
+		return st, false, err
 	})
 	return snap, err
 }

@@ -12,6 +12,8 @@ import (
 type Care interface {
 	// NewJudge starts on a history of which nothing has been met.
 	NewJudge() Judge
+	// Kinship is the same for entities that must be read together, such as the spellings of one wristband.
+	Kinship(event.Entity) event.Entity
 	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
 	Routine(kind string) bool
 	// Keep marks the entries of an entity's history that care needs, with so many of the newest others. With none of

@@ -189,8 +189,10 @@ func (o *Order) record(d *Dose) {
 }
 
 // due gives the doses that are scheduled, soonest first.
-func (c *drugChart) due() (all []Due) {
-	for _, o := range c.orders {
+func (c *drugChart) due() []Due { return dueOf(c.orders) }
+
+func dueOf(orders []Order) (all []Due) {
+	for _, o := range orders {
 		if o.DueAt != 0 {
 			all = append(all, Due{Drug: o.Drug, At: o.DueAt})
 		}

@@ -29,6 +29,8 @@ type Order struct {
 	Due int `json:"due"`
 	// DueAt is when that dose should be given. It is zero if no more are scheduled.
 	DueAt int64 `json:"due_at,omitempty"`
+	// DosesUnknown says that the last dose may be among records that have not come, so nothing is said of what is due.
+	DosesUnknown bool `json:"doses_unknown,omitempty"`
 	// UnreadEvery is an interval that was not understood, as it was written. Only the first dose is then scheduled.
 	UnreadEvery string `json:"unread_every,omitempty"`
 

@@ -13,6 +13,13 @@ type Care struct{}
 // NewJudge implements census.Care.
 func (Care) NewJudge() census.Judge { return &judge{} }
 
+// Kinship implements census.Care. Phones store hashes of what it gives, so a change to it needs a new kind of volume
+// in the directory.
+func (Care) Kinship(entity event.Entity) event.Entity {
+	shared, _ := kinship(entity)
+	return shared
+}
+
 // Routine implements census.Care.
 func (Care) Routine(kind string) bool {
 	return slices.Contains([]string{KindVitals, KindNote, KindDose, KindOrder, KindTriage, KindSurgery, KindAllergy}, KindOf(kind))

@@ -10,6 +10,7 @@ import (
 // A Doubt is what the holder of a chart knows of the history that it does not hold.
 type Doubt struct {
 	Rebuilding bool  // the server is still gathering records
+	Since      int64 // though others are missing, the chart has all its essential records, and all since this time; zero if not
 	Gaps       bool  // some records are missing whose chart is not known, and they may be this one's
 	Unheard    int   // how many phones have not been heard from, or -1 if it is only known that some have not
 	Offline    bool  // there is no server to ask
@@ -32,9 +33,9 @@ func allergyVerdict(missing history, d Doubt) string {
 		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
 	})
 	switch {
-	case doubtful || d.Rebuilding || d.Gaps:
+	case doubtful || d.Gaps || d.Since == 0 && d.Rebuilding:
 		return "Allergies may be incomplete."
-	case d.Offline || d.Unheard != 0:
+	case d.Offline || d.Unheard != 0 || d.Rebuilding:
 		return "No allergy is known to be missing."
 	}
 	return "Allergies complete."
@@ -46,6 +47,9 @@ func (s Site) caveat(d Doubt) string {
 		return "No server: this chart has only what was written on this phone."
 	case d.Offline:
 		return "No server: this chart is as of " + s.clock(d.AsOf) + ", and may lack anything written since."
+	case d.Since != 0 && !d.Gaps:
+		return "Not all records are back from the phones. Allergies, orders, blood and all since " + s.clock(d.Since) +
+			" are here. Earlier doses, vitals, notes, moves and operations may not be."
 	case d.Rebuilding:
 		return "Records are still being gathered from the phones, so this chart may lack anything."
 	case d.Gaps:

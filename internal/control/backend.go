@@ -33,7 +33,7 @@ type handlers struct {
 	backend Backend
 }
 
-func routes(dir string, backend Backend) http.Handler {
+func routes(dir string, backend Backend) *http.ServeMux {
 	mux, h := http.NewServeMux(), handlers{dir, backend}
 	roleCommand.handle(mux, h.role)
 	statusCommand.handle(mux, h.status)

@@ -37,6 +37,7 @@ type ticket struct {
 type Endpoint struct {
 	dir    string
 	ticket ticket
+	routes *http.ServeMux
 	server *http.Server
 }
 
@@ -47,7 +48,8 @@ func Listen(dir string, backend Backend) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{dir: dir, ticket: ticket{Version: 1, Address: listener.Addr().String(), Ask: rand.Text(), Answer: rand.Text()}}
-	e.server = &http.Server{Handler: e.guard(routes(dir, backend)), ReadHeaderTimeout: 10 * time.Second}
+	e.routes = routes(dir, backend)
+	e.server = &http.Server{Handler: e.guard(e.routes), ReadHeaderTimeout: 10 * time.Second}
 	go e.server.Serve(listener) //nolint:errcheck // it ends only when it is closed
 	return e, nil
 }

@@ -17,6 +17,7 @@ type work struct {
 	fresh     map[string]bool // keys of the items that are not in the sheet
 	queued    bool
 	running   bool
+	urgent    bool
 	gathering *gathering
 }
 
@@ -30,6 +31,13 @@ type Fault struct {
 
 // Absorb queues a new item to be decoded into its page's sheet.
 func (l *Ledger) Absorb(it stock.Item) { l.schedule(it.Span.Page()).fresh[it.Key] = true }
+
+// Hurry puts what is queued for a page ahead of other pages' work.
+func (l *Ledger) Hurry(page event.Span) {
+	if w := l.backlog[page]; w != nil {
+		w.urgent = true
+	}
+}
 
 func (l *Ledger) schedule(page event.Span) *work {
 	w := l.backlog[page]
@@ -91,8 +99,12 @@ func (l *Ledger) Jobs(limit int) (jobs []Job) {
 	return jobs
 }
 
-// sooner puts last the pages that lack only ordinary bodies. Otherwise the newer goes first, since resent writes wait for it.
+// sooner puts first the pages that have been hurried, and last those that lack only ordinary bodies. Otherwise the
+// newer goes first, since resent writes wait for it.
 func (l *Ledger) sooner(a, b event.Span) bool {
+	if urgent := l.backlog[a].urgent; urgent != l.backlog[b].urgent {
+		return urgent
+	}
 	if canWait := l.hasEssentialsOnly(b); canWait != l.hasEssentialsOnly(a) {
 		return canWait
 	}

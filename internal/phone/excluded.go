@@ -29,6 +29,9 @@ func (p *Phone) withholdExcluded() {
 	if !p.roster.AnyServerRevoked() {
 		return
 	}
+	if p.directory.DropRevoked(p.roster) {
+		p.stockShrank()
+	}
 	if !p.stock.Withhold(func(it stock.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
 		return
 	}

@@ -86,6 +86,7 @@ func (p *Phone) erase(released event.Spans) {
 			p.shares.Remove(it.Block)
 		}
 	}
+	p.directory.Fit(0) // its snapshot can be read
 	p.purgedAt = 0
 	p.stockShrank()
 }

@@ -172,6 +172,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onErase(m)
 	case *wire.AskExcluded:
 		p.onAskExcluded(now, m)
+	case *wire.AskDirectory:
+		p.onAskDirectory(now, m)
 	case *wire.AskOutbox:
 		p.onAskOutbox(now, m)
 	case *wire.Read:
@@ -202,6 +204,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetAside(m)
 	case *wire.DropExcluded:
 		p.onDropExcluded(m)
+	case *wire.Directory:
+		p.onDirectory(m)
 	case *wire.Plan:
 		p.onPlan(m)
 	case *wire.Shares:

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clock"
+	"lifeboat/internal/directory"
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/roster"
@@ -70,19 +71,20 @@ type Notice struct {
 
 // A Phone is one boot of the engine on one store.
 type Phone struct {
-	cfg    Config
-	store  store.Store
-	id     identity
-	mirror *trust.Cert
-	state  state
-	roster *roster.Roster
-	stock  *stock.Stock
-	shares *share.Store
-	outbox *outbox
-	charts *charts
-	recall recall
-	link   *link  // nil while there is no connection
-	sentTo string // where a spare last said that the leader is
+	cfg       Config
+	store     store.Store
+	id        identity
+	mirror    *trust.Cert
+	state     state
+	roster    *roster.Roster
+	stock     *stock.Stock
+	shares    *share.Store
+	directory *directory.Store
+	outbox    *outbox
+	charts    *charts
+	recall    recall
+	link      *link  // nil while there is no connection
+	sentTo    string // where a spare last said that the leader is
 
 	siteClock  siteClock
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
@@ -145,6 +147,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.purging = purging
 	p.erased = pack.Load(st, erasedKey, new(bool)) == nil
+	p.directory = directory.Open(st)
 	p.stock.Salvage(p.roster)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
@@ -153,9 +156,9 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	return p, nil
 }
 
-// neededAtBoot picks every record but the runs and shares, which are read when they are wanted, and the outbox, which has its own rule.
+// neededAtBoot picks every record but the runs, the shares and the directory, which are read when they are wanted, and the outbox, which has its own rule.
 func neededAtBoot(key string) bool {
-	return !stock.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
+	return !stock.IsKey(key) && !directory.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
 }
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.

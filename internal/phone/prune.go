@@ -102,7 +102,8 @@ func (p *Phone) keepToBudget(now clock.Now) {
 // makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
 // half the space, essential bodies another quarter, and indexes the rest.
 func (p *Phone) makeRoom(incoming int64) {
-	room := p.room() - p.shares.Bytes() - incoming
+	p.fitDirectory()
+	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - incoming
 	p.overfull = false
 	if p.stock.Bytes() <= room {
 		return

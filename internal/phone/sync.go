@@ -45,6 +45,7 @@ func (p *Phone) report(now clock.Now) {
 	}
 	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
 	held.Shares, held.Others = p.shareHoldings()
+	held.Directory = p.directory.Holding()
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
 		m.Stock, l.reported = held, encoded
 	}

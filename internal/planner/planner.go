@@ -1,8 +1,8 @@
 // Package planner decides which missing piece of history to fetch next, and from whom. It moves no bytes.
 //
 // A survey lists what the server wants of each page and some ready holder can give (survey.go). The wants are in the
-// order of their stages: first what few phones hold, then what the charts in use need, then the rest. A want is met by
-// one holder's plain copy, by slices, or by any holders' symbols (choose.go).
+// order of their stages: first what few phones hold, then what opened charts and those in use need, then the rest.
+// A want is met by one holder's plain copy, by slices, or by any holders' symbols (choose.go).
 //
 // Its invariants:
 //  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
@@ -31,6 +31,12 @@ type Library interface {
 	Absorbing(page event.Span) bool
 	// Stamped is the time of the page's last entry, in Unix seconds, if the page is of an earlier term and that is known.
 	Stamped(page event.Span) (int64, bool)
+	// Awaited is the level at which a chart that someone has opened needs the page, or zero.
+	Awaited(page event.Span) run.Parts
+	// Recent is how long before the last stamp, in seconds, the charts in use need every body.
+	Recent() int64
+	// Spared is the positions whose essentials the charts in use have from a snapshot.
+	Spared() event.Spans
 	// Symbols is which layer must be decoded next to give a page a level, for which positions, and how many more
 	// symbols that takes. With no positions there is nothing to decode.
 	Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int)

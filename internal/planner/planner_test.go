@@ -18,8 +18,10 @@ func positions(from, to uint32) event.Spans { return event.Spans{{Term: term, Fr
 // A shelf is a library whose symbols decode as soon as there are enough.
 type shelf struct {
 	stock.Holdings
-	taken map[taking]int
-	times map[uint32]int64 // of pages, by their first position
+	taken   map[taking]int
+	times   map[uint32]int64 // of pages, by their first position
+	awaited map[uint32]run.Parts
+	spared  event.Spans
 }
 
 type taking struct {
@@ -35,6 +37,12 @@ func (l *shelf) Has(page event.Span, level run.Parts) event.Spans {
 func (*shelf) Absorbing(event.Span) bool { return false }
 
 func (l *shelf) Stamped(page event.Span) (int64, bool) { return l.times[page.From], l.times != nil }
+
+func (l *shelf) Awaited(page event.Span) run.Parts { return l.awaited[page.From] }
+
+func (*shelf) Recent() int64 { return 4 * 60 * 60 }
+
+func (l *shelf) Spared() event.Spans { return l.spared }
 
 func (l *shelf) Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int) {
 	if lacking = share.K; level == run.Whole {

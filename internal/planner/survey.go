@@ -15,17 +15,15 @@ type Stage int
 
 // The stages, the most urgent first.
 const (
-	Tail  Stage = iota // the end of a term, and whatever else is not in a page: few phones hold it
-	InUse              // what the charts of patients in care are likely to need
-	Older              // the rest of the history
-	Spare              // symbols of blocks that the phones within reach cannot decode
+	Tail   Stage = iota // the end of a term, and whatever else is not in a page: few phones hold it
+	Opened              // what a chart that someone is waiting for needs
+	InUse               // what the charts of patients in care are likely to need
+	Older               // the rest of the history
+	Spare               // symbols of blocks that the phones within reach cannot decode
 )
 
-// How long before the last stamp, in seconds, the charts in use reach.
-const (
-	essentialsInUse = 4 * 24 * 60 * 60
-	bodiesInUse     = 4 * 60 * 60
-)
+// With no snapshot, the essentials of the charts in use are taken to reach so many times as far back as their other bodies.
+const essentialsReach = 24
 
 const essentialLevel = run.Index | run.Essential
 
@@ -77,6 +75,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		return
 	}
 	offered := supplyOf(p.holders)
+	spared, recent := p.library.Spared(), p.library.Recent()
 	var last, age int64 // the newest stamp, and how much older the page in hand is at least
 	for _, piece := range slices.Backward(pieces) {
 		page := piece.Page()
@@ -87,14 +86,34 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		if !lacking(piece) {
 			continue
 		}
-		first := &want{page: page, levels: essentialLevels, stage: stageAt(age, essentialsInUse)}
+		first := &want{page: page, levels: essentialLevels, stage: essentialsStage(piece, age, recent, spared)}
+		bodies := &want{page: page, levels: bodyLevels, stage: stageAt(age, recent)}
+		awaited := p.library.Awaited(page)
+		if awaited != 0 {
+			first.stage = Opened
+		}
+		if awaited.Has(run.Whole) {
+			bodies.stage = Opened
+		}
 		if !offered.any.Paged.Covers(piece) && !offered.coded.Covers(piece) {
 			first = &want{page: page, levels: tailLevels, stage: Tail}
 		}
 		p.consider(first, &offered, holders)
-		p.consider(&want{page: page, levels: bodyLevels, stage: stageAt(age, bodiesInUse)}, &offered, holders)
+		p.consider(bodies, &offered, holders)
 	}
 	slices.SortStableFunc(p.queue, compareWants)
+}
+
+// essentialsStage goes by age alone unless there is a snapshot. The charts in use then need every page that it does
+// not cover, and of the others only those that they need whole.
+func essentialsStage(piece event.Span, age, recent int64, spared event.Spans) Stage {
+	switch {
+	case len(spared) == 0:
+		return stageAt(age, essentialsReach*recent)
+	case spared.Covers(piece):
+		return stageAt(age, recent)
+	}
+	return InUse
 }
 
 func stageAt(age, inUse int64) Stage {

@@ -12,7 +12,10 @@ type Chart struct {
 	Standing    Standing      // Missing counts this chart's holes alone
 	Fingerprint event.Hash
 	MayLack     bool          // missing entries that nothing names could be this entity's, or could change the order of its own
+	Early       *Early        // set only by EarlyChart
 	seconds     []event.Entry // later stamps of its events, which apply nothing
+	unnamed     event.Spans   // the positions that nothing names and that could be this entity's
+	unplaced    bool          // the order of some of its entries is not known
 }
 
 // Chart returns a function, safe on any goroutine, that reads a chart as it is now.
@@ -31,13 +34,17 @@ func (s *Server) chartAt(entity event.Entity, site Standing, thin ledger.Thinner
 		thin = nil // whether an entry is in doubt depends on all that follow it
 	}
 	read, extent, writtenOff := s.ledger.Chart(entity, s.extent, thin), s.extent, s.roster.WrittenOff()
+	narrow := s.narrower(entity)
 	// While others' bodies are still coming, a chart that has all of its own is not held back.
-	settled := s.rollCalled && s.term != 0 && !s.outboxesComing()
+	settled := s.heardEnough()
 	return func() (Chart, error) {
 		held, err := read()
+		held.Doubtful = narrow(held.Doubtful)
 		doubts := order.Doubts(held.Entries)
 		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful)+len(doubts) > 0, seconds: held.Seconds}
 		chart.Omitted = held.Omitted
+		chart.unnamed = held.Doubtful
+		chart.unplaced = len(doubts) > 0
 		if site.State == Rebuilding && len(doubts) > 0 {
 			chart.Entries, held.Doubtful = without(held.Entries, doubts), extent // so it vouches for no position
 		}
@@ -52,6 +59,20 @@ func (s *Server) chartAt(entity event.Entity, site Standing, thin ledger.Thinner
 			chart.Standing.State = site.best
 		}
 		return chart, err
+	}
+}
+
+// heardEnough reports whether the roll call has had its chance, and no outbox is awaited.
+func (s *Server) heardEnough() bool { return s.rollCalled && s.term != 0 && !s.outboxesComing() }
+
+// narrower returns a function, safe on any goroutine, that corrects by the directory which unnamed positions could be
+// an entity's. A page that the directory lists stays in doubt even if the chart's counts clear it, since it may hold
+// another spelling.
+func (s *Server) narrower(entity event.Entity) func(doubtful event.Spans) event.Spans {
+	guide, tag := s.guide(), s.tagOf(entity)
+	extent, known := s.extent, s.ledger.Known()
+	return func(doubtful event.Spans) event.Spans {
+		return doubtful.Minus(guide.Covered()).Union(guide.Listed(tag).Intersect(extent).Minus(known))
 	}
 }
 

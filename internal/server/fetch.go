@@ -207,6 +207,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 	page := it.Span.Page()
 	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(page).Covers(it.Span) {
 		s.ledger.Absorb(it)
+		s.hurryIfNeeded(it)
 	}
 	s.reached(it.Time)
 	if span := (event.Spans{it.Span}); !s.extent.Covers(it.Span) {

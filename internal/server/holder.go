@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clock"
+	"lifeboat/internal/directory"
 	"lifeboat/internal/event"
 	"lifeboat/internal/flow"
 	"lifeboat/internal/planner"
@@ -40,10 +41,11 @@ type holder struct {
 	contact      int64       // Unix milliseconds
 	current      clock.Now   // it had no writes left to hand over at this time
 	// counted is set once it has reported under this server's fence, after which no other server can release it.
-	counted  bool
-	excluded exclusions
-	heard    bool            // and has handed over the outbox that it had then
-	given    map[string]bool // the items of partial pages that a mirror has been sent
+	counted   bool
+	excluded  exclusions
+	directory directory.Holding
+	heard     bool            // and has handed over the outbox that it had then
+	given     map[string]bool // the items of partial pages that a mirror has been sent
 }
 
 // expected reports whether the roll call waits for a line.
@@ -124,6 +126,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		h.otherShares = m.Stock.Others
 		h.unconfirmed = nil
 		h.excluded.Excluded = m.Stock.Excluded
+		h.directory = m.Stock.Directory
 		if s.extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}

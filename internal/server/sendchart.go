@@ -34,6 +34,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 		return
 	}
 	c.charts = append(c.charts, asked)
+	s.Hurry(m.Entity, len(m.Have.Held) == 0) // a phone has something of every chart in use
 	answer := s.answerer(*m, s.standing())
 	s.deliver(c, reading, parcel{build: func() (wire.Message, error) { return answer() }})
 }

@@ -42,8 +42,9 @@ type Config struct {
 	Addresses  []string
 	PageSize   int // rounded down to a power of two
 	NoCustody  bool
-	Essential  []string    // the kinds whose bodies a rebuild fetches first
-	Care       census.Care // which charts are in use; without it, phones get no list of them
+	Essential  []string      // the kinds whose bodies a rebuild fetches first
+	Care       census.Care   // which charts are in use; without it, phones get no list of them
+	Recent     time.Duration // how far back from the last stamp a chart in use needs every record; by default four hours
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
@@ -117,7 +118,10 @@ type memory struct {
 	scrubbing
 	rereading
 	reviewing
-	listing listing
+	listing    listing
+	publishing publishing
+	consulting consulting
+	awaiting   awaiting
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
@@ -218,6 +222,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.tendRoster()
 		s.fill()
 		s.salvage()
+		s.consult()
 		s.countCopies()
 		s.spreadIndexes()
 		s.spreadCopies()
@@ -227,6 +232,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.bindPages()
 		s.sendLists()
 		s.planSyncs()
+		s.publish()
 	}
 	s.decodeSymbols()
 	s.pump()

@@ -67,6 +67,7 @@ func (s *Server) planSyncs() {
 		if c.appetite != nil {
 			tally, loose := catalogue()
 			s.planSync(c, tally, loose)
+			s.offerDirectory(c)
 			c.appetite = nil
 		}
 		return true

@@ -18,7 +18,7 @@ const maxForgotten = 16
 // firstOfSlice is the bytes that a request for a slice asks for: one packet's worth, which is often all of it.
 const firstOfSlice = 1200
 
-// An upload is one client's part in sending an answer: history, a batch of its outbox, or excluded runs.
+// An upload is one client's part in sending an answer: history, a batch of its outbox, excluded runs, or the directory.
 type upload struct {
 	id      uint32
 	session *session
@@ -28,8 +28,9 @@ type upload struct {
 	helps *answer.Answer
 	ended bool
 
-	piece    planner.Piece // with a holder, if it is history
-	excluded *excludedAsk  // if it is runs that a revocation excludes
+	piece     planner.Piece // with a holder, if it is history
+	excluded  *excludedAsk  // if it is runs that a revocation excludes
+	directory bool          // it is parts of the directory
 }
 
 // A read is a request for some bytes of an upload.
@@ -41,7 +42,7 @@ type read struct {
 	paired bool
 }
 
-func (u *upload) isOutbox() bool { return u.piece.Holder == nil && u.excluded == nil }
+func (u *upload) isOutbox() bool { return u.piece.Holder == nil && u.excluded == nil && !u.directory }
 
 // subject is what the upload is of: a page, or else a holder's outbox.
 func (u *upload) subject() any {
@@ -209,6 +210,8 @@ func (s *Server) complete(u *upload) error {
 	switch {
 	case u.excluded != nil && outcome != planner.Abandoned:
 		s.takeExcluded(u, m)
+	case u.directory && outcome != planner.Abandoned:
+		s.takeDirectory(c.holder, m)
 	case u.isOutbox():
 		batch, ok := m.(*wire.Submit)
 		if !ok {

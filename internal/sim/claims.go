@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,7 +87,8 @@ func (l *leader) checkStanding() error {
 		return nil
 	}
 	l.checked = key
-	if err := l.checkChart(l.world.anyEntity()); err != nil {
+	opened := l.world.anyEntity()
+	if err := cmp.Or(l.checkChart(opened), l.checkEarly(opened)); err != nil {
 		return err
 	}
 	history, err := historyOf(snapshot)

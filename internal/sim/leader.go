@@ -40,7 +40,7 @@ func (m *machine) lead(founding bool) {
 	l.core = must(server.Open(m.disk, m.shelf, server.Config{
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
-		Disk: fmt.Sprintf("%p", m.disk),
+		Disk: fmt.Sprintf("%p", m.disk), Care: care{}, Recent: recent,
 	}, l.now()))
 	l.drain, m.leader = l.act, l
 	l.thawed = l.woke

@@ -24,6 +24,7 @@ const (
 
 // A World is one site, and all that is about to happen to it.
 type World struct {
+	served Served
 	settings
 	now    time.Duration
 	agenda agenda

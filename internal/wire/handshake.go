@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"lifeboat/internal/directory"
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
 	"lifeboat/internal/roster"
@@ -125,12 +126,13 @@ type Report struct {
 
 // Stock is the runs that a client holds.
 type Stock struct {
-	_        struct{} `cbor:",toarray"`
-	Holdings stock.Holdings
-	Duty     event.Spans // it will not drop these until it is released
-	Shares   share.Holdings
-	Others   share.Holdings // shares that are not of the seals that this server has listed
-	Excluded Excluded
+	_         struct{} `cbor:",toarray"`
+	Holdings  stock.Holdings
+	Duty      event.Spans // it will not drop these until it is released
+	Shares    share.Holdings
+	Others    share.Holdings // shares that are not of the seals that this server has listed
+	Excluded  Excluded
+	Directory directory.Holding
 }
 
 // Appetite is how much a client can take.

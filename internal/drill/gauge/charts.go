@@ -8,27 +8,39 @@ import (
 	"lifeboat/internal/event"
 )
 
-// confirmedCharts is how many charts are read to confirm that the server can show what it says that it holds.
-// They are the last that it claimed, which decide the figure. Reading all would slow the rebuild that is being timed.
-const confirmedCharts = 32
+// The sample of charts that is read at once has so many of the oldest and of the longest, and twice as many of any kind.
+// To read all at once would slow the rebuild that is being timed, and time the reading.
+const sampledOfEach = 8
 
-// A chart is that of a patient in care. It is back from the moment that the server holds the positions of all its
-// wanted writes, or that a read gives them, as it may sooner from a snapshot.
+// A chart is that of a patient in care. It is back once a plain read has given all its wanted writes.
 type chart struct {
-	entity    event.Entity
-	wanted    []event.ID // its essential writes, and those of the last four hours
-	unclaimed []event.ID // those of them that the server has yet to say that it holds
-	backAt    float64
-	read      bool // a read has given all that is wanted
-	refuted   bool // a read lacked something that the server had claimed, so only a read can bring it back
+	entity event.Entity
+	wanted []event.ID // its essential writes, and those of the last four hours
+	began  float64    // when the first of those was due
+	counts bool       // it is in the sample, or a read of it has failed
+	backAt float64
 }
 
 func chartsInUse(book *logbook.Book, t float64) (charts []*chart) {
 	for entity, wanted := range book.InCare(t - recentS) {
-		charts = append(charts, &chart{entity: entity, wanted: wanted, unclaimed: wanted, backAt: logbook.Never})
+		c := &chart{entity: entity, wanted: wanted, began: logbook.Never, backAt: logbook.Never}
+		for _, id := range wanted {
+			w, _ := book.Find(id)
+			c.began = min(c.began, w.Due)
+		}
+		charts = append(charts, c)
 	}
-	// The longest come first, as they are the likeliest to lack something.
-	slices.SortFunc(charts, func(a, b *chart) int { return cmp.Compare(len(b.wanted), len(a.wanted)) })
+	slices.SortFunc(charts, func(a, b *chart) int {
+		return cmp.Or(cmp.Compare(len(b.wanted), len(a.wanted)), cmp.Compare(a.entity.Key, b.entity.Key))
+	})
+	for i, c := range charts {
+		c.counts = i < sampledOfEach
+	}
+	slices.SortStableFunc(charts, func(a, b *chart) int { return cmp.Compare(a.began, b.began) })
+	every := max(1, len(charts)/(2*sampledOfEach))
+	for i, c := range charts {
+		c.counts = c.counts || i < sampledOfEach || i%every == 0
+	}
 	return charts
 }
 
@@ -38,71 +50,49 @@ func (g *Gauge) due(id event.ID, w logbook.Write) bool {
 	return !w.SetAside && (g.awake.outboxes[id] || held.Bodies.Has(w.Position) || w.Essential && held.Essential.Has(w.Position))
 }
 
-// claimCharts notes the charts whose positions a reading covers.
-func (g *Gauge) claimCharts(r Reading) {
-	for _, c := range g.charts {
-		c.unclaimed = strike(c.unclaimed, func(id event.ID) bool {
-			w, _ := g.book.Find(id)
-			return !g.due(id, w) || r.Held.Has(w.Position) || w.Essential && r.Essential.Has(w.Position)
-		})
-		if len(c.unclaimed) == 0 && !c.refuted {
-			c.backAt = min(c.backAt, r.T)
-		}
-	}
-}
-
-// ChartToRead names the chart that should be read next. It is false once the charts in use are known to be back.
-func (g *Gauge) ChartToRead() (event.Entity, bool) {
+// ChartsToRead is the charts in use, the oldest first. The sample decides the figure, unless one of the others is
+// found lacking when it is read afterwards.
+func (g *Gauge) ChartsToRead() (sample, others []event.Entity) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var latest *chart
-	confirmed, doubted := 0, false
 	for _, c := range g.charts {
-		doubted = doubted || c.refuted
-		if !c.read && (latest == nil || c.backAt > latest.backAt) {
-			latest = c
+		if c.counts {
+			sample = append(sample, c.entity)
+		} else {
+			others = append(others, c.entity)
 		}
 	}
-	if latest == nil {
-		return event.Entity{}, false
-	}
-	for _, c := range g.charts {
-		if c.read && c.backAt >= latest.backAt {
-			confirmed++
-		}
-	}
-	return latest.entity, doubted || confirmed < confirmedCharts
+	return sample, others
 }
 
-// ChartRead takes what a read of a chart gave, between two times, and reports whether that was all that is wanted.
-func (g *Gauge) ChartRead(entity event.Entity, entries []event.Entry, asked, answered float64) bool {
-	shown := make(map[event.ID]bool, len(entries))
-	for i := range entries {
-		if entries[i].Body != nil {
-			shown[entries[i].ID] = true
-		}
-	}
+// ChartRead takes the events that a read of a chart showed, and reports whether that was all that is wanted.
+// A read that was refused showed none.
+func (g *Gauge) ChartRead(entity event.Entity, shown map[event.ID]bool, answered float64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	c := g.charts[slices.IndexFunc(g.charts, func(c *chart) bool { return c.entity == entity })]
-	c.read = !slices.ContainsFunc(c.wanted, func(id event.ID) bool {
+	lacks := slices.ContainsFunc(c.wanted, func(id event.ID) bool {
 		w, _ := g.book.Find(id)
 		return !shown[id] && g.due(id, w)
 	})
-	if c.read {
+	if lacks {
+		c.counts = true
+	} else {
 		c.backAt = min(c.backAt, answered)
-	} else if c.backAt <= asked {
-		c.refuted = true
-		c.backAt = logbook.Never
 	}
-	return c.read
+	return !lacks
 }
+
+// ChartWaited notes that a read of a chart was held until the server had more, so the time of its answer counts.
+func (g *Gauge) ChartWaited(entity event.Entity) { g.ChartRead(entity, nil, 0) }
 
 // chartsBackAt is when the last chart in use was back.
 func (g *Gauge) chartsBackAt() float64 {
 	at := g.start.T
 	for _, c := range g.charts {
-		at = max(at, c.backAt)
+		if c.counts {
+			at = max(at, c.backAt)
+		}
 	}
 	return at
 }

@@ -106,7 +106,6 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 		}
 	}
 	g.track(r, unstamped, unsafe)
-	g.claimCharts(r)
 	completes = g.done == nil && g.awake.paid() && (r.Term != 0 || r.Spare)
 	if completes {
 		g.done = &r

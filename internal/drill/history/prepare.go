@@ -89,7 +89,7 @@ func (p *past) found() error {
 	p.server, err = serverhost.Open(serverhost.Config{
 		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
 		Server: server.Config{
-			Essential: clinic.EssentialKinds, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
+			Essential: clinic.EssentialKinds, Care: clinic.Care{}, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
 			Hasty: p.hasty(), SyncPeriod: tempo.Seconds(s.Sync.PeriodS),
 		},
 	})

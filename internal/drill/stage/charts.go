@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/drill/tempo"
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
+	"lifeboat/internal/wake"
 )
 
 const (
@@ -16,8 +17,13 @@ const (
 	confirmations = 8
 	// mostReaders bounds the chart reads that wait on a server at once.
 	mostReaders = 64
-	// chartRest is the least pause after a read that found a chart in use still lacking. It is longer after a slow
-	// read, so that the reads do not lengthen what they time.
+	// sampleReaders is how many of the sample of charts in use are read side by side.
+	sampleReaders = 4
+	// The others are read with rests so many times as long as the reads, so as not to lengthen what is being timed.
+	restFactor = 20
+	// The API holds a read that it cannot answer yet. One that took this long is taken to have been held.
+	heldRead = 500 * time.Millisecond
+	// chartRest is the pause after a read that found a chart in use still lacking.
 	chartRest = 100 * time.Millisecond
 )
 
@@ -38,16 +44,42 @@ func (s *Stage) confirm(server *Server, held event.Spans) {
 	}
 }
 
-// readChartsInUse reads the charts that a server's gauge asks for, until those of all patients in care are back.
-func (s *Stage) readChartsInUse(ctx context.Context, server *Server) {
-	for entity, more := server.Gauge.ChartToRead(); more; entity, more = server.Gauge.ChartToRead() {
-		began, asked := time.Now(), s.Clock.T()
-		chart, err := server.Chart(ctx, entity)
-		if err == nil && server.Gauge.ChartRead(entity, chart.Entries, asked, s.Clock.T()) {
-			continue
-		}
-		if tempo.Pause(ctx, min(max(chartRest, 20*time.Since(began)), longestRest)) != nil {
+// readChartsInUse reads the charts of all patients in care as the API gives them. It waits for the oldest alone, then
+// reads the rest of the gauge's sample at once, and then the others gently.
+func (s *Stage) readChartsInUse(ctx context.Context, from *Server) {
+	sample, others := from.Gauge.ChartsToRead()
+	if len(sample) == 0 {
+		return
+	}
+	await := func(ctx context.Context, entity event.Entity) error { return s.awaitChart(ctx, from, entity) }
+	if await(ctx, sample[0]) != nil || wake.Each(ctx, sample[1:], sampleReaders, await) != nil {
+		return
+	}
+	for _, entity := range others {
+		began := time.Now()
+		if from.Last().State != string(server.Rebuilding) || await(ctx, entity) != nil {
 			return
+		}
+		if tempo.Pause(ctx, min(restFactor*time.Since(began), longestRest)) != nil {
+			return
+		}
+	}
+}
+
+// awaitChart reads a chart until it has all that is wanted. Where the awake phones cannot fill the site's gaps, it
+// asks for what there is.
+func (s *Stage) awaitChart(ctx context.Context, from *Server, entity event.Entity) error {
+	for {
+		began := time.Now()
+		shown, _ := from.PlainRead(ctx, entity, from.Last().State == string(server.Gaps)) // a refusal shows nothing
+		if time.Since(began) > heldRead {
+			from.Gauge.ChartWaited(entity)
+		}
+		if from.Gauge.ChartRead(entity, shown, s.Clock.T()) {
+			return nil
+		}
+		if err := tempo.Pause(ctx, chartRest); err != nil {
+			return err
 		}
 	}
 }

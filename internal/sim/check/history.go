@@ -112,6 +112,8 @@ type Claim struct {
 	Since   time.Duration // if they have held it since before this time,
 	Void    event.Spans   // but for what a revoked server stamped here
 	Entity  *event.Entity // of this entity alone, if set
+	// Excused, if set, leaves out events by their kind and the time of any of their stamps, in Unix seconds.
+	Excused func(kind string, stamped int64) bool
 }
 
 // honest is the claim's disks, but for those that hold forgeries.
@@ -127,6 +129,9 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 	}
 	for _, w := range r.order {
 		if present[w.ID] || c.Entity != nil && !names(&w.Event, *c.Entity) {
+			continue
+		}
+		if c.Excused != nil && slices.ContainsFunc(w.stampTimes, func(stamped int64) bool { return c.Excused(w.Kind, stamped) }) {
 			continue
 		}
 		void := slices.ContainsFunc(w.stamps, c.Void.Has)

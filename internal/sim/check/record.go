@@ -45,6 +45,7 @@ type write struct {
 	state      event.State
 	sent, safe time.Duration // when it was made, and first called safe
 	stamps     []event.Position
+	stampTimes []int64
 	served     bool                   // it has been durable on a server
 	queued     bool                   // it has been durable in its author's outbox
 	orphaned   bool                   // its author's copy was destroyed
@@ -175,6 +176,7 @@ func (r *Record) Stamped(entries []event.Entry) {
 		head := e.Append(nil)
 		if r.stamps[e.Position] == nil {
 			r.stamps[e.Position], r.heads[e.Position], w.stamps = w, head, append(w.stamps, e.Position)
+			w.stampTimes = append(w.stampTimes, e.Stamped)
 		} else if !bytes.Equal(head, r.heads[e.Position]) {
 			r.Fail(finding(ErrReordered, "%s was given to %s, and again to %s", e.Position, r.stamps[e.Position], w))
 		}

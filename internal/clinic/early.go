@@ -1,0 +1,23 @@
+package clinic
+
+// KnownSince takes out of a chart what could be wrong because doses from before a time, in Unix milliseconds, are not
+// here. An order that shows no dose since then would otherwise look overdue, and be given twice.
+func (p *Patient) KnownSince(since int64) {
+	p.Due = nil
+	for i := range p.Orders {
+		o := &p.Orders[i]
+		if o.Time >= since {
+			continue
+		}
+		o.Due = 0 // it counts every dose of the order
+		if o.LastDose < since {
+			o.LastDose = 0
+			o.DueAt = 0
+			o.Withheld = nil
+			o.DosesUnknown = true
+		}
+	}
+	if p.Discharged == "" {
+		p.Due = dueOf(p.Orders)
+	}
+}
