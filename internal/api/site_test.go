@@ -50,6 +50,7 @@ type site struct {
 	mux     *http.ServeMux
 	secrets map[token.Role]string
 	stop    func()
+	maxAge  time.Duration // of the bodies on phones that enrol from now on
 	phones  []*phonehost.Host
 }
 
@@ -92,7 +93,7 @@ func (s *site) enrol(name string) {
 	w := s.do(request{path: "/api/v1/invitations", body: fmt.Sprintf(`{"name":%q,"ward":"1"}`, name)})
 	st := memstore.New()
 	check(phone.Create(st, must(wire.ParseInvitation(gjson.Get(w.Body.String(), "url").Str)), rand.Reader))
-	engine := must(phone.Open(st, phone.Config{Budget: 1 << 30, SyncPeriod: time.Hour}))
+	engine := must(phone.Open(st, phone.Config{Budget: 1 << 30, SyncPeriod: time.Hour, MaxAge: s.maxAge}))
 	p := phonehost.Start(engine, phonehost.Config{Store: st, Dial: transport.Dialer{}.Dial})
 	s.t.Cleanup(p.Close)
 	check(p.Enrolled(s.t.Context()))

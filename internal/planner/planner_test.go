@@ -123,6 +123,8 @@ func TestOrderOfARebuild(t *testing.T) {
 	for name, c := range map[string]struct {
 		holders []*Holder
 		times   map[uint32]int64
+		awaited map[uint32]run.Parts
+		spared  event.Spans
 		early   bool
 		outcome func(Piece) Outcome
 		want    string
@@ -135,6 +137,14 @@ func TestOrderOfARebuild(t *testing.T) {
 		},
 		"neither the tail nor a slow phone before most have reported": {
 			holders: []*Holder{slow(holding(1, 8, page)), holding(9, 16, page), holding(17, 20, run.Whole)}, early: true, want: "[1:9-16/3 1:9-16/7]",
+		},
+		"an opened chart's page before all but the tail": {
+			holders: []*Holder{holding(1, 16, page), holding(17, 20, run.Whole)}, awaited: map[uint32]run.Parts{1: run.Whole},
+			want: "[1:17-20/7 0:1-8/3 0:1-8/7 0:9-16/3 0:9-16/7]",
+		},
+		"recent bodies before the essentials that a snapshot has": {
+			holders: []*Holder{holding(1, 16, page)}, times: map[uint32]int64{1: 0, 9: 20_000, 17: 20_001}, spared: positions(1, 8),
+			want: "[0:9-16/3 0:9-16/7 0:1-8/3 0:1-8/7]",
 		},
 		"a mirror before the air": {
 			holders: []*Holder{holding(1, 8, page), wired(holding(1, 8, page))}, want: "[1:1-8/3 1:1-8/7]",
@@ -164,7 +174,7 @@ func TestOrderOfARebuild(t *testing.T) {
 		if c.outcome == nil {
 			c.outcome = delivered
 		}
-		asked, _ := fetch(&shelf{times: c.times}, !c.early, c.outcome, c.holders...)
+		asked, _ := fetch(&shelf{times: c.times, awaited: c.awaited, spared: c.spared}, !c.early, c.outcome, c.holders...)
 		if got := fmt.Sprint(asked); got != c.want {
 			t.Errorf("%s: asked %s, want %s", name, got, c.want)
 		}

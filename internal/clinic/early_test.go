@@ -1,0 +1,26 @@
+package clinic_test
+
+import (
+	"testing"
+
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P", "drug_order", `{"drug":"morphine","every_h":8}`)
+	s.Write(0, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
+	s.Write(0, "P", "drug_dose", `{"drug":"morphine"}`)
+	s.Write(0, "P", "drug_dose", `{"drug":"cefazolin"}`)
+	s.Write(0, "P", "drug_order", `{"drug":"ketamine","every_h":8}`)
+	p := patient(t, s, "P")
+	p.KnownSince(p.Orders[1].LastDose)
+	var due []string
+	for _, d := range p.Due {
+		due = append(due, d.Drug)
+	}
+	equal(t, "what is due", due, []string{"ketamine", "cefazolin"})
+	if old := p.Orders[0]; !old.DosesUnknown || old.LastDose != 0 || old.DueAt != 0 || p.Orders[1].DosesUnknown || p.Orders[2].Due != 1 {
+		t.Errorf("the orders are %+v", p.Orders)
+	}
+}
