@@ -115,22 +115,25 @@ func (s *Server) request(m *medium, kind int) time.Duration {
 	return s.goOn(m, kind, true)
 }
 
-// goOn makes the next request of the oldest transfer of a kind that can take one, among slow phones or the others.
+// goOn makes the next request of a transfer of a kind, among slow phones or the others. It takes the oldest that can
+// have one, but a phone that is awake before any that would have to be woken.
 func (s *Server) goOn(m *medium, kind int, slow bool) time.Duration {
-	able := func(c *session) bool {
-		h := c.holder
-		return s.mediumOf(h) == m && h.Slow() == slow && !c.stalled && m.Free(s.now.Mono, &h.link)
-	}
-	for _, u := range s.uploads {
-		if u.answer != nil && u.kind == kind && able(u.session) {
-			if airtime := s.readMore(u); airtime > 0 {
-				return airtime
+	for _, awake := range []bool{true, false} {
+		able := func(c *session) bool {
+			h := c.holder
+			return h.link.Awake(s.now.Mono) == awake && s.mediumOf(h) == m && h.Slow() == slow && !c.stalled && m.Free(s.now.Mono, &h.link)
+		}
+		for _, u := range s.uploads {
+			if u.answer != nil && u.kind == kind && able(u.session) {
+				if airtime := s.readMore(u); airtime > 0 {
+					return airtime
+				}
 			}
 		}
-	}
-	for _, d := range s.downloads {
-		if d.kind == kind && able(d.session) {
-			return s.sendMore(d)
+		for _, d := range s.downloads {
+			if d.kind == kind && able(d.session) {
+				return s.sendMore(d)
+			}
 		}
 	}
 	return 0

@@ -90,12 +90,13 @@ func (s *Server) startParcels(which int) {
 				p := l.next()
 				data, err := p.encode()
 				s.built(c, which, p, data, err)
-			} else if building > 0 || c.holder.Wired {
-				building--
-				s.prepare(c, which)
-			} else {
+				continue
+			}
+			if building <= 0 && !c.holder.Wired {
 				break
 			}
+			building--
+			s.prepare(c, which)
 		}
 		return l.idle()
 	})

@@ -105,6 +105,9 @@ func (s *Server) askHistory(m *medium, kind int) time.Duration {
 	if kind == tail && s.planner.Stage() != planner.Tail || m.stuck || s.planner.Idle() || m.Dozing(s.now.Mono) {
 		return 0
 	}
+	if s.unfinished(m, kind) > m.Depth() {
+		return 0
+	}
 	next := s.planner.Next
 	if kind == tail {
 		next = s.planner.NextOfTail
@@ -119,6 +122,18 @@ func (s *Server) askHistory(m *medium, kind int) time.Duration {
 	}
 	m.stuck = kind == history
 	return 0
+}
+
+// unfinished is how many of fast phones' uploads of a kind still have bytes to ask for. More of them than there are
+// requests in flight would only wait, until their phones dozed and then dropped their answers.
+func (s *Server) unfinished(m *medium, kind int) (n int) {
+	for _, u := range s.uploads {
+		h := u.session.holder
+		if u.kind == kind && s.mediumOf(h) == m && !h.Slow() && (u.answer == nil || u.answer.Unasked() > 0) {
+			n++
+		}
+	}
+	return n
 }
 
 // longestUpload is the piece of history with the most left for each of its senders, if that is much.

@@ -34,7 +34,6 @@ type holder struct {
 	heldBack     bool          // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
 	unreadable   int           // writes of its outbox that it cannot read
 	link         flow.Link
-	cut          bool  // its last upload ended with its connection
 	room         int64 // as of its last sync
 	duty         event.Spans
 	unconfirmed  event.Spans // of its duty: the phone has not yet said that it took these on
