@@ -120,7 +120,12 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 		if err := r.Verify(p.roster); err != nil {
 			return err
 		}
-		held, err := p.keep(r, m.Keep)
+		own, isOwn := p.ownCopy(r, m.Receipt)
+		if isOwn {
+			r = own
+		}
+		held, err := p.keep(r, m.Keep || isOwn)
+		p.link.ackDue = p.link.ackDue || held.Kept
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,14 @@
 package server
 
 import (
+	"cmp"
+	"sync"
 	"time"
 
+	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
+	"lifeboat/internal/ledger"
+	"lifeboat/internal/run"
 	"lifeboat/internal/wire"
 )
 
@@ -37,7 +42,8 @@ func (s *Server) sendReceipts() {
 		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
-		s.deliver(c, prompt, runsParcel(wire.Runs{Receipt: due, AckLater: c.holder.Slow()}, s.witnesses(sources{}, due.Union(earlier))...))
+		receipt := wire.Runs{Receipt: due, AckLater: c.holder.Slow()}
+		s.deliver(c, prompt, runsParcel(receipt, s.receiptRuns(c, due, earlier)...))
 		s.flushSafe(c)
 		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
 		s.involve(c.holder)
@@ -45,6 +51,32 @@ func (s *Server) sendReceipts() {
 		s.unsafe, s.countDue = s.unsafe.Union(due), s.countDue || len(due.Minus(s.unsafe)) > 0
 		return len(c.owed) == 0
 	})
+}
+
+// receiptRuns is the index of some writes and of some earlier entries. A backlog's long stretches are sealed so that
+// their author can keep one of their copies.
+func (s *Server) receiptRuns(c *session, due, earlier event.Spans) []source {
+	var own event.Spans
+	var copies []source
+	for stretch := range due.Intersect(s.backlog).OfTerm(s.term).ByPage() {
+		if stretch.Len() > liveWrites && stretch.Len() <= wire.MaxBatch && c.holder.keeps() && !s.cfg.NoCustody {
+			own = own.Extend(stretch)
+			copies = append(copies, s.sealedForAuthor(stretch))
+		}
+	}
+	return append(s.witnesses(sources{}, due.Minus(own).Union(earlier)), copies...)
+}
+
+func (s *Server) sealedForAuthor(span event.Span) source {
+	read, _ := s.ledger.Reader(span)
+	signer := s.signer()
+	return source{runs: sync.OnceValues(func() ([]run.Run, error) {
+		entries, err := read()
+		if err != nil || len(entries) != span.Len() {
+			return nil, cmp.Or(err, ledger.ErrStale)
+		}
+		return []run.Run{signer.SealForAuthor(entries, codec.Best)}, nil
+	})}
 }
 
 // mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
