@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// quantum is the airtime of one request: two of Wi-Fi's aggregates.
-	quantum = 8 * time.Millisecond
+	// quantum is the airtime of one request: two or three of Wi-Fi's aggregates.
+	quantum = 10 * time.Millisecond
 	// A slow phone pays over a millisecond for each turn, so it is asked for more at once.
 	slowQuantum = 64 * time.Millisecond
 	// The bounds on a request, in bytes. The least goes to a phone whose speed is not known.
@@ -32,7 +32,7 @@ const (
 	leastDepth = 2
 	startDepth = 3
 	mostDepth  = 256
-	queueDepth = 2.3
+	queueDepth = 2.1
 	// The limit follows the quickest of this many requests. A queue delays them all, and a busy host only some.
 	fewRequests = 6
 	// The limit shrinks more gently than it grows. With several access points, a crowded one says nothing of the rest.

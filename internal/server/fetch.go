@@ -27,17 +27,18 @@ const (
 
 // fetching is the history that is to come from phones and mirrors.
 type fetching struct {
-	extent      event.Spans // every position that is known to have been stamped
-	surveyDue   bool
-	surveyed    time.Duration
-	outboxes    queue // the sessions whose outboxes may not be empty
-	requested   queue // those that may have requests in flight
-	answers     answer.Set
-	begun       map[any]bool // the subjects of uploads that were left unfinished
-	pile        *share.Pile
-	decoding    int // blocks
-	sliceFailed bool
-	wasWorking  bool // at the last Drain; asking again for each ping would visit every waiting outbox
+	extent       event.Spans // every position that is known to have been stamped
+	surveyDue    bool
+	mostReported bool
+	surveyed     time.Duration
+	outboxes     queue // the sessions whose outboxes may not be empty
+	requested    queue // those that may have requests in flight
+	answers      answer.Set
+	begun        map[any]bool // the subjects of uploads that were left unfinished
+	pile         *share.Pile
+	decoding     int // blocks
+	sliceFailed  bool
+	wasWorking   bool // at the last Drain; asking again for each ping would visit every waiting outbox
 }
 
 // extend notes positions that exist. Positions are dense, so all earlier ones in their terms do too.
@@ -56,10 +57,15 @@ func (s *Server) survey() {
 		return
 	}
 	holders := make([]*planner.Holder, len(s.holders))
+	ready := 0
 	for i, h := range s.holders {
+		if h.Ready {
+			ready++
+		}
 		s.rate(h)
 		holders[i] = &h.Holder
 	}
+	s.mostReported = s.mostReported || 2*ready > s.expectedLines()
 	s.planner.Survey(s.extent, holders)
 	s.surveyDue = false
 	s.surveyed = s.now.Mono
@@ -112,7 +118,7 @@ func (s *Server) askHistory(m *medium, kind int) time.Duration {
 	if kind == tail {
 		next = s.planner.NextOfTail
 	}
-	if piece, ok := next(s.lastTerm != 0, links{s, m}); ok {
+	if piece, ok := next(s.mostReported || s.lastTerm != 0, links{s, m}); ok {
 		return s.askPiece(piece, nil)
 	}
 	if u := s.longestUpload(m, kind); u != nil {
