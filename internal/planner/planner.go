@@ -82,9 +82,11 @@ const (
 const (
 	// A phone that is sending goes on to another page while that is among this many of the most urgent wants. Symbols
 	// wait in memory until their block has enough, so the number is small.
-	horizon = 6
+	horizon = 8
+	// Essentials are a fifth of the size, so it goes on for more of those.
+	essentialHorizon = 32
 	// It goes on this far while the next phone is being woken.
-	farHorizon = 48
+	farHorizon = 64
 	// The holders of this many of the last pieces are the ones that may still be sending.
 	remembered = 8
 )
@@ -117,7 +119,11 @@ func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
 		}
 		waking = waking || h.active > 0 && !links.Streaming(h)
 	}
-	piece, ok := c.first(horizon, true)
+	near := horizon
+	if len(p.queue) > 0 && p.queue[0].levels[0] == essentialLevel {
+		near = essentialHorizon
+	}
+	piece, ok := c.first(near, true)
 	if !ok && waking {
 		piece, ok = c.first(farHorizon, true)
 	}

@@ -42,7 +42,8 @@ func (s *Server) spreadBacklog(made sources) {
 	want := s.ledger.Held(s.unsafe.Intersect(s.backlog))
 	filling, _ := s.ledger.Filling()
 	for _, page := range slices.Concat(s.unbound, s.inPress) {
-		if page != filling && want.Overlaps(page) {
+		// Other terms' pages are made only after the rebuild, which is too long to wait.
+		if page != filling && (page.Term == s.term || !s.wasWorking) && want.Overlaps(page) {
 			want = want.Minus(s.loose(page)) // it is about to be a page, which need not be sent again
 		}
 	}
