@@ -32,7 +32,7 @@ const (
 	leastDepth = 2
 	startDepth = 3
 	mostDepth  = 256
-	queueDepth = 2.1
+	queueDepth = 2.3
 	// The limit follows the quickest of this many requests. A queue delays them all, and a busy host only some.
 	fewRequests = 6
 	// The limit shrinks more gently than it grows. With several access points, a crowded one says nothing of the rest.

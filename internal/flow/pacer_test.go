@@ -16,11 +16,11 @@ func TestThePacerFillsEveryChannelAndKeepsItsQueueShort(t *testing.T) {
 		queue    time.Duration
 	}{
 		{"an ordinary channel", 1, 20, 5 * ms, 0, 0.97, 60 * ms},
-		{"a busy host", 1, 20, 5 * ms, 2 * ms, 0.97, 100 * ms},
+		{"a busy host", 1, 20, 5 * ms, 2 * ms, 0.97, 120 * ms},
 		{"a slow channel", 1, 2, 5 * ms, 0, 0.97, 200 * ms},
 		{"a fast channel", 1, 300, 5 * ms, 0, 0.97, 80 * ms},
 		{"a long path", 1, 20, 200 * ms, 0, 0.6, 300 * ms},
-		{"two access points", 2, 20, 5 * ms, 0, 0.85, 150 * ms},
+		{"two access points", 2, 20, 5 * ms, 0, 0.85, 200 * ms},
 		{"six slow access points", 6, 2, 5 * ms, 0, 0.95, 250 * ms},
 		{"ten access points", 10, 20, 5 * ms, 0, 0.95, 100 * ms},
 	} {
@@ -58,7 +58,7 @@ func TestSlowPhonesAreFoundAtOnceAndFastOnesAreNotTakenForThem(t *testing.T) {
 func TestFarPhonesFillTheirChannelAfterANearOneHasAnswered(t *testing.T) {
 	m := model{phones: phones(30, 1, 20, 120*ms)}
 	m.pacer.Greeted(0, &Link{}, 2*ms)
-	if got := m.run(10 * time.Second); got.busy < 0.7 || got.queue > 100*ms {
+	if got := m.run(10 * time.Second); got.busy < 0.7 || got.queue > 130*ms {
 		t.Errorf("%+v", got)
 	}
 }
@@ -92,7 +92,7 @@ func TestADozingPhoneDoesNotIdleTheChannel(t *testing.T) {
 	for p.Room(now) {
 		p.Ask(now, &Link{}, leastRequest, true)
 	}
-	now += 30 * ms
+	now += 50 * ms
 	if !p.Room(now) {
 		t.Fatal("no other phone is tried")
 	}
