@@ -82,6 +82,22 @@ func (s *Server) stored(it stock.Item) source {
 	}}
 }
 
+// deliverStored sends runs as they are on disk. Small ones share a parcel, since each parcel costs a job and two turns.
+func (s *Server) deliverStored(c *session, lane int, items []stock.Item) {
+	const parcelBytes = 32 << 10
+	var from []source
+	bytes := 0
+	for i, it := range items {
+		from = append(from, s.stored(it))
+		bytes += it.Size
+		if i == len(items)-1 || bytes+items[i+1].Size > parcelBytes {
+			s.deliver(c, lane, runsParcel(wire.Runs{}, from...))
+			from = nil
+			bytes = 0
+		}
+	}
+}
+
 // runsParcel is a message like the given one, with the runs of some sources.
 func runsParcel(like wire.Runs, from ...source) parcel {
 	quick := !slices.ContainsFunc(from, func(src source) bool { return !src.quick })
