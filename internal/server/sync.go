@@ -151,9 +151,7 @@ func (s *Server) sendRuns(c *session, pages []stock.Item, shown, loose event.Spa
 	for _, src := range s.witnesses(made, s.unnamedBefore(c, shown)) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, src))
 	}
-	for _, it := range append(pages, s.partialPages(c.holder)...) {
-		s.deliver(c, routine, runsParcel(wire.Runs{}, s.stored(it)))
-	}
+	s.deliverStored(c, routine, append(pages, s.partialPages(c.holder)...))
 	for some := range slices.Chunk(tail, sectionsInPart) {
 		s.deliver(c, routine, runsParcel(wire.Runs{}, some...))
 	}
