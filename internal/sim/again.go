@@ -20,6 +20,10 @@ func (w *World) rebuildAgain() error {
 	// not found yet or has lost a term's opening. A forger may give one server what it kept from the other.
 	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges }) ||
 		slices.ContainsFunc(first.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
+	// A spoiled share can fail its proof for one server, while its sound part fills the same gap for the other.
+	if first.core.Status().Missing > 0 && slices.ContainsFunc(w.living(), func(d *device) bool { return len(d.disk.spoiled) > 0 }) {
+		unequal = true
+	}
 	want, err := first.answer()
 	if err != nil {
 		return err
