@@ -16,7 +16,9 @@ func TestABacklogDoesNotPushOutTheNewestForm(t *testing.T) {
 	var newest Notice
 	for i := range writes {
 		newest = o.add(dose, fmt.Sprint(i))
-		o.writes[i].State, o.writes[i].Position = event.Stamped, event.Position{Term: term, Seq: uint32(i + 1)}
+		w := o.byID[newest.ID]
+		w.State, w.Position = event.Stamped, event.Position{Term: term, Seq: uint32(i + 1)}
+		w.changed()
 	}
 	o.release(event.Spans{{Term: term, From: writes, To: writes}})
 	o.release(event.Spans{{Term: term, From: 1, To: writes - 1}})

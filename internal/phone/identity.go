@@ -45,7 +45,7 @@ func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
 		return ErrEnrolled
 	}
 	if err != nil || id.Site != inv.Site {
-		if old := openOutbox(st, event.ID{}); len(old.writes)+len(old.unread) > 0 {
+		if old := openOutbox(st, event.ID{}); old.writes.len()+len(old.unread) > 0 {
 			return errStranded
 		}
 		if id.Secret, err = trust.NewSecret(random); err != nil {

@@ -36,6 +36,7 @@ type pending struct {
 	sent    bool  // on this connection, in this term
 	awaited bool  // it was sent, and is counted among the link's unanswered writes
 	tried   bool  // it may have reached some server
+	section *section
 }
 
 func (w *pending) notice() Notice {
@@ -69,7 +70,7 @@ func (f safeForm) compare(other safeForm) int { return cmp.Compare(f.Number, oth
 // outbox holds the phone's writes, oldest first, until they are safe.
 type outbox struct {
 	store    store.Store
-	writes   []*pending
+	writes   writeList
 	queue    []*pending // the local ones that are not sent
 	byID     map[event.ID]*pending
 	byForm   map[string]*pending
@@ -132,7 +133,8 @@ func (o *outbox) load(key string, number uint64) {
 }
 
 func (o *outbox) track(w *pending) {
-	o.writes, o.byID[w.Event.ID] = append(o.writes, w), w
+	o.writes.add(w)
+	o.byID[w.Event.ID] = w
 	if w.State == event.Local {
 		o.queue = append(o.queue, w)
 	}
@@ -168,8 +170,12 @@ func (o *outbox) add(e event.Event, form string) Notice {
 // mayBeOvertaken reports whether a write of an earlier boot could yet be stamped again, after this boot's.
 // Then any one of this boot's events must be enough to put the two in order.
 func (o *outbox) mayBeOvertaken() bool {
-	i := slices.IndexFunc(o.writes, func(w *pending) bool { return w.State != event.Refused })
-	return i >= 0 && o.writes[i].Event.ID.Boot != o.next.Boot
+	for w := range o.writes.all() {
+		if w.State != event.Refused {
+			return w.Event.ID.Boot != o.next.Boot
+		}
+	}
+	return false
 }
 
 func formKey(form string) string {
@@ -196,23 +202,17 @@ func (o *outbox) encode(w *pending) []byte {
 
 // release drops the writes that are safe, and returns their notices.
 func (o *outbox) release(safe event.Spans) (notices []Notice) {
-	isSafe := func(w *pending) bool { return w.State == event.Stamped && safe.Has(w.Position) }
+	taken := o.writes.take(safe)
 	// The newest write of all may not be durable yet, and the next boot must not be linked to one that is gone.
-	for _, w := range slices.Backward(o.writes) {
-		if w.number > o.released && isSafe(w) {
-			o.released = w.number
-			o.store.Put(lastKey, pack.Record(trace{Number: w.number, ID: w.Event.ID}))
-		}
+	if n := len(taken) - 1; n >= 0 && taken[n].number > o.released {
+		o.released = taken[n].number
+		o.store.Put(lastKey, pack.Record(trace{Number: taken[n].number, ID: taken[n].Event.ID}))
 	}
-	o.writes = slices.DeleteFunc(o.writes, func(w *pending) bool {
-		if !isSafe(w) {
-			return false
-		}
+	for _, w := range taken {
 		w.State = event.Safe
 		notices = append(notices, w.notice())
 		o.forget(w)
-		return true
-	})
+	}
 	return notices
 }
 
@@ -233,21 +233,13 @@ func (o *outbox) forget(w *pending) {
 }
 
 // stamped is the positions of the writes that have a receipt.
-func (o *outbox) stamped() event.Spans {
-	var spans []event.Span
-	for _, w := range o.writes {
-		if w.State == event.Stamped {
-			spans = append(spans, w.Position.Span())
-		}
-	}
-	return event.SpansOf(spans...)
-}
+func (o *outbox) stamped() event.Spans { return o.writes.positions() }
 
 // Outbox is the phone's writes that are not yet safe, oldest first.
 func (p *Phone) Outbox() []Pending {
-	out := make([]Pending, len(p.outbox.writes))
-	for i, w := range p.outbox.writes {
-		out[i] = w.Pending
+	out := make([]Pending, 0, p.outbox.writes.len())
+	for w := range p.outbox.writes.all() {
+		out = append(out, w.Pending)
 	}
 	return out
 }

@@ -16,7 +16,7 @@ var errRetired = errors.New("this phone has been retired; record it on another")
 // Otherwise it does nothing, and the server tries again.
 func (p *Phone) retire(released event.Spans) {
 	held := p.stock.Holdings().Index.Union(p.shares.Holdings().Spans())
-	unsafe := len(p.outbox.writes) + len(p.outbox.unread)
+	unsafe := p.outbox.writes.len() + len(p.outbox.unread)
 	unsafe += len(p.excluded().Marks)
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return

@@ -38,15 +38,6 @@ func (p *Phone) Status() Status {
 		s.Self.Revoked = s.Self.Revoked || l.revoked
 		s.Busy = l.busy() || l.unanswered > 0 || l.waiting
 	}
-	for _, w := range p.outbox.writes {
-		switch w.State {
-		case event.Local:
-			s.Local++
-		case event.Stamped:
-			s.Stamped++
-		default:
-			s.SetAside++
-		}
-	}
+	s.Local, s.Stamped, s.SetAside = p.outbox.writes.counts()
 	return s
 }

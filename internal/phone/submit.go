@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"slices"
-
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
@@ -36,15 +34,7 @@ func (p *Phone) submit() {
 // onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server
 // that died before they were copied.
 func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
-	var due []*pending // one more than a batch holds, to show whether any are left
-	for _, w := range p.outbox.writes {
-		if len(due) > wire.MaxBatch {
-			break
-		}
-		if !w.sent && w.State != event.Refused && (w.State != event.Stamped || !m.Held.Has(w.Position)) {
-			due = append(due, w)
-		}
-	}
+	due := p.outbox.writes.due(m.Held, wire.MaxBatch+1) // one more than a batch holds shows whether any are left
 	p.answerWithBatch(now, m.Read, p.batch(due, p.outbox.nextBatch(due)))
 }
 
@@ -62,22 +52,31 @@ func (p *Phone) batch(due []*pending, most int) *wire.Submit {
 	var events []event.Event
 	for size := 0; len(events) < min(len(due), most) && size < wire.MaxBatchBytes; {
 		w := due[len(events)]
-		if w.sent, w.awaited, w.tried = true, w.State == event.Local, true; w.awaited {
+		w.sent = true
+		w.tried = true
+		w.awaited = w.State == event.Local
+		w.changed()
+		if w.awaited {
 			p.link.unanswered++
 		}
 		events, size = append(events, w.Event), size+len(w.Event.Body)
 	}
 	batch := wire.NewSubmit(events, p.cfg.Shortcuts.effort())
 	batch.More = len(events) < len(due)
-	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool { return w.sent })
+	for o := p.outbox; len(o.queue) > 0 && o.queue[0].sent; o.queue = o.queue[1:] { // local writes go oldest first
+		o.queue[0] = nil
+	}
 	return batch
 }
 
 // unsend puts every write back in line, for a new connection or term.
 func (o *outbox) unsend() {
 	o.queue = o.queue[:0]
-	for _, w := range o.writes {
-		if w.sent, w.awaited = false, false; w.State == event.Local {
+	for w := range o.writes.all() {
+		w.sent = false
+		w.awaited = false
+		w.changed()
+		if w.State == event.Local {
 			o.queue = append(o.queue, w)
 		}
 	}
@@ -115,6 +114,7 @@ func (p *Phone) onSetAside(m *wire.SetAside) {
 }
 
 func (p *Phone) answered(w *pending) {
+	w.changed()
 	p.outbox.save(w)
 	if w.awaited {
 		w.awaited, p.link.unanswered = false, p.link.unanswered-1
