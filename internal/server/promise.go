@@ -17,7 +17,7 @@ type Promise struct {
 	PhonesCounted             int      `json:"phones_counted"`
 	CountedPhones             []string `json:"counted_phones"`
 	// NeverFreshest is those of the counted phones that are sent less, keep only some charts, had no room for the
-	// newest records, or have yet to sync in this term.
+	// newest records, or have yet to report the end of a sync.
 	NeverFreshest []string `json:"never_freshest"`
 	// PromisedUntil is set where phones have no room for all that closed while others were away. Later records need
 	// more phones, or the right ones.
@@ -31,6 +31,13 @@ type syncRecord struct {
 	term    event.Term // between two terms, the phone may have synced with a server that had more
 	covered event.Spans
 	full    bool // it left out no plain copies, and the phone keeps every chart of them
+}
+
+// doubtSync forgets a phone's last sync if its connection ends in the middle of another, which it may have finished.
+func (h *holder) doubtSync(ended *session) {
+	if ended.syncing != nil {
+		h.synced = syncRecord{}
+	}
 }
 
 func (s *Server) promise(tally *custody.Tally) Promise {

@@ -201,6 +201,7 @@ func (s *Server) forget(c *session) {
 	s.endTransfers(c)
 	if h := c.holder; h != nil && h.session == c {
 		h.session = nil
+		h.doubtSync(c)
 		s.setReady(h, false)
 	}
 	c.inTerm = inTerm{}
