@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bufio"
 	"io"
 
 	"lifeboat/internal/event"
@@ -19,15 +20,16 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 		}
 		return lines
 	}
-	head := encode(nil, outcome(standing))
+	head := bufio.NewWriter(w)
+	_, _ = head.Write(encode(nil, outcome(standing))) // Flush gives any error
 	for _, entity := range s.entities {
 		resources, err := s.entityResources(entity)
 		if err != nil {
 			return err
 		}
-		head = encode(head, resources...)
+		_, _ = head.Write(encode(head.AvailableBuffer(), resources...))
 	}
-	if _, err := w.Write(head); err != nil {
+	if err := head.Flush(); err != nil {
 		return err
 	}
 	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {

@@ -9,41 +9,55 @@ import (
 	"lifeboat/internal/event"
 )
 
-// orders is what became of each drug order, by its id. Until the whole history has been read, it is as it was written.
-type orders map[event.ID]clinic.Order
+// orders is the status of each drug order, by its id. Until the orders have been folded, it is as it was written.
+type orders map[event.ID]string
 
 func isOrder(r *clinic.Record) bool {
 	return r.Kind == clinic.KindOrder && r.Field("stop") == "" && r.Key(clinic.PatientType) != ""
 }
 
-// noteDrugs keeps the records that decide whether an order is still open. Most doses are of orders that repeat, and do not.
-func (s *survey) noteDrugs(e *event.Entry) {
-	r := clinic.NewRecord(e)
-	if isOrder(r) {
-		s.orders[r.ID] = r.Order()
-		s.treated[r.Key(clinic.PatientType)] = true
+// noteOrder notes an entry, if it is an order.
+func (s *survey) noteOrder(e *event.Entry) {
+	if clinic.KindOf(e.Kind) != clinic.KindOrder {
+		return
 	}
-	if r.Kind == clinic.KindOrder || r.Kind == clinic.KindDose && !s.orders[r.Ref("order")].Repeats() {
-		s.keep(e, []string{r.Kind})
+	if r := clinic.NewRecord(e); isOrder(r) {
+		s.orders[r.ID] = orderStatus(r.Order())
+		s.treated[r.Key(clinic.PatientType)] = true
 	}
 }
 
 // foldOrders asks the fold what became of each order, and which order each dose that names none counts against.
-func (s *survey) foldOrders() error {
+// It reads one patient at a time, since all of a mission's doses would take gigabytes.
+func (s *survey) foldOrders(src Source) error {
 	patients := map[string]bool{} // each once, however many keys they have
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(s.treated)), s.amended.MovedTo()) {
 		patients[s.amended.KeyFor(clinic.PatientType, key)] = true
 	}
+	site, read := s.site(), src.Charts()
+	named := map[event.ID]event.ID{} // the order that each of one patient's doses names
+	site.Read = func(entity event.Entity) ([]event.Entry, error) {
+		entries, err := read(entity)
+		for i := range entries {
+			if e := &entries[i]; clinic.KindOf(e.Kind) == clinic.KindDose {
+				named[e.ID] = clinic.NewRecord(e).Ref("order")
+			}
+		}
+		return entries, err
+	}
 	for key := range patients {
-		folded, doses, err := s.site().Orders(key)
+		clear(named)
+		folded, doses, err := site.Orders(key)
 		if err != nil {
 			return err
 		}
 		for _, o := range folded {
-			s.orders[o.ID] = o
+			s.orders[o.ID] = orderStatus(o)
 		}
 		for _, d := range doses {
-			s.orderOf[d.ID] = d.Order
+			if d.Order != named[d.ID] {
+				s.orderOf[d.ID] = d.Order
+			}
 		}
 	}
 	return nil
@@ -71,7 +85,7 @@ func (s *survey) order(r *clinic.Record) object {
 	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
 	timing := object{{"repeat", when(o.EveryH > 0, repeat)}, {"code", concept(o.UnreadEvery)}}
 	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, orderStatus(s.orders[r.ID])), subject(r), note(r), medication(r),
+		status(r, cmp.Or(s.orders[r.ID], orderStatus(clinic.Order{}))), subject(r), note(r), medication(r),
 		{"intent", "order"},
 		{"authoredOn", instant(o.Time)},
 		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", timing}}}},

@@ -14,7 +14,7 @@ type survey struct {
 	amended   clinic.Amendments
 	clocks    *clinic.Clocks
 	orders    orders
-	orderOf   map[event.ID]event.ID     // for the doses that were folded
+	orderOf   map[event.ID]event.ID     // for the doses that count against an order which they do not name
 	treated   map[string]bool           // the patients who have orders
 	now       int64                     // by which a unit has expired, or not
 	summaries map[string]clinic.Summary // that were folded with another key's, and are yet to be written
@@ -37,14 +37,14 @@ func takeSurvey(src Source) (*survey, error) {
 			}
 		}
 		s.keep(e, surveyedKinds)
-		s.noteDrugs(e)
+		s.noteOrder(e)
 		s.clocks.Add(e)
 	})
 	if err == nil {
 		s.amended, err = s.amendments()
 	}
 	if err == nil {
-		err = s.foldOrders()
+		err = s.foldOrders(src)
 	}
 	return s, err
 }

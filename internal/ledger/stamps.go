@@ -39,3 +39,13 @@ func (v *View) Stamps() func(event.Entity) ([]event.Entry, error) {
 		return entries, err
 	}
 }
+
+// Charts is like Stamps, but its function gives an entity's share of what Stretches does.
+func (v *View) Charts() func(event.Entity) ([]event.Entry, error) {
+	stamps := v.Stamps()
+	return func(entity event.Entity) ([]event.Entry, error) {
+		entries, err := stamps(entity)
+		leftOut := func(e event.Entry) bool { return e.Body == nil || v.Sure && !v.order.Placed(&e) }
+		return slices.DeleteFunc(v.order.Arrange(entries), leftOut), err
+	}
+}

@@ -113,6 +113,14 @@ func (s *Story) Stretches() (stretches []func() ([]*event.Entry, error), _ error
 	return stretches, nil
 }
 
+// Charts gives a reader of one entity's entries whose bodies are held.
+func (s *Story) Charts() func(event.Entity) ([]event.Entry, error) {
+	return func(entity event.Entity) ([]event.Entry, error) {
+		entries, err := s.Read(entity)
+		return slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Body == nil }), err
+	}
+}
+
 // Author names a phone by its number.
 func (s *Story) Author(id event.ID) string { return fmt.Sprint("phone ", id.Phone) }
 
