@@ -54,7 +54,7 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		}
 		return entries, err
 	}
-	family, err := s.Family(key)
+	family, err := s.FamilyInCare(key)
 	var unsuited []event.Entity
 	for _, sum := range family {
 		if sum.InCare() {
