@@ -29,7 +29,7 @@ func (s *Server) noteBacklog(writes event.Spans) {
 // A wrong clock costs nothing but the order of copies.
 func (s *Server) isLive(events []event.Event, i int) bool {
 	age := time.Duration(s.present()-events[i].Time) * time.Millisecond
-	return len(events)-i <= liveWrites && age <= min(liveFor, s.now.Mono-s.listening+listenFor)
+	return len(events)-i <= liveWrites && age >= -listenFor && age <= min(liveFor, s.now.Mono-s.listening+listenFor)
 }
 
 // spreadBacklog gives each keeper one page of it at a time. A large backlog fits no one phone, and would keep the

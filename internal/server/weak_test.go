@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,21 @@ func TestAPhoneThatLeavesItsDrawerStartsNoRebuild(t *testing.T) {
 		if state := chartState(s); state != server.CaughtUp {
 			t.Fatalf("a chart is %s", state)
 		}
+	}
+}
+
+func TestOthersBacklogIsSafeWhileAWeakPhoneIsStillSending(t *testing.T) {
+	s, step := weakSite(t)
+	var others []event.ID
+	for i := range 700 {
+		others = append(others, must(s.phones[1+i%5].Write(s.now, clinical("note", "{}", event.Entity{Type: "patient", Key: "P-3"}))))
+	}
+	s.now.Wall += time.Minute.Milliseconds()
+	s.connect(s.phones...)
+	for end := s.now.Mono + 30*time.Second; s.now.Mono < end; {
+		step()
+	}
+	if slices.ContainsFunc(others, func(id event.ID) bool { return s.told[id] != event.Safe }) || s.phones[0].Status().Local == 0 {
+		t.Errorf("the others' writes are not all safe, or the weak phone has only %d left", s.phones[0].Status().Local)
 	}
 }

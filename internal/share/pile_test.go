@@ -1,0 +1,51 @@
+package share
+
+import (
+	"errors"
+	"testing"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/store/memstore"
+)
+
+func decodeFull(p *Pile) error {
+	block := p.Full()[0]
+	_, err := p.Decoder(block)()
+	p.Decoded(block, err)
+	return err
+}
+
+func TestSymbolsWaitOnDiskAcrossARestartUntilTheRestCome(t *testing.T) {
+	disk, held := memstore.New(), sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half)
+	span, p := held[0].Share.Block.Span, OpenPile(disk)
+	p.Add(0, held[0].Phone, held[0].Share, nil)
+	p.Park(parkAfter)
+	p = OpenPile(disk)
+	if lacks := p.Lacks(event.Spans{span}, Rest); lacks != K-Half || p.Taken(span, Rest, held[0].Phone) != Half {
+		t.Fatalf("after a restart, %d symbols are lacking", lacks)
+	}
+	p.Add(0, held[1].Phone, held[1].Share, nil)
+	if err := decodeFull(p); err != nil || len(disk.List()) > 0 {
+		t.Errorf("decoding gave %v, and left %d records", err, len(disk.List()))
+	}
+}
+
+func TestAfterASpoiledBlockOnlyProvedSharesAreTaken(t *testing.T) {
+	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
+	held[0].Share.Symbols[0] ^= 1
+	span, keys, p := held[0].Share.Block.Span, oneKey{signerOf(1).Secret.Key()}, OpenPile(memstore.New())
+	for _, h := range held[:2] {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	if err := decodeFull(p); !errors.Is(err, ErrSpoiled) || !p.Suspect(span, Rest) || p.Taken(span, Rest, held[1].Phone) != 0 {
+		t.Fatalf("decoding gave %v, and the good phone is not asked again", err)
+	}
+	for i, h := range held {
+		if taken := p.Add(0, h.Phone, h.Share, keys); taken != (i > 0) {
+			t.Errorf("share %d: taken is %v", i, taken)
+		}
+	}
+	if err := decodeFull(p); err != nil {
+		t.Error(err)
+	}
+}
