@@ -53,9 +53,10 @@ func (s *Server) recopy() {
 	if s.cfg.NoCustody {
 		return
 	}
-	copies := s.census(s.tendShares())
+	tally := s.tendShares()
+	copies := s.census(tally.Sound())
 	if len(s.thin) > 0 && !s.awaitingReports() {
-		s.sendRecopies(copies)
+		s.sendRecopies(copies, tally.Outlives(0))
 	}
 }
 
@@ -88,8 +89,9 @@ func (s *Server) census(sound event.Spans) custody.Layers {
 	return copies
 }
 
-// sendRecopies gives each idle keeper one parcel, of the entries with the fewest copies first.
-func (s *Server) sendRecopies(copies custody.Layers) {
+// sendRecopies gives each idle keeper one parcel, of the entries with the fewest copies first. Those that could
+// still be decoded come last. While phones with more of their shares may be on the way, they get only room to spare.
+func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
 	for c := range s.phonesOnline {
 		if s.now.Mono < c.fullUntil || c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience {
 			c.recopies = nil
@@ -97,15 +99,36 @@ func (s *Server) sendRecopies(copies custody.Layers) {
 		c.recopies = c.recopies.Intersect(s.thin).Minus(s.kept(c.holder, c.recopies))
 		copies.Add(c.recopies)
 	}
-	want := s.copiable(s.thin)
+	unreported := s.uncounted() > 0
+	s.offerCopies(s.thin.Minus(decodable), copies, func(h *holder) int64 {
+		if !unreported {
+			return 0
+		}
+		return (h.room - h.shareBytes) / reserveShare
+	})
+	expecting := s.site().Unheard > 0
+	s.offerCopies(s.thin.Intersect(decodable), copies, func(h *holder) int64 {
+		switch {
+		case h.room == 0: // it has not synced, so it is not known how much its shares will take
+			return h.free
+		case expecting:
+			return h.room / reserveShare
+		}
+		return 0
+	})
+}
+
+// offerCopies leaves each phone some reserve, and the room for the shares that it is still to be sent, which mend a
+// page in fewer bytes.
+func (s *Server) offerCopies(thin event.Spans, copies custody.Layers, reserve func(*holder) int64) {
+	want := s.copiable(thin)
 	made := sources{}
-	reserving := s.uncounted() > 0
 	for c := range s.keepers {
 		if want = want.Minus(copies.Top()); len(want) == 0 {
 			return
 		}
 		h := c.holder
-		if room := recopyRoom(h, reserving); c.lanes[bulk].idle() && len(c.recopies) == 0 && room > 0 {
+		if room := min(h.free-h.owed-reserve(h), recopyBytes); c.lanes[bulk].idle() && len(c.recopies) == 0 && room > 0 {
 			lacked := want.Minus(s.kept(h, want)).Minus(c.released)
 			c.recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), room)
 			if len(c.recopies) > 0 {
@@ -114,15 +137,6 @@ func (s *Server) sendRecopies(copies custody.Layers) {
 			copies.Add(c.recopies)
 		}
 	}
-}
-
-// recopyRoom leaves the room for the shares that a phone is still to be sent, which mend a page in fewer bytes.
-func recopyRoom(h *holder, reserving bool) int64 {
-	free := h.free - h.owed
-	if reserving {
-		free -= h.room / reserveShare
-	}
-	return min(free, recopyBytes)
 }
 
 // thinnest is the part of a set that has the fewest copies.

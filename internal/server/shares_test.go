@@ -382,3 +382,31 @@ func TestWhenRoomRunsOutItIsNewWritesThatStopBecomingSafe(t *testing.T) {
 	}
 	t.Log(safe, len(s.told))
 }
+
+func TestPhonesFullOfSharesStillTakeLostCopiesWhileSomeAreUnheard(t *testing.T) {
+	s := sharingSite(t, 40, 130_000)
+	s.writePages(32)
+	s.restart()
+	s.connect(s.phones[1:]...)
+	s.run(2 * time.Second)
+	s.pass(6 * time.Minute)
+	s.writePhotos(1, sharesBody)
+	s.run(time.Second)
+	last := s.server.Status().Pages[len(s.server.Status().Pages)-1].First
+	keeper := slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return p.Stock().Holdings().Whole.Has(last) })
+	s.retire(keeper)
+	s.run(3 * time.Second)
+	if thin := s.server.Thin(); thin.Entries > 0 {
+		t.Fatalf("got %+v", thin)
+	}
+}
+
+func TestAPhoneThatIsWrittenOffStillForgets(t *testing.T) {
+	s := sharingSite(t, 8, 0)
+	s.writePages(2)
+	if err := s.server.WriteOffPhone("phone-0", true); err != nil {
+		t.Fatal(err)
+	}
+	s.pass(25 * time.Hour)
+	s.expectNothingReadable()
+}

@@ -35,6 +35,8 @@ type site struct {
 	fetched int
 	// passes, if set, sees every message, and says whether it arrives.
 	passes func(wire.Message) bool
+	// slow, if set, is a phone that takes long to receive whatever is paced.
+	slow *phone.Phone
 	// afterJob sees the server between a job and the next Drain, as a host's reader may.
 	afterJob func()
 }
@@ -121,6 +123,12 @@ func (s *site) step() (busy bool) {
 			s.told[n.ID] = n.State
 		}
 		for _, data := range out.Send {
+			if got, ok := must(wire.Decode(data)).(*wire.Got); ok && p == s.slow {
+				const crossing = 200 * time.Millisecond
+				s.now.Mono += crossing
+				got.Spread = crossing.Microseconds()
+				data = wire.Encode(got)
+			}
 			if s.passes == nil || s.passes(must(wire.Decode(data))) {
 				s.server.Receive(s.serverNow(), conn, data)
 			}

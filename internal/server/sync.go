@@ -39,6 +39,7 @@ func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
 	}
 	h.room = appetite.Room
 	h.keepsAll = appetite.KeepAll
+	h.shareBytes = appetite.ShareBytes
 	if h.Wired {
 		s.mirrorsWaiting.add(c)
 	} else {
@@ -64,13 +65,11 @@ func (s *Server) planSyncs() {
 		return s.tally(pages, s.reliedOn), loose
 	})
 	plan := func(c *session) bool {
-		if c.appetite != nil {
+		if c.appetite != nil && !c.timing() {
 			tally, loose := catalogue()
 			s.planSync(c, tally, loose)
-			s.offerDirectory(c)
-			c.appetite = nil
 		}
-		return true
+		return c.appetite == nil
 	}
 	s.mirrorsWaiting.serve(plan)
 	free := maxSyncing
@@ -81,9 +80,10 @@ func (s *Server) planSyncs() {
 	}
 	if !working && free > 0 {
 		s.phonesWaiting.serve(func(c *session) bool {
-			if c.appetite != nil {
-				free--
+			if c.appetite == nil || c.holder.timed.appetite == c.appetite {
+				return plan(c) // it has its turn already
 			}
+			free--
 			return free >= 0 && plan(c)
 		})
 	}
@@ -110,17 +110,33 @@ func (s *Server) catalogue() (pages custody.Pages, loose event.Spans) {
 	return pages, event.SpansOf(loose...)
 }
 
-// planSync queues one sync: the plan, the readable pages, the tail, the shares, and the end. The shares come after
-// the plain copies, so that a phone which has its share of a page can also be the freshest of a few.
+// planSync queues one sync: the plan, the readable pages, the tail, the shares, and the end. In a busy hour it stops
+// after the plan and the shares, and is called again once those have crossed.
 func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 	h, pages := c.holder, tally.Pages()
 	window := s.windowOf(c, pages)
-	var plan custody.Plan
-	if h.keeps() && !s.cfg.NoCustody {
-		plan = s.planCustody(c, tally, window)
+	if timed := h.timed; timed.appetite == c.appetite {
+		h.timed = timedSync{}
+		lean := s.lean(h, timed.plan)
+		timed.plan.Gifts = nil
+		s.finishSync(c, timed.plan, pages, window, loose, lean)
+		return
 	}
-	// A slow phone's bytes cost ten times another's. While pages close quickly, it is sent only their shares.
-	lean := h.Slow() && len(plan.Gifts) > 0 && s.busy(pages)
+	var plan custody.Plan
+	if s.reliedOn(h) && !s.cfg.NoCustody {
+		plan = s.planCustody(c, tally)
+	}
+	s.sendPlan(c, plan, tally, window)
+	if h.mirror == nil && s.rushed(pages) {
+		h.timed = timedSync{appetite: c.appetite, plan: plan}
+		s.timeLink(c, plan, loose)
+		return
+	}
+	s.finishSync(c, plan, pages, window, loose, false)
+}
+
+func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, window int, loose event.Spans, lean bool) {
+	h := c.holder
 	c.syncing = &syncRecord{term: s.term, covered: s.ledger.Held(s.extent), full: !lean && !c.appetite.Scoped}
 	if lean {
 		window = len(pages)
@@ -139,6 +155,8 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 	s.sendShares(c, plan.Gifts)
 	s.askSample(c, pages)
 	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More}))
+	s.offerDirectory(c)
+	c.appetite = nil
 }
 
 // sendRuns queues some pages and some of the tail, after any index that must be shown before them.
@@ -182,11 +200,8 @@ func (s *Server) windowOf(c *session, pages custody.Pages) (first int) {
 }
 
 // planCustody stops counting a released copy or symbol before the phone is told.
-func (s *Server) planCustody(c *session, tally *custody.Tally, window int) custody.Plan {
-	h, pages := c.holder, tally.Pages()
-	if !s.reliedOn(h) {
-		return custody.Plan{}
-	}
+func (s *Server) planCustody(c *session, tally *custody.Tally) custody.Plan {
+	h := c.holder
 	s.listSeals(c, tally)
 	before := s.keeper(h, tally)
 	plan := tally.Plan(before, custody.Wish{
@@ -200,14 +215,18 @@ func (s *Server) planCustody(c *session, tally *custody.Tally, window int) custo
 	c.released = c.released.Union(plan.Release)
 	tally.Remove(before)
 	tally.Add(s.keeper(h, tally))
+	return plan
+}
 
+// sendPlan also has a phone forget the thick pages that are before its window, whether or not its copies count.
+func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, window int) {
+	h := c.holder
 	m := &wire.Plan{Keep: plan.Keep, Release: plan.Release, Trims: plan.Trims}
 	m.DropOthers = plan.DropOthers.Intersect(h.otherShares.Spans())
-	m.Forget = tally.Thick().Intersect(pages.Where(func(i int) bool { return i < window })).Intersect(h.Holdings.Index)
+	m.Forget = tally.Thick().Intersect(tally.Pages()[:window].Spans()).Intersect(h.Holdings.Index)
 	if len(m.Keep)+len(m.Release)+len(m.Trims)+len(m.DropOthers)+len(m.Forget) > 0 {
 		s.send(c, m)
 	}
-	return plan
 }
 
 // wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones of its window

@@ -37,9 +37,11 @@ type sharesHeld struct {
 	trims       []share.Trim   // its reports may not show these yet
 	owed        int64          // how much of its free room is for shares that it has still to be sent
 	synced      syncRecord     // the last whose end it has reported
+	shareBytes  int64          // as of its last sync
 	keepsAll    bool
-	syncs       int
-	doubts      int // how many samples it must get right before its shares count again
+	leanness
+	syncs  int
+	doubts int // how many samples it must get right before its shares count again
 }
 
 // sealsListed is the last list of seals that a session was sent.
@@ -131,8 +133,8 @@ func (s *Server) tally(pages custody.Pages, counts func(*holder) bool) *custody.
 	return tally
 }
 
-// tendShares is the shares' part in a census. It returns the positions whose shares need no repair.
-func (s *Server) tendShares() (sound event.Spans) {
+// tendShares is the shares' part in a census.
+func (s *Server) tendShares() *custody.Tally {
 	pages, _ := s.catalogue()
 	tally := s.tally(pages, s.reliedOn)
 	s.thick = tally.Thick()
@@ -146,7 +148,7 @@ func (s *Server) tendShares() (sound event.Spans) {
 	}
 	heard, _ := s.answered(s.onShift)
 	s.shifts.Note(s.listened(), heard)
-	return tally.Sound()
+	return tally
 }
 
 // safeInShares is those of some positions whose shares are thick. It tallies afresh only if the last census found any.
