@@ -11,13 +11,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"lifeboat/internal/boot"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop. A second one is left to end the process.
 	context.AfterFunc(ctx, stop)
-	if err := execute(ctx, newRootCommand()); err != nil {
+	if err := boot.Run(ctx, func(ctx context.Context) error { return execute(ctx, newRootCommand()) }); err != nil {
 		fmt.Fprintln(os.Stderr, "lifeboat:", err)
 		os.Exit(1)
 	}
@@ -37,12 +39,15 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newInitCommand(),
 		newRiggedServeCommand(),
+		newStandbyCommand(),
+		newBootCommand(),
 		newInviteCommand(),
 		newWardCommand(),
 		newTokenCommand(),
 		newSettingCommand(),
 		newPhoneCommand(),
 		newStatusCommand(),
+		newHealthCommand(),
 		newMissingCommand(),
 		newExportCommand(),
 		newImportCommand(),

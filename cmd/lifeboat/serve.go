@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lifeboat/docs"
 	"lifeboat/internal/api"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/control"
@@ -42,7 +44,10 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 		Short: "Run a server, or replace one that is lost",
 		Long: "Run a server. On an empty folder, --kit makes a replacement, which rebuilds from the phones.\n" +
 			"A server that finds another one stamping becomes its spare, and takes over if it goes silent.",
-		Args: cobra.NoArgs,
+		Args: func(cmd *cobra.Command, args []string) (err error) {
+			cfg.Listen, err = listenOf(cfg.Dir, cfg.Listen)
+			return cmp.Or(cobra.NoArgs(cmd, args), cmd.ValidateRequiredFlags(), err)
+		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := options.apply(cmd, cfg); err != nil {
 				return err
@@ -57,8 +62,8 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &cfg.Dir)
-	requiredFlag(cmd, &cfg.Listen, "listen", "the `HOST:PORT` to listen on; :7443 is every interface")
 	flags := cmd.Flags()
+	flags.Var((*nonEmpty)(&cfg.Listen), "listen", "the `HOST:PORT` to listen on; :7443 is every interface (required, but for a standby)")
 	flags.StringVar(&options.kitPath, "kit", "", "the site's kit `FILE`, to make a replacement or a spare of an empty folder")
 	flags.BoolVar(&options.setup, "setup", false, "on an empty folder, have someone start a site or give the kit in a browser")
 	flags.Var((*urlList)(&cfg.URLs), "url", "the address that phones are given, as https://HOST:PORT (default: from --listen)")
@@ -75,6 +80,8 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 		return fmt.Errorf("--listen %q must be HOST:PORT, or only :PORT for every interface, such as :7443", cfg.Listen)
 	}
 	cfg.MDNS = !o.noMDNS
+	cfg.Card = docs.Card
+	cfg.Release = versionText()
 	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
 	cfg.Server.Essential = clinic.EssentialKinds
 	cfg.Server.Care = clinic.Care{}

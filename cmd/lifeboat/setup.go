@@ -6,13 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/boot"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/serverhost"
 	"lifeboat/internal/setup"
 	"lifeboat/web/console"
 )
 
-const setupAdvice = `This server is blank. To start a new site, or to replace a dead server:
+const setupAdvice = `This server is blank. To start a new site, replace a dead server or make a standby:
 
   1. Open  %s  in a browser. Go past its warning about the certificate.
   2. Give it this code:  %s
@@ -36,6 +37,8 @@ func firstRun(cmd *cobra.Command, cfg *serverhost.Config) error {
 		url = cfg.URLs[0]
 	}
 	first := setup.New(cfg.Dir)
+	first.URL = url
+	first.AtBoot = func() error { return boot.Ensure(boot.Server{Dir: cfg.Dir, Listen: cfg.Listen, Copy: cfg.Copy}) }
 	tell(cmd, setupAdvice, url+console.Path, first.Code)
 	return first.Serve(cmd.Context(), listener)
 }

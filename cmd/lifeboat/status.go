@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/control"
@@ -54,6 +56,9 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("state\t%s; %s", r.State, r.Role.DiskError)
 		t.row("\tIt confirms nothing, and phones keep their writes. Make room, and it goes on by itself.")
 		t.row("in memory\t%d events, the latest not yet on its disk; %s", r.InMemory.Events, control.Describe(r.InMemory.Standing))
+	case r.Role.Standby != nil:
+		t.row("state\tstandby, %s, at %s", r.Role.Standby.State, r.Role.Standby.URL)
+		t.row("\t%s", r.Role.Standby.Advice)
 	case held != nil:
 		if r.Role.Mirror {
 			t.row("state\tmirror; it copies %s, and never takes over", r.Role.Following)
@@ -67,6 +72,9 @@ func (r statusReport) print(w io.Writer) error {
 	default:
 		r.printHistory(t)
 		r.printHolders(t)
+	}
+	for _, warning := range r.Role.Warnings {
+		t.row("warning\t%s", warning)
 	}
 	if usb := r.Role.USB; usb != nil {
 		t.row("USB copy\t%s", strings.TrimSuffix(fmt.Sprintf("%s, %d entries in %s (%s)", usb.State, usb.Entries, usb.Dir, usb.Error), " ()"))
@@ -120,7 +128,7 @@ func (r statusReport) printHistory(t table) {
 	t.row("site\t%s", r.Site)
 	t.row("state\t%s", control.Describe(r.Standing))
 	if r.WaitingForPhones > 0 {
-		t.row("WAITING\tOpen the app on %d more phones.", r.WaitingForPhones)
+		t.row("WAITING\tOpen the app on %s.", english.Plural(r.WaitingForPhones, "more phone", ""))
 	}
 	if r.Thin.Warning != "" {
 		t.row("WARNING\t%s", r.Thin.Warning)
@@ -163,6 +171,13 @@ func (r statusReport) printHolders(t table) {
 			note = ", this one"
 		}
 		t.row("server\t%s, last term %s%s", s.Key[:control.ShortKey], s.LastTerm, note)
+	}
+	for _, s := range r.Standbys {
+		tried := "never tried"
+		if !s.Tried.IsZero() {
+			tried = "last tried " + s.Tried.Format(time.DateOnly)
+		}
+		t.row("standby\t%s at %s: %s, %s", s.Key[:control.ShortKey], s.URL, s.State, tried)
 	}
 	for _, url := range r.Role.Spares {
 		t.row("spare\t%s", url)

@@ -79,6 +79,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /status", token.Read, a.status)
 	route("GET /gaps", token.Read, a.lanes.gaps.Guard(a.gaps))
 	route("GET /exposure", token.Read, a.exposure)
+	route("GET /health", token.Monitor, a.health)
 	route("GET /export", token.Read, a.lanes.exports.Guard(a.export))
 	route("POST /writes", token.Write, a.lanes.admitWrites(a.write))
 	route("GET /addresses", token.Operator, a.addresses)

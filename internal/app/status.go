@@ -22,6 +22,7 @@ type Status struct {
 	Erased     bool        `json:"erased"`  // the browser has deleted its records, and no other field is set
 	Rebuilding bool        `json:"rebuilding"`
 	WaitingFor int         `json:"waiting_for"` // how many more phones the server needs for its rebuild
+	Troubles   int         `json:"troubles"`    // the bits of wire.Troubles
 	Retiring   bool        `json:"retiring"`
 	Retired    bool        `json:"retired"` // the page must delete the store
 	AsOf       int64       `json:"as_of"`
@@ -55,6 +56,7 @@ func (a *App) status() Status {
 	}
 	needs := a.host.Needs()
 	s.WaitingFor = needs.WaitingFor
+	s.Troubles = int(needs.Troubles)
 	s.Retiring = needs.Retiring
 	s.Retired = needs.Retired
 	s.Clock = a.clock(engine)

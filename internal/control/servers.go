@@ -52,9 +52,16 @@ func (c *Client) RevokeServer(ctx context.Context, root trust.Secret, key string
 func (h handlers) revokeServer(ctx context.Context, args revokeServerArgs) (struct{}, error) {
 	return change(ctx, h.backend, func(s *server.Server) error {
 		text := args.Key
+		var keys []string
 		for _, known := range knownServers(s) {
-			if len(args.Key) >= ShortKey && strings.HasPrefix(known.Key, args.Key) {
-				text = known.Key
+			keys = append(keys, known.Key)
+		}
+		for _, standby := range s.Standbys() {
+			keys = append(keys, standby.Key)
+		}
+		for _, known := range keys {
+			if len(args.Key) >= ShortKey && strings.HasPrefix(known, args.Key) {
+				text = known
 			}
 		}
 		key, err := hex.DecodeString(text)

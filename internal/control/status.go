@@ -17,14 +17,16 @@ const (
 // The states of a server that cannot vouch for the history.
 const (
 	Spare      server.State = "spare"       // it follows another
+	Standby    server.State = "standby"     // it has no records, and waits until phones need it
 	DiskFailed server.State = "disk-failed" // it can make nothing durable
 )
 
 // Status is where a server stands, and what part it plays.
 type Status struct {
 	server.Status
-	Role    serverhost.Role `json:"role"`
-	Servers []KnownServer   `json:"servers"`
+	Role     serverhost.Role  `json:"role"`
+	Servers  []KnownServer    `json:"servers"`
+	Standbys []server.Standby `json:"standbys"`
 	// InMemory is where a server whose disk has failed would stand, if all that it has were durable.
 	InMemory *server.Status `json:"in_memory,omitempty"`
 }
@@ -55,9 +57,14 @@ func (h handlers) status(ctx context.Context, _ struct{}) (Status, error) {
 // StatusOf is the status of a server in this process, which may be a spare.
 func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 	status, err := query(ctx, backend, func(s *server.Server) Status {
-		return Status{Status: s.Status(), Servers: knownServers(s)}
+		return Status{Status: s.Status(), Servers: knownServers(s), Standbys: s.Standbys()}
 	})
 	status.Role = backend.Role()
+	if errors.Is(err, serverhost.ErrStandby) {
+		status.State = Standby
+		status.Unheard = []string{}
+		return status, nil
+	}
 	if errors.Is(err, serverhost.ErrSpare) {
 		status.State, status.Unheard, err = Spare, []string{}, nil
 		if status.Role.Copy != nil {

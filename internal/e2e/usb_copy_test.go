@@ -67,7 +67,12 @@ func TestAPulledStickCatchesUpAndAloneRebuildsAServer(t *testing.T) {
 		p.kill()
 	}
 
+	program, err := os.ReadFile(binary)
+	check(t, err)
 	eachFile(t, site.path("stick"), func(path string, data []byte) {
+		if bytes.Equal(data, program) { // it knows the names of drugs
+			return
+		}
 		if bytes.Contains(data, []byte("ketamine")) || bytes.Contains(data, []byte("amal")) {
 			t.Errorf("%s is not encrypted", path)
 		}

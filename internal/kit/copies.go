@@ -20,6 +20,9 @@ const page = `# LIFEBOAT KIT FOR %s
 %s
 # TO REPLACE A DEAD SERVER FROM THIS PAGE
 #
+# If the site has a standby, switch that on instead. Otherwise, the program is on the site's USB copy, and in a
+# release's archive. In its folder, type ./lifeboat for lifeboat, or on Windows .\lifeboat.exe
+#
 # 1. Type the rows of code above into a text file, kit.txt.
 #    Capitals and spaces do not matter. The code has no letter I, L, O or U.
 # 2. Check it. A mistake is named by its row.

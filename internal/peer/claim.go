@@ -27,6 +27,8 @@ type Claim struct {
 	Process string `json:"process"`
 	// URL is the address that the server gives to phones.
 	URL string `json:"url"`
+	// Protocol is the version that it speaks to phones.
+	Protocol int `json:"protocol,omitempty"`
 	Standing
 	// Key is the key that signed the claim.
 	Key trust.Key `json:"-"`
@@ -46,6 +48,10 @@ type Standing struct {
 	Mirror bool `json:"mirror,omitempty"`
 	// DiskFailed is true of a server that could not take over.
 	DiskFailed bool `json:"disk_failed,omitempty"`
+	// Standby is true of one that has no records, and waits until phones need it.
+	Standby bool `json:"standby,omitempty"`
+	// Verdict is a leader's word to a standby that has asked: whether the site can rely on it.
+	Verdict string `json:"verdict,omitempty"`
 }
 
 // Outranks reports whether a server that stands as other must yield to s. The one that has the phones leads, since

@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"lifeboat/internal/link"
+	"lifeboat/internal/wire"
 )
 
 // ServeHTTP answers another server's claim with this one's, and begins to watch the caller.
@@ -19,8 +20,11 @@ func (w *Watcher) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	}
 	if url, err := link.CleanURL(caller.URL); err == nil && caller.Process != w.process {
 		w.Watch(url)
+		caller.URL = url
+	} else {
+		caller = Claim{}
 	}
-	answer, err := w.answer(r)
+	answer, err := w.answer(r, caller)
 	if err != nil {
 		http.Error(rw, err.Error(), http.StatusInternalServerError)
 		return
@@ -28,19 +32,24 @@ func (w *Watcher) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	_, _ = rw.Write(answer) // a caller that has gone will ask again
 }
 
-func (w *Watcher) answer(r *http.Request) ([]byte, error) {
+func (w *Watcher) answer(r *http.Request, caller Claim) ([]byte, error) {
 	binding, err := link.Binding(r.TLS)
 	if err != nil {
 		return nil, err
 	}
-	return seal(Claim{Process: w.process, URL: w.cfg.URL(), Standing: w.cfg.Standing(r.Context())}, w.cfg.Identity, binding)
+	return seal(w.claim(w.cfg.Standing(r.Context(), caller)), w.cfg.Identity, binding)
+}
+
+func (w *Watcher) claim(standing Standing) Claim {
+	return Claim{Process: w.process, URL: w.cfg.URL(), Protocol: wire.Version, Standing: standing}
 }
 
 // ask introduces this server to the one at url, and returns that one's claim.
 func (w *Watcher) ask(ctx context.Context, url string) (Claim, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	introduction, err := seal(Claim{Process: w.process, URL: w.cfg.URL()}, w.cfg.Identity, unbound)
+	standby := w.cfg.Standby != nil && w.cfg.Standby()
+	introduction, err := seal(w.claim(Standing{Standby: standby}), w.cfg.Identity, unbound)
 	if err != nil {
 		return Claim{}, err
 	}

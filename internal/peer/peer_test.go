@@ -31,7 +31,7 @@ func start(t *testing.T, id *kit.Identity, term event.Term) *Watcher {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	w := NewWatcher(Config{
 		Identity: id.Server, URL: func() string { return "https://" + listener.Addr().String() }, Log: slog.New(slog.DiscardHandler),
-		Standing: func(context.Context) Standing { return Standing{Leading: true, Term: term} },
+		Standing: func(context.Context, Claim) Standing { return Standing{Leading: true, Term: term} },
 	})
 	web := http.Server{Handler: w}
 	go web.Serve(tls.NewListener(listener, link.ServerTLS(must(id.Leaves(nil, time.Now)).GetCertificate))) //nolint:errcheck // it ends only when it is closed

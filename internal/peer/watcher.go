@@ -26,10 +26,13 @@ const (
 type Config struct {
 	Identity trust.Server
 	URL      func() string // this server's
-	// Standing says whether this server takes phones, and in which term it is stamping.
-	Standing func(context.Context) Standing
-	Dialer   link.Dialer
-	Log      *slog.Logger
+	// Standing says whether this server takes phones, and in which term it is stamping. It is given the caller's
+	// introduction, which may be an old one played again.
+	Standing func(ctx context.Context, caller Claim) Standing
+	// Standby, if set, says whether this server is to introduce itself as one.
+	Standby func() bool
+	Dialer  link.Dialer
+	Log     *slog.Logger
 }
 
 // A Sighting is a claim that came straight from its server.

@@ -31,6 +31,7 @@ type link struct {
 	hushed              bool          // it pings less often
 	rebuilding          bool
 	waitingFor          int // more phones, before the server can rebuild
+	troubles            wire.Troubles
 
 	waiting    bool // for an AskOutbox
 	unanswered int
@@ -164,6 +165,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.rebuilding = m.Rebuilding
 		p.link.hushed = m.Hush
 		p.link.waitingFor = m.WaitingFor
+		p.link.troubles = m.Troubles
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

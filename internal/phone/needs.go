@@ -1,9 +1,13 @@
 package phone
 
+import "lifeboat/internal/wire"
+
 // Needs is what the site wants of a phone's user.
 type Needs struct {
 	// WaitingFor is about how many more phones the server needs for its rebuild, as it last said.
 	WaitingFor int
+	// Troubles is what protection the site has lost, as the server last said.
+	Troubles wire.Troubles
 	// Retiring is set while the phone hands over its records, which it does only while it is connected.
 	Retiring bool
 	// Retired is set once the server knows that it has. Its host must then delete its store.
@@ -16,6 +20,7 @@ func (p *Phone) Needs() (n Needs) {
 	revoked := self.Revoked
 	if l := p.link; l != nil && l.welcomed {
 		n.WaitingFor = l.waitingFor
+		n.Troubles = l.troubles
 		revoked = revoked || l.revoked
 	}
 	n.Retiring = self.Retiring && !revoked

@@ -17,6 +17,9 @@ const (
 	redialJitter = 200 * time.Millisecond
 	longestRest  = 5 * time.Second
 	discoverGap  = time.Second
+	// standbyAfter is how long a phone looks for its servers before it tries the standbys too. They are nearly always off.
+	// So an ordinary wake or restart costs no attempt there, and a browser, which slows down after many failures, has fewer.
+	standbyAfter = 2 * time.Second
 )
 
 // A finder looks for a server at every address at once, so that one that hangs delays no other.
@@ -25,6 +28,7 @@ type finder struct {
 	discovered []string
 	favourite  string // the last server that the engine accepted
 	rests      map[string]rest
+	lost       time.Time // since when the phone has been looking for a server that accepts it; zero if it has yet to begin
 }
 
 // A rest keeps the phone away from an address for a while, so that a server that answers quickly but is of no
@@ -48,6 +52,7 @@ func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 	length := redialAfter
 	if trusted {
 		f.favourite, length = url, max(0, length-lasted)
+		f.lost = time.Time{}
 	} else {
 		f.favourite = ""
 		length = min(2*max(f.rests[url].length, length), longestRest)
@@ -63,6 +68,9 @@ func (f *finder) find(ctx context.Context) *session {
 	ctx, cancel := context.WithCancel(Among(ctx, f.host.phone.Status().Phones))
 	f.host.mu.Unlock()
 	defer cancel()
+	if f.lost.IsZero() {
+		f.lost = time.Now()
+	}
 	attempts, discoveries := make(chan attempt), make(chan []string)
 	if f.host.cfg.Discover != nil {
 		go f.discover(ctx, discoveries)
@@ -83,9 +91,10 @@ func (f *finder) find(ctx context.Context) *session {
 			f.host.dialFailed(a.err)
 		case <-round.C:
 			if f.host.isAsleep() {
+				f.lost = time.Time{}
 				return nil
 			}
-			for _, url := range f.due(first) {
+			for _, url := range f.due(first, time.Since(f.lost) >= standbyAfter) {
 				if !dialling[url] {
 					dialling[url] = true
 					go f.dial(ctx, url, attempts)
@@ -99,7 +108,7 @@ func (f *finder) find(ctx context.Context) *session {
 
 // due lists the addresses to dial in this round. The favourite has the first round to itself, so that a phone
 // that wakes usually pays for one handshake.
-func (f *finder) due(first bool) []string {
+func (f *finder) due(first, standbys bool) []string {
 	now := time.Now()
 	resting := func(url string) bool { return now.Before(f.rests[url].until) }
 	if first && f.favourite != "" && !resting(f.favourite) {
@@ -108,6 +117,9 @@ func (f *finder) due(first bool) []string {
 	h := f.host
 	h.mu.Lock()
 	urls := slices.Concat(h.cfg.Addresses, h.phone.Addresses(), f.discovered)
+	if standbys {
+		urls = append(urls, h.phone.Roster().StandbyAddresses()...)
+	}
 	h.mu.Unlock()
 	return slices.DeleteFunc(urls, func(url string) bool { return resting(url) || h.cfg.Skip != nil && h.cfg.Skip(url) })
 }

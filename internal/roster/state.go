@@ -15,6 +15,7 @@ type state struct {
 	byName     map[string]int
 	clones     []Clone
 	addresses  []string
+	standbys   []Standby
 	settings   map[string]string
 	writtenOff event.Spans
 	revoked    map[trust.Key]Revocation
@@ -101,6 +102,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		}
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff)
+	case c.Standby != nil:
+		r.noteStandby(*c.Standby)
 	case c.Set != nil:
 		r.set(*c.Set)
 	case c.Address != "":

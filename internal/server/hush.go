@@ -23,6 +23,7 @@ const (
 type hushing struct {
 	hushed   bool
 	hushedAt time.Duration // when that was last worked out
+	troubles wire.Troubles // as the host last said
 	untold   queue         // sessions with writes that are safe
 }
 
@@ -54,7 +55,7 @@ func (s *Server) hush(c *session) bool {
 }
 
 func (s *Server) pong(c *session) {
-	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.hush(c), WaitingFor: s.planner.Shortfall()})
+	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.hush(c), WaitingFor: s.planner.Shortfall(), Troubles: s.troubles})
 }
 
 // noteSafe has an author told that some of its writes are safe.

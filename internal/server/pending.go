@@ -55,6 +55,8 @@ func (s *Server) describe(c roster.Change) string {
 		return m.Label
 	}
 	switch {
+	case c.Standby != nil:
+		return "the standby at " + c.Standby.URL
 	case c.Retire != 0:
 		return "the retirement of phone " + label(c.Retire)
 	case c.Erased:

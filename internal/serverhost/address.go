@@ -1,8 +1,11 @@
 package serverhost
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -59,16 +62,41 @@ func (h *Host) followAddress(ctx context.Context) {
 	}
 }
 
+// preparedURL is the address that a standby was prepared with, unless that names an IP address that the machine lacks.
+func (h *Host) preparedURL() string {
+	if h.prepared == nil {
+		return ""
+	}
+	u, err := url.Parse(h.prepared.URL)
+	if err != nil {
+		return ""
+	}
+	ip := net.ParseIP(u.Hostname())
+	addresses, _ := h.cfg.Interfaces() // none is the same as no network
+	has := slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, ok := address.(*net.IPNet)
+		return ok && network.IP.Equal(ip)
+	})
+	if ip == nil || ip.IsLoopback() || has {
+		return h.prepared.URL
+	}
+	return ""
+}
+
 // useAddress announces the server at an address, and has phones given it unless the operator has named another.
 func (h *Host) useAddress(ip net.IP) {
 	h.web.ip = ip
 	urls := h.cfg.URLs
 	if len(urls) == 0 {
-		urls = []string{urlOf(ip, h.web.listening.Port)}
+		urls = []string{cmp.Or(h.preparedURL(), urlOf(ip, h.web.listening.Port))}
 	}
 	h.urls.Store(&urls)
 	h.web.stopAnnouncing()
-	if !h.cfg.MDNS || ip.IsLoopback() {
+	if !h.cfg.MDNS {
+		return
+	}
+	if ip.IsLoopback() {
+		h.web.unannounce, _ = discovery.AnnounceLocally(h.Identity().Site, urls[0]) // without it, a standby needs --peer
 		return
 	}
 	stop, err := discovery.Announce(h.Identity(), []net.IP{ip}, h.web.listening.Port)

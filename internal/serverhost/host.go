@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lifeboat/internal/clock"
 	"lifeboat/internal/folder"
@@ -30,6 +31,7 @@ import (
 // Why a host cannot answer.
 var (
 	ErrSpare       = errors.New("this server is a spare")
+	ErrStandby     = errors.New("this machine is the standby")
 	ErrDiskFull    = errors.New("the server cannot write to its disk")
 	ErrUnavailable = errors.New("the server is starting or stopping; try again shortly")
 )
@@ -43,8 +45,12 @@ type Config struct {
 	Peers  []string // other servers, beyond those on the roster
 	// Mirror makes a server that only copies the leader, and never takes over.
 	Mirror bool
-	MDNS   bool
-	Copy   string // a folder, which may come and go, for a continuous encrypted copy
+	// Trial keeps a standby from taking over, while it is being prepared.
+	Trial   bool
+	MDNS    bool
+	Copy    string // a folder, which may come and go, for a continuous encrypted copy
+	Card    []byte // if set, it goes beside the copy, with this program
+	Release string // the program's version
 	// Server has the deciding code's settings. The host fills in Identity, New, Addresses, Workers and Random.
 	Server server.Config
 	// Mount returns the handler for every path but those of links and peers.
@@ -77,14 +83,18 @@ func (c Config) withDefaults() Config {
 
 // A Host is one running server. Its methods are safe for concurrent use.
 type Host struct {
-	cfg    Config
-	folder *folder.Server
-	store  store.Store
-	web    *web
-	urls   atomic.Pointer[[]string] // given to phones
-	peers  *peer.Watcher
-	usb    *usbcopy.Keeper // nil without Config.Copy
-	root   trust.Secret    // the kit's, if it was given, until the copy has been read
+	cfg        Config
+	folder     *folder.Server
+	store      store.Store
+	web        *web
+	urls       atomic.Pointer[[]string] // given to phones
+	peers      *peer.Watcher
+	usb        *usbcopy.Keeper // nil without Config.Copy
+	root       trust.Secret    // the kit's, if it was given, until the copy has been read
+	prepared   *folder.Standby // nil unless the folder was prepared as a standby
+	waiting    atomic.Bool     // it is one still, and has not been called
+	tookOver   time.Time       // when it last did, as a spare or a standby
+	protection atomic.Pointer[Protection]
 	// serverRevoked is set before anything is sent that follows a server's revocation.
 	serverRevoked atomic.Bool
 
@@ -93,13 +103,14 @@ type Host struct {
 	changed chan struct{} // closed, and replaced, when the role changes
 }
 
-// A role has a core while the host leads, a mirror while it is a spare, and neither in between.
+// A role has a core while the host leads, a mirror while it is a spare, a standby while it is that, and none in between.
 type role struct {
 	core      *core
 	mirror    *phonehost.Host
 	disk      *watchedStore // the mirror's
 	following string
-	callers   *callers // the mirror's
+	callers   *callers // the mirror's or the standby's
+	standby   *standby
 }
 
 func (r role) diskFailure() error {
@@ -128,6 +139,8 @@ func Open(cfg Config) (*Host, error) {
 		h.store = cfg.WrapStore(h.store)
 	}
 	h.usb = h.newKeeper()
+	h.prepared = folder.LoadStandby(cfg.Dir)
+	h.waiting.Store(h.standsBy())
 	if err := h.listen(); err != nil {
 		return nil, errors.Join(err, h.folder.Close())
 	}
@@ -139,11 +152,15 @@ func Open(cfg Config) (*Host, error) {
 
 // Run serves until ctx ends or the server cannot go on. Then it syncs, and lets go of the folder and the port.
 func (h *Host) Run(ctx context.Context) error {
-	stopCopy := h.startCopy(ctx)
+	stopCopy := func() {}
+	startCopy := sync.OnceFunc(func() { stopCopy = h.startCopy(ctx) })
+	if !h.waiting.Load() { // a standby reads no stick until it is called
+		startCopy()
+	}
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { h.followAddress(watching) })
-	err := h.takeRoles(ctx)
+	err := h.takeRoles(ctx, startCopy)
 	stopWatching()
 	watcher.Wait()
 	stopCopy()
@@ -185,6 +202,9 @@ func (h *Host) Identity() trust.Server { return h.folder.Identity.Server }
 
 // Folder is the server's data folder.
 func (h *Host) Folder() *folder.Server { return h.folder }
+
+// Release is the program's version.
+func (h *Host) Release() string { return h.cfg.Release }
 
 // Dir is the path of the server's data folder.
 func (h *Host) Dir() string { return h.folder.Dir }

@@ -29,7 +29,12 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	defer h.setRole(role{})
 
 	progress := progressLog{log: h.cfg.Log, began: time.Now()}
+	var protectionAt time.Time
 	for wake.After(ctx, reviewEvery) {
+		if time.Since(protectionAt) >= protectionEvery {
+			protectionAt = time.Now()
+			h.reviewProtection(c)
+		}
 		var term event.Term
 		var leader peer.Sighting
 		var outranked bool
@@ -61,10 +66,17 @@ func (h *Host) found(ctx context.Context, c *core) error {
 	return h.folder.Founded()
 }
 
-// shareAddresses watches every server on the roster, and puts every spare on the roster for phones to find.
+// shareAddresses watches every server on the roster, and puts every spare and standby on the roster for phones to find.
 func (h *Host) shareAddresses(s *server.Server) {
 	h.peers.Watch(s.Roster().Addresses()...)
+	h.peers.Watch(s.Roster().StandbyAddresses()...)
 	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
+		if seen.Standby {
+			if seen.URL == seen.Address {
+				s.MeetStandby(seen.Key, seen.URL, seen.Protocol, true)
+			}
+			continue
+		}
 		news := !seen.Mirror && !slices.Contains(s.Roster().Addresses(), seen.URL) && !s.Roster().ServerRevoked(seen.Key)
 		if news && s.AddAddress(seen.URL) == nil {
 			h.cfg.Log.Info("phones are told of another server", "url", seen.URL, "key", hex.EncodeToString(seen.Key[:]))
@@ -74,11 +86,18 @@ func (h *Host) shareAddresses(s *server.Server) {
 
 // standing is this server's word to its peers. It waits for the disk, so that a server whose disk has hung or
 // filled does not keep its spare from taking over.
-func (h *Host) standing(ctx context.Context) peer.Standing {
+func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 	current, _ := h.currentRole()
 	var standing peer.Standing
-	if current.core == nil || current.core.do(ctx, func(*server.Server) { standing = current.core.standing() }) != nil {
-		return peer.Standing{Mirror: h.cfg.Mirror, DiskFailed: current.diskFailure() != nil}
+	answer := func(s *server.Server) {
+		standing = current.core.standing()
+		if caller.Standby {
+			s.MeetStandby(caller.Key, caller.URL, caller.Protocol, false)
+			standing.Verdict = string(s.StandbyState(caller.Key))
+		}
+	}
+	if current.core == nil || current.core.do(ctx, answer) != nil {
+		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: current.diskFailure() != nil}
 	}
 	return standing
 }

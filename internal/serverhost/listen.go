@@ -58,7 +58,7 @@ func (h *Host) listen() error {
 		return err
 	}
 	h.peers = peer.NewWatcher(peer.Config{
-		Identity: h.Identity(), URL: h.URL, Standing: h.standing, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
+		Identity: h.Identity(), URL: h.URL, Standing: h.standing, Standby: h.waiting.Load, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
 	})
 	h.web.server = &http.Server{
 		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
@@ -122,7 +122,7 @@ func (h *Host) acceptLink(w http.ResponseWriter, r *http.Request) {
 	var leader string
 	current, err := h.awaitRole(ctx, func(r role) bool {
 		leader = h.leaderFor(r, began)
-		return leader != "" || r.core != nil && r.core.commits.failure() == nil
+		return leader != "" || h.isNeeded(r, began) || r.core != nil && r.core.commits.failure() == nil
 	})
 	if err != nil {
 		http.Error(w, "not taking phones now", http.StatusServiceUnavailable)
@@ -132,7 +132,9 @@ func (h *Host) acceptLink(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	if leader == "" {
+	if leader == "" && current.standby != nil {
+		h.answerCall(conn, current.standby)
+	} else if leader == "" {
 		go current.core.serve(conn)
 	} else if err := h.sendOn(conn, current, leader); err != nil {
 		h.cfg.Log.Debug("a phone could not be sent on to the leader", "error", err)

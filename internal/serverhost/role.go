@@ -26,21 +26,31 @@ const (
 )
 
 // takeRoles leads and follows by turns, until ctx ends.
-func (h *Host) takeRoles(ctx context.Context) error {
+func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
 	known := roster.Load(h.store, h.Identity().Site)
 	h.peers.Watch(h.cfg.Peers...)
 	h.peers.Watch(known.Addresses()...)
+	h.peers.Watch(known.StandbyAddresses()...)
 	look, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
-	h.peers.AwaitFirstRound(look)
+	if !h.waiting.Load() {
+		h.peers.AwaitFirstRound(look)
+	}
 	var stranded bool // phones have been coming here, and cannot reach the leader
 	for ctx.Err() == nil {
 		var err error
 		switch leader, outranked := h.outrankedBy(known, peer.Standing{}); {
 		case h.cfg.Mirror:
 			err = h.copyOnly(ctx, known)
+		case h.standsBy():
+			if called, forStranded := h.standBy(ctx); called {
+				h.tookOver = time.Now()
+				startCopy()
+				err = h.lead(ctx, forStranded)
+			}
 		case outranked && !stranded:
 			stranded, err = h.follow(ctx, leader.Address)
+			h.tookOver = time.Now()
 		default:
 			err = h.lead(ctx, stranded)
 			stranded = false
@@ -104,6 +114,9 @@ func (h *Host) awaitCore(ctx context.Context) (*core, error) {
 	if current.mirror != nil {
 		return nil, fmt.Errorf("%w; ask the one that it follows, at %s", ErrSpare, current.following)
 	}
+	if current.standby != nil {
+		return nil, fmt.Errorf("%w; it has no records until it takes over", ErrStandby)
+	}
 	return current.core, err
 }
 
@@ -112,6 +125,8 @@ type Role struct {
 	Spare bool `json:"spare"`
 	// Mirror is true of a spare that only copies.
 	Mirror bool `json:"mirror,omitempty"`
+	// Standby is set while the server is one.
+	Standby *Standby `json:"standby,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
 	Stopped bool `json:"stopped,omitempty"`
 	// Following is the address of the server that a spare copies.
@@ -119,10 +134,14 @@ type Role struct {
 	// Copy is the state of a spare's copy.
 	Copy *Copy `json:"copy,omitempty"`
 	// Spares are the addresses of the servers that stand by for this one, and can write to their disks.
-	Spares    []string `json:"spares,omitempty"`
-	DiskError string   `json:"disk_error,omitempty"`
+	Spares []string `json:"spares,omitempty"`
+	// StandbysOn are the addresses of the standbys that are switched on.
+	StandbysOn []string `json:"standbys_on,omitempty"`
+	DiskError  string   `json:"disk_error,omitempty"`
 	// USB is the state of the encrypted copy, if one is kept.
 	USB *usbcopy.Status `json:"usb,omitempty"`
+	// Protection is a leader's.
+	Protection
 }
 
 // A Copy is what a spare holds.
@@ -141,12 +160,22 @@ func (h *Host) Role() Role {
 	if err := current.diskFailure(); err != nil {
 		r.DiskError = err.Error()
 	}
+	if current.standby != nil {
+		r.Standby = h.standbyStatus()
+		r.USB = nil
+		return r
+	}
 	if current.mirror != nil {
 		r.Spare, r.Following, r.Copy = true, current.following, copyOf(current.mirror)
 		return r
 	}
+	if p := h.protection.Load(); p != nil {
+		r.Protection = *p
+	}
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
-		if !s.Leading && !s.DiskFailed && !s.Mirror {
+		if s.Standby {
+			r.StandbysOn = append(r.StandbysOn, s.URL)
+		} else if isSpare(s) {
 			r.Spares = append(r.Spares, s.URL)
 		}
 	}

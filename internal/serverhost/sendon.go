@@ -69,11 +69,11 @@ func (c *callers) forgetOld(now time.Time) {
 // leaderFor is the address to give a phone that has been waiting at this spare since some time. There is none
 // unless the leader has answered since, for otherwise the spare may be about to take the phone itself.
 func (h *Host) leaderFor(r role, since time.Time) (url string) {
-	if r.mirror == nil || time.Since(since) < sendOnAfter {
+	if r.callers == nil || time.Since(since) < sendOnAfter {
 		return ""
 	}
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
-		if s.Address == r.following && s.Leading {
+		if s.Leading && (s.Address == r.following || r.standby != nil) {
 			return s.URL
 		}
 	}
@@ -102,10 +102,7 @@ func (h *Host) sendOn(conn phonehost.Link, r role, leader string) error {
 	if err != nil {
 		return err
 	}
-	var member roster.Member
-	var enrolled bool
-	r.mirror.Do(func(p *phone.Phone, _ clock.Now) { member, enrolled = p.Roster().Member(proof.Phone) })
-	if enrolled && !member.Revoked && member.Key.Signed(trust.ForClientProof, proof.Message(transcript), proof.Signature) {
+	if r.believes(proof, transcript) {
 		r.callers.note(proof.Phone, time.Now())
 	}
 	if err := conn.Write(wire.Encode(&wire.Elsewhere{URL: leader})); err != nil {
@@ -115,6 +112,18 @@ func (h *Host) sendOn(conn phonehost.Link, r role, leader string) error {
 		return errors.New("the phone went on talking")
 	}
 	return nil
+}
+
+// believes reports whether a caller counts as one of the site's phones. A standby has no roster to check that by. It loses
+// nothing by a false call: it is given no records, and the leader outranks it again.
+func (r role) believes(proof *wire.Proof, transcript []byte) bool {
+	if r.standby != nil {
+		return proof.Mirror == nil && proof.Join == nil
+	}
+	var member roster.Member
+	var enrolled bool
+	r.mirror.Do(func(p *phone.Phone, _ clock.Now) { member, enrolled = p.Roster().Member(proof.Phone) })
+	return enrolled && !member.Revoked && member.Key.Signed(trust.ForClientProof, proof.Message(transcript), proof.Signature)
 }
 
 func expect[M wire.Message](conn phonehost.Link) (want M, err error) {

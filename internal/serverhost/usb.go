@@ -25,7 +25,7 @@ func (h *Host) newKeeper() *usbcopy.Keeper {
 	}
 	return usbcopy.NewKeeper(usbcopy.Config{
 		Dir: h.cfg.Copy, ServerDir: h.Dir(), Identity: h.folder.Identity, Attach: h.Attach, Clock: h.cfg.Clock, Log: h.cfg.Log,
-		ServerRevoked: h.serverRevoked.Load,
+		ServerRevoked: h.serverRevoked.Load, Card: h.cfg.Card,
 	})
 }
 

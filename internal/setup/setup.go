@@ -1,5 +1,5 @@
-// Package setup is the first run of a server whose folder is blank: a person at the console either starts a new
-// site or replaces a dead server. Only someone who can see the server's own screen knows the code that allows it.
+// Package setup is the first run of a server whose folder is blank: a person at the console starts a new
+// site, replaces a dead server or makes a standby. Only someone who can see the server's own screen knows the code that allows it.
 package setup
 
 import (
@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"lifeboat/internal/api/reply"
 	"lifeboat/internal/folder"
 	"lifeboat/internal/kit"
+	"lifeboat/internal/link"
 	"lifeboat/internal/store/diskstore"
 	"lifeboat/internal/token"
 	"lifeboat/web"
@@ -26,6 +28,11 @@ import (
 type Setup struct {
 	// Code must come with each request that changes anything.
 	Code string
+
+	// URL is this machine's address, which a standby makes known to phones.
+	URL string
+	// AtBoot, if set, has the machine start the server at every boot.
+	AtBoot func() error
 
 	dir  string
 	done chan struct{}
@@ -51,6 +58,7 @@ func (s *Setup) Handler() http.Handler {
 	}))
 	mux.Handle("POST /api/v1/setup/kit", s.guarded(s.drawKit))
 	mux.Handle("POST /api/v1/setup/start", s.guarded(s.start))
+	mux.Handle("POST /api/v1/setup/standby", s.guarded(s.standby))
 	mux.Handle("/", reply.Handler(func(http.ResponseWriter, *http.Request) error {
 		return reply.Errorf(http.StatusServiceUnavailable, "this server has not been set up; open %s", console.Path)
 	}))
@@ -66,6 +74,9 @@ type request struct {
 	Practice bool `json:"practice"`
 	// Paper is the site code on the printed page, which shows that the page is a copy of the same kit.
 	Paper string `json:"paper"`
+	// Server is where a standby is to find the site's server. Without it, it looks on the local network.
+	Server string `json:"server"`
+	AtBoot bool   `json:"at_boot"`
 }
 
 // guarded checks the code, and runs one step at a time until one has made the server.
@@ -136,6 +147,37 @@ func (s *Setup) start(w http.ResponseWriter, in request) error {
 	if err != nil {
 		return err
 	}
+	return s.finish(w, k, "")
+}
+
+// standby prepares the folder as one. A failure to start at boot does not undo that, and is told with the result.
+func (s *Setup) standby(w http.ResponseWriter, in request) error {
+	k, err := kit.Parse([]byte(in.Kit))
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	standby := folder.Standby{URL: s.URL}
+	if typed := strings.TrimSpace(in.Server); typed != "" {
+		url, err := link.CleanURL("https://" + strings.TrimPrefix(typed, "https://"))
+		if err != nil {
+			return reply.With(http.StatusBadRequest, err)
+		}
+		standby.Peers = []string{url}
+	}
+	if err := folder.MakeStandby(s.dir, k, standby); err != nil {
+		return err
+	}
+	warning := ""
+	if in.AtBoot && s.AtBoot != nil {
+		if err := s.AtBoot(); err != nil {
+			warning = fmt.Sprintf("It will not start by itself until `lifeboat boot install --data %s` succeeds: %v", s.dir, err)
+		}
+	}
+	return s.finish(w, k, warning)
+}
+
+// finish signs the browser in to the server that has just been made, and ends the first run.
+func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error {
 	defer close(s.done)
 	id, errID := folder.LoadIdentity(s.dir)
 	secret, errToken := token.In(s.dir).Issue(token.KitSession, token.Operator)
@@ -143,7 +185,7 @@ func (s *Setup) start(w http.ResponseWriter, in request) error {
 		return err
 	}
 	token.Remember(w, secret)
-	return reply.JSON(w, http.StatusOK, map[string]string{"site": k.Name, "authority": string(id.AuthorityPEM())})
+	return reply.JSON(w, http.StatusOK, map[string]string{"site": k.Name, "authority": string(id.AuthorityPEM()), "warning": warning})
 }
 
 func replace(dir string, k *kit.Kit) error {

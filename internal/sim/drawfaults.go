@@ -53,6 +53,7 @@ var faults = []func(*author){
 	(*author).foundersApart,
 	(*author).revokeTooSoon,
 	(*author).headquarters,
+	(*author).standby,
 	(*author).freeze,
 	(*author).oversleep,
 	func(a *author) { a.say("operator_accepts_review") },

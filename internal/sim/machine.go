@@ -27,6 +27,10 @@ type machine struct {
 	spare     *client
 	following *machine
 	lastLed   time.Duration // when the one that it follows was last seen leading
+
+	standbyDisk *disk         // its disk, if that was prepared as a standby's
+	waiting     bool          // it is a standby that is switched on, and has not been called
+	calledSince time.Duration // when every phone in its reach last had a server
 }
 
 func (w *World) machine(name string) *machine {
@@ -52,12 +56,17 @@ func (m *machine) life() *process {
 
 // format gives the machine a blank disk, and a key made with a kit.
 func (m *machine) format(root trust.Secret) {
+	m.waiting = false
 	m.id = must(trust.NewServer(root, "simulated", epoch, m.world.keys))
 	m.disk, m.shelf = m.world.newDisk(m.name, 0, memstore.New()), memstore.NewShelf()
 }
 
 func (m *machine) start() {
-	if better := m.outrankedBy(roster.Load(m.disk, m.id.Site), peer.Standing{}); better != nil {
+	m.waiting = m.standsBy()
+	if m.waiting {
+		m.world.logf("%s stands by", m.name)
+		m.calledSince = m.world.now
+	} else if better := m.outrankedBy(roster.Load(m.disk, m.id.Site), peer.Standing{}); better != nil {
 		m.follow(better)
 	} else {
 		m.lead(false)
@@ -73,6 +82,7 @@ func (m *machine) follow(other *machine) {
 
 // stop ends the server's role. In a crash its connections hang.
 func (m *machine) stop(crash bool) {
+	m.waiting = false
 	if l := m.leader; l != nil {
 		if l.ended, m.leader = true, nil; !crash {
 			l.closeAll()
@@ -102,6 +112,8 @@ func (m *machine) tick() {
 	w := m.world
 	review := w.dice.IntN(4) == 0
 	switch {
+	case m.waiting:
+		m.awaitCall()
 	case !m.running() || m.life().paused > 0:
 	case m.spare != nil && review && m.phonesAreStranded():
 		m.stop(false)

@@ -15,6 +15,7 @@ import (
 // serverSteps happen to one server. A step that does not apply, such as the death of a dead one, does nothing.
 var serverSteps = map[string]func(*machine, line){
 	"server_starts":           (*machine).startStep,
+	"standby_prepared":        (*machine).prepareStandby,
 	"server_dies":             (*machine).dieStep,
 	"server_backup":           (*machine).backUp,
 	"server_disk_full":        (*machine).fillDisk,
@@ -69,7 +70,7 @@ func (m *machine) dieStep(l line) {
 	die := func() { m.die(l.options["disk"] == "destroyed") }
 	if n := l.number("after_messages", 0); n > 0 && m.leader != nil {
 		m.leader.fuse, m.leader.burnt = n, die
-	} else if m.running() {
+	} else if m.running() || m.waiting {
 		die()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -59,8 +60,10 @@ type Config struct {
 	Attach func(ctx context.Context, link phonehost.Link) error
 	// ServerRevoked reports whether any server of the site is known to be revoked. Once true, it stays true.
 	ServerRevoked func() bool
-	Clock         clock.Source
-	Log           *slog.Logger
+	// Card, if set, goes on the stick with the program, once the copy is current.
+	Card  []byte
+	Clock clock.Source
+	Log   *slog.Logger
 }
 
 // A Keeper keeps the copy in one folder current. The server never waits for it.
@@ -136,8 +139,16 @@ func (k *Keeper) copy(ctx context.Context) error {
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
 	})
 	defer mirror.Close()
+	packed := k.cfg.Card == nil
 	for wake.After(ctx, lookEvery) && v.present() {
-		paced.relaxed.Store(k.review(ctx, mirror))
+		idle := k.review(ctx, mirror)
+		paced.relaxed.Store(idle)
+		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
+			packed = true
+			if err := pack(filepath.Dir(site.path(k.cfg.Dir)), k.cfg.Card); err != nil {
+				k.cfg.Log.Warn("cannot put the program and the card on the stick", "error", err)
+			}
+		}
 	}
 	if !v.present() {
 		return fmt.Errorf("%s: %w", k.cfg.Dir, ErrAbsent)

@@ -151,4 +151,5 @@ type Ping struct {
 	Rebuilding bool
 	Hush       bool // the channel is full for a long while yet, so an idle client should ping less often
 	WaitingFor int  // about how many more phones a rebuild needs
+	Troubles   Troubles
 }

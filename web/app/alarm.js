@@ -18,6 +18,7 @@ let askedForWakeLock = 0;
 let heard = performance.now();
 let beeped = 0;
 let silenced = false;
+let diskFull = false;
 
 // A page may make sound only after a touch, and Safari wants one for the wake lock too. Entering the PIN is one.
 addEventListener("click", () => {
@@ -58,13 +59,39 @@ function keepAwake(wanted) {
   else void awake?.then((sentinel) => sentinel?.release());
 }
 
-const notice = h(
-  "div",
-  { role: "alert" },
-  h("strong", {}, "The server has gone silent."),
-  h("p", {}, "Tell whoever looks after it. Staff can keep working."),
-  h("button", { onclick: () => (silenced = true) }, "Silence"),
-);
+/** What each bit of a status's troubles means, from the lowest. */
+const troubles = [
+  "The server's disk is nearly full.",
+  "The USB copy is not being kept.",
+  "A spare or standby has taken over, or the spare has gone.",
+  "No standby is ready.",
+];
+
+/** @param {Status} status */
+function warning(status) {
+  const lines = troubles.filter((_, bit) => status.troubles & (1 << bit));
+  return lines.length > 0 && h("p", { role: "status" }, `${lines.join(" ")} Tell whoever looks after the server.`);
+}
+
+const notice = () =>
+  h(
+    "div",
+    { role: "alert" },
+    h("strong", {}, diskFull ? "The server's disk is full, or has failed." : "The server has gone silent."),
+    h(
+      "p",
+      {},
+      diskFull ? "" : "Switch on the standby. ",
+      "Tell whoever looks after the server. Staff can keep working.",
+    ),
+    h("button", { onclick: () => (silenced = true) }, "Silence"),
+  );
+
+/** A server that cannot write takes no phones, and so seems dead. It still answers for its health. */
+async function askAfterDisk() {
+  const response = await fetch("/healthz", { signal: AbortSignal.timeout(beepEveryMs) }).catch(() => undefined);
+  diskFull = response?.status === 503;
+}
 
 /** @param {Status} status */
 export function watchServer(status) {
@@ -73,9 +100,11 @@ export function watchServer(status) {
   keepAwake(alwaysOn || (status.online && (status.rebuilding || status.waiting_for > 0 || status.retiring)));
   if (status.online) [heard, silenced] = [now, false];
   const ringing = alwaysOn && !silenced && now - heard > patienceMs;
-  if (ringing !== notice.isConnected) fill(part("alarm"), ringing && notice);
+  const shown = ringing ? notice() : alwaysOn && warning(status);
+  if ((shown ? shown.textContent : "") !== part("alarm").textContent) fill(part("alarm"), shown);
   if (ringing && now - beeped > beepEveryMs) {
     beeped = now;
     beep();
+    void askAfterDisk();
   }
 }

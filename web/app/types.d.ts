@@ -14,6 +14,7 @@ export interface Status {
   erased: boolean;
   rebuilding: boolean;
   waiting_for: number;
+  troubles: number;
   retiring: boolean;
   retired: boolean;
   as_of: number;

@@ -36,6 +36,33 @@ const spare = (status) =>
     ),
   );
 
+/** @param {NonNullable<Status["role"]["standby"]>} standby */
+const standby = ({ state, url, server, advice }) =>
+  h(
+    "div",
+    {},
+    h(
+      "section",
+      {
+        class: "standing",
+        "data-state": { ready: "whole", alone: "caught-up", pending: "caught-up" }[state] ?? "gaps",
+      },
+      h("h1", { role: "status" }, "This machine is the standby"),
+      h("p", {}, advice),
+      h("p", { class: "quiet" }, `It is at ${url}, and has no records.`),
+      server ? h("a", { href: `${server}/console/` }, "Open the main server's console") : null,
+    ),
+  );
+
+/**
+ * What a server that does not lead shows, in place of every screen.
+ * @param {Status} status
+ */
+function understudy(status) {
+  if (status.role.standby) return standby(status.role.standby);
+  return status.state === "spare" ? spare(status) : undefined;
+}
+
 /** What has been asked for and is not yet safe, on every screen, since it is on another that it was asked. */
 const pending = h("p", { id: "pending", role: "status" });
 
@@ -57,7 +84,7 @@ async function follow(screen, live, silence) {
   while (live.isConnected) {
     try {
       const status = /** @type {Status} */ (await call("GET", "status"));
-      refresh(live, status.state === "spare" ? spare(status) : await screen.live(status));
+      refresh(live, understudy(status) ?? (await screen.live(status)));
       showPending(status);
       fill(silence);
     } catch (error) {

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {object} Status
- * @property {"rebuilding" | "gaps" | "caught-up" | "whole" | "spare"} state
+ * @property {"rebuilding" | "gaps" | "caught-up" | "whole" | "spare" | "standby"} state
  * @property {string} site
  * @property {string} as_of
  * @property {boolean} stale
@@ -19,6 +19,7 @@
  * @property {Phone[]} phones
  * @property {Page[]} pages
  * @property {{own: boolean, behind: number}[]} mirrors
+ * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
  * @property {Role} role
  * @property {string} [kit_checked]
  */
@@ -40,7 +41,16 @@
 
 /** @typedef {{first: string, length: number, known: number, essential: number, held: number}} Page */
 
-/** @typedef {{following?: string, spares?: string[], disk_error?: string, usb?: UsbCopy}} Role */
+/**
+ * @typedef {object} Role
+ * @property {string} [following]
+ * @property {string[]} [spares]
+ * @property {string[]} [standbys_on]
+ * @property {{state: string, url: string, server?: string, advice: string}} [standby]
+ * @property {string[]} [warnings]
+ * @property {string} [disk_error]
+ * @property {UsbCopy} [usb]
+ */
 
 /** @typedef {{state: string, as_of?: string, error?: string, same_disk?: boolean}} UsbCopy */
 

@@ -74,7 +74,7 @@ test("browsers alone rebuild a server from shares", async (t) => {
   page = await openConsole(site);
 
   await t.test("with one, the console and the app ask for one more, and its screen stays on", async () => {
-    await page.getByRole("heading", { name: "Open the app on 1 more phone" }).waitFor();
+    await page.getByText("Open the app on 1 more phone", { exact: true }).waitFor();
     await first.sees(/Open the app on 1 more phone.*screen stays on/);
     assert.equal(await first.page.evaluate("self.locks"), 1);
     assert.ok(status().events < before.events);

@@ -74,9 +74,17 @@ export class Site {
    * @param {RegExp} ready
    * @param {...string} args
    */
-  async #start(ready, ...args) {
+  #start(ready, ...args) {
     const listen = this.url ? new URL(this.url).host : "127.0.0.1:0";
-    const server = spawn(this.binary, ["serve", "--data", this.data, "--listen", listen, ...args]);
+    return this.#spawn(ready, "serve", "--data", this.data, "--listen", listen, ...args);
+  }
+
+  /**
+   * @param {RegExp} ready
+   * @param {...string} args
+   */
+  async #spawn(ready, ...args) {
+    const server = spawn(this.binary, args);
     process.on("exit", () => server.kill("SIGKILL"));
     this.#server = server;
     const from = this.log.length;
@@ -92,6 +100,15 @@ export class Site {
    */
   async serve(...args) {
     this.url = await this.#start(/^(https:\S+)\n/m, ...args);
+  }
+
+  /**
+   * Starts a prepared standby as its machine's boot does, with no option but its folder. It is the site's server from then on.
+   * @param {string} data
+   */
+  async switchOn(data) {
+    this.data = data;
+    this.url = await this.#spawn(/^(https:\S+)\n/m, "serve", "--data", data);
   }
 
   /**

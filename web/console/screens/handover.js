@@ -42,6 +42,11 @@ export const handOver = () => ({
   after: [
     kitCard(),
     card(
+      "For headquarters",
+      h("p", {}, "This file has the site's state and its warnings, and nothing of any patient or carer."),
+      h("a", { class: "button", download: "lifeboat-health.json", href: "/api/v1/health" }, "Save the file"),
+    ),
+    card(
       "The site's certificate",
       h("p", {}, "A phone or a computer that installs it trusts this server, and every replacement."),
       h("a", { class: "button", download: "lifeboat.crt", href: "/ca.crt" }, "Save the certificate"),

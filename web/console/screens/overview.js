@@ -107,6 +107,7 @@ function standing(status) {
   const online = status.phones.filter((phone) => phone.online).length;
   const problems = [
     status.thin?.warning,
+    ...(status.role.warnings ?? []),
     status.role.disk_error && `The server cannot write to its disk: ${status.role.disk_error}`,
     status.damage.length > 0 && `Damage was found on the disk, and is fetched again: ${some(status.damage, 2)}`,
     status.for_review > 0 &&

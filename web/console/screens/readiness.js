@@ -13,7 +13,7 @@ export const readinessCards = (status, exposure) => [
   (exposure.phones_needed > 0 || exposure.warnings.length > 0) && promise(exposure),
   exposure.room && room(exposure.room, exposure.room_until),
   loss(exposure),
-  standbys(status),
+  replacement(status),
   exposure.ages.length > 0 && copies(exposure),
 ];
 
@@ -127,8 +127,28 @@ function usbCopy(usb) {
     : say("warn", usb.as_of ? `As of ${moment(usb.as_of)}` : "Catching up");
 }
 
+/** @type {Record<string, string>} */
+const standbyFaults = {
+  pending: "Too few phones know it yet",
+  untried: "Not tried lately: switch it on for a minute",
+  outdated: "Will not work: give it this server's release, and switch it on",
+};
+
 /** @param {Status} status */
-function standbys(status) {
+function standby({ standbys, role }) {
+  const rows = standbys
+    .filter(({ state }) => state !== "used" && state !== "revoked")
+    .map(({ url, state, tried = "" }) => {
+      const ready = role.standbys_on?.includes(url) ? "Ready, and switched on" : `Ready. Last tried ${moment(tried)}`;
+      const verdict = state === "ready" ? say("good", ready) : say("bad", standbyFaults[state] ?? state);
+      return h("div", {}, verdict, h("div", { class: "quiet" }, url));
+    });
+  const advice = "Start Lifeboat on a blank machine, and choose “Make this machine the standby”.";
+  return rows.length > 0 ? rows : [say("warn", "None"), h("div", { class: "quiet" }, advice)];
+}
+
+/** @param {Status} status */
+function replacement(status) {
   const kit = status.kit_checked
     ? say("good", `Last checked ${moment(status.kit_checked)}`)
     : say("warn", "Never checked on this server");
@@ -137,6 +157,7 @@ function standbys(status) {
     table(
       ["What", "State"],
       [
+        ["Standby", standby(status)],
         ["Spare server", spare(status)],
         ["USB copy", usbCopy(status.role.usb)],
         [h("a", { href: "#files" }, "Kit"), kit],

@@ -16,6 +16,7 @@ export function setup(page) {
     page,
     h("h1", {}, "This server is blank"),
     choice("Replace a dead server", "The staff's phones have records. You need the site's kit.", replace),
+    choice("Make this machine the standby", "The site's server is running. You need the site's kit.", standby),
     choice("Start a new site", "There are no records yet. This makes a new kit.", found),
   );
 }
@@ -36,6 +37,31 @@ function replace(page) {
       "Replace a dead server",
       h("p", {}, "The kit lets the phones trust this server. It is used once, and is not kept here."),
       form("Start the rebuild", start, field(codeLabel, code), kit.element),
+    ),
+    back(page),
+  );
+}
+
+/** @param {HTMLElement} page */
+function standby(page) {
+  const [code, kit] = [codeInput(), kitInput()];
+  const server = h("input", { autocomplete: "off", placeholder: "192.168.1.10:7443" });
+  const atBoot = h("input", { type: "checkbox", checked: true });
+  const start = async () =>
+    begin(page, { code: code.value, kit: await kit.read(), server: server.value, at_boot: atBoot.checked }, "standby");
+  const fields = [
+    field(codeLabel, code),
+    kit.element,
+    field("The main server's address (empty to look for it)", server),
+    h("label", { class: "tick" }, atBoot, "Start Lifeboat whenever this machine starts."),
+  ];
+  fill(
+    page,
+    card(
+      "Make this machine the standby",
+      h("p", {}, "It keeps no records. If the server dies, someone only has to switch it on."),
+      h("p", {}, "Phones learn the address that it has now, so set the router to give it that one always."),
+      form("Prepare the standby", start, fields),
     ),
     back(page),
   );
@@ -96,15 +122,18 @@ function keepKit(page, code, made) {
 
 /**
  * @param {HTMLElement} page
- * @param {{code: string, kit: string, paper?: string, new?: boolean}} request
+ * @param {{code: string, kit: string, paper?: string, new?: boolean, server?: string, at_boot?: boolean}} request
+ * @param {"server" | "standby"} what
  */
-async function begin(page, request) {
-  const site = /** @type {{site: string, authority: string}} */ (await call("POST", "setup/start", request));
+async function begin(page, request, what = "server") {
+  const path = what === "server" ? "setup/start" : "setup/standby";
+  const site = /** @type {{site: string, authority: string, warning: string}} */ (await call("POST", path, request));
   await new Promise((resolve) => setTimeout(resolve, 1500)); // the port is closed for a moment
   fill(
     page,
     card(
-      `This is now the server of ${site.site}`,
+      `This is now the ${what} of ${site.site}`,
+      site.warning !== "" && h("p", { class: "problem" }, site.warning),
       h("p", {}, "It uses the site's own certificate from here on. This browser will warn until you install that."),
       download("Save the site's certificate", "lifeboat.crt", site.authority),
       " ",

@@ -1,0 +1,112 @@
+// A standby is made in the console, put away, and replaces a destroyed server with no input. The steps follow on.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { screenshot } from "./browser.js";
+import { firstRun, openConsole, press } from "./operator.js";
+import { Phone } from "./phone.js";
+import { eventually, Site } from "./site.js";
+
+// Long enough for Chromium to slow its attempts as far as it will, which is how a real outage finds it.
+const outageMs = 15_000;
+
+test("a standby at another address replaces a destroyed server", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  /** @type {Phone[]} */
+  const phones = [];
+  t.after(() => Promise.all(phones.map((phone) => phone.close())));
+  for (let i = 0; i < 3; i++) {
+    const phone = await Phone.enrol(site, { name: `phone-${i}`, carer: "Amina" });
+    phones.push(phone);
+    await phone.record("Register", { Wristband: `P-${i}`, Name: `Casualty ${i}` });
+  }
+  const [tablet, nurse] = /** @type {[Phone, Phone]} */ (phones);
+  await eventually(async () => assert.deepEqual(await nurse.states(), ["Saved"]));
+  await tablet.press("More");
+  await tablet.page.getByLabel("Always on").check();
+  const box = new Site();
+  t.after(() => box.destroy());
+
+  await t.test("with none, the console and an always-on tablet say so", async () => {
+    const page = await openConsole(site);
+    await page.getByText("No standby is ready").waitFor();
+    await tablet.sees("No standby is ready");
+    await screenshot(page, "no-standby");
+    await page.context().close();
+  });
+
+  await t.test("the console makes one of a blank machine", async () => {
+    const { page, code, serving } = await firstRun(box);
+    await screenshot(page, "blank");
+    await press(page, "Make this machine the standby");
+    await page.getByLabel("Code on the server's screen").fill(code);
+    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await page.getByLabel("The main server's address").fill(new URL(site.url).host);
+    await screenshot(page, "make-standby");
+    await page.getByLabel("Start Lifeboat whenever").uncheck(); // a test installs nothing
+    await press(page, "Prepare the standby");
+    await serving;
+    await press(page, "Open the console");
+    await page.getByText("This standby is ready").waitFor();
+    await screenshot(page, "standby-ready");
+    await page.context().close();
+    await box.stop();
+    await tablet.page.getByText("No standby is ready").waitFor({ state: "detached" });
+  });
+
+  /**
+   * Destroys the server, and times another from its start until the charts in use are whole.
+   * @param {() => Promise<void>} start
+   */
+  async function replace(start) {
+    await site.destroy();
+    await sleep(outageMs);
+    const began = performance.now();
+    await start();
+    await eventually(() => assert.equal(JSON.parse(site.run("status", "--json")).state, "whole"));
+    const seconds = (performance.now() - began) / 1000;
+    assert.equal((await site.api("board")).patients.length, 3);
+    return seconds;
+  }
+
+  await t.test(
+    "it has the charts back within 5 s of the time that a replacement at the old address takes",
+    async (t) => {
+      const usual = await replace(() => site.serve("--kit", site.kit));
+      const old = site.url;
+      const standby = await replace(() => site.switchOn(box.data));
+      t.diagnostic(`at the old address ${usual.toFixed(1)} s, on the standby ${standby.toFixed(1)} s`);
+      assert.notEqual(site.url, old);
+      assert.ok(standby <= usual + 5, `${standby} s, against ${usual} s`);
+    },
+  );
+
+  await t.test("an app that is opened afresh finds it too", async () => {
+    await nurse.restart();
+    await nurse.openChart("P-0");
+    await nurse.record("Note", { Note: "after the fire" });
+    await eventually(async () => assert.deepEqual(await nurse.states(), ["Saved"]));
+  });
+
+  await t.test("they say what protection is gone, and so does the file for headquarters", async () => {
+    await tablet.sees("A spare or standby has taken over");
+    const stick = join(site.folder, "a-stick-in-a-pocket");
+    await site.stop();
+    await site.serve("--copy", stick);
+    await tablet.sees("The USB copy is not being kept");
+    await screenshot(tablet.page, "tablet");
+    const page = await openConsole(site);
+    await page.getByText("The USB copy is not being kept").waitFor();
+    await screenshot(page, "unprotected");
+    await press(page, "Exports and kit");
+    const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Save the file")]);
+    await screenshot(page, "files");
+    const text = readFileSync(await file.path(), "utf8");
+    await page.context().close();
+    assert.match(text, /The USB copy is not being kept/);
+    assert.doesNotMatch(text, /Casualty|P-0|phone-0|Amina/);
+  });
+});
