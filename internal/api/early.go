@@ -45,7 +45,7 @@ func (a *api) hurry(ctx context.Context, c *chart, read reading) error {
 	whole := c.Records > 0 && !c.inUse()
 	return a.peek(ctx, func(s *server.Server) {
 		for entity, part := range read {
-			if part.Standing.Unsettled() && clinic.TypeOf(entity) == clinic.TypeOf(c.Entity) {
+			if part.Standing.Unsettled() && (whole || !part.Spared) && clinic.TypeOf(entity) == clinic.TypeOf(c.Entity) {
 				s.Hurry(entity, whole)
 			}
 		}

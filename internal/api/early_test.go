@@ -41,9 +41,8 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.write(1, line("in", "note", `{"text":"awake"}`))
 	s.stop()
 	s.replace()
-	s.await("/api/v1/status", fields{"state": "gaps"})
 
-	s.expect(request{path: "/api/v1/charts/patient/in"}, http.StatusOK, fields{
+	s.await("/api/v1/charts/patient/in", fields{
 		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "3", "patient.allergies": "penicillin", "timeline": "awake",
 		"patient.orders.0.doses_unknown": "true", "lacks": "Earlier doses",
 	})

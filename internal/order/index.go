@@ -122,6 +122,7 @@ func (x *Index) Order() *Order {
 	if x.frozen == nil {
 		x.frozen = &Order{
 			Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
+			roots: map[event.ID]uint64{},
 		}
 		for _, stamps := range x.later {
 			for _, at := range stamps {
@@ -131,6 +132,7 @@ func (x *Index) Order() *Order {
 		for _, found := range x.found {
 			maps.Copy(x.frozen.Moves, found.moves)
 			maps.Copy(x.frozen.Unplaced, found.unplaced)
+			maps.Copy(x.frozen.roots, found.roots)
 		}
 	}
 	return x.frozen

@@ -27,6 +27,9 @@ type Order struct {
 	// Up to the given position, their events are listed before others that they may follow.
 	Unplaced map[event.ID]event.Position
 	Revision uint64 // rises whenever Moves or Unplaced changes
+
+	// roots has, for each of those boots, the first that it is known to follow from. Boots with one root are in order.
+	roots map[event.ID]uint64
 }
 
 // Place is where the entry at a position goes.
@@ -50,13 +53,17 @@ func (o *Order) Doubts(history []event.Entry) event.Spans {
 		return nil
 	}
 	var doubts []event.Span
-	later := map[event.PhoneID][]uint64{} // the boots of the entries after this one
+	later := map[event.PhoneID][]uint64{} // the boots of the entries after this one, each by its root
 	for _, e := range slices.Backward(history) {
 		boots := later[e.ID.Phone]
-		if !o.Placed(&e) && slices.ContainsFunc(boots, func(boot uint64) bool { return boot != e.ID.Boot }) {
+		root, unplaced := o.roots[e.ID.OfBoot()]
+		if !unplaced {
+			root = e.ID.Boot
+		}
+		if !o.Placed(&e) && slices.ContainsFunc(boots, func(boot uint64) bool { return boot != root }) {
 			doubts = append(doubts, e.Position.Span())
-		} else if !slices.Contains(boots, e.ID.Boot) {
-			later[e.ID.Phone] = append(boots, e.ID.Boot)
+		} else if !slices.Contains(boots, root) {
+			later[e.ID.Phone] = append(boots, root)
 		}
 	}
 	return event.SpansOf(doubts...)

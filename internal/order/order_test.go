@@ -168,3 +168,15 @@ func TestOnlyAnUnlinkedBootBeforeAnotherIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestBootsThatAreLinkedToEachOtherAreInOrderThoughTheirStartIsMissing(t *testing.T) {
+	id := func(boot uint64, counter uint32) event.ID { return event.ID{Phone: 1, Boot: boot, Counter: counter} }
+	var entries []event.Entry
+	for i, e := range []event.Event{{ID: id(2, 7)}, {ID: id(3, 1), After: id(2, 7)}, {ID: id(9, 4)}} {
+		entries = append(entries, event.Entry{Event: e, Position: event.Position{Term: 1, Seq: uint32(i + 1)}})
+	}
+	o := indexOf(entries).Order()
+	if linked, all := o.Doubts(entries[:2]), o.Doubts(entries); linked.Len() != 0 || all.Len() != 2 {
+		t.Errorf("the doubts are %v in a chart of the linked boots, and %v in one of all three", linked, all)
+	}
+}

@@ -16,10 +16,11 @@ var never = event.Position{Term: math.MaxUint64}
 type exceptions struct {
 	moves    map[event.Position]Place
 	unplaced map[event.ID]event.Position
+	roots    map[event.ID]uint64 // for each unplaced boot, the first of its line
 }
 
 func (x exceptions) equal(y exceptions) bool {
-	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced)
+	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots)
 }
 
 // A line is a boot that follows no known one, and all the boots that follow from it.
@@ -50,7 +51,15 @@ func exceptionsOf(boots []*boot) exceptions {
 			b.tip, b.latest = len(w.children[b.id]) == 0, lines[0].last
 		}
 	}
-	return exceptions{w.moves, unplaced(lines)}
+	found := exceptions{moves: w.moves, unplaced: unplaced(lines), roots: map[event.ID]uint64{}}
+	for _, l := range lines {
+		for _, b := range l.boots {
+			if _, doubtful := found.unplaced[b.id]; doubtful {
+				found.roots[b.id] = l.boots[0].id.Boot
+			}
+		}
+	}
+	return found
 }
 
 // unplaced finds the lines whose link is missing. Such a line may follow any event of another, since any stamp may be

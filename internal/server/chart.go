@@ -13,6 +13,7 @@ type Chart struct {
 	Fingerprint event.Hash
 	MayLack     bool          // missing entries that nothing names could be this entity's, or could change the order of its own
 	Early       *Early        // set only by EarlyChart
+	Spared      bool          // likewise: the snapshot stands in for its old pages, so it awaits only recent ones
 	seconds     []event.Entry // later stamps of its events, which apply nothing
 	unnamed     event.Spans   // the positions that nothing names and that could be this entity's
 	unplaced    bool          // the order of some of its entries is not known

@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/wire"
 )
 
-// A snapshot is extra bytes, so it is taken only in place of at least this many pages.
+// A snapshot is extra bytes, so it is taken only in place of at least this many pages, or of any that no phone can give.
 const snapshotWorth = directory.VolumePages / 2
 
 var errSnapshotDiffers = errors.New("a snapshot that charts were served from does not match the history")
@@ -19,6 +19,8 @@ var errSnapshotDiffers = errors.New("a snapshot that charts were served from doe
 type consulting struct {
 	guide   directory.Guide
 	looked  time.Duration // the survey after which the phones' offers were last weighed
+	busy    bool          // whether history was being fetched then
+	asking  bool          // a transfer is under way, and may fail with no survey to follow
 	checked bool          // the snapshot has been compared with the history, or is being
 }
 
@@ -35,30 +37,42 @@ func (s *Server) guide() directory.Guide {
 // It waits for the term, by when most phones have said what they hold.
 func (s *Server) consult() {
 	d := &s.consulting
-	if s.cfg.Care == nil || d.looked == s.surveyed {
+	busy := s.planner.Busy()
+	if s.cfg.Care == nil || d.looked == s.surveyed && d.busy == busy && !d.asking {
 		return
 	}
+	d.busy = busy
 	d.looked = s.surveyed
-	unnamed := s.extent.Minus(s.ledger.Known())
-	if len(unnamed) == 0 {
+	if missing, _ := s.missing(); missing == 0 {
+		d.asking = false
 		s.checkSnapshot()
 		return
 	}
 	s.endUploads(func(u *upload) bool { return u.directory && (u.session.stalled || u.session.holder.Slow()) })
-	if slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.directory }) {
+	d.asking = slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.directory })
+	if d.asking {
 		return
 	}
-	if h, wanted := s.bestOffer(unnamed.Minus(s.stock.Holdings().Index)); h != nil {
+	if h, wanted := s.bestOffer(); h != nil {
+		d.asking = true
 		first, _ := s.startUpload(&upload{session: h.session, kind: outboxes, directory: true})
 		s.sendNow(h.session, &wire.AskDirectory{Read: first, Wanted: wanted})
 	}
 }
 
-// bestOffer is the fast phone with the newest snapshot, or else the most volumes, of positions that have not come.
+// bestOffer is the fast phone with the newest snapshot, or else the most volumes, for what has not come.
 // It is nil if none has anything.
-func (s *Server) bestOffer(lacking event.Spans) (best *holder, wanted directory.Holding) {
+func (s *Server) bestOffer() (best *holder, wanted directory.Holding) {
 	guide := s.guide()
-	unlisted := lacking.Minus(guide.Covered())
+	unlisted := s.extent.Minus(s.ledger.Known()).Minus(s.stock.Holdings().Index).Minus(guide.Covered())
+	var lacking event.Spans // the pages that a snapshot might stand in for
+	if len(guide.Snapshot().Covers) == 0 {
+		lacking = s.withoutEssentials()
+	}
+	worth := snapshotWorth
+	if !s.planner.Busy() {
+		worth = 1
+	}
 	var newest event.Position
 	for _, h := range s.holders {
 		if !h.Ready || h.Slow() || h.Revoked {
@@ -66,7 +80,7 @@ func (s *Server) bestOffer(lacking event.Spans) (best *holder, wanted directory.
 		}
 		offer := directory.Holding{Volumes: h.directory.Volumes.Intersect(unlisted)}
 		var reach event.Position
-		if held := h.directory.Snapshot; len(held) == 1 && len(guide.Snapshot().Covers) == 0 && pagesUpTo(lacking, held[0]) >= snapshotWorth {
+		if held := h.directory.Snapshot; len(held) == 1 && pagesUpTo(lacking, held[0]) >= worth {
 			offer.Snapshot = held
 			reach = held[0].Last()
 		}
@@ -78,6 +92,16 @@ func (s *Server) bestOffer(lacking event.Spans) (best *holder, wanted directory.
 		}
 	}
 	return best, wanted
+}
+
+// withoutEssentials is the pages whose essentials have not all come.
+func (s *Server) withoutEssentials() (pages event.Spans) {
+	for piece := range s.extent.Minus(s.stock.Holdings().Essential).ByPage() {
+		if !s.ledger.Page(piece.Page()).Essential.Covers(piece) {
+			pages = pages.Extend(piece)
+		}
+	}
+	return pages
 }
 
 // pagesUpTo is how many pages' worth of a set are no later than a span.

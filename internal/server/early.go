@@ -42,6 +42,7 @@ func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 		entries, unnamed := chart.Entries, chart.unnamed
 		if merged, lent, ok := snapshot.Lend(entity, entries, known, extent); ok {
 			entries = merged
+			chart.Spared = true
 			early.FromSnapshot = lent
 			unnamed = unnamed.Minus(snapshot.Covers.Intersect(old))
 		}
