@@ -138,3 +138,9 @@ func bridged(set event.Spans) (out event.Spans) {
 	}
 	return out
 }
+
+// EndHaste undoes Config.Hasty.
+func (s *Server) EndHaste() {
+	s.cfg.Hasty = false
+	clear(s.sections)
+}

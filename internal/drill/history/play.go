@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/workload"
 	"lifeboat/internal/phone"
+	"lifeboat/internal/server"
 	"lifeboat/internal/wake"
 )
 
@@ -56,6 +57,10 @@ func (p *past) play(ctx context.Context) error {
 	}
 	p.clock.StopAt(p.Until, false)
 	p.Say("history: the last sync")
+	// No page will replace this tail. Uncompressed, it would push a small phone's whole readable window out.
+	if err := p.server.Do(ctx, (*server.Server).EndHaste); err != nil {
+		return err
+	}
 	return p.syncAll(ctx)
 }
 
