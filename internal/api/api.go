@@ -51,8 +51,10 @@ func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *
 }
 
 // Charts answers reads of a chart, named in the query, for a caller that has been let in some other way.
+// It holds no read, so that the caller can tell a chart that was not ready from an answer that was slow.
 func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
 	a := newAPI(host, log)
+	a.waits.whole = 0
 	return a.lanes.charts.Guard(a.chart)
 }
 

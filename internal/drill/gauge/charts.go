@@ -83,9 +83,6 @@ func (g *Gauge) ChartRead(entity event.Entity, shown map[event.ID]bool, answered
 	return !lacks
 }
 
-// ChartWaited notes that a read of a chart was held until the server had more, so the time of its answer counts.
-func (g *Gauge) ChartWaited(entity event.Entity) { g.ChartRead(entity, nil, 0) }
-
 // chartsBackAt is when the last chart in use was back.
 func (g *Gauge) chartsBackAt() float64 {
 	at := g.start.T

@@ -21,10 +21,8 @@ const (
 	sampleReaders = 4
 	// The others are read with rests so many times as long as the reads, so as not to lengthen what is being timed.
 	restFactor = 20
-	// The API holds a read that it cannot answer yet. One that took this long is taken to have been held.
-	heldRead = 500 * time.Millisecond
 	// chartRest is the pause after a read that found a chart in use still lacking.
-	chartRest = 100 * time.Millisecond
+	chartRest = 200 * time.Millisecond
 )
 
 func has(chart server.Chart, id event.ID) bool {
@@ -70,11 +68,7 @@ func (s *Stage) readChartsInUse(ctx context.Context, from *Server) {
 // asks for what there is.
 func (s *Stage) awaitChart(ctx context.Context, from *Server, entity event.Entity) error {
 	for {
-		began := time.Now()
 		shown, _ := from.PlainRead(ctx, entity, from.Last().State == string(server.Gaps)) // a refusal shows nothing
-		if time.Since(began) > heldRead {
-			from.Gauge.ChartWaited(entity)
-		}
 		if from.Gauge.ChartRead(entity, shown, s.Clock.T()) {
 			return nil
 		}
