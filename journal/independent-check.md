@@ -386,3 +386,63 @@ The server that replaced both machines said `gaps` for 11 s, while every phone w
 
 **What it could not see.** Many changes since 3a76e8b are in the app, which this check never opens. It does not time writes on uneven links, so it shows only that the change
 for those breaks nothing. 162 `whole` answers had a time from a fast clock, and were held only to the test of gaps that needs none.
+
+## The check of 0.4.0
+
+By a model that wrote none of the product, while shares, the directory and speed work were landing. The machine was shared, at a load of
+30 to 170 on 32 cores, so no time here is a measurement.
+
+### What it found
+
+| Fault | Found by | Now |
+| --- | --- | --- |
+| **A bare `whole` without 96 safe writes.** A server's revocation excluded pages that were only in shares. Their symbols were never fetched, so they never came to review, and `except` did not count them. | Reading the shares against the revocations, which were written within the same hour. The simulator had passed it. | Fixed in 76ef2a0. With real processes, 56 events came to review, of which one phone could read 16. |
+| **A bare `whole` with no record,** from a folder that was copied straight after `init`. It came back as the founder, even after hearing the site's first phones. | Real processes, by hand | Fixed in c6d37df, once any phone is heard. With none in reach it still looks like a new site. |
+| **A bare `whole` beside writes in review,** from a backup of a retired phone | Reading | Fixed in 8debd38 |
+| **A rebuilding server panicked,** dividing by zero, when a helper's answer was opened after the one that it helped had ended. | Three drawn schedules, and a real server behind cut links | Fixed in 843c38c |
+| An API write was `stamped` for ever once its page was only in shares. | Seeds 7217156 and 7221141 | Fixed in 5a2f528 |
+| The stated number of phones was too low. | Seven schedules in 4,000, up to 76ef2a0; then seed 7232109 on 4121ad2 | Their author fixed the first kinds. KSTATE |
+| CI was red on 8afaddf: three lint findings, and a test vector that the roster's new link had changed. | `.ci/run` | Fixed. 0.3.0's vector is kept as a test that it is still read. |
+| The changelog did not say that old phones and spares stop working. | An upgrade by hand, with a 0.3.0 spare left running | It does. The spare followed, copied nothing, and lost nothing. |
+
+The first and fifth have one cause: code that counted plain copies, and was not told of shares. Every use of `kept` was then read; the rest were right.
+
+Two failures that had been reported did not come back in 200 seeds of each story: the spin when every read fails, and the crawl on a link of 0.7 s. Both stories are kept.
+
+### Tests that were changed since 0.3.0
+
+| Change | As strict? |
+| --- | --- |
+| A simulated power cut keeps a prefix of the unsynced puts, not any subset | Yes, with one gap. The browser's store commits all or nothing, and the encrypted copy passes puts straight to the disk store, whose own crash test now demands the order. That test excuses a cut that takes the manifest too. The product then salvages out of order only in a segment's first write, and the cost is a listed gap. |
+| Deadlines grew by a second for each 2 KiB of photos | **No**: 180 KB bought 90 s. Removed. No schedule since has needed it. |
+| `whole` with any exception, and `caught-up`, excused every unlisted, copied or written-off phone | **No**. Now only what the standing names is excused. The five mutants of the roll call are still caught, by seed 107. |
+| The simulated operator confirms the roster when asked | **No**: it would hide a server that never proves one. Now it fails if an unharmed site has a phone that could. |
+| The outside check skipped any `whole` with an exception | Unchanged, but **newly blind**: a restored or revoked phone now leaves an exception for good. It now excuses only that phone's unsafe writes. |
+| `interrupted_test.go` moves the clock for each message, and `tail_test.go` expects one phone, not four | Yes |
+| `bind_test.go` expects the backlog to be safe first | It tests the opposite order, which is the new design, as strictly. |
+| The tests of grants in `internal/flow` | Partly. The limits for far phones, busy hosts and cut answers have successors. The refusal of an unasked chunk had none, and has one again. Sharing an uneven link among phones that look slow is left to the simulator's deadlines. |
+| The drill's judge: sets of phones, `Fetched`, `Close`, `Restored` | Yes. What a server says that it fetched used to count as a phone's copy, and is now only owed. `Close` comes with the radio stopped. A write that is called safe after it is still owed by its phone. |
+| The simulator and this check count symbols | Yes: by any two phones lost, with every pair tried in this check. |
+
+This check itself added two excuses to the simulator, which nobody else has reviewed:
+
+- Seeds 7200056 and 7205388: a copy of a phone connects just after the original, which has not restarted since the copy was made. That is a limit in `docs/whole.md`.
+- Seed 7230254: with eight of eleven phones lost, a spoiled share failed its proof for one server, and its sound part decoded for the next. Two servers may differ only if the first has a gap and a share is spoiled.
+
+### Runs
+
+Nine acts are new: failing reads on the server and on every phone, an old disk with an old stick, a stale spare, tokens, a write-off and a revocation
+at awkward moments, a change of the whole staff, and a rebuild from shares alone. `-earlier` upgrades a site of 0.3.0 at work, and loses its server halfway.
+
+| Run | Commit | Writes | Safe | Broken |
+| --- | --- | --- | --- | --- |
+| `local`, seed 701 | 8afaddf | | | The panic ended it. |
+| The same, with the panic fixed, without the new acts | 8afaddf | 46,582 | 45,737 | None |
+| `local`, seed 705, with shares, without the last new act | d055403 | 55,978 | 54,848 | None |
+| Power cuts, seed 7: 67 of one machine, 12 of all five | 5a2f528 | 16,131 | 15,589 | None |
+FINALROW
+
+SOAK
+
+**What it could not see.** Work that landed after the last commit above. Charts that are served early are checked only by the simulator, since this
+check's sites are too short for a directory. Its read errors are missing files, not a device's. It never opens the app, and ran on one machine.
