@@ -83,7 +83,15 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 		t.faults = append(t.faults, Fault{Shrank: true, Err: ErrStale})
 		return
 	}
-	t.draft = f.writeBase(w, m, t.items, t.slice)
+	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
+}
+
+// itemsRead is the items that the new sheet stands for. A reopened ledger believes a sheet's name, and may never hear
+// of this job's faults, so the name must leave out what could not be read.
+func (t *task) itemsRead() []stock.Item {
+	return slices.DeleteFunc(slices.Clone(t.items), func(it stock.Item) bool {
+		return slices.ContainsFunc(t.faults, func(fault Fault) bool { return fault.Item.Key == it.Key })
+	})
 }
 
 // A merger joins what several runs know of one page.
