@@ -66,6 +66,14 @@ func (s *Server) unreviewed() (except []string) {
 	if n := len(s.intruded()); n > 0 {
 		except = append(except, fmt.Sprintf("%d events in the history that a phone handed in after it was revoked; see `lifeboat review`", n))
 	}
+	for _, h := range s.holders {
+		if h.mirror != nil || !h.Revoked {
+			continue
+		}
+		if _, listed := s.roster.Member(h.Line); !listed {
+			except = append(except, fmt.Sprintf("phone %s, enrolled by a revoked server", h.Label))
+		}
+	}
 	// A retired phone is no exception, unless a backup or a copy of it has turned up with writes.
 	retired := 0
 	for _, id := range s.heldIDs() {

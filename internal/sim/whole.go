@@ -19,7 +19,7 @@ func (l *leader) disclaims(standing server.Standing, d *device) bool {
 		return slices.ContainsFunc(standing.Except, func(exception string) bool { return strings.Contains(exception, words) })
 	}
 	if _, listed := l.core.Roster().Member(d.id); !listed {
-		return len(standing.Unheard) > 0 || says("any phone ") || says("lost records of the roster")
+		return len(standing.Unheard) > 0 || says("any phone ") || says("lost records of the roster") || says("phone "+d.name+",")
 	}
 	return slices.ContainsFunc(l.core.Roster().Members(), func(m roster.Member) bool {
 		return m.Phone == d.id && (slices.Contains(standing.Unheard, m.Label) || says("phone "+m.Label+","))
