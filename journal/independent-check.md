@@ -399,13 +399,15 @@ By a model that wrote none of the product, while shares, the directory and speed
 | **A bare `whole` without 96 safe writes.** A server's revocation excluded pages that were only in shares. Their symbols were never fetched, so they never came to review, and `except` did not count them. | Reading the shares against the revocations, which were written within the same hour. The simulator had passed it. | Fixed in 76ef2a0. With real processes, 56 events came to review, of which one phone could read 16. |
 | **A bare `whole` with no record,** from a folder that was copied straight after `init`. It came back as the founder, even after hearing the site's first phones. | Real processes, by hand | Fixed in c6d37df, once any phone is heard. With none in reach it still looks like a new site. |
 | **A bare `whole` beside writes in review,** from a backup of a retired phone | Reading | Fixed in 8debd38 |
+| **A bare `whole` beside writes in review,** from a phone that a revoked server had enrolled | Seed 7236988 | Fixed: the phone is named once it is heard. |
+| **`gaps` for good, with the entry intact on the server's disk.** A sheet was named for a run whose read had failed, and was believed after a reload. An event also stayed at its second stamp. | Seeds 7232123 and 7232179 | Fixed: the name leaves such a run out. |
 | **A rebuilding server panicked,** dividing by zero, when a helper's answer was opened after the one that it helped had ended. | Three drawn schedules, and a real server behind cut links | Fixed in 843c38c |
 | An API write was `stamped` for ever once its page was only in shares. | Seeds 7217156 and 7221141 | Fixed in 5a2f528 |
-| The stated number of phones was too low. | Seven schedules in 4,000, up to 76ef2a0; then seed 7232109 on 4121ad2 | Their author fixed the first kinds. KSTATE |
+| The stated number of phones was too low. | Nine schedules, the last on 4121ad2 | Its author changed it several times. None failed in the 4,000 since, which is too few to call it fixed. |
 | CI was red on 8afaddf: three lint findings, and a test vector that the roster's new link had changed. | `.ci/run` | Fixed. 0.3.0's vector is kept as a test that it is still read. |
 | The changelog did not say that old phones and spares stop working. | An upgrade by hand, with a 0.3.0 spare left running | It does. The spare followed, copied nothing, and lost nothing. |
 
-The first and fifth have one cause: code that counted plain copies, and was not told of shares. Every use of `kept` was then read; the rest were right.
+The first fault and the API's have one cause: code that counted plain copies, and was not told of shares. Every use of `kept` was then read; the rest were right.
 
 Two failures that had been reported did not come back in 200 seeds of each story: the spin when every read fails, and the crawl on a link of 0.7 s. Both stories are kept.
 
@@ -440,9 +442,15 @@ at awkward moments, a change of the whole staff, and a rebuild from shares alone
 | The same, with the panic fixed, without the new acts | 8afaddf | 46,582 | 45,737 | None |
 | `local`, seed 705, with shares, without the last new act | d055403 | 55,978 | 54,848 | None |
 | Power cuts, seed 7: 67 of one machine, 12 of all five | 5a2f528 | 16,131 | 15,589 | None |
-FINALROW
 
-SOAK
+**The soak was 38,000 fresh schedules, not the 50,000 that were wanted, and not on one commit.** It played seeds 7200000 to 7237999, 2,000 at a time, each lot on the
+newest commit from b83a4f7 to cf518a0. Twenty failed. Seventeen are above. Of the rest:
+
+| Seed | Commit | Failure | State |
+| --- | --- | --- | --- |
+| 7233198 | 4121ad2 | Two answers, with six of nine phones lost and forged symbols | It looks like 7230254, and ran before that excuse. Not confirmed. |
+| 7234062 | c82422e | A `whole` chart lacks a write whose first stamp a revocation excluded, and which another server has just stamped again | Open. The checker seems to date the new copy from the excluded one. |
+| 7234414 | c82422e | Symbols that the checker thinks enough are not decoded, with three of six phones lost and a fourth forging | Open. The server could not get that seal's essentials. |
 
 **What it could not see.** Work that landed after the last commit above. Charts that are served early are checked only by the simulator, since this
 check's sites are too short for a directory. Its read errors are missing files, not a device's. It never opens the app, and ran on one machine.
