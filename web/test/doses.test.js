@@ -109,8 +109,13 @@ test("doses, numbers and times", async (t) => {
 
   await t.test("the board and the top of the chart say what is due", async () => {
     await a.record("Order", { Drug: "morphine", [amount]: "5 mg", [every]: "4" });
-    const [give, triage] = [await a.button("Give").boundingBox(), await a.button("Triage").boundingBox()];
-    assert.ok(Number(give?.y) < Number(triage?.y));
+    await a.button("Give").waitFor();
+    // Both are measured in one step, since the chart is drawn again as the order is stamped.
+    const [give, triage] = await a.page.evaluate(() => {
+      const buttons = [...document.querySelectorAll("button")];
+      return ["Give", "Triage"].map((name) => buttons.find((b) => b.innerText === name)?.getBoundingClientRect().y);
+    });
+    assert.ok(Number(give) < Number(triage), `Give is at ${give}, and Triage at ${triage}`);
     await picture(a, "chart");
     await b.sees(/^Due: morphine/);
     await picture(b, "board");
