@@ -92,7 +92,7 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 			}
 		}
 	}
-	scale := scaleOf(wish.Site, t.keepers+wish.Site.Unheard)
+	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+wish.Site.Unheard) // those with no room take no shares
 	p.chooseCoded(scale)
 	p.weighBound()
 	if !wish.KeepAll {

@@ -1,0 +1,82 @@
+# Keeping pages as shares
+
+Whole copies made a rebuild wait for particular phones: at two weeks, 30 of 180 left 8% of the history missing. `share-code.md` chose the
+code. This entry is about who is given how many symbols, and when anything may go. All runs were on a machine that others were using.
+
+## How many symbols
+
+**A fifth, not a quarter.** The cap on one phone is a quarter of the 258 symbols that decode, which rounds down to 64. Four phones then have 256, so
+the promise needs five. Five phones with 52 have 260. The other bodies therefore get 52, for the same k and 19% fewer bytes. The essentials keep 64.
+
+**Steps.** Cutting a share means writing it again, so a phone that followed its room symbol by symbol would rewrite 40 MB some thirty times in six weeks.
+It steps down a ladder of about a fifth at a time. `TestFewPhonesAreEnoughThroughAMission` plays the real planner with no bytes: 180 phones in shifts of 110
+and 70, a page of 370 to 450 KB an hour, and a quarter of the staff replaced each week.
+
+| Budget, day | k; for the essentials | Target | Longest report of shares and duty | Sent to each post | Written again |
+| --- | --- | --- | --- | --- | --- |
+| 64 MB, 3 | 5; 5 | 5 | 68 B | 5.7 MB | 0 |
+| 64 MB, 14 | 5; 5 | 6 | 68 B | 34 MB | 0 |
+| 64 MB, 42 | 13; 7 | 20 | 144 B | 106 MB | 83 MB |
+| 16 MB, 14 | 20; 10 | 28 | 149 B | 22 MB | 24 MB |
+| 16 MB, 42 | 52; 26 | 86; 43 | 130 B | 41 MB | 56 MB |
+| 64 MB, 7, with 6 and with 12 phones | 2; 2 | 2 | 76 B | 34 to 39 MB | 0 |
+
+"Sent" includes what each newcomer is given. With syncs every four hours in place of twelve, the last 16 MB row had k = 63.
+
+**Cutting late.** We first cut only as many shares as room demanded, the oldest first. In a test whose history grew by a step each sync, one phone had seven
+different counts, since the oldest were cut twice while others waited. Longest first did not cure that. Now a share that is one step above the level waits
+until its room is needed, and any longer one is cut at once.
+
+**Our wrong guess about plain copies.** We took the plain copies that a phone could not yet be released from out of its room for shares. A keeper with four new
+pages then stepped down for good, for copies that were gone a sync later, and k was 14 where 13 fitted. A page that is about to get its shares is now left out.
+
+## Pages that are sealed twice
+
+A report cannot list a thousand seals. It has a sum of them for each layer and count, and the question was what to do when a sum is wrong.
+
+| Option | Cost |
+| --- | --- |
+| The phone lists its shares, and the server remembers the odd ones | About 25 KB up, by arithmetic. The server must then predict every later report from that list. |
+| The phone lists the shares in the spans that the server names | No memory, but kilobytes in every report while a rebuild has gaps |
+| **The server lists its seals, and the phone sums the others apart** | 9 bytes a page, once. The server's check stays a pure function of one report. |
+
+Only the last was built. Shares that are not proved yet count against repair, and not towards a release. Otherwise one odd page would have every other copied again in plain.
+
+## A full site
+
+The first version fitted each phone's level to all the pages. A full site goes on stamping, so pages go on closing, the level falls below what is twice, and each
+newcomer gets less of the old pages than the leaver had. We found that by reading, not by a test. It took three rules:
+
+1. A page is coded only if the phones' rooms afford it beside all the earlier ones.
+2. New writes' copies leave a newcomer's room for its shares.
+3. They stop when a thirty-second of the site's room is free. A rule for each phone would not do: every newcomer's spare room would fill with new writes, until no leaver's copies had anywhere to go.
+
+In `TestWhenRoomRunsOutItIsNewWritesThatStopBecomingSafe`, 469 of 1,536 writes became safe, and all of those outlived two whole changes of staff, the server and two more phones.
+
+Shares also broke an old rule. Lost copies left a quarter of each room alone while any phone was unheard, and a phone full of shares has a sixth free. So after
+a rebuild at six weeks the tail would never have been copied again. The quarter is now of the room that shares leave.
+
+## Airtime at 60 writes a second
+
+`ridgeback-wifi`, for 300 s with no fault. The limit is a third.
+
+| Slow phones are sent only shares… | Airtime | Of it, to slow phones |
+| --- | --- | --- |
+| if they are known to be slow and two pages have closed quickly | 54.3% | 26% and 63% in two half minutes of another run |
+| also judging the rush from the page being filled, and timing a link that was never measured | 29 to 65% by the half minute; stopped early | 6 to 41% |
+| **timing every link by its shares, in each sync of a rush** | **33.1%** | 8.7% |
+AIRROW
+We had assumed that the server knows who is slow. It knew 6 of the 20. A link is timed only by a long transfer, and in this drill most had last been timed while
+the clock was skipping; real staff walk to the far tent. So a sync in a rush now has two halves, and the first is what the phone gets in any case.
+
+Where the 33.1% goes: pages and shares to fast phones 13.1; their writes, receipts and pings 7.4; the same for slow phones about 8.5; and slow phones' shares about 4.
+
+Not done:
+- Ward phones are still sent whole pages, about 2 points. The server cannot cut their slices, and sending them nothing would make their scope mean nothing in a rush.
+- Slow phones' pings are about 2 points. Fewer would delay the roll call after a restart, which waits for the last phone.
+
+The price is paid afterwards: when the rush ends, slow phones fetch their readable day, which took 55% of the channel in the half minute that we saw, behind all other traffic.
+
+## What it costs the drill
+
+Coding was 3.9% of the processor while Ridgeback's history was prepared (20 s of `perf`). Cutting the ward phones' slices was 47%.
