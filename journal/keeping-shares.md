@@ -58,14 +58,18 @@ a rebuild at six weeks the tail would never have been copied again. The quarter 
 
 ## Airtime at 60 writes a second
 
-`ridgeback-wifi`, for 300 s with no fault. The limit is a third.
+`ridgeback-wifi`, for 300 s with no fault (`lead_in_s` 300), one run each. The limit is a third.
 
 | Slow phones are sent only shares… | Airtime | Of it, to slow phones |
 | --- | --- | --- |
 | if they are known to be slow and two pages have closed quickly | 54.3% | 26% and 63% in two half minutes of another run |
 | also judging the rush from the page being filled, and timing a link that was never measured | 29 to 65% by the half minute; stopped early | 6 to 41% |
-| **timing every link by its shares, in each sync of a rush** | **33.1%** | 8.7% |
-AIRROW
+| timing every link by its shares, in each sync of a rush | 33.1% | 8.7% |
+| **the same, and any author's acknowledgement of a receipt waits for its next message** | **31.0%** | about 9% |
+
+The last row is another seed, on a later build that also sends the directory. By the classes of turn, its own change is worth about one point: fast
+phones' small turns up fell from 3.8% to 2.8%. The last two rows had the same time from write to safe, 376 and 384 ms at p99.
+
 We had assumed that the server knows who is slow. It knew 6 of the 20. A link is timed only by a long transfer, and in this drill most had last been timed while
 the clock was skipping; real staff walk to the far tent. So a sync in a rush now has two halves, and the first is what the phone gets in any case.
 
@@ -76,6 +80,12 @@ Not done:
 - Slow phones' pings are about 2 points. Fewer would delay the roll call after a restart, which waits for the last phone.
 
 The price is paid afterwards: when the rush ends, slow phones fetch their readable day, which took 55% of the channel in the half minute that we saw, behind all other traffic.
+
+## The upgrade
+
+The released binary of 0.3.0 filled eight phones of 700 kB with 25 small pages. We upgraded the server and six phones, destroyed the server 2.5 s
+later, and started a blank one with all eight. It had the same fingerprint, stated k = 2, and each folder that we looked at had gone from 560 to 348 KB. Another blank server then
+rebuilt everything from three phones. `TestWholeCopiesGiveWayToSharesWithNoMomentOfRisk` checks every page at every report of such an upgrade.
 
 ## What it costs the drill
 

@@ -45,7 +45,7 @@ func (s *Server) sendReceipts() {
 		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
-		receipt := wire.Runs{Receipt: due, AckLater: c.holder.Slow()}
+		receipt := wire.Runs{Receipt: due, AckLater: c.holder.Slow() || s.keepersSuffice()}
 		s.deliver(c, prompt, runsParcel(receipt, s.receiptRuns(c, due, earlier)...))
 		s.flushSafe(c)
 		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
@@ -80,6 +80,12 @@ func (s *Server) sealedForAuthor(span event.Span) source {
 		}
 		return []run.Run{signer.SealForAuthor(entries, codec.Best)}, nil
 	})}
+}
+
+// keepersSuffice reports whether keepers' copies are naming new entries soon enough by themselves. An author's word
+// that it has the index can then wait for its next message, which saves a turn on the air for each write.
+func (s *Server) keepersSuffice() bool {
+	return !s.wasWorking && len(s.thick) > 0 && s.unnamed.Len() <= manyUnnamed/2
 }
 
 // mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
