@@ -442,9 +442,14 @@ at awkward moments, a change of the whole staff, and a rebuild from shares alone
 | The same, with the panic fixed, without the new acts | 8afaddf | 46,582 | 45,737 | None |
 | `local`, seed 705, with shares, without the last new act | d055403 | 55,978 | 54,848 | None |
 | Power cuts, seed 7: 67 of one machine, 12 of all five | 5a2f528 | 16,131 | 15,589 | None |
+| Seven acts, among them the rebuild from shares alone, seed 706 | 5a2f528 | 3,880 | 3,788 | None |
+| `local -earlier`, seed 707, every act | 0811d09 | | | Stopped after 17 minutes, in its fifth act from the end, and not judged. No probe had failed. Exporting without every pair of phones is slow. |
+
+A shorter run with `-earlier`, on 8afaddf with the panic fixed, was judged and broke nothing. On 0811d09 `.ci/run` passed its linters and Go's tests, and failed two in Chromium.
+One measured two buttons in two steps, on a chart that is drawn again; it now measures both at once. The other, a step of `shares.test.js`, was being mended by its author, and was not run again.
 
 **The soak was 38,000 fresh schedules, not the 50,000 that were wanted, and not on one commit.** It played seeds 7200000 to 7237999, 2,000 at a time, each lot on the
-newest commit from b83a4f7 to cf518a0. Twenty failed. Seventeen are above. Of the rest:
+newest commit from b83a4f7 to cf518a0. Another 1,500, on fcfb703 with every fix above, broke nothing. Of the 38,000, twenty failed. Seventeen are above. Of the rest:
 
 | Seed | Commit | Failure | State |
 | --- | --- | --- | --- |
