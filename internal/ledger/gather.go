@@ -21,7 +21,9 @@ const (
 type gathering struct {
 	assembly *run.Assembly // only the page's running job may touch it
 	since    time.Duration
-	slice    sliceState // after the last job
+	// These two are as the last job left them.
+	slice     sliceState
+	missingBy map[event.PhoneID]int
 }
 
 // ExpectSlices says whether more slices may be on their way. While none are, sheets take in each one at once.
@@ -58,6 +60,14 @@ func (l *Ledger) Lacking(page event.Span) (seal uint64, chains []byte) {
 	return state.seal, state.lacking
 }
 
+// MissingBy is how many of each author's bodies a page lacks, while its slices are being gathered.
+func (l *Ledger) MissingBy(page event.Span) map[event.PhoneID]int {
+	if w := l.backlog[page]; w != nil && w.gathering != nil {
+		return w.gathering.missingBy
+	}
+	return nil
+}
+
 // assemble adds to the task's assembly the fresh slices that are under one seal, and leaves the other items.
 func (t *task) assemble(st *stock.Stock) (others []stock.Item) {
 	for _, it := range t.fresh {
@@ -69,6 +79,7 @@ func (t *task) assemble(st *stock.Stock) (others []stock.Item) {
 	}
 	if t.assembly != nil {
 		t.slice = sliceState{t.assembly.Seal(), t.assembly.Lacking()}
+		t.missingBy = t.assembly.MissingBy()
 	}
 	return others
 }

@@ -29,6 +29,8 @@ type Library interface {
 	Has(page event.Span, level run.Parts) event.Spans
 	// Absorbing reports whether what was last fetched for the page is still being taken in.
 	Absorbing(page event.Span) bool
+	// MissingBy is how many of each author's bodies a page lacks, if it is coming in slices and that is known.
+	MissingBy(page event.Span) map[event.PhoneID]int
 	// Stamped is the time of the page's last entry, in Unix seconds, if the page is of an earlier term and that is known.
 	Stamped(page event.Span) (int64, bool)
 	// Awaited is the level at which a chart that someone has opened needs the page, or zero.

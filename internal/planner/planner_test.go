@@ -18,10 +18,11 @@ func positions(from, to uint32) event.Spans { return event.Spans{{Term: term, Fr
 // A shelf is a library whose symbols decode as soon as there are enough.
 type shelf struct {
 	stock.Holdings
-	taken   map[taking]int
-	times   map[uint32]int64 // of pages, by their first position
-	awaited map[uint32]run.Parts
-	spared  event.Spans
+	missingBy map[event.PhoneID]int
+	taken     map[taking]int
+	times     map[uint32]int64 // of pages, by their first position
+	awaited   map[uint32]run.Parts
+	spared    event.Spans
 }
 
 type taking struct {
@@ -35,6 +36,8 @@ func (l *shelf) Has(page event.Span, level run.Parts) event.Spans {
 }
 
 func (*shelf) Absorbing(event.Span) bool { return false }
+
+func (l *shelf) MissingBy(event.Span) map[event.PhoneID]int { return l.missingBy }
 
 func (l *shelf) Stamped(page event.Span) (int64, bool) { return l.times[page.From], l.times != nil }
 

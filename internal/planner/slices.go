@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 )
@@ -39,19 +37,43 @@ func (c *chooser) sliceFor(w *want, need event.Spans, coming []Piece) (piece Pie
 	if full || c.slicedPages > slicedPages || c.slicing >= slicesInAll {
 		return Piece{}, false
 	}
-	gain := func(h *Holder) int { return h.offer(need, run.Sliced).Len() }
-	// A slow phone waits until the fast ones have given all that they can.
-	fastLeft := slices.ContainsFunc(w.holders, func(h *Holder) bool { return !h.Slow() && gain(h) > 0 })
-	h := c.best(w.holders, func(h *Holder) int {
-		if h.active > 0 || fastLeft && h.Slow() {
-			return 0
-		}
-		return gain(h)
-	})
+	h := c.sliceHolder(w, need)
 	if h == nil {
 		return Piece{}, false
 	}
 	return Piece{Holder: h, Spans: h.offer(need, run.Sliced), Level: run.Sliced}, true
+}
+
+// sliceHolder is the phone to ask next, or nil if those that should be are busy. A slow phone waits until the fast ones
+// have given all that they can. Among either sort, the authors of what is missing go first: a phone's slice has its own
+// writes, so few are asked in vain, and half the phones need not be asked at all.
+func (c *chooser) sliceHolder(w *want, need event.Spans) *Holder {
+	missing := c.library.MissingBy(w.page)
+	rank := func(h *Holder) (n int) {
+		if h.Slow() {
+			n += 2
+		}
+		if missing[h.Number] == 0 {
+			n++
+		}
+		return n
+	}
+	var first []*Holder
+	for _, h := range w.holders {
+		if len(first) > 0 && rank(h) > rank(first[0]) || len(h.offer(need, run.Sliced)) == 0 {
+			continue
+		}
+		if len(first) > 0 && rank(h) < rank(first[0]) {
+			first = first[:0]
+		}
+		first = append(first, h)
+	}
+	return c.best(first, func(h *Holder) int {
+		if h.active > 0 || !c.links.Free(h) {
+			return 0
+		}
+		return 1 + missing[h.Number]
+	})
 }
 
 func (w *want) slicesFetched() (n int) {

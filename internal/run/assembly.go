@@ -89,6 +89,23 @@ func (a *Assembly) Lacking() ChainSet {
 	return a.lacking
 }
 
+// MissingBy is how many of each author's entries miss their bodies. An author with none is left out.
+func (a *Assembly) MissingBy() map[event.PhoneID]int {
+	missing := map[event.PhoneID]int{}
+	for i, author := range a.chains.authors {
+		n := 0
+		for _, entry := range a.chains.members[a.chains.entities+i] {
+			if !a.held[entry] {
+				n++
+			}
+		}
+		if n > 0 {
+			missing[author] = n
+		}
+	}
+	return missing
+}
+
 // Complete reports whether no body is missing.
 func (a *Assembly) Complete() bool { return !slices.Contains(a.held, false) }
 

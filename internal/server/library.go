@@ -13,6 +13,8 @@ type library struct{ s *Server }
 
 func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Decoding(page) }
 
+func (l library) MissingBy(page event.Span) map[event.PhoneID]int { return l.s.ledger.MissingBy(page) }
+
 func (l library) Has(page event.Span, level run.Parts) event.Spans {
 	p := l.s.ledger.Page(page)
 	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
