@@ -148,7 +148,8 @@ type request struct {
 	*flow.Request
 	medium   *medium
 	transfer uint32
-	read     *read // if the bytes are coming up
+	read     *read         // if the bytes are coming up
+	work     time.Duration // how long its phone may take before it sends anything
 }
 
 // watchTransfers stops relying on a phone that has gone quiet in mid-transfer, until it speaks again.
@@ -162,7 +163,7 @@ func (s *Server) watchTransfers() {
 		oldest := c.requests[0]
 		m := oldest.medium
 		quiet := min(oldest.Quiet(s.now.Mono), s.now.Mono-c.answered)
-		limit := stallAfter + 8*m.Latency() + 2*oldest.Airtime() + c.patience
+		limit := stallAfter + 8*m.Latency() + 2*oldest.Airtime() + c.patience + oldest.work
 		if !m.Overtaken(oldest.Request) {
 			limit += 3 * stallAfter // it may be the channel that has stopped
 		}

@@ -15,8 +15,12 @@ import (
 // A client that keeps saying that it no longer has its answers would be asked for ever.
 const maxForgotten = 16
 
-// firstOfSlice is the bytes that a request for a slice asks for: one packet's worth, which is often all of it.
-const firstOfSlice = 1200
+const (
+	// A request for a slice asks for one packet's worth, which is often all of it.
+	firstOfSlice = 1200
+	// A phone decodes its slice and codes part of it again. If a busy one were given up on, that work would be wasted.
+	cuttingTakes = 2 * time.Second
+)
 
 // An upload is one client's part in sending an answer: history, a batch of its outbox, excluded runs, or the directory.
 type upload struct {
@@ -66,7 +70,9 @@ func (s *Server) startUpload(u *upload) (wire.Read, time.Duration) {
 	}
 	// The channel is free while a phone cuts a slice, so the request is small and takes no room.
 	m, airtime := s.expect(u, answer.Range{To: firstOfSlice})
-	u.session.requests[len(u.session.requests)-1].Discount()
+	r := u.session.requests[len(u.session.requests)-1]
+	r.Discount()
+	r.work = cuttingTakes
 	return m, airtime
 }
 
