@@ -72,13 +72,13 @@ var mutants = []struct {
 		{"order/index.go", "case at.Before(first):", "case false:"},
 	}},
 	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
-		{"order/walk.go", "exceptions{w.moves,", "exceptions{nil,"},
+		{"order/walk.go", "moves: w.moves,", "moves: nil,"},
 	}},
 	{"6 a boot is not linked to writes that have no receipt", check.ErrReordered, []edit{
 		{"phone/outbox.go", "w.number > o.last.Number {", "w.number > o.last.Number {\nif w.tried && w.State == event.Local {\no.last.Number = w.number\nreturn\n}"},
 	}},
 	{"6 an entry whose place is not known is listed", check.ErrReordered, []edit{
-		{"order/walk.go", "unplaced(lines)}", "unplaced(lines[:0])}"},
+		{"order/walk.go", "unplaced(lines),", "unplaced(lines[:0]),"},
 	}},
 	{"a term's number ignores the clock", check.ErrReordered, []edit{{"server/overlap.go", "max(highest+1, s.clockNumber())", "highest + 1"}}},
 	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"server/excluded.go", "s.setAside(&e.Event)", ""}}},
