@@ -286,3 +286,10 @@ func TestPhonesRenewTheirSnapshotsAtDifferentPages(t *testing.T) {
 		t.Errorf("only %d phones are ever owed a new snapshot", owed)
 	}
 }
+
+func TestAChartThatIsNoLongerWrittenLeavesTheSnapshot(t *testing.T) {
+	h := drawn(1)
+	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; listed || len(h.of(patient(2))) == 0 {
+		t.Error("a chart of the first pages alone is in the snapshot")
+	}
+}

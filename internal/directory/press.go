@@ -98,7 +98,6 @@ type Press struct {
 	plan     Plan // that it was last made to
 	volumes  map[event.Span]Part
 	snapshot Part
-	inUse    []event.Entity // when the snapshot was made
 }
 
 // Lacks says what the press must make before it can send what a plan owes a phone.
@@ -162,7 +161,6 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 		return p, err
 	}
 	p.snapshot = signer.Snapshot(plan.volumes[plan.covered-1], taken)
-	p.inUse = taken.Entities()
 	return p, nil
 }
 
@@ -208,13 +206,10 @@ func (p Press) take(from Source) (*Snapshot, error) {
 	return taken, nil
 }
 
-// candidates is the charts of the last snapshot, and those in the newest pages. To judge every chart would be to read
-// the whole history. One that is overlooked comes from its pages, when it is opened.
+// candidates is the charts in the newest pages. To judge every chart would be to read the whole history, and those
+// that nobody has closed would make the snapshot grow with the mission. One that is overlooked comes from its pages.
 func (p Press) candidates(from Source) map[event.Entity]bool {
 	candidates := map[event.Entity]bool{}
-	for _, entity := range p.inUse {
-		candidates[entity] = true
-	}
 	pages := p.plan.extent.Pages()
 	for _, page := range pages[max(0, len(pages)-snapshotLag-1):] {
 		for _, entity := range from.ChartsIn(page) {
