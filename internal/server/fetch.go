@@ -235,6 +235,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.extend(span)
 		s.surveyDue = true
 	}
+	s.surveyDue = s.surveyDue || added && len(s.stranded(page)) > 0
 	if !slices.Contains(s.unbound, page) {
 		s.unbound = append(s.unbound, page)
 	}

@@ -41,22 +41,27 @@ func (l library) Stamped(page event.Span) (int64, bool) {
 	return items[len(items)-1].Time, true
 }
 
+// Symbols allows for a page that has been sealed twice. Its other bodies can be read only with the index of their own
+// seal, so a block of them may be stranded. Both ways out are then tried: its essentials, and the other seal's bodies.
 func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.Spans, int) {
+	pile := l.s.pile
 	need := event.Spans{page}.Minus(l.Has(page, level))
-	if len(need) == 0 {
-		return 0, nil, 0
-	}
+	stranded := l.s.stranded(page)
 	if level != run.Whole {
-		return share.Essentials, need, l.s.pile.Lacks(need, share.Essentials)
-	}
-	// The other bodies can be read only with the index of their own seal, and the page may have been sealed twice.
-	for _, block := range l.s.pile.Full() {
-		if block.Layer == share.Rest && need.Overlaps(block.Span) && !l.s.hasEssentialsOf(block) {
-			block.Layer = share.Essentials
-			return share.Essentials, event.Spans{block.Span}, l.s.pile.LacksOf(block)
+		if len(need) > 0 {
+			return share.Essentials, need, pile.Lacks(need, share.Essentials)
 		}
+		if len(stranded) == 0 {
+			return 0, nil, 0
+		}
+		block := stranded[0]
+		block.Layer = share.Essentials
+		return share.Essentials, event.Spans{block.Span}, pile.LacksOf(block)
 	}
-	return share.Rest, need, l.s.pile.Lacks(need, share.Rest)
+	if len(need) == 0 || len(stranded) > 0 && len(l.s.stock.InPage(page)) == 0 {
+		return 0, nil, 0 // it is here, or waits only for the essentials
+	}
+	return share.Rest, need, pile.Lacks(need, share.Rest, stranded...)
 }
 
 func (l library) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {

@@ -18,12 +18,20 @@ func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.S
 			added = s.pile.Add(s.now.Mono, from.Phone, sh, s.roster) || added
 		}
 	}
+	s.surveyDue = s.surveyDue || added && len(s.stranded(piece.Page())) > 0
 	return added
 }
 
 func (s *Server) hasEssentialsOf(block share.Block) bool {
 	return slices.ContainsFunc(s.stock.InPage(block.Span.Page()), func(it stock.Item) bool {
 		return it.Seal == block.Seal && it.Parts.Has(share.Essentials.Parts())
+	})
+}
+
+// stranded is a page's blocks of other bodies that have enough symbols, and whose own essentials have not come.
+func (s *Server) stranded(page event.Span) []share.Block {
+	return slices.DeleteFunc(s.pile.Full(), func(block share.Block) bool {
+		return block.Layer != share.Rest || !page.Covers(block.Span) || s.hasEssentialsOf(block)
 	})
 }
 
@@ -63,5 +71,6 @@ func (s *Server) decoded(block share.Block, r run.Run, err error) {
 		s.surveyDue = true
 	}
 	s.planner.Review(block.Span.Page())
+	s.decodeSymbols() // or, until the next Drain, a reader could be told of gaps
 	s.wake()
 }

@@ -47,6 +47,7 @@ type heap struct {
 	shares   map[event.PhoneID]*piled
 	needed   int
 	decoding bool
+	unproved bool // it has taken a share with no proof
 }
 
 type piled struct {
@@ -122,6 +123,7 @@ func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
 	}
 	p.drop(h, phone)
 	h.shares[phone] = s
+	h.unproved = h.unproved || !g.suspect
 	g.taken[phone] = max(g.taken[phone], s.count)
 	if h.lacks() == 0 && !slices.Contains(p.full, h) {
 		p.full = append(p.full, h)
@@ -176,13 +178,16 @@ func (p *Pile) Taken(page event.Span, layer Layer, phone event.PhoneID) int {
 }
 
 // Lacks is how many more symbols it would take to decode all of some positions of one page. Where a page has been
-// sealed twice, the seal that is nearer to decoding counts.
-func (p *Pile) Lacks(need event.Spans, layer Layer) int {
+// sealed twice, the seal that is nearer to decoding counts, unless its block is excepted.
+func (p *Pile) Lacks(need event.Spans, layer Layer, except ...Block) int {
 	g := p.pages[pageLayer{need[0].Page(), layer}]
 	if g == nil {
 		return K
 	}
 	for _, h := range slices.SortedFunc(slices.Values(g.heaps), func(a, b *heap) int { return a.lacks() - b.lacks() }) {
+		if slices.Contains(except, h.block) {
+			continue
+		}
 		if need = need.Minus(event.Spans{h.block.Span}); len(need) == 0 {
 			return h.lacks()
 		}
@@ -233,8 +238,8 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 	}
 }
 
-// Decoded ends a try. After ErrTooFew the block waits for another symbol. After the first ErrSpoiled, its phones are
-// asked again, for their proofs too. Any other outcome is the end of these symbols.
+// Decoded ends a try. After ErrTooFew the block waits for another symbol. If shares with no proof have spoiled it,
+// its phones are asked again, for their proofs too. Any other outcome is the end of these symbols.
 func (p *Pile) Decoded(block Block, err error) {
 	g := p.of(block)
 	h := g.heapOf(block)
@@ -245,7 +250,7 @@ func (p *Pile) Decoded(block Block, err error) {
 			return
 		}
 	} else {
-		again := errors.Is(err, ErrSpoiled) && !g.suspect
+		again := errors.Is(err, ErrSpoiled) && h.unproved
 		g.suspect = g.suspect || again
 		p.discard(g, h, again)
 	}

@@ -49,3 +49,20 @@ func TestAfterASpoiledBlockOnlyProvedSharesAreTaken(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEachSpoiledSealOfAPageIsAskedForAgain(t *testing.T) {
+	resealed, keys, p := pageOf(1, 5000), oneKey{signerOf(1).Secret.Key()}, OpenPile(memstore.New())
+	resealed.Seal.Signature[0]++
+	first, second := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half), sharesOf(NewCoder(resealed, Rest), 1, Half, Half)
+	first[0].Share.Symbols[0] ^= 1
+	second[0].Share.Symbols[0] ^= 1
+	for _, h := range append(first, second...) {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	errFirst := decodeFull(p)
+	p.Add(0, first[1].Phone, first[1].Share, keys)
+	errSecond := decodeFull(p)
+	if taken := p.Taken(resealed.Seal.Span(), Rest, first[1].Phone); errFirst == nil || errSecond == nil || taken != 0 {
+		t.Errorf("after %v and %v, the honest phone's share of the second seal is not asked for again", errFirst, errSecond)
+	}
+}
