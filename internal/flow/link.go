@@ -46,9 +46,6 @@ func (l *Link) Heard(now time.Duration) { l.heard = now }
 // Awake reports whether the phone's radio is sure to be listening. A dozing one hears nothing until the next beacon.
 func (l *Link) Awake(now time.Duration) bool { return l.heard > 0 && now-l.heard < awakeFor }
 
-// Streaming reports whether the phone is answering requests, and could go straight on to another.
-func (l *Link) Streaming(now time.Duration) bool { return l.inFlight > 0 && l.Awake(now) }
-
 // measure takes the time between the first and last bytes of one request. A queue ahead of the request does not
 // lengthen that, and neither does a phone that is slow to answer.
 func (p *Pacer) measure(l *Link, bytes int, spread time.Duration) {

@@ -91,7 +91,7 @@ func (l links) Free(p *planner.Holder) bool {
 
 func (l links) Streaming(p *planner.Holder) bool {
 	h := p.Owner.(*holder)
-	return p.Ready && l.s.mediumOf(h) == l.m && h.link.Streaming(l.s.now.Mono)
+	return p.Ready && l.s.mediumOf(h) == l.m && h.link.Awake(l.s.now.Mono)
 }
 
 // helpers is links, but for the holders that cannot help to send an answer.
