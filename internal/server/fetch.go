@@ -135,7 +135,8 @@ func (s *Server) askHistory(m *medium, kind int) time.Duration {
 func (s *Server) unfinished(m *medium, kind int) (n int) {
 	for _, u := range s.uploads {
 		h := u.session.holder
-		if u.kind == kind && s.mediumOf(h) == m && !h.Slow() && (u.answer == nil || u.answer.Unasked() > 0) {
+		cutting := u.answer == nil && u.piece.Level == run.Sliced // the planner bounds these, which need no air yet
+		if u.kind == kind && s.mediumOf(h) == m && !h.Slow() && !cutting && (u.answer == nil || u.answer.Unasked() > 0) {
 			n++
 		}
 	}

@@ -1,0 +1,38 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/event"
+	"lifeboat/internal/phone"
+	"lifeboat/internal/roster"
+	"lifeboat/internal/run"
+	"lifeboat/internal/server"
+	"lifeboat/internal/wire"
+)
+
+// Cutting a slice takes a phone far longer than sending it, so the channel's window must not limit how many do it.
+func TestEveryPhoneCutsASliceAtOnce(t *testing.T) {
+	const phones = 16
+	none := phone.Config{Scope: func(*event.Entry, int, roster.Member, roster.Member) bool { return false }}
+	s := newSite(t, server.Config{PageSize: 64, NoCustody: true}, slices.Repeat([]phone.Config{none}, phones)...)
+	s.write(64 * 20)
+	s.syncAll()
+
+	cutting := map[uint32]bool{}
+	s.passes = func(m wire.Message) bool {
+		if ask, ok := m.(*wire.Ask); ok && ask.Level == run.Sliced {
+			cutting[ask.Read.Transfer] = true
+			return false
+		}
+		return true
+	}
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Second)
+	if len(cutting) != phones {
+		t.Fatalf("%d slices were asked of %d phones that had answered none", len(cutting), phones)
+	}
+}
