@@ -12,6 +12,10 @@ import (
 // stride is how far apart in the list of holders two requests in a row start looking.
 const stride = 7
 
+// One search looks at about this many holders in all. A long mission has thousands of wants, and if the first few
+// find no holder free, neither will the rest.
+const mostVisits = 2000
+
 // A chooser finds one piece.
 type chooser struct {
 	*Planner
@@ -29,9 +33,10 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 		return Piece{}, false
 	}
 	c.slicedPages = 0
+	visits := 0
 	for _, w := range c.queue {
 		later := w.stage > c.Stage() || w.levels[0] != c.queue[0].levels[0]
-		if wants == 0 || streaming && later || w.stage == Spare && c.Busy() || w.stage != Tail && c.tailOnly {
+		if wants == 0 || visits > mostVisits || streaming && later || w.stage == Spare && c.Busy() || w.stage != Tail && c.tailOnly {
 			break
 		}
 		if !c.settled && (w.stage == Spare || c.inTail(w.page)) {
@@ -50,6 +55,9 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 			return Piece{}, false // the cable will soon be free, and is far quicker than the air
 		}
 		wants--
+		if !streaming && (w.coded || piece.Level != run.Sliced) {
+			visits += len(w.holders)
+		}
 	}
 	return Piece{}, false
 }

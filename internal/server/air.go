@@ -210,6 +210,9 @@ func (s *Server) rate(h *holder) {
 	h.Promising = m.Promising(&h.link)
 	s.anyFar = s.anyFar || m == &s.far
 	h.Slowness = m.Slowness(&h.link)
+	if m == &s.far {
+		h.Slowness = max(h.Slowness, s.air.Slowness(&h.link)) // a slow phone that dozes can seem far
+	}
 	if h.Slow() && !wasSlow && h.session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
 		s.endUploads(func(u *upload) bool { return u.session == h.session && u.piece.Holder != nil })
