@@ -62,6 +62,8 @@ type App struct {
 	saving   saving
 	typed    []string       // a server's address, from the user
 	lastZone *time.Location // see zone
+
+	chartsErased bool // since a server said that the phone is revoked
 }
 
 // Open starts the app on whatever its stores hold.

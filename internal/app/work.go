@@ -59,6 +59,11 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	}
 	until := time.Now().Add(stint)
 	engine := a.host.Status()
+	if engine.Self.Revoked {
+		erased := a.eraseCharts()
+		return a.status(), erased, nil
+	}
+	a.chartsErased = false
 	a.notice(engine)
 	a.noticeWard(engine.Self.Ward)
 	a.keepInTouch(on, engine)

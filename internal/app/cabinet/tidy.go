@@ -13,9 +13,10 @@ import (
 	"lifeboat/internal/pack"
 )
 
-// How long after its last use a chart that is not in use is kept, and then its card.
+// How long after its last use a chart that is not in use is kept, and then its card. The patient's name goes with the
+// chart, so that a lost phone tells nothing of those who left two days ago but their wristbands.
 const (
-	keepChart = 3 * 24 * time.Hour
+	keepChart = 40 * time.Hour
 	keepCard  = 30 * 24 * time.Hour
 )
 
@@ -144,6 +145,8 @@ func (c *Cabinet) tidy(card *Card, now int64, needed bool) {
 		c.forget(card)
 	case !needed && !listed && idle >= keepChart:
 		c.unfollow(card)
+		card.Name = ""
+		card.Alias = ""
 	case !needed && card.Depth == Full && clinic.TypeOf(card.Entity) == clinic.PatientType && listed:
 		card.Depth = Brief
 		c.compact(card)

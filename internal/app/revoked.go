@@ -1,0 +1,22 @@
+package app
+
+// eraseCharts empties the cache of a revoked phone, once, and reports whether it did so now. None of it is a copy that
+// anything rests on. What the engine holds goes only as the server releases it.
+func (a *App) eraseCharts() bool {
+	if a.chartsErased {
+		return false
+	}
+	a.chartsErased = true
+	a.saving.abandon()
+	for key := range a.cfg.Cache.List() {
+		a.cfg.Cache.Delete(key)
+	}
+	a.cabinet = nil
+	a.board = loadBoard(a.cfg.Cache)
+	a.saving = saving{}
+	a.behind = behind{}
+	a.listed = listed{}
+	clear(a.answers)
+	a.version++
+	return true
+}
