@@ -21,8 +21,9 @@ func (w *World) rebuildAgain() error {
 	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges }) ||
 		slices.ContainsFunc(first.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
 	// A spoiled share can fail its proof for one server, while its sound part fills the same gap for the other.
-	if first.core.Status().Missing > 0 && slices.ContainsFunc(w.living(), func(d *device) bool { return len(d.disk.spoiled) > 0 }) {
-		unequal = true
+	var spoiled event.Spans
+	for _, d := range w.living() {
+		spoiled = spoiled.Union(d.disk.spoiledPositions())
 	}
 	want, err := first.answer()
 	if err != nil {
@@ -55,7 +56,7 @@ func (w *World) rebuildAgain() error {
 			return err
 		}
 		got, err := w.chief().answer()
-		return errors.Join(err, check.Same(want, got))
+		return errors.Join(err, check.SameOutside(want, got, spoiled))
 	})
 }
 

@@ -25,6 +25,20 @@ func Same(a, b Answer) error {
 	return nil
 }
 
+// SameOutside checks that a second server has all the events of a first, and no others but at some positions.
+// If it has no others, the two must be the Same.
+func SameOutside(first, second Answer, doubtful event.Spans) error {
+	had := map[event.ID]bool{}
+	for i := range first.History {
+		had[first.History[i].ID] = true
+	}
+	shared := slices.DeleteFunc(slices.Clone(second.History), func(e event.Entry) bool { return !had[e.ID] && doubtful.Has(e.Position) })
+	if len(shared) == len(second.History) {
+		return Same(first, second)
+	}
+	return sameEntries(first.History, shared)
+}
+
 // ChartOf checks that a chart, less its holes, is its entity's share of the history.
 func ChartOf(history []event.Entry, entity event.Entity, chart []event.Entry) error {
 	share := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool { return !names(&e.Event, entity) })

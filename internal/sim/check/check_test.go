@@ -23,12 +23,14 @@ type site struct {
 	disks   []*check.Disk
 	history []event.Entry
 	boot    uint64
+	now     time.Duration
 }
 
 func at(seq uint32) event.Position { return event.Position{Term: term, Seq: seq} }
 
 func newSite() *site {
-	s := &site{Record: check.New(func() time.Duration { return 0 })}
+	s := &site{}
+	s.Record = check.New(func() time.Duration { return s.now })
 	for n := range event.PhoneID(4) {
 		s.disks = append(s.disks, s.NewDisk(fmt.Sprint("phone-", n), n+1))
 	}
@@ -100,6 +102,25 @@ func TestATrueAccountPasses(t *testing.T) {
 	}
 }
 
+// stampAgain gives an event a second stamp, which the first phone keeps.
+func (s *site) stampAgain(place int) {
+	again := s.pick(place)
+	again[0].Position = at(9)
+	s.Stamped(again)
+	s.disks[0].Keep("again", again)
+}
+
+func TestASecondStampAfterAVoidOneIsOwedOnlyFromWhenItWasHeld(t *testing.T) {
+	s := newSite()
+	claim := s.claim()
+	claim.Void = event.Spans{at(3).Span()}
+	s.now = claim.Since
+	s.stampAgain(2)
+	if err := s.Includes(s.pick(0, 1, 3), claim); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Each plant returns a checker's finding, or leaves one in the record.
 var plants = map[string]struct {
 	want  error
@@ -111,6 +132,18 @@ var plants = map[string]struct {
 		again.Position, claim.Void = at(9), event.Spans{at(9).Span()}
 		s.Stamped([]event.Entry{again})
 		return s.Includes(s.pick(0, 1, 3), claim)
+	}},
+	"an event that was stamped again after a void stamp is absent": {check.ErrLost, func(s *site) error {
+		claim := s.claim()
+		claim.Void = event.Spans{at(3).Span()}
+		s.stampAgain(2)
+		return s.Includes(s.pick(0, 1, 3), claim)
+	}},
+	"a second server has more, and not where a share is spoiled": {check.ErrDiffers, func(s *site) error {
+		return check.SameOutside(check.Answer{History: s.pick(0, 3)}, check.Answer{History: s.history}, event.Spans{at(2).Span()})
+	}},
+	"a second server has less where a share is spoiled": {check.ErrDiffers, func(s *site) error {
+		return check.SameOutside(check.Answer{History: s.history}, check.Answer{History: s.pick(0, 2, 3)}, event.Spans{at(2).Span()})
 	}},
 	"the last holders are lost":        {check.ErrLost, func(s *site) error { return s.Survives(s.disks[3:]) }},
 	"a roomy phone drops a third copy": {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},

@@ -38,6 +38,7 @@ type holding struct {
 	outbox bool
 	local  bool // it is in the outbox with no receipt
 	since  time.Duration
+	at     map[event.Position]time.Duration // when it first had the body under each stamp
 }
 
 // NewDisk adds an empty disk to the record.
@@ -105,8 +106,12 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 	d.Given(entries)
 	span := event.Spans{spanOf(entries)}
 	d.runs[key], d.released = entries, d.released.Minus(span)
-	d.eachBody(entries, func(w *write, _ event.Position) {
-		d.hold(w).runs++
+	d.eachBody(entries, func(w *write, at event.Position) {
+		h := d.hold(w)
+		h.runs++
+		if _, had := h.at[at]; !had {
+			h.at[at] = d.record.now()
+		}
 		w.served = w.served || d.Enrolment == 0
 		if _, had := d.had[w]; !had && d.Enrolment == 0 {
 			d.had[w] = d.record.now()
@@ -200,9 +205,24 @@ func (d *Disk) holdsOutside(w *write, set event.Spans) (held bool) {
 	return held
 }
 
+// sinceOutside is from when the write has been held other than under a void stamp. A copy that a revocation excludes
+// does not date one that is made later, under a second stamp.
+func (h *holding) sinceOutside(w *write, void event.Spans) time.Duration {
+	if !slices.ContainsFunc(w.stamps, void.Has) {
+		return h.since
+	}
+	since := forever
+	for at, from := range h.at {
+		if !void.Has(at) {
+			since = min(since, from)
+		}
+	}
+	return since
+}
+
 func (d *Disk) hold(w *write) *holding {
 	if d.copies[w] == nil {
-		d.copies[w] = &holding{since: d.record.now()}
+		d.copies[w] = &holding{since: d.record.now(), at: map[event.Position]time.Duration{}}
 	}
 	return d.copies[w]
 }

@@ -136,7 +136,7 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 		}
 		void := slices.ContainsFunc(w.stamps, c.Void.Has)
 		for i, d := range slices.Concat(c.Disks, c.Revoked) {
-			if h := d.copies[w]; h != nil && h.since < c.Since && (!d.Forges && d.holdsOutside(w, c.Void) || h.outbox && !void && i < len(c.Disks)) {
+			if h := d.copies[w]; h != nil && h.sinceOutside(w, c.Void) < c.Since && (!d.Forges && d.holdsOutside(w, c.Void) || h.outbox && !void && i < len(c.Disks)) {
 				return finding(ErrLost, "%s is absent, and %s has had it since %s", w, d.Name, h.since.Round(time.Millisecond))
 			}
 		}
