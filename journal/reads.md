@@ -49,4 +49,6 @@ We thought of climbing on throughput alone, and did not build it. Handshakes die
   so the limit fed on itself: 15 uploads at once. Now the phone must also have been silent since it was asked.
 - **Opening is cheap, so we opened too many.** Some 70 answers were begun and left waiting. Their phones dozed, then dropped them, and the rebuild stood still for 3 s. No more are now open than there are requests in flight.
 - **The tail shared its turns with other history,** and every outbox waits for the tail. With turns of its own, outboxes began 1.5 s sooner.
+- **Six weeks was slower than 0.3.0 at first,** at 63% after 238 s, for two reasons that three days could not show. A share of essentials fits in one request, so its phone was never seen to be
+  sending, and each share was asked of another phone that had to wake: 0.2 MB a second. With that mended it was 0.7, because a search for a free holder visited 2,000 wants and 180 phones at every request.
 - **A helper's answer could finish before its first chunk came,** and the server divided by zero. The drill and the independent check found it in the same minute.

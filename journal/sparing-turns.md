@@ -31,8 +31,8 @@ So no pacing could reach 25 s. Only fewer bytes and fewer turns could.
 | [Word families](word-families.md), on ns-3 from here on | 27.5, 27.3 | Pages 16% smaller, on our generator's hurried typing. Clean text gains 1 to 3%. |
 | A live receipt waits up to 120 ms for keepers | 26.9 | Receipts 2.27 MB to 1.33. |
 
-The last is a real trade: about half a second of the rebuild, against up to 120 ms on the live writes of its first seconds. We chose the rebuild. The commit before
-`d03aead` is the other choice.
+The last is a real trade, and we took it out again. On a quiet machine it put the p99 of a write with no backlog at 270 ms on Wi-Fi and 235 on the plain channel, against
+0.3.0's 96 and 90. That is too much for half a second in 26. Commit `d03aead` has it.
 
 Hushing is a trade too. If the new server dies in its turn, an idle phone notices after 10 s, not 2.5. We hush only while 200,000 entries are still to come, so that the next server
 has other work meanwhile, but a restart on its own disk near that point can wait about 7 s longer for its last phone.

@@ -19,9 +19,6 @@ const (
 	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
 	mostWithLive     = 2048   // entries
 	carriedPerSecond = 50_000 // entries, over all live receipts
-	// In a long rebuild, it first gives keepers this long to name an index that is not short.
-	liveWaits  = 120 * time.Millisecond
-	shortIndex = 128 // entries
 	// None goes with it while this many parcels of that lane are being paced. More would only hold up the keepers' own.
 	mostPaced = 2 * event.SafeCopies
 	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
@@ -97,9 +94,6 @@ func (s *Server) mayCarry(c *session, writes, earlier int, crowded bool) bool {
 	case crowded:
 		return false
 	case writes <= liveWrites && earlier <= mostWithLive && !c.holder.Slow():
-		if s.hushed && earlier > shortIndex && s.now.Mono-c.owedSince < liveWaits {
-			return false
-		}
 		if s.carriedUntil > s.now.Mono {
 			return false
 		}
