@@ -129,11 +129,7 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	c.Early = nil
 	if early := read.early(c.Entity); early != nil && c.inUse() {
 		c.Early = early
-		doubt.Since = early.Since.UnixMilli()
-		doubt.Gaps = early.WrittenOff
-		if c.Patient != nil {
-			c.Patient.KnownSince(doubt.Since)
-		}
+		doubt = c.narrow(doubt)
 	}
 	c.Lacks = site.Lacks(c.timeline, doubt)
 	if st.State == server.Rebuilding && c.Early == nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"lifeboat/internal/clinic"
@@ -38,6 +39,21 @@ func (read reading) early(of event.Entity) (early *server.Early) {
 // inUse reports whether the chart is that of a patient in care or a unit in stock, going by the records that are here.
 func (c *chart) inUse() bool {
 	return c.Records > 0 && (c.Patient != nil && c.Patient.Discharged == "" || c.Unit != nil && c.Unit.InStock())
+}
+
+// narrow limits an early chart, and the doubt about it, to what it rests on.
+func (c *chart) narrow(doubt clinic.Doubt) clinic.Doubt {
+	doubt.Gaps = c.Early.WrittenOff
+	if c.Early.Since.IsZero() {
+		doubt.Rebuilding = false
+		doubt.Unheard = cmp.Or(doubt.Unheard, -1)
+		return doubt
+	}
+	doubt.Since = c.Early.Since.UnixMilli()
+	if c.Patient != nil {
+		c.Patient.KnownSince(doubt.Since)
+	}
+	return doubt
 }
 
 // hurry has the server fetch first what a chart lacks. Its essentials come first, since they say whether it is in use.

@@ -48,8 +48,9 @@ func (s Site) caveat(d Doubt) string {
 	case d.Offline:
 		return "No server: this chart is as of " + s.clock(d.AsOf) + ", and may lack anything written since."
 	case d.Since != 0 && !d.Gaps:
-		return "Not all records are back from the phones. Allergies, orders, blood and all since " + s.clock(d.Since) +
+		here := "Not all records are back from the phones. Allergies, orders, blood and all since " + s.clock(d.Since) +
 			" are here. Earlier doses, vitals, notes, moves and operations may not be."
+		return joined(" ", here, s.caveat(Doubt{Unheard: d.Unheard}))
 	case d.Rebuilding:
 		return "Records are still being gathered from the phones, so this chart may lack anything."
 	case d.Gaps:

@@ -16,8 +16,8 @@ func (l library) Recent() int64 { return int64(cmp.Or(l.s.cfg.Recent, defaultRec
 // Early says what a chart rests on that has what care needs before it has everything. It has every essential entry
 // that the phones heard so far know of, and every entry that was stamped from Since on.
 type Early struct {
-	Since        time.Time `json:"all_since"`
-	FromSnapshot int       `json:"from_snapshot"` // how many of its entries have not come in their pages yet
+	Since        time.Time `json:"all_since,omitzero"` // zero if it lacks nothing that they know of
+	FromSnapshot int       `json:"from_snapshot"`      // how many of its entries have not come in their pages yet
 	// WrittenOff is set if it may also lack entries of any kind and time, which the operator has written off.
 	WrittenOff bool `json:"may_lack_written_off"`
 }
@@ -27,7 +27,7 @@ type Early struct {
 func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 	site := s.standing()
 	read := s.chartAt(entity, site, nil)
-	if !site.Unsettled() || !s.heardEnough() || s.cfg.Care == nil {
+	if !site.Unsettled() || !s.heardThoseAwake() || s.cfg.Care == nil {
 		return read
 	}
 	snapshot, known, extent, writtenOff := s.guide().Snapshot(), s.ledger.Known(), s.extent, s.roster.WrittenOff()
@@ -51,11 +51,20 @@ func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 			return chart, nil
 		}
 		early.WrittenOff = len(unnamed) > 0
+		if !chart.MayLack && chart.Standing.Missing == 0 {
+			early.Since = time.Time{}
+		}
 		chart.Entries = entries
 		chart.Standing.Missing = holesOf(entries).Len()
 		chart.Early = &early
 		return chart, nil
 	}
+}
+
+// heardThoseAwake does not wait for the roll call, which at night takes a whole sync period. An early chart claims
+// nothing of the phones that are unheard.
+func (s *Server) heardThoseAwake() bool {
+	return s.term != 0 && (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.outboxesComing()
 }
 
 // recentSince is when the recent entries begin, in Unix seconds. It counts back from the last stamp of an earlier term,

@@ -130,3 +130,13 @@ func TestARevokedServersDirectoryIsReplaced(t *testing.T) {
 		t.Errorf("the phones' volumes covered %v", held)
 	}
 }
+
+func TestAChartDoesNotWaitForPhonesThatAreAsleep(t *testing.T) {
+	s := longMission(t)
+	s.connect(s.phones[0])
+	s.run(8 * time.Second)
+	chart := must(s.server.EarlyChart(longStay)())
+	if chart.Early == nil || !chart.Early.Since.IsZero() || len(chart.Standing.Unheard) != 2 || chart.Standing.State != server.Rebuilding {
+		t.Errorf("with one phone of three, the chart rests on %+v, and stands as %+v", chart.Early, chart.Standing)
+	}
+}
