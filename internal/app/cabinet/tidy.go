@@ -15,8 +15,9 @@ import (
 
 // How long after its last use a chart that is not in use is kept, and then its card. The patient's name goes with the
 // chart, so that a lost phone tells nothing of those who left two days ago but their wristbands.
+// A record counts as a use when it is filed, which can be a day after it was written.
 const (
-	keepChart = 40 * time.Hour
+	keepChart = 24 * time.Hour
 	keepCard  = 30 * 24 * time.Hour
 )
 
