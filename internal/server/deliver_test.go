@@ -68,6 +68,9 @@ func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
 	c := newCrowd(t, 10)
 	c.occupy(express, c.phones...)
 	c.declare(1000, c.phones...)
+	if c.pump(); len(sent[*wire.AskOutbox](c)) > 1 {
+		t.Error("several outboxes are asked for on a channel that is full")
+	}
 	for range 8 {
 		c.pump()
 		c.now.Mono += 10 * time.Millisecond
