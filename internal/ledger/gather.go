@@ -13,8 +13,8 @@ import (
 const (
 	// The charts in a page fall no further behind its slices than this.
 	gatherFor = 5 * time.Second
-	// Each page that is being gathered takes about 7 MB. Any more have their sheets made for every slice.
-	mostGathered = 24
+	// Each page that is being gathered takes about 10 MB. Any more have their sheets made for every slice.
+	mostGathered = 14
 )
 
 // A gathering is the slices of one page that are not yet in its sheet.

@@ -15,7 +15,7 @@ const (
 	// Cutting a slice takes a phone far longer than sending it, so many phones are at work at once, each on one.
 	slicesInAll = 40
 	// Only the most urgent pages are worked on, since the server keeps each in memory until its slices are in.
-	slicedPages = 20
+	slicedPages = 12
 )
 
 // admits reports whether more can be asked for a want while a piece of its page is on its way.
