@@ -71,6 +71,9 @@ func (l *Ledger) Behind() bool {
 	return false
 }
 
+// Queued is how many pages are waiting for a job.
+func (l *Ledger) Queued() int { return len(l.queue) }
+
 // Faults returns what has been found broken since the last call.
 func (l *Ledger) Faults() []Fault {
 	faults := l.faults

@@ -153,7 +153,8 @@ func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number ch
 	}
 	entries, err := f.entries(s)
 	for i := range entries {
-		if slices.Contains(entries[i].Entities, entity) {
+		elsewhere := i < len(s.stampedOn) && s.stampedOn[i] != number && s.stampedOn[i] != severalCharts
+		if !elsewhere && slices.Contains(entries[i].Entities, entity) {
 			to = append(to, entries[i])
 		}
 	}

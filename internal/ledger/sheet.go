@@ -27,6 +27,8 @@ type sheet struct {
 	supplement *file // the bodies that came after the base was written, in the same groups; nil if none did
 	entries    []event.Entry
 	refused    bool // the shelf would not take it
+	// For each entry that was stamped here, its chart or severalCharts. A chart's reader searches this, and not the entries.
+	stampedOn []chartNumber
 }
 
 // A base is a file with every known entry of a page, grouped by entity, and the bodies that were held at the time.

@@ -3,9 +3,13 @@ package ledger
 import (
 	"crypto/sha256"
 	"hash"
+	"math"
 
 	"lifeboat/internal/event"
 )
+
+// severalCharts stands for the charts of an entry that is on more than one.
+const severalCharts chartNumber = math.MaxUint32 - 1
 
 // openTerm is the term that this server stamps in.
 type openTerm struct {
@@ -39,11 +43,15 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	page := t.last.Page()
 	l.version++
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
+	on := severalCharts
 	for i, entity := range e.Entities {
 		chart := l.files.charts.give(entity, page)
 		t.counts[chart]++
 		entry.Counts[i] = t.counts[chart]
 		l.touch(chart)
+		if len(e.Entities) == 1 {
+			on = chart
+		}
 	}
 	s := l.sheets[page]
 	if s == nil {
@@ -55,6 +63,7 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	t.hash.Write(t.scratch)
 	t.hash.Sum(s.fingerprint[:0])
 	s.entries = append(s.entries, entry)
+	s.stampedOn = append(s.stampedOn, on)
 	s.known = event.Spans{{Term: page.Term, From: page.From, To: t.last.Seq}}
 	s.held, s.essential, s.heldCount = s.known, s.known, len(s.entries)
 	if t.bytes += len(e.Body); t.last.Seq == page.To {

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -13,10 +15,18 @@ import (
 // maxInMemory is how many stamped entries stay in memory while a rebuild leaves no time to make their pages.
 const maxInMemory = 100_000
 
+const (
+	// With more pages than this waiting to be decoded, it is the cores and not the channel that hold the rebuild up.
+	manyUndecoded = 8
+	// The backlog has one copy, so its pages give way to decoding for no longer than this.
+	longestYield = 5 * time.Second
+)
+
 // binding turns the small runs of finished pages into pages: compressed hard, once.
 type binding struct {
 	unbound []event.Span // pages to look at
 	inPress []event.Span
+	yielded time.Duration // when pages first waited for the decoders, or zero
 }
 
 func isPage(it stock.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
@@ -40,8 +50,9 @@ func (s *Server) bindPages() {
 	}
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
-	// Its own pages hold the backlog, which has one copy. They wait only for the rest of the backlog to be stamped.
-	if s.backlogComing() {
+	// Its own pages hold the backlog, which has one copy. They wait only for the rest of the backlog to be stamped,
+	// and briefly for a core.
+	if s.backlogComing() || s.yieldsToDecoding() {
 		s.ledger.Shelve(maxInMemory)
 		return
 	}
@@ -65,6 +76,16 @@ func (s *Server) bindPages() {
 		}
 		return true
 	})
+}
+
+// yieldsToDecoding reports whether making pages should wait. Each takes the time of decoding ten, which staff are waiting
+// to read, and on a server that is short of cores the backlog is safe little sooner for going first.
+func (s *Server) yieldsToDecoding() bool {
+	if s.ledger.Queued() <= manyUndecoded {
+		return false
+	}
+	s.yielded = cmp.Or(s.yielded, s.now.Mono)
+	return s.now.Mono-s.yielded < longestYield
 }
 
 // bind reads each new page back, and checks every chain, before it takes the place of the small runs.
