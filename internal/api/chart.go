@@ -101,7 +101,13 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	a.kin.update(named)
 	read := reading{}
 	site := a.siteOf(c.names)
+	var others glancer
 	site.Read = func(e event.Entity) (_ []event.Entry, err error) {
+		if clinic.TypeOf(e) != clinic.TypeOf(c.Entity) {
+			if entries, ok := others.read(ctx, a, e); ok {
+				return entries, nil
+			}
+		}
 		if err := c.room.admit(ctx, a, e); err != nil {
 			return nil, err
 		}

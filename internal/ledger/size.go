@@ -23,3 +23,15 @@ func (l *Ledger) ChartBytes(entity event.Entity) (size int64) {
 	}
 	return size
 }
+
+// FiledBytes is what a reader of an entity's chart brings from the disk.
+func (v *View) FiledBytes(entity event.Entity) (size int64) {
+	number, known := v.files.charts.find(entity)
+	if !known {
+		return 0
+	}
+	for _, s := range v.files.charts.within(v.sheets, number) {
+		size += s.bytesOf(number)
+	}
+	return size
+}
