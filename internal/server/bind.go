@@ -26,7 +26,7 @@ const (
 type binding struct {
 	unbound []event.Span // pages to look at
 	inPress []event.Span
-	yielded time.Duration // when pages first waited for the decoders, or zero
+	yielded time.Duration // when pages first waited for the decoders alone, or zero
 }
 
 func isPage(it stock.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
@@ -52,7 +52,11 @@ func (s *Server) bindPages() {
 	working := s.working() || s.stillFilling()
 	// Its own pages hold the backlog, which has one copy. They wait only for the rest of the backlog to be stamped,
 	// and briefly for a core.
-	if s.backlogComing() || s.yieldsToDecoding() {
+	coming := s.backlogComing()
+	if coming {
+		s.yielded = 0
+	}
+	if coming || s.yieldsToDecoding() {
 		s.ledger.Shelve(maxInMemory)
 		return
 	}
