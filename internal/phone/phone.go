@@ -167,7 +167,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 		return event.ID{}, errMirror
 	}
 	if p.erased {
-		return event.ID{}, errRetired
+		return event.ID{}, ErrRetired
 	}
 	if err := w.Check(); err != nil {
 		return event.ID{}, err

@@ -10,7 +10,8 @@ import (
 
 const erasedKey = "pe"
 
-var errRetired = errors.New("this phone has been retired; record it on another")
+// ErrRetired refuses a write on a phone that has erased itself.
+var ErrRetired = errors.New("this phone has been retired; record it on another")
 
 // retire erases the phone's records, if the server has released every one of them and the outbox is empty.
 // Otherwise it does nothing, and the server tries again.

@@ -63,6 +63,9 @@ func (s *Server) MeetStandby(key trust.Key, url string, protocol int, reached bo
 // Warn has pings tell the phones what protection the site has lost.
 func (s *Server) Warn(troubles wire.Troubles) { s.troubles = troubles }
 
+// Gathering reports whether the server is fetching records, or waiting for more phones so that it can.
+func (s *Server) Gathering() bool { return s.wasWorking || s.planner.Shortfall() > 0 }
+
 // Time is the site's.
 func (s *Server) Time() time.Time { return time.UnixMilli(s.present()) }
 

@@ -43,6 +43,7 @@ type safeguards struct {
 	usb         *usbcopy.Status
 	standbys    []server.Standby
 	spare       bool      // one is running
+	rebuilding  bool      // so the operator has more urgent things to do than prepare a standby
 	aloneSince  time.Time // when this server took over, or lost its spare; zero if it has done neither
 }
 
@@ -58,7 +59,7 @@ func (g safeguards) judge() Protection {
 	case usb.State == usbcopy.Absent || usb.SameDisk:
 		p.warn(wire.StickOut, "The USB copy is not being kept: the stick is out. Plug it in.")
 	}
-	if g.spare {
+	if g.spare || g.rebuilding {
 		return p
 	}
 	ready := func(s server.Standby) bool { return s.State == server.StandbyReady }
@@ -89,6 +90,7 @@ func (h *Host) reviewProtection(c *core) {
 	}
 	_ = c.peek(func(s *server.Server) { // the core stops only when its lead ends
 		g.standbys = s.Standbys()
+		g.rebuilding = s.Gathering()
 		if !alone.IsZero() {
 			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
 		}

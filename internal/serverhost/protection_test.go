@@ -19,6 +19,7 @@ func TestEachLossOfProtectionIsNamed(t *testing.T) {
 	}{
 		"a standby":                {safeguards{standbys: ready, free: 5e10, total: 1e11}, 0},
 		"a spare":                  {safeguards{spare: true, aloneSince: noon}, 0},
+		"in a rebuild":             {safeguards{rebuilding: true, aloneSince: noon}, 0},
 		"neither":                  {safeguards{}, wire.NoStandby},
 		"not tried lately":         {safeguards{standbys: standby(server.StandbyUntried)}, wire.NoStandby},
 		"of another release":       {safeguards{standbys: standby(server.StandbyOutdated)}, wire.NoStandby},

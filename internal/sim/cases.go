@@ -15,10 +15,15 @@ const (
 	SealedTwice     Case = "a page was coded under two seals"
 	SymbolsSpoiled  Case = "symbols were forged or rotted"
 	PromiseChecked  Case = "a promise of two or more phones was checked"
+	StandbyCalled   Case = "a standby took over"
+	PhoneRetired    Case = "a phone retired, and deleted its store"
 )
 
 // Cases lists them.
-var Cases = []Case{PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked}
+var Cases = []Case{
+	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
+	StandbyCalled, PhoneRetired,
+}
 
 func (w *World) reach(c Case) { w.reached[c] = true }
 

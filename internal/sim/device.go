@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -108,6 +109,11 @@ func (d *device) tick() {
 	if d.joined == 0 && c.engine.Status().Enrolled && !d.disk.Dirty() {
 		d.joined = w.now
 	}
+	if c.engine.Needs().Retired {
+		w.reach(PhoneRetired)
+		d.lose() // and no harm is noted, so the checkers excuse nothing for it
+		return
+	}
 	d.noteHeard()
 	if d.offline > 0 || d.asleep > 0 && !c.engine.Status().Busy {
 		c.hangUp()
@@ -172,6 +178,9 @@ func (d *device) write(content event.Write) {
 	w := d.world
 	d.app.act() // staff see any chart that has come
 	id, err := d.app.engine.Write(w.clock(d.offset), content)
+	if errors.Is(err, phone.ErrRetired) {
+		return
+	}
 	w.record.Fail(err)
 	if outbox := d.app.engine.Outbox(); err == nil && !w.record.Repeats(d.disk.truth, content.Form, id) {
 		stored := outbox[len(outbox)-1].Event

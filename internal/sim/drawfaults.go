@@ -54,6 +54,7 @@ var faults = []func(*author){
 	(*author).revokeTooSoon,
 	(*author).headquarters,
 	(*author).standby,
+	(*author).retirement,
 	(*author).freeze,
 	(*author).oversleep,
 	func(a *author) { a.say("operator_accepts_review") },
@@ -72,6 +73,18 @@ func (a *author) strain(format string, args ...any) {
 	a.awhile()
 	if a.IntN(3) == 0 {
 		a.say("wait %s\nfaults_end", 3*a.while())
+	}
+}
+
+// retirement has a leaver go on writing, and may lose the server at any step of it.
+func (a *author) retirement() {
+	leaver := a.one()
+	a.say("write %d n=2\noperator_retires %[1]d", leaver)
+	for range a.IntN(3) {
+		a.say("wait %s\nwrite %d\nsync all", a.between(100*time.Millisecond, 5*time.Second), leaver)
+	}
+	if a.IntN(2) == 0 {
+		a.outage()
 	}
 }
 

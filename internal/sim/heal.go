@@ -81,7 +81,7 @@ func (w *World) operate() (*leader, error) {
 		if line == 0 {
 			line = d.id
 		}
-		if !lines[line] && line == d.id && !member.Revoked {
+		if !lines[line] && line == d.id && !member.Revoked && !member.Retiring {
 			keepers++
 		}
 		lines[line] = true

@@ -52,6 +52,7 @@ var phoneSteps = map[string]func(*device, line){
 var operatorSteps = map[string]func(*device, line){
 	"phone_cloned":        (*device).clone,
 	"operator_writes_off": (*device).writeOff,
+	"operator_retires":    (*device).retire,
 	"operator_revokes":    (*device).revoke,
 }
 
@@ -166,6 +167,10 @@ func (d *device) forge(line) {
 func (d *device) writeOff(l line) {
 	d.harm()
 	d.world.asOperator(func(chief *leader) error { return chief.core.WriteOffPhone(d.name, l.options["undo"] == "") })
+}
+
+func (d *device) retire(line) {
+	d.world.asOperator(func(chief *leader) error { return chief.core.Retire(d.name) })
 }
 
 func (d *device) revoke(line) {

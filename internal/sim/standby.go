@@ -49,6 +49,7 @@ func (m *machine) awaitCall() {
 	}
 	if stranded > led && w.now-m.calledSince > standbyWaits {
 		w.logf("the standby %s is called", m.name)
+		w.reach(StandbyCalled)
 		m.waiting = false
 		m.lead(false)
 		if heard != nil {
