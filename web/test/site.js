@@ -125,6 +125,14 @@ export class Site {
     return { code, certificate };
   }
 
+  /**
+   * Changes the settings of a server that was started with --rig.
+   * @param {object} settings
+   */
+  rig(settings) {
+    this.#server?.stdin?.write(JSON.stringify(settings));
+  }
+
   /** Kills the server outright. */
   async stop() {
     if (this.#server?.kill("SIGKILL")) await once(this.#server, "exit");

@@ -30,16 +30,31 @@ test("a standby at another address replaces a destroyed server", async (t) => {
   const box = new Site();
   t.after(() => box.destroy());
 
-  await t.test("with none, the console and an always-on tablet say so", async () => {
+  await t.test("with none, the console and an always-on tablet say so", async (t) => {
     const page = await openConsole(site);
+    t.after(() => page.context().close());
     await page.getByText("No standby is ready").waitFor();
     await tablet.sees("No standby is ready");
     await screenshot(page, "no-standby");
-    await page.context().close();
   });
 
-  await t.test("the console makes one of a blank machine", async () => {
+  await t.test("a full disk is not called a dead server", async () => {
+    await site.stop();
+    await site.serve("--rig", "{}");
+    await tablet.sees("Connected");
+    site.rig({ DiskFull: true });
+    await nurse.record("Note", { Note: "with nowhere to go" });
+    await tablet.sees("The server's disk is full");
+    await screenshot(tablet.page, "disk-full");
+    site.rig({ DiskFull: false });
+    await tablet.page.getByRole("alert").waitFor({ state: "detached" });
+    await site.stop();
+    await site.serve(); // a rigged server reaches no other
+  });
+
+  await t.test("the console makes one of a blank machine", async (t) => {
     const { page, code, serving } = await firstRun(box);
+    t.after(() => page.context().close());
     await screenshot(page, "blank");
     await press(page, "Make this machine the standby");
     await page.getByLabel("Code on the server's screen").fill(code);
@@ -52,7 +67,6 @@ test("a standby at another address replaces a destroyed server", async (t) => {
     await press(page, "Open the console");
     await page.getByText("This standby is ready").waitFor();
     await screenshot(page, "standby-ready");
-    await page.context().close();
     await box.stop();
     await tablet.page.getByText("No standby is ready").waitFor({ state: "detached" });
   });
@@ -91,7 +105,7 @@ test("a standby at another address replaces a destroyed server", async (t) => {
     await eventually(async () => assert.deepEqual(await nurse.states(), ["Saved"]));
   });
 
-  await t.test("they say what protection is gone, and so does the file for headquarters", async () => {
+  await t.test("they say what protection is gone, and so does the file for headquarters", async (t) => {
     await tablet.sees("A spare or standby has taken over");
     const stick = join(site.folder, "a-stick-in-a-pocket");
     await site.stop();
@@ -99,13 +113,13 @@ test("a standby at another address replaces a destroyed server", async (t) => {
     await tablet.sees("The USB copy is not being kept");
     await screenshot(tablet.page, "tablet");
     const page = await openConsole(site);
+    t.after(() => page.context().close());
     await page.getByText("The USB copy is not being kept").waitFor();
     await screenshot(page, "unprotected");
     await press(page, "Exports and kit");
     const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Save the file")]);
     await screenshot(page, "files");
     const text = readFileSync(await file.path(), "utf8");
-    await page.context().close();
     assert.match(text, /The USB copy is not being kept/);
     assert.doesNotMatch(text, /Casualty|P-0|phone-0|Amina/);
   });
