@@ -30,7 +30,8 @@ type link struct {
 	lag                 time.Duration // how long the slowest recent answer took
 	hushed              bool          // it pings less often
 	rebuilding          bool
-	waitingFor          int // more phones, before the server can rebuild
+	ponged              bool // the server has answered a ping, so it has read what went before
+	waitingFor          int  // more phones, before the server can rebuild
 	troubles            wire.Troubles
 
 	waiting    bool // for an AskOutbox
@@ -154,6 +155,9 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.asking = asking{}
 	p.outbox.unsend()
 	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
+	if p.erased && l.revoked {
+		p.send(&wire.Erased{})
+	}
 	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
 	p.report(now)
 	return nil
@@ -166,6 +170,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.link.hushed = m.Hush
 		p.link.waitingFor = m.WaitingFor
 		p.link.troubles = m.Troubles
+		p.link.ponged = true
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:

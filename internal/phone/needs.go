@@ -16,14 +16,11 @@ type Needs struct {
 
 // Needs says what the site wants of the phone's user.
 func (p *Phone) Needs() (n Needs) {
-	self := p.self()
-	revoked := self.Revoked
 	if l := p.link; l != nil && l.welcomed {
 		n.WaitingFor = l.waitingFor
 		n.Troubles = l.troubles
-		revoked = revoked || l.revoked
+		n.Retired = p.erased && l.revoked && l.ponged
 	}
-	n.Retiring = self.Retiring && !revoked
-	n.Retired = p.erased && revoked
+	n.Retiring = p.erased || p.self().Retiring && !p.self().Revoked && (p.link == nil || !p.link.revoked)
 	return n
 }

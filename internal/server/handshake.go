@@ -132,6 +132,7 @@ func (s *Server) seat(c *session, h *holder) {
 	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
 	h.rosterHeld = c.proof.Roster
 	h.Retry(s.sliceFailed)
+	s.noteRevenant(c)
 	s.welcome(c)
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lifeboat/internal/event"
@@ -65,8 +66,24 @@ func (s *Server) releaseLeavers() {
 	}
 }
 
+// noteRevenant notes the boot of a device that has come with a retired phone's key. The erased phone says what it is on
+// every connection. A copy or a backup of it does not, may have writes, and is a revoked phone like any other.
+func (s *Server) noteRevenant(c *session) {
+	h, boot := c.holder, c.proof.Boots[len(c.proof.Boots)-1]
+	if !h.Retired || slices.Contains(s.revenants[h], boot) {
+		return
+	}
+	if s.revenants == nil {
+		s.revenants = map[*holder][]uint64{}
+	}
+	s.revenants[h] = append(s.revenants[h], boot)
+}
+
 // onErased ends a retirement.
 func (s *Server) onErased(c *session) {
+	if boots := s.revenants[c.holder]; len(boots) > 0 {
+		s.revenants[c.holder] = slices.DeleteFunc(boots, func(boot uint64) bool { return slices.Contains(c.proof.Boots, boot) })
+	}
 	if h := c.holder; c.fenced && h.Retiring && !h.Revoked {
 		change := s.revocationOf(h.Phone)
 		change.Erased = true

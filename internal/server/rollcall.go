@@ -57,7 +57,7 @@ func (s *Server) callLines(roll *rollCall) {
 			roll.excuse("%d writes that phone %s cannot read from its disk; restart it", h.unreadable, m.Label)
 		}
 		switch {
-		case m.Retired: // it left with nothing that others lack
+		case m.Retired && len(s.revenants[h]) == 0: // it left with nothing that others lack
 		case m.Revoked:
 			roll.excuse("phone %s, revoked", m.Label)
 		case m.WrittenOff && reported && h.Ready && s.age(h) < silentAfter:

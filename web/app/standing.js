@@ -48,7 +48,8 @@ function need({ rebuilding, waiting_for, retiring }) {
 function serverLine(status) {
   const { refused, as_of, local, sending } = status;
   const screen = screenMaySleep() ? "Do not let the screen go dark." : "Its screen stays on meanwhile.";
-  if (refused) return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
+  if (refused && !status.retiring)
+    return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
   if (online) return need(status) && `${need(status)} Keep this app open. ${screen}`;
   if (performance.now() < graceMs) return false;
   const unsaved = `${count(local + sending, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`;
