@@ -44,7 +44,20 @@ type vigil struct {
 	newcomerAt time.Time // when that last rose
 	stalled    bool
 	rebuiltAt  time.Time
-	unsecured  bool // its writes have stood still for stalledAfter
+	unsecured  bool      // its writes have stood still for stalledAfter
+	fetched    int64     // bytes, as of the server's last reading
+	fetchedAt  time.Time // when that last rose
+}
+
+// gathering reports whether a server that lacks something is still being sent history. Symbols that are too few to
+// decode are owed to nobody yet, but a phone that goes off shift can hand them over only while it is here.
+func (v *vigil) gathering(server *stage.Server) bool {
+	last := server.Last()
+	if last.Fetched > v.fetched {
+		v.fetched = last.Fetched
+		v.fetchedAt = time.Now()
+	}
+	return server.Gauge.Owed() && time.Since(v.fetchedAt) < hopPatience
 }
 
 func newPace() pace { return pace{rebuilds: map[*stage.Server]*vigil{}} }
@@ -63,7 +76,8 @@ func (d *director) pressed() (pressed bool) {
 			if d.rebuilds[server] == nil {
 				d.rebuilds[server] = &vigil{}
 			}
-			pressed = d.fetching(server, d.rebuilds[server]) || d.securing(server, d.rebuilds[server]) || pressed
+			v := d.rebuilds[server]
+			pressed = d.fetching(server, v) || d.securing(server, v) || v.gathering(server) || pressed
 		}
 	}
 	return pressed
