@@ -102,6 +102,9 @@ func printPromise(t table, x *server.Exposure) {
 	if x.PhonesNeeded > 0 {
 		t.row("rebuild\tAny %d of these %d phones can rebuild everything, up to the last sync of the freshest.", x.PhonesNeeded, x.PhonesCounted)
 	}
+	if x.PhonesNeeded > 0 && x.Large != (server.LargeRoom{}) {
+		t.row("\tPhotos and other large records are apart from that, and need more phones.")
+	}
 	if x.PhonesNeededForEssentials < x.PhonesNeeded {
 		t.row("\tAny %d can rebuild the essentials.", x.PhonesNeededForEssentials)
 	}
@@ -118,6 +121,10 @@ func printRoom(t table, x *server.Exposure) {
 	}
 	if x.RoomUntil != "" {
 		t.row("\tAt today's rate it will run short on %s.", x.RoomUntil)
+	}
+	if large := x.Large; large != (server.LargeRoom{}) {
+		t.row("room for photos\t%.1f MB kept, and room for %.1f more; %.1f came in the last day",
+			float64(large.Kept)/1e6, float64(large.Left)/1e6, float64(large.PerDay)/1e6)
 	}
 	if room.Warning != "" {
 		t.row("warning\t%s", room.Warning)

@@ -25,6 +25,7 @@ func (read reading) early(of event.Entity) (early *server.Early) {
 		default:
 			early.WrittenOff = early.WrittenOff || c.Early.WrittenOff
 			early.FromSnapshot += c.Early.FromSnapshot
+			early.LargeMissing += c.Early.LargeMissing
 			if c.Early.Since.After(early.Since) {
 				early.Since = c.Early.Since
 			}

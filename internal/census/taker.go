@@ -16,6 +16,8 @@ type Care interface {
 	Kinship(event.Entity) event.Entity
 	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
 	Routine(kind string) bool
+	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
+	Attachment(kind string) bool
 	// Keep marks the entries of an entity's history that care needs, with so many of the newest others. With none of
 	// those, it marks only what another ward would need to take the patient over.
 	Keep(entity event.Entity, history []event.Entry, recent int) []bool

@@ -25,6 +25,12 @@ func (Care) Routine(kind string) bool {
 	return slices.Contains([]string{KindVitals, KindNote, KindDose, KindOrder, KindTriage, KindSurgery, KindAllergy}, KindOf(kind))
 }
 
+// Attachment implements census.Care.
+func (Care) Attachment(kind string) bool {
+	_, known := knownKinds[KindOf(kind)]
+	return !known || KindOf(kind) == KindNote
+}
+
 type judge struct{ index Index }
 
 func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }

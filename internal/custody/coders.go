@@ -12,8 +12,8 @@ import (
 // codersBytes is how much of the history is kept ready to code. It has room for all that closes in a shift.
 const codersBytes = 16 << 20
 
-// PageCoders makes the shares of each layer of one page.
-type PageCoders [len(share.Layers)]*share.Coder
+// PageCoders makes the shares of each layer of one page, or those of one large body.
+type PageCoders [share.LayerCount]*share.Coder
 
 // Coders reads and wraps a page once for all the phones that want its shares at about the same time. It is safe for
 // concurrent use.
@@ -76,6 +76,10 @@ func (c *Coders) wrap(page stock.Item) (coders PageCoders, err error) {
 	r, err := c.read(page)
 	if err != nil {
 		return coders, err
+	}
+	if page.IsLarge() {
+		coders[share.Large] = share.NewCoder(r, share.Large)
+		return coders, nil
 	}
 	for _, layer := range share.Layers {
 		coders[layer] = share.NewCoder(r, layer)

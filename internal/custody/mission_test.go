@@ -17,6 +17,7 @@ type mission struct {
 	t       *testing.T
 	dice    *rand.Rand
 	budget  int64
+	photos  bool // they fill all their part of each phone's room
 	hour    int
 	pages   Pages
 	phones  []*handset
@@ -93,9 +94,18 @@ func (m *mission) syncShift() {
 	}
 }
 
+// room is what a phone has for pages.
+func (m *mission) room() int64 {
+	room := m.budget * 85 / 100
+	if m.photos {
+		room -= LargeRoom(room, Planned(410_000*24, leastElapsed), Site{Phones: len(m.phones)})
+	}
+	return room
+}
+
 // sync reports whether the phone would sync again at once.
 func (m *mission) sync(t *Tally, h *handset) bool {
-	room := m.budget * 85 / 100
+	room := m.room()
 	plan := t.Plan(h.keeper, Wish{Room: room, Free: room*9/10 - h.bytes, Site: Site{Phones: len(m.phones)}})
 	t.Remove(h.keeper)
 	h.duty = h.duty.Minus(plan.Release).Union(plan.Keep)
@@ -129,7 +139,7 @@ func (m *mission) report(h *handset) {
 			}
 		}
 	}
-	h.keeper = Keeper{Room: new(m.budget * 85 / 100), Duty: h.duty, Whole: h.duty, Shares: share.Sum(items), Proved: true, Present: true}
+	h.keeper = Keeper{Room: new(m.room()), Duty: h.duty, Whole: h.duty, Shares: share.Sum(items), Proved: true, Present: true}
 }
 
 // needed is how many of the phones that have shares of a page it takes to decode, for the worst page that is a day old.
@@ -152,16 +162,19 @@ func TestFewPhonesAreEnoughThroughAMission(t *testing.T) {
 	for _, c := range []struct {
 		phones int
 		budget int64
+		photos bool
 		goals  []goal
 	}{
-		{180, 64e6, []goal{{3 * days, 5, 5}, {2 * weeks, 6, 5}, {6 * weeks, 20, 10}}},
-		{180, 16e6, []goal{{2 * weeks, 28, 14}, {6 * weeks, 86, 43}}},
-		{12, 64e6, []goal{{7 * days, 2, 2}}},
-		{6, 64e6, []goal{{7 * days, 2, 2}}},
+		{180, 64e6, false, []goal{{3 * days, 5, 5}, {2 * weeks, 6, 5}, {6 * weeks, 20, 10}}},
+		{180, 64e6, true, []goal{{3 * days, 5, 5}, {2 * weeks, 8, 5}, {6 * weeks, 22, 11}}},
+		{180, 16e6, false, []goal{{2 * weeks, 28, 14}, {6 * weeks, 86, 43}}},
+		{12, 64e6, false, []goal{{7 * days, 2, 2}}},
+		{6, 64e6, false, []goal{{7 * days, 2, 2}}},
 	} {
-		t.Run(fmt.Sprint(c.phones, " phones of ", c.budget/1e6, " MB"), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.phones, " phones of ", c.budget/1e6, " MB, photos ", c.photos), func(t *testing.T) {
 			t.Parallel()
 			m := newMission(t, c.phones, c.budget)
+			m.photos = c.photos
 			for _, g := range c.goals {
 				m.play(g.hours)
 				longest := 0

@@ -57,6 +57,7 @@ type Plan struct {
 type Gift struct {
 	Page   Page
 	Counts counts // zero for a layer that is not sent
+	Large  int    // in their place, the symbols of a large body
 	Bytes  int64
 
 	replaces int64 // bytes of shorter shares

@@ -32,7 +32,9 @@ func (k keys) ServerRevoked(trust.Key) bool             { return k.revoked }
 // care takes every chart to be in use, and reads "p-1" as "P-1".
 type care struct{}
 
-func (care) NewJudge() census.Judge   { return care{} }
+func (care) NewJudge() census.Judge { return care{} }
+func (care) Attachment(string) bool { return false }
+
 func (care) Routine(kind string) bool { return kind == "note" }
 func (care) Meet(event.Entity)        {}
 

@@ -10,6 +10,7 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
+	"lifeboat/internal/run"
 	"lifeboat/internal/store"
 )
 
@@ -33,6 +34,7 @@ type pending struct {
 	number  uint64 // counts the writes of this disk
 	form    string
 	size    int64 // on disk
+	waiting int64 // the same, if it is a large body that a server has stamped
 	sent    bool  // on this connection, in this term
 	awaited bool  // it was sent, and is counted among the link's unanswered writes
 	tried   bool  // it may have reached some server
@@ -80,7 +82,10 @@ type outbox struct {
 	released uint64     // the number of the newest that has left the outbox
 	next     event.ID
 	bytes    int64
-	unread   []error // one for each write that the disk could not read at boot
+	// waiting is the bytes of large bodies that wait for room on other phones, which may take weeks. They are not
+	// set against the phone's room, or they would squeeze out its shares of everything else.
+	waiting int64
+	unread  []error // one for each write that the disk could not read at boot
 
 	batchHead *pending // the first write of the last batch that was asked for
 	batchLen  int
@@ -197,6 +202,10 @@ func (o *outbox) encode(w *pending) []byte {
 	value := pack.Record(record)
 	size := int64(len(w.key()) + len(value) + store.Overhead)
 	o.bytes, w.size = o.bytes+size-w.size, size
+	if w.State == event.Stamped && len(w.Event.Body) >= run.LargeBody {
+		o.waiting += size - w.waiting
+		w.waiting = size
+	}
 	return value
 }
 
@@ -228,6 +237,7 @@ func (o *outbox) forget(w *pending) {
 	}
 	o.store.Delete(w.key())
 	o.bytes -= w.size
+	o.waiting -= w.waiting
 	delete(o.byID, w.Event.ID)
 	delete(o.byForm, w.form)
 }

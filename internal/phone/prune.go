@@ -37,20 +37,20 @@ func (p *Phone) capacity() int64 {
 }
 
 // room is how many bytes of runs and shares fit now.
-func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes) }
+func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes+p.outbox.waiting) }
 
 // leastRoom always lets a phone with a long outbox take on a little more. At a small site, its outbox can only be
 // emptied if it keeps copies too, and they are far smaller than the writes that they free.
 func (p *Phone) leastRoom() int64 {
 	step := p.cfg.Budget / 16
-	if p.outbox.bytes < step {
+	if p.outbox.bytes-p.outbox.waiting < step {
 		return 0
 	}
 	return min(p.promisedBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step
 }
 
 func (p *Phone) onDuty(it stock.Item) bool {
-	return it.Parts.Has(run.Whole) && p.state.Duty.Overlaps(it.Span)
+	return it.Parts.Has(run.Whole) && it.CarriesAny(p.state.Duty)
 }
 
 // promisedBytes is what the phone may not drop unasked: its shares and its duty.
@@ -69,7 +69,9 @@ func (p *Phone) dutyBytes(except event.Span) int64 {
 	if !except.Valid() {
 		return p.dutyWeight
 	}
-	replaced := slices.DeleteFunc(slices.Clone(p.stock.InPage(except.Page())), func(it stock.Item) bool { return !except.Covers(it.Span) })
+	replaced := slices.DeleteFunc(slices.Clone(p.stock.InPage(except.Page())), func(it stock.Item) bool {
+		return !except.Covers(it.Span) || it.IsLarge() && it.Span != except
+	})
 	return p.dutyWeight - p.weighDuty(replaced)
 }
 
@@ -157,7 +159,7 @@ func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 		}
 		p.shrink(it, parts)
 		if duty && !slices.Contains(p.stock.Suspended(), it) { // one that could not be read is still there
-			p.setDuty(p.state.Duty.Minus(event.Spans{it.Span}))
+			p.setDuty(p.state.Duty.Minus(it.Carries()))
 		}
 	}
 }

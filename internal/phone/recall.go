@@ -10,8 +10,9 @@ import (
 
 // A recall finds the basis of writes for a host that shows no charts. It reads each old index once in a boot.
 type recall struct {
-	searched map[string]bool // by the item's key
-	found    map[subject][]event.Position
+	searched   map[string]bool // by the item's key
+	found      map[subject][]event.Position
+	namedLarge map[string][]namedLarge // by the item's key
 }
 
 // A subject is one entity's entries of one of the groups of kinds in Config.Recalls.
@@ -52,10 +53,11 @@ func (p *Phone) search(it stock.Item) {
 		return
 	}
 	entries, _ := new(r.Only(run.Index)).Open() // what cannot be read is not named
+	omitted := it.Omitted()
 	p.recall.searched[it.Key] = true
 	for i := range entries {
 		e := &entries[i]
-		if group := p.groupOf(e.Kind); group >= 0 && (e.Essential || it.Parts.Has(run.Whole)) {
+		if group := p.groupOf(e.Kind); group >= 0 && (e.Essential || it.Parts.Has(run.Whole)) && !omitted.Has(e.Position) {
 			for _, entity := range e.Entities {
 				p.recall.found[subject{entity, group}] = append(p.recall.found[subject{entity, group}], e.Position)
 			}

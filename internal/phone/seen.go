@@ -15,9 +15,14 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 	if w.Basis.Shown != nil {
 		return seenOnScreen(w.Basis)
 	}
+	charts := slices.Concat(w.Entities, w.Basis.Charts)
+	large, unseen := p.unheldLarge(charts)
 	held := p.stock.Holdings()
+	if len(large) > 0 {
+		held.Whole = held.Whole.Union(large)
+	}
 	var all event.Spans
-	for i, entity := range slices.Concat(w.Entities, w.Basis.Charts) {
+	for i, entity := range charts {
 		one := held.Whole
 		if since, ok := p.charts.since[hashOf(entity)]; ok {
 			one = one.Union(from(held.Sliced, since))
@@ -28,6 +33,11 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		all = one
 	}
 	named := mainStretches(all)
+	if len(unseen) > 0 {
+		all = all.Minus(unseen)
+		named = named.Minus(unseen)
+		named = named[max(0, len(named)-event.MaxSeenSpans):]
+	}
 	for _, at := range slices.Concat(w.Basis.Entries, p.recalled(w)) {
 		named = naming(named, stretchAt(all, at))
 	}

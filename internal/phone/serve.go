@@ -24,7 +24,7 @@ func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 		}
 		answer.Runs = append(answer.Runs, trim(r, m))
 		if given[it.Key], size = true, size+it.Size; m.Level != run.Sliced {
-			need = need.Minus(event.Spans{it.Span})
+			need = need.Minus(event.Spans{it.Span}) // the large bodies that a page leaves out are asked for last
 		}
 	}
 	p.answer(now, m.Read, &answer)
@@ -56,7 +56,7 @@ func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool
 		if ok && it.Span.From > first {
 			break
 		}
-		if given[it.Key] || !it.Parts.Has(level) || !need.Overlaps(it.Span) {
+		if given[it.Key] || !it.Parts.Has(level) || !need.Overlaps(it.Span) || level.Has(run.Rest) && !it.CarriesAny(need) {
 			continue
 		}
 		if !ok {

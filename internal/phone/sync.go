@@ -150,8 +150,9 @@ func (p *Phone) acknowledge() {
 	}
 	ack.Runs = slices.DeleteFunc(ack.Runs, func(h wire.Held) bool {
 		gone := !slices.ContainsFunc(p.stock.InPage(h.Span[0].Page()), func(it stock.Item) bool {
-			return it.Span.Covers(h.Span[0]) && it.Parts.Has(h.Parts&run.Whole)
-		}) || h.Kept && !p.state.Duty.Covers(h.Span[0])
+			return it.Span.Covers(h.Span.Hull()) && it.Parts.Has(h.Parts&run.Whole) &&
+				(!h.Parts.Has(run.Rest) || len(h.Span.Intersect(it.Omitted())) == 0)
+		}) || h.Kept && len(h.Span.Minus(p.state.Duty)) > 0
 		ack.Declined = ack.Declined || gone && h.Kept
 		return gone
 	})
@@ -185,12 +186,13 @@ func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 	if err != nil {
 		return wire.Held{}, err
 	}
-	if duty = duty && r.Parts().Has(run.Whole); duty && !p.state.Duty.Covers(span) {
-		p.setDuty(p.state.Duty.Union(event.Spans{span}))
+	carried := stock.ItemOf(r).Carries()
+	if duty = duty && r.Parts().Has(run.Whole); duty && len(carried.Minus(p.state.Duty)) > 0 {
+		p.setDuty(p.state.Duty.Union(carried))
 	}
 	parts := r.Parts()
 	if added && parts.Has(run.Whole|run.Paged) && p.cfg.Scope != nil {
 		parts = p.applyScope(it)
 	}
-	return wire.Held{Span: event.Spans{span}, Parts: parts, Kept: duty}, nil
+	return wire.Held{Span: carried, Parts: parts, Kept: duty}, nil
 }

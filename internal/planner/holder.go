@@ -24,7 +24,7 @@ type Holder struct {
 	active int
 	// What it has been asked for on this connection, and has not delivered.
 	failed      map[run.Parts]event.Spans
-	failedCoded [len(share.Layers)]event.Spans
+	failedCoded [share.LayerCount]event.Spans
 	drained     event.Spans // its slices of these have been fetched
 }
 

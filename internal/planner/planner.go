@@ -16,6 +16,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/event"
@@ -102,7 +103,9 @@ type Planner struct {
 	recent    []*Holder
 	turn      int // spreads requests among holders that are equally good
 	shortfall int
-	slicing   int // how many of the pieces that are on their way are slices
+	// largeShortfall is the same for large bodies, which take many more phones.
+	largeShortfall int
+	slicing        int // how many of the pieces that are on their way are slices
 }
 
 // New makes a planner with nothing to do.
@@ -212,4 +215,5 @@ func (p *Planner) Busy() bool { return p.Stage() < Spare }
 func (p *Planner) Idle() bool { return len(p.queue) == 0 }
 
 // Shortfall is about how many more phones must come before every page that has symbols can be decoded.
-func (p *Planner) Shortfall() int { return p.shortfall }
+// Once they all can, it is how many more the large bodies need.
+func (p *Planner) Shortfall() int { return cmp.Or(p.shortfall, p.largeShortfall) }

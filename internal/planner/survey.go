@@ -19,6 +19,7 @@ const (
 	Opened              // what a chart that someone is waiting for needs
 	InUse               // what the charts of patients in care are likely to need
 	Older               // the rest of the history
+	Large               // the bodies that pages hold apart, such as photos
 	Spare               // symbols of blocks that the phones within reach cannot decode
 )
 
@@ -27,11 +28,15 @@ const essentialsReach = 24
 
 const essentialLevel = run.Index | run.Essential
 
+// LargeLevel is that of the bodies which a page leaves out. They are known once the rest of it has come.
+const LargeLevel = run.Whole | run.Apart
+
 // The levels that a want tries, the best first.
 var (
 	tailLevels      = []run.Parts{run.Whole, essentialLevel, run.Index}
 	essentialLevels = []run.Parts{essentialLevel, run.Index}
 	bodyLevels      = []run.Parts{run.Whole, run.Sliced}
+	largeLevels     = []run.Parts{LargeLevel}
 )
 
 // A want is one page, to be brought up to its first level or as near as can be.
@@ -69,9 +74,11 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
 	p.queue = nil
 	p.shortfall = 0
+	p.largeShortfall = 0
 	pieces := slices.Collect(extent.ByPage())
 	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
-	if !slices.ContainsFunc(pieces, lacking) {
+	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }
+	if !slices.ContainsFunc(pieces, lacking) && !slices.ContainsFunc(pieces, lackingLarge) {
 		return
 	}
 	offered := supplyOf(p.holders)
@@ -82,6 +89,9 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		if stamped, known := p.library.Stamped(page); known {
 			last = cmp.Or(last, stamped)
 			age = last - stamped
+		}
+		if lackingLarge(piece) {
+			p.consider(&want{page: page, levels: largeLevels, stage: Large}, &offered, holders)
 		}
 		if !lacking(piece) {
 			continue
@@ -96,6 +106,9 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 			bodies.stage = Opened
 		}
 		if !offered.any.Paged.Covers(piece) && !offered.coded.Covers(piece) {
+			if offered.coded.Overlaps(piece) {
+				p.consider(first, &offered, holders) // or the part that is coded would have no way to its essentials
+			}
 			first = &want{page: page, levels: tailLevels, stage: Tail}
 		}
 		p.consider(first, &offered, holders)
@@ -154,7 +167,11 @@ func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 		short = lacking - all
 	}
 	if !w.coded && short > 0 && !plain {
-		p.shortfall = max(p.shortfall, phonesFor(short, coded, layer, holders))
+		shortfall := &p.shortfall
+		if level == LargeLevel {
+			shortfall = &p.largeShortfall
+		}
+		*shortfall = max(*shortfall, phonesFor(short, coded, layer, holders))
 		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
 			p.queue = append(p.queue, spare)
 		}
@@ -226,7 +243,7 @@ func (p *Planner) need(page event.Span, level run.Parts) event.Spans {
 // AtLevel is the positions that holdings have at a level.
 func AtLevel(h stock.Holdings, level run.Parts) event.Spans {
 	switch level {
-	case run.Whole:
+	case run.Whole, LargeLevel:
 		return h.Whole
 	case essentialLevel:
 		return h.Essential

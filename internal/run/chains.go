@@ -14,6 +14,7 @@ type chains struct {
 	names    []event.Entity
 	authors  []event.PhoneID
 	digests  []event.Hash
+	omitted  omissions
 	scratch  []byte
 }
 

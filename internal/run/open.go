@@ -36,8 +36,13 @@ func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 // OpenBodies decodes the run's parts of bodies into its entries, for a caller who has had those from its index before.
 func (r *Run) OpenBodies(room *Room, entries []event.Entry) (err error) {
 	for _, place := range []int{essentialPart, restPart} {
-		if err == nil && len(r.Data[place]) > 0 {
-			room.group = ofPart(room.group, entries, place)
+		if err != nil || len(r.Data[place]) == 0 {
+			continue
+		}
+		room.group = ofPart(room.group, entries, place)
+		if place == restPart {
+			err = r.Seal.decodeBodies(&room.parts[place], r.Data[place], room.group)
+		} else {
 			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
 		}
 	}
@@ -58,7 +63,7 @@ func (r *Run) CheckChains() error {
 	if err != nil || !r.Parts().Has(Whole|Paged) {
 		return err
 	}
-	_, err = r.withHeads(chainsOf(entries))
+	_, err = r.withHeads(chainsOf(entries).omit(r.omitted()))
 	return err
 }
 

@@ -20,7 +20,7 @@ var ErrForged = errors.New("forged or damaged history")
 // Parts is a set of a run's parts.
 type Parts uint8
 
-// The five sealed parts, then two marks that only describe a run.
+// The five sealed parts, then three marks that only describe a run.
 const (
 	Index     Parts = 1 << iota // the entries without their bodies
 	Essential                   // the bodies of the essential kinds
@@ -29,6 +29,7 @@ const (
 	Authors                     // the head of each author's chain
 	Sliced                      // some whole chains are held, in place of Essential and Rest
 	Paged                       // the seal covers Heads, so the run can be sliced
+	Apart                       // it is one large body or, if Paged, leaves some out
 
 	// Whole is all that it takes to read every entry. Heads can be recomputed from it.
 	Whole = Index | Essential | Rest
@@ -58,7 +59,7 @@ type Seal struct {
 	From, To  uint32
 	By        event.Term // the term whose server signed; zero where that is Term
 	Time      int64      // the last entry's stamp, in Unix seconds
-	Empty     Parts      // parts with nothing in them, which everyone therefore holds
+	Empty     Parts      // parts with nothing in them, which everyone therefore holds; and the mark Apart
 	Hashes    [partCount][]byte
 	Signature trust.Signature
 }
@@ -87,7 +88,7 @@ type Run struct {
 
 // Parts says what is held.
 func (r *Run) Parts() Parts {
-	p := r.Seal.Empty & (Essential | Rest)
+	p := r.Seal.Empty & (Essential | Rest | Apart)
 	for i, data := range r.Data {
 		if len(data) > 0 {
 			p |= 1 << i

@@ -19,6 +19,8 @@ const looseBodies = 1 << 20
 type Signer struct {
 	Term   event.Term
 	Secret trust.Secret
+	// HoldsApart has SealAll make a run of each large body, and leave those out of pages.
+	HoldsApart bool
 }
 
 // Seal makes a run of consecutive entries of one page, with the given parts sealed.
@@ -29,15 +31,25 @@ func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Ru
 	if s.Term != first.Position.Term {
 		r.Seal.By = s.Term
 	}
+	var omitted omissions
+	if s.HoldsApart && parts == Page {
+		omitted = omissionsOf(entries)
+	}
+	if len(omitted) > 0 || s.HoldsApart && parts == Whole && len(entries) == 1 && IsLarge(*first) {
+		r.Seal.Empty |= Apart
+	}
 	r.Data[indexPart] = codec.EncodeIndex(entries, effort)
 	for _, place := range []int{essentialPart, restPart} {
 		if !parts.Has(1 << place) {
 			continue
 		}
-		if group := ofPart(nil, entries, place); len(group) > 0 {
-			r.Data[place] = codec.EncodeBodies(group, effort)
-		} else {
+		switch group := ofPart(nil, entries, place); {
+		case len(group) == 0:
 			r.Seal.Empty |= 1 << place
+		case place == restPart:
+			r.Data[place] = omitted.encode(group, &r.Seal, effort)
+		default:
+			r.Data[place] = codec.EncodeBodies(group, effort)
 		}
 	}
 	if parts&(Heads|Authors) != 0 {
@@ -54,19 +66,42 @@ func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Ru
 
 // SealAll seals consecutive entries of one page as few runs as their size allows.
 func (s Signer) SealAll(entries []event.Entry, parts Parts, effort codec.Effort) []Run {
+	var runs []Run
+	for len(entries) > 0 {
+		n, large := s.nextRun(entries, parts)
+		if large < n {
+			runs = append(runs, s.Seal(entries[:n], parts, effort))
+		}
+		for i := 0; i < n && large > 0; i++ {
+			if IsLarge(entries[i]) {
+				// Always with the same effort, so that every copy of it has the same seal, and so the same shares.
+				runs = append(runs, s.Seal(entries[i:i+1], Whole, codec.Best))
+			}
+		}
+		entries = entries[n:]
+	}
+	return runs
+}
+
+// nextRun is how many of some entries the next run is of, and how many of their bodies are held apart.
+func (s Signer) nextRun(entries []event.Entry, parts Parts) (n, large int) {
 	most := MaxBodies / 2
 	if parts == Whole {
 		most = looseBodies
 	}
-	var runs []Run
-	for len(entries) > 0 {
-		n := 0
-		for size := 0; n < len(entries) && size < most; n++ {
+	for size := 0; n < len(entries) && size < most; n++ {
+		switch {
+		case !s.HoldsApart || !parts.Has(Whole) || !IsLarge(entries[n]):
 			size += len(entries[n].Body)
+		case parts == Page && large < MaxApart:
+			large++
+		case n == 0:
+			return 1, 1
+		default:
+			return n, large
 		}
-		runs, entries = append(runs, s.Seal(entries[:n], parts, effort)), entries[n:]
 	}
-	return runs
+	return n, large
 }
 
 // ofPart picks the entries whose bodies go in a part. It overwrites group, if that has room.

@@ -3,6 +3,7 @@ package run
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
@@ -29,7 +30,7 @@ func (r Run) Unfold() (*Unfolded, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Unfolded{Entries: entries, chains: chainsOf(entries)}
+	u := &Unfolded{Entries: entries, chains: chainsOf(entries).omit(r.omitted())}
 	u.run, err = r.withHeads(u.chains)
 	return u, err
 }
@@ -77,7 +78,7 @@ func (r Run) Narrow(lacking ChainSet) (Run, error) {
 	if 20*len(c.within(set)) > 19*len(held) {
 		return r, nil
 	}
-	if err := codec.DecodeBodies(r.Slice.Bodies, held, MaxBodies); err != nil {
+	if err := r.decodeSlice(c, held); err != nil {
 		return r, err
 	}
 	return r.sliceTo(c, set), nil
@@ -89,8 +90,18 @@ func (r Run) sliceTo(c *chains, set ChainSet) Run {
 		return r.Only(Index)
 	}
 	r = r.Only(Index | Heads | Authors)
-	r.Slice = &Slice{Chains: set, Bodies: codec.EncodeBodies(entries, codec.Best)}
+	r.Slice = &Slice{Chains: set, Bodies: c.omitted.encode(entries, &r.Seal, codec.Best)}
 	return r
+}
+
+// decodeSlice sets the bodies of the entries that are in the slice, and tells the chains of those that are left out.
+func (r *Run) decodeSlice(c *chains, sliced []*event.Entry) error {
+	omitted, _, err := r.Seal.splitOmissions(r.Slice.Bodies)
+	if err != nil {
+		return err
+	}
+	c.omit(omitted)
+	return r.Seal.decodeBodies(new(codec.Room), r.Slice.Bodies, slices.Clone(sliced))
 }
 
 // openSlice sets the bodies of the entries that are in the slice, and checks its chains.
@@ -99,7 +110,7 @@ func (r *Run) openSlice(c *chains, sliced []*event.Entry) error {
 		e.Body = nil
 		c.digests[e.Position.Seq-r.Seal.From] = event.Hash{}
 	}
-	if err := codec.DecodeBodies(r.Slice.Bodies, sliced, MaxBodies); err != nil {
+	if err := r.decodeSlice(c, sliced); err != nil {
 		return err
 	}
 	for chain := range c.members {

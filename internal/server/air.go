@@ -27,7 +27,7 @@ var (
 	weights = [kindCount]float64{
 		prompt: 4096, liveOutboxes: 1024, express: 1024, reading: 512, tail: 512, outboxes: 256, bulk: 1, routine: 1.0 / 8, lengthy: 1.0 / 8,
 	}
-	historyWeights = map[planner.Stage]float64{planner.Tail: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Spare: 1.0 / 8}
+	historyWeights = map[planner.Stage]float64{planner.Tail: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Large: 1.0 / 12, planner.Spare: 1.0 / 8}
 )
 
 // A medium is paced by itself: the radio, the phones that are far off behind a link of their own, or the mirrors' cable.

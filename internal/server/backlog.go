@@ -39,7 +39,7 @@ func (s *Server) spreadBacklog(made sources) {
 		return
 	}
 	s.backlogSpread = s.now.Mono
-	want := s.ledger.Held(s.unsafe.Intersect(s.backlog))
+	want := s.ledger.Held(s.withoutLarge(s.unsafe).Intersect(s.backlog))
 	filling, _ := s.ledger.Filling()
 	for _, page := range slices.Concat(s.unbound, s.inPress) {
 		// Other terms' pages are made only after the rebuild, which is too long to wait.

@@ -36,7 +36,7 @@ func isPage(it stock.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
 func (s *Server) loose(page event.Span) event.Spans {
 	held, items := s.ledger.HeldIn(page), s.stock.InPage(page)
 	whole := stock.Sum(items).Whole
-	paged := stock.Sum(slices.DeleteFunc(slices.Clone(items), func(it stock.Item) bool { return !isPage(it) })).Whole
+	paged := stock.Sum(slices.DeleteFunc(slices.Clone(items), func(it stock.Item) bool { return !isPage(it) && !it.IsLarge() })).Whole
 	return slices.DeleteFunc(slices.Clone(held), func(stretch event.Span) bool {
 		return paged.Covers(stretch) || len(held) > fewSpans && !whole.Overlaps(stretch)
 	})
@@ -96,9 +96,16 @@ func (s *Server) yieldsToDecoding() bool {
 func (s *Server) bind(page event.Span, stretches event.Spans) {
 	read, _ := s.ledger.Reader(page)
 	signer := s.signer()
+	inside := stock.Sum(slices.DeleteFunc(slices.Clone(s.stock.InPage(page)), func(it stock.Item) bool {
+		return !isPage(it) || it.Parts.Has(run.Apart)
+	})).Whole
 	s.inPress = append(s.inPress, page)
 	s.later(func() func() {
 		entries, err := read()
+		// A large body that an earlier release put in a page may owe its safety to that page's shares, so it stays in.
+		if slices.ContainsFunc(entries, func(e event.Entry) bool { return run.IsLarge(e) && inside.Has(e.Position) }) {
+			signer.HoldsApart = false
+		}
 		var runs []run.Run
 		for i := 0; i < len(stretches) && err == nil; i++ {
 			for _, r := range signer.SealAll(ledger.Between(entries, stretches[i]), run.Page, codec.Best) {

@@ -64,7 +64,7 @@ func (s *Server) chartAt(entity event.Entity, site Standing, thin ledger.Thinner
 }
 
 // heardEnough reports whether the roll call has had its chance, and no outbox is awaited.
-func (s *Server) heardEnough() bool { return s.rollCalled && s.term != 0 && !s.outboxesComing() }
+func (s *Server) heardEnough() bool { return s.rollCalled && s.term != 0 && !s.unplacedComing() }
 
 // narrower returns a function, safe on any goroutine, that corrects by the directory which unnamed positions could be
 // an entity's. A page that the directory lists stays in doubt even if the chart's counts clear it, since it may hold

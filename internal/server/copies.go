@@ -94,7 +94,7 @@ func (s *Server) spreadCopies() {
 	if s.unmirrored = nil; s.cfg.NoCustody {
 		return
 	}
-	s.spread(s.ledger.Held(s.unsafe.Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
+	s.spread(s.ledger.Held(s.withoutLarge(s.unsafe).Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
 		return s.sendCopies(made, c, express, lacked, c.holder.free)
 	}))
 	if !s.backlogComing() {
@@ -122,14 +122,14 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans,
 		c.promised = c.promised.Union(set).Intersect(s.unsafe)
 	}
 	limit := func(page event.Span) event.Spans {
-		return s.ledger.HeldIn(page).Minus(s.backlog.Within(page).Minus(set))
+		return s.ledger.HeldIn(page).Minus(s.backlog.Within(page).Union(s.stock.Apart().Within(page)).Minus(set))
 	}
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		for _, it := range s.stock.InPage(page) {
 			if isPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
 				s.deliver(c, lane, runsParcel(like, append(slices.Clip(from), s.stored(it))...))
-				from, part = nil, part.Minus(event.Spans{it.Span})
+				from, part = nil, part.Minus(it.Carries())
 			}
 		}
 		for _, span := range pieces(part, limit) {

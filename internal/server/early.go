@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lifeboat/internal/event"
@@ -14,10 +13,12 @@ const defaultRecent = 4 * time.Hour
 func (l library) Recent() int64 { return int64(cmp.Or(l.s.cfg.Recent, defaultRecent) / time.Second) }
 
 // Early says what a chart rests on that has what care needs before it has everything. It has every essential entry
-// that the phones heard so far know of, and every entry that was stamped from Since on.
+// that the phones heard so far know of, and every entry that was stamped from Since on but for some large attachments.
 type Early struct {
 	Since        time.Time `json:"all_since,omitzero"` // zero if it lacks nothing that they know of
 	FromSnapshot int       `json:"from_snapshot"`      // how many of its entries have not come in their pages yet
+	// LargeMissing is how many photos and other large attachments it names from Since on, and lacks.
+	LargeMissing int `json:"large_missing"`
 	// WrittenOff is set if it may also lack entries of any kind and time, which the operator has written off.
 	WrittenOff bool `json:"may_lack_written_off"`
 }
@@ -33,6 +34,7 @@ func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 	snapshot, known, extent, writtenOff := s.guide().Snapshot(), s.ledger.Known(), s.extent, s.roster.WrittenOff()
 	since := s.recentSince()
 	old := s.stampedBefore(since)
+	apart, care := s.namedApart(), s.cfg.Care
 	return func() (Chart, error) {
 		chart, err := read()
 		if err != nil || !chart.Standing.Unsettled() || chart.unplaced {
@@ -46,9 +48,17 @@ func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 			early.FromSnapshot = lent
 			unnamed = unnamed.Minus(snapshot.Covers.Intersect(old))
 		}
-		needed := func(e event.Entry) bool { return e.Body == nil && (e.Essential || e.Stamped >= since) }
-		if len(unnamed.Minus(writtenOff)) > 0 || slices.ContainsFunc(entries, needed) {
+		if len(unnamed.Minus(writtenOff)) > 0 {
 			return chart, nil
+		}
+		for i := range entries {
+			switch e := &entries[i]; {
+			case e.Body != nil || !e.Essential && e.Stamped < since:
+			case !e.Essential && apart.Has(e.Position) && care.Attachment(e.Kind):
+				early.LargeMissing++
+			default:
+				return chart, nil
+			}
 		}
 		early.WrittenOff = len(unnamed) > 0
 		if !chart.MayLack && chart.Standing.Missing == 0 {
@@ -64,7 +74,7 @@ func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 // heardThoseAwake does not wait for the roll call, which at night takes a whole sync period. An early chart claims
 // nothing of the phones that are unheard.
 func (s *Server) heardThoseAwake() bool {
-	return s.term != 0 && (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.outboxesComing()
+	return s.term != 0 && (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.unplacedComing()
 }
 
 // recentSince is when the recent entries begin, in Unix seconds. It counts back from the last stamp of an earlier term,

@@ -38,7 +38,7 @@ type exclusions struct {
 	from       *session
 	withheld   map[stock.Mark]bool // it was asked for these, and did not give them
 	askedSpans event.Spans         // of a revoked phone, which is not told of revocations and so keeps nothing apart
-	askedCoded [len(share.Layers)]event.Spans
+	askedCoded [share.LayerCount]event.Spans
 }
 
 // An excludedAsk is what a transfer of excluded runs was to bring.
@@ -72,7 +72,7 @@ func (s *Server) wantedOf(h *holder) *excludedAsk {
 	if !slices.ContainsFunc(s.void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {
 		return nil
 	}
-	for _, layer := range share.Layers {
+	for layer := range share.LayerCount {
 		if spans := s.coded.wanted(h.Shares.Layer(layer), s.void).Minus(x.askedCoded[layer]); len(spans) > 0 {
 			return &excludedAsk{spans: spans.Within(spans[0].Page()), layer: &layer}
 		}
@@ -188,7 +188,8 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	valid := event.Spans{r.Seal.Span()}.Minus(s.void)
+	carried := stock.ItemOf(r).Carries()
+	valid := carried.Minus(s.void)
 	valid = slices.DeleteFunc(valid, func(span event.Span) bool {
 		_, sealedInTime := s.roster.Sealer(r.Seal.Signer(), span)
 		return !sealedInTime || !r.Parts().Has(run.Whole) || span.Term > s.term
@@ -208,7 +209,7 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 	}
 	s.examined[stock.MarkOf(r)] = ids
 	if r.Parts().Has(run.Whole) {
-		s.coded.noteExamined(r.Seal.Span())
+		s.coded.noteExamined(carried)
 	}
 }
 

@@ -43,10 +43,16 @@ func (x *excludedShares) decoder(page event.Span) func() []run.Run {
 	maps.DeleteFunc(symbols, func(block share.Block, _ []share.Held) bool { return !page.Covers(block.Span) })
 	return func() (runs []run.Run) {
 		for _, block := range slices.SortedFunc(maps.Keys(symbols), share.Block.Compare) {
-			if block.Layer != share.Rest {
+			if block.Layer == share.Essentials {
 				continue
 			}
 			r, errRest := share.Decode(symbols[block])
+			if block.Layer == share.Large {
+				if errRest == nil {
+					runs = append(runs, r)
+				}
+				continue
+			}
 			block.Layer = share.Essentials
 			essentials, errEssentials := share.Decode(symbols[block])
 			if errRest == nil && errEssentials == nil {
@@ -59,7 +65,7 @@ func (x *excludedShares) decoder(page event.Span) func() []run.Run {
 }
 
 // noteExamined drops the symbols that a whole run has made needless.
-func (x *excludedShares) noteExamined(span event.Span) {
-	x.examined = x.examined.Union(event.Spans{span})
+func (x *excludedShares) noteExamined(set event.Spans) {
+	x.examined = x.examined.Union(set)
 	maps.DeleteFunc(x.symbols, func(block share.Block, _ []share.Held) bool { return x.examined.Covers(block.Span) })
 }

@@ -25,8 +25,10 @@ type Exposure struct {
 	Room      Room  `json:"room,omitzero"` // absent until most phones have synced, and with fewer than three
 	// RoomUntil is the day on which room will run short at the last day's rate.
 	RoomUntil string `json:"room_until,omitempty"`
+	// Large is absent until there is a large body.
+	Large LargeRoom `json:"large_bodies,omitzero"`
 	Promise
-	Warnings []string `json:"warnings"` // about the promise
+	Warnings []string `json:"warnings"` // about the promise, and about large bodies
 }
 
 // An Age is how well the entries of one stretch of time are copied.
@@ -53,21 +55,24 @@ func (s *Server) Exposure() Exposure {
 			whole = whole.Union(h.session.pending) // its own writes stay in its outbox until they are safe
 			connected.Add(whole)
 		}
-		sets = append(sets, whole)
+		sets = append(sets, s.overApart(whole))
 		copies.Add(whole)
 		byWard[h.Ward] = byWard[h.Ward].Union(whole)
 	}
 	pages, loose := s.catalogue()
 	tally := s.tally(pages, s.reliedOn)
-	online := s.tally(pages, func(h *holder) bool { return s.reliedOn(h) && h.session != nil })
+	all := s.outliving(tally, s.reliedOn)
+	isOnline := func(h *holder) bool { return s.reliedOn(h) && h.session != nil }
+	online := s.outliving(s.tally(pages, isOnline), isOnline)
 	without := func(plain, coded event.Spans) int { return s.ledger.CountHeld(s.extent.Minus(plain).Minus(coded)) }
 	x := Exposure{
-		Server: without(copies[0], tally.Outlives(0)), OnePhone: without(copies[1], tally.Outlives(1)),
-		TwoPhones: without(copies[2], tally.Outlives(2)), Away: without(connected.Top(), online.Outlives(0)),
+		Server: without(copies[0], all(0)), OnePhone: without(copies[1], all(1)),
+		TwoPhones: without(copies[2], all(2)), Away: without(connected.Top(), online(0)),
 		Uncounted: s.expectedLines() - len(sets), Ages: s.byAge(tally, loose, custody.CountOf(sets)), Room: s.room(pages),
 	}
 	x.Promise = s.promise(tally)
-	x.Warnings = s.promiseWarnings(x.Promise)
+	x.Large = s.largeRoom(pages)
+	x.Warnings = append(s.promiseWarnings(x.Promise), x.Large.warnings()...)
 	x.RoomUntil = s.roomUntil(x.Room, pages)
 	wards := make(custody.Layers, 2)
 	for _, whole := range byWard {
@@ -75,13 +80,20 @@ func (s *Server) Exposure() Exposure {
 	}
 	x.Ward = x.Server
 	for _, ward := range slices.Sorted(maps.Keys(byWard)) {
-		others := s.tally(pages, func(h *holder) bool { return s.reliedOn(h) && h.Ward != ward })
-		if lost := without(copies[0].Minus(byWard[ward].Minus(wards.Top())), others.Outlives(0)); lost > x.Ward {
+		elsewhere := func(h *holder) bool { return s.reliedOn(h) && h.Ward != ward }
+		others := s.outliving(s.tally(pages, elsewhere), elsewhere)
+		if lost := without(copies[0].Minus(byWard[ward].Minus(wards.Top())), others(0)); lost > x.Ward {
 			x.Ward = lost
 			x.WorstWard = ward
 		}
 	}
 	return x
+}
+
+// outliving gives what the symbols of a tally's phones would decode to, after the loss of any so many of them.
+func (s *Server) outliving(tally *custody.Tally, counts func(*holder) bool) func(phones int) event.Spans {
+	album := s.album(counts)
+	return func(phones int) event.Spans { return s.lessApart(tally.Outlives(phones)).Union(album.Outlives(phones)) }
 }
 
 // byAge gives the fewest copies of any entry, in each stretch of time that has some. New writes that are not yet
@@ -102,7 +114,7 @@ func (s *Server) byAge(tally *custody.Tally, loose event.Spans, count custody.Co
 	for i, page := range tally.Pages() {
 		add(page.Span, page.Time, tally.Times(i, 0))
 	}
-	for span := range loose.Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
+	for span := range s.lessApart(loose).Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
 		if items := s.stock.InPage(span.Page()); len(items) > 0 {
 			add(span, items[len(items)-1].Time, 0)
 		}

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/planner"
 	"lifeboat/internal/run"
 	"lifeboat/internal/share"
+	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
 )
 
@@ -180,7 +181,7 @@ func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
 		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: proofs})
 		return airtime
 	}
-	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level}
+	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart}
 	for _, it := range s.stock.InPage(page) {
 		if it.Parts.Has(run.Paged) && piece.Spans.Overlaps(it.Span) && !it.Parts.Has(run.Whole) && (ask.Seal == 0 || it.Seal == ask.Seal) {
 			ask.Seal = it.Seal
@@ -226,6 +227,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		return false, err
 	}
 	s.noteSize(r)
+	s.surveyDue = s.surveyDue || added && it.Parts.Has(run.Whole|run.Apart) // large bodies are wanted anew, as copies or as symbols
 	page := it.Span.Page()
 	if added || !s.ledger.Known().Covers(it.Span) || it.Parts.Has(run.Whole) && !s.ledger.HeldIn(page).Covers(it.Span) {
 		s.ledger.Absorb(it)
@@ -242,6 +244,9 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 	}
 	if it.Parts.Has(run.Whole) && len(s.extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
 		s.pile.Clear(page)
+	}
+	if it.IsLarge() && len(s.large.coded.Within(page).Minus(stock.Sum(s.stock.InPage(page)).Whole)) == 0 {
+		s.pile.ClearLarge(page)
 	}
 	return added, nil
 }

@@ -16,6 +16,7 @@ type space struct {
 	fullAt int64 // what was free then
 	// noRoomFor is what it was sent of the page that is being filled, and did not keep. It is not sent that again.
 	noRoomFor event.Spans
+	large     largeHeld
 }
 
 // noteFree takes a phone's word on its room.
@@ -45,10 +46,10 @@ func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Sp
 	for _, page := range set.Pages() {
 		rest := set.Within(page)
 		for _, it := range s.stock.InPage(page) {
-			if !rest.Overlaps(it.Span) {
+			if !it.CarriesAny(rest) {
 				continue
 			}
-			for _, span := range rest.Within(it.Span) {
+			for _, span := range rest.Intersect(it.Carries()) {
 				n := min(int64(span.Len()), (limit-bytes-leastRun)*int64(it.Span.Len())/int64(it.Size))
 				if n > 0 {
 					span.To = span.From + uint32(n) - 1
@@ -56,7 +57,7 @@ func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Sp
 					bytes += shareOf(it, span.Len())
 				}
 			}
-			rest = rest.Minus(event.Spans{it.Span})
+			rest = rest.Minus(it.Carries())
 		}
 	}
 	if len(fits) == 0 && len(set) > 0 && !h.full {

@@ -120,9 +120,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 			return errors.New("an impossible report")
 		}
 		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
-		h.Shares = shares
-		h.ownShares = m.Stock.Shares
-		h.otherShares = m.Stock.Others
+		s.noteShares(c, m.Stock)
 		h.unconfirmed = nil
 		h.excluded.Excluded = m.Stock.Excluded
 		h.directory = m.Stock.Directory
@@ -203,10 +201,12 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 	s.noteRosterHeld(c, m.Roster)
 	s.involve(h)
 	for _, held := range m.Runs {
-		if len(held.Span) != 1 || !s.ledger.Known().Covers(held.Span[0]) {
+		if len(held.Span) > run.MaxApart+1 || len(held.Span.Minus(s.ledger.Known())) > 0 {
 			continue
 		}
-		h.Holdings = h.Holdings.With(held.Span[0], held.Parts)
+		for _, span := range held.Span {
+			h.Holdings = h.Holdings.With(span, held.Parts)
+		}
 		if held.Kept {
 			c.rest = 0
 			h.duty, h.unconfirmed = h.duty.Union(held.Span.Minus(c.released)), h.unconfirmed.Minus(held.Span)

@@ -15,7 +15,28 @@ func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Decoding(pa
 
 func (l library) MissingBy(page event.Span) map[event.PhoneID]int { return l.s.ledger.MissingBy(page) }
 
+// Has leaves the bodies that a page holds apart to a level of their own.
 func (l library) Has(page event.Span, level run.Parts) event.Spans {
+	anyApart := l.s.stock.Apart().Overlaps(page)
+	if level == planner.LargeLevel && !anyApart && !l.s.large.coded.Overlaps(page) {
+		return event.Spans{page}
+	}
+	has := l.has(page, level&^run.Apart)
+	if !level.Has(run.Whole) || level != planner.LargeLevel && !anyApart {
+		return has
+	}
+	var omitted event.Spans
+	for _, it := range l.s.stock.InPage(page) {
+		omitted = omitted.Union(it.Omitted())
+	}
+	if level == planner.LargeLevel {
+		large := omitted.Union(l.s.large.coded.Within(page).Intersect(l.s.extent))
+		return event.Spans{page}.Minus(large.Minus(has))
+	}
+	return has.Union(omitted)
+}
+
+func (l library) has(page event.Span, level run.Parts) event.Spans {
 	p := l.s.ledger.Page(page)
 	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
 	stamped := l.s.extent.Within(page)
@@ -46,6 +67,13 @@ func (l library) Stamped(page event.Span) (int64, bool) {
 func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.Spans, int) {
 	pile := l.s.pile
 	need := event.Spans{page}.Minus(l.Has(page, level))
+	if level == planner.LargeLevel {
+		need = need.Intersect(l.s.large.coded)
+		if len(need) == 0 {
+			return 0, nil, 0
+		}
+		return share.Large, need, pile.Lacks(need, share.Large)
+	}
 	stranded := l.s.stranded(page)
 	if level != run.Whole {
 		if len(need) > 0 {

@@ -36,6 +36,7 @@ type outbox struct {
 	declared time.Duration // when it made that report
 	resent   bool          // some of those writes may have reached an earlier server
 	leftOut  bool          // stamped writes have been left out of a batch, because their pages are coming
+	placed   bool          // all that it declared, and has not handed over, has a position in a page
 	airtime  time.Duration // spent on it since it was last empty
 	lengthy  bool          // it would hold the channel for seconds
 }
@@ -73,6 +74,7 @@ func (o *outbox) took(writes int, more bool) (heard bool) {
 		o.state = outboxWaiting
 	case o.leftOut:
 		o.state = outboxDeferred
+		o.placed = true
 	default:
 		o.state = outboxEmpty
 		o.airtime = 0
@@ -89,6 +91,7 @@ func (s *Server) declareOutbox(c *session, m *wire.Report) {
 	o.owed = max(m.Local, 0) + unheld
 	o.resent = (m.Resent || unheld > 0) && !h.heldBack
 	o.declared = s.now.Mono
+	o.placed = false
 	if o.owed == 0 {
 		h.heard = true
 		return
@@ -117,15 +120,21 @@ func (h *holder) limitWait(until time.Duration) {
 
 // outboxesComing reports whether the site is waiting for any outbox. It never waits long for one, nor for one that
 // turns up after the rebuild, unless that fills a gap. Such a phone stays unheard, and only its own staff wait.
-func (s *Server) outboxesComing() bool {
-	return slices.ContainsFunc(s.outboxes, func(c *session) bool {
-		h, o := c.holder, &c.outbox
-		if o.owed == 0 && !o.leftOut || h.heard || c.stalled {
-			return false
-		}
-		awaited := !o.lengthy && (h.awaitedUntil == 0 || s.now.Mono < h.awaitedUntil)
-		return awaited || s.ledger.CountHeld(o.stamped) < o.stamped.Len()
-	})
+func (s *Server) outboxesComing() bool { return slices.ContainsFunc(s.outboxes, s.outboxComing) }
+
+// unplacedComing leaves out the outboxes whose writes are all in pages, such as weeks of photos that had no room.
+// A chart that lacks one of those knows it from the page.
+func (s *Server) unplacedComing() bool {
+	return slices.ContainsFunc(s.outboxes, func(c *session) bool { return !c.outbox.placed && s.outboxComing(c) })
+}
+
+func (s *Server) outboxComing(c *session) bool {
+	h, o := c.holder, &c.outbox
+	if o.owed == 0 && !o.leftOut || h.heard || c.stalled {
+		return false
+	}
+	awaited := !o.lengthy && (h.awaitedUntil == 0 || s.now.Mono < h.awaitedUntil)
+	return awaited || s.ledger.CountHeld(o.stamped) < o.stamped.Len()
 }
 
 // backlogComing reports whether the site is waiting for any outbox that can be asked for now.

@@ -48,7 +48,7 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	var phones []custody.Candidate
 	for _, h := range s.holders {
 		if s.reliedOn(h) {
-			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: h.synced.covered}
+			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.overApart(h.synced.covered)}
 			c.NeverFreshest = !h.synced.full || h.synced.term != s.term
 			phones = append(phones, c)
 		}

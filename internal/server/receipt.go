@@ -59,6 +59,9 @@ func (s *Server) receiptRuns(c *session, due, earlier event.Spans) []source {
 	var own event.Spans
 	var copies []source
 	for stretch := range due.Intersect(s.backlog).OfTerm(s.term).ByPage() {
+		if s.largePositions().Overlaps(stretch) {
+			continue // the server decides whether there is room for a large body
+		}
 		if stretch.Len() > liveWrites && stretch.Len() <= wire.MaxBatch && c.holder.keeps() && !s.cfg.NoCustody {
 			own = own.Extend(stretch)
 			copies = append(copies, s.sealedForAuthor(stretch))

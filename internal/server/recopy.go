@@ -53,10 +53,10 @@ func (s *Server) recopy() {
 	if s.cfg.NoCustody {
 		return
 	}
-	tally := s.tendShares()
-	copies := s.census(tally.Sound())
+	tally, album := s.tendShares()
+	copies := s.census(s.lessApart(tally.Sound()).Union(album.Sound()))
 	if len(s.thin) > 0 && !s.awaitingReports() {
-		s.sendRecopies(copies, tally.Outlives(0))
+		s.sendRecopies(copies, s.lessApart(tally.Outlives(0)))
 	}
 }
 
@@ -74,7 +74,7 @@ func (s *Server) uncounted() int {
 // census finds the thin entries, apart from those whose shares are sound, and returns the copies that it counted.
 func (s *Server) census(sound event.Spans) custody.Layers {
 	copies := make(custody.Layers, event.SafeCopies)
-	short := s.extent.Minus(s.unsafe).Minus(sound)
+	short := s.extent.Minus(s.unsafe).Minus(sound).Minus(s.large.crowdedOut)
 	for _, h := range s.holders {
 		if len(short) > 0 && s.reliedOn(h) {
 			copies.Add(s.kept(h, short))
@@ -121,7 +121,7 @@ func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
 // offerCopies leaves each phone some reserve, and the room for the shares that it is still to be sent, which mend a
 // page in fewer bytes.
 func (s *Server) offerCopies(thin event.Spans, copies custody.Layers, reserve func(*holder) int64) {
-	want := s.copiable(thin)
+	want := s.copiable(s.withoutLarge(thin))
 	made := sources{}
 	for c := range s.keepers {
 		if want = want.Minus(copies.Top()); len(want) == 0 {
@@ -184,8 +184,12 @@ func (s *Server) Thin() Thin {
 
 // waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
 func (s *Server) waitingForCopies() int {
-	if len(s.thin) == 0 || s.uncounted() > 0 {
-		return s.unsafe.Len()
+	waiting := s.unsafe
+	if len(s.large.crowdedOut) > 0 {
+		waiting = waiting.Union(s.large.crowdedOut)
 	}
-	return s.unsafe.Union(s.thin).Len()
+	if len(s.thin) == 0 || s.uncounted() > 0 {
+		return waiting.Len()
+	}
+	return waiting.Union(s.thin).Len()
 }

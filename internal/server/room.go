@@ -25,7 +25,7 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 	var rooms []int64
 	for _, h := range s.holders {
 		if s.reliedOn(h) && h.room != 0 {
-			rooms = append(rooms, h.room)
+			rooms = append(rooms, max(0, h.room-h.large.bytes))
 		}
 	}
 	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || len(rooms) <= s.site().Unheard || s.cfg.NoCustody {
@@ -34,7 +34,9 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 	r.History = pages.Bytes(pages.Spans())
 	filling, _ := s.ledger.Filling()
 	for _, it := range s.stock.InPage(filling) {
-		r.History += int64(it.Size)
+		if !it.IsLarge() {
+			r.History += int64(it.Size)
+		}
 	}
 	const advice = " Enrol more phones, or give them larger budgets."
 	if s.phonesFull {

@@ -52,7 +52,7 @@ func (s *Server) sharesParcel(phone event.PhoneID, gifts []custody.Gift) parcel 
 		var m wire.Shares
 		for _, gift := range gifts {
 			layers, err := coders.Of(gift.Page.Item)
-			for layer, count := range gift.Counts {
+			for layer, count := range append(gift.Counts[:], gift.Large) {
 				if err == nil && count > 0 {
 					m.Shares = append(m.Shares, layers[layer].Share(phone, count, signer))
 				}

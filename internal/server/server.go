@@ -122,6 +122,7 @@ type memory struct {
 	publishing publishing
 	consulting consulting
 	awaiting   awaiting
+	large      largeBodies
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
@@ -227,6 +228,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.spreadIndexes()
 		s.spreadCopies()
 		s.recopy()
+		s.spreadLarge()
 		s.sendReceipts()
 		s.tellSafe()
 		s.bindPages()

@@ -151,7 +151,7 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 	position := event.Spans{at.Span()}
 	coded := len(s.safeInShares(position)) > 0
 	for _, h := range s.holders {
-		if len(s.kept(h, position)) > 0 || coded && h.keeps() && h.ownShares.Overlaps(at.Span()) {
+		if len(s.kept(h, position)) > 0 || coded && h.keeps() && h.Shares.Overlaps(at.Span()) {
 			copies++
 		}
 	}

@@ -12,13 +12,14 @@ import (
 
 // takeSymbols piles up the shares that a phone was asked for, and reports whether any was new.
 func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.Share) (added bool) {
-	const mostBlocks = 64 // of one page; a page has more than one only if it is very large or has been sealed again
+	const mostBlocks = 2 * maxPageBytes / run.LargeBody // of one page, if it is all large bodies and has been sealed twice
 	for _, sh := range shares[:min(len(shares), mostBlocks)] {
 		if sh.Block.Layer == piece.Layer && piece.Spans.Overlaps(sh.Block.Span) && !s.void.Overlaps(sh.Block.Span) {
 			added = s.pile.Add(s.now.Mono, from.Phone, sh, s.roster) || added
 		}
 	}
 	s.surveyDue = s.surveyDue || added && len(s.stranded(piece.Page())) > 0
+	s.surveyDue = s.surveyDue || piece.Layer == share.Large && !added // others of them may be had as plain copies
 	return added
 }
 

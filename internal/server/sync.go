@@ -163,6 +163,9 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 func (s *Server) sendRuns(c *session, pages []stock.Item, shown, loose event.Spans) {
 	made := sources{}
 	tail := s.tailSources(made, shown, loose)
+	if !c.holder.readsLarge() && len(s.stock.Large()) > 0 {
+		tail = namingLarge(tail)
+	}
 	for _, it := range pages {
 		shown = shown.Union(event.Spans{it.Span})
 	}
@@ -205,8 +208,11 @@ func (s *Server) planCustody(c *session, tally *custody.Tally) custody.Plan {
 	s.listSeals(c, tally)
 	before := s.keeper(h, tally)
 	plan := tally.Plan(before, custody.Wish{
-		Room: c.appetite.Room, Free: h.free, KeepAll: c.appetite.KeepAll, Lean: h.Slow(), Partial: len(h.otherShares) > 0, Site: s.site(),
+		Room: max(0, c.appetite.Room-h.large.bytes), Free: h.free, KeepAll: c.appetite.KeepAll, Lean: h.Slow(), Partial: len(h.otherShares) > 0, Site: s.site(),
 	})
+	spare := s.planLarge(c, tally.Pages(), &plan)
+	plan.Keep = s.lessApart(plan.Keep)
+	plan.Release = s.lessApart(plan.Release).Union(spare)
 	h.duty = h.duty.Minus(plan.Release).Union(plan.Keep)
 	h.unconfirmed = h.unconfirmed.Union(plan.Keep)
 	h.trims = append(h.trims, plan.Trims...)
@@ -223,7 +229,17 @@ func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, w
 	h := c.holder
 	m := &wire.Plan{Keep: plan.Keep, Release: plan.Release, Trims: plan.Trims}
 	m.DropOthers = plan.DropOthers.Intersect(h.otherShares.Spans())
+	if len(h.large.otherShares) > 0 {
+		m.DropOthers = m.DropOthers.Union(h.large.otherShares.Spans().Intersect(s.largePositions()))
+	}
+	// A large body must be safe in its own right, whatever the page around it.
+	if apart := m.DropOthers.Intersect(s.stock.Apart().Union(h.large.otherShares.Spans())); len(apart) > 0 {
+		m.DropOthers = m.DropOthers.Minus(s.Unsafe(apart))
+	}
 	m.Forget = tally.Thick().Intersect(tally.Pages()[:window].Spans()).Intersect(h.Holdings.Index)
+	if !h.readsLarge() {
+		m.Forget = m.Forget.Union(plan.Release.Intersect(s.largePositions()))
+	}
 	if len(m.Keep)+len(m.Release)+len(m.Trims)+len(m.DropOthers)+len(m.Forget) > 0 {
 		s.send(c, m)
 	}
@@ -233,13 +249,14 @@ func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, w
 // that it has room for and has not had before, oldest first.
 func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan custody.Plan) (wanted []stock.Item) {
 	h := c.holder
-	room := c.appetite.Room - c.appetite.ShareBytes - plan.Owed - pages.Bytes(h.duty)
-	free := h.free + pages.Bytes(plan.Keep)
+	duty, whole := s.overApart(h.duty), s.overApart(h.Holdings.Whole)
+	room := c.appetite.Room - c.appetite.ShareBytes - plan.Owed - pages.Bytes(duty) - h.large.plainBytes
+	free := h.free + pages.Bytes(s.overApart(plan.Keep))
 	for i, page := range slices.Backward(pages) {
 		it := page.Item
 		want := !h.Holdings.Paged.Covers(it.Span)
-		if h.duty.Covers(it.Span) || h.mirror != nil {
-			lacked := it.Span.Len() - h.Holdings.Whole.Within(it.Span).Len()
+		if duty.Covers(it.Span) || h.mirror != nil {
+			lacked := it.Span.Len() - whole.Within(it.Span).Len()
 			want = (want || lacked > 0) && (h.mirror != nil || lacked == 0 || shareOf(it, lacked) <= free)
 		} else if room -= int64(it.Size); room < 0 || i < window {
 			continue
@@ -249,7 +266,7 @@ func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan c
 		}
 	}
 	slices.Reverse(wanted)
-	return wanted
+	return append(wanted, s.wantedLarge(h, room)...)
 }
 
 // partialPages is, for a mirror, the indexes and slices that it has not been sent on this connection.
@@ -262,7 +279,7 @@ func (s *Server) partialPages(h *holder) (items []stock.Item) {
 			continue
 		}
 		for _, it := range s.stock.InPage(page) {
-			if !isPage(it) && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
+			if !isPage(it) && !it.IsLarge() && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
 				h.given[it.Key], items = true, append(items, it)
 			}
 		}

@@ -48,6 +48,9 @@ type sharesHeld struct {
 type sealsListed struct {
 	sum   uint64
 	pages event.Spans
+	large event.Spans
+	// sinceReport is set until the phone next says what it holds.
+	sinceReport bool
 }
 
 func (s *Server) absentAfter() time.Duration {
@@ -109,11 +112,11 @@ func (s *Server) settledTest() func(stock.Item) bool {
 }
 
 func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
-	k := custody.Keeper{Duty: h.duty, Whole: h.Holdings.Whole.Minus(h.unconfirmed), Present: s.onShift(h)}
+	k := custody.Keeper{Duty: s.overApart(h.duty), Whole: s.overApart(h.Holdings.Whole.Minus(h.unconfirmed)), Present: s.onShift(h)}
 	if h.keepsAll {
 		k.Room = new(int64)
 	} else if h.room != 0 {
-		k.Room = new(h.room)
+		k.Room = new(max(0, h.room-h.large.bytes))
 	}
 	if h.doubts == 0 {
 		k.Shares = h.ownShares.After(h.trims)
@@ -134,10 +137,11 @@ func (s *Server) tally(pages custody.Pages, counts func(*holder) bool) *custody.
 }
 
 // tendShares is the shares' part in a census.
-func (s *Server) tendShares() *custody.Tally {
+func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	pages, _ := s.catalogue()
 	tally := s.tally(pages, s.reliedOn)
-	s.thick = tally.Thick()
+	album := s.album(s.reliedOn)
+	s.thick = s.lessApart(tally.Thick()).Union(album.Thick())
 	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
 	s.phonesFull = s.site().Codes() && s.noneToSpare()
 	s.measure(pages)
@@ -148,7 +152,7 @@ func (s *Server) tendShares() *custody.Tally {
 	}
 	heard, _ := s.answered(s.onShift)
 	s.shifts.Note(s.listened(), heard)
-	return tally
+	return tally, album
 }
 
 // safeInShares is those of some positions whose shares are thick. It tallies afresh only if the last census found any.
@@ -157,7 +161,7 @@ func (s *Server) safeInShares(set event.Spans) event.Spans {
 		return nil
 	}
 	pages, _ := s.catalogue()
-	s.thick = s.tally(pages, s.reliedOn).Thick()
+	s.thick = s.lessApart(s.tally(pages, s.reliedOn).Thick()).Union(s.album(s.reliedOn).Thick())
 	return set.Intersect(s.thick)
 }
 
@@ -166,14 +170,15 @@ func (s *Server) listSeals(c *session, tally *custody.Tally) {
 	h, pages := c.holder, tally.Pages()
 	unproved := c.listed.sum != tally.Seals() && !tally.Proves(h.ownShares)
 	gained := len(h.otherShares) > 0 && len(h.otherShares.Spans().Minus(c.listed.pages).Intersect(pages.Spans())) > 0
-	if !h.keeps() || !unproved && !gained {
+	if !h.keeps() || !unproved && !gained && !s.largeUnsorted(c) {
 		return
 	}
-	m := &wire.Seals{}
+	seals, large := s.largeSeals(h)
+	m := &wire.Seals{Seals: seals}
 	for _, page := range pages {
 		m.Seals = append(m.Seals, page.Seal)
 	}
-	c.listed = sealsListed{sum: tally.Seals(), pages: pages.Spans()}
+	c.listed = sealsListed{sum: tally.Seals(), pages: pages.Spans(), large: large, sinceReport: true}
 	s.deliver(c, routine, ready(m))
 }
 
@@ -234,7 +239,7 @@ func (s *Server) eraseRevoked() {
 		if len(s.void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.released)) == 0 {
 			continue
 		}
-		if safe := held.Minus(s.Unsafe(held)); len(safe.Minus(c.released)) > 0 {
+		if safe := held.Minus(s.Unsafe(held.Minus(s.onlyNames(h)))); len(safe.Minus(c.released)) > 0 {
 			c.released = c.released.Union(safe)
 			s.send(c, &wire.Erase{Release: safe})
 		}

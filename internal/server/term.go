@@ -39,7 +39,10 @@ type terms struct {
 	mustReload  bool
 }
 
-func (s *Server) signer() run.Signer { return run.Signer{Term: s.term, Secret: s.cfg.Identity.Secret} }
+// signer leaves large bodies in their pages where there is no custody, since only syncs then make copies.
+func (s *Server) signer() run.Signer {
+	return run.Signer{Term: s.term, Secret: s.cfg.Identity.Secret, HoldsApart: !s.cfg.NoCustody}
+}
 
 // expectedLines is how many the roll call waits for.
 func (s *Server) expectedLines() (n int) {

@@ -60,7 +60,7 @@ func (all Holdings) Spans() (spans event.Spans) {
 }
 
 // Valid reports whether a holding that may have come from anyone has a possible shape.
-func (h Holding) Valid() bool { return h.Layer <= Rest && h.Count > 0 && h.Count <= Half }
+func (h Holding) Valid() bool { return h.Layer <= Large && h.Count > 0 && h.Count <= Half }
 
 // Layer is the positions of which any symbol of one layer is held.
 func (all Holdings) Layer(layer Layer) (spans event.Spans) {
@@ -70,6 +70,18 @@ func (all Holdings) Layer(layer Layer) (spans event.Spans) {
 		}
 	}
 	return spans
+}
+
+// Split parts the shares of pages from those of large bodies.
+func (all Holdings) Split() (ofPages, ofLarge Holdings) {
+	for _, h := range all {
+		if h.Layer == Large {
+			ofLarge = append(ofLarge, h)
+		} else {
+			ofPages = append(ofPages, h)
+		}
+	}
+	return ofPages, ofLarge
 }
 
 // A Trim releases a phone from all but its first symbols of some blocks.

@@ -268,8 +268,13 @@ func (p *Pile) discard(g *gathered, h *heap, askAgain bool) {
 }
 
 // Clear drops the symbols of a page that has come whole.
-func (p *Pile) Clear(page event.Span) {
-	for _, layer := range Layers {
+func (p *Pile) Clear(page event.Span) { p.clear(page, Layers[:]...) }
+
+// ClearLarge drops those of its large bodies, once they have all come.
+func (p *Pile) ClearLarge(page event.Span) { p.clear(page, Large) }
+
+func (p *Pile) clear(page event.Span, layers ...Layer) {
+	for _, layer := range layers {
 		g := p.pages[pageLayer{page, layer}]
 		if g == nil || slices.ContainsFunc(g.heaps, func(h *heap) bool { return h.decoding }) {
 			continue

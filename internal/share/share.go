@@ -37,17 +37,25 @@ type Layer uint8
 const (
 	Essentials Layer = iota // the index and the essential bodies
 	Rest                    // the other bodies
+	Large                   // one large body that its page leaves out, as a run of its own
 )
 
-// Layers lists them.
+// LayerCount is how many there are.
+const LayerCount = Large + 1
+
+// Layers lists those of a page.
 var Layers = [...]Layer{Essentials, Rest}
 
 // Parts is what decoding the layer gives.
 func (l Layer) Parts() run.Parts {
-	if l == Essentials {
+	switch l {
+	case Essentials:
 		return run.Index | run.Essential
+	case Rest:
+		return run.Rest
+	default:
+		return run.Whole
 	}
-	return run.Rest
 }
 
 // A Block is one layer of one sealed run. A page that is sealed again has other bytes, and so other blocks.
@@ -80,7 +88,7 @@ type Share struct {
 // Valid reports whether a share that may have come from anyone has a possible shape.
 func (s *Share) Valid() bool {
 	span := s.Block.Span
-	if !span.Valid() || !span.Page().Covers(span) || s.Block.Layer > Rest {
+	if !span.Valid() || !span.Page().Covers(span) || s.Block.Layer > Large {
 		return false
 	}
 	return s.Width > 0 && len(s.Symbols)%s.Width == 0 && s.Count() > 0 && s.Count() <= Half

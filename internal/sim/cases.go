@@ -17,12 +17,15 @@ const (
 	PromiseChecked  Case = "a promise of two or more phones was checked"
 	StandbyCalled   Case = "a standby took over"
 	PhoneRetired    Case = "a phone retired, and deleted its store"
+	HeldApart       Case = "a page left out a large body"
+	LargeCoded      Case = "a large body was coded"
+	CrowdedOut      Case = "a large body had no room"
 )
 
 // Cases lists them.
 var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
-	StandbyCalled, PhoneRetired,
+	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -97,6 +97,10 @@ func (d *disk) Put(key string, value []byte) {
 		lib.byValue[string(value)], lib.seals = entries, append(lib.seals, r.Seal)
 		if r.Parts().Has(run.Whole) {
 			lib.whole[r.Seal.ID()] = r
+			d.world.record.Sealed(r.Seal.ID(), entries)
+		}
+		if len(r.Omitted()) > 0 {
+			d.world.reach(HeldApart)
 		}
 	}
 	lib.byKey[key] = entries

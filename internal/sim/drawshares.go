@@ -10,6 +10,8 @@ var shareFaults = []func(*author){
 	(*author).fillPages,
 	(*author).fillPages,
 	(*author).shifts,
+	(*author).album,
+	(*author).album,
 	(*author).shrinkingBudgets,
 	(*author).leavers,
 	(*author).squeezeAll,
@@ -62,6 +64,16 @@ func (a *author) syncs(phones string, count int) {
 func (a *author) halves() (first, second string) {
 	cut := 1 + a.IntN(a.phones-1)
 	return fmt.Sprintf("0-%d", cut-1), fmt.Sprintf("%d-%d", cut, a.phones-1)
+}
+
+// album puts large bodies among the other writes of a page or two, often with room for only some of them.
+func (a *author) album() {
+	a.say("retention %s budget=%d", pick(a, "all", "all", a.some()), pick(a, 120_000, 200_000, 400_000))
+	for range 1 + a.IntN(3) {
+		a.say("write %d n=%d bytes=%d", a.one(), pick(a, 1, 1, 2, 9), pick(a, 33_000, 40_000))
+		a.say("write %d n=%d bytes=1500", a.one(), pick(a, 1, 3, 6))
+	}
+	a.syncs("all", a.IntN(5))
 }
 
 // shifts has two groups take turns, so that pages close while some of the counted phones are away.

@@ -19,6 +19,7 @@ type care struct{}
 func (care) NewJudge() census.Judge                   { return care{} }
 func (care) Kinship(entity event.Entity) event.Entity { return entity }
 func (care) Routine(string) bool                      { return true }
+func (care) Attachment(string) bool                   { return false }
 func (care) Meet(event.Entity)                        {}
 
 func (care) Use(entity event.Entity, _ census.History) (use census.Use, err error) {

@@ -70,6 +70,9 @@ func (w *World) checkPromises() {
 func (l *leader) checkPromise() error {
 	w, stated := l.world, l.core.Exposure()
 	l.fed()
+	if stated.Large.Waiting > 0 {
+		w.reach(CrowdedOut)
+	}
 	if stated.PhonesNeeded == 0 {
 		return nil
 	}

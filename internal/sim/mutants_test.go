@@ -117,6 +117,9 @@ var mutants = []struct {
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"custody/promise.go", "return i + 1", "return max(1, i)"}}},
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"custody/promise.go", "c.NeverFreshest = true", ""}}},
 	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
+	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"server/apart.go", "return set.Minus(apart)", "return set"}}},
+	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
+	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"server/library.go", "need = need.Intersect(l.s.large.coded)", "need = nil"}}},
 	{"a seal is not checked", check.ErrStranger, []edit{
 		{"run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
 	}},

@@ -147,7 +147,10 @@ func (d *device) forge(line) {
 	runs := stock.Open(d.disk.Store)
 	if items := runs.Items(); len(items) > 0 {
 		it := items[w.dice.IntN(len(items))]
-		if entries := slices.Clone(w.library.byKey[it.Key]); len(entries) > 0 && it.Parts.Has(run.Whole) {
+		if entries := slices.Clone(w.library.byKey[it.Key]); len(entries) > 0 && entries[0].Body != nil && it.Parts.Has(run.Whole) {
+			if n := slices.IndexFunc(entries[1:], func(e event.Entry) bool { return e.Body == nil }); n >= 0 {
+				entries = entries[:n+1] // it cannot seal a large body that its page leaves out
+			}
 			entries[0].Body = []byte(`{"forged":true}`)
 			forged := run.Signer{Term: it.Signer, Secret: must(trust.NewSecret(w.keys))}.Seal(entries, run.Page, codec.Best)
 			w.harmed, w.library.forged[forged.Seal.ID()] = true, true

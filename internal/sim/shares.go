@@ -61,9 +61,13 @@ func sound(s share.Share, coder *share.Coder, of event.PhoneID, doubted bool) bo
 // noteShare records which of the cases that shares add a story has come to.
 func (d *disk) noteShare(key string) {
 	it, w := d.world.library.shares[key], d.world
+	if it.Block.Layer == share.Large {
+		w.reach(LargeCoded)
+		return
+	}
 	w.reach(PageCoded)
 	for block := range w.library.coders {
-		if block.Seal != it.Block.Seal && block.Span.Page() == it.Block.Span.Page() {
+		if block.Layer != share.Large && block.Seal != it.Block.Seal && block.Span.Page() == it.Block.Span.Page() {
 			w.reach(SealedTwice)
 		}
 	}

@@ -37,8 +37,18 @@ func keyOf(r *run.Run) string {
 	if r.Slice != nil {
 		sum := sha256.Sum256(pack.Encode(r.Slice))
 		key = append(key, sum[:8]...)
+	} else if r.Parts().Has(run.Whole) {
+		for _, place := range r.Omitted() {
+			key = binary.BigEndian.AppendUint16(key, place)
+		}
 	}
 	return string(key)
+}
+
+// ItemOf describes a run, but for its size.
+func ItemOf(r run.Run) Item {
+	it, _ := itemOf(keyOf(&r), 0)
+	return it
 }
 
 // IsKey reports whether a store's key is that of a run.
@@ -60,13 +70,21 @@ func (it Item) replaces(other Item) bool {
 	switch {
 	case !it.Span.Covers(other.Span):
 		return false
+	case other.IsLarge():
+		return it.IsLarge()
 	case it.Parts.Has(run.Whole):
-		return it.Parts.Has(other.Parts & run.Paged)
+		return it.Parts.Has(other.Parts&run.Paged) && !other.mayFill(it)
 	case other.Parts.Has(run.Sliced):
 		return it.Key == other.Key
 	default:
 		return it.Seal == other.Seal && it.Parts.Has(other.Parts)
 	}
+}
+
+// mayFill reports whether the item may have a body that a whole page leaves out.
+func (it Item) mayFill(page Item) bool {
+	slice := it.Parts.Has(run.Sliced) && it.Seal != page.Seal
+	return (slice || it.Parts.Has(run.Whole)) && it.CarriesAny(page.Omitted())
 }
 
 // Holdings is what a set of runs holds, by position.
@@ -81,8 +99,17 @@ type Holdings struct {
 
 // Sum adds up items, which must be in order.
 func Sum(items []Item) (h Holdings) {
+	var carried []event.Span // by the pages that leave bodies out, whose stretches need not come in order
 	for _, it := range items {
-		h.each(it.Parts, func(set *event.Spans) { *set = set.Extend(it.Span) })
+		parts := it.Parts
+		if parts.Has(run.Whole | run.Paged | run.Apart) {
+			carried = append(carried, it.Carries()...)
+			parts &^= run.Rest
+		}
+		h.each(parts, func(set *event.Spans) { *set = set.Extend(it.Span) })
+	}
+	if len(carried) > 0 {
+		h.Whole = h.Whole.Union(event.SpansOf(carried...))
 	}
 	return h
 }

@@ -24,6 +24,7 @@ type Stock struct {
 	suspended []Item
 	// So are withheld ones.
 	withheld []Item
+	apart    apart
 
 	// items and holdings are cached until the next change.
 	items    []Item
@@ -54,6 +55,7 @@ func (s *Stock) changed(it Item, sign int) {
 	s.bytes, s.count = s.bytes+int64(sign*it.Size), s.count+sign
 	s.reach[it.Span.Page()] = max(s.reach[it.Span.Page()], it.Span.To)
 	s.items, s.holdings = nil, nil
+	s.apart.changed(it, sign)
 	s.version++
 }
 
@@ -93,7 +95,7 @@ func (s *Stock) Add(r run.Run) (Item, bool, error) {
 	if r.Parts().Has(run.Whole) {
 		r = r.Only(run.Whole)
 	}
-	added, _ := itemOf(keyOf(&r), 0)
+	added := ItemOf(r)
 	if i := slices.IndexFunc(rivals, func(it Item) bool { return it.replaces(added) }); i >= 0 {
 		return rivals[i], false, nil
 	}

@@ -56,6 +56,10 @@ func (p *progress) covers(it stock.Item) bool {
 }
 
 func (p *progress) add(it stock.Item) {
+	// A large body that is held apart is named here, and so its chart shows that it lacks it. No other chart is behind.
+	if it.Parts.Has(run.Apart) && !it.Parts.Has(run.Paged) {
+		it.Parts |= run.Whole
+	}
 	p.Held = p.Held.With(it.Span, it.Parts)
 	if it.Parts.Has(run.Sliced) {
 		p.Slices[hex.EncodeToString([]byte(it.Key))] = it.Span

@@ -15,7 +15,7 @@ import (
 	"lifeboat/internal/event"
 )
 
-// recentS is how far back every body counts as an essential.
+// recentS is how far back every body but a large one counts as an essential.
 const recentS = 4 * 3600
 
 // A Reading is one answer from the server, with what the drill measured at that time.
@@ -68,7 +68,7 @@ type Gauge struct {
 // New makes a gauge of what the phones hold. t is about now.
 func New(book *logbook.Book, t float64, phones []Phone) *Gauge {
 	g := &Gauge{
-		book: book, recent: book.Positions(t - recentS), accounts: map[int]*account{}, excused: map[int]bool{},
+		book: book, recent: book.Positions(t - recentS).Minus(book.Large()), accounts: map[int]*account{}, excused: map[int]bool{},
 		charts: chartsInUse(book, t), opened: logbook.Never,
 	}
 	for _, p := range phones {

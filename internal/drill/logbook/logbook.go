@@ -24,6 +24,7 @@ type Write struct {
 	Bytes     int32 // of the line, with its end
 	Patient   int32 // its place in the book's patients, from 1; 0 if it names none
 	Essential bool
+	Large     bool // its body is one that pages leave out
 	SetAside  bool
 	Timed     bool // it was made in real time, on an awake phone that is not slow
 	Position  event.Position
@@ -51,7 +52,10 @@ type Sample struct {
 	Entity event.Entity
 }
 
-const maxSamples = 4096
+const (
+	maxSamples = 4096
+	largeBody  = 32 << 10
+)
 
 // contents is what a book saves.
 type contents struct {
@@ -61,6 +65,7 @@ type contents struct {
 	Written  int
 	Skipped  int // lines whose phone was gone or switched off
 	Refused  int
+	LargeAt  event.Spans // every position that a large write is known to have
 }
 
 // A Book is safe for concurrent use.
@@ -99,7 +104,8 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 	boot.Writes = append(boot.Writes, Write{
 		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed,
 		Patient: b.patientOf(e), Essential: slices.Contains(clinic.EssentialKinds, e.Write.Kind),
-		Due: e.T, Local: Never, Stamped: Never, Safe: Never,
+		Large: len(e.Write.Body) >= largeBody && !slices.Contains(clinic.EssentialKinds, e.Write.Kind),
+		Due:   e.T, Local: Never, Stamped: Never, Safe: Never,
 	})
 	b.Written++
 	b.sample(Sample{ID: id, Entity: e.Write.Entities[0]})
@@ -125,7 +131,25 @@ func (b *Book) Skip(lines int) {
 func (b *Book) Saw(phone int, p event.Position) { b.Judge.Saw(phone, p) }
 
 // Indexed notes that an entry on some phone's disk puts this event at this position.
-func (b *Book) Indexed(p event.Position, id event.ID) { b.Judge.Indexed(p, id) }
+func (b *Book) Indexed(p event.Position, id event.ID) {
+	b.Judge.Indexed(p, id)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.placed(b.find(id), p)
+}
+
+func (b *Book) placed(w *Write, p event.Position) {
+	if w != nil && w.Large && p.Term != 0 && !b.LargeAt.Has(p) {
+		b.LargeAt = b.LargeAt.Union(event.Spans{p.Span()})
+	}
+}
+
+// Large is the positions of the large writes, as far as receipts and indexes have shown them.
+func (b *Book) Large() event.Spans {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.LargeAt
+}
 
 // Told notes what a phone showed its user at time t.
 func (b *Book) Told(t float64, notices []phone.Notice) {
@@ -135,6 +159,7 @@ func (b *Book) Told(t float64, notices []phone.Notice) {
 		b.Judge.Told(n.ID, n.State, n.Position)
 		if w := b.find(n.ID); w != nil {
 			w.reach(n, max(t, w.Due))
+			b.placed(w, n.Position)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (b *Book) InCare(since float64) map[event.Entity][]event.ID {
 	charts := map[event.Entity][]event.ID{}
 	b.Each(func(boot *Boot) {
 		for i, w := range boot.Writes {
-			if w.Patient == 0 || !w.Essential && w.Due < since {
+			if w.Patient == 0 || w.Large || !w.Essential && w.Due < since {
 				continue
 			}
 			if p := &b.Patients[w.Patient-1]; !p.Discharged {

@@ -22,6 +22,8 @@ type Holding struct {
 	// Shares is the symbols that it has, in order. They were made for Enrolment. A clone has the same ones over again.
 	Shares    []share.Item
 	Enrolment event.PhoneID
+	// Large is the site's large bodies, which the shares of a page do not return.
+	Large event.Spans
 }
 
 // A Yield is positions that can be recovered, in each of three degrees. Each includes the next.
@@ -52,7 +54,8 @@ func Recover(phones []Holding, losses int) Yield {
 func (h Holding) Part(of Yield) Yield {
 	own := h.plain()
 	coded := h.Coded()
-	own = Yield{Index: own.Index.Union(coded), Essential: own.Essential.Union(coded), Bodies: own.Bodies.Union(coded)}
+	bodies := coded.Minus(h.Large).Union(share.Sum(h.Shares).Layer(share.Large))
+	own = Yield{Index: own.Index.Union(coded), Essential: own.Essential.Union(coded), Bodies: own.Bodies.Union(bodies)}
 	return Yield{Index: own.Index.Intersect(of.Index), Essential: own.Essential.Intersect(of.Essential), Bodies: own.Bodies.Intersect(of.Bodies)}
 }
 

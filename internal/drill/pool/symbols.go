@@ -19,6 +19,8 @@ func (h Holding) Coded() (spans event.Spans) {
 type sealed struct {
 	span event.Span
 	seal uint64
+	// large is set for one large body. It is a single block, which counts here as both of a page's.
+	large bool
 }
 
 // counts is how many symbols of each layer each enrolment has, by its place among the phones.
@@ -27,6 +29,7 @@ type counts [len(share.Layers)][]uint8
 // coded is the symbols that some phones have between them.
 type coded struct {
 	pages map[sealed]*counts
+	large event.Spans
 	place []int // by phone: that of the first phone with its enrolment
 }
 
@@ -39,14 +42,19 @@ func codedPages(phones []Holding) coded {
 		}
 		place := first[h.Enrolment]
 		c.place = append(c.place, place)
+		c.large = c.large.Union(h.Large)
 		for _, it := range h.Shares {
-			key := sealed{it.Block.Span, it.Block.Seal}
+			key := sealed{it.Block.Span, it.Block.Seal, it.Block.Layer == share.Large}
 			page := c.pages[key]
 			if page == nil {
 				page = &counts{make([]uint8, len(phones)), make([]uint8, len(phones))}
 				c.pages[key] = page
 			}
-			page[it.Block.Layer][place] = max(page[it.Block.Layer][place], uint8(it.Count))
+			for _, layer := range share.Layers {
+				if key.large || layer == it.Block.Layer {
+					page[layer][place] = max(page[layer][place], uint8(it.Count))
+				}
+			}
 		}
 	}
 	return c
@@ -79,8 +87,12 @@ func (c coded) addTo(plain []event.Spans, upTo share.Layer, losses int) event.Sp
 	found := inMoreThan(losses, plain)
 	var decoded []event.Span
 	for key, page := range c.pages {
+		var leftOut event.Spans
+		if upTo == share.Rest && !key.large {
+			leftOut = c.large
+		}
 		if page.decodes(upTo, nil, losses) {
-			decoded = append(decoded, key.span)
+			decoded = append(decoded, event.Spans{key.span}.Minus(leftOut)...)
 			continue
 		}
 		if losses == 0 || found.Covers(key.span) {
@@ -95,7 +107,7 @@ func (c coded) addTo(plain []event.Spans, upTo share.Layer, losses int) event.Sp
 				}
 			}
 			if len(holders) <= losses && page.decodes(upTo, holders, losses-len(holders)) {
-				decoded = append(decoded, stretch)
+				decoded = append(decoded, event.Spans{stretch}.Minus(leftOut)...)
 			}
 		}
 	}

@@ -106,6 +106,9 @@ func (s *Stage) Ending(ctx context.Context, last *Server) (judge.Ending, error) 
 		ending.Disks = append(ending.Disks, judge.Disk{Phone: p.N, Reachable: p.Reaches(last), Holding: held[p.N]})
 	}
 	s.decodeShares(held, named)
+	for i := range ending.Disks {
+		ending.Disks[i].Large = s.Site.Book.Large() // the indexes may have shown more
+	}
 	return ending, err
 }
 

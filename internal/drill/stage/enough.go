@@ -75,7 +75,7 @@ func (s *Stage) TryPromise(of *Server) (draws int) {
 	}
 	stamped := s.Site.Book.StampedBefore(word.synced)
 	for i := range word.phones {
-		word.phones[i].Owed = stamped[word.synced[i]].Intersect(word.held)
+		word.phones[i].Owed = stamped[word.synced[i]].Intersect(word.held).Minus(s.Site.Book.Large()) // the promise leaves them apart
 	}
 	promise := judge.Promise{Needed: word.PhonesNeeded, NeededForEssentials: word.PhonesNeededForEssentials, Phones: word.phones}
 	broken, draws := promise.Try(rand.New(rand.NewPCG(s.Scenario.Seed, judge.Draws)))

@@ -97,6 +97,7 @@ func (s *Stage) holdings(counts func(*Phone) bool) []pool.Holding {
 	held := make([]pool.Holding, len(s.Phones))
 	_ = each(s.Phones, func(p *Phone) error { // it cannot fail
 		held[p.N] = p.Holding(whole)
+		held[p.N].Large = s.Site.Book.Large()
 		return nil
 	})
 	return held

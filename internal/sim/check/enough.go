@@ -8,6 +8,9 @@ import (
 	"lifeboat/internal/share"
 )
 
+// largeBody is the size from which the promise leaves out a body that is not essential.
+const largeBody = 32 << 10
+
 // A Sync is a phone's last complete one. It was of all that a server's disk had had since before some time.
 type Sync struct {
 	With *Disk
@@ -36,8 +39,12 @@ func (r *Record) Kept(p Promise) (owed int, err error) {
 		if p.By.copies[w] == nil || slices.ContainsFunc(w.stamps, p.Void.Has) {
 			continue
 		}
+		essential := len(w.stamps) > 0 && event.NewReader(r.heads[w.stamps[0]]).Entry().Essential
+		if !essential && len(w.Body) >= largeBody {
+			continue
+		}
 		needed := p.Needed
-		if len(w.stamps) > 0 && event.NewReader(r.heads[w.stamps[0]]).Entry().Essential && p.NeededForEssentials > 0 {
+		if essential && p.NeededForEssentials > 0 {
 			needed = p.NeededForEssentials
 		}
 		var lacking, fresh []*Disk // those with no plain copy; and of them, those that have synced since it was stamped

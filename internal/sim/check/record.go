@@ -33,6 +33,7 @@ type Record struct {
 	expected map[string]event.Event
 	disks    []*Disk
 	blocks   map[event.Span][]share.Block // by page: all that any phone has had symbols of
+	leftOut  map[uint64]event.Spans       // by seal: the entries that a whole run has no body for
 	broken   error
 }
 
@@ -56,7 +57,7 @@ type write struct {
 func New(now func() time.Duration) *Record {
 	return &Record{
 		now: now, writes: map[event.ID]*write{}, stamps: map[event.Position]*write{}, heads: map[event.Position][]byte{},
-		expected: map[string]event.Event{}, blocks: map[event.Span][]share.Block{},
+		expected: map[string]event.Event{}, blocks: map[event.Span][]share.Block{}, leftOut: map[uint64]event.Spans{},
 	}
 }
 

@@ -107,16 +107,27 @@ func (t tally) without(lost []event.PhoneID, largest int) (symbols int) {
 	return symbols
 }
 
+// Sealed notes what a whole run decodes to. Its symbols cannot return a body that it leaves out.
+func (r *Record) Sealed(seal uint64, entries []event.Entry) {
+	var leftOut event.Spans
+	for i := range entries {
+		if entries[i].Body == nil {
+			leftOut = leftOut.Extend(entries[i].Position.Span())
+		}
+	}
+	r.leftOut[seal] = leftOut
+}
+
 // codings lists the ways in which symbols could return a write's body from a position outside a set. Each is the
 // blocks that must all decode.
 func (r *Record) codings(w *write, outside event.Spans) (ways [][]share.Block) {
 	for _, at := range w.stamps {
 		for _, block := range r.blocks[at.Page()] {
-			if block.Layer != share.Essentials || !block.Span.Covers(at.Span()) || outside.Overlaps(block.Span) {
+			if block.Layer == share.Rest || !block.Span.Covers(at.Span()) || outside.Overlaps(block.Span) || r.leftOut[block.Seal].Has(at) {
 				continue
 			}
 			way := []share.Block{block}
-			if !event.NewReader(r.heads[at]).Entry().Essential {
+			if block.Layer == share.Essentials && !event.NewReader(r.heads[at]).Entry().Essential {
 				way = append(way, share.Block{Span: block.Span, Seal: block.Seal, Layer: share.Rest})
 			}
 			ways = append(ways, way)
@@ -168,7 +179,7 @@ func (r *Record) codedIndex(disks []*Disk) event.Spans {
 	var spans []event.Span
 	for _, blocks := range r.blocks {
 		for _, block := range blocks {
-			if block.Layer == share.Essentials && tallyOf(block, disks, forever).without(nil, 0) >= share.Enough {
+			if block.Layer != share.Rest && tallyOf(block, disks, forever).without(nil, 0) >= share.Enough {
 				spans = append(spans, block.Span)
 			}
 		}

@@ -12,6 +12,7 @@ import { count, day, duration, moment, number } from "../words.js";
 export const readinessCards = (status, exposure) => [
   (exposure.phones_needed > 0 || exposure.warnings.length > 0) && promise(exposure),
   exposure.room && room(exposure.room, exposure.room_until),
+  exposure.large_bodies && photos(exposure.large_bodies),
   loss(exposure),
   replacement(status),
   exposure.ages.length > 0 && copies(exposure),
@@ -85,6 +86,24 @@ function room({ history_bytes, capacity_bytes, warning }, until) {
     warning ? h("p", { class: "problem" }, warning) : null,
   );
 }
+
+/** @param {number} bytes */
+const megabytes = (bytes) => `${number(Math.round(bytes / 1e6))} MB`;
+
+/** @param {NonNullable<Exposure["large_bodies"]>} large */
+const photos = ({ kept_bytes, left_bytes, bytes_per_day, waiting, add_bytes }) =>
+  card(
+    "Room for photos",
+    h(
+      "p",
+      {},
+      waiting > 0
+        ? say("bad", `No room for ${count(waiting, "photo")}`)
+        : say(add_bytes > 0 ? "warn" : "good", `Room for ${megabytes(left_bytes)} more`),
+      `. The phones keep ${megabytes(kept_bytes)}, and ${megabytes(bytes_per_day)} came in the last day.`,
+    ),
+    h("p", { class: "quiet" }, "In a rebuild, photos and other large records come last, and need more phones."),
+  );
 
 /** @param {string} upTo A Go duration such as 4h0m0s, or nothing for the oldest. */
 function age(upTo) {
