@@ -92,7 +92,13 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 		if level == run.Sliced {
 			return c.sliceFor(w, need, coming)
 		}
-		h := c.best(w.holders, func(h *Holder) int { return h.offer(need, level).Len() })
+		h := c.best(w.holders, func(h *Holder) int {
+			gain := 2 * h.offer(need, level).Len()
+			if gain > 0 && h == c.cut[w.page] {
+				gain++
+			}
+			return gain
+		})
 		if h == nil {
 			continue
 		}

@@ -79,7 +79,8 @@ type Outcome int
 const (
 	Delivered Outcome = iota // something new came
 	Useless                  // the holder had nothing new, or sent something forged
-	Abandoned                // the holder stalled, left or proved slow, or another finished first
+	Abandoned                // nothing of use came before the holder stopped, or another finished first
+	Cut                      // the holder stalled, left or proved slow, with some of its answer sent
 )
 
 const (
@@ -96,10 +97,12 @@ const (
 
 // A Planner is the wants, and the pieces that are on their way.
 type Planner struct {
-	library   Library
-	holders   []*Holder // those that were ready at the last survey
-	queue     []*want   // the most urgent first
-	coming    map[event.Span][]Piece
+	library Library
+	holders []*Holder // those that were ready at the last survey
+	queue   []*want   // the most urgent first
+	coming  map[event.Span][]Piece
+	// cut is the holder that was first cut off in each page. Another may keep the page as other bytes, and start again.
+	cut       map[event.Span]*Holder
 	recent    []*Holder
 	turn      int // spreads requests among holders that are equally good
 	shortfall int
@@ -110,7 +113,7 @@ type Planner struct {
 
 // New makes a planner with nothing to do.
 func New(library Library) *Planner {
-	return &Planner{library: library, coming: map[event.Span][]Piece{}}
+	return &Planner{library: library, coming: map[event.Span][]Piece{}, cut: map[event.Span]*Holder{}}
 }
 
 // Next is the most urgent piece that a holder is free to send. Until the roll is settled, which is when most phones have
@@ -190,6 +193,11 @@ func (p *Planner) Done(piece Piece, outcome Outcome) {
 	}
 	if piece.Level == run.Sliced {
 		p.slicing--
+	}
+	if outcome == Cut && p.cut[page] == nil {
+		p.cut[page] = piece.Holder
+	} else if outcome == Delivered {
+		delete(p.cut, page)
 	}
 	piece.Holder.finished(piece, outcome)
 	p.Review(page)

@@ -248,6 +248,9 @@ func (s *Server) endUpload(u *upload, outcome planner.Outcome) {
 		}
 		s.answers.Close(s.now.Mono, u.answer)
 		s.noteBegun(u)
+		if !u.answer.Complete() {
+			outcome = planner.Cut
+		}
 	}
 	if u.piece.Holder != nil {
 		s.planner.Done(u.piece, outcome)
