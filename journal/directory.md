@@ -37,7 +37,8 @@ One run each, on 12 cores that were shared (load 30 to 90 on 32), while other wo
 
 | Case | Charts in use | Note |
 | --- | --- | --- |
-| Ten days, with the directory stuck at its first 32 pages | 34.9 s | The fault below; so this is about what serving early gives alone |
+| Ten days, with the directory stuck at its first 32 pages | 34.9 s | A fault, below |
+| Ten days, with the directory not consulted | 22.0 s | The same build and site as the 12.4 s below |
 | Ten days | 14.1 s; 12.4 s | The second reads blood units at a glance. Parts: 193 + 161 KB, back 0.8 to 1 s after the term opens. |
 | `ridgeback-wifi` | 13.0, 19.6 and 20.5 s; 12.9 s | The last with the glance. Parts: 59 + 242 KB, 1.0% of what is fetched. |
 | `ridgeback-sd-card` | 10.5 s | |
