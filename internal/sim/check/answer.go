@@ -26,17 +26,24 @@ func Same(a, b Answer) error {
 }
 
 // SameOutside checks that a second server has all the events of a first, and no others but at some positions.
-// If it has no others, the two must be the Same.
+// One of those may be the first stamp of an event that the first server has at a second. If it has none, the two
+// must be the Same.
 func SameOutside(first, second Answer, doubtful event.Spans) error {
-	had := map[event.ID]bool{}
+	had := map[event.Position]bool{}
 	for i := range first.History {
-		had[first.History[i].ID] = true
+		had[first.History[i].Position] = true
 	}
-	shared := slices.DeleteFunc(slices.Clone(second.History), func(e event.Entry) bool { return !had[e.ID] && doubtful.Has(e.Position) })
-	if len(shared) == len(second.History) {
+	gained := map[event.ID]bool{}
+	for _, e := range second.History {
+		if !had[e.Position] && doubtful.Has(e.Position) {
+			gained[e.ID] = true
+		}
+	}
+	if len(gained) == 0 {
 		return Same(first, second)
 	}
-	return sameEntries(first.History, shared)
+	isGained := func(e event.Entry) bool { return gained[e.ID] }
+	return sameEntries(slices.DeleteFunc(slices.Clone(first.History), isGained), slices.DeleteFunc(slices.Clone(second.History), isGained))
 }
 
 // ChartOf checks that a chart, less its holes, is its entity's share of the history.
