@@ -24,10 +24,10 @@ symbols each is 2.8 times the photo, hardly less than three copies. What coding 
 | Run | Result |
 | --- | --- |
 | Drill: 180 phones of 64 MB in shifts, 3 days, 300 photos a day, seed 77 | k = 5 on 100 draws. 99.9% of entries were back 19 s after the server started. The 70 night phones returned every photo, as they woke, in 222 s. |
-| The planner with no bytes, with photos filling their part of each phone | k = 5, 5 and 17 at 3 days, 2 weeks and 6 weeks. Without photos, 5, 5 and 13. No drill was run at 2 or 6 weeks. |
+| The planner with no bytes, with photos filling their part of each phone | k = 5, 5 and 17 at 3 days, 2 weeks and 6 weeks. Without photos, 5, 5 and 13. No drill was run at 2 or 6 weeks, and the one above was of an early build, before most of the mends below. |
 | Drill: 40 phones of 16 MB, 2 days, 294 photos, seed 79 | 232 photos never became safe, and every other write did. k = 5. Charts in use after 4.0 s, everything after 16.4 s. |
 | 2,800 fresh schedules | None broke a promise. In 404 a page left out a body. |
-| 1,500 and 1,000 more, built with 1,800 bytes as large and 3 to a run | In 1,612 a page left out a body. The first broke nothing; the second found the last fault below. |
+| 3,500 more, built with 1,800 bytes as large and 3 to a run | In about two in three a page left out a body. One batch of 1,000 found the last fault below; the others broke nothing. |
 
 **The page's limit of 24 MiB** still counts photos, since a page is read whole into memory. At 300 a day and 400,000 other entries, three days stayed in one term, and all 73 pages were full.
 At a quiet site the term would end at every 60 photos or so.
@@ -41,6 +41,7 @@ At a quiet site the term would end at every 60 photos or so.
 - A full site traded copies for shares two at a time, 877 kB in three idle minutes for six phones. No new photo is now coded while any waits.
 - Waiting photos sat in outboxes, and charts waited for outboxes: 84 s in a drill with 290 MB of photos. A chart no longer waits for writes that are in pages.
 - Five weeks of waiting photos would be 24 MB in each outbox, half of a phone's room. Once stamped they are outside the budget.
+- Photos were left out of `room on phones`, which then said 0% of phones that were a third full.
 - A page that was only partly coded was planned as a tail, so nothing asked for its essentials: 23 of 1,000 schedules, and none once that was mended.
 
 ## What is left

@@ -43,7 +43,7 @@ func TestStatusAndMetricsShowHowFullThePhonesAre(t *testing.T) {
 	}
 	token := strings.TrimSpace(run(t, "token", "--data", s.dir, "--name", "monitor", "--role", "monitor"))
 	used, random := regexp.MustCompile(`room on phones +(\d+)% used`), rand.NewChaCha8([32]byte{1})
-	for _, c := range []struct{ scans, least, most int }{{2, 10, 49}, {2, 50, 99}} {
+	for _, c := range []struct{ scans, least, most int }{{4, 10, 49}, {4, 50, 99}} {
 		for range c.scans {
 			scan := make([]byte, 50_000)
 			_, _ = random.Read(scan)

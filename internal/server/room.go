@@ -16,7 +16,7 @@ const (
 
 // Room is how near the phones are to having no room to keep the history safe, when writes stop becoming safe.
 type Room struct {
-	History  int64  `json:"history_bytes"` // in pages, and in the one that is being filled
+	History  int64  `json:"history_bytes"` // in pages, in the one that is being filled, and in the large bodies that have room
 	Capacity int64  `json:"capacity_bytes"`
 	Warning  string `json:"warning,omitempty"` // from half full
 }
@@ -25,7 +25,7 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 	var rooms []int64
 	for _, h := range s.holders {
 		if s.reliedOn(h) && h.room != 0 {
-			rooms = append(rooms, max(0, h.room-h.large.bytes))
+			rooms = append(rooms, h.room)
 		}
 	}
 	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || len(rooms) <= s.site().Unheard || s.cfg.NoCustody {
@@ -35,6 +35,11 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 	filling, _ := s.ledger.Filling()
 	for _, it := range s.stock.InPage(filling) {
 		if !it.IsLarge() {
+			r.History += int64(it.Size)
+		}
+	}
+	for _, it := range s.stock.Large() {
+		if !s.large.crowdedOut.Covers(it.Span) {
 			r.History += int64(it.Size)
 		}
 	}
