@@ -32,6 +32,7 @@ const (
 type Link struct {
 	cost     float64       // nanoseconds a byte, or zero
 	trip     time.Duration // the shortest round trip on its present connection
+	timed    time.Duration // when its speed was last measured
 	heard    time.Duration // when it last sent anything
 	inFlight int           // requests
 	queued   bool          // its last request met a long queue, so its access point has more than it needs
@@ -52,6 +53,7 @@ func (p *Pacer) measure(l *Link, bytes int, spread time.Duration) {
 	if bytes < leastTimed {
 		return
 	}
+	l.timed = p.arrived
 	senders := p.senders()
 	cost := p.costOf(l, bytes, spread, float64(senders))
 	weight := min(max(float64(bytes)/remembered, 0.3), 1)
@@ -115,7 +117,7 @@ func (l *Link) Far() bool { return l.Measured() && l.trip > farTrip }
 // Airtime is how long so many bytes would hold the channel on their way to or from a phone.
 func (p *Pacer) Airtime(l *Link, bytes int) time.Duration {
 	const turn = 250 * time.Microsecond
-	cost := p.good
+	cost := p.usualCost(l)
 	if !l.Measured() {
 		cost = 2 * cmp.Or(p.good, ample) // it may be slow
 	} else if p.Slow(l) {
@@ -123,6 +125,10 @@ func (p *Pacer) Airtime(l *Link, bytes int) time.Duration {
 	}
 	return turn + time.Duration(cost*float64(bytes))
 }
+
+// usualCost is what a byte is taken to cost on a link that is not slow. Small differences from the best phone are
+// mostly other senders' turns, and are ignored. A large one is another access point, or a channel that has slowed.
+func (p *Pacer) usualCost(l *Link) float64 { return max(p.good, l.cost/2) }
 
 // Promising reports whether a phone that has not been timed is worth trying before those that have. Where most phones
 // are slow, the few fast ones have to be looked for.

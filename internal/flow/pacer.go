@@ -24,6 +24,9 @@ const (
 	leastRequest = 4 << 10
 	mostRequest  = 256 << 10
 
+	// A phone may have moved since it was timed, so its first request after this long is a modest one.
+	trustedFor   = time.Second
+	staleRequest = 24 << 10
 	// A slow phone sends each packet in a turn of its own, so its requests fill whole packets, with their framing.
 	weakPackets = 3
 	framing     = 200
@@ -124,7 +127,11 @@ func (p *Pacer) Size(l *Link) int {
 		packets := max(int(float64(slowQuantum)/l.cost)/packet, weakPackets)
 		return packets*packet - framing
 	}
-	return min(max(int(float64(quantum)/p.good), leastRequest), mostRequest)
+	most := mostRequest
+	if max(p.asked, p.arrived)-l.timed > trustedFor {
+		most = staleRequest
+	}
+	return min(max(int(float64(quantum)/p.usualCost(l)), leastRequest), most)
 }
 
 // Free reports whether a link may have another request in flight.

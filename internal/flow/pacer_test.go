@@ -124,3 +124,15 @@ func TestTurnsFollowWeightsAndNoKindStarvesOrSavesUp(t *testing.T) {
 		t.Errorf("after one kind had been idle, turns went %v", taken)
 	}
 }
+
+func TestOneVeryFastPhoneDoesNotSetTheSizeOfOthersRequests(t *testing.T) {
+	p, now, cabled, usual := &Pacer{}, time.Second, &Link{}, &Link{}
+	p.Done(now, p.Ask(now, cabled, mostRequest, false), ms)
+	p.Done(now, p.Ask(now, usual, 50_000, false), 20*ms)
+	if p.Size(cabled) < mostRequest/2 || p.Size(usual) > 60_000 {
+		t.Errorf("requests are of %d and %d bytes", p.Size(cabled), p.Size(usual))
+	}
+	if p.Ask(now+2*trustedFor, usual, 1, false); p.Size(cabled) > staleRequest {
+		t.Errorf("a phone that was fast long ago is asked for %d bytes", p.Size(cabled))
+	}
+}
