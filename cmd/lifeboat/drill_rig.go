@@ -28,7 +28,7 @@ func newRiggedServeCommand() *cobra.Command {
 			r.Obey(cmd.InOrStdin())
 			os.Exit(1) // the drill is gone
 		}()
-		return nil
+		return cmd.Flags().Set("no-mdns", "true") // a drill kills its servers, and must leave no announcement behind
 	}
 	return cmd
 }

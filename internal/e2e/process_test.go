@@ -29,6 +29,10 @@ func TestMain(m *testing.M) {
 	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "lifeboat/cmd/lifeboat").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
+	// A server on loopback that is killed leaves its address in a temporary file.
+	if err := os.Setenv("TMPDIR", dir); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
