@@ -45,7 +45,7 @@ def curve(place: int, label: str, path: str) -> list[str]:
     return [
         f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="2"/>',
         f'<circle cx="{x(enough):.0f}" cy="{y(1):.0f}" r="4" fill="{colour}"/>',
-        text(LEFT + 10, TOP + 20 + 18 * place, f"— {label}: all from {enough}", "start", colour),
+        text(x(7), y(0.3) + 18 * place, f"— {label}: all 100 draws whole at {enough}", "start", colour),
     ]
 
 

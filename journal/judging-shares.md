@@ -51,3 +51,20 @@ Of 13 rules, 9 were caught at once, within 32 seeds. One edit hung the rebuild w
 | Released symbols still count | Phones were seldom all squeezed at once, to the last spare symbol. | A fault does that. Seed 64. |
 | A forged share is never named | After two failed decodes the server asks other phones, and there always were others. | A fault leaves a forger and just two others. Seed 184. |
 
+### Soaks
+
+The machine was shared, and a schedule took about 0.3 s of CPU. So we played 11,000 fresh ones, on four commits, where we had aimed at 100,000.
+Four failed. One was the record that outlived a term, and one the late seal, both above. In one a forger's sound first symbols gave a second server an event's
+first stamp, which the checker did not allow for. In the last a chart was served early without a write that a phone had just got, which is no matter of shares.
+
+## What the drill got wrong
+
+[The figures](../docs/enough-phones.md) come from full-size sites. We first scaled everything down by eight, pages too. A phone of the earlier design
+then held 4.3% of two weeks, where its budget suggested about 8%, so we dropped that.
+
+- **The last tail was not compressed.** A fast-forwarded history sends what a page will replace as it is. Nothing replaces the last tail, and its 2.5 MB pushed every readable page off
+  16 MB phones. The row for two weeks at 16 MB was run so, and so was that for six weeks. We blamed this for the promise ending 9.8 hours back. With it mended, another site's ended 9.4 hours back: the window really is that small.
+- **Time was skipped while symbols were being handed over.** Symbols that are too few to decode are owed to nobody, so the drill hurried on. At six weeks and 16 MB, the night's 19 phones had eight real seconds
+  to send about 190 MB before their shift ended, and the rebuild stopped at 1.6 of 16.8 million events. We take that to be the cause, and the drill now waits, but there was no time to run that site again.
+  Its server used 2.7 GB, and we stopped the drill after three minutes of judging, with 15 million entries missing.
+- **One curve was thrown away.** The earlier design at two weeks and 16 MB, prepared under a load of over 100, had 1.4% of the history on a phone and only 79% on all of them in runs. We guess that pages were not being made fast enough, and did not find out.
