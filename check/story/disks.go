@@ -5,7 +5,6 @@ package story
 import (
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,18 +42,13 @@ func (s *site) keepsAll(p *phone) {
 	s.boot(p)
 	must(p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe))
 	killPhones(p)
-	after := s.held(p)
-	maps.DeleteFunc(before, func(id string, _ bool) bool { return after[id] })
+	strike(before, s.held(p))
 	s.expect(1, "a phone deletes nothing to match a restored server", unless(len(before) == 0, "%s has dropped %d events", p.who, len(before)))
 }
 
 // held gives the ids of the events on a stopped phone's disk.
 func (s *site) held(p *phone) map[string]bool {
-	ids := map[string]bool{}
-	for _, line := range get(s.lifeboat.Export("phone", "export", "--partial", p.dir)) {
-		ids[line.ID] = true
-	}
-	return ids
+	return idsOf(get(s.lifeboat.Export("phone", "export", "--partial", p.dir)))
 }
 
 func (s *site) phoneIsRestored() {

@@ -10,7 +10,7 @@ import (
 )
 
 // oldPagesAreOnlyInShares leaves the phones too little room to keep the history readable, and then has a blank server
-// meet them one at a time. It follows the heavy backlog, which makes the history large enough for that.
+// meet them one at a time. It follows anyFewPhonesRebuild, which makes the history large enough for that.
 func (s *site) oldPagesAreOnlyInShares() {
 	v := s.servers[0]
 	s.crash(v) // which closes the page that was being filled
@@ -25,7 +25,7 @@ func (s *site) oldPagesAreOnlyInShares() {
 	for _, p := range s.phones {
 		maps.Copy(readable, s.held(p))
 	}
-	s.expect(7, "no phone can read old pages by itself", unless(len(readable) < events, "they can read all %d events", events))
+	s.expect(10, "no phone can read old pages by itself", unless(len(readable) < events, "they can read all %d events", events))
 	s.serve(v)
 	for _, p := range s.draw(len(s.phones)) {
 		status := get(v.api.Status(s.ctx))

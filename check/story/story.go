@@ -80,6 +80,7 @@ func Full(seed uint64) []Act {
 		{"a heavy backlog goes up", (*site).backlogIsHeavy},
 		{"the whole staff is replaced, and then the server", (*site).staffIsReplaced},
 		{"a phone is revoked while every other is off", (*site).phoneIsRevokedInTheDark},
+		{"only as many phones as the server asks for meet its replacement", (*site).anyFewPhonesRebuild},
 		{"old pages are only in shares, and the phones come one by one", (*site).oldPagesAreOnlyInShares},
 		{"the server and two phones are lost", (*site).serverAndTwoPhonesAreLost},
 		{"a phone is revoked", (*site).phoneIsRevoked},
