@@ -3,11 +3,13 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"lifeboat/check/record"
 )
@@ -52,12 +54,18 @@ func (l Lifeboat) ReadPhoneDisk(log *record.Log, dir, name, round string) error 
 // ReadAllButTwo records what a round's folders give together, once without each two of them.
 func (l Lifeboat) ReadAllButTwo(log *record.Log, dirs []string, round string) error {
 	for second := range dirs {
+		failures := make([]error, second)
+		var exports sync.WaitGroup
 		for first := range second {
 			others := slices.Concat(dirs[:first], dirs[first+1:second], dirs[second+1:])
 			view := record.View{Source: record.AllButTwo, Of: filepath.Base(dirs[first]) + " and " + filepath.Base(dirs[second]), Round: round}
-			if err := l.readDisk(log, view, append([]string{"phone", "export", "--partial"}, others...)...); err != nil {
-				return err
-			}
+			exports.Go(func() {
+				failures[first] = l.readDisk(log, view, append([]string{"phone", "export", "--partial"}, others...)...)
+			})
+		}
+		exports.Wait()
+		if err := errors.Join(failures...); err != nil {
+			return err
 		}
 	}
 	return nil

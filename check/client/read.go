@@ -77,6 +77,13 @@ func (a *API) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
+// early is the limits of a chart that is given before the history is back.
+type early struct {
+	AllSince          string `json:"all_since"`
+	LargeMissing      int    `json:"large_missing"`
+	MayLackWrittenOff bool   `json:"may_lack_written_off"`
+}
+
 // ReadChart reads one chart, and records it.
 func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 	var chart struct {
@@ -84,6 +91,7 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 		Partial     bool            `json:"partial"`
 		Fingerprint string          `json:"fingerprint"`
 		Patient     json.RawMessage `json:"patient"`
+		Early       *early          `json:"early"`
 		Timeline    []struct {
 			record.Hole
 			Missing bool `json:"missing"`
@@ -97,8 +105,14 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 		State: chart.Standing.State, AsOf: chart.Standing.AsOf.UnixMilli(),
 	}
 	noteExceptions(&view, chart.Standing.Except)
-	if !chart.Partial {
+	switch {
+	case !chart.Partial:
 		view.Fold = digest(chart.Patient)
+	case chart.Early == nil:
+	case *chart.Early == early{}:
+		view.Early = record.Unlimited
+	default:
+		view.Early = record.Limited
 	}
 	for _, line := range chart.Timeline {
 		if line.Entity = view.Entity; line.Missing {

@@ -15,14 +15,15 @@ var (
 	gapsListed  = Claim{4, "a position below one that is shown is either shown or listed as missing"}
 	gapsTrue    = Claim{4, "a missing entry is described as it was written"}
 	noGapsShown = Claim{4, "a chart with a missing entry is not called whole or caught-up"}
-	plainIsFull = Claim{4, "a plain read is never answered while rebuilding or with gaps"}
+	plainIsFull = Claim{4, "a plain read is never answered while rebuilding or with gaps, unless it says that it is early"}
+	earlyIsFull = Claim{4, "an early chart that states no limit hides no position below one that it shows"}
 )
 
 func judgeStandings(h *history, v *Verdict) {
 	for _, s := range h.from(record.Export, record.Chart) {
 		settled := s.State == record.Whole || s.State == record.CaughtUp
 		if s.Plain {
-			v.hold(plainIsFull, settled, "%v", s)
+			v.hold(plainIsFull, settled || s.Early != "", "%v", s)
 		}
 		if s.Source == record.Chart && !s.Except {
 			v.hold(noGapsShown, !settled || len(s.Holes) == 0, "%v", s)
@@ -32,7 +33,10 @@ func judgeStandings(h *history, v *Verdict) {
 			judgeWhole(h, v, s, lines)
 		}
 		if settled && !s.Except || s.Listed && s.State == record.Gaps {
-			judgeGaps(h, v, s, lines)
+			judgeGaps(h, v, gapsListed, s, lines)
+		}
+		if s.Early == record.Unlimited && !s.Except {
+			judgeGaps(h, v, earlyIsFull, s, lines)
 		}
 		judgeHoles(h, v, s)
 	}
@@ -57,7 +61,7 @@ func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 }
 
 // judgeGaps needs no clock: positions are dense, so a server that shows one knows of all before it in that term.
-func judgeGaps(h *history, v *Verdict, s view, lines map[string]*record.Line) {
+func judgeGaps(h *history, v *Verdict, claim Claim, s view, lines map[string]*record.Line) {
 	highest := map[uint64]uint32{}
 	for _, line := range s.Lines {
 		highest[line.Position.Term] = max(highest[line.Position.Term], line.Position.Seq)
@@ -65,7 +69,7 @@ func judgeGaps(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	for _, w := range h.about(s) {
 		for _, p := range w.positions {
 			if p.Seq < highest[p.Term] {
-				v.hold(gapsListed, lines[w.id()] != nil || s.lists(p), "%v is hidden in %v", w, &s)
+				v.hold(claim, lines[w.id()] != nil || s.lists(p), "%v is hidden in %v", w, &s)
 			}
 		}
 	}

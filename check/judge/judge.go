@@ -13,7 +13,10 @@ import (
 )
 
 // promises are numbered as in docs/promises.md.
-var promises = [...]string{1: "Nothing lost", "Nothing twice", "Nothing reordered", "Nothing hidden", "Care never waits", "One answer", "No strangers"}
+var promises = [...]string{
+	1: "Nothing lost", "Nothing twice", "Nothing reordered", "Nothing hidden", "Care never waits", "One answer", "No strangers",
+	8: "Enough phones, whichever they are", 10: "A lost phone tells little",
+}
 
 // examples is how many breaches of one claim are printed.
 const examples = 5

@@ -107,6 +107,7 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 		},
 		noGapsShown: func(d *day) { d.chart.Holes = []record.Hole{{ID: "c-boot-1"}} },
 		plainIsFull: func(d *day) { d.chart.State = record.Rebuilding },
+		earlyIsFull: func(d *day) { drop(d.chart, 1); d.chart.State = record.Rebuilding; d.chart.Early = record.Unlimited },
 
 		taken:      func(d *day) { d.tell(record.Told{Ref: "2", State: record.Refused}) },
 		turnedAway: func(d *day) { d.sent[2].Bar = record.Malformed },

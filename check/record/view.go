@@ -21,6 +21,12 @@ const (
 	Whole      = "whole"
 )
 
+// What a chart that is given before the history is back says that it may lack, besides what unheard phones have.
+const (
+	Unlimited = "nothing"
+	Limited   = "old, large or written-off records"
+)
+
 // A View is some history that a client was shown, and what was claimed of it.
 type View struct {
 	Source Source `json:"source"`
@@ -33,6 +39,7 @@ type View struct {
 	State       string `json:"state,omitempty"`
 	AsOf        int64  `json:"as_of,omitempty"`  // Unix milliseconds, on the server's clock
 	Except      bool   `json:"except,omitempty"` // there is an exception that may excuse any write
+	Early       string `json:"early,omitempty"`  // Unlimited or Limited, if a chart says that it is early
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Fold        string `json:"fold,omitempty"` // a digest of a complete chart's clinical state
 
