@@ -30,10 +30,12 @@ No write was lost in those. **The stated k was false in 28 of the first 200.**
 
 | Cause | Fix |
 | --- | --- |
-| The server guessed how fresh a phone was from what it held. One with no room for the tail, or sent only some of its shares, passed as the freshest. 27 of the 28. | It records what each sync covered, and sets that against the next report. |
+| The server guessed how fresh a phone was from what it held. One with no room for the tail, or sent only some of its shares, passed as the freshest. | It records what each sync covered, and sets that against the next report. |
 | That record outlived a term, in which the phone had synced with a server that had more. 1 in 2,500. | It holds for one term. |
 | The promise was ended at the last stamp of the page before. Where terms overlap, that is after the failing page began. 1 in 2,000. | A term's first page begins at its opening. |
 | A phone finished a sync, and lost its link before it could say so. | Such a phone is never the freshest, until it reports one. |
+
+That first fix took the 28 to one. In the same step the checker stopped blaming a server for what a phone had pruned since its last report, so we do not know how many were due to each.
 
 We also thought of having the phone withhold its "last sync" when it had declined something. That leaves pruning after the sync uncovered,
 and a small phone would never show a sync at all.
@@ -56,6 +58,9 @@ Of 13 rules, 9 were caught at once, within 32 seeds. One edit hung the rebuild w
 The machine was shared, and a schedule took about 0.3 s of CPU. So we played 11,000 fresh ones, on four commits, where we had aimed at 100,000.
 Four failed. One was the record that outlived a term, and one the late seal, both above. In one a forger's sound first symbols gave a second server an event's
 first stamp, which the checker did not allow for. In the last a chart was served early without a write that a phone had just got, which is no matter of shares.
+
+Another soak found a page that a revocation excluded, of which the phones that were left could decode only the essentials. Those never reached review,
+because the server waited for both layers. They now do, where the whole page is void. Where part of it is valid, they still wait.
 
 ## What the drill got wrong
 

@@ -163,7 +163,7 @@ func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
 				s.coded.add(phone, sh)
 			}
 		}
-		return s.coded.decoder(page)
+		return s.coded.decoder(page, s.void)
 	}
 	return func() []run.Run { return runs }
 }

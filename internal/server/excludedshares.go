@@ -37,25 +37,26 @@ func (x *excludedShares) add(phone event.PhoneID, sh share.Share) {
 }
 
 // decoder returns a function, safe on any goroutine, that gives the runs of a page for which enough symbols have come.
-// The caller must verify their seals.
-func (x *excludedShares) decoder(page event.Span) func() []run.Run {
+// The caller must verify their seals. A page that is all void gives its essentials even without its other bodies.
+// One with valid entries does not, since those belong in the history, which takes them only whole.
+func (x *excludedShares) decoder(page event.Span, void event.Spans) func() []run.Run {
 	symbols := maps.Clone(x.symbols)
 	maps.DeleteFunc(symbols, func(block share.Block, _ []share.Held) bool { return !page.Covers(block.Span) })
 	return func() (runs []run.Run) {
 		for _, block := range slices.SortedFunc(maps.Keys(symbols), share.Block.Compare) {
-			if block.Layer == share.Essentials {
+			if block.Layer == share.Essentials && !void.Covers(block.Span) {
 				continue
 			}
-			r, errRest := share.Decode(symbols[block])
-			if block.Layer == share.Large {
-				if errRest == nil {
+			r, err := share.Decode(symbols[block])
+			if block.Layer != share.Rest {
+				if err == nil {
 					runs = append(runs, r)
 				}
 				continue
 			}
 			block.Layer = share.Essentials
 			essentials, errEssentials := share.Decode(symbols[block])
-			if errRest == nil && errEssentials == nil {
+			if err == nil && errEssentials == nil {
 				r.Borrow(essentials)
 				runs = append(runs, r)
 			}
