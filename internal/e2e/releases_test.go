@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"lifeboat/internal/folder"
 	engine "lifeboat/internal/phone"
@@ -73,12 +75,14 @@ func TestKeepThisRelease(t *testing.T) {
 	check(t, os.MkdirAll(s.root, 0o755))
 	live, first := newSite(t)
 	phones := live.enrol(first, "amal", "bea", "chen")
+	live.enrol(first, "dara", "eli") // with five, pages are coded, so the kept phone has shares too
 	write("safe", 5, phones...)
 	first.stop()
 	again := start(t, "serve", "--data", first.dir, "--listen", first.address(), "--rig", `{"PageSize":64}`)
 	for i := range 150 {
 		phones[i%3].input(fmt.Sprintf(`{"type":"patient","key":"P-%d","kind":%q,"also":[{"type":"bed","key":"B-%d"}],`+
-			`"body":{"text":"أمينة slept %d hours","temp":%.1f}}`, i%7, []string{"note", "allergy"}[i%2], i%4, i%9, 36+float64(i%30)/10))
+			`"body":{"text":"أمينة slept %d hours","temp":%.1f,"trace":"%x"}}`, i%7, []string{"note", "allergy"}[i%2], i%4, i%9, 36+float64(i%30)/10,
+			sha256.Sum256([]byte{byte(i)})))
 	}
 	awaitAll("safe", phones...)
 	phones[0].stop()
@@ -87,6 +91,7 @@ func TestKeepThisRelease(t *testing.T) {
 		history, _, _ := try("phone", "export", live.path("amal"))
 		return strings.Count(history, "\n") == 165
 	})
+	time.Sleep(3 * time.Second) // for further syncs, which bring the shares and the directory
 	again.stop()
 	write("local", 1, amal)
 	amal.stop()
