@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -23,6 +24,25 @@ func TestLayersCountCopies(t *testing.T) {
 	}
 	if !slices.Equal(l[1], set(1, 2, 3)) || !slices.Equal(l.Top(), set(2)) {
 		t.Fatal(l)
+	}
+}
+
+func TestCountingAtOnceAgreesWithCountingOneByOne(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		want := make(Layers, 1+dice.IntN(3))
+		sets := make([]event.Spans, dice.IntN(8))
+		for i := range sets {
+			for range dice.IntN(6) {
+				from := []uint32{1, event.MaxSeq - 39}[dice.IntN(2)] + dice.Uint32N(40)
+				to := min(from+dice.Uint32N(12), event.MaxSeq)
+				sets[i] = sets[i].Union(event.Spans{{Term: event.Term(1 + dice.IntN(2)), From: from, To: to}})
+			}
+			want.Add(sets[i])
+		}
+		if got := LayersOf(sets, len(want)); !slices.EqualFunc(got, want, slices.Equal) {
+			t.Fatalf("%v count as %v, want %v", sets, got, want)
+		}
 	}
 }
 

@@ -43,9 +43,8 @@ var ages = []time.Duration{10 * time.Minute, time.Hour, 4 * time.Hour, 24 * time
 // Exposure counts the copies and the symbols on phones.
 func (s *Server) Exposure() Exposure {
 	s.commit()
-	copies, connected := make(custody.Layers, event.SafeCopies), make(custody.Layers, 1)
 	byWard := map[string]event.Spans{}
-	var sets []event.Spans
+	var sets, wholes, reachable []event.Spans
 	for _, h := range s.holders {
 		if !s.reliedOn(h) {
 			continue
@@ -53,12 +52,14 @@ func (s *Server) Exposure() Exposure {
 		whole := h.Holdings.Whole
 		if h.session != nil {
 			whole = whole.Union(h.session.pending) // its own writes stay in its outbox until they are safe
-			connected.Add(whole)
+			reachable = append(reachable, whole)
 		}
 		sets = append(sets, s.overApart(whole))
-		copies.Add(whole)
+		wholes = append(wholes, whole)
 		byWard[h.Ward] = byWard[h.Ward].Union(whole)
 	}
+	copies := custody.LayersOf(wholes, event.SafeCopies)
+	connected := custody.LayersOf(reachable, 1)
 	pages, loose := s.catalogue()
 	tally := s.tally(pages, s.reliedOn)
 	all := s.outliving(tally, s.reliedOn)

@@ -49,9 +49,12 @@ func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 
 // Unsafe is those of some positions that are not yet on enough phones.
 func (s *Server) Unsafe(set event.Spans) event.Spans {
-	copies := make(custody.Layers, event.SafeCopies)
+	var sets []event.Spans
 	for _, h := range s.holders {
-		copies.Add(s.kept(h, set))
+		if kept := s.kept(h, set); len(kept) > 0 {
+			sets = append(sets, kept)
+		}
 	}
+	copies := custody.LayersOf(sets, event.SafeCopies)
 	return set.Minus(s.ledger.Held(copies.Top())).Minus(s.safeInShares(set))
 }

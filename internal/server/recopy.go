@@ -73,15 +73,15 @@ func (s *Server) uncounted() int {
 
 // census finds the thin entries, apart from those whose shares are sound, and returns the copies that it counted.
 func (s *Server) census(sound event.Spans) custody.Layers {
-	copies := make(custody.Layers, event.SafeCopies)
 	short := s.extent.Minus(s.unsafe).Minus(sound).Minus(s.large.crowdedOut)
+	var sets []event.Spans
 	for _, h := range s.holders {
 		if len(short) > 0 && s.reliedOn(h) {
-			copies.Add(s.kept(h, short))
-			short = short.Minus(copies.Top())
+			sets = append(sets, s.kept(h, short))
 		}
 	}
-	short = s.ledger.Held(short) // last, since a page with holes is held in thousands of stretches
+	copies := custody.LayersOf(sets, event.SafeCopies)
+	short = s.ledger.Held(short.Minus(copies.Top())) // last, since a page with holes is held in thousands of stretches
 	if len(s.thin) == 0 || short.Len() < s.thin.Len() || s.awaitingReports() {
 		s.thinSince = s.now.Mono
 	}
