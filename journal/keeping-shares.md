@@ -56,6 +56,21 @@ In `TestWhenRoomRunsOutItIsNewWritesThatStopBecomingSafe`, 469 of 1,536 writes b
 Shares also broke an old rule. Lost copies left a quarter of each room alone while any phone was unheard, and a phone full of shares has a sixth free. So after
 a rebuild at six weeks the tail would never have been copied again. The quarter is now of the room that shares leave.
 
+## A large site that stopped stamping
+
+`ten-times` crawled from 7.6 million writes on, and then stopped. We first blamed full phones, but with a quarter of the budgets it passed 2.7 million
+with three quarters of its phones nearly empty. We also blamed phones that sync early at 2,000 loose runs, but they gain about one run a round.
+A profile at 6.2 million put 86% of the server's thread in the census.
+
+The census added each phone's copies to a running count, and went over that count each time. This history has no sync until its end, so it has no shares,
+and each phone keeps short stretches from all over it. One sweep over the ends of all the stretches gives the same answer.
+
+| `BenchmarkScatteredCopies`: 2,000 phones, 50 stretches each, on a shared machine | One by one | One sweep |
+| --- | --- | --- |
+| The census | 2,389 ms | 54 ms |
+| The exposure in `status` | 1,071 ms | 318 ms |
+| What is unsafe, of the whole history | 611 ms | 50 ms |
+
 ## Airtime at 60 writes a second
 
 `ridgeback-wifi`, for 300 s with no fault (`lead_in_s` 300), one run each. The limit is a third.
