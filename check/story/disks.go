@@ -3,6 +3,7 @@
 package story
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -48,7 +49,11 @@ func (s *site) keepsAll(p *phone) {
 
 // held gives the ids of the events on a stopped phone's disk.
 func (s *site) held(p *phone) map[string]bool {
-	return idsOf(get(s.lifeboat.Export("phone", "export", "--partial", p.dir)))
+	ids := map[string]bool{}
+	for _, line := range get(s.lifeboat.Export("phone", "export", "--partial", p.dir)) {
+		ids[line.ID] = true
+	}
+	return ids
 }
 
 func (s *site) phoneIsRestored() {
@@ -121,14 +126,15 @@ func (s *site) serverKeepsACopy() {
 	s.destroy(v)
 	s.serve(v, "--copy", stick)
 	s.recovers(v)
-	s.expect(7, "the encrypted copy has no record in the clear", unless(!contains(stick, "ketamine"), "a drug's name is in %s", stick))
+	s.expect(7, "the encrypted copy has no record in the clear", unless(!s.contains(stick, "ketamine"), "a drug's name is in %s", stick))
 }
 
-// contains reports whether any file under dir has the text.
-func contains(dir, text string) (found bool) {
+// contains reports whether any file under dir has the text. A copy of the program, which knows the names of drugs, does not count.
+func (s *site) contains(dir, text string) (found bool) {
+	program := get(os.ReadFile(string(s.lifeboat)))
 	must(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path) // folders, and files that have just gone, have no text
-		found = found || strings.Contains(string(data), text)
+		found = found || strings.Contains(string(data), text) && !bytes.Equal(data, program)
 		return nil
 	}))
 	return found

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/check/client"
@@ -92,15 +93,19 @@ func (s *site) bringsBack(v *server, owed map[string]bool) error {
 	return unless(len(lacking) == 0, "%d of %d events are not back", len(lacking), len(owed))
 }
 
-// served gives the ids of the events that a running server has.
+// served gives the ids of the events that a running server has, but for large notes. The promise leaves those out, as it does photos.
 func (s *site) served(v *server) map[string]bool {
-	return idsOf(get(s.lifeboat.Export("export", "--partial", "--data", v.dir)))
-}
-
-func idsOf(lines []*record.Line) map[string]bool {
+	const large = 32 << 10
 	ids := map[string]bool{}
-	for _, line := range lines {
-		ids[line.ID] = true
+	for line := range strings.Lines(s.run("export", "--partial", "--data", v.dir)) {
+		var event struct {
+			ID, Kind string
+			Body     json.RawMessage
+		}
+		must(json.Unmarshal([]byte(line), &event))
+		if event.Kind != "note" || len(event.Body) < large {
+			ids[event.ID] = true
+		}
 	}
 	return ids
 }

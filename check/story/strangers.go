@@ -30,7 +30,7 @@ func (s *site) strangersCall() {
 	}
 	time.Sleep(4 * time.Second)
 	got := s.run("export", "--partial", "--data", foreign)
-	s.expect(7, "another site's server gets nothing", unless(got == "" && !contains(foreign, "ketamine"), "it has %.200q", got))
+	s.expect(7, "another site's server gets nothing", unless(got == "" && !s.contains(foreign, "ketamine"), "it has %.200q", got))
 	kill(impostor)
 
 	s.fault(record.Fault{What: "another site's phone"})
