@@ -28,7 +28,8 @@ func (s *Server) tailCanWait(h *holder, wanted []stock.Item, pages custody.Pages
 	}
 	last := pages[len(pages)-1]
 	itsTurn := !h.Slow() && s.wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
-	return last.Time * 1000, wanted[len(wanted)-1] == last.Item && !itsTurn
+	age := s.wall() - last.Time*1000 // stamps can be ahead of the time that "as of" is stated in
+	return s.present() - age, wanted[len(wanted)-1] == last.Item && !itsTurn
 }
 
 // busy reports whether a page fills within two syncs, and the tail follows straight on from one that has just closed.
