@@ -25,7 +25,9 @@ func judgeFingerprints(h *history, v *Verdict) {
 			continue
 		}
 		v.hold(oneHistory, slices.EqualFunc(s.Lines, earlier.Lines, sameEvent), "%v differs from %v", s, earlier)
-		if s.Fold != "" && earlier.Fold != "" {
+		if earlier.at < h.upgraded && s.at >= h.upgraded {
+			first[key{s.Entity, s.Fingerprint}] = s // a later release may word the same state differently
+		} else if s.Fold != "" && earlier.Fold != "" {
 			v.hold(oneState, s.Fold == earlier.Fold, "%v differs from %v", s, earlier)
 		}
 	}

@@ -70,6 +70,8 @@ func (s view) places() map[string]int {
 
 // A history is a record, sorted for the rules to look things up.
 type history struct {
+	upgraded int64 // when the site went to a later release, if it did
+
 	writes       []*write
 	byRef, byID  map[string]*write
 	byDigest     map[string][]*write
@@ -104,6 +106,9 @@ func gather(records []record.Record, v *Verdict) *history {
 		case r.Fault != nil:
 			h.lost[r.Fault.Lost], h.cloned[r.Fault.Cloned] = true, true
 			v.Counts["faults: "+r.Fault.What]++
+			if r.Fault.What == record.Upgraded {
+				h.upgraded = r.At
+			}
 		}
 	}
 	return h

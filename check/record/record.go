@@ -69,6 +69,9 @@ type Fault struct {
 	Cloned string `json:"cloned,omitempty"` // a client that shares its enrolment, so a roll call can miss it
 }
 
+// Upgraded is the fault after which the site is on a later release.
+const Upgraded = "site upgraded"
+
 // A Calm is a spell, just ended, in which the site was whole and nothing was done to it.
 type Calm struct {
 	What   string `json:"what"`

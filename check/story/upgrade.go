@@ -20,7 +20,7 @@ func upgradeTo(later client.Lifeboat) []Act {
 // upgrade takes the server first, and the phones one by one. Those that wait go on writing, and can hand over nothing.
 func (s *site) upgrade(later client.Lifeboat) {
 	v, phones := s.servers[0], s.draw(len(s.phones))
-	s.fault(record.Fault{What: "site upgraded"})
+	s.fault(record.Fault{What: record.Upgraded})
 	v.kill()
 	s.lifeboat = later
 	s.lifeboat.Verify(s.log, v.dir)
