@@ -30,7 +30,7 @@ func (s *Server) noteBoot(h *holder, boots []uint64) error {
 	case h.Superseded:
 		return s.welcomeBack(h)
 	case len(h.boots) == 0:
-	case !shared && !h.counted: // it may have started many times under another server
+	case !shared && !h.greeted: // it may have started many times under another server
 	case slices.Contains(boots, h.lastBoot()):
 	case s.term == 0:
 		return errNotYet
@@ -42,6 +42,7 @@ func (s *Server) noteBoot(h *holder, boots []uint64) error {
 	if len(h.boots) == 0 || present != h.lastBoot() {
 		s.rememberBoots(h, boots)
 	}
+	h.greeted = true
 	return nil
 }
 

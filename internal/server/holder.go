@@ -29,6 +29,7 @@ type holder struct {
 	session      *session
 	conn         Conn // its latest
 	boots        []uint64
+	greeted      bool          // it has shown its boots since this server started, or last closed a term
 	rosterHeld   roster.Vector // as it last said
 	awaitedUntil time.Duration // when the site stops waiting for its outbox, or zero
 	heldBack     bool          // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever

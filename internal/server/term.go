@@ -166,7 +166,7 @@ func (s *Server) closeTerm() {
 	s.commit()
 	s.callTerm = 0
 	for _, h := range s.holders {
-		h.counted, h.heard = false, false
+		h.greeted, h.counted, h.heard = false, false, false
 		h.Retry(true)
 	}
 	s.setTerm(0, func() {})
