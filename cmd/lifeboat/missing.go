@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/control"
+	"lifeboat/internal/event"
+	"lifeboat/internal/server"
 )
 
 // holesShown is how many of one chart's newest missing entries are printed as text.
@@ -17,14 +19,15 @@ const holesShown = 5
 func newMissingCommand() *cobra.Command {
 	var dir string
 	var asJSON bool
+	var from event.Position
 	cmd := &cobra.Command{
 		Use:   "missing --data DIR",
 		Short: "List the gaps, and the phones to go and find",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				if asJSON {
-					return printMissingJSON(ctx, cmd.OutOrStdout(), c)
+				if asJSON || cmd.Flags().Changed("from") {
+					return printMissingJSON(ctx, cmd.OutOrStdout(), c, from)
 				}
 				gaps, err := c.Gaps(ctx, holesShown)
 				if err != nil {
@@ -35,22 +38,25 @@ func newMissingCommand() *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &dir)
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with every missing entry")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with every missing entry up to two million")
+	cmd.Flags().Func("from", "print the JSON's next part, from the `POSITION` that it gave as \"next\"", func(text string) error {
+		return from.UnmarshalText([]byte(text))
+	})
 	return cmd
 }
 
-func printMissingJSON(ctx context.Context, w io.Writer, c *control.Client) error {
-	text, err := c.MissingJSON(ctx)
+func printMissingJSON(ctx context.Context, w io.Writer, c *control.Client, from event.Position) error {
+	text, err := c.MissingJSON(ctx, from)
 	if err == nil {
 		_, err = w.Write(append(text, '\n'))
 	}
 	return err
 }
 
-func printMissing(w io.Writer, m control.Gaps) error {
+func printMissing(w io.Writer, m server.Missing) error {
 	t := newTable(w)
 	t.row("%s", control.Describe(m.Standing))
-	if m.Standing.Missing == 0 {
+	if m.Missing == 0 {
 		t.row("Nothing is known to be missing.")
 	}
 	if len(m.Find) > 0 {
@@ -72,7 +78,7 @@ func printMissing(w io.Writer, m control.Gaps) error {
 }
 
 // printChartGaps quotes what phones wrote, so that it cannot pass for the terminal's own controls.
-func printChartGaps(t table, gaps control.ChartGaps) {
+func printChartGaps(t table, gaps server.EntityGaps) {
 	t.row("\n%q lacks %d:", gaps.Type+" "+gaps.Key, gaps.Missing)
 	for _, h := range gaps.Entries {
 		t.row("  %s\t%q\tby %s\t%s%s", h.Position, h.Kind, h.Author, localTime(h.Time), writtenOff(h.WrittenOff))

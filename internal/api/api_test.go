@@ -159,6 +159,8 @@ func TestReadsSayWhatARebuildLacks(t *testing.T) {
 	s.expect(request{path: v1 + "board?partial"}, 200, fields{"partial": "true", "patients.#.missing": "[1,0]"})
 	s.expect(request{path: v1 + "export?format=csv&partial"}, 200, fields{"": "gaps (may be incomplete)"})
 	s.expect(request{path: v1 + "gaps?limit=1"}, 200, fields{"entities.0.key": "P-1", "find.0.name": "phone-0"})
+	s.expect(request{path: v1 + "gaps?from=1.0:1"}, 200, fields{"entities.0.missing": "1", "entities.0.in_care": "true", "entities.0.entries.#": "1"})
+	s.expect(request{path: v1 + "gaps?from=start"}, 400, fields{"error": "not a position"})
 
 	s.expect(request{path: v1 + "write-offs", body: `{"gaps":true}`}, 202, fields{"pending.0": "write-off of 1 missing"})
 	s.expect(request{path: v1 + "write-offs", body: `{"phone":"phone-0"}`}, 204, nil)

@@ -38,18 +38,32 @@ func (a *api) gaps(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	listing := server.Listing{PerChart: most, Most: server.MostHolesListed}
+	if r.URL.Query().Has("from") {
+		if err := listing.From.UnmarshalText([]byte(r.URL.Query().Get("from"))); err != nil {
+			return reply.With(http.StatusBadRequest, err)
+		}
+	}
 	var missing server.Missing
 	err = afresh(func() (err error) {
 		var snap *server.Snapshot
 		if err = a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot() }); err == nil {
-			missing, err = snap.Missing()
+			missing, err = snap.ListMissing(listing)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return control.MarkInCare(snap, missing.Entities[:min(most, len(missing.Entities))])
 	})
 	if err != nil {
 		return err
 	}
-	return reply.JSON(w, http.StatusOK, control.Abridge(missing, most, most))
+	charts := len(missing.Entities)
+	missing.Entities = missing.Entities[:min(most, charts)]
+	return reply.JSON(w, http.StatusOK, struct {
+		server.Missing
+		Charts int `json:"charts"`
+	}{missing, charts})
 }
 
 func (a *api) export(w http.ResponseWriter, r *http.Request) error {

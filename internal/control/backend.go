@@ -40,7 +40,6 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	coverageCommand.handle(mux, h.coverage)
 	exposureCommand.handle(mux, h.exposure)
 	missingCommand.handle(mux, h.missing)
-	gapsCommand.handle(mux, h.gaps)
 	wardCommand.handle(mux, h.changeWard)
 	inviteCommand.handle(mux, h.invite)
 	revokeCommand.handle(mux, h.revoke)

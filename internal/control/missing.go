@@ -5,65 +5,38 @@ import (
 	"encoding/json"
 	"math"
 
+	"lifeboat/internal/event"
 	"lifeboat/internal/server"
 )
 
-const (
-	missingCommand command[struct{}, server.Missing] = "/missing"
-	gapsCommand    command[int, Gaps]                = "/gaps"
-)
+const missingCommand command[server.Listing, server.Missing] = "/missing"
 
-// Gaps is server.Missing with the totals that its lists may have been cut short of.
-type Gaps struct {
-	server.Missing
-	Charts   int         `json:"charts"`
-	Entities []ChartGaps `json:"entities"`
+// Gaps asks for every chart with a gap, and so many of the last holes of each.
+func (c *Client) Gaps(ctx context.Context, holes int) (server.Missing, error) {
+	return missingCommand.call(ctx, c, server.Listing{PerChart: holes, Most: server.MostHolesListed})
 }
 
-// ChartGaps is some of what one chart lacks, and how much it lacks in all.
-type ChartGaps struct {
-	server.EntityGaps
-	Missing int `json:"missing"`
+// MissingJSON is one answer as the server wrote it, which can be 300 MB. It is the first, unless a position is given.
+func (c *Client) MissingJSON(ctx context.Context, from event.Position) (json.RawMessage, error) {
+	listing := server.Listing{PerChart: math.MaxInt, Most: server.MostHolesListed, From: from}
+	return command[server.Listing, json.RawMessage](missingCommand).call(ctx, c, listing)
 }
 
-// Abridge keeps so many of the first charts, and so many of the last holes of each.
-func Abridge(missing server.Missing, charts, holes int) Gaps {
-	list := Gaps{Missing: missing, Charts: len(missing.Entities), Entities: []ChartGaps{}}
-	for _, gaps := range missing.Entities[:min(charts, list.Charts)] {
-		n := len(gaps.Entries)
-		gaps.Entries = gaps.Entries[max(n-holes, 0):]
-		list.Entities = append(list.Entities, ChartGaps{gaps, n})
-	}
-	return list
-}
-
-// Missing asks for the known gaps.
+// Missing asks for every hole as of one moment, however many there are and whatever memory that takes.
 func (c *Client) Missing(ctx context.Context) (server.Missing, error) {
-	return missingCommand.call(ctx, c, struct{}{})
+	return missingCommand.call(ctx, c, server.Listing{PerChart: math.MaxInt, Most: math.MaxInt})
 }
 
-// MissingJSON is Missing as the server wrote it, which in mid-rebuild can be 100 MB.
-func (c *Client) MissingJSON(ctx context.Context) (json.RawMessage, error) {
-	return command[struct{}, json.RawMessage](missingCommand).call(ctx, c, struct{}{})
-}
-
-func (h handlers) missing(ctx context.Context, _ struct{}) (missing server.Missing, err error) {
+func (h handlers) missing(ctx context.Context, listing server.Listing) (missing server.Missing, err error) {
 	err = retry(ctx, func() error {
 		snapshot, err := query(ctx, h.backend, (*server.Server).Snapshot)
 		if err == nil {
-			missing, err = snapshot.Missing()
+			missing, err = snapshot.ListMissing(listing)
+		}
+		if err == nil {
+			err = MarkInCare(snapshot, missing.Entities)
 		}
 		return err
 	})
 	return missing, err
-}
-
-// Gaps asks for every chart with a gap, and so many of the last holes of each.
-func (c *Client) Gaps(ctx context.Context, holes int) (Gaps, error) {
-	return gapsCommand.call(ctx, c, holes)
-}
-
-func (h handlers) gaps(ctx context.Context, holes int) (Gaps, error) {
-	missing, err := h.missing(ctx, struct{}{})
-	return Abridge(missing, math.MaxInt, max(holes, 0)), err
 }

@@ -1,12 +1,26 @@
 package server
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"lifeboat/internal/event"
 )
+
+const (
+	// MostHolesListed bounds one answer. So many take about 300 MB as JSON.
+	MostHolesListed = 2_000_000
+	// holesSampled is how many of each chart's newest holes stand for the rest, when there are too many to list.
+	holesSampled = 10
+)
+
+// A Listing chooses which holes to describe one by one. The charts, their counts and the leads cover every hole regardless.
+type Listing struct {
+	PerChart int            // the most of one chart, which are its newest
+	Most     int            // the most in all
+	From     event.Position // if set, asks for one part of a list that is too long for one answer
+}
 
 // Missing is every known gap, and where to look for it.
 type Missing struct {
@@ -15,6 +29,8 @@ type Missing struct {
 	Unnamed  []Range      `json:"unnamed"`
 	Entities []EntityGaps `json:"entities"`
 	Find     []Lead       `json:"find"` // the most promising first
+	// Next is set if there are too many holes for one answer. A listing from there gives the next part.
+	Next event.Position `json:"next,omitzero"`
 }
 
 // A Range is consecutive positions.
@@ -28,6 +44,8 @@ type Range struct {
 // EntityGaps is what one chart is known to lack. An entry of two entities is listed under both.
 type EntityGaps struct {
 	event.Entity
+	Missing int    `json:"missing"` // how many holes it has, listed or not
+	InCare  bool   `json:"in_care"` // left to the caller, since the server knows no medicine
 	Entries []Hole `json:"entries"`
 }
 
@@ -41,20 +59,13 @@ type Hole struct {
 	WrittenOff bool           `json:"written_off,omitempty"`
 }
 
-// A Lead is a phone to go and find.
-type Lead struct {
-	Name        string    `json:"name"`
-	Ward        string    `json:"ward"`
-	LastContact time.Time `json:"last_contact,omitzero"`
-	// Completes is how many charts it would complete, going by its last report or by what it wrote.
-	Completes int `json:"completes"`
-	// MayComplete is, for a phone that has not been heard, how many incomplete charts are its ward's.
-	MayComplete int `json:"may_complete"`
-	Wrote       int `json:"wrote"` // of the missing entries
+// Missing lists every hole, in memory that grows with their number.
+func (s *Snapshot) Missing() (Missing, error) {
+	return s.ListMissing(Listing{PerChart: math.MaxInt, Most: math.MaxInt})
 }
 
-// Missing lists the gaps.
-func (s *Snapshot) Missing() (Missing, error) {
+// ListMissing names every chart that lacks anything, in one pass over the holes. It keeps only the holes that it lists.
+func (s *Snapshot) ListMissing(l Listing) (Missing, error) {
 	m := Missing{Standing: s.standing, Unnamed: []Range{}, Entities: []EntityGaps{}}
 	unnamed := s.extent.Minus(s.known)
 	for _, span := range unnamed.Minus(s.writtenOff) {
@@ -63,62 +74,74 @@ func (s *Snapshot) Missing() (Missing, error) {
 	for _, span := range unnamed.Intersect(s.writtenOff) {
 		m.Unnamed = append(m.Unnamed, Range{span.First(), span.Last(), span.Len(), true})
 	}
-	places, wrote := map[event.Entity]int{}, map[event.PhoneID]int{}
+	l.PerChart = max(l.PerChart, 0)
+	sampled := l.From == event.Position{} && l.PerChart > holesSampled && s.countHoles() > l.Most
+	if sampled {
+		l.PerChart = holesSampled
+		l.Most = math.MaxInt
+	} else if l.From == (event.Position{}) {
+		l.Most = math.MaxInt // either all of them fit, or only a few of each chart are wanted
+	}
+	places := map[event.Entity]int{}
+	search := newSearch(s)
+	taken := 0
 	err := s.Holes(func(e *event.Entry) {
-		wrote[e.ID.Phone]++
-		hole := Hole{e.Position, e.ID, s.Author(e.ID), e.Kind, jsonTime(e.Time), s.writtenOff.Has(e.Position)}
+		wanted := !e.Position.Before(l.From)
+		if wanted {
+			taken++
+		}
+		if wanted && m.Next == (event.Position{}) && (sampled || taken > l.Most) {
+			m.Next = e.Position
+		}
+		search.reach(e)
 		for _, entity := range e.Entities {
-			if _, listed := places[entity]; !listed {
-				places[entity], m.Entities = len(m.Entities), append(m.Entities, EntityGaps{Entity: entity})
+			place, met := places[entity]
+			if !met {
+				place = len(m.Entities)
+				places[entity] = place
+				m.Entities = append(m.Entities, EntityGaps{Entity: entity, Entries: []Hole{}})
 			}
-			m.Entities[places[entity]].Entries = append(m.Entities[places[entity]].Entries, hole)
+			search.lacks(place)
+			m.Entities[place].Missing++
+			if wanted && taken <= l.Most {
+				m.Entities[place].keep(e, l.PerChart)
+			}
 		}
 	})
-	m.Find = s.leads(m.Entities, wrote, unnamed)
+	for i := range m.Entities {
+		s.describe(&m.Entities[i], l.PerChart)
+	}
+	m.Find = search.leads(unnamed)
 	return m, err
+}
+
+func (s *Snapshot) countHoles() (n int) {
+	for _, page := range s.Pages() {
+		n += page.Known.Len() - page.Held.Len()
+	}
+	return n
+}
+
+// keep adds a hole. It drops the old ones in batches, so it may leave up to twice the most.
+func (g *EntityGaps) keep(e *event.Entry, most int) {
+	if old := len(g.Entries) - most; old >= most {
+		g.Entries = g.Entries[:copy(g.Entries, g.Entries[old:])]
+	}
+	g.Entries = append(g.Entries, Hole{Position: e.Position, ID: e.ID, Kind: e.Kind, Time: jsonTime(e.Time)})
+}
+
+// describe cuts a chart's holes down to the newest, and adds what is too slow to look up for all.
+func (s *Snapshot) describe(g *EntityGaps, most int) {
+	g.Entries = slices.Delete(g.Entries, 0, max(len(g.Entries)-most, 0))
+	for i := range g.Entries {
+		hole := &g.Entries[i]
+		hole.Author = s.Author(hole.ID)
+		hole.WrittenOff = s.writtenOff.Has(hole.Position)
+	}
 }
 
 // jsonTime keeps the time of a phone with a wild clock within what RFC 3339 can say.
 func jsonTime(ms int64) time.Time {
 	const year10000 = 253402300800000
 	return time.UnixMilli(min(max(ms, 0), year10000-1)).UTC()
-}
-
-func (s *Snapshot) leads(entities []EntityGaps, wrote map[event.PhoneID]int, unnamed event.Spans) []Lead {
-	byWard := map[string]int{}
-	for _, gaps := range entities {
-		byWard[s.mainWard(gaps.Entries)]++
-	}
-	leads := []Lead{}
-	for _, a := range s.absent {
-		lead := Lead{Name: a.Label, Ward: a.Ward, LastContact: a.contact}
-		if !a.heard {
-			lead.MayComplete, lead.Wrote = byWard[a.Ward], wrote[a.Phone]
-		}
-		for _, gaps := range entities {
-			lacks := func(h Hole) bool { return !a.whole.Has(h.Position) && (a.heard || h.ID.Phone != a.Phone) }
-			if !slices.ContainsFunc(gaps.Entries, lacks) {
-				lead.Completes++
-			}
-		}
-		if !a.heard && !a.Revoked || lead.Completes > 0 || len(a.whole.Intersect(unnamed)) > 0 {
-			leads = append(leads, lead)
-		}
-	}
-	slices.SortFunc(leads, func(a, b Lead) int {
-		return cmp.Or(b.Completes-a.Completes, b.MayComplete-a.MayComplete, b.Wrote-a.Wrote, cmp.Compare(a.Name, b.Name))
-	})
-	return leads
-}
-
-// mainWard is the ward whose phones wrote most of some entries.
-func (s *Snapshot) mainWard(holes []Hole) (main string) {
-	counts := map[string]int{}
-	for _, h := range holes {
-		ward := s.Ward(h.ID)
-		if counts[ward]++; counts[ward] > counts[main] {
-			main = ward
-		}
-	}
-	return main
 }

@@ -39,6 +39,17 @@ export function unheardCard({ phones, unheard }) {
   return leads.length > 0 && find({ find: leads });
 }
 
+/** @param {Status} status */
+export const tooManyCard = ({ missing }) =>
+  card(
+    "What is missing",
+    h(
+      "p",
+      {},
+      `${count(missing, "record")}: too many to list here. On the server, "lifeboat missing" names each chart.`,
+    ),
+  );
+
 /** @param {Pick<Gaps, "find">} gaps */
 const find = (gaps) =>
   card(

@@ -3,7 +3,7 @@ import { h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { card, careful, qr } from "../ui.js";
 import { count, moment, some } from "../words.js";
-import { gapCards, unheardCard } from "./gaps.js";
+import { gapCards, tooManyCard, unheardCard } from "./gaps.js";
 import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
 
@@ -11,6 +11,8 @@ import { rebuildCard } from "./rebuild.js";
 
 /** Early in a rebuild nearly everything is missing, and listing it would only slow the server. */
 const mostToList = 100_000;
+/** With more than this, the page would stand still for seconds each time it asked for the list. */
+const mostToListAfterwards = 2_000_000;
 const longestRestMs = 15_000;
 
 /**
@@ -24,7 +26,7 @@ export function overview(addresses) {
   async function live(status) {
     const rebuilding = status.state === "rebuilding";
     const lacking = status.missing > 0 || status.unheard.length > 0;
-    const listable = !rebuilding || status.missing < mostToList;
+    const listable = status.missing < (rebuilding ? mostToList : mostToListAfterwards);
     return h(
       "div",
       {},
@@ -35,6 +37,7 @@ export function overview(addresses) {
         "div",
         { class: "columns" },
         lacking && (listable ? gapCards(/** @type {Gaps} */ (await gaps(status))) : unheardCard(status)),
+        !listable && !rebuilding && tooManyCard(status),
         !rebuilding && readinessCards(status, /** @type {Exposure} */ (await exposure(status))),
         address(addresses),
       ),
