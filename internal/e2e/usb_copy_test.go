@@ -70,7 +70,7 @@ func TestAPulledStickCatchesUpAndAloneRebuildsAServer(t *testing.T) {
 	program, err := os.ReadFile(binary)
 	check(t, err)
 	eachFile(t, site.path("stick"), func(path string, data []byte) {
-		if bytes.Equal(data, program) { // it knows the names of drugs
+		if bytes.HasPrefix(program, data) { // it knows the names of drugs, and the kill may have cut its copy short
 			return
 		}
 		if bytes.Contains(data, []byte("ketamine")) || bytes.Contains(data, []byte("amal")) {
