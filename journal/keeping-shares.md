@@ -71,6 +71,11 @@ and each phone keeps short stretches from all over it. One sweep over the ends o
 | The exposure in `status` | 1,071 ms | 318 ms |
 | What is unsafe, of the whole history | 611 ms | 50 ms |
 
+All 12.2 million writes were then stamped, in 247 s and in 224 s. The history's one sync is still slow, since every phone is due its shares of 743 pages.
+In a profile, the server's thread spent over four fifths of its time tallying afresh for each batch of plans, and the workers three quarters of theirs reading
+and wrapping pages that the coders' 16 MB cannot keep. With 256 phones syncing at once, one passed the drill's two minutes. With 32, the first 68 were
+done in 66 s, which would be half an hour for all. We did not run it to the end. A tally that is kept between plans is the next thing to try.
+
 ## Airtime at 60 writes a second
 
 `ridgeback-wifi`, for 300 s with no fault (`lead_in_s` 300), one run each. The limit is a third.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/drill/scenario"
@@ -28,6 +29,9 @@ const (
 	// brings the index of all that is in flight.
 	writersAtOnce = 40
 	syncersAtOnce = 256
+	// seldomSyncersAtOnce is for a site too large to sync as it goes. Each of its phones is due its shares of hundreds
+	// of pages, and with more in the queue, one that is only waiting for its turns would be taken to have hung.
+	seldomSyncersAtOnce = 32
 )
 
 // A round is consecutive writes, in one batch for each phone, in the order that the phones first wrote.
@@ -178,7 +182,15 @@ func (p *past) syncAll(ctx context.Context) error {
 	turns.Shuffle(len(here), func(i, j int) { here[i], here[j] = here[j], here[i] })
 	p.clock.StopAt(p.clock.T()+0.001, false) // so that an earlier sync cannot be taken for this one
 	began := p.clock.Now().Wall
-	return wake.Each(ctx, here, syncersAtOnce, func(ctx context.Context, n int) error {
+	atOnce := syncersAtOnce
+	if p.syncsSeldom() {
+		atOnce = seldomSyncersAtOnce
+	}
+	var started atomic.Int64
+	return wake.Each(ctx, here, atOnce, func(ctx context.Context, n int) error {
+		if count := started.Add(1); p.syncsSeldom() && count%100 == 0 {
+			p.Say("history: syncing phone %d of %d", count, len(here))
+		}
 		return p.await(ctx, n, "sync", func(s phone.Status) bool {
 			if s.AsOf < began && !s.Syncing {
 				p.phones[n].SyncNow()

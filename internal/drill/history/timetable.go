@@ -41,7 +41,7 @@ func (p *past) newTimetable() *timetable {
 		t.gap = shiftGapS
 	}
 	t.gap = max(t.gap, (p.Until-p.From)/mostSyncs)
-	if float64(p.Writes)*float64(len(p.phones)) > copiedAtMost {
+	if p.syncsSeldom() {
 		t.every *= max(1, writesAtMost*len(p.phones)/page)
 		t.gap = math.Inf(1)
 		p.Say("history: the site is so large that its phones sync only every %d writes, so shifts will not show in custody", t.every)
@@ -52,6 +52,9 @@ func (p *past) newTimetable() *timetable {
 	}
 	return t
 }
+
+// syncsSeldom reports whether the site is too large for its phones to see each page go by.
+func (p *past) syncsSeldom() bool { return float64(p.Writes)*float64(len(p.phones)) > copiedAtMost }
 
 // dueAfter reports whether a sync follows the write that brings the history to so many, at some time.
 func (t *timetable) dueAfter(writes int, now float64) bool {
