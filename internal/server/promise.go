@@ -17,7 +17,7 @@ type Promise struct {
 	PhonesCounted             int      `json:"phones_counted"`
 	CountedPhones             []string `json:"counted_phones"`
 	// NeverFreshest is those of the counted phones that are sent less, keep only some charts, had no room for the
-	// newest records, or have yet to report the end of a sync.
+	// newest records, last synced before a gap was filled, or have yet to report the end of a sync.
 	NeverFreshest []string `json:"never_freshest"`
 	// PromisedUntil is set where phones have no room for all that closed while others were away. Later records need
 	// more phones, or the right ones.
@@ -30,7 +30,8 @@ type Promise struct {
 type syncRecord struct {
 	term    event.Term // between two terms, the phone may have synced with a server that had more
 	covered event.Spans
-	full    bool // it left out no plain copies, and the phone keeps every chart of them
+	gaps    event.Spans // what the server lacked, or could not read, at the time
+	full    bool        // it left out no plain copies, and the phone keeps every chart of them
 }
 
 // doubtSync forgets a phone's last sync if its connection ends in the middle of another, which it may have finished.
@@ -38,6 +39,11 @@ func (h *holder) doubtSync(ended *session) {
 	if ended.syncing != nil {
 		h.synced = syncRecord{}
 	}
+}
+
+// filledSinceSync reports whether a phone lacks entries that were missing at its last sync, and have come back since.
+func (s *Server) filledSinceSync(h *holder) bool {
+	return len(h.synced.gaps) > 0 && s.ledger.CountHeld(h.synced.gaps.Minus(h.Holdings.Whole)) > 0
 }
 
 func (s *Server) promise(tally *custody.Tally) Promise {
@@ -49,7 +55,7 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	for _, h := range s.holders {
 		if s.reliedOn(h) {
 			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.overApart(h.synced.covered)}
-			c.NeverFreshest = !h.synced.full || h.synced.term != s.term
+			c.NeverFreshest = !h.synced.full || h.synced.term != s.term || s.filledSinceSync(h)
 			phones = append(phones, c)
 		}
 	}

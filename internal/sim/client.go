@@ -13,15 +13,16 @@ import (
 // A client hosts one boot of the phone engine, on a phone or on a spare.
 type client struct {
 	process
-	name     string
-	engine   *phone.Phone
-	radio    *radio
-	offset   *time.Duration // of its clock
-	stranger bool
-	link     *link
-	redialAt time.Duration
-	failures int
-	refused  bool
+	name      string
+	engine    *phone.Phone
+	radio     *radio
+	offset    *time.Duration // of its clock
+	stranger  bool
+	link      *link
+	redialAt  time.Duration
+	failures  int
+	refused   bool
+	deletions int // its disk's, as of the last batch
 }
 
 func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {

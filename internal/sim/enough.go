@@ -39,12 +39,19 @@ func (c *client) noteSynced(k *link, data []byte) {
 	}
 }
 
-// noteReports keeps the disk's standing as it is when the phone makes each report.
+// noteReports keeps the disk's standing as it is when the phone makes each report. A phone that prunes just after it
+// has made one sends another in the same batch, so only the last is taken to tell of that batch's deletions.
 func (c *client) noteReports(messages [][]byte) {
+	earlier := c.disk.standing
+	earlier.deletions, c.deletions = c.deletions, earlier.deletions
+	reported := false
 	for _, data := range messages {
 		if data[0] == reportKind && c.link != nil {
-			c.link.reports = append(c.link.reports, c.disk.standing)
+			c.link.reports, reported = append(c.link.reports, earlier), true
 		}
+	}
+	if reported {
+		c.link.reports[len(c.link.reports)-1] = c.disk.standing
 	}
 }
 
