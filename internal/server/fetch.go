@@ -177,8 +177,8 @@ func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
 	first, airtime := s.startUpload(u)
 	page := piece.Page()
 	if piece.Coded() {
-		proofs := s.pile.Suspect(page, piece.Layer)
-		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: proofs})
+		u.proofs = s.pile.Suspect(page, piece.Layer)
+		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: u.proofs})
 		return airtime
 	}
 	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart}

@@ -23,6 +23,12 @@ func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.S
 	return added
 }
 
+// askedTooLittle reports whether symbols were asked for with no proofs, and their page has come to need them since.
+// That is no fault of the phone's, so it must be asked again.
+func (s *Server) askedTooLittle(u *upload) bool {
+	return u.piece.Coded() && !u.proofs && s.pile.Suspect(u.piece.Page(), u.piece.Layer)
+}
+
 func (s *Server) hasEssentialsOf(block share.Block) bool {
 	return slices.ContainsFunc(s.stock.InPage(block.Span.Page()), func(it stock.Item) bool {
 		return it.Seal == block.Seal && it.Parts.Has(share.Essentials.Parts())

@@ -33,6 +33,7 @@ type upload struct {
 	ended bool
 
 	piece     planner.Piece // with a holder, if it is history
+	proofs    bool          // it is symbols, and their proofs were asked for too
 	excluded  *excludedAsk  // if it is runs that a revocation excludes
 	directory bool          // it is parts of the directory
 }
@@ -207,6 +208,8 @@ func (s *Server) complete(u *upload) error {
 		for _, sender := range a.Senders() {
 			sender.(*session).alone = true
 		}
+		outcome = planner.Abandoned
+	} else if s.askedTooLittle(u) {
 		outcome = planner.Abandoned
 	} else if u.piece.Holder != nil {
 		outcome = s.takeHistory(c.holder, u.piece, m)
