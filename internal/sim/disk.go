@@ -33,14 +33,14 @@ type library struct {
 	coders  map[share.Block]*share.Coder
 	shares  map[string]share.Item // by key
 
-	forgedShares map[forgedShare]bool
+	forgedShares map[forgedShare][]share.Share
 }
 
 func newLibrary() library {
 	return library{
 		byValue: map[string][]event.Entry{}, byKey: map[string][]event.Entry{}, forged: map[uint64]bool{},
 		whole: map[uint64]run.Run{}, coders: map[share.Block]*share.Coder{}, shares: map[string]share.Item{},
-		forgedShares: map[forgedShare]bool{},
+		forgedShares: map[forgedShare][]share.Share{},
 	}
 }
 
