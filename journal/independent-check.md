@@ -459,3 +459,65 @@ newest commit from b83a4f7 to cf518a0. Another 1,500, on fcfb703 with every fix 
 
 **What it could not see.** Work that landed after the last commit above. Charts that are served early are checked only by the simulator, since this
 check's sites are too short for a directory. Its read errors are missing files, not a device's. It never opens the app, and ran on one machine.
+
+## The last check of 0.4.0
+
+By another model that wrote none of the product, on the frozen tree and the few fixes that followed it. The machine was shared, at a load of 25 to 65.
+
+### What it found in the product
+
+| Fault | Found by | Now |
+| --- | --- | --- |
+| **An app kept the name and notes of a patient who had left two days before.** It forgot a chart 40 hours after filing its last record, and a phone that was off for a shift files that 12 hours late. | A new test, which decodes every live record of seven apps | It forgets after a day. The test runs the app's code natively, not in Chromium. |
+| **A false time on a phone, and so a false number of phones.** A sync that leaves out the tail is dated by its last page. With stamps voted a year ahead, that came out as now. | Seed 9500912 | Fixed in 451c5b0, and the story is kept. |
+
+### The seeds that were open, and new ones
+
+Each was replayed on the commit where it failed, with only the one change. A story that passes on a later commit shows nothing, since the dice have moved.
+
+| Seed | Cause |
+| --- | --- |
+| 7232123, 7232179 | The sheet named for an unread run. Both fail without 08ed1f6 and pass with it. |
+| 7234062 | The checker dated a second stamp's copy from the excluded first. It now dates each stamp. |
+| 7233198 | One server took all of a spoiled share and refused it. The other needed only its first 61 symbols, which were sound. |
+| 9403994 | An early chart's `all_since`, after every phone's clock went back an hour. That is a limit in `docs/directory.md`. |
+| 9605738 | The checker. A phone was released from a run, undertook it again, and then lost it to a cut budget. It had stored nothing new, so the release was thought to stand. It passes once an acknowledgement ends a release. |
+
+### Tests that were changed after the first check
+
+| Change | As strict? |
+| --- | --- |
+| Two servers may differ if a share is spoiled | **No**: it turned off the whole comparison. Now they may differ only at that share's positions. |
+| Wrong clocks excuse an early chart's ordinary records | **No**: it also excused charts that state no time. Now it does not. |
+| A copy that passes for a restart | It is the limit in `docs/whole.md`, and lasts for that server's term. Judged by reading. |
+| A spoiled share anywhere excuses the check that lost copies are made again | Broader than it need be, as is the older excuse for rot. Left. |
+| Copies that fill the channel, in `deliver_test.go` | It had lost its upper bound, and has it again. |
+| The pacer's queues: 100 to 120 ms, 150 to 200, 100 to 130, and 30 to 50 for a dozing phone | **Looser**, in e362f50, whose subject does not say so. They followed its depth from 2.1 to 2.3. They bound speed, with no fault in play, and were left. |
+| `seen_test.go` writes from a chart, where it opened one | Yes, for the app. A command-line phone that triages again across a lost page raises a needless alert, as it does in 0.3.0. |
+| `hurry_test.go` is deleted | So is the option that it tested. |
+| `doses.test.js`, `tail_test.go`, `interrupted_test.go`, the stick's copy of the program | Yes |
+| The sorting of rows in the codec | Stricter: it compares each row, not its successor. |
+
+### Runs
+
+One act is new. Three times the server dies under load, and only as many phones as it asked for meet its replacement. Read one by one, they do not give the old pages.
+
+| Run | Commit | Writes | Safe | Broken |
+| --- | --- | --- | --- | --- |
+| `local`, seed 811, every act | cde5f0f | 62,874 | 61,586 | The first two below |
+| `local -earlier`, seed 812, every act | cde5f0f | 64,253 | 62,522 | The first two below |
+| The same, with those mended | c2ebd11 | 61,358 | 59,667 | None |
+| `local -earlier`, seed 813, seven kinds of act | c2ebd11 | 8,032 | 7,439 | The third below. Judged again, none. |
+| Power cuts, seed 814: 67 of one machine, 12 of all five | cde5f0f | 15,206 | 14,500 | None |
+
+This check was wrong four times, and was changed. **Nobody else has reviewed those changes, or its change to how the simulator dates a second stamp.**
+
+1. The new act demanded large bodies, which promise 8 leaves out. As many events were lacking as the story has large bodies: 11, or 6 in the shorter one.
+2. The stick carries the program, which has the name of a drug in it.
+3. It compared a chart's JSON from 0.3.0 with one from 0.4.0. Histories are still compared across the upgrade.
+4. In a trial, it took every early chart for a broken promise. A plain read may now be early if it says so, and one that states no limit must hide no gap.
+
+The soak was 21,000 fresh schedules: 10,000 on cde5f0f, 1,000 on c2ebd11 and 10,000 on 451c5b0. Three failed, and are above. That is one in 7,000, so more are likely to be there.
+`.ci/run` passed on cde5f0f and on 8df37db. Of the two tests that it skips, the app's update from 0.3.0 was run and passed; the other needs a later protocol. The README's example worked by hand.
+
+**What it could not see.** Fixes that landed after 451c5b0. A site of more than a dozen phones, or one long enough for a directory. Promise 10's two days on real processes. A second machine.
