@@ -203,15 +203,16 @@ func (s *Server) complete(u *upload) error {
 	c.forgotten = 0
 	m, err := a.Message()
 	outcome := planner.Useless
-	if err != nil && len(a.Senders()) > 1 {
+	switch {
+	case err != nil && len(a.Senders()) > 1:
 		// Nothing says which of them lied, so each is asked for its next answers alone.
 		for _, sender := range a.Senders() {
 			sender.(*session).alone = true
 		}
 		outcome = planner.Abandoned
-	} else if s.askedTooLittle(u) {
+	case s.askedTooLittle(u):
 		outcome = planner.Abandoned
-	} else if u.piece.Holder != nil {
+	case u.piece.Holder != nil:
 		outcome = s.takeHistory(c.holder, u.piece, m)
 	}
 	s.endUploads(func(other *upload) bool { return other != u && (other.answer == a || other.helps == a) })
