@@ -112,6 +112,9 @@ func (p *Phone) startBoot(boot uint64) {
 	if err := pack.Load(p.store, stateKey, &p.state); err != nil {
 		p.state = state{Duty: p.stock.Holdings().Whole} // it may have promised to keep any of it
 	}
+	if p.roster.Torn() { // the lost part may have a revocation, whose runs were being kept for review
+		p.state.Duty = p.state.Duty.Union(p.stock.Holdings().Whole)
+	}
 	line := p.self().Line
 	var heard uint64
 	_ = pack.Load(p.store, heardKey, &heard) // there is none before the first welcome
