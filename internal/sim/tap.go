@@ -15,6 +15,7 @@ import (
 var (
 	planKind    = wire.Encode(&wire.Plan{})[0]
 	welcomeKind = wire.Encode(&wire.Welcome{})[0]
+	ackKind     = wire.Encode(&wire.Ack{})[0]
 	eraseKind   = wire.Encode(&wire.Erase{})[0]
 )
 
@@ -44,8 +45,22 @@ func (c *client) noteOrders(data []byte) {
 	}
 }
 
-// checkUp watches what a phone says to a server that was not made with the kit.
+// noteUndertakings tells the record what a phone says that it will keep. That ends an earlier release, even if the
+// phone still had the run and so stores nothing.
+func (c *client) noteUndertakings(data []byte) {
+	if data[0] != ackKind {
+		return
+	}
+	for _, held := range must(wire.Decode(data)).(*wire.Ack).Runs {
+		if held.Kept {
+			c.disk.truth.Released(held.Span, nil)
+		}
+	}
+}
+
+// checkUp watches what a phone undertakes, and what it says to a server that was not made with the kit.
 func (k *link) checkUp(data []byte) {
+	k.client.noteUndertakings(data)
 	if k.leader.machine.stranger && !k.client.stranger {
 		k.world.record.Fail(check.SaysNothing(k.client.name, k.leader.machine.name, must(wire.Decode(data))))
 	}
