@@ -2,21 +2,23 @@
 # Repeats the rows of docs/performance.md, one drill at a time, and prints a line of figures for each. Needs jq and xz.
 # Usage, from the repository's root: bench/figures.sh [CASE...]
 #
-# A case is a scenario in bench/scenarios, "synthea" or "charts". With none, it runs the usual ones at Ridgeback's
-# size, which takes about an hour and a half. These may be set:
+# A case is the name of a scenario in bench/scenarios, the path of a scenario file, "synthea" or "charts". With none,
+# it runs the drills of the table of targets, which takes about an hour on 8 cores. These may be set:
 #
 #   SEEDS     the seeds to run each case on
 #   LIFEBOAT  a binary to measure in place of this tree's
+#   BASELINE  another binary, which runs each drill just before the measured one does
 #   SITES     a folder in which to keep prepared sites, at 4 GB each for every binary
 #   SYNTHEA   the file of event lines for that case, compressed with xz
 #   OUT       a folder in which to keep each drill's report and log
 #   LIMIT_S   the seconds after which a drill is stopped
 set -eu
-[ $# -gt 0 ] || set -- ridgeback-wifi ridgeback killed-halfway no-limit usb-copy restart restart-at-once night thin slow-channel ordinary-day charts
+[ $# -gt 0 ] || set -- ridgeback-wifi ridgeback-wifi-deep-doze ridgeback ridgeback-sd-card no-limit slices-only slices-120-phones \
+	six-access-points one-access-point holder-fades holder-cut-off far-annex mostly-slow
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-: "${SEEDS:=7001 7002 7003}" "${OUT:=$work}" "${LIMIT_S:=3600}"
+: "${SEEDS:=8821 8822 8823}" "${OUT:=$work}" "${LIMIT_S:=3600}"
 mkdir -p "$OUT"
 if [ -z "${LIFEBOAT:-}" ]; then
 	LIFEBOAT=$work/lifeboat
@@ -29,16 +31,25 @@ def n: if . == null then "-" elif . >= 100 then round else (. * 100 | round) / 1
 + [select(.chart_reads) | "chart", (.chart_read_p99_ms | n), .chart_reads]
 + [.rebuilds[]? | "s", (.settled_s, .rebuild_s, .charts_in_use_s, .essentials_s, .all_phones_s, .backlog_safe_s, .term_open_s, .floor_s | n),
    "air", (.air_bytes / 1e6, .air_over_reference, .fetched_bytes / 1e6 | n), "p99", (.write_p99_ms, .all_stamped_p99_ms, .all_safe_p99_ms | n),
+   "use", (.air | (.up_small, .up_large, .down_small, .down_large, .up_slow, .down_slow | .airtime_s), .idle_s | n),
    "srv", (.server_cpu_s, .server_peak_mib | n), "n", .events]
 + [select(.notes) | "notes", (.notes | length)] | join(" ")'
 
-# drill NAME SEED ARGUMENT... prints the verdict and figures of one drill.
+# drill BINARY NAME SEED ARGUMENT... prints the verdict and figures of one drill.
 drill() {
-	run=$1-$2 seed=$2 verdict=PASS
-	shift 2
-	timeout -k 20 "$LIMIT_S" "$LIFEBOAT" drill --json --seed "$seed" --site "${SITES:-$work/sites}" "$@" \
+	binary=$1 run=$2-$3 seed=$3 verdict=PASS
+	shift 3
+	timeout -k 20 "$LIMIT_S" "$binary" drill --json --seed "$seed" --site "${SITES:-$work/sites}" "$@" \
 		>"$OUT/$run.json" 2>"$OUT/$run.log" || verdict=FAIL failed=1
 	echo "$run $verdict $(jq -r "$figures" "$OUT/$run.json")"
+}
+
+# in_turn NAME SEED ARGUMENT... runs one drill on the baseline, if there is one, and then on the measured binary.
+in_turn() {
+	label=$1
+	shift
+	[ -z "${BASELINE:-}" ] || drill "$BASELINE" "baseline-$label" "$@"
+	drill "$LIFEBOAT" "$label" "$@"
 }
 
 charts() {
@@ -50,6 +61,7 @@ cat >&2 <<'KEY'
 day: share of airtime, ms to safe at p99.  chart: ms at p99, reads.
 s: settled, rebuild, charts in use, essentials, all phones, backlog safe, term open, floor.  air: MB, over the reference size, MB fetched.
 p99: ms to stamp a write with no backlog, to stamp any write, and for any to be safe.
+use: seconds of airtime in small and large turns up, the same down, slow phones' up and down, and idle.
 srv: CPU seconds, peak MiB.  n: events.
 KEY
 failed=0
@@ -59,9 +71,10 @@ for seed in $SEEDS; do
 		charts) charts ;;
 		synthea)
 			xz -dc "${SYNTHEA:?give the file of event lines}" >"$work/synthea.jsonl"
-			drill synthea "$seed" bench/scenarios/ridgeback.json --events "$work/synthea.jsonl"
+			in_turn synthea "$seed" bench/scenarios/ridgeback.json --events "$work/synthea.jsonl"
 			;;
-		*) drill "$name" "$seed" "bench/scenarios/$name.json" ;;
+		*.json) in_turn "$(basename "$name" .json)" "$seed" "$name" ;;
+		*) in_turn "$name" "$seed" "bench/scenarios/$name.json" ;;
 		esac
 	done
 	rm -rf "$work/sites"

@@ -55,7 +55,7 @@ Each cell has the three runs in order.
 ## The first release against the second
 
 `5419887` (0.1.0) and `ee6524e` took turns on seeds 8201 to 8203, on a machine with no other work, as
-[docs/performance.md](../docs/performance.md#method) describes. Each is timed by its own drill. All 30 runs kept every promise.
+[the figures of 0.3.0](figures-0.3.0.md#method) describes. Each is timed by its own drill. All 30 runs kept every promise.
 
 | Case | Measure | `5419887` | `ee6524e` |
 | --- | --- | --- | --- |

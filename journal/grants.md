@@ -69,7 +69,7 @@ The second round had the three changes above, on seeds 21 to 23:
 | A fixed 80 KB | 19.3 (19.7) | 129 (150) |
 
 We kept **20 and 8 ms**, since the first number seems to set the time and the second the p99. That pair was not in the sweep.
-`docs/performance.md` has its figures. `thin` was 2.8 s slower at 16 ms than as released, in one run of each.
+[The figures of 0.3.0](figures-0.3.0.md) have its times. `thin` was 2.8 s slower at 16 ms than as released, in one run of each.
 
 Commit `4de1102` has the fixed cap and the other settings. There, `LIFEBOAT_TRIAL='{"Limit":81920,"Grant":16384}'` sets them for a drill.
 

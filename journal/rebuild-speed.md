@@ -2,7 +2,7 @@
 
 Ridgeback: 1.31 million events, 20 Mbit/s, a floor of 19.1 s. Unless a line says otherwise, these are single runs on a
 32-core machine that other work kept at a load of 20 to 100, so times are a second or two worse than on a quiet one and
-the byte counts are what to trust. `docs/performance.md` has the quiet figures.
+the byte counts are what to trust. [The figures of 0.3.0](figures-0.3.0.md) have the quiet times.
 
 ## Steps
 
