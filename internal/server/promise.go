@@ -30,6 +30,7 @@ type Promise struct {
 type syncRecord struct {
 	term    event.Term // between two terms, the phone may have synced with a server that had more
 	covered event.Spans
+	held    event.Spans // all that the server had at the time
 	gaps    event.Spans // what the server lacked, or could not read, at the time
 	full    bool        // it left out no plain copies, and the phone keeps every chart of them
 }
@@ -42,8 +43,15 @@ func (h *holder) doubtSync(ended *session) {
 }
 
 // filledSinceSync reports whether a phone lacks entries that were missing at its last sync, and have come back since.
+// The server may not have known that those of other terms were missing.
 func (s *Server) filledSinceSync(h *holder) bool {
-	return len(h.synced.gaps) > 0 && s.ledger.CountHeld(h.synced.gaps.Minus(h.Holdings.Whole)) > 0
+	missed := h.synced.gaps
+	for _, span := range s.extent.Minus(h.synced.held) {
+		if span.Term != s.term {
+			missed = missed.Union(event.Spans{span})
+		}
+	}
+	return len(missed) > 0 && s.ledger.CountHeld(missed.Minus(h.Holdings.Whole)) > 0
 }
 
 func (s *Server) promise(tally *custody.Tally) Promise {

@@ -138,7 +138,7 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, window int, loose event.Spans, lean bool) {
 	h := c.holder
 	held := s.ledger.Held(s.extent)
-	c.syncing = &syncRecord{term: s.term, covered: held, gaps: s.extent.Minus(held), full: !lean && !c.appetite.Scoped}
+	c.syncing = &syncRecord{term: s.term, covered: held, held: held, gaps: s.extent.Minus(held), full: !lean && !c.appetite.Scoped}
 	if lean {
 		window = len(pages)
 	}
