@@ -38,6 +38,9 @@ type server struct {
 
 func (s *site) serve(name, listen string, args ...string) *server {
 	s.t.Helper()
+	if listen == anyPort {
+		listen = lastingAddress(s.t)
+	}
 	p := start(s.t, append([]string{"serve", "--data", s.path(name), "--listen", listen}, args...)...)
 	eventually(s.t, "the server listens", func() bool { return p.stdout.String() != "" })
 	return &server{process: p, dir: s.path(name), url: strings.TrimSpace(p.stdout.String())}

@@ -2,23 +2,15 @@ package e2e
 
 import (
 	"encoding/json"
-	"net"
 	"strings"
 	"testing"
 	"time"
 )
 
-func anotherFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", anyPort)
-	check(t, err)
-	check(t, listener.Close())
-	return listener.Addr().String()
-}
-
 // prepareStandby prepares a folder with the command's three flags, at an address that is free.
 func (s *site) prepareStandby(name string) (url string) {
 	s.t.Helper()
-	url = "https://" + anotherFreeAddress(s.t)
+	url = "https://" + lastingAddress(s.t)
 	run(s.t, "standby", "--data", s.path(name), "--kit", s.kit, "--url", url)
 	return url
 }
@@ -147,5 +139,5 @@ func TestAStandbyNeedsTheSitesServer(t *testing.T) {
 	site, first := newSite(t)
 	first.stop()
 	refused(t, "nothing was overwritten", "standby", "--data", first.dir, "--kit", site.kit, "--url", first.url)
-	refused(t, "no phone knows this standby", "standby", "--data", site.path("box"), "--kit", site.kit, "--url", "https://"+anotherFreeAddress(t))
+	refused(t, "no phone knows this standby", "standby", "--data", site.path("box"), "--kit", site.kit, "--url", "https://"+lastingAddress(t))
 }
