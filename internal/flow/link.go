@@ -32,6 +32,7 @@ const (
 type Link struct {
 	cost     float64       // nanoseconds a byte, or zero
 	trip     time.Duration // the shortest round trip on its present connection
+	wait     time.Duration // how long its answers take to begin, beyond what other requests explain; a running mean
 	timed    time.Duration // when its speed was last measured
 	heard    time.Duration // when it last sent anything
 	inFlight int           // requests
@@ -113,6 +114,19 @@ func (p *Pacer) Slowness(l *Link) float64 {
 // Far reports whether the round trip to a phone is so long that it must be behind a link of its own, such as a
 // repeater. Such phones are best given a pacer apart, which near ones cannot keep busy.
 func (l *Link) Far() bool { return l.Measured() && l.trip > farTrip }
+
+func (l *Link) noteWait(wait time.Duration) { l.wait += (max(wait, 0) - l.wait) / 4 }
+
+// longPath is the least airtime of a request to a phone that is very far away, and zero for any other. Such a path
+// delays packets unevenly, which makes a small request seem slow. A request as long as the wait fills the path, and
+// is timed truly.
+func (l *Link) longPath() time.Duration {
+	const veryFar = 250 * time.Millisecond
+	if l.wait < veryFar {
+		return 0
+	}
+	return l.wait
+}
 
 // Airtime is how long so many bytes would hold the channel on their way to or from a phone.
 func (p *Pacer) Airtime(l *Link, bytes int) time.Duration {

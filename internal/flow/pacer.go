@@ -68,6 +68,7 @@ type Request struct {
 	bytes   int
 	airtime time.Duration
 	asked   time.Duration
+	ahead   time.Duration // the airtime that was in flight then
 	began   time.Duration // when its first bytes came, or zero
 	// unready is set if its time may include other work than the channel's: a phone's waking or reading, or a sync.
 	unready    bool
@@ -124,14 +125,14 @@ func (p *Pacer) Size(l *Link) int {
 	case !l.Measured():
 		return leastRequest
 	case p.Slow(l):
-		packets := max(int(float64(slowQuantum)/l.cost)/packet, weakPackets)
-		return packets*packet - framing
+		packets := max(int(float64(max(slowQuantum, l.longPath()))/l.cost)/packet, weakPackets)
+		return min(packets*packet-framing, mostRequest)
 	}
 	most := mostRequest
-	if max(p.asked, p.arrived)-l.timed > trustedFor {
+	if max(p.asked, p.arrived)-l.timed > trustedFor+l.longPath() {
 		most = staleRequest
 	}
-	return min(max(int(float64(quantum)/p.usualCost(l)), leastRequest), most)
+	return min(max(int(float64(max(quantum, l.longPath()))/p.usualCost(l)), leastRequest), most)
 }
 
 // Free reports whether a link may have another request in flight.
@@ -197,6 +198,7 @@ func (p *Pacer) Ask(now time.Duration, l *Link, bytes int, unready bool) *Reques
 		p.channels.began = now
 	}
 	r := &Request{link: l, bytes: bytes, airtime: p.Airtime(l, bytes), asked: now, unready: unready || !l.Awake(now)}
+	r.ahead, _ = p.load(now)
 	r.patience = r.airtime
 	if !l.Awake(now) {
 		r.patience = p.unit()
@@ -229,6 +231,9 @@ func (p *Pacer) Done(now time.Duration, r *Request, spread time.Duration) {
 	p.channels.note(now, time.Duration(p.good*float64(max(r.bytes-packet, 0)))) // only that much has been timed
 	took := now - r.asked
 	p.paths.roundTrip(r.link, took-spread)
+	if !r.unready {
+		r.link.noteWait(took - spread - r.ahead)
+	}
 	// A slow phone's turns delay every request by as much whatever the limit is.
 	slow := slices.ContainsFunc(p.requests, func(r *Request) bool { return !r.discounted && p.Slow(r.link) })
 	if !p.Slow(r.link) && (!slow || now < p.channels.several) && (!r.unready || took < p.target()) {

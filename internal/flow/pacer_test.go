@@ -136,3 +136,21 @@ func TestOneVeryFastPhoneDoesNotSetTheSizeOfOthersRequests(t *testing.T) {
 		t.Errorf("a phone that was fast long ago is asked for %d bytes", p.Size(cabled))
 	}
 }
+
+// A long path delays packets unevenly. That once made a phone seem so slow that it was asked for 4 KiB in each trip.
+func TestAPhoneHalfASecondAwayIsAskedForMuchInEachTrip(t *testing.T) {
+	p, l, now := &Pacer{}, &Link{}, time.Second
+	p.Greeted(0, &Link{}, 5*ms)
+	trips := 0
+	for sent := 0; sent < 300_000; trips++ {
+		size := p.Size(l)
+		r := p.Ask(now, l, size, false)
+		spread := time.Duration(50+trips*37%150)*ms + time.Duration(size)*400
+		now += 500*ms + spread
+		p.Done(now, r, spread)
+		sent += size
+	}
+	if trips > 16 {
+		t.Errorf("300 KB took %d trips", trips)
+	}
+}

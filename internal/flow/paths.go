@@ -21,6 +21,7 @@ type paths struct {
 // Greeted notes the round trip of a phone's handshake. The phone may have moved since its last one.
 func (p *Pacer) Greeted(now time.Duration, l *Link, took time.Duration) {
 	l.trip = 0
+	l.wait = 0
 	p.paths.calm(now)
 	p.paths.crowd++
 	p.paths.greeted = now

@@ -21,9 +21,6 @@ const (
 // leastGrant is the fewest bytes that cross a link in one round trip.
 const leastGrant = 2 << 10
 
-// leastRequest is the fewest bytes of an outbox that a server asks for at a time.
-const leastRequest = 4 << 10
-
 // A calm is a time with no faults.
 type calm struct {
 	since time.Duration // or since the server or its term last changed
@@ -51,18 +48,13 @@ func (w *World) watchOutboxes() {
 		c.kept = w.now
 	}
 	for _, d := range members {
-		if limit := stampWithin + d.farBy(); w.now-max(c.since, d.joined) > limit {
-			w.record.Fail(d.disk.truth.Reached(event.Stamped, w.now-limit))
+		if w.now-max(c.since, d.joined) > stampWithin {
+			w.record.Fail(d.disk.truth.Reached(event.Stamped, w.now-stampWithin))
 		}
 		if w.now-max(c.since, c.kept) > safeWithin {
 			w.record.Fail(d.disk.truth.Reached(event.Safe, w.now-safeWithin))
 		}
 	}
-}
-
-// farBy is what a phone's distance adds to its uploads, at one request to a round trip. Only one that has roamed has any.
-func (d *device) farBy() time.Duration {
-	return time.Duration(d.world.padding/leastRequest) * d.slowBy
 }
 
 // mayDecline reports whether phones may rightly keep too few copies. A scope or an age limit does not apply to custody.
