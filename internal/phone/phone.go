@@ -91,7 +91,8 @@ type Phone struct {
 	pruning
 	purging
 	foreign     foreign
-	sharesMoved bool // this sync has changed the shares, so another may do more
+	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
+	sharesMoved bool                 // this sync has changed the shares, so another may do more
 	rereadAt    time.Duration
 	recovered   bool  // runs have become readable again, and the server has not been told
 	lastSync    int64 // by the wall clock
@@ -149,6 +150,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.erased = pack.Load(st, erasedKey, new(bool)) == nil
 	p.directory = directory.Open(st)
 	p.stock.Salvage(p.roster)
+	p.shares.Settle(p.isSound)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
 	p.startBoot(next.Boot)

@@ -18,12 +18,18 @@ const (
 // read gets a run. One that fails is set aside and no longer reported, so that the server makes another copy.
 func (p *Phone) read(it stock.Item) (run.Run, error) {
 	r, err := p.stock.Read(it)
-	if err != nil && p.stock.SetAside(it, err) {
-		p.noteDamage(it.Fault(err))
-		p.salvage(err)
-		p.stockShrank()
+	if err != nil {
+		p.setAside(it, err)
 	}
 	return r, err
+}
+
+func (p *Phone) setAside(it stock.Item, fault error) {
+	if p.stock.SetAside(it, fault) {
+		p.noteDamage(it.Fault(fault))
+		p.salvage(fault)
+		p.stockShrank()
+	}
 }
 
 // salvage keeps what is intact of a run that has proved damaged.
@@ -49,7 +55,8 @@ func (p *Phone) reread(now clock.Now) {
 	for _, it := range readable {
 		p.stock.Reinstate(it)
 	}
-	if l := p.link; l != nil && (len(readable) > 0 || p.shareUnread) {
+	settled := p.shares.Settle(p.isSound)
+	if l := p.link; l != nil && (len(readable) > 0 || p.shareUnread || settled) {
 		l.reportDue = true
 		p.recovered = true
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/roster"
 	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
@@ -14,6 +15,8 @@ import (
 
 // bytesInShare is allowed for a share's proof and key.
 const bytesInShare = 200
+
+var errDisproved = errors.New("it is not as the server signed it")
 
 // foreign is the shares whose seals one term's server does not have: the page was sealed again, or that server lacks it.
 type foreign struct {
@@ -24,18 +27,20 @@ type foreign struct {
 // Shares is the symbols that the phone holds.
 func (p *Phone) Shares() *share.Store { return p.shares }
 
-func (p *Phone) isForeign(it share.Item) bool {
-	return p.foreign.term == p.link.term && p.foreign.blocks[it.Block]
+// isApart reports whether a share must not count towards a page's safety: it is foreign, or has failed its proof.
+// Either kind is still offered in a rebuild, and stays until it is replaced or its page is safe without it.
+func (p *Phone) isApart(it share.Item) bool {
+	return p.disproved[it.Block] || p.foreign.term == p.link.term && p.foreign.blocks[it.Block]
 }
 
-// shareHoldings is the phone's shares, with those that the server has said are not of its seals apart.
+// shareHoldings is the phone's shares, with those that must not count apart.
 func (p *Phone) shareHoldings() (own, others share.Holdings) {
-	if p.foreign.term != p.link.term || len(p.foreign.blocks) == 0 {
+	if len(p.disproved)+len(p.foreign.blocks) == 0 {
 		return p.shares.Holdings(), nil
 	}
 	var ownItems, otherItems []share.Item
 	for _, it := range p.shares.Items() {
-		if p.isForeign(it) {
+		if p.isApart(it) {
 			otherItems = append(otherItems, it)
 		} else {
 			ownItems = append(ownItems, it)
@@ -56,7 +61,7 @@ func (p *Phone) onSeals(m *wire.Seals) {
 	p.sharesMoved = true
 }
 
-// onShares keeps those that fit. A share never takes the place of a longer one, since that would be a release.
+// onShares keeps those that fit. A share never takes the place of a longer one that is sound, since that would be a release.
 func (p *Phone) onShares(m *wire.Shares) error {
 	for _, s := range m.Shares {
 		if !s.Valid() {
@@ -64,12 +69,13 @@ func (p *Phone) onShares(m *wire.Shares) error {
 		}
 		old, _ := p.shares.Find(s.Block)
 		growth := int64(len(s.Symbols) + bytesInShare - old.Size)
-		if s.Count() < old.Count || s.Count() > old.Count && growth > p.free(event.Span{}) {
+		if s.Count() < old.Count && !p.disproved[s.Block] || s.Count() > old.Count && growth > p.free(event.Span{}) {
 			continue
 		}
 		p.makeRoom(growth)
 		p.shares.Put(s)
 		delete(p.foreign.blocks, s.Block)
+		delete(p.disproved, s.Block)
 		p.sharesMoved = p.sharesMoved || s.Count() > old.Count
 	}
 	return nil
@@ -81,7 +87,7 @@ func (p *Phone) releaseShares(m *wire.Plan) {
 		return
 	}
 	for _, it := range slices.Clone(p.shares.Items()) {
-		if p.isForeign(it) {
+		if p.isApart(it) {
 			if m.DropOthers.Covers(it.Block.Span) {
 				p.cutShare(it, 0)
 			}
@@ -101,7 +107,8 @@ func (p *Phone) cutShare(it share.Item, count int) {
 	}
 	if count <= 0 {
 		p.shares.Remove(it.Block)
-	} else if s, err := p.readShare(it); err == nil {
+		delete(p.disproved, it.Block)
+	} else if s, err := p.readShare(it); err == nil && (!p.shares.HasSpare(it.Block) || p.isSound(s)) {
 		p.shares.Put(s.First(count))
 	} else {
 		return
@@ -157,4 +164,24 @@ func (p *Phone) readShare(it share.Item) (share.Share, error) {
 		p.stockShrank()
 	}
 	return s, err
+}
+
+// isSound reports whether nothing shows that a share has changed since a server signed it.
+func (p *Phone) isSound(s share.Share) bool {
+	return !s.Disproved(roster.IDOf(p.id.Secret.Key()), roster.EverSealed{Roster: p.roster})
+}
+
+// checkShare reads a share and holds it to its proof. One that fails is reported apart, so that a server sends it
+// again. It is not dropped, since a rebuild may need those of its symbols that are right.
+func (p *Phone) checkShare(it share.Item) {
+	s, err := p.readShare(it)
+	if err != nil || p.disproved[it.Block] || p.isSound(s) {
+		return
+	}
+	if p.disproved == nil {
+		p.disproved = map[share.Block]bool{}
+	}
+	p.disproved[it.Block] = true
+	p.noteDamage(it.Fault(errDisproved))
+	p.stockShrank()
 }

@@ -27,11 +27,11 @@ type owned struct {
 // decodeShares turns the phones' symbols into runs, now that the roster is as full as it will be. It returns the
 // positions that the symbols prove to exist, whether or not they were enough.
 func (p *Pool) decodeShares() event.Spans {
-	byBlock := p.provedShares()
+	byBlock := p.gatherShares()
 	blocks := slices.SortedFunc(maps.Keys(byBlock), share.Block.Compare)
 	runs := make([]run.Run, len(blocks))
 	errs := make([]error, len(blocks))
-	inParallel(len(blocks), func(i int) { runs[i], errs[i] = share.Decode(byBlock[blocks[i]]) })
+	inParallel(len(blocks), func(i int) { runs[i], errs[i] = byBlock[blocks[i]].Decode() })
 
 	var exist []event.Span
 	essentials := map[uint64]run.Run{} // by seal; the other layer cannot be read without them
@@ -42,11 +42,15 @@ func (p *Pool) decodeShares() event.Spans {
 	}
 	for i, block := range blocks {
 		r, err := runs[i], errs[i]
-		if _, valid := p.roster.Sealer(byBlock[block][0].Share.Proof.By, block.Span); valid && !p.roster.Void().Overlaps(block.Span) {
+		proved := byBlock[block].Proved
+		if len(proved) == 0 && err != nil {
+			continue // nothing shows that there is such a block
+		}
+		if len(proved) > 0 && p.provesPositions(proved[0].Share) {
 			exist = append(exist, block.Span)
 		}
 		if errors.Is(err, share.ErrTooFew) {
-			p.report.MorePhones = max(p.report.MorePhones, morePhones(byBlock[block]))
+			p.report.MorePhones = max(p.report.MorePhones, morePhones(proved))
 			continue
 		}
 		if first, decoded := essentials[block.Seal]; err == nil && decoded {
@@ -67,24 +71,25 @@ func (p *Pool) decodeShares() event.Spans {
 	return event.SpansOf(exist...)
 }
 
-// provedShares sorts the shares by block. It keeps those that a server signed, and of a phone and its clones the longest.
-func (p *Pool) provedShares() map[share.Block][]share.Held {
+func (p *Pool) provesPositions(proved share.Share) bool {
+	_, valid := p.roster.Sealer(proved.Proof.By, proved.Block.Span)
+	return valid && !p.roster.Void().Overlaps(proved.Block.Span)
+}
+
+// gatherShares sorts the shares by block, and reports those that no server signed.
+func (p *Pool) gatherShares() map[share.Block]share.Gathering {
 	keys := roster.EverSealed{Roster: p.roster}
-	byBlock := map[share.Block][]share.Held{}
+	byBlock := map[share.Block]share.Gathering{}
 	for _, o := range p.shares {
 		phone := cmp.Or(o.by.Phone, p.ownerOf(o))
 		proved := make([]bool, len(o.shares))
 		inParallel(len(o.shares), func(i int) { proved[i] = o.shares[i].Proved(phone, keys) })
 		for i, s := range o.shares {
-			held := byBlock[s.Block]
-			twin := slices.IndexFunc(held, func(h share.Held) bool { return h.Phone == phone })
-			switch {
-			case !proved[i]:
+			if !proved[i] {
 				p.report.Damage = append(p.report.Damage, o.by.Name+": "+share.Item{Block: s.Block}.Fault(errUnsigned))
-			case twin < 0:
-				byBlock[s.Block] = append(held, share.Held{Phone: phone, Share: s})
-			case s.Count() > held[twin].Share.Count():
-				held[twin].Share = s
+			}
+			if s.Valid() {
+				byBlock[s.Block] = byBlock[s.Block].With(share.Held{Phone: phone, Share: s}, proved[i])
 			}
 		}
 	}

@@ -69,6 +69,14 @@ func TestAForgedShareIsNamedAndLeftOut(t *testing.T) {
 	}
 }
 
+func TestTheRightSymbolsOfAForgedShareAreUsed(t *testing.T) {
+	phones := codedSite(t)[:4]
+	phones[0].Shares[1].Symbol(share.Quarter)[0]++
+	if report, _, notes := merge(t, phones...); notes != codedNotes || len(report.Damage) != 1 {
+		t.Errorf("got %q and %+v", notes, report)
+	}
+}
+
 func TestSharesOfAPhoneThatHasLostItsIdentityCount(t *testing.T) {
 	phones := codedSite(t)[:4]
 	phones[2].Self = roster.Member{Name: "a folder"}

@@ -122,6 +122,16 @@ func (s *Server) takeExcluded(u *upload, answer wire.Message) {
 	s.examining = true
 	s.later(func() func() {
 		runs := decode()
+		return func() {
+			sealed := slices.DeleteFunc(runs, func(r run.Run) bool { return !s.everSealed(r) })
+			s.openExcluded(u, sealed)
+		}
+	})
+}
+
+// openExcluded examines runs whose seals have been checked.
+func (s *Server) openExcluded(u *upload, runs []run.Run) {
+	s.later(func() func() {
 		opened := make([][]event.Entry, len(runs))
 		for i := range runs {
 			opened[i], _ = runs[i].Open() // what cannot be decoded has nothing to review
@@ -132,9 +142,7 @@ func (s *Server) takeExcluded(u *upload, answer wire.Message) {
 				return // nothing can be sealed again now, so it is asked for later
 			}
 			for i, entries := range opened {
-				if s.everSealed(runs[i]) {
-					s.examine(runs[i], entries)
-				}
+				s.examine(runs[i], entries)
 			}
 			s.noteAnswered(u)
 		}
@@ -146,12 +154,12 @@ func (s *Server) everSealed(r run.Run) bool {
 }
 
 // runsOf returns a function, safe on any goroutine, that gives the runs that an answer has brought or completed.
-// Nothing is decoded that a server of the site has not signed.
+// The caller must verify their seals.
 func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
 	var runs []run.Run
 	switch m := answer.(type) {
 	case *wire.Runs:
-		runs = slices.DeleteFunc(m.Runs, func(r run.Run) bool { return !s.everSealed(r) })
+		runs = m.Runs
 	case *wire.Symbols:
 		if u.excluded.layer == nil {
 			break
@@ -159,8 +167,8 @@ func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
 		phone := u.session.holder.Phone
 		page := u.excluded.spans[0].Page()
 		for _, sh := range m.Shares {
-			if sh.Valid() && page.Covers(sh.Block.Span) && sh.Proved(phone, roster.EverSealed{Roster: s.roster}) {
-				s.coded.add(phone, sh)
+			if sh.Valid() && page.Covers(sh.Block.Span) {
+				s.coded.add(phone, sh, sh.Proved(phone, roster.EverSealed{Roster: s.roster}))
 			}
 		}
 		return s.coded.decoder(page, s.void)

@@ -12,7 +12,7 @@ import (
 // excludedShares gathers the symbols of pages that a revocation excludes. An old page has no other form, so without
 // them its events could never be reviewed. They are kept only in memory, since no phone is released from them.
 type excludedShares struct {
-	symbols    map[share.Block][]share.Held
+	symbols    map[share.Block]share.Gathering
 	sealedLate event.Spans // pages that have no void position, and have decoded to a seal that was made too late
 	examined   event.Spans // positions whose bodies have been looked at, in either form
 }
@@ -23,17 +23,12 @@ func (x *excludedShares) wanted(held, void event.Spans) event.Spans {
 	return held.Intersect(pages).Minus(x.examined)
 }
 
-// add takes a proved share. A phone and its clone have the same symbols, so only the longer of theirs is kept.
-func (x *excludedShares) add(phone event.PhoneID, sh share.Share) {
+// add takes a valid share, and whether its proof holds.
+func (x *excludedShares) add(phone event.PhoneID, sh share.Share, proved bool) {
 	if x.symbols == nil {
-		x.symbols = map[share.Block][]share.Held{}
+		x.symbols = map[share.Block]share.Gathering{}
 	}
-	held := x.symbols[sh.Block]
-	if slices.ContainsFunc(held, func(h share.Held) bool { return h.Phone == phone && h.Share.Count() >= sh.Count() }) {
-		return
-	}
-	held = slices.DeleteFunc(slices.Clone(held), func(h share.Held) bool { return h.Phone == phone })
-	x.symbols[sh.Block] = append(held, share.Held{Phone: phone, Share: sh})
+	x.symbols[sh.Block] = x.symbols[sh.Block].With(share.Held{Phone: phone, Share: sh}, proved)
 }
 
 // decoder returns a function, safe on any goroutine, that gives the runs of a page for which enough symbols have come.
@@ -41,13 +36,13 @@ func (x *excludedShares) add(phone event.PhoneID, sh share.Share) {
 // One with valid entries does not, since those belong in the history, which takes them only whole.
 func (x *excludedShares) decoder(page event.Span, void event.Spans) func() []run.Run {
 	symbols := maps.Clone(x.symbols)
-	maps.DeleteFunc(symbols, func(block share.Block, _ []share.Held) bool { return !page.Covers(block.Span) })
+	maps.DeleteFunc(symbols, func(block share.Block, _ share.Gathering) bool { return !page.Covers(block.Span) })
 	return func() (runs []run.Run) {
 		for _, block := range slices.SortedFunc(maps.Keys(symbols), share.Block.Compare) {
 			if block.Layer == share.Essentials && !void.Covers(block.Span) {
 				continue
 			}
-			r, err := share.Decode(symbols[block])
+			r, err := symbols[block].Decode()
 			if block.Layer != share.Rest {
 				if err == nil {
 					runs = append(runs, r)
@@ -55,7 +50,7 @@ func (x *excludedShares) decoder(page event.Span, void event.Spans) func() []run
 				continue
 			}
 			block.Layer = share.Essentials
-			essentials, errEssentials := share.Decode(symbols[block])
+			essentials, errEssentials := symbols[block].Decode()
 			if err == nil && errEssentials == nil {
 				r.Borrow(essentials)
 				runs = append(runs, r)
@@ -68,5 +63,5 @@ func (x *excludedShares) decoder(page event.Span, void event.Spans) func() []run
 // noteExamined drops the symbols that a whole run has made needless.
 func (x *excludedShares) noteExamined(set event.Spans) {
 	x.examined = x.examined.Union(set)
-	maps.DeleteFunc(x.symbols, func(block share.Block, _ []share.Held) bool { return x.examined.Covers(block.Span) })
+	maps.DeleteFunc(x.symbols, func(block share.Block, _ share.Gathering) bool { return x.examined.Covers(block.Span) })
 }

@@ -178,6 +178,9 @@ func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
 	page := piece.Page()
 	if piece.Coded() {
 		u.proofs = s.pile.Suspect(page, piece.Layer)
+		if u.proofs {
+			piece.Count = share.Half // a phone whose proof fails is not asked twice, and any of its symbols may be needed
+		}
 		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: u.proofs})
 		return airtime
 	}

@@ -15,9 +15,14 @@ import (
 
 const (
 	pilePrefix = "sy"
+	// A share that has failed its proof is kept under its key and this. It is not kept across a restart.
+	doubtedSuffix = "?"
 	// Most blocks have all their symbols well within this time, and never cost a write. The others' go to the disk.
 	parkAfter = 2 * time.Second
 )
+
+// errUnread is returned when symbols that were waiting on the disk cannot be read back.
+var errUnread = errors.New("symbols that were put aside cannot be read")
 
 // A Pile is the symbols that a server has fetched and not yet decoded. They wait on its disk, across restarts, for as
 // long as it takes the other phones to come.
@@ -37,7 +42,7 @@ type pageLayer struct {
 type gathered struct {
 	heaps []*heap
 	taken map[event.PhoneID]int // how many symbols each phone has given; they are not asked for again
-	// suspect is set once symbols have failed to decode. From then on only shares with a good proof are taken.
+	// suspect is set once symbols have failed to decode. From then on only shares with a good proof count.
 	suspect bool
 }
 
@@ -48,6 +53,11 @@ type heap struct {
 	needed   int
 	decoding bool
 	unproved bool // it has taken a share with no proof
+
+	// doubted is the length of each share that has failed its proof. Those wait on the disk, as a last resort.
+	doubted  map[event.PhoneID]int
+	guessing bool // the last try had too few symbols without them
+	untried  bool // a share has come since that try began
 }
 
 type piled struct {
@@ -69,8 +79,14 @@ type pileKey struct {
 	Count uint8
 }
 
-func (h *heap) key(phone event.PhoneID) string {
-	fields := pileKey{h.block.Span, h.block.Seal, h.block.Layer, phone, uint8(h.shares[phone].count)}
+func (h *heap) key(phone event.PhoneID) string { return h.keyOf(phone, h.shares[phone].count) }
+
+func (h *heap) doubtedKey(phone event.PhoneID) string {
+	return h.keyOf(phone, h.doubted[phone]) + doubtedSuffix
+}
+
+func (h *heap) keyOf(phone event.PhoneID, count int) string {
+	fields := pileKey{h.block.Span, h.block.Seal, h.block.Layer, phone, uint8(count)}
 	key, _ := binary.Append([]byte(pilePrefix), binary.BigEndian, fields)
 	return string(key)
 }
@@ -83,6 +99,17 @@ func (h *heap) lacks() int {
 	return max(lacks, 0)
 }
 
+// worthTrying reports whether the heap has enough symbols, or may have with doubted ones in a way that has not been tried.
+func (h *heap) worthTrying() bool {
+	lacks := h.lacks()
+	if h.untried {
+		for _, count := range h.doubted {
+			lacks -= count
+		}
+	}
+	return lacks <= 0
+}
+
 // OpenPile lists the symbols that an earlier start left in a store.
 func OpenPile(st store.Store) *Pile {
 	p := &Pile{store: st, pages: map[pageLayer]*gathered{}}
@@ -91,7 +118,9 @@ func OpenPile(st store.Store) *Pile {
 		if len(key) < len(pilePrefix) || key[:len(pilePrefix)] != pilePrefix {
 			continue
 		}
-		if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err == nil && f.Span.Valid() {
+		if len(key) > len(pilePrefix)+binary.Size(f) {
+			st.Delete(key) // it was doubted, and its phone will be asked again
+		} else if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err == nil && f.Span.Valid() {
 			p.put(Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}, f.Phone, &piled{count: int(f.Count)})
 		}
 	}
@@ -109,8 +138,8 @@ func (g *gathered) heapOf(block Block) *heap {
 	return nil
 }
 
-// put files a share in place of any shorter one from the same phone.
-func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
+// heapFor finds a block's heap, or starts one.
+func (p *Pile) heapFor(block Block) (*gathered, *heap) {
 	g := p.of(block)
 	if g == nil {
 		g = &gathered{taken: map[event.PhoneID]int{}}
@@ -118,17 +147,47 @@ func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
 	}
 	h := g.heapOf(block)
 	if h == nil {
-		h = &heap{block: block, shares: map[event.PhoneID]*piled{}, needed: K}
+		h = &heap{block: block, shares: map[event.PhoneID]*piled{}, doubted: map[event.PhoneID]int{}, needed: K}
 		g.heaps = append(g.heaps, h)
 	}
+	return g, h
+}
+
+// put files a share in place of any shorter one from the same phone.
+func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
+	g, h := p.heapFor(block)
 	p.drop(h, phone)
 	h.shares[phone] = s
 	h.unproved = h.unproved || !g.suspect
 	g.taken[phone] = max(g.taken[phone], s.count)
-	if h.lacks() == 0 && !slices.Contains(p.full, h) {
+	p.grown(h)
+	return h
+}
+
+// doubt keeps a share that has failed its proof. It does not count as taken, so the other phones are still asked.
+func (p *Pile) doubt(phone event.PhoneID, s Share) {
+	_, h := p.heapFor(s.Block)
+	if h.doubted[phone] >= s.Count() {
+		return
+	}
+	p.dropDoubted(h, phone)
+	h.doubted[phone] = s.Count()
+	p.store.Put(h.doubtedKey(phone), pack.Record(s))
+	p.grown(h)
+}
+
+func (p *Pile) grown(h *heap) {
+	h.untried = true
+	if h.worthTrying() && !slices.Contains(p.full, h) {
 		p.full = append(p.full, h)
 	}
-	return h
+}
+
+func (p *Pile) dropDoubted(h *heap, phone event.PhoneID) {
+	if h.doubted[phone] > 0 {
+		p.store.Delete(h.doubtedKey(phone))
+		delete(h.doubted, phone)
+	}
 }
 
 func (p *Pile) drop(h *heap, phone event.PhoneID) {
@@ -138,9 +197,13 @@ func (p *Pile) drop(h *heap, phone event.PhoneID) {
 	delete(h.shares, phone)
 }
 
-// Add takes a share from a phone, and reports whether it brought anything.
+// Add takes a share from a phone, and reports whether it brought anything that counts.
 func (p *Pile) Add(now time.Duration, phone event.PhoneID, s Share, keys run.Sealers) bool {
-	if !s.Valid() || p.Suspect(s.Block.Span.Page(), s.Block.Layer) && !s.Proved(phone, keys) {
+	if !s.Valid() {
+		return false
+	}
+	if p.Suspect(s.Block.Span.Page(), s.Block.Layer) && !s.Proved(phone, keys) {
+		p.doubt(phone, s)
 		return false
 	}
 	if h := p.of(s.Block).heapOf(s.Block); h != nil && h.shares[phone] != nil && h.shares[phone].count >= s.Count() {
@@ -219,6 +282,8 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 		return nil
 	}
 	h.decoding = true
+	h.guessing = h.lacks() > 0
+	h.untried = false
 	held, parked := []Held{}, map[int]string{}
 	for i, phone := range slices.Sorted(maps.Keys(h.shares)) {
 		held = append(held, Held{Phone: phone})
@@ -228,41 +293,69 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 			parked[i] = h.key(phone)
 		}
 	}
+	counted := len(held)
+	if h.guessing {
+		for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
+			parked[len(held)] = h.doubtedKey(phone)
+			held = append(held, Held{Phone: phone})
+		}
+	}
 	return func() (run.Run, error) {
 		for i, key := range parked {
-			if pack.Load(p.store, key, &held[i].Share) != nil || !held[i].Share.Valid() {
-				return run.Run{}, ErrSpoiled
+			if pack.Load(p.store, key, &held[i].Share) == nil && held[i].Share.Valid() {
+				continue
 			}
+			if i < counted {
+				return run.Run{}, errUnread
+			}
+			held[i].Share = Share{}
 		}
-		return Decode(held)
+		doubted := slices.DeleteFunc(held[counted:], func(h Held) bool { return !h.Share.Valid() })
+		return Gathering{Proved: held[:counted], Doubted: doubted}.Decode()
 	}
 }
 
-// Decoded ends a try. After ErrTooFew the block waits for another symbol. If shares with no proof have spoiled it,
-// its phones are asked again, for their proofs too. Any other outcome is the end of these symbols.
+// Decoded ends a try.
 func (p *Pile) Decoded(block Block, err error) {
 	g := p.of(block)
 	h := g.heapOf(block)
 	h.decoding = false
-	if errors.Is(err, ErrTooFew) {
+	failedGuess := h.guessing && err != nil
+	switch {
+	case errors.Is(err, errUnread):
+		p.askAgain(g, h)
+	case h.unproved && (failedGuess || errors.Is(err, ErrSpoiled)):
+		g.suspect = true
+		p.askAgain(g, h)
+	case failedGuess: // it waits for another share
+	case errors.Is(err, ErrTooFew):
 		h.needed++
-		if h.lacks() == 0 {
-			return
-		}
-	} else {
-		again := errors.Is(err, ErrSpoiled) && h.unproved
-		g.suspect = g.suspect || again
-		p.discard(g, h, again)
+		h.untried = true
+	default: // it has decoded, or never will
+		p.discard(g, h)
 	}
-	p.full = slices.DeleteFunc(p.full, func(other *heap) bool { return other == h })
+	if !h.worthTrying() {
+		p.full = slices.DeleteFunc(p.full, func(other *heap) bool { return other == h })
+	}
 }
 
-func (p *Pile) discard(g *gathered, h *heap, askAgain bool) {
+// askAgain forgets the shares that counted, so that their phones are asked for them anew.
+func (p *Pile) askAgain(g *gathered, h *heap) {
 	for _, phone := range slices.Sorted(maps.Keys(h.shares)) {
 		p.drop(h, phone)
-		if askAgain {
-			delete(g.taken, phone)
-		}
+		delete(g.taken, phone)
+	}
+	h.needed = K
+	h.unproved = false
+	h.untried = true
+}
+
+func (p *Pile) discard(g *gathered, h *heap) {
+	for _, phone := range slices.Sorted(maps.Keys(h.shares)) {
+		p.drop(h, phone)
+	}
+	for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
+		p.dropDoubted(h, phone)
 	}
 	g.heaps = slices.DeleteFunc(g.heaps, func(other *heap) bool { return other == h })
 }
@@ -279,10 +372,11 @@ func (p *Pile) clear(page event.Span, layers ...Layer) {
 		if g == nil || slices.ContainsFunc(g.heaps, func(h *heap) bool { return h.decoding }) {
 			continue
 		}
-		for _, h := range slices.Clone(g.heaps) {
-			p.discard(g, h, false)
+		cleared := slices.Clone(g.heaps)
+		for _, h := range cleared {
+			p.discard(g, h)
 		}
-		p.full = slices.DeleteFunc(p.full, func(h *heap) bool { return len(h.shares) == 0 })
+		p.full = slices.DeleteFunc(p.full, func(h *heap) bool { return slices.Contains(cleared, h) })
 		delete(p.pages, pageLayer{page, layer})
 	}
 }

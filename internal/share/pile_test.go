@@ -66,3 +66,41 @@ func TestEachSpoiledSealOfAPageIsAskedForAgain(t *testing.T) {
 		t.Errorf("after %v and %v, the honest phone's share of the second seal is not asked for again", errFirst, errSecond)
 	}
 }
+
+func TestDoubtedSharesAreTriedOnceTheProvedOnesAreTooFew(t *testing.T) {
+	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
+	spoil(&held[0], 0)
+	spoil(&held[2], Half-1)
+	disk, keys := memstore.New(), oneKey{signerOf(1).Secret.Key()}
+	span, p := held[0].Share.Block.Span, OpenPile(disk)
+	for range 2 { // with no proofs, and then with them
+		for _, h := range held[:2] {
+			p.Add(0, h.Phone, h.Share, keys)
+		}
+		if err := decodeFull(p); err == nil || len(p.Full()) > 0 {
+			t.Fatalf("decoding gave %v, and %d blocks are left to try", err, len(p.Full()))
+		}
+	}
+	if lacks := p.Lacks(event.Spans{span}, Rest); lacks != K-Half {
+		t.Fatalf("%d symbols are lacking, so a doubted share counts or a proved one was dropped", lacks)
+	}
+	p.Add(0, held[2].Phone, held[2].Share, keys)
+	if err := decodeFull(p); err != nil || len(disk.List()) > 0 {
+		t.Errorf("decoding gave %v, and left %d records", err, len(disk.List()))
+	}
+}
+
+func TestSymbolsThatCannotBeReadBackAreAskedForAgain(t *testing.T) {
+	disk, held := memstore.New(), sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half)
+	span, p := held[0].Share.Block.Span, OpenPile(disk)
+	disk.FailReads(func(string) bool { return true })
+	for try := range 3 {
+		for _, h := range held {
+			p.Add(0, h.Phone, h.Share, oneKey{signerOf(1).Secret.Key()})
+		}
+		p.Park(parkAfter)
+		if err := decodeFull(p); err == nil || p.Taken(span, Rest, held[0].Phone) != 0 {
+			t.Fatalf("try %d gave %v, and the phones are not asked again", try, err)
+		}
+	}
+}

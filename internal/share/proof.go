@@ -42,6 +42,15 @@ func (s *Share) sign(phone event.PhoneID, signer run.Signer) {
 	s.Proof.Signature = signer.Secret.Sign(trust.ForShare, s.message(phone))
 }
 
+// Disproved reports whether a share is certainly not as it was signed. That cannot be told if its signer is unknown.
+func (s *Share) Disproved(phone event.PhoneID, keys run.Sealers) bool {
+	if s.Proof == nil {
+		return true
+	}
+	_, known := keys.Sealer(s.Proof.By, s.Block.Span)
+	return known && !s.Proved(phone, keys)
+}
+
 // Proved reports whether a server of the site made this share for this phone.
 func (s *Share) Proved(phone event.PhoneID, keys run.Sealers) bool {
 	if s.Proof == nil || !s.Valid() {

@@ -53,6 +53,8 @@ type Store struct {
 	items    []Item // in order
 	bytes    int64
 	holdings Holdings // cached until the next change
+	// spares is the other lengths of a share that a crash has left beside its item, until Settle has chosen among them.
+	spares []Item
 }
 
 // Open lists the shares in a store. It reads none of them.
@@ -70,7 +72,7 @@ func Open(st store.Store) *Store {
 	s := &Store{store: st}
 	for _, it := range found {
 		if n := len(s.items); n > 0 && s.items[n-1].Block == it.Block {
-			st.Delete(it.key()) // a crash left two lengths of one share, and the longer has all of the shorter
+			s.spares = append(s.spares, it)
 			continue
 		}
 		s.items = append(s.items, it)
@@ -97,11 +99,21 @@ func (s *Store) Put(share Share) Item {
 	value := pack.Record(share)
 	s.store.Put(key, value)
 	it, _ := itemOf(key, len(value))
-	i, found := s.find(share.Block)
-	if found {
-		if old := s.items[i]; old.Count != it.Count {
+	for _, old := range s.lengthsOf(share.Block) {
+		if old.Count != it.Count {
 			s.store.Delete(old.key())
 		}
+	}
+	s.list(it, nil)
+	return it
+}
+
+// list makes an item the one of its block, with some spares in place of those that it had.
+func (s *Store) list(it Item, spares []Item) {
+	s.spares = slices.DeleteFunc(s.spares, func(spare Item) bool { return spare.Block == it.Block })
+	s.spares = append(s.spares, spares...)
+	i, found := s.find(it.Block)
+	if found {
 		s.bytes -= int64(s.items[i].Size)
 		s.items[i] = it
 	} else {
@@ -109,7 +121,6 @@ func (s *Store) Put(share Share) Item {
 	}
 	s.bytes += int64(it.Size)
 	s.holdings = nil
-	return it
 }
 
 // Read gets a share.
@@ -125,8 +136,11 @@ func (s *Store) Read(it Item) (share Share, err error) {
 
 // Remove drops the share of a block, if there is one.
 func (s *Store) Remove(block Block) {
+	for _, it := range s.lengthsOf(block) {
+		s.store.Delete(it.key())
+	}
+	s.spares = slices.DeleteFunc(s.spares, func(spare Item) bool { return spare.Block == block })
 	if i, found := s.find(block); found {
-		s.store.Delete(s.items[i].key())
 		s.bytes -= int64(s.items[i].Size)
 		s.items = slices.Delete(s.items, i, i+1)
 		s.holdings = nil

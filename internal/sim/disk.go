@@ -33,14 +33,14 @@ type library struct {
 	coders  map[share.Block]*share.Coder
 	shares  map[string]share.Item // by key
 
-	forgedShares map[forgedShare][]share.Share
+	forgedShares map[forgedShare]bool
 }
 
 func newLibrary() library {
 	return library{
 		byValue: map[string][]event.Entry{}, byKey: map[string][]event.Entry{}, forged: map[uint64]bool{},
 		whole: map[uint64]run.Run{}, coders: map[share.Block]*share.Coder{}, shares: map[string]share.Item{},
-		forgedShares: map[forgedShare][]share.Share{},
+		forgedShares: map[forgedShare]bool{},
 	}
 }
 
@@ -141,6 +141,8 @@ func (d *disk) keep(key string) {
 		d.truth.Keep(key, d.world.library.byKey[key])
 	} else if it := d.world.library.shares[key]; !d.spoiled[key] {
 		d.truth.KeepShare(key, it.Block, it.Count)
+	} else {
+		d.truth.Drop(key) // if the key had a sound share, the phone has overwritten it
 	}
 }
 

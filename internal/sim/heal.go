@@ -33,7 +33,7 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.quiet); err != nil {
 		return err
 	}
-	if err := w.waitFor(patience, w.replenished); err != nil {
+	if err := w.waitFor(patience+w.scrubRound(), w.replenished); err != nil {
 		return err
 	}
 	return w.rebuildAgain()

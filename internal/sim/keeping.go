@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/ledger"
@@ -102,10 +103,7 @@ func (w *World) hasForgottenTerm(l *leader) bool {
 
 // checkCopies goes by the phones' disks, whatever the server believes.
 func (w *World) checkCopies(chief *leader) error {
-	// A phone goes on reporting a copy until it finds the damage, and a forger or a clone may report anything.
-	if w.noCustody || len(w.stolen) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool {
-		return len(d.disk.rotten)+len(d.disk.spoiled) > 0 || d.disk.truth.Forges || w.copied[d.id]
-	}) {
+	if w.noCustody {
 		return nil
 	}
 	history, err := historyOf(chief.core.Snapshot())
@@ -118,4 +116,14 @@ func (w *World) checkCopies(chief *leader) error {
 		disks = append(disks, d.disk.truth)
 	}
 	return w.record.Replenished(history, disks)
+}
+
+// scrubRound is the longest that a phone with damage may take to come upon it. It reads one run and one share at each sync.
+func (w *World) scrubRound() (longest time.Duration) {
+	for _, d := range w.living() {
+		if len(d.disk.rotten)+len(d.disk.spoiled) > 0 {
+			longest = max(longest, time.Duration(len(d.disk.held))*2*w.syncPeriod)
+		}
+	}
+	return longest
 }

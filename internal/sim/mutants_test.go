@@ -113,6 +113,7 @@ var mutants = []struct {
 	}},
 	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"server/symbols.go", "_, _ = s.keep(r)", "_ = r"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
+	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"share/gathering.go", "return g.guess()", "return run.Run{}, ErrTooFew"}}},
 	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"server/holder.go", ".Union(shares.Spans())", ""}}},
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"custody/promise.go", "return i + 1", "return max(1, i)"}}},
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"custody/promise.go", "c.NeverFreshest = true", ""}}},

@@ -28,9 +28,8 @@ func (d *disk) examineShare(key string) {
 	if pack.Load(d.Store, key, &s) != nil || !s.Valid() {
 		return
 	}
-	forgeries := lib.forgedShares[forgedShare{d.truth.Enrolment, s.Block}]
-	forged := len(forgeries) > 0
-	if coder := lib.coder(s.Block); coder != nil && sound(s, coder, d.truth.Enrolment, forged) && !cutFrom(forgeries, s) {
+	forged := lib.forgedShares[forgedShare{d.truth.Enrolment, s.Block}]
+	if coder := lib.coder(s.Block); coder != nil && sound(s, coder, d.truth.Enrolment, forged) {
 		delete(d.spoiled, key)
 		lib.shares[key] = share.Item{Block: s.Block, Count: s.Count()}
 	} else if !forged {
@@ -57,14 +56,6 @@ func sound(s share.Share, coder *share.Coder, of event.PhoneID, doubted bool) bo
 		}
 	}
 	return true
-}
-
-// cutFrom reports whether a share is what is left of a forged one. Its symbols may all be right, but its proof takes in
-// the wrong ones that were dropped, so a server refuses it as it would the whole.
-func cutFrom(forgeries []share.Share, s share.Share) bool {
-	return s.Proof != nil && slices.ContainsFunc(forgeries, func(f share.Share) bool {
-		return f.Proof != nil && s.Count() < f.Count() && f.First(s.Count()).Proof.Dropped == s.Proof.Dropped
-	})
 }
 
 // noteShare records which of the cases that shares add a story has come to.
@@ -120,8 +111,7 @@ func (d *device) spoilShares(l line) {
 				s.Symbols[n*s.Width+w.dice.IntN(s.Width)] ^= 1 << w.dice.IntN(8)
 			}
 			value = pack.Record(s)
-			name := forgedShare{d.id, s.Block}
-			w.library.forgedShares[name] = append(w.library.forgedShares[name], s)
+			w.library.forgedShares[forgedShare{d.id, s.Block}] = true
 		}
 		d.disk.Store.Put(key, value)
 		w.reach(SymbolsSpoiled)

@@ -65,8 +65,7 @@ func (d *Disk) removeShare(key string, excused bool) {
 	if !excused && tallyOf(gone.block, d.record.disks, forever).without(nil, event.SafeCopies-1) >= 2*share.K {
 		return // this block still passes every test, whichever two phones a write has lost, and no other has changed
 	}
-	// A phone rightly drops a share for a longer one, and cannot tell that the longer has been spoiled.
-	if !excused && !d.damaged && !d.trimmable.Covers(gone.block.Span) {
+	if !excused && !d.trimmable.Covers(gone.block.Span) {
 		d.record.Fail(finding(ErrLost, "%s has dropped symbols of %v with no release", d.Name, gone.block.Span))
 	}
 	for at := gone.block.Span.First(); at.Seq <= gone.block.Span.To; at.Seq++ {
