@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"lifeboat/internal/app/about"
 	"lifeboat/internal/kit"
 	"lifeboat/internal/trust"
@@ -86,8 +88,7 @@ func (a *App) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case version != "" && version != a.release.Version:
 		http.Error(w, "This server has another version of the app.", http.StatusConflict)
 	case r.URL.Path != modulePath:
-		describe(w, f)
-		_, _ = w.Write(f.data) // a phone that has gone will ask again
+		gzhttp.GzipHandler(f).ServeHTTP(w, r)
 	case !r.URL.Query().Has(updateFlag):
 		a.installs.send(w, r, f)
 	case a.rebuilding(r.Context()):
@@ -103,6 +104,11 @@ func (a *App) sendAbout(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-cache")
 	w.Header().Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(a.about)))
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(a.about))
+}
+
+func (f file) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	describe(w, f)
+	_, _ = w.Write(f.data) // a phone that has gone will ask again
 }
 
 func describe(w http.ResponseWriter, f file) {

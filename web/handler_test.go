@@ -1,8 +1,10 @@
 package web
 
 import (
+	"compress/gzip"
 	"context"
 	"crypto/rand"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -160,4 +162,24 @@ func TestACrowdOfFirstInstallsTakesTurns(t *testing.T) {
 			t.Errorf("the crowd took %v, and the pace allows %v", took, floor)
 		}
 	})
+}
+
+func TestScriptsCrossTheAirCompressed(t *testing.T) {
+	folder := builtApp()
+	script := strings.Repeat("start();", 1000)
+	folder["app/main.js"].Data = []byte(script)
+	w := httptest.NewRecorder()
+	r := httptest.NewRequest(http.MethodGet, "/app/main.js", nil)
+	r.Header.Set("Accept-Encoding", "gzip")
+	newApp(folder, config(never)).ServeHTTP(w, r)
+	if w.Body.Len() > len(script)/10 {
+		t.Errorf("%d bytes were sent for a script of %d", w.Body.Len(), len(script))
+	}
+	unzipped, err := gzip.NewReader(w.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := io.ReadAll(unzipped); err != nil || string(got) != script {
+		t.Errorf("the script came out as %d other bytes: %v", len(got), err)
+	}
 }

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	folder  = "app/built"
-	quality = 9
-	limit   = 2_900_000 // the whole app must stay under 3 MB on the air
+	folder   = "app/built"
+	hashFile = "lifeboat.wasm.sha256" // written last, so that it vouches for the other files
+	quality  = brotli.BestCompression // it takes about a minute, and is an eighth smaller than quality 9
+	limit    = 2_900_000              // the whole app must stay under 3 MB on the air
 )
 
 func main() {
@@ -33,6 +34,11 @@ func build() error {
 	module, err := compile()
 	if err != nil {
 		return err
+	}
+	sum := sha256.Sum256(module)
+	if last, _ := os.ReadFile(filepath.Join(folder, hashFile)); bytes.Equal(last, sum[:]) {
+		log.Print("phone app: unchanged")
+		return nil
 	}
 	var packed bytes.Buffer
 	w := brotli.NewWriterOptions(&packed, brotli.WriterOptions{Quality: quality, LGWin: 24})
@@ -48,13 +54,16 @@ func build() error {
 		return err
 	}
 	log.Printf("phone app: %.2f MB of WebAssembly, %.2f MB compressed", float64(len(module))/1e6, float64(packed.Len())/1e6)
-	sum := sha256.Sum256(module)
-	return errors.Join(
+	err = errors.Join(
+		os.RemoveAll(folder),
 		os.MkdirAll(folder, 0o755),
 		os.WriteFile(filepath.Join(folder, "wasm_exec.js"), loader, 0o644),
 		os.WriteFile(filepath.Join(folder, "lifeboat.wasm.br"), packed.Bytes(), 0o644),
-		os.WriteFile(filepath.Join(folder, "lifeboat.wasm.sha256"), sum[:], 0o644),
 	)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(folder, hashFile), sum[:], 0o644)
 }
 
 // compile leaves out paths and version stamps, so that phones are sent an update only if the code has changed.
@@ -64,9 +73,14 @@ func compile() ([]byte, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
+	lean, err := leanDecoder(scratch)
+	if err != nil {
+		return nil, fmt.Errorf("trimming the QR decoder: %w", err)
+	}
 	module := filepath.Join(scratch, "lifeboat.wasm")
-	cmd := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", module, "lifeboat/cmd/lifeboat-wasm")
-	cmd.Env, cmd.Stderr = append(os.Environ(), "GOOS=js", "GOARCH=wasm"), os.Stderr
+	cmd := exec.Command("go", "build", "-overlay", lean, "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", module, "lifeboat/cmd/lifeboat-wasm")
+	cmd.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
+	cmd.Stderr = os.Stderr
 	if err := cmd.Run(); err != nil {
 		return nil, err
 	}
@@ -75,9 +89,17 @@ func compile() ([]byte, error) {
 
 // goLoader is the script that starts a module made by this version of Go.
 func goLoader() ([]byte, error) {
-	root, err := exec.Command("go", "env", "GOROOT").Output()
+	root, err := goOutput("env", "GOROOT")
 	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(filepath.Join(strings.TrimSpace(string(root)), "lib", "wasm", "wasm_exec.js"))
+	return os.ReadFile(filepath.Join(root, "lib", "wasm", "wasm_exec.js"))
+}
+
+// goOutput runs a go command that prints one line.
+func goOutput(arguments ...string) (string, error) {
+	cmd := exec.Command("go", arguments...)
+	cmd.Stderr = os.Stderr
+	line, err := cmd.Output()
+	return strings.TrimSpace(string(line)), err
 }
