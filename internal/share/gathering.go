@@ -67,15 +67,18 @@ func (g Gathering) guess() (run.Run, error) {
 		doubted []Held
 		settled int // the first so many are never left out, since an earlier choice did that
 	}
-	var choices []choice
+	var queue []choice
+	guesses := 0
 	consider := func(c choice) {
-		if len(choices) < maxGuesses && len(c.doubted) > 0 && g.symbols(c.doubted, Half) >= K {
-			choices = append(choices, c)
+		if guesses < maxGuesses && len(c.doubted) > 0 && g.symbols(c.doubted, Half) >= K {
+			queue = append(queue, c)
+			guesses++
 		}
 	}
 	consider(choice{doubted: g.Doubted})
-	for tried := 0; tried < len(choices); tried++ {
-		c := choices[tried]
+	for len(queue) > 0 {
+		c := queue[0]
+		queue = queue[1:]
 		if r, err := Decode(slices.Concat(g.Proved, g.shortest(c.doubted))); err == nil {
 			return r, nil
 		}

@@ -45,13 +45,15 @@ func (s *Store) settle(block Block, sound func(Share) bool) Item {
 	var best, unread []Item
 	for _, it := range lengths {
 		share, err := s.Read(it)
-		if errors.Is(err, store.ErrUnreadable) {
-			unread = append(unread, it)
-		} else if err == nil && sound(share) {
+		if err == nil && sound(share) {
 			best = []Item{it}
 			break
-		} else if err == nil && best == nil {
+		}
+		if err == nil && best == nil {
 			best = []Item{it}
+		}
+		if errors.Is(err, store.ErrUnreadable) {
+			unread = append(unread, it)
 		}
 	}
 	kept := slices.Concat(best, unread)
