@@ -282,6 +282,7 @@ The first run's failures, by cause:
 | 20,352,480 | A retired phone lost its mark of that to damage, and took a write. A blank server that had not met it left the write out of an early chart. | Nothing |
 
 For the last, I tried counting a damaged mark as a mark. It did nothing, since the record is gone once the store is opened again.
+The mark is now in the two records that hold the phone's key, so damage takes both or neither.
 The other three seeds pass after those changes, and were not traced apart.
 
 So part of the fall from 17 to 3 is a checker that excuses more. The second run's three:
@@ -289,5 +290,5 @@ So part of the fall from 17 to 3 is a checker that excuses more. The second run'
 | Seed | Cause | What changed |
 | --- | --- | --- |
 | 21,212,813 | An entry rotted on the server unnoticed, and was found again after a phone's sync. That phone still counted as the freshest. | The server |
-| 21,171,607 | Every phone ran an hour slow and outvoted the server, which then opened a term below its predecessor's. Writes of 0.7 s were listed before earlier ones. | Nothing. Going by the server's own clock would trust a fast one. |
+| 21,171,607 | Every phone ran an hour slow and outvoted the server, which then opened a term below its predecessor's. Writes of 0.7 s were listed before earlier ones. | Nothing at the time. Later, [the server](order-of-terms.md#which-clock). |
 | 21,203,022 | A phone cut a forged share short, over a sound one of that length. The write is gone, with 234 sound symbols of 256, and the server says `gaps`. | Nothing |

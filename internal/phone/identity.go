@@ -27,11 +27,18 @@ var (
 var identityKeys = []string{"pi0", "pi1"}
 
 type identity struct {
-	_      struct{} `cbor:",toarray"`
-	Site   trust.Key
-	Secret trust.Secret
-	URL    string
-	Token  *wire.Token // until the enrolment is done
+	_       struct{} `cbor:",toarray"`
+	Site    trust.Key
+	Secret  trust.Secret
+	URL     string
+	Token   *wire.Token // until the enrolment is done
+	retired bool        // the phone has erased itself, and takes no more writes
+}
+
+// A retiredIdentity takes the place of an identity in its records. No damage can then take the mark of retirement and
+// leave the key, with which the phone would take writes that no server waits for.
+type retiredIdentity struct {
+	Identity identity `cbor:"1,keyasint"`
 }
 
 // Create gives a store an identity. The enrolment happens on the next connection.
@@ -57,17 +64,33 @@ func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
 }
 
 func (id identity) save(st store.Store) {
-	for _, key := range identityKeys {
-		st.Put(key, pack.Record(id))
+	record := pack.Record(id)
+	if id.retired {
+		record = pack.Record(retiredIdentity{id})
 	}
+	for _, key := range identityKeys {
+		st.Put(key, record)
+	}
+}
+
+// readIdentity reads one of the two copies.
+func readIdentity(st store.Store, key string) (identity, error) {
+	var id identity
+	err := pack.Load(st, key, &id)
+	if err == nil || errors.Is(err, store.ErrUnreadable) {
+		return id, err
+	}
+	var former retiredIdentity
+	err = pack.Load(st, key, &former)
+	former.Identity.retired = true
+	return former.Identity, err
 }
 
 func loadIdentity(st store.Store) (identity, error) {
 	var found []identity
 	var unreadable error
 	for _, key := range identityKeys {
-		var id identity
-		err := pack.Load(st, key, &id)
+		id, err := readIdentity(st, key)
 		if err == nil {
 			found = append(found, id)
 		} else if errors.Is(err, store.ErrUnreadable) {
@@ -77,10 +100,14 @@ func loadIdentity(st store.Store) (identity, error) {
 	if len(found) == 0 {
 		return identity{}, cmp.Or(unreadable, ErrNotEnrolled)
 	}
-	if len(found) < len(identityKeys) && unreadable == nil {
-		found[0].save(st)
+	id := found[0]
+	marked := pack.Load(st, oldRetiredKey, new(bool)) == nil
+	id.retired = marked || slices.ContainsFunc(found, func(one identity) bool { return one.retired })
+	mend := len(found) < len(identityKeys) || slices.ContainsFunc(found, func(one identity) bool { return one.retired != id.retired })
+	if mend && unreadable == nil {
+		id.save(st)
 	}
-	return found[0], nil
+	return id, nil
 }
 
 // SiteOf is the site that a phone's store belongs to. It changes nothing but a damaged copy of the identity.

@@ -155,7 +155,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.asking = asking{}
 	p.outbox.unsend()
 	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
-	if p.erased && l.revoked {
+	if p.id.retired && l.revoked {
 		p.send(&wire.Erased{})
 	}
 	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true

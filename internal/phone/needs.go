@@ -19,8 +19,8 @@ func (p *Phone) Needs() (n Needs) {
 	if l := p.link; l != nil && l.welcomed {
 		n.WaitingFor = l.waitingFor
 		n.Troubles = l.troubles
-		n.Retired = p.erased && l.revoked && l.ponged
+		n.Retired = p.id.retired && l.revoked && l.ponged
 	}
-	n.Retiring = p.erased || p.self().Retiring && !p.self().Revoked && (p.link == nil || !p.link.revoked)
+	n.Retiring = p.id.retired || p.self().Retiring && !p.self().Revoked && (p.link == nil || !p.link.revoked)
 	return n
 }

@@ -15,7 +15,6 @@ import (
 	"lifeboat/internal/clock"
 	"lifeboat/internal/directory"
 	"lifeboat/internal/event"
-	"lifeboat/internal/pack"
 	"lifeboat/internal/roster"
 	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
@@ -101,7 +100,6 @@ type Phone struct {
 	itemsAtSync int
 	shareUnread bool // a share could not be read when it was asked for
 	scrubs      int
-	erased      bool // it has retired, and takes no more writes
 	out         Output
 }
 
@@ -147,7 +145,6 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
 	}
 	p.purging = purging
-	p.erased = pack.Load(st, erasedKey, new(bool)) == nil
 	p.directory = directory.Open(st)
 	p.stock.Salvage(p.roster)
 	p.shares.Settle(p.isSound)
@@ -168,7 +165,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	if p.mirror != nil {
 		return event.ID{}, errMirror
 	}
-	if p.erased {
+	if p.id.retired {
 		return event.ID{}, ErrRetired
 	}
 	if err := w.Check(); err != nil {

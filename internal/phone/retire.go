@@ -4,11 +4,11 @@ import (
 	"errors"
 
 	"lifeboat/internal/event"
-	"lifeboat/internal/pack"
 	"lifeboat/internal/wire"
 )
 
-const erasedKey = "pe"
+// oldRetiredKey is where 0.4.0 marked a retirement. It is copied into the identity when that is loaded.
+const oldRetiredKey = "pe"
 
 // ErrRetired refuses a write on a phone that has erased itself.
 var ErrRetired = errors.New("this phone has been retired; record it on another")
@@ -22,8 +22,8 @@ func (p *Phone) retire(released event.Spans) {
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return
 	}
-	p.erased = true
-	p.store.Put(erasedKey, pack.Record(true))
+	p.id.retired = true
+	p.id.save(p.store)
 	p.erase(released)
 	p.send(&wire.Erased{})
 }
