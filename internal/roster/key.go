@@ -2,5 +2,5 @@ package roster
 
 import "strings"
 
-// IsKey reports whether a store's key is that of a piece of the roster.
+// IsKey reports whether a store's key is one of the roster's.
 func IsKey(key string) bool { return strings.HasPrefix(key, keyPrefix) }

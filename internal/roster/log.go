@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/pack"
@@ -18,7 +17,12 @@ import (
 // ErrForged is returned for a piece that no server of the site signed.
 var ErrForged = errors.New("the roster record is forged or damaged")
 
-const keyPrefix = "t"
+const (
+	keyPrefix = "t"
+	// countKey holds how many records have been stored. A piece that is missing from the middle of a log breaks its
+	// chain, but the store drops what is damaged, and a log that has lost its end looks complete.
+	countKey = keyPrefix + "n"
+)
 
 // A Piece is the end of one term's log. Its signature covers the hash of the whole log, so one check serves all of it.
 type Piece struct {
@@ -73,7 +77,7 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 	r := &Roster{store: st, site: site, logs: map[event.Term]*log{}}
 	var faults []error
 	for _, key := range slices.Sorted(maps.Keys(st.List())) {
-		if !strings.HasPrefix(key, keyPrefix) {
+		if !IsKey(key) || key == countKey {
 			continue
 		}
 		var p Piece
@@ -85,12 +89,26 @@ func load(st store.Store, site trust.Key, verify bool) (*Roster, error) {
 			faults = append(faults, fmt.Errorf("roster of term %s: %w", p.Term, err))
 		}
 	}
-	r.torn = len(faults) > 0
+	var stored int
+	_ = pack.Load(st, countKey, &stored) // stores from before 0.5.0 have none, and a damaged one is in the store's report
+	if held := r.count(); held < stored && len(faults) == 0 {
+		faults = append(faults, fmt.Errorf("the roster has lost %d of its %d records", stored-held, stored))
+	}
+	// One bad block can take the last piece and the count beside it, so any damage may have been the roster's.
+	r.torn = len(faults) > 0 || len(st.Damage()) > 0
 	r.refold()
 	return r, errors.Join(faults...)
 }
 
-// Torn reports whether Load had to leave out some of what was stored.
+// count is how many records are held.
+func (r *Roster) count() (n int) {
+	for _, l := range r.logs {
+		n += len(l.records)
+	}
+	return n
+}
+
+// Torn reports whether Load may have found less than had been stored.
 func (r *Roster) Torn() bool { return r.torn }
 
 // Merge adds what is new in the pieces, and stops at the first that does not check.
@@ -125,6 +143,7 @@ func (r *Roster) add(p Piece, verify bool) error {
 	key := binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(p.Term))
 	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, p.Skip), end)
 	r.store.Put(string(key), pack.Record(p))
+	r.store.Put(countKey, pack.Record(r.count()))
 	r.foldNewest(p.Term, added)
 	return nil
 }

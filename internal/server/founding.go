@@ -31,7 +31,7 @@ func (s *Server) loadFounding() {
 		s.founder = true
 		s.store.Put(founderKey, pack.Record(s.cfg.Disk))
 	case !marked:
-	case s.roster.Torn() || s.roster.Highest() == 0 || len(s.store.Damage()) > 0:
+	case s.roster.Torn() || s.roster.Highest() == 0:
 		s.resign()
 	default:
 		s.founder = original == s.cfg.Disk
