@@ -25,7 +25,8 @@ func (p *Phone) groupOf(kind string) int {
 	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
 }
 
-// recalled gives the entries of a write's subjects that are too old for every write to name, the newest first.
+// recalled gives the entries of a write's subjects that lie before the stretches which every write names, the newest
+// first. They are of older terms, or on the far side of a page that the phone lacks.
 func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	group := p.groupOf(w.Kind)
 	if group < 0 {
@@ -33,10 +34,7 @@ func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	}
 	named := mainStretches(p.stock.Holdings().Whole)
 	for _, it := range p.stock.Items() {
-		if len(named) == 0 || it.Span.Term >= named[0].Term {
-			break
-		}
-		if it.Parts.Has(run.Essential) && !p.recall.searched[it.Key] {
+		if !p.recall.searched[it.Key] && it.Parts.Has(run.Essential) && behind(named, it.Span) {
 			p.search(it)
 		}
 	}
@@ -45,6 +43,17 @@ func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	}
 	slices.SortFunc(positions, func(a, b event.Position) int { return b.Compare(a) })
 	return positions
+}
+
+// behind reports whether a span comes before the stretch of its own term, or its term has none and a later one has.
+// What follows a term's stretch is scraps of the tail, which the next sync joins to it.
+func behind(stretches event.Spans, s event.Span) bool {
+	for _, stretch := range stretches {
+		if stretch.Term >= s.Term {
+			return stretch.Term > s.Term || s.From < stretch.From
+		}
+	}
+	return false
 }
 
 func (p *Phone) search(it stock.Item) {

@@ -136,7 +136,18 @@ func TestOneWriteSettlesADisputeThatSpansEightOlderTerms(t *testing.T) {
 }
 
 func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
-	s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, 3)...)
+	s := siteWithALostPage(t, phone.Config{})
+	s.expectDischarge(s.phones[1], s.treatFromChart)
+}
+
+func TestAProgramCanEndAStayAfterAPageIsLost(t *testing.T) {
+	s := siteWithALostPage(t, phone.Config{Recalls: clinic.RelatedKinds})
+	s.expectDischarge(s.phones[1], s.treat)
+}
+
+// siteWithALostPage has an admission in its first page, and no copy of its second.
+func siteWithALostPage(t *testing.T, cfg phone.Config) *site {
+	s := newSite(t, server.Config{PageSize: 256}, cfg, cfg, cfg)
 	s.admit(s.phones[0])
 	s.write(1000)
 	s.syncAll()
@@ -151,7 +162,7 @@ func TestAStayCanEndAfterAPageIsLost(t *testing.T) {
 	s.connect(s.phones...)
 	s.syncAll()
 	s.expect(server.Gaps, 1002-256)
-	s.expectDischarge(s.phones[1], s.treatFromChart)
+	return s
 }
 
 func TestAMergeDoesNotVouchForAChartThatThePhoneLacks(t *testing.T) {
