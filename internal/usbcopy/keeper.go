@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -145,7 +144,7 @@ func (k *Keeper) copy(ctx context.Context) error {
 		paced.relaxed.Store(idle)
 		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
 			packed = true
-			if err := pack(filepath.Dir(site.path(k.cfg.Dir)), k.cfg.Card); err != nil {
+			if err := pack(site.path(k.cfg.Dir), k.cfg.Card); err != nil {
 				k.cfg.Log.Warn("cannot put the program and the card on the stick", "error", err)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"github.com/natefinch/atomic"
+	"lifeboat/internal/durable"
 )
 
 // CardName is the file on the stick that says what to do with it.
@@ -21,8 +21,14 @@ func ProgramName() string {
 	return "lifeboat"
 }
 
-// pack puts the program and the card beside the copy, so that the stick and the kit are all that a blank machine needs.
-func pack(dir string, card []byte) error {
+// scratchName is where the program and the card are written first. It is inside the copy's folder, which one server
+// has locked and where nobody looks for a program. Whatever a crash leaves of it is replaced by the next try.
+const scratchName = "unfinished"
+
+// pack puts the program and the card beside a copy's folder, so that the stick and the kit are all that a blank machine needs.
+func pack(copyDir string, card []byte) error {
+	dir := filepath.Dir(copyDir)
+	scratch := filepath.Join(copyDir, scratchName)
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -33,19 +39,15 @@ func pack(dir string, card []byte) error {
 	}
 	heading := "The program in this folder is for " + runtime.GOOS + " on " + runtime.GOARCH + ".\n\n"
 	return errors.Join(
-		writeIfChanged(filepath.Join(dir, CardName), append([]byte(heading), card...)),
-		writeIfChanged(filepath.Join(dir, ProgramName()), program),
+		writeIfChanged(filepath.Join(dir, CardName), scratch, append([]byte(heading), card...)),
+		writeIfChanged(filepath.Join(dir, ProgramName()), scratch, program),
 	)
 }
 
 // writeIfChanged spares the stick, and mends a file that has rotted.
-func writeIfChanged(path string, data []byte) error {
+func writeIfChanged(path, scratch string, data []byte) error {
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
 		return nil
 	}
-	if err := atomic.WriteFile(path, bytes.NewReader(data)); err != nil {
-		return err
-	}
-	_ = os.Chmod(path, 0o755) // a FAT stick has no modes, and the card copies the program off it
-	return nil
+	return durable.WriteVia(path, scratch, data, 0o755)
 }
