@@ -73,11 +73,30 @@ func (s *Server) currentAt(h *holder) int64 {
 	return min(h.current.Wall, s.present()-(s.now.Mono-h.current.Mono).Milliseconds())
 }
 
-// rebuilding is also true until the roll call has had its chance. Once it has, a reopened term does not undo that.
-func (s *Server) rebuilding() bool {
+// shortfall is the one rule for Rebuilding and Gaps. It is empty where neither holds, and the roll call decides.
+func (s *Server) shortfall() State {
+	if s.gathering() {
+		return Rebuilding
+	}
+	missing, writtenOff := s.missing()
+	switch {
+	case missing <= writtenOff:
+		return ""
+	case s.awaitsStragglers():
+		return Rebuilding
+	}
+	return Gaps
+}
+
+// rebuilding reports whether the standing is Rebuilding.
+func (s *Server) rebuilding() bool { return s.shortfall() == Rebuilding }
+
+// gathering reports whether anything is still being fetched or filed, or the roll call has not had its chance.
+// Once it has, a reopened term does not undo that.
+func (s *Server) gathering() bool {
 	if !s.rollCalled {
 		n, of := s.answered(func(h *holder) bool { return h.heard })
-		if of == 0 && (s.roster.Torn() || len(s.store.Damage()) > 0) {
+		if of == 0 && s.roster.Torn() {
 			return true // the roster may be empty only because it is damaged
 		}
 		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.now.Mono+s.now.Skipped-s.firstOpened > s.cfg.SyncPeriod)
@@ -108,14 +127,8 @@ func (s *Server) stateNow() State {
 // stateGiven asks for the roll call only if nothing worse settles the matter, since that visits every line.
 func (s *Server) stateGiven(roll func() rollCall) State {
 	s.commit()
-	if s.rebuilding() {
-		return Rebuilding
-	}
-	if missing, writtenOff := s.missing(); missing > writtenOff {
-		if s.awaitsStragglers() {
-			return Rebuilding
-		}
-		return Gaps
+	if state := s.shortfall(); state != "" {
+		return state
 	}
 	return roll().state()
 }

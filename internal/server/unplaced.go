@@ -10,17 +10,7 @@ import (
 
 // holdingBack reports whether entries are kept out of charts and exports because their place is not known yet. That
 // ends with the rebuild: the link that would place them may never come, and a record of care must not stay hidden.
-// It must agree with the standing, which says Rebuilding also while a gap waits for stragglers.
-func (s *Server) holdingBack() bool {
-	if len(s.ledger.Order().Unplaced) == 0 {
-		return false
-	}
-	if s.rebuilding() {
-		return true
-	}
-	missing, writtenOff := s.missing()
-	return missing > writtenOff && s.awaitsStragglers()
-}
+func (s *Server) holdingBack() bool { return len(s.ledger.Order().Unplaced) > 0 && s.rebuilding() }
 
 // unplaced is the standing's exceptions for the phones that have such entries.
 func (s *Server) unplaced() (except []string) {
