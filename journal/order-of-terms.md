@@ -46,6 +46,34 @@ In an earlier run of the last row, 57 histories ended in order and 3 did not end
 I had thought the second row would be zero. After a freeze of about 4 s the spare has taken over but has no term yet, and the leader wakes with its phones and no
 term. Neither outranked the other, so both opened one, and for half a second the caller wrote to both.
 
+## Which clock
+
+The number first went by the earlier of the server's clock and the phones' vote, to guard against a fast server. Soak seed 21,171,607 set every phone an hour
+slow. A spare took over and opened a term on its own right clock; the frozen leader woke, outvoted, and opened one below it.
+
+I first weighed this as a trade: trust the vote and slow phones break the order, or trust the server and a fast one does. I spent some time on carrying a fast
+term's lead forward in the roster, and on having phones carry the count. Both only move the failure to a server that has not heard of the carrier.
+Then a test showed that there was no trade. **Votes were counted only once a term was open**, so every server's first term had always gone by its own
+clock, fast or not. The vote had only made a server disagree with itself.
+
+No evidence that needs no clock exists here, short of hearing all but two phones, and care must not wait for that. So the server's own clock numbers terms, and gives
+way only to evidence: the kit's date, a known term, or a lead that no time zone explains. Votes are now counted before the first term.
+
+One clock was made wrong in a story with two servers: the second is blank, and the only phone that reaches it slept through the first's term. The table has the stories of 10
+in which a write was put before an earlier safe one. The site was seconds old, so a server that is an hour slow is earlier than its kit. The driver was not committed.
+
+| Wrong clock | Before | Now |
+| --- | --- | --- |
+| The phones: an hour slow, an hour or a year fast, or unset | 0 | 0 |
+| The first server: an hour slow, or unset | 0 | 0 |
+| The first server: an hour fast | 10 | 10 |
+| The first server: a year fast | 10 | 0 |
+| The second server: an hour slow, or unset | 10 | 0 |
+| The second server: an hour or a year fast | 0 | 0 |
+
+The seed's own story is kept as `slow-phones-outvote-a-server.txt`. Always taking the later of the two clocks fails the year-fast row. What remains is a server that is wrong by
+hours, in a way that nothing signed contradicts. From inside, that is the same as phones that are wrong the other way, so a rule can serve only one of the two.
+
 ## Who leads
 
 The higher term used to lead. A spare that no phone can reach gets the higher term whenever its link drops, and the field server then yielded to it. Servers now rank by

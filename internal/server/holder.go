@@ -149,6 +149,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if h.Revoked && m.Local+len(m.Stamped) > 0 && c.outbox.state != outboxSending {
 		s.wantOutbox(c)
 	}
+	s.countVote(c, m.Clock)
 	if m.Term == 0 || m.Term != s.term || h.Revoked {
 		return nil
 	}

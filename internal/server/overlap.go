@@ -1,7 +1,6 @@
 package server
 
 import (
-	"math"
 	"time"
 
 	"lifeboat/internal/clock"
@@ -12,10 +11,6 @@ import (
 // This file keeps a server from doing that when it has not heard of the higher term.
 
 const (
-	// termEvery is how often the clock moves the number of a new term on.
-	termEvery = 250 * time.Millisecond
-	// maxClockNumber is 17 years of those. A clock beyond it is wrong, and must not use up the numbers.
-	maxClockNumber = math.MaxInt32
 	// maxClockLead is how far ahead of this server's clock another's may be, for a mere word of its term to count.
 	maxClockLead = uint32(2 * 365 * 24 * time.Hour / termEvery)
 
@@ -24,14 +19,16 @@ const (
 	takeoverLatest   = 12 * time.Second
 )
 
-// clockNumber is the site's age, in units of termEvery. It is above the number of any term that a server with a sound
-// clock opened earlier, heard of or not. It is zero if the clock is plainly wrong.
+// clockNumber is above the number of any term that a server with a sound clock opened earlier, heard of or not.
 func (s *Server) clockNumber() uint32 {
-	age := (s.present() - s.cfg.Identity.Founded*1000) / termEvery.Milliseconds()
-	if age < 0 || age > maxClockNumber {
-		return 0
-	}
-	return uint32(age)
+	return termClock{
+		founded: s.cfg.Identity.Founded * 1000,
+		own:     s.now.Wall - s.clocks.Correction().Milliseconds(),
+		voted:   s.now.Wall,
+		phones:  s.clocks.Phones(s.now.Mono),
+		reached: s.earliest(),
+		highest: s.roster.Highest().Number(),
+	}.number()
 }
 
 // nextNumber is the number of a term that is opened now.

@@ -18,10 +18,9 @@ func (s *Server) Set(name, value string) error {
 	return s.announce(roster.Change{Set: &roster.Setting{Name: name, Value: value}})
 }
 
-// onClock counts a phone's vote on the time, and tells it if its clock is wrong. A site with no zone takes the phone's,
-// since a small server is often left on UTC.
-func (s *Server) onClock(c *session, reading wire.ClockReading) {
-	if c.holder.mirror != nil {
+// countVote takes a phone's vote on the time. That needs no term, so that a term's number can go by it.
+func (s *Server) countVote(c *session, reading wire.ClockReading) {
+	if c.holder.mirror != nil || c.holder.Revoked {
 		return
 	}
 	before := s.clocks.Correction()
@@ -29,6 +28,13 @@ func (s *Server) onClock(c *session, reading wire.ClockReading) {
 	if change := s.clocks.Correction() - before; change != 0 {
 		s.now.Wall += change.Milliseconds()
 		s.floor = s.now // the stamps that set it were made by a clock that has been outvoted
+	}
+}
+
+// onClock tells a phone if its clock is wrong. A site with no zone takes the phone's, since a small server is often left on UTC.
+func (s *Server) onClock(c *session, reading wire.ClockReading) {
+	if c.holder.mirror != nil {
+		return
 	}
 	if verdict, news := s.clocks.Judge(reading, s.now.Mono, s.cfg.Identity.Founded*1000); news {
 		s.send(c, &wire.SetClock{Wall: reading.Wall, Verdict: verdict})

@@ -53,6 +53,22 @@ func (p *Poll) Correct(now clock.Now) clock.Now {
 // Correction is how far the site's time is ahead of the server's clock.
 func (p *Poll) Correction() time.Duration { return time.Duration(p.correction) * time.Millisecond }
 
+// Phones is the middle one of the phones' clocks, whether or not any agree, or zero if none has a date. It is for a
+// server that knows its own clock to be wrong.
+func (p *Poll) Phones(mono time.Duration) int64 {
+	var walls []int64
+	for _, v := range p.votes {
+		if wall := v.origin + mono.Milliseconds(); wall >= unset {
+			walls = append(walls, wall)
+		}
+	}
+	if len(walls) == 0 {
+		return 0
+	}
+	slices.Sort(walls)
+	return walls[(len(walls)-1)/2]
+}
+
 // Vote takes a phone's clock, as read at about the given monotonic time.
 func (p *Poll) Vote(phone event.PhoneID, wall int64, mono time.Duration) {
 	if p.votes == nil {
