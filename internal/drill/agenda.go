@@ -46,17 +46,18 @@ func (a agenda) skipLimit(end float64) float64 {
 // liveFrom is where the fast-forwarded history ends. The sync period that follows puts each phone on its own beat.
 func liveFrom(s *scenario.Scenario) float64 {
 	first := s.RunS
-	if i := slices.IndexFunc(s.Timeline, func(step scenario.Step) bool { return !isBackup(step) }); i >= 0 {
+	if i := slices.IndexFunc(s.Timeline, func(step scenario.Step) bool { return !fitsHistory(step) }); i >= 0 {
 		first = min(first, s.Timeline[i].AtS)
 	}
 	return min(first-leadS, firstFault(s)-s.LeadInS) - s.Sync.PeriodS
 }
 
-func isBackup(step scenario.Step) bool {
-	return step.Do == scenario.ServerBackup || step.Do == scenario.PhoneBackup
+// fitsHistory reports whether a step can be carried out while time is fast-forwarded.
+func fitsHistory(step scenario.Step) bool {
+	return step.Do == scenario.ServerBackup || step.Do == scenario.PhoneBackup || step.IsTurnover()
 }
 
-// splitTimeline parts the backups that fall in the history from the steps that real servers see.
+// splitTimeline parts the steps that fall in the history from those that real servers see.
 func splitTimeline(s *scenario.Scenario) (past, live []scenario.Step) {
 	n := 0
 	for from := liveFrom(s); n < len(s.Timeline) && s.Timeline[n].AtS < from; {
@@ -69,7 +70,7 @@ func splitTimeline(s *scenario.Scenario) (past, live []scenario.Step) {
 func firstFault(s *scenario.Scenario) float64 {
 	ordinary := []scenario.Action{scenario.ChartReads, scenario.ServerBackup, scenario.PhoneBackup, scenario.PhoneJoins}
 	for _, step := range s.Timeline {
-		if !slices.Contains(ordinary, step.Do) {
+		if !slices.Contains(ordinary, step.Do) && !step.IsTurnover() {
 			return min(step.AtS, s.RunS)
 		}
 	}

@@ -80,27 +80,38 @@ func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) e
 	if err != nil {
 		return err
 	}
-	if err := d.writeFile(exportFile, func(w io.Writer) error {
-		_, err := last.Export(ctx, w, control.ExportOptions{Partial: true})
-		return err
-	}); err != nil {
-		return fmt.Errorf("exporting from server %s: %w", last.Name, err)
-	}
 	status, errStatus := last.Status(ctx)
 	missing, errMissing := last.Missing(ctx)
 	if err := errors.Join(errStatus, errMissing, d.writeJSON(statusFile, status), d.writeJSON(missingFile, missing)); err != nil {
 		return err
 	}
-	export, err := os.Open(filepath.Join(d.Out, exportFile))
-	if err != nil {
-		return err
-	}
+	export := d.streamExport(ctx, last)
 	defer export.Close()
 	stage.TakeWord(&ending, export, status, missing)
 	var verdict judge.Verdict
 	verdict, err = d.site.Book.Judge.Judge(ending)
 	report.Verdict, report.State = verdict, ending.Status.State
 	return err
+}
+
+// streamExport gives a server's export as it comes. It goes to a file only if the results are kept, since six weeks
+// of it are 7 GB. The reader gets to the end only after that file is complete.
+func (d *drill) streamExport(ctx context.Context, from *stage.Server) io.ReadCloser {
+	r, w := io.Pipe()
+	export := func(to io.Writer) error {
+		if _, err := from.Export(ctx, to, control.ExportOptions{Partial: true}); err != nil {
+			return fmt.Errorf("exporting from server %s: %w", from.Name, err)
+		}
+		return nil
+	}
+	go func() {
+		if !d.keepsOut {
+			w.CloseWithError(export(w))
+			return
+		}
+		w.CloseWithError(d.writeFile(exportFile, func(file io.Writer) error { return export(io.MultiWriter(file, w)) }))
+	}()
+	return r
 }
 
 // tryPromises holds each server that died to its word on how many phones are enough.

@@ -97,20 +97,20 @@ func (d *drill) openOut() error {
 	return d.writeJSON(scenarioFile, d.Scenario)
 }
 
-// prepare fast-forwards the history, up to one sync period before the lead-in to the first step that is no backup.
+// prepare fast-forwards the history, up to one sync period before the lead-in to the first step that needs real servers.
 func (d *drill) prepare(ctx context.Context) (err error) {
 	s := d.Scenario
 	for _, warning := range s.Warnings {
 		d.say("warning: %s", warning)
 	}
 	until := liveFrom(s)
-	backups, _ := splitTimeline(s)
+	steps, _ := splitTimeline(s)
 	plan := history.Plan{
 		Scenario: s, Source: d.input.source, Input: d.input.digest, Writes: d.input.writes,
-		From: min(d.input.first, until), Until: until, Backups: backups, Say: d.say,
+		From: min(d.input.first, until), Until: until, Steps: steps, Say: d.say,
 	}
-	if len(backups) > 0 {
-		plan.From = min(plan.From, backups[0].AtS)
+	if len(steps) > 0 {
+		plan.From = min(plan.From, steps[0].AtS)
 	}
 	d.say("drill %q: %d phones, about %d writes", s.Name, s.Phones.Count, plan.Writes)
 	if dir := filepath.Join(d.work, "site"); d.Site == "" {

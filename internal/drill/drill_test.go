@@ -188,3 +188,21 @@ func TestAnInterruptedDrillLeavesNothing(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestStaffComeAndGoInTheHistory(t *testing.T) {
+	t.Parallel()
+	var timeline []string
+	for n := range 6 {
+		at := (2*n - 13) * 86400
+		timeline = append(timeline, fmt.Sprintf(`{"at_s": %d, "do": "phone_lost", "phones": "%d"}`, at, n),
+			fmt.Sprintf(`{"at_s": %d, "do": "phone_joins", "phones": "%d"}`, at, n+6))
+	}
+	s := small(t, "", append(timeline, destroyed, replaced)...)
+	s.Phones.Count = 12
+	s.HistoryHours = 15 * 24
+	s.Events = 3000
+	r := pass(t, drill.Options{Scenario: s})
+	if wantAll(t, r, "caught-up"); r.Unheard != 6 || r.UnwrittenLines != 0 || r.PhonesCounted != 6 {
+		t.Errorf("the six founders should be unheard, and their successors counted:\n%v", r)
+	}
+}

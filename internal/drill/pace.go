@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/stage"
 	"lifeboat/internal/event"
+	"lifeboat/internal/server"
 )
 
 const (
@@ -156,7 +157,16 @@ func (d *director) awaited() bool {
 }
 
 func (d *director) nothingLeft() bool {
-	return (!d.everyLine || math.IsInf(d.NextWrite(), 1)) && !d.awaited()
+	return (!d.everyLine || math.IsInf(d.NextWrite(), 1)) && !d.awaited() && !d.callingRoll()
+}
+
+// callingRoll reports whether a server that has only just opened its term still says that it is rebuilding. One that
+// hears few phones gives the others a sync period, and is judged on what it says after that.
+func (d *director) callingRoll() bool {
+	return slices.ContainsFunc(d.Live(), func(live *stage.Server) bool {
+		rebuilding := live.Gauge != nil && live.Last().Term != 0 && live.Last().State == string(server.Rebuilding)
+		return rebuilding && d.Clock.T() < live.Gauge.OpenedAt()+d.Scenario.Sync.PeriodS+shortHopS
+	})
 }
 
 // stride is how far one hop may go. It is short while a sleeper may be about to bring something, so that

@@ -163,6 +163,13 @@ func (g *Gauge) Progress() (share float64, done bool) {
 	return float64(g.lackedAtFirst-g.lacking) / float64(max(1, g.lackedAtFirst)), false
 }
 
+// OpenedAt is when the server was first seen stamping.
+func (g *Gauge) OpenedAt() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.opened
+}
+
 // Owes reports whether the server has yet to show all that a phone can help it to get.
 func (g *Gauge) Owes(phone int) bool {
 	g.mu.Lock()

@@ -37,6 +37,8 @@ func ReplaceDir(dir, from string) (err error) {
 	return err
 }
 
+func isBackup(step scenario.Step) bool { return !step.IsTurnover() }
+
 // backUp carries out a backup that falls in the history.
 func (p *past) backUp(ctx context.Context, step scenario.Step) (err error) {
 	if err := os.MkdirAll(filepath.Join(p.site.Dir, imagesDir), 0o700); err != nil {

@@ -40,7 +40,7 @@ type round struct {
 	writes  int
 	end     float64
 	sync    bool           // all phones then sync
-	backup  *scenario.Step // made after the sync
+	step    *scenario.Step // carried out after the sync
 	err     error
 }
 
@@ -77,8 +77,8 @@ func (p *past) playRound(ctx context.Context, r round) error {
 	if err == nil && r.sync {
 		err = p.syncAll(ctx)
 	}
-	if err == nil && r.backup != nil {
-		err = p.backUp(ctx, *r.backup)
+	if err == nil && r.step != nil {
+		err = p.carryOut(ctx, *r.step)
 	}
 	return err
 }
@@ -86,7 +86,8 @@ func (p *past) playRound(ctx context.Context, r round) error {
 // cut reads the history into rounds.
 func (p *past) cut(ctx context.Context, rounds chan<- round) {
 	defer close(rounds)
-	size, syncs, backups := p.roundSize(), p.newTimetable(), p.Backups
+	size, syncs, steps := p.roundSize(), p.newTimetable(), p.Steps
+	inService := p.serviceTest()
 	var r round
 	places, total := map[int]int{}, 0
 	send := func() bool {
@@ -100,15 +101,15 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 		r, places = round{}, map[int]int{}
 		return ctx.Err() == nil
 	}
-	// pauseBefore ends the round at each backup, and each sync that can wait no longer for the end of a page.
+	// pauseBefore ends the round at each step, and each sync that can wait no longer for the end of a page.
 	pauseBefore := func(t float64) {
 		for ctx.Err() == nil {
-			r.backup = nil
+			r.step = nil
 			at := syncs.latest()
-			if len(backups) > 0 && backups[0].AtS <= min(at, t) {
-				r.backup = &backups[0]
-				at = backups[0].AtS
-				backups = backups[1:]
+			if len(steps) > 0 && steps[0].AtS <= min(at, t) {
+				r.step = &steps[0]
+				at = steps[0].AtS
+				steps = steps[1:]
 			} else if at > t {
 				return
 			}
@@ -123,7 +124,7 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 			break
 		}
 		pauseBefore(e.T)
-		if p.phones[e.Phone] == nil {
+		if !inService(e.Phone, e.T) {
 			p.site.Book.Skip(1)
 			continue
 		}
@@ -157,7 +158,7 @@ func (p *past) write(ctx context.Context, batch []workload.Event) error {
 // roundSize is a power of two, so that a round no larger than a page leaves each write in the page that it would
 // have been in anyway.
 func (p *past) roundSize() int {
-	return 1 << (bits.Len(uint(max(smallestRound, min(p.Writes/batches, largestBatch)*len(p.phones)))) - 1)
+	return 1 << (bits.Len(uint(max(smallestRound, min(p.Writes/batches, largestBatch)*p.founders))) - 1)
 }
 
 // hasty reports whether the history is so long that what its pages replace should not be compressed first.

@@ -37,19 +37,20 @@ type Plan struct {
 	Writes   int             // about how many come before Until
 	From     float64         // no write is due before this
 	Until    float64         // writes due before this are history
-	Backups  []scenario.Step // those that fall before Until, in order
+	Steps    []scenario.Step // those that fall before Until, in order
 	Say      func(format string, args ...any)
 }
 
 // A past is a site whose history is being played.
 type past struct {
 	Plan
-	site    *Site
-	clock   *tempo.Clock
-	server  *serverhost.Host
-	phones  []*handset.Handset // nil for one that joins later
-	pages   *handset.Pages
-	traffic atomic.Int64
+	site     *Site
+	clock    *tempo.Clock
+	server   *serverhost.Host
+	phones   []*handset.Handset // nil for one that joins later, or has left
+	founders int                // how many phones the site began with
+	pages    *handset.Pages
+	traffic  atomic.Int64
 }
 
 // Prepare makes a new site in dir, enrols its phones and plays its history.
@@ -106,6 +107,7 @@ func (p *past) enrol(ctx context.Context) error {
 			founders = append(founders, n)
 		}
 	}
+	p.founders = len(founders)
 	if err := wake.Each(ctx, founders[:min(first, len(founders))], 1, p.join); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -117,7 +118,7 @@ func (p Plan) key() string {
 		siteVersion, p.Until, p.Input, late, s.Seed, s.Events, s.HistoryHours, s.WritesPerS, s.Phones, s.Retention,
 		s.Custody, s.Sync, s.Shifts, s.LocalHourAtZero, s.Server.PageSize, s.Photos,
 	}
-	for _, step := range p.Backups {
+	for _, step := range p.Steps {
 		past = append(past, step)
 	}
 	text, _ := json.Marshal(past) // plain data, so it cannot fail
@@ -183,12 +184,12 @@ func copySite(ctx context.Context, from, to *Site, plan Plan) error {
 		})
 	}
 	copyDir(from.ServerDir(scenario.FirstServer), to.ServerDir(scenario.FirstServer))
-	if images := filepath.Join(from.Dir, imagesDir); len(plan.Backups) > 0 {
+	if images := filepath.Join(from.Dir, imagesDir); slices.ContainsFunc(plan.Steps, isBackup) {
 		copyDir(images, filepath.Join(to.Dir, imagesDir))
 	}
 	s := plan.Scenario
 	for n := range s.Phones.Count {
-		if _, late := s.JoinsAt(n); !late {
+		if s.StayOf(n, plan.Until).Has(plan.Until) {
 			copyDir(from.PhoneDir(n), to.PhoneDir(n))
 		}
 	}

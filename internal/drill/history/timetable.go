@@ -19,7 +19,7 @@ const (
 	usualGapS = 3.5 * 3600
 	shiftGapS = 1.75 * 3600
 	// copiedAtMost bounds phones × entries, beyond which a site is too large for its phones to see each page go by.
-	copiedAtMost = 5e9
+	copiedAtMost = 7e9
 	// writesAtMost is how many writes each phone of such a site makes between syncs, which release the copies of them.
 	writesAtMost = 8192
 )
@@ -42,7 +42,7 @@ func (p *past) newTimetable() *timetable {
 	}
 	t.gap = max(t.gap, (p.Until-p.From)/mostSyncs)
 	if p.syncsSeldom() {
-		t.every *= max(1, writesAtMost*len(p.phones)/page)
+		t.every *= max(1, writesAtMost*p.founders/page)
 		t.gap = math.Inf(1)
 		p.Say("history: the site is so large that its phones sync only every %d writes, so shifts will not show in custody", t.every)
 		return t
@@ -54,7 +54,7 @@ func (p *past) newTimetable() *timetable {
 }
 
 // syncsSeldom reports whether the site is too large for its phones to see each page go by.
-func (p *past) syncsSeldom() bool { return float64(p.Writes)*float64(len(p.phones)) > copiedAtMost }
+func (p *past) syncsSeldom() bool { return float64(p.Writes)*float64(p.founders) > copiedAtMost }
 
 // dueAfter reports whether a sync follows the write that brings the history to so many, at some time.
 func (t *timetable) dueAfter(writes int, now float64) bool {

@@ -3,7 +3,6 @@ package history
 import (
 	"testing"
 
-	"lifeboat/internal/drill/handset"
 	"lifeboat/internal/drill/scenario"
 	"lifeboat/internal/drill/workload"
 )
@@ -15,9 +14,8 @@ func longestGap(t *testing.T, text string, writes int, hours float64) (gap float
 		t.Fatal(err)
 	}
 	p := &past{Plan: Plan{Scenario: s, Writes: writes, From: -hours * 3600, Say: t.Logf}}
-	for range 180 {
-		p.phones = append(p.phones, &handset.Handset{})
-	}
+	p.founders = 180
+	s.Phones.Count = 180
 	const sampleHours = 100
 	p.Source = func(yield func(workload.Event, error) bool) {
 		for i := range writes {

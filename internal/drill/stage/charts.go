@@ -53,6 +53,7 @@ func (s *Stage) readChartsInUse(ctx context.Context, from *Server) {
 	if await(ctx, sample[0]) != nil || wake.Each(ctx, sample[1:], sampleReaders, await) != nil {
 		return
 	}
+	s.Say("t=%.1f  server %s has given the sample of charts in use", s.Clock.T(), from.Name)
 	for _, entity := range others {
 		began := time.Now()
 		if from.Last().State != string(server.Rebuilding) || await(ctx, entity) != nil {

@@ -1,8 +1,12 @@
 package stage
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/drill/tempo"
 )
 
 // introductionPatience is how long the phones may get nowhere in reporting to the first server.
@@ -13,7 +17,7 @@ const introductionPatience = 10 * time.Second
 // In the scenario that server has run since the site began, but its process has only just started. If it knew
 // nothing of the absent phones, it would take their pages for uncopied and hand them all to the shift that is
 // present. That would undo what shifts do to custody, minutes before the fault.
-func (s *Stage) introduce(phones []*Phone) error {
+func (s *Stage) introduce(first *Server, phones []*Phone) error {
 	now := s.Clock.T()
 	asleep := func(p *Phone) bool {
 		awake, _ := p.rota.Awake(now)
@@ -29,8 +33,25 @@ func (s *Stage) introduce(phones []*Phone) error {
 		p.apply(true, now)
 	}
 	calm, err := s.Calm(s.ctx, introductionPatience)
-	if err == nil && !calm {
+	if err == nil && (!calm || !s.awaitHeard(first, phones)) {
 		s.Note("not every phone reported to the first server: %s", s.Unrest())
 	}
 	return err
+}
+
+// awaitHeard reports whether a server hears some phones in time. A phone is calm once it has sent its report, which
+// would be lost if it were sent off the site at that moment.
+func (s *Stage) awaitHeard(server *Server, phones []*Phone) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, introductionPatience)
+	defer cancel()
+	for {
+		status, err := server.Status(ctx)
+		unheard := func(p *Phone) bool { return slices.Contains(status.Unheard, scenario.PhoneName(p.N)) }
+		if err == nil && !slices.ContainsFunc(phones, unheard) {
+			return true
+		}
+		if tempo.Pause(ctx, 20*time.Millisecond) != nil {
+			return false
+		}
+	}
 }

@@ -76,14 +76,17 @@ func Open(ctx context.Context, cfg Config) (*Stage, error) {
 		s.Channels = append(s.Channels, &Channel{Channel: s.Air.AddChannel(c)})
 	}
 	s.cable = s.Air.AddChannel(radio.Config{QueueBytes: 1 << 20})
-	var founders []*Phone
+	now := cfg.Clock.T()
+	var serving []*Phone
 	for n := range cfg.Scenario.Phones.Count {
 		s.Phones = append(s.Phones, s.newPhone(n))
-		if _, late := cfg.Scenario.JoinsAt(n); !late {
-			founders = append(founders, s.Phones[n])
+		if stay := cfg.Scenario.StayOf(n, now); stay.Has(now) {
+			serving = append(serving, s.Phones[n])
+		} else if stay.From < now {
+			s.Phones[n].enrolled = true // it has left, and is still on the roster
 		}
 	}
-	if err := each(founders, func(p *Phone) error { return p.boot(nil) }); err != nil {
+	if err := each(serving, func(p *Phone) error { return p.boot(nil) }); err != nil {
 		return s, err
 	}
 	first := &Server{Name: scenario.FirstServer}
@@ -91,7 +94,7 @@ func Open(ctx context.Context, cfg Config) (*Stage, error) {
 	if err := s.launch(first, false); err != nil {
 		return s, err
 	}
-	if err := s.introduce(founders); err != nil {
+	if err := s.introduce(first, serving); err != nil {
 		return s, err
 	}
 	return s, s.awaitReady(first)
