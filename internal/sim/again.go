@@ -20,11 +20,6 @@ func (w *World) rebuildAgain() error {
 	// not found yet or has lost a term's opening. A forger may give one server what it kept from the other.
 	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges }) ||
 		slices.ContainsFunc(first.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
-	// A spoiled share can fail its proof for one server, while its sound part fills the same gap for the other.
-	var spoiled event.Spans
-	for _, d := range w.living() {
-		spoiled = spoiled.Union(d.disk.spoiledPositions())
-	}
 	want, err := first.answer()
 	if err != nil {
 		return err
@@ -56,7 +51,7 @@ func (w *World) rebuildAgain() error {
 			return err
 		}
 		got, err := w.chief().answer()
-		return errors.Join(err, check.SameOutside(want, got, spoiled))
+		return errors.Join(err, check.Same(want, got))
 	})
 }
 

@@ -20,12 +20,14 @@ const (
 	HeldApart       Case = "a page left out a large body"
 	LargeCoded      Case = "a large body was coded"
 	CrowdedOut      Case = "a large body had no room"
+	StaffReplaced   Case = "the whole staff was replaced"
+	ActOutlived     Case = "an operator's act was demanded of a later server"
 )
 
 // Cases lists them.
 var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
-	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut,
+	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, ActOutlived,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }
@@ -35,8 +37,9 @@ func (w *World) Reached() []Case {
 	return slices.DeleteFunc(slices.Clone(Cases), func(c Case) bool { return !w.reached[c] })
 }
 
-// survey follows each step of a story. Copies and symbols need no check here, since the record makes one whenever any goes.
+// survey follows each step of a story.
 func (w *World) survey() {
+	w.record.CheckAllCopies()
 	w.checkPromises()
 	if w.reached[PageCoded] && !w.reached[RestsOnSymbols] && w.Coded() > 0 {
 		w.reach(RestsOnSymbols)

@@ -22,6 +22,8 @@ type client struct {
 	redialAt  time.Duration
 	failures  int
 	refused   bool
+	syncAsked time.Duration
+	hangUps   int // in calms
 	deletions int // its disk's, as of the last batch
 }
 

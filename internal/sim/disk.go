@@ -19,6 +19,7 @@ import (
 const (
 	runKeys    = "r"
 	shareKeys  = "y"
+	pileKeys   = "sy"
 	outboxKeys = "o"
 	rosterKeys = "t"
 )

@@ -55,6 +55,7 @@ var faults = []func(*author){
 	(*author).headquarters,
 	(*author).standby,
 	(*author).retirement,
+	(*author).paperwork,
 	(*author).freeze,
 	(*author).oversleep,
 	func(a *author) { a.say("operator_accepts_review") },

@@ -33,10 +33,19 @@ func (c *client) noteSynced(k *link, data []byte) {
 	if data[0] != syncedKind {
 		return
 	}
-	if m := must(wire.Decode(data)).(*wire.Synced); !m.Lean {
-		asOf := time.Duration(m.AsOf-epoch*1000) * time.Millisecond
-		c.disk.standing.lastSync = check.Sync{With: k.leader.disk.truth, AsOf: asOf}
+	m := must(wire.Decode(data)).(*wire.Synced)
+	if m.Lean {
+		return
 	}
+	w, asOf := c.world, time.Duration(m.AsOf-epoch*1000)*time.Millisecond
+	if w.skewed || w.outvoted {
+		// Its date is by the site's time. If that shows that it was brought up to the present, it is dated by its request.
+		asOf = 0
+		if age := k.leader.core.Time().Sub(time.UnixMilli(m.AsOf)); age >= 0 && age <= w.now-c.syncAsked {
+			asOf = c.syncAsked
+		}
+	}
+	c.disk.standing.lastSync = check.Sync{With: k.leader.disk.truth, AsOf: asOf}
 }
 
 // noteReports keeps the disk's standing as it is when the phone makes each report. A phone that prunes just after it
@@ -48,10 +57,22 @@ func (c *client) noteReports(messages [][]byte) {
 	for _, data := range messages {
 		if data[0] == reportKind && c.link != nil {
 			c.link.reports, reported = append(c.link.reports, earlier), true
+			c.noteDuty(must(wire.Decode(data)).(*wire.Report))
 		}
 	}
 	if reported {
 		c.link.reports[len(c.link.reports)-1] = c.disk.standing
+	}
+}
+
+// noteDuty ends the release of whatever a phone reports as its duty, since servers will count on it again. A phone
+// whose records are damaged takes on all that it holds.
+func (c *client) noteDuty(m *wire.Report) {
+	if m.Stock != nil {
+		c.disk.truth.Released(m.Stock.Duty, nil)
+	}
+	if m.Sync != nil {
+		c.syncAsked = c.world.now
 	}
 }
 
@@ -64,9 +85,6 @@ func (k *link) noteHeard(data []byte) {
 }
 
 func (w *World) checkPromises() {
-	if w.skewed || w.outvoted {
-		return // a sync is dated by the site's time
-	}
 	for _, l := range w.leaders(false) {
 		if l.paused == 0 && !l.machine.stranger && l.core.Term() != 0 && !w.stolen[l.machine.id.Cert.Key] {
 			w.record.Fail(l.checkPromise())
@@ -80,8 +98,8 @@ func (l *leader) checkPromise() error {
 	if stated.Large.Waiting > 0 {
 		w.reach(CrowdedOut)
 	}
-	if stated.PhonesNeeded == 0 {
-		return nil
+	if stated.PhonesNeeded == 0 || !stated.PromisedUntil.IsZero() && (w.skewed || w.outvoted) {
+		return nil // nothing is promised, or only up to a time that may be wrong
 	}
 	p := check.Promise{
 		By: l.disk.truth, Needed: stated.PhonesNeeded, NeededForEssentials: stated.PhonesNeededForEssentials, Void: w.void(l.core.Roster()),

@@ -16,7 +16,7 @@ import (
 
 // readFaults is how a disk's reads fail. They leave its records intact, so they excuse no loss.
 type readFaults struct {
-	percent  int  // of the reads of runs
+	percent  int  // of the reads of runs and symbols
 	faltered bool // the last read of another record failed
 }
 
@@ -24,7 +24,7 @@ type readFaults struct {
 func (d *disk) Get(key string) ([]byte, error) {
 	switch {
 	case d.percent == 0:
-	case strings.HasPrefix(key, runKeys):
+	case isHistory(key) || strings.HasPrefix(key, pileKeys):
 		if d.world.dice.IntN(100) < d.percent {
 			return nil, memstore.ErrIO
 		}
@@ -43,9 +43,8 @@ func (d *disk) failReads(l line) {
 
 func (m *machine) failReads(l line) {
 	if m.disk != nil {
-		m.world.rotted = true // it ends connections as damage does
 		m.disk.failReads(l)
-		m.shelf.Corrupt(m.world.dice, l.number("sheets", 0))
+		m.world.rottenFiles += len(m.shelf.Corrupt(m.world.dice, l.number("sheets", 0)))
 	}
 }
 
@@ -82,6 +81,7 @@ func (w *World) replaceStaff(line) {
 		d.writeOff(line{})
 		w.wait(w.work + tickEvery)
 	}
+	w.reach(StaffReplaced)
 }
 
 // replenished checks that every safe write that the server holds is on three phones again, whatever became of its first three.
@@ -121,7 +121,7 @@ func (w *World) checkCopies(chief *leader) error {
 // scrubRound is the longest that a phone with damage may take to come upon it. It reads one run and one share at each sync.
 func (w *World) scrubRound() (longest time.Duration) {
 	for _, d := range w.living() {
-		if len(d.disk.rotten)+len(d.disk.spoiled) > 0 {
+		if len(d.disk.rotten)+len(d.disk.spoiled) > 0 || d.disk.truth.Forges {
 			longest = max(longest, time.Duration(len(d.disk.held))*2*w.syncPeriod)
 		}
 	}

@@ -52,6 +52,7 @@ var phoneSteps = map[string]func(*device, line){
 var operatorSteps = map[string]func(*device, line){
 	"phone_cloned":        (*device).clone,
 	"operator_writes_off": (*device).writeOff,
+	"operator_moves":      (*device).changeWard,
 	"operator_retires":    (*device).retire,
 	"operator_revokes":    (*device).revoke,
 }

@@ -88,16 +88,20 @@ func (d *device) isCopy() bool {
 }
 
 // checkHangUp fails a connection that ends in a calm, since a new one would start a stalled outbox again.
-// A clone's is ended when it gets a line of its own, and any may be when a server comes upon damage.
+// A clone's is ended when it gets a line of its own, and any may be once for each file of a server's that is damaged.
 func (w *World) checkHangUp(k *link) {
 	c, enrolment := w.calm, k.client.disk.truth.Enrolment
-	if c == nil || c.term == 0 || k.leader.durableTerm != c.term || w.copied[enrolment] || w.rotted {
+	if c == nil || c.term == 0 || k.leader.durableTerm != c.term || w.copied[enrolment] {
 		return
 	}
 	if fresh := k.welcomed && k.opened > c.since; !fresh && w.now-c.since < reconnectWithin {
 		return
 	}
-	if slices.ContainsFunc(w.members(k.leader), func(d *device) bool { return d.app == k.client && d.joined < k.opened }) {
+	if !slices.ContainsFunc(w.members(k.leader), func(d *device) bool { return d.app == k.client && d.joined < k.opened }) {
+		return
+	}
+	k.client.hangUps++
+	if k.client.hangUps > w.rottenFiles {
 		w.record.Fail(fmt.Errorf("%w: %s loses its connection, with no fault to blame", check.ErrWaited, k.client.name))
 	}
 }

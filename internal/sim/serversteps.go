@@ -41,6 +41,9 @@ var siteSteps = map[string]func(*World, line){
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
 	"staff_replaced":           (*World).replaceStaff,
 	"phone_joins":              (*World).joinStep,
+	"operator_makes_token":     (*World).recordToken,
+	"operator_revokes_token":   (*World).recordToken,
+	"operator_cancels_slip":    (*World).cancelSlip,
 	"operator_sets":            (*World).set,
 	"operator_accepts_review":  (*World).acceptReview,
 	"operator_confirms_roster": (*World).confirmRoster,
@@ -108,7 +111,7 @@ func (m *machine) corrupt(l line) {
 	if m.disk != nil {
 		m.world.rotted = true
 		m.disk.corrupt(l)
-		m.shelf.Corrupt(m.world.dice, l.number("sheets", 1))
+		m.world.rottenFiles += l.number("records", 1) + len(m.shelf.Corrupt(m.world.dice, l.number("sheets", 1)))
 	}
 }
 

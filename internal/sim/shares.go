@@ -37,17 +37,6 @@ func (d *disk) examineShare(key string) {
 	}
 }
 
-// spoiledPositions is what the disk's spoiled shares are of, where they can still be read.
-func (d *disk) spoiledPositions() (positions event.Spans) {
-	for key := range d.spoiled {
-		var s share.Share
-		if pack.Load(d.Store, key, &s) == nil && s.Valid() {
-			positions = positions.Union(event.Spans{s.Block.Span})
-		}
-	}
-	return positions
-}
-
 // sound looks at a share's last symbol, and at all the others if it is in doubt.
 func sound(s share.Share, coder *share.Coder, of event.PhoneID, doubted bool) bool {
 	for n := s.Count() - 1; n >= 0 && (doubted || n == s.Count()-1); n-- {

@@ -51,9 +51,9 @@ type World struct {
 
 	reached map[Case]bool
 
-	forgetful map[event.PhoneID]bool          // phones that may have lost part of their roster, or that an operator has given up
-	revokedAt map[event.PhoneID]time.Duration // when each revocation was first called done
-	onWord    bool                            // the roster rests on an operator's word: an override or a confirmation
+	forgetful map[event.PhoneID]bool // phones that may have lost part of their roster, or that an operator has given up
+	doneActs  []doneAct
+	onWord    bool // the roster rests on an operator's word: an override or a confirmation
 
 	channelDown int           // faults that overlap are counted
 	healed      time.Duration // when the faults ended
@@ -62,6 +62,7 @@ type World struct {
 	skewed      bool // some server's clock has been wrong
 	outvoted    bool // some server has taken its time from wrong phones
 	rotted      bool // some server's disk has been damaged
+	rottenFiles int  // how many of the servers' records and sheets have been
 	choosy      bool // some phone has had a budget, an age limit or a scope
 	harmed      bool // some phone has lost something, or been written off
 }
@@ -70,7 +71,7 @@ func newWorld(s settings, log io.Writer) *World {
 	w := &World{
 		settings: s, log: log, dice: rand.New(rand.NewPCG(s.seed, 1)), library: newLibrary(), images: map[string]*image{},
 		reached: map[Case]bool{}, copied: map[event.PhoneID]bool{}, forgetful: map[event.PhoneID]bool{},
-		revokedAt: map[event.PhoneID]time.Duration{}, stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
+		stolen: map[trust.Key]bool{}, openings: map[event.Term]opening{},
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.seed))

@@ -31,7 +31,7 @@ func (c *client) noteOrders(data []byte) {
 		}
 	}
 	if data[0] == eraseKind {
-		c.disk.truth.ReleasedSymbols(c.engine.Shares().Holdings().Spans())
+		c.disk.truth.ReleasedSymbols(must(wire.Decode(data)).(*wire.Erase).Release)
 	}
 	if data[0] == askSymbolsKind {
 		c.world.reach(SymbolsFetched)

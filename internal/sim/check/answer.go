@@ -25,27 +25,6 @@ func Same(a, b Answer) error {
 	return nil
 }
 
-// SameOutside checks that a second server has all the events of a first, and no others but at some positions.
-// One of those may be the first stamp of an event that the first server has at a second. If it has none, the two
-// must be the Same.
-func SameOutside(first, second Answer, doubtful event.Spans) error {
-	had := map[event.Position]bool{}
-	for i := range first.History {
-		had[first.History[i].Position] = true
-	}
-	gained := map[event.ID]bool{}
-	for _, e := range second.History {
-		if !had[e.Position] && doubtful.Has(e.Position) {
-			gained[e.ID] = true
-		}
-	}
-	if len(gained) == 0 {
-		return Same(first, second)
-	}
-	isGained := func(e event.Entry) bool { return gained[e.ID] }
-	return sameEntries(slices.DeleteFunc(slices.Clone(first.History), isGained), slices.DeleteFunc(slices.Clone(second.History), isGained))
-}
-
 // ChartOf checks that a chart, less its holes, is its entity's share of the history.
 func ChartOf(history []event.Entry, entity event.Entity, chart []event.Entry) error {
 	share := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool { return !names(&e.Event, entity) })

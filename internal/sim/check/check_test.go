@@ -139,12 +139,6 @@ var plants = map[string]struct {
 		s.stampAgain(2)
 		return s.Includes(s.pick(0, 1, 3), claim)
 	}},
-	"a second server has more, and not where a share is spoiled": {check.ErrDiffers, func(s *site) error {
-		return check.SameOutside(check.Answer{History: s.pick(0, 3)}, check.Answer{History: s.history}, event.Spans{at(2).Span()})
-	}},
-	"a second server has less where a share is spoiled": {check.ErrDiffers, func(s *site) error {
-		return check.SameOutside(check.Answer{History: s.history}, check.Answer{History: s.pick(0, 2, 3)}, event.Spans{at(2).Span()})
-	}},
 	"the last holders are lost":        {check.ErrLost, func(s *site) error { return s.Survives(s.disks[3:]) }},
 	"a roomy phone drops a third copy": {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},
 	"a third copy is released": {check.ErrLost, func(s *site) error {

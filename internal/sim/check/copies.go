@@ -37,6 +37,13 @@ func (r *Record) checkCopies(w *write) {
 	}
 }
 
+// CheckAllCopies holds every write to the first promise, as each is whenever it loses a copy or a symbol.
+func (r *Record) CheckAllCopies() {
+	for _, w := range r.order {
+		r.checkCopies(w)
+	}
+}
+
 // lostWithClone reports whether only an image of its author's disk ever had the write durably, and a fault took that.
 func (w *write) lostWithClone() bool { return !w.queued && w.lost[w.ID.Phone] }
 

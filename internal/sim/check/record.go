@@ -30,6 +30,7 @@ type Record struct {
 	order    []*write
 	stamps   map[event.Position]*write
 	heads    map[event.Position][]byte // each stamp's canonical bytes, without the body
+	times    map[event.Position]int64  // of each stamp, by its server's clock
 	expected map[string]event.Event
 	disks    []*Disk
 	blocks   map[event.Span][]share.Block // by page: all that any phone has had symbols of
@@ -46,7 +47,6 @@ type write struct {
 	state      event.State
 	sent, safe time.Duration // when it was made, and first called safe
 	stamps     []event.Position
-	stampTimes []int64
 	served     bool                   // it has been durable on a server
 	queued     bool                   // it has been durable in its author's outbox
 	orphaned   bool                   // its author's copy was destroyed
@@ -57,6 +57,7 @@ type write struct {
 func New(now func() time.Duration) *Record {
 	return &Record{
 		now: now, writes: map[event.ID]*write{}, stamps: map[event.Position]*write{}, heads: map[event.Position][]byte{},
+		times:    map[event.Position]int64{},
 		expected: map[string]event.Event{}, blocks: map[event.Span][]share.Block{}, leftOut: map[uint64]event.Spans{},
 	}
 }
@@ -177,7 +178,7 @@ func (r *Record) Stamped(entries []event.Entry) {
 		head := e.Append(nil)
 		if r.stamps[e.Position] == nil {
 			r.stamps[e.Position], r.heads[e.Position], w.stamps = w, head, append(w.stamps, e.Position)
-			w.stampTimes = append(w.stampTimes, e.Stamped)
+			r.times[e.Position] = e.Stamped
 		} else if !bytes.Equal(head, r.heads[e.Position]) {
 			r.Fail(finding(ErrReordered, "%s was given to %s, and again to %s", e.Position, r.stamps[e.Position], w))
 		}

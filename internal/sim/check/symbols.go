@@ -62,11 +62,11 @@ func (d *Disk) removeShare(key string, excused bool) {
 	if left := d.longest[gone.block]; left != nil && left.count >= gone.count {
 		return
 	}
-	if !excused && tallyOf(gone.block, d.record.disks, forever).without(nil, event.SafeCopies-1) >= 2*share.K {
-		return // this block still passes every test, whichever two phones a write has lost, and no other has changed
-	}
 	if !excused && !d.trimmable.Covers(gone.block.Span) {
 		d.record.Fail(finding(ErrLost, "%s has dropped symbols of %v with no release", d.Name, gone.block.Span))
+	}
+	if !excused && tallyOf(gone.block, d.record.disks, forever).without(nil, event.SafeCopies-1) >= 2*share.K {
+		return // this block still passes every test, whichever two phones a write has lost, and no other has changed
 	}
 	for at := gone.block.Span.First(); at.Seq <= gone.block.Span.To; at.Seq++ {
 		if w := d.record.stamps[at]; w != nil {
