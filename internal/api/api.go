@@ -37,8 +37,8 @@ type api struct {
 	waits    waits
 	lanes    lanes
 	kin      kin
-	patients *folds[clinic.Summary]
-	units    *folds[*clinic.Unit]
+	patients *folds
+	units    *folds
 }
 
 // Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
@@ -63,7 +63,7 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 		host: host, tokens: token.In(host.Dir()), log: log,
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
 		lanes:    newLanes(),
-		patients: newFolds(clinic.PatientType, clinic.Site.FamilyInCare),
+		patients: newFolds(clinic.PatientType, foldFamily),
 		units:    newFolds(clinic.UnitType, foldDonation),
 	}
 }

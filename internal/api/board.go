@@ -1,58 +1,114 @@
 package api
 
 import (
+	"bufio"
+	"encoding/json"
 	"net/http"
 	"slices"
 
-	"lifeboat/internal/api/reply"
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/event"
 	"lifeboat/internal/server"
 )
 
-// list waits for the site to settle before it folds anything, so a read that will be refused costs nothing.
-func list[T any](a *api, r *http.Request, f *folds[T]) (states []T, m mark, err error) {
-	if _, err := a.awaitSite(r); err != nil {
-		return nil, m, err
-	}
-	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
-		states, st, err = f.all(r.Context(), a)
-		m = markOf(st)
-		return st, false, err
-	})
-	return states, m, err
-}
+// alertsOfAKind is the most that a patient's row lists. Weeks of alerts that nobody has acknowledged would otherwise
+// make the board larger than the server's memory, and hide the new ones.
+const alertsOfAKind = 10
 
 func (a *api) board(w http.ResponseWriter, r *http.Request) error {
-	patients, m, err := list(a, r, a.patients)
-	if err != nil {
-		return err
-	}
-	return reply.JSON(w, http.StatusOK, struct {
-		mark
-		Patients []clinic.Summary `json:"patients"`
-	}{m, clinic.Board(patients, r.URL.Query().Get("ward"))})
+	ward := r.URL.Query().Get("ward")
+	return a.list(w, r, a.patients, "patients", func(patient *row) bool {
+		return ward == "" || slices.ContainsFunc(patient.wards, func(own string) bool { return clinic.SameWard(own, ward) })
+	})
 }
 
 func (a *api) blood(w http.ResponseWriter, r *http.Request) error {
-	units, m, err := list(a, r, a.units)
+	donation := r.URL.Query().Get("donation")
+	return a.list(w, r, a.units, "units", func(unit *row) bool { return donation == "" || clinic.SameDonation(unit.key, donation) })
+}
+
+// list waits for the site to settle before it folds anything, so a read that will be refused costs nothing.
+// It sends the wanted rows one by one, so an answer takes no memory of its own.
+func (a *api) list(w http.ResponseWriter, r *http.Request, f *folds, name string, wanted func(*row) bool) error {
+	if _, err := a.awaitSite(r); err != nil {
+		return err
+	}
+	var rows []*row
+	var standing server.Standing
+	err := a.awaitSettled(r, func() (_ server.Standing, _ bool, err error) {
+		rows, standing, err = f.all(r.Context(), a)
+		return standing, false, err
+	})
 	if err != nil {
 		return err
 	}
-	donation := r.URL.Query().Get("donation")
-	units = slices.DeleteFunc(units, func(u *clinic.Unit) bool {
-		return u.SameAs != "" || donation != "" && !clinic.SameDonation(u.Key, donation)
-	})
-	return reply.JSON(w, http.StatusOK, struct {
-		mark
-		Units []*clinic.Unit `json:"units"`
-	}{m, append([]*clinic.Unit{}, units...)})
+	head, err := json.Marshal(markOf(standing))
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	out := bufio.NewWriterSize(w, sendAt) // it fails only if the caller has gone, and then takes no more
+	_, _ = out.WriteString(string(head[:len(head)-len("}")]) + `,"` + name + `":[`)
+	separator := ""
+	for _, one := range rows {
+		if wanted(one) {
+			_, _ = out.WriteString(separator)
+			_, _ = out.Write(one.json)
+			separator = ","
+		}
+	}
+	_, _ = out.WriteString("]}\n")
+	_ = out.Flush()
+	return nil
 }
 
-// foldDonation leaves out the timelines, which would keep every body in memory.
-func foldDonation(site clinic.Site, key string) (map[string]*clinic.Unit, error) {
-	units, err := site.Donation(key)
-	for _, unit := range units {
-		unit.Timeline = nil
+// foldFamily looks first at whether anyone is in care, which takes few of a chart's records.
+func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*row, _ []event.Entity, _ error) {
+	brief, allowance := site.Within(read, clinic.Whereabouts)
+	inCare, chains, err := brief.AnyInCare(key)
+	if err != nil || !inCare && !allowance.Cut() {
+		return nil, chains, err
 	}
-	return units, err
+	site, _ = site.Within(read, clinic.Need{})
+	family, err := site.Family(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, sum := range family {
+		if !sum.OnBoard() {
+			continue
+		}
+		alerts := len(sum.Alerts)
+		sum.Alerts = clinic.Foremost(sum.Alerts, alertsOfAKind)
+		text, err := json.Marshal(struct {
+			clinic.Summary
+			MoreAlerts int `json:"more_alerts,omitempty"`
+		}{sum, alerts - len(sum.Alerts)})
+		if err != nil {
+			return nil, nil, err
+		}
+		rows = append(rows, &row{key: sum.Key, urgency: sum.Urgency(), wards: sum.Wards(), json: text})
+	}
+	return rows, chains, nil
+}
+
+func foldDonation(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
+	site, _ = site.Within(read, clinic.Need{})
+	units, err := site.Donation(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, unit := range units {
+		chains = unit.Chains
+		if unit.SameAs != "" || len(unit.Timeline) == 0 {
+			continue
+		}
+		unit.Timeline = nil
+		text, err := json.Marshal(unit)
+		if err != nil {
+			return nil, nil, err
+		}
+		rows = append(rows, &row{key: unit.Key, json: text})
+	}
+	return rows, chains, nil
 }

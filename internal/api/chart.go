@@ -13,24 +13,15 @@ import (
 	"lifeboat/internal/server"
 )
 
+// mostLinesAbridged is the longest end of a timeline that is worth reading without the rest.
+const mostLinesAbridged = 10_000
+
 // A reading is the chains that one fold has asked for.
 type reading map[event.Entity]server.Chart
 
 // siteOf gives the fold all that it needs but Read.
 func (a *api) siteOf(names *server.Snapshot) clinic.Site {
 	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: zoneOf(names)}
-}
-
-// load asks the server for a reader of one entity, and runs it off the server's thread.
-func load[T any](ctx context.Context, a *api, e event.Entity, ask func(*server.Server, event.Entity) func() (T, error)) (got T, err error) {
-	err = afresh(func() (err error) {
-		var read func() (T, error)
-		if err = cmp.Or(ctx.Err(), a.peek(ctx, func(s *server.Server) { read = ask(s, e) })); err == nil {
-			got, err = read()
-		}
-		return err
-	})
-	return got, err
 }
 
 type chart struct {
@@ -70,9 +61,9 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	c := chart{Entity: entity, room: a.lanes.newChartRoom(), last: last, complete: complete}
-	defer c.room.claim.Release()
+	defer c.room.release()
 	err = a.awaitSettled(r, func() (server.Standing, bool, error) {
-		err := a.foldChart(r.Context(), &c)
+		err := afresh(func() error { return a.foldChart(r.Context(), &c) })
 		return c.Standing, c.Early != nil, err
 	})
 	if err == nil {
@@ -89,44 +80,73 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	return c.send(w)
 }
 
+// foldChart abridges a long chart if only its end is wanted, and reads it whole if that turns out not to be enough.
 func (a *api) foldChart(ctx context.Context, c *chart) error {
-	var named []event.Entity
-	err := a.peek(ctx, func(s *server.Server) {
-		c.names = s.Snapshot()
-		named = s.Named()
-	})
-	if err != nil {
+	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
 		return err
 	}
-	a.kin.update(named)
-	read := reading{}
+	a.kin.update(c.names.Named())
 	site := a.siteOf(c.names)
+	site.EachLateDose = true
+	if c.last <= mostLinesAbridged {
+		read := reading{}
+		abridging, allowance := site.Within(a.chainReader(ctx, c, read, true), clinic.Need{Weight: a.lanes.abridgedWeight, Lines: c.last})
+		if err := c.fold(abridging, read); err != nil {
+			return err
+		}
+		omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
+		if allowance.Enough() && (omitted == 0 || !c.listsRecords() || c.room.total > largestChart) {
+			c.Records += omitted
+			return a.judge(ctx, c, site, read)
+		}
+	}
+	read := reading{}
+	whole := a.chainReader(ctx, c, read, false)
+	site.Read = func(e event.Entity) ([]event.Entry, error) { return whole(e, nil) }
+	if err := c.fold(site, read); err != nil {
+		return err
+	}
+	return a.judge(ctx, c, site, read)
+}
+
+// listsRecords reports whether the chart may say whose each of its records is, old notes and all.
+func (c *chart) listsRecords() bool {
+	p := c.Patient
+	return p != nil && (len(p.Rivals) > 0 || len(p.Chains) > len(p.Keys))
+}
+
+// chainReader reads the chains of a chart, off the server's thread and once there is room, and notes them in a reading.
+func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged bool) event.ChartReader {
 	var others glancer
-	site.Read = func(e event.Entity) (_ []event.Entry, err error) {
+	return func(e event.Entity, thin event.Thinner) ([]event.Entry, error) {
 		if clinic.TypeOf(e) != clinic.TypeOf(c.Entity) {
 			if entries, ok := others.read(ctx, a, e); ok {
 				return entries, nil
 			}
 		}
-		if err := c.room.admit(ctx, a, e); err != nil {
+		if err := c.room.admit(ctx, a, e, abridged); err != nil {
 			return nil, err
 		}
-		read[e], err = load(ctx, a, e, c.reader)
+		var load func() (server.Chart, error)
+		err := a.peek(ctx, func(s *server.Server) {
+			if clinic.Folded(c.Entity) && !c.complete {
+				load = s.EarlyChart(e, thin)
+			} else {
+				load = s.ThinChart(e, thin)
+			}
+		})
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			read[e], err = load()
+		}
 		return read[e].Entries, err
 	}
-	site.EachLateDose = true
-	if err := c.fold(site); err != nil {
-		return err
-	}
-	if _, ok := read[c.Entity]; !ok { // its type is spelt oddly, and has no record under that spelling
-		if _, err := site.Read(c.Entity); err != nil {
-			return err
-		}
-	}
+}
+
+// judge says how far a chart that has been folded can be trusted.
+func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read reading) error {
 	st, mayLack := read.standing(c.Entity)
 	c.mark = markOf(st)
 	c.Fingerprint = read[c.Entity].Fingerprint
-	c.Records = len(c.timeline) + read[c.Entity].Omitted
 	c.Partial = c.Partial || mayLack
 	doubt := clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
@@ -144,22 +164,8 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	return nil
 }
 
-// reader reads one chain. A type that has no state, such as a fridge, needs only the end of a timeline that may be
-// half a million readings long.
-func (c *chart) reader(s *server.Server, e event.Entity) func() (server.Chart, error) {
-	const mostThinned = 10_000 // each page's entries are sifted with this many again
-	folded := clinic.TypeOf(c.Entity) == clinic.PatientType || clinic.TypeOf(c.Entity) == clinic.UnitType
-	if folded && !c.complete {
-		return s.EarlyChart(e)
-	}
-	if folded || c.last > mostThinned {
-		return s.Chart(e)
-	}
-	return s.ThinChart(e, func(entries []event.Entry) []event.Entry { return clinic.Ending(entries, c.last) })
-}
-
 // fold fills in the timeline and, for a type that has one, the state.
-func (c *chart) fold(site clinic.Site) (err error) {
+func (c *chart) fold(site clinic.Site, read reading) (err error) {
 	switch clinic.TypeOf(c.Entity) {
 	case clinic.PatientType:
 		if c.Patient, err = site.Patient(c.Key); err == nil {
@@ -171,6 +177,10 @@ func (c *chart) fold(site clinic.Site) (err error) {
 		}
 	default:
 		c.timeline, err = site.Timeline(c.Entity)
+	}
+	c.Records = len(c.timeline)
+	if _, ok := read[c.Entity]; !ok && err == nil { // its type is spelt oddly, and has no record under that spelling
+		_, err = site.Read(c.Entity)
 	}
 	return err
 }

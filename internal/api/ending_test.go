@@ -16,6 +16,7 @@ func fridgeLine(key string, n int) string {
 
 func TestTheEndOfALongTimelineIsTheEndOfTheWholeOne(t *testing.T) {
 	s := newSite(t, 1, server.Config{PageSize: 64})
+	s.api.lanes.abridgedWeight = 100_000
 	const path = v1 + "charts/fridge/F"
 	whole := func() gjson.Result {
 		return gjson.Parse(s.expect(request{path: path}, http.StatusOK, nil).Body.String())

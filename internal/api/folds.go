@@ -1,11 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"hash/maphash"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
@@ -20,53 +25,88 @@ const (
 	foldsAtOnce = 2
 )
 
-// folds keeps the state of every entity of one type, and folds an entity again only when a chain that it read has changed.
-type folds[T any] struct {
-	entityType string
-	// fold gives a key's state, and those of the keys that had to be read with it.
-	fold func(clinic.Site, string) (map[string]T, error)
+// A row is one patient's or one unit's part of a list. It is kept as it is sent, which takes a third of the memory
+// of the state that it came from. It never changes.
+type row struct {
+	key     string
+	urgency int
+	wards   []string
+	json    []byte
+}
 
-	mu       sync.Mutex // held throughout a refresh, so that callers share the work
-	term     event.Term // versions are only comparable within one
-	wards    []string   // that had phones
-	zone     string     // of the times in the states
-	byKey    map[string]*folded[T]
+// A rowMaker gives the rows of a key and of the keys that must be read with it, and names all those keys' chains.
+type rowMaker func(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, err error)
+
+// folds keeps the rows of one list, and folds an entity again only when a chain that it read has changed.
+// It keeps nothing of an entity that has no row, since only a change to its own chains can give it one.
+type folds struct {
+	entityType string
+	fold       rowMaker
+
+	turn     *semaphore.Weighted // held throughout a refresh, so that callers share the work
+	basis    foldBasis
+	versions server.Versions
+	due      map[string]bool // the keys that have changed, and are yet to be folded
+	byKey    map[string]folded
+	rows     []*row          // most urgent first, and then by key; nil after a change. Callers share it.
 	standing server.Standing // as it was before the last refresh read anything
 	restTill time.Time
 }
 
-type folded[T any] struct {
-	states   map[string]T
-	versions map[event.Entity]uint64
+// A foldBasis is what every row depends on.
+type foldBasis struct {
+	term  event.Term // versions are only comparable within one
+	wards string     // that have phones
+	zone  string     // of the times in the rows
 }
 
-func newFolds[T any](entityType string, fold func(clinic.Site, string) (map[string]T, error)) *folds[T] {
-	return &folds[T]{entityType: entityType, fold: fold}
+type folded struct {
+	row  *row
+	read []kinship // of the chains that it came from
 }
 
-// all gives every state, in order of key, with the standing that they can be trusted to.
-func (f *folds[T]) all(ctx context.Context, a *api) (states []T, _ server.Standing, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if err := f.refresh(ctx, a); err != nil {
+// A kinship is a hash that is the same for all the spellings of a key, so a row is out of date once a new one has a record.
+type kinship uint64
+
+var kinshipSeed = maphash.MakeSeed()
+
+func kinshipOf(entity event.Entity) kinship {
+	return kinship(maphash.Comparable(kinshipSeed, clinic.Care{}.Kinship(entity)))
+}
+
+func newFolds(entityType string, fold rowMaker) *folds {
+	return &folds{entityType: entityType, fold: fold, turn: semaphore.NewWeighted(1)}
+}
+
+// all gives every row, with the standing that they can be trusted to. The caller must not change the slice.
+func (f *folds) all(ctx context.Context, a *api) ([]*row, server.Standing, error) {
+	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return nil, server.Standing{}, err
 	}
-	for _, key := range slices.Sorted(maps.Keys(f.byKey)) {
-		states = append(states, f.byKey[key].states[key])
+	defer f.turn.Release(1)
+	if err := afresh(func() error { return f.refresh(ctx, a) }); err != nil {
+		return nil, server.Standing{}, err
 	}
-	return states, f.standing, a.settle(ctx)
+	if f.rows == nil {
+		f.rows = make([]*row, 0, len(f.byKey))
+		for _, one := range f.byKey {
+			f.rows = append(f.rows, one.row)
+		}
+		slices.SortFunc(f.rows, func(a, b *row) int { return cmp.Or(cmp.Compare(b.urgency, a.urgency), strings.Compare(a.key, b.key)) })
+	}
+	return f.rows, f.standing, a.settle(ctx)
 }
 
-func (f *folds[T]) refresh(ctx context.Context, a *api) error {
+func (f *folds) refresh(ctx context.Context, a *api) error {
 	var snap *server.Snapshot
-	var versions map[event.Entity]uint64
-	var term event.Term
-	var named []event.Entity
+	var read event.ChartReader
+	var versions server.Versions
+	var basis foldBasis
 	err := a.peek(ctx, func(s *server.Server) {
-		named = s.Named()
 		snap = s.Snapshot()
-		versions = s.Entities()
-		term = s.Term()
+		read = s.Charts()
+		versions = s.Versions()
+		basis.term = s.Term()
 	})
 	if err != nil {
 		return err
@@ -75,86 +115,88 @@ func (f *folds[T]) refresh(ctx context.Context, a *api) error {
 	if f.standing.State == server.Rebuilding && snap.Standing().State == server.Rebuilding && start.Before(f.restTill) {
 		return nil
 	}
-	if wards := snap.Wards(); term == 0 || term != f.term || !slices.Equal(wards, f.wards) || snap.Zone() != f.zone {
-		f.zone = snap.Zone()
-		f.term = term
-		f.wards = wards
-		f.byKey = map[string]*folded[T]{}
-	}
-	a.kin.update(named)
-	a.kin.shareVersions(versions)
-	f.dropStale(versions)
+	basis.wards = strings.Join(snap.Wards(), "\n")
+	basis.zone = snap.Zone()
+	a.kin.update(snap.Named())
+	f.noteChanges(basis, versions)
 	f.restTill = time.Time{} // until it is complete again
-	if err := f.foldRest(ctx, a, snap, versions); err != nil {
+	if err := f.foldDue(ctx, a.siteOf(snap), read); err != nil {
 		return err
 	}
-	f.standing, f.restTill = snap.Standing(), time.Now().Add(restFactor*time.Since(start))
+	f.standing = snap.Standing()
+	f.restTill = time.Now().Add(restFactor * time.Since(start))
 	return nil
 }
 
-// dropStale judges each fold once, however many keys share it.
-func (f *folds[T]) dropStale(versions map[event.Entity]uint64) {
-	shared := map[*folded[T]]bool{}
-	maps.DeleteFunc(f.byKey, func(_ string, old *folded[T]) bool {
-		current, judged := shared[old]
-		if !judged {
-			current = old.current(versions)
+// noteChanges drops the rows that are out of date, and has their keys and the changed ones folded.
+func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
+	changed, all := versions.Since(f.versions)
+	if all || basis.term == 0 || basis != f.basis {
+		changed, _ = versions.Since(server.Versions{})
+		f.due = map[string]bool{}
+		f.byKey = map[string]folded{}
+		f.rows = nil
+	}
+	f.basis = basis
+	f.versions = versions
+	stirred := map[kinship]bool{}
+	for entity := range changed {
+		if clinic.TypeOf(entity) == f.entityType {
+			f.due[entity.Key] = true
 		}
-		if len(old.states) > 1 {
-			shared[old] = current
-		}
-		return !current
-	})
-}
-
-// foldRest folds the entities that have no state yet. What it finishes is kept, even if it fails.
-func (f *folds[T]) foldRest(ctx context.Context, a *api, names *server.Snapshot, versions map[event.Entity]uint64) error {
-	stale := map[string]bool{}
-	for entity := range versions {
-		if f.byKey[entity.Key] == nil && clinic.TypeOf(entity) == f.entityType {
-			stale[entity.Key] = true
+		if len(f.byKey) > 0 {
+			stirred[kinshipOf(entity)] = true
 		}
 	}
-	site := a.siteOf(names)
+	if len(stirred) == 0 {
+		return
+	}
+	for key, one := range f.byKey {
+		if slices.ContainsFunc(one.read, func(k kinship) bool { return stirred[k] }) {
+			delete(f.byKey, key)
+			f.due[key] = true
+			f.rows = nil
+		}
+	}
+}
+
+// foldDue folds the keys that are due. What it finishes is kept, even if it fails.
+func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartReader) error {
 	var keeping sync.Mutex
-	return wake.Each(ctx, slices.Collect(maps.Keys(stale)), foldsAtOnce, func(ctx context.Context, key string) error {
+	err := wake.Each(ctx, slices.Collect(maps.Keys(f.due)), foldsAtOnce, func(ctx context.Context, key string) error {
 		keeping.Lock()
-		done := f.byKey[key] != nil // with a key that it is merged with
+		due := f.due[key] // or it was folded with a key that it is merged with
 		keeping.Unlock()
-		if done {
+		if !due {
 			return nil
 		}
-		one, err := f.foldOne(ctx, a, site, key, versions)
+		var kinships []kinship
+		noting := func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+			kinships = append(kinships, kinshipOf(entity))
+			return read(entity, thin)
+		}
+		rows, chains, err := f.fold(site, noting, key)
 		if err != nil {
 			return err
 		}
+		slices.Sort(kinships)
 		keeping.Lock()
 		defer keeping.Unlock()
-		for key := range one.states {
-			if stale[key] {
-				f.byKey[key] = one
-			}
-		}
-		return nil
+		f.keep(rows, chains, slices.Clone(slices.Compact(kinships)))
+		return ctx.Err()
 	})
+	if err == nil {
+		f.due = map[string]bool{} // a map keeps the memory of its greatest size
+	}
+	return err
 }
 
-// foldOne notes the versions of the chains that it reads. They date from before the read, so they can only seem too old.
-func (f *folds[T]) foldOne(ctx context.Context, a *api, site clinic.Site, key string, versions map[event.Entity]uint64) (*folded[T], error) {
-	read := map[event.Entity]uint64{}
-	site.Read = func(e event.Entity) ([]event.Entry, error) {
-		read[e] = versions[e]
-		return load(ctx, a, e, (*server.Server).Entries)
+func (f *folds) keep(rows []*row, chains []event.Entity, read []kinship) {
+	for _, entity := range chains {
+		delete(f.due, entity.Key)
 	}
-	states, err := f.fold(site, key)
-	return &folded[T]{states: states, versions: read}, err
-}
-
-func (f *folded[T]) current(versions map[event.Entity]uint64) bool {
-	for entity, version := range f.versions {
-		if versions[entity] != version {
-			return false
-		}
+	for _, one := range rows {
+		f.byKey[one.key] = folded{row: one, read: read}
+		f.rows = nil
 	}
-	return true
 }

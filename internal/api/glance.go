@@ -9,8 +9,8 @@ import (
 
 // One fold glances at charts of up to the first size, and at up to the second in all. Others must find room.
 const (
-	mostGlancedAtOnce = 16 << 10
-	mostGlanced       = 2 << 20
+	mostGlancedAtOnce = 64 << 10
+	mostGlanced       = 4 << 20
 )
 
 // A glancer reads the charts that a fold only consults, such as a patient's blood units, with one turn on the server's
@@ -29,7 +29,7 @@ func (g *glancer) read(ctx context.Context, a *api, e event.Entity) ([]event.Ent
 		}
 		g.glance = glance
 	}
-	size := g.glance.Bytes(e)
+	size := g.glance.Weight(e)
 	if size > mostGlancedAtOnce || g.bytes+size > mostGlanced || ctx.Err() != nil {
 		return nil, false
 	}

@@ -20,7 +20,8 @@ func (k *kin) update(named []event.Entity) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	shared := min(len(named), len(k.indexed))
-	if !slices.Equal(named[:shared], k.indexed[:shared]) {
+	sameList := shared > 0 && &named[0] == &k.indexed[0] // which spares every read of a chart a look at all the others
+	if !sameList && !slices.Equal(named[:shared], k.indexed[:shared]) {
 		shared = 0
 	} else if len(named) == shared {
 		return // another request may have brought a newer list
@@ -35,21 +36,4 @@ func (k *kin) of(entity event.Entity) []event.Entity {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.index.Kin(entity)
-}
-
-// shareVersions gives kin one version, so that a fold is out of date once a new spelling of its key has a record.
-func (k *kin) shareVersions(versions map[event.Entity]uint64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for group := range k.index.Groups() {
-		var sum uint64
-		for _, entity := range group {
-			sum += versions[entity]
-		}
-		for _, entity := range group {
-			if versions[entity] != 0 {
-				versions[entity] = sum
-			}
-		}
-	}
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -13,7 +12,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/export/jsontext"
-	"lifeboat/internal/server"
 )
 
 // The lanes are sized for a server with 1 GiB, most of which its history may need.
@@ -26,12 +24,15 @@ const (
 
 	// A chart or a write of up to smallBytes is bounded by the counts above, and never waits behind a large one.
 	smallBytes      = 64 << 10
-	smallChartBytes = 4 * smallBytes
+	smallChartBytes = 512 << 10
 	// How many bytes of larger ones are in hand at once. A write is copied several times on its way to the disk.
 	largeWriteBytes = 16 << 20
-	largeChartBytes = 96 << 20
-	// largestChart is the most that one request may read. A chart that is over largeChartBytes is read alone.
-	largestChart = 256 << 20
+	largeChartBytes = 112 << 20
+	// abridgedChartBytes is the most that the end of a chart takes, however long the chart is.
+	abridgedChartBytes = 36 << 20
+	// Whole charts of more than that have room of their own, so that no other waits behind them. One can take it all.
+	hugeChartBytes = 96 << 20
+	largestChart   = 288 << 20
 
 	longestWork  = time.Minute
 	longestStall = 30 * time.Second
@@ -40,7 +41,8 @@ const (
 // lanes is the room that requests share.
 type lanes struct {
 	exports, gaps, lists, charts, writes *bound.Lane // in requests
-	largeCharts, largeWrites             *bound.Lane // in bytes
+	largeCharts, hugeCharts, largeWrites *bound.Lane // in bytes
+	abridgedWeight                       int         // that the fold of the end of a chart may keep
 }
 
 func newLanes() lanes {
@@ -51,7 +53,10 @@ func newLanes() lanes {
 		charts:      bound.NewLane("charts", chartsAtOnce),
 		writes:      bound.NewLane("writes", writesAtOnce),
 		largeCharts: bound.NewLane("large charts", largeChartBytes),
+		hugeCharts:  bound.NewLane("huge charts", hugeChartBytes),
 		largeWrites: bound.NewLane("large writes", largeWriteBytes),
+
+		abridgedWeight: abridgedChartBytes * 2 / 3,
 	}
 }
 
@@ -85,34 +90,6 @@ func sizeOf(r *http.Request) int64 {
 		return int64(len(start))
 	}
 	return event.MaxLine
-}
-
-// A chartRoom is the room that one request has for the chains of its chart.
-type chartRoom struct {
-	claim *bound.Claim
-	sizes map[event.Entity]int64
-	total int64
-}
-
-func (l lanes) newChartRoom() *chartRoom {
-	return &chartRoom{claim: l.largeCharts.Claim(), sizes: map[event.Entity]int64{}}
-}
-
-// admit finds room for one more entity's chain before it is read.
-func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity) error {
-	var size int64
-	if err := a.peek(ctx, func(s *server.Server) { size = s.ChartBytes(e) }); err != nil {
-		return err
-	}
-	room.total += size - room.sizes[e]
-	room.sizes[e] = size
-	switch {
-	case room.total > largestChart:
-		return reply.Errorf(http.StatusInsufficientStorage, "this chart is over %d MiB, too much for one answer; an export has all of it", largestChart>>20)
-	case room.total > smallChartBytes:
-		return room.claim.Raise(ctx, room.total)
-	}
-	return nil
 }
 
 // quoteDeepBodies puts in a string each body that an earlier release took and that JSON readers would give up on,

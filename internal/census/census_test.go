@@ -32,7 +32,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) round() census.Round {
 	edition := census.Edition{Term: s.Entries[len(s.Entries)-1].Position.Term, Number: uint32(len(s.Entries))}
-	return census.Round{History: census.History{Stamps: s.Read, Read: s.Read, Wards: []string{"A", "B"}}, Edition: edition}
+	return census.Round{History: census.History{Stamps: s.Thin, Read: s.Thin, Wards: []string{"A", "B"}}, Edition: edition}
 }
 
 func (s *site) take(taker *census.Taker, round census.Round) *census.List {

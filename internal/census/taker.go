@@ -21,6 +21,10 @@ type Care interface {
 	// Keep marks the entries of an entity's history that care needs, with so many of the newest others. With none of
 	// those, it marks only what another ward would need to take the patient over.
 	Keep(entity event.Entity, history []event.Entry, recent int) []bool
+	// Lapses reports whether Keep leaves out the old entries of a kind from an entity's chart, whatever they say.
+	Lapses(entity event.Entity, kind string) bool
+	// Abridger cuts a history that is too long for memory down to what Keep is likeliest to mark, or is nil.
+	Abridger(entity event.Entity, recent int) event.Thinner
 }
 
 // A Judge says which charts are in use.
@@ -40,10 +44,10 @@ type Use struct {
 
 // A History is the site's at one moment.
 type History struct {
-	Stamps func(event.Entity) ([]event.Entry, error) // by position, with second stamps
-	Read   func(event.Entity) ([]event.Entry, error) // in history order
-	Ward   func(event.ID) string                     // of an event's author
-	Wards  []string                                  // that have phones
+	Stamps event.ChartReader     // by position, with second stamps
+	Read   event.ChartReader     // in history order
+	Ward   func(event.ID) string // of an event's author
+	Wards  []string              // that have phones
 }
 
 // A Round is what has happened since a Taker last ran.
@@ -159,9 +163,9 @@ func (t *Taker) rejudge(stirred map[event.Entity]bool, history History) error {
 
 func (t *Taker) decide(entity event.Entity, history History) (v verdict, err error) {
 	read := history.Read
-	history.Read = func(other event.Entity) ([]event.Entry, error) {
+	history.Read = func(other event.Entity, thin event.Thinner) ([]event.Entry, error) {
 		v.read = append(v.read, other)
-		return read(other)
+		return read(other, thin)
 	}
 	v.Use, err = t.judge.Use(entity, history)
 	return v, err
@@ -186,11 +190,14 @@ func (t *Taker) chainOf(entity event.Entity, history History) (*chain, error) {
 	if c := t.chains[entity]; c != nil {
 		return c, nil
 	}
-	stamps, err := history.Stamps(entity)
-	c := &chain{tally: TallyOf(entity, stamps)}
-	for i := range stamps {
-		c.fingerprint.Add(&stamps[i])
-	}
+	c := &chain{}
+	_, err := history.Stamps(entity, func(stamps []event.Entry) []event.Entry {
+		c.tally.Add(entity, stamps)
+		for i := range stamps {
+			c.fingerprint.Add(&stamps[i])
+		}
+		return stamps[:0]
+	})
 	t.chains[entity] = c
 	return c, err
 }

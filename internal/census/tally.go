@@ -23,6 +23,12 @@ func Number(e *event.Entry, entity event.Entity) event.Position {
 
 // TallyOf counts the stamped entries of an entity, which are in order of position.
 func TallyOf(entity event.Entity, entries []event.Entry) (t Tally) {
+	t.Add(entity, entries)
+	return t
+}
+
+// Add counts more of them. It changes the tally's spans in place.
+func (t *Tally) Add(entity event.Entity, entries []event.Entry) {
 	for i := range entries {
 		switch e := &entries[i]; {
 		case e.Position.Seq == 0:
@@ -32,7 +38,6 @@ func TallyOf(entity event.Entity, entries []event.Entry) (t Tally) {
 			t.Held = t.Held.Extend(Number(e, entity).Span())
 		}
 	}
-	return t
 }
 
 // With gives the entries of both tallies.

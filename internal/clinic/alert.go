@@ -23,6 +23,7 @@ const (
 	AlertLabel    = "label"
 	AlertUntimed  = "untimed"
 	AlertMismatch = "mismatch"
+	AlertTooLarge = "too_large"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

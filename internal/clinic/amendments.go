@@ -2,20 +2,24 @@ package clinic
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 
 	"lifeboat/internal/event"
 )
 
-// AmendingKinds are the records that change what else counts on a chart, or that say which bag a label is.
-var AmendingKinds = append([]string{KindCorrection, KindMerge, KindSplit}, custodyKinds...)
+// AmendingKinds are the records that change what else counts on a chart, or that say which key stands for it.
+var AmendingKinds = append([]string{KindCorrection, KindMerge, KindSplit, KindRegister}, custodyKinds...)
 
-// Amendments says what counts on each chart, to a reader of the whole history who cannot fold every one in full.
+// Amendments says what counts on the charts that are folded together: a family, a donation, or one chart of any other
+// type. It is for a reader of the whole history, who has each record and cannot keep the charts.
 type Amendments struct {
+	// Chains are the entities that it speaks for, and that have records.
+	Chains []event.Entity
+
 	charts   map[event.Entity]*amended // by the type that was meant, and the key as it was written
 	moved    map[event.ID]string       // the key that a split gave each record
 	followed map[event.ID]string       // and the key of each correction that went with one
+	wrong    map[event.ID]bool         // the records whose authors' clocks were wrong
 }
 
 type amended struct {
@@ -23,48 +27,46 @@ type amended struct {
 	struck map[event.ID]bool
 }
 
-func meant(entity event.Entity) event.Entity {
+// Meant is an entity with its type as it was meant.
+func Meant(entity event.Entity) event.Entity {
 	return event.Entity{Type: TypeOf(entity), Key: entity.Key}
 }
 
-// Amendments folds the charts of some entities, each family or donation once. It needs only their records of AmendingKinds.
-func (s Site) Amendments(entities iter.Seq[event.Entity]) (Amendments, error) {
-	a := Amendments{charts: map[event.Entity]*amended{}, moved: map[event.ID]string{}, followed: map[event.ID]string{}}
-	for entity := range entities {
-		if a.charts[meant(entity)] != nil {
-			continue
-		}
-		if err := a.add(s, entity); err != nil {
-			return a, err
-		}
-	}
-	return a, nil
+// Amendments folds an entity's chart and those that must be read with it. It needs only their records of AmendingKinds.
+func (s Site) Amendments(entity event.Entity) (*Amendments, error) {
+	a, _, err := s.amendments(entity)
+	return a, err
 }
 
-func (a Amendments) add(s Site, entity event.Entity) error {
+// amendments gives a patient's family too.
+func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err error) {
+	a = &Amendments{charts: map[event.Entity]*amended{}}
 	switch TypeOf(entity) {
 	case PatientType:
-		f, err := s.family(entity.Key)
-		if err == nil {
+		if f, err = s.family(entity.Key); err == nil {
 			a.addFamily(f)
+			a.addChains(s, f.read)
 		}
-		return err
 	case UnitType:
-		d, err := s.donation(entity.Key)
+		var d donation
+		d, err = s.donation(entity.Key)
 		for _, b := range d {
 			chart := &amended{key: b.key, struck: b.chains.together().struck()}
 			for label := range b.chains {
-				a.charts[meant(label)] = chart
+				a.charts[Meant(label)] = chart
 			}
+			a.addChains(s, b.chains)
 		}
-		return err
+	default:
+		var h history
+		h, err = s.read(entity)
+		a.charts[entity] = &amended{key: entity.Key, struck: h.struck()}
+		a.addChains(s, chains{entity: h})
 	}
-	h, err := s.read(entity)
-	a.charts[entity] = &amended{key: entity.Key, struck: h.struck()}
-	return err
+	return a, f, err
 }
 
-func (a Amendments) addFamily(f *family) {
+func (a *Amendments) addFamily(f *family) {
 	charts := map[*person]*amended{}
 	for _, p := range f.people {
 		charts[p] = &amended{key: p.survivor, struck: p.struck()}
@@ -75,9 +77,12 @@ func (a Amendments) addFamily(f *family) {
 		}
 	}
 	for _, entity := range f.chains {
-		a.charts[meant(entity)] = charts[f.wearer(entity.Key)]
+		a.charts[Meant(entity)] = charts[f.wearer(entity.Key)]
 	}
-	maps.Copy(a.moved, f.all.moves())
+	if a.moved = f.all.moves(); len(a.moved) == 0 {
+		return
+	}
+	a.followed = map[event.ID]string{}
 	for _, r := range f.all {
 		if r.refiled != "" {
 			a.followed[r.ID] = r.refiled
@@ -85,8 +90,44 @@ func (a Amendments) addFamily(f *family) {
 	}
 }
 
-// Amend marks a record as its chart has it: struck or not, and on the patient that a split gave it to.
-func (a Amendments) Amend(r *Record) {
+func (a *Amendments) addChains(s Site, read chains) {
+	for _, entity := range read.entities() {
+		if len(read[entity]) == 0 {
+			continue
+		}
+		a.Chains = append(a.Chains, entity)
+		if wrong := s.wrongClocks(entity, read[entity]); len(a.wrong) == 0 {
+			a.wrong = wrong
+		} else {
+			maps.Copy(a.wrong, wrong)
+		}
+	}
+}
+
+// Size is how many things it remembers.
+func (a *Amendments) Size() int {
+	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong)
+	for _, chart := range a.charts {
+		size += len(chart.struck) / len(a.charts) // merged keys share one
+	}
+	return size
+}
+
+// Home is the entity whose amendments apply to an entry: its first patient or, with none, its first entity.
+func Home(e *event.Entry) event.Entity {
+	for _, entity := range e.Entities {
+		if TypeOf(entity) == PatientType {
+			return entity
+		}
+	}
+	return e.Entities[0]
+}
+
+// Record gives an entry as the chart of its Home has it: struck or not, at its true time, and on the patient that a
+// split gave it to.
+func (a *Amendments) Record(e *event.Entry) *Record {
+	r := NewRecord(e)
+	r.wrongClock = a.wrong[e.ID]
 	switch {
 	case len(a.moved) == 0:
 	case r.movable():
@@ -94,20 +135,16 @@ func (a Amendments) Amend(r *Record) {
 	default:
 		r.refileTo(cmp.Or(a.followed[r.ID], a.moved[r.subject()]))
 	}
-	on := meant(r.Entities[0])
-	if key := r.Key(PatientType); key != "" {
-		on = event.Entity{Type: PatientType, Key: key}
-	}
+	on := Meant(Home(e))
+	on.Key = cmp.Or(r.refiled, on.Key)
 	r.Struck = a.charts[on] != nil && a.charts[on].struck[r.ID]
+	return r
 }
 
 // KeyFor gives the key that stands for the patient or the bag that has a key.
-func (a Amendments) KeyFor(entityType, key string) string {
+func (a *Amendments) KeyFor(entityType, key string) string {
 	if chart := a.charts[event.Entity{Type: entityType, Key: key}]; chart != nil {
 		return chart.key
 	}
 	return key
 }
-
-// MovedTo gives the keys that splits took records to.
-func (a Amendments) MovedTo() iter.Seq[string] { return maps.Values(a.moved) }

@@ -63,6 +63,8 @@ type Site struct {
 	DrugClasses string
 	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
 	EachLateDose bool
+
+	allowance *Allowance // set by Within
 }
 
 func (s Site) author(id event.ID) string {

@@ -10,8 +10,23 @@ import (
 // order from ever falling due, or make the next one due at once. The server's clock could be the wrong one, so it is
 // believed only where another phone's write has agreed with it.
 type clockCheck struct {
-	first, last *event.Entry   // entries whose author and server agreed on the time
-	fast        []*event.Entry // dated well after their stamps, in a term whose server is not believed yet
+	first, last *event.Entry // entries whose author and server agreed on the time
+	fast        []fastEntry
+}
+
+// A fastEntry is dated well after its stamp, in a term whose server is not believed yet.
+type fastEntry struct {
+	id   event.ID
+	term event.Term
+	time int64
+}
+
+// detach lets the caller reuse the memory of the entries that it has added.
+func (c *clockCheck) detach() {
+	if c.first != nil {
+		c.first = new(*c.first)
+		c.last = new(*c.last)
+	}
 }
 
 // add takes the chart's next entry. It calls wrong for that entry, or for earlier ones, once their clock is shown wrong.
@@ -29,11 +44,11 @@ func (c *clockCheck) add(e *event.Entry, wrong func(event.ID)) {
 	case lead > margin && c.last != nil && c.last.Position.Term == term:
 		wrong(e.ID)
 	case lead > margin:
-		c.fast = append(c.fast, e)
+		c.fast = append(c.fast, fastEntry{e.ID, term, e.Time})
 	case writtenDuringItsTerm(e):
 		for _, fast := range c.fast {
-			if fast.Position.Term == term && fast.Time > e.Time+margin {
-				wrong(fast.ID)
+			if fast.term == term && fast.time > e.Time+margin {
+				wrong(fast.id)
 			}
 		}
 		c.fast = nil
@@ -53,47 +68,15 @@ func writtenDuringItsTerm(e *event.Entry) bool {
 	return slices.ContainsFunc(e.Seen.All, func(held event.Span) bool { return held.Term == e.Position.Term })
 }
 
-// checkClocks marks the records whose authors' clocks were wrong.
-func (h history) checkClocks() {
+// wrongClocks gives the records of a chain whose authors' clocks were wrong, even those that were left out of it.
+func (s Site) wrongClocks(entity event.Entity, h history) (wrong map[event.ID]bool) {
+	if abridged := s.allowance.chain(entity); abridged != nil {
+		return abridged.wrong
+	}
 	var check clockCheck
-	wrong := map[event.ID]bool{}
+	wrong = map[event.ID]bool{}
 	for _, r := range h {
 		check.add(r.entry, func(id event.ID) { wrong[id] = true })
 	}
-	for _, r := range h {
-		r.wrongClock = wrong[r.ID]
-	}
-}
-
-// Clocks knows whose clocks were wrong, for a reader of the whole history who cannot fold every chart in full.
-type Clocks struct {
-	charts map[event.Entity]*clockCheck
-	wrong  map[event.ID]bool
-}
-
-// NewClocks starts before the first entry.
-func NewClocks() *Clocks {
-	return &Clocks{charts: map[event.Entity]*clockCheck{}, wrong: map[event.ID]bool{}}
-}
-
-// Add takes the history's next entry.
-func (c *Clocks) Add(e *event.Entry) {
-	// Keeping the entry itself would keep its whole page in memory.
-	kept := &event.Entry{Position: e.Position, Stamped: e.Stamped, Essential: e.Essential}
-	kept.ID = e.ID
-	kept.Time = e.Time
-	kept.Seen = e.Seen
-	for _, entity := range e.Entities {
-		if c.charts[entity] == nil {
-			c.charts[entity] = &clockCheck{}
-		}
-		c.charts[entity].add(kept, func(id event.ID) { c.wrong[id] = true })
-	}
-}
-
-// Record is NewRecord, with the times that the entry has on its chart. Call it once every entry has been added.
-func (c *Clocks) Record(e *event.Entry) *Record {
-	r := NewRecord(e)
-	r.wrongClock = c.wrong[e.ID]
-	return r
+	return wrong
 }

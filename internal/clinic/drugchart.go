@@ -26,16 +26,6 @@ type Due struct {
 	At   int64  `json:"at"`
 }
 
-// Orders folds a patient's orders. It needs only their records of orders and doses, and those of AmendingKinds.
-func (s Site) Orders(key string) ([]Order, []Dose, error) {
-	who, err := s.person(key)
-	if err != nil {
-		return nil, nil, err
-	}
-	chart := who.drugChart()
-	return chart.orders, chart.doses, nil
-}
-
 func (h history) drugChart() *drugChart {
 	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, byDrug: map[string][]*Order{}, keys: drugKeys{}, amounts: amounts{}}
 	c.readOrders(h.of(KindOrder))

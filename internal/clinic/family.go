@@ -20,6 +20,7 @@ type person struct {
 // Nearly every family is one patient.
 type family struct {
 	chains   []event.Entity // all that were read
+	read     chains
 	all      history
 	links    Links
 	people   []*person
@@ -73,7 +74,7 @@ func (s Site) family(key string) (*family, error) {
 			}
 		}
 	}
-	f := &family{chains: read.entities(), all: read.together(), byBand: map[string]*person{}}
+	f := &family{chains: read.entities(), read: read, all: read.together(), byBand: map[string]*person{}}
 	for _, merge := range f.all.of(KindMerge) {
 		f.links.Add(merge)
 	}

@@ -18,7 +18,11 @@ func (s Site) read(entity event.Entity) (history, error) {
 		h[i] = &records[i]
 	}
 	h.strike()
-	h.checkClocks()
+	if wrong := s.wrongClocks(entity, h); len(wrong) > 0 {
+		for _, r := range h {
+			r.wrongClock = wrong[r.ID]
+		}
+	}
 	return h, err
 }
 

@@ -3,7 +3,6 @@ package clinic_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -270,12 +269,8 @@ func TestAThousandMergedKeysAreReadOnce(t *testing.T) {
 	equal(t, "folded", []any{err, len(family), reads, len(family["P-7"].Allergies)}, []any{nil, keys, keys, keys})
 
 	reads = 0
-	var all []event.Entity
-	for i := range keys {
-		all = append(all, clinictest.Entity(fmt.Sprint("P-", i)))
-	}
-	_, err = counted.Amendments(slices.Values(all))
-	equal(t, "amended", []any{err, reads}, []any{nil, keys})
+	amended, err := counted.Amendments(clinictest.Entity("P-0"))
+	equal(t, "amended", []any{err, reads, len(amended.Chains)}, []any{nil, keys, keys})
 }
 
 func TestAMergeByItselfMovesAndDischargesNobody(t *testing.T) {

@@ -38,48 +38,56 @@ func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }
 // Use takes a patient in care to be in use, and a unit that is in stock or has an open alert. So is every chart that
 // must be read with theirs. The alerts of a patient who has left do not count, or the list would grow for ever.
 func (j *judge) Use(entity event.Entity, history census.History) (census.Use, error) {
-	site := Site{Read: history.Read, Kin: j.index.Kin, Ward: history.Ward, Staffed: Among(history.Wards)}
+	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: Among(history.Wards)}
 	switch TypeOf(entity) {
 	case PatientType:
+		site, _ = site.Within(history.Read, Need{Kinds: useKinds})
 		return site.useOfPatient(entity.Key)
 	case UnitType:
+		site, _ = site.Within(history.Read, Need{})
 		return site.useOfUnit(entity.Key)
 	}
 	return census.Use{}, nil
 }
 
+// useKinds are the records that say whether a patient is in care, and which units did not suit them.
+var useKinds = slices.Concat(whereaboutsKinds, custodyKinds)
+
 func (s Site) useOfPatient(key string) (use census.Use, err error) {
-	transfused := map[event.ID][]event.Entity{}
-	read := s.Read
-	s.Read = func(entity event.Entity) ([]event.Entry, error) {
-		entries, err := read(entity)
-		for i := range entries {
-			if e := &entries[i]; len(e.Entities) > 1 && KindOf(e.Kind) == KindTransfusion {
-				transfused[e.ID] = slices.DeleteFunc(slices.Clone(e.Entities), func(e event.Entity) bool { return TypeOf(e) != UnitType })
-			}
-		}
-		return entries, err
-	}
-	family, err := s.FamilyInCare(key)
-	var unsuited []event.Entity
-	for _, sum := range family {
-		if sum.InCare() {
-			use.Charts = sum.Chains
-			use.Wards = append(use.Wards, sum.wards()...)
-		}
-		for _, alert := range sum.Alerts {
-			if alert.Kind == AlertMismatch && !alert.Acknowledged {
-				unsuited = append(unsuited, transfused[alert.Events[0]]...)
-			}
-		}
-	}
-	if len(use.Charts) == 0 {
+	f, err := s.family(key)
+	if err != nil || !slices.ContainsFunc(f.people, s.inCare) {
 		return use, err
 	}
-	for _, unit := range unsuited {
-		use.Charts = slices.Concat(use.Charts, s.Kin(unit))
+	use.Charts = f.chains
+	for _, p := range f.people {
+		sum, in := s.stayOf(*p)
+		if sum.InCare() {
+			use.Wards = append(use.Wards, sum.Wards()...)
+		}
+		if err := in.mismatches(p.witness(), *p); err != nil {
+			return use, err
+		}
+		for _, unit := range p.unsuitedUnits(in.alerts) {
+			use.Charts = slices.Concat(use.Charts, s.Kin(unit))
+		}
 	}
-	return use, err
+	return use, nil
+}
+
+// unsuitedUnits gives the units of the transfusions that have an open alert of a mismatch.
+func (p person) unsuitedUnits(alerts []Alert) (units []event.Entity) {
+	raised := map[event.ID]bool{}
+	for _, alert := range alerts {
+		if alert.Kind == AlertMismatch && !alert.Acknowledged {
+			raised[alert.Events[0]] = true
+		}
+	}
+	for _, r := range p.of(KindTransfusion) {
+		if raised[r.ID] {
+			units = append(units, r.Entities...)
+		}
+	}
+	return slices.DeleteFunc(units, func(e event.Entity) bool { return TypeOf(e) != UnitType })
 }
 
 func (s Site) useOfUnit(key string) (use census.Use, err error) {

@@ -35,6 +35,17 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 	return keep
 }
 
+// Lapses implements census.Care.
+func (Care) Lapses(entity event.Entity, kind string) bool {
+	return TypeOf(entity) == PatientType && Observation(kind)
+}
+
+// Abridger implements census.Care.
+func (Care) Abridger(entity event.Entity, recent int) event.Thinner {
+	const attachments = 1024 // at least so many in each answer, which is followed by more
+	return newAbridger(entity, Need{Weight: foldWeight, Lines: max(recent, attachments)}, 0).thin
+}
+
 func ties(e event.Entry) bool { return KindOf(e.Kind) == KindMerge || KindOf(e.Kind) == KindSplit }
 
 // keepAfterTies marks what soon followed a merge or a split. If that was a mistake, staff must sort those records.

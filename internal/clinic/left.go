@@ -6,32 +6,39 @@ import (
 	"lifeboat/internal/event"
 )
 
-// FamilyInCare is Family for a caller who shows only the patients in care. If all of a family have left, its summaries
-// are empty. After six weeks that is nine patients in ten, whose doses need not be folded, nor their alerts kept.
-func (s Site) FamilyInCare(key string) (map[string]Summary, error) {
+// whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.
+var whereaboutsKinds = []string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge}
+
+// Whereabouts is all that AnyInCare needs.
+var Whereabouts = Need{Kinds: whereaboutsKinds}
+
+// AnyInCare reports whether a key's patient is in care, or anyone whose chart must be read with theirs, and gives the
+// chains that it read. After six weeks nine patients in ten have left, and their doses need not be folded.
+func (s Site) AnyInCare(key string) (inCare bool, read []event.Entity, err error) {
 	f, err := s.family(key)
 	if err != nil {
-		return nil, err
+		return false, nil, err
 	}
-	if slices.ContainsFunc(f.people, s.inCare) {
-		return s.summariseFamily(f)
-	}
-	empty := map[string]Summary{}
-	for _, entity := range f.chains {
-		empty[entity.Key] = Summary{}
-	}
-	return empty, nil
+	return slices.ContainsFunc(f.people, s.inCare), f.chains, nil
 }
 
-// inCare folds only as much of a summary as InCare reads.
 func (s Site) inCare(p *person) bool {
-	sum := Summary{Records: len(p.history)}
+	sum, _ := s.stayOf(*p)
+	return sum.InCare()
+}
+
+// stayOf folds only as much of a summary as rests on whereaboutsKinds.
+func (s Site) stayOf(p person) (Summary, *inbox) {
+	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Records: len(p.history)}
+	for _, r := range p.registrations() {
+		sum.Update(r)
+	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
 	w := p.witness()
-	if in.place(w, *p, &sum); sum.InCare() {
-		return true
+	if sum.Rivals = in.rivals(w, p); len(sum.Rivals) > 0 {
+		sum.Identity = eitherOf(sum.Rivals)
 	}
-	in.rivals(w, *p)
+	in.place(w, p, &sum)
 	sum.Alerts = in.alerts
-	return sum.InCare()
+	return sum, in
 }

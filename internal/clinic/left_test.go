@@ -2,7 +2,6 @@ package clinic_test
 
 import (
 	"math/rand/v2"
-	"reflect"
 	"testing"
 
 	"lifeboat/internal/clinic"
@@ -41,20 +40,22 @@ func TestLeavingOutThoseWhoHaveLeftChangesNoBoard(t *testing.T) {
 		story := drawStays(rand.New(rand.NewPCG(seed, 0)))
 		site := clinic.Site{Read: story.Read, Kin: story.Kin()}
 		whole, errWhole := site.Family("P")
-		inCare, errInCare := site.FamilyInCare("P")
-		if errWhole != nil || errInCare != nil || len(whole) != len(inCare) {
-			t.Fatalf("seed %d: %d and %d keys: %v, %v", seed, len(whole), len(inCare), errWhole, errInCare)
+		brief, _ := site.Within(story.Thin, clinic.Whereabouts)
+		inCare, chains, errInCare := brief.AnyInCare("P")
+		if errWhole != nil || errInCare != nil || len(whole) != len(chains) {
+			t.Fatalf("seed %d: %d and %d keys: %v, %v", seed, len(whole), len(chains), errWhole, errInCare)
 		}
-		for key, want := range whole {
-			got := inCare[key]
-			if got.InCare() != want.InCare() || want.InCare() && !reflect.DeepEqual(got, want) {
-				t.Fatalf("seed %d: %s is %+v, want %+v", seed, key, got, want)
-			}
-			if want.Records > 0 && reflect.DeepEqual(got, clinic.Summary{}) {
+		anyInCare := false
+		for _, want := range whole {
+			anyInCare = anyInCare || want.InCare()
+			if want.Records > 0 && !inCare {
 				skipped++
 			} else if want.InCare() && want.Discharged != "" {
 				heldByAnAlert++
 			}
+		}
+		if inCare != anyInCare {
+			t.Fatalf("seed %d: in care is %v, for %+v", seed, inCare, whole)
 		}
 	}
 	if skipped == 0 || heldByAnAlert == 0 {

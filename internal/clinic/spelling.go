@@ -69,6 +69,12 @@ var (
 // TypeOf gives an entity's type as it was meant: "Patient" is PatientType. Any other type is given as it was written.
 func TypeOf(entity event.Entity) string { return knownTypes.meant(entity.Type) }
 
+// Folded reports whether an entity is of a type that has a clinical state.
+func Folded(entity event.Entity) bool {
+	meant := TypeOf(entity)
+	return meant == PatientType || meant == UnitType
+}
+
 // KindOf gives a kind as it was meant: "Drug Dose" is KindDose. Any other kind is given as it was written.
 func KindOf(written string) string { return knownKinds.meant(written) }
 

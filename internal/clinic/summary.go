@@ -90,10 +90,11 @@ func (sum *Summary) withholdGroup() {
 
 // InWard reports whether a ward's board has the patient, while they are in care.
 func (sum Summary) InWard(ward string) bool {
-	return slices.ContainsFunc(sum.wards(), func(own string) bool { return SameWard(own, ward) })
+	return slices.ContainsFunc(sum.Wards(), func(own string) bool { return SameWard(own, ward) })
 }
 
-func (sum Summary) wards() []string {
+// Wards are those whose boards have the patient, while they are in care.
+func (sum Summary) Wards() []string {
 	wards := append([]string{sum.Place.Ward}, sum.Claimed...)
 	if sum.Home != nil {
 		wards = append(wards, sum.Home.Ward)
@@ -122,6 +123,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 			sum.Missing++
 		}
 	}
+	s.allowance.countOmitted(p, &sum)
 	for _, r := range p.registrations() {
 		sum.Update(r)
 	}
@@ -144,6 +146,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.untimedDoses(p.of(KindDose))
 	in.lateArrivals(w, p.history)
 	err := in.mismatches(w, p)
+	in.tooLarge()
 	sum.Alerts = in.alerts
 	return sum.under(key), err
 }

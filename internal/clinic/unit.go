@@ -110,6 +110,7 @@ func (s Site) unit(b *bag) *Unit {
 		u.Group = ""
 	}
 	in.doubtfulLabels(b)
+	in.tooLarge()
 	u.Alerts = in.alerts
 	return u
 }

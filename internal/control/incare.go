@@ -18,13 +18,15 @@ func MarkInCare(snapshot *server.Snapshot, charts []server.EntityGaps) error {
 	for _, entity := range snapshot.Named() {
 		index.Add(entity)
 	}
-	site := clinic.Site{Read: snapshot.ChartsWithHoles(), Kin: index.Kin, Ward: snapshot.Ward}
+	site := clinic.Site{Kin: index.Kin, Ward: snapshot.Ward}
+	read := snapshot.Charts()
 	var readers errgroup.Group
 	readers.SetLimit(min(runtime.GOMAXPROCS(0), mostChartReaders))
 	for i := range charts {
 		if chart := &charts[i]; clinic.TypeOf(chart.Entity) == clinic.PatientType {
 			readers.Go(func() (err error) {
-				chart.InCare, err = site.AnyInCare(chart.Key)
+				site, _ := site.Within(read, clinic.Whereabouts)
+				chart.InCare, _, err = site.AnyInCare(chart.Key)
 				return err
 			})
 		}

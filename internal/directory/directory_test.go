@@ -46,6 +46,8 @@ func (care) Use(e event.Entity, _ census.History) (census.Use, error) {
 	return census.Use{Charts: []event.Entity{e}}, nil
 }
 
+func (care) Lapses(event.Entity, string) bool             { return false }
+func (care) Abridger(event.Entity, int) event.Thinner     { return nil }
 func (care) Keep(event.Entity, []event.Entry, int) []bool { return nil }
 
 func patient(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)} }
@@ -103,7 +105,7 @@ func (h history) plan() directory.Plan { return directory.PlanFor(h.spans(), h.s
 func (h history) parts(t *testing.T, room int64) []directory.Part {
 	t.Helper()
 	from := directory.Source{ChartsIn: h.chartsIn, Care: care{}, Ends: make([]int64, len(h.plan().Covers()))}
-	from.Read = func(who event.Entity) ([]event.Entry, error) { return h.of(who), nil }
+	from.Read = func(who event.Entity, thin event.Thinner) ([]event.Entry, error) { return thin(h.of(who)), nil }
 	for _, e := range h {
 		if !slices.Contains(from.Named, e.Entities[0]) {
 			from.Named = append(from.Named, e.Entities[0])

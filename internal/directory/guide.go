@@ -111,6 +111,21 @@ func (s *Snapshot) Agrees(entity event.Entity, stamps []event.Entry, known event
 	})
 }
 
+// Sieve drops from a chart's stamps those that Agrees makes no use of.
+func (s *Snapshot) Sieve(entity event.Entity) event.Thinner {
+	var kept []event.Entry
+	return func(stamps []event.Entry) []event.Entry {
+		for _, e := range stamps[len(kept):] {
+			_, lent := slices.BinarySearchFunc(s.Charts[entity], e, byPosition)
+			if lent || e.Essential && s.Covers.Has(e.Position) {
+				e.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+				kept = append(kept, e)
+			}
+		}
+		return append(stamps[:0], kept...)
+	}
+}
+
 // same compares an entry, which may lack its body, with one of the snapshot's.
 func same(held, lent event.Entry) bool {
 	if held.Body == nil {

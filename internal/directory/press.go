@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"slices"
 
 	"lifeboat/internal/census"
@@ -175,11 +176,15 @@ func (p Press) take(from Source) (*Snapshot, error) {
 	}
 	inUse := Snapshot{Charts: map[event.Entity][]event.Entry{}}
 	for entity := range p.candidates(from) {
-		stamps, err := from.Stamps(entity)
+		covered := false
+		_, err := from.Stamps(entity, func(stamps []event.Entry) []event.Entry {
+			covered = covered || slices.ContainsFunc(stamps, func(e event.Entry) bool { return covers.Has(e.Position) })
+			return stamps[:0]
+		})
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(stamps, func(e event.Entry) bool { return covers.Has(e.Position) }) {
+		if !covered {
 			continue // the volumes say so
 		}
 		use, err := judge.Use(entity, from.History)
@@ -195,11 +200,11 @@ func (p Press) take(from Source) (*Snapshot, error) {
 		if spellings[from.Care.Kinship(entity)] > 1 {
 			continue // a reader that has not met the other spellings would not know to read them
 		}
-		history, err := from.Read(entity)
+		entries, ok, err := needed(entity, covers, from)
 		if err != nil {
 			return nil, err
 		}
-		if entries, ok := needed(history, covers, from.Care); ok {
+		if ok {
 			taken.Add(entity, entries)
 		}
 	}
@@ -220,16 +225,26 @@ func (p Press) candidates(from Source) map[event.Entity]bool {
 }
 
 // needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if
-// an essential one has no body, or if the chart is not in order of position.
-func needed(history []event.Entry, covers event.Spans, care census.Care) (entries []event.Entry, ok bool) {
-	for _, e := range history {
-		switch {
-		case !covers.Has(e.Position):
-		case e.Essential && e.Body == nil:
-			return nil, false
-		case e.Essential, !care.Routine(e.Kind) && e.Body != nil:
-			entries = append(entries, e)
+// an essential one has no body, if the chart is not in order of position, or if they are too many for a snapshot.
+func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, ok bool, err error) {
+	ok = true
+	bodies := 0
+	var last event.Position
+	_, err = from.Read(entity, func(history []event.Entry) []event.Entry {
+		for _, e := range history {
+			ok = ok && !e.Position.Before(last) && fitsChartShare(len(entries), bodies)
+			last = e.Position
+			switch {
+			case !ok || !covers.Has(e.Position):
+			case e.Essential && e.Body == nil:
+				ok = false
+			case e.Essential, !from.Care.Routine(e.Kind) && e.Body != nil:
+				e.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+				entries = append(entries, e)
+				bodies += len(e.Body)
+			}
 		}
-	}
-	return entries, slices.IsSortedFunc(history, byPosition)
+		return history[:0]
+	})
+	return entries, ok, err
 }

@@ -32,7 +32,7 @@ func (s *Snapshot) Add(entity event.Entity, entries []event.Entry) {
 	for i := range entries {
 		bodies += len(entries[i].Body)
 	}
-	if len(entries) > min(maxEntries/maxChartShare, maxEntries-s.entries) || bodies > min(maxBodies/maxChartShare, maxBodies-s.bodies) {
+	if !fitsChartShare(len(entries), bodies) || len(entries) > maxEntries-s.entries || bodies > maxBodies-s.bodies {
 		return
 	}
 	if s.Charts == nil {
@@ -41,6 +41,10 @@ func (s *Snapshot) Add(entity event.Entity, entries []event.Entry) {
 	s.Charts[entity] = entries
 	s.entries += len(entries)
 	s.bodies += bodies
+}
+
+func fitsChartShare(entries, bodies int) bool {
+	return entries <= maxEntries/maxChartShare && bodies <= maxBodies/maxChartShare
 }
 
 type packedSnapshot struct {

@@ -50,20 +50,17 @@ func eachStretch(src Source, use func([]*event.Entry) error) error {
 	return inOrder(stretches, use)
 }
 
-// visitAll visits the history in order.
-func visitAll(src Source, visit func(*event.Entry)) error {
-	return eachStretch(src, func(entries []*event.Entry) error {
-		for _, e := range entries {
-			visit(e)
-		}
-		return nil
-	})
-}
+// An encoder appends one entry's text. It is called on several goroutines at once.
+type encoder func([]byte, *event.Entry) []byte
 
-// writeAll writes the history in order. It calls encode, which appends one entry's text, on several goroutines at once.
-func writeAll(w io.Writer, src Source, encode func([]byte, *event.Entry) []byte) error {
+// writeAll writes the history in order. It asks for an encoder of each stretch.
+func writeAll(w io.Writer, src Source, prepare func([]*event.Entry) (encoder, error)) error {
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
 	return eachStretch(src, func(entries []*event.Entry) error {
+		encode, err := prepare(entries)
+		if err != nil {
+			return err
+		}
 		var jobs []func() (*[]byte, error)
 		for some := range slices.Chunk(entries, piece) {
 			jobs = append(jobs, func() (*[]byte, error) {

@@ -23,38 +23,32 @@ var columns = []string{
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
 func writeCSV(w io.Writer, src Source, standing Standing) error {
-	amending := newChains()
-	clocks := clinic.NewClocks()
-	err := visitAll(src, func(e *event.Entry) {
-		amending.keep(e, clinic.AmendingKinds)
-		clocks.Add(e)
+	charts := newGuide(src, clinic.AmendingKinds, func(site clinic.Site, entity event.Entity) (*notes, error) {
+		amendments, err := site.Amendments(entity)
+		return &notes{Amendments: amendments}, err
 	})
-	if err != nil {
-		return err
-	}
-	amended, err := amending.amendments()
-	if err != nil {
-		return err
-	}
 	const mark = "\ufeff" // spreadsheets take a file without it for Latin-1
 	if _, err := w.Write(appendRow([]byte(mark), columns...)); err != nil {
 		return err
 	}
-	return writeAll(w, src, func(b []byte, e *event.Entry) []byte {
+	encode := func(b []byte, e *event.Entry) []byte {
 		var also []string
 		for _, entity := range e.Entities[1:] {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
-		r := clocks.Record(e)
-		amended.Amend(r)
+		r, chart := charts.record(e)
 		by := r.Field("by")
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
 			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), standing.label(),
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
-			identifier(amended.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(amended.KeyFor(clinic.UnitType, r.Key(clinic.UnitType))),
+			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(charts.unitOf(r)),
 		)
+	}
+	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
+		_, err := charts.prepare(entries)
+		return encode, err
 	})
 }
 

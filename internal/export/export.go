@@ -14,8 +14,10 @@ type Source interface {
 	// Stretches cuts the history into pieces that can be read side by side, on any goroutine.
 	// End to end, they have each event whose body is held, once, in order.
 	Stretches() ([]func() ([]*event.Entry, error), error)
-	// Charts gives a reader of any one entity's share of those stretches.
-	Charts() func(event.Entity) ([]event.Entry, error)
+	// HeldCharts gives a reader of any one entity's share of those stretches.
+	HeldCharts() event.ChartReader
+	// Named is every entity that has a chart, and perhaps others.
+	Named() []event.Entity
 	// Author names the phone that wrote an event.
 	Author(event.ID) string
 	// Zone names the site's time zone, in which a day of expiry ends. Empty is UTC.

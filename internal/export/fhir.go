@@ -1,18 +1,16 @@
 package export
 
 import (
-	"bufio"
 	"io"
+	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 )
 
-// writeFHIR writes the standing, then each patient and blood unit as it is now, then each event with its provenance.
+// writeFHIR writes the standing, and then each event with its provenance. A patient or a blood unit, as it is now,
+// comes before the first event that is on its chart.
 func writeFHIR(w io.Writer, src Source, standing Standing) error {
-	s, err := takeSurvey(src)
-	if err != nil {
-		return err
-	}
 	meta := member{"meta", fixed(object{{"tag", list{coding(ownSystem+"standing", standing.State, standing.label())}}})}
 	encode := func(lines []byte, resources ...object) []byte {
 		for _, resource := range resources {
@@ -20,24 +18,19 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 		}
 		return lines
 	}
-	head := bufio.NewWriter(w)
-	_, _ = head.Write(encode(nil, outcome(standing))) // Flush gives any error
-	for _, entity := range s.entities {
-		resources, err := s.entityResources(entity)
-		if err != nil {
-			return err
-		}
-		_, _ = head.Write(encode(head.AvailableBuffer(), resources...))
-	}
-	if err := head.Flush(); err != nil {
+	if _, err := w.Write(encode(nil, outcome(standing))); err != nil {
 		return err
 	}
-	return writeAll(w, src, func(lines []byte, e *event.Entry) []byte {
-		r := s.clocks.Record(e)
-		s.amended.Amend(r)
-		r.Author = src.Author(r.ID)
-		resources := s.eventResources(r)
-		return encode(lines, append(resources, provenance(r, resources))...)
+	entities := entityMapper{now: time.Now().UnixMilli(), written: map[event.Entity]bool{}}
+	charts := newGuide(src, clinic.OutcomeKinds, entities.fold)
+	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
+		heads, err := charts.prepare(entries)
+		return func(lines []byte, e *event.Entry) []byte {
+			r, chart := charts.record(e)
+			r.Author = src.Author(r.ID)
+			resources := eventResources(r, chart, charts.unitOf(r))
+			return encode(encode(lines, heads[e]...), append(resources, provenance(r, resources))...)
+		}, err
 	})
 }
 

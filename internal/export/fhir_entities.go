@@ -1,7 +1,6 @@
 package export
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,28 +9,34 @@ import (
 	"lifeboat/internal/event"
 )
 
-// entityResources describes a patient and their stay, or a blood unit.
-func (s *survey) entityResources(entity event.Entity) ([]object, error) {
-	if entity.Type == clinic.UnitType {
-		if s.amended.KeyFor(entity.Type, entity.Key) != entity.Key {
-			return nil, nil // a slip for another label, which would count the bag twice
-		}
-		unit, err := s.site().Unit(entity.Key)
-		if err != nil {
-			return nil, err
-		}
-		return []object{product(unit, s.now)}, nil
+// An entityMapper describes each patient and their stay, and each blood unit, once.
+type entityMapper struct {
+	now     int64 // by which a unit has expired, or not
+	written map[event.Entity]bool
+}
+
+func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error) {
+	folded, err := site.Outcome(entity)
+	if err != nil {
+		return nil, err
 	}
-	if _, folded := s.summaries[entity.Key]; !folded {
-		family, err := s.site().Family(entity.Key)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(s.summaries, family)
+	n := &notes{Amendments: folded.Amendments, countsFor: folded.CountsFor, orders: make(map[event.ID]string, len(folded.Orders))}
+	for _, o := range folded.Orders {
+		n.orders[o.ID] = orderStatus(o)
 	}
-	p := s.summaries[entity.Key]
-	delete(s.summaries, entity.Key)
-	return []object{patient(p), encounter(p)}, nil
+	for _, chain := range folded.Chains {
+		chain = clinic.Meant(chain)
+		if !clinic.Folded(chain) || m.written[chain] {
+			continue
+		}
+		m.written[chain] = true
+		if p, ok := folded.Patients[chain.Key]; ok {
+			n.heads = append(n.heads, patient(p), encounter(p))
+		} else if unit := folded.Units[chain.Key]; unit.SameAs == "" { // a slip for another label would count the bag twice
+			n.heads = append(n.heads, product(unit, m.now))
+		}
+	}
+	return n, nil
 }
 
 var genders = map[string]string{"m": "male", "male": "male", "f": "female", "female": "female", "other": "other", "unknown": "unknown"}

@@ -8,7 +8,8 @@ import (
 )
 
 // eventResources maps one event. Whatever has no resource of its own becomes a document that holds its body.
-func (s *survey) eventResources(r *clinic.Record) []object {
+// The unit is the key of the bag that it names, if any.
+func eventResources(r *clinic.Record, chart *notes, unit string) []object {
 	switch patient := r.Key(clinic.PatientType) != ""; {
 	case patient && r.Kind == clinic.KindTriage:
 		return []object{triage(r)}
@@ -17,13 +18,13 @@ func (s *survey) eventResources(r *clinic.Record) []object {
 	case patient && r.Kind == clinic.KindAllergy:
 		return []object{allergy(r, r.ID.String(), r.Allergy())}
 	case isOrder(r):
-		return []object{s.order(r)}
+		return []object{order(r, chart)}
 	case patient && r.Kind == clinic.KindDose:
-		return []object{s.dose(r)}
+		return []object{dose(r, chart)}
 	case patient && (isOperation(r) || r.Kind == clinic.KindTransfusion):
-		return []object{s.procedure(r)}
+		return []object{procedure(r, bloodProduct(unit))}
 	}
-	resources := []object{s.document(r)}
+	resources := []object{document(r, bloodProduct(unit))}
 	if r.Key(clinic.PatientType) != "" {
 		for i, listed := range r.Allergies() { // in a registration
 			resources = append(resources, allergy(r, r.ID.String()+"."+strconv.Itoa(i+1), listed))
@@ -75,13 +76,13 @@ func isOperation(r *clinic.Record) bool {
 	return r.Kind == clinic.KindSurgery && r.Field("addendum_to") == ""
 }
 
-func (s *survey) procedure(r *clinic.Record) object {
+// procedure has its unit in an extension, since R4's usedReference cannot point to one.
+func procedure(r *clinic.Record, unit any) object {
 	start, started := r.Moment("start")
 	performed := member{"performedDateTime", instant(cmp.Or(start, r.At()))}
 	if end, ended := r.Moment("end"); started && ended && start <= end {
 		performed = member{"performedPeriod", object{{"start", instant(start)}, {"end", instant(end)}}}
 	}
-	unit := s.bloodProduct(r) // R4's usedReference cannot point to one
 	return resource("Procedure", r.ID.String(), object{
 		status(r, "completed"), subject(r), note(r), performed,
 		{"code", concept(cmp.Or(r.Field("procedure"), r.Kind))},
@@ -91,11 +92,9 @@ func (s *survey) procedure(r *clinic.Record) object {
 	})
 }
 
-func (s *survey) bloodProduct(r *clinic.Record) any {
-	return reference("BiologicallyDerivedProduct", s.amended.KeyFor(clinic.UnitType, r.Key(clinic.UnitType)))
-}
+func bloodProduct(key string) any { return reference("BiologicallyDerivedProduct", key) }
 
-func (s *survey) document(r *clinic.Record) object {
+func document(r *clinic.Record, unit any) object {
 	first := r.Entities[0]
 	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
 	return resource("DocumentReference", r.ID.String(), object{
@@ -104,6 +103,6 @@ func (s *survey) document(r *clinic.Record) object {
 		{"date", instant(r.Time)},
 		{"description", r.Describe()},
 		{"content", list{object{{"attachment", attachment}}}},
-		{"context", object{{"related", list{s.bloodProduct(r)}}}},
+		{"context", object{{"related", list{unit}}}},
 	})
 }

@@ -10,7 +10,8 @@ import (
 
 // writeLines builds each line by hand, because encoding/json would strip the white space from a body.
 func writeLines(w io.Writer, src Source, _ Standing) error {
-	return writeAll(w, src, func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID)) })
+	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID)) }
+	return writeAll(w, src, func([]*event.Entry) (encoder, error) { return encode, nil })
 }
 
 // AppendLine adds one line of a JSON Lines export, which can be read back as a write.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -52,23 +53,32 @@ func TestALongChartsFingerprintFollowsEveryChange(t *testing.T) {
 	}
 }
 
-func TestAThinnedChartEndsAsTheWholeOneDoes(t *testing.T) {
+func TestAThinnerIsShownTheWholeHistoryInOrder(t *testing.T) {
 	f := oneChart(t, 4)
 	end := len(f.entries) - 1
 	for i := range f.entries {
 		f.entries[i].ID = event.ID{Phone: 1, Boot: 1, Counter: uint32(i + 1)}
+		f.entries[i].Body = fmt.Appendf(nil, `{"text":"%020000d"}`, i) // so that it is not read at one go
 	}
 	f.entries[end].ID = f.entries[5].ID // a second stamp
 	f.entries[end-2].ID, f.entries[end-5].ID = f.entries[end-5].ID, f.entries[end-2].ID
+	f.entries[2*smallPage+3].ID, f.entries[2*smallPage-9].ID = f.entries[2*smallPage-9].ID, f.entries[2*smallPage+3].ID // across pages
 	f.fetch(run.Whole)
 	const last = 10
 	whole, err := f.Chart(patient(0), nil, nil)()
 	storetest.Must(t, err)
-	thin, err := f.Chart(patient(0), nil, func(entries []event.Entry) []event.Entry { return entries[len(entries)-last:] })()
+	var shown []event.Position
+	kept, calls := 0, 0
+	thin, err := f.Chart(patient(0), nil, func(entries []event.Entry) []event.Entry {
+		for _, e := range entries[kept:] {
+			shown = append(shown, e.Position)
+		}
+		kept, calls = last, calls+1
+		return entries[len(entries)-last:]
+	})()
 	storetest.Must(t, err)
-	same := func(a, b event.Entry) bool { return a.Position == b.Position }
-	ends := slices.EqualFunc(thin.Entries[len(thin.Entries)-last:], whole.Entries[len(whole.Entries)-last:], same)
-	if !ends || thin.Omitted == 0 || thin.Omitted+len(thin.Entries) != end || thin.Fingerprint != whole.Fingerprint || len(f.Order().Moves) == 0 {
-		t.Errorf("kept %d entries and omitted %d of %d, with %d moved", len(thin.Entries), thin.Omitted, end, len(f.Order().Moves))
+	inOrder := slices.EqualFunc(whole.Entries, shown, func(e event.Entry, at event.Position) bool { return e.Position == at })
+	if !inOrder || len(shown) != end || calls < 4 || len(thin.Entries) != last || thin.Fingerprint != whole.Fingerprint || len(f.Order().Moves) == 0 {
+		t.Errorf("was shown %d of %d entries in %d calls, with %d moved; in order: %v", len(shown), end, calls, len(f.Order().Moves), inOrder)
 	}
 }

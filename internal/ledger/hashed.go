@@ -32,17 +32,17 @@ type hasher struct {
 	done   int          // how many sheets the fingerprint has from an earlier read
 }
 
-func (h *hashed) resume(v *View, chart chartNumber) *hasher {
-	x := &hasher{memory: h, chart: chart}
-	if v.lengthOf(chart) < longChart {
+func (h *hashed) resume(c chain) *hasher {
+	x := &hasher{memory: h, chart: c.number}
+	if c.length() < longChart {
 		return x
 	}
-	for i := 0; i < len(v.sheets) && v.sheets[i].base != nil; i++ {
-		x.filed = append(x.filed, v.sheets[i].fingerprint)
+	for i := 0; i < len(c.sheets) && c.sheets[i].base != nil; i++ {
+		x.filed = append(x.filed, c.sheets[i].fingerprint)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if p := h.byChart[chart]; len(p.sheets) <= len(x.filed) && slices.Equal(p.sheets, x.filed[:len(p.sheets)]) {
+	if p := h.byChart[c.number]; len(p.sheets) <= len(x.filed) && slices.Equal(p.sheets, x.filed[:len(p.sheets)]) {
 		x.Fingerprint = p.fingerprint.Clone()
 		x.done = len(p.sheets)
 	}

@@ -89,7 +89,7 @@ func (f *fixture) check(held func(event.Entry) bool) {
 	f.t.Helper()
 	for n := range patients {
 		var got, want []byte
-		chart, err := f.Entries(patient(n))()
+		chart, err := f.View().Charts()(patient(n), nil)
 		storetest.Must(f.t, err)
 		for _, e := range chart {
 			got = e.Append(got)

@@ -9,29 +9,35 @@ import (
 // largeBody is the size from which a body in memory is worth counting.
 const largeBody = 4 << 10
 
-// ChartBytes is about how much memory a reader of an entity's chart holds on to: what it brings from the disk, and the
-// large bodies that it would keep from being freed.
-func (l *Ledger) ChartBytes(entity event.Entity) (size int64) {
-	number := l.numberOf(entity)
-	for _, s := range l.files.charts.within(l.inOrder(), number) {
-		size += s.bytesOf(number)
+// ChartWeight is about how much memory a fold of an entity's whole chart holds on to: the entries that it brings from
+// the disk, and the large bodies that it would keep from being freed.
+func (l *Ledger) ChartWeight(entity event.Entity) int64 {
+	c := chain{number: l.numberOf(entity)}
+	c.sheets = l.files.charts.within(l.inOrder(), c.number)
+	weight := c.weight()
+	for _, s := range c.sheets {
 		for i := range s.entries {
+			if i < len(s.stampedOn) && s.stampedOn[i] == c.number {
+				weight += event.EntryWeight
+			}
 			if e := &s.entries[i]; len(e.Body) >= largeBody && slices.Contains(e.Entities, entity) {
-				size += int64(len(e.Body))
+				weight += int64(len(e.Body))
 			}
 		}
 	}
-	return size
+	return weight
 }
 
-// FiledBytes is what a reader of an entity's chart brings from the disk.
-func (v *View) FiledBytes(entity event.Entity) (size int64) {
+// FiledWeight is the part of that which comes from the disk.
+func (l *Ledger) FiledWeight(entity event.Entity) int64 {
+	return (&View{files: l.files, sheets: l.inOrder()}).FiledWeight(entity)
+}
+
+// FiledWeight is as the ledger's.
+func (v *View) FiledWeight(entity event.Entity) int64 {
 	number, known := v.files.charts.find(entity)
 	if !known {
 		return 0
 	}
-	for _, s := range v.files.charts.within(v.sheets, number) {
-		size += s.bytesOf(number)
-	}
-	return size
+	return chain{number: number, sheets: v.files.charts.within(v.sheets, number)}.weight()
 }

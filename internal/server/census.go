@@ -1,7 +1,7 @@
 package server
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,8 +43,8 @@ type listAsked struct {
 type listBasis struct {
 	known, held     event.Spans
 	version, shared uint64
-	wards           []string                // that have phones; a patient who is moved to any other stays on the last one's board
-	versions        map[event.Entity]uint64 // from the last time that they were compared
+	wards           []string  // that have phones; a patient who is moved to any other stays on the last one's board
+	versions        *Versions // from the last time that they were compared
 }
 
 func (s *Server) onAskList(c *session, m *wire.AskList) {
@@ -134,13 +134,13 @@ func (s *Server) renewList() {
 	appended, only := now.appendedTo(was)
 	readers := s.readersOf(appended)
 	if !only {
-		now.versions = s.Entities()
+		now.versions = new(s.Versions())
 	}
 	taker, secret := l.taker, s.cfg.Identity.Secret
 	l.taking = true
 	s.later(func() func() {
 		if !only {
-			round.Changed = changedBetween(was.versions, now.versions)
+			round.Changed = changedBetween(was.versions, *now.versions)
 		}
 		var list *census.List
 		var err error
@@ -179,18 +179,15 @@ func (b listBasis) appendedTo(was listBasis) (appended event.Spans, only bool) {
 	return appended, true
 }
 
-func changedBetween(was, now map[event.Entity]uint64) []event.Entity {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(now)), func(entity event.Entity) bool { return was[entity] == now[entity] })
+func changedBetween(was *Versions, now Versions) []event.Entity {
+	changed, _ := now.Since(*cmp.Or(was, &Versions{}))
+	return slices.Collect(changed)
 }
 
 // historyNow is safe on any goroutine.
 func (s *Server) historyNow() census.History {
-	snapshot, order := s.Snapshot(), s.ledger.Order()
-	stamps := snapshot.Stamps()
-	return census.History{Stamps: stamps, Ward: snapshot.Ward, Wards: snapshot.Wards(), Read: func(entity event.Entity) ([]event.Entry, error) {
-		entries, err := stamps(entity)
-		return order.Arrange(entries), err
-	}}
+	snapshot := s.Snapshot()
+	return census.History{Stamps: snapshot.Stamps(), Read: snapshot.Charts(), Ward: snapshot.Ward, Wards: snapshot.Wards()}
 }
 
 func (s *Server) readersOf(set event.Spans) (readers []func() ([]event.Entry, error)) {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"iter"
+
 	"lifeboat/internal/event"
 	"lifeboat/internal/ledger"
 )
@@ -8,7 +10,6 @@ import (
 // A Chart is one entity's history, with its own standing.
 type Chart struct {
 	Entries     []event.Entry // in history order; Body is nil where an entry is known to be missing
-	Omitted     int           // how many more there are, in a chart that was thinned
 	Standing    Standing      // Missing counts this chart's holes alone
 	Fingerprint event.Hash
 	MayLack     bool          // missing entries that nothing names could be this entity's, or could change the order of its own
@@ -24,16 +25,12 @@ func (s *Server) Chart(entity event.Entity) func() (Chart, error) {
 	return s.chartAt(entity, s.standing(), nil)
 }
 
-// ThinChart is Chart for a caller who needs only some of a long one. The thinner must keep the entries that have no body.
-func (s *Server) ThinChart(entity event.Entity, thin ledger.Thinner) func() (Chart, error) {
+// ThinChart is Chart for a caller who needs only some of a long one. Its standing is still that of the whole.
+func (s *Server) ThinChart(entity event.Entity, thin event.Thinner) func() (Chart, error) {
 	return s.chartAt(entity, s.standing(), thin)
 }
 
-func (s *Server) chartAt(entity event.Entity, site Standing, thin ledger.Thinner) func() (Chart, error) {
-	order := s.ledger.Order()
-	if len(order.Unplaced) > 0 {
-		thin = nil // whether an entry is in doubt depends on all that follow it
-	}
+func (s *Server) chartAt(entity event.Entity, site Standing, thin event.Thinner) func() (Chart, error) {
 	read, extent, writtenOff := s.ledger.Chart(entity, s.extent, thin), s.extent, s.roster.WrittenOff()
 	narrow := s.narrower(entity)
 	// While others' bodies are still coming, a chart that has all of its own is not held back.
@@ -41,15 +38,16 @@ func (s *Server) chartAt(entity event.Entity, site Standing, thin ledger.Thinner
 	return func() (Chart, error) {
 		held, err := read()
 		held.Doubtful = narrow(held.Doubtful)
-		doubts := order.Doubts(held.Entries)
+		doubts := held.Unplaced
 		chart := Chart{Entries: held.Entries, Standing: site, Fingerprint: held.Fingerprint, MayLack: len(held.Doubtful)+len(doubts) > 0, seconds: held.Seconds}
-		chart.Omitted = held.Omitted
 		chart.unnamed = held.Doubtful
 		chart.unplaced = len(doubts) > 0
+		holes := held.Holes
 		if site.State == Rebuilding && len(doubts) > 0 {
-			chart.Entries, held.Doubtful = without(held.Entries, doubts), extent // so it vouches for no position
+			chart.Entries = without(held.Entries, doubts)
+			holes = holes.Minus(doubts)
+			held.Doubtful = extent // so it vouches for no position
 		}
-		holes := holesOf(chart.Entries)
 		chart.Standing.Missing = holes.Len()
 		lacking := holes.Union(held.Doubtful)
 		switch {
@@ -87,17 +85,42 @@ func holesOf(entries []event.Entry) event.Spans {
 	return event.SpansOf(holes...)
 }
 
-// Entries is Chart for a caller who needs only the entries, and takes the standing from elsewhere.
-func (s *Server) Entries(entity event.Entity) func() ([]event.Entry, error) {
+// ChartWeight is how much memory a fold of the whole of a chart would need, so that a host can find the room first.
+func (s *Server) ChartWeight(entity event.Entity) int64 { return s.ledger.ChartWeight(entity) }
+
+// Charts reads every chart as it is now, on any goroutine, for a caller who takes the standing from elsewhere.
+func (s *Server) Charts() event.ChartReader {
 	s.commit()
-	read, order := s.ledger.Entries(entity), s.ledger.Order()
-	if !s.holdingBack() {
-		return read
+	if s.holdingBack() {
+		return s.ledger.View().PlacedCharts()
 	}
-	return func() ([]event.Entry, error) {
-		entries, err := read()
-		return without(entries, order.Doubts(entries)), err
+	return s.ledger.View().Charts()
+}
+
+// Entries reads one chart as Charts does.
+func (s *Server) Entries(entity event.Entity) func() ([]event.Entry, error) {
+	read := s.Charts()
+	return func() ([]event.Entry, error) { return read(entity, nil) }
+}
+
+// Versions says where every chart has got to.
+type Versions struct {
+	charts ledger.Versions
+	shared uint64
+}
+
+// Versions is cheap to take.
+func (s *Server) Versions() Versions {
+	return Versions{charts: s.ledger.Versions(), shared: s.sharedVersion()}
+}
+
+// Since gives the entities whose entries, or the order of them, may have changed since an earlier moment.
+// If all is set, that is every entity, and any that it leaves out has no chart now.
+func (v Versions) Since(earlier Versions) (changed iter.Seq[event.Entity], all bool) {
+	if v.shared != earlier.shared {
+		return v.charts.Since(ledger.Versions{}), true
 	}
+	return v.charts.Since(earlier.charts), false
 }
 
 // Entities is every entity with a chart, and a version that changes when the chart's entries or their order do.

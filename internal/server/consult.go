@@ -139,7 +139,7 @@ func (s *Server) checkSnapshot() {
 	stamps, known := s.ledger.View().Stamps(), s.ledger.Known()
 	s.later(func() func() {
 		differs := slices.ContainsFunc(snapshot.Entities(), func(entity event.Entity) bool {
-			entries, err := stamps(entity)
+			entries, err := stamps(entity, snapshot.Sieve(entity))
 			return err == nil && !snapshot.Agrees(entity, entries, known)
 		})
 		return func() {

@@ -55,7 +55,12 @@ func (l *lane) next() parcel {
 type parcel struct {
 	build func() (wire.Message, error) // safe on any goroutine
 	quick bool                         // it is cheap enough to build on the server's thread
+	large bool                         // it may take many megabytes, and can wait for room
 }
+
+// roomForLarge is how many bytes of long messages may be on their way before a large parcel waits. Every phone may
+// open a chart of photos at once, and the channel takes minutes to carry them.
+const roomForLarge = 32 << 20
 
 func ready(m wire.Message) parcel {
 	return parcel{build: func() (wire.Message, error) { return m, nil }, quick: true}
@@ -92,7 +97,7 @@ func (s *Server) startParcels(which int) {
 				s.built(c, which, p, data, err)
 				continue
 			}
-			if building <= 0 && !c.holder.Wired {
+			if building <= 0 && !c.holder.Wired || l.parcels[0].large && s.pacedBytes(which) >= roomForLarge {
 				break
 			}
 			building--

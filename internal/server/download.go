@@ -77,3 +77,13 @@ func (s *Server) paced(lane int) (n int) {
 	}
 	return n
 }
+
+// pacedBytes is the memory that a lane's long messages take.
+func (s *Server) pacedBytes(lane int) (n int) {
+	for _, d := range s.downloads {
+		if d.lane == lane {
+			n += len(d.data)
+		}
+	}
+	return n
+}

@@ -23,11 +23,11 @@ type Early struct {
 	WrittenOff bool `json:"may_lack_written_off"`
 }
 
-// EarlyChart is Chart for a reader who can be told that. While the site is rebuilding or has gaps, a chart that
+// EarlyChart is ThinChart for a reader who can be told that. While the site is rebuilding or has gaps, a chart that
 // has what care needs has Early set, and has the snapshot's entries among its own.
-func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
+func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Chart, error) {
 	site := s.standing()
-	read := s.chartAt(entity, site, nil)
+	read := s.chartAt(entity, site, thin)
 	if !site.Unsettled() || !s.heardThoseAwake() || s.cfg.Care == nil {
 		return read
 	}
@@ -39,6 +39,9 @@ func (s *Server) EarlyChart(entity event.Entity) func() (Chart, error) {
 		chart, err := read()
 		if err != nil || !chart.Standing.Unsettled() || chart.unplaced {
 			return chart, err
+		}
+		if holesOf(chart.Entries).Len() < chart.Standing.Missing {
+			return chart, nil // the thinner dropped some holes, which may be recent
 		}
 		early := Early{Since: time.Unix(since, 0).UTC()}
 		entries, unnamed := chart.Entries, chart.unnamed

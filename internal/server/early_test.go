@@ -84,7 +84,7 @@ func TestALongStayIsServedBeforeItsOldPages(t *testing.T) {
 	s := longMission(t)
 	var chart server.Chart
 	pages := s.rebuildUntil(func() bool {
-		chart = must(s.server.EarlyChart(longStay)())
+		chart = must(s.server.EarlyChart(longStay, nil)())
 		return chart.Early != nil
 	})
 	if allergies(chart) != longPages || chart.Early.FromSnapshot == 0 || chart.Standing.State != server.Rebuilding || !chart.MayLack {
@@ -93,7 +93,7 @@ func TestALongStayIsServedBeforeItsOldPages(t *testing.T) {
 	if pages > longPages/2 {
 		t.Errorf("it waited for %d pages", pages)
 	}
-	if after := must(s.server.EarlyChart(longStay)()); after.Early != nil || len(s.server.Status().Damage) > 0 {
+	if after := must(s.server.EarlyChart(longStay, nil)()); after.Early != nil || len(s.server.Status().Damage) > 0 {
 		t.Errorf("with the history back it rests on %+v, and the damage is %q", after.Early, s.server.Status().Damage)
 	}
 }
@@ -135,7 +135,7 @@ func TestAChartDoesNotWaitForPhonesThatAreAsleep(t *testing.T) {
 	s := longMission(t)
 	s.connect(s.phones[0])
 	s.run(8 * time.Second)
-	chart := must(s.server.EarlyChart(longStay)())
+	chart := must(s.server.EarlyChart(longStay, nil)())
 	if chart.Early == nil || !chart.Early.Since.IsZero() || len(chart.Standing.Unheard) != 2 || chart.Standing.State != server.Rebuilding {
 		t.Errorf("with one phone of three, the chart rests on %+v, and stands as %+v", chart.Early, chart.Standing)
 	}

@@ -91,7 +91,7 @@ func TestAChartThatLacksOnlyAPhotoIsServed(t *testing.T) {
 		s.run(time.Second)
 		s.syncAll()
 		s.rebuildFrom(slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return len(p.Stock().Large()) > 0 })[:2]...)
-		chart := must(s.server.EarlyChart(photographedPatient)())
+		chart := must(s.server.EarlyChart(photographedPatient, nil)())
 		served := chart.Early != nil && chart.Early.LargeMissing == 2
 		if chart.Standing.Missing != 2 || chart.MayLack || served != (kind == "photo") {
 			t.Errorf("lacking a %s: %+v, and early is %+v", kind, chart.Standing, chart.Early)

@@ -12,6 +12,8 @@ const (
 	maxChartsQueued = 8
 	// An answer to AskCharts ends with the chart that takes it past this many bytes.
 	chartsBytes = 512 << 10
+	// A chart of more weight than this waits until there is room for its answer.
+	largeChart = 2 << 20
 	// catchingUp is the lane for charts and lists that nobody is looking at. It stands still during a rebuild.
 	catchingUp = bulk
 )
@@ -36,7 +38,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	c.charts = append(c.charts, asked)
 	s.Hurry(m.Entity, len(m.Have.Held) == 0) // a phone has something of every chart in use
 	answer := s.answerer(*m, s.standing())
-	s.deliver(c, reading, parcel{build: func() (wire.Message, error) { return answer() }})
+	s.deliver(c, reading, parcel{large: s.ChartWeight(m.Entity) > largeChart, build: func() (wire.Message, error) { return answer() }})
 }
 
 // onAskCharts expects a phone to wait for one answer before it asks again.
@@ -65,7 +67,16 @@ func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
 
 // answerer returns a function, safe on any goroutine, that answers a request as things are now.
 func (s *Server) answerer(ask wire.AskChart, site Standing) func() (*wire.Chart, error) {
-	read, care := s.chartAt(ask.Entity, site, nil), s.cfg.Care
+	care := s.cfg.Care
+	var long *longAnswer
+	var thin event.Thinner
+	if s.ledger.FiledWeight(ask.Entity) > longChart {
+		long = newLongAnswer(ask, care)
+	}
+	if long != nil {
+		thin = long.thin
+	}
+	read := s.chartAt(ask.Entity, site, thin)
 	out := wire.Chart{Entity: ask.Entity, Recent: ask.Recent}
 	if n := len(s.extent); n > 0 {
 		out.Through = s.extent[n-1].Last()
@@ -75,6 +86,9 @@ func (s *Server) answerer(ask wire.AskChart, site Standing) func() (*wire.Chart,
 		out.Standing = string(chart.Standing.Now())
 		out.MayLack = chart.MayLack
 		abridge(&out, chart, care, ask.Have)
+		if long != nil {
+			long.account(&out, chart)
+		}
 		return &out, err
 	}
 }

@@ -20,6 +20,8 @@ func (care) NewJudge() census.Judge                   { return care{} }
 func (care) Kinship(entity event.Entity) event.Entity { return entity }
 func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
+func (care) Lapses(event.Entity, string) bool         { return false }
+func (care) Abridger(event.Entity, int) event.Thinner { return nil }
 func (care) Meet(event.Entity)                        {}
 
 func (care) Use(entity event.Entity, _ census.History) (use census.Use, err error) {
@@ -36,7 +38,7 @@ func (care) Keep(_ event.Entity, history []event.Entry, _ int) []bool {
 // checkEarly opens a chart as the API does. One that is served early must be in order, and have every essential event
 // and every one stamped since its stated time, of all that a complete chart would owe.
 func (l *leader) checkEarly(entity event.Entity) error {
-	chart, err := l.core.EarlyChart(entity)()
+	chart, err := l.core.EarlyChart(entity, nil)()
 	if err != nil {
 		return unlessStale(err)
 	}

@@ -113,12 +113,36 @@ func (s *Story) Stretches() (stretches []func() ([]*event.Entry, error), _ error
 	return stretches, nil
 }
 
-// Charts gives a reader of one entity's entries whose bodies are held.
-func (s *Story) Charts() func(event.Entity) ([]event.Entry, error) {
-	return func(entity event.Entity) ([]event.Entry, error) {
-		entries, err := s.Read(entity)
-		return slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Body == nil }), err
+// Thin is Read as an event.ChartReader. It shows the thinner a few entries at a time.
+func (s *Story) Thin(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+	entries, err := s.Read(entity)
+	return thinned(entries, thin), err
+}
+
+func thinned(entries []event.Entry, thin event.Thinner) (kept []event.Entry) {
+	if thin == nil {
+		return entries
 	}
+	for page := range slices.Chunk(entries, 3+len(entries)/20) {
+		kept = thin(append(kept, page...))
+	}
+	return kept
+}
+
+// HeldCharts gives a reader of one entity's entries whose bodies are held.
+func (s *Story) HeldCharts() event.ChartReader {
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		entries, err := s.Read(entity)
+		return thinned(slices.DeleteFunc(entries, func(e event.Entry) bool { return e.Body == nil }), thin), err
+	}
+}
+
+// Named is every entity of the story, some more than once.
+func (s *Story) Named() (entities []event.Entity) {
+	for _, e := range s.Entries {
+		entities = append(entities, e.Entities...)
+	}
+	return entities
 }
 
 // Author names a phone by its number.
@@ -127,10 +151,8 @@ func (s *Story) Author(id event.ID) string { return fmt.Sprint("phone ", id.Phon
 // Kin is clinic.Site's, for the story so far.
 func (s *Story) Kin() func(event.Entity) []event.Entity {
 	var index clinic.Index
-	for _, e := range s.Entries {
-		for _, entity := range e.Entities {
-			index.Add(entity)
-		}
+	for _, entity := range s.Named() {
+		index.Add(entity)
 	}
 	return index.Kin
 }

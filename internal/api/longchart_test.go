@@ -1,0 +1,57 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/server"
+)
+
+func TestTheEndOfALongStayHasTheStateOfTheWhole(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{PageSize: 256})
+	s.api.lanes.abridgedWeight = 200_000
+	lines := []string{line("P", "register", `{"name":"Amina"}`), line("P", "vitals", `{"temp":39}`), line("P", "allergy", `{"substance":"latex"}`)}
+	for n := range 12_000 {
+		lines = append(lines, line("P", "vitals", fmt.Sprintf(`{"pulse":%d}`, 60+n%40)))
+	}
+	s.write(0, lines...)
+	s.await(v1+"status", fields{"state": "whole"})
+	whole := gjson.Parse(s.expect(request{path: v1 + "charts/patient/P"}, http.StatusOK, fields{"records": "12003"}).Body.String())
+	s.expect(request{path: v1 + "charts/patient/P?last=2"}, http.StatusOK, fields{
+		"records": "12003", "patient": whole.Get("patient").Raw, "fingerprint": whole.Get("fingerprint").Str,
+		"timeline.#": "2", "timeline.1": whole.Get("timeline.12002").Raw,
+	})
+}
+
+func TestAChartThatIsTooLargeToFoldStaysOnTheBoardAndSaysSo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{})
+	s.write(0, line("P-1", "allergy", `{"substance":"latex"}`), line("P-2", "allergy", `{"substance":"iodine"}`))
+	for range 30 {
+		s.write(0, line("P-1", "photo", photo(1<<20)), line("P-2", "drug_dose", photo(1<<20)))
+	}
+	s.await(v1+"board", fields{
+		"patients.#.records": "[31,31]", "patients.#.allergies.0.substance": `["latex","iodine"]`,
+		"patients.#.alerts.#.kind": `[[],["too_large"]]`,
+	})
+}
+
+func TestTheBoardListsOnlyTheNewestAlertsOfAKind(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2, server.Config{})
+	for due := range alertsOfAKind + 3 {
+		for phone := range 2 {
+			s.write(phone, line("P", "drug_dose", fmt.Sprintf(`{"drug":"drug %d","due":1}`, due)))
+		}
+	}
+	board := s.expect(request{path: v1 + "board"}, http.StatusOK, fields{"patients.0.alerts.#": "10", "patients.0.more_alerts": "3"})
+	if text := board.Body.String(); strings.Contains(text, "drug 2 ") || !strings.Contains(text, "drug 12 ") {
+		t.Errorf("got %s", text)
+	}
+	s.expect(request{path: v1 + "charts/patient/P"}, http.StatusOK, fields{"patient.alerts.#": "13"})
+}

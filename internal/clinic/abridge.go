@@ -1,0 +1,269 @@
+package clinic
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/event"
+)
+
+const (
+	// readingsKept is how many of each sign's latest readings an abridged chain has. A correction that comes later
+	// may strike the latest, and the one before it is then shown.
+	readingsKept = 64
+	// largeEntry is the weight from which an entry gets only the room that the small ones leave.
+	largeEntry = 4 << 10
+)
+
+// An abridger thins one chain while it is read.
+type abridger struct {
+	entity event.Entity
+	need   Need
+	room   int // the weight that it may keep
+	due    int // the weight at which it next drops entries
+
+	kept, weight int // of what it last returned
+	unbroken     int // how many of the last of those follow each other with none left out
+	omitted      int
+	omittedHoles int
+	cut          bool
+
+	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
+	clocks  clockCheck
+	checked int
+	wrong   map[event.ID]bool
+}
+
+// newAbridger starts on a chain, in a fold that has already spent so much on others.
+func newAbridger(entity event.Entity, need Need, spent int) *abridger {
+	return &abridger{entity: entity, need: need, room: need.Weight - spent, due: need.Weight/2 - spent}
+}
+
+// thin is an event.Thinner.
+func (a *abridger) thin(entries []event.Entry) []event.Entry {
+	for i := a.kept; i < len(entries); i++ {
+		a.weight += entries[i].Weight()
+	}
+	a.unbroken += len(entries) - a.kept
+	full := a.weight > a.due
+	// Dropping what is not needed costs less than making records of it, so a fold of a few kinds always does.
+	sieving := a.need.Kinds != nil
+	if full || sieving || a.omitted > 0 {
+		a.checkClocks(entries)
+	}
+	if full {
+		entries = a.drop(entries, a.choose(entries))
+		a.due = min(a.weight, a.room) + a.need.Weight/2
+	} else if sieving {
+		entries = a.sieve(entries)
+	}
+	a.kept = len(entries)
+	a.checked = min(a.checked, a.kept)
+	return entries
+}
+
+func (a *abridger) checkClocks(entries []event.Entry) {
+	for i := a.checked; i < len(entries); i++ {
+		a.clocks.add(&entries[i], a.noteWrong)
+	}
+	a.checked = len(entries)
+	a.clocks.detach()
+}
+
+func (a *abridger) noteWrong(id event.ID) {
+	if a.wrong == nil {
+		a.wrong = map[event.ID]bool{}
+	}
+	a.wrong[id] = true
+}
+
+// sieve drops the new entries that are not of the kinds that are needed. Their weight stays on the books, since the
+// bodies that are left keep theirs in memory.
+func (a *abridger) sieve(entries []event.Entry) []event.Entry {
+	kept := a.kept
+	for i := kept; i < len(entries); i++ {
+		if e := &entries[i]; i == 0 || a.matters(e) {
+			entries[kept] = *e
+			kept++
+		} else {
+			a.omit(e)
+		}
+	}
+	return entries[:kept]
+}
+
+func (a *abridger) omit(e *event.Entry) {
+	a.omitted++
+	if e.Body == nil {
+		a.omittedHoles++
+	}
+}
+
+func (a *abridger) drop(entries []event.Entry, keep []bool) []event.Entry {
+	kept, unbroken := 0, 0
+	a.weight = 0
+	for i := range entries {
+		if !keep[i] {
+			a.omit(&entries[i])
+			unbroken = 0
+			continue
+		}
+		a.weight += entries[i].Weight()
+		entries[kept] = entries[i]
+		entries[kept].Body = bytes.Clone(entries[i].Body) // or it would keep its neighbours in memory
+		kept++
+		unbroken++
+	}
+	a.unbroken = min(a.unbroken, unbroken)
+	clear(entries[kept:])
+	if !a.need.EveryClock {
+		a.forgetClocks(entries[:kept])
+	}
+	return entries[:kept]
+}
+
+// forgetClocks keeps what is known of clocks only for the entries that are left.
+func (a *abridger) forgetClocks(left []event.Entry) {
+	if len(a.wrong)+len(a.clocks.fast) == 0 {
+		return
+	}
+	isLeft := make(map[event.ID]bool, len(left))
+	for i := range left {
+		isLeft[left[i].ID] = true
+	}
+	maps.DeleteFunc(a.wrong, func(id event.ID, _ bool) bool { return !isLeft[id] })
+	a.clocks.fast = slices.DeleteFunc(a.clocks.fast, func(fast fastEntry) bool { return !isLeft[fast.id] })
+}
+
+// matters reports whether the fold needs an entry, however old it is.
+func (a *abridger) matters(e *event.Entry) bool {
+	kind := KindOf(e.Kind)
+	if a.need.Kinds != nil {
+		return slices.Contains(a.need.Kinds, kind)
+	}
+	if !Folded(a.entity) {
+		return kind == KindCorrection
+	}
+	_, known := knownKinds[kind]
+	return known && !Observation(kind) || onTwoPatients(e)
+}
+
+// onTwoPatients is true of the entries that would be counted twice if they were left out of two merged chains.
+func onTwoPatients(e *event.Entry) bool {
+	return len(e.Entities) > 1 && len((&Record{Entities: e.Entities}).patientKeys()) > 1
+}
+
+// choose marks the entries to keep: those that the state rests on, and then the last lines, as far as there is room.
+func (a *abridger) choose(entries []event.Entry) []bool {
+	wanted := make([]bool, len(entries))
+	for i := range entries {
+		// The first record says how the key is spelt, and which ward a patient who was never placed is in.
+		wanted[i] = i == 0 || a.matters(&entries[i])
+	}
+	if a.need.Kinds == nil && TypeOf(a.entity) == PatientType {
+		a.markReadings(entries, wanted)
+		keepAfterTies(entries, wanted)
+	}
+	keep := make([]bool, len(entries))
+	room := a.room
+	take := func(i int) bool {
+		if weight := entries[i].Weight(); !keep[i] && weight <= room {
+			room -= weight
+			keep[i] = true
+		}
+		return keep[i]
+	}
+	for rank := range rankCount {
+		for i := range slices.Backward(entries) {
+			if wanted[i] && rankOf(&entries[i]) == rank && !take(i) && a.matters(&entries[i]) {
+				a.cut = true
+			}
+		}
+	}
+	for _, large := range []bool{false, true} {
+		for i, lines := len(entries)-1, 0; i >= 0 && lines < a.need.Lines; i-- {
+			if !wanted[i] {
+				lines++
+			}
+			if large || entries[i].Weight() < largeEntry {
+				take(i)
+			}
+		}
+	}
+	return keep
+}
+
+// The order in which records get room, when there is not enough for all that matter.
+const (
+	rankWhoAndWhere = iota
+	rankEssential
+	rankOther
+	rankCount
+)
+
+func rankOf(e *event.Entry) int {
+	switch kind := KindOf(e.Kind); {
+	case kind == KindAllergy || kind == KindTriage || slices.Contains(whereaboutsKinds, kind):
+		return rankWhoAndWhere
+	case slices.Contains(EssentialKinds, kind):
+		return rankEssential
+	}
+	return rankOther
+}
+
+// markReadings marks the first set of vital signs, the latest sets, and the latest readings of each sign.
+func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
+	var records []Record
+	for i := range entries {
+		if e := &entries[i]; e.Body != nil && KindOf(e.Kind) == KindVitals {
+			records = append(slices.Grow(records, len(entries)-i), recordOf(e))
+		}
+	}
+	if len(records) == 0 {
+		return
+	}
+	vitals := make(history, len(records))
+	for i := range records {
+		vitals[i] = &records[i]
+		vitals[i].wrongClock = a.wrong[vitals[i].ID]
+	}
+	marked := map[*event.Entry]bool{vitals[0].entry: true, vitals.last().entry: true}
+	vitals = witness{}.inCareOrder(vitals)
+	markLatest := func(has func(*Record) bool) {
+		for i, found := len(vitals)-1, 0; i >= 0 && found < readingsKept; i-- {
+			if has(vitals[i]) {
+				marked[vitals[i].entry] = true
+				found++
+			}
+		}
+	}
+	markLatest(func(*Record) bool { return true })
+	for _, m := range measures {
+		markLatest(func(r *Record) bool { return m.mayBeIn(r) && m.in(r) != "" })
+	}
+	markSupports(vitals, marked)
+	for i := range entries {
+		wanted[i] = wanted[i] || marked[&entries[i]]
+	}
+}
+
+// markSupports marks the readings that hold the marked ones in their order of care. A reading with a slow clock stays
+// after an earlier one only because its author had seen one between them.
+func markSupports(inOrder history, marked map[*event.Entry]bool) {
+	before := len(inOrder) - 1 // the nearest marked one before the reading that is in hand
+	for i, r := range slices.Backward(inOrder) {
+		for before >= 0 && (before >= i || !marked[inOrder[before].entry]) {
+			before--
+		}
+		if !marked[r.entry] || before < 0 || !(witness{}).precedes(r, inOrder[before]) {
+			continue
+		}
+		for support := i - 1; support > before; support-- {
+			if inOrder[support].before(r) {
+				marked[inOrder[support].entry] = true
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package clinic
+
+import "lifeboat/internal/event"
+
+// OutcomeKinds are the records that an Outcome rests on.
+var OutcomeKinds = append([]string{KindMove, KindDischarge, KindOrder, KindDose}, AmendingKinds...)
+
+// An Outcome is what became of the patients, the orders and the blood on the charts that are folded together.
+type Outcome struct {
+	*Amendments
+	// Patients has, under each key, only who the patient is, where they are, and whether they have left.
+	Patients map[string]Summary
+	Units    map[string]*Unit
+	Orders   []Order // struck ones too, as they were written
+	// CountsFor has the order of each dose that counts against one which it does not name.
+	CountsFor map[event.ID]event.ID
+}
+
+// Outcome folds an entity's chart and those that must be read with it.
+func (s Site) Outcome(entity event.Entity) (Outcome, error) {
+	a, f, err := s.amendments(entity)
+	o := Outcome{Amendments: a}
+	switch {
+	case err != nil:
+	case f != nil:
+		o.addFamily(s, f)
+	case TypeOf(entity) == UnitType:
+		o.Units, err = s.Donation(entity.Key)
+	}
+	return o, err
+}
+
+func (o *Outcome) addFamily(s Site, f *family) {
+	o.CountsFor = map[event.ID]event.ID{}
+	stays := map[*person]Summary{}
+	for _, p := range f.people {
+		stays[p], _ = s.stayOf(*p)
+		for _, r := range p.history {
+			if r.Kind == KindOrder && r.Struck && r.Field("stop") == "" {
+				o.Orders = append(o.Orders, r.Order())
+			}
+		}
+		drugs := p.drugChart()
+		o.Orders = append(o.Orders, drugs.orders...)
+		for _, d := range drugs.doses {
+			if d.Order != d.record.Ref("order") {
+				o.CountsFor[d.ID] = d.Order
+			}
+		}
+	}
+	o.Patients = map[string]Summary{}
+	for _, entity := range f.chains {
+		o.Patients[entity.Key] = stays[f.wearer(entity.Key)].under(entity.Key)
+	}
+}
