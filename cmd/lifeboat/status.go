@@ -137,6 +137,9 @@ func (r statusReport) printHistory(t table) {
 	if r.WaitingForPhones > 0 {
 		t.row("WAITING\tOpen the app on %s.", english.Plural(r.WaitingForPhones, "more phone", ""))
 	}
+	if r.RollCall != nil {
+		printRollCall(t, r.RollCall)
+	}
 	if r.Thin.Warning != "" {
 		t.row("WARNING\t%s", r.Thin.Warning)
 	}
@@ -155,6 +158,15 @@ func (r statusReport) printHistory(t table) {
 	for _, damage := range r.Damage {
 		t.row("damage\t%s", damage)
 	}
+}
+
+func printRollCall(t table, wait *server.RollCallWait) {
+	t.row("WAITING\tThe phones within reach have nothing more. Open the app on %s, which may have newer records.",
+		english.Plural(wait.Phones, "more phone", ""))
+	if len(wait.Among) > 0 {
+		t.row("\tThese were in use last: %s.", strings.Join(wait.Among, ", "))
+	}
+	t.row("\tWithout them, the server goes on at %s.", wait.Until.Format(time.RFC3339))
 }
 
 func (r statusReport) printHolders(t table) {

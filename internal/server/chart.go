@@ -61,8 +61,24 @@ func (s *Server) chartAt(entity event.Entity, site Standing, thin event.Thinner)
 	}
 }
 
-// heardEnough reports whether the roll call has had its chance, and no outbox is awaited.
-func (s *Server) heardEnough() bool { return s.rollCalled && s.term != 0 && !s.unplacedComing() }
+// heardEnough reports whether the roll call has had its chance, and the outboxes that it brought have come.
+func (s *Server) heardEnough() bool {
+	return s.chartGates.complete.passes(s.term, func() bool { return s.rollCalled && !s.unplacedComing() })
+}
+
+// chartGates is whether enough phones have been heard to give charts early, and to give those that are complete.
+type chartGates struct{ early, complete gate }
+
+// A gate stays open for the rest of a term. Phones in pockets go on turning up with outboxes all through a long rebuild,
+// and each would otherwise take every chart away again. Until its outbox is in, such a phone is listed as unheard.
+type gate struct{ openIn event.Term }
+
+func (g *gate) passes(term event.Term, opens func() bool) bool {
+	if term != 0 && g.openIn != term && opens() {
+		g.openIn = term
+	}
+	return term != 0 && g.openIn == term
+}
 
 // narrower returns a function, safe on any goroutine, that corrects by the directory which unnamed positions could be
 // an entity's. A page that the directory lists stays in doubt even if the chart's counts clear it, since it may hold

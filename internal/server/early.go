@@ -77,7 +77,9 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 // heardThoseAwake does not wait for the roll call, which at night takes a whole sync period. An early chart claims
 // nothing of the phones that are unheard.
 func (s *Server) heardThoseAwake() bool {
-	return s.term != 0 && (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.unplacedComing()
+	return s.chartGates.early.passes(s.term, func() bool {
+		return (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.unplacedComing()
+	})
 }
 
 // recentSince is when the recent entries begin, in Unix seconds. It counts back from the last stamp of an earlier term,

@@ -122,6 +122,8 @@ type memory struct {
 	publishing publishing
 	consulting consulting
 	awaiting   awaiting
+	lastShift  lastShift
+	chartGates chartGates
 	large      largeBodies
 }
 
@@ -224,6 +226,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.fill()
 		s.salvage()
 		s.consult()
+		s.findLastShift()
 		s.countCopies()
 		s.spreadIndexes()
 		s.spreadCopies()

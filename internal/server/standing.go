@@ -99,7 +99,7 @@ func (s *Server) gathering() bool {
 		if of == 0 && s.roster.Torn() {
 			return true // the roster may be empty only because it is damaged
 		}
-		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.now.Mono+s.now.Skipped-s.firstOpened > s.cfg.SyncPeriod)
+		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.listened() > s.cfg.SyncPeriod || s.lastShiftHeard())
 	}
 	if s.term == 0 && s.rollCalled {
 		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue

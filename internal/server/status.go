@@ -23,6 +23,8 @@ type Status struct {
 	Damage    []string `json:"damage"`
 	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.
 	WaitingForPhones int `json:"waiting_for_phones"`
+	// RollCall is set while the state is rebuilding only because too few phones have been heard.
+	RollCall *RollCallWait `json:"roll_call,omitempty"`
 	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
 	Pending []string `json:"pending"`
 	// KeyClashes is the idempotency keys that have more than one event.
@@ -71,6 +73,7 @@ func (s *Server) Status() Status {
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
 	st.WaitingForPhones = s.planner.Shortfall()
+	st.RollCall = s.rollCallWait()
 	st.Pending = s.Pending()
 	st.KeyClashes = s.keyClashes()
 	if st.Stamping {

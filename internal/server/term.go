@@ -34,7 +34,7 @@ type terms struct {
 	reopenAt    time.Duration
 	backoff     time.Duration
 	durable     bool // a client has answered the term's welcome, which was sent only after a sync
-	rollCalled  bool // most of the roster has been heard, or has had a sync period to be
+	rollCalled  bool // most of the roster or of the last shift has been heard, or has had a sync period to be
 	void        event.Spans
 	mustReload  bool
 }

@@ -11,6 +11,7 @@
  * @property {number} missing
  * @property {{entries: number, warning?: string}} [thin]
  * @property {number} waiting_for_phones
+ * @property {{phones: number, among: string[], until: string}} [roll_call]
  * @property {number} for_review
  * @property {boolean} stamping
  * @property {string[]} unheard

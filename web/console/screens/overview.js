@@ -81,6 +81,14 @@ function verdict(status) {
       "Any of the site's phones will do. Keep it open on those that are connected. Staff can read and write already.",
     ];
   }
+  if (status.roll_call) {
+    const { phones, among, until } = status.roll_call;
+    const which = among.length > 0 ? `These were in use last: ${some(among, 12)}.` : "Any of the site's phones will do.";
+    return [
+      `Open the app on ${count(phones, "more phone")}`,
+      `They may have newer records. ${which} Without them, the server goes on at ${moment(until)}.`,
+    ];
+  }
   if (outOfTouch(status) && status.state !== "rebuilding" && status.state !== "gaps") {
     return [
       "Out of touch with the phones",
