@@ -47,7 +47,7 @@ def scenario(o: argparse.Namespace) -> dict:
         {"phones": by_day, "start_hour": 7, "hours": 12, "off_shift": "away"},
         {"phones": by_night, "start_hour": 19, "hours": 12, "off_shift": "away"},
     ]
-    lost = [] if o.spare_all else [{"at_s": 1, "do": "phone_lost", "phones": "all", "but_needed": True}]
+    lost = [] if o.spare_all else [{"at_s": 1, "do": "phone_lost", "phones": "all", "but_needed": True, "draw": o.draw}]
     # With shifts, the server dies at 03:00, and the phones of the day shift come back four hours later.
     return {
         "name": f"{o.days:g}d-{o.mb:g}mb-{o.phones}p-scale{o.scale}" + "-shifts" * o.shifts + "-photos" * bool(o.photos) + "-turnover" * o.turnover,
@@ -79,6 +79,7 @@ def main() -> None:
     parser.add_argument("--photos", type=int, default=0, help="of 300 kB, a day")
     parser.add_argument("--shifts", action="store_true", help="two shifts, whose phones are away between them")
     parser.add_argument("--turnover", action="store_true", help="a quarter of the staff are replaced each week")
+    parser.add_argument("--draw", type=int, default=0, help="which set of phones is spared")
     parser.add_argument("--spare-all", action="store_true", help="only the server is lost")
     parser.add_argument("--scale", type=int, default=1, help="a power of two that divides writes, budgets, pages and photos alike")
     print(json.dumps(scenario(parser.parse_args()), indent=2))

@@ -78,6 +78,7 @@ type Step struct {
 	Busiest int      `json:"busiest,omitempty"` // only so many of Phones: those that are sending most just then
 	// ButNeeded spares as many counted phones, drawn at random, as the last server to die said are enough.
 	ButNeeded bool    `json:"but_needed,omitempty"`
+	Draw      uint32  `json:"draw,omitempty"` // another number spares other phones of the same site
 	CopyOf    *Phone  `json:"copy_of,omitempty"`
 	Mode      string  `json:"mode,omitempty"`
 	Amount    float64 `json:"amount,omitempty"`

@@ -86,14 +86,14 @@ func (s *Stage) TryPromise(of *Server) (draws int) {
 }
 
 // drawNeeded draws as many of the counted phones as the last server to die said that it needs.
-func (s *Stage) drawNeeded() ([]*Phone, error) {
+func (s *Stage) drawNeeded(draw uint32) ([]*Phone, error) {
 	word := s.lastToDie
 	if word == nil || word.PhonesNeeded == 0 || word.PhonesNeeded > len(word.phones) {
 		return nil, errors.New("but_needed: no server has died with a promise that so many phones are enough")
 	}
 	var drawn []*Phone
 	var numbers []int
-	for _, i := range rand.New(rand.NewPCG(s.Scenario.Seed, uint64(word.PhonesNeeded))).Perm(len(word.phones))[:word.PhonesNeeded] {
+	for _, i := range rand.New(rand.NewPCG(s.Scenario.Seed, uint64(draw)<<32+uint64(word.PhonesNeeded))).Perm(len(word.phones))[:word.PhonesNeeded] {
 		drawn = append(drawn, s.Phones[word.phones[i].Phone])
 		numbers = append(numbers, word.phones[i].Phone)
 	}

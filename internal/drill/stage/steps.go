@@ -59,7 +59,7 @@ func onPhones(do, undo phoneAction) action {
 	return func(s *Stage, step scenario.Step) (Undo, error) {
 		chosen := slices.DeleteFunc(slices.Clone(s.Phones), func(p *Phone) bool { return !step.Phones.Has(p.N) })
 		if step.ButNeeded {
-			spared, err := s.drawNeeded()
+			spared, err := s.drawNeeded(step.Draw)
 			if err != nil {
 				return nil, err
 			}
