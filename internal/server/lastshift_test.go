@@ -63,7 +63,7 @@ func TestALatePhonesOutboxTakesNoChartAway(t *testing.T) {
 	s := longMission(t)
 	s.connect(s.phones[0])
 	s.run(10 * time.Second)
-	if must(s.server.EarlyChart(longStay)()).Early == nil {
+	if must(s.server.EarlyChart(longStay, nil)()).Early == nil {
 		t.Fatal("the chart was not given")
 	}
 	late := s.phones[1]
@@ -76,7 +76,7 @@ func TestALatePhonesOutboxTakesNoChartAway(t *testing.T) {
 	}
 	s.connect(late)
 	s.run(200 * time.Millisecond)
-	chart := must(s.server.EarlyChart(longStay)())
+	chart := must(s.server.EarlyChart(longStay, nil)())
 	if chart.Early == nil || !slices.Contains(chart.Standing.Unheard, "phone-1") {
 		t.Fatalf("while its outbox is coming, the chart has %+v and %+v", chart.Early, chart.Standing)
 	}

@@ -83,7 +83,8 @@ function verdict(status) {
   }
   if (status.roll_call) {
     const { phones, among, until } = status.roll_call;
-    const which = among.length > 0 ? `These were in use last: ${some(among, 12)}.` : "Any of the site's phones will do.";
+    const which =
+      among.length > 0 ? `These were in use last: ${some(among, 12)}.` : "Any of the site's phones will do.";
     return [
       `Open the app on ${count(phones, "more phone")}`,
       `They may have newer records. ${which} Without them, the server goes on at ${moment(until)}.`,
