@@ -125,12 +125,11 @@ type task struct {
 	fresh, items []stock.Item
 	mayGather    bool
 
-	assembly  *run.Assembly
-	slice     sliceState
-	missingBy map[event.PhoneID]int
-	draft     *draft // nil if the job has failed, or has only gathered slices
-	gathered  bool   // the assembly is not in any sheet
-	faults    []Fault
+	assembly *run.Assembly
+	slice    sliceState
+	draft    *draft // nil if the job has failed, or has only gathered slices
+	gathered bool   // the assembly is not in any sheet
+	faults   []Fault
 }
 
 func (l *Ledger) job(page event.Span) Job {
@@ -168,7 +167,6 @@ func (l *Ledger) finish(w *work, t *task) {
 			l.gathered = append(l.gathered, page)
 		}
 		w.gathering.slice = t.slice
-		w.gathering.missingBy = t.missingBy
 		return
 	}
 	w.gathering = nil

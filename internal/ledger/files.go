@@ -33,6 +33,7 @@ func (f *files) writeBase(w *workspace, m *merger, items []stock.Item, slice sli
 	w.Lacking = slice.lacking
 	err := f.shelf.Put(name, w.write)
 	d := w.baseDraft(name, m.page, items, &f.charts)
+	d.sheet.slice = slice
 	if err != nil {
 		d.sheet.base = nil
 		d.sheet.refused = true

@@ -21,9 +21,7 @@ const (
 type gathering struct {
 	assembly *run.Assembly // only the page's running job may touch it
 	since    time.Duration
-	// These two are as the last job left them.
-	slice     sliceState
-	missingBy map[event.PhoneID]int
+	slice    sliceState // as the last job left it
 }
 
 // ExpectSlices says whether more slices may be on their way. While none are, sheets take in each one at once.
@@ -51,21 +49,21 @@ func (l *Ledger) mayGather(w *work) bool {
 
 // Lacking is, for the seal of the last slice decoded in a page, the chains that miss a body.
 func (l *Ledger) Lacking(page event.Span) (seal uint64, chains []byte) {
-	var state sliceState
-	if w := l.backlog[page]; w != nil && w.gathering != nil {
-		state = w.gathering.slice
-	} else if s := l.sheets[page]; s != nil {
-		state = s.slice
-	}
+	state := l.sliceState(page)
 	return state.seal, state.lacking
 }
 
-// MissingBy is how many of each author's bodies a page lacks, while its slices are being gathered.
-func (l *Ledger) MissingBy(page event.Span) map[event.PhoneID]int {
+// Shortage is the bodies that a page missed after its last slice. It is nil if none has been decoded since the start.
+func (l *Ledger) Shortage(page event.Span) *run.Shortage { return l.sliceState(page).shortage }
+
+func (l *Ledger) sliceState(page event.Span) sliceState {
 	if w := l.backlog[page]; w != nil && w.gathering != nil {
-		return w.gathering.missingBy
+		return w.gathering.slice
 	}
-	return nil
+	if s := l.sheets[page]; s != nil {
+		return s.slice
+	}
+	return sliceState{}
 }
 
 // assemble adds to the task's assembly the fresh slices that are under one seal, and leaves the other items.
@@ -78,8 +76,7 @@ func (t *task) assemble(st *stock.Stock) (others []stock.Item) {
 		}
 	}
 	if t.assembly != nil {
-		t.slice = sliceState{t.assembly.Seal(), t.assembly.Lacking()}
-		t.missingBy = t.assembly.MissingBy()
+		t.slice = sliceState{seal: t.assembly.Seal(), lacking: t.assembly.Lacking(), shortage: t.assembly.Shortage()}
 	}
 	return others
 }

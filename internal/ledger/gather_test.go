@@ -45,7 +45,7 @@ func TestAPagesSlicesMakeOneSheetBetweenThem(t *testing.T) {
 			t.Fatalf("before slice %d there are %d files, and absorbing is %v", author, files, f.Absorbing(page))
 		}
 		f.take(cut(author + 1))
-		if missing := f.MissingBy(page); len(missing) != int(8-author) || missing[author+1] > 0 {
+		if missing := f.Shortage(page).ByAuthor; len(missing) != int(8-author) || missing[author+1] > 0 {
 			t.Fatalf("after slice %d, the missing bodies are by %v", author, missing)
 		}
 		_, lacking := f.Lacking(page)

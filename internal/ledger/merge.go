@@ -62,7 +62,7 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 	old := &t.old
 	m := newMerger(old.page)
 	m.room = &w.room
-	if len(old.known) > 0 && (old.base == nil || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
+	if len(old.known) > 0 && !t.assemblyReplacesOld() && (old.base == nil || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
 		}
@@ -84,6 +84,11 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 		return
 	}
 	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
+}
+
+// assemblyReplacesOld reports whether the old sheet is only the index that the assembly has decoded too.
+func (t *task) assemblyReplacesOld() bool {
+	return t.assembly != nil && t.old.heldCount == 0 && t.old.base != nil && t.old.base.source == t.assembly.Seal()
 }
 
 // itemsRead is the items that the new sheet stands for. A reopened ledger believes a sheet's name, and may never hear

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/order"
+	"lifeboat/internal/run"
 	"lifeboat/internal/stock"
 )
 
@@ -51,8 +52,9 @@ type group struct {
 
 // A sliceState is the seal of the last slice absorbed in a page, and its chains that miss a body.
 type sliceState struct {
-	seal    uint64
-	lacking []byte
+	seal     uint64
+	lacking  []byte
+	shortage *run.Shortage // it is not kept on the shelf
 }
 
 // An author is one boot's stamps in a page.
@@ -86,7 +88,7 @@ type draft struct {
 func (s *summary) sheet(page event.Span, items []stock.Item) *sheet {
 	return &sheet{
 		page: page, known: s.Known, essential: s.Essential, held: slices.Clone(s.Held), heldCount: s.Held.Len(),
-		fingerprint: s.Fingerprint, slice: sliceState{s.SliceSeal, s.Lacking}, items: items,
+		fingerprint: s.Fingerprint, slice: sliceState{seal: s.SliceSeal, lacking: s.Lacking}, items: items,
 	}
 }
 

@@ -22,7 +22,7 @@ func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 		if err != nil {
 			continue
 		}
-		answer.Runs = append(answer.Runs, trim(r, m))
+		answer.Runs = append(answer.Runs, p.trim(r, m))
 		if given[it.Key], size = true, size+it.Size; m.Level != run.Sliced {
 			need = need.Minus(event.Spans{it.Span}) // the large bodies that a page leaves out are asked for last
 		}
@@ -71,13 +71,18 @@ func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool
 }
 
 // trim leaves out of a page what the server has, or has not asked for yet.
-func trim(r run.Run, m *wire.Ask) run.Run {
+func (p *Phone) trim(r run.Run, m *wire.Ask) run.Run {
 	want := m.Level
 	if !r.Parts().Has(run.Paged) {
 		return r
 	}
 	if want == run.Sliced {
 		want |= run.Index | run.Heads | run.Authors
+	}
+	if m.Portion {
+		if portion, err := r.Portion(p.outbox.next.Phone); err == nil {
+			r = portion
+		}
 	}
 	if r.Seal.ID() != m.Seal {
 		return r.Only(want)

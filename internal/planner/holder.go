@@ -26,6 +26,7 @@ type Holder struct {
 	failed      map[run.Parts]event.Spans
 	failedCoded [share.LayerCount]event.Spans
 	drained     event.Spans // its slices of these have been fetched
+	portioned   event.Spans // and its portions of these
 }
 
 // Retry forgets what the holder failed to deliver, and if asked, which of its slices were fetched.
@@ -34,6 +35,7 @@ func (h *Holder) Retry(slicesToo bool) {
 	clear(h.failedCoded[:])
 	if slicesToo {
 		h.drained = nil
+		h.portioned = nil
 	}
 }
 
@@ -82,6 +84,8 @@ func (h *Holder) finished(piece Piece, outcome Outcome) {
 			h.failed = map[run.Parts]event.Spans{}
 		}
 		h.failed[piece.Level] = h.failed[piece.Level].Union(piece.Spans)
+	case outcome == Delivered && piece.Portion:
+		h.portioned = h.portioned.Union(piece.Spans)
 	case outcome == Delivered && piece.Level == run.Sliced:
 		h.drained = h.drained.Union(piece.Spans)
 	}

@@ -6,8 +6,8 @@
 //
 // Its invariants:
 //  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
-//     The exception is its later slices, which seldom overlap (slices.go).
-//  2. A slow phone is asked only for what no fast one has.
+//     The exception is its portions and its later slices, which seldom overlap (slices.go).
+//  2. A slow phone is asked only for what no fast one has, or for a few bodies that it wrote itself.
 //  3. A holder that has failed to deliver something is not asked for it again on that connection, so a rebuild ends
 //     whatever a phone claims to have.
 //
@@ -30,8 +30,8 @@ type Library interface {
 	Has(page event.Span, level run.Parts) event.Spans
 	// Absorbing reports whether what was last fetched for the page is still being taken in.
 	Absorbing(page event.Span) bool
-	// MissingBy is how many of each author's bodies a page lacks, if it is coming in slices and that is known.
-	MissingBy(page event.Span) map[event.PhoneID]int
+	// Shortage is the bodies that a page lacks. It is nil until one of its slices has been taken in.
+	Shortage(page event.Span) *run.Shortage
 	// Stamped is the time of the page's last entry, in Unix seconds, if the page is of an earlier term and that is known.
 	Stamped(page event.Span) (int64, bool)
 	// Awaited is the level at which a chart that someone has opened needs the page, or zero.
@@ -57,13 +57,14 @@ type Links interface {
 
 // A Piece is one request to one holder, within one page.
 type Piece struct {
-	Holder *Holder
-	Stage  Stage
-	Spans  event.Spans
-	Level  run.Parts // of plain runs; zero if symbols are asked for
-	Layer  share.Layer
-	Count  int // of the holder's first symbols
-	fresh  int // how many of those have not come before
+	Holder  *Holder
+	Stage   Stage
+	Spans   event.Spans
+	Level   run.Parts // of plain runs; zero if symbols are asked for
+	Portion bool      // of a slice, only the holder's portion is asked for
+	Layer   share.Layer
+	Count   int // of the holder's first symbols
+	fresh   int // how many of those have not come before
 }
 
 // Page is the page that the piece is of.

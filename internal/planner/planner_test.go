@@ -18,11 +18,11 @@ func positions(from, to uint32) event.Spans { return event.Spans{{Term: term, Fr
 // A shelf is a library whose symbols decode as soon as there are enough.
 type shelf struct {
 	stock.Holdings
-	missingBy map[event.PhoneID]int
-	taken     map[taking]int
-	times     map[uint32]int64 // of pages, by their first position
-	awaited   map[uint32]run.Parts
-	spared    event.Spans
+	shortage *run.Shortage
+	taken    map[taking]int
+	times    map[uint32]int64 // of pages, by their first position
+	awaited  map[uint32]run.Parts
+	spared   event.Spans
 }
 
 type taking struct {
@@ -37,7 +37,7 @@ func (l *shelf) Has(page event.Span, level run.Parts) event.Spans {
 
 func (*shelf) Absorbing(event.Span) bool { return false }
 
-func (l *shelf) MissingBy(event.Span) map[event.PhoneID]int { return l.missingBy }
+func (l *shelf) Shortage(event.Span) *run.Shortage { return l.shortage }
 
 func (l *shelf) Stamped(page event.Span) (int64, bool) { return l.times[page.From], l.times != nil }
 

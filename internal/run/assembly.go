@@ -15,6 +15,7 @@ type Assembly struct {
 
 	seal       uint64
 	chains     *chains
+	portions   division
 	held       []bool // for each entry, whether its body is here or with the caller
 	lacking    ChainSet
 	essentials bool // that part has been decoded
@@ -22,11 +23,11 @@ type Assembly struct {
 
 // Assemble starts on the page of a verified run, some of whose bodies the caller holds already. It adds no slice.
 func (r *Run) Assemble(held event.Spans) (*Assembly, error) {
-	entries, err := new(r.Only(Index)).Open()
+	c, err := r.indexChains()
 	if err != nil {
 		return nil, err
 	}
-	a := &Assembly{Entries: entries, seal: r.Seal.ID(), chains: chainsOf(entries), held: make([]bool, len(entries))}
+	a := &Assembly{Entries: c.entries, seal: r.Seal.ID(), chains: c, portions: c.divide(), held: make([]bool, len(c.entries))}
 	for _, span := range held.Within(r.Seal.Span()) {
 		for seq := span.From; seq <= span.To; seq++ {
 			a.held[seq-r.Seal.From] = true
@@ -89,21 +90,47 @@ func (a *Assembly) Lacking() ChainSet {
 	return a.lacking
 }
 
-// MissingBy is how many of each author's entries miss their bodies. An author with none is left out.
-func (a *Assembly) MissingBy() map[event.PhoneID]int {
-	missing := map[event.PhoneID]int{}
+// A Shortage is the bodies that a page misses, by the phones that are likely to have them. Neither map has a zero.
+type Shortage struct {
+	// ByAuthor is how many of each author's are missing.
+	ByAuthor map[event.PhoneID]int
+	// Portions is the entries in each portion of which most are missing.
+	Portions map[event.PhoneID]int
+	Total    int
+}
+
+// Shortage counts the bodies that are missing.
+func (a *Assembly) Shortage() *Shortage {
+	s := &Shortage{ByAuthor: map[event.PhoneID]int{}, Portions: map[event.PhoneID]int{}}
 	for i, author := range a.chains.authors {
-		n := 0
-		for _, entry := range a.chains.members[a.chains.entities+i] {
-			if !a.held[entry] {
-				n++
-			}
-		}
-		if n > 0 {
-			missing[author] = n
+		if n := a.missingIn(a.chains.entities + i); n > 0 {
+			s.ByAuthor[author] = n
+			s.Total += n
 		}
 	}
-	return missing
+	for author, portion := range a.portions {
+		var size, missing int
+		for _, chain := range portion {
+			size += len(a.chains.members[chain])
+			missing += a.missingIn(chain)
+		}
+		if 2*missing > size {
+			s.Portions[author] = size
+		}
+	}
+	return s
+}
+
+func (a *Assembly) missingIn(chain int) (n int) {
+	if !a.lacking.has(chain) {
+		return 0
+	}
+	for _, entry := range a.chains.members[chain] {
+		if !a.held[entry] {
+			n++
+		}
+	}
+	return n
 }
 
 // Complete reports whether no body is missing.

@@ -97,6 +97,10 @@ type ChainSet []byte
 
 func (s ChainSet) has(chain int) bool { return chain/8 < len(s) && s[chain/8]>>(chain%8)&1 == 1 }
 
+func (s ChainSet) add(chain int) { s[chain/8] |= 1 << (chain % 8) }
+
+func (s ChainSet) empty() bool { return !s.overlaps(s) }
+
 func (s ChainSet) overlaps(other ChainSet) bool {
 	for i := range min(len(s), len(other)) {
 		if s[i]&other[i] != 0 {
@@ -111,14 +115,14 @@ func (c *chains) pick(test func(chain int) bool) ChainSet {
 	s := make(ChainSet, (len(c.members)+7)/8)
 	for chain := range c.members {
 		if test(chain) {
-			s[chain/8] |= 1 << (chain % 8)
+			s.add(chain)
 		}
 	}
 	return s
 }
 
-// within is the entries of the chains in a set, in order.
-func (c *chains) within(s ChainSet) []*event.Entry {
+// marks says of each entry whether it is in a chain of a set.
+func (c *chains) marks(s ChainSet) []bool {
 	in := make([]bool, len(c.entries))
 	for chain, members := range c.members {
 		if s.has(chain) {
@@ -127,11 +131,28 @@ func (c *chains) within(s ChainSet) []*event.Entry {
 			}
 		}
 	}
-	var entries []*event.Entry
-	for i := range in {
-		if in[i] {
+	return in
+}
+
+// within is the entries of the chains in a set, in order.
+func (c *chains) within(s ChainSet) (entries []*event.Entry) {
+	for i, in := range c.marks(s) {
+		if in {
 			entries = append(entries, &c.entries[i])
 		}
 	}
 	return entries
+}
+
+// split sorts some of the run's entries by whether they are in a chain of a set.
+func (c *chains) split(entries []*event.Entry, s ChainSet) (inside, outside []*event.Entry) {
+	in := c.marks(s)
+	for _, e := range entries {
+		if in[e.Position.Seq-c.entries[0].Position.Seq] {
+			inside = append(inside, e)
+		} else {
+			outside = append(outside, e)
+		}
+	}
+	return inside, outside
 }

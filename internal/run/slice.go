@@ -7,21 +7,50 @@ import (
 
 	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
+	"lifeboat/internal/pack"
 )
 
 // A Slice is the bodies of some whole chains of a page. A phone cuts it without asking, and the page's
 // sealed heads prove it.
 type Slice struct {
-	_      struct{} `cbor:",toarray"`
 	Chains ChainSet
-	Bodies []byte
+	Bodies []byte // of the entries that are not in Portion
+	// Portion, if it is set, is some of the chains, coded apart so that they can be sent as they are. It has no
+	// portion of its own.
+	Portion *Slice
+}
+
+// MarshalCBOR gives an array of the chains and the bodies, and then of the portion's, if there is one.
+func (s *Slice) MarshalCBOR() ([]byte, error) {
+	fields := [][]byte{s.Chains, s.Bodies}
+	if s.Portion != nil {
+		fields = append(fields, s.Portion.Chains, s.Portion.Bodies)
+	}
+	return pack.Encode(fields), nil
+}
+
+// UnmarshalCBOR undoes MarshalCBOR.
+func (s *Slice) UnmarshalCBOR(data []byte) error {
+	var fields [][]byte
+	if err := pack.Decode(data, &fields); err != nil {
+		return err
+	}
+	if len(fields) != 2 && len(fields) != 4 {
+		return event.ErrMalformed
+	}
+	*s = Slice{Chains: fields[0], Bodies: fields[1]}
+	if len(fields) == 4 {
+		s.Portion = &Slice{Chains: fields[2], Bodies: fields[3]}
+	}
+	return nil
 }
 
 // An Unfolded is a whole page that has been decoded, and is ready to be cut. Nothing changes it.
 type Unfolded struct {
-	Entries []event.Entry
-	run     Run // with its heads
-	chains  *chains
+	Entries  []event.Entry
+	run      Run // with its heads
+	chains   *chains
+	portions division
 }
 
 // Unfold decodes a whole page, and checks its chains against the seal.
@@ -31,19 +60,28 @@ func (r Run) Unfold() (*Unfolded, error) {
 		return nil, err
 	}
 	u := &Unfolded{Entries: entries, chains: chainsOf(entries).omit(r.omitted())}
+	u.portions = u.chains.divide()
 	u.run, err = r.withHeads(u.chains)
 	return u, err
 }
 
-// Cut keeps only some entities' charts and one author's writes.
+// Cut keeps only some entities' charts and one author's writes. It codes that author's portion apart.
 func (u *Unfolded) Cut(keep func(event.Entity) bool, author event.PhoneID) Run {
 	c := u.chains
-	return u.run.sliceTo(c, c.pick(func(chain int) bool {
+	set := c.pick(func(chain int) bool {
 		if chain < c.entities {
 			return keep(c.names[chain])
 		}
 		return c.authors[chain-c.entities] == author
-	}))
+	})
+	portion := c.portionOf(u.portions[author], set)
+	if portion.empty() {
+		return u.run.sliceTo(c, set)
+	}
+	_, others := c.split(c.within(set), portion)
+	r := u.run.Only(Index | Heads | Authors)
+	r.Slice = &Slice{Chains: set, Bodies: c.omitted.encode(others, &r.Seal, codec.Best), Portion: r.slice(c, portion)}
+	return r
 }
 
 // Narrow drops the chains of a slice that can be of no use to a server that lacks only the given ones.
@@ -55,12 +93,11 @@ func (r Run) Narrow(lacking ChainSet) (Run, error) {
 	if !r.Slice.Chains.overlaps(lacking) {
 		return r.Only(Index), nil
 	}
-	entries, err := new(r.Only(Index)).Open()
+	c, err := r.indexChains()
 	if err != nil {
 		return r, err
 	}
-	c := chainsOf(entries)
-	has := make([]bool, len(entries)) // the server has an entry if it has any whole chain that the entry is in
+	has := make([]bool, len(c.entries)) // the server has an entry if it has any whole chain that the entry is in
 	for chain, members := range c.members {
 		for _, i := range members {
 			has[i] = has[i] || !lacking.has(chain)
@@ -84,14 +121,24 @@ func (r Run) Narrow(lacking ChainSet) (Run, error) {
 	return r.sliceTo(c, set), nil
 }
 
+// indexChains decodes the run's index alone.
+func (r *Run) indexChains() (*chains, error) {
+	entries, err := new(r.Only(Index)).Open()
+	return chainsOf(entries), err
+}
+
 func (r Run) sliceTo(c *chains, set ChainSet) Run {
-	entries := c.within(set)
-	if len(entries) == 0 {
+	if set.empty() {
 		return r.Only(Index)
 	}
 	r = r.Only(Index | Heads | Authors)
-	r.Slice = &Slice{Chains: set, Bodies: c.omitted.encode(entries, &r.Seal, codec.Best)}
+	r.Slice = r.slice(c, set)
 	return r
+}
+
+// slice codes the bodies of some chains.
+func (r *Run) slice(c *chains, set ChainSet) *Slice {
+	return &Slice{Chains: set, Bodies: c.omitted.encode(c.within(set), &r.Seal, codec.Best)}
 }
 
 // decodeSlice sets the bodies of the entries that are in the slice, and tells the chains of those that are left out.
@@ -101,7 +148,19 @@ func (r *Run) decodeSlice(c *chains, sliced []*event.Entry) error {
 		return err
 	}
 	c.omit(omitted)
-	return r.Seal.decodeBodies(new(codec.Room), r.Slice.Bodies, slices.Clone(sliced))
+	portion := r.Slice.Portion
+	if portion == nil {
+		return r.Seal.decodeBodies(new(codec.Room), r.Slice.Bodies, slices.Clone(sliced))
+	}
+	// With two lists, the portion could give any body for an entry whose chain is checked by the other's digest.
+	if again, _, _ := r.Seal.splitOmissions(portion.Bodies); !slices.Equal(omitted, again) {
+		return errBadOmissions
+	}
+	inside, others := c.split(sliced, portion.Chains)
+	if err := r.Seal.decodeBodies(new(codec.Room), portion.Bodies, inside); err != nil {
+		return err
+	}
+	return r.Seal.decodeBodies(new(codec.Room), r.Slice.Bodies, others)
 }
 
 // openSlice sets the bodies of the entries that are in the slice, and checks its chains.

@@ -64,6 +64,8 @@ func (s *Server) bindPages() {
 	if working {
 		presses = max(1, presses-1)
 	}
+	// Phones lack the newest pages, and mostly have the older ones in some form.
+	slices.SortStableFunc(s.unbound, func(a, b event.Span) int { return cmp.Compare(b.Term, a.Term) })
 	s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool {
 		if (working || !s.durable) && page.Term != s.term || s.ledger.Absorbing(page) || slices.Contains(s.inPress, page) {
 			return false
@@ -72,7 +74,9 @@ func (s *Server) bindPages() {
 			return true
 		}
 		stretches := s.loose(page)
-		if len(stretches) > 0 && len(s.inPress) >= presses {
+		// The backlog's copies have to be compressed too, and it is the backlog that is exposed.
+		crowding := page.Term != s.term && len(s.backlog) > 0 && len(s.inPress) >= max(1, s.cfg.Workers-1)
+		if len(stretches) > 0 && (len(s.inPress) >= presses || crowding) {
 			return false
 		}
 		if len(stretches) > 0 {

@@ -184,14 +184,14 @@ func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
 		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: u.proofs})
 		return airtime
 	}
-	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart}
+	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart, Portion: piece.Portion}
 	for _, it := range s.stock.InPage(page) {
 		if it.Parts.Has(run.Paged) && piece.Spans.Overlaps(it.Span) && !it.Parts.Has(run.Whole) && (ask.Seal == 0 || it.Seal == ask.Seal) {
 			ask.Seal = it.Seal
 			ask.Have |= it.Parts
 		}
 	}
-	if seal, lacking := s.ledger.Lacking(page); piece.Level == run.Sliced && seal == ask.Seal {
+	if seal, lacking := s.ledger.Lacking(page); piece.Level == run.Sliced && !piece.Portion && seal == ask.Seal {
 		ask.Lacking = lacking
 	}
 	s.sendNow(c, ask)

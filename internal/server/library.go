@@ -13,7 +13,7 @@ type library struct{ s *Server }
 
 func (l library) Absorbing(page event.Span) bool { return l.s.ledger.Decoding(page) }
 
-func (l library) MissingBy(page event.Span) map[event.PhoneID]int { return l.s.ledger.MissingBy(page) }
+func (l library) Shortage(page event.Span) *run.Shortage { return l.s.ledger.Shortage(page) }
 
 // Has leaves the bodies that a page holds apart to a level of their own.
 func (l library) Has(page event.Span, level run.Parts) event.Spans {

@@ -39,3 +39,36 @@ func TestManyPhonesCutSlicesAtOnce(t *testing.T) {
 		t.Fatalf("%d slices were asked of %d phones that had answered none", len(cutting), phones)
 	}
 }
+
+// slicedSite is a site whose phones keep only the charts that they have written to, in twenty pages.
+func slicedSite(t *testing.T, phones int) *site {
+	s := newSite(t, server.Config{PageSize: 64, NoCustody: true}, slices.Repeat([]phone.Config{{Scope: phone.Touched}}, phones)...)
+	for range 20 {
+		s.write(64)
+		s.run(100 * time.Millisecond)
+		s.syncAll()
+	}
+	return s
+}
+
+func TestNoPhoneCutsASliceWhileEveryAuthorIsThere(t *testing.T) {
+	for _, absent := range []int{0, 3} {
+		s := slicedSite(t, 12)
+		want := s.history()
+		var portions, cuts int
+		s.passes = func(m wire.Message) bool {
+			if ask, ok := m.(*wire.Ask); ok && ask.Portion {
+				portions++
+			} else if ok && ask.Level == run.Sliced {
+				cuts++
+			}
+			return true
+		}
+		s.replace()
+		s.connect(s.phones[absent:]...)
+		s.run(5 * time.Second)
+		if !slices.Equal(s.history(), want) || portions == 0 || (cuts > 0) != (absent > 0) {
+			t.Errorf("with %d absent, %d portions and %d cuts gave %d of %d events", absent, portions, cuts, len(s.history()), len(want))
+		}
+	}
+}

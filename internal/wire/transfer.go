@@ -27,6 +27,8 @@ type Ask struct {
 	Have run.Parts
 	// Lacking is, for slices of the run with that seal, the chains that the server lacks.
 	Lacking run.ChainSet
+	// Portion asks for no more of each slice than the holder's portion.
+	Portion bool
 }
 
 // AskSymbols starts a transfer of a phone's shares of one layer. The answer is a Symbols message.
