@@ -18,6 +18,9 @@ import (
 // asOfGrace is how long a phone's last word may have spent on its way. A phone gives up on a link in about that time.
 const asOfGrace = 8 * time.Second
 
+// staleAfter is how long three phones may be silent before a server must say that its word is stale.
+const staleAfter = 10 * time.Second
+
 // A claimKey changes when a server's word is worth checking again.
 type claimKey struct {
 	version uint64
@@ -25,6 +28,7 @@ type claimKey struct {
 	unheard int
 	except  int
 	since   time.Duration
+	current time.Duration // roughly the present, unless it is stale
 }
 
 // claim is what a server owes if it says that nothing is missing: all that the phones it has heard have held since
@@ -82,7 +86,10 @@ func (l *leader) checkStanding() error {
 		return err
 	}
 	claim := l.claim(standing)
-	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second)}
+	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second), 0}
+	if !standing.Stale {
+		key.current = l.world.now.Truncate(asOfGrace)
+	}
 	if key == l.checked {
 		return nil
 	}
@@ -99,10 +106,20 @@ func (l *leader) checkStanding() error {
 	if err != nil || standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
 		return err
 	}
-	if err := l.world.record.Includes(history, claim); err != nil {
+	if err := cmp.Or(l.world.record.Includes(history, claim), l.checkCurrent(standing, history)); err != nil {
 		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
 	}
 	return nil
+}
+
+// checkCurrent holds a whole that is not called stale to the present, since its readers are not shown its time.
+// A write that is safe on another server has taken three phones from this one, which must have missed them by now.
+func (l *leader) checkCurrent(standing server.Standing, history []event.Entry) error {
+	w := l.world
+	if standing.State != server.Whole || standing.Stale || len(standing.Except) > 0 || w.harmed || w.onWord {
+		return nil
+	}
+	return w.record.HasWhatWasSafe(history, w.now-staleAfter-asOfGrace)
 }
 
 // checkChart checks that a chart is in order, and either lists all that it lacks or says that it cannot.

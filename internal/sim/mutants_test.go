@@ -62,6 +62,9 @@ var mutants = []struct {
 	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{
 		{"server/clones.go", "case slices.Contains(boots, h.lastBoot()):", "case slices.Contains(boots, h.lastBoot()) || !slices.Contains(h.boots, present):"},
 	}},
+	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"server/rollcall.go", "if len(awaited) > 0 {", "if false {"}}},
+	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"server/standing.go", "time.UnixMilli(roll.asOf)", "time.UnixMilli(s.present())"}}},
+	{"a claim does not go stale", check.ErrHidden, []edit{{"server/rollcall.go", "roll.stale = silent > 0 &&", "roll.stale = silent < 0 &&"}}},
 	{"5 a second stamp counts", check.ErrTwice, []edit{
 		{"order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},
 	}},
@@ -121,6 +124,12 @@ var mutants = []struct {
 	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"server/apart.go", "return set.Minus(apart)", "return set"}}},
 	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
 	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"server/library.go", "need = need.Intersect(l.s.large.coded)", "need = nil"}}},
+	{"a phone does not find its forged copy", check.ErrLost, []edit{{"phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
+	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"server/retire.go", "s.onlyNames(h)))) == 0", "s.onlyNames(h)))) >= 0"}}},
+	{"a leaver's copies count", check.ErrLost, []edit{{"server/holder.go", " && !h.Retiring", ""}}},
+	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"phone/excluded.go", "	p.syncAfter = 0 //", "	p.stock.DeleteWithheld(p.excluded().Marks)\n	p.syncAfter = 0 //"}}},
+	{"a phone believes any server", check.ErrStranger, []edit{{"phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},
+	{"a server believes any phone", check.ErrStranger, []edit{{"server/handshake.go", "return key.Signed(", "return true || key.Signed("}}},
 	{"a seal is not checked", check.ErrStranger, []edit{
 		{"run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
 	}},

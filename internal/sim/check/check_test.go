@@ -139,8 +139,9 @@ var plants = map[string]struct {
 		s.stampAgain(2)
 		return s.Includes(s.pick(0, 1, 3), claim)
 	}},
-	"the last holders are lost":        {check.ErrLost, func(s *site) error { return s.Survives(s.disks[3:]) }},
-	"a roomy phone drops a third copy": {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},
+	"a write that has long been safe is absent": {check.ErrLost, func(s *site) error { return s.HasWhatWasSafe(s.pick(0, 1, 3), time.Second) }},
+	"the last holders are lost":                 {check.ErrLost, func(s *site) error { return s.Survives(s.disks[3:]) }},
+	"a roomy phone drops a third copy":          {check.ErrLost, func(s *site) error { s.disks[2].Drop("page"); return nil }},
 	"a third copy is released": {check.ErrLost, func(s *site) error {
 		s.disks[2].Prunes = true
 		s.disks[2].Released(nil, event.Spans{{Term: term, From: 1, To: 4}})

@@ -30,3 +30,17 @@ func (r *Record) AfterWhatWasSafe(overlap Overlap) error {
 }
 
 func (w *write) firstStamp() event.Position { return slices.MinFunc(w.stamps, event.Position.Compare) }
+
+// HasWhatWasSafe checks that a history has every write that any server called safe before some time.
+func (r *Record) HasWhatWasSafe(history []event.Entry, before time.Duration) error {
+	present := map[event.ID]bool{}
+	for i := range history {
+		present[history[i].ID] = true
+	}
+	for _, w := range r.order {
+		if w.state == event.Safe && w.safe < before && !present[w.ID] {
+			return finding(ErrLost, "%s is absent, and has been safe since %s", w, w.safe.Round(time.Millisecond))
+		}
+	}
+	return nil
+}
