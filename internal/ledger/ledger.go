@@ -129,6 +129,7 @@ func (l *Ledger) Tick(now time.Duration) {
 	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
 	l.endGatherings()
 	for _, page := range l.files.takeDamaged() {
+		l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == page }) // it may have failed
 		l.schedule(page)
 	}
 }

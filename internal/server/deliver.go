@@ -143,6 +143,9 @@ func (s *Server) built(c *session, which int, p parcel, data []byte, err error) 
 		s.discard(*damaged.item, damaged.error)
 	}
 	if err != nil {
+		// A source remembers its failure, and one that is kept would end every connection that needs it.
+		clear(s.witnessed)
+		clear(s.sections)
 		s.drop(c)
 		return
 	}

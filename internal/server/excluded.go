@@ -171,7 +171,7 @@ func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
 				s.coded.add(phone, sh, sh.Proved(phone, roster.EverSealed{Roster: s.roster}))
 			}
 		}
-		return s.coded.decoder(page, s.void)
+		return s.coded.decoder(page)
 	}
 	return func() []run.Run { return runs }
 }
@@ -196,11 +196,15 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	carried := stock.ItemOf(r).Carries()
-	valid := carried.Minus(s.void)
-	valid = slices.DeleteFunc(valid, func(span event.Span) bool {
+	var bodies event.Spans
+	for i := range entries {
+		if entries[i].Body != nil {
+			bodies = bodies.Extend(entries[i].Position.Span())
+		}
+	}
+	valid := slices.DeleteFunc(bodies.Minus(s.void), func(span event.Span) bool {
 		_, sealedInTime := s.roster.Sealer(r.Seal.Signer(), span)
-		return !sealedInTime || !r.Parts().Has(run.Whole) || span.Term > s.term
+		return !sealedInTime || span.Term > s.term
 	})
 	for _, span := range valid.Minus(s.ledger.Held(valid)) {
 		for _, sealed := range s.signer().SealAll(ledger.Between(entries, span), run.Whole, codec.Quick) {
@@ -217,7 +221,7 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 	}
 	s.examined[stock.MarkOf(r)] = ids
 	if r.Parts().Has(run.Whole) {
-		s.coded.noteExamined(carried)
+		s.coded.noteExamined(stock.ItemOf(r).Carries())
 	}
 }
 

@@ -32,16 +32,12 @@ func (x *excludedShares) add(phone event.PhoneID, sh share.Share, proved bool) {
 }
 
 // decoder returns a function, safe on any goroutine, that gives the runs of a page for which enough symbols have come.
-// The caller must verify their seals. A page that is all void gives its essentials even without its other bodies.
-// One with valid entries does not, since those belong in the history, which takes them only whole.
-func (x *excludedShares) decoder(page event.Span, void event.Spans) func() []run.Run {
+// The caller must verify their seals. A page gives its essentials even without its other bodies.
+func (x *excludedShares) decoder(page event.Span) func() []run.Run {
 	symbols := maps.Clone(x.symbols)
 	maps.DeleteFunc(symbols, func(block share.Block, _ share.Gathering) bool { return !page.Covers(block.Span) })
 	return func() (runs []run.Run) {
 		for _, block := range slices.SortedFunc(maps.Keys(symbols), share.Block.Compare) {
-			if block.Layer == share.Essentials && !void.Covers(block.Span) {
-				continue
-			}
 			r, err := symbols[block].Decode()
 			if block.Layer != share.Rest {
 				if err == nil {

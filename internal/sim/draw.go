@@ -28,6 +28,9 @@ func Draw(seed uint64) string {
 		deck = a.deal(shareFaults, 2)
 	} else {
 		a.site(seed)
+		if a.IntN(20) == 0 {
+			a.tornFounding()
+		}
 	}
 	deck = append(deck, a.deal(faults, 3)...)
 	deck = append(deck, slices.Repeat([]func(*author){(*author).outage}, 1+len(deck)/8)...)

@@ -31,6 +31,17 @@ func (a *author) damagedRoster() {
 	a.meetOnly(span(phone, phone), "own")
 }
 
+// tornFounding opens a story. The site is founded in its second term, and the phone that joined then may lose the
+// first term's part of the roster, which has all the others.
+func (a *author) tornFounding() {
+	last := a.phones
+	a.phones++
+	a.say("server_dies A disk=unsynced_lost\nserver_starts A disk=own\nwait 2s\nphone_joins\nwait 2s\nwrite all\nwait 3s")
+	a.say("phone_changes_side %d side=1\nwrite 0\nwait 2s", last)
+	a.lose("phone_roster_rots %d", last)
+	a.meetOnly(span(last, last), "blank")
+}
+
 // restoredWitness enrols a phone while few are awake, and then rolls one of those back to before it.
 func (a *author) restoredWitness() {
 	old, awake := a.phones, a.IntN(min(a.phones, 3))

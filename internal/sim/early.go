@@ -55,10 +55,7 @@ func (l *leader) checkEarly(entity event.Entity) error {
 	claim := l.claim(chart.Standing)
 	claim.Entity = &entity
 	claim.Excused = func(kind string, stamped int64) bool {
-		if kind == essentialKind || chart.Early.Since.IsZero() {
-			return false // with no stated time, wrong clocks excuse nothing
-		}
-		return w.skewed || w.outvoted || stamped < chart.Early.Since.Unix()
+		return kind != essentialKind && !chart.Early.Since.IsZero() && stamped < chart.Early.Since.Unix()
 	}
 	held := slices.DeleteFunc(chart.Entries, func(e event.Entry) bool { return e.Body == nil })
 	if err := w.record.Includes(held, claim); err != nil {
