@@ -11,10 +11,11 @@ const twice = 2 * share.Enough
 // A Tally is how well each page is kept by the phones that have been added to it.
 type Tally struct {
 	pages   Pages
-	seals   []uint64 // the sum of those of all earlier pages
-	steps   []kept   // how each page differs from the one before, so that adding a phone need not visit every page
-	sums    []kept   // nil until they are needed
-	largest counts   // the most symbols that one phone has of any block
+	seals   []uint64                               // the sum of those of all earlier pages
+	steps   []kept                                 // how each page differs from the one before, so that adding a phone need not visit every page
+	sums    []kept                                 // nil until they are needed
+	largest counts                                 // the most symbols that one phone has of any block
+	lengths [len(share.Layers)][share.Half + 1]int // how many holdings have each number of symbols
 	keepers int
 	rooms   map[int64]int // how many phones have each room for shares, where that is known
 }
@@ -81,6 +82,9 @@ func (t *Tally) count(k Keeper, sign int) {
 	t.keepers += sign
 	if k.Room != nil {
 		t.rooms[*k.Room] += sign
+		if t.rooms[*k.Room] == 0 {
+			delete(t.rooms, *k.Room)
+		}
 	}
 	add := func(set event.Spans, each kept) {
 		for from, to := range t.pages.covered(set) {
@@ -103,8 +107,19 @@ func (t *Tally) count(k Keeper, sign int) {
 			each.proved = each.claimed
 		}
 		add(h.Spans, each)
-		t.largest[h.Layer] = max(t.largest[h.Layer], h.Count)
+		t.countLength(h, sign)
 	}
+}
+
+// countLength keeps largest exact as phones come and go.
+func (t *Tally) countLength(h share.Holding, sign int) {
+	lengths := &t.lengths[h.Layer]
+	lengths[h.Count] += sign
+	largest := max(t.largest[h.Layer], h.Count)
+	for largest > 0 && lengths[largest] == 0 {
+		largest--
+	}
+	t.largest[h.Layer] = largest
 }
 
 func (t *Tally) of(page int) *kept {

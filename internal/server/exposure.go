@@ -43,7 +43,7 @@ var ages = []time.Duration{10 * time.Minute, time.Hour, 4 * time.Hour, 24 * time
 // Exposure counts the copies and the symbols on phones.
 func (s *Server) Exposure() Exposure {
 	s.commit()
-	byWard := map[string]event.Spans{}
+	ofWard := map[string][]event.Spans{}
 	var sets, wholes, reachable []event.Spans
 	for _, h := range s.holders {
 		if !s.reliedOn(h) {
@@ -56,7 +56,7 @@ func (s *Server) Exposure() Exposure {
 		}
 		sets = append(sets, s.overApart(whole))
 		wholes = append(wholes, whole)
-		byWard[h.Ward] = byWard[h.Ward].Union(whole)
+		ofWard[h.Ward] = append(ofWard[h.Ward], whole)
 	}
 	copies := custody.LayersOf(wholes, event.SafeCopies)
 	connected := custody.LayersOf(reachable, 1)
@@ -75,10 +75,11 @@ func (s *Server) Exposure() Exposure {
 	x.Large = s.largeRoom(pages)
 	x.Warnings = append(s.promiseWarnings(x.Promise), x.Large.warnings()...)
 	x.RoomUntil = s.roomUntil(x.Room, pages)
-	wards := make(custody.Layers, 2)
-	for _, whole := range byWard {
-		wards.Add(whole)
+	byWard := map[string]event.Spans{}
+	for ward, wholes := range ofWard {
+		byWard[ward] = custody.LayersOf(wholes, 1).Top()
 	}
+	wards := custody.LayersOf(slices.Collect(maps.Values(byWard)), 2)
 	x.Ward = x.Server
 	for _, ward := range slices.Sorted(maps.Keys(byWard)) {
 		elsewhere := func(h *holder) bool { return s.reliedOn(h) && h.Ward != ward }

@@ -32,6 +32,7 @@ type syncRecord struct {
 	covered event.Spans
 	held    event.Spans // all that the server had at the time
 	gaps    event.Spans // what the server lacked, or could not read, at the time
+	earlier int         // how many entries of other terms the server had at the time
 	full    bool        // it left out no plain copies, and the phone keeps every chart of them
 }
 
@@ -43,8 +44,12 @@ func (h *holder) doubtSync(ended *session) {
 }
 
 // filledSinceSync reports whether a phone lacks entries that were missing at its last sync, and have come back since.
-// The server may not have known that those of other terms were missing.
-func (s *Server) filledSinceSync(h *holder) bool {
+// The server may not have known that those of other terms were missing. It is told heldEarlier.
+func (s *Server) filledSinceSync(h *holder, earlier int) bool {
+	// The ledger only gains, so the same number of entries are the same entries.
+	if earlier == h.synced.earlier && len(h.synced.gaps.OfTerm(s.term)) == 0 {
+		return false
+	}
 	missed := h.synced.gaps
 	for _, span := range s.extent.Minus(h.synced.held) {
 		if span.Term != s.term {
@@ -54,16 +59,22 @@ func (s *Server) filledSinceSync(h *holder) bool {
 	return len(missed) > 0 && s.ledger.CountHeld(missed.Minus(h.Holdings.Whole)) > 0
 }
 
+// heldEarlier is how many entries are held of other terms than the open one.
+func (s *Server) heldEarlier() int {
+	return s.ledger.CountHeld(s.extent) - s.ledger.CountHeld(s.extent.OfTerm(s.term))
+}
+
 func (s *Server) promise(tally *custody.Tally) Promise {
 	p := Promise{CountedPhones: []string{}, NeverFreshest: []string{}, SmallestShift: s.shifts.Smallest()}
 	if missing, writtenOff := s.missing(); missing > writtenOff || s.cfg.NoCustody {
 		return p
 	}
 	var phones []custody.Candidate
+	earlier := s.heldEarlier()
 	for _, h := range s.holders {
 		if s.reliedOn(h) {
 			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.overApart(h.synced.covered)}
-			c.NeverFreshest = !h.synced.full || h.synced.term != s.term || s.filledSinceSync(h)
+			c.NeverFreshest = !h.synced.full || h.synced.term != s.term || s.filledSinceSync(h, earlier)
 			phones = append(phones, c)
 		}
 	}

@@ -60,9 +60,9 @@ func (s *Server) planSyncs() {
 	} else if s.now.Mono-s.bound < min(bindPatience, s.cfg.SyncPeriod) {
 		return
 	}
-	catalogue := sync.OnceValues(func() (*custody.Tally, event.Spans) {
+	catalogue := sync.OnceValues(func() (*custody.RunningTally, event.Spans) {
 		pages, loose := s.catalogue()
-		return s.tally(pages, s.reliedOn), loose
+		return s.runningTally(pages), loose
 	})
 	plan := func(c *session) bool {
 		if c.appetite != nil && !c.timing() {
@@ -112,7 +112,7 @@ func (s *Server) catalogue() (pages custody.Pages, loose event.Spans) {
 
 // planSync queues one sync: the plan, the readable pages, the tail, the shares, and the end. In a busy hour it stops
 // after the plan and the shares, and is called again once those have crossed.
-func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
+func (s *Server) planSync(c *session, tally *custody.RunningTally, loose event.Spans) {
 	h, pages := c.holder, tally.Pages()
 	window := s.windowOf(c, pages)
 	if timed := h.timed; timed.appetite == c.appetite {
@@ -126,7 +126,7 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 	if s.reliedOn(h) && !s.cfg.NoCustody {
 		plan = s.planCustody(c, tally)
 	}
-	s.sendPlan(c, plan, tally, window)
+	s.sendPlan(c, plan, tally.Tally, window)
 	if h.mirror == nil && s.rushed(pages) {
 		h.timed = timedSync{appetite: c.appetite, plan: plan}
 		s.timeLink(c, plan, loose)
@@ -138,7 +138,9 @@ func (s *Server) planSync(c *session, tally *custody.Tally, loose event.Spans) {
 func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, window int, loose event.Spans, lean bool) {
 	h := c.holder
 	held := s.ledger.Held(s.extent)
-	c.syncing = &syncRecord{term: s.term, covered: held, held: held, gaps: s.extent.Minus(held), full: !lean && !c.appetite.Scoped}
+	c.syncing = &syncRecord{
+		term: s.term, covered: held, held: held, gaps: s.extent.Minus(held), earlier: s.heldEarlier(), full: !lean && !c.appetite.Scoped,
+	}
 	if lean {
 		window = len(pages)
 	}
@@ -204,10 +206,10 @@ func (s *Server) windowOf(c *session, pages custody.Pages) (first int) {
 }
 
 // planCustody stops counting a released copy or symbol before the phone is told.
-func (s *Server) planCustody(c *session, tally *custody.Tally) custody.Plan {
+func (s *Server) planCustody(c *session, tally *custody.RunningTally) custody.Plan {
 	h := c.holder
-	s.listSeals(c, tally)
-	before := s.keeper(h, tally)
+	s.listSeals(c, tally.Tally)
+	before := s.keeper(h, tally.Tally)
 	plan := tally.Plan(before, custody.Wish{
 		Room: max(0, c.appetite.Room-h.large.bytes), Free: h.free, KeepAll: c.appetite.KeepAll, Lean: h.Slow(), Partial: len(h.otherShares) > 0, Site: s.site(),
 	})
@@ -220,8 +222,7 @@ func (s *Server) planCustody(c *session, tally *custody.Tally) custody.Plan {
 	h.free = plan.Free
 	h.owed = plan.Owed
 	c.released = c.released.Union(plan.Release)
-	tally.Remove(before)
-	tally.Add(s.keeper(h, tally))
+	tally.Set(h.Line, s.keeper(h, tally.Tally))
 	return plan
 }
 

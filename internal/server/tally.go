@@ -28,6 +28,7 @@ type tallying struct {
 	phonesFull     bool           // what room is left is kept for repairs, so new writes are not copied
 	shifts         custody.Shifts
 	coders         *custody.Coders
+	running        *custody.RunningTally // of the phones that were relied on when it was last used
 }
 
 // sharesHeld is what the server knows of one phone's shares.
@@ -112,7 +113,11 @@ func (s *Server) settledTest() func(stock.Item) bool {
 }
 
 func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
-	k := custody.Keeper{Duty: s.overApart(h.duty), Whole: s.overApart(h.Holdings.Whole.Minus(h.unconfirmed)), Present: s.onShift(h)}
+	whole := h.Holdings.Whole
+	if len(h.unconfirmed) > 0 {
+		whole = whole.Minus(h.unconfirmed)
+	}
+	k := custody.Keeper{Duty: s.overApart(h.duty), Whole: s.overApart(whole), Present: s.onShift(h)}
 	if h.keepsAll {
 		k.Room = new(int64)
 	} else if h.room != 0 {
@@ -136,10 +141,24 @@ func (s *Server) tally(pages custody.Pages, counts func(*holder) bool) *custody.
 	return tally
 }
 
+// runningTally is a tally of the phones that are relied on. It is right until the next call.
+func (s *Server) runningTally(pages custody.Pages) *custody.RunningTally {
+	s.running = s.running.Over(pages)
+	absentBefore := s.absentBefore()
+	for _, h := range s.holders {
+		if !s.cfg.NoCustody && h.keeps() && h.contact > absentBefore {
+			s.running.Set(h.Line, s.keeper(h, s.running.Tally))
+		} else if h.mirror == nil {
+			s.running.Drop(h.Line)
+		}
+	}
+	return s.running
+}
+
 // tendShares is the shares' part in a census.
 func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	pages, _ := s.catalogue()
-	tally := s.tally(pages, s.reliedOn)
+	tally := s.runningTally(pages).Tally
 	album := s.album(s.reliedOn)
 	s.thick = s.lessApart(tally.Thick()).Union(album.Thick())
 	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
@@ -152,6 +171,7 @@ func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	}
 	heard, _ := s.answered(s.onShift)
 	s.shifts.Note(s.listened(), heard)
+	s.coders.Tend(s.now.Mono, heard)
 	return tally, album
 }
 
@@ -161,7 +181,7 @@ func (s *Server) safeInShares(set event.Spans) event.Spans {
 		return nil
 	}
 	pages, _ := s.catalogue()
-	s.thick = s.lessApart(s.tally(pages, s.reliedOn).Thick()).Union(s.album(s.reliedOn).Thick())
+	s.thick = s.lessApart(s.runningTally(pages).Thick()).Union(s.album(s.reliedOn).Thick())
 	return set.Intersect(s.thick)
 }
 
