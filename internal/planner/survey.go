@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
 	"lifeboat/internal/run"
 	"lifeboat/internal/share"
@@ -57,16 +58,30 @@ type supply struct {
 	coded     event.Spans // some have symbols of these
 }
 
-func supplyOf(ready []*Holder) (s supply) {
+func supplyOf(ready []*Holder) supply {
+	var all, fast []stock.Holdings
+	var wholes, coded []event.Spans
 	for _, h := range ready {
-		s.twice = s.twice.Union(s.any.Whole.Intersect(h.Holdings.Whole))
-		s.any = s.any.Union(h.Holdings)
-		s.coded = s.coded.Union(h.Shares.Spans())
+		all = append(all, h.Holdings)
 		if !h.Slow() {
-			s.fast = s.fast.Union(h.Holdings)
+			fast = append(fast, h.Holdings)
 		}
+		wholes = append(wholes, h.Holdings.Whole)
+		coded = append(coded, h.Shares.Spans())
 	}
-	return s
+	return supply{any: unionOf(all), fast: unionOf(fast), twice: custody.LayersOf(wholes, 2).Top(), coded: custody.LayersOf(coded, 1).Top()}
+}
+
+// unionOf joins halves. Every phone has some stretches of its own, so joining them one by one would take time in the
+// square of their number.
+func unionOf(all []stock.Holdings) stock.Holdings {
+	switch len(all) {
+	case 0:
+		return stock.Holdings{}
+	case 1:
+		return all[0]
+	}
+	return unionOf(all[:len(all)/2]).Union(unionOf(all[len(all)/2:]))
 }
 
 // Survey lists again what the holders could supply of the extent, which is every position known to exist.

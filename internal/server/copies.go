@@ -49,13 +49,15 @@ func (s *Server) countCopies() {
 		return
 	}
 	s.countDue, s.counted = false, s.now.Mono
-	named, kept := make(custody.Layers, max(1, min(event.SafeCopies, s.roster.Phones()))), make(custody.Layers, event.SafeCopies)
+	var indexes, wholes []event.Spans
 	for _, h := range s.amongNamers() {
-		named.Add(namedOn(h, s.unnamed))
+		indexes = append(indexes, namedOn(h, s.unnamed))
 	}
 	for _, h := range s.amongCopiers() {
-		kept.Add(s.kept(h, s.unsafe))
+		wholes = append(wholes, s.kept(h, s.unsafe))
 	}
+	named := custody.LayersOf(indexes, max(1, min(event.SafeCopies, s.roster.Phones())))
+	kept := custody.LayersOf(wholes, event.SafeCopies)
 	if len(named.Top()) > 0 {
 		s.unnamed, s.namedAt = s.unnamed.Minus(named.Top()), s.now.Mono
 	}

@@ -33,7 +33,7 @@ func (s *Server) spread(want event.Spans, what cargo) {
 	if len(want) == 0 {
 		return
 	}
-	copies := make(custody.Layers, event.SafeCopies)
+	var sets []event.Spans
 	for _, h := range what.among() {
 		set := what.has(h, want)
 		if c := h.session; c != nil && h.keeps() {
@@ -41,8 +41,9 @@ func (s *Server) spread(want event.Spans, what cargo) {
 				set = set.Union(coming)
 			}
 		}
-		copies.Add(set)
+		sets = append(sets, set)
 	}
+	copies := custody.LayersOf(sets, event.SafeCopies)
 	short := want.Minus(copies.Top())
 	for c := range s.keepers {
 		if len(short) == 0 || c.holder.Slow() && s.fastKeeperSoon(short, what) {

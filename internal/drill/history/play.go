@@ -31,7 +31,7 @@ const (
 	syncersAtOnce = 256
 	// seldomSyncersAtOnce is for a site too large to sync as it goes. Each of its phones is due its shares of hundreds
 	// of pages, and with more in the queue, one that is only waiting for its turns would be taken to have hung.
-	seldomSyncersAtOnce = 32
+	seldomSyncersAtOnce = 128
 )
 
 // A round is consecutive writes, in one batch for each phone, in the order that the phones first wrote.
