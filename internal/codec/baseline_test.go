@@ -75,8 +75,10 @@ func zipColumns(columns [][]byte) (data []byte) {
 		if len(column) < 2048 {
 			small = append(small, column...)
 		} else {
-			data = zipper().EncodeAll(column, data)
+			data = baselineZipper.EncodeAll(column, data)
 		}
 	}
-	return zipper().EncodeAll(small, data)
+	return baselineZipper.EncodeAll(small, data)
 }
+
+var baselineZipper = newZipper(zstdWindow, 1)

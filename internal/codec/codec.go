@@ -75,6 +75,18 @@ func DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, e
 type Room struct {
 	entries []event.Entry
 	bodies  []byte
+	used    bool
+	shop    *workshop
+}
+
+// workshop is the room's own once the room has been used before, and until then nil. The shared ones are dropped by
+// the collector, and pass between small jobs and large, so each page of a rebuild would grow its arrays afresh.
+func (r *Room) workshop() *workshop {
+	if r.used && (r.shop == nil || r.shop.overgrown()) {
+		r.shop = new(workshop)
+	}
+	r.used = true
+	return r.shop
 }
 
 // DecodeIndex is like the function, but overwrites the entries that it last gave.
@@ -85,7 +97,7 @@ func (r *Room) DecodeIndex(data []byte, first event.Position, count int) ([]even
 	if data[0] != modelled {
 		return loadIndex(data, first, count)
 	}
-	w := newTextDecoder(modelled, data[1:], event.MaxName)
+	w := newTextDecoder(r.workshop(), modelled, data[1:], event.MaxName)
 	defer w.release()
 	r.entries = zeroed(r.entries, count)
 	if codeIndex(w, first, r.entries); w.failed {
@@ -101,7 +113,7 @@ func EncodeBodies(entries []*event.Entry, effort Effort) []byte {
 		return storeBodies(entries)
 	}
 	data := modelBodies(entries)
-	if data != nil && len(data) < size && size < minZipped {
+	if data != nil && len(data) < size && (size < minZipped || zipsFarWorse(entries, size, len(data))) {
 		return data
 	}
 	// Bodies that model badly are also slow to decode, so the model must win clearly.
@@ -132,7 +144,7 @@ func (r *Room) DecodeBodies(data []byte, entries []*event.Entry, limit int) erro
 		return ErrTooLarge
 	}
 	r.bodies = slices.Grow(r.bodies, size+headroom)
-	b := newBodyCoder(newTextDecoder(format, data, size+headroom), nil, r.bodies)
+	b := newBodyCoder(newTextDecoder(r.workshop(), format, data, size+headroom), nil, r.bodies)
 	defer b.release()
 	var large []*event.Entry
 	for i := 0; i < len(entries) && !b.failed; i++ {

@@ -16,21 +16,26 @@ import (
 const (
 	minZipped  = 4 << 10 // below this zstd does not beat a model
 	zstdWindow = 8 << 20
+	// An encoder keeps memory the size of its window, and nearly all that is zipped fits this one.
+	smallWindow = 256 << 10
 )
 
 // The options are constants, so neither constructor can fail.
 var (
-	zipper = sync.OnceValue(func() *zstd.Encoder {
-		w, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2),
-			zstd.WithWindowSize(zstdWindow), zstd.WithLowerEncoderMem(true),
-			zstd.WithAllLitEntropyCompression(true)) // or base64, which has no repeats, stays as it is
-		return w
-	})
-	unzipper = sync.OnceValue(func() *zstd.Decoder {
+	smallZipper  = sync.OnceValue(func() *zstd.Encoder { return newZipper(smallWindow, 2) })
+	largeZippers = sync.Pool{New: func() any { return newZipper(zstdWindow, 1) }}
+	unzipper     = sync.OnceValue(func() *zstd.Decoder {
 		r, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(zstdWindow))
 		return r
 	})
 )
+
+func newZipper(window, concurrency int) *zstd.Encoder {
+	w, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(concurrency),
+		zstd.WithWindowSize(window), zstd.WithLowerEncoderMem(true),
+		zstd.WithAllLitEntropyCompression(true)) // or base64, which has no repeats, stays as it is
+	return w
+}
 
 func storeIndex(entries []event.Entry) []byte {
 	data := append(make([]byte, 0, 1+96*len(entries)), stored)
@@ -83,11 +88,29 @@ func storeBodies(entries []*event.Entry) []byte {
 
 // zip compresses stored data, if that makes it smaller.
 func zip(data []byte) []byte {
-	packed := zipper().EncodeAll(data[1:], binary.AppendUvarint([]byte{zipped}, uint64(len(data)-1)))
+	zipper := smallZipper()
+	if len(data) > smallWindow {
+		zipper, _ = largeZippers.Get().(*zstd.Encoder)
+		defer largeZippers.Put(zipper)
+	}
+	packed := zipper.EncodeAll(data[1:], binary.AppendUvarint([]byte{zipped}, uint64(len(data)-1)))
 	if len(packed) < len(data) {
 		return packed
 	}
 	return data
+}
+
+// zipsFarWorse reports whether the first of many bodies show that zstd would take over twice the bytes of a model.
+// That spares zipping them all, which is a tenth of the work of making a page.
+func zipsFarWorse(entries []*event.Entry, size, modelled int) bool {
+	if size < 2*smallWindow {
+		return false
+	}
+	n, sampled := 0, 0
+	for ; sampled < smallWindow/2; n++ {
+		sampled += len(entries[n].Body)
+	}
+	return int64(len(zip(storeBodies(entries[:n]))))*int64(size) > 2*int64(modelled)*int64(sampled)
 }
 
 // unzip returns a copy of what follows the first byte of stored data, or of what that was before zip.

@@ -168,6 +168,7 @@ func (s *series) measure(b basis, readings []reading) (cost int) {
 type seriesCoder struct {
 	*model
 	lengths, bases, centres, short tree
+	arena                          *[]int64 // a decoder's errors
 }
 
 func (c *seriesCoder) code(s *series) {
@@ -177,7 +178,9 @@ func (c *seriesCoder) code(s *series) {
 		return
 	}
 	if c.decoding {
-		s.errors = make([]int64, n)
+		from := len(*c.arena)
+		*c.arena = resize(*c.arena, from+n)
+		s.errors = (*c.arena)[from:]
 	}
 	errors := new(tree)
 	if n < shortSeries {

@@ -10,6 +10,7 @@ import (
 type writer struct {
 	*model
 	shop  *workshop
+	lent  bool // the workshop is a shared one
 	side  seriesCoder
 	out   []byte
 	limit int     // of len(out)
@@ -31,29 +32,39 @@ type writer struct {
 type workshop struct {
 	main, side model
 	library    library // for a decoder
+	errors     []int64 // likewise: those of all its series
 }
+
+// overgrown reports whether the last call left unusually much memory.
+func (s *workshop) overgrown() bool { return max(s.main.work, s.side.work) >= maxWork/4 }
 
 var workshops = sync.Pool{New: func() any { return new(workshop) }}
 
-func newWriter(format byte, main, side coder, limit int) *writer {
-	shop, _ := workshops.Get().(*workshop)
+// newWriter borrows a workshop if it is given none.
+func newWriter(shop *workshop, format byte, main, side coder, limit int) *writer {
+	lent := shop == nil
+	if lent {
+		shop, _ = workshops.Get().(*workshop)
+	}
+	shop.errors = shop.errors[:0]
 	shop.main.restart(main)
 	shop.side.restart(side)
-	w := &writer{format: format, shop: shop, model: &shop.main, side: seriesCoder{model: &shop.side}, limit: limit, classes: phraseClass}
+	w := &writer{format: format, shop: shop, lent: lent, model: &shop.main, limit: limit, classes: phraseClass}
+	w.side = seriesCoder{model: &shop.side, arena: &shop.errors}
 	w.places.reset(0)
 	return w
 }
 
 func newTextEncoder(format byte, limit int) *writer {
-	w := newWriter(format, newEncoder(), newEncoder(), limit)
+	w := newWriter(nil, format, newEncoder(), newEncoder(), limit)
 	w.draft = draft{words: map[string]int32{}, others: map[token]int32{}, rows: make([]int32, 0, limit/6)}
 	w.numbers = make([]number, 0, limit/32)
 	return w
 }
 
-func newTextDecoder(format byte, data []byte, limit int) *writer {
+func newTextDecoder(shop *workshop, format byte, data []byte, limit int) *writer {
 	side, main, ok := cutBytes(data)
-	w := newWriter(format, newDecoder(main), newDecoder(side), limit)
+	w := newWriter(shop, format, newDecoder(main), newDecoder(side), limit)
 	w.shop.library.decode(w.side.model, format)
 	w.require(ok && !w.side.failed)
 	return w
@@ -84,7 +95,9 @@ func (w *writer) finish(header []byte) []byte {
 
 // release gives the memory back for another call, unless there is unusually much of it.
 func (w *writer) release() {
-	if w.data, w.side.data = nil, nil; max(w.work, w.side.work) < maxWork/4 {
+	w.data = nil
+	w.side.data = nil
+	if w.lent && !w.shop.overgrown() {
 		workshops.Put(w.shop)
 	}
 }

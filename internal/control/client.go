@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 )
 
 // ErrNotRunning means that no server answers for the folder.
@@ -25,6 +26,8 @@ var transport = &http.Transport{DisableCompression: true}
 type Client struct {
 	dir    string
 	ticket func() (ticket, error)
+	// pages is those of the last answer to Coverage.
+	pages atomic.Pointer[coveredPages]
 }
 
 // NewClient returns a client of whichever server is running on dir at the time of each call.

@@ -65,10 +65,11 @@ func (v *View) Events() (n int) {
 type Page struct {
 	Bounds                 event.Span
 	Known, Essential, Held event.Spans
+	Fingerprint            event.Hash // of its entries, with the bodies that are held
 }
 
 func (s *sheet) describe() Page {
-	return Page{Bounds: s.page, Known: s.known, Essential: s.essential, Held: s.held}
+	return Page{Bounds: s.page, Known: s.known, Essential: s.essential, Held: s.held, Fingerprint: s.fingerprint}
 }
 
 // Pages describes every page of which anything is known, in order.

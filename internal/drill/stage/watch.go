@@ -46,7 +46,7 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	}
 	r := gauge.Reading{
 		T: s.Clock.T(), State: string(c.State), Term: c.Term, Spare: c.State == control.Spare,
-		Held: c.Held.Spans, Essential: c.Essential.Spans, Air: s.Traffic(), Skipped: s.Clock.Skipped(),
+		Held: c.Held, Essential: c.Essential, Air: s.Traffic(), Skipped: s.Clock.Skipped(),
 		Fetched: server.fetched.Load(), Usage: server.Usage(),
 	}
 	s.Site.Book.Judge.Claimed(server.mark, judge.Status{State: r.State, Events: c.Events, Missing: c.Missing})

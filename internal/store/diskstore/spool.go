@@ -24,17 +24,38 @@ type Spool struct {
 	failed  error // of the last write; the files go on waiting, and the next Put tries again
 }
 
+// A spooled file stays in the pieces that it was written in, so that its bytes are copied only once.
 type spooled struct {
-	name string
-	data []byte
+	name   string
+	pieces [][]byte
+	size   int
 }
 
-// written gathers a file with none of the spare room that a growing buffer would keep.
-type written [][]byte
-
-func (w *written) Write(data []byte) (int, error) {
-	*w = append(*w, bytes.Clone(data))
+func (f *spooled) Write(data []byte) (int, error) {
+	f.pieces = append(f.pieces, bytes.Clone(data))
+	f.size += len(data)
 	return len(data), nil
+}
+
+func (f *spooled) writeTo(w io.Writer) error {
+	for _, piece := range f.pieces {
+		if _, err := w.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read copies a range that lies within the file.
+func (f *spooled) read(off, n int) []byte {
+	data := make([]byte, 0, n)
+	for _, piece := range f.pieces {
+		skipped := min(off, len(piece))
+		off -= skipped
+		piece = piece[skipped:]
+		data = append(data, piece[:min(len(piece), n-len(data))]...)
+	}
+	return data
 }
 
 // NewSpool makes a spool whose Put waits while so many bytes do.
@@ -46,11 +67,10 @@ func NewSpool(disk store.Shelf, limit int) *Spool {
 
 // Put implements store.Shelf. It fails while the disk does.
 func (s *Spool) Put(name string, write func(io.Writer) error) error {
-	var file written
-	if err := write(&file); err != nil {
+	file := &spooled{name: name}
+	if err := write(file); err != nil {
 		return err
 	}
-	data := bytes.Join(file, nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failed != nil {
@@ -63,8 +83,8 @@ func (s *Spool) Put(name string, write func(io.Writer) error) error {
 		return s.failed
 	}
 	s.forget(name)
-	s.waiting = append(s.waiting, &spooled{name: name, data: data})
-	s.bytes += len(data)
+	s.waiting = append(s.waiting, file)
+	s.bytes += file.size
 	s.start()
 	return nil
 }
@@ -105,10 +125,7 @@ func (s *Spool) run() {
 // write lets go of the lock while it waits for the disk.
 func (s *Spool) write(file *spooled) error {
 	s.mu.Unlock()
-	err := s.disk.Put(file.name, func(w io.Writer) error {
-		_, err := w.Write(file.data)
-		return err
-	})
+	err := s.disk.Put(file.name, file.writeTo)
 	s.mu.Lock()
 	if err != nil {
 		return err
@@ -131,7 +148,7 @@ func (s *Spool) find(name string) *spooled {
 
 func (s *Spool) forget(name string) {
 	if file := s.find(name); file != nil {
-		s.bytes -= len(file.data)
+		s.bytes -= file.size
 		s.waiting = slices.DeleteFunc(s.waiting, func(other *spooled) bool { return other == file })
 	}
 }
@@ -144,10 +161,10 @@ func (s *Spool) Read(name string, off, n int) ([]byte, error) {
 	switch {
 	case file == nil:
 		return s.disk.Read(name, off, n)
-	case off < 0 || n < 0 || n > len(file.data)-off:
+	case off < 0 || n < 0 || n > file.size-off:
 		return nil, io.ErrUnexpectedEOF
 	}
-	return bytes.Clone(file.data[off : off+n]), nil
+	return file.read(off, n), nil
 }
 
 // Delete implements store.Shelf.
@@ -164,7 +181,7 @@ func (s *Spool) List() map[string]int {
 	defer s.mu.Unlock()
 	list := s.disk.List()
 	for _, file := range s.waiting {
-		list[file.name] = len(file.data)
+		list[file.name] = file.size
 	}
 	return list
 }

@@ -78,3 +78,18 @@ func TestASpoolKeepsWhatAFullDiskRefusedAndTakesNoMore(t *testing.T) {
 		t.Errorf("the disk has %v", got)
 	}
 }
+
+func TestAWaitingFileIsReadAcrossItsPieces(t *testing.T) {
+	const text = "abcdefghij"
+	var file spooled
+	for _, piece := range []string{"abc", "", "d", "efghij"} {
+		_, _ = file.Write([]byte(piece))
+	}
+	for from := range len(text) + 1 {
+		for to := from; to <= len(text); to++ {
+			if got := string(file.read(from, to-from)); got != text[from:to] {
+				t.Errorf("%d to %d is %q", from, to, got)
+			}
+		}
+	}
+}
