@@ -76,15 +76,17 @@ type Output struct {
 
 // A Server is one run of a server on one store.
 type Server struct {
-	cfg    Config
-	store  store.Store
-	shelf  store.Shelf
-	now    clock.Now
-	floor  clock.Now     // the latest time that the site is known to have reached, and when that was learnt
-	clocks sitetime.Poll // corrects the wall time in now
-	out    Output
-	damage []string
-	epoch  int // counts reloads; a job from an earlier one is dropped
+	cfg   Config
+	store store.Store
+	shelf store.Shelf
+	now   clock.Now
+	floor clock.Now // the latest time that the site is known to have reached, and when that was learnt
+	// retimed is the page that was being filled when the floor was last reset. Earlier pages have stamps by another time.
+	retimed event.Span
+	clocks  sitetime.Poll // corrects the wall time in now
+	out     Output
+	damage  []string
+	epoch   int // counts reloads; a job from an earlier one is dropped
 	memory
 }
 

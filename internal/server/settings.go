@@ -27,7 +27,7 @@ func (s *Server) countVote(c *session, reading wire.ClockReading) {
 	s.clocks.Vote(c.holder.Phone, reading.Wall, s.now.Mono)
 	if change := s.clocks.Correction() - before; change != 0 {
 		s.now.Wall += change.Milliseconds()
-		s.floor = s.now // the stamps that set it were made by a clock that has been outvoted
+		s.resetFloor(s.now.Wall) // the stamps that set it were made by a clock that has been outvoted
 	}
 }
 

@@ -27,6 +27,9 @@ func (s *Server) tailCanWait(h *holder, wanted []stock.Item, pages custody.Pages
 		return 0, false
 	}
 	last := pages[len(pages)-1]
+	if last.Span.First().Before(s.retimed.First()) {
+		return 0, false // its age cannot be told
+	}
 	itsTurn := !h.Slow() && s.wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
 	age := s.wall() - last.Time*1000 // stamps can be ahead of the time that "as of" is stated in
 	return s.present() - age, wanted[len(wanted)-1] == last.Item && !itsTurn

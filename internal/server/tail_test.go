@@ -66,3 +66,23 @@ func TestAPhoneThatConnectsDuringALongUploadHasItsWriteStampedAtOnce(t *testing.
 		t.Errorf("the write is %s after %d more bytes", s.told[id], s.fetched-before)
 	}
 }
+
+// The pages' stamps are an hour ahead of the new time, so they say nothing of how old the tail is.
+func TestAPhoneThatIsCalledUpToDateHasTheTailAfterTheTimeIsSetBack(t *testing.T) {
+	const page = 16
+	s := newSite(t, server.Config{PageSize: page, SyncPeriod: 100 * time.Second}, make([]phone.Config, 12)...)
+	s.write(2*page + page/2)
+	s.run(5 * time.Second)
+	s.now.Wall -= time.Hour.Milliseconds()
+	s.skew = time.Hour
+	for _, p := range s.phones {
+		p.Sync(s.now)
+	}
+	s.run(time.Second)
+	for n, p := range s.phones {
+		upToDate := p.Status().AsOf <= s.now.Wall && s.now.Wall-p.Status().AsOf < 2*time.Second.Milliseconds()
+		if held := p.Stock().Holdings().Whole.Len(); upToDate && held < 2*page+page/2 {
+			t.Errorf("phone %d is called up to date, with %d entries", n, held)
+		}
+	}
+}

@@ -37,13 +37,19 @@ func (s *Server) reached(seconds int64) {
 	}
 }
 
+// resetFloor gives up the time of the earlier stamps.
+func (s *Server) resetFloor(wall int64) {
+	s.floor = clock.Now{Wall: wall, Mono: s.now.Mono}
+	s.retimed, _ = s.ledger.Filling()
+}
+
 // stampTime is the time, in Unix seconds, to stamp on a write with the given author's time. It follows the earlier
 // stamps, unless they are far ahead of a time that both this server and the author's phone keep. Otherwise a clock
 // that was fast for a moment would make every prompt write look late.
 func (s *Server) stampTime(authored int64) int64 {
 	present, near := s.present(), clocksAgree.Milliseconds()
 	if s.earliest()-present > farAhead.Milliseconds() && present-near < authored && authored < present+near {
-		s.floor = clock.Now{Wall: present, Mono: s.now.Mono}
+		s.resetFloor(present)
 	}
 	seconds := s.wall() / 1000
 	s.reached(seconds)
