@@ -27,7 +27,7 @@ func newMissingCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				if asJSON || cmd.Flags().Changed("from") {
-					return printMissingJSON(ctx, cmd.OutOrStdout(), c, from)
+					return c.WriteMissing(ctx, cmd.OutOrStdout(), from)
 				}
 				gaps, err := c.Gaps(ctx, holesShown)
 				if err != nil {
@@ -43,14 +43,6 @@ func newMissingCommand() *cobra.Command {
 		return from.UnmarshalText([]byte(text))
 	})
 	return cmd
-}
-
-func printMissingJSON(ctx context.Context, w io.Writer, c *control.Client, from event.Position) error {
-	text, err := c.MissingJSON(ctx, from)
-	if err == nil {
-		_, err = w.Write(append(text, '\n'))
-	}
-	return err
 }
 
 func printMissing(w io.Writer, m server.Missing) error {

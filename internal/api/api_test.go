@@ -189,7 +189,7 @@ func TestTheBoardIsFoldedBeforeItIsAskedFor(t *testing.T) {
 	s := newSite(t, 1, server.Config{})
 	s.write(0, line("P-1", "register", `{"name":"Amina"}`))
 	s.api.warm(t.Context(), time.Millisecond)
-	if got := gjson.GetBytes(s.api.patients.byKey["P-1"].row.json, "name").Str; got != "Amina" {
+	if got := gjson.GetBytes(s.api.patients.byKey["P-1"].row.json(nil), "name").Str; got != "Amina" {
 		t.Errorf("the board has %q", got)
 	}
 }

@@ -50,10 +50,12 @@ func (a *api) list(w http.ResponseWriter, r *http.Request, f *folds, name string
 	out := bufio.NewWriterSize(w, sendAt) // it fails only if the caller has gone, and then takes no more
 	_, _ = out.WriteString(string(head[:len(head)-len("}")]) + `,"` + name + `":[`)
 	separator := ""
+	var text []byte
 	for _, one := range rows {
 		if wanted(one) {
 			_, _ = out.WriteString(separator)
-			_, _ = out.Write(one.json)
+			text = one.json(text)
+			_, _ = out.Write(text)
 			separator = ","
 		}
 	}
@@ -80,14 +82,16 @@ func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*r
 		}
 		alerts := len(sum.Alerts)
 		sum.Alerts = clinic.Foremost(sum.Alerts, alertsOfAKind)
-		text, err := json.Marshal(struct {
+		patient, err := newRow(sum.Key, struct {
 			clinic.Summary
 			MoreAlerts int `json:"more_alerts,omitempty"`
 		}{sum, alerts - len(sum.Alerts)})
 		if err != nil {
 			return nil, nil, err
 		}
-		rows = append(rows, &row{key: sum.Key, urgency: sum.Urgency(), wards: sum.Wards(), json: text})
+		patient.urgency = sum.Urgency()
+		patient.wards = sum.Wards()
+		rows = append(rows, patient)
 	}
 	return rows, chains, nil
 }
@@ -104,11 +108,11 @@ func foldDonation(site clinic.Site, read event.ChartReader, key string) (rows []
 			continue
 		}
 		unit.Timeline = nil
-		text, err := json.Marshal(unit)
+		bag, err := newRow(unit.Key, unit)
 		if err != nil {
 			return nil, nil, err
 		}
-		rows = append(rows, &row{key: unit.Key, json: text})
+		rows = append(rows, bag)
 	}
 	return rows, chains, nil
 }

@@ -18,7 +18,7 @@ type chartRoom struct {
 }
 
 func (l lanes) newChartRoom() *chartRoom {
-	return &chartRoom{large: l.largeCharts.Claim(), huge: l.hugeCharts.Claim(), weights: map[event.Entity]int64{}}
+	return &chartRoom{large: l.largeCharts.Claim(), huge: bound.Bulk.Claim(), weights: map[event.Entity]int64{}}
 }
 
 // admit finds room for one more entity's chain before it is read.

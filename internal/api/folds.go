@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -10,8 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/semaphore"
 
+	"lifeboat/internal/api/bound"
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
@@ -23,15 +27,28 @@ const (
 	restFactor = 9
 	// foldsAtOnce is the cores of the smallest server.
 	foldsAtOnce = 2
+	// manyFolds is how many make enough garbage to matter.
+	manyFolds = 100
 )
 
-// A row is one patient's or one unit's part of a list. It is kept as it is sent, which takes a third of the memory
-// of the state that it came from. It never changes.
+// A row is one patient's or one unit's part of a list. It is kept as JSON, compressed, which takes a tenth of the
+// memory of the state that it came from. It never changes.
 type row struct {
 	key     string
 	urgency int
 	wards   []string
-	json    []byte
+	packed  []byte
+}
+
+func newRow(key string, state any) (*row, error) {
+	text, err := json.Marshal(state)
+	return &row{key: key, packed: bytes.Clone(s2.Encode(nil, text))}, err
+}
+
+// json unpacks the row into a buffer, if that has room.
+func (r *row) json(buffer []byte) []byte {
+	text, _ := s2.Decode(buffer[:cap(buffer)], r.packed) // it was packed by this process
+	return text
 }
 
 // A rowMaker gives the rows of a key and of the keys that must be read with it, and names all those keys' chains.
@@ -162,6 +179,9 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 
 // foldDue folds the keys that are due. What it finishes is kept, even if it fails.
 func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartReader) error {
+	if len(f.due) > manyFolds {
+		defer bound.Frugal()()
+	}
 	var keeping sync.Mutex
 	err := wake.Each(ctx, slices.Collect(maps.Keys(f.due)), foldsAtOnce, func(ctx context.Context, key string) error {
 		keeping.Lock()

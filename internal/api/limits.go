@@ -30,9 +30,8 @@ const (
 	largeChartBytes = 112 << 20
 	// abridgedChartBytes is the most that the end of a chart takes, however long the chart is.
 	abridgedChartBytes = 36 << 20
-	// Whole charts of more than that have room of their own, so that no other waits behind them. One can take it all.
-	hugeChartBytes = 96 << 20
-	largestChart   = 288 << 20
+	// Whole charts of more than that take their room from bound.Bulk, so that no other waits behind them.
+	largestChart = 288 << 20
 
 	longestWork  = time.Minute
 	longestStall = 30 * time.Second
@@ -41,7 +40,7 @@ const (
 // lanes is the room that requests share.
 type lanes struct {
 	exports, gaps, lists, charts, writes *bound.Lane // in requests
-	largeCharts, hugeCharts, largeWrites *bound.Lane // in bytes
+	largeCharts, largeWrites             *bound.Lane // in bytes
 	abridgedWeight                       int         // that the fold of the end of a chart may keep
 }
 
@@ -53,7 +52,6 @@ func newLanes() lanes {
 		charts:      bound.NewLane("charts", chartsAtOnce),
 		writes:      bound.NewLane("writes", writesAtOnce),
 		largeCharts: bound.NewLane("large charts", largeChartBytes),
-		hugeCharts:  bound.NewLane("huge charts", hugeChartBytes),
 		largeWrites: bound.NewLane("large writes", largeWriteBytes),
 
 		abridgedWeight: abridgedChartBytes * 2 / 3,

@@ -43,11 +43,11 @@ func TestAChartThatIsTooLargeToFoldStaysOnTheBoardAndSaysSo(t *testing.T) {
 
 func TestTheBoardListsOnlyTheNewestAlertsOfAKind(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 2, server.Config{})
+	s := newSite(t, 3, server.Config{})
 	for due := range alertsOfAKind + 3 {
-		for phone := range 2 {
-			s.write(phone, line("P", "drug_dose", fmt.Sprintf(`{"drug":"drug %d","due":1}`, due)))
-		}
+		dose := line("P", "drug_dose", fmt.Sprintf(`{"drug":"drug %d","due":1}`, due))
+		s.write(0, dose)
+		s.expect(request{path: v1 + "writes", key: fmt.Sprint(due), body: dose}, http.StatusCreated, nil) // which has seen nothing
 	}
 	board := s.expect(request{path: v1 + "board"}, http.StatusOK, fields{"patients.0.alerts.#": "10", "patients.0.more_alerts": "3"})
 	if text := board.Body.String(); strings.Contains(text, "drug 2 ") || !strings.Contains(text, "drug 12 ") {

@@ -44,26 +44,13 @@ func (a *api) gaps(w http.ResponseWriter, r *http.Request) error {
 			return reply.With(http.StatusBadRequest, err)
 		}
 	}
-	var missing server.Missing
-	err = afresh(func() (err error) {
+	return afresh(func() error {
 		var snap *server.Snapshot
-		if err = a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot() }); err == nil {
-			missing, err = snap.ListMissing(listing)
-		}
-		if err != nil {
+		if err := a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot() }); err != nil {
 			return err
 		}
-		return control.MarkInCare(snap, missing.Entities[:min(most, len(missing.Entities))])
+		return control.SendGaps(r.Context(), w, snap, control.GapQuery{Listing: listing, Charts: most, InCare: true})
 	})
-	if err != nil {
-		return err
-	}
-	charts := len(missing.Entities)
-	missing.Entities = missing.Entities[:min(most, charts)]
-	return reply.JSON(w, http.StatusOK, struct {
-		server.Missing
-		Charts int `json:"charts"`
-	}{missing, charts})
 }
 
 func (a *api) export(w http.ResponseWriter, r *http.Request) error {
@@ -75,6 +62,11 @@ func (a *api) export(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	claim, err := control.RoomForExport(r.Context())
+	if err != nil {
+		return err
+	}
+	defer claim.Release()
 	name := "lifeboat-" + string(snap.Standing().State)
 	if markOf(snap.Standing()).Partial {
 		name += "-partial"

@@ -39,8 +39,8 @@ func (c *chart) send(w http.ResponseWriter) error {
 
 // appendLine adds what encoding/json would make of a record that is stamped and described, with its kind as it was written.
 func appendLine(b []byte, r *clinic.Record, author string) []byte {
-	b = jsontext.AppendString(append(b, `{"id":`...), r.ID.String())
-	b = jsontext.AppendString(append(b, `,"position":`...), r.Position.String())
+	b = jsontext.AppendID(append(b, `{"id":`...), r.ID)
+	b = jsontext.AppendPosition(append(b, `,"position":`...), r.Position)
 	b = jsontext.AppendString(append(b, `,"kind":`...), r.WrittenKind())
 	b = jsontext.AppendEntities(append(b, `,"entities":`...), r.Entities)
 	b = strconv.AppendInt(append(b, `,"time":`...), r.Time, 10)

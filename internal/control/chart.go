@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 
+	"lifeboat/internal/api/bound"
 	"lifeboat/internal/event"
 	"lifeboat/internal/server"
 )
@@ -32,7 +33,9 @@ func (c *Client) Chart(ctx context.Context, entity event.Entity) (chart server.C
 }
 
 func (h handlers) chart(w http.ResponseWriter, r *http.Request) {
-	chart, err := h.readChart(r)
+	claim := bound.Bulk.Claim()
+	defer claim.Release()
+	chart, err := h.readChart(r, claim)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
@@ -46,13 +49,21 @@ func (h handlers) chart(w http.ResponseWriter, r *http.Request) {
 	_ = out.Flush()
 }
 
-func (h handlers) readChart(r *http.Request) (chart server.Chart, err error) {
+func (h handlers) readChart(r *http.Request, claim *bound.Claim) (chart server.Chart, err error) {
 	var entity event.Entity
 	if err := json.NewDecoder(r.Body).Decode(&entity); err != nil {
 		return chart, err
 	}
 	err = retry(r.Context(), func() error {
-		read, err := query(r.Context(), h.backend, func(s *server.Server) func() (server.Chart, error) { return s.Chart(entity) })
+		var read func() (server.Chart, error)
+		var weight int64
+		err := h.backend.Do(r.Context(), func(s *server.Server) {
+			read = s.Chart(entity)
+			weight = s.ChartWeight(entity)
+		})
+		if err == nil && weight > lightRead {
+			err = claim.Raise(r.Context(), weight)
+		}
 		if err == nil {
 			chart, err = read()
 		}

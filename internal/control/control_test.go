@@ -131,3 +131,13 @@ func TestDescribe(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoleIsWrittenAsItsTypeEncodes(t *testing.T) {
+	for _, hole := range []server.Hole{{}, {Author: `Ä "b"`, Kind: "note\n", Time: time.UnixMilli(1_800_000_000_250).UTC(), WrittenOff: true}} {
+		want, err := json.Marshal(hole)
+		check(t, err)
+		if got := appendHole(nil, hole); string(got) != string(want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

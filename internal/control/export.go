@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"lifeboat/internal/api/bound"
 	"lifeboat/internal/export"
 	"lifeboat/internal/server"
 )
@@ -47,10 +48,23 @@ func (h handlers) export(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
+	claim, err := RoomForExport(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	defer claim.Release()
 	w.Header().Set("Trailer", errorTrailer)
 	if err := SendExport(w, format, snapshot); err != nil {
 		w.Header().Set(errorTrailer, err.Error())
 	}
+}
+
+// RoomForExport claims the memory that one export needs, or fails if the server is busy.
+func RoomForExport(ctx context.Context) (*bound.Claim, error) {
+	const exportBytes = 96 << 20
+	claim := bound.Bulk.Claim()
+	return claim, claim.Raise(ctx, exportBytes)
 }
 
 // SendExport answers a request with a snapshot's history, and with its standing in a header.

@@ -27,6 +27,9 @@ func (id ID) String() string { return string(id.text(make([]byte, 0, 32))) }
 // MarshalText gives the form that users see: the phone and the boot in hexadecimal, then the counter.
 func (id ID) MarshalText() ([]byte, error) { return id.text(make([]byte, 0, 32)), nil }
 
+// AppendText adds what MarshalText gives.
+func (id ID) AppendText(b []byte) ([]byte, error) { return id.text(b), nil }
+
 func (id ID) text(b []byte) []byte {
 	b = appendHex(append(appendHex(b, uint64(id.Phone), 8), '-'), id.Boot, BootBits/4)
 	return strconv.AppendUint(append(b, '-'), uint64(id.Counter), 10)

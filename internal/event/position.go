@@ -51,6 +51,9 @@ func (p Position) text(b []byte) []byte {
 // MarshalText gives the form that users see, such as 2.9f3a41c7:1045.
 func (p Position) MarshalText() ([]byte, error) { return p.text(make([]byte, 0, 32)), nil }
 
+// AppendText adds what MarshalText gives.
+func (p Position) AppendText(b []byte) ([]byte, error) { return p.text(b), nil }
+
 // UnmarshalText reads what MarshalText wrote, and nothing after it.
 func (p *Position) UnmarshalText(text []byte) error {
 	var number, tieBreak uint32

@@ -22,9 +22,9 @@ func AppendLine(b []byte, e *event.Entry, author string) []byte {
 	}
 	b = jsontext.AppendString(append(b, `,"kind":`...), e.Kind)
 	b = append(append(b, `,"body":`...), e.Body...)
-	b = jsontext.AppendString(append(b, `,"id":`...), e.ID.String())
+	b = jsontext.AppendID(append(b, `,"id":`...), e.ID)
 	b = jsontext.AppendString(append(b, `,"author":`...), author)
-	b = jsontext.AppendString(append(b, `,"position":`...), e.Position.String())
+	b = jsontext.AppendPosition(append(b, `,"position":`...), e.Position)
 	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
 	b = appendSeen(append(b, `,"seen":`...), e.Seen)
 	b = strconv.AppendInt(append(b, `,"stamped":`...), e.Stamped*1000, 10)
@@ -53,8 +53,8 @@ func appendSpans(b []byte, spans event.Spans) []byte {
 		if i > 0 {
 			b = append(b, ',')
 		}
-		b = jsontext.AppendString(append(b, '['), span.First().String())
-		b = jsontext.AppendString(append(b, ','), span.Last().String())
+		b = jsontext.AppendPosition(append(b, '['), span.First())
+		b = jsontext.AppendPosition(append(b, ','), span.Last())
 		b = append(b, ']')
 	}
 	return append(b, ']')

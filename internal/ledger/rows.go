@@ -94,6 +94,8 @@ type rowReader struct {
 	counts []uint32       // not yet given out
 	seen   map[string]event.Seen
 	names  map[string]string
+	// skipSeen leaves each entry's Seen empty, for a caller who has no use for it.
+	skipSeen bool
 }
 
 func (r *rowReader) start(rows []byte, entity []event.Entity) {
@@ -233,8 +235,11 @@ func appendSeen(b []byte, seen event.Seen) []byte {
 // readSeen parses each distinct value once. An author's changes only when it syncs.
 func (r *rowReader) readSeen() event.Seen {
 	b := r.bytes()
+	if b == nil || r.skipSeen {
+		return event.Seen{}
+	}
 	seen, ok := r.seen[string(b)]
-	if ok || b == nil {
+	if ok {
 		return seen
 	}
 	sets := event.NewReader(b)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/big"
 	"slices"
+	"sort"
 	"time"
 
 	"lifeboat/internal/event"
@@ -21,18 +22,24 @@ type Lead struct {
 	Wrote       int `json:"wrote"` // of the missing entries
 }
 
-// A search works out which absent phones would complete which charts. It is shown each hole once, in position order,
+// A search works out which absent phones would complete which charts. It is shown the holes page by page,
 // and keeps none. Its sets of phones have one bit for each of the snapshot's absentees.
 type search struct {
 	snapshot *Snapshot
 	edges    []edge // those not yet passed, in order
 	authors  map[event.PhoneID]*holeAuthor
 	charts   []*prospect
+	wards    []string // of the authors
 
-	// Of the hole that was reached last:
-	author   *holeAuthor
-	reported big.Int // the phones that reported its position
-	holders  big.Int // those, and its author if that has not been heard
+	page     event.Span  // of the last hole
+	reported []reporting // in that page, in order
+	holders  big.Int     // scratch
+}
+
+// A reporting is the phones that reported a position and those after it, up to the next.
+type reporting struct {
+	from   uint32
+	phones *big.Int
 }
 
 // An edge is where an absentee's reported holdings start or stop.
@@ -43,20 +50,20 @@ type edge struct {
 
 // A holeAuthor is a phone that wrote some of what is missing.
 type holeAuthor struct {
-	ward    string
+	ward    int // its place in the search's
 	wrote   int
 	unheard big.Int // itself, unless it has been heard
 }
 
 // A prospect is who could complete one chart.
 type prospect struct {
-	holders  big.Int        // the phones that have every one of its holes so far
-	byWard   map[string]int // how many of its holes each ward wrote
-	mainWard string         // the ward that wrote most
+	holders  big.Int // the phones that have every one of its holes so far
+	byWard   []int32 // how many of its holes each ward wrote
+	mainWard int     // the ward that wrote most
 }
 
 func newSearch(s *Snapshot) *search {
-	f := &search{snapshot: s, authors: map[event.PhoneID]*holeAuthor{}}
+	f := &search{snapshot: s, authors: map[event.PhoneID]*holeAuthor{}, wards: []string{""}, reported: []reporting{{phones: &big.Int{}}}}
 	for i, a := range s.absent {
 		for _, span := range a.whole {
 			f.edges = append(f.edges, edge{span.First(), i}, edge{event.Position{Term: span.Term, Seq: span.To + 1}, i})
@@ -73,36 +80,60 @@ func newSearch(s *Snapshot) *search {
 func (f *search) authorOf(phone event.PhoneID) *holeAuthor {
 	author := f.authors[phone]
 	if author == nil {
-		author = &holeAuthor{ward: f.snapshot.Ward(event.ID{Phone: phone})}
+		ward := f.snapshot.Ward(event.ID{Phone: phone})
+		if !slices.Contains(f.wards, ward) {
+			f.wards = append(f.wards, ward)
+		}
+		author = &holeAuthor{ward: slices.Index(f.wards, ward)}
 		f.authors[phone] = author
 	}
 	return author
 }
 
-// reach moves on to the next hole.
-func (f *search) reach(hole *event.Entry) {
-	for len(f.edges) > 0 && !hole.Position.Before(f.edges[0].at) {
-		i := f.edges[0].absentee
-		f.reported.SetBit(&f.reported, i, f.reported.Bit(i)^1)
-		f.edges = f.edges[1:]
+// turnTo moves on to a later page.
+func (f *search) turnTo(page event.Span) {
+	f.page = page
+	f.reported = append(f.reported[:0], reporting{phones: f.reported[len(f.reported)-1].phones})
+	for ; len(f.edges) > 0 && !page.Last().Before(f.edges[0].at); f.edges = f.edges[1:] {
+		next := f.edges[0]
+		if last := f.reported[len(f.reported)-1]; page.First().Before(next.at) && next.at.Seq != last.from {
+			f.reported = append(f.reported, reporting{from: next.at.Seq, phones: new(big.Int).Set(last.phones)})
+		}
+		phones := f.reported[len(f.reported)-1].phones
+		phones.SetBit(phones, next.absentee, phones.Bit(next.absentee)^1)
 	}
-	f.author = f.authorOf(hole.ID.Phone)
-	f.author.wrote++
-	f.holders.Or(&f.reported, &f.author.unheard)
 }
 
-// lacks counts that hole against a chart. Charts are numbered from 0 as they are met.
-func (f *search) lacks(chart int) {
+// holdersOf is the phones that reported a hole's position, and its author if that has not been heard.
+// It is good until the next call.
+func (f *search) holdersOf(hole *event.Entry, author *holeAuthor) *big.Int {
+	if !f.page.Covers(hole.Position.Span()) {
+		f.turnTo(hole.Position.Page())
+	}
+	after := sort.Search(len(f.reported), func(i int) bool { return f.reported[i].from > hole.Position.Seq })
+	return f.holders.Or(f.reported[after-1].phones, &author.unheard)
+}
+
+// lacks counts a hole against a chart. Charts are numbered from 0 as they are met. Of a hole's charts, one is its first.
+func (f *search) lacks(chart int, hole *event.Entry, first bool) {
+	author := f.authorOf(hole.ID.Phone)
+	if first {
+		author.wrote++
+	}
 	if chart == len(f.charts) {
-		f.charts = append(f.charts, &prospect{byWard: map[string]int{}})
-		f.charts[chart].holders.Set(&f.holders)
+		f.charts = append(f.charts, &prospect{})
+		f.charts[chart].holders.Set(f.holdersOf(hole, author))
 	}
 	p := f.charts[chart]
-	p.holders.And(&p.holders, &f.holders)
-	ward := f.author.ward
-	p.byWard[ward]++
-	if ward != p.mainWard && p.byWard[ward] > p.byWard[p.mainWard] {
-		p.mainWard = ward
+	if p.holders.Sign() != 0 {
+		p.holders.And(&p.holders, f.holdersOf(hole, author))
+	}
+	if len(p.byWard) <= author.ward {
+		p.byWard = append(p.byWard, make([]int32, len(f.wards)-len(p.byWard))...)
+	}
+	p.byWard[author.ward]++
+	if p.byWard[author.ward] > p.byWard[p.mainWard] {
+		p.mainWard = author.ward
 	}
 }
 
@@ -111,7 +142,7 @@ func (f *search) leads(unnamed event.Spans) []Lead {
 	byWard := map[string]int{}
 	completes := make([]int, len(f.snapshot.absent))
 	for _, p := range f.charts {
-		byWard[p.mainWard]++
+		byWard[f.wards[p.mainWard]]++
 		for i := range p.holders.BitLen() {
 			completes[i] += int(p.holders.Bit(i))
 		}

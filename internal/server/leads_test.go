@@ -30,9 +30,16 @@ func TestLeadsAgreeWithAskingEachPhoneAboutEachHole(t *testing.T) {
 		for n := range holes {
 			hole := event.Entry{Position: at(n)}
 			hole.ID.Phone = event.PhoneID(1 + random.IntN(phones))
-			search.reach(&hole)
-			search.lacks(n % charts)
 			lacking[n%charts] = append(lacking[n%charts], hole)
+		}
+		for _, page := range (event.Spans{{Term: 1, From: 1, To: 30}, {Term: 2, From: 1, To: 30}}).Pages() {
+			for chart := range lacking { // as a sheet gives them
+				for _, hole := range lacking[chart] {
+					if page.Covers(hole.Position.Span()) {
+						search.lacks(chart, &hole, true)
+					}
+				}
+			}
 		}
 		got := map[string]int{}
 		for _, lead := range search.leads(nil) {

@@ -28,12 +28,12 @@ func TestTooManyHolesAreAllCountedAndListedInParts(t *testing.T) {
 	if holes < 500 || len(all.Entities) != 9 || len(all.Unnamed) > 0 {
 		t.Fatalf("%d holes in %d charts", holes, len(all.Entities))
 	}
-	if just := must(snapshot.ListMissing(server.Listing{PerChart: math.MaxInt, Most: holes})); !reflect.DeepEqual(just, all) {
+	if just := must(snapshot.ListGaps(server.Listing{PerChart: math.MaxInt, Most: holes})).Missing(); !reflect.DeepEqual(just, all) {
 		t.Error("holes that just fit are not all listed")
 	}
 
 	listing := server.Listing{PerChart: math.MaxInt, Most: 200}
-	part := must(snapshot.ListMissing(listing))
+	part := must(snapshot.ListGaps(listing)).Missing()
 	for i, chart := range all.Entities {
 		got := part.Entities[i]
 		if got.Missing != len(chart.Entries) || !slices.Equal(got.Entries, chart.Entries[len(chart.Entries)-10:]) {
@@ -46,7 +46,7 @@ func TestTooManyHolesAreAllCountedAndListedInParts(t *testing.T) {
 		if err := json.Unmarshal(must(json.Marshal(part.Next)), &listing.From); err != nil {
 			t.Fatal(err)
 		}
-		part = must(snapshot.ListMissing(listing))
+		part = must(snapshot.ListGaps(listing)).Missing()
 		listed := 0
 		for i, chart := range part.Entities {
 			gathered[i] = append(gathered[i], chart.Entries...)

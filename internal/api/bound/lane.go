@@ -22,6 +22,8 @@ type Lane struct {
 	what string
 	size int64
 	room *semaphore.Weighted
+	// frugal has the process be Frugal while any of the room is held.
+	frugal bool
 }
 
 // NewLane makes a lane. What names its work in a refusal, in the plural.
@@ -45,6 +47,7 @@ func (l *Lane) Guard(next reply.Handler) reply.Handler {
 type Claim struct {
 	lane *Lane
 	held int64
+	done func() // with being Frugal, if it is
 }
 
 // Claim starts a claim of nothing.
@@ -62,6 +65,9 @@ func (c *Claim) Raise(ctx context.Context, total int64) error {
 		return reply.Errorf(http.StatusServiceUnavailable, "the server is busy with other %s; try again shortly", c.lane.what)
 	}
 	c.held += more
+	if c.lane.frugal && c.done == nil {
+		c.done = Frugal()
+	}
 	return nil
 }
 
@@ -69,4 +75,8 @@ func (c *Claim) Raise(ctx context.Context, total int64) error {
 func (c *Claim) Release() {
 	c.lane.room.Release(c.held)
 	c.held = 0
+	if c.done != nil {
+		c.done()
+		c.done = nil
+	}
 }

@@ -34,3 +34,15 @@ func AppendEntities(b []byte, entities []event.Entity) []byte {
 	}
 	return append(b, ']')
 }
+
+// AppendID adds an id in quotes.
+func AppendID(b []byte, id event.ID) []byte {
+	b, _ = id.AppendText(append(b, '"')) // it cannot fail
+	return append(b, '"')
+}
+
+// AppendPosition adds a position in quotes.
+func AppendPosition(b []byte, at event.Position) []byte {
+	b, _ = at.AppendText(append(b, '"')) // it cannot fail
+	return append(b, '"')
+}
