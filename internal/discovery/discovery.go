@@ -4,25 +4,18 @@
 package discovery
 
 import (
-	"context"
 	"encoding/hex"
 	"log/slog"
 	"net"
 	"net/url"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/hashicorp/mdns"
 
 	"lifeboat/internal/trust"
 )
 
-const (
-	service    = "_lifeboat._tcp"
-	listenFor  = 400 * time.Millisecond
-	maxAnswers = 16
-)
+const service = "_lifeboat._tcp"
 
 // quiet takes the library's complaints about other devices' packets.
 var quiet = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
@@ -54,26 +47,6 @@ func interfaceOf(ip net.IP) *net.Interface {
 		}
 	}
 	return nil
-}
-
-// Find asks once, and returns the URLs of the site's servers that answer. With no default route it finds none.
-func Find(ctx context.Context, site trust.Key) []string {
-	answers := make(chan *mdns.ServiceEntry, maxAnswers)
-	query := mdns.QueryParam{Service: service, Timeout: listenFor, Entries: answers, DisableIPv6: true, Logger: quiet}
-	if mdns.QueryContext(ctx, &query) != nil {
-		return nil
-	}
-	close(answers)
-	return urlsOf(site, answers)
-}
-
-func urlsOf(site trust.Key, answers <-chan *mdns.ServiceEntry) (urls []string) {
-	for answer := range answers {
-		if answer.AddrV4 != nil && slices.Contains(answer.InfoFields, siteField(site)) {
-			urls = append(urls, "https://"+net.JoinHostPort(answer.AddrV4.String(), strconv.Itoa(answer.Port)))
-		}
-	}
-	return urls
 }
 
 func siteField(site trust.Key) string { return "site=" + hex.EncodeToString(site[:8]) }

@@ -2,24 +2,39 @@ package discovery
 
 import (
 	"net"
-	"slices"
 	"testing"
 
 	"github.com/hashicorp/mdns"
+	"github.com/miekg/dns"
 
 	"lifeboat/internal/trust"
 )
 
 func TestOnlyOwnSitesAnswersCount(t *testing.T) {
-	ours, theirs := trust.Key{1}, trust.Key{2}
-	answers := make(chan *mdns.ServiceEntry, 4)
-	answers <- &mdns.ServiceEntry{AddrV4: net.IPv4(192, 0, 2, 1), Port: 1, InfoFields: []string{"v=1", siteField(theirs)}}
-	answers <- &mdns.ServiceEntry{AddrV4: net.IPv4(192, 0, 2, 2), Port: 7443, InfoFields: []string{"v=1", siteField(ours)}}
-	answers <- &mdns.ServiceEntry{AddrV4: net.IPv4(192, 0, 2, 3), Port: 9100}
-	answers <- &mdns.ServiceEntry{Port: 7443, InfoFields: []string{siteField(ours)}}
-	close(answers)
-	if got, want := urlsOf(ours, answers), []string{"https://192.0.2.2:7443"}; !slices.Equal(got, want) {
-		t.Errorf("found %q, want %q", got, want)
+	ours := trust.Key{1}
+	answer := func(site trust.Key, ip string) []byte {
+		zone, err := mdns.NewMDNSService("box", service, "", "box.local.", 7443, []net.IP{net.ParseIP(ip)}, []string{"v=1", siteField(site)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		packet, err := (&dns.Msg{Answer: zone.Records(dns.Question{Name: service + ".local.", Qtype: dns.TypePTR})}).Pack()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return packet
+	}
+	sound := answer(ours, "192.0.2.2")
+	if url, ok := urlIn(sound, ours); !ok || url != "https://192.0.2.2:7443" {
+		t.Errorf("found %q, %v", url, ok)
+	}
+	for what, packet := range map[string][]byte{
+		"another site's":       answer(trust.Key{2}, "192.0.2.1"),
+		"with no IPv4 address": answer(ours, "2001:db8::1"),
+		"cut short":            sound[:len(sound)-3],
+	} {
+		if url, ok := urlIn(packet, ours); ok {
+			t.Errorf("an answer that is %s gave %s", what, url)
+		}
 	}
 }
 
