@@ -23,7 +23,10 @@ func setting(t *testing.T, file, pattern string) string {
 // No systemd runs here. The unit's own command is run, with its folders moved under the test's.
 func TestTheUnitKeepsACopyWhereTheRuleMountsTheStick(t *testing.T) {
 	t.Parallel()
-	const unit, rule = "lifeboat.service", "60-lifeboat-stick.rules"
+	const unit, rule = "lifeboat.service", "99-lifeboat-stick.rules"
+	if rule < "60-persistent-storage.rules" || setting(t, unit, `cp (\S+) /etc/udev`) != rule {
+		t.Error("the rule is not installed, or runs before udev has read the stick's name")
+	}
 	copyDir := setting(t, unit, `^Environment=COPY=(\S+)`)
 	mount := setting(t, rule, `\$devnode (\S+)"`)
 	if filepath.Dir(copyDir) != mount || setting(t, rule, `--owner=(\S+)`) != setting(t, unit, `^User=(\S+)`) {
