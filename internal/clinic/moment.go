@@ -18,6 +18,13 @@ const (
 func (r *Record) Moment(path string) (ms int64, ok bool) { return moment(r.get(path)) }
 
 func moment(v gjson.Result) (ms int64, ok bool) {
+	if v.Type == gjson.String {
+		for _, layout := range []string{time.RFC3339, time.DateOnly} {
+			if t, err := time.Parse(layout, v.Str); err == nil {
+				return t.UnixMilli(), true
+			}
+		}
+	}
 	if n, isNumber := number(v); isNumber {
 		switch {
 		case n < firstSecond || n >= year10000:
@@ -26,11 +33,6 @@ func moment(v gjson.Result) (ms int64, ok bool) {
 			return int64(n * 1000), true
 		}
 		return int64(n), true
-	}
-	for _, layout := range []string{time.RFC3339, time.DateOnly} {
-		if t, err := time.Parse(layout, v.Str); err == nil {
-			return t.UnixMilli(), true
-		}
 	}
 	return 0, false
 }

@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"bytes"
 	"encoding/json"
 	"strings"
 	"time"
@@ -59,10 +60,18 @@ func (r *Record) Field(paths ...string) string {
 }
 
 func (r *Record) get(path string) gjson.Result {
-	if v := gjson.GetBytes(r.Body, path); v.Exists() {
-		return v
+	if r.mayHave(path) {
+		if v := gjson.GetBytes(r.Body, path); v.Exists() {
+			return v
+		}
 	}
 	return r.oddField(path)
+}
+
+// mayHave is much quicker than parsing, and most fields that a fold asks for are absent. A name may be written with escapes.
+func (r *Record) mayHave(path string) bool {
+	name, _, _ := strings.Cut(path, ".")
+	return bytes.Contains(r.Body, []byte(name)) || bytes.IndexByte(r.Body, '\\') >= 0
 }
 
 // WrittenKind is the kind byte for byte.
