@@ -208,6 +208,22 @@ func (a *App) wardBoard() []clinic.Summary {
 	return clinic.Board(all, a.host.Status().Self.Ward)
 }
 
+// A Row is a patient as the board's screen needs them. Their alerts, which are most of a summary's bytes, are only counted.
+type Row struct {
+	clinic.Summary
+	OpenAlerts int `json:"open_alerts"`
+}
+
+func (a *App) rows() []Row {
+	rows := []Row{}
+	for _, s := range a.wardBoard() {
+		row := Row{Summary: s, OpenAlerts: len(s.Alerts)}
+		row.Alerts = []clinic.Alert{}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
 // units gives the blood that is out of the cold store, and then the stock by group, soonest to expire first.
 func (a *App) units() []Bag {
 	units := []Bag{}

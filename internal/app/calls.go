@@ -37,7 +37,7 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 	case "status":
 		return json.Marshal(a.status())
 	case "board":
-		return json.Marshal(a.wardBoard())
+		return json.Marshal(a.rows())
 	case "units":
 		return json.Marshal(a.units())
 	case "inbox":

@@ -148,7 +148,7 @@ func (a offline) differences(want view, strict bool, charts ...string) (found []
 		}
 	}
 	lacks := ask[Status](a, "status", "null").Lacks
-	differs("the board: "+lacks, rows(ask[[]clinic.Summary](a, "board", "null")), want.board, lacks != "")
+	differs("the board: "+lacks, rows(foldedBoard(a.App)), want.board, lacks != "")
 	var units []string
 	for _, u := range ask[[]clinic.Unit](a, "units", "null") {
 		units = append(units, u.Key)

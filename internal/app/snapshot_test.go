@@ -40,7 +40,7 @@ func TestWithNoServerAndNoPagesTheWardIsRightAndOthersCanBeTakenOver(t *testing.
 			h := newHospital(t, seed)
 			a := h.withoutPages("A", 0)
 			want := h.view("A")
-			if got := rows(ask[[]clinic.Summary](a, "board", "null")); got != want.board {
+			if got := rows(foldedBoard(a.App)); got != want.board {
 				t.Errorf("seed %d: the board is\n%s\nwant\n%s", seed, got, want.board)
 			}
 			needs := func(p *clinic.Patient) string {
@@ -65,7 +65,7 @@ func TestTheChartsKeepToTheirShareOfTheBudget(t *testing.T) {
 			if got := bytesIn(a.cache); int64(got) > budget/cacheShare {
 				t.Errorf("the charts take %d bytes of a budget of %d", got, budget)
 			}
-			if got := rows(ask[[]clinic.Summary](a, "board", "null")); got != h.view("A").board {
+			if got := rows(foldedBoard(a.App)); got != h.view("A").board {
 				t.Errorf("with a budget of %d, the board is %s", budget, got)
 			}
 		})

@@ -6,6 +6,9 @@ import { settings } from "./settings.js";
 let worker;
 /** @type {(reason: string) => void} */
 let report;
+let lastId = 0;
+/** The calls that have no answer yet. @type {Map<number, { resolve(result: any): void, reject(error: Error): void }>} */
+const waiting = new Map();
 
 /** Resolves to the reason if the engine cannot start, or dies. @type {Promise<string>} */
 export const engineFailure = new Promise((resolve) => (report = resolve));
@@ -13,6 +16,7 @@ export const engineFailure = new Promise((resolve) => (report = resolve));
 /** Has the engine compiled. It opens no store until the first call, which only the tab that holds the lock may make. */
 export function loadEngine() {
   worker ??= new Worker("/app/worker/engine.js", { name: settings().store });
+  worker.onmessage = takeAnswer;
   worker.onerror = (event) => report(event.message ?? "The engine could not be loaded.");
 }
 
@@ -32,13 +36,15 @@ export function stopEngine() {
  * @returns {Promise<ReturnType<Calls[Method]>>}
  */
 export function call(method, ...argument) {
-  const { port1: answers, port2 } = new MessageChannel();
-  worker?.postMessage({ method, argument: JSON.stringify(argument[0] ?? null) }, [port2]);
-  return new Promise((resolve, reject) => {
-    answers.onmessage = ({ data }) => {
-      answers.close();
-      if (data.error) reject(new Error(data.error));
-      else resolve(JSON.parse(data.result));
-    };
-  });
+  const id = ++lastId;
+  worker?.postMessage({ id, method, argument: JSON.stringify(argument[0] ?? null) });
+  return new Promise((resolve, reject) => waiting.set(id, { resolve, reject }));
+}
+
+/** @param {MessageEvent<{ id: number, result: string, error: string }>} answer */
+function takeAnswer({ data: { id, result, error } }) {
+  const caller = waiting.get(id);
+  waiting.delete(id);
+  if (error) caller?.reject(new Error(error));
+  else caller?.resolve(JSON.parse(result));
 }

@@ -4,8 +4,8 @@ import { call } from "./engine.js";
 import { askAbout, currentSite, noteSite } from "./sites.js";
 /** @import { Kept, Release, Status } from "./types.js" */
 
-/** How long to leave between looks at the phone's own files. */
-const lookEveryMs = 5_000;
+/** How long to leave between looks at the phone's own files, when all is well and when it is not. */
+const lookEveryMs = { calm: 30_000, troubled: 5_000 };
 /** How long to leave between questions to the server, when all is well and when it is not. Each phone adds as much again, at random. */
 const askEveryMs = { calm: 120_000, troubled: 15_000 };
 /** A worker that has not answered in this time has been ended by the browser. */
@@ -55,12 +55,12 @@ async function askWorker(request) {
   return answer;
 }
 
-let looked = false;
+let lookedAt = -Infinity;
 
 async function look() {
   kept = await askWorker({}).catch(() => undefined);
   running ??= kept?.release;
-  looked = true;
+  lookedAt = performance.now();
 }
 
 /** Learns the site's name from whichever server answers, and has its release fetched. */
@@ -89,10 +89,10 @@ export async function keepInstalled(status) {
   const address = currentSite()?.address;
   if (address !== undefined && !(await call("servers")).includes(address) && !status().online)
     await call("lookAt", address);
-  for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs)) {
-    await look();
-    const calm = kept?.whole && status().online;
-    if (performance.now() - asked < askEveryMs[calm ? "calm" : "troubled"] * spread) continue;
+  const mood = () => (kept?.whole && status().online ? "calm" : "troubled");
+  for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs.troubled)) {
+    if (mood() === "troubled" || performance.now() - lookedAt >= lookEveryMs.calm) await look();
+    if (performance.now() - asked < askEveryMs[mood()] * spread) continue;
     await askServer().catch(() => {}); // there may be no server
     await look();
     asked = performance.now();
@@ -101,7 +101,7 @@ export async function keepInstalled(status) {
 }
 
 /** Whether the browser has cleared some of the app, so that it would not open with no server. */
-export const incomplete = () => looked && !kept?.whole;
+export const incomplete = () => lookedAt >= 0 && !kept?.whole;
 
 /** The release that is running, in words. */
 export function version() {

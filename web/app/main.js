@@ -9,6 +9,7 @@ import { join } from "./join.js";
 import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
+import { rest } from "./rest.js";
 import { showSite } from "./site-bar.js";
 import { eraseSite, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
@@ -17,7 +18,6 @@ import { followSite } from "./time.js";
 import { reason } from "./words.js";
 /** @import { Status } from "./types.js" */
 
-const restMs = 250;
 const erasedAdvice = "Records that were not yet saved may be lost: check them, and ask the operator for a new slip.";
 
 // The screens are most of the files, and load while the engine opens its store.
@@ -84,7 +84,7 @@ async function keepUp() {
     }
     const { version, busy } = status;
     if (version !== drawn && !covered() && (await refresh())) drawn = version;
-    if (!busy) await new Promise((rested) => setTimeout(rested, restMs));
+    if (!busy) await rest(status, formOpen());
   }
 }
 

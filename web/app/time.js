@@ -4,11 +4,32 @@
 const hourMs = 3_600_000;
 const ownZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
+/**
+ * A format that shows no seconds, and so can remember its text for each minute. Formatting is most of the cost of drawing a board.
+ * @param {Intl.DateTimeFormatOptions} options
+ */
+function byTheMinute(options) {
+  const mostRemembered = 5_000;
+  const format = new Intl.DateTimeFormat("en-GB", options);
+  /** @type {Map<number, string>} */
+  const texts = new Map();
+  return {
+    /** @param {number} ms */
+    format(ms) {
+      const minute = Math.floor(ms / 60_000);
+      const text = texts.get(minute) ?? format.format(ms);
+      if (texts.size >= mostRemembered) texts.clear();
+      texts.set(minute, text);
+      return text;
+    },
+  };
+}
+
 /** @param {string} timeZone */
 const formatsFor = (timeZone) => ({
   timeZone,
-  time: new Intl.DateTimeFormat("en-GB", { timeZone, hour: "2-digit", minute: "2-digit" }),
-  date: new Intl.DateTimeFormat("en-GB", { timeZone, day: "numeric", month: "short", year: "numeric" }),
+  time: byTheMinute({ timeZone, hour: "2-digit", minute: "2-digit" }),
+  date: byTheMinute({ timeZone, day: "numeric", month: "short", year: "numeric" }),
 });
 
 const own = formatsFor(ownZone);

@@ -95,6 +95,11 @@ export interface Summary {
   missing: number;
 }
 
+/** A patient on the board, whose alerts are counted and left out. */
+export interface Row extends Summary {
+  open_alerts: number;
+}
+
 export interface Order {
   id: string;
   drug: string;
@@ -203,7 +208,7 @@ export interface Calls {
   join(link: string): void;
   status(): Status;
   work(how: { visible: boolean; focus?: Entity }): Status;
-  board(): Summary[];
+  board(): Row[];
   find(text: string): Found;
   checkWard(ward: string): { staffed: boolean; wards: string[] };
   chart(which: { key: string; lines: number }): Chart;

@@ -12,10 +12,10 @@ import { binary, eventually } from "./site.js";
  * @param {Site} site
  * @param {string} name
  */
-export async function commandLinePhone(site, name) {
+export async function commandLinePhone(site, name, budget = "1GB") {
   const data = ["--data", join(site.folder, name)];
   await once(spawn(binary, ["phone", "join", ...data, site.run("invite", "--name", name)]), "exit");
-  const phone = spawn(binary, ["phone", "run", ...data, "--budget", "1GB", "--sync", "5s"], {
+  const phone = spawn(binary, ["phone", "run", ...data, "--budget", budget, "--sync", "5s"], {
     stdio: ["pipe", "ignore", "ignore"],
   });
   process.on("exit", () => phone.kill());
@@ -31,7 +31,10 @@ export async function commandLinePhone(site, name) {
 export async function load(site, writer, lines) {
   const events = () => JSON.parse(site.run("status", "--json")).events;
   const wanted = events() + lines.length;
-  writer.write(`${lines.join("\n")}\n`);
+  const atOnce = 200_000; // a string has a limit
+  for (let i = 0; i < lines.length; i += atOnce) {
+    await new Promise((taken) => writer.write(`${lines.slice(i, i + atOnce).join("\n")}\n`, taken));
+  }
   await eventually(() => assert.ok(events() >= wanted, "the history is not in yet"));
 }
 

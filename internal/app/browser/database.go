@@ -52,8 +52,14 @@ func begin(db js.Value) js.Value {
 	return db.Call("transaction", tables, "readwrite", map[string]any{"durability": "strict"})
 }
 
-// commit makes all of the changes durable, or none. An undefined value deletes its key.
-func (d database) commit(changes map[string]js.Value) error {
+// A change is what one key is to hold.
+type change struct {
+	record   js.Value // undefined deletes the key
+	wasLarge bool     // the table of large records may have the key. Each request costs a message between processes.
+}
+
+// commit makes all of the changes durable, or none.
+func (d database) commit(changes map[string]change) error {
 	return d.use(func(db js.Value) (err error) {
 		defer catch(&err)
 		tx := begin(db)
@@ -75,20 +81,22 @@ func (d database) commit(changes map[string]js.Value) error {
 }
 
 // request adds the changes to a transaction. It must not wait: a transaction ends when its task does.
-func (d database) request(tx js.Value, changes map[string]js.Value) (err error) {
+func (d database) request(tx js.Value, changes map[string]change) (err error) {
 	defer catch(&err)
 	first, second := tx.Call("objectStore", records), tx.Call("objectStore", large)
-	for key, record := range changes {
+	for key, c := range changes {
 		switch {
-		case record.IsUndefined():
+		case c.record.IsUndefined():
 			first.Call("delete", key)
-			second.Call("delete", key)
-		case record.Length() <= d.small:
-			first.Call("put", record, key)
-			second.Call("delete", key)
+		case c.record.Length() <= d.small:
+			first.Call("put", c.record, key)
 		default:
-			first.Call("put", record.Length(), key)
-			second.Call("put", record, key)
+			first.Call("put", c.record.Length(), key)
+			second.Call("put", c.record, key)
+			continue
+		}
+		if c.wasLarge {
+			second.Call("delete", key)
 		}
 	}
 	return nil

@@ -26,6 +26,7 @@ type Store struct {
 	mu      sync.Mutex
 	records map[string]*record
 	changed map[string]bool
+	large   map[string]bool // keys that the table of large records may have
 	damage  []string
 }
 
@@ -42,17 +43,19 @@ func OpenStore(name string, small int) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the browser's storage: %w", err)
 	}
-	s := &Store{db: db, records: map[string]*record{}, changed: map[string]bool{}}
+	s := &Store{db: db, records: map[string]*record{}, changed: map[string]bool{}, large: map[string]bool{}}
 	// Each call into JavaScript is slow, so the keys come over as one string.
 	for i, name := range strings.Split(keys.Call("join").String(), ",")[:keys.Length()] {
 		key, err := hex.DecodeString(name)
 		switch value := values.Index(i); {
 		case err == nil && value.Type() == js.TypeNumber:
 			s.records[string(key)] = &record{size: value.Int() - crc32.Size}
+			s.large[string(key)] = true
 		case err == nil && value.InstanceOf(byteArray):
 			s.records[string(key)] = &record{size: value.Length() - crc32.Size, array: value}
 		default:
 			s.damaged(string(key))
+			s.large[string(key)] = true
 		}
 	}
 	return s, nil
@@ -111,7 +114,11 @@ func (s *Store) Put(key string, value []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	array := toArray(binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value)))
-	s.records[key], s.changed[key] = &record{size: len(value), array: array}, true
+	s.records[key] = &record{size: len(value), array: array}
+	s.changed[key] = true
+	if len(value)+crc32.Size > s.db.small {
+		s.large[key] = true
+	}
 }
 
 // Delete implements store.Store.
@@ -149,24 +156,29 @@ func (s *Store) Sync() error {
 		return fmt.Errorf("writing to the browser's storage: %w", err)
 	}
 	for key := range keys {
-		if r := s.records[key]; r != nil && !s.changed[key] && r.size+crc32.Size > s.db.small {
+		switch r := s.records[key]; {
+		case s.changed[key]:
+		case r != nil && r.size+crc32.Size > s.db.small:
 			r.array = js.Undefined()
+		default:
+			delete(s.large, key)
 		}
 	}
 	return nil
 }
 
-func (s *Store) takeChanges() (keys map[string]bool, changes map[string]js.Value) {
+func (s *Store) takeChanges() (keys map[string]bool, changes map[string]change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	keys, s.changed = s.changed, map[string]bool{}
-	changes = make(map[string]js.Value, len(keys))
+	keys = s.changed
+	s.changed = map[string]bool{}
+	changes = make(map[string]change, len(keys))
 	for key := range keys {
 		var array js.Value
 		if r := s.records[key]; r != nil {
 			array = r.array
 		}
-		changes[hex.EncodeToString([]byte(key))] = array
+		changes[hex.EncodeToString([]byte(key))] = change{record: array, wasLarge: s.large[key]}
 	}
 	return keys, changes
 }

@@ -153,11 +153,33 @@ func TestDamageIsNeverReturned(t *testing.T) {
 	s.Put("intact", []byte("value"))
 	s.records["flipped"].array.SetIndex(0, 'V')
 	storetest.Must(t, s.Sync())
-	storetest.Must(t, s.db.commit(map[string]js.Value{"00": js.ValueOf([]any{"not a record"})}))
+	storetest.Must(t, s.db.commit(map[string]change{"00": {record: js.ValueOf([]any{"not a record"})}}))
 
 	s = open(t)
 	if _, err := s.Get("flipped"); !errors.Is(err, store.ErrDamaged) || len(s.Damage()) != 2 {
 		t.Errorf("got %v, and the damage %q", err, s.Damage())
 	}
 	storetest.Want(t, s, "intact", []byte("value"))
+}
+
+func TestALargeRecordThatShrinksOrGoesLeavesNothingBehind(t *testing.T) {
+	s := open(t)
+	s.Put("before the opening", largeValue)
+	storetest.Must(t, s.Sync())
+	s = open(t)
+	s.Put("shrinks", largeValue)
+	s.Put("goes", largeValue)
+	storetest.Must(t, s.Sync())
+	s.Delete("before the opening")
+	s.Put("shrinks", []byte("value"))
+	s.Delete("goes")
+	setFull.Invoke(true)
+	_ = s.Sync() // it fails, and the next must still delete them
+	setFull.Invoke(false)
+	storetest.Must(t, s.Sync())
+	count := s.db.db.Call("transaction", large).Call("objectStore", large).Call("count")
+	storetest.Must(t, await(signal{count, "success"}, signal{count, "error"}))
+	if left := count.Get("result").Int(); left != 0 {
+		t.Errorf("%d large records are left", left)
+	}
 }

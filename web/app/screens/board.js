@@ -9,7 +9,7 @@ import { siteNow, when } from "../time.js";
 import { count, dotted, nameOf, wardName } from "../words.js";
 import { chartScreen } from "./chart.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Summary } from "../types.js" */
+/** @import { Row, Summary } from "../types.js" */
 
 const rowsAtATime = 40;
 
@@ -24,9 +24,8 @@ function dueLine({ due = [] }) {
   return due.length > 0 && h("small", {}, `Next: ${doses}`);
 }
 
-/** @param {Summary} patient */
+/** @param {Row} patient */
 function row(patient) {
-  const alerts = patient.alerts.filter((alert) => !alert.acknowledged).length;
   return h(
     "button",
     { class: "row", onclick: () => open(chartScreen(patient.key)) },
@@ -38,7 +37,7 @@ function row(patient) {
       h("small", {}, dotted(bedOf(patient), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
       dueLine(patient),
-      alerts > 0 && h("small", { class: "caution" }, `${count(alerts, "alert")} to check`),
+      patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
     ),
   );
 }

@@ -1,4 +1,4 @@
-// Runs the Go engine off the page's thread. Every message is a call, answered on the port that comes with it.
+// Runs the Go engine off the page's thread. Every message is a call, and its answer has the same id.
 
 importScripts("../built/wasm_exec.js");
 
@@ -11,10 +11,7 @@ WebAssembly.instantiateStreaming(fetch("../built/lifeboat.wasm"), go.importObjec
   .then(() => reportError(new Error("The engine stopped.")), reportError);
 
 self.addEventListener("message", async (event) => {
-  const {
-    data,
-    ports: [port],
-  } = /** @type {MessageEvent} */ (event);
+  const { id, method, argument } = /** @type {MessageEvent} */ (event).data;
   const call = await started;
-  call(data.method, data.argument, (result, error) => port?.postMessage({ result, error }));
+  call(method, argument, (result, error) => postMessage({ id, result, error }));
 });

@@ -1,18 +1,19 @@
 // Measures the phone app on a full store, with its CPU slowed. After scripts/test has built everything:
 //
-//   go run ./internal/drill/workload/dump -events 400000 > events.jsonl && node web/test/speed/measure.js events.jsonl
+//   go run ./internal/drill/workload/dump -events 4000000 -hours 240 > events.jsonl
+//   PATIENCE_MS=900000 node --max-old-space-size=8000 web/test/speed/measure.js events.jsonl
 //
-// A ward may follow. With "" the phone serves every ward, which at 1,200,000 events fills its budget.
-import { readFileSync } from "node:fs";
+// So many events fill the phone's room for shares. A ward may follow. With "" the phone serves every ward.
+import { open } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
 import { Site } from "../site.js";
 import { commandLinePhone, load } from "../ward.js";
 import { slow, spin } from "./slow.js";
 
-const lines = readFileSync(process.argv[2] ?? "", "utf8")
-  .trim()
-  .split("\n");
+/** @type {string[]} */
+const lines = [];
+for await (const line of (await open(process.argv[2] ?? "")).readLines()) lines.push(line);
 // These are written during the last part, at 60 a second. The 2,000th ends a page, which the phone must then take in.
 const pageSize = 16_384;
 const live = lines.splice((Math.floor(lines.length / pageSize) - 1) * pageSize - 2000);
@@ -67,8 +68,7 @@ async function timeWrite(phone) {
 
 const site = await Site.found();
 const writer = (await commandLinePhone(site, "writer")).stdin;
-await commandLinePhone(site, "holder-1");
-await commandLinePhone(site, "holder-2");
+for (let n = 1; n <= 6; n++) await commandLinePhone(site, `holder-${n}`); // enough for a site to use shares
 await load(site, writer, lines);
 
 const started = performance.now();
@@ -78,7 +78,7 @@ await caughtUp(phone);
 console.log(
   `install, join, first sync and filing of ${lines.length} events, unslowed: ${Math.round((performance.now() - started) / 1000)} s`,
 );
-await sleep(20_000); // for the cabinet's next save
+await sleep(90_000); // for its shares, and the cabinet's next save
 await phone.press("More");
 const { usage = 0 } = await page.evaluate(() => navigator.storage.estimate());
 console.log(
