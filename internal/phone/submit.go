@@ -16,7 +16,11 @@ const (
 // submit sends new writes, or says that they are waiting.
 func (p *Phone) submit() {
 	l, o := p.link, p.outbox
-	if l.term == 0 || l.waiting || len(o.queue) == 0 || l.unanswered >= wire.MaxUnanswered {
+	if l.term == 0 || len(o.queue) == 0 || l.unanswered >= wire.MaxUnanswered {
+		return
+	}
+	if l.waiting {
+		p.hurry()
 		return
 	}
 	size := 0
@@ -25,10 +29,33 @@ func (p *Phone) submit() {
 	}
 	if len(o.queue) > unaskedWrites || size > unaskedBytes {
 		l.waiting = true
+		l.hurried = true
 		p.send(&wire.Waiting{})
 		return
 	}
 	p.send(p.batch(o.queue, wire.MaxBatch))
+}
+
+// recentWrites is the ages, in milliseconds, of the last few unsent writes that were made lately. Staff may still be
+// waiting for those, so the server asks for this outbox before others.
+func (p *Phone) recentWrites(now clock.Now) (ages []int64) {
+	const few, lately = 4, 15_000
+	queue := p.outbox.queue
+	for _, w := range queue[max(0, len(queue)-few):] {
+		if age := p.SiteTime(now) - w.Event.Time; age >= 0 && age <= lately {
+			ages = append(ages, age)
+		}
+	}
+	return ages
+}
+
+// hurry tells the server of the first write that joins a waiting outbox after its report.
+func (p *Phone) hurry() {
+	l := p.link
+	if !l.hurried && l.batch == nil && len(p.outbox.queue) > l.declared {
+		l.hurried = true
+		p.send(&wire.Waiting{Again: true})
+	}
 }
 
 // onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server

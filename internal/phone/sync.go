@@ -41,6 +41,9 @@ func (p *Phone) report(now clock.Now) {
 	p.toldFree = m.Free
 	if l.waiting {
 		m.Local = len(p.outbox.queue)
+		m.Recent = p.recentWrites(now)
+		l.declared = m.Local
+		l.hurried = false
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
 	}
 	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}

@@ -21,6 +21,8 @@ type transfers struct {
 	answers   []*answer // about history; the least recently read first
 	batch     *answer   // of the outbox
 	moreAfter bool      // another batch waits behind that one
+	declared  int       // how many unsent writes the last report counted
+	hurried   bool      // the server has been told of a write since then
 	downloads map[uint32]*download
 }
 

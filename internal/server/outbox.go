@@ -34,6 +34,7 @@ type outbox struct {
 	owed     int           // of the writes that it declared in its first report, how many have yet to come
 	stamped  event.Spans   // the positions that it declared as stamped and not yet safe
 	declared time.Duration // when it made that report
+	awaited  time.Duration // since when staff have been waiting for a write that is behind these; zero if none are
 	resent   bool          // some of those writes may have reached an earlier server
 	leftOut  bool          // stamped writes have been left out of a batch, because their pages are coming
 	placed   bool          // all that it declared, and has not handed over, has a position in a page
@@ -63,6 +64,13 @@ func (o *outbox) want() {
 	}
 }
 
+// await notes that staff have been waiting since some time for a write in the outbox.
+func (o *outbox) await(since time.Duration) {
+	if o.awaited == 0 {
+		o.awaited = max(since, 1)
+	}
+}
+
 // took notes that a batch has been stamped, and reports whether all that the phone declared has now come.
 func (o *outbox) took(writes int, more bool) (heard bool) {
 	o.owed -= writes
@@ -78,6 +86,7 @@ func (o *outbox) took(writes int, more bool) (heard bool) {
 	default:
 		o.state = outboxEmpty
 		o.airtime = 0
+		o.awaited = 0
 		o.lengthy = false
 	}
 	o.more = false
@@ -97,7 +106,21 @@ func (s *Server) declareOutbox(c *session, m *wire.Report) {
 		return
 	}
 	h.heldBack = h.heldBack || o.resent
+	for _, age := range m.Recent {
+		if written := s.now.Mono - time.Duration(age)*time.Millisecond; age >= 0 && written >= s.began {
+			o.await(written)
+		}
+	}
 	s.wantOutbox(c)
+}
+
+func (s *Server) onWaiting(c *session, m *wire.Waiting) {
+	if !m.Again {
+		s.wantOutbox(c)
+	}
+	if c.outbox.state != outboxEmpty {
+		c.outbox.await(s.now.Mono)
+	}
 }
 
 func (s *Server) wantOutbox(c *session) {
@@ -151,8 +174,7 @@ func (s *Server) weighOutbox(u *upload) {
 	u.kind = o.kind()
 }
 
-// askOutbox asks for a batch of one kind, and returns the airtime of the request. It asks the phone with the least to
-// send, since its staff's next writes wait behind it.
+// askOutbox asks for a batch of one kind, and returns the airtime of the request.
 func (s *Server) askOutbox(m *medium, kind int) time.Duration {
 	if len(s.outboxes) == 0 || s.namingBehind() || kind != liveOutboxes && m.Dozing(s.now.Mono) {
 		return 0
@@ -183,9 +205,13 @@ func (s *Server) askOutbox(m *medium, kind int) time.Duration {
 	return s.startOutbox(next, historyComing())
 }
 
-// sooner reports whether one phone's outbox should be asked for before another's. One whose radio is awake answers
-// at once, and a slow one takes the time of ten.
+// sooner reports whether one phone's outbox should be asked for before another's. A write cannot be stamped before its
+// phone's backlog, so the phones on which staff have written go first, in that order. Of the others, one whose radio is
+// awake answers at once, and a slow one takes the time of ten.
 func (s *Server) sooner(a, b *session) bool {
+	if a.outbox.awaited != b.outbox.awaited {
+		return b.outbox.awaited == 0 || a.outbox.awaited != 0 && a.outbox.awaited < b.outbox.awaited
+	}
 	if a.holder.Slow() != b.holder.Slow() {
 		return b.holder.Slow()
 	}

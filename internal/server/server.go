@@ -86,7 +86,8 @@ type Server struct {
 	clocks  sitetime.Poll // corrects the wall time in now
 	out     Output
 	damage  []string
-	epoch   int // counts reloads; a job from an earlier one is dropped
+	began   time.Duration // when the server was opened
+	epoch   int           // counts reloads; a job from an earlier one is dropped
 	memory
 }
 
@@ -140,7 +141,7 @@ func Open(st store.Store, shelf store.Shelf, cfg Config, now clock.Now) (*Server
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, store: st, shelf: shelf, now: now}
+	s := &Server{cfg: cfg, store: st, shelf: shelf, now: now, began: now.Mono}
 	s.roster = roster.Load(st, cfg.Identity.Site)
 	s.stock = stock.Open(st)
 	s.load()

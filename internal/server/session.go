@@ -144,7 +144,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.Submit:
 		return s.onSubmit(c, m, false)
 	case *wire.Waiting:
-		s.wantOutbox(c)
+		s.onWaiting(c, m)
 	case *wire.Ack:
 		s.onAck(c, m)
 	case *wire.Chunk:

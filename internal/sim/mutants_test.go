@@ -87,7 +87,7 @@ var mutants = []struct {
 	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"server/excluded.go", "s.setAside(&e.Event)", ""}}},
 	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"server/overlap.go", "if s.lastTerm == 0 {", "if true {"}}},
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
-		{"server/session.go", "case *wire.Waiting:\n		s.wantOutbox(c)", "case *wire.Waiting:"},
+		{"server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},
 	}},
 	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"server/chart.go", "versions[entity] += shared", "versions[entity] += shared >> 48 << 48"}}},
 	{"a page is released before others have it", check.ErrLost, []edit{

@@ -108,6 +108,8 @@ type Report struct {
 	Stock *Stock // nil if nothing has changed since the last report on this connection
 	// Local counts the writes that have no receipt and have not been sent on this connection.
 	Local int
+	// Recent is how many milliseconds ago the last few of those were written, the oldest first, if that was lately.
+	Recent []int64
 	// Resent is set if any of those may have reached an earlier server.
 	Resent bool
 	// Stamped is the positions of the client's own writes that are not yet safe.

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the protocol's version.
-const Version = 2
+const Version = 3
 
 // Limits on what a peer may send.
 const (

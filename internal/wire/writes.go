@@ -63,6 +63,8 @@ func (s *Submit) Events() ([]event.Event, error) {
 // Waiting says that the phone has writes that are too many or too large to send unasked.
 type Waiting struct {
 	_ struct{} `cbor:",toarray"`
+	// Again is set if the phone has said so already, and only adds that someone has just written on it.
+	Again bool
 }
 
 // SetAside says that the server will not stamp one event. The phone keeps it where staff can see it.
