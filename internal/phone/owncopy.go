@@ -5,31 +5,24 @@ import (
 	"lifeboat/internal/run"
 )
 
-// Such a copy is not compressed, so it is made only while all of the phone's duty takes under one part in this many of
+// Such a copy is not compressed, so it is kept only while all of the phone's duty takes under one part in this many of
 // its room.
 const ownCopyShare = 4
 
-// ownCopy makes a receipt whole from the outbox, where its seal allows that. The phone is then one of the three
-// keepers of its own backlog, and the server need send only two copies.
-func (p *Phone) ownCopy(r run.Run, receipt event.Spans) (run.Run, bool) {
-	if !r.SealsBodies() || !receipt.Covers(r.Seal.Span()) {
-		return run.Run{}, false
-	}
-	entries, err := r.Open()
-	if err != nil {
-		return run.Run{}, false
-	}
+// fill makes the receipt for a backlog from its outline and the outbox. If there is ample room the run is whole, and
+// the phone is one of the three keepers of its own backlog, so that the server need send only two copies.
+func (p *Phone) fill(outline run.Outline) (run.Run, error) {
 	bytes := 0
-	for i := range entries {
-		w := p.outbox.byID[entries[i].ID]
+	r, err := outline.Fill(p.outbox.next.Phone, func(id event.ID) (event.Event, bool) {
+		w := p.outbox.byID[id]
 		if w == nil {
-			return run.Run{}, false
+			return event.Event{}, false
 		}
-		entries[i].Body = w.Event.Body
 		bytes += len(w.Event.Body)
-	}
+		return w.Event, true
+	})
 	if p.dutyBytes(event.Span{})+int64(bytes) > p.capacity()/ownCopyShare {
-		return run.Run{}, false
+		r = r.Only(run.Witness)
 	}
-	return r.WithBodies(entries)
+	return r, err
 }

@@ -119,14 +119,19 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 	}
 	p.link.ackDue = p.link.ackDue || !m.AckLater
 	ack := p.link.ack
-	for _, r := range m.Runs {
+	runs := slices.Clip(m.Runs)
+	for _, outline := range m.Outlines {
+		own, err := p.fill(outline)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, own)
+	}
+	for i, r := range runs {
 		if err := r.Verify(p.roster); err != nil {
 			return err
 		}
-		own, isOwn := p.ownCopy(r, m.Receipt)
-		if isOwn {
-			r = own
-		}
+		isOwn := i >= len(m.Runs)
 		held, err := p.keep(r, m.Keep || isOwn)
 		p.link.ackDue = p.link.ackDue || held.Kept
 		if err != nil {
@@ -137,7 +142,7 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 		}
 		ack.Declined = ack.Declined || m.Keep && !held.Kept
 	}
-	for _, r := range m.Runs {
+	for _, r := range runs {
 		if err := p.takeReceipt(r, m.Receipt); err != nil {
 			return err
 		}

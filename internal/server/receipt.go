@@ -2,10 +2,9 @@ package server
 
 import (
 	"cmp"
-	"sync"
+	"slices"
 	"time"
 
-	"lifeboat/internal/codec"
 	"lifeboat/internal/event"
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/run"
@@ -42,8 +41,8 @@ func (s *Server) sendReceipts() {
 		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
-		receipt := wire.Runs{Receipt: due, AckLater: c.holder.Slow() || s.keepersSuffice()}
-		s.deliver(c, prompt, runsParcel(receipt, s.receiptRuns(c, due, earlier)...))
+		s.deliver(c, prompt, s.receipt(c, due, earlier))
+		c.fresh = c.fresh.Minus(due)
 		s.flushSafe(c)
 		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
 		s.involve(c.holder)
@@ -53,33 +52,61 @@ func (s *Server) sendReceipts() {
 	})
 }
 
-// receiptRuns is the index of some writes and of some earlier entries. A backlog's long stretches are sealed so that
-// their author can keep one of their copies.
-func (s *Server) receiptRuns(c *session, due, earlier event.Spans) []source {
-	var own event.Spans
-	var copies []source
-	for stretch := range due.Intersect(s.backlog).OfTerm(s.term).ByPage() {
-		if s.largePositions().Overlaps(stretch) {
-			continue // the server decides whether there is room for a large body
-		}
-		if stretch.Len() > liveWrites && stretch.Len() <= wire.MaxBatch && c.holder.keeps() && !s.cfg.NoCustody {
-			own = own.Extend(stretch)
-			copies = append(copies, s.sealedForAuthor(stretch))
-		}
+// receipt has the index of some writes and of some earlier entries. A backlog's long stretches go as outlines.
+func (s *Server) receipt(c *session, due, earlier event.Spans) parcel {
+	own := s.outlined(c, due)
+	like := wire.Runs{Receipt: due, AckLater: c.holder.Slow() || s.keepersSuffice()}
+	indexes := runsParcel(like, s.witnesses(sources{}, due.Minus(event.SpansOf(slices.Clone(own)...)).Union(earlier))...)
+	if len(own) == 0 {
+		return indexes
 	}
-	return append(s.witnesses(sources{}, due.Minus(own).Union(earlier)), copies...)
+	var outlines []func() (run.Outline, error)
+	for _, stretch := range own {
+		outlines = append(outlines, s.outline(stretch))
+	}
+	return parcel{build: func() (wire.Message, error) {
+		built, err := indexes.build()
+		if err != nil {
+			return nil, err
+		}
+		m := built.(*wire.Runs)
+		for _, build := range outlines {
+			outline, err := build()
+			if err != nil {
+				return nil, err
+			}
+			m.Outlines = append(m.Outlines, outline)
+		}
+		return m, nil
+	}}
 }
 
-func (s *Server) sealedForAuthor(span event.Span) source {
-	read, _ := s.ledger.Reader(span)
-	signer := s.signer()
-	return source{runs: sync.OnceValues(func() ([]run.Run, error) {
-		entries, err := read()
-		if err != nil || len(entries) != span.Len() {
-			return nil, cmp.Or(err, ledger.ErrStale)
+// outlined is the stretches of some writes that their author can make into runs, and keep as one of their copies.
+// They were stamped from this session's own batches, so its outbox has exactly their bytes.
+func (s *Server) outlined(c *session, due event.Spans) (own []event.Span) {
+	if !c.holder.keeps() || s.cfg.NoCustody {
+		return nil
+	}
+	for stretch := range due.Intersect(c.fresh).Intersect(s.backlog).ByPage() {
+		// The server decides whether there is room for a large body.
+		if stretch.Len() > liveWrites && stretch.Len() <= wire.MaxBatch && !s.largePositions().Overlaps(stretch) {
+			own = append(own, stretch)
 		}
-		return []run.Run{signer.SealForAuthor(entries, codec.Best)}, nil
-	})}
+	}
+	return own
+}
+
+// outline returns a function that may run on any goroutine.
+func (s *Server) outline(stretch event.Span) func() (run.Outline, error) {
+	read, _ := s.ledger.Reader(stretch)
+	signer := s.signer()
+	return func() (run.Outline, error) {
+		entries, err := read()
+		if err != nil || len(entries) != stretch.Len() {
+			return run.Outline{}, cmp.Or(err, ledger.ErrStale)
+		}
+		return signer.Outline(entries), nil
+	}
 }
 
 // keepersSuffice reports whether keepers' copies are naming new entries soon enough by themselves. An author's word

@@ -67,6 +67,7 @@ type inTerm struct {
 	batches     []*batch      // of its writes, on their way to being stamped
 
 	owed      event.Spans // receipts
+	fresh     event.Spans // those of them that were first stamped from its batches
 	owedSince time.Duration
 	owedRetry time.Duration // they could not go, and are not looked at again before then
 	safe      event.Spans   // its writes that are safe, of which it has yet to be told

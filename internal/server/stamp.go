@@ -31,6 +31,7 @@ type stamping struct {
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bool {
 	var owed, live []event.Span
+	before := slices.Clone(s.uncommitted)
 	for i := range events {
 		e, err := &events[i], faults[i]
 		if err == nil && e.ID.Phone != c.holder.Phone {
@@ -54,6 +55,7 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 		c.owedSince, c.owedRetry = s.now.Mono, 0
 	}
 	placed := event.SpansOf(owed...)
+	c.fresh = c.fresh.Union(placed.Intersect(s.uncommitted.Minus(before)))
 	s.noteBacklog(placed.Minus(event.SpansOf(live...)))
 	placed = placed.Minus(c.pending) // it has their receipts, and each new one would take a seal and part of a page's index
 	c.owed = c.owed.Union(placed)

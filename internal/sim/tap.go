@@ -157,6 +157,9 @@ func describe(m wire.Message) string {
 		for _, r := range m.Runs {
 			text += fmt.Sprintf(" %v/%07b", r.Seal.Span(), r.Parts())
 		}
+		for _, outline := range m.Outlines {
+			text += fmt.Sprintf(" %v/outline", outline.Seal.Span())
+		}
 		return text
 	}
 	return fmt.Sprintf("%T %+v", m, m)

@@ -79,6 +79,8 @@ type SetAside struct {
 type Runs struct {
 	_    struct{} `cbor:",toarray"`
 	Runs []run.Run
+	// Outlines are further runs, of the phone's own writes, which it is asked to keep if it has ample room.
+	Outlines []run.Outline
 	// Receipt is the positions of the phone's own writes that the server now holds. The runs name them.
 	Receipt event.Spans
 	Keep    bool // the phone is asked to add the runs to its duty
