@@ -83,7 +83,7 @@ func (p *Phone) Receive(now clock.Now, data []byte) {
 	}
 }
 
-// handshake lets nothing through before the server has proved itself and admitted the phone.
+// handshake lets nothing through before the server has proved itself, and only asks for history before its welcome.
 func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 	l := p.link
 	if challenge, ok := m.(*wire.Challenge); ok && l.server == nil {
@@ -107,6 +107,8 @@ func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 		return nil
 	case *wire.Welcome:
 		return p.onWelcome(now, m)
+	case *wire.Ask, *wire.AskSymbols, *wire.AskDirectory, *wire.AskExcluded, *wire.Read:
+		return p.dispatch(now, m)
 	}
 	if !l.welcomed {
 		return fmt.Errorf("%T before the welcome", m)
@@ -129,6 +131,9 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.state.Boots, Roster: p.roster.Vector(), Mirror: p.mirror}
 	if p.id.Token != nil {
 		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
+	}
+	if m.Term == 0 {
+		proof.Report = p.nextReport(now, false)
 	}
 	proof.Signature = p.id.Secret.Sign(trust.ForClientProof, proof.Message(transcript))
 	p.send(&proof)

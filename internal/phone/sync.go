@@ -33,6 +33,12 @@ func (p *Phone) report(now clock.Now) {
 	if !sync && !l.reportDue && !p.roomHasGrown() {
 		return
 	}
+	p.send(p.nextReport(now, sync))
+}
+
+// nextReport leaves out the stock if the server has been told of it.
+func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
+	l := p.link
 	m := &wire.Report{
 		Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now),
 		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered, Unreadable: len(p.outbox.unread),
@@ -60,7 +66,7 @@ func (p *Phone) report(now clock.Now) {
 		p.sharesMoved = false
 	}
 	l.reportDue, l.syncing = false, l.syncing || sync
-	p.send(m)
+	return m
 }
 
 // stockShrank has the next report say so.

@@ -133,7 +133,20 @@ func (s *Server) seat(c *session, h *holder) {
 	h.rosterHeld = c.proof.Roster
 	h.Retry(s.sliceFailed)
 	s.noteRevenant(c)
-	s.welcome(c)
+	report := c.proof.Report
+	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {
+		s.drop(c)
+		return
+	}
+	if report == nil || h.Revoked || !s.openingSoon() {
+		s.welcome(c)
+	}
+}
+
+// openingSoon reports whether the server is only listening for more phones before it opens its first term. It then
+// welcomes each of them once, with the term, which spares two turns on the air for each.
+func (s *Server) openingSoon() bool {
+	return s.lastTerm == 0 && s.roster.Highest() != 0 && !s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)
 }
 
 // welcome starts a session's part in the present term. No record goes out before a term is open, by when the

@@ -40,12 +40,14 @@ func Transcript(hello *Hello, challenge *Challenge, binding []byte) []byte {
 
 // Proof says who the client is.
 type Proof struct {
-	_         struct{} `cbor:",toarray"`
-	Phone     event.PhoneID
-	Boots     []uint64 // the latest on this disk, ending with the present one
-	Roster    roster.Vector
-	Join      *Join       // from a phone whose enrolment is not done yet
-	Mirror    *trust.Cert // from a spare or a copy, in place of Phone
+	_      struct{} `cbor:",toarray"`
+	Phone  event.PhoneID
+	Boots  []uint64 // the latest on this disk, ending with the present one
+	Roster roster.Vector
+	Join   *Join       // from a phone whose enrolment is not done yet
+	Mirror *trust.Cert // from a spare or a copy, in place of Phone
+	// Report goes to a server that has yet to open a term, which can then fetch history with no Welcome.
+	Report    *Report
 	Signature trust.Signature
 }
 
