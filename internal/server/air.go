@@ -121,8 +121,7 @@ func (s *Server) goOn(m *medium, kind int, slow bool) time.Duration {
 	for _, awake := range []bool{true, false} {
 		able := func(c *session) bool {
 			h := c.holder
-			last := h.Slow() && (kind != outboxes || c.outbox.awaited == 0)
-			return h.link.Awake(s.now.Mono) == awake && s.mediumOf(h) == m && last == slow && !c.stalled && m.Free(s.now.Mono, &h.link)
+			return h.link.Awake(s.now.Mono) == awake && s.mediumOf(h) == m && h.Slow() == slow && !c.stalled && m.Free(s.now.Mono, &h.link)
 		}
 		for _, u := range s.uploads {
 			if u.answer != nil && u.kind == kind && able(u.session) {
