@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -64,6 +63,7 @@ type folds struct {
 	basis    foldBasis
 	versions server.Versions
 	due      map[string]bool // the keys that have changed, and are yet to be folded
+	queue    []string        // those, and perhaps others, in the order that the ledger met them, so that neighbours share files
 	byKey    map[string]folded
 	rows     []*row          // most urgent first, and then by key; nil after a change. Callers share it.
 	standing server.Standing // as it was before the last refresh read anything
@@ -151,6 +151,7 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 	if all || basis.term == 0 || basis != f.basis {
 		changed, _ = versions.Since(server.Versions{})
 		f.due = map[string]bool{}
+		f.queue = nil
 		f.byKey = map[string]folded{}
 		f.rows = nil
 	}
@@ -159,7 +160,7 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 	stirred := map[kinship]bool{}
 	for entity := range changed {
 		if clinic.TypeOf(entity) == f.entityType {
-			f.due[entity.Key] = true
+			f.makeDue(entity.Key)
 		}
 		if len(f.byKey) > 0 {
 			stirred[kinshipOf(entity)] = true
@@ -171,9 +172,16 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 	for key, one := range f.byKey {
 		if slices.ContainsFunc(one.read, func(k kinship) bool { return stirred[k] }) {
 			delete(f.byKey, key)
-			f.due[key] = true
+			f.makeDue(key)
 			f.rows = nil
 		}
+	}
+}
+
+func (f *folds) makeDue(key string) {
+	if !f.due[key] {
+		f.due[key] = true
+		f.queue = append(f.queue, key)
 	}
 }
 
@@ -183,7 +191,7 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 		defer bound.Frugal()()
 	}
 	var keeping sync.Mutex
-	err := wake.Each(ctx, slices.Collect(maps.Keys(f.due)), foldsAtOnce, func(ctx context.Context, key string) error {
+	err := wake.Each(ctx, f.queue, foldsAtOnce, func(ctx context.Context, key string) error {
 		keeping.Lock()
 		due := f.due[key] // or it was folded with a key that it is merged with
 		keeping.Unlock()
@@ -207,6 +215,7 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 	})
 	if err == nil {
 		f.due = map[string]bool{} // a map keeps the memory of its greatest size
+		f.queue = nil
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 
 	"lifeboat/internal/api/reply"
@@ -11,13 +10,11 @@ import (
 
 // health gives the file for headquarters.
 func (a *api) health(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), a.waits.server)
-	defer cancel()
-	status, err := control.StatusOf(ctx, a.host)
+	status, err := a.statusOf(r.Context())
 	if err != nil {
-		return reply.With(http.StatusServiceUnavailable, err)
+		return err
 	}
 	var exposure server.Exposure
-	_ = a.host.Peek(ctx, func(s *server.Server) { exposure = s.Exposure() }) // a spare has none, and its state says so
+	_ = a.peek(r.Context(), func(s *server.Server) { exposure = s.Exposure() }) // a spare has none, and its state says so
 	return reply.JSON(w, http.StatusOK, control.HealthOf(status, exposure, a.host.Release()))
 }

@@ -12,12 +12,18 @@ import (
 	"lifeboat/internal/server"
 )
 
-func (a *api) status(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), a.waits.server)
+// statusOf is the server's status, even if it is a spare.
+func (a *api) statusOf(ctx context.Context) (control.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
 	defer cancel()
 	status, err := control.StatusOf(ctx, a.host)
+	return status, reply.With(http.StatusServiceUnavailable, err)
+}
+
+func (a *api) status(w http.ResponseWriter, r *http.Request) error {
+	status, err := a.statusOf(r.Context())
 	if err != nil {
-		return reply.With(http.StatusServiceUnavailable, err)
+		return err
 	}
 	return reply.JSON(w, http.StatusOK, struct {
 		control.Status

@@ -81,12 +81,25 @@ func cleaned(s string) string {
 	if len(s) > maxString {
 		s = strings.ToValidUTF8(s[:maxString], "") + "…"
 	}
+	if printable(s) {
+		return strings.TrimSpace(s)
+	}
 	return strings.TrimSpace(strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) && r != '\n' && r != '\t' {
 			return ' '
 		}
 		return r
 	}, s))
+}
+
+// printable reports whether text is all ASCII, with no control character, as nearly all is.
+func printable(s string) bool {
+	for i := range len(s) {
+		if s[i] < ' ' || s[i] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // when gives the value only if the condition holds.

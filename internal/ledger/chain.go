@@ -8,8 +8,11 @@ import (
 	"lifeboat/internal/event"
 )
 
-// shortChain is the weight up to which a chain is read at one go, and a thinner is called only once.
+// shortChain is the weight up to which a chain may be read at one go.
 const shortChain = 4 << 20
+
+// fewEntries is how many a thinner may keep without that saying anything of the rest.
+const fewEntries = 16
 
 // A chain is one entity's entries in a view. It reads them a sheet at a time.
 type chain struct {
@@ -25,6 +28,7 @@ type chain struct {
 func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from, sheet int) []event.Entry) ([]event.Entry, error) {
 	for i, s := range c.sheets {
 		from := len(entries)
+		entries = slices.Grow(entries, s.lengthOf(c.number))
 		var err error
 		if entries, err = c.view.files.chart(entries, s, c.entity, c.number); err != nil {
 			return nil, err
@@ -60,8 +64,9 @@ func (c chain) stamps(thin event.Thinner, watch watcher) ([]event.Entry, error) 
 
 // history gives the entries in history order, and the positions of those whose place in it is in doubt.
 func (c chain) history(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
-	if thin != nil && c.weight() > shortChain {
-		return c.longHistory(thin, watch)
+	inOrder := len(c.view.order.Moves)+len(c.view.order.Unplaced) == 0
+	if thin != nil && (inOrder || c.weight() > shortChain) {
+		return c.historyByPage(thin, watch)
 	}
 	entries, err := c.stamps(nil, watch)
 	entries = c.view.order.Arrange(entries)
@@ -72,15 +77,16 @@ func (c chain) history(thin event.Thinner, watch watcher) (_ []event.Entry, doub
 	return entries, doubts, err
 }
 
-// longHistory shows the thinner the history a page at a time. An entry that is out of position order belongs on an
+// historyByPage shows the thinner the history a page at a time. An entry that is out of position order belongs on an
 // earlier page than its own, so those are fetched first.
-func (c chain) longHistory(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
+func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
 	order := c.view.order
 	moved, err := c.moved()
 	if err != nil {
 		return nil, nil, err
 	}
 	ends := bootEnds{}
+	sized := false
 	entries, err := c.scan(nil, func(entries []event.Entry, from, sheet int) []event.Entry {
 		if watch != nil {
 			watch(entries[from:], sheet)
@@ -100,7 +106,15 @@ func (c chain) longHistory(thin event.Thinner, watch watcher) (_ []event.Entry, 
 		if len(order.Unplaced) > 0 {
 			ends.note(entries[from:])
 		}
-		return thin(entries)
+		shown := len(entries)
+		entries = thin(entries)
+		if !sized && shown > fewEntries {
+			sized = true
+			if len(entries) == shown && c.weight() <= shortChain { // it looks as if all will be kept
+				entries = slices.Grow(entries, max(c.length()-shown, 0))
+			}
+		}
+		return entries
 	})
 	return entries, ends.doubts(c.view, entries), err
 }

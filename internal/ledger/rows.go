@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"lifeboat/internal/event"
@@ -94,6 +95,9 @@ type rowReader struct {
 	counts []uint32       // not yet given out
 	seen   map[string]event.Seen
 	names  map[string]string
+	// The last Seen, as it is in the rows and parsed.
+	lastRaw  []byte
+	lastSeen event.Seen
 	// skipSeen leaves each entry's Seen empty, for a caller who has no use for it.
 	skipSeen bool
 }
@@ -238,19 +242,25 @@ func (r *rowReader) readSeen() event.Seen {
 	if b == nil || r.skipSeen {
 		return event.Seen{}
 	}
+	if bytes.Equal(b, r.lastRaw) {
+		return r.lastSeen
+	}
 	seen, ok := r.seen[string(b)]
-	if ok {
-		return seen
+	if !ok {
+		sets := event.NewReader(b)
+		seen = event.Seen{All: sets.Spans(), Essential: sets.Spans()}
+		if sets.Close() != nil {
+			r.fail()
+		}
 	}
-	sets := event.NewReader(b)
-	seen = event.Seen{All: sets.Spans(), Essential: sets.Spans()}
-	if sets.Close() != nil {
-		r.fail()
+	if !ok && r.lastRaw != nil { // many groups have only one value, and need no map
+		if r.seen == nil {
+			r.seen = map[string]event.Seen{}
+		}
+		r.seen[string(b)] = seen
 	}
-	if r.seen == nil {
-		r.seen = map[string]event.Seen{}
-	}
-	r.seen[string(b)] = seen
+	r.lastRaw = b
+	r.lastSeen = seen
 	return seen
 }
 

@@ -19,6 +19,7 @@ const drafts = ".drafts"
 type Shelf struct {
 	dir  string
 	full atomic.Bool
+	open handles
 	// Throttle is as in Options. It must be set before the first Put.
 	Throttle func(bytes int)
 }
@@ -45,6 +46,7 @@ func (s *Shelf) Put(name string, write func(io.Writer) error) error {
 		return err
 	}
 	if err = errors.Join(write(throttled{draft, s.Throttle}), draft.Close()); err == nil {
+		s.open.drop(name)
 		err = os.Rename(draft.Name(), path)
 	}
 	if err != nil {
@@ -55,19 +57,33 @@ func (s *Shelf) Put(name string, write func(io.Writer) error) error {
 
 // Read implements store.Shelf.
 func (s *Shelf) Read(name string, off, n int) ([]byte, error) {
+	if open, ok := s.open.find(name); ok {
+		if data, err := open.read(off, n); !errors.Is(err, fs.ErrClosed) {
+			return data, err
+		}
+	}
 	file, err := openToRead(filepath.Join(s.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, store.ErrMissing
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	open := handle{file: file, size: info.Size()}
+	defer s.open.keep(name, open)
+	return open.read(off, n)
+}
+
+func (h handle) read(off, n int) ([]byte, error) {
 	// The range may come from a damaged file, so it is checked before anything is allocated.
-	if info, err := file.Stat(); err != nil || off < 0 || n < 0 || int64(n) > info.Size()-int64(off) {
-		return nil, errors.Join(err, io.ErrUnexpectedEOF)
+	if off < 0 || n < 0 || int64(n) > h.size-int64(off) {
+		return nil, io.ErrUnexpectedEOF
 	}
 	data := make([]byte, n)
-	if _, err := file.ReadAt(data, int64(off)); err != nil {
+	if _, err := h.file.ReadAt(data, int64(off)); err != nil {
 		return nil, err
 	}
 	return data, nil
@@ -75,6 +91,7 @@ func (s *Shelf) Read(name string, off, n int) ([]byte, error) {
 
 // Delete implements store.Shelf.
 func (s *Shelf) Delete(name string) {
+	s.open.drop(name)
 	_ = os.Remove(filepath.Join(s.dir, name)) // a file that stays is listed again
 }
 

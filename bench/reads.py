@@ -1,0 +1,222 @@
+#!/usr/bin/env python3
+"""Times what users call, through the real commands and the HTTP API, and prints a line for each. Needs Linux.
+
+Usage: bench/reads.py BINARY site FOLDER [SERVE-FLAG...]   every read, on a copy of a server's folder
+       bench/reads.py BINARY long WRITES                   one phone hands over a chart of so many readings, which is then read
+
+With ONLY set to a regular expression, the first form makes only the reads whose names match.
+"""
+
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import IO
+
+PIECE = 1 << 20
+TWO_CORES = {**os.environ, "GOMAXPROCS": "2"}
+
+
+def cpu_seconds(process: subprocess.Popen) -> float:
+    user, system = Path(f"/proc/{process.pid}/stat").read_text().split()[13:15]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_mib(process: subprocess.Popen) -> int:
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0]) >> 10
+
+
+def pieces(stream: IO[bytes]) -> Iterator[bytes]:
+    return iter(lambda: stream.read1(PIECE), b"")
+
+
+class Site:
+    """A server, and any phones, in a folder of their own."""
+
+    def __init__(self, binary: str, root: Path) -> None:
+        self.binary = binary
+        self.root = root
+        self.running: list[subprocess.Popen] = []
+        self.token = ""
+
+    def run(self, *args: str) -> str:
+        return subprocess.run([self.binary, *args], cwd=self.root, capture_output=True, text=True, check=True).stdout.strip()
+
+    def start(self, *args: str) -> subprocess.Popen:
+        pipe = subprocess.PIPE
+        self.running.append(subprocess.Popen([self.binary, *args], cwd=self.root, env=TWO_CORES, stdin=pipe, stdout=pipe, stderr=subprocess.PIPE))
+        return self.running[-1]
+
+    def serve(self, *flags: str) -> None:
+        self.server = self.start("serve", "--data", "server", "--listen", "127.0.0.1:0", "--no-mdns", "--log-json", *flags)
+        for line in map(json.loads, self.server.stderr):
+            if line["msg"] == "listening":
+                self.address = line["address"]
+            if line["msg"] == "standing" and line["term"]:
+                break
+        threading.Thread(target=self.server.stderr.read, daemon=True).start()
+
+    def command(self, *args: str) -> Iterator[bytes]:
+        process = self.start(*args, "--data", "server")
+        yield from pieces(process.stdout)
+        if process.wait():
+            raise RuntimeError(process.stderr.read().decode().strip())
+
+    def connect(self) -> http.client.HTTPSConnection:
+        self.token = self.token or self.run("token", "--data", "server", "--name", "reads")
+        return http.client.HTTPSConnection(self.address, context=ssl._create_unverified_context())
+
+    def get(self, path: str, connection: http.client.HTTPSConnection | None = None) -> Iterator[bytes]:
+        connection = connection or self.connect()
+        connection.request("GET", "/api/v1/" + path, headers={"Authorization": "Bearer " + self.token})
+        answer = connection.getresponse()
+        if answer.status != 200:
+            raise RuntimeError(f"{answer.status} {answer.read().decode().strip()}")
+        yield from iter(lambda: answer.read(PIECE), b"")
+
+    def measure(self, name: str, *answers: Iterator[bytes]) -> None:
+        """Reads some answers side by side. The first byte is the first after any heading, and the memory is the server's."""
+        if not re.search(os.environ.get("ONLY", ""), name):
+            return
+        Path(f"/proc/{self.server.pid}/clear_refs").write_text("5")
+        cpu, began = cpu_seconds(self.server), time.monotonic()
+
+        def read(answer: Iterator[bytes]) -> str:
+            size, first = 0, 0.0
+            try:
+                for piece in answer:
+                    size += len(piece)
+                    if not first and size > 8192:
+                        first = time.monotonic() - began
+            except RuntimeError as refusal:
+                return f"refused after {time.monotonic() - began:.2f} s ({refusal})"
+            return f"{time.monotonic() - began:.2f} s, first at {first:.2f}, {size / 1e6:.1f} MB"
+
+        with ThreadPoolExecutor(len(answers)) as pool:
+            results = "; ".join(pool.map(read, answers))
+        print(f"{name}: {results}; CPU {cpu_seconds(self.server) - cpu:.1f} s, peak {peak_mib(self.server)} MiB", flush=True)
+
+
+def read_site(site: Site, folder: str, *flags: str) -> None:
+    shutil.copytree(folder, site.root / "server", ignore=shutil.ignore_patterns("tokens", "control"))
+    site.serve(*flags)
+
+    def export(name: str) -> Iterator[bytes]:
+        return site.command("export", "--partial", "--format", name)
+
+    site.measure("status", site.command("status"))
+    site.measure("missing", site.command("missing"))
+    site.measure("missing --json", site.command("missing", "--json"))
+    for path in ["gaps?limit=10", "board?partial", "board?partial&again", "blood?partial", "blood?partial&again"]:
+        site.measure(path, site.get(path))
+    for name in ["jsonl", "csv", "fhir"]:
+        site.measure("export " + name, export(name))
+    site.measure("verify", site.command("verify"))
+    crowd = [site.get("export?partial&format=" + name) for name in ["csv", "fhir", "csv"]] + [export(name) for name in ["csv", "fhir", "csv"]]
+    crowd += [site.get(path) for path in ["board?partial", "blood?partial", "gaps"] * 3]
+    site.measure("a crowd, for 30 s", *[for_a_while(answer, 30) for answer in crowd])
+
+
+def for_a_while(answer: Iterator[bytes], seconds: float) -> Iterator[bytes]:
+    end = time.monotonic() + seconds
+    for piece in answer:
+        yield piece
+        if time.monotonic() > end:
+            return
+
+
+def hand_over(site: Site, writes: int) -> None:
+    """The writer takes its writes while it has no server, and then hands them over with three other phones awake."""
+    site.run("init", "--data", "server", "--kit", "kit", "--name", "Reads")
+    site.serve()
+    for name in ["a", "b", "c", "writer"]:
+        site.run("phone", "join", "--data", name, site.run("invite", "--data", "server", "--name", name))
+        writer = site.start("phone", "run", "--data", name, "--no-mdns")
+    keys = ["long"] * writes + ["usual"] * 2000
+    lines = "".join(f'{{"type":"patient","key":"{key}","kind":"vitals","body":{{"pulse":{60 + n % 40},"spo2":97}}}}\n' for n, key in enumerate(keys))
+
+    def until_all(state: bytes) -> None:
+        left = len(keys)
+        while left:
+            left -= state in writer.stdout.readline()
+
+    site.server.send_signal(signal.SIGSTOP)
+    threading.Thread(target=lambda: (writer.stdin.write(lines.encode()), writer.stdin.flush())).start()
+    until_all(b'"local"')
+    cpu, began = cpu_seconds(writer), time.monotonic()
+    site.server.send_signal(signal.SIGCONT)
+    until_all(b'"safe"')
+    print(f"{len(keys)} writes: the phone took {cpu:.1f} s of CPU to keep them and {cpu_seconds(writer) - cpu:.1f} to hand them over, "
+          f"peak {peak_mib(writer)} MiB; safe in {time.monotonic() - began:.1f} s; the server took {cpu_seconds(site.server):.1f} s, "
+          f"peak {peak_mib(site.server)} MiB", flush=True)
+
+
+def p99_ms(site: Site, path: str, beside: Callable[[], Iterator[bytes]] | None) -> str:
+    done = threading.Event()
+
+    def load() -> None:
+        while beside and not done.is_set():
+            for _ in beside():
+                pass
+
+    other = threading.Thread(target=load)
+    other.start()
+    connection = site.connect()
+    times = []
+    for _ in range(500):
+        began = time.monotonic()
+        try:
+            list(site.get(path, connection))
+        except RuntimeError:
+            pass  # a refusal counts with its wait
+        times.append(1000 * (time.monotonic() - began))
+        time.sleep(0.02)
+    done.set()
+    other.join()
+    times.sort()
+    return f"median {times[len(times) // 2]:.0f} ms, p99 {times[len(times) * 99 // 100]:.0f} ms"
+
+
+def read_long(site: Site, writes: str) -> None:
+    hand_over(site, int(writes))
+    site.connect()
+    for process in site.running:
+        process.terminate()
+        process.wait()
+    site.serve("--url", "https://" + site.address)  # afresh, so that its memory is that of the reads
+    time.sleep(10)  # for the board's first fold
+    long = "charts/patient/long?partial"
+    for name in ["three ?last=10", "the same again"]:
+        site.measure(name, *[site.get(long + "&last=10") for _ in range(3)])
+    site.measure("the whole chart", site.get(long))
+    usual = "charts/patient/usual?partial"
+    print("a chart of 2,000 alone:", p99_ms(site, usual, None))
+    print("beside the whole long chart:", p99_ms(site, usual, lambda: site.get(long)))
+
+
+def main(binary: str, mode: str, *args: str) -> None:
+    with tempfile.TemporaryDirectory() as root:
+        site = Site(os.path.abspath(binary), Path(root))
+        try:
+            {"site": read_site, "long": read_long}[mode](site, *args)
+        finally:
+            for process in site.running:
+                process.kill()
+                process.wait()
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 4:
+        sys.exit(__doc__)
+    main(*sys.argv[1:])
