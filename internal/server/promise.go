@@ -26,7 +26,8 @@ type Promise struct {
 	SmallestShift int `json:"smallest_shift,omitempty"`
 }
 
-// A syncRecord is what one of a phone's syncs was to bring it up to.
+// A syncRecord is what one of a phone's syncs was to bring it up to. A page that is full of holes counts as one gap, or
+// the record of each phone would take 40 MB while six weeks have only their essentials.
 type syncRecord struct {
 	term    event.Term // between two terms, the phone may have synced with a server that had more
 	covered event.Spans

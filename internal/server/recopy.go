@@ -29,6 +29,7 @@ const (
 // Entries that have never had their copies are the business of copying.
 type recopying struct {
 	thin        event.Spans   // held entries that too few phones keep, as of the last census
+	thinLone    int           // how many more there are, which cannot be copied and are too scattered to list
 	thinSince   time.Duration // when that last was empty or shrank
 	censusAt    time.Duration
 	censusLines int // the roster's records then
@@ -81,12 +82,38 @@ func (s *Server) census(sound event.Spans) custody.Layers {
 		}
 	}
 	copies := custody.LayersOf(sets, event.SafeCopies)
-	short = s.ledger.Held(short.Minus(copies.Top())) // last, since a page with holes is held in thousands of stretches
-	if len(s.thin) == 0 || short.Len() < s.thin.Len() || s.awaitingReports() {
+	short = short.Minus(copies.Top())
+	lone := s.loneBodies(short)
+	before := s.thinEntries()
+	s.thin = s.ledger.Held(short.Minus(lone))
+	s.thinLone = s.ledger.CountHeld(lone)
+	if before == 0 || s.thinEntries() < before || s.awaitingReports() {
 		s.thinSince = s.now.Mono
 	}
-	s.thin = short
 	return copies
+}
+
+func (r *recopying) thinEntries() int { return r.thin.Len() + r.thinLone }
+
+// loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. To copy those
+// bodies would take a seal and a line of every report for each.
+func (s *Server) loneBodies(set event.Spans) (lone event.Spans) {
+	for piece := range set.Intersect(s.scatteredPages(maxRecopySpans)).ByPage() {
+		for _, span := range (event.Spans{piece}).Minus(stock.Sum(s.stock.InPage(piece.Page())).Whole) {
+			lone = lone.Extend(span)
+		}
+	}
+	return lone
+}
+
+// scatteredPages is the pages that are held in more than so many stretches. One with only its essentials has thousands.
+func (s *Server) scatteredPages(stretches int) (pages event.Spans) {
+	for piece := range s.extent.ByPage() {
+		if page := piece.Page(); len(s.ledger.HeldIn(page)) > stretches && !pages.Covers(page) {
+			pages = pages.Extend(page)
+		}
+	}
+	return pages
 }
 
 // sendRecopies gives each idle keeper one parcel, of the entries with the fewest copies first. Those that could
@@ -149,19 +176,11 @@ func thinnest(set event.Spans, copies custody.Layers) event.Spans {
 	return nil
 }
 
-// copiable leaves out of a set the terms whose opening is lost, which no phone could check, and the lone bodies of a
-// page that is full of holes, which would each take a seal and a line of every report. Both stay thin, so the
+// copiable leaves out of a set the terms whose opening is lost, which no phone could check. They stay thin, so the
 // operator is told of them.
 func (s *Server) copiable(set event.Spans) (can event.Spans) {
-	for _, page := range set.Pages() {
-		if _, opened := s.roster.ServerOf(page.Term); !opened {
-			continue
-		}
-		part := set.Within(page)
-		if len(s.ledger.HeldIn(page)) > maxRecopySpans {
-			part = part.Intersect(stock.Sum(s.stock.InPage(page)).Whole)
-		}
-		for _, span := range part {
+	for _, span := range set {
+		if _, opened := s.roster.ServerOf(span.Term); opened {
 			can = can.Extend(span)
 		}
 	}
@@ -170,7 +189,7 @@ func (s *Server) copiable(set event.Spans) (can event.Spans) {
 
 // Thin says how much is short of copies, and warns if that is not being put right.
 func (s *Server) Thin() Thin {
-	t := Thin{Entries: s.thin.Len()}
+	t := Thin{Entries: s.thinEntries()}
 	if t.Entries == 0 || s.censusAt-s.thinSince < warnAfter {
 		return t
 	}
@@ -188,8 +207,8 @@ func (s *Server) waitingForCopies() int {
 	if len(s.large.crowdedOut) > 0 {
 		waiting = waiting.Union(s.large.crowdedOut)
 	}
-	if len(s.thin) == 0 || s.uncounted() > 0 {
+	if s.thinEntries() == 0 || s.uncounted() > 0 {
 		return waiting.Len()
 	}
-	return waiting.Union(s.thin).Len()
+	return waiting.Union(s.thin).Len() + s.thinLone
 }

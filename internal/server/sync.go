@@ -137,7 +137,7 @@ func (s *Server) planSync(c *session, tally *custody.RunningTally, loose event.S
 
 func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, window int, loose event.Spans, lean bool) {
 	h := c.holder
-	held := s.ledger.Held(s.extent)
+	held := s.ledger.Held(s.extent.Minus(s.scatteredPages(fewSpans)))
 	c.syncing = &syncRecord{
 		term: s.term, covered: held, held: held, gaps: s.extent.Minus(held), earlier: s.heldEarlier(), full: !lean && !c.appetite.Scoped,
 	}
@@ -149,8 +149,11 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 	if lean {
 		shown = nil
 	} else if paged, ok := s.tailCanWait(h, wanted, pages); ok {
-		shown, asOf = nil, min(asOf, paged)
-		c.syncing.covered = c.syncing.covered.Minus(loose)
+		// Only the page that is being filled is later than that. Earlier entries that are in no page yet cannot wait.
+		filling, _ := s.ledger.Filling()
+		shown = shown.Minus(event.Spans{filling})
+		asOf = min(asOf, paged)
+		c.syncing.covered = c.syncing.covered.Minus(event.Spans{filling})
 	} else if h.mirror == nil {
 		s.tailCopied, c.hadTail = s.wall(), loose
 	}
