@@ -134,6 +134,8 @@ func (r *Record) oddField(name string) gjson.Result {
 // blood donation. Whoever holds the history adds each entity that it meets. The zero value is ready to use.
 type Index struct {
 	kin map[event.Entity][]event.Entity // by kinship
+	// plain is the entities that are their own kinship and have no kin so far. Nearly all are, and need no list.
+	plain map[event.Entity]struct{}
 }
 
 // kinship is the same for entities that must be read together, and is false for a type that is never folded.
@@ -168,15 +170,28 @@ func (x *Index) Add(entity event.Entity) {
 	}
 	if x.kin == nil {
 		x.kin = map[event.Entity][]event.Entity{}
+		x.plain = map[event.Entity]struct{}{}
 	}
-	x.kin[shared] = append(x.kin[shared], entity)
+	if entity == shared && x.kin[shared] == nil {
+		x.plain[entity] = struct{}{}
+		return
+	}
+	x.kin[shared] = append(x.of(shared), entity)
+	delete(x.plain, shared)
+}
+
+func (x *Index) of(shared event.Entity) []event.Entity {
+	if _, alone := x.plain[shared]; alone {
+		return []event.Entity{shared}
+	}
+	return x.kin[shared]
 }
 
 // Kin gives the entities that were added and must be read with one, which need not have been added itself.
 // The caller must not change the result.
 func (x *Index) Kin(entity event.Entity) []event.Entity {
 	shared, _ := kinship(entity)
-	return slices.Clip(x.kin[shared])
+	return slices.Clip(x.of(shared))
 }
 
 // Groups gives each set of two or more entities that must be read together.

@@ -179,7 +179,7 @@ func (l *Ledger) CountHeld(set event.Spans) (n int) {
 		s := l.sheets[piece.Page()]
 		switch {
 		case s == nil || s.heldCount == 0:
-		case piece.Covers(s.held.Hull()):
+		case piece == s.page || piece.Covers(s.held.Hull()):
 			n += s.heldCount
 		default:
 			n += s.held.Within(piece).Len()

@@ -45,7 +45,7 @@ func (b *boot) setFirst(counter uint32, at event.Position) {
 	i, found := b.find(counter)
 	if !found {
 		b.bases = slices.Insert(b.bases, i, baseOf(counter))
-		b.chunks = slices.Insert(b.chunks, i, &chunk{term: at.Term})
+		b.chunks = slices.Insert(b.chunks, i, newChunk(at))
 	}
 	b.recent = i
 	c := b.chunks[i]

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"iter"
 
 	"lifeboat/internal/event"
@@ -9,26 +10,43 @@ import (
 const chunkSize = 64
 
 // A chunk is the earliest stamps of consecutive counters. There is one for every 64 events of the history, so it is
-// small: its stamps nearly always share a term, which it keeps once.
+// small: its stamps nearly always share a term, which it keeps once, and mostly lie near each other.
 type chunk struct {
 	terms *[chunkSize]event.Term // nil while every stamp is in term
 	term  event.Term
-	seqs  [chunkSize]uint32 // zero where there is no stamp
+	// A stamp is kept as its distance from the origin, modulo 2³¹, which is zero only where there is no stamp.
+	far    *[chunkSize]uint16 // the high half of each distance, or nil while those are all zero
+	near   [chunkSize]uint16  // the low halves
+	origin uint32
 	// While it is known that the stamps rise with the counters, these are the places of the first and the last.
 	low, high uint8
 	rising    bool
 	listed    bool // among its boot's changed chunks
 }
 
+// newChunk makes one whose stamps will be about a position, on either side.
+func newChunk(about event.Position) *chunk {
+	return &chunk{term: about.Term, origin: about.Seq - 1<<15}
+}
+
+func (c *chunk) distance(i uint32) uint32 {
+	if c.far == nil {
+		return uint32(c.near[i])
+	}
+	return uint32(c.far[i])<<16 | uint32(c.near[i])
+}
+
 // at is the stamp in one place, or the zero position.
 func (c *chunk) at(i uint32) event.Position {
-	switch {
-	case c.seqs[i] == 0:
+	distance := c.distance(i)
+	if distance == 0 {
 		return event.Position{}
-	case c.terms != nil:
-		return event.Position{Term: c.terms[i], Seq: c.seqs[i]}
 	}
-	return event.Position{Term: c.term, Seq: c.seqs[i]}
+	at := event.Position{Term: c.term, Seq: (c.origin + distance) & event.MaxSeq}
+	if c.terms != nil {
+		at.Term = c.terms[i]
+	}
+	return at
 }
 
 func (c *chunk) set(i uint32, at event.Position) {
@@ -41,7 +59,14 @@ func (c *chunk) set(i uint32, at event.Position) {
 	if c.terms != nil {
 		c.terms[i] = at.Term
 	}
-	c.seqs[i] = at.Seq
+	distance := cmp.Or((at.Seq-c.origin)&event.MaxSeq, event.MaxSeq+1)
+	if c.far == nil && distance>>16 != 0 {
+		c.far = new([chunkSize]uint16)
+	}
+	if c.far != nil {
+		c.far[i] = uint16(distance >> 16)
+	}
+	c.near[i] = uint16(distance)
 	c.rising = false
 }
 
@@ -49,7 +74,7 @@ func (c *chunk) set(i uint32, at event.Position) {
 func (c *chunk) stamps() iter.Seq2[uint32, event.Position] {
 	return func(yield func(uint32, event.Position) bool) {
 		for i := range uint32(chunkSize) {
-			if c.seqs[i] != 0 && !yield(i, c.at(i)) {
+			if c.distance(i) != 0 && !yield(i, c.at(i)) {
 				return
 			}
 		}

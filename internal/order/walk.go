@@ -122,7 +122,7 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			floor = c.first()
 			continue
 		}
-		for i := range slices.Backward(c.seqs[:]) {
+		for i := range slices.Backward(c.near[:]) {
 			at := c.at(uint32(i))
 			if at.Seq == 0 {
 				continue

@@ -16,6 +16,12 @@ const stride = 7
 // find no holder free, neither will the rest.
 const mostVisits = 2000
 
+// enoughLookedAt is more holders than a site of one channel has.
+const enoughLookedAt = 200
+
+// busyDelay is the delay of a holder that cannot be asked now.
+const busyDelay = 1000
+
 // A chooser finds one piece.
 type chooser struct {
 	*Planner
@@ -128,12 +134,12 @@ func (c *chooser) symbolsFor(w *want, coming []Piece, streaming bool) (piece Pie
 	if streaming {
 		among = c.streaming
 	}
-	h := c.best(among, func(h *Holder) int {
+	h := c.readiest(among, func(h *Holder) bool {
 		if slices.ContainsFunc(coming, func(p Piece) bool { return p.Holder.Number == h.Number && p.Layer == layer }) {
-			return 0
+			return false
 		}
 		_, fresh := c.symbolsOf(h, need, layer)
-		return min(fresh, 1)
+		return fresh > 0
 	})
 	if h == nil {
 		return Piece{}, true
@@ -170,11 +176,32 @@ func (c *chooser) best(holders []*Holder, gain func(*Holder) int) (best *Holder)
 	return best
 }
 
+// readiest is best for when any holder that can give will do. It asks that last, as the dearest question, and at a
+// large site it makes do with the best of the first so many, provided that one is fast and free.
+func (c *chooser) readiest(holders []*Holder, canGive func(*Holder) bool) (best *Holder) {
+	var cost, delay int
+	for i := range holders {
+		if i >= enoughLookedAt && best != nil && !best.Slow() && delay < busyDelay {
+			break
+		}
+		h := holders[(i+c.turn*stride)%len(holders)]
+		if best != nil && h.cost() > cost {
+			continue
+		}
+		if its := c.delay(h); (best == nil || h.cost() < cost || its < delay) && canGive(h) {
+			best = h
+			cost = h.cost()
+			delay = its
+		}
+	}
+	return best
+}
+
 // delay ranks holders that cost the same by how soon their bytes would flow.
 func (c *chooser) delay(h *Holder) int {
 	switch {
 	case !c.links.Free(h) || h.full():
-		return 1000
+		return busyDelay
 	case h.Promising:
 		return 0
 	case slices.Contains(c.streaming, h):
