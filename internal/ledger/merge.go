@@ -62,7 +62,7 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 	old := &t.old
 	m := newMerger(old.page)
 	m.room = &w.room
-	if len(old.known) > 0 && !t.assemblyReplacesOld() && (old.base == nil || len(old.known.Minus(stock.Sum(fresh).Whole)) > 0) {
+	if len(old.known) > 0 && !t.assemblyReplacesOld() && old.worthReading(fresh) {
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
 		}
@@ -84,6 +84,13 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 		return
 	}
 	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
+}
+
+// worthReading reports whether a new sheet should start from this one. Fresh items that have all of it make that
+// needless, unless it has all of them too: a page that the server has just made need not be decoded again.
+func (s *sheet) worthReading(fresh []stock.Item) bool {
+	whole := stock.Sum(fresh).Whole
+	return s.base == nil || len(s.known.Minus(whole)) > 0 || len(whole.Minus(s.held)) == 0
 }
 
 // assemblyReplacesOld reports whether the old sheet is only the index that the assembly has decoded too.
