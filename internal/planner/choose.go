@@ -98,7 +98,11 @@ func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 		if level == run.Sliced {
 			return c.sliceFor(w, need, coming)
 		}
-		h := c.best(w.holders, func(h *Holder) int {
+		ceiling := 2 * need.Len()
+		if c.cut[w.page] != nil {
+			ceiling++
+		}
+		h := c.best(w.holders, ceiling, func(h *Holder) int {
 			gain := 2 * h.offer(need, level).Len()
 			if gain > 0 && h == c.cut[w.page] {
 				gain++
@@ -134,12 +138,12 @@ func (c *chooser) symbolsFor(w *want, coming []Piece, streaming bool) (piece Pie
 	if streaming {
 		among = c.streaming
 	}
-	h := c.readiest(among, func(h *Holder) bool {
+	h := c.best(among, 1, func(h *Holder) int {
 		if slices.ContainsFunc(coming, func(p Piece) bool { return p.Holder.Number == h.Number && p.Layer == layer }) {
-			return false
+			return 0
 		}
 		_, fresh := c.symbolsOf(h, need, layer)
-		return fresh > 0
+		return min(fresh, 1)
 	})
 	if h == nil {
 		return Piece{}, true
@@ -159,43 +163,38 @@ func (p *Planner) symbolsOf(h *Holder, need event.Spans, layer share.Layer) (tak
 	return taken, max(count-taken, 0)
 }
 
-// best is the holder whose bytes cost the channel least, then the one with the most to give, then the readiest.
-func (c *chooser) best(holders []*Holder, gain func(*Holder) int) (best *Holder) {
-	most := 0
-	for i := range holders {
-		h := holders[(i+c.turn*stride)%len(holders)]
-		if best != nil && h.cost() > best.cost() {
-			continue
+// best is the holder whose bytes cost the channel least, then the one with the most to give, then the readiest. No
+// gain is above the ceiling. Once a holder has reached it, only readier ones are asked for their gain, and at a large
+// site the search ends early if that holder is fast and free.
+func (c *chooser) best(holders []*Holder, ceiling int, gain func(*Holder) int) (best *Holder) {
+	most, delay := 0, 0
+	weigh := func(h *Holder) {
+		if best != nil && (h.cost() > best.cost() || h.cost() == best.cost() && most == ceiling && c.delay(h) >= delay) {
+			return
 		}
 		n := gain(h)
-		if n > 0 && (best == nil || cmp.Or(h.cost()-best.cost(), most-n, c.delay(h)-c.delay(best)) < 0) {
+		if n > 0 && (best == nil || cmp.Or(h.cost()-best.cost(), most-n, c.delay(h)-delay) < 0) {
 			best = h
 			most = n
+			delay = c.delay(h)
 		}
+	}
+	for i := range holders {
+		if i >= enoughLookedAt && most == ceiling && !best.Slow() && delay < busyDelay {
+			for _, h := range c.favoured() {
+				if slices.Contains(holders, h) {
+					weigh(h)
+				}
+			}
+			break
+		}
+		weigh(holders[(i+c.turn*stride)%len(holders)])
 	}
 	return best
 }
 
-// readiest is best for when any holder that can give will do. It asks that last, as the dearest question, and at a
-// large site it makes do with the best of the first so many, provided that one is fast and free.
-func (c *chooser) readiest(holders []*Holder, canGive func(*Holder) bool) (best *Holder) {
-	var cost, delay int
-	for i := range holders {
-		if i >= enoughLookedAt && best != nil && !best.Slow() && delay < busyDelay {
-			break
-		}
-		h := holders[(i+c.turn*stride)%len(holders)]
-		if best != nil && h.cost() > cost {
-			continue
-		}
-		if its := c.delay(h); (best == nil || h.cost() < cost || its < delay) && canGive(h) {
-			best = h
-			cost = h.cost()
-			delay = its
-		}
-	}
-	return best
-}
+// favoured is the holders that a search must not overlook: those that are sending, and those on a cable.
+func (c *chooser) favoured() []*Holder { return slices.Concat(c.streaming, c.wired) }
 
 // delay ranks holders that cost the same by how soon their bytes would flow.
 func (c *chooser) delay(h *Holder) int {

@@ -100,6 +100,7 @@ const (
 type Planner struct {
 	library Library
 	holders []*Holder // those that were ready at the last survey
+	wired   []*Holder // those of them on a cable
 	queue   []*want   // the most urgent first
 	coming  map[event.Span][]Piece
 	// cut is the holder that was first cut off in each page. Another may keep the page as other bytes, and start again.

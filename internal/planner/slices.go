@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"lifeboat/internal/event"
@@ -91,7 +92,7 @@ func (w *want) portionHolders(need event.Spans, shortage *run.Shortage, coming [
 
 // portionHolder is the readiest of some phones, or nil if all are busy.
 func (c *chooser) portionHolder(holders []*Holder) *Holder {
-	return c.best(holders, func(h *Holder) int {
+	return c.best(holders, 1, func(h *Holder) int {
 		if h.full() || !c.links.Free(h) {
 			return 0
 		}
@@ -130,7 +131,7 @@ func (c *chooser) cutter(w *want, need event.Spans, shortage *run.Shortage) *Hol
 		}
 		first = append(first, h)
 	}
-	return c.best(first, func(h *Holder) int {
+	return c.best(first, math.MaxInt, func(h *Holder) int {
 		if h.active > 0 || !c.links.Free(h) {
 			return 0
 		}

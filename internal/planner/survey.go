@@ -87,6 +87,7 @@ func unionOf(all []stock.Holdings) stock.Holdings {
 // Survey lists again what the holders could supply of the extent, which is every position known to exist.
 func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
+	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.Wired })
 	p.queue = nil
 	p.shortfall = 0
 	p.largeShortfall = 0

@@ -15,21 +15,26 @@ const (
 	copyEvery = 200 * time.Millisecond
 	// A count of copies visits every phone, so there is this long between counts for each hundred of them.
 	countPause = 500 * time.Microsecond
+	// Every phone has some of the backlog, and few have any one live write. So the backlog is counted apart, and less often.
+	backlogCountPause = 10 * countPause
 	// A keeper may have no room for a page of more bytes than this, so it is sent smaller runs.
 	largePage = 2 << 20
 )
 
 // copying gets each new entry on to enough phones.
 type copying struct {
-	unsafe     event.Spans // writes that somebody is waiting to hear are safe
-	unmirrored event.Spans
-	backlog    event.Spans // writes that came in bulk; their copies give way to everything that is more urgent
-	copiers    shortlist
-	counted    time.Duration
-	countDue   bool
-	copied     time.Duration
+	unsafe      event.Spans // writes that somebody is waiting to hear are safe
+	unmirrored  event.Spans
+	backlog     event.Spans // writes that came in bulk; their copies give way to everything that is more urgent
+	copiers     shortlist   // of unsafe
+	liveCopiers shortlist   // of those of it that are not in the backlog
+	counted     time.Duration
+	countDue    bool
+	copied      time.Duration
 
-	backlogSpread time.Duration
+	backlogSpread   time.Duration
+	backlogCounted  time.Duration
+	backlogCountDue bool
 }
 
 // kept is those of some positions that a phone can be relied on to keep.
@@ -45,23 +50,35 @@ func (s *Server) kept(h *holder, of event.Spans) event.Spans {
 
 // countCopies tells authors which of their writes are safe.
 func (s *Server) countCopies() {
-	if !s.countDue || s.now.Mono-s.counted < time.Duration(len(s.holders)/100)*countPause {
+	hundreds := time.Duration(len(s.holders) / 100)
+	s.backlogCountDue = s.backlogCountDue || s.countDue
+	all := s.backlogCountDue && s.now.Mono-s.backlogCounted >= hundreds*backlogCountPause
+	if !all && (!s.countDue || s.now.Mono-s.counted < hundreds*countPause) {
 		return
 	}
-	s.countDue, s.counted = false, s.now.Mono
+	s.countDue = false
+	s.counted = s.now.Mono
+	list, unsafe := &s.copiers, s.unsafe
+	if all {
+		s.backlogCountDue = false
+		s.backlogCounted = s.now.Mono
+	} else {
+		list = &s.liveCopiers
+		unsafe = unsafe.Minus(s.backlog)
+	}
 	var indexes, wholes []event.Spans
 	for _, h := range s.amongNamers() {
 		indexes = append(indexes, namedOn(h, s.unnamed))
 	}
-	for _, h := range s.amongCopiers() {
-		wholes = append(wholes, s.kept(h, s.unsafe))
+	for _, h := range s.copiersOf(list, unsafe) {
+		wholes = append(wholes, s.kept(h, unsafe))
 	}
 	named := custody.LayersOf(indexes, max(1, min(event.SafeCopies, s.roster.Phones())))
 	kept := custody.LayersOf(wholes, event.SafeCopies)
 	if len(named.Top()) > 0 {
 		s.unnamed, s.namedAt = s.unnamed.Minus(named.Top()), s.now.Mono
 	}
-	safe := s.ledger.Held(kept.Top()).Union(s.safeInShares(s.unsafe))
+	safe := s.ledger.Held(kept.Top()).Union(s.safeInShares(unsafe))
 	if len(safe) == 0 {
 		return
 	}

@@ -28,6 +28,7 @@ func (l *shortlist) add(h *holder) {
 func (s *Server) involve(h *holder) {
 	s.namers.add(h)
 	s.copiers.add(h)
+	s.liveCopiers.add(h)
 }
 
 // narrow brings a list up to date. Nobody that it has dropped can have what has been stamped since, but if the set has
@@ -56,8 +57,11 @@ func (s *Server) amongNamers() []*holder {
 }
 
 // amongCopiers is the holders that matter to the count of unsafe entries.
-func (s *Server) amongCopiers() []*holder {
-	return s.narrow(&s.copiers, s.unsafe, func(h *holder) bool {
-		return len(s.unsafe.Intersect(h.Holdings.Whole)) > 0 || h.session != nil && len(s.unsafe.Intersect(h.session.promised)) > 0
+func (s *Server) amongCopiers() []*holder { return s.copiersOf(&s.copiers, s.unsafe) }
+
+// copiersOf is the holders that have, or are being sent, a copy of any of a set.
+func (s *Server) copiersOf(l *shortlist, set event.Spans) []*holder {
+	return s.narrow(l, set, func(h *holder) bool {
+		return len(set.Intersect(h.Holdings.Whole)) > 0 || h.session != nil && len(set.Intersect(h.session.promised)) > 0
 	})
 }
