@@ -7,6 +7,8 @@ Usage: bench/reads.py BINARY site FOLDER [SERVE-FLAG...]   every read, on a copy
 With ONLY set to a regular expression, the first form makes only the reads whose names match.
 """
 
+import collections
+import contextlib
 import http.client
 import json
 import os
@@ -167,8 +169,8 @@ def p99_ms(site: Site, path: str, beside: Callable[[], Iterator[bytes]] | None) 
 
     def load() -> None:
         while beside and not done.is_set():
-            for _ in beside():
-                pass
+            with contextlib.suppress(RuntimeError):
+                collections.deque(beside(), maxlen=0)
 
     other = threading.Thread(target=load)
     other.start()
@@ -176,10 +178,8 @@ def p99_ms(site: Site, path: str, beside: Callable[[], Iterator[bytes]] | None) 
     times = []
     for _ in range(500):
         began = time.monotonic()
-        try:
+        with contextlib.suppress(RuntimeError):  # a refusal counts with its wait
             list(site.get(path, connection))
-        except RuntimeError:
-            pass  # a refusal counts with its wait
         times.append(1000 * (time.monotonic() - began))
         time.sleep(0.02)
     done.set()

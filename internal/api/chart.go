@@ -38,9 +38,12 @@ type chart struct {
 
 	complete bool // the reader will not take it early
 	timeline []*clinic.Record
-	names    *server.Snapshot
-	room     *chartRoom
-	last     int // how many lines of the timeline are wanted
+	stream   *stream // set if the timeline has only what the state rests on
+	// again shows a thinner one of the chains that were abridged, just as it was then.
+	again map[event.Entity]func(event.Thinner) error
+	names *server.Snapshot
+	room  *chartRoom
+	last  int // how many lines of the timeline are wanted
 }
 
 // entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
@@ -75,30 +78,21 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	case c.Records == 0 && !c.Partial:
 		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
 	}
-	quoteDeepBodies(c.timeline)
-	c.timeline = c.timeline[max(len(c.timeline)-last, 0):]
 	return c.send(w)
 }
 
-// foldChart abridges a long chart if only its end is wanted, and reads it whole if that turns out not to be enough.
+// foldChart abridges a long chart, and reads it whole if that turns out not to be enough.
 func (a *api) foldChart(ctx context.Context, c *chart) error {
 	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
 		return err
 	}
 	a.kin.update(c.names.Named())
+	c.stream = nil
+	c.again = map[event.Entity]func(event.Thinner) error{}
 	site := a.siteOf(c.names)
 	site.EachLateDose = true
-	if c.last <= mostLinesAbridged {
-		read := reading{}
-		abridging, allowance := site.Within(a.chainReader(ctx, c, read, true), clinic.Need{Weight: a.lanes.abridgedWeight, Lines: c.last})
-		if err := c.fold(abridging, read); err != nil {
-			return err
-		}
-		omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
-		if allowance.Enough() && (omitted == 0 || !c.listsRecords() || c.room.total > largestChart) {
-			c.Records += omitted
-			return a.judge(ctx, c, site, read)
-		}
+	if done, err := a.foldAbridged(ctx, c, site); done || err != nil {
+		return err
 	}
 	read := reading{}
 	whole := a.chainReader(ctx, c, read, false)
@@ -107,6 +101,51 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 		return err
 	}
 	return a.judge(ctx, c, site, read)
+}
+
+// foldAbridged keeps the last lines if only those are wanted. Otherwise they are read again as they are sent.
+func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (done bool, _ error) {
+	need := clinic.Need{Weight: a.lanes.abridgedWeight, Lines: c.last}
+	if c.last > mostLinesAbridged {
+		need.Lines = 0
+		need.EveryClock = true
+	}
+	read := reading{}
+	site, allowance := site.Within(a.chainReader(ctx, c, read, true), need)
+	if err := c.fold(site, read); err != nil {
+		return false, err
+	}
+	omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
+	if !allowance.Enough() || omitted > 0 && c.listsRecords() && c.room.total <= largestChart {
+		return false, nil
+	}
+	if omitted > 0 && need.Lines < c.last {
+		chain, ok := read.onlyChain(c.Entity)
+		if !ok || c.room.total <= int64(need.Weight)*3/2 { // which it has room for
+			return false, nil
+		}
+		c.stream = &stream{read: c.again[chain], line: site.Lines(chain, c.timeline)}
+		if err := c.room.admitStream(ctx); err != nil {
+			return false, err
+		}
+	}
+	c.Records += omitted
+	return true, a.judge(ctx, c, site, read)
+}
+
+// onlyChain gives the chain that has all of a chart's records, if there is one and it was read just as it lies.
+func (read reading) onlyChain(of event.Entity) (only event.Entity, ok bool) {
+	for entity, c := range read {
+		if clinic.TypeOf(entity) != clinic.TypeOf(of) || len(c.Entries) == 0 {
+			continue
+		}
+		if ok || c.MayLack || c.Spared {
+			return only, false
+		}
+		only = entity
+		ok = true
+	}
+	return only, ok
 }
 
 // listsRecords reports whether the chart may say whose each of its records is, old notes and all.
@@ -128,15 +167,24 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 			return nil, err
 		}
 		var load func() (server.Chart, error)
+		through := func(entries []event.Entry) []event.Entry { return thin(entries) } // which again replaces
+		if thin == nil {
+			through = nil
+		}
 		err := a.peek(ctx, func(s *server.Server) {
 			if clinic.Folded(c.Entity) && !c.complete {
-				load = s.EarlyChart(e, thin)
+				load = s.EarlyChart(e, through)
 			} else {
-				load = s.ThinChart(e, thin)
+				load = s.ThinChart(e, through)
 			}
 		})
 		if err = cmp.Or(err, ctx.Err()); err == nil {
 			read[e], err = load()
+		}
+		c.again[e] = func(other event.Thinner) error {
+			thin = other
+			_, err := load()
+			return err
 		}
 		return read[e].Entries, err
 	}

@@ -42,6 +42,13 @@ func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridg
 		"this chart takes over %d MiB, too much for one answer; ask for its end with ?last=10, or use an export", largestChart>>20)
 }
 
+// admitStream trades the room of an abridged chart for room in which to send all of it, which may take minutes.
+func (room *chartRoom) admitStream(ctx context.Context) error {
+	const page = 28 << 20 // the most of a chart that is read at once
+	defer room.large.Release()
+	return room.huge.Raise(ctx, min(room.total, abridgedChartBytes+page))
+}
+
 func (room *chartRoom) release() {
 	room.large.Release()
 	room.huge.Release()

@@ -90,12 +90,10 @@ func sizeOf(r *http.Request) int64 {
 	return event.MaxLine
 }
 
-// quoteDeepBodies puts in a string each body that an earlier release took and that JSON readers would give up on,
+// quoteDeepBody puts in a string a body that an earlier release took and that JSON readers would give up on,
 // and the whole chart with it.
-func quoteDeepBodies(records []*clinic.Record) {
-	for _, r := range records {
-		if event.TooDeep(r.Body) {
-			r.Body = append(jsontext.AppendString([]byte(`{"nested_too_deeply":`), string(r.Body)), '}')
-		}
+func quoteDeepBody(r *clinic.Record) {
+	if event.TooDeep(r.Body) {
+		r.Body = append(jsontext.AppendString([]byte(`{"nested_too_deeply":`), string(r.Body)), '}')
 	}
 }

@@ -11,20 +11,34 @@ import (
 	"lifeboat/internal/server"
 )
 
-func TestTheEndOfALongStayHasTheStateOfTheWhole(t *testing.T) {
+func TestALongStayReadsTheSameWhenItIsAbridged(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, server.Config{PageSize: 256})
-	s.api.lanes.abridgedWeight = 200_000
 	lines := []string{line("P", "register", `{"name":"Amina"}`), line("P", "vitals", `{"temp":39}`), line("P", "allergy", `{"substance":"latex"}`)}
 	for n := range 12_000 {
 		lines = append(lines, line("P", "vitals", fmt.Sprintf(`{"pulse":%d}`, 60+n%40)))
 	}
 	s.write(0, lines...)
 	s.await(v1+"status", fields{"state": "whole"})
-	whole := gjson.Parse(s.expect(request{path: v1 + "charts/patient/P"}, http.StatusOK, fields{"records": "12003"}).Body.String())
-	s.expect(request{path: v1 + "charts/patient/P?last=2"}, http.StatusOK, fields{
-		"records": "12003", "patient": whole.Get("patient").Raw, "fingerprint": whole.Get("fingerprint").Str,
-		"timeline.#": "2", "timeline.1": whole.Get("timeline.12002").Raw,
+	const path = v1 + "charts/patient/P"
+	old := gjson.Get(s.expect(request{path: path}, http.StatusOK, nil).Body.String(), "timeline.500.id").Raw
+	s.write(0, line("P", "correction", `{"target":`+old+`}`))
+	whole := gjson.Parse(s.expect(request{path: path}, http.StatusOK, fields{"records": "12004", "timeline.500.struck": "true"}).Body.String())
+
+	s.api.lanes.abridgedWeight = 200_000
+	lines = nil
+	for _, r := range whole.Get("timeline").Array() {
+		lines = append(lines, r.Raw)
+	}
+	for query, first := range map[string]int{"": 0, "?last=11000": 1004} {
+		streamed := s.expect(request{path: path + query}, http.StatusOK, fields{"records": "12004", "patient": whole.Get("patient").Raw})
+		if gjson.Get(streamed.Body.String(), "timeline").Raw != "["+strings.Join(lines[first:], ",")+"]" {
+			t.Errorf("with %q, the timeline is not that of the whole chart", query)
+		}
+	}
+	s.expect(request{path: path + "?last=2"}, http.StatusOK, fields{
+		"records": "12004", "patient": whole.Get("patient").Raw, "fingerprint": whole.Get("fingerprint").Str,
+		"timeline.#": "2", "timeline.1": whole.Get("timeline.12003").Raw,
 	})
 }
 
