@@ -92,7 +92,7 @@ func (s *Scenario) Workload() workload.Params {
 	}
 	return workload.Params{
 		Seed: s.Seed, Events: s.Events, HistoryHours: s.HistoryHours, WritesPerS: s.WritesPerS, RunS: s.RunS,
-		Phones: s.Phones.Count, Wards: s.Phones.Wards, Photos: s.Photos,
+		Phones: s.Phones.Count, Newcomers: s.newcomers(), Wards: s.Phones.Wards, Photos: s.Photos,
 		Able: func(phone int, t float64) bool {
 			return s.Presence(phone, t) == Awake &&
 				!slices.ContainsFunc(unused[phone], func(p workload.Period) bool { return p.Has(t) })

@@ -31,3 +31,14 @@ func (s *Scenario) StayOf(phone int, before float64) workload.Period {
 	}
 	return stay
 }
+
+// newcomers is how many phones join in the history in the place of one that leaves.
+func (s *Scenario) newcomers() int {
+	phones := map[Action]int{}
+	for _, step := range s.Timeline {
+		if step.IsTurnover() {
+			phones[step.Do] += len(step.Phones.List(s.Phones.Count))
+		}
+	}
+	return min(phones[PhoneJoins], phones[PhoneLost])
+}

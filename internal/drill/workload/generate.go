@@ -20,6 +20,7 @@ type Params struct {
 	WritesPerS   float64 // from the lead-in to RunS
 	RunS         float64
 	Phones       int
+	Newcomers    int // of the phones, those that take a leaver's place, and so add no beds
 	Wards        int
 	Photos       Photos // in addition to the events
 	// Able says whether a phone can write at a time. If it is nil, all can.
@@ -36,7 +37,7 @@ func (p Period) Has(t float64) bool { return p.From <= t && t < p.To }
 func Generate(p Params) Source {
 	return func(yield func(Event, error) bool) {
 		g := generator{Params: p, random: rand.New(rand.NewPCG(p.Seed, 0x776f726b))}
-		g.site = newSite(g.random, p.Phones, p.Wards)
+		g.site = newSite(g.random, p.Phones, p.Phones-p.Newcomers, p.Wards)
 		camera := newCamera(p)
 		for t := range g.times {
 			if !camera.shootUntil(t, &g, yield) {
@@ -80,7 +81,8 @@ func (g *generator) times(yield func(float64) bool) {
 // author picks who writes at t. It fails only if no phone can.
 func (g *generator) author(random *rand.Rand, t float64) (int, bool) {
 	can := func(phone int) bool { return g.Able == nil || g.Able(phone, t) }
-	const draws = 16 // and then a search, for when hardly any phone can
+	// After the draws comes a search, for when hardly any phone can. It favours some phones, so it must be rare.
+	draws := 16 * g.Phones / max(1, g.Phones-g.Newcomers)
 	phone := 0
 	for try := range draws + g.Phones {
 		if phone++; try < draws {

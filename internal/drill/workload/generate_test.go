@@ -143,3 +143,16 @@ func TestTheLinesPackNoBetterThanSevenToOne(t *testing.T) {
 		t.Errorf("with no xz: %v", err)
 	}
 }
+
+func TestNoPhoneWritesForAllThoseThatHaveLeft(t *testing.T) {
+	const events, serving = 20_000, 20
+	p := Params{Events: events, HistoryHours: 1, Phones: 400, Newcomers: 400 - serving, Wards: 2}
+	p.Able = func(phone int, _ float64) bool { return phone < serving }
+	writes := map[int]int{}
+	for e := range Generate(p) {
+		writes[e.Phone]++
+	}
+	if fair := events / serving; len(writes) != serving || writes[0] > fair*5/4 {
+		t.Errorf("%d phones wrote, and the first made %d writes where its part is %d", len(writes), writes[0], fair)
+	}
+}

@@ -38,10 +38,10 @@ type patient struct {
 	signs     [len(signs)]float64
 }
 
-func newSite(random *rand.Rand, phones, wards int) *site {
+func newSite(random *rand.Rand, phones, posts, wards int) *site {
 	s := &site{random: random, beds: make([][]*patient, wards), body: body{random: random}}
 	total := 0.0
-	for bed := range max(bedsPerPhone*phones/wards, 4) {
+	for bed := range max(bedsPerPhone*posts/wards, 4) {
 		total += 1 / float64(bed+1)
 		s.need = append(s.need, total)
 	}
