@@ -55,9 +55,13 @@ func (s *Server) planSyncs() {
 	}
 	// Pages that are about to be made are worth a short wait, being smaller than their entries sent any other way.
 	working := s.working()
+	var awaited []event.Span
 	if working || len(s.inPress)+len(s.unbound) == 0 {
 		s.bound = s.now.Mono
 	} else if s.now.Mono-s.bound < min(bindPatience, s.cfg.SyncPeriod) {
+		awaited = slices.Concat(s.inPress, s.unbound)
+	}
+	if len(awaited) > 0 && !s.cfg.NoCustody {
 		return
 	}
 	catalogue := sync.OnceValues(func() (*custody.RunningTally, event.Spans) {
@@ -65,7 +69,7 @@ func (s *Server) planSyncs() {
 		return s.runningTally(pages), loose
 	})
 	plan := func(c *session) bool {
-		if c.appetite != nil && !c.timing() {
+		if c.appetite != nil && !c.timing() && !s.awaitsAny(c, awaited) {
 			tally, loose := catalogue()
 			s.planSync(c, tally, loose)
 		}
@@ -73,6 +77,9 @@ func (s *Server) planSyncs() {
 	}
 	s.mirrorsWaiting.serve(plan)
 	free := maxSyncing
+	if s.cfg.NoCustody && len(s.backlog) > 0 {
+		free = event.SafeCopies + 1 // the backlog is safe when the first few end, and syncs that run together end together
+	}
 	for _, c := range s.queued[routine] {
 		if !c.stalled {
 			free--
@@ -87,6 +94,14 @@ func (s *Server) planSyncs() {
 			return free >= 0 && plan(c)
 		})
 	}
+}
+
+// awaitsAny reports whether a sync would send any of some pages that are about to be made. With custody off a phone is
+// not sent a page that it has had, and the backlog is safe only once three have synced.
+func (s *Server) awaitsAny(c *session, pages []event.Span) bool {
+	return slices.ContainsFunc(pages, func(page event.Span) bool {
+		return c.holder.Wired || len(s.extent.Within(page).Minus(c.holder.Holdings.Paged)) > 0 || page.Term == s.term
+	})
 }
 
 // catalogue is what can be copied: whole pages, and the stretches that are not in one yet.
@@ -146,6 +161,9 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 	}
 	wanted := s.wantedPages(c, pages, window, plan)
 	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(c.hadTail).Minus(h.noRoomFor), s.present()
+	if s.cfg.NoCustody && !h.Wired {
+		shown = shown.Minus(h.Holdings.Paged)
+	}
 	if lean {
 		shown = nil
 	} else if paged, ok := s.tailCanWait(h, wanted, pages); ok {
