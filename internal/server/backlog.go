@@ -41,6 +41,9 @@ func (s *Server) spreadBacklog(made sources) {
 	s.backlogSpread = s.now.Mono
 	want := s.ledger.Held(s.withoutLarge(s.unsafe).Intersect(s.backlog))
 	filling, _ := s.ledger.Filling()
+	if s.backlogComing() {
+		want = want.Minus(event.Spans{filling}) // the rest of the backlog may make a page of it
+	}
 	for _, page := range slices.Concat(s.unbound, s.inPress) {
 		// Other terms' pages are made only after the rebuild, which is too long to wait.
 		if page != filling && (page.Term == s.term || !s.wasWorking) && want.Overlaps(page) {

@@ -50,9 +50,9 @@ func (s *Server) bindPages() {
 	}
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
-	// Its own pages hold the backlog, which has one copy. They wait only for the rest of the backlog to be stamped,
-	// and briefly for a core.
-	coming := s.backlogComing()
+	// Its own pages hold the backlog, which has one copy. They wait only for a core: while the rest of the backlog is
+	// stamped beside history's decoding, and briefly after that.
+	coming := s.backlogComing() && s.historyComing()
 	if coming {
 		s.yielded = 0
 	}
@@ -85,6 +85,9 @@ func (s *Server) bindPages() {
 		return true
 	})
 }
+
+// historyComing reports whether any history is still to be fetched or decoded.
+func (s *Server) historyComing() bool { return s.planner.Busy() || s.ledger.Behind() }
 
 // yieldsToDecoding reports whether making pages should wait. Each takes the time of decoding ten, which staff are waiting
 // to read, and on a server that is short of cores the backlog is safe little sooner for going first.
