@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/event"
 	"lifeboat/internal/phone"
 	"lifeboat/internal/server"
+	"lifeboat/internal/wire"
 )
 
 // The keepers of live writes were once sent the whole backlog, and every receipt waited behind it.
@@ -51,5 +53,36 @@ func TestWritingOfflineBreaksNoCustody(t *testing.T) {
 		if p.Drain(s.now); p.Stock().Holdings().Whole.Len() < 6000 {
 			t.Fatalf("%s holds %d of 6000 safe writes", p.Status().Self.Name, p.Stock().Holdings().Whole.Len())
 		}
+	}
+}
+
+func TestWithNoHistoryToFetchABacklogsPagesDoNotWaitForTheLastOutbox(t *testing.T) {
+	const phones, backlog = 12, 2400
+	s := newSite(t, server.Config{PageSize: 256}, make([]phone.Config, phones)...)
+	s.write(phones)
+	s.syncAll()
+	s.restart()
+	s.write(backlog)
+	asked := 0
+	s.passes = func(m wire.Message) bool {
+		if _, ok := m.(*wire.AskOutbox); ok {
+			asked++
+			return asked != phones
+		}
+		return true
+	}
+	s.connect(s.phones...)
+	for i := 0; i < 500 && asked < phones; i++ {
+		s.run(20 * time.Millisecond)
+	}
+	s.run(500 * time.Millisecond) // too soon for the silent phone to be passed over
+	safe := 0
+	for _, state := range s.told {
+		if state == event.Safe {
+			safe++
+		}
+	}
+	if state := s.server.Status().State; state != server.Rebuilding || safe < backlog*3/4 {
+		t.Errorf("the site is %s, and %d of %d writes are safe", state, safe, backlog)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/roster"
 	"lifeboat/internal/run"
 	"lifeboat/internal/server"
+	"lifeboat/internal/stock"
 	"lifeboat/internal/wire"
 )
 
@@ -70,5 +71,29 @@ func TestNoPhoneCutsASliceWhileEveryAuthorIsThere(t *testing.T) {
 		if !slices.Equal(s.history(), want) || portions == 0 || (cuts > 0) != (absent > 0) {
 			t.Errorf("with %d absent, %d portions and %d cuts gave %d of %d events", absent, portions, cuts, len(s.history()), len(want))
 		}
+	}
+}
+
+func TestWithCustodyOffTheBacklogIsSafeBeforeRecoveredPagesAreMadeAgain(t *testing.T) {
+	s := slicedSite(t, 12)
+	s.replace()
+	s.write(48)
+	for _, p := range s.phones {
+		p.Sync(s.now)
+	}
+	sliced := -1
+	s.passes = func(m wire.Message) bool {
+		if safe, ok := m.(*wire.Safe); ok && sliced < 0 && safe.Positions.Hull().Term == s.server.Term() {
+			sliced = stock.Open(s.store).Holdings().Sliced.Len()
+		}
+		return true
+	}
+	s.connect(s.phones...)
+	s.run(5 * time.Second)
+	if sliced <= 0 {
+		t.Errorf("%d entries were still in slices when the backlog was safe", sliced)
+	}
+	if left := stock.Open(s.store).Holdings().Sliced; len(left) > 0 {
+		t.Errorf("%v were never made into pages", left)
 	}
 }
