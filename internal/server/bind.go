@@ -51,8 +51,8 @@ func (s *Server) bindPages() {
 	filling, _ := s.ledger.Filling()
 	working := s.working() || s.stillFilling()
 	// Its own pages hold the backlog, which has one copy. They wait only for a core: while the rest of the backlog is
-	// stamped beside history's decoding, and briefly after that.
-	coming := s.backlogComing() && s.historyComing()
+	// stamped, if the server is busy, and briefly after that.
+	coming := s.backlogComing() && !s.coreToSpare()
 	if coming {
 		s.yielded = 0
 	}
@@ -86,8 +86,15 @@ func (s *Server) bindPages() {
 	})
 }
 
-// historyComing reports whether any history is still to be fetched or decoded.
-func (s *Server) historyComing() bool { return s.planner.Busy() || s.ledger.Behind() }
+// coreToSpare reports whether outboxes are all that is coming, as after a restart, and they are of an ordinary size.
+// They then wait for the air. A backlog that is too large to stay in memory waits for the cores.
+func (s *Server) coreToSpare() bool {
+	writes := s.backlog.Len()
+	for _, c := range s.outboxes {
+		writes += c.outbox.owed
+	}
+	return writes <= maxInMemory && !s.planner.Busy() && !s.ledger.Behind()
+}
 
 // yieldsToDecoding reports whether making pages should wait. Each takes the time of decoding ten, which staff are waiting
 // to read, and on a server that is short of cores the backlog is safe little sooner for going first.

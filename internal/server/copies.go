@@ -116,7 +116,7 @@ func (s *Server) spreadCopies() {
 	s.spread(s.ledger.Held(s.withoutLarge(s.unsafe).Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
 		return s.sendCopies(made, c, express, lacked, c.holder.free)
 	}))
-	if !s.backlogComing() || !s.historyComing() {
+	if !s.backlogComing() || s.coreToSpare() {
 		s.spreadBacklog(made)
 	}
 }
