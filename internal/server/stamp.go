@@ -137,6 +137,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	e.Time = s.wall()
 	at := s.place(e, nil)
 	s.commit()
+	s.noteOutside(at, e.Body)
 	s.unsafe, s.countDue = s.unsafe.Union(event.Spans{at.Span()}), true
 	return e.ID, nil
 }
