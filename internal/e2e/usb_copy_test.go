@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // awaitStick waits until the server's USB copy is in the state, with that many entries.
@@ -70,7 +71,7 @@ func TestAPulledStickCatchesUpAndAloneRebuildsAServer(t *testing.T) {
 	program, err := os.ReadFile(binary)
 	check(t, err)
 	eachFile(t, site.path("stick"), func(path string, data []byte) {
-		if bytes.HasPrefix(program, data) { // it knows the names of drugs, and the kill may have cut its copy short
+		if bytes.HasPrefix(program, data) { // it knows the names of drugs, and the kill may have left part of it in the copy's folder
 			return
 		}
 		if bytes.Contains(data, []byte("ketamine")) || bytes.Contains(data, []byte("amal")) {
@@ -127,4 +128,44 @@ func TestPhonesMakeUpForAStaleAndDamagedStick(t *testing.T) {
 	startsWith(t, replacement.export(), before)
 	replacement.awaitStick("current", 30)
 	run(t, "kit", "check", "--kit", site.kit, "--copy", site.path("pocket"))
+}
+
+func TestAStickWithADamagedRosterIsNeverWhole(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen")
+	first.stop()
+	check(t, os.Mkdir(site.path("stick"), 0o700))
+	first = site.serve("first", first.address(), "--copy", site.path("stick"))
+	first.awaitStick("current", 0)
+	check(t, os.Rename(site.path("stick"), site.path("pocket")))
+	first.awaitStick("absent", 0)
+	write("safe", 5, phones...)
+	first.destroy()
+	for _, p := range phones {
+		p.kill()
+	}
+	spoiled := 0
+	segments, err := filepath.Glob(site.path("pocket/lifeboat-copy-*/*.v1"))
+	check(t, err)
+	for _, path := range segments {
+		data, err := os.ReadFile(path)
+		check(t, err)
+		// The key of the first piece of term 1 is "t", the term, and the two ends of the piece.
+		if at := bytes.Index(data, []byte("\x11t\x00\x00\x00\x01")); at >= 0 && spoiled == 0 {
+			data[at+30] ^= 1
+			check(t, os.WriteFile(path, data, 0o600))
+			spoiled++
+		}
+	}
+	if spoiled == 0 {
+		t.Fatal("the stick has no roster")
+	}
+	replacement := site.blank("replacement", first.address(), "--copy", site.path("pocket"))
+	for range 40 { // twice as long as a server listens before it opens a term
+		if st := replacement.status(); st.State == "whole" {
+			t.Fatalf("whole, with %d of 15 events", st.Events)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
