@@ -65,27 +65,26 @@ func (a *api) list(w http.ResponseWriter, r *http.Request, f *folds, name string
 }
 
 // foldFamily looks first at whether anyone is in care, which takes few of a chart's records.
-func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*row, _ []event.Entity, _ error) {
-	brief, allowance := site.Within(read, clinic.Whereabouts)
-	inCare, chains, err := brief.AnyInCare(key)
-	if err != nil || !inCare && !allowance.Cut() {
-		return nil, chains, err
+func foldFamily(site clinic.Site, read event.ChartReader, key string, listed bool) (rows []*row, chains []event.Entity, _ error) {
+	if !listed {
+		brief, allowance := site.Within(read, clinic.Whereabouts)
+		inCare, chains, err := brief.AnyInCare(key)
+		if err != nil || !inCare && !allowance.Cut() {
+			return nil, chains, err
+		}
 	}
 	site, _ = site.Within(read, clinic.Need{})
+	site.AlertsOfAKind = alertsOfAKind
 	family, err := site.Family(key)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, sum := range family {
+		chains = sum.Chains
 		if !sum.OnBoard() {
 			continue
 		}
-		alerts := len(sum.Alerts)
-		sum.Alerts = clinic.Foremost(sum.Alerts, alertsOfAKind)
-		patient, err := newRow(sum.Key, struct {
-			clinic.Summary
-			MoreAlerts int `json:"more_alerts,omitempty"`
-		}{sum, alerts - len(sum.Alerts)})
+		patient, err := newRow(sum.Key, sum)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -96,7 +95,7 @@ func foldFamily(site clinic.Site, read event.ChartReader, key string) (rows []*r
 	return rows, chains, nil
 }
 
-func foldDonation(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, _ error) {
+func foldDonation(site clinic.Site, read event.ChartReader, key string, _ bool) (rows []*row, chains []event.Entity, _ error) {
 	site, _ = site.Within(read, clinic.Need{})
 	units, err := site.Donation(key)
 	if err != nil {

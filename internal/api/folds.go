@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"hash/maphash"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,11 +25,12 @@ import (
 const (
 	// restFactor keeps a client that polls during a rebuild, when every chart changes all the time, to a tenth of the time.
 	restFactor = 9
-	// foldsAtOnce is the cores of the smallest server.
-	foldsAtOnce = 2
 	// manyFolds is how many make enough garbage to matter.
 	manyFolds = 100
 )
+
+// foldsAtOnce leaves two threads for live writes, where there are more than two, and bounds the memory.
+func foldsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)-2, 2), 4) }
 
 // A row is one patient's or one unit's part of a list. It is kept as JSON, compressed, which takes a tenth of the
 // memory of the state that it came from. It never changes.
@@ -51,7 +53,8 @@ func (r *row) json(buffer []byte) []byte {
 }
 
 // A rowMaker gives the rows of a key and of the keys that must be read with it, and names all those keys' chains.
-type rowMaker func(site clinic.Site, read event.ChartReader, key string) (rows []*row, chains []event.Entity, err error)
+// It is told whether the key had a row before.
+type rowMaker func(site clinic.Site, read event.ChartReader, key string, listed bool) (rows []*row, chains []event.Entity, err error)
 
 // folds keeps the rows of one list, and folds an entity again only when a chain that it read has changed.
 // It keeps nothing of an entity that has no row, since only a change to its own chains can give it one.
@@ -62,7 +65,7 @@ type folds struct {
 	turn     *semaphore.Weighted // held throughout a refresh, so that callers share the work
 	basis    foldBasis
 	versions server.Versions
-	due      map[string]bool // the keys that have changed, and are yet to be folded
+	due      map[string]bool // the keys that have changed and are yet to be folded, and whether each had a row
 	queue    []string        // those, and perhaps others, in the order that the ledger met them, so that neighbours share files
 	byKey    map[string]folded
 	rows     []*row          // most urgent first, and then by key; nil after a change. Callers share it.
@@ -171,16 +174,16 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 	}
 	for key, one := range f.byKey {
 		if slices.ContainsFunc(one.read, func(k kinship) bool { return stirred[k] }) {
-			delete(f.byKey, key)
 			f.makeDue(key)
+			delete(f.byKey, key)
 			f.rows = nil
 		}
 	}
 }
 
 func (f *folds) makeDue(key string) {
-	if !f.due[key] {
-		f.due[key] = true
+	if _, due := f.due[key]; !due {
+		f.due[key] = f.byKey[key].row != nil
 		f.queue = append(f.queue, key)
 	}
 }
@@ -191,9 +194,9 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 		defer bound.Frugal()()
 	}
 	var keeping sync.Mutex
-	err := wake.Each(ctx, f.queue, foldsAtOnce, func(ctx context.Context, key string) error {
+	err := wake.Each(ctx, f.queue, foldsAtOnce(), func(ctx context.Context, key string) error {
 		keeping.Lock()
-		due := f.due[key] // or it was folded with a key that it is merged with
+		listed, due := f.due[key] // or it was folded with a key that it is merged with
 		keeping.Unlock()
 		if !due {
 			return nil
@@ -203,7 +206,7 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 			kinships = append(kinships, kinshipOf(entity))
 			return read(entity, thin)
 		}
-		rows, chains, err := f.fold(site, noting, key)
+		rows, chains, err := f.fold(site, noting, key, listed)
 		if err != nil {
 			return err
 		}

@@ -54,11 +54,13 @@ type inbox struct {
 	site   Site
 	entity event.Entity
 	acked  map[string]bool
-	alerts []Alert
+	alerts []Alert // without their texts
+	// texts puts each in words, which costs more than finding it. A long stay can have thousands that are never shown.
+	texts []func() string
 }
 
 func (s Site) inbox(entity event.Entity, h history) *inbox {
-	in := &inbox{site: s, entity: entity, acked: map[string]bool{}, alerts: []Alert{}}
+	in := &inbox{site: s, entity: entity, acked: map[string]bool{}}
 	for _, r := range h.of(KindAcknowledge) {
 		in.acked[r.Field("alert")] = true
 	}
@@ -67,18 +69,65 @@ func (s Site) inbox(entity event.Entity, h history) *inbox {
 
 // raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
 func (in *inbox) raise(kind, headline string, records history, say func(*Record) string) *Alert {
-	a := Alert{Kind: kind, Entity: in.entity, Remedy: remedies[kind]}
-	var words, ids []string
-	for _, r := range records {
-		a.Events, a.Time = append(a.Events, r.ID), max(a.Time, r.Written())
-		words = append(words, joined(" ", say(r), in.site.attribution(r)))
-		ids = append(ids, r.ID.String())
+	a := Alert{Kind: kind, Entity: in.entity, Remedy: remedies[kind], Events: make([]event.ID, len(records))}
+	ids := make([]string, len(records))
+	for i, r := range records {
+		a.Events[i] = r.ID
+		a.Time = max(a.Time, r.Written())
+		ids[i] = r.ID.String()
 	}
 	slices.Sort(ids) // a phone sees its own unstamped write last, and the server may not
 	a.ID = kind + ":" + joined("+", ids...)
-	a.Text, a.Acknowledged = headline+": "+joined("; ", words...)+".", in.acked[a.ID]
+	a.Acknowledged = in.acked[a.ID]
+	records = slices.Clone(records)
+	return in.add(a, func() string {
+		words := make([]string, len(records))
+		for i, r := range records {
+			words[i] = joined(" ", say(r), in.site.attribution(r))
+		}
+		return headline + ": " + joined("; ", words...) + "."
+	})
+}
+
+func (in *inbox) add(a Alert, text func() string) *Alert {
 	in.alerts = append(in.alerts, a)
+	in.texts = append(in.texts, text)
 	return &in.alerts[len(in.alerts)-1]
+}
+
+// worded gives the alerts that the site lists, with their texts, and how many it leaves out.
+func (in *inbox) worded() (listed []Alert, more int) {
+	listed = []Alert{}
+	for i, picked := range foremost(in.alerts, cmp.Or(in.site.AlertsOfAKind, len(in.alerts))) {
+		if picked {
+			in.alerts[i].Text = in.texts[i]()
+			listed = append(listed, in.alerts[i])
+		}
+	}
+	return listed, len(in.alerts) - len(listed)
+}
+
+// foremost marks at most so many alerts of each kind: open ones before those that were acknowledged, and new ones before old.
+func foremost(alerts []Alert, ofAKind int) []bool {
+	if len(alerts) <= ofAKind {
+		return slices.Repeat([]bool{true}, len(alerts))
+	}
+	newestFirst := make([]int, len(alerts))
+	for i := range newestFirst {
+		newestFirst[i] = i
+	}
+	slices.SortFunc(newestFirst, func(a, b int) int { return cmp.Or(cmp.Compare(alerts[b].Time, alerts[a].Time), b-a) })
+	picked := make([]bool, len(alerts))
+	counts := map[string]int{}
+	for _, acknowledged := range []bool{false, true} {
+		for _, i := range newestFirst {
+			if a := &alerts[i]; a.Acknowledged == acknowledged && counts[a.Kind] < ofAKind {
+				counts[a.Kind]++
+				picked[i] = true
+			}
+		}
+	}
+	return picked
 }
 
 // attribution gives words such as "by phone 41 at 02:56".

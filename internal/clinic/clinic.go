@@ -63,6 +63,8 @@ type Site struct {
 	DrugClasses string
 	// EachLateDose gives every late dose an alert of its own, acknowledged or not. The default keeps them few.
 	EachLateDose bool
+	// AlertsOfAKind is the most that a chart lists. The default is all.
+	AlertsOfAKind int
 
 	allowance *Allowance // set by Within
 }

@@ -27,7 +27,7 @@ func (s Site) inCare(p *person) bool {
 	return sum.InCare()
 }
 
-// stayOf folds only as much of a summary as rests on whereaboutsKinds.
+// stayOf folds only as much of a summary as rests on whereaboutsKinds. Its alerts have no texts.
 func (s Site) stayOf(p person) (Summary, *inbox) {
 	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Records: len(p.history)}
 	for _, r := range p.registrations() {

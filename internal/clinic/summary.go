@@ -31,8 +31,10 @@ type Summary struct {
 	MergedInto string   `json:"merged_into,omitempty"`
 	Keys       []string `json:"keys"`
 	Alerts     []Alert  `json:"alerts"`
-	Records    int      `json:"records"`
-	Missing    int      `json:"missing"` // how many of the records are known of, but not held
+	// MoreAlerts is how many the site's AlertsOfAKind left out.
+	MoreAlerts int `json:"more_alerts,omitempty" cbor:"-"`
+	Records    int `json:"records"`
+	Missing    int `json:"missing"` // how many of the records are known of, but not held
 	// Chains are the patient entities that the fold read. The chart is whole only if all of them are.
 	Chains []event.Entity `json:"-" cbor:"chains"`
 	// Naming is what Key's own registrations call the patient. Only Family gives it.
@@ -147,6 +149,6 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.lateArrivals(w, p.history)
 	err := in.mismatches(w, p)
 	in.tooLarge()
-	sum.Alerts = in.alerts
+	sum.Alerts, sum.MoreAlerts = in.worded()
 	return sum.under(key), err
 }

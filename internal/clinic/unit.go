@@ -111,7 +111,7 @@ func (s Site) unit(b *bag) *Unit {
 	}
 	in.doubtfulLabels(b)
 	in.tooLarge()
-	u.Alerts = in.alerts
+	u.Alerts, _ = in.worded()
 	return u
 }
 

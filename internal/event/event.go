@@ -2,6 +2,7 @@
 package event
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 )
@@ -45,9 +46,15 @@ func appendHex(b []byte, v uint64, digits int) []byte {
 
 // UnmarshalText reads what MarshalText wrote, and nothing after it.
 func (id *ID) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text), "%x-%x-%d\n", &id.Phone, &id.Boot, &id.Counter); err != nil {
+	phone, rest, _ := bytes.Cut(bytes.TrimSpace(text), []byte("-"))
+	boot, counter, _ := bytes.Cut(rest, []byte("-"))
+	p, errPhone := strconv.ParseUint(string(phone), 16, 32)
+	b, errBoot := strconv.ParseUint(string(boot), 16, 64)
+	c, errCounter := strconv.ParseUint(string(counter), 10, 32)
+	if errPhone != nil || errBoot != nil || errCounter != nil {
 		return fmt.Errorf("%q is not an event id", text)
 	}
+	*id = ID{Phone: PhoneID(p), Boot: b, Counter: uint32(c)}
 	return nil
 }
 

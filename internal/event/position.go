@@ -1,6 +1,7 @@
 package event
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strconv"
@@ -56,10 +57,14 @@ func (p Position) AppendText(b []byte) ([]byte, error) { return p.text(b), nil }
 
 // UnmarshalText reads what MarshalText wrote, and nothing after it.
 func (p *Position) UnmarshalText(text []byte) error {
-	var number, tieBreak uint32
-	if _, err := fmt.Sscanf(string(text), "%d.%x:%d\n", &number, &tieBreak, &p.Seq); err != nil {
+	term, seq, _ := bytes.Cut(bytes.TrimSpace(text), []byte(":"))
+	number, tieBreak, _ := bytes.Cut(term, []byte("."))
+	n, errNumber := strconv.ParseUint(string(number), 10, 32)
+	t, errTieBreak := strconv.ParseUint(string(tieBreak), 16, 32)
+	s, errSeq := strconv.ParseUint(string(seq), 10, 32)
+	if errNumber != nil || errTieBreak != nil || errSeq != nil {
 		return fmt.Errorf("%q is not a position, such as 2.9f3a41c7:1045", text)
 	}
-	p.Term = NewTerm(number, tieBreak)
+	*p = Position{Term: NewTerm(uint32(n), uint32(t)), Seq: uint32(s)}
 	return nil
 }
