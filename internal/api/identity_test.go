@@ -19,7 +19,7 @@ func TestAWriteThatNearlyNamesAChartReachesIt(t *testing.T) {
 	const all = `["morphine","latex","ketamine"]`
 	s.expect(request{path: v1 + "board"}, 200, fields{"patients.#.key": `["P-4"]`, "patients.0.allergies.#.substance": all})
 	check(s.api.peek(t.Context(), func(srv *server.Server) {
-		if entries := must(srv.Entries(event.Entity{Type: "patient", Key: "P-4"})()); !entries[1].Essential {
+		if entries := must(srv.Charts()(event.Entity{Type: "patient", Key: "P-4"}, nil)); !entries[1].Essential {
 			t.Errorf("a rebuild would not fetch %q first", entries[1].Kind)
 		}
 	}))

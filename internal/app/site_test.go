@@ -201,7 +201,7 @@ func (s *testSite) truth() clinic.Site {
 		}
 	})
 	return clinic.Site{Author: author, Kin: index.Kin, Staffed: clinic.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
-		s.do(func(srv *server.Server) { entries, err = srv.Entries(entity)() })
+		s.do(func(srv *server.Server) { entries, err = srv.Charts()(entity, nil) })
 		return entries, err
 	}}
 }

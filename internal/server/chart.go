@@ -113,12 +113,6 @@ func (s *Server) Charts() event.ChartReader {
 	return s.ledger.View().Charts()
 }
 
-// Entries reads one chart as Charts does.
-func (s *Server) Entries(entity event.Entity) func() ([]event.Entry, error) {
-	read := s.Charts()
-	return func() ([]event.Entry, error) { return read(entity, nil) }
-}
-
 // Versions says where every chart has got to.
 type Versions struct {
 	charts ledger.Versions

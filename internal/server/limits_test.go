@@ -119,7 +119,7 @@ func TestStampsReturnToTheClockPastFiveMinutesIfTheAuthorIsWithinOne(t *testing.
 			must(s.phones[0].Write(s.now, clinical("note", `{}`, inpatient)))
 			s.run(time.Second)
 		}
-		chart := must(s.server.Entries(inpatient)())
+		chart := must(s.server.Charts()(inpatient, nil))
 		if returned := chart[1].Stamped < chart[0].Stamped; returned != c.returns {
 			t.Errorf("%+v: stamped at %d, and then at %d", c, chart[0].Stamped, chart[1].Stamped)
 		}

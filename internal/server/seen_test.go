@@ -41,7 +41,7 @@ func (s *site) treatFromChart(p *phone.Phone, kind, body string) {
 }
 
 func (s *site) summary() clinic.Summary {
-	read := func(e event.Entity) ([]event.Entry, error) { return s.server.Entries(e)() }
+	read := func(e event.Entity) ([]event.Entry, error) { return s.server.Charts()(e, nil) }
 	return must(clinic.Site{Read: read}.Summary(inpatient.Key))
 }
 
