@@ -64,3 +64,4 @@ It now counts by position. Phones silent for 16 hours are left out of every figu
 A check saw `gaps` for two seconds after a site-wide power cut, with every phone heard. Eight such cuts of real processes did not
 show us that. It does follow when a heard holder stalls or reconnects in mid-transfer, so for three seconds that is now still `rebuilding`.
 We tried the same grace for phones not yet heard, and dropped it: it would delay every true `gaps`.
+The cause [turned out to be another](gaps-after-a-power-cut.md).
