@@ -522,3 +522,54 @@ The soak was 21,000 fresh schedules: 10,000 on cde5f0f, 1,000 on c2ebd11 and 10,
 `.ci/run` passed on cde5f0f and on 8df37db. Of the two tests that it skips, the app's update from 0.3.0 was run and passed; the other needs a later protocol. The README's example worked by hand.
 
 **What it could not see.** Fixes that landed after 451c5b0. A site of more than a dozen phones, or one long enough for a directory. Promise 10's two days on real processes. A second machine.
+
+## The simulator's excuses, reviewed for 0.5.0
+
+By a model that wrote none of them. It read every change to `internal/sim` from 0676492 to ede3112. Where an excuse could be narrowed, it
+was, and fresh schedules were played, since reading had passed several of these before. No story's `expect` line had been changed or dropped, and no mutant.
+
+### Those that hid a fault
+
+| Excuse | What it hid | Now |
+| --- | --- | --- |
+| A forged share is not owed once it is cut short (3d27a77) | Right symbols went unused | Gone. [The product uses them](spoiled-shares.md). |
+| A damaged phone may drop symbols with no release (7558b48) | A sound share was deleted for a forged longer one | Gone |
+| Two servers may differ beside a spoiled share (0811d09, 064cf76, 52e9e8c) | Whether a write came back was luck. The excuse had been changed three times, and seed 30,033,562 got past it by a second stamp. | Gone. They must agree to the byte. |
+| Any rot, forgery, clone or revoked server turns off the check that lost copies are made again | A forged copy was never made again | Gone. It counts sound copies and symbols, and waits as long as a scrub takes. |
+| A server's passing read error excuses every later hang-up | An index that failed once was kept with its failure, and every phone that needed it was hung up on, for good. Seed 30,132,035 showed only because it missed a deadline too. | One hang-up for each damaged file |
+| The number of phones is not checked once any clock has been wrong | After the site's time was set back, a sync that left out the tail called its phone up to date. It showed once in the next 4,000 schedules. | Checked, by true time. A promise with `promised_until` is still skipped then. |
+| The deadline for stamps grows with distance (c9a959e) | A distant phone's crawl | Gone, with the pacer's fix |
+
+### Those that were wider than their limit, and hid nothing that was found
+
+| Excuse | Now |
+| --- | --- |
+| Any wrong clock excuses all of an early chart's ordinary records (c2ebd11, 4a6b969) | Only a stamp that a later one of its term precedes in time, which is the limit in `docs/directory.md` |
+| Any wrong clock excuses a write that is put before a safe one | Only a server whose clock was behind an earlier server's |
+| An erasure releases all of a phone's symbols | Only those that it names |
+| Symbols may go with no release while the block has plenty | They need a release |
+
+### Those that stand
+
+| Excuse | Why |
+| --- | --- |
+| A copy of a phone that passes for its restart (c6d37df) | The two send the same bytes. It is a limit in `docs/whole.md`. |
+| An override, a confirmation, a revoked server or three forgetful phones excuse an unlisted phone, or an act | The argument for `whole` needs none of those, and says so. |
+| An enrolment by override may be lost with its server | It is `pending` until three phones hold it. |
+| A second stamp is owed from when it was held, not from the void first (064cf76) | Nothing could serve the void one. A plant shows that it is still owed. |
+| Only a batch's last report tells of its deletions (2363f57); a phone that has lost something since its report is left out of the number | The server cannot know sooner. |
+| Large bodies are outside the number of phones | Promise 8 says so. |
+| A copy that is undertaken again is no longer released (0b09acc) | Right, and too narrow. A phone whose roster is torn undertakes all that it holds, and says so only in its report. Seed 30,053,184 was that: one copy lost to a cut budget, of three. **This widening is the reviewer's own, and nobody else has checked it.** |
+| A revoked phone is sent requests and `Erase` | They name positions, and carry no record. |
+| A power cut keeps a prefix of the unsynced puts (acd7336) | It is what the stores promise. Judged by reading. |
+
+### What was not drawn or checked
+
+| Gap | Now |
+| --- | --- |
+| Only revocations of phones had to outlive the server | Every act must. Tokens, slips and changes of ward are drawn. |
+| Nothing held a cut-off server to ageing its claim | A `whole` that is not stale must have all that was safe 18 s before, anywhere. |
+| Reads of shares failed only every second time, and never on a server | They fail as runs do. |
+| Copies were checked only when one went | Every write is checked after each step too. |
+| A change of the whole staff gives up silently | A soak counts those that finish: 122 of 4,000 schedules. |
+| Ignoring a break in the roster went uncaught in 1,500 schedules | It matters only before the founding, so a founding in a second term is drawn. |

@@ -94,7 +94,7 @@ func (l *leader) act() {
 	if term != 0 && term != l.term {
 		w.logf("%s opens %s", l.machine.name, term)
 		l.term, l.opened = term, w.now
-		w.openings[term] = opening{at: w.now, by: l}
+		w.openings[term] = opening{at: w.now, by: l, offset: l.machine.offset}
 	}
 	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
 	l.checkDown(out)

@@ -17,8 +17,9 @@ const (
 
 // An opening is when a term was opened, and by whom.
 type opening struct {
-	at time.Duration
-	by *leader
+	at     time.Duration
+	by     *leader
+	offset time.Duration // of its clock
 }
 
 // woke does what a host does when its process has been frozen.
@@ -29,8 +30,8 @@ func (l *leader) woke(frozenFor time.Duration) {
 	}
 }
 
-// overlap excuses a lower term only if a server's clock has been wrong, or if that term was already open when
-// the higher one began and its server has not been frozen since.
+// overlap excuses a lower term only if its server's clock was behind an earlier server's, or if that term was already
+// open when the higher one began. Either way, its server must not have been frozen since.
 func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 	low, known := w.openings[lower]
 	high, knownToo := w.openings[higher]
@@ -38,7 +39,16 @@ func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 		return true
 	}
 	woke := slices.ContainsFunc(low.by.wakings, func(t time.Duration) bool { return max(low.at, high.at) < t && t <= at })
-	return !woke && (w.skewed || low.at < high.at+closeOpenings)
+	return !woke && (w.behindAnEarlierClock(low) || low.at < high.at+closeOpenings)
+}
+
+func (w *World) behindAnEarlierClock(o opening) bool {
+	for _, other := range w.openings {
+		if other.at <= o.at && other.offset > o.offset {
+			return true
+		}
+	}
+	return false
 }
 
 // termCount is the place of a term among all that any server has opened, from 1.
