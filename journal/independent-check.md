@@ -560,6 +560,7 @@ was, and fresh schedules were played, since reading had passed several of these 
 | Only a batch's last report tells of its deletions (2363f57); a phone that has lost something since its report is left out of the number | The server cannot know sooner. |
 | Large bodies are outside the number of phones | Promise 8 says so. |
 | A copy that is undertaken again is no longer released (0b09acc) | Right, and too narrow. A phone whose roster is torn undertakes all that it holds, and says so only in its report. Seed 30,053,184 was that: one copy lost to a cut budget, of three. **This widening is the reviewer's own, and nobody else has checked it.** |
+| A share that was cut from a forgery may give way to a shorter one from the server | New, with the scrub of proofs: nobody can know that its symbols are right. **It too is the reviewer's own.** |
 | A revoked phone is sent requests and `Erase` | They name positions, and carry no record. |
 | A power cut keeps a prefix of the unsynced puts (acd7336) | It is what the stores promise. Judged by reading. |
 
@@ -573,3 +574,6 @@ was, and fresh schedules were played, since reading had passed several of these 
 | Copies were checked only when one went | Every write is checked after each step too. |
 | A change of the whole staff gives up silently | A soak counts those that finish: 122 of 4,000 schedules. |
 | Ignoring a break in the roster went uncaught in 1,500 schedules | It matters only before the founding, so a founding in a second term is drawn. |
+| No stranger claimed an enrolled phone's number, so a server that checks no signature went uncaught | One does. |
+| The right start of a spoiled share was not owed | That of one share for each block is, and phones are drawn short enough to need it. |
+| The mutant in which shares do not show their positions did not compile, and an ordinary test run only matches its text | Mended, and caught. CI now compiles each. |

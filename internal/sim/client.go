@@ -23,8 +23,9 @@ type client struct {
 	failures  int
 	refused   bool
 	syncAsked time.Duration
-	hangUps   int // in calms
-	deletions int // its disk's, as of the last batch
+	impostor  bool // a stranger that gives an enrolled phone's number as its own
+	hangUps   int  // in calms
+	deletions int  // its disk's, as of the last batch
 }
 
 func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {

@@ -147,7 +147,7 @@ func (a *author) fewAnswer() {
 }
 
 // forgerAmongFew leaves three phones, of which one has forged its symbols. The server must tell which, since it needs
-// all that the other two have.
+// all that the other two have. If they are then short of room, it needs the right symbols of the forger too.
 func (a *author) forgerAmongFew() {
 	if a.losses != a.phones-2 {
 		return
@@ -155,6 +155,9 @@ func (a *author) forgerAmongFew() {
 	a.losses = 0
 	a.syncs("all", 3)
 	a.say("server_dies A\nserver_dies B\nserver_dies C\nphone_lost 3-%d\nphone_forges_symbols %d n=50", a.phones-1, a.IntN(3))
+	if a.IntN(2) == 0 {
+		a.say("phone_budget_cut 0-2 percent=%d\nwait 2s", pick(a, 70, 80, 90))
+	}
 	a.say("server_starts %s disk=blank", a.server())
 }
 

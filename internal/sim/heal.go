@@ -124,6 +124,7 @@ func (w *World) everything(known *roster.Roster) check.Claim {
 		}
 	}
 	for _, d := range w.living() {
+		c.Remnants = append(c.Remnants, d.disk.remnants()...)
 		if member, _ := known.Member(d.id); member.Revoked {
 			c.Revoked = append(c.Revoked, d.disk.truth)
 		} else {

@@ -117,7 +117,7 @@ var mutants = []struct {
 	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"server/symbols.go", "_, _ = s.keep(r)", "_ = r"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
 	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"share/gathering.go", "return g.guess()", "return run.Run{}, ErrTooFew"}}},
-	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"server/holder.go", ".Union(shares.Spans())", ""}}},
+	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"server/holder.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"custody/promise.go", "return i + 1", "return max(1, i)"}}},
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"custody/promise.go", "c.NeverFreshest = true", ""}}},
 	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
@@ -135,11 +135,14 @@ var mutants = []struct {
 	}},
 }
 
-// Without -mutants this only checks that each edit still fits the source.
+// Without -mutants this only checks that each edit still fits the source, and in CI that it compiles.
 func TestTurningOffARuleIsCaught(t *testing.T) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			overlay := overlayOf(t, mutant.edits)
+			if *mutantSeeds > 0 || os.Getenv("CI") != "" {
+				mustCompile(t, overlay, mutant.edits)
+			}
 			if *mutantSeeds == 0 {
 				return
 			}
@@ -151,6 +154,15 @@ func TestTurningOffARuleIsCaught(t *testing.T) {
 			}
 			t.Logf("%.200s", caught)
 		})
+	}
+}
+
+func mustCompile(t *testing.T, overlay string, edits []edit) {
+	t.Helper()
+	for _, e := range edits {
+		if out, err := exec.Command("go", "build", "-overlay", overlay, "../"+filepath.Dir(e.file)).CombinedOutput(); err != nil {
+			t.Fatalf("%v:\n%.2000s", err, out)
+		}
 	}
 }
 

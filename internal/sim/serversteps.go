@@ -139,10 +139,11 @@ func (m *machine) startForeign(l line) {
 	}
 }
 
-// addStrangers adds a phone of another site, one with a made-up invitation, and a spare made with another kit.
+// addStrangers adds a phone of another site, one with a made-up invitation, a spare made with another kit, and a phone
+// that claims to be an enrolled one.
 func (w *World) addStrangers(line) {
 	otherKit := must(trust.NewSecret(w.keys))
-	for n, site := range []trust.Key{otherKit.Key(), w.root.Key(), w.root.Key()} {
+	for n, site := range []trust.Key{otherKit.Key(), w.root.Key(), w.root.Key(), w.root.Key()} {
 		d := w.newDevice(fmt.Sprint("stranger-", len(w.visitors)), "", site)
 		d.stranger = true
 		if d.boot(); n == 2 {
@@ -150,6 +151,7 @@ func (w *World) addStrangers(line) {
 			id.Site = site
 			d.app.engine = must(phone.OpenMirror(d.disk, id, w.keys))
 		}
+		d.app.impostor = n == 3
 		w.visitors = append(w.visitors, d)
 	}
 }

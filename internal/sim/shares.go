@@ -32,9 +32,29 @@ func (d *disk) examineShare(key string) {
 	if coder := lib.coder(s.Block); coder != nil && sound(s, coder, d.truth.Enrolment, forged) {
 		delete(d.spoiled, key)
 		lib.shares[key] = share.Item{Block: s.Block, Count: s.Count()}
+		if forged && s.Proof != nil && s.Proof.Dropped == (event.Hash{}) {
+			// A server has sent it anew. It may replace a longer one that was cut from the forgery, even if that was all right.
+			d.truth.ReleasedSymbols(event.Spans{s.Block.Span})
+		}
 	} else if !forged {
 		d.world.record.Fail(fmt.Errorf("%w: %s keeps symbols of %v that are not its own of that page", check.ErrStranger, d.truth.Name, s.Block))
 	}
+}
+
+// remnants is the right start of each of the disk's forged shares.
+func (d *disk) remnants() (remnants []check.Remnant) {
+	for _, key := range slices.Sorted(maps.Keys(d.spoiled)) {
+		var s share.Share
+		if d.rotten[key] || pack.Load(d.Store, key, &s) != nil || !s.Valid() {
+			continue
+		}
+		coder, right := d.world.library.coder(s.Block), 0
+		for right < s.Count() && bytes.Equal(s.Symbol(right), coder.Symbol(d.truth.Enrolment, right)) {
+			right++
+		}
+		remnants = append(remnants, check.Remnant{Of: d.truth, Item: share.Item{Block: s.Block, Count: right}})
+	}
+	return remnants
 }
 
 // sound looks at a share's last symbol, and at all the others if it is in doubt.

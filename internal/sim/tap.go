@@ -16,6 +16,7 @@ var (
 	planKind    = wire.Encode(&wire.Plan{})[0]
 	welcomeKind = wire.Encode(&wire.Welcome{})[0]
 	ackKind     = wire.Encode(&wire.Ack{})[0]
+	proofKind   = wire.Encode(&wire.Proof{})[0]
 	eraseKind   = wire.Encode(&wire.Erase{})[0]
 )
 
@@ -81,6 +82,12 @@ func (l *leader) checkDown(out server.Output) {
 
 // tamper flips a bit in some of the signed history that crosses a garbled link. The rest is TLS's to protect.
 func (k *link) tamper(p *pipe, data []byte) []byte {
+	if k.client.impostor && data != nil && data[0] == proofKind {
+		proof := must(wire.Decode(data)).(*wire.Proof)
+		proof.Phone = k.world.phones[0].id
+		proof.Join = nil
+		return wire.Encode(proof)
+	}
 	if k.client.radio.garbled == 0 || data == nil {
 		return data
 	}

@@ -112,6 +112,8 @@ type Claim struct {
 	Since   time.Duration // if they have held it since before this time,
 	Void    event.Spans   // but for what a revoked server stamped here
 	Entity  *event.Entity // of this entity alone, if set
+	// Remnants is what is right of the disks' spoiled shares.
+	Remnants []Remnant
 	// Excused, if set, leaves out events by their kind and the time of any of their stamps, in Unix seconds.
 	// Where a term's clock was set back, a stamp counts as no later than those that follow it.
 	Excused func(kind string, stamped int64) bool
@@ -143,6 +145,9 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 		}
 		if r.decodes(w, trial{disks: c.honest(), before: c.Since, void: c.Void, symbols: share.Enough}) {
 			return finding(ErrLost, "%s is absent, and the phones have had enough of its symbols since before %s", w, c.Since.Round(time.Millisecond))
+		}
+		if r.salvages(w, c) {
+			return finding(ErrLost, "%s is absent, and the right symbols of a spoiled share would make enough", w)
 		}
 	}
 	return nil

@@ -153,6 +153,32 @@ func (r *Record) decodes(w *write, t trial) bool {
 	})
 }
 
+// A Remnant is the right symbols at the start of a share that goes wrong later.
+type Remnant struct {
+	Of *Disk
+	share.Item
+}
+
+// salvages reports whether a claim's symbols return a write, if each block may take one remnant besides the shares of
+// undamaged disks. To find where several shares go wrong could take any number of tries, so that is not owed.
+func (r *Record) salvages(w *write, c Claim) bool {
+	if len(c.Remnants) == 0 {
+		return false
+	}
+	honest := c.honest()
+	undamaged := slices.DeleteFunc(slices.Clone(honest), (*Disk).Harmed)
+	fails := func(block share.Block) bool {
+		sound, most := tallyOf(block, undamaged, forever), 0
+		for _, remnant := range c.Remnants {
+			if remnant.Block == block && slices.Contains(honest, remnant.Of) {
+				most = max(most, remnant.Count-sound[remnant.Of.Enrolment])
+			}
+		}
+		return sound.without(nil, 0)+most < share.Enough
+	}
+	return slices.ContainsFunc(r.codings(w, c.Void), func(way []share.Block) bool { return !slices.ContainsFunc(way, fails) })
+}
+
 // plainHolders is the enrolments that have a write's body on some of the disks.
 func plainHolders(w *write, disks []*Disk) (holders []event.PhoneID) {
 	for _, d := range disks {

@@ -98,3 +98,18 @@ func TestAServerOwesWhatSymbolsDecodeAndMustListTheRest(t *testing.T) {
 		t.Errorf("a page with too few symbols need not be listed: %v", err)
 	}
 }
+
+func TestTheRightStartOfOneSpoiledShareIsOwed(t *testing.T) {
+	for right, want := range map[int]error{share.Half: check.ErrLost, share.Half - 1: nil} {
+		s := newSite()
+		sound, forger := s.NewDisk("sound", 5), s.NewDisk("forger", 6)
+		keepShares(sound, 1, share.Half)
+		claim := check.Claim{Disks: []*check.Disk{sound, forger}, Since: math.MaxInt64}
+		for _, layer := range share.Layers {
+			claim.Remnants = append(claim.Remnants, check.Remnant{Of: forger, Item: share.Item{Block: blockOf(1, layer), Count: right}})
+		}
+		if err := s.Includes(nil, claim); !errors.Is(err, want) {
+			t.Errorf("with %d right symbols: %v", right, err)
+		}
+	}
+}
