@@ -86,6 +86,8 @@ test("browsers alone rebuild a server from shares", async (t) => {
     await second.restart();
     await eventually(() => assert.equal(status().fingerprint, before.fingerprint));
     assert.equal(status().waiting_for_phones, 0);
+    await page.getByText("Open the app on 2 more phones", { exact: true }).waitFor();
+    await page.getByText("They may have newer records.").waitFor();
     await Promise.all(others.map((phone) => phone.restart()));
     await eventually(() => assert.deepEqual([status().state, status().except], ["whole", []]));
     await eventually(async () => assert.equal(await first.page.evaluate("self.locks"), 0));
