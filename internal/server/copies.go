@@ -50,10 +50,10 @@ func (s *Server) kept(h *holder, of event.Spans) event.Spans {
 
 // countCopies tells authors which of their writes are safe.
 func (s *Server) countCopies() {
-	hundreds := time.Duration(len(s.holders) / 100)
+	hundreds := len(s.holders) / 100
 	s.backlogCountDue = s.backlogCountDue || s.countDue
-	all := s.backlogCountDue && s.now.Mono-s.backlogCounted >= hundreds*backlogCountPause
-	if !all && (!s.countDue || s.now.Mono-s.counted < hundreds*countPause) {
+	all := s.backlogCountDue && s.now.Mono-s.backlogCounted >= time.Duration(hundreds)*backlogCountPause
+	if !all && (!s.countDue || s.now.Mono-s.counted < time.Duration(hundreds)*countPause) {
 		return
 	}
 	s.countDue = false
