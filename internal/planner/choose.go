@@ -16,8 +16,11 @@ const stride = 7
 // find no holder free, neither will the rest.
 const mostVisits = 2000
 
-// enoughLookedAt is more holders than a site of one channel has.
-const enoughLookedAt = 200
+// A search among more than manyHolders, which is more than one channel has, may end after enoughLookedAt.
+const (
+	manyHolders    = 256
+	enoughLookedAt = 32
+)
 
 // busyDelay is the delay of a holder that cannot be asked now.
 const busyDelay = 1000
@@ -180,7 +183,7 @@ func (c *chooser) best(holders []*Holder, ceiling int, gain func(*Holder) int) (
 		}
 	}
 	for i := range holders {
-		if i >= enoughLookedAt && most == ceiling && !best.Slow() && delay < busyDelay {
+		if len(holders) > manyHolders && i >= enoughLookedAt && most == ceiling && !best.Slow() && delay < busyDelay {
 			for _, h := range c.favoured() {
 				if slices.Contains(holders, h) {
 					weigh(h)

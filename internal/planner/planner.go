@@ -163,10 +163,10 @@ func (p *Planner) Second(piece Piece, links Links) (Piece, bool) {
 	}
 	for i := range p.holders {
 		h := p.holders[(i+p.turn*stride)%len(p.holders)]
-		if h.active > 0 || h.Slow() || h.Wired != piece.Holder.Wired || !links.Free(h) {
+		if h.active > 0 || h.Slow() || h.Wired != piece.Holder.Wired {
 			continue
 		}
-		if h.offer(piece.Spans, piece.Level).Len() == piece.Spans.Len() {
+		if h.offer(piece.Spans, piece.Level).Len() == piece.Spans.Len() && links.Free(h) {
 			piece.Holder = h
 			p.start(piece)
 			return piece, true

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/custody"
 	"lifeboat/internal/event"
@@ -58,18 +59,29 @@ type supply struct {
 	coded     event.Spans // some have symbols of these
 }
 
-func supplyOf(ready []*Holder) supply {
+// supplyOf leaves out the terms after the last that is wanted. Every phone has a few stretches of the open one, each
+// different, and joining those would be most of the work.
+func supplyOf(ready []*Holder, last event.Term) supply {
 	var all, fast []stock.Holdings
 	var wholes, coded []event.Spans
 	for _, h := range ready {
-		all = append(all, h.Holdings)
-		if !h.Slow() {
-			fast = append(fast, h.Holdings)
+		held := stock.Holdings{
+			Index: through(h.Holdings.Index, last), Essential: through(h.Holdings.Essential, last), Whole: through(h.Holdings.Whole, last),
+			Sliced: through(h.Holdings.Sliced, last), Paged: through(h.Holdings.Paged, last),
 		}
-		wholes = append(wholes, h.Holdings.Whole)
+		all = append(all, held)
+		if !h.Slow() {
+			fast = append(fast, held)
+		}
+		wholes = append(wholes, held.Whole)
 		coded = append(coded, h.Shares.Spans())
 	}
 	return supply{any: unionOf(all), fast: unionOf(fast), twice: custody.LayersOf(wholes, 2).Top(), coded: custody.LayersOf(coded, 1).Top()}
+}
+
+// through is the part of a set that is of a term or an earlier one.
+func through(set event.Spans, last event.Term) event.Spans {
+	return set[:sort.Search(len(set), func(i int) bool { return set[i].Term > last })]
 }
 
 // unionOf joins halves. Every phone has some stretches of its own, so joining them one by one would take time in the
@@ -94,10 +106,14 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	pieces := slices.Collect(extent.ByPage())
 	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
 	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }
-	if !slices.ContainsFunc(pieces, lacking) && !slices.ContainsFunc(pieces, lackingLarge) {
+	newest := len(pieces) - 1
+	for newest >= 0 && !lacking(pieces[newest]) && !lackingLarge(pieces[newest]) {
+		newest--
+	}
+	if newest < 0 {
 		return
 	}
-	offered := supplyOf(p.holders)
+	offered := supplyOf(p.holders, pieces[newest].Term)
 	spared, recent := p.library.Spared(), p.library.Recent()
 	var last, age int64 // the newest stamp, and how much older the page in hand is at least
 	for _, piece := range slices.Backward(pieces) {

@@ -25,6 +25,7 @@ type hushing struct {
 	hushedAt time.Duration // when that was last worked out
 	troubles wire.Troubles // as the host last said
 	untold   queue         // sessions with writes that are safe
+	toldAt   time.Duration // when they were last gone through, or zero if some word cannot wait
 }
 
 // reviewHush starts the hush, which phones learn of as they speak, and ends it, which they are told at once.
@@ -65,10 +66,17 @@ func (s *Server) noteSafe(c *session, own event.Spans) {
 	}
 	c.safe = c.safe.Union(own)
 	s.untold.add(c)
+	if c.safe.Len() > liveWrites {
+		s.toldAt = 0
+	}
 }
 
 // tellSafe sends the word that can wait no longer.
 func (s *Server) tellSafe() {
+	if s.hushed && s.toldAt != 0 && s.now.Mono-s.toldAt < surveyEvery {
+		return // a thousand sessions may be waiting, and none for this moment
+	}
+	s.toldAt = s.now.Mono
 	s.untold.serve(func(c *session) bool {
 		waits := safeWaits
 		if c.holder.Slow() {

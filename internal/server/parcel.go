@@ -18,6 +18,12 @@ const (
 	quickBodies  = 32 << 10
 )
 
+// At a site of more phones than largeSite, hundreds of receipts a second would fill the thread, so it seals only the shortest.
+const (
+	largeSite           = 500
+	quickEntriesIfLarge = 4
+)
+
 // A source makes runs, on any goroutine, and only once however many sessions they go to.
 type source struct {
 	runs  func() ([]run.Run, error)
@@ -39,7 +45,11 @@ func (s *Server) sealed(made sources, span event.Span, parts run.Parts) source {
 		return src
 	}
 	read, quick := s.ledger.Reader(span)
-	if quick = quick && span.Len() <= quickEntries; quick {
+	most := quickEntries
+	if len(s.holders) > largeSite {
+		most = quickEntriesIfLarge
+	}
+	if quick = quick && span.Len() <= most; quick {
 		entries, _ := read() // they are in memory
 		quick = bodyBytes(entries) <= quickBodies || parts == run.Witness && bodyBytes(entries) <= 16*quickBodies
 	}

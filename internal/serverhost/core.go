@@ -59,8 +59,8 @@ func startCore(s *server.Server, st store.Store, source clock.Source, workers in
 	}
 	c.running.Go(func() { c.pump(ctx) })
 	c.running.Go(func() { c.commits.run(ctx) })
-	// The server keeps no more long jobs under way than it has workers, and short ones must not queue behind them.
-	for range 4 * workers {
+	// The server keeps as many long jobs of each of four kinds under way as it has workers. Short ones must not queue behind them.
+	for range 6 * workers {
 		c.running.Go(func() { c.work(ctx) })
 	}
 	return c
