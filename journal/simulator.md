@@ -291,4 +291,4 @@ So part of the fall from 17 to 3 is a checker that excuses more. The second run'
 | --- | --- | --- |
 | 21,212,813 | An entry rotted on the server unnoticed, and was found again after a phone's sync. That phone still counted as the freshest. | The server |
 | 21,171,607 | Every phone ran an hour slow and outvoted the server, which then opened a term below its predecessor's. Writes of 0.7 s were listed before earlier ones. | Nothing at the time. Later, [the server](order-of-terms.md#which-clock). |
-| 21,203,022 | A phone cut a forged share short, over a sound one of that length. The write is gone, with 234 sound symbols of 256, and the server says `gaps`. | Nothing |
+| 21,203,022 | A phone cut a forged share short, over a sound one of that length. The write is gone, with 234 sound symbols of 256, and the server says `gaps`. | Nothing at the time. Later, [the phone and the server](spoiled-shares.md). |
