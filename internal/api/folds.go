@@ -198,8 +198,8 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 		keeping.Lock()
 		listed, due := f.due[key] // or it was folded with a key that it is merged with
 		keeping.Unlock()
-		if !due {
-			return nil
+		if !due || ctx.Err() != nil {
+			return ctx.Err()
 		}
 		var kinships []kinship
 		noting := func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
@@ -214,7 +214,7 @@ func (f *folds) foldDue(ctx context.Context, site clinic.Site, read event.ChartR
 		keeping.Lock()
 		defer keeping.Unlock()
 		f.keep(rows, chains, slices.Clone(slices.Compact(kinships)))
-		return ctx.Err()
+		return nil
 	})
 	if err == nil {
 		f.due = map[string]bool{} // a map keeps the memory of its greatest size

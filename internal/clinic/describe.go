@@ -29,7 +29,12 @@ var wordings = map[string]func(*Record) string{
 }
 
 // Describe puts the record in one line of plain text.
-func (r *Record) Describe() string {
+func (r *Record) Describe() (line string) {
+	r.Closely(func() { line = r.describe() })
+	return line
+}
+
+func (r *Record) describe() string {
 	if r.Missing {
 		return capital(noun(r.Kind).one) + " that has not arrived"
 	}

@@ -29,9 +29,10 @@ type Record struct {
 	wrongClock bool           // its author's clock was plainly wrong
 	odd        oddFields      // once searched
 	searched   bool
-	refiled    string    // the patient that a split gave it to
-	keyed      string    // its band, once worked out
-	tied       [2]string // the bands of a merge, once worked out
+	index      *fieldIndex // while it is read Closely
+	refiled    string      // the patient that a split gave it to
+	keyed      string      // its band, once worked out
+	tied       [2]string   // the bands of a merge, once worked out
 	atRead     bool
 	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
@@ -60,10 +61,14 @@ func (r *Record) Field(paths ...string) string {
 }
 
 func (r *Record) get(path string) gjson.Result {
-	if r.mayHave(path) {
-		if v := gjson.GetBytes(r.Body, path); v.Exists() {
-			return v
-		}
+	var v gjson.Result
+	if r.index != nil {
+		v = r.index.get(path)
+	} else if r.mayHave(path) {
+		v = gjson.GetBytes(r.Body, path)
+	}
+	if v.Exists() {
+		return v
 	}
 	return r.oddField(path)
 }

@@ -31,12 +31,11 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 	if _, err := w.Write(appendRow([]byte(mark), columns...)); err != nil {
 		return err
 	}
-	encode := func(b []byte, e *event.Entry) []byte {
+	row := func(b []byte, e *event.Entry, r *clinic.Record, chart *notes) []byte {
 		var also []string
 		for _, entity := range e.Entities[1:] {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
-		r, chart := charts.record(e)
 		by := r.Field("by")
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
@@ -45,6 +44,11 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(charts.unitOf(r)),
 		)
+	}
+	encode := func(b []byte, e *event.Entry) []byte {
+		r, chart := charts.record(e)
+		r.Closely(func() { b = row(b, e, r, chart) })
+		return b
 	}
 	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
 		_, err := charts.prepare(entries)

@@ -14,7 +14,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	meta := member{"meta", fixed(object{{"tag", list{coding(ownSystem+"standing", standing.State, standing.label())}}})}
 	encode := func(lines []byte, resources ...object) []byte {
 		for _, resource := range resources {
-			lines = append(appendObject(lines, append(resource, meta)), '\n')
+			lines = append(appendResource(lines, resource, meta), '\n')
 		}
 		return lines
 	}
@@ -28,8 +28,12 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 		return func(lines []byte, e *event.Entry) []byte {
 			r, chart := charts.record(e)
 			r.Author = src.Author(r.ID)
-			resources := eventResources(r, chart, charts.unitOf(r))
-			return encode(encode(lines, heads[e]...), append(resources, provenance(r, resources))...)
+			var resources []object
+			r.Closely(func() {
+				resources = eventResources(r, chart, charts.unitOf(r))
+				resources = append(resources, provenance(r, resources))
+			})
+			return encode(encode(lines, heads[e]...), resources...)
 		}, err
 	})
 }

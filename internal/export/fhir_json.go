@@ -54,6 +54,12 @@ func appendObject(b []byte, o object) []byte {
 	return enclose(b, start, "{}")
 }
 
+// appendResource adds an object with one more member, which spares copying it.
+func appendResource(b []byte, o object, last member) []byte {
+	b = appendObject(b, o)
+	return append(appendMember(b[:len(b)-len("}")], last.name, last.value), '}')
+}
+
 // appendMember adds a comma, the name if there is one, and the value; or, for an empty value, none of them.
 func appendMember(b []byte, name string, value any) []byte {
 	start := len(b)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"slices"
 )
 
 // ownSystem starts the names of Lifeboat's own identifiers, codes and extensions. Its number is the mapping's version.
@@ -13,7 +14,7 @@ const hl7 = "http://terminology.hl7.org/CodeSystem/"
 
 // resource starts a resource.
 func resource(resourceType, id string, members object) object {
-	return append(object{{"resourceType", resourceType}, {"id", id}}, members...)
+	return slices.Concat(object{{"resourceType", resourceType}, {"id", id}}, members)
 }
 
 // addresses gives a reference to each of some resources.

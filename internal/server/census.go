@@ -16,6 +16,8 @@ const (
 	listLasts = 3 * time.Second
 	// A phone whose list is older than this many gets the whole of the newest.
 	listsKept = 200
+	// Fewer are kept if they would have more lines than this, which take about 70 MB.
+	linesKept = 500_000
 	// Up to this many new entries are added to the last list. After more, the charts that changed are read again.
 	maxAppended = 2 * DefaultPageSize
 )
@@ -161,7 +163,13 @@ func (s *Server) tookList(list *census.List, err error, basis listBasis, asOf in
 	l.basis = basis
 	l.made = s.now.Mono
 	l.asOf = asOf
-	l.lists = append(slices.Delete(l.lists, 0, max(0, len(l.lists)+1-listsKept)), list)
+	l.keep(list)
+}
+
+// keep adds the newest list, and drops old ones to make room. The one before it always stays, for the phones that keep up.
+func (l *listing) keep(list *census.List) {
+	kept := min(listsKept, max(linesKept/max(len(list.Lines), 1), 2))
+	l.lists = append(slices.Delete(l.lists, 0, max(0, len(l.lists)+1-kept)), list)
 }
 
 func (b listBasis) same(other listBasis) bool {
