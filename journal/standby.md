@@ -42,7 +42,33 @@ is never quiet for 2.5 s sends no ping, and so learns of these late.
 ## Start at boot
 
 `kardianos/service` covers the three systems. Its own systemd unit restarts after 120 s, so it is given another. The program is copied first,
-since on the day it is likely to be run from a stick. No machine was booted: the unit was generated in a private mount namespace, and checked with `systemd-analyze verify`.
+since on the day it is likely to be run from a stick.
+
+The units had passed `systemd-analyze verify`, and tests that ran their commands. The first real boots (`scripts/boot-trial`: Debian 12, QEMU with no
+acceleration) still found two faults, and neither could have shown without one.
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| `lifeboat standby` said that no server answered | The machine had a fixed address and no gateway. The mDNS library's client opens its socket by the default route, and fails before it looks at the interface that it is given. That had been written down as a limit. | A one-shot query goes out on every interface. |
+| The stick was never mounted, and nothing was logged | udev runs rules in the order of their names. Ours was `60-lifeboat`, and the label that it matches is read by `60-persistent-storage`. | It is `99-`. |
+
+After that the trial passed with a FAT32 stick and with an exFAT one. From power to `whole` the standby took 30, 31 and 58 s, most of it the emulated boot.
+From pulling the stick until it was back and current took 50 s and 21; how much of that is emulation was not looked into.
+
+## On separate machines
+
+Four virtual machines: two with three Chromium browsers each, and two that took turns as the server. Each server's machine was destroyed, so its address
+went silent, and every browser wrote a note in each outage. The phone that had written the 120,000 events was destroyed with the first server.
+
+| In this order | Outage, about | Charts in use | The last note said Saved |
+| --- | --- | --- | --- |
+| Standby | 110 s | 4.3 s | 3.2 s |
+| Kit, at that standby's address | 60 s | 2.8 s | 3.0 s |
+| A second standby | 180 s | 4.2 s | 4.1 s |
+| Kit, at its address | 70 s | 3.4 s | 4.3 s |
+
+The count of events rose by six each time. The machine that was about to serve was already up, and refused connections, where one that is switched off
+is silent. A browser's attempt at a silent address lasts 8 s, so either kind of replacement may wait longer for it.
 
 ## Retiring
 
