@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
 import { Site } from "../site.js";
 import { commandLinePhone, load } from "../ward.js";
-import { slow, spin } from "./slow.js";
+import { slow } from "./slow.js";
 
 /** @type {string[]} */
 const lines = [];
@@ -66,6 +66,7 @@ async function timeWrite(phone) {
   return timeTap(phone.button("Record"), "#receipt .state");
 }
 
+process.setMaxListeners(0); // each phone is ended at exit
 const site = await Site.found();
 const writer = (await commandLinePhone(site, "writer")).stdin;
 for (let n = 1; n <= 6; n++) await commandLinePhone(site, `holder-${n}`); // enough for a site to use shares
@@ -82,17 +83,16 @@ await sleep(90_000); // for its shares, and the cabinet's next save
 await phone.press("More");
 const { usage = 0 } = await page.evaluate(() => navigator.storage.estimate());
 console.log(
-  `records: ${await page.locator("dd").last().innerText()}; all that the browser stores: ${(usage / 1e6).toFixed(1)} MB`,
+  `records: ${await page.locator("dd", { hasText: "MB" }).innerText()}; all that the browser stores: ${(usage / 1e6).toFixed(1)} MB`,
 );
 
-const brisk = await spin(page);
-const unslow = await slow(page);
+const slowing = await slow(page);
 await measure("open, until the board is drawn", 10, async () => {
   await page.reload();
   const ready = await page.waitForFunction(() => performance.getEntriesByName("ready")[0]?.startTime);
   return (await ready.jsonValue()) ?? NaN;
 });
-console.log(`slowed ${((await spin(page)) / brisk).toFixed(1)} times`);
+console.log(`slowed ${(await slowing.slowdown()).toFixed(1)} times`);
 await phone.enterPin();
 await caughtUp(phone);
 console.log(await page.locator("h2").first().innerText());
@@ -104,7 +104,7 @@ await measure("write shown as local, on a quiet site", 40, () => timeWrite(phone
 const traffic = setInterval(() => writer.write(`${live.splice(0, 6).join("\n")}\n`), 100);
 await measure("write shown as local, at 60 writes a second", 80, () => timeWrite(phone));
 clearInterval(traffic);
-await unslow();
+await slowing.end();
 await phone.close();
 await site.destroy();
 process.exit();
