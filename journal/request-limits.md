@@ -43,5 +43,5 @@ at 128. It is checked where a write is parsed, and not where an event is, becaus
 
 ## Left
 
-A chart is read whole, even for `?last=1`. Past 256 MiB it is refused. The board's fold and a phone's request read such a chart with no bound but
-their number. The cure is to leave large bodies on the disk until they are sent.
+A chart was still read whole, and the board's fold and a phone's request had no bound but
+their number. [Both have since been bounded](bounded-reads.md).
