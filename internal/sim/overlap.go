@@ -42,9 +42,12 @@ func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 	return !woke && (w.behindAnEarlierClock(low) || low.at < high.at+closeOpenings)
 }
 
+// behindAnEarlierClock allows for a server that is days fast, and so rightly goes by its phones' clocks. That puts it
+// behind an earlier one that was as fast, and had no phone to say so.
 func (w *World) behindAnEarlierClock(o opening) bool {
+	const outvoted = 26 * time.Hour
 	for _, other := range w.openings {
-		if other.at <= o.at && other.offset > o.offset {
+		if other.at <= o.at && other.offset > min(o.offset, outvoted) && other != o {
 			return true
 		}
 	}
