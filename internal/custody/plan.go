@@ -94,7 +94,7 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 		}
 	}
 	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+wish.Site.Unheard) // those with no room take no shares
-	p.chooseCoded(scale)
+	p.chooseCoded()
 	p.weighBound()
 	if !wish.KeepAll {
 		p.level, p.forShares = scale.target(p.load, wish.Room, p.bound)
@@ -112,7 +112,10 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 
 // chooseCoded takes every page that has any shares, and then as many others as the site can afford, the oldest first.
 // If a full site went on to new pages, each newcomer would get less of the old ones than the phone that it replaced.
-func (p *planning) chooseCoded(scale scale) {
+//
+// Only phones that have been heard pay for a page. After a start, the unheard include all who ever left with no word,
+// and a page that is coded stays so.
+func (p *planning) chooseCoded() {
 	p.coded = make([]bool, len(p.pages))
 	if !p.wish.Site.Codes() {
 		return
@@ -130,7 +133,8 @@ func (p *planning) chooseCoded(scale scale) {
 	for n, i := range waiting {
 		loads = append(loads, loads[n].with(&p.pages[i]))
 	}
-	n := sort.Search(len(waiting), func(n int) bool { return !scale.affords(loads[n+1], p.rooms, p.keepers+p.wish.Site.Unheard) })
+	scale := scaleOf(p.wish.Site, p.keepers-p.rooms[0])
+	n := sort.Search(len(waiting), func(n int) bool { return !scale.affords(loads[n+1], p.rooms, p.keepers) })
 	for _, i := range waiting[:n] {
 		p.coded[i] = true
 	}

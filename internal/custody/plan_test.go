@@ -94,10 +94,10 @@ func TestEachShiftKeepsAPageThatWaitsForItsShares(t *testing.T) {
 	scraps := Keeper{Duty: event.Spans{{Term: 1, From: 10, To: 11}}}
 	away := holds(0, 1)
 	away.Present = false
-	if plan := planOf(scraps, wish, keepers(shiftCopies, away)); plan.Keep.Union(scraps.Duty).Len() != 20 {
+	if plan := planOf(scraps, wish, append(keepers(shiftCopies, away), sharing(1))); plan.Keep.Union(scraps.Duty).Len() != 20 {
 		t.Errorf("with the other shift's copies, it keeps %v", plan.Keep)
 	}
-	if plan := planOf(scraps, wish, keepers(shiftCopies, holds(0, 1))); len(plan.Keep) > 0 {
+	if plan := planOf(scraps, wish, append(keepers(shiftCopies, holds(0, 1)), sharing(1))); len(plan.Keep) > 0 {
 		t.Errorf("with its own shift's copies, it keeps %v", plan.Keep)
 	}
 }
@@ -105,7 +105,7 @@ func TestEachShiftKeepsAPageThatWaitsForItsShares(t *testing.T) {
 func TestOnlyRepairsTakeTheRoomOfNewWrites(t *testing.T) {
 	wish := Wish{Room: 100 * pageBytes, Site: Site{Phones: 40, Unheard: 30}}
 	wish.Free = wish.Room / reservePart
-	plan := planOf(Keeper{Proved: true}, wish, keepers(3, holds(0)))
+	plan := planOf(Keeper{Proved: true}, wish, append(keepers(3, holds(0)), sharing(1)))
 	if len(plan.Gifts) != 1 || plan.Gifts[0].Page.Span != span(1) {
 		t.Errorf("got %+v", plan.Gifts)
 	}
@@ -143,5 +143,16 @@ func TestTheSmallestShiftIsOfTheLastDay(t *testing.T) {
 	}
 	if s.Smallest() != 20 {
 		t.Fatalf("%d a day later", s.Smallest())
+	}
+}
+
+func TestUnheardPhonesDoNotPayForAPage(t *testing.T) {
+	// Forty phones with this room can keep one page thick, and not two.
+	const room = pageBytes / 8
+	wish := Wish{Room: room, Free: room, Site: Site{Phones: 200, Unheard: 160}}
+	self := Keeper{Proved: true}
+	plan := planOf(self, wish, keepers(39, Keeper{Proved: true}))
+	if plan.More || len(plan.Gifts) != 1 || plan.Gifts[0].Page.Span != span(0) {
+		t.Errorf("only the first page should be coded: %+v", plan)
 	}
 }
