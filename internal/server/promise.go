@@ -92,7 +92,8 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	slices.Sort(p.CountedPhones)
 	slices.Sort(p.NeverFreshest)
 	if made.Until != 0 {
-		p.PromisedUntil = time.Unix(made.Until, 0).UTC()
+		ahead := s.wall() - s.present() // of the stamps, over the time that a sync's "as of" is stated in
+		p.PromisedUntil = time.UnixMilli(made.Until*1000 - ahead).Truncate(time.Second).UTC()
 	}
 	return p
 }

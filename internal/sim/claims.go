@@ -69,10 +69,17 @@ func (w *World) void(known *roster.Roster) event.Spans {
 
 // doubt is the phones whose order a standing admits to not knowing. Nothing is admitted in a rebuild.
 func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
-	for _, m := range l.core.Roster().Members() {
-		named := func(exception string) bool { return strings.HasPrefix(exception, "the order of phone "+m.Name+"'s") }
-		if standing.State != server.Rebuilding && slices.ContainsFunc(standing.Except, named) {
-			d.Phones = append(d.Phones, m.Phone)
+	if standing.State == server.Rebuilding {
+		return d
+	}
+	for _, phone := range l.world.record.Enrolments() {
+		name := fmt.Sprintf("(former phone %08x)", phone) // as one that the roster has lost is called
+		if m, listed := l.core.Roster().Member(phone); listed {
+			name = m.Name
+		}
+		named := func(exception string) bool { return strings.HasPrefix(exception, "the order of phone "+name+"'s") }
+		if slices.ContainsFunc(standing.Except, named) {
+			d.Phones = append(d.Phones, phone)
 		}
 	}
 	return d

@@ -39,10 +39,11 @@ func (c *client) noteSynced(k *link, data []byte) {
 	}
 	w, asOf := c.world, time.Duration(m.AsOf-epoch*1000)*time.Millisecond
 	if w.skewed || w.outvoted {
-		// Its date is by the site's time. If that shows that it was brought up to the present, it is dated by its request.
+		// Its date is by the site's time, so only its age is used. The server last read its clock up to a tick ago.
 		asOf = 0
-		if age := k.leader.core.Time().Sub(time.UnixMilli(m.AsOf)); age >= 0 && age <= w.now-c.syncAsked {
-			asOf = c.syncAsked
+		age := k.leader.core.Time().Sub(time.UnixMilli(m.AsOf))
+		if k.leader.paused == 0 && age >= 0 && age <= w.now-c.syncAsked {
+			asOf = min(c.syncAsked, w.now-age-tickEvery)
 		}
 	}
 	c.disk.standing.lastSync = check.Sync{With: k.leader.disk.truth, AsOf: asOf}

@@ -52,6 +52,16 @@ func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 	return d
 }
 
+// Enrolments is every phone that has ever had a disk.
+func (r *Record) Enrolments() (phones []event.PhoneID) {
+	for _, d := range r.disks {
+		if d.Enrolment != 0 && !slices.Contains(phones, d.Enrolment) {
+			phones = append(phones, d.Enrolment)
+		}
+	}
+	return phones
+}
+
 // A Past is what a disk's image remembers besides its contents.
 type Past struct {
 	shown           map[*write]bool
