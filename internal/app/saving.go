@@ -13,7 +13,10 @@ import (
 // What a save leaves out is filed again from the engine's runs at the next start, so saves can be far apart.
 const (
 	saveEvery = 15 * time.Second // at the most
-	saveRate  = 16_000           // bytes a second, while nothing would be hard to come by again
+	// Bytes a second, while nothing would be hard to come by again. The browser writes each of them several times over.
+	// An app that is out of sight may be ended at any moment, so it saves sooner.
+	saveRateVisible = 4_000
+	saveRateHidden  = 16_000
 	// After so many entries have come from the server, a save is not put off: the engine's runs do not have them.
 	manyFetched = 500
 	// Nor is it once so many have been filed, which would take long to file again.
@@ -23,7 +26,7 @@ const (
 // saving is when the cabinet and the board were last put in their store, and how far the next save has got.
 type saving struct {
 	saved          time.Time
-	earned         time.Duration // how long saveRate takes to allow for what was unsaved at the last look
+	size           int // the bytes that a save would have written at the last look
 	unsaved        bool
 	fetched, filed int            // entries, since then
 	written        []event.Entity // charts with new writes of this phone's
@@ -39,9 +42,13 @@ func (s *saving) abandon() {
 	}
 }
 
-func (a *App) saveDue(engine phone.Status) bool {
+func (a *App) saveDue(engine phone.Status, visible bool) bool {
 	s := &a.saving
 	wait := time.Since(s.saved)
+	allowed := wait.Seconds() * saveRateHidden
+	if visible {
+		allowed = wait.Seconds() * saveRateVisible
+	}
 	switch {
 	case !s.unsaved:
 		return false
@@ -51,18 +58,18 @@ func (a *App) saveDue(engine phone.Status) bool {
 		return false
 	case !serving(engine):
 		return true
-	case wait < s.earned:
+	case allowed < float64(s.size):
 		return false
 	}
-	s.earned = time.Duration(a.files().Unsaved()) * time.Second / saveRate
-	return wait >= s.earned
+	s.size = a.files().Unsaved()
+	return allowed >= float64(s.size)
 }
 
 // save does a moment's worth of putting the cabinet and the board in their store, if it is time to. It reports whether
 // the store should now be synced. The board must have no stale lines.
-func (a *App) save(engine phone.Status, until time.Time) (sync bool) {
+func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync bool) {
 	s := &a.saving
-	if s.step == nil && !a.saveDue(engine) {
+	if s.step == nil && !a.saveDue(engine, visible) {
 		return a.saveWritten()
 	}
 	if s.step == nil {

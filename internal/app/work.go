@@ -81,7 +81,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.fold(until)
 	a.catchUp(engine)
 	if len(a.board.stale) == 0 {
-		save = a.save(engine, until)
+		save = a.save(engine, on.Visible, until)
 	}
 	if lacks := a.boardLacks(engine); lacks != a.pace.lacks {
 		a.pace.lacks = lacks
