@@ -292,3 +292,26 @@ So part of the fall from 17 to 3 is a checker that excuses more. The second run'
 | 21,212,813 | An entry rotted on the server unnoticed, and was found again after a phone's sync. That phone still counted as the freshest. | The server |
 | 21,171,607 | Every phone ran an hour slow and outvoted the server, which then opened a term below its predecessor's. Writes of 0.7 s were listed before earlier ones. | Nothing at the time. Later, [the server](order-of-terms.md#which-clock). |
 | 21,203,022 | A phone cut a forged share short, over a sound one of that length. The write is gone, with 234 sound symbols of 256, and the server says `gaps`. | Nothing at the time. Later, [the phone and the server](spoiled-shares.md). |
+
+## The first soaks of 0.5.0
+
+[The excuses were reviewed](independent-check.md#the-simulators-excuses-reviewed-for-050), and most were narrowed or taken away. These are the failures of about
+60,000 schedules on ede3112 and of 36,000 on 11eb4ab. Each was traced on the commit where it failed.
+
+| Seeds | Cause | What changed |
+| --- | --- | --- |
+| 30,033,562 | One server could use a spoiled share, and the other could not. | [The server](spoiled-shares.md) |
+| 30,132,035 | An index that could not be made during a read error was kept with its failure. | The server |
+| 30,081,938 | A long outbox had an eighth of the weight of photos' copies, and moved 24 KB in 28 s. | Passed on to the pacer's rewrite |
+| 30,053,184 | A phone with a torn roster undertook a released copy again, and a cut budget took it. | The checker |
+| 31,205,708, 31,301,282, 31,404,488 | Phones voted the stamps an hour ahead. `promised_until` was in their time, and a sync's date in the server's. | The server |
+| 31,410,690 | The new check under wrong clocks dated a sync 8 ms too late. | The checker |
+| 31,406,680 | The server did admit to doubting a phone's order, but by its number, since its roster had lost the phone. | The checker |
+
+The last two changes, like that for 30,053,184, are the reviewer's own, and nobody else has checked them.
+
+d25d86e excuses a server that is days fast and follows its phones, after a predecessor that was as fast. That was read by the reviewer, and stands: the
+earlier term's number is a year ahead, and a server that has not heard of it cannot know. It is wider than it need be, since it does not ask whether that number really was ahead.
+
+All 55 mutants were run, with up to 1,500 schedules each. Four were not caught: three for want of a draw or a check, and one because it had stopped compiling.
+Each of the four is caught now. The latest first catch was at seed 676.
