@@ -58,3 +58,22 @@ func TestAShortSearchOverlooksNeitherACableNorTheOneFastPhone(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeSiteTakesSymbolsInPlaceOfAFewPhonesCopies(t *testing.T) {
+	for _, c := range []struct {
+		phones, plain int
+		coded         bool
+	}{{2000, 4, true}, {2000, 500, false}, {180, 4, false}} {
+		holders := crowdOf(c.phones, func(i int) *Holder {
+			if i < c.plain {
+				return holding(1, 20, page)
+			}
+			return coded(1, 20, 5)
+		})
+		p := New(&shelf{taken: map[taking]int{}})
+		p.Survey(positions(1, 20), holders)
+		if piece, ok := p.Next(true, lastSender{}); !ok || piece.Coded() != c.coded {
+			t.Errorf("with %d copies among %d phones, symbols were asked for: %v", c.plain, c.phones, piece.Coded())
+		}
+	}
+}

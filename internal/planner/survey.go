@@ -52,11 +52,16 @@ type want struct {
 	holders []*Holder
 }
 
+// Up to so many holders may well be on the same few channels.
+const narrowHolders = 15
+
 // supply is what the ready holders have between them.
 type supply struct {
 	any, fast stock.Holdings
 	twice     event.Spans // two or more have these whole
 	coded     event.Spans // some have symbols of these
+	// narrow is those that only a few have whole, at a site of many channels. Those few would send it all over one or two.
+	narrow event.Spans
 }
 
 // supplyOf leaves out the terms after the last that is wanted. Every phone has a few stretches of the open one, each
@@ -76,7 +81,12 @@ func supplyOf(ready []*Holder, last event.Term) supply {
 		wholes = append(wholes, held.Whole)
 		coded = append(coded, h.Shares.Spans())
 	}
-	return supply{any: unionOf(all), fast: unionOf(fast), twice: custody.LayersOf(wholes, 2).Top(), coded: custody.LayersOf(coded, 1).Top()}
+	copies := custody.LayersOf(wholes, narrowHolders+1)
+	s := supply{any: unionOf(all), fast: unionOf(fast), twice: copies[1], coded: custody.LayersOf(coded, 1).Top()}
+	if len(ready) > manyHolders && !slices.ContainsFunc(ready, func(h *Holder) bool { return h.Wired }) {
+		s.narrow = copies[0].Minus(copies.Top())
+	}
+	return s
 }
 
 // through is the part of a set that is of a term or an earlier one.
@@ -184,7 +194,8 @@ func compareWants(a, b *want) int {
 }
 
 // consider queues a want if anything can be had for it, and settles whether that is to be plain runs or symbols.
-// A fast phone's plain copy is best, since it need not be decoded. Fast phones' symbols come next.
+// A fast phone's plain copy is best, since it need not be decoded, unless that would leave most channels idle.
+// Fast phones' symbols come next.
 func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 	level := w.levels[0]
 	need := p.need(w.page, level)
@@ -193,7 +204,7 @@ func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 	fastPlain := plain && len(need.Minus(AtLevel(offered.fast, level))) == 0 && p.anyOffers(need, level, true)
 	layer, coded, lacking := p.library.Symbols(w.page, level)
 	short := 0
-	if len(coded) > 0 && !fastPlain {
+	if len(coded) > 0 && (!fastPlain || offered.narrow.Overlaps(w.page)) {
 		fast, all := p.symbolsOffered(coded, layer, lacking)
 		w.coded = fast >= lacking || all >= lacking && !plain
 		short = lacking - all
