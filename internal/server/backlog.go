@@ -51,9 +51,35 @@ func (s *Server) spreadBacklog(made sources) {
 		}
 	}
 	s.spread(want, s.copies(func(c *session, lacked event.Spans) event.Spans {
-		if !c.lanes[bulk].idle() {
+		page := lacked[0].First().Page()
+		if !c.lanes[bulk].idle() || s.othersTakeWhole(c, page) {
 			return nil
 		}
-		return s.sendCopies(made, c, bulk, lacked.Within(lacked[0].First().Page()), c.holder.free)
+		return s.sendCopies(made, c, bulk, lacked.Within(page), c.holder.free)
 	}))
+}
+
+// othersTakeWhole reports whether a keeper lacks the room for a page as it is stored, and plenty of fast ones have it.
+// Part of a page would have to be compressed afresh, for that keeper alone.
+func (s *Server) othersTakeWhole(c *session, page event.Span) bool {
+	const plenty = 4 * event.SafeCopies
+	items := s.stock.InPage(page)
+	i := slices.IndexFunc(items, isPage)
+	if i < 0 || items[i].Size > largePage {
+		return false
+	}
+	hasRoom := func(h *holder) bool { return h.free-h.owed >= int64(items[i].Size)+leastRun }
+	if hasRoom(c.holder) {
+		return false
+	}
+	others := 0
+	for other := range s.keepers {
+		if hasRoom(other.holder) && !other.holder.Slow() && !other.released.Overlaps(page) {
+			others++
+		}
+		if others == plenty {
+			return true
+		}
+	}
+	return false
 }
