@@ -20,6 +20,8 @@ const (
 	manyUndecoded = 8
 	// The backlog has one copy, so its pages give way to decoding for no longer than this.
 	longestYield = 5 * time.Second
+	// One core in this many makes them even so. Stamping has only one thread, and leaves a larger server some idle.
+	coresForEarlyPress = 4
 )
 
 // binding turns the small runs of finished pages into pages: compressed hard, once.
@@ -56,13 +58,16 @@ func (s *Server) bindPages() {
 	if coming {
 		s.yielded = 0
 	}
-	if coming || s.yieldsToDecoding() {
-		s.ledger.Shelve(maxInMemory)
-		return
-	}
 	presses := s.cfg.Workers // syncs wait for these pages
 	if working {
 		presses = max(1, presses-1)
+	}
+	if coming || s.yieldsToDecoding() {
+		s.ledger.Shelve(maxInMemory)
+		presses = s.cfg.Workers / coresForEarlyPress
+		if presses == 0 {
+			return
+		}
 	}
 	// Phones lack the newest pages, and mostly have the older ones in some form.
 	slices.SortStableFunc(s.unbound, func(a, b event.Span) int { return cmp.Compare(b.Term, a.Term) })
