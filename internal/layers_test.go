@@ -27,7 +27,7 @@ var layers = []layer{
 	{"words", "event trust pack store", "", true},
 	{"time", "clock", "", false},
 	{"formats", "census codec directory run roster share stock wire", "words", true},
-	{"deciding", "order ledger flow answer planner sitetime custody server phone", "words time formats", true},
+	{"deciding", "order ledger flow answer transfer planner sitetime custody server phone", "words time formats", true},
 	{"medicine", "clinic", "words formats", true},
 	{"disks", "durable store/diskstore store/memstore store/cryptstore kit folder token", "words", false},
 	{"hosts", "boot wake link discovery peer phonehost serverhost usbcopy", "words time formats deciding disks", false},

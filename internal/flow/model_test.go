@@ -20,6 +20,7 @@ type handset struct {
 // A flight is a request on its way through a channel.
 type flight struct {
 	*Request
+	pacer *Pacer
 	phone *handset
 	ready time.Duration // when the phone has it
 	left  int
@@ -30,7 +31,7 @@ type flight struct {
 
 // A model is some channels. With wifi set, phones take turns of up to 4 ms; otherwise each channel is one queue.
 type model struct {
-	pacer  Pacer
+	net    *Network
 	phones []*handset
 	wifi   bool
 	jitter time.Duration
@@ -49,6 +50,13 @@ func phones(n, channels int, mbit float64, trip time.Duration) (all []*handset) 
 	return all
 }
 
+func pacerOf(n *Network, l *Link) *Pacer {
+	if n.IsFar(l) {
+		return n.Far
+	}
+	return n.Near
+}
+
 func (f *flight) airtime(bytes int) time.Duration {
 	return time.Duration(float64(bytes) * 8000 / f.phone.mbit)
 }
@@ -56,12 +64,16 @@ func (f *flight) airtime(bytes int) time.Duration {
 // run asks phones in a drawn order, the first that is free each time, as a server asks its oldest transfer.
 func (m *model) run(end time.Duration) (o outcome) {
 	const step = 250 * time.Microsecond
-	p, dice := &m.pacer, rand.New(rand.NewPCG(1, 1))
+	dice := rand.New(rand.NewPCG(1, 1))
+	if m.net == nil {
+		m.net = NewNetwork()
+	}
+	n := m.net
 	dice.Shuffle(len(m.phones), func(i, j int) { m.phones[i], m.phones[j] = m.phones[j], m.phones[i] })
 	channels := 1 + slices.MaxFunc(m.phones, func(a, b *handset) int { return a.channel - b.channel }).channel
 	for _, h := range m.phones {
 		if h.trip > 0 && h.Link.trip == 0 {
-			p.Greeted(0, &h.Link, h.trip)
+			n.Greeted(0, &h.Link, h.trip)
 		}
 	}
 	queues, free := make([][]*flight, channels), make([]time.Duration, channels)
@@ -72,19 +84,22 @@ func (m *model) run(end time.Duration) (o outcome) {
 		flights = slices.DeleteFunc(flights, func(f *flight) bool {
 			if !f.begun && f.first != 0 && f.first <= now {
 				f.begun = true
-				p.Began(now, f.Request, f.bytes)
+				n.Received(now, &f.phone.Link, 256)
+				f.pacer.Began(now, f.Request, f.bytes)
 			}
 			if f.last != 0 && f.last <= now && f.begun {
-				p.Done(now, f.Request, now-f.began)
+				n.Received(now, &f.phone.Link, f.bytes-256)
+				f.pacer.Done(now, f.Request, now-f.began)
 				return true
 			}
 			return false
 		})
-		looking := slices.ContainsFunc(m.phones, func(h *handset) bool { return p.Promising(&h.Link) })
+		looking := slices.ContainsFunc(m.phones, func(h *handset) bool { return n.Promising(&h.Link) })
 		for _, h := range m.phones {
-			for !p.Slow(&h.Link) && (!looking || p.Promising(&h.Link)) && p.Free(now, &h.Link) && p.Room(now) {
+			p := pacerOf(n, &h.Link)
+			for !p.Slow(&h.Link) && (!looking || p.Promising(&h.Link)) && p.Free(now, &h.Link, true) && p.Room(now) {
 				size := p.Size(&h.Link)
-				f := &flight{Request: p.Ask(now, &h.Link, size, false), phone: h, ready: now + h.trip/2, left: size}
+				f := &flight{Request: p.Ask(now, &h.Link, Order{Bytes: size, Movable: true}), pacer: p, phone: h, ready: now + h.trip/2, left: size}
 				flights, queues[h.channel] = append(flights, f), append(queues[h.channel], f)
 			}
 		}
@@ -94,10 +109,10 @@ func (m *model) run(end time.Duration) (o outcome) {
 				continue
 			}
 			f, start := queue[i], max(free[c], now-step)
-			n, head := f.left, min(f.left, 1460)
+			turn, head := f.left, min(f.left, 1460)
 			if m.wifi {
-				n = min(n, max(1460, int(f.phone.mbit*500)))
-				head = n
+				turn = min(turn, max(1460, int(f.phone.mbit*500)))
+				head = turn
 			}
 			arrives := func(bytes int) time.Duration {
 				return start + f.airtime(bytes) + f.phone.trip/2 + time.Duration(dice.ExpFloat64()*float64(m.jitter))
@@ -105,7 +120,7 @@ func (m *model) run(end time.Duration) (o outcome) {
 			if f.first == 0 {
 				f.first = arrives(head)
 			}
-			free[c], used = start+f.airtime(n), used+f.airtime(n)
+			free[c], used = start+f.airtime(turn), used+f.airtime(turn)
 			waiting, senders := time.Duration(0), map[*handset]bool{}
 			for _, other := range queue {
 				if other.ready <= now {
@@ -115,9 +130,9 @@ func (m *model) run(end time.Duration) (o outcome) {
 			if now > time.Second {
 				o.queue = max(o.queue, waiting)
 			}
-			o.senders, turns, f.phone.sent = o.senders+float64(len(senders)), turns+1, f.phone.sent+n
-			if f.left -= n; f.left == 0 {
-				f.last = arrives(n)
+			o.senders, turns, f.phone.sent = o.senders+float64(len(senders)), turns+1, f.phone.sent+turn
+			if f.left -= turn; f.left == 0 {
+				f.last = arrives(turn)
 			}
 			queue = slices.DeleteFunc(queue, func(f *flight) bool { return f.left == 0 })
 			if m.wifi { // the phone goes to the back of the line

@@ -16,11 +16,11 @@ func TestThePacerFillsEveryChannelAndKeepsItsQueueShort(t *testing.T) {
 		queue    time.Duration
 	}{
 		{"an ordinary channel", 1, 20, 5 * ms, 0, 0.97, 60 * ms},
-		{"a busy host", 1, 20, 5 * ms, 2 * ms, 0.97, 120 * ms},
+		{"a busy host", 1, 20, 5 * ms, 2 * ms, 0.97, 100 * ms},
 		{"a slow channel", 1, 2, 5 * ms, 0, 0.97, 200 * ms},
 		{"a fast channel", 1, 300, 5 * ms, 0, 0.97, 80 * ms},
 		{"a long path", 1, 20, 200 * ms, 0, 0.6, 300 * ms},
-		{"two access points", 2, 20, 5 * ms, 0, 0.85, 200 * ms},
+		{"two access points", 2, 20, 5 * ms, 0, 0.85, 150 * ms},
 		{"six slow access points", 6, 2, 5 * ms, 0, 0.95, 250 * ms},
 		{"ten access points", 10, 20, 5 * ms, 0, 0.95, 100 * ms},
 	} {
@@ -45,7 +45,7 @@ func TestSlowPhonesAreFoundAtOnceAndFastOnesAreNotTakenForThem(t *testing.T) {
 		for _, h := range m.phones {
 			if all += h.sent; h.mbit == 2 {
 				slowBytes += h.sent
-			} else if m.pacer.Slow(&h.Link) {
+			} else if m.net.Slow(&h.Link) {
 				t.Errorf("wifi %v: a fast phone is called slow", wifi)
 			}
 		}
@@ -56,18 +56,18 @@ func TestSlowPhonesAreFoundAtOnceAndFastOnesAreNotTakenForThem(t *testing.T) {
 }
 
 func TestFarPhonesFillTheirChannelAfterANearOneHasAnswered(t *testing.T) {
-	m := model{phones: phones(30, 1, 20, 120*ms)}
-	m.pacer.Greeted(0, &Link{}, 2*ms)
-	if got := m.run(10 * time.Second); got.busy < 0.7 || got.queue > 130*ms {
+	m := model{net: NewNetwork(), phones: phones(30, 1, 20, 120*ms)}
+	m.net.Greeted(0, &Link{}, 2*ms)
+	if got := m.run(10 * time.Second); got.busy < 0.7 || got.queue > 100*ms {
 		t.Errorf("%+v", got)
 	}
 }
 
 func TestPhonesThatShookHandsInAQueueAreNotTakenToBeFar(t *testing.T) {
-	m := model{phones: phones(30, 1, 2, 5*ms)}
-	m.pacer.Greeted(0, &Link{}, 5*ms)
+	m := model{net: NewNetwork(), phones: phones(30, 1, 2, 5*ms)}
+	m.net.Greeted(0, &Link{}, 5*ms)
 	for _, h := range m.phones {
-		m.pacer.Greeted(0, &h.Link, time.Second)
+		m.net.Greeted(0, &h.Link, time.Second)
 	}
 	if got := m.run(10 * time.Second); got.queue > 150*ms {
 		t.Errorf("a queue of %v", got.queue)
@@ -75,29 +75,29 @@ func TestPhonesThatShookHandsInAQueueAreNotTakenToBeFar(t *testing.T) {
 }
 
 func TestABusyHostDoesNotMakePhonesFar(t *testing.T) {
-	p, l, now := &Pacer{}, &Link{}, time.Second
+	p, l, now := NewNetwork().Near, &Link{}, time.Second
 	p.Greeted(0, &Link{}, 5*ms)
 	for i := range 100 {
-		r := p.Ask(now, l, leastRequest, false)
+		r := p.Ask(now, l, Order{Bytes: leastRequest})
 		now += time.Duration(60+i*37%50) * ms
 		p.Done(now, r, ms)
 	}
-	if p.paths.extra(l) > 0 {
-		t.Errorf("a phone is taken to be %v further", p.paths.extra(l))
+	if p.paths.trip(l) > 5*ms {
+		t.Errorf("a phone is taken to be %v away", p.paths.trip(l))
 	}
 }
 
 func TestADozingPhoneDoesNotIdleTheChannel(t *testing.T) {
-	p, now := &Pacer{}, time.Second
+	p, now := NewNetwork().Near, time.Second
 	for p.Room(now) {
-		p.Ask(now, &Link{}, leastRequest, true)
+		p.Ask(now, &Link{}, Order{Bytes: leastRequest, Unready: true})
 	}
-	now += 50 * ms
+	now += 30 * ms
 	if !p.Room(now) {
 		t.Fatal("no other phone is tried")
 	}
-	p.Done(now+5*ms, p.Ask(now, &Link{}, leastRequest, true), 0)
-	if airtime, _ := p.load(now + 5*ms); airtime > 0 {
+	p.Done(now+5*ms, p.Ask(now, &Link{}, Order{Bytes: leastRequest, Unready: true}), 0)
+	if airtime := p.load(now + 5*ms).airtime; airtime > 0 {
 		t.Errorf("phones that have been overtaken still take %v of the room", airtime)
 	}
 }
@@ -125,26 +125,14 @@ func TestTurnsFollowWeightsAndNoKindStarvesOrSavesUp(t *testing.T) {
 	}
 }
 
-func TestOneVeryFastPhoneDoesNotSetTheSizeOfOthersRequests(t *testing.T) {
-	p, now, cabled, usual := &Pacer{}, time.Second, &Link{}, &Link{}
-	p.Done(now, p.Ask(now, cabled, mostRequest, false), ms)
-	p.Done(now, p.Ask(now, usual, 50_000, false), 20*ms)
-	if p.Size(cabled) < mostRequest/2 || p.Size(usual) > 60_000 {
-		t.Errorf("requests are of %d and %d bytes", p.Size(cabled), p.Size(usual))
-	}
-	if p.Ask(now+2*trustedFor, usual, 1, false); p.Size(cabled) > staleRequest {
-		t.Errorf("a phone that was fast long ago is asked for %d bytes", p.Size(cabled))
-	}
-}
-
 // A long path delays packets unevenly. That once made a phone seem so slow that it was asked for 4 KiB in each trip.
 func TestAPhoneHalfASecondAwayIsAskedForMuchInEachTrip(t *testing.T) {
-	p, l, now := &Pacer{}, &Link{}, time.Second
+	p, l, now := NewNetwork().Near, &Link{}, time.Second
 	p.Greeted(0, &Link{}, 5*ms)
 	trips := 0
 	for sent := 0; sent < 300_000; trips++ {
 		size := p.Size(l)
-		r := p.Ask(now, l, size, false)
+		r := p.Ask(now, l, Order{Bytes: size})
 		spread := time.Duration(50+trips*37%150)*ms + time.Duration(size)*400
 		now += 500*ms + spread
 		p.Done(now, r, spread)

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/directory"
 	"lifeboat/internal/event"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -49,13 +50,13 @@ func (s *Server) consult() {
 		return
 	}
 	s.endUploads(func(u *upload) bool { return u.directory && (u.session.stalled || u.session.holder.Slow()) })
-	d.asking = slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.directory })
+	d.asking = s.uploading(func(u *upload) bool { return u.directory })
 	if d.asking {
 		return
 	}
 	if h, wanted := s.bestOffer(); h != nil {
 		d.asking = true
-		first, _ := s.startUpload(&upload{session: h.session, kind: outboxes, directory: true})
+		first, _ := s.startUpload(&upload{session: h.session, directory: true}, transfer.Outboxes)
 		s.sendNow(h.session, &wire.AskDirectory{Read: first, Wanted: wanted})
 	}
 }

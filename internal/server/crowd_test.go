@@ -35,6 +35,7 @@ func newCrowd(t testing.TB, phones int) *crowd {
 		id := event.PhoneID(n + 1)
 		phone := &session{conn: Conn(id), holder: s.holderOf(roster.Member{Line: id, Phone: id}), rosterSent: s.roster.Vector()}
 		phone.fenced, phone.holder.counted, phone.holder.session = true, true, phone
+		phone.peer = s.transfers.Join(s.now.Mono, phone, &phone.holder.link, false, 0)
 		phone.holder.free = 16 << 20
 		s.sessions[phone.conn], c.phones = phone, append(c.phones, phone)
 	}

@@ -5,18 +5,19 @@ import (
 	"slices"
 
 	"lifeboat/internal/stock"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
 // The lanes down to each session. Each keeps its order. Nothing overtakes the first, so the others can count on the
 // indexes that it has been given.
 const (
-	prompt  = iota // receipts, and the indexes that they wait for
-	express        // the copies that make live writes safe
-	reading        // the charts that staff have open
-	bulk           // the backlog's copies, and those that replace lost ones
-	routine        // periodic copies, which wait for a rebuild to end
-	laneCount
+	prompt    = int(transfer.Prompt)
+	express   = int(transfer.Express)
+	reading   = int(transfer.Reading)
+	bulk      = int(transfer.Bulk)
+	routine   = int(transfer.Routine)
+	laneCount = routine + 1
 )
 
 // A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
@@ -85,7 +86,7 @@ func (s *Server) startParcels(which int) {
 	// Parcels are built only a little ahead of the channel, since each may hold a page in memory.
 	building := 2*s.cfg.Workers - s.preparing[which]
 	if which >= bulk {
-		building = min(building, 2*s.cfg.Workers+s.air.Depth()-s.preparing[which]-s.paced(which))
+		building = min(building, 2*s.cfg.Workers+s.transfers.Air().Depth()-s.preparing[which]-s.transfers.Downloads(transfer.Kind(which)))
 	}
 	s.queued[which].serve(func(c *session) bool {
 		l := &c.lanes[which]
@@ -97,7 +98,7 @@ func (s *Server) startParcels(which int) {
 				s.built(c, which, p, data, err)
 				continue
 			}
-			if building <= 0 && !c.holder.Wired || l.parcels[0].large && s.pacedBytes(which) >= roomForLarge {
+			if building <= 0 && !c.holder.Wired || l.parcels[0].large && s.transfers.DownloadBytes(transfer.Kind(which)) >= roomForLarge {
 				break
 			}
 			building--
@@ -152,7 +153,8 @@ func (s *Server) built(c *session, which int, p parcel, data []byte, err error) 
 	s.shareRoster(c)
 	c.awaited = s.now.Mono
 	if len(data) > unpacedBytes[which] {
-		s.startDownload(c, which, data)
+		l.busy = true
+		s.transfers.Download(c.peer, transfer.Kind(which), data)
 	} else {
 		s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: data})
 	}

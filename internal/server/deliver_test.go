@@ -2,12 +2,12 @@ package server
 
 import (
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 	"weak"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -75,12 +75,14 @@ func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
 		c.pump()
 		c.now.Mono += 10 * time.Millisecond
 		for _, phone := range c.phones {
-			for _, r := range slices.Clone(phone.requests) {
-				c.onGot(c.now, phone, &wire.Got{Transfer: r.transfer, Spread: 2000})
+			for id := range uint32(2 * len(c.phones)) {
+				for range 4 {
+					c.onGot(c.now, phone, &wire.Got{Transfer: id, Spread: 2000})
+				}
 			}
 		}
 	}
-	if len(sent[*wire.AskOutbox](c)) == 0 || len(c.downloads) == 0 {
+	if len(sent[*wire.AskOutbox](c)) == 0 || c.transfers.Downloads(transfer.Express) == 0 {
 		t.Error("no outbox is asked for while copies are on their way")
 	}
 }

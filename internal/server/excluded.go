@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/run"
 	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func (s *Server) salvage() {
 		return
 	}
 	s.releaseExcluded()
-	if s.examining || slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.excluded != nil && !u.session.stalled }) {
+	if s.examining || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.stalled }) {
 		return
 	}
 	for _, h := range s.holders {
@@ -105,7 +106,7 @@ func (s *Server) salvage() {
 }
 
 func (s *Server) askExcluded(c *session, ask *excludedAsk) {
-	first, _ := s.startUpload(&upload{session: c, kind: outboxes, excluded: ask})
+	first, _ := s.startUpload(&upload{session: c, excluded: ask}, transfer.Outboxes)
 	switch {
 	case len(ask.marks) > 0:
 		s.sendNow(c, &wire.AskExcluded{Read: first, Marks: ask.marks})

@@ -1,16 +1,15 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"lifeboat/internal/answer"
 	"lifeboat/internal/event"
 	"lifeboat/internal/planner"
 	"lifeboat/internal/run"
 	"lifeboat/internal/share"
 	"lifeboat/internal/stock"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -20,8 +19,6 @@ const (
 	// In a rebuild one is made this many times less often even if no holder has changed, as more of the pages' ages
 	// and the phones' speeds become known.
 	quietSurveys = 5
-	// A second holder joins in an answer only if this many requests of it are left.
-	worthHelping = 4
 	// A set in more pieces than this is handled by its hull, or not at all.
 	fewSpans = 16
 )
@@ -33,9 +30,6 @@ type fetching struct {
 	mostReported bool
 	surveyed     time.Duration
 	outboxes     queue // the sessions whose outboxes may not be empty
-	requested    queue // those that may have requests in flight
-	answers      answer.Set
-	begun        map[any]bool // the subjects of uploads that were left unfinished
 	pile         *share.Pile
 	decoding     int // blocks
 	sliceFailed  bool
@@ -70,7 +64,7 @@ func (s *Server) survey() {
 	s.planner.Survey(s.extent, holders)
 	s.surveyDue = false
 	s.surveyed = s.now.Mono
-	s.wake()
+	s.transfers.Wake()
 }
 
 // working reports whether anything that is within reach has still to be fetched or taken in.
@@ -79,15 +73,16 @@ func (s *Server) working() bool {
 	return s.term == 0 || s.planner.Busy() || s.decoding > 0 || s.ledger.Behind() || s.outboxesComing()
 }
 
-// links is one medium as the planner sees it.
+// links is one medium as the planner sees it, for one kind of history.
 type links struct {
-	s *Server
-	m *medium
+	s    *Server
+	m    *transfer.Medium
+	kind transfer.Kind
 }
 
 func (l links) Free(p *planner.Holder) bool {
 	h := p.Owner.(*holder)
-	return l.s.mediumOf(h) == l.m && l.m.Free(l.s.now.Mono, &h.link)
+	return l.s.mediumOf(h) == l.m && l.m.Free(l.s.now.Mono, &h.link, l.kind == transfer.History)
 }
 
 func (l links) Streaming(p *planner.Holder) bool {
@@ -95,86 +90,49 @@ func (l links) Streaming(p *planner.Holder) bool {
 	return p.Ready && l.s.mediumOf(h) == l.m && h.link.Awake(l.s.now.Mono)
 }
 
-// helpers is links, but for the holders that cannot help to send an answer.
+// helpers is links, but for the holders that cannot help with an upload.
 type helpers struct {
 	links
-	answer answer.Key
+	upload *transfer.Upload
 }
 
 func (l helpers) Free(p *planner.Holder) bool {
 	c := p.Owner.(*holder).session
-	return c != nil && c.differs != l.answer && !c.alone && l.links.Free(p)
+	return c != nil && c.peer.CanHelp(l.upload) && l.links.Free(p)
 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.
-func (s *Server) askHistory(m *medium, kind int) time.Duration {
-	if kind == tail && s.planner.Stage() != planner.Tail || m.stuck || s.planner.Idle() || m.Dozing(s.now.Mono) {
-		return 0
-	}
-	if s.unfinished(m, kind) > m.Depth() {
+func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duration {
+	if kind == transfer.Tail && s.planner.Stage() != planner.Tail || s.planner.Idle() {
 		return 0
 	}
 	next := s.planner.Next
-	if kind == tail {
+	if kind == transfer.Tail {
 		next = s.planner.NextOfTail
 	}
-	if piece, ok := next(s.mostReported || s.lastTerm != 0, links{s, m}); ok {
+	free := links{s, m, kind}
+	if piece, ok := next(s.mostReported || s.lastTerm != 0, free); ok {
 		return s.askPiece(piece, nil)
 	}
-	if u := s.longestUpload(m, kind); u != nil {
-		if piece, ok := s.planner.Second(u.piece, helpers{links{s, m}, u.answer.Key}); ok {
+	if u := s.transfers.Longest(m, kind); u != nil {
+		if piece, ok := s.planner.Second(uploadOf(u).piece, helpers{free, u}); ok {
 			return s.askPiece(piece, u)
 		}
 	}
-	m.stuck = kind == history
 	return 0
 }
 
-// unfinished is how many of fast phones' uploads of a kind still have bytes to ask for. More of them than there are
-// requests in flight would only wait, until their phones dozed and then dropped their answers.
-func (s *Server) unfinished(m *medium, kind int) (n int) {
-	for _, u := range s.uploads {
-		h := u.session.holder
-		cutting := u.answer == nil && u.piece.Level == run.Sliced // the planner bounds these, which need no air yet
-		if u.kind == kind && s.mediumOf(h) == m && !h.Slow() && !cutting && (u.answer == nil || u.answer.Unasked() > 0) {
-			n++
-		}
-	}
-	return n
-}
-
-// longestUpload is the piece of history with the most left for each of its senders, if that is much.
-func (s *Server) longestUpload(m *medium, kind int) (longest *upload) {
-	senders := map[*answer.Answer]int{}
-	for _, u := range s.uploads {
-		senders[cmp.Or(u.answer, u.helps)]++
-	}
-	most := 0
-	for _, u := range s.uploads {
-		h := u.session.holder
-		if u.kind != kind || u.piece.Coded() || u.answer == nil || u.answer.Owner != nil || h.Wired != (m == &s.cable) {
-			continue
-		}
-		if left := u.answer.Unasked() / senders[u.answer]; left > max(most, worthHelping*s.mediumOf(h).Size(&h.link)) {
-			longest = u
-			most = left
-		}
-	}
-	return longest
-}
-
 // askPiece asks for a piece, or for help with the one that another upload is bringing.
-func (s *Server) askPiece(piece planner.Piece, helped *upload) time.Duration {
+func (s *Server) askPiece(piece planner.Piece, helped *transfer.Upload) time.Duration {
 	c := piece.Holder.Owner.(*holder).session
-	u := &upload{session: c, kind: history, piece: piece}
-	if piece.Stage == planner.Tail {
-		u.kind = tail
+	u := &upload{session: c, piece: piece}
+	u.Helps = helped
+	kind := transfer.History
+	if piece.Stage == planner.Tail || helped != nil && helped.Kind == transfer.Tail {
+		kind = transfer.Tail
 	}
-	if helped != nil {
-		u.helps = helped.answer
-	}
-	first, airtime := s.startUpload(u)
+	first, airtime := s.startUpload(u, kind)
 	page := piece.Page()
 	if piece.Coded() {
 		u.proofs = s.pile.Suspect(page, piece.Layer)
@@ -256,7 +214,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 
 // absorbed follows each of the ledger's jobs.
 func (s *Server) absorbed() {
-	s.wake()
+	s.transfers.Wake()
 	s.fillsDue = true
 	s.countDue = true
 	s.offerSecondStamps() // or, until the next Drain, a reader would be told that the site is rebuilding

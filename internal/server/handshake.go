@@ -119,7 +119,6 @@ func (s *Server) identify(c *session) error {
 	if err := s.noteBoot(h, p.Boots); err != nil {
 		return err
 	}
-	s.air.Greeted(s.now.Mono, &h.link, c.trip)
 	s.seat(c, h)
 	return nil
 }
@@ -129,6 +128,7 @@ func (s *Server) seat(c *session, h *holder) {
 		s.drop(h.session)
 	}
 	c.holder, h.session, h.conn, h.contact = h, c, c.conn, s.present()
+	c.peer = s.transfers.Join(s.now.Mono, c, &h.link, h.Wired, c.trip)
 	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
 	h.rosterHeld = c.proof.Roster
 	h.Retry(s.sliceFailed)
@@ -152,8 +152,8 @@ func (s *Server) openingSoon() bool {
 // welcome starts a session's part in the present term. No record goes out before a term is open, by when the
 // revocations that most phones know of have been heard.
 func (s *Server) welcome(c *session) {
-	s.endUploads(func(u *upload) bool { return u.session == c && u.piece.Holder == nil })
-	s.endDownloads(c)
+	s.endUploads(func(u *upload) bool { return u.session == c && !u.isHistory() })
+	s.transfers.EndDownloads(c.peer)
 	c.inTerm = inTerm{}
 	m := &wire.Welcome{Revoked: c.holder.Revoked, Hush: s.hush(c)}
 	if s.term != 0 && !m.Revoked {

@@ -102,6 +102,7 @@ func (s *Server) setReady(h *holder, ready bool) {
 
 func (s *Server) setStalled(c *session, stalled bool) {
 	c.stalled = stalled
+	c.peer.Stalled = stalled
 	s.setReady(c.holder, c.reported && !stalled)
 }
 

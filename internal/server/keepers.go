@@ -74,7 +74,7 @@ func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
 
 // late reports whether a session has been sent something and is slow to answer.
 func (s *Server) late(c *session) bool {
-	if c.stalled || !c.lanes[prompt].idle() || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.air.Latency() {
+	if c.stalled || !c.lanes[prompt].idle() || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.transfers.Air().Latency() {
 		return c.stalled
 	}
 	copies := c.promised.Intersect(s.unsafe)

@@ -77,5 +77,5 @@ func (s *Server) timeLink(c *session, plan custody.Plan, loose event.Spans) {
 
 // timing reports whether a session's sync is waiting for that.
 func (c *session) timing() bool {
-	return c.appetite != nil && c.holder.timed.appetite == c.appetite && (!c.lanes[routine].idle() || len(c.requests) > 0)
+	return c.appetite != nil && c.holder.timed.appetite == c.appetite && (!c.lanes[routine].idle() || c.peer.Busy())
 }

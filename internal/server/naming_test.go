@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/event"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func TestNoMoreWritesAreAskedForThanKeepersCanName(t *testing.T) {
 	const outbox = 1000
 	c := newCrowd(t, 100)
 	c.declare(outbox, c.phones...)
-	for c.askOutbox(&c.air, outboxes) > 0 { // as if there were room for all
+	for c.askOutbox(c.transfers.Air(), transfer.Outboxes) > 0 { // as if there were room for all
 	}
 	if asked := outbox * len(sent[*wire.AskOutbox](c)); asked != 33*outbox {
 		t.Errorf("%d writes were asked for at once", asked)

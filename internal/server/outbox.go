@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/event"
 	"lifeboat/internal/planner"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -45,14 +46,14 @@ type outbox struct {
 // handedOver reports whether the phone has no write that the server has yet to see.
 func (o *outbox) handedOver() bool { return o.state == outboxEmpty || o.state == outboxDeferred }
 
-func (o *outbox) kind() int {
+func (o *outbox) kind() transfer.Kind {
 	switch {
 	case o.lengthy:
-		return lengthy
+		return transfer.Lengthy
 	case o.owed <= liveWrites:
-		return liveOutboxes
+		return transfer.LiveOutboxes
 	}
-	return outboxes
+	return transfer.Outboxes
 }
 
 // want notes that the phone has writes to be asked for.
@@ -121,6 +122,9 @@ func (s *Server) onWaiting(c *session, m *wire.Waiting) {
 	if c.outbox.state != outboxEmpty {
 		c.outbox.await(s.now.Mono)
 	}
+	for u := range s.transfers.Uploads() {
+		u.Awaited = u.Awaited || u.Peer == c.peer && uploadOf(u).isOutbox()
+	}
 }
 
 func (s *Server) wantOutbox(c *session) {
@@ -163,20 +167,21 @@ func (s *Server) outboxComing(c *session) bool {
 // backlogComing reports whether the site is waiting for any outbox that can be asked for now.
 func (s *Server) backlogComing() bool {
 	return s.outboxesComing() && slices.ContainsFunc(s.outboxes, func(c *session) bool {
-		return c.outbox.kind() == outboxes && !c.stalled && !c.closed
+		return c.outbox.kind() == transfer.Outboxes && !c.stalled && !c.closed
 	})
 }
 
 // weighOutbox sends an outbox to the back once it is plain that it will take long.
 func (s *Server) weighOutbox(u *upload) {
-	h, o := u.session.holder, &u.session.outbox
-	o.lengthy = o.lengthy || o.airtime+s.mediumOf(h).Airtime(&h.link, u.answer.Unasked()) > lengthyAfter
-	u.kind = o.kind()
+	o := &u.session.outbox
+	o.lengthy = o.lengthy || o.airtime+s.transfers.Airtime(&u.Upload) > transfer.LengthyAfter
+	u.Kind = o.kind()
+	u.Awaited = o.awaited != 0
 }
 
 // askOutbox asks for a batch of one kind, and returns the airtime of the request.
-func (s *Server) askOutbox(m *medium, kind int) time.Duration {
-	if len(s.outboxes) == 0 || s.namingBehind() || kind != liveOutboxes && m.Dozing(s.now.Mono) {
+func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration {
+	if len(s.outboxes) == 0 || s.namingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
 		return 0
 	}
 	var next *session
@@ -235,7 +240,7 @@ func (s *Server) startOutbox(c *session, historyComing bool) time.Duration {
 	}
 	o.state = outboxSending
 	o.leftOut = len(later) > 0
-	first, airtime := s.startUpload(&upload{session: c, kind: o.kind()})
+	first, airtime := s.startUpload(&upload{session: c}, o.kind())
 	s.sendNow(c, &wire.AskOutbox{Read: first, Held: held.Union(later)})
 	return airtime
 }

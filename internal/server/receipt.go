@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/event"
 	"lifeboat/internal/ledger"
 	"lifeboat/internal/run"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 
 func (s *Server) sendReceipts() {
 	pause := time.Duration(len(s.debtors)) * retryPause
-	crowded := s.paced(prompt) > mostPaced
+	crowded := s.transfers.Downloads(transfer.Prompt) > mostPaced
 	s.debtors.serve(func(c *session) bool {
 		if s.now.Mono < c.owedRetry {
 			return false
@@ -130,7 +131,7 @@ func (s *Server) mayCarry(c *session, writes, earlier int, crowded bool) bool {
 		s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
 	case earlier <= mostWithLive && s.now.Mono-c.owedSince > receiptOverdue && s.now.Mono-s.carried > receiptPatience:
 		s.carried = s.now.Mono
-	case s.now.Mono-max(c.owedSince, s.carried, s.namedAt) < receiptPatience+8*s.air.Latency():
+	case s.now.Mono-max(c.owedSince, s.carried, s.namedAt) < receiptPatience+8*s.transfers.Air().Latency():
 		return false
 	default:
 		s.carried = s.now.Mono

@@ -22,6 +22,7 @@ import (
 	"lifeboat/internal/sitetime"
 	"lifeboat/internal/stock"
 	"lifeboat/internal/store"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/trust"
 )
 
@@ -93,10 +94,11 @@ type Server struct {
 
 // memory is all that a reload starts afresh.
 type memory struct {
-	roster  *roster.Roster
-	stock   *stock.Stock
-	ledger  *ledger.Ledger
-	planner *planner.Planner
+	roster    *roster.Roster
+	stock     *stock.Stock
+	ledger    *ledger.Ledger
+	planner   *planner.Planner
+	transfers *transfer.Scheduler
 
 	sessions map[Conn]*session
 	holders  []*holder // in order of first contact
@@ -105,7 +107,6 @@ type memory struct {
 
 	terms
 	admissions
-	transferring
 	hushing
 	fetching
 	intake
@@ -168,6 +169,7 @@ func (s *Server) load() {
 	s.extend(s.stock.Holdings().Index)
 	s.ledger = ledger.Open(s.stock, s.shelf)
 	s.planner = planner.New(library{s})
+	s.transfers = transfer.New(carrier{s})
 	s.pile = share.OpenPile(s.store)
 	s.coders = custody.NewCoders(s.stock.Read)
 	s.unbound = s.stock.Pages()
@@ -251,6 +253,8 @@ func (s *Server) Drain(now clock.Now) Output {
 			return func() { finish(); s.absorbed() }
 		})
 	}
+	s.noteSent(s.out.Urgent)
+	s.noteSent(s.out.Durable)
 	out := s.out
 	s.out = Output{}
 	return out

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/answer"
 	"lifeboat/internal/clock"
 	"lifeboat/internal/event"
 	"lifeboat/internal/roster"
+	"lifeboat/internal/transfer"
 	"lifeboat/internal/wire"
 )
 
@@ -46,14 +46,7 @@ type session struct {
 	reported   bool
 	hushed     bool // it has been told to ping less often
 	stalled    bool
-	patience   time.Duration // extra, earned by stalling
-
-	// Its transfers.
-	requests  []*request    // in flight, the oldest first
-	answered  time.Duration // when it last finished one
-	forgotten int           // answers in a row that it has dropped before they were read
-	alone     bool          // an answer that it had a part in was spoiled, so it shares no more with others
-	differs   answer.Key    // it keeps what that answer has as other bytes, so it cannot help to send it
+	peer       *transfer.Peer
 
 	inTerm
 }
@@ -116,7 +109,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	c.lull.note(s.now.Mono, s.now.Mono-c.heard)
 	if c.heard = s.now.Mono; c.holder != nil {
 		c.holder.contact = s.present()
-		c.holder.link.Heard(now.Mono)
+		s.transfers.Received(now.Mono, c.peer, len(data))
 	}
 	if c.stalled {
 		s.setStalled(c, false)
@@ -199,7 +192,9 @@ func (s *Server) drop(c *session) {
 func (s *Server) forget(c *session) {
 	delete(s.sessions, c.conn)
 	c.closed = true
-	s.endTransfers(c)
+	if c.peer != nil {
+		s.transfers.Leave(s.now.Mono, c.peer)
+	}
 	if h := c.holder; h != nil && h.session == c {
 		h.session = nil
 		h.doubtSync(c)

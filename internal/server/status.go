@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/event"
@@ -99,7 +98,7 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 		p.Retired = m.Retired
 		if h := s.byLine[m.Line]; h != nil {
 			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.heard, h.Slow(), time.UnixMilli(h.contact).UTC()
-			p.Sending = h.Ready && slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.session == h.session })
+			p.Sending = h.Ready && s.uploading(func(u *upload) bool { return u.session == h.session })
 		}
 		phones = append(phones, p)
 	}

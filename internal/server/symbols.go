@@ -79,5 +79,5 @@ func (s *Server) decoded(block share.Block, r run.Run, err error) {
 	}
 	s.planner.Review(block.Span.Page())
 	s.decodeSymbols() // or, until the next Drain, a reader could be told of gaps
-	s.wake()
+	s.transfers.Wake()
 }

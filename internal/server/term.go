@@ -113,7 +113,7 @@ func (s *Server) setTerm(term event.Term, atStart func()) {
 	}
 	s.term, s.durable = term, false
 	s.ledger.OpenTerm(term)
-	s.wake()
+	s.transfers.Wake()
 	sessions := s.seated()
 	for _, c := range sessions {
 		c.fenced = false

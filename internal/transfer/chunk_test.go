@@ -1,4 +1,4 @@
-package server
+package transfer
 
 import (
 	"testing"
@@ -19,7 +19,7 @@ func TestAChunkThatWasNotAskedForIsRefused(t *testing.T) {
 		"from another place":       {wire.Chunk{From: 101, Size: 1000, Data: make([]byte, 99)}, false},
 		"of an answer of new size": {wire.Chunk{From: 100, Size: 2000, Data: make([]byte, 100)}, false},
 	} {
-		u := &upload{answer: &answer.Answer{Key: answer.Key{Size: 1000}}}
+		u := &Upload{answer: &answer.Answer{Key: answer.Key{Size: 1000}}}
 		r := read{upload: u, asked: answer.Range{From: 100, To: 200}, next: 100}
 		if err := r.admit(&c.chunk); (err == nil) != c.admitted {
 			t.Errorf("%s: %v", name, err)

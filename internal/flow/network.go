@@ -1,0 +1,74 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+// Each message takes about this long on the air, beyond its bytes, or as long as so many more bytes would.
+const (
+	turnTime  = 250 * time.Microsecond
+	turnBytes = 250
+)
+
+// A Network is the phones that one server reaches over one kind of medium.
+type Network struct {
+	// Near paces most phones. Those that are behind a long link of their own, such as a repeater, are paced apart,
+	// so that near ones cannot keep them waiting.
+	Near, Far *Pacer
+
+	speeds
+	paths          paths
+	doze           doze
+	carried        time.Duration // the airtime of every message so far, as if there were one channel
+	sending        time.Duration // until when the server's own messages would keep that channel busy
+	newestAnswered time.Duration // when the newest request that has brought anything was made
+}
+
+// NewNetwork makes a network of which nothing is known.
+func NewNetwork() *Network {
+	n := &Network{}
+	n.Near = &Pacer{Network: n}
+	n.Far = &Pacer{Network: n}
+	return n
+}
+
+// AnyFar reports whether some phones have proved to be far away.
+func (n *Network) AnyFar() bool { return n.paths.reach > farTrip }
+
+// IsFar reports whether a link's next request is for the Far pacer.
+func (n *Network) IsFar(l *Link) bool {
+	return n.paths.trip(l) > farTrip && (l.Measured() || even(l.trip, n.paths.reach))
+}
+
+// Greeted notes the round trip of a phone's handshake. The phone may have moved since its last one.
+func (n *Network) Greeted(now time.Duration, l *Link, took time.Duration) {
+	l.trip = 0
+	l.wait = 0
+	n.paths.greeted = now
+	n.paths.roundTrip(l, took)
+	if took > farTrip && !n.paths.misled {
+		overtaken := n.newestAnswered > now-took/2 && !n.Near.channels.several()
+		n.paths.weigh(now, l, overtaken)
+	}
+}
+
+// Received notes a message from a phone, whether or not it was requested.
+func (n *Network) Received(now time.Duration, l *Link, bytes int) {
+	l.heard = now
+	n.carried += n.messageTime(l, bytes)
+}
+
+// Sent notes a message to a phone, whether or not it was paced.
+func (n *Network) Sent(now time.Duration, l *Link, bytes int) {
+	airtime := n.messageTime(l, bytes)
+	n.carried += airtime
+	n.sending = min(max(n.sending, now)+airtime, now+time.Second)
+}
+
+func (n *Network) messageTime(l *Link, bytes int) time.Duration {
+	return time.Duration(cmp.Or(l.cost, n.typical, ample) * float64(bytes+turnBytes))
+}
+
+// crossed is the airtime of all that has crossed by now. What the server has just sent has yet to.
+func (n *Network) crossed(now time.Duration) time.Duration { return n.carried - max(n.sending-now, 0) }
