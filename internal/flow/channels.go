@@ -91,6 +91,8 @@ func (p *Pacer) timeBytes(now time.Duration, r *Request, spread time.Duration) {
 	a.cost = p.channels.pace * (1 - leastOthers)
 	if !p.channels.timedAlone || a.cost > crediblePace*p.good {
 		a.cost = p.good
+	} else if p.good > slowFactor*ample {
+		a.cost = min(a.cost, 1.1*p.good) // such a radio sends few packets at once, so its spreads are true
 	}
 	l.finished = now
 	if p.Slow(l) {

@@ -21,6 +21,8 @@ const (
 	jitter = 4 * time.Millisecond
 	// leastTimed is the fewest bytes whose spread says anything of a phone's speed.
 	leastTimed = 2 * packet
+	// If one phone in six is fast, so many will nearly always include one.
+	fairSample = 16
 	// remembered is about how many bytes a phone's speed is worked out from.
 	remembered = 96 << 10
 )
@@ -29,6 +31,7 @@ const (
 type speeds struct {
 	good    float64 // nanoseconds a byte, of the quickest phone
 	best    *Link   // that phone's
+	timed   int     // how many phones have been
 	typical float64 // what phones have lately turned out to cost, when they were first timed
 }
 
@@ -39,6 +42,7 @@ func (s *speeds) measure(l *Link, bytes int, spread time.Duration, senders int, 
 	cost := s.costOf(l, bytes, spread, float64(senders))
 	if !l.Measured() {
 		l.cost = cost
+		s.timed++
 		s.typical = cmp.Or(s.typical, cost)
 		s.typical += (cost - s.typical) / 8
 	}
@@ -92,9 +96,13 @@ func (s *speeds) Slowness(l *Link) float64 {
 	return l.cost / max(s.good, ample)
 }
 
-// Promising reports whether a phone that has not been timed is worth trying before those that have. Where most phones
-// are slow, the few fast ones have to be looked for.
-func (s *speeds) Promising(l *Link) bool { return !l.Measured() && s.good > slowFactor*ample }
+// Promising reports whether a phone is worth trying before the others. Where most phones are slow, the few fast ones
+// have to be looked for: among those that have not been timed, and those that have seemed fast only once.
+func (s *speeds) Promising(l *Link) bool { return s.good > slowFactor*ample && 2*l.cost < s.good }
+
+// Searching reports whether every phone so far has been slowish, and too few have been timed to take that for the
+// channel's speed.
+func (s *speeds) Searching() bool { return s.good > slowFactor*ample && s.timed < fairSample }
 
 // untimedCost is what a byte is taken to cost on a link that has not been timed. It may be slow.
 func (s *speeds) untimedCost() float64 { return max(s.typical, 2*cmp.Or(s.good, ample)) }

@@ -82,6 +82,9 @@ type links struct {
 
 func (l links) Free(p *planner.Holder) bool {
 	h := p.Owner.(*holder)
+	if l.m.OnlyPromising && !l.m.Promising(&h.link) {
+		return false
+	}
 	return l.s.mediumOf(h) == l.m && l.m.Free(l.s.now.Mono, &h.link, l.kind == transfer.History)
 }
 

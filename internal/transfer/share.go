@@ -69,6 +69,9 @@ func (s *Scheduler) request(now time.Duration, m *Medium, kind Kind) time.Durati
 	if kind == History && m.Yields(now) {
 		return 0
 	}
+	if airtime := s.search(now, m, kind); airtime > 0 {
+		return airtime
+	}
 	if airtime := s.goOn(now, m, kind, func(p *Peer) bool { return !s.slow(p) }); airtime > 0 {
 		return airtime
 	}
@@ -79,6 +82,20 @@ func (s *Scheduler) request(now time.Duration, m *Medium, kind Kind) time.Durati
 		return airtime
 	}
 	return s.goOn(now, m, kind, s.slow)
+}
+
+// search asks for history from a phone that may be much faster than those that are sending it.
+func (s *Scheduler) search(now time.Duration, m *Medium, kind Kind) time.Duration {
+	if kind != Tail && kind != History {
+		return 0
+	}
+	airtime := s.goOn(now, m, kind, func(p *Peer) bool { return m.Promising(p.link) })
+	if airtime == 0 && m.Searching() && !m.stuck {
+		m.OnlyPromising = true
+		airtime = s.host.Start(m, kind)
+		m.OnlyPromising = false
+	}
+	return airtime
 }
 
 func (s *Scheduler) cannotWait(p *Peer, kind Kind) bool {

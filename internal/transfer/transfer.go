@@ -68,7 +68,9 @@ func New(host Host) *Scheduler {
 type Medium struct {
 	*flow.Pacer
 	Wired bool
-	turns flow.Turns
+	// OnlyPromising is set while the host is to start an upload only from a phone that is.
+	OnlyPromising bool
+	turns         flow.Turns
 	// stuck is set when the host has had no history to ask for on this medium, until something changes.
 	stuck bool
 }
