@@ -31,6 +31,7 @@ type core struct {
 	cancel  context.CancelFunc
 	stopped chan struct{} // closed once no more inputs will run
 	running sync.WaitGroup
+	callers otherReleases
 	hooks
 
 	// Only the pump and its inputs touch these.
@@ -134,9 +135,12 @@ func (c *core) serve(conn phonehost.Link) {
 		c.links[id] = sendqueue.New(conn)
 		s.Accept(c.clock(), id, conn.Binding())
 	})
-	for err == nil {
+	for first := true; err == nil; first = false {
 		var message []byte
 		if message, err = conn.Read(); err == nil {
+			if first {
+				c.callers.hear(message, time.Now())
+			}
 			now := c.clock()
 			c.feed(func(s *server.Server) { s.Receive(now, id, message) })
 		}

@@ -43,6 +43,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 			leader, outranked = h.outrankedBy(s.Roster(), c.standing())
 			s.MoveTo(*h.urls.Load())
 			h.shareAddresses(s)
+			progress.logOtherRelease(c.callers.warning(time.Now()))
 			progress.review(s, int(c.lastConn)-len(c.links))
 		})
 		if outranked && (!stranded || time.Since(progress.began) > strandedFor) {

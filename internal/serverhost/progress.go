@@ -19,6 +19,8 @@ type progressLog struct {
 	log                   *slog.Logger
 	began, looked, logged time.Time
 	waitingFor            string
+	otherRelease          string
+	mismatchedLinks       int // those that had ended when another release last explained it
 	last                  server.Status
 	damageLogged          map[string]bool // the status keeps only the latest lines, so a count would not say which are new
 }
@@ -57,12 +59,22 @@ func (p *progressLog) logDamage(lines []string) {
 	p.damageLogged = listed
 }
 
+// logOtherRelease logs a warning about callers of another release, each time that it begins.
+func (p *progressLog) logOtherRelease(warning string) {
+	if warning != "" && warning != p.otherRelease {
+		p.log.Warn(warning)
+	}
+	p.otherRelease = warning
+}
+
 // explainWait says why a blank server may still have no roster. It cannot know that its kit is the wrong one,
 // since a phone tells a stranger nothing.
 func (p *progressLog) explainWait(endedLinks int) {
 	why := p.waitingFor
 	switch {
-	case endedLinks >= refusalsToWorry:
+	case p.otherRelease != "":
+		p.mismatchedLinks = endedLinks
+	case endedLinks-p.mismatchedLinks >= refusalsToWorry:
 		why = "phones reach this server and leave at once: this may be the wrong kit, another site's"
 	case time.Since(p.began) > waitToWorry:
 		why = "no phone has come: phones look at the old server's address, at a spare's, and by mDNS"

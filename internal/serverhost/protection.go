@@ -95,6 +95,9 @@ func (h *Host) reviewProtection(c *core) {
 			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
 		}
 		protection := g.judge()
+		if warning := c.callers.warning(time.Now()); warning != "" {
+			protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
+		}
 		s.Warn(protection.troubles)
 		h.protection.Store(&protection)
 	})
