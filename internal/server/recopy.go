@@ -120,7 +120,9 @@ func (s *Server) scatteredPages(stretches int) (pages event.Spans) {
 // still be decoded come last. While phones with more of their shares may be on the way, they get only room to spare.
 func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
 	for c := range s.phonesOnline {
-		if s.now.Mono < c.fullUntil || c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience {
+		overdue := c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience
+		// A phone that has begun to retire still answers, but what it was sent will never count.
+		if overdue || s.now.Mono < c.fullUntil || !c.holder.keeps() {
 			c.recopies = nil
 		}
 		c.recopies = c.recopies.Intersect(s.thin).Minus(s.kept(c.holder, c.recopies))
