@@ -16,6 +16,7 @@ type write struct {
 	sentAt    int64 // of the first sending
 	ids       []string
 	positions []record.Position
+	safeAt    record.Position  // where it was first told that it was safe
 	told      map[string]int64 // when it was first told each state
 }
 
@@ -137,6 +138,9 @@ func (h *history) addTold(r record.Record, v *Verdict) {
 	if told.ID != "" && !slices.Contains(w.ids, told.ID) {
 		w.ids = append(w.ids, told.ID)
 		h.byID[told.ID] = cmp.Or(h.byID[told.ID], w)
+	}
+	if told.State == record.Safe && w.safeAt.IsZero() {
+		w.safeAt = told.Position
 	}
 	if !told.Position.IsZero() && !slices.Contains(w.positions, told.Position) {
 		w.positions = append(w.positions, told.Position)

@@ -38,7 +38,11 @@ func judgePositions(h *history, v *Verdict) {
 }
 
 // inPlace reports whether p is the earliest position that a write was told, or a stamp in a term before it.
+// An API write has no receipt on any phone, so its stamps before the safe one may have gone with their servers.
 func inPlace(w *write, p record.Position) bool {
+	if w.Author == "" {
+		return p == w.safeAt || p.Term < w.safeAt.Term
+	}
 	earliest := w.positions[0]
 	for _, told := range w.positions {
 		if told.Before(earliest) {

@@ -71,21 +71,7 @@ func (s *site) serverIsDestroyedTwice() {
 
 // serverAndTwoPhonesAreLost is the worst that a safe write must outlive.
 func (s *site) serverAndTwoPhonesAreLost() {
-	v, lost := s.servers[0], s.draw(2)
-	s.destroy(v)
-	for _, p := range lost {
-		s.lose(p, "phone lost with the server")
-		must(os.RemoveAll(p.dir))
-	}
-	s.serve(v)
-	s.staysUnheard(v, lost)
-	for _, p := range lost {
-		s.run("write-off", "phone", "--data", v.dir, p.name)
-	}
-	s.excuseGaps(v)
-	for _, p := range lost {
-		s.enrol(v, "new-"+p.name)
-	}
+	s.loseWithServer(s.draw(2))
 }
 
 // processesHang freezes the server or a phone for long enough that the others give up on it.

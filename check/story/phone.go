@@ -29,10 +29,16 @@ func (s *site) newPhone(who, name string) *phone {
 
 // enrol adds a phone to the site, and sets it to work.
 func (s *site) enrol(v *server, name string) *phone {
+	p := s.join(v, name)
+	s.work(p)
+	return p
+}
+
+// join adds a phone to the site, and leaves it switched off.
+func (s *site) join(v *server, name string) *phone {
 	p := s.newPhone(name, name)
 	s.run("phone", "join", "--data", p.dir, "--wait", patience.String(), s.run("invite", "--data", v.dir, "--name", name))
 	s.phones = append(s.phones, p)
-	s.work(p)
 	return p
 }
 

@@ -70,5 +70,6 @@ func (s *site) crash(v *server) {
 func (s *site) destroy(v *server) {
 	s.fault(record.Fault{What: "server destroyed"})
 	v.kill()
+	s.log.Add(record.Record{Term: &record.Term{Server: v.api.URL}}) // the next disk at this address owes nothing of the last one's term
 	must(os.RemoveAll(v.dir))
 }

@@ -73,6 +73,7 @@ func Full(seed uint64) []Act {
 		{"nothing goes wrong, and two phones join", (*site).dayIsCalm},
 		{"bodies are as large as allowed, and larger", (*site).bodiesAreLarge},
 		{"every link keeps being cut during a rebuild", (*site).linksAreCut},
+		{"the server dies at night", (*site).serverDiesAtNight},
 		{"no link lasts long enough for a large body", (*site).linksAreTooShort},
 	}
 	last := []Act{
@@ -82,6 +83,8 @@ func Full(seed uint64) []Act {
 		{"a phone is revoked while every other is off", (*site).phoneIsRevokedInTheDark},
 		{"only as many phones as the server asks for meet its replacement", (*site).anyFewPhonesRebuild},
 		{"old pages are only in shares, and the phones come one by one", (*site).oldPagesAreOnlyInShares},
+		{"long backlogs meet one dying server after another", (*site).backlogsMeetDyingServers},
+		{"a backlog's author is lost with the server", (*site).backlogsAuthorsAreLost},
 		{"the server and two phones are lost", (*site).serverAndTwoPhonesAreLost},
 		{"a phone is revoked", (*site).phoneIsRevoked},
 		{"a phone's files are corrupted, and the server destroyed", (*site).phoneIsCorrupted},
@@ -123,7 +126,7 @@ func (t Story) Play(ctx context.Context) (err error) {
 	acts := append(slices.Clip(t.Acts), Act{"the site rests, and is rebuilt once more", (*site).end})
 	if t.Earlier != "" {
 		s.lifeboat = t.Earlier
-		acts = slices.Concat(upgradeTo(t.Lifeboat), acts)
+		acts = slices.Concat(upgradeTo(t.Earlier, t.Lifeboat), acts)
 	}
 	s.found(phones)
 	began := time.Now()

@@ -3,6 +3,9 @@
 package story
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"lifeboat/check/client"
@@ -10,31 +13,58 @@ import (
 )
 
 // upgradeTo gives a site of an earlier release some past, and then upgrades it.
-func upgradeTo(later client.Lifeboat) []Act {
+func upgradeTo(earlier, later client.Lifeboat) []Act {
 	return []Act{
-		serverDestroyed, phonesKilled,
-		{"the site is upgraded, and its server lost halfway", func(s *site) { s.upgrade(later) }},
+		{"a long backlog goes up", (*site).backlogIsLong}, serverDestroyed, phonesKilled,
+		{"the site is upgraded in a drawn order, and its server lost on the way", func(s *site) { s.upgrade(earlier, later) }},
 	}
 }
 
-// upgrade takes the server first, and the phones one by one. Those that wait go on writing, and can hand over nothing.
-func (s *site) upgrade(later client.Lifeboat) {
+// upgrade takes the phones one by one, and the server at a drawn point among them. Before and after that point the
+// server may be lost. Phones of the other release than the server's go on writing, and can hand over nothing.
+func (s *site) upgrade(earlier, later client.Lifeboat) {
 	v, phones := s.servers[0], s.draw(len(s.phones))
-	s.fault(record.Fault{What: record.Upgraded})
-	v.kill()
-	s.lifeboat = later
-	s.lifeboat.Verify(s.log, v.dir)
-	s.serve(v)
+	serversTurn := s.random.IntN(len(phones))
+	serversRelease := earlier
+	s.pileUp()
 	for i, p := range phones {
-		s.pause(time.Second)
-		killPhones(p)
-		s.lifeboat.Verify(s.log, p.dir)
-		s.work(p)
-		if i == len(phones)/2 {
-			s.staysUnheard(v, phones[i+1:])
+		s.lifeboat = serversRelease
+		if s.random.IntN(3) == 0 {
 			s.destroy(v)
 			s.serve(v)
 		}
+		time.Sleep(s.moment())
+		s.lifeboat = later
+		if i == serversTurn {
+			serversRelease = later
+			v.kill()
+			s.fault(record.Fault{What: record.Upgraded})
+			s.serve(v)
+			s.expect(5, "a phone of an earlier release is told to upgrade", s.logsSoon("update the older"))
+			s.expect(4, "the operator is told of phones of an earlier release", s.statusSoonSays(v, "older release"))
+		}
+		killPhones(p)
+		s.lifeboat.Verify(s.log, p.dir)
+		s.work(p)
 	}
 	s.recovers(v)
+}
+
+// logsSoon is a failure unless some process logs some words from now on.
+func (s *site) logsSoon(words string) error {
+	from := get(s.logs.Stat()).Size()
+	return s.soonHas(words, func() string { return string(get(os.ReadFile(s.logs.Name()))[from:]) })
+}
+
+func (s *site) statusSoonSays(v *server, words string) error {
+	return s.soonHas(words, func() string { return s.run("status", "--data", v.dir) })
+}
+
+func (s *site) soonHas(words string, read func() string) error {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); s.pause(time.Second) {
+		if strings.Contains(read(), words) {
+			return nil
+		}
+	}
+	return fmt.Errorf("nothing said %q", words)
 }
