@@ -22,6 +22,7 @@ func TestThePacerFillsEveryChannelAndKeepsItsQueueShort(t *testing.T) {
 		{"a long path", 1, 20, 200 * ms, 0, 0.6, 300 * ms},
 		{"two access points", 2, 20, 5 * ms, 0, 0.85, 150 * ms},
 		{"six slow access points", 6, 2, 5 * ms, 0, 0.95, 250 * ms},
+		{"the same on a busy host", 6, 2, 5 * ms, 3 * ms, 0.85, 300 * ms},
 		{"ten access points", 10, 20, 5 * ms, 0, 0.95, 100 * ms},
 	} {
 		for _, wifi := range []bool{false, true} {
