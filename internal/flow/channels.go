@@ -20,6 +20,8 @@ const (
 	believedFor = 500 * time.Millisecond
 	// The count of channels fades over so much of each one's airtime.
 	countMemory = 4 * time.Second
+	// No access point serves more phones than this. Most give up at about 250.
+	mostOnChannel = 300
 	// A phone whose bytes cost up to so many times the pace has a channel to itself.
 	unhinderedWithin = 1.4
 
@@ -51,6 +53,7 @@ type channels struct {
 	at         time.Duration // when they were last added to
 	peak       float64       // the most of them lately, or zero if there may be only one channel
 	count      float64       // how many channels that took
+	least      float64       // how many the phones in reach must have between them, or zero if one may do
 	doubt      time.Duration // each one's airtime since the last sign of several
 	check      time.Duration // when the next check of the count begins
 	checkEvery time.Duration
@@ -150,7 +153,16 @@ func (c *channels) note(now time.Duration, a arrival) {
 		c.checkEvery = min(4*c.checkEvery, lastCheck)
 		c.check = now + c.checkEvery
 	}
-	c.count = channelsFor(c.peak)
+	c.count = max(channelsFor(c.peak), c.least)
+}
+
+// allowFor takes the number of phones that are in reach. Thousands of them each have only a little to send, and are
+// mostly not yet timed. A look would then never fill one channel, and so never find a second.
+func (c *channels) allowFor(phones int) {
+	c.least = 0
+	if phones >= 2*mostOnChannel {
+		c.least = float64(phones / mostOnChannel)
+	}
 }
 
 func fade(age time.Duration) float64 { return math.Exp(-float64(max(age, 0)) / float64(useMemory)) }

@@ -33,6 +33,9 @@ func NewNetwork() *Network {
 	return n
 }
 
+// InReach is told how many phones are connected.
+func (n *Network) InReach(phones int) { n.Near.channels.allowFor(phones) }
+
 // AnyFar reports whether some phones have proved to be far away.
 func (n *Network) AnyFar() bool { return n.paths.reach > farTrip }
 

@@ -194,6 +194,7 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 		case o.state == outboxEmpty:
 			return true
 		case c.stalled:
+		case o.state == outboxSending && c.holder.Slow(): // its writes come too slowly to outrun the keepers
 		case o.state == outboxSending:
 			coming += min(o.owed, wire.MaxBatch)
 		case o.kind() != kind, s.mediumOf(c.holder) != m, next != nil && !s.sooner(c, next):

@@ -23,6 +23,15 @@ func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.S
 	return added
 }
 
+// symbolBytes is about the size of the answer to a piece that is symbols, or zero until others of its block have come.
+// At a large site a phone has only a few kilobytes of each page.
+func (s *Server) symbolBytes(piece planner.Piece) int {
+	if !piece.Coded() || piece.Layer == share.Large || s.pile.Suspect(piece.Page(), piece.Layer) {
+		return 0
+	}
+	return piece.Count * s.pile.Width(piece.Page(), piece.Layer)
+}
+
 // askedTooLittle reports whether symbols were asked for with no proofs, and their page has come to need them since.
 // That is no fault of the phone's, so it must be asked again.
 func (s *Server) askedTooLittle(u *upload) bool {

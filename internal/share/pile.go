@@ -42,6 +42,7 @@ type pageLayer struct {
 type gathered struct {
 	heaps []*heap
 	taken map[event.PhoneID]int // how many symbols each phone has given; they are not asked for again
+	width int                   // of the symbols that came last, or zero
 	// suspect is set once symbols have failed to decode. From then on only shares with a good proof count.
 	suspect bool
 }
@@ -211,6 +212,7 @@ func (p *Pile) Add(now time.Duration, phone event.PhoneID, s Share, keys run.Sea
 	}
 	h := p.put(s.Block, phone, &piled{count: s.Count(), share: &s})
 	p.fresh = append(p.fresh, arrival{heap: h, phone: phone, at: now})
+	p.of(s.Block).width = s.Width
 	return true
 }
 
@@ -230,6 +232,14 @@ func (p *Pile) Park(now time.Duration) {
 func (p *Pile) Suspect(page event.Span, layer Layer) bool {
 	g := p.pages[pageLayer{page, layer}]
 	return g != nil && g.suspect
+}
+
+// Width is the bytes in each symbol of a page's layer, going by the last that came. It is zero if none has.
+func (p *Pile) Width(page event.Span, layer Layer) int {
+	if g := p.pages[pageLayer{page, layer}]; g != nil {
+		return g.width
+	}
+	return 0
 }
 
 // Taken is how many of a phone's symbols have come for a page.

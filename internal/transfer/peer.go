@@ -44,6 +44,9 @@ func (s *Scheduler) Join(now time.Duration, owner any, link *flow.Link, wired bo
 	s.mediumOf(p).Greeted(now, link, trip)
 	if wired {
 		s.wiredPeers++
+	} else {
+		s.radioPeers++
+		s.radio.InReach(s.radioPeers)
 	}
 	return p
 }
@@ -58,6 +61,9 @@ func (s *Scheduler) Leave(now time.Duration, p *Peer) {
 	p.requests = nil
 	if p.wired {
 		s.wiredPeers--
+	} else {
+		s.radioPeers--
+		s.radio.InReach(s.radioPeers)
 	}
 }
 

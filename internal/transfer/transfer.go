@@ -44,6 +44,7 @@ type Scheduler struct {
 
 	near, far, cable Medium
 	wiredPeers       int
+	radioPeers       int
 
 	uploads   []*Upload // the oldest first
 	downloads []*download
