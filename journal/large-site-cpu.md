@@ -60,7 +60,7 @@ Coders that nobody has wanted for a minute are now let go, so a small site keeps
 | The same with an early form of the new pacer, on the quicker machine, as are the rows below | about 72 |
 | At least one channel for each 300 phones; receipts sealed by workers; less scanning of waiting sessions and holders; slow phones' outboxes do not hold back fast ones' | 50.3 |
 | Symbols in place of a few phones' plain copies | 57.3, though the history was in by 37.7 |
-| One core in four makes the backlog's pages while it is stamped; a page goes to a keeper with room for all of it | FINAL |
+| One core in four makes the backlog's pages while it is stamped; a page goes to a keeper with room for all of it | 37.6, with every promise held, on 131 s of CPU and 981 MiB |
 
 Three things that cost nothing at 180 phones decided it.
 
@@ -96,7 +96,7 @@ A sheet is now copied once on its way to the disk, not twice, and a ledger's job
 
 ## No limit
 
-PAIRS
+It gained little, if anything.
 
 ## Wrong guesses
 
