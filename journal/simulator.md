@@ -311,7 +311,9 @@ So part of the fall from 17 to 3 is a checker that excuses more. The second run'
 The last two changes, like that for 30,053,184, are the reviewer's own, and nobody else has checked them.
 
 d25d86e excuses a server that is days fast and follows its phones, after a predecessor that was as fast. That was read by the reviewer, and stands: the
-earlier term's number is a year ahead, and a server that has not heard of it cannot know. It is wider than it need be, since it does not ask whether that number really was ahead.
+earlier term's number is a year ahead, and a server that has not heard of it cannot know. Seed 35,001,833 then showed the same limit by another road:
+a server whose clock was before the kit went by its phones', which were an hour fast. So the check now asks the question itself: whether a server's
+clock has been wrong, and the higher number really was ahead of the site's age. That change too is unreviewed.
 
 All 55 mutants were run, with up to 1,500 schedules each. Four were not caught: three for want of a draw or a check, and one because it had stopped compiling.
 Each of the four is caught now. The latest first catch was at seed 676.

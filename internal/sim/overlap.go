@@ -30,8 +30,8 @@ func (l *leader) woke(frozenFor time.Duration) {
 	}
 }
 
-// overlap excuses a lower term only if its server's clock was behind an earlier server's, or if that term was already
-// open when the higher one began. Either way, its server must not have been frozen since.
+// overlap excuses a lower term only if its server's clock was behind the time that the higher one was numbered by,
+// or if it was already open when the higher one began. Either way, its server must not have been frozen since.
 func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 	low, known := w.openings[lower]
 	high, knownToo := w.openings[higher]
@@ -39,19 +39,24 @@ func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 		return true
 	}
 	woke := slices.ContainsFunc(low.by.wakings, func(t time.Duration) bool { return max(low.at, high.at) < t && t <= at })
-	return !woke && (w.behindAnEarlierClock(low) || low.at < high.at+closeOpenings)
+	return !woke && (w.behindAnEarlierClock(low) || w.aheadOfTime(higher, low.at) || low.at < high.at+closeOpenings)
 }
 
-// behindAnEarlierClock allows for a server that is days fast, and so rightly goes by its phones' clocks. That puts it
-// behind an earlier one that was as fast, and had no phone to say so.
+// behindAnEarlierClock reports whether a term was opened by a slow clock, after one that was less so.
 func (w *World) behindAnEarlierClock(o opening) bool {
-	const outvoted = 26 * time.Hour
 	for _, other := range w.openings {
-		if other.at <= o.at && other.offset > min(o.offset, outvoted) && other != o {
+		if other.at <= o.at && o.offset < min(other.offset, 0) {
 			return true
 		}
 	}
 	return false
+}
+
+// aheadOfTime reports whether a term's number was still ahead of the site's true age at some time. A server with a
+// wrong clock can bring that about, by going by it, or by its phones' wrong ones in its place.
+func (w *World) aheadOfTime(term event.Term, at time.Duration) bool {
+	const termEvery = time.Second / 4
+	return w.skewed && time.Duration(term.Number())*termEvery > at
 }
 
 // termCount is the place of a term among all that any server has opened, from 1.
