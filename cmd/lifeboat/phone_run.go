@@ -90,7 +90,9 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	}
 	defer func() {
 		if closed := st.Close(); errors.Is(err, errRetired) {
-			err = confirm(cmd, folder.ErasePhone(o.dir), "This phone has been retired, and has erased itself.")
+			if err = folder.ErasePhone(o.dir); err == nil {
+				cmd.PrintErrln("This phone has been retired, and has erased itself.") // standard output has only JSON lines
+			}
 		} else {
 			err = errors.Join(err, closed)
 		}

@@ -17,5 +17,6 @@ func TestARetiredPhoneDeletesItsFolder(t *testing.T) {
 		t.Errorf("retire said %q", out)
 	}
 	eventually(t, "the phone's store is gone", func() bool { return !folder.IsPhone(site.path("amal")) })
+	phones[0].awaitLog("has erased itself") // and not among its lines of JSON
 	refused(t, "enrol another first", "retire", "--data", server.dir, "bea")
 }
