@@ -67,8 +67,13 @@ func (p *Phone) Ended() <-chan struct{} { return p.ended }
 
 func (p *Phone) listen(output io.Reader) {
 	defer close(p.ended)
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if err := p.hear(lines.Bytes()); err != nil {
+	lines := bufio.NewReader(output)
+	for {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			break // a kill can cut the last line short
+		}
+		if err := p.hear(line); err != nil {
 			p.log.Add(record.Record{Who: p.who, Probe: &record.Probe{Promise: 5, Claim: "a phone's answers can be read", Failure: err.Error()}})
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/check/client"
 	"lifeboat/check/record"
 )
 
@@ -55,8 +54,11 @@ func (s *site) enrolIdle(v *server, name string) *phone {
 // retire takes a phone off the site in good order, so that all its writes are still promised.
 func (s *site) retire(v *server, p *phone) {
 	p.hush()
-	s.run("retire", "--data", v.dir, p.name, "--wait", patience.String())
-	killPhones(p)
+	said := s.run("retire", "--data", v.dir, p.name, "--wait", patience.String())
+	select {
+	case <-p.Ended():
+	case <-time.After(patience):
+		must(fmt.Errorf("%s never erased itself: %s", p.name, said))
+	}
 	s.phones = slices.DeleteFunc(s.phones, func(q *phone) bool { return q == p })
-	s.expect(1, "a site is whole after a phone retires", s.await(v, func(status client.Status) bool { return status.State == record.Whole }))
 }

@@ -43,6 +43,7 @@ func Short() []Act {
 func Full(seed uint64) []Act {
 	middle := []Act{
 		serverKilled, serverKilled, serverKilled, phonesKilled, phonesKilled, serverDestroyed, serverRestored, phoneRestored,
+		{"phones come, hang and die in a server's first seconds", (*site).phonesMeetANewServer},
 		{"a phone hangs, then the server", (*site).processesHang},
 		{"a spare takes over, and is destroyed", (*site).spareTakesOver},
 		{"the old leader wakes after its spare is destroyed", (*site).oldLeaderWakesAlone},
