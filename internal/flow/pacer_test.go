@@ -143,3 +143,22 @@ func TestAPhoneHalfASecondAwayIsAskedForMuchInEachTrip(t *testing.T) {
 		t.Errorf("300 KB took %d trips", trips)
 	}
 }
+
+func TestOneLuckyTimingMakesNoPhoneSlowAndTwoFastPhonesDo(t *testing.T) {
+	p, now := NewNetwork().Near, time.Second
+	timed := func(spread time.Duration) *Link {
+		l := &Link{}
+		p.Done(now, p.Ask(now, l, Order{Bytes: leastRequest}), spread)
+		return l
+	}
+	weak := timed(11 * ms)
+	for fast, slow := range []bool{false, true} {
+		for range 8 {
+			timed(11 * ms)
+		}
+		timed(ms)
+		if p.Slow(weak) != slow {
+			t.Errorf("with %d phones that seem fast, slow is %v", fast+1, !slow)
+		}
+	}
+}

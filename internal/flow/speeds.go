@@ -32,6 +32,7 @@ type speeds struct {
 	good    float64 // nanoseconds a byte, of the quickest phone
 	best    *Link   // that phone's
 	timed   int     // how many phones have been
+	quick   int     // and of those, how many seemed ample at once
 	typical float64 // what phones have lately turned out to cost, when they were first timed
 }
 
@@ -43,6 +44,9 @@ func (s *speeds) measure(l *Link, bytes int, spread time.Duration, senders int, 
 	if !l.Measured() {
 		l.cost = cost
 		s.timed++
+		if cost < 2*ample {
+			s.quick++
+		}
 		s.typical = cmp.Or(s.typical, cost)
 		s.typical += (cost - s.typical) / 8
 	}
@@ -55,7 +59,7 @@ func (s *speeds) measure(l *Link, bytes int, spread time.Duration, senders int, 
 		s.good = l.cost
 	case s.best == l || l.cost < s.good:
 		s.best = l
-		s.good = max(l.cost, s.good/3) // one lucky timing must not make all the others slow
+		s.good = max(l.cost, s.leastGood())
 	case s.Slow(l):
 		s.good *= 1.005 // the best phone may have left, or the whole channel slowed
 	case senders == 1:
@@ -80,6 +84,15 @@ func (s *speeds) costOf(l *Link, bytes int, spread time.Duration, senders float6
 		return slow
 	}
 	return max(cost/min(senders, 2), 1.25*slow)
+}
+
+// leastGood is how far one timing may lower the best phone's cost. On a busy host a few in a hundred are lucky, and must
+// not make all the other phones slow. More than that are no luck.
+func (s *speeds) leastGood() float64 {
+	if s.quick > 1 && s.quick*12 >= s.timed {
+		return 0
+	}
+	return s.good / 3
 }
 
 func (s *speeds) slowCost() float64 { return slowFactor * max(s.good, ample) }
