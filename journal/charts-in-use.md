@@ -75,6 +75,8 @@ second, on a busy machine. It counts all of Chromium's processes.
 | | 20 | 0.3.0 | 2,104 MB | 10.1% |
 | | | Drawing less, too | 371 MB | 9.3% |
 
+These runs were too short to be sure of holding a save, and understate the writes: see [the app's costs](app-costs.md).
+
 The new build's cost no longer depends on the history, and does depend on how often the phone is a keeper. So I infer that most of what
 is left is the engine's: a strict IndexedDB transaction for each small run, five a second at a site of four phones. 0.3.0's cost did not vary so, and I
 did not find out why. The browser was not profiled. The fold also does much more than it did in 0.3.0.

@@ -3,8 +3,8 @@
 //
 //   go run ./internal/drill/workload/dump -events 1260000 > events.jsonl && node web/test/speed/closed.js events.jsonl
 //
-// The seconds of live writes may follow (600), and then how many other phones hold copies (2). With few, the app must
-// itself take copies of most writes.
+// The seconds of live writes may follow (1700), and then how many other phones hold copies (2). With few, the app must
+// itself take copies of most writes. Most of what it writes is a save every 14 minutes, which a short run misses.
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Phone } from "../phone.js";
@@ -12,7 +12,7 @@ import { Site } from "../site.js";
 import { commandLinePhone, load, phonesWard, serversWard } from "../ward.js";
 
 const ward = "ward-3";
-const liveSeconds = Number(process.argv[3] ?? 600);
+const liveSeconds = Number(process.argv[3] ?? 1700);
 const holders = Number(process.argv[4] ?? 2);
 const lines = readFileSync(process.argv[2] ?? "", "utf8")
   .trim()
