@@ -70,7 +70,7 @@ Both builds had the logging. The column for the rebuild is the gain of portions,
 
 | Case | Settled, s | Rebuild, s | Phones' CPU, s | Server's CPU, s |
 | --- | --- | --- | --- | --- |
-| `slices-only`; target 9.4 | 18.0 → 9.0, 8.7 | 10.5 → 6.8, 6.6 | 50 → 19, 15 | 9.1 → 8.6, 8.4 |
+| `slices-only`; target 9.4 | 18.0, 22.6 → 9.0, 8.7, 8.8 | 10.5, 11.9 → 6.8, 6.6, 6.7 | 50, 59 → 19, 15, 17 | 9.1, 10.4 → 8.6, 8.4, 8.8 |
 | … on four cores | 27.7 → 9.6, 10.8 | 17.8 → 7.8, 8.9 | 52 → 15 | 12.1 → 8.9, 8.5 |
 | `slices-120-phones`; target 9.2 | 21.6 → 6.6, 6.9, 6.4 | 12.9 → 5.8, 5.3, 5.2 | 71 → 8, 6, 6 | 12.1 → 9.4, 8.2, 7.5 |
 | `slices-only` on `ridgeback-wifi`'s channel | 22.6 → 12.0, 12.5 | 13.4 → 9.0, 8.8 | 58 → 17, 16 | 11.0 → 8.6, 8.6 |
@@ -80,6 +80,7 @@ Both builds had the logging. The column for the rebuild is the gain of portions,
 | … on an SD card | 16.1 | 14.1 | 20 | 10.0 |
 
 On Wi-Fi the air is busy for 9.0 to 9.2 s, so twice the floor is all but out of reach there.
+With the pacer that came later (`4d392e7`, no logging), `slices-only` settled in 9.3 s, and in 11.8 s on Wi-Fi.
 
 **The server's CPU grows no faster than the events.** At 174,000, 324,000 and 624,000 it was 5.5, 8.6 and 13.2 s, which is 21 and then 15 µs for each further event. Those settled in 6.5, 9.0 and 13.5 s.
 
