@@ -577,3 +577,58 @@ was, and fresh schedules were played, since reading had passed several of these 
 | No stranger claimed an enrolled phone's number, so a server that checks no signature went uncaught | One does. |
 | The right start of a spoiled share was not owed | That of one share for each block is, and phones are drawn short enough to need it. |
 | The mutant in which shares do not show their positions did not compile, and an ordinary test run only matches its text | Mended, and caught. CI now compiles each. |
+
+## The check of 0.5.0
+
+This one aimed at what was newest: receipts for backlogs as outlines, a server's first seconds, the roll call that ends early at night,
+phones with only slices, and upgrades. It used real processes on one shared machine, mostly at a load of 100 to 150 on 32 cores.
+
+### New trials
+
+| Trial | What it does |
+| --- | --- |
+| Backlogs | Eight servers in turn meet outboxes of 20 to 2,500 more writes each, and die within seconds, alone or with phones. Then an author is lost with the server as soon as the first write of its backlog is safe. |
+| First seconds | Phones start, freeze and die in a drawn order as a term opens, on blank disks and on old ones. |
+| Night | Of 24 phones, 11 have written, and 6 of those meet the replacement. Afterwards 17 retire in a row. |
+| Upgrade | The server's turn is drawn among the phones', each with a backlog, and the server may be destroyed before each. The old trial always took the server first. |
+
+The commands cannot give a phone a scope or turn custody off. So those were tried in the drill, under its own judge, with drawn scenarios of
+12 to 42 phones in which up to three servers die in their first six seconds. That is less independent, and the generator was not kept.
+
+### What it found
+
+No safe write was lost, doubled or reordered, and no `whole`, number of phones or early chart was false. It found three lesser faults:
+
+1. **Retirements in a row could stall, with records left on two phones.** This was meant only as the night trial's tidying up, and it stalled in three of
+   the first four runs: 624 to 770 records were thin, with 21 phones connected in the one that was looked at, and its room all but empty. The first guess was a
+   release that was never forgotten. A dump of the sessions showed otherwise: one leaver's copies had gone to the next leaver, where they counted as on their way, and could never
+   be confirmed. The 5 s limit on that wait starts again with every acknowledgement, so a phone in use never reached it. Now only a keeper's count.
+2. **The server said nothing of phones of another release.** Their own logs were clear. But `status` told the operator to open the app on three more
+   phones, and by the code a blank server would blame its kit. Now `status` and the log say which side to upgrade. They cannot name the phone, which is turned away before it gives a name.
+3. **A retired `phone run` ended its JSON lines with a sentence**, which broke the program that read them.
+
+An outdated standby already said so clearly. When it took over all the same, and was then upgraded, it reached the old fingerprint.
+
+### The checker's own mistakes
+
+| It failed a run because | Why that was wrong |
+| --- | --- |
+| A replacement that was killed before its term opened lacked the last server's stamps | They were never on that disk. A destroyed server's term is now forgotten. |
+| An API write ended at its second stamp | Its first had reached no phone, and went with its server. It is now held to the stamp at which it was safe, or an earlier one. |
+| A phone's last line was not JSON | The kill had cut it short. Only a line with no end is excused. |
+| Two releases worded one chart differently | The new trial marked the upgrade before the server's turn. |
+| No log said "upgrade" | The words are "update the older". |
+
+### Runs
+
+| Runs | Result |
+| --- | --- |
+| The whole story as it was, seed 501, on 600752d: 71,280 writes, 31 servers destroyed | One claim broken: during first syncs, 99 of 100 writes were safe in 1,334 ms, against a limit of 1,000, at a load of about 150. That act alone, on the later build at a load of about 25, gave 206 ms. |
+| Backlogs and the lost author, with the judge corrected: 6 | Passed |
+| First seconds: 5 | Passed |
+| Night and its retirements, after the first fix: 5 | All ended. One found the third fault, and the same seed passed once that was fixed. |
+| Upgrades with the trial corrected: 4 from 0.4.0 and 2 from 0.3.0; and one of each in the old order | Passed |
+| Links, spares, restores and damage, with the new pacing: 2 | Passed |
+| Drills: 30 with slices and custody off, 9 with slices and custody, 19 with backlogs, 19 at night | Passed. In some with custody off, no write became safe for 20 s, as only syncs make copies there. |
+
+The builds changed under these runs, so they are not a check of one commit. The browser app was not upgraded.
