@@ -52,6 +52,9 @@ func (s *speeds) measure(l *Link, bytes int, spread time.Duration, senders int, 
 	}
 	weight := min(max(float64(bytes)/remembered, 0.3), 1)
 	l.cost += weight * (cost - l.cost)
+	if s.someAreQuick() {
+		floor = 0 // their longer timings include the waits behind slow phones
+	}
 	l.cost = max(l.cost, floor)
 	switch {
 	case s.best == nil:
@@ -86,10 +89,12 @@ func (s *speeds) costOf(l *Link, bytes int, spread time.Duration, senders float6
 	return max(cost/min(senders, 2), 1.25*slow)
 }
 
-// leastGood is how far one timing may lower the best phone's cost. On a busy host a few in a hundred are lucky, and must
-// not make all the other phones slow. More than that are no luck.
+// someAreQuick reports whether more phones have seemed fast than luck explains. On a busy host a few in a hundred do.
+func (s *speeds) someAreQuick() bool { return s.quick > 1 && s.quick*12 >= s.timed }
+
+// leastGood is how far one timing may lower the best phone's cost. A lucky one must not make all the others slow.
 func (s *speeds) leastGood() float64 {
-	if s.quick > 1 && s.quick*12 >= s.timed {
+	if s.someAreQuick() {
 		return 0
 	}
 	return s.good / 3
