@@ -26,6 +26,8 @@ type Promise struct {
 	// Until is set where phones have no room for all that closed while others were away. The promise then holds only
 	// up to this stamp, in Unix seconds.
 	Until int64
+	// FirstShort is then the first page that takes more phones.
+	FirstShort event.Span
 }
 
 // Promise works out the least that can be promised. Pages that were stamped before a time, in Unix seconds, are old:
@@ -63,6 +65,7 @@ func (t *Tally) Promise(phones []Candidate, oldBefore int64, openedAt func(event
 	for n, i := range firsts {
 		if slices.Max(takes[n][:]) > p.Needed {
 			before := t.begins(i, openedAt)
+			p.FirstShort = cmp.Or(p.FirstShort, t.pages[i].Span)
 			p.Until = min(cmp.Or(p.Until, before), before)
 		} else {
 			p.NeededForEssentials = max(p.NeededForEssentials, takes[n][share.Essentials])

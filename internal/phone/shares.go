@@ -63,6 +63,9 @@ func (p *Phone) onSeals(m *wire.Seals) {
 
 // onShares keeps those that fit. A share never takes the place of a longer one that is sound, since that would be a release.
 func (p *Phone) onShares(m *wire.Shares) error {
+	if p.id.retired {
+		return nil
+	}
 	for _, s := range m.Shares {
 		if !s.Valid() {
 			return errors.New("a share of an impossible shape")

@@ -120,6 +120,9 @@ func (p *Phone) jitter() time.Duration {
 
 // onRuns keeps what the server sent, and acknowledges it.
 func (p *Phone) onRuns(m *wire.Runs) error {
+	if p.id.retired {
+		return nil // this server has not heard that the phone has erased itself, and others take it to hold nothing
+	}
 	if p.link.ack == nil {
 		p.link.ack = &wire.Ack{}
 	}

@@ -28,6 +28,7 @@ const (
 type salvaging struct {
 	examined   map[stock.Mark][]event.ID // the events of each run that has been fetched
 	examining  bool                      // an answer is being decoded
+	unexamined []stock.Item              // this server's own, whose valid entries are still to be sealed again
 	releasedAt time.Duration
 	coded      excludedShares
 }
@@ -85,7 +86,7 @@ func (s *Server) wantedOf(h *holder) *excludedAsk {
 // A slow or a stolen phone does not hold the site up.
 func (s *Server) excludedComing() bool {
 	coming := func(h *holder) bool { return !h.Slow() && !h.Revoked && s.wantedOf(h) != nil }
-	return s.examining || s.roster.AnyServerRevoked() && slices.ContainsFunc(s.holders, coming)
+	return s.examining || len(s.unexamined) > 0 || s.roster.AnyServerRevoked() && slices.ContainsFunc(s.holders, coming)
 }
 
 // salvage has one transfer under way at a time, since most phones hold the same runs.
@@ -97,12 +98,34 @@ func (s *Server) salvage() {
 	if s.examining || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.stalled }) {
 		return
 	}
+	if len(s.unexamined) > 0 && s.term != 0 {
+		s.examineOwn()
+		return
+	}
 	for _, h := range s.holders {
 		if ask := s.wantedOf(h); ask != nil {
 			s.askExcluded(h.session, ask)
 			return
 		}
 	}
+}
+
+// examineOwn treats the next of this server's excluded runs as it would a phone's. No phone may have its bodies.
+func (s *Server) examineOwn() {
+	it, st := s.unexamined[0], s.stock
+	s.examining = true
+	s.later(func() func() {
+		r, err := st.Read(it)
+		return func() {
+			var runs []run.Run
+			if err == nil { // or else it is tried again at the next start
+				runs = append(runs, r)
+			}
+			s.openExcluded(runs, func() {
+				s.unexamined = slices.DeleteFunc(s.unexamined, func(other stock.Item) bool { return other == it })
+			})
+		}
+	})
 }
 
 func (s *Server) askExcluded(c *session, ask *excludedAsk) {
@@ -125,13 +148,13 @@ func (s *Server) takeExcluded(u *upload, answer wire.Message) {
 		runs := decode()
 		return func() {
 			sealed := slices.DeleteFunc(runs, func(r run.Run) bool { return !s.everSealed(r) })
-			s.openExcluded(u, sealed)
+			s.openExcluded(sealed, func() { s.noteAnswered(u) })
 		}
 	})
 }
 
-// openExcluded examines runs whose seals have been checked.
-func (s *Server) openExcluded(u *upload, runs []run.Run) {
+// openExcluded examines runs whose seals have been checked, and then calls done, unless it must be tried again.
+func (s *Server) openExcluded(runs []run.Run, done func()) {
 	s.later(func() func() {
 		opened := make([][]event.Entry, len(runs))
 		for i := range runs {
@@ -145,7 +168,7 @@ func (s *Server) openExcluded(u *upload, runs []run.Run) {
 			for i, entries := range opened {
 				s.examine(runs[i], entries)
 			}
-			s.noteAnswered(u)
+			done()
 		}
 	})
 }

@@ -142,7 +142,7 @@ func (s *Server) askPiece(piece planner.Piece, helped *transfer.Upload) time.Dur
 		if u.proofs {
 			piece.Count = share.Half // a phone whose proof fails is not asked twice, and any of its symbols may be needed
 		}
-		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: piece.Spans, Layer: piece.Layer, Count: piece.Count, Proofs: u.proofs})
+		s.sendNow(c, &wire.AskSymbols{Read: first, Spans: symbolSpans(piece), Layer: piece.Layer, Count: piece.Count, Proofs: u.proofs})
 		return airtime
 	}
 	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart, Portion: piece.Portion}

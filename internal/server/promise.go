@@ -93,6 +93,9 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	slices.Sort(p.NeverFreshest)
 	if made.Until != 0 {
 		ahead := s.wall() - s.present() // of the stamps, over the time that a sync's "as of" is stated in
+		if !s.retimed.Last().Before(made.FirstShort.First()) {
+			ahead += s.setBack
+		}
 		p.PromisedUntil = time.UnixMilli(made.Until*1000 - ahead).Truncate(time.Second).UTC()
 	}
 	return p

@@ -60,6 +60,7 @@ func (s *Server) isExcluded(it stock.Item) bool { return s.roster.Excludes(it.Si
 // store, so one that cannot be read or listed now is tried again at the next start.
 func (s *Server) quarantine() {
 	s.stock.Withhold(s.isExcluded)
+	s.unexamined = slices.Clone(s.stock.Withheld())
 	for _, it := range s.stock.Withheld() {
 		r, err := s.stock.Read(it)
 		if err != nil {

@@ -84,6 +84,7 @@ type Server struct {
 	floor clock.Now // the latest time that the site is known to have reached, and when that was learnt
 	// retimed is the page that was being filled when the floor was last reset. Earlier pages have stamps by another time.
 	retimed event.Span
+	setBack int64         // milliseconds by which their stamps may be ahead
 	clocks  sitetime.Poll // corrects the wall time in now
 	out     Output
 	damage  []string

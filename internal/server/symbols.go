@@ -10,11 +10,20 @@ import (
 	"lifeboat/internal/stock"
 )
 
+// symbolSpans is what a phone is asked for, to get a piece. A page that was sealed in parts has several blocks, and a
+// phone's symbols of a page are taken only once, so all of them come together. Large bodies come only as they are needed.
+func symbolSpans(piece planner.Piece) event.Spans {
+	if piece.Layer == share.Large {
+		return piece.Spans
+	}
+	return event.Spans{piece.Page()}
+}
+
 // takeSymbols piles up the shares that a phone was asked for, and reports whether any was new.
 func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.Share) (added bool) {
 	const mostBlocks = 2 * maxPageBytes / run.LargeBody // of one page, if it is all large bodies and has been sealed twice
 	for _, sh := range shares[:min(len(shares), mostBlocks)] {
-		if sh.Block.Layer == piece.Layer && piece.Spans.Overlaps(sh.Block.Span) && !s.void.Overlaps(sh.Block.Span) {
+		if sh.Block.Layer == piece.Layer && symbolSpans(piece).Overlaps(sh.Block.Span) && !s.void.Overlaps(sh.Block.Span) {
 			added = s.pile.Add(s.now.Mono, from.Phone, sh, s.roster) || added
 		}
 	}

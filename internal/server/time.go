@@ -39,8 +39,13 @@ func (s *Server) reached(seconds int64) {
 
 // resetFloor gives up the time of the earlier stamps.
 func (s *Server) resetFloor(wall int64) {
+	s.setBack += max(0, s.earliest()-wall)
 	s.floor = clock.Now{Wall: wall, Mono: s.now.Mono}
-	s.retimed, _ = s.ledger.Filling()
+	if filling, _ := s.ledger.Filling(); filling.Valid() {
+		s.retimed = filling
+	} else if len(s.extent) > 0 {
+		s.retimed = s.extent[len(s.extent)-1].Last().Page()
+	}
 }
 
 // stampTime is the time, in Unix seconds, to stamp on a write with the given author's time. It follows the earlier

@@ -190,6 +190,9 @@ func (d *disk) account(keys []string) {
 	d.peak = 0
 	for _, key := range gone {
 		delete(d.held, key)
+		if d.outlivedByRemnant(key) {
+			d.truth.Rot(key)
+		}
 		d.truth.Drop(key)
 	}
 }

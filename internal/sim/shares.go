@@ -57,6 +57,13 @@ func (d *disk) remnants() (remnants []check.Remnant) {
 	return remnants
 }
 
+// outlivedByRemnant reports whether all of a share is still on the disk, at the start of a forged one that the record
+// does not count. A phone rightly keeps the longer of two that both fail their proofs.
+func (d *disk) outlivedByRemnant(key string) bool {
+	gone, isShare := d.world.library.shares[key]
+	return isShare && slices.ContainsFunc(d.remnants(), func(r check.Remnant) bool { return r.Block == gone.Block && r.Count >= gone.Count })
+}
+
 // sound looks at a share's last symbol, and at all the others if it is in doubt.
 func sound(s share.Share, coder *share.Coder, of event.PhoneID, doubted bool) bool {
 	for n := s.Count() - 1; n >= 0 && (doubted || n == s.Count()-1); n-- {
