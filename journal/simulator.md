@@ -317,3 +317,14 @@ clock has been wrong, and the higher number really was ahead of the site's age. 
 
 All 55 mutants were run, with up to 1,500 schedules each. Four were not caught: three for want of a draw or a check, and one because it had stopped compiling.
 Each of the four is caught now. The latest first catch was at seed 676.
+
+About 55,000 more on bc0109a, and 1,500 on 49cd425, gave these. The last column's stories each fail without their change.
+
+| Seed | Cause | What changed | Story |
+| --- | --- | --- | --- |
+| 36,000,706 | Symbols were counted as taken by page and asked for by block, so one block of a page that was sealed in parts never came. | The server | `page-sealed-in-parts` |
+| 32,321,455 | A server put all of its own excluded run in review. The next, which had the run from it, took the valid entries into the history. | The server | `own-excluded-run` |
+| 32,410,358 | An erased phone stored records again, from a server that had not heard. | The phone | `erased-phone-is-sent-records` |
+| 32,331,390 | The time was voted ahead and back, and the earlier of two times was not the earlier page's. | The server | `promised-until-after-a-set-back` |
+| 36,000,992 | A phone kept the longer of two lengths that both failed their proofs. It began with all of the shorter. | The checker, unreviewed | `two-lengths-of-a-forgery` |
+| 32,463,022 | As 35,001,833 | | |
