@@ -60,7 +60,8 @@ Coders that nobody has wanted for a minute are now let go, so a small site keeps
 | The same with an early form of the new pacer, on the quicker machine, as are the rows below | about 72 |
 | At least one channel for each 300 phones; receipts sealed by workers; less scanning of waiting sessions and holders; slow phones' outboxes do not hold back fast ones' | 50.3 |
 | Symbols in place of a few phones' plain copies | 57.3, though the history was in by 37.7 |
-| One core in four makes the backlog's pages while it is stamped; a page goes to a keeper with room for all of it | 37.6, with every promise held, on 131 s of CPU and 981 MiB |
+| One core in four makes the backlog's pages while it is stamped; a page goes to a keeper with room for all of it | 37.6 |
+| All of it as merged | 35.2, with every promise held, on 121 s of CPU and 1,004 MiB |
 
 Three things that cost nothing at 180 phones decided it.
 
@@ -72,7 +73,7 @@ Three things that cost nothing at 180 phones decided it.
 
 The fifth row is worse than the fourth. With the history no longer waiting for one channel, it took the cores that the backlog's pages had used, and those pages did not start until the last outbox was in.
 
-Outboxes still take 30 s, since each batch waits until three keepers have its index. A live write's p99 is over a second. The server's CPU is mostly what the roofline lists.
+Outboxes still take about 30 s, since each batch waits until three keepers have its index. A live write's p99 is over a second. The server's CPU is mostly what the roofline lists.
 
 ## Memory
 
@@ -96,7 +97,15 @@ A sheet is now copied once on its way to the disk, not twice, and a ledger's job
 
 ## No limit
 
-It gained little, if anything.
+**We measured no gain.** The release and the new build ran side by side, each on four cores of one virtual machine, on seeds 7101 and 7102. The first five pairs are from before the new pacer.
+
+| Server's CPU, s | | | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 14.8 | 16.7 | 13.9 | 16.1 | 18.5 | 18.9 | 11.3 | 13.0 |
+| New | 14.7 | 15.5 | 19.0 | 21.2 | 19.0 | 17.4 | 13.1 | 12.9 |
+
+The median ratio is 1.01, and three pairs are clearly worse. We think that is the machines, whose cores differ from minute to minute: in one set of profiles the same pages took 17% longer to decode,
+and in another 2%. The ledger's benchmark, run in turn on the same two cores, took 8.2 and 7.2 s before the changes, and 7.6 and 6.9 after. A quiet machine should settle it.
 
 ## Wrong guesses
 
