@@ -53,7 +53,7 @@ in_turn() {
 }
 
 charts() {
-	go test ./internal/api -run '^$' -bench Reads/chart -cpu 2 -benchtime 5s -timeout "${LIMIT_S}s" >"$OUT/charts.log" || failed=1
+	go test ./internal/service/api -run '^$' -bench Reads/chart -cpu 2 -benchtime 5s -timeout "${LIMIT_S}s" >"$OUT/charts.log" || failed=1
 	awk '/p99-ms/ { sub(/.*\//, "", $1); print $1, "p99", $(NF-1), "n", $2 }' "$OUT/charts.log"
 }
 

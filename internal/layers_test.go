@@ -24,16 +24,16 @@ type layer struct {
 }
 
 var layers = []layer{
-	{"words", "event trust pack store", "", true},
-	{"time", "clock", "", false},
-	{"formats", "census codec directory run roster share stock wire", "words", true},
-	{"deciding", "order ledger flow answer transfer planner sitetime custody server phone", "words time formats", true},
-	{"medicine", "clinic", "words formats", true},
-	{"disks", "durable store/diskstore store/memstore store/cryptstore kit folder token", "words", false},
-	{"hosts", "boot wake link discovery peer phonehost serverhost usbcopy", "words time formats deciding disks", false},
-	{"services", "export rescue verify control api enrolment setup app demo web docs", "words time formats deciding medicine disks hosts", false},
-	{"trials", "sim drill e2e run/runtest store/storetest bench", "words time formats deciding medicine disks hosts services", false},
-	{"commands", "cmd", "words time formats deciding medicine disks hosts services trials", false},
+	{"model", "model storage/store", "", true},
+	{"clock", "model/clock", "", false},
+	{"format", "format", "model", true},
+	{"core", "core", "model clock format", true},
+	{"clinic", "clinic", "model format", true},
+	{"storage", "storage storage/store/diskstore storage/store/memstore storage/store/cryptstore", "model", false},
+	{"host", "host", "model clock format core storage", false},
+	{"service", "service web docs", "model clock format core clinic storage host", false},
+	{"harness", "harness format/run/runtest storage/store/storetest bench", "model clock format core clinic storage host service", false},
+	{"command", "cmd", "model clock format core clinic storage host service harness", false},
 	{"outside check", "check", "", false},
 }
 
@@ -50,12 +50,12 @@ func TestImportsRunOneWayAndDecidingCodeIsPure(t *testing.T) {
 
 func TestPlantedFaultsAreFound(t *testing.T) {
 	for _, c := range []struct{ file, source, want string }{
-		{"internal/ledger/x.go", `import "lifeboat/internal/clinic"`, "deciding may not import medicine"},
-		{"internal/server/x.go", `import "lifeboat/internal/store/diskstore"`, "deciding may not import disks"},
-		{"check/judge/x.go", `import "lifeboat/internal/event"`, "outside check may not import words"},
-		{"internal/phone/x.go", `import "net/http"`, "uses net/http"},
-		{"internal/planner/x.go", `var _ = time.Now()`, "uses time.Now"},
-		{"internal/run/x.go", `func f() { go f() }`, "uses a goroutine"},
+		{"internal/core/ledger/x.go", `import "lifeboat/internal/clinic"`, "core may not import clinic"},
+		{"internal/core/server/x.go", `import "lifeboat/internal/storage/store/diskstore"`, "core may not import storage"},
+		{"check/judge/x.go", `import "lifeboat/internal/model/event"`, "outside check may not import model"},
+		{"internal/core/phone/x.go", `import "net/http"`, "uses net/http"},
+		{"internal/core/planner/x.go", `var _ = time.Now()`, "uses time.Now"},
+		{"internal/format/run/x.go", `func f() { go f() }`, "uses a goroutine"},
 		{"internal/novel/x.go", ``, "is in no layer"},
 	} {
 		faults := faultsIn(t, fstest.MapFS{".git": {}, c.file: {Data: []byte("package x\n" + c.source)}})

@@ -18,7 +18,7 @@ Sizes are bytes an event. The reference is `xz -6` of the whole file of event li
 EPYC that other jobs were loading, and vary by a quarter from run to run; sizes are exact.
 
 ```sh
-go test ./internal/codec -run NONE -bench . [-events FILE]
+go test ./internal/format/codec -run NONE -bench . [-events FILE]
 ```
 
 That gives sizes and times for the present coder and both zstd baselines. To avoid fitting the coder to one source there

@@ -35,7 +35,7 @@ of all the others took 1.6 MB, after 240,000 events.
 
 ## What the seeded test found
 
-`internal/app/closed_test.go` compares every screen with the server's own fold, at every step of catching up. Each of these was my mistake:
+`internal/service/app/closed_test.go` compares every screen with the server's own fold, at every step of catching up. Each of these was my mistake:
 
 - A unit's receipt in an old page, whose transfusion was in a page that the phone lacked, put a used bag back in stock. The list now takes a chart off the board on its own word.
 - An entry that an index had named stayed "missing" after the server left it out as old.

@@ -57,7 +57,7 @@ The engine stores pages without reading them, so it did not know which old terms
 | Older ones count as seen (0.2.0) | **Replaced in silence** | Replaced |
 | A write names the records that it replaces | Disputed | Replaced |
 
-The stories are in `internal/server/seen_test.go`, and each rule was run on them. The app folds the chart anyway, so `clinic.Basis` picks the records that still
+The stories are in `internal/core/server/seen_test.go`, and each rule was run on them. The app folds the chart anyway, so `clinic.Basis` picks the records that still
 stand, and the engine spends its other eight stretches on them. No format changed, so released versions understand the new writes. On a chart of 2,000
 records it takes 0.3 to 0.4 ms natively, where the whole fold takes 3.7 ms.
 

@@ -66,7 +66,7 @@ a page of that site names 4,400 entities and most of 2,000 authors, and each was
 - A boot's chunks of stamps lie side by side.
 - The page that is being stamped is allocated once, and a commit no longer scans its page's thousands of runs.
 
-`BenchmarkRebuild` and `BenchmarkBacklog` in `internal/ledger`, with the ledger of 5419887 and the new one running side by side on one decoder.
+`BenchmarkRebuild` and `BenchmarkBacklog` in `internal/core/ledger`, with the ledger of 5419887 and the new one running side by side on one decoder.
 Medians of three. The file format did not change.
 
 | | 1.2 million, before | After | 12 million, before | After |

@@ -126,7 +126,7 @@ bench/plot.py < out/ridgeback-9711.json > docs/rebuild.svg
 | Disk | tmpfs, with 5 ms added to each of the server's syncs. |
 | Channel | [Emulated](../docs/scenarios.md), over loopback. No real radio or phone was measured. |
 | Reference size | Estimated from a sample of the lines, except for `synthea`. `--exact-floor` compresses them all. |
-| `charts` | `BenchmarkReads` in `internal/api`, with `-cpu 2`: the HTTP handler of a server with 1.2 million events, with no network. Each p99 is of 640 reads or more. |
+| `charts` | `BenchmarkReads` in `internal/service/api`, with `-cpu 2`: the HTTP handler of a server with 1.2 million events, with no network. Each p99 is of 640 reads or more. |
 
 ### Other runs
 

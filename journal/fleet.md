@@ -159,7 +159,7 @@ What these runs showed:
 | --- | --- | --- |
 | Each grant looked through all transfers once for every transfer. | 40% of the server's thread, in a profile with 2,000 phones. | Once for each grant. It changes no behaviour, so its guard is `BenchmarkGrant`: 8 µs, where it was 8.8 ms. |
 | A lane kept its last parcel, and with it a decoded page, after sending it. | The first server reached 14.5 GiB while taking the history. The next run reached 5.4, with other changes too. | `TestALaneLetsGoOfWhatItHasSent` |
-| Indexes sent to keepers crowded out the rebuild. | The starved run: the server's thread was 80% busy, two fifths of that in `spreadCopies`. | Several changes between the two builds, among them c1a792e and 0903185. We did not find out which one mattered, so each has a test of its own in `internal/server`. None reproduces the starvation itself. |
+| Indexes sent to keepers crowded out the rebuild. | The starved run: the server's thread was 80% busy, two fifths of that in `spreadCopies`. | Several changes between the two builds, among them c1a792e and 0903185. We did not find out which one mattered, so each has a test of its own in `internal/core/server`. None reproduces the starvation itself. |
 
 ## What gave way first: receipts, at 5,000 phones
 

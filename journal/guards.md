@@ -102,7 +102,7 @@ Names leave out `Test`. The package is `server` unless another is given.
 
 ## What the simulator draws
 
-| Kind of fault | In `internal/sim/draw*.go` |
+| Kind of fault | In `internal/harness/sim/draw*.go` |
 | --- | --- |
 | Passing read errors; budget cuts | `readsFail`; `budgetCut` |
 | A change of the whole staff; large bodies | `rotation`; `photos` |

@@ -179,7 +179,7 @@ position 3:6 was listed before 3:5. The same commit reworded that limit, and its
 | Links that the checker has exactly right, of 1,054 in 1,200 seeds | 982 | 983 |
 
 For the other 71 it assumes an older link or none, never a newer one, since it counts only writes that were confirmed. The order of an unconfirmed
-survivor against the next boot is therefore unchecked. The commit came with no test; `internal/sim/check` now has one that fails on the old code.
+survivor against the next boot is therefore unchecked. The commit came with no test; `internal/harness/sim/check` now has one that fails on the old code.
 
 ## Reading the promises line by line
 
@@ -422,7 +422,7 @@ Two failures that had been reported did not come back in 200 seeds of each story
 | The outside check skipped any `whole` with an exception | Unchanged, but **newly blind**: a restored or revoked phone now leaves an exception for good. It now excuses only that phone's unsafe writes. |
 | `interrupted_test.go` moves the clock for each message, and `tail_test.go` expects one phone, not four | Yes |
 | `bind_test.go` expects the backlog to be safe first | It tests the opposite order, which is the new design, as strictly. |
-| The tests of grants in `internal/flow` | Partly. The limits for far phones, busy hosts and cut answers have successors. The refusal of an unasked chunk had none, and has one again. Sharing an uneven link among phones that look slow is left to the simulator's deadlines. |
+| The tests of grants in `internal/core/flow` | Partly. The limits for far phones, busy hosts and cut answers have successors. The refusal of an unasked chunk had none, and has one again. Sharing an uneven link among phones that look slow is left to the simulator's deadlines. |
 | The drill's judge: sets of phones, `Fetched`, `Close`, `Restored` | Yes. What a server says that it fetched used to count as a phone's copy, and is now only owed. `Close` comes with the radio stopped. A write that is called safe after it is still owed by its phone. |
 | The simulator and this check count symbols | Yes: by any two phones lost, with every pair tried in this check. |
 
@@ -525,7 +525,7 @@ The soak was 21,000 fresh schedules: 10,000 on cde5f0f, 1,000 on c2ebd11 and 10,
 
 ## The simulator's excuses, reviewed for 0.5.0
 
-By a model that wrote none of them. It read every change to `internal/sim` from 0676492 to ede3112. Where an excuse could be narrowed, it
+By a model that wrote none of them. It read every change to `internal/harness/sim` from 0676492 to ede3112. Where an excuse could be narrowed, it
 was, and fresh schedules were played, since reading had passed several of these before. No story's `expect` line had been changed or dropped, and no mutant.
 
 ### Those that hid a fault

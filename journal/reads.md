@@ -31,7 +31,7 @@ The rewrite by itself gained nothing on one access point: 35.6 s. The air was as
 
 ## Finding the access points
 
-No phone can say which one it is on. We tried these in a model of queues and turns (`internal/flow/model_test.go`), and then in the drill.
+No phone can say which one it is on. We tried these in a model of queues and turns (`internal/core/flow/model_test.go`), and then in the drill.
 
 | Try | What happened |
 | --- | --- |

@@ -40,7 +40,7 @@ caught at all: phones resend, so nothing is lost, and no check said that stamped
 
 ## What it found
 
-Each has a story in `internal/sim/testdata`.
+Each has a story in `internal/harness/sim/testdata`.
 
 | Fault in the product | Effect | Story |
 | --- | --- | --- |
@@ -64,7 +64,7 @@ Each has a story in `internal/sim/testdata`.
 | A fill was retried at once on an unreadable sheet | A busy loop until the next tick | `fill-on-a-damaged-sheet` |
 
 Reading found one more before the simulator ran: the repeated records of a roster piece were stored unchecked and
-believed at the next start, so a peer could plant an enrolment. Its test is in `internal/roster`.
+believed at the next start, so a peer could plant an enrolment. Its test is in `internal/format/roster`.
 
 None of these is in the six rules. They are in what the model left out, and most need a full phone or a damaged disk.
 The first six showed within 3,000 schedules; the last ones at about one schedule in 20,000.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
-	"lifeboat/internal/app/about"
-	"lifeboat/internal/kit"
-	"lifeboat/internal/trust"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/app/about"
+	"lifeboat/internal/storage/kit"
 )
 
 // NotBuilt is what a binary made without the phone app says in its place.

@@ -15,8 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/app/about"
-	"lifeboat/internal/trust"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/app/about"
 )
 
 const moduleSize = 2_000_000

@@ -12,8 +12,8 @@ import (
 	"path"
 	"slices"
 
-	"lifeboat/internal/app/about"
-	"lifeboat/internal/wire"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/service/app/about"
 )
 
 //go:generate go run ./build

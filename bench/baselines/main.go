@@ -13,7 +13,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/harness/drill/scenario"
 )
 
 type options struct {

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/drill/radio"
+	"lifeboat/internal/harness/drill/radio"
 )
 
 // address exists only on the emulated radio. The test server's certificate is good for it.

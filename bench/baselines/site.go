@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"lifeboat/internal/drill/scenario"
-	"lifeboat/internal/drill/workload"
-	"lifeboat/internal/event"
+	"lifeboat/internal/harness/drill/scenario"
+	"lifeboat/internal/harness/drill/workload"
+	"lifeboat/internal/model/event"
 )
 
 // A site is a scenario at the moment when its blank server starts.

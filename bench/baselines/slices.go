@@ -5,7 +5,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 const pageEvents = 4096

@@ -12,11 +12,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lifeboat/internal/drill/pool"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/phone"
-	"lifeboat/internal/share"
-	"lifeboat/internal/stock"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/harness/drill/pool"
+	"lifeboat/internal/storage/folder"
 )
 
 func main() {

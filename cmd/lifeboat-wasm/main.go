@@ -8,8 +8,8 @@ import (
 	"sync"
 	"syscall/js"
 
-	"lifeboat/internal/app"
-	"lifeboat/internal/app/browser"
+	"lifeboat/internal/service/app"
+	"lifeboat/internal/service/app/browser"
 )
 
 func main() {

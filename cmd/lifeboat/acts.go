@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
+	"lifeboat/internal/service/control"
 )
 
 const pendingNotice = "This is pending: it is in force on this server, but a rebuild would undo it until three phones hold it. " +

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/boot"
-	"lifeboat/internal/folder"
+	"lifeboat/internal/host/boot"
+	"lifeboat/internal/storage/folder"
 )
 
 func newBootCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
+	"lifeboat/internal/service/control"
 )
 
 func newConfirmRosterCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/demo"
+	"lifeboat/internal/service/demo"
 	"lifeboat/web"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/drill"
-	"lifeboat/internal/drill/scenario"
+	"lifeboat/internal/harness/drill"
+	"lifeboat/internal/harness/drill/scenario"
 )
 
 type drillOptions struct {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/drill/rig"
-	"lifeboat/internal/serverhost"
+	"lifeboat/internal/harness/drill/rig"
+	"lifeboat/internal/host/serverhost"
 )
 
 // newRiggedServeCommand is serve, with the hidden flag by which a drill takes hold of its servers.

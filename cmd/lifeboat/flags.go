@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/link"
+	"lifeboat/internal/host/link"
 )
 
 // requiredFlag adds a string flag that must be given, and not as an empty string.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/drill/fleet"
-	"lifeboat/internal/drill/fleet/plan"
+	"lifeboat/internal/harness/drill/fleet"
+	"lifeboat/internal/harness/drill/fleet/plan"
 )
 
 func newFleetCommand() *cobra.Command {

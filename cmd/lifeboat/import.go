@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/rescue"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/service/rescue"
 )
 
 func newImportCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/folder"
-	"lifeboat/internal/kit"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 )
 
 const initAdvice = `Made the site %q in %s.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"lifeboat/internal/control"
+	"lifeboat/internal/service/control"
 )
 
 func newInviteCommand() *cobra.Command {

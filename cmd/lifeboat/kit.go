@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/folder"
-	"lifeboat/internal/kit"
-	"lifeboat/internal/usbcopy"
-	"lifeboat/internal/verify"
+	"lifeboat/internal/host/usbcopy"
+	"lifeboat/internal/service/verify"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 )
 
 func newKitCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/boot"
+	"lifeboat/internal/host/boot"
 )
 
 func main() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/event"
-	"lifeboat/internal/server"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/control"
 )
 
 // holesShown is how many of one chart's newest missing entries are printed as text.

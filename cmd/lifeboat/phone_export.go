@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/rescue"
+	"lifeboat/internal/service/rescue"
 )
 
 func newPhoneExportCommand() *cobra.Command {

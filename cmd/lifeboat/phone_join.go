@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/folder"
-	"lifeboat/internal/link"
-	"lifeboat/internal/phone"
-	"lifeboat/internal/phonehost"
-	"lifeboat/internal/store"
-	"lifeboat/internal/store/diskstore"
-	"lifeboat/internal/wire"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/diskstore"
 )
 
 func newPhoneJoinCommand() *cobra.Command {

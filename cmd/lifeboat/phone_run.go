@@ -11,15 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/discovery"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/link"
-	"lifeboat/internal/phone"
-	"lifeboat/internal/phonehost"
-	"lifeboat/internal/phonehost/lines"
-	"lifeboat/internal/store"
-	"lifeboat/internal/store/diskstore"
-	"lifeboat/internal/wake"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/phonehost/lines"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/diskstore"
 )
 
 const (

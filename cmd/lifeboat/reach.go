@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/serverhost"
-	"lifeboat/internal/wake"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/folder"
 )
 
 // A script may run a command in the same instant as serve. A command that can do without a server waits less.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/server"
-	"lifeboat/internal/wake"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/control"
 )
 
 func newRetireCommand() *cobra.Command {

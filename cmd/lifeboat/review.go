@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/control"
 )
 
 func newReviewCommand() *cobra.Command {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/kit"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 )
 
 func newRevokeCommand() *cobra.Command {

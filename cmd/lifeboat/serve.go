@@ -15,14 +15,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/docs"
-	"lifeboat/internal/api"
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/control"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/kit"
-	"lifeboat/internal/server"
-	"lifeboat/internal/serverhost"
-	"lifeboat/internal/wake"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/api"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 	"lifeboat/web"
 )
 

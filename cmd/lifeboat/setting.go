@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/control"
-	"lifeboat/internal/roster"
-	"lifeboat/internal/server"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/control"
 )
 
 func newSettingCommand() *cobra.Command {

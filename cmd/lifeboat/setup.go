@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/boot"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/serverhost"
-	"lifeboat/internal/setup"
+	"lifeboat/internal/host/boot"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/service/setup"
+	"lifeboat/internal/storage/folder"
 	"lifeboat/web/console"
 )
 

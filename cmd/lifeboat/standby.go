@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/boot"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/kit"
-	"lifeboat/internal/link"
-	"lifeboat/internal/server"
-	"lifeboat/internal/serverhost"
-	"lifeboat/internal/wake"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/boot"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
 )
 
 const (

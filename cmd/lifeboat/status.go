@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/server"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/control"
 )
 
 type statusReport struct {

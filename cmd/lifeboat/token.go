@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/folder"
-	"lifeboat/internal/token"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/token"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/verify"
+	"lifeboat/internal/service/verify"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/control"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/control"
 )
 
 func newWriteOffCommand() *cobra.Command {

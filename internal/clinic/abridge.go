@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 const (

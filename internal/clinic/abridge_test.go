@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // drawReadings makes a chart with holes, corrections of earlier and later entries, and clocks that are wrong both ways.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // The kinds of alert.

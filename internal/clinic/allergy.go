@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // An Allergy is one substance that a patient must not have.

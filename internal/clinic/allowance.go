@@ -1,6 +1,6 @@
 package clinic
 
-import "lifeboat/internal/event"
+import "lifeboat/internal/model/event"
 
 // foldWeight is the memory that one fold may keep, unless its caller says otherwise: some 30,000 doses.
 const foldWeight = 16 << 20

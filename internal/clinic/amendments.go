@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"maps"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // AmendingKinds are the records that change what else counts on a chart, or that say which key stands for it.

@@ -3,7 +3,7 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // RelatedKinds groups the kinds whose records can raise an alert if one is written without another.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A Check is the key to write under for a label that was typed or scanned, and the reasons to look at the bag again.

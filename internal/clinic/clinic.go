@@ -5,7 +5,7 @@ package clinic
 import (
 	"time"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // The types of entity that have a clinical state.

@@ -3,7 +3,7 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A clockCheck finds the entries of one chart whose authors' clocks were plainly wrong. One such dose would keep its

@@ -3,7 +3,7 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A witness says what each author of a chart had seen.

@@ -1,6 +1,6 @@
 package clinic
 
-import "lifeboat/internal/event"
+import "lifeboat/internal/model/event"
 
 // strike marks what corrections withdraw.
 func (h history) strike() {

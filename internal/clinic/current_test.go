@@ -9,7 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 const yearMs = 365 * 24 * 3600 * 1000

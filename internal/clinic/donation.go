@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A bag is one real unit: the records of its own label, and of every label that was a slip for it.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A drugChart is a patient's orders and doses, both in history order, with each dose counted against its order.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // An Order is a drug that was prescribed.

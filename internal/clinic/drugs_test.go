@@ -8,7 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 func warningsAt(t *testing.T, at clinic.Site, s *clinictest.Story, kind, body string, args ...any) string {

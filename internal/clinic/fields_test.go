@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 func TestFieldsReadTheSameCloselyOrNot(t *testing.T) {

@@ -3,7 +3,7 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A history is the records of one chart, in order.

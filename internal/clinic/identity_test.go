@@ -8,7 +8,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // respell changes the last write's first entity to one that Story.Write cannot name.

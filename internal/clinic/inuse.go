@@ -3,8 +3,8 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/census"
-	"lifeboat/internal/event"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
 )
 
 // Care tells a server which charts are in use, and what of each the phones need.

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.

@@ -3,7 +3,7 @@ package clinic
 import (
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.

@@ -6,7 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 func drawStays(r *rand.Rand) *clinictest.Story {

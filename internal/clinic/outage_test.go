@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 var categories = []string{"green", "yellow", "red"}

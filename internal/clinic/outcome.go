@@ -1,6 +1,6 @@
 package clinic
 
-import "lifeboat/internal/event"
+import "lifeboat/internal/model/event"
 
 // OutcomeKinds are the records that an Outcome rests on.
 var OutcomeKinds = append([]string{KindMove, KindDischarge, KindOrder, KindDose}, AmendingKinds...)

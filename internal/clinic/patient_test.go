@@ -10,7 +10,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 func site(s *clinictest.Story) clinic.Site {

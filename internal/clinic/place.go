@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A Place is where a patient is.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A Record is one line of a chart.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A Rival is one of the people whom the registrations of one wristband describe, when they cannot all be one person.

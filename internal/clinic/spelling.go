@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/unicode/norm"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // History keeps keys, types, kinds and field names byte for byte. This file reads them as they were meant.

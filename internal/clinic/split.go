@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strconv"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A split moves some records from one patient's chart to another's. Their bytes stay on the key that they were written

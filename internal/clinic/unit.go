@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // What has become of a blood unit.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strconv"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // Unsorted names the records on a chart that may be another patient's, until a split says whose they are.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A Sign is the latest reading of one vital sign.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // onTime is how early a dose may be without a warning, or a quarter of its interval if that is less.

@@ -29,7 +29,7 @@ export function stopEngine() {
 }
 
 /**
- * Calls a method of Go's internal/app.
+ * Calls a method of Go's internal/service/app.
  * @template {keyof Calls} Method
  * @param {Method} method
  * @param {Parameters<Calls[Method]>} argument

@@ -1,4 +1,4 @@
-// What Go's internal/app answers, as JSON. Times are Unix milliseconds.
+// What Go's internal/service/app answers, as JSON. Times are Unix milliseconds.
 
 export type Entity = { type: string; key: string };
 export type State = "local" | "stamped" | "safe" | "refused";

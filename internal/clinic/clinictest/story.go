@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/event"
+	"lifeboat/internal/model/event"
 )
 
 // A Story is a history in the making. A phone holds all of it when it writes, unless the phone is offline.

@@ -3,8 +3,8 @@ package wardscope
 
 import (
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/event"
-	"lifeboat/internal/roster"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
 )
 
 // Keep is a phone.Scope. It keeps every entity that is not a patient, and each patient who is registered in the

@@ -3,8 +3,8 @@ package wardscope
 import (
 	"testing"
 
-	"lifeboat/internal/event"
-	"lifeboat/internal/roster"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
 )
 
 func TestWhatWardThreeKeeps(t *testing.T) {

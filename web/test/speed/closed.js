@@ -1,7 +1,7 @@
 // Closes the app for the second half of a site's history, and times how it catches up. Then it measures what the open
 // app costs at 60 writes a second. It needs Linux. After scripts/test has built everything:
 //
-//   go run ./internal/drill/workload/dump -events 1260000 > events.jsonl && node web/test/speed/closed.js events.jsonl
+//   go run ./internal/harness/drill/workload/dump -events 1260000 > events.jsonl && node web/test/speed/closed.js events.jsonl
 //
 // The seconds of live writes may follow (1700), and then how many other phones hold copies (2). With few, the app must
 // itself take copies of most writes. Most of what it writes is a save every 14 minutes, which a short run misses.

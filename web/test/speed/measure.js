@@ -1,6 +1,6 @@
 // Measures the phone app on a full store, with its CPU slowed. After scripts/test has built everything:
 //
-//   go run ./internal/drill/workload/dump -events 4000000 -hours 240 > events.jsonl
+//   go run ./internal/harness/drill/workload/dump -events 4000000 -hours 240 > events.jsonl
 //   PATIENCE_MS=900000 node --max-old-space-size=8000 web/test/speed/measure.js events.jsonl
 //
 // So many events fill the phone's room for shares. A ward may follow. With "" the phone serves every ward.

@@ -1,6 +1,6 @@
 // Times the rebuild of a site from browsers alone, or from as many command-line phones. After scripts/test has built everything:
 //
-//   go run ./internal/drill/workload/dump -events 600000 > events.jsonl && node web/test/speed/rebuild.js events.jsonl browsers
+//   go run ./internal/harness/drill/workload/dump -events 600000 > events.jsonl && node web/test/speed/rebuild.js events.jsonl browsers
 //
 // Give "phones" in place of "browsers" for the comparison. How many may follow (20).
 import assert from "node:assert/strict";

@@ -1,0 +1,168 @@
+package custody
+
+import (
+	"sort"
+
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// How a phone's room is divided, each as one part in so many.
+const (
+	// WindowPart is for the newest pages, readable, or for plain copies of pages that are not thick. It is about a
+	// sixth of the budget.
+	WindowPart = 5
+	// reservePart is never filled with shares, so that new writes can become safe.
+	reservePart = 16
+	// headroomPart is what a phone will not undertake to fill.
+	headroomPart = 10
+	// batchPart is the most shares that one sync sends, or has the phone write again. A disk has little more to
+	// spare, and other phones' syncs are waiting.
+	batchPart = 12
+)
+
+// A Wish is what a phone that is syncing has room for.
+type Wish struct {
+	Room    int64 // bytes for runs and shares
+	Free    int64 // how many more it would undertake to keep
+	KeepAll bool  // it keeps every page readable, and so takes no shares
+	Lean    bool  // its link is too dear for plain copies that others could keep
+	Partial bool  // it has shares that the server cannot account for, which take some of its room
+	Site    Site
+}
+
+// A Site is the phones that there are to keep pages.
+type Site struct {
+	Phones int // on the roster, and not long gone
+	// Unheard is how many of them have not reported to this server, and may yet come with their shares.
+	Unheard int
+}
+
+// Codes reports whether the site has enough phones for shares.
+func (s Site) Codes() bool { return s.Phones >= leastSite }
+
+// A Plan is what one phone is told in a sync.
+type Plan struct {
+	Keep, Release event.Spans // plain copies
+	Trims         []share.Trim
+	// DropOthers is the pages that are safe without the phone's shares of other seals.
+	DropOthers event.Spans
+	Gifts      []Gift
+	Free       int64 // about what the phone will have free after all this
+	Owed       int64 // how much of that must be left for the shares that it has still to be given
+	More       bool  // there is more to do than fits one sync
+}
+
+// A Gift is the shares of one page that a phone is to be sent.
+type Gift struct {
+	Page   Page
+	Counts counts // zero for a layer that is not sent
+	Large  int    // in their place, the symbols of a large body
+	Bytes  int64
+
+	replaces int64 // bytes of shorter shares
+}
+
+// planning is one plan as it is made.
+type planning struct {
+	*Tally // with the phone in it
+	Plan
+	self Keeper
+	wish Wish
+
+	held      []counts // the phone's symbols of each page
+	heldBytes int64
+	bound     int64 // bytes of plain copies from which it cannot be released, now or soon
+
+	coded     []bool // the pages that are kept as shares, or are on their way to that
+	load      load   // of those
+	level     counts // the symbols that the phone should have of each
+	forShares int64  // its room for them
+}
+
+// Plan decides a sync for a phone that has been added to the tally. The caller must then tally the phone afresh,
+// without what it was released from, before it plans for another.
+func (t *Tally) Plan(self Keeper, wish Wish) Plan {
+	p := planning{Tally: t, self: self, wish: wish, held: make([]counts, len(t.pages))}
+	p.Free = wish.Free
+	for _, h := range self.Shares {
+		for from, to := range t.pages.covered(h.Spans) {
+			for i := from; i < to && h.Valid(); i++ {
+				p.held[i][h.Layer] = h.Count
+				p.heldBytes += t.pages[i].shareBytes(h.Layer, h.Count)
+			}
+		}
+	}
+	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+wish.Site.Unheard) // those with no room take no shares
+	p.chooseCoded()
+	p.weighBound()
+	if !wish.KeepAll {
+		p.level, p.forShares = scale.target(p.load, wish.Room, p.bound)
+	}
+	p.planPlain()
+	p.DropOthers = t.pages.Where(func(i int) bool { return t.thick(i) || p.copiesLeft(i) >= event.SafeCopies })
+	if self.Proved && p.measured() {
+		p.planSymbols()
+	}
+	// Plain copies of coded pages will make way for the shares by themselves.
+	leaving := self.Duty.Minus(p.Release).Union(p.Keep).Intersect(t.pages.Where(func(i int) bool { return p.coded[i] }))
+	p.Owed = max(0, p.Owed-t.pages.Bytes(leaving))
+	return p.Plan
+}
+
+// chooseCoded takes every page that has any shares, and then as many others as the site can afford, the oldest first.
+// If a full site went on to new pages, each newcomer would get less of the old ones than the phone that it replaced.
+//
+// Only phones that have been heard pay for a page. After a start, the unheard include all who ever left with no word,
+// and a page that is coded stays so.
+func (p *planning) chooseCoded() {
+	p.coded = make([]bool, len(p.pages))
+	if !p.wish.Site.Codes() {
+		return
+	}
+	var waiting []int
+	for i := range p.pages {
+		if p.of(i).claimed != (counts{}) {
+			p.coded[i] = true
+			p.load = p.load.with(&p.pages[i])
+		} else if p.pages[i].Settled && p.pages[i].Size >= LeastCoded {
+			waiting = append(waiting, i)
+		}
+	}
+	loads := []load{p.load}
+	for n, i := range waiting {
+		loads = append(loads, loads[n].with(&p.pages[i]))
+	}
+	scale := scaleOf(p.wish.Site, p.keepers-p.rooms[0])
+	n := sort.Search(len(waiting), func(n int) bool { return !scale.affords(loads[n+1], p.rooms, p.keepers) })
+	for _, i := range waiting[:n] {
+		p.coded[i] = true
+	}
+	p.load = loads[n]
+}
+
+func (p *planning) measured() bool {
+	for i := range p.pages {
+		if p.pages[i].EssentialBytes == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// copiesElsewhere is the confirmed plain copies of a page on other phones.
+func (p *planning) copiesElsewhere(page int) int {
+	span := p.pages[page].Span
+	if p.self.Duty.Covers(span) && p.self.Whole.Covers(span) {
+		return p.of(page).confirmed - 1
+	}
+	return p.of(page).confirmed
+}
+
+// copiesLeft is the confirmed plain copies of a page that there will be after this plan.
+func (p *planning) copiesLeft(page int) int {
+	if p.Release.Overlaps(p.pages[page].Span) {
+		return p.copiesElsewhere(page)
+	}
+	return p.of(page).confirmed
+}

@@ -1,0 +1,209 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// keepingUp is how many pages may wait before every worker is used.
+const keepingUp = 2
+
+// work is what remains to be done for one page.
+type work struct {
+	fresh     map[string]bool // keys of the items that are not in the sheet
+	queued    bool
+	running   bool
+	urgent    bool
+	gathering *gathering
+}
+
+// A Fault is something that absorbing found broken.
+type Fault struct {
+	Item stock.Item // it cannot be read, or does not match its seal
+	Err  error
+	// Shrank is set, with no item, if a damaged sheet could not be made again in full. The ledger must be reopened.
+	Shrank bool
+}
+
+// Absorb queues a new item to be decoded into its page's sheet.
+func (l *Ledger) Absorb(it stock.Item) { l.schedule(it.Span.Page()).fresh[it.Key] = true }
+
+// Hurry puts what is queued for a page ahead of other pages' work.
+func (l *Ledger) Hurry(page event.Span) {
+	if w := l.backlog[page]; w != nil {
+		w.urgent = true
+	}
+}
+
+func (l *Ledger) schedule(page event.Span) *work {
+	w := l.backlog[page]
+	if w == nil {
+		w = &work{fresh: map[string]bool{}}
+		l.backlog[page] = w
+	}
+	if !w.queued {
+		w.queued, l.queue = true, append(l.queue, page)
+	}
+	return w
+}
+
+// Absorbing reports whether a page's sheet is behind its items.
+func (l *Ledger) Absorbing(page event.Span) bool { return l.backlog[page] != nil }
+
+// Decoding reports whether a page has items that no job has finished with. Once it has none, Lacking is up to date.
+func (l *Ledger) Decoding(page event.Span) bool {
+	w := l.backlog[page]
+	return w != nil && (w.queued || w.running)
+}
+
+// Behind reports whether any sheet lacks something that the stock has.
+func (l *Ledger) Behind() bool {
+	for page := range l.backlog {
+		held := l.HeldIn(page)
+		if slices.ContainsFunc(l.stock.InPage(page), func(it stock.Item) bool { return !held.Covers(it.Span) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Queued is how many pages are waiting for a job.
+func (l *Ledger) Queued() int { return len(l.queue) }
+
+// Faults returns what has been found broken since the last call.
+func (l *Ledger) Faults() []Fault {
+	faults := l.faults
+	l.faults = nil
+	return faults
+}
+
+// Jobs starts work on queued pages, keeping no more than limit under way. Items that come for a page while it
+// waits are absorbed together.
+func (l *Ledger) Jobs(limit int) (jobs []Job) {
+	// While it keeps up, it leaves one core to the links: a late grant idles the channel.
+	for l.running < limit && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
+		next := -1
+		for i, page := range l.queue {
+			if !l.backlog[page].running && (next < 0 || l.sooner(page, l.queue[next])) {
+				next = i
+			}
+		}
+		if next < 0 {
+			break
+		}
+		page := l.queue[next]
+		l.queue = slices.Delete(l.queue, next, next+1)
+		jobs = append(jobs, l.job(page))
+	}
+	return jobs
+}
+
+// sooner puts first the pages that have been hurried, and last those that lack only ordinary bodies. Otherwise the
+// newer goes first, since resent writes wait for it.
+func (l *Ledger) sooner(a, b event.Span) bool {
+	if urgent := l.backlog[a].urgent; urgent != l.backlog[b].urgent {
+		return urgent
+	}
+	if canWait := l.hasEssentialsOnly(b); canWait != l.hasEssentialsOnly(a) {
+		return canWait
+	}
+	return event.CompareSpans(a, b) > 0
+}
+
+func (l *Ledger) hasEssentialsOnly(page event.Span) bool {
+	s := l.sheets[page]
+	return s != nil && s.heldCount < page.Len() && s.essential.Covers(page)
+}
+
+// A task is what one job is given, and what it finds.
+type task struct {
+	old          sheet
+	fresh, items []stock.Item
+	mayGather    bool
+
+	assembly *run.Assembly
+	slice    sliceState
+	draft    *draft // nil if the job has failed, or has only gathered slices
+	gathered bool   // the assembly is not in any sheet
+	faults   []Fault
+}
+
+func (l *Ledger) job(page event.Span) Job {
+	w := l.backlog[page]
+	t := &task{old: sheet{page: page}, items: slices.Clone(l.stock.InPage(page))}
+	t.fresh = slices.DeleteFunc(slices.Clone(t.items), func(it stock.Item) bool { return !w.fresh[it.Key] })
+	if s := l.sheets[page]; s != nil {
+		t.old = *s
+	}
+	t.slice = t.old.slice
+	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // with none, the job is for the sheet's own sake
+	if w.gathering != nil {
+		t.assembly = w.gathering.assembly
+	}
+	clear(w.fresh)
+	w.queued = false
+	w.running = true
+	space := l.begin()
+	return func() func() {
+		l.files.absorb(space, t)
+		return func() {
+			l.finish(w, t)
+			l.end(space)
+		}
+	}
+}
+
+func (l *Ledger) finish(w *work, t *task) {
+	page := t.old.page
+	w.running = false
+	l.faults = append(l.faults, t.faults...)
+	if t.gathered {
+		if w.gathering == nil {
+			w.gathering = &gathering{assembly: t.assembly, since: l.now}
+			l.gathered = append(l.gathered, page)
+		}
+		w.gathering.slice = t.slice
+		return
+	}
+	w.gathering = nil
+	l.gathered = slices.DeleteFunc(l.gathered, func(other event.Span) bool { return other == page })
+	if !w.queued {
+		delete(l.backlog, page)
+	}
+	filling, _ := l.Filling()
+	grown := l.sheets[page] != nil && l.sheets[page].heldCount != t.old.heldCount
+	if t.draft != nil && page != filling && !grown {
+		l.install(t.draft)
+	}
+}
+
+// A workspace is the memory that a job works in. The ledger lends it to one job after another; a sync.Pool would keep
+// twice as much.
+type workspace struct {
+	layout
+	room   run.Room // for the entries of a run
+	loaded loaded   // or those of a sheet
+	usedAt time.Duration
+}
+
+// begin counts a job as running, and lends it memory.
+func (l *Ledger) begin() *workspace {
+	l.running++
+	n := len(l.spare) - 1
+	if n < 0 {
+		return &workspace{}
+	}
+	w := l.spare[n]
+	l.spare = l.spare[:n]
+	return w
+}
+
+func (l *Ledger) end(w *workspace) {
+	l.running--
+	w.usedAt = l.now
+	l.spare = append(l.spare, w)
+}

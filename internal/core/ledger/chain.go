@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// shortChain is the weight up to which a chain may be read at one go.
+const shortChain = 4 << 20
+
+// fewEntries is how many a thinner may keep without that saying anything of the rest.
+const fewEntries = 16
+
+// A chain is one entity's entries in a view. It reads them a sheet at a time.
+type chain struct {
+	view   *View
+	entity event.Entity
+	number chartNumber
+	sheets []*sheet       // those that can have any
+	newest []*event.Entry // those that follow the sheets' own
+}
+
+// scan appends each sheet's entries, by position and with second stamps, to what step last returned. Step is told
+// where they begin, and which sheet they are from.
+func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from, sheet int) []event.Entry) ([]event.Entry, error) {
+	for i, s := range c.sheets {
+		from := len(entries)
+		entries = slices.Grow(entries, s.lengthOf(c.number))
+		var err error
+		if entries, err = c.view.files.chart(entries, s, c.entity, c.number); err != nil {
+			return nil, err
+		}
+		entries = step(entries, from, i)
+	}
+	from := len(entries)
+	for _, e := range c.newest {
+		entries = append(entries, *e)
+	}
+	return step(entries, from, len(c.sheets)), nil
+}
+
+// A watcher is shown each sheet's entries of a chain, by position and with second stamps. It must not keep the slice.
+type watcher func(entries []event.Entry, sheet int)
+
+// stamps gives the entries by position, with second stamps.
+func (c chain) stamps(thin event.Thinner, watch watcher) ([]event.Entry, error) {
+	var entries []event.Entry
+	if thin == nil {
+		entries = make([]event.Entry, 0, c.length())
+	}
+	return c.scan(entries, func(entries []event.Entry, from, sheet int) []event.Entry {
+		if watch != nil {
+			watch(entries[from:], sheet)
+		}
+		if thin != nil && len(entries) > from {
+			return thin(entries)
+		}
+		return entries
+	})
+}
+
+// history gives the entries in history order, and the positions of those whose place in it is in doubt.
+func (c chain) history(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
+	inOrder := len(c.view.order.Moves)+len(c.view.order.Unplaced) == 0
+	if thin != nil && (inOrder || c.weight() > shortChain) {
+		return c.historyByPage(thin, watch)
+	}
+	entries, err := c.stamps(nil, watch)
+	entries = c.view.order.Arrange(entries)
+	doubts = c.view.order.Doubts(entries)
+	if thin != nil && err == nil {
+		entries = thin(entries)
+	}
+	return entries, doubts, err
+}
+
+// historyByPage shows the thinner the history a page at a time. An entry that is out of position order belongs on an
+// earlier page than its own, so those are fetched first.
+func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry, doubts event.Spans, _ error) {
+	order := c.view.order
+	moved, err := c.moved()
+	if err != nil {
+		return nil, nil, err
+	}
+	ends := bootEnds{}
+	sized := false
+	entries, err := c.scan(nil, func(entries []event.Entry, from, sheet int) []event.Entry {
+		if watch != nil {
+			watch(entries[from:], sheet)
+		}
+		if len(order.Seconds)+len(order.Moves) > 0 {
+			due := moved
+			moved = nil
+			if sheet < len(c.sheets) {
+				due, moved = c.view.placedBy(c.sheets[sheet].page.Last(), due)
+			}
+			inPlace := slices.DeleteFunc(entries[from:], c.isMoved)
+			entries = append(entries[:from], order.Arrange(append(inPlace, due...))...)
+		}
+		if len(entries) == from {
+			return entries
+		}
+		if len(order.Unplaced) > 0 {
+			ends.note(entries[from:])
+		}
+		shown := len(entries)
+		entries = thin(entries)
+		if !sized && shown > fewEntries {
+			sized = true
+			if len(entries) == shown && c.weight() <= shortChain { // it looks as if all will be kept
+				entries = slices.Grow(entries, max(c.length()-shown, 0))
+			}
+		}
+		return entries
+	})
+	return entries, ends.doubts(c.view, entries), err
+}
+
+func (c chain) isMoved(e event.Entry) bool {
+	_, away := c.view.order.Moves[e.Position]
+	return away
+}
+
+// moved is the entries that are out of position order, in history order.
+func (c chain) moved() ([]event.Entry, error) {
+	if len(c.view.order.Moves) == 0 {
+		return nil, nil
+	}
+	moved, err := c.scan(nil, func(entries []event.Entry, from, _ int) []event.Entry {
+		away := slices.DeleteFunc(entries[from:], func(e event.Entry) bool { return !c.isMoved(e) })
+		for i := range away {
+			away[i].Body = bytes.Clone(away[i].Body) // or it would keep its neighbours in memory
+		}
+		return entries[:from+len(away)]
+	})
+	return c.view.order.Arrange(moved), err
+}
+
+// bootEnds is the first and the last entry that each boot has in a chain, as an id and a position. Whether an entry's
+// place is in doubt depends on which boots follow it, and these show that once the rest have been dropped.
+type bootEnds map[event.ID]*[2]event.Entry
+
+func (b bootEnds) note(history []event.Entry) {
+	for i := range history {
+		stub := event.Entry{Position: history[i].Position}
+		stub.ID = history[i].ID
+		if ends := b[stub.ID.OfBoot()]; ends != nil {
+			ends[1] = stub
+		} else {
+			b[stub.ID.OfBoot()] = &[2]event.Entry{stub, stub}
+		}
+	}
+}
+
+// doubts is those among the kept entries and the boots' ends. It is empty only if the whole chain has none.
+func (b bootEnds) doubts(v *View, kept []event.Entry) event.Spans {
+	if len(b) == 0 {
+		return nil
+	}
+	entries := slices.Clone(kept)
+	for ends := range maps.Values(b) {
+		entries = append(entries, ends[:]...)
+	}
+	slices.SortFunc(entries, func(a, b event.Entry) int { return v.order.Place(a.Position).Compare(v.order.Place(b.Position)) })
+	return v.order.Doubts(entries)
+}
+
+// length is how many entries to make room for: those on the shelf, and if they are many, all that could be in
+// memory. Growing a long list costs as much as reading it.
+func (c chain) length() int {
+	filed, unfiled := 0, 0
+	for _, s := range c.sheets {
+		filed += s.lengthOf(c.number)
+		unfiled += len(s.entries)
+	}
+	return filed + min(unfiled, filed/4) + len(c.newest)
+}
+
+// weight is about the memory that the entries on the shelf would take.
+func (c chain) weight() (weight int64) {
+	for _, s := range c.sheets {
+		if length := s.lengthOf(c.number); length > 0 {
+			weight += s.bytesOf(c.number) + int64(length)*event.EntryWeight
+		}
+	}
+	return weight
+}

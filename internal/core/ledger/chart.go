@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Chart is one entity's entries.
+type Chart struct {
+	// Entries is in history order. Body is nil where an entry is known to be missing.
+	Entries []event.Entry
+	// Holes is the positions of the entries that are missing, even those that a thinner dropped.
+	Holes event.Spans
+	// Fingerprint chains the heads of the entity's chains in term order, second stamps included.
+	Fingerprint event.Hash
+	// Doubtful is the positions that nothing names and that could be this entity's.
+	Doubtful event.Spans
+	// Unplaced is the positions of the entries that may follow others which are listed after them.
+	Unplaced event.Spans
+	// Seconds is the later stamps of events that were stamped twice, which Entries leaves out.
+	Seconds []event.Entry
+}
+
+// Chart returns a function, safe on any goroutine, that reads a chart as it is now.
+// The extent is every position that is known to have been stamped. With no thinner, it gives every entry.
+func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin event.Thinner) func() (Chart, error) {
+	number := l.numberOf(entity)
+	v := l.viewOf(l.files.charts.within(l.inOrder(), number))
+	return func() (Chart, error) {
+		r := chartReader{chain: chain{view: v, entity: entity, number: number, sheets: v.sheets}, unnamed: extent.Minus(v.known)}
+		return r.read(thin)
+	}
+}
+
+// A chartReader works out what is true of a whole chart, as its entries go by.
+type chartReader struct {
+	chain
+	unnamed event.Spans
+
+	chart   Chart
+	cleared event.Spans // no entry of the entity that is not named lies here
+	last    event.Position
+	count   uint32 // the last entry's
+}
+
+func (r *chartReader) read(thin event.Thinner) (_ Chart, err error) {
+	hasher := r.view.files.hashed.resume(r.chain)
+	r.chart.Entries, r.chart.Unplaced, err = r.history(thin, func(entries []event.Entry, sheet int) {
+		hasher.add(sheet, entries)
+		r.clear(entries)
+		r.noteExceptions(entries)
+	})
+	if err != nil {
+		return Chart{}, err
+	}
+	r.chart.Fingerprint = hasher.Sum()
+	r.chart.Doubtful = r.unnamed.Minus(r.cleared)
+	return r.chart, nil
+}
+
+// clear narrows down the unnamed positions by the entries' counts: where an entry's count follows on from the last
+// one's, nothing of the entity lies between them.
+func (r *chartReader) clear(entries []event.Entry) {
+	for i := 0; i < len(entries) && len(r.unnamed) > 0; i++ {
+		e := &entries[i]
+		if e.Position.Term != r.last.Term {
+			r.last = event.Position{Term: e.Position.Term, Seq: 1}
+			r.count = 0
+		}
+		count := e.Counts[slices.Index(e.Entities, r.entity)]
+		if count == r.count+1 {
+			r.cleared = r.cleared.Extend(event.Span{Term: r.last.Term, From: r.last.Seq, To: e.Position.Seq})
+		}
+		r.last = e.Position
+		r.count = count
+	}
+}
+
+// noteExceptions notes the second stamps and the holes.
+func (r *chartReader) noteExceptions(entries []event.Entry) {
+	for i := range entries {
+		switch e := &entries[i]; {
+		case r.view.order.Seconds[e.Position]:
+			second := *e
+			second.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+			r.chart.Seconds = append(r.chart.Seconds, second)
+		case e.Body == nil:
+			r.chart.Holes = r.chart.Holes.Extend(e.Position.Span())
+		}
+	}
+}
+
+// numberOf gives an entity that has no chart a number that no sheet has.
+func (l *Ledger) numberOf(entity event.Entity) chartNumber {
+	if number, ok := l.files.charts.find(entity); ok && int(number) < len(l.versions) {
+		return number
+	}
+	return math.MaxUint32
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"lifeboat/internal/model/event"
+)
+
+// chains returns a function that finds any entity's chain. It is for a reader of many charts: the pages that are in
+// memory are sorted by entity once, and not searched for each.
+func (v *View) chains() func(event.Entity) chain {
+	filed := v.sheets
+	for len(filed) > 0 && filed[len(filed)-1].base == nil {
+		filed = filed[:len(filed)-1]
+	}
+	newest := sync.OnceValue(func() map[event.Entity][]*event.Entry {
+		byEntity := map[event.Entity][]*event.Entry{}
+		for _, s := range v.sheets[len(filed):] {
+			for _, e := range event.Pointers(s.entries) {
+				for _, entity := range e.Entities {
+					byEntity[entity] = append(byEntity[entity], e)
+				}
+			}
+		}
+		return byEntity
+	})
+	return func(entity event.Entity) chain {
+		number, known := v.files.charts.find(entity)
+		if !known {
+			number = math.MaxUint32
+		}
+		return chain{view: v, entity: entity, number: number, sheets: v.files.charts.within(filed, number), newest: newest()[entity]}
+	}
+}
+
+// Stamps reads any entity's entries by position, second stamps included.
+func (v *View) Stamps() event.ChartReader {
+	chainOf := v.chains()
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		return chainOf(entity).stamps(thin, nil)
+	}
+}
+
+// Charts reads any entity's entries in history order, even those whose bodies are missing or whose place is not known.
+func (v *View) Charts() event.ChartReader {
+	chainOf := v.chains()
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		entries, _, err := chainOf(entity).history(thin, nil)
+		return entries, err
+	}
+}
+
+// PlacedCharts is Charts without the entries that may follow others which are listed after them.
+func (v *View) PlacedCharts() event.ChartReader {
+	chainOf := v.chains()
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		entries, doubts, err := chainOf(entity).history(thin, nil)
+		return slices.DeleteFunc(entries, func(e event.Entry) bool { return doubts.Has(e.Position) }), err
+	}
+}
+
+// HeldCharts reads any entity's share of what Stretches gives.
+func (v *View) HeldCharts() event.ChartReader {
+	read := v.Charts()
+	leftOut := func(e event.Entry) bool { return e.Body == nil || v.Sure && !v.order.Placed(&e) }
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		kept := 0
+		return read(entity, func(entries []event.Entry) []event.Entry {
+			entries = entries[:kept+len(slices.DeleteFunc(entries[kept:], leftOut))]
+			if thin != nil {
+				entries = thin(entries)
+			}
+			kept = len(entries)
+			return entries
+		})
+	}
+}
+
+// Named is every entity that the ledger has met, even since the view was taken. It must not be changed.
+func (v *View) Named() []event.Entity { return v.files.charts.all() }

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"lifeboat/internal/storage/store"
+)
+
+// A file is where the groups lie in one file of the shelf.
+type file struct {
+	name   string
+	ends   []uint32
+	blocks []block
+}
+
+func (s *summary) file(name string) file {
+	return file{name: name, ends: slices.Clone(s.Ends), blocks: slices.Clone(s.Blocks)}
+}
+
+// bounds is where a group lies among the inflated blocks.
+func (f *file) bounds(group uint32) (from, to uint32) {
+	if group > 0 {
+		from = f.ends[group-1]
+	}
+	return from, f.ends[group]
+}
+
+// blockBuffers spares a reader of many short charts an allocation of a block for each page of each.
+var blockBuffers = sync.Pool{New: func() any { return new([blockSize]byte) }}
+
+// readGroup gives one group's rows, in memory of their own.
+func (f *file) readGroup(shelf store.Shelf, group uint32) ([]byte, error) {
+	from, to := f.bounds(group)
+	if from == to {
+		return nil, nil
+	}
+	i, _ := slices.BinarySearchFunc(f.blocks, to, func(b block, to uint32) int { return cmp.Compare(b.InflatedEnd, to) })
+	var before block
+	if i > 0 {
+		before = f.blocks[i-1]
+	}
+	data, err := shelf.Read(f.name, int(before.End), int(f.blocks[i].End-before.End))
+	if err != nil {
+		return nil, err
+	}
+	buffer, _ := blockBuffers.Get().(*[blockSize]byte)
+	defer blockBuffers.Put(buffer)
+	data, err = inflate(buffer[:], data, f.blocks[i].Sum)
+	if err != nil || from < before.InflatedEnd || len(data) != int(f.blocks[i].InflatedEnd-before.InflatedEnd) {
+		return nil, store.ErrDamaged
+	}
+	rows := data[from-before.InflatedEnd : to-before.InflatedEnd]
+	if len(data) <= len(buffer) {
+		rows = bytes.Clone(rows)
+	}
+	return rows, nil
+}
+
+// readAll inflates every block into a buffer, which it grows if need be.
+func (f *file) readAll(shelf store.Shelf, buffer []byte) ([]byte, error) {
+	if len(f.blocks) == 0 {
+		return buffer[:0], nil
+	}
+	last := f.blocks[len(f.blocks)-1]
+	data, err := shelf.Read(f.name, 0, int(last.End))
+	if err != nil {
+		return nil, err
+	}
+	buffer = slices.Grow(buffer[:0], int(last.InflatedEnd))[:last.InflatedEnd]
+	var before block
+	for _, b := range f.blocks {
+		place := buffer[before.InflatedEnd:b.InflatedEnd:b.InflatedEnd]
+		if inflated, err := inflate(place, data[before.End:b.End], b.Sum); err != nil || len(inflated) != len(place) {
+			return nil, store.ErrDamaged
+		}
+		before = b
+	}
+	return buffer, nil
+}
+
+// A fileWriter gathers groups into blocks, and writes those out in pieces, so that a file is never all in memory.
+type fileWriter struct {
+	to      io.Writer
+	summary *summary // its Ends and Blocks are filled in
+	last    block
+	rows    []byte // of the block that is being gathered; the caller appends to it
+	piece   []byte // finished blocks
+	err     error
+}
+
+func (w *fileWriter) start(to io.Writer, s *summary) {
+	*w = fileWriter{to: to, summary: s, rows: w.rows[:0], piece: w.piece[:0]}
+}
+
+// startGroup is told the size of the next group. One that would overfill the block starts another, so that the reader
+// of a short chart never inflates a long one.
+func (w *fileWriter) startGroup(size int) {
+	if len(w.rows) > 0 && len(w.rows)+size > blockSize {
+		w.endBlock()
+	}
+	w.summary.Ends = append(w.summary.Ends, w.last.InflatedEnd+uint32(len(w.rows)+size))
+}
+
+func (w *fileWriter) endBlock() {
+	const pieceSize = 256 << 10
+	w.piece = slices.Grow(w.piece, s2.MaxEncodedLen(len(w.rows)))
+	packed := s2.Encode(w.piece[len(w.piece):cap(w.piece)], w.rows)
+	w.last.End += uint32(len(packed))
+	w.last.InflatedEnd += uint32(len(w.rows))
+	w.last.Sum = crc32.Checksum(packed, castagnoli)
+	w.summary.Blocks = append(w.summary.Blocks, w.last)
+	w.piece = w.piece[:len(w.piece)+len(packed)]
+	w.rows = w.rows[:0]
+	if len(w.piece) >= pieceSize {
+		w.flush()
+	}
+}
+
+func (w *fileWriter) flush() {
+	if w.err == nil {
+		_, w.err = w.to.Write(w.piece)
+	}
+	w.piece = w.piece[:0]
+}
+
+// finish ends the file with its summary.
+func (w *fileWriter) finish() error {
+	if len(w.rows) > 0 {
+		w.endBlock()
+	}
+	w.piece = append(w.piece, w.summary.encode()...)
+	w.flush()
+	return w.err
+}

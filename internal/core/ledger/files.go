@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+// ErrStale means that a view can no longer be read. A new one can.
+var ErrStale = errors.New("the history changed while it was being read")
+
+// files reads and writes sheets. Its methods are safe on any goroutine.
+type files struct {
+	shelf  store.Shelf
+	stock  *stock.Stock
+	charts numbers
+	hashed hashed
+
+	mutex   sync.Mutex
+	damaged []event.Span
+}
+
+// writeBase puts a sheet on the shelf. If the disk refuses it, the sheet stays in memory.
+func (f *files) writeBase(w *workspace, m *merger, items []stock.Item, slice sliceState) *draft {
+	entries := m.entries()
+	name := baseName(m.page, items)
+	w.layBase(entries, m.source())
+	w.SliceSeal = slice.seal
+	w.Lacking = slice.lacking
+	err := f.shelf.Put(name, w.write)
+	d := w.baseDraft(name, m.page, items, &f.charts)
+	d.sheet.slice = slice
+	if err != nil {
+		d.sheet.base = nil
+		d.sheet.refused = true
+		d.sheet.entries = copies(entries)
+		*w = workspace{} // the sheet keeps the bodies that lie in it
+	}
+	return d
+}
+
+// reopen reads the summaries of the sheet that was made from exactly these items.
+func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int) (*draft, error) {
+	read := func(name string) (*summary, error) {
+		return readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.shelf.Read(name, offset, n) })
+	}
+	name := baseName(page, items)
+	supplement, errSupplement := read(supplementName(page, items))
+	if errSupplement == nil {
+		name = supplement.Base
+	}
+	s, err := read(name)
+	// A sheet that knows more than its items can prove was made before one of them was lost.
+	if err != nil || len(s.Known.Minus(stock.Sum(items).Index)) > 0 {
+		return nil, store.ErrDamaged
+	}
+	if errSupplement != nil {
+		return s.baseDraft(name, page, items, &f.charts), nil
+	}
+	if supplement.BaseFingerprint != s.Fingerprint || len(supplement.Ends) != len(s.Ends) {
+		return nil, store.ErrDamaged
+	}
+	d := supplement.supplementDraft(s.baseDraft(name, page, items, &f.charts).sheet.base, page, items)
+	d.authors = s.Authors
+	return d, nil
+}
+
+// entries is every known entry of a sheet, in order. The caller must not change them.
+func (f *files) entries(s *sheet) ([]event.Entry, error) {
+	if s.base == nil {
+		return s.entries, nil
+	}
+	var page loaded
+	if f.load(s, &page) != nil {
+		return f.recompute(s)
+	}
+	if len(s.known) == 1 {
+		return page.entries, nil
+	}
+	return slices.DeleteFunc(page.entries, func(e event.Entry) bool { return e.Position.Seq == 0 }), nil
+}
+
+// loaded is a sheet's files, read whole. Its memory can serve one page after another.
+type loaded struct {
+	entries []event.Entry // one for each position from the first known to the last; zero where none is known
+	inBase  []bool        // for each of those, whether the base has its body
+	base    []byte
+	extra   []byte // the supplement
+}
+
+// load reads a sheet's files, and puts its entries in order.
+func (f *files) load(s *sheet, page *loaded) (err error) {
+	if len(s.known) == 0 {
+		return nil
+	}
+	hull := s.known.Hull()
+	page.entries = slices.Grow(page.entries[:0], hull.Len())[:hull.Len()]
+	page.inBase = slices.Grow(page.inBase[:0], hull.Len())[:hull.Len()]
+	if page.base, err = s.base.readAll(f.shelf, page.base); err != nil {
+		return err
+	}
+	var r rowReader
+	named := f.charts.all()
+	for _, g := range s.base.groups {
+		from, to := s.base.bounds(g.place)
+		for r.start(page.base[from:to], named[g.chart:g.chart+1:g.chart+1]); r.more(); {
+			flags, seq := r.head()
+			if seq < hull.From || seq > hull.To {
+				return store.ErrDamaged
+			}
+			e := &page.entries[seq-hull.From]
+			r.entry(e, flags, s.base)
+			page.inBase[seq-hull.From] = e.Body != nil
+		}
+	}
+	if s.supplement == nil || r.bad {
+		return r.err()
+	}
+	return f.loadSupplement(s.supplement, hull, page)
+}
+
+func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) (err error) {
+	if page.extra, err = supplement.readAll(f.shelf, page.extra); err != nil {
+		return err
+	}
+	var r rowReader
+	for place := range supplement.ends {
+		from, to := supplement.bounds(uint32(place))
+		for r.start(page.extra[from:to], nil); r.more(); {
+			seq, body := r.body()
+			if seq < hull.From || seq > hull.To {
+				return store.ErrDamaged
+			}
+			page.entries[seq-hull.From].Body = body
+		}
+	}
+	return r.err()
+}
+
+// chart appends one entity's entries of a sheet.
+func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number chartNumber) ([]event.Entry, error) {
+	if s.base != nil {
+		g, ok := s.groupOf(number)
+		if !ok {
+			return to, nil
+		}
+		if longer, err := f.readChart(to, s, entity, g.place); err == nil {
+			return longer, nil
+		}
+	}
+	entries, err := f.entries(s)
+	for i := range entries {
+		elsewhere := i < len(s.stampedOn) && s.stampedOn[i] != number && s.stampedOn[i] != severalCharts
+		if !elsewhere && slices.Contains(entries[i].Entities, entity) {
+			to = append(to, entries[i])
+		}
+	}
+	return to, err
+}
+
+func (f *files) readChart(to []event.Entry, s *sheet, entity event.Entity, place uint32) ([]event.Entry, error) {
+	rows, err := s.base.readGroup(f.shelf, place)
+	if err != nil {
+		return nil, err
+	}
+	next := len(to)
+	var r rowReader
+	for r.start(rows, []event.Entity{entity}); r.more(); {
+		flags, _ := r.head()
+		to = append(to, event.Entry{})
+		r.entry(&to[len(to)-1], flags, s.base)
+	}
+	if s.supplement == nil {
+		return to, r.err()
+	}
+	if rows, err = s.supplement.readGroup(f.shelf, place); err != nil {
+		return nil, err
+	}
+	for r.start(rows, nil); r.more(); {
+		seq, body := r.body()
+		for next < len(to) && to[next].Position.Seq != seq {
+			next++
+		}
+		if next == len(to) {
+			return nil, store.ErrDamaged
+		}
+		to[next].Body = body
+	}
+	return to, r.err()
+}
+
+// recompute answers from the runs when a sheet's file fails, and has the file written again.
+func (f *files) recompute(s *sheet) ([]event.Entry, error) {
+	f.mutex.Lock()
+	if !slices.Contains(f.damaged, s.page) {
+		f.damaged = append(f.damaged, s.page)
+	}
+	f.mutex.Unlock()
+	m := newMerger(s.page)
+	if m.addItems(f.stock, s.items); !m.covers(s) {
+		return nil, ErrStale
+	}
+	return m.copies(), nil
+}
+
+func (f *files) takeDamaged() []event.Span {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	pages := f.damaged
+	f.damaged = nil
+	return pages
+}

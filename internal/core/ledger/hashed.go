@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+
+	"lifeboat/internal/model/event"
+)
+
+// longChart is the number of entries from which a chart's fingerprint is worth remembering.
+const longChart = 8192
+
+// hashed remembers how far the fingerprints of long charts have been worked out, since hashing is most of the cost of
+// reading one. Its methods are safe on any goroutine.
+type hashed struct {
+	mutex   sync.Mutex
+	byChart map[chartNumber]hashedPrefix
+}
+
+// A hashedPrefix is a chart's fingerprint after the first sheets of the history, which their own fingerprints name.
+type hashedPrefix struct {
+	sheets      []event.Hash
+	fingerprint event.Fingerprint
+}
+
+// A hasher works out one chart's fingerprint, from its entries in each sheet of a view in turn.
+type hasher struct {
+	event.Fingerprint
+	memory *hashed
+	chart  chartNumber
+	filed  []event.Hash // the sheets before the first that is in memory
+	done   int          // how many sheets the fingerprint has from an earlier read
+}
+
+func (h *hashed) resume(c chain) *hasher {
+	x := &hasher{memory: h, chart: c.number}
+	if c.length() < longChart {
+		return x
+	}
+	for i := 0; i < len(c.sheets) && c.sheets[i].base != nil; i++ {
+		x.filed = append(x.filed, c.sheets[i].fingerprint)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if p := h.byChart[c.number]; len(p.sheets) <= len(x.filed) && slices.Equal(p.sheets, x.filed[:len(p.sheets)]) {
+		x.Fingerprint = p.fingerprint.Clone()
+		x.done = len(p.sheets)
+	}
+	return x
+}
+
+func (x *hasher) add(sheet int, entries []event.Entry) {
+	if sheet < x.done {
+		return
+	}
+	for i := range entries {
+		x.Add(&entries[i])
+	}
+	if sheet == len(x.filed)-1 {
+		x.memory.keep(x.chart, hashedPrefix{sheets: x.filed, fingerprint: x.Clone()})
+	}
+}
+
+func (h *hashed) keep(chart chartNumber, p hashedPrefix) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.byChart == nil {
+		h.byChart = map[chartNumber]hashedPrefix{}
+	}
+	h.byChart[chart] = p
+}

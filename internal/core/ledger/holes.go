@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A HoleVisitor is shown one entry that is named and has no body, and one of its charts, by its place in Named.
+// The entry lacks its Seen, and must not be kept.
+type HoleVisitor func(chart int, hole *event.Entry)
+
+// HolesByChart visits each hole once for each of its charts. It goes page by page, and through each chart's holes in
+// position order. That is how a sheet lies, so it costs a fifth of putting them all in order.
+func (v *View) HolesByChart(visit HoleVisitor) error {
+	var rows []byte
+	var held []bool
+	for _, s := range v.sheets {
+		if s.heldCount == s.known.Len() {
+			continue
+		}
+		var err error
+		if s.base != nil {
+			rows, err = s.base.readAll(v.files.shelf, rows)
+		}
+		if s.base == nil || err != nil {
+			err = v.holesOfEntries(s, visit)
+		} else {
+			held = s.markHeld(held)
+			err = v.holesOfRows(s, rows, held, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markHeld says of each position of the page whether its body is held. It reuses the slice.
+func (s *sheet) markHeld(held []bool) []bool {
+	held = slices.Grow(held[:0], s.page.Len())[:s.page.Len()]
+	clear(held)
+	for _, span := range s.held {
+		for seq := span.From; seq <= span.To; seq++ {
+			held[seq-s.page.From] = true
+		}
+	}
+	return held
+}
+
+func (v *View) holesOfRows(s *sheet, rows []byte, held []bool, visit HoleVisitor) error {
+	r := rowReader{skipSeen: true}
+	named := v.Named()
+	var e event.Entry
+	for _, g := range s.base.groups {
+		from, to := s.base.bounds(g.place)
+		for r.start(rows[from:to], named[g.chart:g.chart+1:g.chart+1]); r.more(); {
+			flags, seq := r.head()
+			if seq < s.page.From || seq > s.page.To {
+				r.fail()
+			}
+			if r.entry(&e, flags, s.base); !r.bad && !held[seq-s.page.From] {
+				visit(int(g.chart), &e)
+			}
+		}
+	}
+	return r.err()
+}
+
+func (v *View) holesOfEntries(s *sheet, visit HoleVisitor) error {
+	entries, err := v.files.entries(s)
+	for i := range entries {
+		if e := &entries[i]; e.Body == nil {
+			for _, entity := range e.Entities {
+				visit(int(v.files.charts.give(entity, s.page)), e)
+			}
+		}
+	}
+	return err
+}

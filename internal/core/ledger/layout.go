@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// pagePrefix starts the input of a page's fingerprint.
+const pagePrefix = 'G'
+
+// A layout sorts a page's entries by entity, and summarises them. It keeps its memory from one page to the next,
+// so the summary's lists are valid only until then.
+type layout struct {
+	summary
+	rows     []byte // without their bodies, in order of position
+	members  []member
+	lists    []list // one for each entity, in order of first appearance
+	byEntity map[event.Entity]int
+	byBoot   map[event.ID]int
+	byKind   map[string]int
+	scratch  []byte
+	writer   fileWriter
+}
+
+// A member is one row of a group, and the next, if that is not zero.
+type member struct {
+	from, to, next uint32
+	body           []byte
+}
+
+// A list is one entity's first and last members, and the number and bytes of them all.
+type list struct {
+	rowState
+	first, last, length uint32
+	size                int
+}
+
+// layBase readies a file of all of some entries.
+func (y *layout) layBase(entries []*event.Entry, source uint64) {
+	y.describe(entries)
+	y.Source = source
+	for _, e := range entries {
+		key := y.keyOf(e)
+		y.scratch = appendSeen(y.scratch[:0], e.Seen)
+		for _, entity := range e.Entities {
+			l := y.listOf(entity)
+			y.addMember(l, l.appendRow(y.rows, e, key, y.scratch), e.Body)
+		}
+	}
+	for _, l := range y.lists {
+		y.Lengths = append(y.Lengths, l.length)
+	}
+}
+
+// laySupplement readies a file of the bodies that a base lacks. The entries are the base's own, so their groups come in
+// the same order.
+func (y *layout) laySupplement(entries []*event.Entry, b *base, inBase []bool) {
+	y.describe(entries)
+	y.Base = b.name
+	y.BaseFingerprint = b.fingerprint
+	for i, e := range entries {
+		for _, entity := range e.Entities {
+			if l := y.listOf(entity); e.Body != nil && !inBase[i] {
+				y.addMember(l, l.appendSeq(y.rows, e), e.Body)
+			}
+		}
+	}
+	y.Entities = y.Entities[:0]
+}
+
+// describe starts a summary with what the entries add up to.
+func (y *layout) describe(entries []*event.Entry) {
+	y.reset()
+	hash := sha256.New()
+	y.scratch = append(y.scratch[:0], pagePrefix)
+	for _, e := range entries {
+		y.scratch = e.Append(y.scratch)
+		if len(y.scratch) >= blockSize {
+			hash.Write(y.scratch)
+			y.scratch = y.scratch[:0]
+		}
+		y.Known = extended(y.Known, e.Position)
+		if e.Body != nil {
+			y.Held = extended(y.Held, e.Position)
+		}
+		if e.Body != nil || !e.Essential {
+			y.Essential = extended(y.Essential, e.Position)
+		}
+	}
+	hash.Write(y.scratch)
+	hash.Sum(y.Fingerprint[:0])
+}
+
+// extended adds to a set of one term a position that is beyond it.
+func extended(set event.Spans, at event.Position) event.Spans {
+	if n := len(set) - 1; n >= 0 && set[n].To+1 == at.Seq {
+		set[n].To++
+		return set
+	}
+	return append(set, at.Span())
+}
+
+func (y *layout) reset() {
+	if y.byEntity == nil {
+		y.byEntity = map[event.Entity]int{}
+		y.byBoot = map[event.ID]int{}
+		y.byKind = map[string]int{}
+	}
+	y.summary = summary{
+		Held: y.Held[:0], Ends: y.Ends[:0], Blocks: y.Blocks[:0], Entities: y.Entities[:0], Authors: y.Authors[:0],
+		Lengths: y.Lengths[:0],
+	}
+	y.rows = y.rows[:0]
+	y.members = append(y.members[:0], member{})
+	y.lists = y.lists[:0]
+	clear(y.byEntity)
+	clear(y.byBoot)
+	clear(y.byKind)
+}
+
+func (y *layout) listOf(entity event.Entity) *list {
+	i, ok := y.byEntity[entity]
+	if !ok {
+		i = len(y.lists)
+		y.byEntity[entity] = i
+		y.Entities = append(y.Entities, entity)
+		y.lists = append(y.lists, list{})
+	}
+	return &y.lists[i]
+}
+
+// addMember takes the layout's rows with one more appended, which is the list's next.
+func (y *layout) addMember(l *list, rows, body []byte) {
+	rows = binary.AppendUvarint(rows, uint64(len(body)))
+	n := uint32(len(y.members))
+	y.members = append(y.members, member{from: uint32(len(y.rows)), to: uint32(len(rows)), body: body})
+	l.size += len(rows) - len(y.rows) + len(body)
+	y.rows = rows
+	if l.first == 0 {
+		l.first = n
+	} else {
+		y.members[l.last].next = n
+	}
+	l.last = n
+	l.length++
+}
+
+// keyOf enters an entry's stamp, author and kind in the summary.
+func (y *layout) keyOf(e *event.Entry) rowKey {
+	i, ok := y.byBoot[e.ID.OfBoot()]
+	if !ok {
+		i = len(y.Authors)
+		y.byBoot[e.ID.OfBoot()] = i
+		y.Authors = slices.Grow(y.Authors, 1)[:i+1]
+		y.Authors[i] = author{First: e.ID, Stamps: y.Authors[i].Stamps[:0], counter: e.ID.Counter}
+	}
+	y.Authors[i].add(e)
+	kind, ok := y.byKind[e.Kind]
+	if !ok {
+		kind = len(y.Kinds)
+		y.byKind[e.Kind] = kind
+		y.Kinds = append(y.Kinds, e.Kind)
+	}
+	return rowKey{author: i, kind: kind, first: y.Authors[i].First.Counter}
+}
+
+// write gives the file, and completes the summary.
+func (y *layout) write(to io.Writer) error {
+	w := &y.writer
+	w.start(to, &y.summary)
+	for _, l := range y.lists {
+		w.startGroup(l.size)
+		for n := l.first; n != 0; n = y.members[n].next {
+			m := &y.members[n]
+			w.rows = append(w.rows, y.rows[m.from:m.to]...)
+			w.rows = append(w.rows, m.body...)
+		}
+	}
+	return w.finish()
+}

@@ -1,0 +1,213 @@
+// Package ledger is what a server's runs add up to: which entries are known and held, in what order, and where to
+// find them by entity. It knows nothing of sync or of medicine.
+//
+// Pages are packed for the air, in order of time, and one takes about 50 ms to decode. A chart has entries in many.
+// So each page is decoded once, into a sheet: a summary in memory, and the entries, grouped by entity, in files on the
+// shelf. The ledger decides which page to decode next (absorb.go) and how little of it need be (merge.go, gather.go).
+//
+// Its invariants:
+//  1. All of it can be recomputed from the runs. So a file that is lost or damaged costs time, and never an answer.
+//  2. A body is called held only once it has been decoded and can be read. No reader waits for a page's decoding.
+//  3. A sheet only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
+//  4. Only the sheet of the page that is being stamped ever changes. The others are replaced, so a View is a snapshot
+//     that any goroutine may read.
+//  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order.
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/order"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+// A Job is work that may run on any goroutine. What it returns must be called back on the ledger's.
+type Job = func() (finish func())
+
+const (
+	// A replaced sheet's file stays this long, for the readers that still have it in view.
+	retireAfter = 2 * time.Minute
+	// A finished job's memory stays long enough for the next page of a rebuild.
+	keepSpareFor = 500 * time.Millisecond
+)
+
+// A Ledger has one sheet for each page that any run touches.
+type Ledger struct {
+	stock    *stock.Stock
+	files    *files
+	sheets   map[event.Span]*sheet
+	sorted   []*sheet // cached
+	known    event.Spans
+	stamps   *order.Index
+	versions []uint64 // of each chart, by number; zero while it has no entries
+	open     *openTerm
+
+	backlog        map[event.Span]*work
+	queue          []event.Span // pages with work that has not started
+	running        int
+	gathered       []event.Span // pages with a gathering
+	slicesExpected bool
+	spare          []*workspace // the memory of finished jobs, the least recent first
+	retired        []retiredFile
+	now            time.Duration
+	version        uint64
+	faults         []Fault
+	recent         []recentRead // the least recent first
+}
+
+type retiredFile struct {
+	name string
+	at   time.Duration
+}
+
+// Open reads the summaries of the sheets that still match the stock, and queues every other page to be absorbed.
+func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
+	l := &Ledger{
+		stock: st, files: &files{shelf: shelf, stock: st, charts: numbers{byEntity: map[event.Entity]chartNumber{}}}, stamps: order.NewIndex(),
+		sheets: map[event.Span]*sheet{}, backlog: map[event.Span]*work{},
+	}
+	unused := shelf.List()
+	for _, page := range st.Pages() {
+		items := slices.Clone(st.InPage(page))
+		if d, err := l.files.reopen(page, items, unused); err == nil {
+			for _, f := range d.sheet.files() {
+				delete(unused, f.name)
+			}
+			l.install(d)
+			continue
+		}
+		for _, it := range items {
+			l.Absorb(it)
+		}
+	}
+	for name := range unused {
+		shelf.Delete(name)
+	}
+	return l
+}
+
+// install puts a finished sheet in place of the page's last one.
+func (l *Ledger) install(d *draft) {
+	s := d.sheet
+	l.version++
+	for _, g := range d.groups {
+		l.touch(g.chart)
+	}
+	old := l.sheets[s.page]
+	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
+		d.eachStamp(l.stamps)
+	}
+	for _, f := range old.files() {
+		l.retired = append(l.retired, retiredFile{f.name, l.now})
+	}
+	for _, f := range s.files() {
+		l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == f.name })
+	}
+	l.sheets[s.page], l.sorted = s, nil
+	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == s.page })
+	l.known = l.known.Union(s.known)
+}
+
+// touch gives a chart a new version.
+func (l *Ledger) touch(chart chartNumber) {
+	if lack := int(chart) + 1 - len(l.versions); lack > 0 {
+		l.versions = append(l.versions, make([]uint64, lack)...)
+	}
+	l.versions[chart] = l.version
+}
+
+// Tick deletes retired files, and has sheets that a reader found damaged made again.
+func (l *Ledger) Tick(now time.Duration) {
+	for l.now = now; len(l.retired) > 0 && now-l.retired[0].at > retireAfter; l.retired = l.retired[1:] {
+		l.files.shelf.Delete(l.retired[0].name)
+	}
+	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
+	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
+	l.endGatherings()
+	for _, page := range l.files.takeDamaged() {
+		l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == page }) // it may have failed
+		l.schedule(page)
+	}
+}
+
+func (l *Ledger) inOrder() []*sheet {
+	if l.sorted == nil {
+		l.sorted = slices.SortedFunc(maps.Values(l.sheets), func(a, b *sheet) int { return event.CompareSpans(a.page, b.page) })
+	}
+	return l.sorted
+}
+
+// Version changes whenever anything in the ledger does.
+func (l *Ledger) Version() uint64 { return l.version }
+
+// Known is the positions whose entries are named.
+func (l *Ledger) Known() event.Spans { return l.known }
+
+// Page is how much of one page the ledger has.
+func (l *Ledger) Page(bounds event.Span) Page {
+	if s := l.sheets[bounds]; s != nil {
+		return s.describe()
+	}
+	return Page{Bounds: bounds}
+}
+
+// HeldIn is the positions of one page whose bodies are held.
+func (l *Ledger) HeldIn(page event.Span) event.Spans {
+	if s := l.sheets[page]; s != nil {
+		return s.held
+	}
+	return nil
+}
+
+// Held is those of the given positions whose bodies are held.
+func (l *Ledger) Held(set event.Spans) (held event.Spans) {
+	for piece := range set.ByPage() {
+		for _, s := range l.HeldIn(piece.Page()).Within(piece) {
+			held = held.Extend(s)
+		}
+	}
+	return held
+}
+
+// CountHeld is the length of Held. It does not visit the thousands of stretches of each page that has only its essentials.
+func (l *Ledger) CountHeld(set event.Spans) (n int) {
+	for piece := range set.ByPage() {
+		s := l.sheets[piece.Page()]
+		switch {
+		case s == nil || s.heldCount == 0:
+		case piece == s.page || piece.Covers(s.held.Hull()):
+			n += s.heldCount
+		default:
+			n += s.held.Within(piece).Len()
+		}
+	}
+	return n
+}
+
+// Holds reports whether the body at a position is held.
+func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(at) }
+
+// Stamps is every position of an event, the earliest first.
+func (l *Ledger) Stamps(id event.ID) []event.Position { return l.stamps.Stamps(id) }
+
+// HasBoot reports whether any event of an id's boot is stamped.
+func (l *Ledger) HasBoot(id event.ID) bool { return l.stamps.HasBoot(id) }
+
+// StampedTwice is the events with more than one position, in no order.
+func (l *Ledger) StampedTwice() []event.ID { return l.stamps.Twice() }
+
+// Entities is every entity with a chart, and a version that changes when the chart's entries do.
+func (l *Ledger) Entities() map[event.Entity]uint64 {
+	versions := make(map[event.Entity]uint64, len(l.versions))
+	entities := l.files.charts.all()
+	for chart, version := range l.versions {
+		if version > 0 {
+			versions[entities[chart]] = version
+		}
+	}
+	return versions
+}

@@ -1,0 +1,194 @@
+package ledger_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/memstore"
+	"lifeboat/internal/storage/store/storetest"
+)
+
+const (
+	smallPage = 64
+	patients  = 40
+)
+
+var smallTerm = event.NewTerm(1, 0).WithPageSize(smallPage)
+
+func patient(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)} }
+
+// A fixture is some pages of entries, and a ledger that has none of them yet.
+type fixture struct {
+	*ledger.Ledger
+	t       *testing.T
+	entries []event.Entry
+	stock   *stock.Stock
+	shelf   *memstore.Shelf
+}
+
+func newFixture(t *testing.T, pages int) *fixture {
+	f := &fixture{t: t, stock: stock.Open(memstore.New()), shelf: memstore.NewShelf()}
+	f.Ledger = ledger.Open(f.stock, f.shelf)
+	r, counters, counts := rand.New(rand.NewPCG(1, 1)), map[event.PhoneID]uint32{}, map[event.Entity]uint32{}
+	for i := range pages * smallPage {
+		e := event.Entry{Position: event.Position{Term: smallTerm, Seq: uint32(i + 1)}, Essential: r.IntN(4) == 0}
+		phone := event.PhoneID(1 + r.IntN(9))
+		counters[phone]++
+		e.ID, e.Kind = event.ID{Phone: phone, Boot: 1, Counter: counters[phone]}, "note"
+		e.Body = fmt.Appendf(nil, `{"text": "pulse %d, and resting"}`, r.IntN(200))
+		if i == 2*smallPage { // its sheet is written in several pieces
+			e.Body = fmt.Appendf(nil, `{"photo": %q}`, bytes.Repeat([]byte("A"), 300_000))
+		}
+		for _, n := range r.Perm(patients)[:1+r.IntN(3)] {
+			counts[patient(n)]++
+			e.Entities, e.Counts = append(e.Entities, patient(n)), append(e.Counts, counts[patient(n)])
+		}
+		f.entries = append(f.entries, e)
+	}
+	return f
+}
+
+// fetch absorbs some parts of every page.
+func (f *fixture) fetch(parts run.Parts) {
+	f.receive(f.entries, parts)
+	f.work()
+}
+
+func (f *fixture) receive(entries []event.Entry, parts run.Parts) {
+	for page := range slices.Chunk(entries, smallPage) {
+		it, _, err := f.stock.Add(signer(f.t, smallTerm).Seal(page, run.Page, codec.Best).Only(parts))
+		storetest.Must(f.t, err)
+		f.Absorb(it)
+	}
+}
+
+// work runs two jobs before it finishes either, and says how many there were.
+func (f *fixture) work() (n int) {
+	for jobs := f.Jobs(2); len(jobs) > 0; jobs = f.Jobs(2) {
+		var finishes []func()
+		for _, job := range jobs {
+			finishes, n = append(finishes, job()), n+1
+		}
+		for _, finish := range finishes {
+			finish()
+		}
+	}
+	return n
+}
+
+// check compares every chart and stamp with a plain search of the entries.
+func (f *fixture) check(held func(event.Entry) bool) {
+	f.t.Helper()
+	for n := range patients {
+		var got, want []byte
+		chart, err := f.View().Charts()(patient(n), nil)
+		storetest.Must(f.t, err)
+		for _, e := range chart {
+			got = e.Append(got)
+		}
+		for _, e := range f.entries {
+			if !held(e) {
+				e.Body = nil
+			}
+			if slices.Contains(e.Entities, patient(n)) {
+				want = e.Append(want)
+			}
+		}
+		if !bytes.Equal(got, want) || f.Entities()[patient(n)] == 0 {
+			f.t.Fatalf("the chart of %v is wrong, or not listed", patient(n))
+		}
+	}
+	for _, set := range []event.Spans{f.Known(), {{Term: smallTerm, From: 10, To: 100}}} {
+		if got, want := f.CountHeld(set), f.Held(set).Len(); got != want {
+			f.t.Fatalf("%d entries are counted as held, and %d listed", got, want)
+		}
+	}
+	for _, e := range f.entries {
+		if stamps := f.Stamps(e.ID); !slices.Equal(stamps, []event.Position{e.Position}) {
+			f.t.Fatalf("%v is at %v, and not at %v", e.ID, stamps, e.Position)
+		}
+	}
+}
+
+func all(event.Entry) bool { return true }
+
+func (f *fixture) stamp() {
+	f.OpenTerm(smallTerm)
+	for _, e := range f.entries {
+		f.Stamp(e.Event, 0, e.Essential)
+	}
+}
+
+func TestChartsAreRightAtEachStageAndAfterARestart(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		f := newFixture(t, 7)
+		f.shelf.SetFull(full)
+		f.fetch(run.Index | run.Essential)
+		f.check(func(e event.Entry) bool { return e.Essential })
+		f.fetch(run.Rest)
+		f.check(all)
+		f.Ledger = ledger.Open(f.stock, f.shelf)
+		if decoded := f.work(); decoded > 0 != full {
+			t.Errorf("with a full disk %v, a restart decoded %d pages", full, decoded)
+		}
+		f.check(all)
+	}
+}
+
+func TestOldEssentialsDoNotWaitForNewerNotes(t *testing.T) {
+	f := newFixture(t, 3)
+	oldest, newer := f.entries[:smallPage], f.entries[smallPage:]
+	f.receive(newer, run.Index|run.Essential)
+	f.work()
+	f.receive(oldest, run.Index|run.Essential)
+	f.receive(newer, run.Rest)
+	f.Jobs(1)[0]()()
+	if page := oldest[0].Position.Page(); !f.Page(page).Essential.Covers(page) {
+		t.Error("the first job was not for the page whose essentials were missing")
+	}
+}
+
+func TestStampedAndFetchedHistoriesHaveOneFingerprint(t *testing.T) {
+	stamped, fetched := newFixture(t, 3), newFixture(t, 3)
+	stamped.stamp()
+	fetched.fetch(run.Whole)
+	if stamped.check(all); stamped.View().Fingerprint() != fetched.View().Fingerprint() {
+		t.Fatal("the fingerprints differ")
+	}
+}
+
+func TestShelvingDoesNotSpinOnAFullDisk(t *testing.T) {
+	f := newFixture(t, 3)
+	f.stamp()
+	f.shelf.SetFull(true)
+	for _, want := range []int{3, 0} {
+		if f.Shelve(0); f.work() != want {
+			t.Fatalf("there were not %d jobs", want)
+		}
+	}
+	f.check(all)
+}
+
+func TestAnyFlipOrCutInASheetIsFound(t *testing.T) {
+	f := newFixture(t, 1)
+	f.fetch(run.Whole)
+	for name, size := range f.shelf.List() {
+		file, err := f.shelf.Read(name, 0, size)
+		storetest.Must(t, err)
+		storetest.Must(t, ledger.CheckSheet(file))
+		for i := range file {
+			flipped := slices.Clone(file)
+			if flipped[i] ^= 1 << (i % 8); ledger.CheckSheet(flipped) == nil || ledger.CheckSheet(file[:i]) == nil {
+				t.Fatalf("a flip or a cut at %d of %d bytes passed", i, size)
+			}
+		}
+	}
+}

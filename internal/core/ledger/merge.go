@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+// absorb makes a page's next sheet from its last one and some fresh items, unless it need only gather slices.
+func (f *files) absorb(w *workspace, t *task) {
+	others := t.assemble(f.stock)
+	if t.assembly != nil {
+		named := t.old.known.Covers(t.assembly.Span())
+		t.gathered = t.mayGather && named && len(others) == 0 && !t.assembly.Complete()
+	} else if t.old.completedBy(others) {
+		t.draft, _ = f.supplement(w, &t.old, others[0], t.items)
+	}
+	if !t.gathered && t.draft == nil {
+		f.merge(w, t, others)
+	}
+}
+
+// completedBy reports whether the fresh items are just the whole of the run that a sheet's index came from. That is how
+// nearly every page comes in a rebuild.
+func (s *sheet) completedBy(fresh []stock.Item) bool {
+	if s.base == nil || len(fresh) != 1 || len(s.known) != 1 {
+		return false
+	}
+	it := fresh[0]
+	return it.Parts.Has(run.Whole) && it.Seal == s.base.source && it.Span == s.known[0] && s.heldCount < it.Span.Len()
+}
+
+// supplement decodes and files only the bodies that a sheet lacks. Whatever fails here, merge finds again and reports.
+func (f *files) supplement(w *workspace, old *sheet, it stock.Item, items []stock.Item) (*draft, error) {
+	r, err := f.stock.Read(it)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.load(old, &w.loaded); err != nil {
+		return nil, err
+	}
+	if old.essential.Covers(it.Span) {
+		r = r.Only(run.Rest)
+	}
+	if err := r.OpenBodies(&w.room, w.loaded.entries); err != nil {
+		return nil, err
+	}
+	w.laySupplement(event.Pointers(w.loaded.entries), old.base, w.loaded.inBase)
+	if err := f.shelf.Put(supplementName(old.page, items), w.write); err != nil {
+		return nil, err
+	}
+	return w.supplementDraft(old.base, old.page, items), nil
+}
+
+// merge writes a new base, of all that the old sheet, the assembly and some fresh items know.
+func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
+	old := &t.old
+	m := newMerger(old.page)
+	m.room = &w.room
+	if len(old.known) > 0 && !t.assemblyReplacesOld() && old.worthReading(fresh) {
+		if entries, err := f.entries(old); err == nil {
+			m.add(entries)
+		}
+	}
+	if t.assembly != nil {
+		m.add(t.assembly.Entries)
+	}
+	t.faults = append(t.faults, m.addItems(f.stock, fresh)...)
+	if !m.covers(old) { // a fresh item has been replaced or damaged, or the old sheet has
+		if entries, err := f.entries(old); err == nil {
+			m.add(entries)
+		}
+	}
+	if !m.covers(old) {
+		for _, file := range old.files() {
+			f.shelf.Delete(file.name) // or the reopened ledger would believe its summary again
+		}
+		t.faults = append(t.faults, Fault{Shrank: true, Err: ErrStale})
+		return
+	}
+	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
+}
+
+// worthReading reports whether a new sheet should start from this one. Fresh items that have all of it make that
+// needless, unless it has all of them too: a page that the server has just made need not be decoded again.
+func (s *sheet) worthReading(fresh []stock.Item) bool {
+	whole := stock.Sum(fresh).Whole
+	return s.base == nil || len(s.known.Minus(whole)) > 0 || len(whole.Minus(s.held)) == 0
+}
+
+// assemblyReplacesOld reports whether the old sheet is only the index that the assembly has decoded too.
+func (t *task) assemblyReplacesOld() bool {
+	return t.assembly != nil && t.old.heldCount == 0 && t.old.base != nil && t.old.base.source == t.assembly.Seal()
+}
+
+// itemsRead is the items that the new sheet stands for. A reopened ledger believes a sheet's name, and may never hear
+// of this job's faults, so the name must leave out what could not be read.
+func (t *task) itemsRead() []stock.Item {
+	return slices.DeleteFunc(slices.Clone(t.items), func(it stock.Item) bool {
+		return slices.ContainsFunc(t.faults, func(fault Fault) bool { return fault.Item.Key == it.Key })
+	})
+}
+
+// A merger joins what several runs know of one page.
+type merger struct {
+	page  event.Span
+	slots []*event.Entry
+	added int       // how many lists of entries have been
+	seal  uint64    // of the last run added
+	room  *run.Room // if set, where the next run is opened
+}
+
+func newMerger(page event.Span) *merger {
+	return &merger{page: page, slots: make([]*event.Entry, page.Len())}
+}
+
+// add never changes the entries.
+func (m *merger) add(entries []event.Entry) {
+	m.added++
+	for i := range entries {
+		e := &entries[i]
+		if slot := &m.slots[e.Position.Seq-m.page.From]; *slot == nil || (*slot).Body == nil {
+			*slot = e
+		}
+	}
+}
+
+func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) {
+	for _, it := range items {
+		if m.has(it.Span, true) {
+			continue
+		}
+		r, err := st.Read(it)
+		var entries []event.Entry
+		if err == nil {
+			entries, err = m.open(&r)
+		}
+		if err != nil {
+			faults = append(faults, faultOf(it, err))
+		}
+		m.add(entries)
+		m.seal = it.Seal
+	}
+	return faults
+}
+
+func faultOf(it stock.Item, err error) Fault {
+	if errors.Is(err, store.ErrMissing) {
+		err = ErrStale
+	}
+	return Fault{Item: it, Err: err}
+}
+
+// source is the seal of the run that all the entries came from, or zero if they came from several.
+func (m *merger) source() uint64 {
+	if m.added > 1 {
+		return 0
+	}
+	return m.seal
+}
+
+// open gives the room to the first run, which is nearly always the only one.
+func (m *merger) open(r *run.Run) ([]event.Entry, error) {
+	room := cmp.Or(m.room, new(run.Room))
+	m.room = nil
+	return r.OpenIn(room)
+}
+
+func (m *merger) has(span event.Span, bodies bool) bool {
+	return !slices.ContainsFunc(m.slots[span.From-m.page.From:][:span.Len()], func(e *event.Entry) bool {
+		return e == nil || bodies && e.Body == nil
+	})
+}
+
+// covers reports whether nothing of a sheet is absent.
+func (m *merger) covers(s *sheet) bool {
+	return !slices.ContainsFunc(s.known, func(span event.Span) bool { return !m.has(span, false) }) &&
+		!slices.ContainsFunc(s.held, func(span event.Span) bool { return !m.has(span, true) })
+}
+
+func (m *merger) entries() []*event.Entry {
+	return slices.DeleteFunc(slices.Clone(m.slots), func(e *event.Entry) bool { return e == nil })
+}
+
+func (m *merger) copies() []event.Entry { return copies(m.entries()) }
+
+func copies(entries []*event.Entry) []event.Entry {
+	out := make([]event.Entry, len(entries))
+	for i, e := range entries {
+		out[i] = *e
+	}
+	return out
+}

@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// baseName names a file after its page and its items, so that it is found again only while it matches them.
+func baseName(page event.Span, items []stock.Item) string { return stem(page, items) + fileSuffix }
+
+func supplementName(page event.Span, items []stock.Item) string {
+	return stem(page, items) + "-bodies" + fileSuffix
+}
+
+func stem(page event.Span, items []stock.Item) string {
+	h := sha256.New()
+	for _, it := range items {
+		h.Write([]byte(it.Key))
+	}
+	return fmt.Sprintf("%016x-%08x-%x", uint64(page.Term), page.From, h.Sum(nil)[:12])
+}
+
+// IsSheet reports whether a file on a shelf is named as a sheet of this format is. A server deletes the others.
+func IsSheet(name string) bool {
+	stem, ok := strings.CutSuffix(name, fileSuffix)
+	return ok && stem != "" && !strings.Contains(stem, ".")
+}

@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// largeBody is the size from which a body in memory is worth counting.
+const largeBody = 4 << 10
+
+// ChartWeight is about how much memory a fold of an entity's whole chart holds on to: the entries that it brings from
+// the disk, and the large bodies that it would keep from being freed.
+func (l *Ledger) ChartWeight(entity event.Entity) int64 {
+	c := chain{number: l.numberOf(entity)}
+	c.sheets = l.files.charts.within(l.inOrder(), c.number)
+	weight := c.weight()
+	for _, s := range c.sheets {
+		for i := range s.entries {
+			if i < len(s.stampedOn) && s.stampedOn[i] == c.number {
+				weight += event.EntryWeight
+			}
+			if e := &s.entries[i]; len(e.Body) >= largeBody && slices.Contains(e.Entities, entity) {
+				weight += int64(len(e.Body))
+			}
+		}
+	}
+	return weight
+}
+
+// FiledWeight is the part of that which comes from the disk.
+func (l *Ledger) FiledWeight(entity event.Entity) int64 {
+	return (&View{files: l.files, sheets: l.inOrder()}).FiledWeight(entity)
+}
+
+// FiledWeight is as the ledger's.
+func (v *View) FiledWeight(entity event.Entity) int64 {
+	number, known := v.files.charts.find(entity)
+	if !known {
+		return 0
+	}
+	return chain{number: number, sheets: v.files.charts.within(v.sheets, number)}.weight()
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"hash"
+	"math"
+
+	"lifeboat/internal/model/event"
+)
+
+// severalCharts stands for the charts of an entry that is on more than one.
+const severalCharts chartNumber = math.MaxUint32 - 1
+
+// openTerm is the term that this server stamps in.
+type openTerm struct {
+	last    event.Position
+	counts  map[chartNumber]uint32
+	bytes   int       // of bodies in the page that is being filled
+	hash    hash.Hash // of that page
+	scratch []byte
+}
+
+// OpenTerm has Stamp start a term's positions and chains. Zero closes the last one and opens none.
+func (l *Ledger) OpenTerm(term event.Term) {
+	l.open = nil
+	if term != 0 {
+		l.open = &openTerm{last: event.Position{Term: term}, counts: map[chartNumber]uint32{}}
+	}
+}
+
+// Filling is the page that the next stamp goes in, and the bytes of bodies that it has so far.
+func (l *Ledger) Filling() (page event.Span, bytes int) {
+	if l.open == nil {
+		return page, 0
+	}
+	return event.Position{Term: l.open.last.Term, Seq: l.open.last.Seq + 1}.Page(), l.open.bytes
+}
+
+// Stamp gives an event the next position. Its sheet stays in memory until a page that covers it is absorbed.
+func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
+	t := l.open
+	t.last.Seq++
+	page := t.last.Page()
+	l.version++
+	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential, Counts: make([]uint32, len(e.Entities))}
+	on := severalCharts
+	for i, entity := range e.Entities {
+		chart := l.files.charts.give(entity, page)
+		t.counts[chart]++
+		entry.Counts[i] = t.counts[chart]
+		l.touch(chart)
+		if len(e.Entities) == 1 {
+			on = chart
+		}
+	}
+	s := l.sheets[page]
+	if s == nil {
+		s, t.hash = &sheet{page: page, entries: make([]event.Entry, 0, page.Len())}, sha256.New()
+		t.hash.Write([]byte{pagePrefix})
+		l.sheets[page], l.sorted = s, nil
+	}
+	t.scratch = entry.Append(t.scratch[:0])
+	t.hash.Write(t.scratch)
+	t.hash.Sum(s.fingerprint[:0])
+	s.entries = append(s.entries, entry)
+	s.stampedOn = append(s.stampedOn, on)
+	s.known = event.Spans{{Term: page.Term, From: page.From, To: t.last.Seq}}
+	s.held, s.essential, s.heldCount = s.known, s.known, len(s.entries)
+	if t.bytes += len(e.Body); t.last.Seq == page.To {
+		t.bytes = 0
+	}
+	l.known = l.known.Union(s.known)
+	l.stamps.Add(e.ID, t.last)
+	l.stamps.Link(e.ID, e.After)
+	return t.last
+}

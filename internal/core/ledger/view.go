@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/core/order"
+	"lifeboat/internal/model/event"
+)
+
+// A View is the ledger at one moment. Its methods are safe on any goroutine.
+type View struct {
+	files  *files
+	sheets []*sheet
+	order  *order.Order
+	known  event.Spans
+	// Sure leaves out of the history the entries whose place in it is not known.
+	Sure bool
+}
+
+// Order is the present exceptions to position order.
+func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
+
+// View takes a snapshot.
+func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
+
+func (l *Ledger) viewOf(sheets []*sheet) *View {
+	v := &View{files: l.files, sheets: slices.Clone(sheets), order: l.stamps.Order(), known: l.known}
+	filling, _ := l.Filling()
+	if i := v.find(filling); i < len(sheets) && sheets[i].page == filling {
+		v.sheets[i] = new(*sheets[i])
+	}
+	return v
+}
+
+func (v *View) find(page event.Span) int {
+	i, _ := slices.BinarySearchFunc(v.sheets, page, func(s *sheet, page event.Span) int { return event.CompareSpans(s.page, page) })
+	return i
+}
+
+// Fingerprint is the chain of every page's hash of its entries, second stamps included.
+func (v *View) Fingerprint() (head event.Hash) {
+	for _, s := range v.sheets {
+		if len(s.known) > 0 {
+			head = event.Link(head, s.fingerprint)
+		}
+	}
+	return head
+}
+
+// Events is how many events are in the history.
+func (v *View) Events() (n int) {
+	for _, s := range v.sheets {
+		n += s.heldCount
+	}
+	for at := range v.order.Seconds {
+		if v.sheets[v.find(at.Page())].held.Has(at) {
+			n--
+		}
+	}
+	return n
+}
+
+// A Page is how much of one page the ledger has.
+type Page struct {
+	Bounds                 event.Span
+	Known, Essential, Held event.Spans
+	Fingerprint            event.Hash // of its entries, with the bodies that are held
+}
+
+func (s *sheet) describe() Page {
+	return Page{Bounds: s.page, Known: s.known, Essential: s.essential, Held: s.held, Fingerprint: s.fingerprint}
+}
+
+// Pages describes every page of which anything is known, in order.
+func (v *View) Pages() []Page {
+	pages := make([]Page, len(v.sheets))
+	for i, s := range v.sheets {
+		pages[i] = s.describe()
+	}
+	return pages
+}
+
+// A Stretch reads one page's share of the history, on any goroutine. The caller must not change the entries.
+type Stretch = func() ([]*event.Entry, error)
+
+// Stretches cuts the history into pieces that can be read side by side. End to end, they have each event whose body
+// is held, once, in order.
+func (v *View) Stretches() ([]Stretch, error) {
+	moved, err := v.moved()
+	stretches := make([]Stretch, len(v.sheets))
+	for i, s := range v.sheets {
+		var here []event.Entry
+		here, moved = v.placedBy(event.Position{Term: s.page.Term, Seq: s.page.To}, moved)
+		stretches[i] = func() ([]*event.Entry, error) { return v.stretch(s, here) }
+	}
+	return stretches, err
+}
+
+// placedBy splits moved entries into those that go at or before a position, and the rest.
+func (v *View) placedBy(at event.Position, moved []event.Entry) (by, rest []event.Entry) {
+	n := 0
+	for n < len(moved) && !at.Before(v.order.Place(moved[n].Position).Position) {
+		n++
+	}
+	return moved[:n], moved[n:]
+}
+
+func (v *View) stretch(s *sheet, moved []event.Entry) ([]*event.Entry, error) {
+	entries, err := v.files.entries(s)
+	history := make([]*event.Entry, 0, len(entries)+len(moved))
+	for _, e := range event.Pointers(entries) {
+		var before []event.Entry
+		before, moved = v.placedBy(e.Position, moved)
+		history = append(history, event.Pointers(before)...)
+		if _, away := v.order.Moves[e.Position]; !away && e.Body != nil && !v.order.Seconds[e.Position] {
+			history = append(history, e)
+		}
+	}
+	if history = append(history, event.Pointers(moved)...); v.Sure && len(v.order.Unplaced) > 0 {
+		history = slices.DeleteFunc(history, func(e *event.Entry) bool { return !v.order.Placed(e) })
+	}
+	return history, err
+}
+
+// History visits each event whose body is held, once, in order.
+func (v *View) History(visit func(*event.Entry) error) error {
+	stretches, err := v.Stretches()
+	if err != nil {
+		return err
+	}
+	for _, read := range stretches {
+		entries, err := read()
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moved is the held entries that are out of position order, in history order.
+func (v *View) moved() (moved []event.Entry, err error) {
+	pages := map[int]bool{}
+	for at := range v.order.Moves {
+		pages[v.find(at.Page())] = true
+	}
+	var sheets []*sheet
+	for _, i := range slices.Sorted(maps.Keys(pages)) {
+		sheets = append(sheets, v.sheets[i])
+	}
+	err = v.each(sheets, func(e *event.Entry) {
+		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {
+			moved = append(moved, *e)
+		}
+	})
+	return v.order.Arrange(moved), err
+}
+
+// Holes visits each entry that is named and has no body, in position order.
+func (v *View) Holes(visit func(*event.Entry)) error {
+	partial := slices.DeleteFunc(slices.Clone(v.sheets), func(s *sheet) bool { return s.heldCount == s.known.Len() })
+	return v.each(partial, func(e *event.Entry) {
+		if e.Body == nil {
+			visit(e)
+		}
+	})
+}
+
+func (v *View) each(sheets []*sheet, visit func(*event.Entry)) error {
+	for _, s := range sheets {
+		entries, err := v.files.entries(s)
+		if err != nil {
+			return err
+		}
+		for i := range entries {
+			visit(&entries[i])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+// Package order turns stamps into history. Each event counts once, at its earliest stamp, and never after
+// a later event of the same phone. The result depends only on the set of stamps.
+package order
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// An Index knows every stamp of every event.
+type Index struct {
+	boots    map[event.ID]*boot
+	byPhone  map[event.PhoneID][]*boot
+	later    map[event.ID][]event.Position // second stamps
+	found    map[event.PhoneID]exceptions
+	dirty    map[event.PhoneID]bool // their exceptions must be worked out again
+	keys     map[event.ID]bool      // the boots of outside writes that have more than one event
+	revision uint64
+	frozen   *Order
+	recent   *boot
+}
+
+// NewIndex makes an empty index.
+func NewIndex() *Index {
+	return &Index{
+		boots: map[event.ID]*boot{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
+		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
+	}
+}
+
+func (x *Index) boot(id event.ID) *boot {
+	if id = id.OfBoot(); x.recent == nil || x.recent.id != id {
+		if x.recent = x.boots[id]; x.recent == nil {
+			x.recent = &boot{id: id}
+			x.boots[id], x.byPhone[id.Phone] = x.recent, append(x.byPhone[id.Phone], x.recent)
+		}
+	}
+	return x.recent
+}
+
+// Add notes a stamp, in any order and any number of times.
+func (x *Index) Add(id event.ID, at event.Position) {
+	b := x.boot(id)
+	switch first := b.first(id.Counter); {
+	case first == at:
+		return
+	case first.Seq == 0:
+		b.setFirst(id.Counter, at)
+		if id.Phone == 0 && b.highest != 0 {
+			x.keys[b.id] = true
+		}
+	case slices.Contains(x.later[id], at):
+		return
+	case at.Before(first):
+		b.setFirst(id.Counter, at)
+		x.addLater(id, first)
+	default:
+		x.addLater(id, at)
+	}
+	if id.Counter <= b.highest || at.Before(b.latest) || !b.tip {
+		x.touch(id.Phone)
+	}
+	b.highest = max(b.highest, id.Counter)
+	if b.latest.Before(at) {
+		b.latest = at
+	}
+}
+
+func (x *Index) addLater(id event.ID, at event.Position) {
+	x.later[id] = append(x.later[id], at)
+	x.frozen = nil
+}
+
+// Link notes that the boot of an event began after another event of the same phone.
+func (x *Index) Link(id, after event.ID) {
+	if b := x.boot(id); after.Counter != 0 && after.Phone == id.Phone && b.after != after {
+		b.after = after
+		x.touch(id.Phone)
+	}
+}
+
+func (x *Index) touch(phone event.PhoneID) {
+	if phone != 0 { // writes that no phone made have no order among themselves
+		x.dirty[phone] = true
+	}
+}
+
+// First is an event's earliest stamp.
+func (x *Index) First(id event.ID) (at event.Position, ok bool) {
+	if b := x.boots[id.OfBoot()]; b != nil {
+		at = b.first(id.Counter)
+	}
+	return at, at.Seq != 0
+}
+
+// HasBoot reports whether any event of an id's boot is stamped.
+func (x *Index) HasBoot(id event.ID) bool { return x.boots[id.OfBoot()] != nil }
+
+// Stamps is every stamp of an event, the earliest first.
+func (x *Index) Stamps(id event.ID) []event.Position {
+	first, ok := x.First(id)
+	if !ok {
+		return nil
+	}
+	return append([]event.Position{first}, slices.SortedFunc(slices.Values(x.later[id]), event.Position.Compare)...)
+}
+
+// Twice is the events that have more than one stamp, in no order.
+func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.later)) }
+
+// Order is the present exceptions to position order. Later changes to the index leave it alone.
+func (x *Index) Order() *Order {
+	for phone := range x.dirty {
+		if found := exceptionsOf(x.byPhone[phone]); !found.equal(x.found[phone]) {
+			x.found[phone], x.frozen = found, nil
+			x.revision++
+		}
+	}
+	clear(x.dirty)
+	if x.frozen == nil {
+		x.frozen = &Order{
+			Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
+			roots: map[event.ID]uint64{},
+		}
+		for _, stamps := range x.later {
+			for _, at := range stamps {
+				x.frozen.Seconds[at] = true
+			}
+		}
+		for _, found := range x.found {
+			maps.Copy(x.frozen.Moves, found.moves)
+			maps.Copy(x.frozen.Unplaced, found.unplaced)
+			maps.Copy(x.frozen.roots, found.roots)
+		}
+	}
+	return x.frozen
+}

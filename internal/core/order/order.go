@@ -1,0 +1,101 @@
+package order
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Place is where an entry goes in history: at a position, or just before the entry that is there.
+type Place struct {
+	Position event.Position
+	rank     uint64 // among the events moved before that entry: the depth of the boot, then the counter
+}
+
+// Compare orders places.
+func (p Place) Compare(q Place) int {
+	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(p.rank, q.rank))
+}
+
+// An Order is the exceptions to position order.
+type Order struct {
+	Seconds map[event.Position]bool  // these apply nothing
+	Moves   map[event.Position]Place // these go before a later event of their phone that was stamped earlier
+	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
+	// Up to the given position, their events are listed before others that they may follow.
+	Unplaced map[event.ID]event.Position
+	Revision uint64 // rises whenever Moves or Unplaced changes
+
+	// roots has, for each of those boots, the first that it is known to follow from. Boots with one root are in order.
+	roots map[event.ID]uint64
+}
+
+// Place is where the entry at a position goes.
+func (o *Order) Place(at event.Position) Place {
+	if place, moved := o.Moves[at]; moved {
+		return place
+	}
+	return Place{Position: at, rank: math.MaxUint64}
+}
+
+// Placed reports whether an entry is certain to come after every earlier event of its author.
+func (o *Order) Placed(e *event.Entry) bool {
+	until, doubtful := o.Unplaced[e.ID.OfBoot()]
+	return !doubtful || until.Before(o.Place(e.Position).Position)
+}
+
+// Doubts is the positions in part of the history, such as a chart, whose entries may follow others that are listed
+// after them. Without those, each author's events are certain to be in order.
+func (o *Order) Doubts(history []event.Entry) event.Spans {
+	if len(o.Unplaced) == 0 {
+		return nil
+	}
+	var doubts []event.Span
+	later := map[event.PhoneID][]uint64{} // the boots of the entries after this one, each by its root
+	for _, e := range slices.Backward(history) {
+		boots := later[e.ID.Phone]
+		root, unplaced := o.roots[e.ID.OfBoot()]
+		if !unplaced {
+			root = e.ID.Boot
+		}
+		if !o.Placed(&e) && slices.ContainsFunc(boots, func(boot uint64) bool { return boot != root }) {
+			doubts = append(doubts, e.Position.Span())
+		} else if !slices.Contains(boots, root) {
+			later[e.ID.Phone] = append(boots, root)
+		}
+	}
+	return event.SpansOf(doubts...)
+}
+
+// Arrange turns entries in position order into history. It reuses the slice.
+func (o *Order) Arrange(entries []event.Entry) []event.Entry {
+	if len(o.Seconds) > 0 {
+		entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return o.Seconds[e.Position] })
+	}
+	if len(o.Moves) > 0 {
+		slices.SortFunc(entries, func(a, b event.Entry) int { return o.Place(a.Position).Compare(o.Place(b.Position)) })
+	}
+	return entries
+}
+
+// Arrange turns entries in position order into history, going by those entries alone. An entry with no body takes
+// that of its second stamp. It reuses the slice.
+func Arrange(entries []event.Entry) []event.Entry {
+	x, bodies := NewIndex(), map[event.ID][]byte{}
+	for i := range entries {
+		e := &entries[i]
+		if first, ok := x.First(e.ID); ok && first != e.Position && e.Body != nil {
+			bodies[e.ID] = e.Body
+		}
+		x.Add(e.ID, e.Position)
+		x.Link(e.ID, e.After)
+	}
+	for i := range entries {
+		if e := &entries[i]; e.Body == nil {
+			e.Body = bodies[e.ID]
+		}
+	}
+	return x.Order().Arrange(entries)
+}

@@ -1,0 +1,141 @@
+package order
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// never is later than every position.
+var never = event.Position{Term: math.MaxUint64}
+
+// exceptions is one phone's share of an Order.
+type exceptions struct {
+	moves    map[event.Position]Place
+	unplaced map[event.ID]event.Position
+	roots    map[event.ID]uint64 // for each unplaced boot, the first of its line
+}
+
+func (x exceptions) equal(y exceptions) bool {
+	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots)
+}
+
+// A line is a boot that follows no known one, and all the boots that follow from it.
+type line struct {
+	boots       []*boot
+	first, last event.Position // among its events' earliest stamps
+}
+
+// exceptionsOf walks each line of a phone's boots from its newest event back, carrying the earliest stamp met so far.
+// An event stamped after that has to move.
+func exceptionsOf(boots []*boot) exceptions {
+	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]Place{}}
+	known := map[event.ID]bool{}
+	for _, b := range boots {
+		known[b.id], b.tip = true, false
+		w.children[b.after.OfBoot()] = append(w.children[b.after.OfBoot()], b)
+	}
+	var lines []*line
+	for _, b := range boots {
+		if !known[b.after.OfBoot()] {
+			w.line = &line{}
+			w.line.first, lines = w.earliest(b, 0), append(lines, w.line)
+		}
+	}
+	slices.SortFunc(lines, func(a, b *line) int { return b.last.Compare(a.last) })
+	if len(lines) > 0 { // forged links can make a ring
+		for _, b := range lines[0].boots {
+			b.tip, b.latest = len(w.children[b.id]) == 0, lines[0].last
+		}
+	}
+	found := exceptions{moves: w.moves, unplaced: unplaced(lines), roots: map[event.ID]uint64{}}
+	for _, l := range lines {
+		for _, b := range l.boots {
+			if _, doubtful := found.unplaced[b.id]; doubtful {
+				found.roots[b.id] = l.boots[0].id.Boot
+			}
+		}
+	}
+	return found
+}
+
+// unplaced finds the lines whose link is missing. Such a line may follow any event of another, since any stamp may be
+// a second one whose first is missing too. So it is in doubt as far as the other lines go.
+// The lines come with the latest first.
+func unplaced(lines []*line) map[event.ID]event.Position {
+	doubts := map[event.ID]event.Position{}
+	for i, l := range lines {
+		if len(lines) == 1 || l.boots[0].beginsDisk() {
+			continue
+		}
+		if until := lines[max(i, 1)].last; !until.Before(l.first) {
+			for _, b := range l.boots {
+				doubts[b.id] = until
+			}
+		}
+	}
+	return doubts
+}
+
+// A walk is what exceptionsOf has found so far.
+type walk struct {
+	children map[event.ID][]*boot
+	moves    map[event.Position]Place
+	line     *line
+}
+
+func (w *walk) reach(at event.Position) {
+	if w.line.last.Before(at) {
+		w.line.last = at
+	}
+}
+
+// earliest is the earliest stamp in a boot or in any that follow from it.
+func (w *walk) earliest(b *boot, depth uint64) event.Position {
+	w.line.boots = append(w.line.boots, b)
+	children := w.children[b.id]
+	slices.SortFunc(children, func(a, b *boot) int { return cmp.Compare(b.after.Counter, a.after.Counter) })
+	floor := never
+	follow := func(counter uint32) {
+		for ; len(children) > 0 && children[0].after.Counter >= counter; children = children[1:] {
+			if at := w.earliest(children[0], depth+1); at.Before(floor) {
+				floor = at
+			}
+		}
+	}
+	// Nearly always, the boots that follow do so from this one's end, and nothing in it has to move.
+	follow(b.highest)
+	if len(children) == 0 && len(b.chunks) > 0 && b.rises() {
+		if last := b.chunks[len(b.chunks)-1].last(); last.Before(floor) {
+			w.reach(last)
+			return b.chunks[0].first()
+		}
+	}
+	for n, c := range slices.Backward(b.chunks) {
+		base := b.bases[n]
+		follow(base + chunkSize - 1)
+		if (len(children) == 0 || children[0].after.Counter < base) && c.rises() && c.last().Before(floor) {
+			w.reach(c.last())
+			floor = c.first()
+			continue
+		}
+		for i := range slices.Backward(c.near[:]) {
+			at := c.at(uint32(i))
+			if at.Seq == 0 {
+				continue
+			}
+			w.reach(at)
+			counter := base + uint32(i)
+			if follow(counter); at.Before(floor) {
+				floor = at
+			} else {
+				w.moves[at] = Place{Position: floor, rank: depth<<32 | uint64(counter)}
+			}
+		}
+	}
+	follow(0)
+	return floor
+}

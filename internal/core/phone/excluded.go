@@ -1,0 +1,75 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// excludedBytes is where an answer of excluded runs ends, so that the phone's other uploads get their turn.
+	excludedBytes = 512 << 10
+	// maxMarks keeps a report within a message. The rest are listed as the first are released.
+	maxMarks = 32768
+)
+
+func (p *Phone) mergeRoster(pieces []roster.Piece) error {
+	err := p.roster.Merge(pieces)
+	p.withholdExcluded()
+	return err
+}
+
+// withholdExcluded follows every change of the roster. A run that a revocation excludes cannot be served as history,
+// so it must not count as a copy. It may be all that is left of safe writes, so it is kept until they are reviewed.
+func (p *Phone) withholdExcluded() {
+	if !p.roster.AnyServerRevoked() {
+		return
+	}
+	if p.directory.DropRevoked(p.roster) {
+		p.stockShrank()
+	}
+	if !p.stock.Withhold(func(it stock.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
+		return
+	}
+	if duty := p.state.Duty.Minus(p.roster.Void()); !slices.Equal(duty, p.state.Duty) {
+		p.setDuty(duty)
+	}
+	p.stockShrank()
+	p.syncAfter = 0 // for a good copy of whatever was valid in those runs
+}
+
+func (p *Phone) excluded() (x wire.Excluded) {
+	var spans []event.Span
+	for _, it := range p.stock.Withheld() {
+		spans = append(spans, it.Span)
+		if len(x.Marks) < maxMarks {
+			x.Marks = append(x.Marks, it.Mark())
+		}
+	}
+	x.Spans = event.SpansOf(spans...)
+	return x
+}
+
+func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
+	var answer wire.Runs
+	size := 0
+	for _, it := range p.stock.Withheld() {
+		if size >= excludedBytes || !slices.Contains(m.Marks, it.Mark()) {
+			continue
+		}
+		if r, err := p.stock.Read(it); err == nil {
+			answer.Runs = append(answer.Runs, r)
+			size += it.Size
+		}
+	}
+	p.answer(now, m.Read, &answer)
+}
+
+func (p *Phone) onDropExcluded(m *wire.DropExcluded) {
+	p.stock.DeleteWithheld(m.Marks)
+	p.stockShrank()
+}

@@ -1,0 +1,243 @@
+package phone
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// loyalty is how long the highest term must have been silent before a phone will talk to a lower one.
+const loyalty = 8 * time.Second
+
+// link is the state of one connection.
+type link struct {
+	hello    *wire.Hello
+	binding  []byte
+	server   *trust.Key // set once the server has proved itself
+	welcomed bool
+	revoked  bool
+	term     event.Term
+
+	began, heard, spoke time.Duration
+	pinged              time.Duration // when an unanswered ping was sent, or zero
+	bypassed            time.Duration // when a second link was answered before that ping, or zero
+	lag                 time.Duration // how long the slowest recent answer took
+	hushed              bool          // it pings less often
+	rebuilding          bool
+	ponged              bool // the server has answered a ping, so it has read what went before
+	waitingFor          int  // more phones, before the server can rebuild
+	troubles            wire.Troubles
+
+	waiting    bool // for an AskOutbox
+	unanswered int
+	transfers
+
+	ack       *wire.Ack // of the runs that have come since the last
+	ackDue    bool      // that must not wait for another message
+	reportDue bool
+	reported  []byte // the stock in the last report
+	syncing   bool
+	asking    asking
+}
+
+// Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
+func (p *Phone) Connected(now clock.Now, binding []byte) {
+	p.Disconnected(now)
+	hello := &wire.Hello{Version: wire.Version, Bound: binding != nil}
+	if _, err := io.ReadFull(p.cfg.Random, hello.Nonce[:]); err != nil {
+		p.hangUp(err)
+		return
+	}
+	p.link = &link{hello: hello, binding: binding, began: now.Mono, heard: now.Mono}
+	p.send(hello)
+}
+
+// Disconnected forgets the connection.
+func (p *Phone) Disconnected(clock.Now) { p.hangUp(nil) }
+
+func (p *Phone) hangUp(why error) { p.link, p.out.Send, p.out.Hangup = nil, nil, why }
+
+// Receive takes one message from the server.
+func (p *Phone) Receive(now clock.Now, data []byte) {
+	l := p.link
+	if l == nil {
+		return
+	}
+	m, err := wire.Decode(data)
+	if err == nil {
+		err = p.handshake(now, m)
+	}
+	if err != nil {
+		p.hangUp(err)
+		return
+	}
+	l.noteAnswer(now.Mono)
+	if l.term != 0 {
+		p.fenceHeard = now.Mono
+	}
+}
+
+// handshake lets nothing through before the server has proved itself, and only asks for history before its welcome.
+func (p *Phone) handshake(now clock.Now, m wire.Message) error {
+	l := p.link
+	if challenge, ok := m.(*wire.Challenge); ok && l.server == nil {
+		return p.onChallenge(now, challenge)
+	}
+	refusal, refused := m.(*wire.Refusal)
+	if l.server == nil {
+		if refused {
+			return fmt.Errorf("a server that has not proved itself says: %q", refusal.Reason)
+		}
+		return errors.New("the server did not prove itself")
+	}
+	switch m := m.(type) {
+	case *wire.Refusal:
+		return fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	case *wire.Elsewhere:
+		p.sentTo = m.URL
+		return fmt.Errorf("that server is a spare, and says that the leader is at %q", m.URL)
+	case *wire.AskRoster:
+		p.send(&wire.Roster{Pieces: wire.Fitting(p.roster.Beyond(m.Have))})
+		return nil
+	case *wire.Welcome:
+		return p.onWelcome(now, m)
+	case *wire.Ask, *wire.AskSymbols, *wire.AskDirectory, *wire.AskExcluded, *wire.Read:
+		return p.dispatch(now, m)
+	}
+	if !l.welcomed {
+		return fmt.Errorf("%T before the welcome", m)
+	}
+	return p.dispatch(now, m)
+}
+
+func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
+	l := p.link
+	transcript := wire.Transcript(l.hello, m, l.binding)
+	switch {
+	case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(trust.ForServerProof, transcript, m.Signature):
+		return fmt.Errorf("%w: it belongs to another site, or was not made with this site's kit", ErrRefused)
+	case p.roster.ServerRevoked(m.Cert.Key):
+		return errors.New("that server has been revoked")
+	case p.mirror == nil && m.Term != 0 && m.Term < p.roster.Highest() && p.fenceHeard >= 0 && now.Mono-p.fenceHeard < loyalty:
+		return errors.New("that server is behind the one that was just heard")
+	}
+	l.server, l.lag = &m.Cert.Key, now.Mono-l.began
+	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.state.Boots, Roster: p.roster.Vector(), Mirror: p.mirror}
+	if p.id.Token != nil {
+		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
+	}
+	if m.Term == 0 {
+		proof.Report = p.nextReport(now, false)
+	}
+	proof.Signature = p.id.Secret.Sign(trust.ForClientProof, proof.Message(transcript))
+	p.send(&proof)
+	return nil
+}
+
+// onWelcome is the fence: the term goes into the roster, which is durable before the report leaves.
+func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
+	if err := p.mergeRoster(m.Pieces); err != nil {
+		return err
+	}
+	p.noteWelcomed()
+	l := p.link
+	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != *l.server) {
+		return errors.New("the server's term is not the highest")
+	}
+	if p.id.Token != nil && m.Term != 0 && p.self().Line != 0 {
+		p.id.Token = nil
+		p.id.save(p.store)
+	}
+	l.hushed = m.Hush
+	l.batch = nil
+	clear(l.downloads)
+	l.asking = asking{}
+	p.outbox.unsend()
+	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
+	if p.id.retired && l.revoked {
+		p.send(&wire.Erased{})
+	}
+	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
+	p.report(now)
+	return nil
+}
+
+func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Ping:
+		p.link.rebuilding = m.Rebuilding
+		p.link.hushed = m.Hush
+		p.link.waitingFor = m.WaitingFor
+		p.link.troubles = m.Troubles
+		p.link.ponged = true
+	case *wire.Ask:
+		p.onAsk(now, m)
+	case *wire.AskSymbols:
+		p.onAskSymbols(now, m)
+	case *wire.Erase:
+		p.onErase(m)
+	case *wire.AskExcluded:
+		p.onAskExcluded(now, m)
+	case *wire.AskDirectory:
+		p.onAskDirectory(now, m)
+	case *wire.AskOutbox:
+		p.onAskOutbox(now, m)
+	case *wire.Read:
+		p.onRead(now, m)
+	case *wire.Chunk:
+		return p.onChunk(now, m)
+	default:
+		if p.link.term != p.roster.Highest() {
+			return fmt.Errorf("%T from outside the highest term", m)
+		}
+		return p.inTerm(now, m)
+	}
+	return nil
+}
+
+// inTerm handles what only the server of the highest term may say.
+func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Roster:
+		err := p.mergeRoster(m.Pieces)
+		p.send(&wire.Ack{Roster: p.roster.Vector()})
+		return err
+	case *wire.Runs:
+		return p.onRuns(m)
+	case *wire.Safe:
+		p.onSafe(m)
+	case *wire.SetAside:
+		p.onSetAside(m)
+	case *wire.DropExcluded:
+		p.onDropExcluded(m)
+	case *wire.Directory:
+		p.onDirectory(m)
+	case *wire.Plan:
+		p.onPlan(m)
+	case *wire.Shares:
+		return p.onShares(m)
+	case *wire.Seals:
+		p.onSeals(m)
+	case *wire.AskSample:
+		p.onAskSample(m)
+	case *wire.SetClock:
+		p.onSetClock(now, m)
+	case *wire.Synced:
+		p.onSynced(now, m)
+	case *wire.Chart:
+		return p.onChart(m, false)
+	case *wire.Charts:
+		return p.onCharts(m)
+	case *wire.List:
+		p.onList(m)
+	default:
+		return fmt.Errorf("an unexpected %T", m)
+	}
+	return nil
+}

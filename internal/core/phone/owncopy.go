@@ -1,0 +1,28 @@
+package phone
+
+import (
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+)
+
+// Such a copy is not compressed, so it is kept only while all of the phone's duty takes under one part in this many of
+// its room.
+const ownCopyShare = 4
+
+// fill makes the receipt for a backlog from its outline and the outbox. If there is ample room the run is whole, and
+// the phone is one of the three keepers of its own backlog, so that the server need send only two copies.
+func (p *Phone) fill(outline run.Outline) (run.Run, error) {
+	bytes := 0
+	r, err := outline.Fill(p.outbox.next.Phone, func(id event.ID) (event.Event, bool) {
+		w := p.outbox.byID[id]
+		if w == nil {
+			return event.Event{}, false
+		}
+		bytes += len(w.Event.Body)
+		return w.Event, true
+	})
+	if p.dutyBytes(event.Span{})+int64(bytes) > p.capacity()/ownCopyShare {
+		r = r.Only(run.Witness)
+	}
+	return r, err
+}

@@ -1,0 +1,224 @@
+// Package phone is the engine of a phone, and of the mirrors (spares and copies) that hold history the same way.
+// It has no socket, file, clock or goroutine: a host feeds it, syncs its store, and then acts on its Output.
+package phone
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store"
+)
+
+// Defaults.
+const (
+	DefaultBudget     = 64_000_000
+	DefaultSyncPeriod = 5 * time.Minute
+	mirrorSyncPeriod  = 3 * time.Second
+)
+
+// Config is a phone's policy. The zero value is the default.
+type Config struct {
+	Budget     int64 // all bytes on disk; writes that are not yet safe may pass it
+	SyncPeriod time.Duration
+	SyncJitter time.Duration
+	MaxAge     time.Duration // of bodies, unless in custody
+	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
+	// With neither of those, a phone keeps the last day readable, within a sixth of its budget. KeepAll has it keep
+	// every page so, in place of shares. That is for a phone that is locked away.
+	KeepAll bool
+	Recalls [][]string // groups of kinds; a write of one has in its basis the old entries of its group
+	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
+	// They stay on the disk, and the next boot that can read them sends them.
+	LeaveUnreadableWrites bool
+	Zone                  string // the phone's own time zone, which a site that has none takes
+	Random                io.Reader
+	Shortcuts             Shortcuts
+}
+
+// Output is what the host must do, once the store has been synced.
+type Output struct {
+	Send    [][]byte
+	Notices []Notice
+	Charts  []Chart
+	// Warnings are for the log: what the phone could not read, and copies that it had to give up.
+	Warnings []string
+	// Hangup, if set, is why the host must close the link and call Disconnected.
+	Hangup error
+}
+
+// A Notice says that a write has reached a state.
+type Notice struct {
+	ID       event.ID
+	State    event.State
+	Position event.Position
+	Reason   string
+}
+
+// A Phone is one boot of the engine on one store.
+type Phone struct {
+	cfg       Config
+	store     store.Store
+	id        identity
+	mirror    *trust.Cert
+	state     state
+	roster    *roster.Roster
+	stock     *stock.Stock
+	shares    *share.Store
+	directory *directory.Store
+	outbox    *outbox
+	charts    *charts
+	recall    recall
+	link      *link  // nil while there is no connection
+	sentTo    string // where a spare last said that the leader is
+
+	siteClock  siteClock
+	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
+	pruning
+	purging
+	foreign     foreign
+	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
+	sharesMoved bool                 // this sync has changed the shares, so another may do more
+	rereadAt    time.Duration
+	recovered   bool  // runs have become readable again, and the server has not been told
+	lastSync    int64 // by the wall clock
+	syncAfter   time.Duration
+	damage      []string
+	itemsAtSync int
+	shareUnread bool // a share could not be read when it was asked for
+	scrubs      int
+	out         Output
+}
+
+// Open starts a new boot of an enrolled or enrolling phone.
+// After store.ErrUnreadable nothing has been changed, and it may be called again.
+func Open(st store.Store, cfg Config) (*Phone, error) {
+	id, err := loadIdentity(st)
+	if err != nil {
+		return nil, err
+	}
+	return open(st, cfg, id)
+}
+
+// OpenMirror starts a holder that proves itself with a server's key, keeps everything, and writes nothing.
+func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, error) {
+	cfg := Config{Budget: math.MaxInt64 / 1000, SyncPeriod: mirrorSyncPeriod, Random: random}
+	p, err := open(st, cfg, identity{Site: server.Site, Secret: server.Secret})
+	if err == nil {
+		p.mirror = &server.Cert
+	}
+	return p, err
+}
+
+func open(st store.Store, cfg Config, id identity) (*Phone, error) {
+	purging := loadPurging(st)
+	st, err := store.Preload(st, neededAtBoot)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Budget, cfg.SyncPeriod = cmp.Or(cfg.Budget, DefaultBudget), cmp.Or(cfg.SyncPeriod, DefaultSyncPeriod)
+	cfg.Random = cmp.Or(cfg.Random, rand.Reader)
+	var boot [8]byte
+	if _, err := io.ReadFull(cfg.Random, boot[8-event.BootBits/8:]); err != nil {
+		return nil, err
+	}
+	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), shares: share.Open(st), fenceHeard: -1}
+	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
+	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
+	for _, err := range p.outbox.unread {
+		if !cfg.LeaveUnreadableWrites {
+			return nil, err
+		}
+		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
+	}
+	p.purging = purging
+	p.directory = directory.Open(st)
+	p.stock.Salvage(p.roster)
+	p.shares.Settle(p.isSound)
+	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
+	p.siteClock = loadSiteClock(st)
+	p.startBoot(next.Boot)
+	p.withholdExcluded()
+	return p, nil
+}
+
+// neededAtBoot picks every record but the runs, the shares and the directory, which are read when they are wanted, and the outbox, which has its own rule.
+func neededAtBoot(key string) bool {
+	return !stock.IsKey(key) && !directory.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
+}
+
+// Write records an event. It is local once the store has been synced. An error means that it was refused.
+func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
+	if p.mirror != nil {
+		return event.ID{}, errMirror
+	}
+	if p.id.retired {
+		return event.ID{}, ErrRetired
+	}
+	if err := w.Check(); err != nil {
+		return event.ID{}, err
+	}
+	notice := p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
+	p.out.Notices = append(p.out.Notices, notice)
+	return notice.ID, nil
+}
+
+// Drain ends a batch of inputs.
+func (p *Phone) Drain(now clock.Now) Output {
+	p.reread(now)
+	p.keepToBudget(now)
+	p.purge(now)
+	p.watchClock(now)
+	if l := p.link; l != nil && l.welcomed {
+		if l.ackDue {
+			p.acknowledge()
+		}
+		p.report(now)
+		p.submit()
+		if len(p.out.Send) > 0 {
+			p.acknowledge()
+			l.spoke = now.Mono
+		}
+	}
+	out := p.out
+	p.out = Output{}
+	return out
+}
+
+func (p *Phone) send(m wire.Message) { p.out.Send = append(p.out.Send, wire.Encode(m)) }
+
+// SetBudget changes how much the phone may keep.
+func (p *Phone) SetBudget(bytes int64) {
+	p.cfg.Budget = cmp.Or(bytes, DefaultBudget)
+	p.overfull = false
+}
+
+// Roster is the phone's copy of the roster.
+func (p *Phone) Roster() *roster.Roster { return p.roster }
+
+// Stock is the history that the phone holds.
+func (p *Phone) Stock() *stock.Stock { return p.stock }
+
+// Addresses is where to look for a server.
+func (p *Phone) Addresses() []string {
+	addresses := p.roster.Addresses()
+	for _, url := range []string{p.sentTo, p.id.URL} {
+		if url != "" && !slices.Contains(addresses, url) {
+			addresses = append(addresses, url)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,192 @@
+package phone
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	liveShare   = 85  // percent of the budget; the store needs the rest to compact in
+	dutyShare   = 90  // percent of the room for runs; the rest takes new writes and receipts without breaking custody
+	bytesInSeal = 350 // allowed for a run's seal and key
+	bytesInLine = 200 // allowed for each line of the roster
+
+	pruneAgainAfter = time.Second
+)
+
+// pruning is what saves a full phone from going through its runs at every input.
+type pruning struct {
+	prunedAt time.Duration
+	overfull bool  // the last try left the runs larger than their room
+	toldFree int64 // the room for copies that the server was last told of
+
+	dutyWeight    int64
+	dutyWeighed   bool   // the duty has not changed since it was weighed
+	dutyWeighedAt uint64 // the stock's version then
+}
+
+// capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
+func (p *Phone) capacity() int64 {
+	return p.cfg.Budget*liveShare/100 - p.charts.bytes - int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
+}
+
+// room is how many bytes of runs and shares fit now.
+func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes+p.outbox.waiting) }
+
+// leastRoom always lets a phone with a long outbox take on a little more. At a small site, its outbox can only be
+// emptied if it keeps copies too, and they are far smaller than the writes that they free.
+func (p *Phone) leastRoom() int64 {
+	step := p.cfg.Budget / 16
+	if p.outbox.bytes-p.outbox.waiting < step {
+		return 0
+	}
+	return min(p.promisedBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step
+}
+
+func (p *Phone) onDuty(it stock.Item) bool {
+	return it.Parts.Has(run.Whole) && it.CarriesAny(p.state.Duty)
+}
+
+// promisedBytes is what the phone may not drop unasked: its shares and its duty.
+func (p *Phone) promisedBytes(except event.Span) int64 { return p.shares.Bytes() + p.dutyBytes(except) }
+
+// dutyBytes is the runs that the phone has promised to keep, apart from what a run over the given span would replace.
+func (p *Phone) dutyBytes(except event.Span) int64 {
+	if p.mirror != nil {
+		return 0 // it has no duty, and holds too much to count each time
+	}
+	if !p.dutyWeighed || p.dutyWeighedAt != p.stock.Version() {
+		p.dutyWeight = p.weighDuty(p.stock.Items()) + p.weighDuty(p.stock.Suspended())
+		p.dutyWeighed = true
+		p.dutyWeighedAt = p.stock.Version()
+	}
+	if !except.Valid() {
+		return p.dutyWeight
+	}
+	replaced := slices.DeleteFunc(slices.Clone(p.stock.InPage(except.Page())), func(it stock.Item) bool {
+		return !except.Covers(it.Span) || it.IsLarge() && it.Span != except
+	})
+	return p.dutyWeight - p.weighDuty(replaced)
+}
+
+func (p *Phone) weighDuty(items []stock.Item) (bytes int64) {
+	for _, it := range items {
+		if p.onDuty(it) {
+			bytes += int64(it.Size)
+		}
+	}
+	return bytes
+}
+
+// free is the size of the largest run over a span that the phone would keep with its bodies.
+func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.promisedBytes(span) }
+
+// roomHasGrown reports whether the server takes the phone to be nearly full, and would send it more if it knew better.
+func (p *Phone) roomHasGrown() bool {
+	return p.toldFree < p.cfg.Budget/4 && p.free(event.Span{}) > p.toldFree+p.cfg.Budget/32
+}
+
+// keepToBudget prunes at once, unless the last try failed. Each try visits every run and the whole outbox, so a phone
+// that has nothing left to drop tries only now and again.
+func (p *Phone) keepToBudget(now clock.Now) {
+	if !p.overfull || now.Mono-p.prunedAt >= pruneAgainAfter {
+		p.prunedAt = now.Mono
+		p.makeRoom(0)
+	}
+}
+
+// makeRoom prunes until the runs, and some incoming bytes, fit. Of what is not in custody, the newest bodies get
+// half the space, essential bodies another quarter, and indexes the rest.
+func (p *Phone) makeRoom(incoming int64) {
+	p.fitDirectory()
+	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - incoming
+	p.overfull = false
+	if p.stock.Bytes() <= room {
+		return
+	}
+	room -= p.room() / 50 // so that the next small run does not start this again
+	free, before := room-p.dutyBytes(event.Span{}), p.stock.Version()
+	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
+	p.strip(room, free*3/4, run.Index, false)
+	p.strip(room, 0, 0, false)
+	p.shedDuty()
+	p.overfull = p.stock.Bytes() > room
+	if p.stock.Version() != before {
+		p.stockShrank()
+	}
+}
+
+// shedDuty breaks custody, but only by as much as the shares and the duty alone pass the whole budget. Nothing else
+// that the phone stores is a reason to, since these may be the last copies. Symbols go first, having more to spare.
+func (p *Phone) shedDuty() {
+	if excess := p.promisedBytes(event.Span{}) - p.cfg.Budget; excess > 0 {
+		p.shedShares(excess)
+	}
+	excess := p.dutyBytes(event.Span{}) - p.cfg.Budget
+	if excess <= 0 {
+		return
+	}
+	before := p.state.Duty
+	p.strip(p.stock.Bytes()-excess, 0, 0, true)
+	if dropped := before.Minus(p.state.Duty).Len(); dropped > 0 {
+		p.noteDamage(fmt.Sprintf("a budget of %d bytes is less than this phone had undertaken to keep, so it dropped its copies of %d entries", p.cfg.Budget, dropped))
+	}
+}
+
+// strip cuts items down to some parts, oldest first, until the stock fits the room. It spares the newest so many bytes.
+func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
+	items := slices.DeleteFunc(slices.Clone(p.stock.Items()), func(it stock.Item) bool { return p.onDuty(it) != duty })
+	for len(items) > 0 && spare >= int64(items[len(items)-1].Size) {
+		items, spare = items[:len(items)-1], spare-int64(items[len(items)-1].Size)
+	}
+	if len(items) == 0 || p.stock.Bytes() <= room {
+		return
+	}
+	stamped, known := p.outbox.stamped(), p.stock.Holdings().Index
+	for _, it := range items {
+		if p.stock.Bytes() <= room {
+			return
+		}
+		parts := keep
+		if stamped.Overlaps(it.Span) || endsItsTerm(it, known) {
+			parts |= run.Index // it is a receipt, or the proof of how far a term went
+		}
+		p.shrink(it, parts)
+		if duty && !slices.Contains(p.stock.Suspended(), it) { // one that could not be read is still there
+			p.setDuty(p.state.Duty.Minus(it.Carries()))
+		}
+	}
+}
+
+// shrink keeps no more than some parts of an item.
+func (p *Phone) shrink(it stock.Item, keep run.Parts) {
+	if keep == 0 {
+		p.stock.Remove(it)
+	} else if it.Parts&(run.Essential|run.Rest|run.Sliced)&^keep != 0 {
+		if r, err := p.read(it); err == nil {
+			p.stock.Shrink(it, r.Only(keep))
+		}
+	}
+}
+
+// applyRetention drops the bodies that are too old or out of scope, once they are not in custody.
+func (p *Phone) applyRetention(nowSeconds int64) {
+	if p.cfg.MaxAge == 0 && p.cfg.Scope == nil {
+		return
+	}
+	for _, it := range p.stock.Items() {
+		switch {
+		case p.onDuty(it):
+		case p.cfg.MaxAge > 0 && it.Time < nowSeconds-int64(p.cfg.MaxAge/time.Second):
+			p.shrink(it, run.Index)
+		case p.cfg.Scope != nil && it.Parts.Has(run.Whole|run.Paged):
+			p.applyScope(it)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// A recall finds the basis of writes for a host that shows no charts. It reads each old index once in a boot.
+type recall struct {
+	searched   map[string]bool // by the item's key
+	found      map[subject][]event.Position
+	namedLarge map[string][]namedLarge // by the item's key
+}
+
+// A subject is one entity's entries of one of the groups of kinds in Config.Recalls.
+type subject struct {
+	entity event.Entity
+	group  int
+}
+
+func (p *Phone) groupOf(kind string) int {
+	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
+}
+
+// recalled gives the entries of a write's subjects that lie before the stretches which every write names, the newest
+// first. They are of older terms, or on the far side of a page that the phone lacks.
+func (p *Phone) recalled(w event.Write) (positions []event.Position) {
+	group := p.groupOf(w.Kind)
+	if group < 0 {
+		return nil
+	}
+	named := mainStretches(p.stock.Holdings().Whole)
+	for _, it := range p.stock.Items() {
+		if !p.recall.searched[it.Key] && it.Parts.Has(run.Essential) && behind(named, it.Span) {
+			p.search(it)
+		}
+	}
+	for _, entity := range w.Entities {
+		positions = append(positions, p.recall.found[subject{entity, group}]...)
+	}
+	slices.SortFunc(positions, func(a, b event.Position) int { return b.Compare(a) })
+	return positions
+}
+
+// behind reports whether a span comes before the stretch of its own term, or its term has none and a later one has.
+// What follows a term's stretch is scraps of the tail, which the next sync joins to it.
+func behind(stretches event.Spans, s event.Span) bool {
+	for _, stretch := range stretches {
+		if stretch.Term >= s.Term {
+			return stretch.Term > s.Term || s.From < stretch.From
+		}
+	}
+	return false
+}
+
+func (p *Phone) search(it stock.Item) {
+	r, err := p.read(it)
+	if err != nil {
+		return
+	}
+	entries, _ := new(r.Only(run.Index)).Open() // what cannot be read is not named
+	omitted := it.Omitted()
+	p.recall.searched[it.Key] = true
+	for i := range entries {
+		e := &entries[i]
+		if group := p.groupOf(e.Kind); group >= 0 && (e.Essential || it.Parts.Has(run.Whole)) && !omitted.Has(e.Position) {
+			for _, entity := range e.Entities {
+				p.recall.found[subject{entity, group}] = append(p.recall.found[subject{entity, group}], e.Position)
+			}
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package phone
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	rereadEvery = time.Second
+	maxDamage   = 100 // lines kept for the status
+)
+
+// read gets a run. One that fails is set aside and no longer reported, so that the server makes another copy.
+func (p *Phone) read(it stock.Item) (run.Run, error) {
+	r, err := p.stock.Read(it)
+	if err != nil {
+		p.setAside(it, err)
+	}
+	return r, err
+}
+
+func (p *Phone) setAside(it stock.Item, fault error) {
+	if p.stock.SetAside(it, fault) {
+		p.noteDamage(it.Fault(fault))
+		p.salvage(fault)
+		p.stockShrank()
+	}
+}
+
+// salvage keeps what is intact of a run that has proved damaged.
+func (p *Phone) salvage(fault error) {
+	if !errors.Is(fault, store.ErrUnreadable) {
+		p.stock.Salvage(p.roster)
+	}
+}
+
+// noteDamage keeps a line for the status, and has the host log it.
+func (p *Phone) noteDamage(line string) {
+	p.damage = append(p.damage[max(0, len(p.damage)+1-maxDamage):], line)
+	p.out.Warnings = append(p.out.Warnings, line)
+}
+
+// reread tries the unreadable runs again now and then, and offers the server those that have come back.
+func (p *Phone) reread(now clock.Now) {
+	if now.Mono-p.rereadAt < rereadEvery {
+		return
+	}
+	p.rereadAt = now.Mono
+	readable := p.stock.Readable(p.stock.Suspended())
+	for _, it := range readable {
+		p.stock.Reinstate(it)
+	}
+	settled := p.shares.Settle(p.isSound)
+	if l := p.link; l != nil && (len(readable) > 0 || p.shareUnread || settled) {
+		l.reportDue = true
+		p.recovered = true
+	}
+	p.shareUnread = false
+}

@@ -1,0 +1,29 @@
+package phone
+
+import (
+	"errors"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// oldRetiredKey is where 0.4.0 marked a retirement. It is copied into the identity when that is loaded.
+const oldRetiredKey = "pe"
+
+// ErrRetired refuses a write on a phone that has erased itself.
+var ErrRetired = errors.New("this phone has been retired; record it on another")
+
+// retire erases the phone's records, if the server has released every one of them and the outbox is empty.
+// Otherwise it does nothing, and the server tries again.
+func (p *Phone) retire(released event.Spans) {
+	held := p.stock.Holdings().Index.Union(p.shares.Holdings().Spans())
+	unsafe := p.outbox.writes.len() + len(p.outbox.unread)
+	unsafe += len(p.excluded().Marks)
+	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
+		return
+	}
+	p.id.retired = true
+	p.id.save(p.store)
+	p.erase(released)
+	p.send(&wire.Erased{})
+}

@@ -1,0 +1,37 @@
+package phone
+
+import (
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/pack"
+)
+
+// scrub is done at each sync. It checks one of the runs that others rely on this phone for, and one share, so that damage is found
+// while other copies still exist. Now and then it writes one copy of the identity afresh, which moves the two apart on disk.
+func (p *Phone) scrub() {
+	p.scrubs++
+	if items := p.stock.Items(); len(items) > 0 {
+		if it := items[p.scrubs%len(items)]; it.Parts.Has(run.Paged) || p.onDuty(it) {
+			p.checkRun(it)
+		}
+	}
+	if shares := p.shares.Items(); len(shares) > 0 {
+		p.checkShare(shares[(p.scrubs+int(p.outbox.next.Boot>>16&0xffff))%len(shares)]) // each boot starts elsewhere
+	}
+	if p.mirror == nil && p.scrubs%16 == 1 {
+		p.store.Put(identityKeys[p.scrubs/16%len(identityKeys)], pack.Record(p.id))
+	}
+}
+
+// checkRun holds a run to its seal, since a record's checksum misses what went wrong before it was written. One that
+// fails is set aside and reported. If the roster has lost the signer's key, nothing can be told.
+func (p *Phone) checkRun(it stock.Item) {
+	r, err := p.read(it)
+	if _, known := p.roster.ServerOf(r.Seal.Signer()); err != nil || !known {
+		return
+	}
+	if err = r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
+		p.setAside(it, err)
+	}
+}

@@ -1,0 +1,105 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// mainTerms is how many terms every write names: the newest that the phone holds anything of.
+const mainTerms = 8
+
+// seenOf is what the phone holds of a write's entities. To keep indexes small it names one stretch for each of the
+// newest terms, and besides those only the ones that are known to have entries of the entities.
+func (p *Phone) seenOf(w event.Write) event.Seen {
+	if w.Basis.Shown != nil {
+		return seenOnScreen(w.Basis)
+	}
+	charts := slices.Concat(w.Entities, w.Basis.Charts)
+	large, unseen := p.unheldLarge(charts)
+	held := p.stock.Holdings()
+	if len(large) > 0 {
+		held.Whole = held.Whole.Union(large)
+	}
+	var all event.Spans
+	for i, entity := range charts {
+		one := held.Whole
+		if since, ok := p.charts.since[hashOf(entity)]; ok {
+			one = one.Union(from(held.Sliced, since))
+		}
+		if i > 0 {
+			one = one.Intersect(all)
+		}
+		all = one
+	}
+	named := mainStretches(all)
+	if len(unseen) > 0 {
+		all = all.Minus(unseen)
+		named = named.Minus(unseen)
+		named = named[max(0, len(named)-event.MaxSeenSpans):]
+	}
+	for _, at := range slices.Concat(w.Basis.Entries, p.recalled(w)) {
+		named = naming(named, stretchAt(all, at))
+	}
+	essential := slices.DeleteFunc(mainStretches(held.Essential), named.Covers)
+	if len(essential) == 0 {
+		essential = nil
+	}
+	return event.Seen{All: named, Essential: essential}
+}
+
+// seenOnScreen is the Seen of a write that was made from a chart. A phone can hold entries that it has not put on the
+// chart yet, and a dose that claimed to know of those would raise no alert.
+func seenOnScreen(basis event.Basis) event.Seen {
+	var named event.Spans
+	for _, s := range slices.Backward(*basis.Shown) {
+		if len(named) < mainTerms && len(named.OfTerm(s.Term)) == 0 {
+			named = naming(named, s)
+		}
+	}
+	for _, at := range basis.Entries {
+		named = naming(named, stretchAt(*basis.Shown, at))
+	}
+	return event.Seen{All: named}
+}
+
+// naming adds a stretch to those that a write names, if there is room.
+func naming(named event.Spans, s event.Span) event.Spans {
+	if len(named) >= event.MaxSeenSpans || named.Covers(s) {
+		return named
+	}
+	return named.Union(event.Spans{s})
+}
+
+// stretchAt is the span of a set that has a position, or failing that the position alone.
+func stretchAt(set event.Spans, at event.Position) event.Span {
+	if i := slices.IndexFunc(set, func(s event.Span) bool { return s.Covers(at.Span()) }); i >= 0 {
+		return set[i]
+	}
+	return at.Span()
+}
+
+// from is the part of a set at or after a position.
+func from(set event.Spans, p event.Position) (out event.Spans) {
+	for _, s := range set {
+		if s.Term == p.Term {
+			s.From = max(s.From, p.Seq)
+		}
+		if s.Term >= p.Term && s.From <= s.To {
+			out = append(out, s)
+		}
+	}
+	return out
+}
+
+// mainStretches picks, in each of the newest terms, the last span that starts where a page does. Syncs make those;
+// the others are scraps of the tail.
+func mainStretches(set event.Spans) (out event.Spans) {
+	for _, s := range slices.Backward(set) {
+		if len(out) < mainTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
+			out = append(out, s)
+		}
+	}
+	slices.Reverse(out)
+	return out
+}

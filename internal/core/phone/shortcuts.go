@@ -1,0 +1,40 @@
+package phone
+
+import (
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/clock"
+)
+
+// Shortcuts spare work where one process runs many phones through days of history, as a drill does. They leave the
+// same pages and slices on the disk in the end. A real phone takes none.
+type Shortcuts struct {
+	// Unfold stands in for run.Run.Unfold, so that phones can share the decoding of a page.
+	Unfold func(run.Run) (*run.Unfolded, error)
+	// AgedBefore is a time, in Unix seconds. Older pages will have passed MaxAge, so no slice of them is made.
+	AgedBefore int64
+	// Hasty sends writes uncompressed.
+	Hasty bool
+}
+
+// PostponeSync has the phone wait a whole period, as if it had just synced. A drill uses it when it has stopped and
+// started a phone for reasons of its own.
+func (p *Phone) PostponeSync(now clock.Now) {
+	p.lastSync = now.Wall
+	p.syncAfter = p.cfg.SyncPeriod
+	p.itemsAtSync = p.stock.Len()
+}
+
+func (s Shortcuts) unfold(r run.Run) (*run.Unfolded, error) {
+	if s.Unfold != nil {
+		return s.Unfold(r)
+	}
+	return r.Unfold()
+}
+
+func (s Shortcuts) effort() codec.Effort {
+	if s.Hasty {
+		return codec.Quick
+	}
+	return codec.Best
+}

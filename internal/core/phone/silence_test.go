@@ -1,0 +1,28 @@
+package phone
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/model/clock"
+)
+
+func TestAHushedPhonePingsLaterUnlessAReceiptIsOverdue(t *testing.T) {
+	for name, c := range map[string]struct {
+		link link
+		want time.Duration
+	}{
+		"idle":            {link{}, pingAfter},
+		"idle and hushed": {link{hushed: true}, hushedPingAfter},
+		"hushed, writing": {link{hushed: true, unanswered: 1, spoke: 1}, overdueAfter},
+	} {
+		c.link.welcomed = true
+		p, now := &Phone{link: &c.link}, clock.Now{}
+		for ; len(p.out.Send) == 0; p.Tick(now) {
+			now.Mono += 50 * time.Millisecond
+		}
+		if now.Mono < c.want || now.Mono > c.want+50*time.Millisecond {
+			t.Errorf("%s: it pings after %v", name, now.Mono)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// Status is where a phone stands.
+type Status struct {
+	Self       roster.Member
+	Site       trust.Key
+	Enrolled   bool
+	Online     bool // a server of the site has admitted it
+	Syncing    bool
+	Busy       bool // a transfer or a write is under way
+	Rebuilding bool // so the server last said
+	Term       event.Term
+	// The outbox, by state.
+	Local, Stamped, SetAside int
+	Phones                   int    // enrolled and not revoked
+	AsOf                     int64  // the server's time at the last complete sync, in Unix milliseconds
+	Standing                 string // the site's, at that time
+	Bytes                    int64
+	Damage                   []string
+}
+
+// Status says where the phone stands.
+func (p *Phone) Status() Status {
+	s := Status{
+		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
+		Bytes: p.stock.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
+	}
+	if l := p.link; l != nil && l.welcomed {
+		s.Online, s.Syncing, s.Rebuilding, s.Term = true, l.syncing, l.rebuilding, l.term
+		s.Self.Revoked = s.Self.Revoked || l.revoked
+		s.Busy = l.busy() || l.unanswered > 0 || l.waiting
+	}
+	s.Local, s.Stamped, s.SetAside = p.outbox.writes.counts()
+	return s
+}

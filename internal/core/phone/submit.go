@@ -1,0 +1,153 @@
+package phone
+
+import (
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// What a phone may send without being asked, so that live writes are quick and backlogs are paced.
+const (
+	unaskedWrites = 16
+	unaskedBytes  = 8 << 10
+)
+
+// submit sends new writes, or says that they are waiting.
+func (p *Phone) submit() {
+	l, o := p.link, p.outbox
+	if l.term == 0 || len(o.queue) == 0 || l.unanswered >= wire.MaxUnanswered {
+		return
+	}
+	if l.waiting {
+		p.hurry()
+		return
+	}
+	size := 0
+	for _, w := range o.queue[:min(len(o.queue), unaskedWrites)] {
+		size += len(w.Event.Body)
+	}
+	if len(o.queue) > unaskedWrites || size > unaskedBytes {
+		l.waiting = true
+		l.hurried = true
+		p.send(&wire.Waiting{})
+		return
+	}
+	p.send(p.batch(o.queue, wire.MaxBatch))
+}
+
+// recentWrites is the ages, in milliseconds, of the last few unsent writes that were made lately. Staff may still be
+// waiting for those, so the server asks for this outbox before others.
+func (p *Phone) recentWrites(now clock.Now) (ages []int64) {
+	const few, lately = 4, 15_000
+	queue := p.outbox.queue
+	for _, w := range queue[max(0, len(queue)-few):] {
+		if age := p.SiteTime(now) - w.Event.Time; age >= 0 && age <= lately {
+			ages = append(ages, age)
+		}
+	}
+	return ages
+}
+
+// hurry tells the server of the first write that joins a waiting outbox after its report.
+func (p *Phone) hurry() {
+	l := p.link
+	if !l.hurried && l.batch == nil && len(p.outbox.queue) > l.declared {
+		l.hurried = true
+		p.send(&wire.Waiting{Again: true})
+	}
+}
+
+// onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server
+// that died before they were copied.
+func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
+	due := p.outbox.writes.due(m.Held, wire.MaxBatch+1) // one more than a batch holds shows whether any are left
+	p.answerWithBatch(now, m.Read, p.batch(due, p.outbox.nextBatch(due)))
+}
+
+// nextBatch is how many writes may go in a batch that is asked for. One that is sent again takes none that have been
+// written since, so that it is the same bytes and can be resumed.
+func (o *outbox) nextBatch(due []*pending) int {
+	if len(due) > 0 && due[0] != o.batchHead {
+		o.batchHead, o.batchLen = due[0], min(len(due), wire.MaxBatch)
+	}
+	return o.batchLen
+}
+
+// batch packs as many of the writes as one batch holds, and marks them sent. Those that are stamped already await no receipt.
+func (p *Phone) batch(due []*pending, most int) *wire.Submit {
+	var events []event.Event
+	for size := 0; len(events) < min(len(due), most) && size < wire.MaxBatchBytes; {
+		w := due[len(events)]
+		w.sent = true
+		w.tried = true
+		w.awaited = w.State == event.Local
+		w.changed()
+		if w.awaited {
+			p.link.unanswered++
+		}
+		events, size = append(events, w.Event), size+len(w.Event.Body)
+	}
+	batch := wire.NewSubmit(events, p.cfg.Shortcuts.effort())
+	batch.More = len(events) < len(due)
+	for o := p.outbox; len(o.queue) > 0 && o.queue[0].sent; o.queue = o.queue[1:] { // local writes go oldest first
+		o.queue[0] = nil
+	}
+	return batch
+}
+
+// unsend puts every write back in line, for a new connection or term.
+func (o *outbox) unsend() {
+	o.queue = o.queue[:0]
+	for w := range o.writes.all() {
+		w.sent = false
+		w.awaited = false
+		w.changed()
+		if w.State == event.Local {
+			o.queue = append(o.queue, w)
+		}
+	}
+}
+
+// takeReceipt notes where the run's index puts the phone's own writes.
+func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
+	if !receipt.Overlaps(r.Seal.Span()) {
+		return nil
+	}
+	r = r.Only(run.Index)
+	entries, err := r.Open()
+	for i := range entries {
+		e := &entries[i]
+		w := p.outbox.byID[e.ID]
+		if w == nil || !w.sent || !receipt.Has(e.Position) {
+			continue
+		}
+		first := w.State == event.Local
+		w.State, w.Position = event.Stamped, e.Position
+		p.answered(w)
+		if first {
+			p.out.Notices = append(p.out.Notices, w.notice())
+		}
+	}
+	return err
+}
+
+func (p *Phone) onSetAside(m *wire.SetAside) {
+	if w := p.outbox.byID[event.ID{Phone: p.outbox.next.Phone, Boot: m.Boot, Counter: m.Counter}]; w != nil && w.sent && m.Reason != "" {
+		w.State, w.Reason = event.Refused, m.Reason
+		p.answered(w)
+		p.out.Notices = append(p.out.Notices, w.notice())
+	}
+}
+
+func (p *Phone) answered(w *pending) {
+	w.changed()
+	p.outbox.save(w)
+	if w.awaited {
+		w.awaited, p.link.unanswered = false, p.link.unanswered-1
+	}
+}
+
+func (p *Phone) onSafe(m *wire.Safe) {
+	p.out.Notices = append(p.out.Notices, p.outbox.release(m.Positions)...)
+}

@@ -1,0 +1,215 @@
+package phone
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// A phone that has collected this many small runs syncs early, to trade them for pages.
+const maxLooseRuns = 2000
+
+// Sync asks for a copy of what is new, now or at the next connection.
+func (p *Phone) Sync(clock.Now) { p.syncAfter = 0 }
+
+func (p *Phone) syncDue(now clock.Now) bool {
+	since := time.Duration(max(now.Wall-p.lastSync, p.lastSync-now.Wall)) * time.Millisecond
+	return p.syncAfter == 0 || since >= p.syncAfter || p.stock.Len() > p.itemsAtSync+maxLooseRuns
+}
+
+// report says what is on the disk, if the server needs to know.
+func (p *Phone) report(now clock.Now) {
+	l := p.link
+	sync := l.term != 0 && !l.syncing && p.syncDue(now)
+	if !sync && !l.reportDue && !p.roomHasGrown() {
+		return
+	}
+	p.send(p.nextReport(now, sync))
+}
+
+// nextReport leaves out the stock if the server has been told of it.
+func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
+	l := p.link
+	m := &wire.Report{
+		Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now),
+		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered, Unreadable: len(p.outbox.unread),
+	}
+	p.recovered = false
+	p.toldFree = m.Free
+	if l.waiting {
+		m.Local = len(p.outbox.queue)
+		m.Recent = p.recentWrites(now)
+		l.declared = m.Local
+		l.hurried = false
+		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
+	}
+	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
+	held.Shares, held.Others = p.shareHoldings()
+	held.Directory = p.directory.Holding()
+	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
+		m.Stock, l.reported = held, encoded
+	}
+	if sync {
+		m.Sync = &wire.Appetite{
+			Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second), ShareBytes: p.shares.Bytes(),
+			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll,
+		}
+		p.sharesMoved = false
+	}
+	l.reportDue, l.syncing = false, l.syncing || sync
+	return m
+}
+
+// stockShrank has the next report say so.
+func (p *Phone) stockShrank() {
+	if p.link != nil {
+		p.link.reportDue = true
+	}
+}
+
+func (p *Phone) onPlan(m *wire.Plan) {
+	if len(m.Keep)+len(m.Release) > 0 {
+		p.setDuty(p.state.Duty.Minus(m.Release).Union(m.Keep))
+		p.link.reported = nil // the next report confirms it
+	}
+	p.releaseShares(m)
+	p.forget(m.Forget)
+}
+
+func (p *Phone) setDuty(duty event.Spans) {
+	p.state.Duty = duty
+	p.dutyWeighed = false
+	p.saveState()
+}
+
+func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
+	p.link.syncing, p.link.reportDue = false, true
+	p.lastSync, p.syncAfter = now.Wall, p.cfg.SyncPeriod+p.jitter()
+	if m.More && p.sharesMoved {
+		p.syncAfter = 0
+	}
+	if !m.Lean {
+		p.state.AsOf, p.state.Standing = m.AsOf, m.Standing
+	}
+	if p.mirror == nil {
+		p.saveState()
+	}
+	// Either clock may be far ahead, so age is judged by the earlier.
+	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
+	p.scrub()
+	p.itemsAtSync = p.stock.Len()
+}
+
+func (p *Phone) jitter() time.Duration {
+	spread := min(p.cfg.SyncJitter, p.cfg.SyncPeriod/2)
+	var b [8]byte
+	if _, err := io.ReadFull(p.cfg.Random, b[:]); err != nil || spread <= 0 {
+		return 0
+	}
+	return time.Duration(binary.BigEndian.Uint64(b[:])%uint64(2*spread)) - spread
+}
+
+// onRuns keeps what the server sent, and acknowledges it.
+func (p *Phone) onRuns(m *wire.Runs) error {
+	if p.id.retired {
+		return nil // this server has not heard that the phone has erased itself, and others take it to hold nothing
+	}
+	if p.link.ack == nil {
+		p.link.ack = &wire.Ack{}
+	}
+	p.link.ackDue = p.link.ackDue || !m.AckLater
+	ack := p.link.ack
+	runs := slices.Clip(m.Runs)
+	for _, outline := range m.Outlines {
+		own, err := p.fill(outline)
+		if err != nil {
+			return err
+		}
+		runs = append(runs, own)
+	}
+	for i, r := range runs {
+		if err := r.Verify(p.roster); err != nil {
+			return err
+		}
+		isOwn := i >= len(m.Runs)
+		held, err := p.keep(r, m.Keep || isOwn)
+		p.link.ackDue = p.link.ackDue || held.Kept
+		if err != nil {
+			return err
+		}
+		if held.Parts != 0 {
+			ack.Runs = append(ack.Runs, held)
+		}
+		ack.Declined = ack.Declined || m.Keep && !held.Kept
+	}
+	for _, r := range runs {
+		if err := p.takeReceipt(r, m.Receipt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// acknowledge names the runs that have come, but for any that have been pruned again since.
+func (p *Phone) acknowledge() {
+	ack := p.link.ack
+	if ack == nil {
+		return
+	}
+	ack.Runs = slices.DeleteFunc(ack.Runs, func(h wire.Held) bool {
+		gone := !slices.ContainsFunc(p.stock.InPage(h.Span[0].Page()), func(it stock.Item) bool {
+			return it.Span.Covers(h.Span.Hull()) && it.Parts.Has(h.Parts&run.Whole) &&
+				(!h.Parts.Has(run.Rest) || len(h.Span.Intersect(it.Omitted())) == 0)
+		}) || h.Kept && len(h.Span.Minus(p.state.Duty)) > 0
+		ack.Declined = ack.Declined || gone && h.Kept
+		return gone
+	})
+	p.link.ack = nil
+	p.link.ackDue = false
+	p.link.reported = nil // the server's picture now includes the acknowledgement
+	p.toldFree = p.free(event.Span{})
+	ack.Free = new(p.toldFree)
+	p.send(ack)
+}
+
+// keep stores a run if it fits. Its index is small, and a receipt may rest on it, so that is always stored.
+func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
+	span, size := r.Seal.Span(), int64(bytesInSeal)
+	for _, data := range r.Data {
+		size += int64(len(data))
+	}
+	if r.Parts().Has(run.Whole) && size > p.free(span) {
+		return p.keep(r.Only(run.Witness), false) // the server takes it as named from now on
+	}
+	if !p.overfull || r.Parts().Has(run.Whole) {
+		p.makeRoom(size)
+	}
+	it, added, err := p.stock.Add(r)
+	if err == nil && !added {
+		// What is already held is acknowledged only if it is still intact.
+		if _, damaged := p.read(it); damaged != nil {
+			return p.keep(r, duty)
+		}
+	}
+	if err != nil {
+		return wire.Held{}, err
+	}
+	carried := stock.ItemOf(r).Carries()
+	if duty = duty && r.Parts().Has(run.Whole); duty && len(carried.Minus(p.state.Duty)) > 0 {
+		p.setDuty(p.state.Duty.Union(carried))
+	}
+	parts := r.Parts()
+	if added && parts.Has(run.Whole|run.Paged) && p.cfg.Scope != nil {
+		parts = p.applyScope(it)
+	}
+	return wire.Held{Span: carried, Parts: parts, Kept: duty}, nil
+}

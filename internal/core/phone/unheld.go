@@ -1,0 +1,70 @@
+package phone
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// A namedLarge is a large body that one of the phone's runs names and leaves out.
+type namedLarge struct {
+	at       event.Position
+	entities []event.Entity
+}
+
+// unheldLarge is the large bodies that the phone names and does not hold, and those of them that are in some charts.
+// A write can claim to have seen a stretch with any of the others in it, since they are nothing to do with it.
+func (p *Phone) unheldLarge(charts []event.Entity) (all, theirs event.Spans) {
+	var named, ofCharts []event.Span
+	var still map[string][]namedLarge
+	for _, it := range p.stock.Items() {
+		if !it.Parts.Has(run.Apart) || it.IsLarge() {
+			continue
+		}
+		large, read := p.recall.namedLarge[it.Key]
+		if !read {
+			large, read = p.readNamedLarge(it)
+		}
+		if !read { // all of it might be theirs
+			ofCharts = append(ofCharts, it.Span)
+			continue
+		}
+		if still == nil {
+			still = map[string][]namedLarge{}
+		}
+		still[it.Key] = large
+		for _, body := range large {
+			named = append(named, body.at.Span())
+			if slices.ContainsFunc(body.entities, func(e event.Entity) bool { return slices.Contains(charts, e) }) {
+				ofCharts = append(ofCharts, body.at.Span())
+			}
+		}
+	}
+	p.recall.namedLarge = still
+	whole := p.stock.Holdings().Whole
+	return event.SpansOf(named...).Minus(whole), event.SpansOf(ofCharts...).Minus(whole)
+}
+
+func (p *Phone) readNamedLarge(it stock.Item) (large []namedLarge, ok bool) {
+	r, err := p.read(it)
+	if err != nil {
+		return nil, false
+	}
+	places := r.Omitted()
+	if !it.Parts.Has(run.Paged) {
+		places = []uint16{0}
+	}
+	if len(places) == 0 {
+		return nil, true
+	}
+	entries, err := new(r.Only(run.Index)).Open()
+	if err != nil {
+		return nil, false
+	}
+	for _, place := range places {
+		large = append(large, namedLarge{entries[place].Position, slices.Clone(entries[place].Entities)})
+	}
+	return large, true
+}

@@ -1,0 +1,215 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// stride is how far apart in the list of holders two requests in a row start looking.
+const stride = 7
+
+// One search looks at about this many holders in all. A long mission has thousands of wants, and if the first few
+// find no holder free, neither will the rest.
+const mostVisits = 2000
+
+// A search among more than manyHolders, which is more than one channel has, may end after enoughLookedAt.
+const (
+	manyHolders    = 256
+	enoughLookedAt = 32
+)
+
+// busyDelay is the delay of a holder that cannot be asked now.
+const busyDelay = 1000
+
+// A chooser finds one piece.
+type chooser struct {
+	*Planner
+	links       Links
+	settled     bool
+	tailOnly    bool
+	streaming   []*Holder // the fast holders that are sending
+	slicedPages int       // how many wants of slices have been looked at
+}
+
+// first is a piece for the most urgent want that can have one now, among so many. If it must come from a holder
+// that is sending, it is of the same stage and level as the most urgent, and no other holder could do better.
+func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
+	if streaming && len(c.streaming) == 0 {
+		return Piece{}, false
+	}
+	c.slicedPages = 0
+	visits := 0
+	for _, w := range c.queue {
+		later := w.stage > c.Stage() || w.levels[0] != c.queue[0].levels[0]
+		if wants == 0 || visits > mostVisits || streaming && later || w.stage == Spare && c.Busy() || w.stage != Tail && c.tailOnly {
+			break
+		}
+		if !c.settled && (w.stage == Spare || c.inTail(w.page)) {
+			continue
+		}
+		piece, open := c.pieceFor(w, streaming)
+		piece.Stage = w.stage
+		h := piece.Holder
+		switch {
+		case !open:
+			continue
+		case h == nil, h.Slow() && !c.settled:
+		case c.links.Free(h) && !h.full():
+			return piece, true
+		case h.Wired:
+			return Piece{}, false // the cable will soon be free, and is far quicker than the air
+		}
+		wants--
+		if !streaming && (w.coded || piece.Level != run.Sliced) {
+			visits += len(w.holders)
+		}
+	}
+	return Piece{}, false
+}
+
+func (c *chooser) inTail(page event.Span) bool {
+	for _, w := range c.queue {
+		if w.stage != Tail || w.page == page {
+			return w.stage == Tail
+		}
+	}
+	return false
+}
+
+// pieceFor is a want's next piece, if the want is open, which is to say that all it needs is not on its way already.
+// The piece has no holder if it has to wait.
+func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
+	coming := c.coming[w.page]
+	if slices.ContainsFunc(coming, func(p Piece) bool { return !w.admits(p) }) {
+		return Piece{}, false
+	}
+	if w.holders == nil {
+		w.holders = slices.DeleteFunc(slices.Clone(c.holders), func(h *Holder) bool { return !h.hasAnyOf(w.page, w.coded) })
+	}
+	if w.coded {
+		return c.symbolsFor(w, coming, streaming)
+	}
+	for _, level := range w.levels {
+		need := c.need(w.page, level)
+		if len(need) == 0 {
+			continue
+		}
+		if level == run.Sliced {
+			return c.sliceFor(w, need, coming)
+		}
+		ceiling := 2 * need.Len()
+		if c.cut[w.page] != nil {
+			ceiling++
+		}
+		h := c.best(w.holders, ceiling, func(h *Holder) int {
+			gain := 2 * h.offer(need, level).Len()
+			if gain > 0 && h == c.cut[w.page] {
+				gain++
+			}
+			return gain
+		})
+		if h == nil {
+			continue
+		}
+		if len(coming) > 0 {
+			return Piece{}, false
+		}
+		if streaming && !slices.Contains(c.streaming, h) {
+			return Piece{}, true
+		}
+		return Piece{Holder: h, Spans: h.offer(need, level), Level: level}, true
+	}
+	return Piece{}, false
+}
+
+// symbolsFor asks any holder for as many of its symbols as are still lacking.
+func (c *chooser) symbolsFor(w *want, coming []Piece, streaming bool) (piece Piece, open bool) {
+	layer, need, lacking := c.library.Symbols(w.page, w.levels[0])
+	for _, p := range coming {
+		if p.Layer == layer {
+			lacking -= p.fresh
+		}
+	}
+	if len(need) == 0 || lacking <= 0 {
+		return Piece{}, false
+	}
+	among := w.holders
+	if streaming {
+		among = c.streaming
+	}
+	h := c.best(among, 1, func(h *Holder) int {
+		if slices.ContainsFunc(coming, func(p Piece) bool { return p.Holder.Number == h.Number && p.Layer == layer }) {
+			return 0
+		}
+		_, fresh := c.symbolsOf(h, need, layer)
+		return min(fresh, 1)
+	})
+	if h == nil {
+		return Piece{}, true
+	}
+	taken, fresh := c.symbolsOf(h, need, layer)
+	fresh = min(fresh, lacking)
+	return Piece{Holder: h, Spans: need, Layer: layer, Count: taken + fresh, fresh: fresh}, true
+}
+
+// symbolsOf is how many of a holder's symbols have come, and how many more it has.
+func (p *Planner) symbolsOf(h *Holder, need event.Spans, layer share.Layer) (taken, fresh int) {
+	count := h.symbols(need, layer)
+	if count == 0 {
+		return 0, 0
+	}
+	taken = p.library.Taken(need[0].Page(), layer, h.Number)
+	return taken, max(count-taken, 0)
+}
+
+// best is the holder whose bytes cost the channel least, then the one with the most to give, then the readiest. No
+// gain is above the ceiling. Once a holder has reached it, only readier ones are asked for their gain, and at a large
+// site the search ends early if that holder is fast and free.
+func (c *chooser) best(holders []*Holder, ceiling int, gain func(*Holder) int) (best *Holder) {
+	most, delay := 0, 0
+	weigh := func(h *Holder) {
+		if best != nil && (h.cost() > best.cost() || h.cost() == best.cost() && most == ceiling && c.delay(h) >= delay) {
+			return
+		}
+		n := gain(h)
+		if n > 0 && (best == nil || cmp.Or(h.cost()-best.cost(), most-n, c.delay(h)-delay) < 0) {
+			best = h
+			most = n
+			delay = c.delay(h)
+		}
+	}
+	for i := range holders {
+		if len(holders) > manyHolders && i >= enoughLookedAt && most == ceiling && !best.Slow() && delay < busyDelay {
+			for _, h := range c.favoured() {
+				if slices.Contains(holders, h) {
+					weigh(h)
+				}
+			}
+			break
+		}
+		weigh(holders[(i+c.turn*stride)%len(holders)])
+	}
+	return best
+}
+
+// favoured is the holders that a search must not overlook: those that are sending, and those on a cable.
+func (c *chooser) favoured() []*Holder { return slices.Concat(c.streaming, c.wired) }
+
+// delay ranks holders that cost the same by how soon their bytes would flow.
+func (c *chooser) delay(h *Holder) int {
+	switch {
+	case !c.links.Free(h) || h.full():
+		return busyDelay
+	case h.Promising:
+		return 0
+	case slices.Contains(c.streaming, h):
+		return 1
+	case !h.Measured:
+		return 3 + 2*h.active
+	}
+	return 2 + 2*h.active
+}

@@ -1,0 +1,229 @@
+// Package planner decides which missing piece of history to fetch next, and from whom. It moves no bytes.
+//
+// A survey lists what the server wants of each page and some ready holder can give (survey.go). The wants are in the
+// order of their stages: first what few phones hold, then what opened charts and those in use need, then the rest.
+// A want is met by one holder's plain copy, by slices, or by any holders' symbols (choose.go).
+//
+// Its invariants:
+//  1. A page has one plain piece on its way at most, and never symbols beside it, so no byte is fetched twice.
+//     The exception is its portions and its later slices, which seldom overlap (slices.go).
+//  2. A slow phone is asked only for what no fast one has, or for a few bodies that it wrote itself.
+//  3. A holder that has failed to deliver something is not asked for it again on that connection, so a rebuild ends
+//     whatever a phone claims to have.
+//
+// It keeps to a phone that is already sending for as long as that has something urgent. Each other sender on a
+// channel costs collisions, and a phone that has been silent must first be woken.
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// A Library is what the server has.
+type Library interface {
+	// Has is the positions of a page that need not be fetched at a level.
+	Has(page event.Span, level run.Parts) event.Spans
+	// Absorbing reports whether what was last fetched for the page is still being taken in.
+	Absorbing(page event.Span) bool
+	// Shortage is the bodies that a page lacks. It is nil until one of its slices has been taken in.
+	Shortage(page event.Span) *run.Shortage
+	// Stamped is the time of the page's last entry, in Unix seconds, if the page is of an earlier term and that is known.
+	Stamped(page event.Span) (int64, bool)
+	// Awaited is the level at which a chart that someone has opened needs the page, or zero.
+	Awaited(page event.Span) run.Parts
+	// Recent is how long before the last stamp, in seconds, the charts in use need every body.
+	Recent() int64
+	// Spared is the positions whose essentials the charts in use have from a snapshot.
+	Spared() event.Spans
+	// Symbols is which layer must be decoded next to give a page a level, for which positions, and how many more
+	// symbols that takes. With no positions there is nothing to decode.
+	Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int)
+	// Taken is how many of a phone's symbols have come.
+	Taken(page event.Span, layer share.Layer, phone event.PhoneID) int
+}
+
+// Links is how the holders' links stand at this moment.
+type Links interface {
+	// Free reports whether a holder can be asked for more now.
+	Free(*Holder) bool
+	// Streaming reports whether it is awake and sending.
+	Streaming(*Holder) bool
+}
+
+// A Piece is one request to one holder, within one page.
+type Piece struct {
+	Holder  *Holder
+	Stage   Stage
+	Spans   event.Spans
+	Level   run.Parts // of plain runs; zero if symbols are asked for
+	Portion bool      // of a slice, only the holder's portion is asked for
+	Layer   share.Layer
+	Count   int // of the holder's first symbols
+	fresh   int // how many of those have not come before
+}
+
+// Page is the page that the piece is of.
+func (p Piece) Page() event.Span { return p.Spans[0].Page() }
+
+// Coded reports whether the piece is symbols.
+func (p Piece) Coded() bool { return p.Count > 0 }
+
+// An Outcome is how a request ended.
+type Outcome int
+
+// The outcomes.
+const (
+	Delivered Outcome = iota // something new came
+	Useless                  // the holder had nothing new, or sent something forged
+	Abandoned                // nothing of use came before the holder stopped, or another finished first
+	Cut                      // the holder stalled, left or proved slow, with some of its answer sent
+)
+
+const (
+	// A phone that is sending goes on to another page while that is among this many of the most urgent wants. Symbols
+	// wait in memory until their block has enough, so the number is small.
+	horizon = 8
+	// Essentials are a fifth of the size, so it goes on for more of those.
+	essentialHorizon = 32
+	// It goes on this far while the next phone is being woken.
+	farHorizon = 64
+	// The holders of this many of the last pieces are the ones that may still be sending.
+	remembered = 8
+)
+
+// A Planner is the wants, and the pieces that are on their way.
+type Planner struct {
+	library Library
+	holders []*Holder // those that were ready at the last survey
+	wired   []*Holder // those of them on a cable
+	queue   []*want   // the most urgent first
+	coming  map[event.Span][]Piece
+	// cut is the holder that was first cut off in each page. Another may keep the page as other bytes, and start again.
+	cut       map[event.Span]*Holder
+	recent    []*Holder
+	turn      int // spreads requests among holders that are equally good
+	shortfall int
+	// largeShortfall is the same for large bodies, which take many more phones.
+	largeShortfall int
+	slicing        int // how many of the pieces that are on their way are slices
+}
+
+// New makes a planner with nothing to do.
+func New(library Library) *Planner {
+	return &Planner{library: library, coming: map[event.Span][]Piece{}, cut: map[event.Span]*Holder{}}
+}
+
+// Next is the most urgent piece that a holder is free to send. Until the roll is settled, which is when most phones have
+// reported, it leaves alone the tail and what only slow phones have, since a better holder may be about to turn up.
+func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
+	c := chooser{Planner: p, links: links, settled: settled}
+	waking := false
+	for _, h := range p.recent {
+		if links.Streaming(h) && !h.Slow() && !slices.Contains(c.streaming, h) {
+			c.streaming = append(c.streaming, h)
+		}
+		waking = waking || h.active > 0 && !links.Streaming(h)
+	}
+	near := horizon
+	if len(p.queue) > 0 && p.queue[0].levels[0] == essentialLevel {
+		near = essentialHorizon
+	}
+	piece, ok := c.first(near, true)
+	if !ok && waking {
+		piece, ok = c.first(farHorizon, true)
+	}
+	if !ok {
+		piece, ok = c.first(len(p.queue), false)
+	}
+	if ok {
+		p.start(piece)
+	}
+	return piece, ok
+}
+
+// NextOfTail is Next for the tail alone.
+func (p *Planner) NextOfTail(settled bool, links Links) (Piece, bool) {
+	c := chooser{Planner: p, links: links, settled: settled, tailOnly: true}
+	piece, ok := c.first(len(p.queue), false)
+	if ok {
+		p.start(piece)
+	}
+	return piece, ok
+}
+
+// Second is the same piece from another holder, which can send some of its bytes over another access point.
+func (p *Planner) Second(piece Piece, links Links) (Piece, bool) {
+	if piece.Coded() || piece.Level == run.Sliced {
+		return Piece{}, false
+	}
+	for i := range p.holders {
+		h := p.holders[(i+p.turn*stride)%len(p.holders)]
+		if h.active > 0 || h.Slow() || h.Wired != piece.Holder.Wired {
+			continue
+		}
+		if h.offer(piece.Spans, piece.Level).Len() == piece.Spans.Len() && links.Free(h) {
+			piece.Holder = h
+			p.start(piece)
+			return piece, true
+		}
+	}
+	return Piece{}, false
+}
+
+func (p *Planner) start(piece Piece) {
+	p.coming[piece.Page()] = append(p.coming[piece.Page()], piece)
+	p.recent = append(p.recent[max(0, len(p.recent)+1-remembered):], piece.Holder)
+	piece.Holder.active++
+	if piece.Level == run.Sliced {
+		p.slicing++
+	}
+	p.turn++
+}
+
+// Done ends a request.
+func (p *Planner) Done(piece Piece, outcome Outcome) {
+	page := piece.Page()
+	i := slices.IndexFunc(p.coming[page], func(other Piece) bool { return other.Holder == piece.Holder && other.Layer == piece.Layer })
+	p.coming[page] = slices.Delete(p.coming[page], i, i+1)
+	if len(p.coming[page]) == 0 {
+		delete(p.coming, page)
+	}
+	if piece.Level == run.Sliced {
+		p.slicing--
+	}
+	if outcome == Cut && p.cut[page] == nil {
+		p.cut[page] = piece.Holder
+	} else if outcome == Delivered {
+		delete(p.cut, page)
+	}
+	piece.Holder.finished(piece, outcome)
+	p.Review(page)
+}
+
+// Review drops those of a page's wants for which no ready holder has anything more.
+func (p *Planner) Review(page event.Span) {
+	p.queue = slices.DeleteFunc(p.queue, func(w *want) bool { return w.page == page && p.spent(w) })
+}
+
+// Stage is that of the most urgent want. With none, it is Spare.
+func (p *Planner) Stage() Stage {
+	if len(p.queue) == 0 {
+		return Spare
+	}
+	return p.queue[0].stage
+}
+
+// Busy reports whether any history is being fetched, or could be. Symbols that are too few to decode do not count.
+func (p *Planner) Busy() bool { return p.Stage() < Spare }
+
+// Idle reports whether there is nothing at all to fetch.
+func (p *Planner) Idle() bool { return len(p.queue) == 0 }
+
+// Shortfall is about how many more phones must come before every page that has symbols can be decoded.
+// Once they all can, it is how many more the large bodies need.
+func (p *Planner) Shortfall() int { return cmp.Or(p.shortfall, p.largeShortfall) }

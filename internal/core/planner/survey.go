@@ -1,0 +1,298 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// A Stage is how urgent a want is.
+type Stage int
+
+// The stages, the most urgent first.
+const (
+	Tail   Stage = iota // the end of a term, and whatever else is not in a page: few phones hold it
+	Opened              // what a chart that someone is waiting for needs
+	InUse               // what the charts of patients in care are likely to need
+	Older               // the rest of the history
+	Large               // the bodies that pages hold apart, such as photos
+	Spare               // symbols of blocks that the phones within reach cannot decode
+)
+
+// With no snapshot, the essentials of the charts in use are taken to reach so many times as far back as their other bodies.
+const essentialsReach = 24
+
+const essentialLevel = run.Index | run.Essential
+
+// LargeLevel is that of the bodies which a page leaves out. They are known once the rest of it has come.
+const LargeLevel = run.Whole | run.Apart
+
+// The levels that a want tries, the best first.
+var (
+	tailLevels      = []run.Parts{run.Whole, essentialLevel, run.Index}
+	essentialLevels = []run.Parts{essentialLevel, run.Index}
+	bodyLevels      = []run.Parts{run.Whole, run.Sliced}
+	largeLevels     = []run.Parts{LargeLevel}
+)
+
+// A want is one page, to be brought up to its first level or as near as can be.
+type want struct {
+	page   event.Span
+	levels []run.Parts
+	stage  Stage
+	coded  bool // it is to be met from symbols
+	sole   bool // one holder alone has it
+	// holders is those with anything of the page. It is worked out when it is first needed.
+	holders []*Holder
+}
+
+// Up to so many holders may well be on the same few channels.
+const narrowHolders = 15
+
+// supply is what the ready holders have between them.
+type supply struct {
+	any, fast stock.Holdings
+	twice     event.Spans // two or more have these whole
+	coded     event.Spans // some have symbols of these
+	// narrow is those that only a few have whole, at a site of many channels. Those few would send it all over one or two.
+	narrow event.Spans
+}
+
+// supplyOf leaves out the terms after the last that is wanted. Every phone has a few stretches of the open one, each
+// different, and joining those would be most of the work.
+func supplyOf(ready []*Holder, last event.Term) supply {
+	var all, fast []stock.Holdings
+	var wholes, coded []event.Spans
+	for _, h := range ready {
+		held := stock.Holdings{
+			Index: through(h.Holdings.Index, last), Essential: through(h.Holdings.Essential, last), Whole: through(h.Holdings.Whole, last),
+			Sliced: through(h.Holdings.Sliced, last), Paged: through(h.Holdings.Paged, last),
+		}
+		all = append(all, held)
+		if !h.Slow() {
+			fast = append(fast, held)
+		}
+		wholes = append(wholes, held.Whole)
+		coded = append(coded, h.Shares.Spans())
+	}
+	copies := custody.LayersOf(wholes, narrowHolders+1)
+	s := supply{any: unionOf(all), fast: unionOf(fast), twice: copies[1], coded: custody.LayersOf(coded, 1).Top()}
+	if len(ready) > manyHolders && !slices.ContainsFunc(ready, func(h *Holder) bool { return h.Wired }) {
+		s.narrow = copies[0].Minus(copies.Top())
+	}
+	return s
+}
+
+// through is the part of a set that is of a term or an earlier one.
+func through(set event.Spans, last event.Term) event.Spans {
+	return set[:sort.Search(len(set), func(i int) bool { return set[i].Term > last })]
+}
+
+// unionOf joins halves. Every phone has some stretches of its own, so joining them one by one would take time in the
+// square of their number.
+func unionOf(all []stock.Holdings) stock.Holdings {
+	switch len(all) {
+	case 0:
+		return stock.Holdings{}
+	case 1:
+		return all[0]
+	}
+	return unionOf(all[:len(all)/2]).Union(unionOf(all[len(all)/2:]))
+}
+
+// Survey lists again what the holders could supply of the extent, which is every position known to exist.
+func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
+	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
+	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.Wired })
+	p.queue = nil
+	p.shortfall = 0
+	p.largeShortfall = 0
+	pieces := slices.Collect(extent.ByPage())
+	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
+	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }
+	newest := len(pieces) - 1
+	for newest >= 0 && !lacking(pieces[newest]) && !lackingLarge(pieces[newest]) {
+		newest--
+	}
+	if newest < 0 {
+		return
+	}
+	offered := supplyOf(p.holders, pieces[newest].Term)
+	spared, recent := p.library.Spared(), p.library.Recent()
+	var last, age int64 // the newest stamp, and how much older the page in hand is at least
+	for _, piece := range slices.Backward(pieces) {
+		page := piece.Page()
+		if stamped, known := p.library.Stamped(page); known {
+			last = cmp.Or(last, stamped)
+			age = last - stamped
+		}
+		if lackingLarge(piece) {
+			p.consider(&want{page: page, levels: largeLevels, stage: Large}, &offered, holders)
+		}
+		if !lacking(piece) {
+			continue
+		}
+		first := &want{page: page, levels: essentialLevels, stage: essentialsStage(piece, age, recent, spared)}
+		bodies := &want{page: page, levels: bodyLevels, stage: stageAt(age, recent)}
+		awaited := p.library.Awaited(page)
+		if awaited != 0 {
+			first.stage = Opened
+		}
+		if awaited.Has(run.Whole) {
+			bodies.stage = Opened
+		}
+		if !offered.any.Paged.Covers(piece) && !offered.coded.Covers(piece) {
+			if offered.coded.Overlaps(piece) {
+				p.consider(first, &offered, holders) // or the part that is coded would have no way to its essentials
+			}
+			first = &want{page: page, levels: tailLevels, stage: Tail}
+		}
+		p.consider(first, &offered, holders)
+		p.consider(bodies, &offered, holders)
+	}
+	slices.SortStableFunc(p.queue, compareWants)
+}
+
+// essentialsStage goes by age alone unless there is a snapshot. The charts in use then need every page that it does
+// not cover, and of the others only those that they need whole.
+func essentialsStage(piece event.Span, age, recent int64, spared event.Spans) Stage {
+	switch {
+	case len(spared) == 0:
+		return stageAt(age, essentialsReach*recent)
+	case spared.Covers(piece):
+		return stageAt(age, recent)
+	}
+	return InUse
+}
+
+func stageAt(age, inUse int64) Stage {
+	if age <= inUse {
+		return InUse
+	}
+	return Older
+}
+
+// compareWants puts essentials before other bodies within a stage, and then sole copies first. The survey has made
+// the wants newest first, and they stay so.
+func compareWants(a, b *want) int {
+	rank := func(w *want) (n int) {
+		if w.levels[0] == run.Whole {
+			n += 2
+		}
+		if !w.sole {
+			n++
+		}
+		return n
+	}
+	return cmp.Or(cmp.Compare(a.stage, b.stage), rank(a)-rank(b))
+}
+
+// consider queues a want if anything can be had for it, and settles whether that is to be plain runs or symbols.
+// A fast phone's plain copy is best, since it need not be decoded, unless that would leave most channels idle.
+// Fast phones' symbols come next.
+func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
+	level := w.levels[0]
+	need := p.need(w.page, level)
+	w.sole = !offered.twice.Overlaps(w.page) && !offered.coded.Overlaps(w.page)
+	plain := len(AtLevel(offered.any, level).Intersect(need)) > 0 && p.anyOffers(need, level, false)
+	fastPlain := plain && len(need.Minus(AtLevel(offered.fast, level))) == 0 && p.anyOffers(need, level, true)
+	layer, coded, lacking := p.library.Symbols(w.page, level)
+	short := 0
+	if len(coded) > 0 && (!fastPlain || offered.narrow.Overlaps(w.page)) {
+		fast, all := p.symbolsOffered(coded, layer, lacking)
+		w.coded = fast >= lacking || all >= lacking && !plain
+		short = lacking - all
+	}
+	if !w.coded && short > 0 && !plain {
+		shortfall := &p.shortfall
+		if level == LargeLevel {
+			shortfall = &p.largeShortfall
+		}
+		*shortfall = max(*shortfall, phonesFor(short, coded, layer, holders))
+		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
+			p.queue = append(p.queue, spare)
+		}
+	}
+	wanted := func(level run.Parts) bool { return len(AtLevel(offered.any, level).Within(w.page)) > 0 }
+	if (w.coded || slices.ContainsFunc(w.levels, wanted)) && !p.spent(w) {
+		p.queue = append(p.queue, w)
+	}
+}
+
+func (p *Planner) anyOffers(need event.Spans, level run.Parts, fast bool) bool {
+	return slices.ContainsFunc(p.holders, func(h *Holder) bool { return (!fast || !h.Slow()) && len(h.offer(need, level)) > 0 })
+}
+
+// symbolsOffered counts the symbols that fast holders, and all holders, have yet to give. It stops at enough fast ones.
+func (p *Planner) symbolsOffered(need event.Spans, layer share.Layer, enough int) (fast, all int) {
+	for _, h := range p.holders {
+		if fast >= enough {
+			break
+		}
+		_, fresh := p.symbolsOf(h, need, layer)
+		all += fresh
+		if !h.Slow() {
+			fast += fresh
+		}
+	}
+	return fast, all
+}
+
+// phonesFor is how many phones it takes to make up a lack of symbols, if they have as many as those that have been met.
+func phonesFor(lack int, need event.Spans, layer share.Layer, holders []*Holder) int {
+	var counts []int
+	for _, h := range holders {
+		if count := h.Shares.Count(need, layer); count > 0 {
+			counts = append(counts, count)
+		}
+	}
+	if len(counts) == 0 {
+		return 0
+	}
+	slices.Sort(counts)
+	usual := counts[(len(counts)-1)/2]
+	return (lack + share.Enough - share.K + usual - 1) / usual
+}
+
+// spent reports whether no ready holder has anything more for a want, and no symbols for it wait to be decoded.
+func (p *Planner) spent(w *want) bool {
+	if w.coded {
+		layer, need, lacking := p.library.Symbols(w.page, w.levels[0])
+		if len(need) == 0 || lacking == 0 || len(p.coming[w.page]) > 0 {
+			return len(need) == 0
+		}
+		_, all := p.symbolsOffered(need, layer, 1)
+		return all == 0
+	}
+	return !slices.ContainsFunc(w.levels, func(level run.Parts) bool {
+		need := p.need(w.page, level)
+		return len(need) > 0 && p.anyOffers(need, level, false)
+	})
+}
+
+func (p *Planner) need(page event.Span, level run.Parts) event.Spans {
+	if level == run.Sliced {
+		level = run.Whole
+	}
+	return event.Spans{page}.Minus(p.library.Has(page, level))
+}
+
+// AtLevel is the positions that holdings have at a level.
+func AtLevel(h stock.Holdings, level run.Parts) event.Spans {
+	switch level {
+	case run.Whole, LargeLevel:
+		return h.Whole
+	case essentialLevel:
+		return h.Essential
+	case run.Sliced:
+		return h.Sliced
+	default:
+		return h.Index
+	}
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"time"
+
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+)
+
+// historyWeights is history's share of a full channel, beside the weights in package transfer. The charts in use come
+// before the backlog's copies, and those before the history that has dozens.
+var historyWeights = map[planner.Stage]float64{
+	planner.Tail: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Large: 1.0 / 12, planner.Spare: 1.0 / 8,
+}
+
+// carrier is the server as its transfers see it.
+type carrier struct{ s *Server }
+
+func sessionOf(p *transfer.Peer) *session { return p.Owner.(*session) }
+
+func (t carrier) Send(p *transfer.Peer, m wire.Message, durable bool) {
+	if durable {
+		t.s.send(sessionOf(p), m)
+	} else {
+		t.s.sendNow(sessionOf(p), m)
+	}
+}
+
+func (t carrier) Start(m *transfer.Medium, kind transfer.Kind) time.Duration {
+	switch {
+	case kind == transfer.Tail, kind == transfer.History:
+		return t.s.askHistory(m, kind)
+	case m.Wired:
+		return 0
+	}
+	return t.s.askOutbox(m, kind)
+}
+
+func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
+	u := uploadOf(abandoned)
+	switch {
+	case u.isHistory() && cut:
+		t.s.planner.Done(u.piece, planner.Cut)
+	case u.isHistory():
+		t.s.planner.Done(u.piece, planner.Abandoned)
+	}
+}
+
+func (t carrier) Downloading(p *transfer.Peer, lane transfer.Kind, last bool) {
+	c := sessionOf(p)
+	c.awaited = t.s.now.Mono
+	if last {
+		c.lanes[lane].busy = false
+		t.s.startParcels(int(lane))
+	}
+}
+
+func (s *Server) mediumOf(h *holder) *transfer.Medium { return s.transfers.MediumOf(&h.link, h.Wired) }
+
+// pump sends what need not wait, and then fills each medium.
+func (s *Server) pump() {
+	s.wasWorking = s.working()
+	for lane := range laneCount {
+		s.startParcels(lane)
+	}
+	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
+	hold := s.wasWorking || len(s.backlog) > 0 && s.transfers.Downloads(transfer.Bulk) > 0
+	s.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.planner.Stage()], HoldRoutine: hold})
+}
+
+// noteSent tells the transfers of messages that are about to take airtime.
+func (s *Server) noteSent(sends []Send) {
+	for _, send := range sends {
+		if c := s.sessions[send.Conn]; c != nil && c.peer != nil {
+			s.transfers.Sent(s.now.Mono, c.peer, len(send.Data))
+		}
+	}
+}
+
+// watchTransfers stops relying on a phone that has gone quiet in mid-transfer, until it speaks again.
+func (s *Server) watchTransfers() {
+	stalled, dead := s.transfers.Watch(s.now.Mono)
+	for _, p := range stalled {
+		s.setStalled(sessionOf(p), true)
+	}
+	for _, p := range dead {
+		s.drop(sessionOf(p))
+	}
+}
+
+func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
+	if s.transfers.Got(now.Mono, c.peer, m) {
+		c.awaited = s.now.Mono
+		s.rate(c.holder)
+	}
+}
+
+// rate tells the planner how a holder's link compares with the best, which moves.
+func (s *Server) rate(h *holder) {
+	m := s.mediumOf(h)
+	wasSlow := h.Slow()
+	h.Measured = h.link.Measured()
+	h.Promising = m.Promising(&h.link)
+	h.Slowness = m.Slowness(&h.link)
+	if h.Slow() && !wasSlow && h.session != nil {
+		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
+		s.endUploads(func(u *upload) bool { return u.session == h.session && u.isHistory() })
+		s.surveyDue = s.surveyDue || s.planner.Busy()
+	}
+}

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"slices"
+	"sort"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// Pages leave their large bodies out, while package custody reasons about whole pages. This file translates between
+// the two, so that a page's copies and shares never count for a body that they lack.
+
+// lessApart is what some whole pages really carry.
+func (s *Server) lessApart(set event.Spans) event.Spans {
+	if apart := s.stock.Apart(); len(apart) > 0 {
+		return set.Minus(apart)
+	}
+	return set
+}
+
+// overApart turns what a phone has of pages into whole pages, by widening it over the large bodies beside it.
+// Large bodies alone are no part of any page.
+func (s *Server) overApart(set event.Spans) event.Spans {
+	apart := s.stock.Apart()
+	if len(apart) == 0 {
+		return set
+	}
+	var widened event.Spans
+	for _, span := range set {
+		if apart.Covers(span) {
+			continue
+		}
+		if before, ok := spanAt(apart, event.Position{Term: span.Term, Seq: span.From - 1}); ok {
+			span.From = before.From
+		}
+		if after, ok := spanAt(apart, event.Position{Term: span.Term, Seq: span.To + 1}); ok {
+			span.To = after.To
+		}
+		widened = widened.Extend(span)
+	}
+	return widened
+}
+
+// spanAt is the span of a set that has a position.
+func spanAt(set event.Spans, at event.Position) (event.Span, bool) {
+	i := sort.Search(len(set), func(i int) bool { return !set[i].Last().Before(at) })
+	if i == len(set) || at.Before(set[i].First()) {
+		return event.Span{}, false
+	}
+	return set[i], true
+}
+
+// namedApart is the positions that are known to be of large bodies, with those of which only an index has come.
+func (s *Server) namedApart() event.Spans {
+	var named []event.Span
+	for _, it := range s.stock.Items() {
+		if it.Parts.Has(run.Apart) && !it.Parts.Has(run.Paged) {
+			named = append(named, it.Span)
+		}
+	}
+	return s.stock.Apart().Union(event.SpansOf(named...))
+}
+
+// withoutLarge leaves out of a set the large bodies, whose copies are made in large.go.
+func (s *Server) withoutLarge(set event.Spans) event.Spans {
+	if large := s.largePositions(); len(large) > 0 {
+		return set.Minus(large)
+	}
+	return set
+}
+
+// onlyNames is the large bodies that a phone has in no form, and whose safety therefore cannot rest on it.
+func (s *Server) onlyNames(h *holder) event.Spans {
+	return s.stock.Apart().Minus(h.Holdings.Whole).Minus(h.duty).Minus(h.otherShares.Spans()).Minus(h.Shares.Layer(share.Large))
+}
+
+// readsLarge reports whether a holder is sent large bodies that it has no duty to keep.
+func (h *holder) readsLarge() bool { return h.mirror != nil || h.keepsAll }
+
+// namingLarge is some sources with each large body cut down to its index, from which a chart can say that it lacks it.
+func namingLarge(from []source) (named []source) {
+	for _, src := range from {
+		named = append(named, source{quick: src.quick, runs: func() ([]run.Run, error) {
+			runs, err := src.runs()
+			runs = slices.Clone(runs)
+			for i, r := range runs {
+				if stock.ItemOf(r).IsLarge() {
+					runs[i] = r.Only(run.Index)
+				}
+			}
+			return runs, err
+		}})
+	}
+	return named
+}
+
+// wantedLarge is the newest large bodies that a holder which reads them has room for and lacks, oldest first. Those of
+// the page that is being filled go with it.
+func (s *Server) wantedLarge(h *holder, room int64) (wanted []stock.Item) {
+	if !h.readsLarge() {
+		return nil
+	}
+	filling, _ := s.ledger.Filling()
+	for _, it := range slices.Backward(s.stock.Large()) {
+		// Twice its size is allowed for, since a phone that is nearly full would prune it and be sent it again.
+		if room -= 2 * int64(it.Size); room < 0 && h.mirror == nil {
+			break
+		}
+		if !h.Holdings.Whole.Covers(it.Span) && it.Span.Page() != filling {
+			wanted = append(wanted, it)
+		}
+	}
+	slices.Reverse(wanted)
+	return wanted
+}

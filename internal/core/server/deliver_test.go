@@ -1,0 +1,88 @@
+package server
+
+import (
+	"runtime"
+	"testing"
+	"time"
+	"weak"
+
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+func TestALaneLetsGoOfWhatItHasSent(t *testing.T) {
+	var l lane
+	message := &wire.Synced{}
+	sent := weak.Make(message)
+	l.parcels = append(l.parcels, ready(message))
+	l.next()
+	runtime.GC()
+	if sent.Value() != nil {
+		t.Error("the lane keeps its last parcel alive")
+	}
+	runtime.KeepAlive(&l)
+}
+
+func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
+	s, c := &Server{}, &session{holder: &holder{}}
+	c.batches = append(c.batches, &batch{unpacked: true})
+	taken := weak.Make(c.batches[0])
+	s.takeBatches(c)
+	runtime.GC()
+	if taken.Value() != nil {
+		t.Error("the session keeps its last batch alive")
+	}
+	runtime.KeepAlive(c)
+}
+
+// Receipts wait for the keepers' index, so it must not queue behind the copies that those keepers are being sent.
+func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
+	c := newCrowd(t, event.SafeCopies)
+	c.occupy(express, c.phones...)
+	c.pump()
+	c.stamp(manyUnnamed + 1)
+	c.spreadIndexes()
+	if c.pump(); len(sent[*wire.Runs](c)) != len(c.phones) {
+		t.Error("an index is waiting")
+	}
+	c.write(c.phones...)
+	c.sendReceipts()
+	if c.pump(); len(sent[*wire.Runs](c)) != len(c.phones) {
+		t.Error("a receipt is waiting")
+	}
+}
+
+func TestNothingOvertakesAnIndex(t *testing.T) {
+	for lane := prompt + 1; lane < laneCount; lane++ {
+		c := newCrowd(t, 1)
+		c.occupy(prompt, c.phones...)
+		c.deliver(c.phones[0], lane, ready(&wire.Runs{}))
+		if c.pump(); len(sent[*wire.Runs](c)) > 0 {
+			t.Errorf("lane %d went ahead of an index that it may count on", lane)
+		}
+	}
+}
+
+func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
+	c := newCrowd(t, 10)
+	c.occupy(express, c.phones...)
+	c.declare(1000, c.phones...)
+	if c.pump(); len(sent[*wire.AskOutbox](c)) > 1 {
+		t.Error("several outboxes are asked for on a channel that is full")
+	}
+	for range 8 {
+		c.pump()
+		c.now.Mono += 10 * time.Millisecond
+		for _, phone := range c.phones {
+			for id := range uint32(2 * len(c.phones)) {
+				for range 4 {
+					c.onGot(c.now, phone, &wire.Got{Transfer: id, Spread: 2000})
+				}
+			}
+		}
+	}
+	if len(sent[*wire.AskOutbox](c)) == 0 || c.transfers.Downloads(transfer.Express) == 0 {
+		t.Error("no outbox is asked for while copies are on their way")
+	}
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"lifeboat/internal/model/event"
+)
+
+// defaultRecent is how far back a chart in use needs every record.
+const defaultRecent = 4 * time.Hour
+
+func (l library) Recent() int64 { return int64(cmp.Or(l.s.cfg.Recent, defaultRecent) / time.Second) }
+
+// Early says what a chart rests on that has what care needs before it has everything. It has every essential entry
+// that the phones heard so far know of, and every entry that was stamped from Since on but for some large attachments.
+type Early struct {
+	Since        time.Time `json:"all_since,omitzero"` // zero if it lacks nothing that they know of
+	FromSnapshot int       `json:"from_snapshot"`      // how many of its entries have not come in their pages yet
+	// LargeMissing is how many photos and other large attachments it names from Since on, and lacks.
+	LargeMissing int `json:"large_missing"`
+	// WrittenOff is set if it may also lack entries of any kind and time, which the operator has written off.
+	WrittenOff bool `json:"may_lack_written_off"`
+}
+
+// EarlyChart is ThinChart for a reader who can be told that. While the site is rebuilding or has gaps, a chart that
+// has what care needs has Early set, and has the snapshot's entries among its own.
+func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Chart, error) {
+	site := s.standing()
+	read := s.chartAt(entity, site, thin)
+	if !site.Unsettled() || !s.heardThoseAwake() || s.cfg.Care == nil {
+		return read
+	}
+	snapshot, known, extent, writtenOff := s.guide().Snapshot(), s.ledger.Known(), s.extent, s.roster.WrittenOff()
+	since := s.recentSince()
+	old := s.stampedBefore(since)
+	apart, care := s.namedApart(), s.cfg.Care
+	return func() (Chart, error) {
+		chart, err := read()
+		if err != nil || !chart.Standing.Unsettled() || chart.unplaced {
+			return chart, err
+		}
+		if holesOf(chart.Entries).Len() < chart.Standing.Missing {
+			return chart, nil // the thinner dropped some holes, which may be recent
+		}
+		early := Early{Since: time.Unix(since, 0).UTC()}
+		entries, unnamed := chart.Entries, chart.unnamed
+		if merged, lent, ok := snapshot.Lend(entity, entries, known, extent); ok {
+			entries = merged
+			chart.Spared = true
+			early.FromSnapshot = lent
+			unnamed = unnamed.Minus(snapshot.Covers.Intersect(old))
+		}
+		if len(unnamed.Minus(writtenOff)) > 0 {
+			return chart, nil
+		}
+		for i := range entries {
+			switch e := &entries[i]; {
+			case e.Body != nil || !e.Essential && e.Stamped < since:
+			case !e.Essential && apart.Has(e.Position) && care.Attachment(e.Kind):
+				early.LargeMissing++
+			default:
+				return chart, nil
+			}
+		}
+		early.WrittenOff = len(unnamed) > 0
+		if !chart.MayLack && chart.Standing.Missing == 0 {
+			early.Since = time.Time{}
+		}
+		chart.Entries = entries
+		chart.Standing.Missing = holesOf(entries).Len()
+		chart.Early = &early
+		return chart, nil
+	}
+}
+
+// heardThoseAwake does not wait for the roll call, which at night takes a whole sync period. An early chart claims
+// nothing of the phones that are unheard.
+func (s *Server) heardThoseAwake() bool {
+	return s.chartGates.early.passes(s.term, func() bool {
+		return (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.unplacedComing()
+	})
+}
+
+// recentSince is when the recent entries begin, in Unix seconds. It counts back from the last stamp of an earlier term,
+// however long the site has been without a server.
+func (s *Server) recentSince() int64 {
+	var newest int64
+	for _, page := range s.stock.Pages() {
+		stamped, _ := library{s}.Stamped(page)
+		newest = max(newest, stamped)
+	}
+	return min(newest, s.wall()/1000) - library{s}.Recent()
+}
+
+// stampedBefore is the positions that are known to be older than a time. Terms can overlap, so each is judged by itself.
+func (s *Server) stampedBefore(since int64) event.Spans {
+	snapshot := s.guide().Snapshot()
+	var old event.Spans
+	for i, span := range snapshot.Covers {
+		if snapshot.Ends[i] < since {
+			old = old.Extend(span)
+		}
+	}
+	var runs event.Spans
+	for _, it := range s.stock.Items() {
+		if it.Time < since {
+			runs = runs.Extend(it.Span)
+		}
+	}
+	return old.Union(runs.FromStart())
+}

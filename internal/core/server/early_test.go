@@ -1,0 +1,142 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	longPages = 80
+	shortPage = 8
+)
+
+var (
+	longStay  = event.Entity{Type: "patient", Key: "long"}
+	shortStay = event.Entity{Type: "patient", Key: "short"}
+)
+
+// longMission has a page for each hour. One patient has an allergy and a note in every page, and another is only in
+// the third and fourth. Its server has been replaced by a blank one, to which no phone has connected.
+func longMission(t *testing.T) *site {
+	cfg := server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}
+	s := newSite(t, cfg, slices.Repeat([]phone.Config{{}}, 3)...)
+	for page := range longPages {
+		for i := range shortPage {
+			w := event.Write{Entities: []event.Entity{longStay}, Kind: "note", Body: fmt.Appendf(nil, `{"text":"%d"}`, i)}
+			if i == 0 {
+				w.Kind = "allergy"
+			} else if i == 1 && (page == 2 || page == 3) {
+				w.Entities = []event.Entity{shortStay}
+			}
+			must(s.phones[0].Write(s.now, w))
+		}
+		s.run(100 * time.Millisecond)
+		s.now.Wall += time.Hour.Milliseconds()
+	}
+	s.syncAll()
+	s.replace()
+	return s
+}
+
+// rebuildUntil connects the phones, and returns how many pages were back when a test first passed.
+func (s *site) rebuildUntil(test func() bool) (pages int) {
+	s.t.Helper()
+	passed := false
+	s.passes = func(m wire.Message) bool {
+		if _, ok := m.(*wire.Chunk); ok { // each takes a while on the air
+			s.now.Mono += 20 * time.Millisecond
+			s.now.Wall += 20
+		}
+		return true
+	}
+	s.afterJob = func() {
+		if !passed && test() {
+			passed = true
+			pages = len(s.server.Snapshot().Pages())
+		}
+	}
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	if s.expect(server.Whole, longPages*shortPage); !passed {
+		s.t.Fatal("it never came to pass")
+	}
+	return pages
+}
+
+func allergies(chart server.Chart) (n int) {
+	for _, e := range chart.Entries {
+		if e.Kind == "allergy" && e.Body != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func TestALongStayIsServedBeforeItsOldPages(t *testing.T) {
+	s := longMission(t)
+	var chart server.Chart
+	pages := s.rebuildUntil(func() bool {
+		chart = must(s.server.EarlyChart(longStay, nil)())
+		return chart.Early != nil
+	})
+	if allergies(chart) != longPages || chart.Early.FromSnapshot == 0 || chart.Standing.State != server.Rebuilding || !chart.MayLack {
+		t.Errorf("it was served with %d allergies, as %+v and %s", allergies(chart), chart.Early, chart.Standing.State)
+	}
+	if pages > longPages/2 {
+		t.Errorf("it waited for %d pages", pages)
+	}
+	if after := must(s.server.EarlyChart(longStay, nil)()); after.Early != nil || len(s.server.Status().Damage) > 0 {
+		t.Errorf("with the history back it rests on %+v, and the damage is %q", after.Early, s.server.Status().Damage)
+	}
+}
+
+func TestAnOldChartThatIsOpenedComesFirstAndIsKnownToBeComplete(t *testing.T) {
+	s := longMission(t)
+	var chart server.Chart
+	pages := s.rebuildUntil(func() bool {
+		s.server.Hurry(shortStay, true)
+		chart = must(s.server.Chart(shortStay)())
+		return !chart.Standing.Unsettled()
+	})
+	if pages > longPages/2 || len(chart.Entries) != 2 || chart.MayLack {
+		t.Errorf("it had %d entries after %d pages", len(chart.Entries), pages)
+	}
+}
+
+func TestARevokedServersDirectoryIsReplaced(t *testing.T) {
+	s := longMission(t)
+	s.rebuildUntil(func() bool { return true })
+	old, _ := s.server.Roster().ServerOf(must(s.server.Chart(longStay)()).Entries[0].Position.Term)
+	var held []int // how many positions the volumes covered, in each report
+	s.passes = func(m wire.Message) bool {
+		if report, ok := m.(*wire.Report); ok && report.Stock != nil {
+			held = append(held, report.Stock.Directory.Volumes.Len())
+		}
+		return true
+	}
+	if err := s.server.RevokeServer(s.root, old); err != nil {
+		t.Fatal(err)
+	}
+	s.syncAll()
+	if len(held) == 0 || held[0] != 0 || held[len(held)-1] != longPages*shortPage {
+		t.Errorf("the phones' volumes covered %v", held)
+	}
+}
+
+func TestAChartDoesNotWaitForPhonesThatAreAsleep(t *testing.T) {
+	s := longMission(t)
+	s.connect(s.phones[0])
+	s.run(8 * time.Second)
+	chart := must(s.server.EarlyChart(longStay, nil)())
+	if chart.Early == nil || !chart.Early.Since.IsZero() || len(chart.Standing.Unheard) != 2 || chart.Standing.State != server.Rebuilding {
+		t.Errorf("with one phone of three, the chart rests on %+v, and stands as %+v", chart.Early, chart.Standing)
+	}
+}

@@ -1,0 +1,171 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/trust"
+)
+
+// A phone that is asked for its roster has this long before the next one is asked too.
+const rosterPatience = 400 * time.Millisecond
+
+type admissions struct {
+	lobby       queue // they have sent a proof, and are not admitted yet
+	lastArrival time.Duration
+	watched     time.Duration
+	upkeep
+}
+
+func (s *Server) handshake(c *session, m wire.Message) error {
+	s.lastArrival = s.now.Mono
+	switch m := m.(type) {
+	case *wire.Hello:
+		if c.transcript == nil {
+			return s.onHello(c, m)
+		}
+	case *wire.Proof:
+		if c.transcript != nil && c.proof == nil && len(m.Boots) > 0 && len(m.Boots) <= 64 {
+			c.proof, c.trip = m, s.now.Mono-c.challenged
+			s.lobby.add(c)
+			return nil
+		}
+	case *wire.Roster:
+		if c.asked != 0 && !c.gaveRoster {
+			c.gaveRoster = true
+			return s.mergeRoster(m.Pieces)
+		}
+	}
+	return fmt.Errorf("%T out of turn", m)
+}
+
+func (s *Server) onHello(c *session, hello *wire.Hello) error {
+	if hello.Version != wire.Version {
+		return refusal(fmt.Sprintf("this server speaks protocol %d, and the phone speaks %d; update the older", wire.Version, hello.Version))
+	}
+	challenge := &wire.Challenge{Cert: s.cfg.Identity.Cert, Term: s.lastTerm}
+	if _, err := io.ReadFull(s.cfg.Random, challenge.Nonce[:]); err != nil {
+		return err
+	}
+	c.transcript, c.challenged = wire.Transcript(hello, challenge, c.binding), s.now.Mono
+	challenge.Signature = s.cfg.Identity.Secret.Sign(trust.ForServerProof, c.transcript)
+	s.sendNow(c, challenge)
+	return nil
+}
+
+// admit merges each client's roster, with its revocations, before it judges the client. Most phones have the same
+// roster, so one is asked at a time.
+func (s *Server) admit() {
+	asking := slices.ContainsFunc(s.lobby, func(c *session) bool {
+		return !c.closed && c.asked != 0 && !c.gaveRoster && s.now.Mono-c.asked < rosterPatience
+	})
+	s.lobby.serve(func(c *session) bool {
+		if len(c.proof.Roster.Minus(s.roster.Vector())) > 0 {
+			if c.gaveRoster {
+				s.drop(c)
+			} else if c.asked == 0 && !asking {
+				c.asked, asking = max(s.now.Mono, 1), true
+				s.sendNow(c, &wire.AskRoster{Have: s.roster.Vector().Intersect(c.proof.Roster).FromStart()})
+			}
+			return c.closed
+		}
+		err := s.identify(c)
+		if err != nil && !errors.Is(err, errNotYet) {
+			s.refuse(c, err.Error())
+		}
+		return !errors.Is(err, errNotYet)
+	})
+}
+
+var errNotYet = errors.New("not yet")
+
+func (s *Server) identify(c *session) error {
+	p := c.proof
+	signed := func(key trust.Key) bool {
+		return key.Signed(trust.ForClientProof, p.Message(c.transcript), p.Signature)
+	}
+	if p.Mirror != nil {
+		if !p.Mirror.From(s.cfg.Identity.Site) || s.roster.ServerRevoked(p.Mirror.Key) || !signed(p.Mirror.Key) {
+			return errors.New("that is not a server of this site")
+		}
+		s.seat(c, s.mirrorOf(p))
+		return nil
+	}
+	if p.Join != nil {
+		if c.gaveProof = c.gaveProof || roster.IDOf(p.Join.Key) == p.Phone && signed(p.Join.Key); !c.gaveProof {
+			return errors.New("the phone's signature is wrong")
+		}
+		if err := s.enrol(c); err != nil {
+			return err
+		}
+	}
+	member, ok := s.roster.Member(s.roster.LineOf(p.Phone, p.Boots))
+	if !ok {
+		member, ok = s.roster.Disowned(p.Phone)
+	}
+	if !ok || !signed(member.Key) {
+		return errors.New("this phone is not enrolled at this site")
+	}
+	h := s.holderOf(member)
+	if c.conn < h.conn { // a connection that the phone has since given up
+		s.drop(c)
+		return nil
+	}
+	if err := s.noteBoot(h, p.Boots); err != nil {
+		return err
+	}
+	s.seat(c, h)
+	return nil
+}
+
+func (s *Server) seat(c *session, h *holder) {
+	if h.session != nil {
+		s.drop(h.session)
+	}
+	c.holder, h.session, h.conn, h.contact = h, c, c.conn, s.present()
+	c.peer = s.transfers.Join(s.now.Mono, c, &h.link, h.Wired, c.trip)
+	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
+	h.rosterHeld = c.proof.Roster
+	h.Retry(s.sliceFailed)
+	s.noteRevenant(c)
+	report := c.proof.Report
+	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {
+		s.drop(c)
+		return
+	}
+	if report == nil || h.Revoked || !s.openingSoon() {
+		s.welcome(c)
+	}
+}
+
+// openingSoon reports whether the server is only listening for more phones before it opens its first term. It then
+// welcomes each of them once, with the term, which spares two turns on the air for each.
+func (s *Server) openingSoon() bool {
+	return s.lastTerm == 0 && s.roster.Highest() != 0 && !s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)
+}
+
+// welcome starts a session's part in the present term. No record goes out before a term is open, by when the
+// revocations that most phones know of have been heard.
+func (s *Server) welcome(c *session) {
+	s.endUploads(func(u *upload) bool { return u.session == c && !u.isHistory() })
+	s.transfers.EndDownloads(c.peer)
+	c.inTerm = inTerm{}
+	m := &wire.Welcome{Revoked: c.holder.Revoked, Hush: s.hush(c)}
+	if s.term != 0 && !m.Revoked {
+		m.Term, m.Pieces, c.rosterSent = s.term, wire.Fitting(s.roster.Beyond(c.rosterSent)), s.roster.Vector()
+	}
+	s.send(c, m)
+}
+
+// shareRoster sends a session the records that it lacks.
+func (s *Server) shareRoster(c *session) {
+	if vector := s.roster.Vector(); c.fenced && !slices.Equal(vector, c.rosterSent) {
+		s.send(c, &wire.Roster{Pieces: s.roster.Beyond(c.rosterSent)})
+		c.rosterSent = vector
+	}
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// rebuildOf has the crowd's last phone offer so many entries of an earlier term.
+func (c *crowd) rebuildOf(entries uint32) {
+	offered := event.Span{Term: event.NewTerm(0, 1).WithPageSize(DefaultPageSize), From: 1, To: entries}
+	h := c.phones[len(c.phones)-1].holder
+	h.Holdings = h.Holdings.With(offered, run.Whole|run.Paged)
+	h.Ready, c.extent, c.surveyDue = true, c.extent.OfTerm(c.term).Union(event.Spans{offered}), true
+	c.now.Mono += time.Second
+	c.survey()
+	c.reviewHush()
+}
+
+func TestPhonesAreHushedOnlyWhileMuchIsStillToCome(t *testing.T) {
+	c := newCrowd(t, 3)
+	c.rebuildOf(hushWhileMissing)
+	c.pong(c.phones[0])
+	if pongs := sent[*wire.Ping](c); !pongs[0].Hush {
+		t.Error("a long rebuild hushes nobody")
+	}
+	c.rebuildOf(hushWhileMissing - 1)
+	if pongs := sent[*wire.Ping](c); len(pongs) != 1 || pongs[0].Hush {
+		t.Errorf("near the end, the one hushed phone is sent %v", pongs)
+	}
+}
+
+func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T) {
+	c := newCrowd(t, 3)
+	c.rebuildOf(hushWhileMissing)
+	told := func(after time.Duration) int {
+		c.now.Mono += after
+		c.sendReceipts()
+		c.tellSafe()
+		c.startParcels(prompt)
+		return len(sent[*wire.Safe](c))
+	}
+	for _, phone := range c.phones[:2] {
+		c.noteSafe(phone, event.Spans{{Term: c.term, From: 1, To: 1}})
+	}
+	if told(safeWaits/2) != 0 {
+		t.Error("it took a turn of its own at once")
+	}
+	if c.write(c.phones[0]); told(0) != 1 {
+		t.Error("it did not go with a receipt")
+	}
+	if told(safeWaits/2) != 1 {
+		t.Error("it waits too long")
+	}
+}

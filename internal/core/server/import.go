@@ -1,0 +1,60 @@
+package server
+
+import (
+	"errors"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/model/event"
+)
+
+// Import stamps an event of a former site under its own id, and has it copied to phones. An event that is
+// here already keeps its position. It keeps the time of its first stamp too, if that is given in Unix seconds,
+// or every imported dose would seem to have arrived late.
+func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
+	if err := e.Check(); err != nil {
+		return event.Position{}, err
+	}
+	if s.term == 0 {
+		return event.Position{}, ErrNotStamping
+	}
+	if s.pageFull() {
+		s.openTerm()
+	}
+	if stamped > 0 && !s.Has(e.ID) {
+		s.stamp(e, min(stamped, s.wall()/1000))
+	}
+	at := s.place(e, nil)
+	placed := event.Spans{at.Span()}
+	s.unsafe, s.backlog, s.countDue = s.unsafe.Union(placed), s.backlog.Union(placed), true
+	return at, nil
+}
+
+// ImportForReview holds for review an event that a former site had kept out of its history.
+func (s *Server) ImportForReview(e event.Event) error {
+	if err := e.Check(); err != nil {
+		return err
+	}
+	if s.reviewBytes >= maxReviewBytes {
+		return errors.New("no more events can be held for review")
+	}
+	s.setAside(&e)
+	return nil
+}
+
+// Has reports whether an event has been stamped.
+func (s *Server) Has(id event.ID) bool { return len(s.provable(id)) > 0 }
+
+// Founded is when the site's kit was made, in Unix seconds.
+func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
+
+// Unsafe is those of some positions that are not yet on enough phones.
+func (s *Server) Unsafe(set event.Spans) event.Spans {
+	var sets []event.Spans
+	for _, h := range s.holders {
+		if kept := s.kept(h, set); len(kept) > 0 {
+			sets = append(sets, kept)
+		}
+	}
+	copies := custody.LayersOf(sets, event.SafeCopies)
+	return set.Minus(s.ledger.Held(copies.Top())).Minus(s.safeInShares(set))
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"time"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// A keeper that has not answered for this long is not relied on, and another gets a copy too.
+	keeperPatience = 300 * time.Millisecond
+	// A slow phone takes its place only after this long.
+	slowKeeperAfter = 1500 * time.Millisecond
+	// The same phones are keepers for a while. Their reports stay short, and each new one must first be sent every
+	// index that is outstanding.
+	keeperShift = 10 * time.Second
+	// A phone that had no room for a copy is left alone for longer each time, so that offers do not fill the channel.
+	minRest = 5 * time.Second
+	maxRest = time.Minute
+)
+
+// A cargo is something that keepers are sent: indexes, or whole entries.
+type cargo struct {
+	among  func() []*holder
+	has    func(h *holder, of event.Spans) event.Spans
+	coming func(c *session) event.Spans
+	send   func(c *session, lacked event.Spans) (sent event.Spans)
+}
+
+// spread sends positions to keepers until enough have them, or have them on the way.
+func (s *Server) spread(want event.Spans, what cargo) {
+	if len(want) == 0 {
+		return
+	}
+	var sets []event.Spans
+	for _, h := range what.among() {
+		set := what.has(h, want)
+		if c := h.session; c != nil && h.keeps() {
+			if coming := want.Intersect(what.coming(c)); len(coming) > 0 && !s.late(c) {
+				set = set.Union(coming)
+			}
+		}
+		sets = append(sets, set)
+	}
+	copies := custody.LayersOf(sets, event.SafeCopies)
+	short := want.Minus(copies.Top())
+	for c := range s.keepers {
+		if len(short) == 0 || c.holder.Slow() && s.fastKeeperSoon(short, what) {
+			return
+		}
+		if lacked := short.Minus(what.has(c.holder, short)).Minus(what.coming(c)).Minus(c.released); len(lacked) > 0 {
+			copies.Add(what.send(c, lacked))
+			s.involve(c.holder)
+			short = want.Minus(copies.Top())
+		}
+	}
+}
+
+// fastKeeperSoon reports whether a fast phone that lacks some of a set is busy or late just now. It is then quicker
+// to wait for it than to have a slow phone hold the channel.
+func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
+	for c := range s.phonesOnline {
+		h := c.holder
+		if !h.Measured || h.Slow() || !h.keeps() || s.now.Mono < c.fullUntil || s.now.Mono-c.awaited > slowKeeperAfter {
+			continue
+		}
+		if (s.late(c) || !c.lanes[bulk].idle()) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// late reports whether a session has been sent something and is slow to answer.
+func (s *Server) late(c *session) bool {
+	if c.stalled || !c.lanes[prompt].idle() || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.transfers.Air().Latency() {
+		return c.stalled
+	}
+	copies := c.promised.Intersect(s.unsafe)
+	if !c.lanes[bulk].idle() {
+		copies = copies.Minus(s.backlog) // they may not have been sent yet
+	}
+	return len(copies) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
+}
+
+// keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
+func (s *Server) keepers(yield func(*session) bool) {
+	first := int(s.now.Mono/keeperShift) * event.SafeCopies
+	for _, wanted := range []func(*holder) bool{
+		func(h *holder) bool { return h.Measured && !h.Slow() },
+		func(h *holder) bool { return !h.Measured },
+		(*holder).Slow,
+	} {
+		for i := range s.holders {
+			h := s.holders[(first+i)%len(s.holders)]
+			if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// largeBodies gets each large body, such as a photo, on to three phones, while they have room for that.
+type largeBodies struct {
+	items     []stock.Item // the stock's, when positions was worked out
+	positions event.Spans
+	coded     event.Spans // any phone has reported shares of these, whether or not the server has them
+	// given is those that a phone has been seen to keep. Such a one may have been called safe, so it is always repaired.
+	given event.Spans
+	// crowdedOut is those that no phone keeps, and that too few have room for.
+	crowdedOut   event.Spans
+	crowdedBytes int64
+	due          int64 // what each phone is to have in shares of them
+	spreadAt     time.Duration
+	busy         bool // the last round sent some, or had to put some off
+}
+
+// largeHeld is one phone's large bodies.
+type largeHeld struct {
+	bytes      int64 // of its copies, those that it is being sent, and its shares
+	plainBytes int64
+	coming     event.Spans // sent, and not yet confirmed
+	over       *session
+
+	shares, otherShares share.Holdings // as for pages
+}
+
+func (s *Server) largePositions() event.Spans {
+	l, items := &s.large, s.stock.Large()
+	if len(items) != len(l.items) || len(items) > 0 && &items[0] != &l.items[0] {
+		l.items = items
+		l.positions = nil
+		for _, it := range items {
+			l.positions = l.positions.Extend(it.Span)
+		}
+		l.busy = true
+	}
+	return l.positions
+}
+
+// spreadLarge sends the large bodies that are short of copies, repairs first. It waits for a rebuild to end.
+func (s *Server) spreadLarge() {
+	l := &s.large
+	if len(s.largePositions()) == 0 {
+		l.crowdedOut = nil
+		return
+	}
+	pause := censusEvery * time.Duration(1+len(s.holders)/500)
+	if l.busy {
+		pause = copyEvery
+	}
+	if s.now.Mono-l.spreadAt < pause || s.cfg.NoCustody || s.planner.Busy() || s.ledger.Behind() {
+		return
+	}
+	l.spreadAt = s.now.Mono
+	l.busy = false
+	short := s.shortOfCopies()
+	pages, _ := s.catalogue()
+	planned, site := s.planned(pages), s.site()
+	l.noteCrowded(short, s.takersAmong(s.reliedOn, planned, site))
+
+	sessions := slices.Collect(s.keepers)
+	sessions = slices.DeleteFunc(sessions, func(c *session) bool { return !c.lanes[bulk].idle() || len(c.holder.large.coming) > 0 })
+	takers := make([]custody.Taker, len(sessions))
+	for i, c := range sessions {
+		takers[i] = s.taker(c.holder, planned, site)
+	}
+	parcels := make([][]stock.Item, len(sessions))
+	for _, body := range short {
+		// A phone that has not been heard may have it, or have the room for it.
+		if l.crowdedOut.Covers(body.Span) || !s.unsafe.Covers(body.Span) && s.awaitingReports() {
+			continue
+		}
+		for _, i := range custody.Place(body.Large, takers) {
+			parcels[i] = append(parcels[i], body.item)
+			if bytesOf(parcels[i]) >= recopyBytes {
+				takers[i].Free = 0
+			}
+		}
+	}
+	made := sources{}
+	for i, items := range parcels {
+		s.sendLarge(made, sessions[i], items)
+	}
+}
+
+// A shortBody is a large body that is short of copies.
+type shortBody struct {
+	custody.Large
+	item stock.Item
+}
+
+// shortOfCopies counts every phone's large bodies, and lists those with too few copies, the thinnest repairs first.
+func (s *Server) shortOfCopies() []shortBody {
+	l := &s.large
+	copies := make([]int, len(l.items))
+	album := s.album(s.reliedOn)
+	var given []event.Span
+	keepers := 0
+	for _, h := range s.holders {
+		if s.reliedOn(h) && !h.keepsAll {
+			keepers++
+		}
+		held := &h.large
+		kept := s.kept(h, h.duty).Intersect(l.positions)
+		if c := h.session; c == nil || c != held.over || s.now.Mono < c.fullUntil || c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience {
+			held.coming = nil
+		}
+		held.coming = held.coming.Minus(kept)
+		held.bytes = 0
+		counts := s.reliedOn(h) && (len(held.coming) == 0 || !h.session.stalled)
+		for i := range album.Within(kept.Union(held.coming)) {
+			held.bytes += int64(l.items[i].Size)
+			if counts || s.reliedOn(h) && kept.Covers(l.items[i].Span) {
+				copies[i]++
+			}
+		}
+		held.plainBytes = held.bytes
+		for _, holding := range held.shares {
+			for i := range album.Within(holding.Spans) {
+				held.bytes += album.ShareBytes(i, holding.Count)
+			}
+		}
+		given = append(given, kept.Minus(l.given)...)
+		l.busy = l.busy || len(held.coming) > 0
+	}
+	l.given = l.given.Union(event.SpansOf(given...)).Union(l.coded)
+
+	l.due = album.Due(s.site(), keepers)
+
+	var repairs, others []shortBody
+	for i, it := range l.items {
+		// A new write is safe only once its shares are thick, so until then it needs its copies.
+		if copies[i] >= event.SafeCopies || album.IsSound(i) && !s.unsafe.Covers(it.Span) {
+			continue
+		}
+		// No phone could check an entry of a term whose opening is lost.
+		if _, opened := s.roster.ServerOf(it.Span.Term); !opened || !s.ledger.Holds(it.Span.First()) {
+			continue
+		}
+		body := custody.Large{Span: it.Span, Size: int64(it.Size), Copies: copies[i], Repair: copies[i] > 0 || l.given.Covers(it.Span)}
+		if body.Repair {
+			repairs = append(repairs, shortBody{body, it})
+		} else {
+			others = append(others, shortBody{body, it})
+		}
+	}
+	slices.SortStableFunc(repairs, func(a, b shortBody) int { return a.Copies - b.Copies })
+	return append(repairs, others...)
+}
+
+// noteCrowded finds the new bodies that would not fit, even if every counted phone were in reach.
+func (l *largeBodies) noteCrowded(short []shortBody, takers []custody.Taker) {
+	l.crowdedOut = nil
+	l.crowdedBytes = 0
+	if len(takers) < event.SafeCopies {
+		return // it is phones that are lacking, not room
+	}
+	smallest := int64(-1) // of those that have not fitted
+	for _, body := range short {
+		if body.Repair {
+			continue
+		}
+		if smallest < 0 || body.Size < smallest {
+			if len(custody.Place(body.Large, takers)) > 0 {
+				continue
+			}
+			smallest = body.Size
+		}
+		l.crowdedOut = l.crowdedOut.Extend(body.Span)
+		l.crowdedBytes += body.Size
+	}
+}
+
+// planned is the bytes that pages will come to in the planned mission.
+func (s *Server) planned(pages custody.Pages) int64 {
+	if len(pages) == 0 {
+		return 0
+	}
+	return custody.Planned(pages.Bytes(pages.Spans()), time.UnixMilli(s.present()).Sub(time.Unix(pages[0].Time, 0)))
+}
+
+func (s *Server) takersAmong(counts func(*holder) bool, planned int64, site custody.Site) (takers []custody.Taker) {
+	for _, h := range s.holders {
+		if counts(h) {
+			takers = append(takers, s.taker(h, planned, site))
+		}
+	}
+	return takers
+}
+
+// knownRoom is a phone's room or, until it has synced with this server, as much as it is sure to have.
+func (h *holder) knownRoom() int64 { return cmp.Or(h.room, h.free+h.large.bytes) }
+
+func (s *Server) taker(h *holder, planned int64, site custody.Site) custody.Taker {
+	room, used := h.knownRoom(), h.large.bytes
+	if !h.keepsAll { // a newcomer's room is for its shares of the old bodies, before any new one
+		used = max(used, h.large.plainBytes+s.large.due)
+	}
+	t := custody.Taker{
+		Has: s.kept(h, h.duty).Union(h.large.coming), Left: custody.LargeRoom(room, planned, site) - used,
+		Free: h.free - h.owed - leastRun, Slow: h.Slow(),
+	}
+	if h.session != nil {
+		t.Has = t.Has.Union(h.session.released)
+	}
+	if site.Unheard > 0 { // what seems to need repair may be on the phones that have yet to come
+		t.Free = min(t.Free, t.Left+room/reserveShare)
+	}
+	if s.phonesFull {
+		t.Left = min(t.Left, 0)
+	}
+	return t
+}
+
+// sendLarge sends large bodies as they are stored, after any index that must be shown before them.
+func (s *Server) sendLarge(made sources, c *session, items []stock.Item) {
+	if len(items) == 0 {
+		return
+	}
+	var spans []event.Span
+	for _, it := range items {
+		spans = append(spans, it.Span)
+	}
+	h, set := c.holder, event.SpansOf(spans...)
+	from := s.witnesses(made, s.unnamedBefore(c, set))
+	for _, it := range items {
+		s.deliver(c, bulk, runsParcel(wire.Runs{Keep: true}, append(from, s.stored(it))...))
+		from = nil
+	}
+	h.free -= bytesOf(items)
+	h.large.bytes += bytesOf(items)
+	h.large.plainBytes += bytesOf(items)
+	h.large.coming = set
+	h.large.over = c
+	c.awaited = s.now.Mono
+	s.large.busy = true
+}
+
+func bytesOf(items []stock.Item) (bytes int64) {
+	for _, it := range items {
+		bytes += int64(it.Size)
+	}
+	return bytes
+}

@@ -1,0 +1,53 @@
+package server_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+// photographed is a site where one phone has written more than any other has room for, and has not sent it yet.
+func photographed(t *testing.T) *site {
+	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: 3_000_000}}, 7)...)
+	photo := make([]byte, 150_000)
+	for range 20 {
+		_, _ = s.random.Read(photo)
+		body := fmt.Appendf(nil, `{"jpeg":%q}`, base64.StdEncoding.EncodeToString(photo))
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{inpatient}, Kind: "photo", Body: body}))
+	}
+	return s
+}
+
+func TestLargeWritesAreSharedAmongKeepers(t *testing.T) {
+	s := photographed(t)
+	s.run(10 * time.Second)
+	s.write(7)
+	s.run(10 * time.Second)
+	s.expectAllSafe()
+}
+
+func TestALargePageIsSharedAmongKeepers(t *testing.T) {
+	s := photographed(t)
+	s.restart()
+	s.connect(s.phones[0])
+	s.run(5 * time.Second)
+	s.restart()
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	s.expectAllSafe()
+}
+
+func TestATailThatDoesNotFitIsSentOnce(t *testing.T) {
+	s := photographed(t)
+	s.syncAll()
+	s.bytes = 0
+	if s.syncAll(); s.bytes > 10_000 {
+		t.Fatalf("a sync with nothing new took %d bytes", s.bytes)
+	}
+}

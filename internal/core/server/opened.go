@@ -1,0 +1,93 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// The pages that an opened chart lacks go first for this long. A reader that still waits asks again.
+	awaitedFor = 3 * time.Second
+	// One chart puts so many pages first at a time, and all of them so many, so that readers cannot reorder a whole rebuild.
+	maxAwaitedByChart = 8
+	maxAwaited        = 4 * maxAwaitedByChart
+)
+
+// awaiting is the pages that opened charts lack.
+type awaiting map[event.Span]awaited
+
+type awaited struct {
+	level run.Parts
+	until time.Duration
+}
+
+// Hurry has the pages that a chart lacks fetched ahead of others, because someone has opened it: whole, or only
+// their essentials. A chart in the snapshot needs none of its old pages, unless it is still wanted once the others in
+// use have theirs.
+func (s *Server) Hurry(entity event.Entity, whole bool) {
+	if !s.planner.Busy() {
+		return
+	}
+	guide := s.guide()
+	_, inSnapshot := guide.Snapshot().Charts[entity]
+	if inSnapshot && !whole && (s.planner.Stage() <= planner.InUse || !s.heardEnough()) {
+		return
+	}
+	level := run.Index | run.Essential
+	if whole {
+		level = run.Whole
+	}
+	pages := s.ledger.PagesOf(entity).Union(guide.Listed(s.tagOf(entity)))
+	if s.awaiting == nil {
+		s.awaiting = awaiting{}
+	}
+	maps.DeleteFunc(s.awaiting, func(_ event.Span, a awaited) bool { return a.until < s.now.Mono })
+	left := maxAwaitedByChart
+	for _, page := range slices.Backward(pages.Pages()) {
+		if (library{s}).Has(page, level).Covers(page) {
+			s.ledger.Hurry(page)
+			delete(s.awaiting, page)
+			continue
+		}
+		old, waiting := s.awaiting[page]
+		if left == 0 || !waiting && len(s.awaiting) >= maxAwaited {
+			return
+		}
+		left--
+		s.awaiting[page] = awaited{level: level | old.level, until: s.now.Mono + awaitedFor}
+		s.surveyDue = s.surveyDue || old.level != level|old.level
+	}
+}
+
+// hurryIfNeeded has the ledger take first a run that an opened chart needs, or the charts in use. Old pages' essentials
+// can come as fast as the ledger takes them, and would keep it waiting until the last.
+func (s *Server) hurryIfNeeded(it stock.Item) {
+	page := it.Span.Page()
+	if page.Term != s.term && (library{s}.Awaited(page) != 0 || !it.Parts.Has(run.Paged) || it.Time >= s.recentSince()) {
+		s.ledger.Hurry(page)
+	}
+}
+
+// tagOf is of no use without Care, and nor is there then any directory.
+func (s *Server) tagOf(entity event.Entity) directory.Tag {
+	if s.cfg.Care == nil {
+		return 0
+	}
+	return directory.TagOf(s.cfg.Care.Kinship(entity))
+}
+
+func (l library) Awaited(page event.Span) run.Parts {
+	if a := l.s.awaiting[page]; a.until >= l.s.now.Mono {
+		return a.level
+	}
+	return 0
+}
+
+func (l library) Spared() event.Spans { return l.s.guide().Snapshot().Covers }

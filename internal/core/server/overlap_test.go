@@ -1,0 +1,124 @@
+package server_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+func pressure(systolic int) event.Write {
+	return event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "vitals", Body: fmt.Appendf(nil, `{"systolic":%d}`, systolic)}
+}
+
+// datedSite is a site of four phones whose kit was made just now.
+func datedSite(t *testing.T) *site {
+	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+	s.restartDated()
+	s.connect(s.phones...)
+	s.run(2 * time.Second)
+	return s
+}
+
+func (s *site) restartDated() {
+	s.cfg.Identity.Founded = 1.8e9
+	s.restart()
+}
+
+func (s *site) expectLast(body string) {
+	s.t.Helper()
+	if history := s.history(); !strings.HasSuffix(history[len(history)-1], body) {
+		s.t.Fatalf("the last entry is not %s: %q", body, history)
+	}
+}
+
+func TestAServerThatKnowsOnlyOldTermsStampsAfterTheNewOnes(t *testing.T) {
+	for _, disk := range []string{"blank", "backup"} {
+		t.Run(disk, func(t *testing.T) {
+			s := datedSite(t)
+			backup, awake, slept := s.store.Clone(), s.phones[:3], s.phones[3]
+			for range 2 {
+				s.restartDated()
+				s.connect(awake...)
+				s.run(2 * time.Second)
+			}
+			must(awake[0].Write(s.now, pressure(125)))
+			s.run(time.Second)
+			s.expectAllSafe()
+
+			if disk == "blank" {
+				s.replace()
+			} else {
+				s.store = backup
+			}
+			s.restartDated()
+			must(slept.Write(s.now, pressure(70)))
+			s.connect(slept)
+			s.run(10 * time.Second) // the others have stopped waiting for their own server
+			s.connect(awake...)
+			s.run(5 * time.Second)
+			s.expect(server.Whole, 2)
+			s.expectLast(`{"systolic":70}`)
+		})
+	}
+}
+
+func TestAServerThatWasFrozenStampsNoMoreInItsTerm(t *testing.T) {
+	s := datedSite(t)
+	before := s.server.Term()
+	s.server.Interrupted(s.serverNow(), time.Second)
+	if _, err := s.server.Submit("k", pressure(70)); !errors.Is(err, server.ErrNotStamping) {
+		t.Fatalf("a write just after the freeze: %v", err)
+	}
+	s.run(1100 * time.Millisecond)
+	if s.server.Term() <= before {
+		t.Fatalf("term %s after %s", s.server.Term(), before)
+	}
+	s.expect(server.Whole, 0)
+}
+
+func TestACallerIsStampedAfterThePositionThatItNames(t *testing.T) {
+	s := datedSite(t)
+	elsewhere := event.Position{Term: event.NewTerm(s.server.Term().Number()+5000, 7), Seq: 3}
+	if !s.server.StampAfter(elsewhere) {
+		t.Fatal("a position 20 minutes ahead was not believed")
+	}
+	if _, at, _ := s.server.WriteState(must(s.server.Submit("k", pressure(70)))); !elsewhere.Before(at) {
+		t.Fatalf("stamped at %s, before %s", at, elsewhere)
+	}
+	if s.server.StampAfter(event.Position{Term: event.NewTerm(1<<32-1, 0), Seq: 1}) {
+		t.Fatal("the last of all terms was believed")
+	}
+}
+
+func TestTwoEventsUnderOneKeyAreShown(t *testing.T) {
+	s := datedSite(t)
+	holders, other := s.phones[:3], s.phones[3]
+	s.restartDated()
+	s.connect(holders...)
+	s.run(2 * time.Second)
+	first := must(s.server.Submit("K", pressure(125)))
+	s.run(time.Second)
+	s.replace()
+	s.restartDated()
+	s.connect(other)
+	s.run(2 * time.Second)
+	second := must(s.server.Submit("K", pressure(70)))
+	s.connect(holders...)
+	s.run(5 * time.Second)
+
+	if clashes := s.expect(server.Whole, 2).KeyClashes; len(clashes) != 1 || len(clashes[0].Events) != 2 {
+		t.Fatalf("the status shows %v", clashes)
+	}
+	for _, systolic := range []int{125, 70} {
+		_, err := s.server.Submit("K", pressure(systolic))
+		if !errors.Is(err, server.ErrKeyReused) || !strings.Contains(err.Error(), first.String()) || !strings.Contains(err.Error(), second.String()) {
+			t.Errorf("sending %d again: %v", systolic, err)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+var parting = event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: []byte(`{"text":"last"}`)}
+
+func heldBy(p *phone.Phone) int64 { return p.Stock().Bytes() + p.Shares().Bytes() }
+
+// awaitRetired has the phones sync until one has retired. The server drops its link then, so it dials again.
+func (s *site) awaitRetired(p *phone.Phone) {
+	s.t.Helper()
+	for range 10 {
+		s.run(2 * time.Second)
+		s.syncAll()
+		if !p.Status().Online {
+			s.connect(p)
+		}
+		if p.Needs().Retired {
+			return
+		}
+	}
+	s.t.Fatalf("it has not retired: %+v, with %d bytes", p.Needs(), heldBy(p))
+}
+
+func (s *site) beginRetiring(name string) {
+	s.t.Helper()
+	if err := s.server.Retire(name); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func TestARetiredPhoneLeavesNothingBehindAndTakesNothingAway(t *testing.T) {
+	for _, phones := range []int{4, 8} { // plain copies, and shares
+		s := sharingSite(t, phones, 0)
+		s.writePages(4)
+		s.pass(25 * time.Hour)
+		leaver := s.phones[0]
+		s.unplug(leaver)
+		must(leaver.Write(s.now, parting))
+		s.beginRetiring("phone-0")
+		s.connect(leaver)
+		s.awaitRetired(leaver)
+		if _, err := leaver.Write(s.now, parting); err == nil || heldBy(leaver) > 0 {
+			t.Errorf("it takes writes, or still has %d bytes", heldBy(leaver))
+		}
+		if x := s.server.Exposure(); x.TwoPhones != 0 {
+			t.Errorf("%d entries would not outlive two more phones", x.TwoPhones)
+		}
+		s.rebuildFrom(s.phones[1:]...)
+		if st := s.expect(server.Whole, 4*sharesPage+1); len(st.Except) > 0 || !st.Phones[0].Retired {
+			t.Errorf("the replacement says %v of %+v", st.Except, st.Phones[0])
+		}
+	}
+}
+
+func TestARetiringPhoneWaitsForOthersToTakeItsDuty(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.unplug(s.phones[3])
+	s.writePages(2)
+	leaver := s.phones[0]
+	had := leaver.Stock().Holdings().Whole
+	s.beginRetiring("phone-0")
+	s.run(10 * time.Second)
+	if !leaver.Needs().Retiring || len(had.Minus(leaver.Stock().Holdings().Whole)) > 0 {
+		t.Fatalf("with two other phones it says %+v, and holds %v of %v", leaver.Needs(), leaver.Stock().Holdings().Whole, had)
+	}
+	s.rebuildFrom(s.phones...)
+	s.awaitRetired(leaver)
+	s.expect(server.Whole, 2*sharesPage)
+}
+
+func TestAWriteThatCrossesTheReleaseIsNotErased(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.writePages(1)
+	leaver := s.phones[0]
+	wrote := false
+	s.passes = func(m wire.Message) bool {
+		if _, release := m.(*wire.Erase); release && !wrote {
+			wrote = true
+			must(leaver.Write(s.now, parting))
+		}
+		return true
+	}
+	s.beginRetiring("phone-0")
+	s.awaitRetired(leaver)
+	s.rebuildFrom(s.phones[1:]...)
+	s.expect(server.Whole, sharesPage+1)
+}
+
+func TestTheLastThreePhonesCannotRetire(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.beginRetiring("phone-0")
+	if s.server.Retire("phone-1") == nil {
+		t.Error("two phones would be left")
+	}
+}

@@ -1,0 +1,268 @@
+// Package server is the deciding code of a server: terms, stamping, the rebuild, and keeping copies thick.
+// It has no socket, file, clock or goroutine: a host feeds it from one thread and acts on its Output.
+package server
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store"
+)
+
+// Defaults.
+const (
+	DefaultPageSize   = 16384
+	defaultSyncPeriod = 5 * time.Minute
+	defaultWorkers    = 2
+)
+
+// ErrNotStamping is returned while no term is open. The caller may try again shortly.
+var ErrNotStamping = errors.New("the server is still listening for phones, and has not opened a term")
+
+// Config is a server's identity and the site's settings.
+type Config struct {
+	Identity   trust.Server
+	New        bool // the site has just been made, so the first term needs no roster
+	Addresses  []string
+	PageSize   int // rounded down to a power of two
+	NoCustody  bool
+	Essential  []string      // the kinds whose bodies a rebuild fetches first
+	Care       census.Care   // which charts are in use; without it, phones get no list of them
+	Recent     time.Duration // how far back from the last stamp a chart in use needs every record; by default four hours
+	SyncPeriod time.Duration
+	Workers    int // how many jobs the host runs at once
+	Random     io.Reader
+	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
+	Disk string
+	// Hasty sends uncompressed the runs that a page will replace. It is for a drill's fast-forwarded history.
+	Hasty bool
+}
+
+// A Conn names a connection. The host numbers them in order of arrival.
+type Conn uint64
+
+// A Send is a message for a connection, or the end of it, or both.
+type Send struct {
+	Conn  Conn
+	Data  []byte
+	Close bool
+}
+
+// A Job may run on any goroutine. What it returns must be called back on the server's thread.
+type Job func() (finish func())
+
+// Output is what the host must do.
+type Output struct {
+	Urgent  []Send // at once
+	Durable []Send // in order, once a Sync begun after this Drain has succeeded
+	Jobs    []Job
+}
+
+// A Server is one run of a server on one store.
+type Server struct {
+	cfg   Config
+	store store.Store
+	shelf store.Shelf
+	now   clock.Now
+	floor clock.Now // the latest time that the site is known to have reached, and when that was learnt
+	// retimed is the page that was being filled when the floor was last reset. Earlier pages have stamps by another time.
+	retimed event.Span
+	setBack int64         // milliseconds by which their stamps may be ahead
+	clocks  sitetime.Poll // corrects the wall time in now
+	out     Output
+	damage  []string
+	began   time.Duration // when the server was opened
+	epoch   int           // counts reloads; a job from an earlier one is dropped
+	memory
+}
+
+// memory is all that a reload starts afresh.
+type memory struct {
+	roster    *roster.Roster
+	stock     *stock.Stock
+	ledger    *ledger.Ledger
+	planner   *planner.Planner
+	transfers *transfer.Scheduler
+
+	sessions map[Conn]*session
+	holders  []*holder // in order of first contact
+	mirrors  []*holder // those of them that are not phones
+	byLine   map[event.PhoneID]*holder
+
+	terms
+	admissions
+	hushing
+	fetching
+	intake
+	stamping
+	filling
+	naming
+	copying
+	recopying
+	delivering
+	binding
+	syncing
+	tallying
+	scrubbing
+	rereading
+	reviewing
+	listing    listing
+	publishing publishing
+	consulting consulting
+	awaiting   awaiting
+	lastShift  lastShift
+	chartGates chartGates
+	large      largeBodies
+}
+
+// Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
+func Open(st store.Store, shelf store.Shelf, cfg Config, now clock.Now) (*Server, error) {
+	if !cfg.Identity.Cert.From(cfg.Identity.Site) {
+		return nil, errors.New("the server's key was not made with its site's kit")
+	}
+	cfg.PageSize, cfg.Workers = cmp.Or(cfg.PageSize, DefaultPageSize), cmp.Or(cfg.Workers, defaultWorkers)
+	cfg.SyncPeriod, cfg.Random = cmp.Or(cfg.SyncPeriod, defaultSyncPeriod), cmp.Or(cfg.Random, rand.Reader)
+	st, err := store.Preload(st, roster.IsKey)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{cfg: cfg, store: st, shelf: shelf, now: now, began: now.Mono}
+	s.roster = roster.Load(st, cfg.Identity.Site)
+	s.stock = stock.Open(st)
+	s.load()
+	s.considerTerm()
+	return s, nil
+}
+
+// load starts the memory afresh. The roster and the stock stay: they mirror the store, and a disk that is failing
+// might not give them back.
+func (s *Server) load() {
+	s.memory = memory{
+		roster: s.roster, stock: s.stock,
+		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
+	}
+	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
+	s.sections, s.witnessed = sources{}, sources{}
+	s.stock.Salvage(s.roster)
+	s.loadReview()
+	s.loadFounding()
+	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
+	for _, it := range slices.Clone(s.stock.Items()) {
+		s.reached(it.Time)
+	}
+	s.extend(s.stock.Holdings().Index)
+	s.ledger = ledger.Open(s.stock, s.shelf)
+	s.planner = planner.New(library{s})
+	s.transfers = transfer.New(carrier{s})
+	s.pile = share.OpenPile(s.store)
+	s.coders = custody.NewCoders(s.stock.Read)
+	s.unbound = s.stock.Pages()
+	s.fillsDue = true
+}
+
+// reload drops every connection and starts again from the store, for the rare news that undoes what was believed.
+func (s *Server) reload() {
+	s.commit()
+	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
+		s.out.Durable = append(s.out.Durable, Send{Conn: conn, Close: true})
+	}
+	s.epoch++
+	s.load()
+}
+
+// advance never lets the monotonic clock go back, since readings come from several goroutines.
+func (s *Server) advance(now clock.Now) {
+	if now.Mono >= s.now.Mono {
+		s.now = s.clocks.Correct(now)
+	}
+}
+
+// later runs work off the server's thread.
+func (s *Server) later(work Job) {
+	epoch := s.epoch
+	s.out.Jobs = append(s.out.Jobs, func() func() {
+		finish := work()
+		return func() {
+			if s.epoch == epoch {
+				finish()
+			}
+		}
+	})
+}
+
+// Tick does what time alone makes due. Call Drain after it.
+func (s *Server) Tick(now clock.Now) {
+	s.advance(now)
+	s.ledger.Tick(s.now.Mono)
+	s.watchTransfers()
+	s.watchSessions()
+	s.scrub()
+	s.reread()
+}
+
+// Drain ends a batch of inputs. Everything stamped in the batch is committed as one run.
+func (s *Server) Drain(now clock.Now) Output {
+	s.advance(now)
+	s.repair()
+	s.admit()
+	s.survey()
+	s.reviewHush()
+	s.considerTerm()
+	s.survey()
+	s.commit()
+	if s.term != 0 {
+		s.tendRoster()
+		s.fill()
+		s.salvage()
+		s.consult()
+		s.findLastShift()
+		s.countCopies()
+		s.spreadIndexes()
+		s.spreadCopies()
+		s.recopy()
+		s.spreadLarge()
+		s.sendReceipts()
+		s.tellSafe()
+		s.bindPages()
+		s.sendLists()
+		s.planSyncs()
+		s.publish()
+	}
+	s.decodeSymbols()
+	s.pump()
+	s.unpackBatches()
+	for _, job := range s.ledger.Jobs(s.cfg.Workers) {
+		s.later(func() func() {
+			finish := job()
+			return func() { finish(); s.absorbed() }
+		})
+	}
+	s.noteSent(s.out.Urgent)
+	s.noteSent(s.out.Durable)
+	out := s.out
+	s.out = Output{}
+	return out
+}
+
+// Term is the term that the server is stamping in, or zero.
+func (s *Server) Term() event.Term { return s.term }
+
+// Roster is the server's copy of the roster.
+func (s *Server) Roster() *roster.Roster { return s.roster }

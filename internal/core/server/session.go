@@ -1,0 +1,239 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	silenceLimit = 40 * time.Second
+	watchEvery   = time.Second
+	// An idle phone falls no further behind the roster than this many records. A new term sends every phone all that
+	// it lacks at once, which after thousands of enrolments would be gigabytes.
+	rosterLag = 256
+)
+
+// A session is one connection.
+type session struct {
+	conn    Conn
+	binding []byte
+	heard   time.Duration
+	lull    lull
+	closed  bool
+
+	// The handshake.
+	transcript []byte
+	challenged time.Duration
+	trip       time.Duration // from the challenge to the proof
+	proof      *wire.Proof
+	asked      time.Duration // when its roster was asked for, or zero
+	gaveRoster bool
+	gaveProof  bool
+
+	// Once it is admitted.
+	holder     *holder
+	rosterSent roster.Vector
+	rosterHeld roster.Vector
+	reported   bool
+	hushed     bool // it has been told to ping less often
+	stalled    bool
+	peer       *transfer.Peer
+
+	inTerm
+}
+
+// inTerm is what a session forgets when the term changes.
+type inTerm struct {
+	fenced bool // it has reported in the open term
+
+	outbox      outbox
+	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
+	batches     []*batch      // of its writes, on their way to being stamped
+
+	owed      event.Spans // receipts
+	fresh     event.Spans // those of them that were first stamped from its batches
+	owedSince time.Duration
+	owedRetry time.Duration // they could not go, and are not looked at again before then
+	safe      event.Spans   // its writes that are safe, of which it has yet to be told
+	safeSince time.Duration
+	pending   event.Spans // its stamped writes that are not yet safe
+
+	named     event.Spans // indexes on their way to it
+	promised  event.Spans // copies on their way to it
+	recopies  event.Spans // and those that replace lost ones
+	awaited   time.Duration
+	rest      time.Duration
+	fullUntil time.Duration // it has declined a copy, and is offered no more before then
+	released  event.Spans   // a report may still list these as its duty
+
+	appetite *wire.Appetite
+	hadTail  event.Spans // what it lacks of these, it had no room for
+	listed   sealsListed
+	syncing  *syncRecord // the one that was last planned, until its end is reported
+	sample   *sampleAsked
+	lanes    [laneCount]lane
+	charts   []chartAsked // its last are those in the reading lane
+}
+
+// Accept notes a new connection. The binding is the TLS exporter.
+func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
+	s.advance(now)
+	s.sessions[conn] = &session{conn: conn, binding: binding, heard: s.now.Mono}
+	s.lastArrival = s.now.Mono
+}
+
+// Closed notes that a connection has ended.
+func (s *Server) Closed(now clock.Now, conn Conn) {
+	s.advance(now)
+	if c := s.sessions[conn]; c != nil {
+		s.forget(c)
+	}
+}
+
+// Receive takes one message, with the time that it came off the socket.
+func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
+	s.advance(now)
+	c := s.sessions[conn]
+	if c == nil {
+		return
+	}
+	c.lull.note(s.now.Mono, s.now.Mono-c.heard)
+	if c.heard = s.now.Mono; c.holder != nil {
+		c.holder.contact = s.present()
+		s.transfers.Received(now.Mono, c.peer, len(data))
+	}
+	if c.stalled {
+		s.setStalled(c, false)
+	}
+	m, err := wire.Decode(data)
+	if err == nil && c.holder == nil {
+		err = s.handshake(c, m)
+	} else if err == nil {
+		err = s.dispatch(now, c, m)
+	}
+	if refusal, ok := errors.AsType[refusal](err); ok {
+		s.refuse(c, string(refusal))
+	} else if err != nil {
+		s.drop(c)
+	} else if c.fenced {
+		s.weighMessage(c, m)
+	}
+}
+
+func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Ping:
+		s.pong(c)
+	case *wire.Report:
+		return s.onReport(c, m)
+	case *wire.Submit:
+		return s.onSubmit(c, m, false)
+	case *wire.Waiting:
+		s.onWaiting(c, m)
+	case *wire.Ack:
+		s.onAck(c, m)
+	case *wire.Chunk:
+		return s.onChunk(now, c, m)
+	case *wire.Got:
+		s.onGot(now, c, m)
+	case *wire.Sample:
+		s.onSample(c, m)
+	case *wire.Erased:
+		s.onErased(c)
+	case *wire.AskChart:
+		s.onAskChart(c, m)
+	case *wire.AskCharts:
+		s.onAskCharts(c, m)
+	case *wire.AskList:
+		s.onAskList(c, m)
+	case *wire.Roster: // a late answer from the handshake
+	default:
+		return fmt.Errorf("an unexpected %T", m)
+	}
+	return nil
+}
+
+// send holds a message until everything that it may speak of is durable.
+func (s *Server) send(c *session, m wire.Message) {
+	s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: wire.Encode(m)})
+}
+
+// sendNow is for messages that promise nothing.
+func (s *Server) sendNow(c *session, m wire.Message) {
+	s.out.Urgent = append(s.out.Urgent, Send{Conn: c.conn, Data: wire.Encode(m)})
+}
+
+// A refusal is an error that the client is told.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (s *Server) refuse(c *session, reason string) {
+	s.send(c, &wire.Refusal{Reason: reason})
+	s.drop(c)
+}
+
+func (s *Server) drop(c *session) {
+	if !c.closed {
+		s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Close: true})
+		s.forget(c)
+	}
+}
+
+func (s *Server) forget(c *session) {
+	delete(s.sessions, c.conn)
+	c.closed = true
+	if c.peer != nil {
+		s.transfers.Leave(s.now.Mono, c.peer)
+	}
+	if h := c.holder; h != nil && h.session == c {
+		h.session = nil
+		h.doubtSync(c)
+		s.setReady(h, false)
+	}
+	c.inTerm = inTerm{}
+}
+
+func (s *Server) watchSessions() {
+	if s.now.Mono-s.watched < watchEvery {
+		return
+	}
+	s.watched = s.now.Mono
+	records := s.roster.Vector().Len()
+	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
+		if c := s.sessions[conn]; s.now.Mono-c.heard > silenceLimit {
+			s.drop(c)
+		} else if records-c.rosterSent.Len() > rosterLag {
+			s.shareRoster(c)
+		}
+	}
+}
+
+// A queue is sessions in the order that they were added, each once.
+type queue []*session
+
+func (q *queue) add(c *session) {
+	if !slices.Contains(*q, c) {
+		*q = append(*q, c)
+	}
+}
+
+// serve visits each session that is still open, and keeps those that are not done. Visits may add more.
+func (q *queue) serve(done func(*session) bool) {
+	list := *q
+	*q = nil
+	list = slices.DeleteFunc(list, func(c *session) bool { return c.closed || done(c) })
+	for _, c := range *q {
+		list.add(c)
+	}
+	*q = list
+}

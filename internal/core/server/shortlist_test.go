@@ -1,0 +1,32 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"lifeboat/internal/model/event"
+)
+
+func TestCountsVisitOnlyTheHoldersThatMatter(t *testing.T) {
+	upTo := func(seq uint32) event.Spans { return event.Spans{{Term: 1, From: 1, To: seq}} }
+	old, recent := &holder{}, &holder{}
+	old.Holdings.Index = upTo(5)
+	s := &Server{}
+	s.term, s.holders = 1, []*holder{old, recent, {}}
+	expect := func(when string, want ...*holder) {
+		t.Helper()
+		if got := s.amongNamers(); !slices.Equal(got, want) {
+			t.Fatalf("%s: %d holders are listed, not %d", when, len(got), len(want))
+		}
+	}
+
+	s.extent = upTo(5)
+	expect("with all named")
+	s.extent, s.unnamed = upTo(9), upTo(9).Minus(upTo(5))
+	recent.Holdings.Index = upTo(6)
+	s.involve(old)
+	s.involve(recent)
+	expect("after a new stamp", recent)
+	s.unnamed = upTo(9)
+	expect("once old entries count again", recent, old)
+}

@@ -1,0 +1,166 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// A State is where a site or a chart stands.
+type State string
+
+// The states, from worst to best.
+const (
+	Rebuilding State = "rebuilding" // more is on its way, or too few phones have been heard to know
+	Gaps       State = "gaps"       // something is known to be missing, and no reachable phone has it
+	CaughtUp   State = "caught-up"  // nothing is known to be missing, and the evidence for Whole is lacking
+	Whole      State = "whole"      // see rollCall
+)
+
+// A Standing says how far the history can be relied on.
+type Standing struct {
+	State   State    `json:"state"`
+	Missing int      `json:"missing"` // entries known to exist and not held, written off or not
+	Unheard []string `json:"unheard"` // phones that have not reported in this term
+	// AsOf is a time by which every heard phone had handed over all that it had written. Writes made after it may still be on phones.
+	AsOf   time.Time `json:"as_of"`
+	Except []string  `json:"except"` // all else that the state does not vouch for, in words
+	// Stale is set when so many phones have been silent since AsOf that a later write could be safe on another server.
+	Stale bool `json:"stale"`
+
+	best State // what the roll call allows, where nothing is missing
+}
+
+// Now is the state for a reader who is not shown AsOf, and will take it for the present.
+func (st Standing) Now() State {
+	if st.State == Whole && st.Stale {
+		return CaughtUp
+	}
+	return st.State
+}
+
+// Unsettled reports whether a reader must be refused, unless it asks for what there is.
+func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State == Gaps }
+
+// weighMessage decides whether a message shows that its phone has nothing left to hand over. A phone holds new writes
+// back during an upload, and while it awaits many receipts, and says so only just after. Until then, only writes that
+// it sends unasked show it, since those empty its queue.
+func (s *Server) weighMessage(c *session, m wire.Message) {
+	uploading := !c.outbox.handedOver() || len(c.batches) > 0
+	if uploading || len(c.owed) > 0 || !c.lanes[prompt].idle() {
+		c.handingOver = s.now.Mono
+	}
+	_, unasked := m.(*wire.Submit)
+	if !uploading && (unasked || s.now.Mono-c.handingOver > burst) {
+		s.noteCurrent(c.holder, c.lull.age(s.now.Mono))
+	}
+}
+
+// noteCurrent notes that a phone had no writes left to hand over so long ago.
+func (s *Server) noteCurrent(h *holder, ago time.Duration) {
+	if s.now.Mono-ago >= h.current.Mono {
+		h.current = clock.Now{Wall: s.present() - ago.Milliseconds(), Mono: s.now.Mono - ago}
+	}
+}
+
+// currentAt is when that last was, by whichever clock puts it earlier. The wall clock may have been set back since,
+// and the monotonic one stands still while a machine sleeps.
+func (s *Server) currentAt(h *holder) int64 {
+	return min(h.current.Wall, s.present()-(s.now.Mono-h.current.Mono).Milliseconds())
+}
+
+// shortfall is the one rule for Rebuilding and Gaps. It is empty where neither holds, and the roll call decides.
+func (s *Server) shortfall() State {
+	if s.gathering() {
+		return Rebuilding
+	}
+	missing, writtenOff := s.missing()
+	switch {
+	case missing <= writtenOff:
+		return ""
+	case s.awaitsStragglers():
+		return Rebuilding
+	}
+	return Gaps
+}
+
+// rebuilding reports whether the standing is Rebuilding.
+func (s *Server) rebuilding() bool { return s.shortfall() == Rebuilding }
+
+// gathering reports whether anything is still being fetched or filed, or the roll call has not had its chance.
+// Once it has, a reopened term does not undo that.
+func (s *Server) gathering() bool {
+	if !s.rollCalled {
+		n, of := s.answered(func(h *holder) bool { return h.heard })
+		if of == 0 && s.roster.Torn() {
+			return true // the roster may be empty only because it is damaged
+		}
+		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.listened() > s.cfg.SyncPeriod || s.lastShiftHeard())
+	}
+	if s.term == 0 && s.rollCalled {
+		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue
+	}
+	return !s.rollCalled || s.working() || s.stillFilling()
+}
+
+// missing counts the positions that exist and are not held, and how many of them are written off.
+func (s *Server) missing() (all, writtenOff int) {
+	off := s.roster.WrittenOff().Intersect(s.extent)
+	return s.extent.Len() - s.ledger.CountHeld(s.extent), off.Len() - s.ledger.CountHeld(off)
+}
+
+func (s *Server) state() State { return s.stateGiven(s.rollCall) }
+
+// stateNow is Standing.Now, for less work.
+func (s *Server) stateNow() State {
+	return s.stateGiven(func() rollCall {
+		roll := s.rollCall()
+		roll.doubted = roll.doubted || roll.stale
+		return roll
+	})
+}
+
+// stateGiven asks for the roll call only if nothing worse settles the matter, since that visits every line.
+func (s *Server) stateGiven(roll func() rollCall) State {
+	s.commit()
+	if state := s.shortfall(); state != "" {
+		return state
+	}
+	return roll().state()
+}
+
+func (s *Server) standing() Standing {
+	roll := s.rollCall()
+	st := Standing{
+		State: s.stateGiven(func() rollCall { return roll }), Unheard: roll.unheard, Except: roll.except,
+		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale, best: roll.state(),
+	}
+	slices.Sort(st.Unheard)
+	missing, writtenOff := s.missing()
+	st.Missing = missing
+	if writtenOff > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
+	}
+	if n := s.voided().Len(); n > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", n))
+	}
+	st.Except = slices.Concat(st.Except, s.unreviewed(), s.unplaced())
+	if st.Except == nil {
+		st.Except = []string{}
+	}
+	return st
+}
+
+// voided is the positions that holders have and that a revocation keeps out of the history.
+func (s *Server) voided() (set event.Spans) {
+	if len(s.void) > 0 {
+		for _, h := range s.holders {
+			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Union(h.Shares.Spans()).Intersect(s.void))
+		}
+	}
+	return set
+}

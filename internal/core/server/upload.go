@@ -1,0 +1,103 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+)
+
+// A phone decodes its slice and codes part of it again. If a busy one were given up on, that work would be wasted.
+const cuttingTakes = 2 * time.Second
+
+// An upload is what a client has been asked for: history, a batch of its outbox, excluded runs, or the directory.
+type upload struct {
+	transfer.Upload
+	session *session
+
+	piece     planner.Piece // with a holder, if it is history
+	proofs    bool          // it is symbols, and their proofs were asked for too
+	excluded  *excludedAsk  // if it is runs that a revocation excludes
+	directory bool          // it is parts of the directory
+}
+
+func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
+
+func (u *upload) isHistory() bool { return u.piece.Holder != nil }
+
+func (u *upload) isOutbox() bool { return !u.isHistory() && u.excluded == nil && !u.directory }
+
+// startUpload returns the read that must go in the upload's Ask, and its airtime.
+func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Duration) {
+	u.Peer = u.session.peer
+	u.Kind = kind
+	u.Purpose = u
+	u.Subject = u.session.holder
+	u.Private = u.isOutbox()
+	if u.isHistory() {
+		u.Subject = u.piece.Page()
+		u.Replaceable = true
+		u.Divisible = !u.piece.Coded()
+		u.Expected = s.symbolBytes(u.piece)
+	}
+	if u.piece.Level == run.Sliced {
+		u.Work = cuttingTakes
+	}
+	return s.transfers.Upload(s.now.Mono, &u.Upload)
+}
+
+func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
+	progress, err := s.transfers.Chunk(now.Mono, c.peer, m)
+	if progress.Complete {
+		err = s.complete(uploadOf(progress.Upload), progress.Answer)
+	}
+	if progress.Timed && !c.closed {
+		s.rate(c.holder)
+	}
+	if progress.Upload != nil && !progress.Complete && uploadOf(progress.Upload).isOutbox() {
+		s.weighOutbox(uploadOf(progress.Upload))
+	}
+	return err
+}
+
+// complete acts on an answer, which is nil if it is spoiled.
+func (s *Server) complete(u *upload, answer wire.Message) error {
+	c := u.session
+	switch {
+	case s.askedTooLittle(u):
+		s.planner.Done(u.piece, planner.Abandoned)
+	case u.isHistory():
+		s.planner.Done(u.piece, s.takeHistory(c.holder, u.piece, answer))
+	case u.excluded != nil:
+		s.takeExcluded(u, answer)
+	case u.directory:
+		s.takeDirectory(c.holder, answer)
+	default:
+		batch, ok := answer.(*wire.Submit)
+		if !ok {
+			return errors.New("an outbox that is not a batch of writes")
+		}
+		c.outbox.airtime += s.transfers.Airtime(&u.Upload)
+		return s.onSubmit(c, batch, true)
+	}
+	return nil
+}
+
+// uploading reports whether any upload passes a test.
+func (s *Server) uploading(test func(*upload) bool) bool {
+	for u := range s.transfers.Uploads() {
+		if test(uploadOf(u)) {
+			return true
+		}
+	}
+	return false
+}
+
+// endUploads abandons the uploads that pass a test.
+func (s *Server) endUploads(test func(*upload) bool) {
+	s.transfers.Abandon(s.now.Mono, func(u *transfer.Upload) bool { return test(uploadOf(u)) })
+}

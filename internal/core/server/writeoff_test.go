@@ -1,0 +1,64 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+func TestWriteOffsCannotOutgrowAMessage(t *testing.T) {
+	half := func(e *event.Entry, i int, _, _ roster.Member) bool { return e.Entities[i].Key < "P-5" }
+	s := newSite(t, server.Config{PageSize: 1024, NoCustody: true}, phone.Config{Scope: half}, phone.Config{}, phone.Config{})
+	s.write(8 * 1024)
+	s.syncAll()
+	all := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}
+	s.replace()
+	s.connect(s.phones[0])
+	s.run(5 * time.Second)
+
+	accepted := 0
+	for ; s.server.WriteOffGap(all, true) == nil; accepted++ {
+		if size := len(wire.Encode(&wire.Roster{Pieces: s.server.Roster().Beyond(nil)})); size > wire.MaxMessage {
+			t.Fatalf("after %d write-offs the roster is %d bytes, which no replacement could be sent", accepted, size)
+		}
+	}
+	if err := s.server.WriteOffGap(all, false); err != nil || accepted == 0 || len(s.server.Roster().WrittenOff()) > 0 {
+		t.Fatalf("undoing %d write-offs: %v", accepted, err)
+	}
+}
+
+func TestIdlePhonesKeepUpWithALongRoster(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 10)...)
+	for range 290 {
+		s.enrol(phone.Config{})
+	}
+	s.run(2 * time.Second)
+	for i, p := range s.phones {
+		if known := p.Status().Phones; known < 300-256 {
+			t.Fatalf("phone %d knows of only %d others, and the next term would have to send it the rest", i, known)
+		}
+	}
+}
+
+func TestEnrolmentsCannotOutgrowAMessage(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	long := s.server.Term()
+	if err := s.server.AddAddress("https://" + strings.Repeat("a", wire.MaxMessage/2)); err != nil { // as 8,000 enrolments would
+		t.Fatal(err)
+	}
+	s.enrol(phone.Config{})
+	s.run(time.Second)
+	if joined := s.phones[3].Status(); !joined.Enrolled || joined.Self.Record.Term == long {
+		t.Fatalf("the enrolment should be in a new term: %+v", joined.Self)
+	}
+	s.write(20)
+	s.syncAll()
+	s.expect(server.Whole, 20)
+	s.expectAllSafe()
+}

@@ -1,0 +1,136 @@
+package census
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
+)
+
+const forList trust.Purpose = "lifeboat 1 charts in use\n"
+
+// ErrMismatch means that some changes did not lead to the list that was signed.
+var ErrMismatch = errors.New("the list of charts in use does not match its signature")
+
+// An Edition names one list: the term of the server that made it, and its number in that term.
+type Edition struct {
+	_      struct{} `cbor:",toarray"`
+	Term   event.Term
+	Number uint32
+}
+
+// A Header is all of a list but its lines.
+type Header struct {
+	_         struct{} `cbor:",toarray"`
+	Edition   Edition
+	Held      event.Spans // the positions whose bodies the server had
+	Heads     event.Hash  // the chain of the fingerprints of the lines' charts
+	Signature trust.Signature
+}
+
+// A Line is one chart in use.
+type Line struct {
+	_      struct{} `cbor:",toarray"`
+	Entity event.Entity
+	Wards  []string // whose boards need it; none if all do
+	Tally  Tally
+}
+
+// A List is a server's statement of every chart in use. It is never changed once it is signed.
+type List struct {
+	_      struct{} `cbor:",toarray"`
+	Header Header
+	Lines  []Line // in order of type, then key
+}
+
+func compareEntities(a, b event.Entity) int {
+	return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
+}
+
+// Find gives an entity's line, if its chart is in use.
+func (l *List) Find(entity event.Entity) (Line, bool) {
+	i, found := slices.BinarySearchFunc(l.Lines, entity, func(line Line, entity event.Entity) int { return compareEntities(line.Entity, entity) })
+	if !found {
+		return Line{}, false
+	}
+	return l.Lines[i], true
+}
+
+// digest is what is signed: the SHA-256 of the list's encoding, with a signature of zeros.
+func (l List) digest() []byte {
+	l.Header.Signature = trust.Signature{}
+	sum := event.Digest(pack.Encode(l))
+	return sum[:]
+}
+
+// Changes turn one list into a later one.
+type Changes struct {
+	_      struct{} `cbor:",toarray"`
+	From   Edition  // zero if they start from an empty list
+	Header Header
+	// Steps has a number for each line of the old list: dropped, or 1 more than how many entries it has gained in the
+	// new list's term. Nearly all of a routine change is here, at under a byte a line once deflated.
+	Steps []uint32
+	Lines []Line // those that are new, or were dropped because they changed in some other way
+}
+
+const dropped = 0
+
+// Since gives the changes from an earlier list, which may be empty.
+func (l *List) Since(old *List) Changes {
+	changes := Changes{From: old.Header.Edition, Header: l.Header, Steps: make([]uint32, len(old.Lines))}
+	stepped := map[event.Entity]bool{}
+	for i, was := range old.Lines {
+		now, listed := l.Find(was.Entity)
+		gained := now.Tally.Held.Len() - was.Tally.Held.Len()
+		if listed && gained >= 0 && was.grown(l.Header.Edition.Term, uint32(gained)).equal(now) {
+			changes.Steps[i] = uint32(gained) + 1
+			stepped[was.Entity] = true
+		}
+	}
+	changes.Lines = slices.DeleteFunc(slices.Clone(l.Lines), func(line Line) bool { return stepped[line.Entity] })
+	return changes
+}
+
+// Apply gives the list that some changes lead to, if the server with that key signed it.
+func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
+	old := l.Lines
+	if changes.From == (Edition{}) {
+		old = nil
+	}
+	if len(changes.Steps) != len(old) {
+		return nil, ErrMismatch
+	}
+	next := &List{Header: changes.Header, Lines: append([]Line{}, changes.Lines...)}
+	for i, step := range changes.Steps {
+		if step != dropped {
+			next.Lines = append(next.Lines, old[i].grown(next.Header.Edition.Term, step-1))
+		}
+	}
+	slices.SortFunc(next.Lines, func(a, b Line) int { return compareEntities(a.Entity, b.Entity) })
+	if !server.Signed(forList, next.digest(), next.Header.Signature) {
+		return nil, ErrMismatch
+	}
+	return next, nil
+}
+
+// grown is the line with so many more entries at the end of its chain for a term.
+func (line Line) grown(term event.Term, by uint32) Line {
+	if by == 0 {
+		return line
+	}
+	var last uint32
+	if chain := line.Tally.Held.OfTerm(term); len(chain) > 0 {
+		last = chain.Hull().To
+	}
+	line.Tally.Held = line.Tally.Held.Union(event.Spans{{Term: term, From: last + 1, To: last + by}})
+	return line
+}
+
+func (line Line) equal(other Line) bool {
+	return slices.Equal(line.Wards, other.Wards) &&
+		slices.Equal(line.Tally.Held, other.Tally.Held) && slices.Equal(line.Tally.Holes, other.Tally.Holes)
+}

@@ -1,0 +1,203 @@
+package census
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// Care is what a server is told about medicine. Its methods are safe on any goroutine.
+type Care interface {
+	// NewJudge starts on a history of which nothing has been met.
+	NewJudge() Judge
+	// Kinship is the same for entities that must be read together, such as the spellings of one wristband.
+	Kinship(event.Entity) event.Entity
+	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
+	Routine(kind string) bool
+	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
+	Attachment(kind string) bool
+	// Keep marks the entries of an entity's history that care needs, with so many of the newest others. With none of
+	// those, it marks only what another ward would need to take the patient over.
+	Keep(entity event.Entity, history []event.Entry, recent int) []bool
+	// Lapses reports whether Keep leaves out the old entries of a kind from an entity's chart, whatever they say.
+	Lapses(entity event.Entity, kind string) bool
+	// Abridger cuts a history that is too long for memory down to what Keep is likeliest to mark, or is nil.
+	Abridger(entity event.Entity, recent int) event.Thinner
+}
+
+// A Judge says which charts are in use.
+type Judge interface {
+	// Meet tells it of an entity that has a chart, any number of times.
+	Meet(event.Entity)
+	// Use reads an entity's history, and any others that bear on it.
+	Use(event.Entity, History) (Use, error)
+}
+
+// A Use is the charts that one entity's care needs, and the wards that need them. It has no charts if the entity
+// is not in use, and no wards if all of them need it.
+type Use struct {
+	Charts []event.Entity
+	Wards  []string
+}
+
+// A History is the site's at one moment.
+type History struct {
+	Stamps event.ChartReader     // by position, with second stamps
+	Read   event.ChartReader     // in history order
+	Ward   func(event.ID) string // of an event's author
+	Wards  []string              // that have phones
+}
+
+// A Round is what has happened since a Taker last ran.
+type Round struct {
+	History
+	Edition  Edition
+	Held     event.Spans
+	Appended []event.Entry  // in order, and after all that the last round knew of
+	Changed  []event.Entity // in any other way
+}
+
+// A Taker makes one list after another. It reads a chart again only if its use may have changed, since at a busy site
+// every list would otherwise read most of the charts in use.
+type Taker struct {
+	care   Care
+	judge  Judge
+	uses   map[event.Entity]verdict
+	chains map[event.Entity]*chain // of the last list
+}
+
+// A verdict is the use of an entity that has one, and the charts that were read to decide it.
+type verdict struct {
+	Use
+	read []event.Entity
+}
+
+type chain struct {
+	tally       Tally
+	fingerprint event.Fingerprint
+}
+
+// NewTaker starts with no list. Its first round must name every entity as changed.
+func NewTaker(care Care) *Taker {
+	return &Taker{care: care, judge: care.NewJudge(), uses: map[event.Entity]verdict{}, chains: map[event.Entity]*chain{}}
+}
+
+// Take makes and signs the next list. After an error, the Taker must not be used again.
+func (t *Taker) Take(round Round, secret trust.Secret) (*List, error) {
+	stirred := map[event.Entity]bool{}
+	for _, entity := range round.Changed {
+		stirred[entity] = true
+		delete(t.chains, entity)
+	}
+	for i := range round.Appended {
+		t.extend(&round.Appended[i], stirred)
+	}
+	if err := t.rejudge(stirred, round.History); err != nil {
+		return nil, err
+	}
+	list := &List{Header: Header{Edition: round.Edition, Held: round.Held}, Lines: []Line{}}
+	wards := t.wards()
+	maps.DeleteFunc(t.chains, func(entity event.Entity, _ *chain) bool { return wards[entity] == nil })
+	for _, entity := range slices.SortedFunc(maps.Keys(wards), compareEntities) {
+		c, err := t.chainOf(entity, round.History)
+		if err != nil {
+			return nil, err
+		}
+		list.Lines = append(list.Lines, Line{Entity: entity, Wards: wards[entity], Tally: c.tally})
+		list.Header.Heads = event.Link(list.Header.Heads, c.fingerprint.Sum())
+	}
+	list.Header.Signature = secret.Sign(forList, list.digest())
+	return list, nil
+}
+
+// extend adds a new entry to the chains that are listed, and notes the entities whose use it may change.
+func (t *Taker) extend(e *event.Entry, stirred map[event.Entity]bool) {
+	for _, entity := range e.Entities {
+		c := t.chains[entity]
+		if c == nil || !t.care.Routine(e.Kind) {
+			stirred[entity] = true
+		}
+		if c != nil {
+			c.tally = c.tally.With(Tally{Held: event.Spans{Number(e, entity).Span()}})
+			c.fingerprint.Add(e)
+		}
+	}
+}
+
+// rejudge decides again on some entities, on those whose use rested on them, and on those that they turn out to be one with.
+func (t *Taker) rejudge(stirred map[event.Entity]bool, history History) error {
+	due := slices.Collect(maps.Keys(stirred))
+	for _, entity := range due {
+		t.judge.Meet(entity)
+	}
+	for entity, old := range t.uses {
+		if slices.ContainsFunc(old.read, func(read event.Entity) bool { return stirred[read] }) {
+			due = append(due, entity)
+		}
+	}
+	judged := map[event.Entity]bool{}
+	for ; len(due) > 0; due = due[1:] {
+		entity := due[0]
+		if judged[entity] {
+			continue
+		}
+		judged[entity] = true
+		v, err := t.decide(entity, history)
+		if err != nil {
+			return err
+		}
+		delete(t.uses, entity)
+		if len(v.Charts) > 0 {
+			t.uses[entity] = v
+		}
+		for _, other := range v.read {
+			if other.Type == entity.Type {
+				due = append(due, other)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Taker) decide(entity event.Entity, history History) (v verdict, err error) {
+	read := history.Read
+	history.Read = func(other event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		v.read = append(v.read, other)
+		return read(other, thin)
+	}
+	v.Use, err = t.judge.Use(entity, history)
+	return v, err
+}
+
+// wards gives every chart that is needed, with a list that is sorted and not nil.
+func (t *Taker) wards() map[event.Entity][]string {
+	wards := map[event.Entity][]string{}
+	for _, use := range t.uses {
+		for _, entity := range use.Charts {
+			others, met := wards[entity]
+			wards[entity] = []string{}
+			if len(use.Wards) > 0 && (!met || len(others) > 0) {
+				wards[entity] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(others, use.Wards))))
+			}
+		}
+	}
+	return wards
+}
+
+func (t *Taker) chainOf(entity event.Entity, history History) (*chain, error) {
+	if c := t.chains[entity]; c != nil {
+		return c, nil
+	}
+	c := &chain{}
+	_, err := history.Stamps(entity, func(stamps []event.Entry) []event.Entry {
+		c.tally.Add(entity, stamps)
+		for i := range stamps {
+			c.fingerprint.Add(&stamps[i])
+		}
+		return stamps[:0]
+	})
+	t.chains[entity] = c
+	return c, err
+}

@@ -1,0 +1,299 @@
+package directory_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+const pageSize = 4
+
+var (
+	first  = event.NewTerm(1, 0).WithPageSize(pageSize)
+	second = event.NewTerm(2, 0).WithPageSize(pageSize)
+	signer = directory.Signer{Term: second, Secret: trust.Secret(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))}
+)
+
+// keys is a roster of one server.
+type keys struct{ revoked bool }
+
+func (keys) ServerOf(term event.Term) (trust.Key, bool) { return signer.Secret.Key(), term == second }
+func (k keys) ServerRevoked(trust.Key) bool             { return k.revoked }
+
+// care takes every chart to be in use, and reads "p-1" as "P-1".
+type care struct{}
+
+func (care) NewJudge() census.Judge { return care{} }
+func (care) Attachment(string) bool { return false }
+
+func (care) Routine(kind string) bool { return kind == "note" }
+func (care) Meet(event.Entity)        {}
+
+func (care) Kinship(e event.Entity) event.Entity {
+	return event.Entity{Type: e.Type, Key: "P" + e.Key[1:]}
+}
+
+func (care) Use(e event.Entity, _ census.History) (census.Use, error) {
+	return census.Use{Charts: []event.Entity{e}}, nil
+}
+
+func (care) Lapses(event.Entity, string) bool             { return false }
+func (care) Abridger(event.Entity, int) event.Thinner     { return nil }
+func (care) Keep(event.Entity, []event.Entry, int) []bool { return nil }
+
+func patient(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)} }
+
+type history []event.Entry
+
+// drawn is two terms, of which the first ends in mid-page, and patients who come and go.
+func drawn(seed uint64) (h history) {
+	r := rand.New(rand.NewPCG(seed, 0))
+	for _, span := range (event.Spans{{Term: first, From: 1, To: 90 + r.Uint32N(40)}, {Term: second, From: 1, To: 140 + r.Uint32N(40)}}) {
+		counts := map[event.Entity]uint32{}
+		for seq := span.From; seq <= span.To; seq++ {
+			who := patient(r.IntN(2) * (len(h)/20 + r.IntN(3)))
+			counts[who]++
+			e := event.Entry{Position: event.Position{Term: span.Term, Seq: seq}, Stamped: int64(len(h)), Counts: []uint32{counts[who]}, Essential: r.IntN(4) == 0}
+			e.Event = event.Event{
+				ID: event.ID{Phone: 7, Boot: 1, Counter: uint32(len(h) + 1)}, Time: int64(len(h)), Kind: []string{"move", "note"}[seq%2],
+				Entities: []event.Entity{who}, Body: fmt.Appendf(nil, `{"n":%d}`, len(h)),
+			}
+			h = append(h, e)
+		}
+	}
+	return h
+}
+
+func (h history) spans() (all event.Spans) {
+	for _, e := range h {
+		all = all.Extend(e.Position.Span())
+	}
+	return all
+}
+
+func (h history) where(test func(event.Entry) bool) history {
+	return slices.DeleteFunc(slices.Clone(h), func(e event.Entry) bool { return !test(e) })
+}
+
+func (h history) of(who event.Entity) history {
+	return h.where(func(e event.Entry) bool { return e.Entities[0] == who })
+}
+
+func (h history) outside(set event.Spans) history {
+	return h.where(func(e event.Entry) bool { return !set.Has(e.Position) })
+}
+
+func (h history) chartsIn(page event.Span) (in []event.Entity) {
+	for _, e := range h.where(func(e event.Entry) bool { return page.Covers(e.Position.Span()) }) {
+		in = append(in, e.Entities[0])
+	}
+	return in
+}
+
+func (h history) plan() directory.Plan { return directory.PlanFor(h.spans(), h.spans(), second) }
+
+// parts is what a phone with nothing is sent.
+func (h history) parts(t *testing.T, room int64) []directory.Part {
+	t.Helper()
+	from := directory.Source{ChartsIn: h.chartsIn, Care: care{}, Ends: make([]int64, len(h.plan().Covers()))}
+	from.Read = func(who event.Entity, thin event.Thinner) ([]event.Entry, error) { return thin(h.of(who)), nil }
+	for _, e := range h {
+		if !slices.Contains(from.Named, e.Entities[0]) {
+			from.Named = append(from.Named, e.Entities[0])
+		}
+	}
+	from.Stamps = from.Read
+	press, err := directory.Press{}.Make(h.plan(), true, from, signer)
+	if err != nil {
+		t.Fatal("the parts were not made", err)
+	}
+	return press.Parts(h.plan(), directory.Holding{}, 1, room)
+}
+
+func (h history) guide(t *testing.T) directory.Guide {
+	return directory.Guide{}.With(h.parts(t, 1<<20))
+}
+
+func TestAChartIsListedInExactlyItsPages(t *testing.T) {
+	for seed := range uint64(20) {
+		h := drawn(seed)
+		guide := h.guide(t)
+		if uncovered := h.spans().Minus(guide.Covered()); len(uncovered) > 1 || uncovered.Len() >= directory.VolumePages*pageSize {
+			t.Fatalf("seed %d: no volume covers %v", seed, uncovered)
+		}
+		for n := range 30 {
+			want := event.SpansOf(h.of(patient(n)).spans().Pages()...).Intersect(guide.Covered())
+			if got := guide.Listed(directory.TagOf(patient(n))); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: patient %d is listed in %v, want %v", seed, n, got, want)
+			}
+		}
+	}
+}
+
+func TestASnapshotLendsWhatCareNeedsAndNothingElse(t *testing.T) {
+	for seed := range uint64(20) {
+		h := drawn(seed)
+		snapshot := h.guide(t).Snapshot()
+		back := h.outside(snapshot.Covers)
+		want := h.of(patient(0)).where(func(e event.Entry) bool {
+			return e.Essential || e.Position.Seq%2 == 0 || !snapshot.Covers.Has(e.Position)
+		})
+		got, lent, ok := snapshot.Lend(patient(0), back.of(patient(0)), back.spans(), h.spans())
+		if !ok || lent == 0 || !reflect.DeepEqual(history(got), want) {
+			t.Fatalf("seed %d: %d entries with %d lent (%t), want %d", seed, len(got), lent, ok, len(want))
+		}
+	}
+}
+
+func TestASnapshotIsRefusedWhereItCouldMislead(t *testing.T) {
+	h := drawn(1)
+	snapshot := h.guide(t).Snapshot()
+	old := snapshot.Charts[patient(0)][1]
+	for name, change := range map[string]func(chart history, known *event.Spans) history{
+		"a second stamp of a lent entry": func(chart history, _ *event.Spans) history {
+			chart[0].ID = old.ID
+			return chart
+		},
+		"a write from an earlier boot, stamped late": func(chart history, _ *event.Spans) history {
+			chart[0].ID.Boot = 9
+			chart[0].Time = old.Time - 1
+			return chart
+		},
+		"the page has another body": func(chart history, known *event.Spans) history {
+			*known = known.Union(event.Spans{old.Position.Span()})
+			other := old
+			other.Body = []byte("{}")
+			return append(history{other}, chart...)
+		},
+		"the page has no such entry": func(chart history, known *event.Spans) history {
+			*known = known.Union(event.Spans{old.Position.Span()})
+			return chart
+		},
+	} {
+		known := h.outside(snapshot.Covers).spans()
+		chart := change(h.outside(snapshot.Covers).of(patient(0)), &known)
+		if _, _, ok := snapshot.Lend(patient(0), chart, known, h.spans()); ok {
+			t.Errorf("%s: the snapshot was used", name)
+		}
+	}
+}
+
+func TestVoidPositionsAreNotLent(t *testing.T) {
+	h := drawn(1)
+	snapshot := h.guide(t).Snapshot()
+	got, _, _ := snapshot.Lend(patient(0), nil, nil, h.spans().OfTerm(second))
+	if len(got) == 0 || got[0].Position.Term != second {
+		t.Errorf("lent %v", history(got).spans())
+	}
+}
+
+func TestChartsThatASnapshotCannotVouchForAreLeftOut(t *testing.T) {
+	for name, change := range map[string]func(*event.Entry){
+		"an essential body is missing": func(e *event.Entry) { e.Body = nil },
+		"it has another spelling":      func(e *event.Entry) { e.Entities = []event.Entity{{Type: "patient", Key: "p-0"}} },
+	} {
+		h := drawn(1)
+		change(&h[slices.IndexFunc(h, func(e event.Entry) bool { return e.Essential && e.Entities[0] == patient(0) })])
+		if _, listed := h.guide(t).Snapshot().Charts[patient(0)]; listed {
+			t.Errorf("%s: the chart is in the snapshot", name)
+		}
+	}
+}
+
+func TestOnlyWhatAnUnrevokedServerSignedIsGenuine(t *testing.T) {
+	h := drawn(1)
+	part := h.parts(t, 1<<20)[1]
+	altered, moved := part, part
+	altered.Data = append(slices.Clone(part.Data), 0)
+	moved.Name.Span = event.Spans{{Term: first, From: 1, To: 2}}
+	if !part.Genuine(keys{}) || part.Genuine(keys{revoked: true}) || altered.Genuine(keys{}) || moved.Genuine(keys{}) {
+		t.Error("a part was judged wrongly")
+	}
+	if guide := h.guide(t); guide.Revoked(keys{}) || !guide.Revoked(keys{revoked: true}) {
+		t.Error("a guide was judged wrongly")
+	}
+}
+
+func TestMalformedPartsAreLeftOut(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for _, part := range drawn(1).parts(t, 1<<20) {
+		for range 200 {
+			broken := part
+			broken.Data = slices.Clone(part.Data)
+			broken.Data[r.IntN(len(broken.Data))] ^= byte(1 + r.IntN(255))
+			directory.Guide{}.With([]directory.Part{broken}).Listed(0) // it must not panic
+		}
+		part.Data = part.Data[:len(part.Data)/2]
+		if guide := (directory.Guide{}).With([]directory.Part{part}); len(guide.Covered())+len(guide.Snapshot().Covers) > 0 {
+			t.Errorf("half of %v was taken", part.Name)
+		}
+	}
+}
+
+func TestAPhoneKeepsWhatFitsAndIsOwedNothingMore(t *testing.T) {
+	h, disk := drawn(1), memstore.New()
+	kept := directory.Open(disk)
+	for range 2 {
+		for _, part := range h.parts(t, 1<<20) {
+			kept.Keep(part)
+		}
+	}
+	kept = directory.Open(disk)
+	all := kept.Holding()
+	if owed := h.plan().Owed(all, 1); len(owed.Volumes)+len(owed.Snapshot) > 0 || len(kept.Read(all)) != len(h.parts(t, 1<<20)) {
+		t.Errorf("it is still owed %v", owed)
+	}
+	if kept.Fit(kept.Bytes()) || !kept.Fit(kept.Bytes()-1) || kept.Holding().Volumes.Has(h[0].Position) || len(kept.Holding().Snapshot) == 0 {
+		t.Errorf("with a byte less room it keeps %v", kept.Holding())
+	}
+	if !kept.DropRevoked(keys{revoked: true}) || kept.Bytes() != 0 || len(disk.List()) != 0 {
+		t.Error("it keeps what a revoked server signed")
+	}
+}
+
+func TestWhatIsSentFitsTheRoom(t *testing.T) {
+	for _, room := range []int64{0, 300, 1000, 3000} {
+		kept := directory.Open(memstore.New())
+		for _, part := range drawn(1).parts(t, room) {
+			kept.Keep(part)
+		}
+		if kept.Bytes() > room || room >= 1000 && kept.Bytes() == 0 {
+			t.Errorf("%d bytes were sent for a room of %d", kept.Bytes(), room)
+		}
+	}
+}
+
+func TestPhonesRenewTheirSnapshotsAtDifferentPages(t *testing.T) {
+	has := directory.Holding{Snapshot: event.Spans{{Term: second, From: 1, To: 64}}}
+	owed := 0
+	for pages := range uint32(100) {
+		extent := event.Spans{{Term: second, From: 1, To: 64 + pages*pageSize}}
+		before := owed
+		owed = 0
+		for phone := range event.PhoneID(32) {
+			owed += len(directory.PlanFor(extent, extent, second).Owed(has, phone).Snapshot)
+		}
+		if owed > before+1 {
+			t.Fatalf("%d phones are owed a snapshot at once, %d pages on", owed-before, pages)
+		}
+	}
+	if owed != 32 {
+		t.Errorf("only %d phones are ever owed a new snapshot", owed)
+	}
+}
+
+func TestAChartThatIsNoLongerWrittenLeavesTheSnapshot(t *testing.T) {
+	h := drawn(1)
+	if _, listed := h.guide(t).Snapshot().Charts[patient(2)]; listed || len(h.of(patient(2))) == 0 {
+		t.Error("a chart of the first pages alone is in the snapshot")
+	}
+}

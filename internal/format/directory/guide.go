@@ -1,0 +1,162 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Guide is the parts that a rebuilding server has taken from phones. It never changes, so any goroutine may read it.
+// The zero value has none.
+type Guide struct {
+	volumes  []*volume
+	covered  event.Spans // by the volumes
+	snapshot Snapshot
+	signers  []event.Term
+}
+
+// With is the guide with some more parts, which must be genuine. Any that cannot be decoded is left out.
+func (g Guide) With(parts []Part) Guide {
+	for _, p := range parts {
+		switch p.Name.Kind {
+		case OfVolume:
+			if v, err := openVolume(p); err == nil {
+				g.volumes = append(slices.Clip(g.volumes), v)
+				g.covered = g.covered.Union(p.Name.Span)
+			}
+		case OfSnapshot:
+			if s, err := openSnapshot(p); err == nil {
+				g.snapshot = *s
+			}
+		}
+		if !slices.Contains(g.signers, p.Name.Signer) {
+			g.signers = append(slices.Clip(g.signers), p.Name.Signer)
+		}
+	}
+	return g
+}
+
+// Revoked reports whether any part was signed by a server that has been revoked.
+func (g Guide) Revoked(signers Signers) bool {
+	return slices.ContainsFunc(g.signers, func(term event.Term) bool { return revoked(signers, term) })
+}
+
+// Covered is the positions that the volumes speak for.
+func (g Guide) Covered() event.Spans { return g.covered }
+
+// Listed is those of the covered positions that may be a chart's.
+func (g Guide) Listed(tag Tag) event.Spans {
+	var pages []event.Span
+	for _, v := range g.volumes {
+		pages = append(pages, v.listed(tag)...)
+	}
+	return event.SpansOf(pages...)
+}
+
+// Snapshot covers nothing if none has been taken.
+func (g Guide) Snapshot() *Snapshot { return &g.snapshot }
+
+// Entities is the snapshot's charts, in order.
+func (s *Snapshot) Entities() []event.Entity {
+	return slices.SortedFunc(maps.Keys(s.Charts), func(a, b event.Entity) int {
+		return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
+	})
+}
+
+// Lend adds to a chart's history the snapshot's entries that it lacks, among the positions that exist, and says how
+// many. The result is in order of position. The history is from the known positions.
+//
+// It fails if the snapshot does not have the chart, if the two disagree, or if position order may not be the order
+// of history. The chart must then wait for its pages.
+func (s *Snapshot) Lend(entity event.Entity, history []event.Entry, known, exist event.Spans) (merged []event.Entry, lent int, ok bool) {
+	chart, listed := s.Charts[entity]
+	if !listed || !slices.IsSortedFunc(history, byPosition) || !s.Agrees(entity, history, known) {
+		return nil, 0, false
+	}
+	merged = slices.Clone(history)
+	for _, e := range chart {
+		at, found := slices.BinarySearchFunc(history, e, byPosition)
+		switch {
+		case !exist.Has(e.Position), found && history[at].Body != nil:
+			continue
+		case found:
+			merged[at].Body = e.Body
+		default:
+			merged = append(merged, e)
+		}
+		lent++
+	}
+	slices.SortFunc(merged, byPosition)
+	return merged, lent, len(merged) == len(history) || inAuthorsOrder(merged, known)
+}
+
+// Agrees reports whether a chart's stamps, which are in order of position and from the known positions, bear out the
+// snapshot: they have its entries, and no essential one that it left out.
+func (s *Snapshot) Agrees(entity event.Entity, stamps []event.Entry, known event.Spans) bool {
+	chart := s.Charts[entity]
+	for _, e := range chart {
+		at, found := slices.BinarySearchFunc(stamps, e, byPosition)
+		if found && !same(stamps[at], e) || !found && known.Has(e.Position) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(stamps, func(e event.Entry) bool {
+		if !e.Essential || !s.Covers.Has(e.Position) {
+			return false
+		}
+		return !slices.ContainsFunc(chart, func(other event.Entry) bool { return other.ID == e.ID })
+	})
+}
+
+// Sieve drops from a chart's stamps those that Agrees makes no use of.
+func (s *Snapshot) Sieve(entity event.Entity) event.Thinner {
+	var kept []event.Entry
+	return func(stamps []event.Entry) []event.Entry {
+		for _, e := range stamps[len(kept):] {
+			_, lent := slices.BinarySearchFunc(s.Charts[entity], e, byPosition)
+			if lent || e.Essential && s.Covers.Has(e.Position) {
+				e.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+				kept = append(kept, e)
+			}
+		}
+		return append(stamps[:0], kept...)
+	}
+}
+
+// same compares an entry, which may lack its body, with one of the snapshot's.
+func same(held, lent event.Entry) bool {
+	if held.Body == nil {
+		held.Body = lent.Body
+	}
+	return bytes.Equal(held.Append(nil), lent.Append(nil))
+}
+
+// inAuthorsOrder reports whether no entry from outside the known positions is followed by the same event, or by one
+// that its phone wrote earlier. The links between a phone's boots are in pages that have not come, so across boots
+// it goes by the phone's clock.
+func inAuthorsOrder(entries []event.Entry, known event.Spans) bool {
+	seen := map[event.ID]bool{}
+	earlier := map[event.PhoneID][]*event.Entry{} // the last of each boot
+	for _, e := range event.Pointers(entries) {
+		if seen[e.ID] {
+			return false
+		}
+		seen[e.ID] = true
+		if e.ID.Phone == 0 {
+			continue // writes that no phone made have no order among themselves
+		}
+		for _, before := range earlier[e.ID.Phone] {
+			sameBoot := before.ID.Boot == e.ID.Boot
+			lent := !known.Has(before.Position) || !known.Has(e.Position)
+			if sameBoot && before.ID.Counter > e.ID.Counter || !sameBoot && lent && before.Time > e.Time {
+				return false
+			}
+		}
+		others := slices.DeleteFunc(earlier[e.ID.Phone], func(before *event.Entry) bool { return before.ID.Boot == e.ID.Boot })
+		earlier[e.ID.Phone] = append(others, e)
+	}
+	return true
+}

@@ -1,0 +1,89 @@
+// Package directory is what lets a blank server show a chart before it has the history.
+//
+// A volume says which of some pages each chart is in. With it, a chart is known to be complete once its own pages are
+// back, and those can be fetched first. A snapshot has the old entries that care needs of the charts in use, since a
+// few long stays touch hundreds of pages. Servers make and sign both, and phones keep them unread.
+//
+// Its invariants:
+//  1. A part speaks only of the positions that it covers. A position never changes its entry, so a part can be old
+//     but never wrong, whatever was written, found or written off later.
+//  2. A volume may list a chart in a page that it is not in, which costs a fetch. It never leaves one out.
+//  3. A part is derived. It is no copy and fills no position, and losing one costs only time.
+//  4. A part that a revoked key signed is ignored.
+package directory
+
+import (
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
+)
+
+const forPart trust.Purpose = "lifeboat 1 directory\n"
+
+// A Kind says what a part's data is.
+type Kind uint8
+
+// The kinds.
+const (
+	OfVolume Kind = iota + 1
+	OfSnapshot
+)
+
+// A Name says which part it is.
+type Name struct {
+	_      struct{} `cbor:",toarray"`
+	Kind   Kind
+	Span   event.Spans // one: a volume's own, or that of the last volume that a snapshot covers
+	Signer event.Term
+}
+
+// A Part is a volume or a snapshot, as it is signed, sent and stored.
+type Part struct {
+	_         struct{} `cbor:",toarray"`
+	Name      Name
+	Data      []byte
+	Signature trust.Signature
+}
+
+// Signers is what a roster knows of servers' keys.
+type Signers interface {
+	ServerOf(event.Term) (trust.Key, bool)
+	ServerRevoked(trust.Key) bool
+}
+
+// A Signer is a server in one of its terms.
+type Signer struct {
+	Term   event.Term
+	Secret trust.Secret
+}
+
+func (s Signer) sign(kind Kind, span event.Span, data []byte) Part {
+	p := Part{Name: Name{Kind: kind, Span: event.Spans{span}, Signer: s.Term}, Data: data}
+	p.Signature = s.Secret.Sign(forPart, p.digest())
+	return p
+}
+
+// digest is what is signed: the SHA-256 of the part's encoding, with a signature of zeros.
+func (p Part) digest() []byte {
+	p.Signature = trust.Signature{}
+	sum := event.Digest(pack.Encode(p))
+	return sum[:]
+}
+
+// Genuine reports whether a server that has not been revoked signed the part.
+func (p Part) Genuine(signers Signers) bool {
+	key, opened := signers.ServerOf(p.Name.Signer)
+	return opened && len(p.Name.Span) == 1 && !signers.ServerRevoked(key) && key.Signed(forPart, p.digest(), p.Signature)
+}
+
+func revoked(signers Signers, term event.Term) bool {
+	key, opened := signers.ServerOf(term)
+	return opened && signers.ServerRevoked(key)
+}
+
+// A Holding is some parts, by what they cover.
+type Holding struct {
+	_        struct{} `cbor:",toarray"`
+	Volumes  event.Spans
+	Snapshot event.Spans // the span in its name, if there is one
+}

@@ -1,0 +1,250 @@
+package directory
+
+import (
+	"bytes"
+	"slices"
+
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// A snapshot leaves out at least this many of the newest pages. Most entries of the charts in use are there, so the
+	// pages bring them almost as soon, and a snapshot of them would be several times the size.
+	snapshotLag = VolumePages
+	// Each phone lets its snapshot fall behind by a number of pages from this up to twice this. So a new snapshot
+	// crosses to a few phones at each page, and some phone always has a fresh one.
+	staleAfter = 2 * VolumePages
+)
+
+// A Plan is the parts that a history should have.
+type Plan struct {
+	extent  event.Spans
+	volumes []event.Span // in order
+	covered int          // how many of them a snapshot covers
+}
+
+// PlanFor divides the positions that exist. A volume is of known positions alone, and in the open term it waits to be
+// full. A history that is no longer than one volume has none.
+func PlanFor(extent, known event.Spans, open event.Term) Plan {
+	p := Plan{extent: extent}
+	if p.pagesAfter(event.Position{}) <= VolumePages {
+		return p
+	}
+	for _, span := range extent {
+		for span.Valid() {
+			bounds := Bounds(span.First())
+			volume := event.Span{Term: span.Term, From: bounds.From, To: min(span.To, bounds.To)}
+			if known.Covers(volume) && extent.Covers(volume) && (volume.Term != open || volume == bounds) {
+				p.volumes = append(p.volumes, volume)
+			}
+			span.From = volume.To + 1
+		}
+	}
+	p.covered = len(p.volumes)
+	for p.covered > 0 && p.pagesAfter(p.volumes[p.covered-1].Last()) < snapshotLag {
+		p.covered--
+	}
+	return p
+}
+
+// pagesAfter is how many pages' worth of positions follow one.
+func (p Plan) pagesAfter(at event.Position) int {
+	pages := 0.0
+	for _, span := range p.extent {
+		if span.Term == at.Term {
+			span.From = max(span.From, at.Seq+1)
+		}
+		if span.Term >= at.Term && span.Valid() {
+			pages += float64(span.Len()) / float64(span.Page().Len())
+		}
+	}
+	return int(pages)
+}
+
+// Covers is the positions that a snapshot should cover.
+func (p Plan) Covers() event.Spans { return event.SpansOf(slices.Clone(p.volumes[:p.covered])...) }
+
+// Owed is what a phone with a holding should be sent.
+func (p Plan) Owed(has Holding, phone event.PhoneID) (owed Holding) {
+	for _, volume := range p.volumes {
+		if !has.Volumes.Covers(volume) {
+			owed.Volumes = owed.Volumes.Extend(volume)
+		}
+	}
+	if p.covered == 0 {
+		return owed
+	}
+	last := p.volumes[p.covered-1]
+	if len(has.Snapshot) == 0 {
+		owed.Snapshot = event.Spans{last}
+	} else if held := has.Snapshot[0].Last(); held.Before(last.Last()) && p.pagesAfter(held) >= staleAfter+int(phone%staleAfter) {
+		owed.Snapshot = event.Spans{last}
+	}
+	return owed
+}
+
+// A Source is the history that parts are made from.
+type Source struct {
+	census.History
+	Named    []event.Entity // all that have charts
+	ChartsIn func(page event.Span) []event.Entity
+	Ends     []int64 // for each span that the plan's snapshot covers, a time by which all of it was stamped
+	Care     census.Care
+}
+
+// A Press is the parts that a server has made. It never changes, so any goroutine may read it.
+// The zero value has none.
+type Press struct {
+	plan     Plan // that it was last made to
+	volumes  map[event.Span]Part
+	snapshot Part
+}
+
+// Lacks says what the press must make before it can send what a plan owes a phone.
+func (p Press) Lacks(plan Plan, owed Holding) (volumes, snapshot bool) {
+	volumes = len(owed.Volumes) > 0 && !slices.Equal(plan.volumes, p.plan.volumes)
+	snapshot = len(owed.Snapshot) > 0 && !slices.Equal(owed.Snapshot, p.snapshot.Name.Span)
+	return volumes, snapshot
+}
+
+// Parts is what the press has that a phone is owed, as far as the whole directory fits its room for that: the snapshot,
+// and then the newest volumes.
+func (p Press) Parts(now Plan, has Holding, phone event.PhoneID, room int64) (parts []Part) {
+	owed := now.Owed(has, phone)
+	if size := p.snapshot.size(); size <= room {
+		room -= size
+		if made := p.snapshot.Name.Span; len(owed.Snapshot) > 0 && len(made) > 0 && (len(has.Snapshot) == 0 || has.Snapshot[0].Last().Before(made[0].Last())) {
+			parts = append(parts, p.snapshot)
+		}
+	}
+	for _, span := range slices.Backward(p.plan.volumes) {
+		room -= p.volumes[span].size()
+		if room >= 0 && !has.Volumes.Covers(span) {
+			parts = append(parts, p.volumes[span])
+		}
+	}
+	return parts
+}
+
+// size is about what the part takes on a phone's disk.
+func (p Part) size() int64 {
+	const wrapping = 160
+	return int64(len(p.Data)) + wrapping
+}
+
+// Make is the press with all of a plan's volumes, and with its snapshot if that is asked for.
+func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press, error) {
+	tags := map[event.Entity]Tag{}
+	chartsIn := func(page event.Span) (in []Tag) {
+		for _, entity := range from.ChartsIn(page) {
+			if _, met := tags[entity]; !met {
+				tags[entity] = TagOf(from.Care.Kinship(entity))
+			}
+			in = append(in, tags[entity])
+		}
+		return in
+	}
+	made := p.volumes
+	p.plan = plan
+	p.volumes = make(map[event.Span]Part, len(plan.volumes))
+	for _, span := range plan.volumes {
+		p.volumes[span] = made[span]
+		if made[span].Data == nil {
+			p.volumes[span] = signer.Volume(span, chartsIn)
+		}
+	}
+	if !snapshot || plan.covered == 0 {
+		return p, nil
+	}
+	taken, err := p.take(from)
+	if err != nil {
+		return p, err
+	}
+	p.snapshot = signer.Snapshot(plan.volumes[plan.covered-1], taken)
+	return p, nil
+}
+
+// take makes a snapshot of the charts that are in use now.
+func (p Press) take(from Source) (*Snapshot, error) {
+	covers := p.plan.Covers()
+	judge := from.Care.NewJudge()
+	spellings := map[event.Entity]int{}
+	for _, entity := range from.Named {
+		judge.Meet(entity)
+		spellings[from.Care.Kinship(entity)]++
+	}
+	inUse := Snapshot{Charts: map[event.Entity][]event.Entry{}}
+	for entity := range p.candidates(from) {
+		covered := false
+		_, err := from.Stamps(entity, func(stamps []event.Entry) []event.Entry {
+			covered = covered || slices.ContainsFunc(stamps, func(e event.Entry) bool { return covers.Has(e.Position) })
+			return stamps[:0]
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !covered {
+			continue // the volumes say so
+		}
+		use, err := judge.Use(entity, from.History)
+		if err != nil {
+			return nil, err
+		}
+		for _, chart := range use.Charts {
+			inUse.Charts[chart] = nil
+		}
+	}
+	taken := &Snapshot{Covers: covers, Ends: from.Ends}
+	for _, entity := range inUse.Entities() {
+		if spellings[from.Care.Kinship(entity)] > 1 {
+			continue // a reader that has not met the other spellings would not know to read them
+		}
+		entries, ok, err := needed(entity, covers, from)
+		if err != nil {
+			return nil, err
+		}
+		if ok {
+			taken.Add(entity, entries)
+		}
+	}
+	return taken, nil
+}
+
+// candidates is the charts in the newest pages. To judge every chart would be to read the whole history, and those
+// that nobody has closed would make the snapshot grow with the mission. One that is overlooked comes from its pages.
+func (p Press) candidates(from Source) map[event.Entity]bool {
+	candidates := map[event.Entity]bool{}
+	pages := p.plan.extent.Pages()
+	for _, page := range pages[max(0, len(pages)-snapshotLag-1):] {
+		for _, entity := range from.ChartsIn(page) {
+			candidates[entity] = true
+		}
+	}
+	return candidates
+}
+
+// needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if
+// an essential one has no body, if the chart is not in order of position, or if they are too many for a snapshot.
+func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, ok bool, err error) {
+	ok = true
+	bodies := 0
+	var last event.Position
+	_, err = from.Read(entity, func(history []event.Entry) []event.Entry {
+		for _, e := range history {
+			ok = ok && !e.Position.Before(last) && fitsChartShare(len(entries), bodies)
+			last = e.Position
+			switch {
+			case !ok || !covers.Has(e.Position):
+			case e.Essential && e.Body == nil:
+				ok = false
+			case e.Essential, !from.Care.Routine(e.Kind) && e.Body != nil:
+				e.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+				entries = append(entries, e)
+				bodies += len(e.Body)
+			}
+		}
+		return history[:0]
+	})
+	return entries, ok, err
+}

@@ -1,0 +1,173 @@
+package directory
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// Limits on a snapshot's entries. A chart that would pass them is left out, and comes from its pages.
+const (
+	maxEntries    = codec.MaxEntries
+	maxBodies     = 8 << 20
+	maxChartShare = 16 // one chart takes no more than this fraction of either
+)
+
+// A Snapshot is, for some charts, every essential entry among the positions that it covers, and any others that care
+// needs. A chart may have none.
+type Snapshot struct {
+	Covers event.Spans
+	Ends   []int64                        // for each of those spans, a time by which all of it was stamped, in Unix seconds
+	Charts map[event.Entity][]event.Entry // in order of position
+
+	entries, bodies int
+}
+
+// Add puts in one chart's entries, if there is room.
+func (s *Snapshot) Add(entity event.Entity, entries []event.Entry) {
+	bodies := 0
+	for i := range entries {
+		bodies += len(entries[i].Body)
+	}
+	if !fitsChartShare(len(entries), bodies) || len(entries) > maxEntries-s.entries || bodies > maxBodies-s.bodies {
+		return
+	}
+	if s.Charts == nil {
+		s.Charts = map[event.Entity][]event.Entry{}
+	}
+	s.Charts[entity] = entries
+	s.entries += len(entries)
+	s.bodies += bodies
+}
+
+func fitsChartShare(entries, bodies int) bool {
+	return entries <= maxEntries/maxChartShare && bodies <= maxBodies/maxChartShare
+}
+
+type packedSnapshot struct {
+	_      struct{} `cbor:",toarray"`
+	Covers event.Spans
+	Ends   []int64
+	Charts []byte // their entities, encoded and deflated
+	// Steps says where each entry is among the covered positions, by how far it is from the last, as varints.
+	// The codec takes only consecutive positions, so in the index the entries have standIn and those after it.
+	Steps  []byte
+	Count  int
+	Index  []byte
+	Bodies []byte
+}
+
+func standIn(covers event.Spans) event.Position {
+	return event.Position{Term: covers[len(covers)-1].Term, Seq: 1}
+}
+
+// Snapshot signs a snapshot, whose last volume has the given span.
+func (s Signer) Snapshot(last event.Span, snapshot *Snapshot) Part {
+	var entries []event.Entry
+	for _, chart := range snapshot.Charts {
+		entries = append(entries, chart...)
+	}
+	slices.SortFunc(entries, byPosition)
+	entries = slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
+	packed := packedSnapshot{Covers: snapshot.Covers, Ends: snapshot.Ends, Charts: pack.Deflate(pack.Encode(snapshot.Entities())), Count: len(entries)}
+	next, previous := standIn(snapshot.Covers), 0
+	for i := range entries {
+		rank := rankOf(snapshot.Covers, entries[i].Position)
+		packed.Steps = binary.AppendUvarint(packed.Steps, uint64(rank-previous))
+		previous = rank
+		entries[i].Position = next
+		next.Seq++
+	}
+	if len(entries) > 0 {
+		packed.Index = codec.EncodeIndex(entries, codec.Best)
+		packed.Bodies = codec.EncodeBodies(event.Pointers(entries), codec.Best)
+	}
+	return s.sign(OfSnapshot, last, pack.Encode(packed))
+}
+
+func byPosition(a, b event.Entry) int { return a.Position.Compare(b.Position) }
+
+// rankOf counts the positions of a set up to one of them.
+func rankOf(set event.Spans, at event.Position) (rank int) {
+	for _, span := range set {
+		if span.Covers(at.Span()) {
+			return rank + int(at.Seq-span.From) + 1
+		}
+		rank += span.Len()
+	}
+	return rank
+}
+
+// atRank undoes rankOf.
+func atRank(set event.Spans, rank uint64) (event.Position, bool) {
+	for _, span := range set {
+		if rank <= uint64(span.Len()) {
+			return event.Position{Term: span.Term, Seq: span.From + uint32(rank) - 1}, rank > 0
+		}
+		rank -= uint64(span.Len())
+	}
+	return event.Position{}, false
+}
+
+func openSnapshot(p Part) (*Snapshot, error) {
+	var packed packedSnapshot
+	if err := pack.Decode(p.Data, &packed); err != nil {
+		return nil, err
+	}
+	encoded, err := pack.Inflate(packed.Charts, maxInflated)
+	if err != nil {
+		return nil, err
+	}
+	var entities []event.Entity
+	if err := pack.Decode(encoded, &entities); err != nil {
+		return nil, err
+	}
+	entries, err := packed.entries()
+	if err != nil {
+		return nil, err
+	}
+	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity][]event.Entry{}}
+	for _, entity := range entities {
+		s.Charts[entity] = nil
+	}
+	for _, e := range entries {
+		for _, entity := range e.Entities {
+			if chart, listed := s.Charts[entity]; listed {
+				s.Charts[entity] = append(chart, e)
+			}
+		}
+	}
+	return s, nil
+}
+
+func (p *packedSnapshot) entries() ([]event.Entry, error) {
+	if len(p.Covers) == 0 || len(p.Ends) != len(p.Covers) || p.Count < 0 || p.Count > maxEntries {
+		return nil, errMalformed
+	}
+	if p.Count == 0 {
+		return nil, nil
+	}
+	entries, err := codec.DecodeIndex(p.Index, standIn(p.Covers), p.Count)
+	if err != nil {
+		return nil, err
+	}
+	if err := codec.DecodeBodies(p.Bodies, event.Pointers(entries), maxBodies); err != nil {
+		return nil, err
+	}
+	steps := p.Steps
+	var rank uint64
+	for i := range entries {
+		step, n := binary.Uvarint(steps)
+		rank += step
+		at, covered := atRank(p.Covers, rank)
+		if n <= 0 || step == 0 || !covered {
+			return nil, errMalformed
+		}
+		steps = steps[n:]
+		entries[i].Position = at
+	}
+	return entries, nil
+}

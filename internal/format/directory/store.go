@@ -1,0 +1,146 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
+
+// Share is the fraction of a phone's budget that the parts may take.
+const Share = 10
+
+const keyPrefix = 'd'
+
+// An item is one stored part. All but its size is in its key, so a store's listing says what is held.
+type item struct {
+	Prefix byte
+	Kind   Kind
+	Span   event.Span
+	Signer event.Term
+}
+
+func (it item) key() string {
+	key, _ := binary.Append(nil, binary.BigEndian, it) // it is of a fixed size
+	return string(key)
+}
+
+func itemOf(key string) (it item, ok bool) {
+	if key == "" || key[0] != keyPrefix {
+		return it, false
+	}
+	n, err := binary.Decode([]byte(key), binary.BigEndian, &it)
+	return it, err == nil && n == len(key) && it.Span.Valid()
+}
+
+// IsKey reports whether a store's key is that of a part.
+func IsKey(key string) bool {
+	_, ok := itemOf(key)
+	return ok
+}
+
+// A Store is the parts that one phone keeps.
+type Store struct {
+	store store.Store
+	items []item // the oldest volume first, and snapshots last
+	sizes map[item]int64
+	bytes int64
+}
+
+// Open lists the parts in a store. It reads none of them.
+func Open(st store.Store) *Store {
+	s := &Store{store: st, sizes: map[item]int64{}}
+	for key, size := range st.List() {
+		if it, ok := itemOf(key); ok {
+			s.list(it, size)
+		}
+	}
+	return s
+}
+
+func (s *Store) list(it item, size int) {
+	at, _ := slices.BinarySearchFunc(s.items, it, compareItems)
+	s.items = slices.Insert(s.items, at, it)
+	s.sizes[it] = int64(len(it.key()) + size + store.Overhead)
+	s.bytes += s.sizes[it]
+}
+
+func compareItems(a, b item) int {
+	if a.Kind != b.Kind {
+		return int(a.Kind) - int(b.Kind)
+	}
+	if a.Span != b.Span {
+		return event.CompareSpans(a.Span, b.Span)
+	}
+	return event.Position{Term: a.Signer}.Compare(event.Position{Term: b.Signer})
+}
+
+// remove drops the items that pass a test, in order, and reports whether there were any.
+func (s *Store) remove(test func(item) bool) bool {
+	before := len(s.items)
+	s.items = slices.DeleteFunc(s.items, func(it item) bool {
+		if !test(it) {
+			return false
+		}
+		s.store.Delete(it.key())
+		s.bytes -= s.sizes[it]
+		delete(s.sizes, it)
+		return true
+	})
+	return len(s.items) < before
+}
+
+// Bytes is what the parts take on disk.
+func (s *Store) Bytes() int64 { return s.bytes }
+
+// Holding is what the parts cover.
+func (s *Store) Holding() (h Holding) {
+	for _, it := range s.items {
+		if it.Kind == OfVolume {
+			h.Volumes = h.Volumes.Extend(it.Span)
+		} else {
+			h.Snapshot = event.Spans{it.Span}
+		}
+	}
+	return h
+}
+
+// Keep stores a genuine part, in place of those that it supersedes.
+func (s *Store) Keep(p Part) {
+	added := item{Prefix: keyPrefix, Kind: p.Name.Kind, Span: p.Name.Span[0], Signer: p.Name.Signer}
+	s.remove(func(it item) bool {
+		return it.Kind == added.Kind && (it.Kind == OfSnapshot || added.Span.Covers(it.Span))
+	})
+	record := pack.Record(p)
+	s.store.Put(added.key(), record)
+	s.list(added, len(record))
+}
+
+// Fit drops parts, the oldest volumes first, until the rest take no more than some room. It reports whether any went.
+func (s *Store) Fit(room int64) bool {
+	return s.bytes > room && s.remove(func(item) bool { return s.bytes > room })
+}
+
+// DropRevoked drops what revoked servers signed, so that it is replaced. It reports whether there was any.
+func (s *Store) DropRevoked(signers Signers) bool {
+	return s.remove(func(it item) bool { return revoked(signers, it.Signer) })
+}
+
+// Read gives the parts that cover any of what is wanted. Those that prove damaged are dropped.
+func (s *Store) Read(wanted Holding) (parts []Part) {
+	s.remove(func(it item) bool {
+		if it.Kind == OfVolume && !wanted.Volumes.Overlaps(it.Span) || it.Kind == OfSnapshot && !wanted.Snapshot.Covers(it.Span) {
+			return false
+		}
+		var p Part
+		err := pack.Load(s.store, it.key(), &p)
+		if err == nil {
+			parts = append(parts, p)
+		}
+		return err != nil && !errors.Is(err, store.ErrUnreadable)
+	})
+	return parts
+}

@@ -1,0 +1,139 @@
+// Package roster keeps a site's list of terms, phones and operator decisions. Each term has one signed log,
+// and the roster is the union of those logs, so any two copies merge.
+package roster
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
+)
+
+// A Change is one record of a term's log. The first of a log is an Opening.
+// Exactly one field is set, apart from those at the end, which each qualify another.
+type Change struct {
+	Open         *Opening      `cbor:"1,keyasint,omitempty"`
+	Enrol        *Enrolment    `cbor:"2,keyasint,omitempty"`
+	Clone        *Clone        `cbor:"3,keyasint,omitempty"`
+	Revoke       event.PhoneID `cbor:"4,keyasint,omitempty"`
+	WriteOff     *WriteOff     `cbor:"5,keyasint,omitempty"`
+	RevokeServer *Revocation   `cbor:"6,keyasint,omitempty"`
+	Address      string        `cbor:"7,keyasint,omitempty"`
+	Set          *Setting      `cbor:"8,keyasint,omitempty"`
+	Assign       *Assignment   `cbor:"19,keyasint,omitempty"`
+	Founding     *Founding     `cbor:"20,keyasint,omitempty"`
+	Token        *Token        `cbor:"21,keyasint,omitempty"`
+	Review       *Review       `cbor:"22,keyasint,omitempty"`
+	Cancel       *Cancellation `cbor:"23,keyasint,omitempty"`
+	// BeganSmall is the founder's note that the site made its first record with fewer than three phones.
+	BeganSmall bool `cbor:"24,keyasint,omitempty"`
+	// Retire names a phone whose user is leaving. Nothing rests on it from then on.
+	Retire  event.PhoneID `cbor:"26,keyasint,omitempty"`
+	Standby *Standby      `cbor:"27,keyasint,omitempty"`
+
+	// Follows goes with an Opening or a Founding. Append sets it.
+	Follows *Link `cbor:"30,keyasint,omitempty"`
+	// Override goes with an Enrolment that the operator let through before other phones held it.
+	Override bool `cbor:"31,keyasint,omitempty"`
+	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
+	// Its line starts as written off.
+	Superseded bool `cbor:"32,keyasint,omitempty"`
+	// Stamped goes with a Revoke: every position that the server knew of, unless it was still rebuilding.
+	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
+	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
+	Erased bool `cbor:"36,keyasint,omitempty"`
+}
+
+// An Opening names the server whose key signs the term's log and seals.
+type Opening struct {
+	_    struct{} `cbor:",toarray"`
+	Cert trust.Cert
+	Time int64 // Unix seconds
+}
+
+// An Enrolment admits a phone.
+type Enrolment struct {
+	_          struct{} `cbor:",toarray"`
+	Key        trust.Key
+	Name, Ward string
+	// Early is set for the phones that join before the Founding: no other phone need hold the record first.
+	Early bool
+}
+
+// An Assignment gives a phone another ward to serve.
+type Assignment struct {
+	_    struct{} `cbor:",toarray"`
+	Line event.PhoneID
+	Ward string
+}
+
+// A Clone gives a second device that carries a phone's key a line of its own in the roll call.
+type Clone struct {
+	_     struct{} `cbor:",toarray"`
+	Phone event.PhoneID
+	Boot  uint64 // a boot of the second device
+}
+
+// Line is the number of the clone's line.
+func (c Clone) Line() event.PhoneID { return shortID(pack.Encode(c)) }
+
+// A WriteOff is the operator's word, or its undoing, that a phone or a gap is not to be waited for.
+type WriteOff struct {
+	_    struct{} `cbor:",toarray"`
+	Line event.PhoneID
+	Gap  event.Spans
+	Undo bool
+}
+
+// A Revocation is the kit's word that a server is in the wrong hands, with all that it had validly signed by then.
+type Revocation struct {
+	_         struct{} `cbor:",toarray"`
+	Key       trust.Key
+	Positions event.Spans
+	Roster    Vector
+	Signature trust.Signature
+}
+
+// Sign completes the revocation with the site's root secret.
+func (r *Revocation) Sign(root trust.Secret) {
+	r.Signature = root.Sign(trust.ForRevocation, r.message())
+}
+
+func (r *Revocation) message() []byte {
+	return pack.Encode(Revocation{Key: r.Key, Positions: r.Positions, Roster: r.Roster})
+}
+
+// IDOf is the number that a phone with this key is known by.
+func IDOf(key trust.Key) event.PhoneID { return shortID(key[:]) }
+
+func shortID(b []byte) event.PhoneID {
+	sum := sha256.Sum256(append([]byte{'P'}, b...))
+	return max(1, event.PhoneID(binary.BigEndian.Uint32(sum[:])))
+}
+
+// A Member is one line of the roll call.
+type Member struct {
+	Line       event.PhoneID // differs from Phone only for a clone
+	Phone      event.PhoneID
+	Name, Ward string
+	// FirstWard is the ward that it was enrolled in. A patient whom it wrote of first, naming no ward, is there, and
+	// must not move when the phone does.
+	FirstWard  string
+	Label      string // what an operator calls it: the name, marked if a later line has taken that
+	Key        trust.Key
+	Revoked    bool
+	Retiring   bool // it is to erase itself, once all that it holds is safe without it
+	Retired    bool // it has done so, and is revoked
+	WrittenOff bool
+	Superseded bool           // it was written off because another copy took its place, and not by the operator
+	Early      bool           // it joined before the Founding
+	Override   bool           // it joined on the operator's word, with no witnesses
+	Record     event.Position // the record that added the line, counting from 1 in its term's log
+	RevokedIn  event.Term
+	Trusted    event.Spans // the positions that were known when it was revoked; nil stands for all in earlier terms
+}
+
+// A Vector says how much of a roster is held: for each term, records 1 to n.
+type Vector = event.Spans

@@ -1,0 +1,95 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Token lets the holder of a secret use the API, or stops it for good.
+type Token struct {
+	_       struct{}   `cbor:",toarray"`
+	Hash    event.Hash // SHA-256 of the secret
+	Name    string
+	Role    string
+	Revoked bool
+}
+
+// A Review names events of revoked phones and servers. Their bodies never go on the roster, which every phone keeps.
+type Review struct {
+	_      struct{} `cbor:",toarray"`
+	Events []event.ID
+	// Accepted is set once the operator has taken them into the history. Until then they wait for review.
+	Accepted bool
+}
+
+// A Cancellation kills an unused invitation, on an old copy of its server's disk too.
+type Cancellation struct {
+	_    struct{} `cbor:",toarray"`
+	Slip SlipID
+	Name string
+}
+
+// A SlipID names an invitation by a hash of its secret.
+type SlipID [16]byte
+
+// An Act is a record that an operator caused.
+type Act struct {
+	Record event.Position
+	Change Change
+}
+
+// decisions is what operators have decided, apart from who is on the roll call.
+type decisions struct {
+	acts      []Act
+	tokens    map[event.Hash]Token
+	reviewed  map[event.ID]bool // true once accepted
+	cancelled map[SlipID]bool
+}
+
+func (d *decisions) apply(at event.Position, c Change) {
+	if d.tokens == nil {
+		d.tokens = map[event.Hash]Token{}
+		d.reviewed = map[event.ID]bool{}
+		d.cancelled = map[SlipID]bool{}
+	}
+	if c.byOperator() {
+		d.acts = append(d.acts, Act{Record: at, Change: c})
+	}
+	// Neither a revocation nor an acceptance can be undone, so the order of two servers' logs does not matter.
+	if c.Token != nil && !d.tokens[c.Token.Hash].Revoked {
+		d.tokens[c.Token.Hash] = *c.Token
+	}
+	if c.Cancel != nil {
+		d.cancelled[c.Cancel.Slip] = true
+	}
+	if c.Review != nil {
+		for _, id := range c.Review.Events {
+			d.reviewed[id] = d.reviewed[id] || c.Review.Accepted
+		}
+	}
+}
+
+func (c Change) byOperator() bool {
+	return c.Revoke != 0 || c.Retire != 0 || c.WriteOff != nil || c.RevokeServer != nil || c.Token != nil || c.Cancel != nil || c.Assign != nil ||
+		c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
+}
+
+// Acts is the operators' records, in order. It is the roster's own list, to be read and not kept.
+func (r *Roster) Acts() []Act { return slices.Clip(r.acts) }
+
+// Token finds a token by the hash of its secret.
+func (r *Roster) Token(hash event.Hash) (Token, bool) {
+	t, known := r.tokens[hash]
+	return t, known
+}
+
+// Tokens is every token, revoked or not, in no order.
+func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens)) }
+
+// Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
+func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
+
+// Cancelled reports whether an invitation has been cancelled.
+func (r *Roster) Cancelled(slip SlipID) bool { return r.cancelled[slip] }

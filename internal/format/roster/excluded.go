@@ -1,0 +1,44 @@
+package roster
+
+import (
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// AnyServerRevoked reports whether the site has revoked a server.
+func (r *Roster) AnyServerRevoked() bool { return len(r.revoked) > 0 }
+
+// Excludes reports whether a revocation keeps out of the history a run that was sealed for term by. That is so if
+// a revoked server sealed it too late, or stamped any of it too late.
+func (r *Roster) Excludes(by event.Term, s event.Span) bool {
+	if !r.AnyServerRevoked() {
+		return false
+	}
+	stamper, opened := r.ServerOf(s.Term)
+	_, known := r.ServerOf(by)
+	_, valid := r.Sealer(by, s)
+	revocation, revoked := r.revoked[stamper]
+	return known && opened && (!valid || revoked && !revocation.Positions.Covers(s))
+}
+
+// EverSealed is a roster that accepts the seals of revoked servers too. It tells an excluded run from a forged one.
+type EverSealed struct{ *Roster }
+
+// Sealer is the key of the server that opened term by.
+func (r EverSealed) Sealer(by event.Term, _ event.Span) (trust.Key, bool) { return r.ServerOf(by) }
+
+// Disowned finds a phone whose enrolment a server's revocation has undone. It counts as a revoked phone: it gets
+// nothing, and may hand over what it holds, since the enrolment may only have been unknown to the revoking server.
+func (r *Roster) Disowned(phone event.PhoneID) (Member, bool) {
+	for _, term := range r.terms {
+		if !r.ServerRevoked(r.logs[term].server) {
+			continue
+		}
+		for _, record := range r.logs[term].records {
+			if e := decode(record).Enrol; e != nil && IDOf(e.Key) == phone {
+				return Member{Line: phone, Phone: phone, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true}, true
+			}
+		}
+	}
+	return Member{}, false
+}

@@ -1,0 +1,12 @@
+package roster
+
+import "lifeboat/internal/model/event"
+
+// OpenedAt is when a term was opened, in Unix seconds by its server's clock. It is zero for a term that is not known.
+func (r *Roster) OpenedAt(term event.Term) int64 {
+	records := r.logOf(term).records
+	if len(records) == 0 {
+		return 0
+	}
+	return decode(records[0]).Open.Time
+}

@@ -1,0 +1,204 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// state is the logs folded in term order.
+type state struct {
+	members    []Member
+	byLine     map[event.PhoneID]int
+	byName     map[string]int
+	clones     []Clone
+	addresses  []string
+	standbys   []Standby
+	settings   map[string]string
+	writtenOff event.Spans
+	revoked    map[trust.Key]Revocation
+	opened     int64
+	lineage
+	decisions
+}
+
+// refold starts from nothing. Revocations of servers go first, since they void other records.
+func (r *Roster) refold() {
+	r.state = state{byLine: map[event.PhoneID]int{}, byName: map[string]int{}, revoked: map[trust.Key]Revocation{}}
+	changes := map[event.Term][]Change{}
+	for _, term := range r.terms {
+		for _, record := range r.logs[term].records {
+			c := decode(record)
+			changes[term] = append(changes[term], c)
+			if v := c.RevokeServer; v != nil && r.site.Signed(trust.ForRevocation, v.message(), v.Signature) {
+				old := r.revoked[v.Key]
+				r.revoked[v.Key] = Revocation{Positions: old.Positions.Union(v.Positions), Roster: old.Roster.Union(v.Roster)}
+			}
+		}
+	}
+	for _, term := range r.terms {
+		for i, c := range changes[term] {
+			r.apply(event.Position{Term: term, Seq: uint32(i + 1)}, c)
+		}
+	}
+}
+
+// foldNewest takes in the last n records of a term.
+func (r *Roster) foldNewest(term event.Term, n int) {
+	records := r.logs[term].records
+	for i := len(records) - n; i < len(records); i++ {
+		c := decode(records[i])
+		if term != r.Highest() || c.RevokeServer != nil {
+			r.refold()
+			return
+		}
+		r.apply(event.Position{Term: term, Seq: uint32(i + 1)}, c)
+	}
+}
+
+func (r *Roster) apply(at event.Position, c Change) {
+	if v, revoked := r.revoked[r.logs[at.Term].server]; revoked && !v.Roster.Has(at) {
+		return
+	}
+	r.lineage.apply(at, c)
+	r.decisions.apply(at, c)
+	switch {
+	case c.Open != nil:
+		r.opened = c.Open.Time
+	case c.Enrol != nil:
+		id := IDOf(c.Enrol.Key)
+		r.admit(Member{
+			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
+			Early: c.Enrol.Early, Override: c.Override, Record: at,
+		})
+	case c.Clone != nil:
+		if m, ok := r.Member(c.Clone.Phone); ok {
+			m.Line = c.Clone.Line()
+			m.Record = at
+			m.WrittenOff = c.Superseded
+			m.Superseded = c.Superseded
+			m.Name = fmt.Sprintf("%s (copy %04x)", m.Name, uint16(m.Line))
+			r.admit(m)
+			r.clones = append(r.clones, *c.Clone)
+		}
+	case c.Revoke != 0:
+		for i := range r.members {
+			if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
+				m.Revoked = true
+				m.RevokedIn = at.Term
+				m.Trusted = c.Stamped
+				m.Retired = c.Erased && m.Line == m.Phone
+			}
+		}
+	case c.Retire != 0:
+		if i, ok := r.byLine[c.Retire]; ok {
+			r.members[i].Retiring = true
+		}
+	case c.Assign != nil:
+		if i, ok := r.byLine[c.Assign.Line]; ok {
+			r.members[i].Ward = c.Assign.Ward
+		}
+	case c.WriteOff != nil:
+		r.writeOff(*c.WriteOff)
+	case c.Standby != nil:
+		r.noteStandby(*c.Standby)
+	case c.Set != nil:
+		r.set(*c.Set)
+	case c.Address != "":
+		r.addresses = slices.Insert(slices.DeleteFunc(r.addresses, func(a string) bool { return a == c.Address }), 0, c.Address)
+	}
+}
+
+func (r *Roster) admit(m Member) {
+	if _, taken := r.byLine[m.Line]; !taken {
+		if i, taken := r.byName[m.Name]; taken {
+			r.members[i].Label = fmt.Sprintf("%s (former %04x)", m.Name, uint16(r.members[i].Line))
+		}
+		m.Label, r.byLine[m.Line], r.byName[m.Name] = m.Name, len(r.members), len(r.members)
+		r.members = append(r.members, m)
+	}
+}
+
+func (r *Roster) writeOff(w WriteOff) {
+	if i, ok := r.byLine[w.Line]; ok {
+		r.members[i].WrittenOff = !w.Undo
+		r.members[i].Superseded = false
+	}
+	if w.Undo {
+		r.writtenOff = r.writtenOff.Minus(w.Gap)
+	} else {
+		r.writtenOff = r.writtenOff.Union(w.Gap)
+	}
+}
+
+// Members is every line, in order of enrolment. It is the roster's own list, to be read and not kept.
+func (r *Roster) Members() []Member { return slices.Clip(r.members) }
+
+// Size is how many lines there are.
+func (r *Roster) Size() int { return len(r.members) }
+
+// Phones is how many enrolments are not revoked.
+func (r *Roster) Phones() (n int) {
+	for i := range r.members {
+		if m := &r.members[i]; m.Line == m.Phone && !m.Revoked {
+			n++
+		}
+	}
+	return n
+}
+
+// Member finds a line.
+func (r *Roster) Member(line event.PhoneID) (Member, bool) {
+	if i, ok := r.byLine[line]; ok {
+		return r.members[i], true
+	}
+	return Member{}, false
+}
+
+// LineOf is the line of the device that has had these boots, oldest first: the phone's own unless it is a known clone.
+func (r *Roster) LineOf(phone event.PhoneID, boots []uint64) event.PhoneID {
+	for _, boot := range slices.Backward(boots) {
+		if c := (Clone{Phone: phone, Boot: boot}); slices.Contains(r.clones, c) {
+			return c.Line()
+		}
+	}
+	return phone
+}
+
+// Addresses is where the site's servers have been, newest first.
+func (r *Roster) Addresses() []string { return slices.Clone(r.addresses) }
+
+// WrittenOff is the positions that the operator has stopped waiting for.
+func (r *Roster) WrittenOff() event.Spans { return r.writtenOff }
+
+// Opened is when the highest term was opened, in Unix seconds.
+func (r *Roster) Opened() int64 { return r.opened }
+
+// ServerRevoked reports whether a server's key has been revoked.
+func (r *Roster) ServerRevoked(key trust.Key) bool {
+	_, revoked := r.revoked[key]
+	return revoked
+}
+
+// Void is the positions that revoked servers' terms had not reached when they were revoked.
+func (r *Roster) Void() event.Spans {
+	var void event.Spans
+	for _, term := range r.terms {
+		if v, revoked := r.revoked[r.logs[term].server]; revoked {
+			void = append(void, event.Spans{{Term: term, From: 1, To: event.MaxSeq}}.Minus(v.Positions)...)
+		}
+	}
+	return void
+}
+
+// Sealer is the key that may seal a span on behalf of term by, if any may.
+func (r *Roster) Sealer(by event.Term, s event.Span) (trust.Key, bool) {
+	key, ok := r.ServerOf(by)
+	if _, opened := r.ServerOf(s.Term); !ok || !opened || by < s.Term {
+		return key, false
+	}
+	v, revoked := r.revoked[key]
+	return key, !revoked || v.Positions.Covers(s) && len(v.Roster.OfTerm(by)) > 0
+}

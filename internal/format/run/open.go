@@ -1,0 +1,91 @@
+package run
+
+import (
+	"bytes"
+
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/model/event"
+)
+
+// Open decodes a verified run. An entry's Body is nil where the run does not hold it.
+func (r *Run) Open() ([]event.Entry, error) { return r.OpenIn(new(Room)) }
+
+// A Room is memory to open one run after another in. The zero value is ready.
+type Room struct {
+	parts [restPart + 1]codec.Room
+	group []*event.Entry
+}
+
+// OpenIn is like Open, but the entries and their bodies last only until the room is next used.
+func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
+	span := r.Seal.Span()
+	entries, err := room.parts[indexPart].DecodeIndex(r.Data[indexPart], span.First(), span.Len())
+	if err == nil {
+		err = r.OpenBodies(room, entries)
+	}
+	if err == nil && r.Slice != nil {
+		c := chainsOf(entries)
+		err = r.openSlice(c, c.within(r.Slice.Chains))
+	}
+	if err != nil {
+		return nil, forged(r, err)
+	}
+	return entries, nil
+}
+
+// OpenBodies decodes the run's parts of bodies into its entries, for a caller who has had those from its index before.
+func (r *Run) OpenBodies(room *Room, entries []event.Entry) (err error) {
+	for _, place := range []int{essentialPart, restPart} {
+		if err != nil || len(r.Data[place]) == 0 {
+			continue
+		}
+		room.group = ofPart(room.group, entries, place)
+		if place == restPart {
+			err = r.Seal.decodeBodies(&room.parts[place], r.Data[place], room.group)
+		} else {
+			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
+		}
+	}
+	return err
+}
+
+// Audit is the deepest check of a run: its seal, its parts, and every chain whose entries it holds.
+func (r *Run) Audit(keys Sealers) error {
+	if err := r.Verify(keys); err != nil {
+		return err
+	}
+	return r.CheckChains()
+}
+
+// CheckChains decodes a run, and checks every chain whose entries it holds.
+func (r *Run) CheckChains() error {
+	entries, err := r.Open()
+	if err != nil || !r.Parts().Has(Whole|Paged) {
+		return err
+	}
+	_, err = r.withHeads(chainsOf(entries).omit(r.omitted()))
+	return err
+}
+
+// withHeads recomputes a whole page's heads, which never cross the air with it, and checks them against the seal.
+func (r Run) withHeads(c *chains) (Run, error) {
+	r.Data[headsPart], r.Data[authorsPart] = c.heads(Page)
+	return r, r.CheckParts()
+}
+
+// Refutes lists those of the given entries, which are the run's own from first to last, whose author's chain
+// is complete and does not match the sealed head.
+func (r *Run) Refutes(entries []event.Entry) []event.Position {
+	var wrong []event.Position
+	c := chainsOf(entries)
+	for chain := c.entities; chain < len(c.members); chain++ {
+		sealed := r.headOf(c, chain)
+		if sealed == nil || !c.complete(chain) || bytes.Equal(sealed, c.head(chain)) {
+			continue
+		}
+		for _, i := range c.members[chain] {
+			wrong = append(wrong, entries[i].Position)
+		}
+	}
+	return wrong
+}

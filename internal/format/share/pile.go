@@ -1,0 +1,392 @@
+package share
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	pilePrefix = "sy"
+	// A share that has failed its proof is kept under its key and this. It is not kept across a restart.
+	doubtedSuffix = "?"
+	// Most blocks have all their symbols well within this time, and never cost a write. The others' go to the disk.
+	parkAfter = 2 * time.Second
+)
+
+// errUnread is returned when symbols that were waiting on the disk cannot be read back.
+var errUnread = errors.New("symbols that were put aside cannot be read")
+
+// A Pile is the symbols that a server has fetched and not yet decoded. They wait on its disk, across restarts, for as
+// long as it takes the other phones to come.
+type Pile struct {
+	store store.Store
+	pages map[pageLayer]*gathered
+	fresh []arrival // the shares that are only in memory, the oldest first
+	full  []*heap   // those that may have enough to decode
+}
+
+type pageLayer struct {
+	page  event.Span
+	layer Layer
+}
+
+// gathered is what has come of one layer of one page.
+type gathered struct {
+	heaps []*heap
+	taken map[event.PhoneID]int // how many symbols each phone has given; they are not asked for again
+	width int                   // of the symbols that came last, or zero
+	// suspect is set once symbols have failed to decode. From then on only shares with a good proof count.
+	suspect bool
+}
+
+// A heap is the shares of one block.
+type heap struct {
+	block    Block
+	shares   map[event.PhoneID]*piled
+	needed   int
+	decoding bool
+	unproved bool // it has taken a share with no proof
+
+	// doubted is the length of each share that has failed its proof. Those wait on the disk, as a last resort.
+	doubted  map[event.PhoneID]int
+	guessing bool // the last try had too few symbols without them
+	untried  bool // a share has come since that try began
+}
+
+type piled struct {
+	count int
+	share *Share // nil once it is on the disk
+}
+
+type arrival struct {
+	heap  *heap
+	phone event.PhoneID
+	at    time.Duration
+}
+
+type pileKey struct {
+	Span  event.Span
+	Seal  uint64
+	Layer Layer
+	Phone event.PhoneID
+	Count uint8
+}
+
+func (h *heap) key(phone event.PhoneID) string { return h.keyOf(phone, h.shares[phone].count) }
+
+func (h *heap) doubtedKey(phone event.PhoneID) string {
+	return h.keyOf(phone, h.doubted[phone]) + doubtedSuffix
+}
+
+func (h *heap) keyOf(phone event.PhoneID, count int) string {
+	fields := pileKey{h.block.Span, h.block.Seal, h.block.Layer, phone, uint8(count)}
+	key, _ := binary.Append([]byte(pilePrefix), binary.BigEndian, fields)
+	return string(key)
+}
+
+func (h *heap) lacks() int {
+	lacks := h.needed
+	for _, s := range h.shares {
+		lacks -= s.count
+	}
+	return max(lacks, 0)
+}
+
+// worthTrying reports whether the heap has enough symbols, or may have with doubted ones in a way that has not been tried.
+func (h *heap) worthTrying() bool {
+	lacks := h.lacks()
+	if h.untried {
+		for _, count := range h.doubted {
+			lacks -= count
+		}
+	}
+	return lacks <= 0
+}
+
+// OpenPile lists the symbols that an earlier start left in a store.
+func OpenPile(st store.Store) *Pile {
+	p := &Pile{store: st, pages: map[pageLayer]*gathered{}}
+	for _, key := range slices.Sorted(maps.Keys(st.List())) {
+		var f pileKey
+		if len(key) < len(pilePrefix) || key[:len(pilePrefix)] != pilePrefix {
+			continue
+		}
+		if len(key) > len(pilePrefix)+binary.Size(f) {
+			st.Delete(key) // it was doubted, and its phone will be asked again
+		} else if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err == nil && f.Span.Valid() {
+			p.put(Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}, f.Phone, &piled{count: int(f.Count)})
+		}
+	}
+	return p
+}
+
+func (p *Pile) of(block Block) *gathered { return p.pages[pageLayer{block.Span.Page(), block.Layer}] }
+
+func (g *gathered) heapOf(block Block) *heap {
+	if g != nil {
+		if i := slices.IndexFunc(g.heaps, func(h *heap) bool { return h.block == block }); i >= 0 {
+			return g.heaps[i]
+		}
+	}
+	return nil
+}
+
+// heapFor finds a block's heap, or starts one.
+func (p *Pile) heapFor(block Block) (*gathered, *heap) {
+	g := p.of(block)
+	if g == nil {
+		g = &gathered{taken: map[event.PhoneID]int{}}
+		p.pages[pageLayer{block.Span.Page(), block.Layer}] = g
+	}
+	h := g.heapOf(block)
+	if h == nil {
+		h = &heap{block: block, shares: map[event.PhoneID]*piled{}, doubted: map[event.PhoneID]int{}, needed: K}
+		g.heaps = append(g.heaps, h)
+	}
+	return g, h
+}
+
+// put files a share in place of any shorter one from the same phone.
+func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
+	g, h := p.heapFor(block)
+	p.drop(h, phone)
+	h.shares[phone] = s
+	h.unproved = h.unproved || !g.suspect
+	g.taken[phone] = max(g.taken[phone], s.count)
+	p.grown(h)
+	return h
+}
+
+// doubt keeps a share that has failed its proof. It does not count as taken, so the other phones are still asked.
+func (p *Pile) doubt(phone event.PhoneID, s Share) {
+	_, h := p.heapFor(s.Block)
+	if h.doubted[phone] >= s.Count() {
+		return
+	}
+	p.dropDoubted(h, phone)
+	h.doubted[phone] = s.Count()
+	p.store.Put(h.doubtedKey(phone), pack.Record(s))
+	p.grown(h)
+}
+
+func (p *Pile) grown(h *heap) {
+	h.untried = true
+	if h.worthTrying() && !slices.Contains(p.full, h) {
+		p.full = append(p.full, h)
+	}
+}
+
+func (p *Pile) dropDoubted(h *heap, phone event.PhoneID) {
+	if h.doubted[phone] > 0 {
+		p.store.Delete(h.doubtedKey(phone))
+		delete(h.doubted, phone)
+	}
+}
+
+func (p *Pile) drop(h *heap, phone event.PhoneID) {
+	if s := h.shares[phone]; s != nil && s.share == nil {
+		p.store.Delete(h.key(phone))
+	}
+	delete(h.shares, phone)
+}
+
+// Add takes a share from a phone, and reports whether it brought anything that counts.
+func (p *Pile) Add(now time.Duration, phone event.PhoneID, s Share, keys run.Sealers) bool {
+	if !s.Valid() {
+		return false
+	}
+	if p.Suspect(s.Block.Span.Page(), s.Block.Layer) && !s.Proved(phone, keys) {
+		p.doubt(phone, s)
+		return false
+	}
+	if h := p.of(s.Block).heapOf(s.Block); h != nil && h.shares[phone] != nil && h.shares[phone].count >= s.Count() {
+		return false
+	}
+	h := p.put(s.Block, phone, &piled{count: s.Count(), share: &s})
+	p.fresh = append(p.fresh, arrival{heap: h, phone: phone, at: now})
+	p.of(s.Block).width = s.Width
+	return true
+}
+
+// Park moves to the disk the shares that have waited long.
+func (p *Pile) Park(now time.Duration) {
+	for len(p.fresh) > 0 && now-p.fresh[0].at >= parkAfter {
+		a := p.fresh[0]
+		p.fresh = p.fresh[1:]
+		if s := a.heap.shares[a.phone]; s != nil && s.share != nil {
+			p.store.Put(a.heap.key(a.phone), pack.Record(s.share))
+			s.share = nil
+		}
+	}
+}
+
+// Suspect reports whether a page's shares must come with their proofs.
+func (p *Pile) Suspect(page event.Span, layer Layer) bool {
+	g := p.pages[pageLayer{page, layer}]
+	return g != nil && g.suspect
+}
+
+// Width is the bytes in each symbol of a page's layer, going by the last that came. It is zero if none has.
+func (p *Pile) Width(page event.Span, layer Layer) int {
+	if g := p.pages[pageLayer{page, layer}]; g != nil {
+		return g.width
+	}
+	return 0
+}
+
+// Taken is how many of a phone's symbols have come for a page.
+func (p *Pile) Taken(page event.Span, layer Layer, phone event.PhoneID) int {
+	if g := p.pages[pageLayer{page, layer}]; g != nil {
+		return g.taken[phone]
+	}
+	return 0
+}
+
+// Lacks is how many more symbols it would take to decode all of some positions of one page. Where a page has been
+// sealed twice, the seal that is nearer to decoding counts, unless its block is excepted.
+func (p *Pile) Lacks(need event.Spans, layer Layer, except ...Block) int {
+	g := p.pages[pageLayer{need[0].Page(), layer}]
+	if g == nil {
+		return K
+	}
+	for _, h := range slices.SortedFunc(slices.Values(g.heaps), func(a, b *heap) int { return a.lacks() - b.lacks() }) {
+		if slices.Contains(except, h.block) {
+			continue
+		}
+		if need = need.Minus(event.Spans{h.block.Span}); len(need) == 0 {
+			return h.lacks()
+		}
+	}
+	return K
+}
+
+// LacksOf is how many more symbols one block needs.
+func (p *Pile) LacksOf(block Block) int {
+	if h := p.of(block).heapOf(block); h != nil {
+		return h.lacks()
+	}
+	return K
+}
+
+// Full is the blocks that have enough symbols to try, or are being tried.
+func (p *Pile) Full() (blocks []Block) {
+	for _, h := range p.full {
+		blocks = append(blocks, h.block)
+	}
+	return blocks
+}
+
+// Decoder starts on a full block. It returns a function that is safe on any goroutine, and whose error must be given
+// to Decoded. It returns nil if the block is being decoded already.
+func (p *Pile) Decoder(block Block) func() (run.Run, error) {
+	h := p.of(block).heapOf(block)
+	if h.decoding {
+		return nil
+	}
+	h.decoding = true
+	h.guessing = h.lacks() > 0
+	h.untried = false
+	held, parked := []Held{}, map[int]string{}
+	for i, phone := range slices.Sorted(maps.Keys(h.shares)) {
+		held = append(held, Held{Phone: phone})
+		if s := h.shares[phone].share; s != nil {
+			held[i].Share = *s
+		} else {
+			parked[i] = h.key(phone)
+		}
+	}
+	counted := len(held)
+	if h.guessing {
+		for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
+			parked[len(held)] = h.doubtedKey(phone)
+			held = append(held, Held{Phone: phone})
+		}
+	}
+	return func() (run.Run, error) {
+		for i, key := range parked {
+			if pack.Load(p.store, key, &held[i].Share) == nil && held[i].Share.Valid() {
+				continue
+			}
+			if i < counted {
+				return run.Run{}, errUnread
+			}
+			held[i].Share = Share{}
+		}
+		doubted := slices.DeleteFunc(held[counted:], func(h Held) bool { return !h.Share.Valid() })
+		return Gathering{Proved: held[:counted], Doubted: doubted}.Decode()
+	}
+}
+
+// Decoded ends a try.
+func (p *Pile) Decoded(block Block, err error) {
+	g := p.of(block)
+	h := g.heapOf(block)
+	h.decoding = false
+	failedGuess := h.guessing && err != nil
+	switch {
+	case errors.Is(err, errUnread):
+		p.askAgain(g, h)
+	case h.unproved && (failedGuess || errors.Is(err, ErrSpoiled)):
+		g.suspect = true
+		p.askAgain(g, h)
+	case failedGuess: // it waits for another share
+	case errors.Is(err, ErrTooFew):
+		h.needed++
+		h.untried = true
+	default: // it has decoded, or never will
+		p.discard(g, h)
+	}
+	if !h.worthTrying() {
+		p.full = slices.DeleteFunc(p.full, func(other *heap) bool { return other == h })
+	}
+}
+
+// askAgain forgets the shares that counted, so that their phones are asked for them anew.
+func (p *Pile) askAgain(g *gathered, h *heap) {
+	for _, phone := range slices.Sorted(maps.Keys(h.shares)) {
+		p.drop(h, phone)
+		delete(g.taken, phone)
+	}
+	h.needed = K
+	h.unproved = false
+	h.untried = true
+}
+
+func (p *Pile) discard(g *gathered, h *heap) {
+	for _, phone := range slices.Sorted(maps.Keys(h.shares)) {
+		p.drop(h, phone)
+	}
+	for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
+		p.dropDoubted(h, phone)
+	}
+	g.heaps = slices.DeleteFunc(g.heaps, func(other *heap) bool { return other == h })
+}
+
+// Clear drops the symbols of a page that has come whole.
+func (p *Pile) Clear(page event.Span) { p.clear(page, Layers[:]...) }
+
+// ClearLarge drops those of its large bodies, once they have all come.
+func (p *Pile) ClearLarge(page event.Span) { p.clear(page, Large) }
+
+func (p *Pile) clear(page event.Span, layers ...Layer) {
+	for _, layer := range layers {
+		g := p.pages[pageLayer{page, layer}]
+		if g == nil || slices.ContainsFunc(g.heaps, func(h *heap) bool { return h.decoding }) {
+			continue
+		}
+		cleared := slices.Clone(g.heaps)
+		for _, h := range cleared {
+			p.discard(g, h)
+		}
+		p.full = slices.DeleteFunc(p.full, func(h *heap) bool { return slices.Contains(cleared, h) })
+		delete(p.pages, pageLayer{page, layer})
+	}
+}

@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// AskChart asks for what a phone lacks of a chart. Sent alone, it is for one that staff have open.
+type AskChart struct {
+	_      struct{} `cbor:",toarray"`
+	Entity event.Entity
+	Have   census.Tally
+	// Recent is how many of the newest entries are wanted beyond those that care needs. Zero asks only for what
+	// another ward would need.
+	Recent int
+}
+
+// Chart is the server's present view of one entity, less what the phone said that it had. It is not a copy.
+type Chart struct {
+	_       struct{} `cbor:",toarray"`
+	Entity  event.Entity
+	Recent  int    // as it was asked for
+	Packed  []byte // canonical entries, deflated: the history in order, and then its second stamps
+	Seconds int    // how many of them are second stamps
+	// Tally is every entry that the chart stands for, whether it is here, was had already, or was left out as old.
+	Tally    census.Tally
+	Order    []event.Position // of the history, in the rare case that it is not that of the positions
+	Standing string
+	MayLack  bool
+	Through  event.Position // the last that the server knew of
+}
+
+// MaxChart bounds a chart's canonical bytes.
+const MaxChart = 16 << 20
+
+// Pack sets the chart's entries.
+func (c *Chart) Pack(entries []event.Entry) {
+	var canonical []byte
+	for i := range entries {
+		canonical = entries[i].Append(canonical)
+	}
+	c.Packed = pack.Deflate(canonical)
+}
+
+// Entries unpacks the chart.
+func (c *Chart) Entries() ([]event.Entry, error) {
+	canonical, err := pack.Inflate(c.Packed, MaxChart)
+	if err != nil {
+		return nil, err
+	}
+	return event.ReadEntries(nil, canonical)
+}

@@ -1,0 +1,35 @@
+package wire
+
+import (
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+)
+
+// Excluded is the runs that a client keeps apart, because a server's revocation has put them out of the history.
+type Excluded struct {
+	_     struct{} `cbor:",toarray"`
+	Marks []stock.Mark
+	Spans event.Spans // the positions that they name
+}
+
+// AskExcluded starts a transfer of some excluded runs, whose answer is a Runs message in chunks.
+// The client sends the first of them, and as many more as make a modest answer.
+type AskExcluded struct {
+	_     struct{} `cbor:",toarray"`
+	Read  Read
+	Marks []stock.Mark
+}
+
+// DropExcluded releases excluded runs, once every event of theirs is in the history and safe.
+type DropExcluded struct {
+	_     struct{} `cbor:",toarray"`
+	Marks []stock.Mark
+}
+
+func (*AskExcluded) kind() byte  { return 50 }
+func (*DropExcluded) kind() byte { return 51 }
+
+func init() {
+	register[AskExcluded]()
+	register[DropExcluded]()
+}

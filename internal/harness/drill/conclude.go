@@ -1,0 +1,169 @@
+package drill
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lifeboat/internal/harness/drill/handset"
+	"lifeboat/internal/harness/drill/judge"
+	"lifeboat/internal/harness/drill/logbook"
+	"lifeboat/internal/harness/drill/stage"
+	"lifeboat/internal/service/control"
+)
+
+// The files of the results.
+const (
+	historyFile  = "history.jsonl"
+	exportFile   = "export.jsonl"
+	statusFile   = "status.json"
+	missingFile  = "missing.json"
+	scenarioFile = "scenario.json"
+	reportFile   = "report.json"
+)
+
+// conclude takes the last server's word, has it judged, and writes the results.
+func (d *drill) conclude(ctx context.Context, director *director) (*Report, error) {
+	last := d.stage.Leader()
+	d.say("judging server %s", last.Name)
+	report := &Report{Name: d.Scenario.Name, Seed: d.Scenario.Seed, EndedS: math.Round(d.stage.Clock.T()), Rebuilds: []Rebuild{}}
+	servers := d.measure(report, director.routine)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.judge(groupCtx, last, report) })
+	group.Go(func() error { return d.setFloors(groupCtx, servers, report.Rebuilds) })
+	if d.keepsOut {
+		group.Go(func() error { return d.writeFile(historyFile, d.site.Book.WriteHistory) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, errors.Join(d.stage.Crashed(), err)
+	}
+	d.tryPromises(report)
+	d.remark(report)
+	report.TookS = math.Round(time.Since(d.began).Seconds()*10) / 10
+	return report, d.writeJSON(reportFile, report)
+}
+
+// measure fills in the report's figures, and returns the server of each rebuild.
+func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
+	waits := d.site.Book.SafeWaits(day.from, day.to)
+	report.SafeP99Ms, report.SafeSamples = waits.P99Ms(), len(waits)
+	report.RoutineAirBytes, report.RoutineAirShare = day.airBytes, math.Round(day.airShare*1000)/1000
+	peak := d.site.PeakBytes
+	for _, p := range d.stage.Phones {
+		peak = max(peak, p.PeakBytes())
+	}
+	report.PhonePeakMB = math.Round(float64(peak)/handset.MB*100) / 100
+	for _, server := range d.stage.Servers() {
+		if server.Gauge == nil || server.Name == witness {
+			continue
+		}
+		result := d.stage.Result(server)
+		if limit := d.Scenario.Server.MemoryMiB; result.ServerPeakMiB > float64(limit) {
+			d.stage.Note("server %s used %.0f MiB, and the scenario's machine has %d", server.Name, result.ServerPeakMiB, limit)
+		}
+		servers, report.Rebuilds = append(servers, server), append(report.Rebuilds, result)
+	}
+	return servers
+}
+
+func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) error {
+	ending, err := d.stage.Ending(ctx, last)
+	if err != nil {
+		return err
+	}
+	status, errStatus := last.Status(ctx)
+	missing, errMissing := last.Missing(ctx)
+	if err := errors.Join(errStatus, errMissing, d.writeJSON(statusFile, status), d.writeJSON(missingFile, missing)); err != nil {
+		return err
+	}
+	export := d.streamExport(ctx, last)
+	defer export.Close()
+	stage.TakeWord(&ending, export, status, missing)
+	var verdict judge.Verdict
+	verdict, err = d.site.Book.Judge.Judge(ending)
+	report.Verdict, report.State = verdict, ending.Status.State
+	return err
+}
+
+// streamExport gives a server's export as it comes. It goes to a file only if the results are kept, since six weeks
+// of it are 7 GB. The reader gets to the end only after that file is complete.
+func (d *drill) streamExport(ctx context.Context, from *stage.Server) io.ReadCloser {
+	r, w := io.Pipe()
+	export := func(to io.Writer) error {
+		if _, err := from.Export(ctx, to, control.ExportOptions{Partial: true}); err != nil {
+			return fmt.Errorf("exporting from server %s: %w", from.Name, err)
+		}
+		return nil
+	}
+	go func() {
+		if !d.keepsOut {
+			w.CloseWithError(export(w))
+			return
+		}
+		w.CloseWithError(d.writeFile(exportFile, func(file io.Writer) error { return export(io.MultiWriter(file, w)) }))
+	}()
+	return r
+}
+
+// tryPromises holds each server that died to its word on how many phones are enough.
+func (d *drill) tryPromises(report *Report) {
+	for i, server := range d.stage.Servers() {
+		draws := d.stage.TryPromise(server)
+		if i > 0 {
+			continue
+		}
+		promise := server.Promise()
+		report.PhonesNeeded = promise.PhonesNeeded
+		report.PhonesNeededForEssentials = promise.PhonesNeededForEssentials
+		report.PhonesCounted = promise.PhonesCounted
+		report.PhoneDraws = draws
+		if !promise.PromisedUntil.IsZero() {
+			report.PromisedUntilS = new(float64(promise.PromisedUntil.UnixMilli()-d.site.Epoch.Wall(0)) / 1000)
+		}
+	}
+}
+
+// remark adds what the stage saw for itself.
+func (d *drill) remark(report *Report) {
+	book := d.site.Book
+	if report.UnwrittenLines = book.Skipped + book.Refused + d.input.late; report.UnwrittenLines > 0 {
+		d.stage.Note("%d lines were not written: %d found their phone gone or off, %d were refused, and %d come after run_s",
+			report.UnwrittenLines, book.Skipped, book.Refused, d.input.late)
+	}
+	if d.site.Borrowed {
+		d.stage.Note("another build prepared this site, so what its phones held need not be what this build would have left on them")
+	}
+	notes, lies, reads := d.stage.Remarks()
+	report.Notes, report.FalseClaims = notes, report.FalseClaims+len(lies)
+	report.Findings = append(report.Findings, lies[:min(len(lies), 8)]...)
+	report.ChartReadP99Ms, report.ChartReads = logbook.Waits(reads).P99Ms(), len(reads)
+}
+
+func (d *drill) writeFile(name string, write func(io.Writer) error) error {
+	f, err := os.Create(filepath.Join(d.Out, name))
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(f, 1<<16)
+	return errors.Join(write(w), w.Flush(), f.Close())
+}
+
+func (d *drill) writeJSON(name string, value any) error {
+	return d.writeFile(name, func(w io.Writer) error { return WriteJSON(w, value) })
+}
+
+// WriteJSON writes a result as the files have it.
+func WriteJSON(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

@@ -1,0 +1,95 @@
+package drill
+
+import (
+	"context"
+	"time"
+
+	"lifeboat/internal/harness/drill/scenario"
+	"lifeboat/internal/harness/drill/stage"
+	"lifeboat/internal/harness/drill/tempo"
+)
+
+const (
+	// witness is the server that the drill adds if the timeline leaves none running. No scenario can use the name.
+	witness = "+witness"
+	// lastPatience is how long the ending waits for a site that is getting nowhere.
+	lastPatience = 10 * time.Second
+)
+
+// wrapUp stops the writes, and gives every phone that the last server has met, or could meet now, its say.
+func (d *director) wrapUp(ctx context.Context) error {
+	if d.everyLine {
+		if err := d.AwaitWrites(ctx, d.Scenario.RunS+1); err != nil {
+			return err
+		}
+	}
+	if err := d.StopWriting(ctx); err != nil {
+		return err
+	}
+	if len(d.Live()) == 0 {
+		d.Note("no server was running at the end, so a blank one was started to judge what the phones hold")
+		if err := d.begin(scenario.Step{Do: scenario.ServerStarts, Server: witness, Disk: "blank", Address: "same"}); err != nil {
+			return err
+		}
+	} else if d.pressed() {
+		d.Note("run_s came in the middle of a rebuild, which was allowed to finish with no more writes")
+	}
+	if err := d.FreeDisks(); err != nil {
+		return err
+	}
+	d.CallRoll()
+	for d.pressed() || d.Clock.T() < d.realUntil {
+		d.tended = d.Clock.T() // nobody else wakes now
+		if err := d.tick(ctx); err != nil {
+			return err
+		}
+	}
+	d.SetSkipping(true)
+	return d.rest(ctx)
+}
+
+// rest waits until the phones are calm and the last server's standing has stopped changing.
+func (d *director) rest(ctx context.Context) error {
+	var before stage.Standing
+	for changed := time.Now(); time.Since(changed) < lastPatience; {
+		calm, err := d.Calm(ctx, lastPatience/2)
+		if err != nil {
+			return err
+		}
+		now := d.Standing(ctx)
+		if now != before {
+			before, changed = now, time.Now()
+		} else if calm && now.Settled {
+			return nil
+		}
+		if err := tempo.Pause(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	d.Note("the site did not come to rest: %s", d.Unrest())
+	return d.Crashed()
+}
+
+// routine measures the ordinary day: the stretch of real time before the first fault.
+type routine struct {
+	from, to float64
+	airtimes []time.Duration
+	airShare float64
+	airBytes int64
+}
+
+func (r *routine) begin(s *stage.Stage) error {
+	r.from = s.Clock.T()
+	for _, c := range s.Channels {
+		r.airtimes = append(r.airtimes, c.Counters().Airtime)
+	}
+	return nil
+}
+
+func (r *routine) end(s *stage.Stage) error {
+	r.to, r.airBytes = s.Clock.T(), s.Site.AirBytes+s.Traffic().Bytes()
+	for i, c := range s.Channels {
+		r.airShare = max(r.airShare, (c.Counters().Airtime-r.airtimes[i]).Seconds()/max(1, r.to-r.from))
+	}
+	return nil
+}

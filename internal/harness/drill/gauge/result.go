@@ -1,0 +1,152 @@
+package gauge
+
+import (
+	"cmp"
+	"math"
+
+	"lifeboat/internal/harness/drill/logbook"
+)
+
+// A Result is what one server's start took. A time is null if it never came, as when the server died first.
+type Result struct {
+	Server   string  `json:"server"`
+	StartedS float64 `json:"started_s"`
+	Spare    bool    `json:"spare,omitempty"`
+
+	RebuildS     *float64 `json:"rebuild_s"`
+	EssentialsS  *float64 `json:"essentials_s"`
+	AllPhonesS   *float64 `json:"all_phones_s"`
+	BacklogSafeS *float64 `json:"backlog_safe_s"`
+	TermOpenS    *float64 `json:"term_open_s"`
+	SettledS     *float64 `json:"settled_s"`
+	ChartsInUseS *float64 `json:"charts_in_use_s"`
+	SkippedS     float64  `json:"skipped_s"` // of the time until it had settled
+
+	AllStampedP99Ms float64 `json:"all_stamped_p99_ms"`
+	AllSafeP99Ms    float64 `json:"all_safe_p99_ms"`
+	AllSamples      int     `json:"all_samples"`
+	Air             Air     `json:"air"`
+
+	AirBytes      int64   `json:"air_bytes"`
+	FetchedBytes  int64   `json:"fetched_bytes"`
+	WriteP99Ms    float64 `json:"write_p99_ms"`
+	WriteSamples  int     `json:"write_samples"`
+	ServerCPUS    float64 `json:"server_cpu_s"`
+	ServerPeakMiB float64 `json:"server_peak_mib"`
+
+	AwakePhones int `json:"awake_phones"`
+	Events      int `json:"events"` // that those phones held
+	Floor
+
+	Series []Point `json:"series"`
+}
+
+// A Floor is the yardstick of a rebuild. What cannot be measured is left out.
+type Floor struct {
+	ReferenceBytes      int64   `json:"reference_bytes,omitempty"`
+	ReferenceEstimated  bool    `json:"reference_estimated,omitempty"`
+	FloorS              float64 `json:"floor_s,omitempty"`
+	RebuildOverFloor    float64 `json:"rebuild_over_floor,omitempty"`
+	EssentialsOverFloor float64 `json:"essentials_over_floor,omitempty"`
+	SettledOverFloor    float64 `json:"settled_over_floor,omitempty"`
+	AirOverReference    float64 `json:"air_over_reference,omitempty"`
+}
+
+// A Point is one moment of a rebuild.
+type Point struct {
+	S                float64 `json:"s"`
+	State            string  `json:"state"`
+	Lacking          int     `json:"lacking"` // events that awake phones held
+	LackingEssential int     `json:"lacking_essential"`
+	Unsafe           int     `json:"unsafe"` // of their outboxes
+	AirBytes         int64   `json:"air_bytes"`
+	CPUS             float64 `json:"cpu_s"`
+}
+
+// plot adds a point, at gaps that grow with the time so that a long rebuild has few.
+func (g *Gauge) plot(r Reading, lacking, unsafe int) {
+	s := r.T - g.start.T
+	if n := len(g.series); n > 0 && lacking+unsafe > 0 && s < max(g.series[n-1].S+0.2, g.series[n-1].S*1.02) {
+		return
+	}
+	g.series = append(g.series, Point{
+		S: round(s), State: r.State, Lacking: lacking, LackingEssential: g.awake.yield.Bodies.Minus(r.Essential).Len(), Unsafe: unsafe,
+		AirBytes: r.Air.Bytes() - g.start.Air.Bytes(), CPUS: r.Usage.CPUSeconds,
+	})
+}
+
+// Result sums up. end is when the server died or the drill ended.
+func (g *Gauge) Result(end float64) Result {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	until, rebuilt := g.last, logbook.Never
+	if g.done != nil {
+		until, rebuilt = *g.done, g.done.T
+	}
+	if g.newcomers {
+		g.reckonCame()
+	}
+	essentials, all := max(min(g.opened, rebuilt), g.awake.essentialsAt), max(rebuilt, g.came.paidAt)
+	safe, awake := g.start.T, 0
+	for _, a := range g.accounts {
+		if a.Awake {
+			safe = max(safe, a.safeAt)
+			awake++
+		}
+	}
+	waits := g.book.StampWaits(g.opened, until.T, end)
+	allStamped, allSafe := g.book.AllWaits(g.start.T, until.T, end)
+	settled := *cmp.Or(g.settled, &g.last)
+	return Result{
+		SettledS: g.since(max(rebuilt, safe)), ChartsInUseS: g.since(g.chartsBackAt()), SkippedS: round(settled.Skipped - g.start.Skipped),
+		AllStampedP99Ms: allStamped.P99Ms(), AllSafeP99Ms: allSafe.P99Ms(), AllSamples: len(allSafe), Air: airBetween(g.start, settled),
+		StartedS: round(g.start.T), Spare: until.Spare, AwakePhones: awake, Series: g.series,
+		RebuildS: g.since(rebuilt), EssentialsS: g.since(essentials), AllPhonesS: g.since(all),
+		BacklogSafeS: g.since(safe), TermOpenS: g.since(g.opened),
+		AirBytes: until.Air.Bytes() - g.start.Air.Bytes(), WriteP99Ms: waits.P99Ms(), WriteSamples: len(waits),
+		FetchedBytes: until.Fetched, ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
+	}
+}
+
+func (g *Gauge) since(t float64) *float64 {
+	if t == logbook.Never {
+		return nil
+	}
+	return new(round(t - g.start.T))
+}
+
+func round(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+// Lines marks the input lines that awake phones held, and counts them and their bytes.
+func (g *Gauge) Lines() (held []bool, count int, bytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.book.Each(func(boot *logbook.Boot) {
+		for i, w := range boot.Writes {
+			if w.Position.Term != 0 && g.awake.yield.Bodies.Has(w.Position) || g.awake.outboxes[boot.ID(i)] {
+				held = append(held, make([]bool, max(0, int(w.Line)+1-len(held)))...)
+				held[w.Line], count, bytes = true, count+1, bytes+int64(w.Bytes)
+			}
+		}
+	})
+	return held, count, bytes
+}
+
+// SetFloor works out the ratios from the reference size and the rate of all channels together, which is 0 for no limit.
+func (r *Result) SetFloor(reference int64, estimated bool, mbitS float64) {
+	r.ReferenceBytes, r.ReferenceEstimated = reference, estimated
+	r.AirOverReference = round(float64(r.AirBytes) / float64(reference))
+	if mbitS == 0 {
+		return
+	}
+	floor := float64(reference) * 8 / (mbitS * 1e6)
+	if r.FloorS = round(floor); r.RebuildS != nil {
+		r.RebuildOverFloor = round(*r.RebuildS / floor)
+	}
+	if r.SettledS != nil {
+		r.SettledOverFloor = round(*r.SettledS / floor)
+	}
+	if r.EssentialsS != nil {
+		r.EssentialsOverFloor = round(*r.EssentialsS / floor)
+	}
+}

@@ -1,0 +1,52 @@
+package logbook
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/harness/drill/workload"
+	"lifeboat/internal/model/event"
+)
+
+// A Patient is someone whom a write has named.
+type Patient struct {
+	Entity     event.Entity
+	Discharged bool
+	Since      float64 // when the write that last admitted, moved or discharged them was due
+}
+
+// patientOf notes what a line says of its patient's stay, and returns the patient's place, or 0 if it names none.
+func (b *Book) patientOf(e workload.Event) int32 {
+	named := slices.IndexFunc(e.Write.Entities, func(entity event.Entity) bool { return entity.Type == clinic.PatientType })
+	if named < 0 {
+		return 0
+	}
+	entity := e.Write.Entities[named]
+	if b.patients[entity] == 0 {
+		b.Patients = append(b.Patients, Patient{Entity: entity, Since: -Never})
+		b.patients[entity] = int32(len(b.Patients))
+	}
+	p := &b.Patients[b.patients[entity]-1]
+	changesStay := e.Write.Kind == clinic.KindDischarge || e.Write.Kind == clinic.KindRegister || e.Write.Kind == clinic.KindMove
+	if changesStay && e.T >= p.Since { // a history's writes come grouped by phone, and not in order of time
+		p.Discharged = e.Write.Kind == clinic.KindDischarge
+		p.Since = e.T
+	}
+	return b.patients[entity]
+}
+
+// InCare gives, for each patient who has not been discharged, their essential writes and those due since a time.
+func (b *Book) InCare(since float64) map[event.Entity][]event.ID {
+	charts := map[event.Entity][]event.ID{}
+	b.Each(func(boot *Boot) {
+		for i, w := range boot.Writes {
+			if w.Patient == 0 || w.Large || !w.Essential && w.Due < since {
+				continue
+			}
+			if p := &b.Patients[w.Patient-1]; !p.Discharged {
+				charts[p.Entity] = append(charts[p.Entity], boot.ID(i))
+			}
+		}
+	})
+	return charts
+}

@@ -1,0 +1,204 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/drill/handset"
+	"lifeboat/internal/harness/drill/stage"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// shortHopS is short enough that no waking of a phone is stepped over.
+	shortHopS = handset.WakeS / 2
+	// hopsInGap is about how many hops cross a long gap between two steps.
+	hopsInGap = 20
+	// stalledAfter is how long a rebuild may fetch nothing, or make nothing safe, on a quiet channel, before the
+	// drill says so and skips on.
+	stalledAfter = 20 * time.Second
+	// lastWrites is the real time that follows a rebuild, so that no skip is added to the wait of a write at its end.
+	lastWrites = 1500 * time.Millisecond
+	// hopPatience is how long a hop waits for phones that are getting nowhere. After one that was in vain, the next
+	// waits a quarter as long.
+	hopPatience = time.Second
+	// lastHopeS is how long after the last step the run goes on for a backlog that is still not safe.
+	lastHopeS = 1000
+)
+
+// pace is what the director knows of whether time may be skipped.
+type pace struct {
+	rebuilds map[*stage.Server]*vigil
+	restless bool // the last hop did not end in calm
+	airtime  time.Duration
+	looked   time.Time
+	busyAt   time.Time // when the channels were last seen mostly in use
+}
+
+// A vigil is the watch on one rebuild.
+type vigil struct {
+	creditors  int       // awake phones that hold something which the server lacks
+	newcomerAt time.Time // when that last rose
+	stalled    bool
+	rebuiltAt  time.Time
+	unsecured  bool      // its writes have stood still for stalledAfter
+	fetched    int64     // bytes, as of the server's last reading
+	fetchedAt  time.Time // when that last rose
+}
+
+// gathering reports whether a server that lacks something is still being sent history. Symbols that are too few to
+// decode are owed to nobody yet, but a phone that goes off shift can hand them over only while it is here.
+func (v *vigil) gathering(server *stage.Server) bool {
+	last := server.Last()
+	if last.Fetched > v.fetched {
+		v.fetched = last.Fetched
+		v.fetchedAt = time.Now()
+	}
+	return server.Gauge.Owed() && time.Since(v.fetchedAt) < hopPatience
+}
+
+func newPace() pace { return pace{rebuilds: map[*stage.Server]*vigil{}} }
+
+// pressed reports whether some rebuild can get further with the phones that are awake, so that time must be real.
+func (d *director) pressed() (pressed bool) {
+	if since := time.Since(d.looked); since > time.Second {
+		airtime := d.Traffic().Airtime
+		if airtime-d.airtime > since/2 {
+			d.busyAt = time.Now()
+		}
+		d.airtime, d.looked = airtime, time.Now()
+	}
+	for _, server := range d.Live() {
+		if server.Gauge != nil {
+			if d.rebuilds[server] == nil {
+				d.rebuilds[server] = &vigil{}
+			}
+			v := d.rebuilds[server]
+			pressed = d.fetching(server, v) || d.securing(server, v) || v.gathering(server) || pressed
+		}
+	}
+	return pressed
+}
+
+func (d *director) fetching(server *stage.Server, v *vigil) bool {
+	creditors, opened := 0, server.Opened()
+	for _, p := range d.Phones {
+		if (!opened || server.Gauge.Owes(p.N)) && p.Reaches(server) {
+			creditors++
+		}
+	}
+	if creditors > v.creditors {
+		v.newcomerAt = time.Now()
+	}
+	v.creditors = creditors
+	patience := stalledAfter
+	if v.stalled {
+		patience = hopPatience
+	}
+	if creditors == 0 || min(server.Gauge.Idle(), time.Since(v.newcomerAt), time.Since(d.busyAt)) < patience {
+		return creditors > 0
+	}
+	if !v.stalled {
+		v.stalled = true
+		d.Note("server %s fetched nothing for %s, though %d awake phones had more for it, so time was skipped", server.Name, patience, creditors)
+	}
+	return false
+}
+
+// securing reports whether a write whose wait is being timed could become safe with the phones that are awake.
+func (d *director) securing(server *stage.Server, v *vigil) bool {
+	if _, rebuilt := server.Gauge.Progress(); rebuilt && v.rebuiltAt.IsZero() {
+		v.rebuiltAt = time.Now()
+	}
+	if time.Since(v.rebuiltAt) < lastWrites {
+		return true
+	}
+	waiting, idle := server.Gauge.Waiting()
+	inReach := func(n int) bool { return d.Phones[n].Reaches(server) }
+	if server.Last().Term == 0 || !slices.ContainsFunc(waiting, inReach) || d.InReach(server) < event.SafeCopies {
+		return false
+	}
+	patience := stalledAfter
+	if v.unsecured {
+		patience = hopPatience
+	}
+	if min(idle, time.Since(d.busyAt)) < patience {
+		return true
+	}
+	if !v.unsecured {
+		v.unsecured = true
+		d.Note("server %s made no write of %d phones safe for %s, so time was skipped, and the waits for safe are rough", server.Name, len(waiting), patience)
+	}
+	return false
+}
+
+// awaited reports whether a server has yet to hear from a phone that will wake in time.
+func (d *director) awaited() bool {
+	for _, server := range d.Live() {
+		if server.Last().Spare {
+			continue
+		}
+		for _, p := range d.Phones {
+			if (!p.Met(server) || server.Gauge != nil && server.Gauge.Owes(p.N)) && p.WillReach(server, d.Scenario.RunS) {
+				return true
+			}
+		}
+		if server.Gauge != nil && d.Clock.T() < d.lastCue+lastHopeS {
+			if server.Gauge.Backlog() > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *director) nothingLeft() bool {
+	return (!d.everyLine || math.IsInf(d.NextWrite(), 1)) && !d.awaited() && !d.callingRoll()
+}
+
+// callingRoll reports whether a server that has only just opened its term still says that it is rebuilding. One that
+// hears few phones gives the others a sync period, and is judged on what it says after that.
+func (d *director) callingRoll() bool {
+	return slices.ContainsFunc(d.Live(), func(live *stage.Server) bool {
+		rebuilding := live.Gauge != nil && live.Last().Term != 0 && live.Last().State == string(server.Rebuilding)
+		return rebuilding && d.Clock.T() < live.Gauge.OpenedAt()+d.Scenario.Sync.PeriodS+shortHopS
+	})
+}
+
+// stride is how far one hop may go. It is short while a sleeper may be about to bring something, so that
+// all_phones_s is right to within a hop, and grows with the time since the last step.
+func (d *director) stride(t float64) float64 {
+	gap := d.agenda.skipLimit(d.Scenario.RunS) - d.lastCue
+	if d.awaited() {
+		return max(shortHopS, min(gap/hopsInGap, (t-d.lastCue)/60))
+	}
+	return max(shortHopS, gap/hopsInGap)
+}
+
+// hop skips to a time. It makes every write and sync that was due on the way, with the radio's limits lifted, unless
+// a phone has woken with something that a rebuild needs.
+func (d *director) hop(ctx context.Context, to float64) error {
+	if err := d.StopAt(to); err != nil {
+		return err
+	}
+	if d.tend(d.Clock.T()); d.pressed() {
+		return d.Run()
+	}
+	d.SetSkipping(true)
+	if err := d.AwaitWrites(ctx, to); err != nil {
+		return err
+	}
+	patience := hopPatience
+	if d.restless {
+		patience /= 4
+	}
+	calm, err := d.Calm(ctx, patience)
+	d.restless, d.busyAt, d.airtime, d.looked = !calm, time.Time{}, d.Traffic().Airtime, time.Now()
+	d.tell()
+	d.SetSkipping(false)
+	return errors.Join(err, d.Run())
+}

@@ -1,0 +1,121 @@
+package drill
+
+import (
+	"fmt"
+	"strings"
+
+	"lifeboat/internal/harness/drill/gauge"
+	"lifeboat/internal/harness/drill/handset"
+	"lifeboat/internal/harness/drill/judge"
+)
+
+// A Rebuild is what one start of a server took.
+type Rebuild = gauge.Result
+
+// A Report is what a drill found. docs/drill.md defines each field.
+type Report struct {
+	Name  string `json:"name"`
+	Seed  uint64 `json:"seed"`
+	State string `json:"state"`
+	judge.Verdict
+
+	// What the first server stated just before it died, and how many sets of phones that was tried on.
+	PhonesNeeded              int      `json:"phones_needed"`
+	PhonesNeededForEssentials int      `json:"phones_needed_for_essentials"`
+	PhonesCounted             int      `json:"phones_counted"`
+	PromisedUntilS            *float64 `json:"promised_until_s,omitempty"`
+	PhoneDraws                int      `json:"phone_draws"`
+
+	SafeP99Ms       float64 `json:"safe_p99_ms"`
+	SafeSamples     int     `json:"safe_samples"`
+	RoutineAirBytes int64   `json:"routine_air_bytes"`
+	RoutineAirShare float64 `json:"routine_air_share"`
+	PhonePeakMB     float64 `json:"phone_peak_mb"`
+	ChartReadP99Ms  float64 `json:"chart_read_p99_ms,omitempty"`
+	ChartReads      int     `json:"chart_reads,omitempty"`
+
+	UnwrittenLines int      `json:"unwritten_lines"`
+	EndedS         float64  `json:"ended_s"`
+	TookS          float64  `json:"took_s"`
+	Notes          []string `json:"notes,omitempty"`
+
+	Rebuilds []Rebuild `json:"rebuilds"`
+}
+
+// String is the report in plain words, ending with the verdict.
+func (r *Report) String() string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "  %-17s"+format+"\n", append([]any{label}, args...)...)
+	}
+	fmt.Fprintf(&b, "Drill %q, seed %d\n", r.Name, r.Seed)
+	line("write to safe", "%.0f ms at p99, of %d writes", r.SafeP99Ms, r.SafeSamples)
+	line("routine traffic", "%.1f MB, and %.0f%% of the airtime just before the first fault", megabytes(r.RoutineAirBytes), 100*r.RoutineAirShare)
+	line("fullest phone", "%.1f MB", r.PhonePeakMB)
+	if r.PhonesNeeded > 0 {
+		line("enough phones", "any %d of %d, or %d for the essentials; tried on %d draws", r.PhonesNeeded, r.PhonesCounted, r.PhonesNeededForEssentials, r.PhoneDraws)
+	}
+	if r.ChartReads > 0 {
+		line("chart reads", "%.1f ms at p99, of %d", r.ChartReadP99Ms, r.ChartReads)
+	}
+	for _, rebuild := range r.Rebuilds {
+		fmt.Fprintf(&b, "Server %s started at t=%.0f, when %d awake phones held %d events\n", rebuild.Server, rebuild.StartedS, rebuild.AwakePhones, rebuild.Events)
+		line("rebuilt", "%s%s", after(rebuild.RebuildS), times(rebuild.RebuildOverFloor, fmt.Sprintf("the floor of %.1f s", rebuild.FloorS)))
+		line("essentials", "%s%s", after(rebuild.EssentialsS), times(rebuild.EssentialsOverFloor, "the floor"))
+		line("charts in use", "%s", after(rebuild.ChartsInUseS))
+		line("all phones", "%s", after(rebuild.AllPhonesS))
+		line("backlog safe", "%s", after(rebuild.BacklogSafeS))
+		line("settled", "%s%s", after(rebuild.SettledS), times(rebuild.SettledOverFloor, "the floor"))
+		if rebuild.SkippedS > 0 {
+			line("skipped", "%.0f s of that", rebuild.SkippedS)
+		}
+		line("on the air", "%.1f MB%s", megabytes(rebuild.AirBytes), times(rebuild.AirOverReference, "the reference size"))
+		line("fetched", "%.1f MB of history and outboxes", megabytes(rebuild.FetchedBytes))
+		line("every write", "stamped in %.0f ms and safe in %.0f ms at p99, of %d", rebuild.AllStampedP99Ms, rebuild.AllSafeP99Ms, rebuild.AllSamples)
+		line("with no backlog", "stamped in %.0f ms at p99, of %d", rebuild.WriteP99Ms, rebuild.WriteSamples)
+		line("server", "%.1f s of CPU, %.0f MiB", rebuild.ServerCPUS, rebuild.ServerPeakMiB)
+		air := rebuild.Air
+		line("airtime", "%-27s %-27s %s", "small turns", "large turns", "slow phones")
+		line("  up", "%-27s %-27s %s", turns(air.UpSmall), turns(air.UpLarge), turns(air.UpSlow))
+		line("  down", "%-27s %-27s %s", turns(air.DownSmall), turns(air.DownLarge), turns(air.DownSlow))
+		line("  idle", "%4.1f s", air.IdleS)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintln(&b, "Note:", note)
+	}
+	for _, finding := range r.Findings {
+		fmt.Fprintln(&b, "Broken:", finding)
+	}
+	return b.String() + r.Summary()
+}
+
+// Summary is the verdict, on one line.
+func (r *Report) Summary() string {
+	counts := fmt.Sprintf("%d written, %d recovered, %d listed as missing, %d phones unheard; the server says %q",
+		r.Written, r.Recovered, r.MissingListed, r.Unheard, r.State)
+	if r.OK() {
+		return "PASS: every promise held. " + counts
+	}
+	return fmt.Sprintf("FAIL: %d lost, %d duplicated, %d reordered, %d altered, %d false claims. %s",
+		r.Lost, r.Duplicated, r.Reordered, r.Altered, r.FalseClaims, counts)
+}
+
+func megabytes(bytes int64) float64 { return float64(bytes) / handset.MB }
+
+func turns(t gauge.Turns) string {
+	return fmt.Sprintf("%4.1f s, %d with %.1f MB", t.AirtimeS, t.Turns, megabytes(t.Bytes))
+}
+
+func after(seconds *float64) string {
+	if seconds == nil {
+		return "not reached"
+	}
+	return fmt.Sprintf("after %.1f s", *seconds)
+}
+
+func times(ratio float64, yardstick string) string {
+	if ratio == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %.2f times %s", ratio, yardstick)
+}

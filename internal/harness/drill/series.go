@@ -1,0 +1,76 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lifeboat/internal/harness/drill/scenario"
+)
+
+// A Series sums up drills on drawn schedules.
+type Series struct {
+	Drills      int `json:"drills"`
+	Lost        int `json:"lost"`
+	Duplicated  int `json:"duplicated"`
+	Reordered   int `json:"reordered"`
+	Altered     int `json:"altered"`
+	FalseClaims int `json:"false_claims"`
+	Written     int `json:"written"`
+	Recovered   int `json:"recovered"`
+	// Failed is the seeds that broke a promise, or could not be judged.
+	Failed []uint64 `json:"failed"`
+}
+
+// RunSeries runs the schedules of count seeds from the first, some at a time, and writes one line for each to log.
+// Each one's results go to a folder of its own within options.Out.
+func RunSeries(ctx context.Context, options Options, first uint64, count, atOnce int, log io.Writer) (*Series, error) {
+	series := &Series{Failed: []uint64{}}
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for seed := first; seed-first < uint64(count) && ctx.Err() == nil; seed++ {
+		one := options
+		if one.Scenario, one.Progress = scenario.Draw(seed), nil; one.Out != "" {
+			one.Out = filepath.Join(one.Out, fmt.Sprint("seed-", seed))
+		}
+		group.Go(func() error {
+			report, err := Run(ctx, one)
+			mu.Lock()
+			defer mu.Unlock()
+			if ctx.Err() != nil {
+				return err
+			}
+			fmt.Fprintf(log, "seed %d: %s\n", seed, series.add(seed, report, err))
+			return nil
+		})
+	}
+	return series, group.Wait()
+}
+
+func (s *Series) add(seed uint64, r *Report, err error) (outcome string) {
+	if s.Drills++; err != nil || !r.OK() {
+		s.Failed = append(s.Failed, seed)
+	}
+	if err != nil {
+		return "NO VERDICT: " + err.Error()
+	}
+	s.Lost, s.Duplicated, s.Reordered = s.Lost+r.Lost, s.Duplicated+r.Duplicated, s.Reordered+r.Reordered
+	s.Altered, s.FalseClaims = s.Altered+r.Altered, s.FalseClaims+r.FalseClaims
+	s.Written, s.Recovered = s.Written+r.Written, s.Recovered+r.Recovered
+	return r.Summary()
+}
+
+// OK reports whether every drill was judged, and kept every promise.
+func (s *Series) OK() bool { return len(s.Failed) == 0 }
+
+func (s *Series) String() string {
+	if s.OK() {
+		return fmt.Sprintf("PASS: every promise held in %d drills. %d written, %d recovered", s.Drills, s.Written, s.Recovered)
+	}
+	return fmt.Sprintf("FAIL: %d of %d drills, with the seeds %v", len(s.Failed), s.Drills, s.Failed)
+}

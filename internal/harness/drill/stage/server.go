@@ -1,0 +1,199 @@
+package stage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lifeboat/internal/harness/drill/gauge"
+	"lifeboat/internal/harness/drill/history"
+	"lifeboat/internal/harness/drill/judge"
+	"lifeboat/internal/harness/drill/machine"
+	"lifeboat/internal/harness/drill/radio"
+	"lifeboat/internal/harness/drill/rig"
+	"lifeboat/internal/harness/drill/scenario"
+	"lifeboat/internal/harness/drill/tempo"
+	"lifeboat/internal/model/event"
+)
+
+// A Server is one life of one server process.
+type Server struct {
+	*machine.Machine
+	Name  string
+	Gauge *gauge.Gauge // nil for the first server, which rebuilds nothing
+
+	startS, endS float64
+	copies       bool // it has the USB stick
+	address      int
+	full         int     // how many steps have filled its disk
+	skew         float64 // of its calendar, in seconds
+	side         atomic.Int32
+	fetched      atomic.Int64 // bytes that phones have sent it on request
+	host         *radio.Host
+	station      *radio.Station // its place on the cable
+	mark         judge.Mark
+	word         lastWord
+	stopWatch    context.CancelFunc
+	dead         bool // guarded by the stage's lock
+
+	polling sync.Mutex // held for each reading, so that they are in order
+	mu      sync.Mutex // guards all below
+	last    gauge.Reading
+	stamped []event.Term // the terms that were stamped on its disk
+}
+
+// LogFile is the name of the file that has the logs of every start of a server.
+func LogFile(server string) string { return "server-" + server + ".log" }
+
+// Servers is every start so far, in order.
+func (s *Stage) Servers() []*Server {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.servers)
+}
+
+// Live is the servers that are running, oldest first.
+func (s *Stage) Live() []*Server {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.servers), func(server *Server) bool { return server.dead })
+}
+
+// Named is the latest start of a server, alive or not, or nil.
+func (s *Stage) Named(name string) *Server {
+	for _, server := range slices.Backward(s.Servers()) {
+		if server.Name == name {
+			return server
+		}
+	}
+	return nil
+}
+
+// launch starts a server's process on the folder of that name, and puts it on the air.
+func (s *Stage) launch(server *Server, withKit bool) error {
+	ctx, stopWatch := context.WithCancel(s.ctx)
+	server.stopWatch, server.host, server.station = stopWatch, s.Air.Host(history.Address(server.address)), s.cable.AddStation(0)
+	s.place(server)
+	cfg, err := s.machineConfig(ctx, server)
+	if withKit {
+		cfg.Kit = s.Site.Kit()
+	}
+	if server.mark, server.startS = s.Site.Book.Judge.Mark(), s.Clock.T(); server.Gauge != nil {
+		server.Gauge.Begin(gauge.Reading{T: server.startS, Air: s.Traffic(), Skipped: s.Clock.Skipped()})
+	}
+	if err == nil {
+		server.Machine, err = machine.Start(ctx, cfg)
+	}
+	if err != nil {
+		stopWatch()
+		return fmt.Errorf("starting server %s: %w", server.Name, err)
+	}
+	server.host.Start(server.Address)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.servers = append(s.servers, server)
+	s.chores.Go(func() { s.watch(ctx, server) })
+	if server.Gauge != nil {
+		s.chores.Go(func() { s.readChartsInUse(ctx, server) })
+	}
+	return nil
+}
+
+func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Config, error) {
+	settings := s.Scenario.Server
+	routes, err := s.relay(ctx, server)
+	cfg := machine.Config{
+		Program: s.Program, Dir: s.Site.ServerDir(server.Name), URL: history.URL(server.address), Cores: settings.Cores,
+		Log: filepath.Join(s.LogDir, LogFile(server.Name)),
+		Rig: rig.Settings{
+			SyncDelay: tempo.Seconds(settings.FsyncMs / 1000), SyncPeriod: tempo.Seconds(s.Scenario.Sync.PeriodS),
+			DiskMBS: settings.DiskMBS, NoCustody: !s.Scenario.Custody, PageSize: settings.PageSize, Routes: routes,
+			ClockOffset: s.Clock.Offset() + tempo.Seconds(server.skew),
+		},
+	}
+	if s.Profile && server.Gauge != nil {
+		cfg.Rig.Profile = filepath.Join(s.LogDir, "server-"+server.Name+".pprof")
+	}
+	if cfg.Peers = s.discover(ctx); server.copies {
+		cfg.Copy = filepath.Join(s.Site.Dir, "usb")
+		err = errors.Join(err, os.MkdirAll(cfg.Copy, 0o700))
+	}
+	return cfg, err
+}
+
+// relay gives a server a way, along the cable, to every other address that the timeline may come to use.
+func (s *Stage) relay(ctx context.Context, server *Server) (map[string]string, error) {
+	routes, addresses := map[string]string{}, 2 // the first, and one for a server that the drill adds
+	for _, step := range s.Scenario.Timeline {
+		if step.Do == scenario.ServerStarts {
+			addresses++
+		}
+	}
+	for n := range addresses {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { listener.Close() })
+		go server.station.Relay(listener, history.Address(n)) //nolint:errcheck // it ends only when the listener closes
+		routes[history.Address(n)] = listener.Addr().String()
+	}
+	return routes, nil
+}
+
+// place puts a server on its side of the partition.
+func (s *Stage) place(server *Server) {
+	side := s.sides[server.Name]
+	server.side.Store(int32(side))
+	server.host.SetSide(side)
+	server.station.SetSide(side)
+}
+
+// kill cuts a server's power. Its connections hang.
+func (s *Stage) kill(server *Server) {
+	server.host.Die()
+	server.station.SetBlackholed(true)
+	s.mu.Lock()
+	server.dead, server.endS = true, s.Clock.T()
+	s.mu.Unlock()
+	server.stopWatch()
+	server.Kill()
+}
+
+// Crashed fails if a server has stopped by itself.
+func (s *Stage) Crashed() (err error) {
+	for _, server := range s.Live() {
+		if crash := server.Crashed(); crash != nil {
+			err = errors.Join(err, fmt.Errorf("server %s: %w", server.Name, crash))
+		}
+	}
+	return err
+}
+
+// StopAt moves every calendar on to t, and stops the drill's. With no server to answer them, the phones' timeouts
+// run out too.
+func (s *Stage) StopAt(t float64) error {
+	s.Clock.StopAt(t, len(s.Live()) == 0)
+	return s.setServerClocks()
+}
+
+// Run has the drill's calendar go on. Those of the servers, which did not stop, are put right.
+func (s *Stage) Run() error {
+	s.Clock.Run()
+	return s.setServerClocks()
+}
+
+func (s *Stage) setServerClocks() error {
+	for _, server := range s.Live() {
+		if err := server.Adjust(s.ctx, func(r *rig.Settings) { r.ClockOffset = s.Clock.Offset() + tempo.Seconds(server.skew) }); err != nil {
+			return fmt.Errorf("server %s: %w", server.Name, err)
+		}
+	}
+	return nil
+}

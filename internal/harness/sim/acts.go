@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+)
+
+// A doneAct is an operator's act that a server has stopped calling pending.
+type doneAct struct {
+	record event.Position // in the roster
+	at     time.Duration
+}
+
+// checkActs notes each act once a server stops calling it pending, and demands it of every later server that says
+// whole. Like a safe write, it must outlive every server and any two phones.
+func (l *leader) checkActs(standing server.Standing) error {
+	w, acts := l.world, l.core.Roster().Acts()
+	for _, act := range acts {
+		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.record == act.Record })
+		if !noted && len(l.core.Pending()) == 0 {
+			w.doneActs = append(w.doneActs, doneAct{record: act.Record, at: w.now})
+		}
+	}
+	if standing.State != server.Whole || l.core.Term() == 0 || w.onWord || len(w.stolen) > 0 || len(w.forgetful) >= event.SafeCopies {
+		return nil // the last three are limits in docs/whole.md
+	}
+	for _, done := range w.doneActs {
+		if l.opened <= done.at {
+			continue
+		}
+		w.reach(ActOutlived)
+		if !slices.ContainsFunc(acts, func(act roster.Act) bool { return act.Record == done.record }) {
+			return fmt.Errorf("%w: the act at %s was called done at %s, and %s is whole without it", check.ErrStranger, done.record, done.at, l.machine.name)
+		}
+	}
+	return nil
+}
+
+// recordToken makes or revokes the API token that the line names.
+func (w *World) recordToken(l line) {
+	token := roster.Token{Hash: event.Digest([]byte(l.subject)), Name: l.subject, Revoked: l.verb == "operator_revokes_token"}
+	w.asOperator(func(chief *leader) error { return chief.core.RecordToken(token) })
+}
+
+// cancelSlip prints a slip for someone who never comes, and cancels it.
+func (w *World) cancelSlip(line) {
+	const name = "absentee"
+	w.asOperator(func(chief *leader) error {
+		if _, err := chief.core.Invite(name, "0", false); err != nil {
+			return err
+		}
+		return chief.core.CancelSlip(name)
+	})
+}
+
+func (d *device) changeWard(l line) {
+	d.world.asOperator(func(chief *leader) error { return chief.core.ChangeWard(d.name, l.options["ward"]) })
+}
+
+// paperwork is an act that harms no phone. It is often made while most are away, and followed by the server's death.
+func (a *author) paperwork() {
+	if a.IntN(2) == 0 {
+		a.say("phone_offline %s for=%s", a.some(), a.while())
+		a.pause()
+	}
+	token := pick(a, "lab", "pharmacy")
+	a.say("%s", pick(a, "operator_makes_token "+token, "operator_revokes_token "+token, "operator_cancels_slip",
+		fmt.Sprintf("operator_moves %d ward=%d", a.one(), a.IntN(3))))
+	a.pause()
+	if a.IntN(2) == 0 {
+		a.outage()
+	}
+}

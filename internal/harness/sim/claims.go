@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+)
+
+// asOfGrace is how long a phone's last word may have spent on its way. A phone gives up on a link in about that time.
+const asOfGrace = 8 * time.Second
+
+// staleAfter is how long three phones may be silent before a server must say that its word is stale.
+const staleAfter = 10 * time.Second
+
+// A claimKey changes when a server's word is worth checking again.
+type claimKey struct {
+	version uint64
+	state   server.State
+	unheard int
+	except  int
+	since   time.Duration
+	current time.Duration // roughly the present, unless it is stale
+}
+
+// claim is what a server owes if it says that nothing is missing: all that the phones it has heard have held since
+// before its term or its stated time. If it lists none as unheard, that is every phone that it should know of.
+func (l *leader) claim(standing server.Standing) check.Claim {
+	w := l.world
+	if standing.State == server.Whole {
+		standing.Unheard = nil
+	}
+	c := check.Claim{Disks: []*check.Disk{l.disk.truth}, Since: l.opened, Void: w.void(l.core.Roster())}
+	if stated := standing.AsOf.Sub(time.Unix(epoch, 0)); !w.skewed && len(standing.Unheard) == 0 {
+		c.Since = max(c.Since, stated-asOfGrace)
+	}
+	for _, d := range w.phones {
+		_, listed := l.core.Roster().Member(d.id)
+		joined := d.app != nil && d.joined != 0 && (listed || d.joined <= l.opened)
+		if joined && l.vouchesFor(d) && !l.disclaims(standing, d) {
+			c.Disks = append(c.Disks, d.disk.truth)
+		}
+	}
+	return c
+}
+
+// void is what revoking a server gives up: its later stamps, what shares a run with them, and what it sealed again later.
+func (w *World) void(known *roster.Roster) event.Spans {
+	if len(w.stolen) == 0 {
+		return nil
+	}
+	stamps := known.Void()
+	void := stamps
+	for _, seal := range w.library.seals {
+		if key, valid := known.Sealer(seal.Signer(), seal.Span()); !valid && known.ServerRevoked(key) || stamps.Overlaps(seal.Span()) {
+			void = void.Union(event.Spans{seal.Span()})
+		}
+	}
+	return void
+}
+
+// doubt is the phones whose order a standing admits to not knowing. Nothing is admitted in a rebuild.
+func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
+	if standing.State == server.Rebuilding {
+		return d
+	}
+	for _, phone := range l.world.record.Enrolments() {
+		name := fmt.Sprintf("(former phone %08x)", phone) // as one that the roster has lost is called
+		if m, listed := l.core.Roster().Member(phone); listed {
+			name = m.Name
+		}
+		named := func(exception string) bool { return strings.HasPrefix(exception, "the order of phone "+name+"'s") }
+		if slices.ContainsFunc(standing.Except, named) {
+			d.Phones = append(d.Phones, phone)
+		}
+	}
+	return d
+}
+
+// checkStanding holds the server's present word against the record.
+func (l *leader) checkStanding() error {
+	snapshot := l.core.Snapshot()
+	standing := snapshot.Standing()
+	if err := l.checkActs(standing); err != nil {
+		return err
+	}
+	claim := l.claim(standing)
+	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second), 0}
+	if !standing.Stale {
+		key.current = l.world.now.Truncate(asOfGrace)
+	}
+	if key == l.checked {
+		return nil
+	}
+	l.checked = key
+	opened := l.world.anyEntity()
+	if err := cmp.Or(l.checkChart(opened), l.checkEarly(opened)); err != nil {
+		return err
+	}
+	history, err := historyOf(snapshot)
+	if err != nil {
+		return unlessStale(err)
+	}
+	err = l.world.record.InOrder(history, l.doubt(standing))
+	if err != nil || standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
+		return err
+	}
+	if err := cmp.Or(l.world.record.Includes(history, claim), l.checkCurrent(standing, history)); err != nil {
+		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
+	}
+	return nil
+}
+
+// checkCurrent holds a whole that is not called stale to the present, since its readers are not shown its time.
+// A write that is safe on another server has taken three phones from this one, which must have missed them by now.
+func (l *leader) checkCurrent(standing server.Standing, history []event.Entry) error {
+	w := l.world
+	if standing.State != server.Whole || standing.Stale || len(standing.Except) > 0 || w.harmed || w.onWord {
+		return nil
+	}
+	return w.record.HasWhatWasSafe(history, w.now-staleAfter-asOfGrace)
+}
+
+// checkChart checks that a chart is in order, and either lists all that it lacks or says that it cannot.
+func (l *leader) checkChart(entity event.Entity) error {
+	chart, err := l.core.Chart(entity)()
+	if err != nil {
+		return unlessStale(err)
+	}
+	record, state := l.world.record, chart.Standing.State
+	record.Fail(l.checkVersion(entity, chart.Entries))
+	if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || state == server.Rebuilding {
+		return err
+	}
+	if err := check.Marked(chart.Entries, chart.Standing.Missing, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {
+		return err
+	}
+	claim := l.claim(chart.Standing)
+	claim.Entity = &entity
+	if err := record.Includes(chart.Entries, claim); err != nil {
+		return fmt.Errorf("%w: %s says that the chart of %s is %s: %w", check.ErrHidden, l.machine.name, entity.Key, state, err)
+	}
+	return nil
+}
+
+// A reading is a chart at one version.
+type reading struct {
+	version uint64
+	entries []event.Entry
+}
+
+// checkVersion checks that a chart has not changed unless its version has, since the API caches by that.
+func (l *leader) checkVersion(entity event.Entity, entries []event.Entry) error {
+	last, version := l.read[entity], l.core.Entities()[entity]
+	if l.read[entity] = (reading{version, entries}); last.version != version {
+		return nil
+	}
+	return check.Same(check.Answer{History: last.entries}, check.Answer{History: entries})
+}
+
+func unlessStale(err error) error {
+	if errors.Is(err, ledger.ErrStale) {
+		return nil
+	}
+	return err
+}
+
+func historyOf(snapshot *server.Snapshot) (history []event.Entry, err error) {
+	err = snapshot.History(func(e *event.Entry) error {
+		history = append(history, *e)
+		return nil
+	})
+	return history, err
+}

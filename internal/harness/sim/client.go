@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+)
+
+// A client hosts one boot of the phone engine, on a phone or on a spare.
+type client struct {
+	process
+	name      string
+	engine    *phone.Phone
+	radio     *radio
+	offset    *time.Duration // of its clock
+	stranger  bool
+	link      *link
+	redialAt  time.Duration
+	failures  int
+	refused   bool
+	syncAsked time.Duration
+	impostor  bool // a stranger that gives an enrolled phone's number as its own
+	hangUps   int  // in calms
+	deletions int  // its disk's, as of the last batch
+}
+
+func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {
+	c := &client{process: process{world: w, disk: d}, name: name, engine: engine, radio: r, offset: offset}
+	c.drain = c.act
+	c.fed()
+	return c
+}
+
+func (c *client) tick() {
+	c.engine.Tick(c.world.clock(*c.offset))
+	c.fed()
+}
+
+func (c *client) dial(l *leader) {
+	w := c.world
+	if c.link != nil || w.now < c.redialAt || !w.reaches(c.radio, &l.machine.radio) {
+		return
+	}
+	k := w.connect(c, l)
+	c.link = k
+	binding := []byte{byte(w.dice.Uint32()), byte(k.conn)}
+	l.whenAwake(func() { l.accept(k, binding) })
+	c.engine.Connected(w.clock(*c.offset), binding)
+	c.fed()
+}
+
+func (c *client) receive(k *link, data []byte) {
+	switch {
+	case k != c.link:
+	case data == nil:
+		c.act()
+		c.hangUp()
+	default:
+		c.noteOrders(data)
+		c.noteSynced(k, data)
+		k.welcomed = k.welcomed || data[0] == welcomeKind
+		c.engine.Receive(c.world.clock(*c.offset), data)
+		c.fed()
+	}
+}
+
+func (c *client) hangUp() {
+	if k := c.link; k != nil {
+		c.world.checkHangUp(k)
+		c.link, c.failures = nil, min(c.failures+1, 4)
+		c.redialAt = c.world.now + c.world.upTo(tickEvery<<c.failures)
+		k.send(&k.up, nil)
+		c.engine.Disconnected(c.world.clock(*c.offset))
+	}
+}
+
+// act syncs the disk before anything that the engine has said goes out.
+func (c *client) act() {
+	out, k := c.engine.Drain(c.world.clock(*c.offset)), c.link
+	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && !c.disk.Dirty() {
+		return
+	}
+	c.disk.endBatch()
+	c.noteReports(out.Send)
+	c.refused = c.refused || errors.Is(out.Hangup, phone.ErrRefused)
+	for _, chart := range out.Charts {
+		c.disk.truth.Shown(chart.Entries)
+		c.world.record.Fail(c.world.record.InOrder(chart.Entries, doubtOf(chart)))
+	}
+	var act func(synced bool)
+	act = func(synced bool) {
+		if !synced {
+			c.after(2*tickEvery, func() { c.whenSynced(act) })
+			c.hangUp()
+			return
+		}
+		c.tell(out.Notices, k)
+		for _, data := range out.Send {
+			k.checkUp(data)
+			k.send(&k.up, data)
+		}
+		if out.Hangup != nil && k == c.link {
+			c.world.logf("%s hangs up: %v", c.name, out.Hangup)
+			c.hangUp()
+		}
+	}
+	c.whenSynced(act)
+}
+
+// doubtOf is every author of a chart that is marked. A phone is not told whose order is in doubt.
+func doubtOf(chart phone.Chart) (d check.Doubt) {
+	for _, e := range chart.Entries {
+		if chart.MayLack && chart.Standing != string(server.Rebuilding) {
+			d.Phones = append(d.Phones, e.ID.Phone)
+		}
+	}
+	return d
+}
+
+// tell gives the record the outbox, which has just been synced, and then what staff are shown.
+func (c *client) tell(notices []phone.Notice, k *link) {
+	if len(notices) > 0 {
+		c.noteOutbox()
+	}
+	for _, n := range notices {
+		c.world.logf("%s is told that %s is %s at %s %s", c.name, n.ID, n.State, n.Position, n.Reason)
+		c.world.record.Told(n.ID, n.State, n.Position)
+		if n.State == event.Stamped && k != nil && n.Position.Term == k.leader.term && !k.leader.tiny {
+			c.disk.truth.Receipted(n.Position)
+		}
+	}
+}
+
+func (c *client) noteOutbox() {
+	queued := map[event.ID]event.State{}
+	for _, pending := range c.engine.Outbox() {
+		queued[pending.Event.ID] = pending.State
+	}
+	c.disk.truth.Outbox(queued)
+}

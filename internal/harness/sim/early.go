@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+)
+
+// recent is how far back a chart in use needs every record. It is short, so that a story's charts are served early.
+const recent = time.Second
+
+// care takes two patients in three to be in use, and cuts down no chart for a phone.
+type care struct{}
+
+func (care) NewJudge() census.Judge                   { return care{} }
+func (care) Kinship(entity event.Entity) event.Entity { return entity }
+func (care) Routine(string) bool                      { return true }
+func (care) Attachment(string) bool                   { return false }
+func (care) Lapses(event.Entity, string) bool         { return false }
+func (care) Abridger(event.Entity, int) event.Thinner { return nil }
+func (care) Meet(event.Entity)                        {}
+
+func (care) Use(entity event.Entity, _ census.History) (use census.Use, err error) {
+	if entity.Key[len(entity.Key)-1]%3 != 2 {
+		use.Charts = []event.Entity{entity}
+	}
+	return use, nil
+}
+
+func (care) Keep(_ event.Entity, history []event.Entry, _ int) []bool {
+	return slices.Repeat([]bool{true}, len(history))
+}
+
+// checkEarly opens a chart as the API does. One that is served early must be in order, and have every essential event
+// and every one stamped since its stated time, of all that a complete chart would owe.
+func (l *leader) checkEarly(entity event.Entity) error {
+	chart, err := l.core.EarlyChart(entity, nil)()
+	if err != nil {
+		return unlessStale(err)
+	}
+	w := l.world
+	if chart.Early == nil {
+		l.core.Hurry(entity, w.writes%2 == 0)
+		return nil
+	}
+	w.served.Early++
+	w.served.FromSnapshot += min(chart.Early.FromSnapshot, 1)
+	if err := w.record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || chart.Early.WrittenOff {
+		return err
+	}
+	claim := l.claim(chart.Standing)
+	claim.Entity = &entity
+	claim.Excused = func(kind string, stamped int64) bool {
+		return kind != essentialKind && !chart.Early.Since.IsZero() && stamped < chart.Early.Since.Unix()
+	}
+	held := slices.DeleteFunc(chart.Entries, func(e event.Entry) bool { return e.Body == nil })
+	if err := w.record.Includes(held, claim); err != nil {
+		return fmt.Errorf("%w: %s serves the chart of %s early: %w", check.ErrHidden, l.machine.name, entity.Key, err)
+	}
+	return nil
+}
+
+// Served counts the charts that were found served early, and those of them that rested on a snapshot.
+type Served struct{ Early, FromSnapshot int }
+
+// Served is what the checks have met.
+func (w *World) Served() Served { return w.served }

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/harness/drill/scenario"
+)
+
+// expect compares a line's options with what a server, or some phones between them, say now.
+func (w *World) expect(l line) error {
+	facts, err := w.factsOf(l.subject)
+	for _, name := range slices.Sorted(maps.Keys(l.options)) {
+		if got := fmt.Sprint(facts[name]); name != "within" && got != l.options[name] {
+			err = errors.Join(err, fmt.Errorf("%s is %s", name, got))
+		}
+	}
+	return err
+}
+
+func (w *World) factsOf(subject string) (map[string]any, error) {
+	if phones, err := scenario.ParseSelector(subject); err == nil {
+		local, stamped := 0, 0
+		for _, n := range phones.List(len(w.phones)) {
+			status := w.phones[n].app.engine.Status()
+			local, stamped = local+status.Local, stamped+status.Stamped
+		}
+		return map[string]any{"local": local, "stamped": stamped}, nil
+	}
+	m := w.machine(subject)
+	if m.leader == nil {
+		return map[string]any{"spare": m.spare != nil}, nil
+	}
+	status := m.leader.core.Status()
+	gaps, err := gapsOf(m.leader.core.Snapshot())
+	history, errHistory := historyOf(m.leader.core.Snapshot())
+	return map[string]any{
+		"spare": false, "state": status.State, "events": status.Events, "positions": status.Positions, "missing": status.Missing,
+		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
+		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
+		"pending": len(status.Pending), "stale": status.Stale,
+		"coded": w.Coded() > 0, "phones_needed": m.leader.core.Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
+	}, errors.Join(err, errHistory)
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const essentialKind = "allergy"
+
+// A leader hosts one run of the server.
+type leader struct {
+	process
+	machine     *machine
+	core        *server.Server
+	links       map[server.Conn]*link
+	lastConn    server.Conn
+	term        event.Term // the last that it opened
+	durableTerm event.Term
+	opened      time.Duration
+	tiny        bool // it has stamped while it knew of too few phones to make a write safe
+	checked     claimKey
+	read        map[event.Entity]reading
+	fuse        int // if positive, it dies after so many more messages
+	burnt       func()
+	wakings     []time.Duration // the end of each long freeze
+	hadPhones   bool
+	staysUntil  time.Duration // it yields to nobody before then
+}
+
+func (m *machine) lead(founding bool) {
+	w := m.world
+	w.logf("%s leads", m.name)
+	l := &leader{process: process{world: w, disk: m.disk}, machine: m, links: map[server.Conn]*link{}, read: map[event.Entity]reading{}}
+	l.core = must(server.Open(m.disk, m.shelf, server.Config{
+		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
+		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
+		Disk: fmt.Sprintf("%p", m.disk), Care: care{}, Recent: recent,
+	}, l.now()))
+	l.drain, m.leader = l.act, l
+	l.thawed = l.woke
+	l.fed()
+}
+
+func (l *leader) now() clock.Now { return l.world.clock(l.machine.offset) }
+
+func (l *leader) tick() {
+	l.core.Tick(l.now())
+	l.fed()
+}
+
+func (l *leader) accept(k *link, binding []byte) {
+	l.links[k.conn] = k
+	l.core.Accept(l.now(), k.conn, binding)
+}
+
+func (l *leader) receive(k *link, data []byte) {
+	switch {
+	case l.links[k.conn] == nil:
+	case data == nil:
+		l.close(k)
+	default:
+		k.noteHeard(data)
+		l.core.Receive(l.now(), k.conn, data)
+		l.fed()
+		if l.fuse--; l.fuse == 0 {
+			l.burnt()
+		}
+	}
+}
+
+func (l *leader) close(k *link) {
+	delete(l.links, k.conn)
+	k.send(&k.down, nil)
+	l.core.Closed(l.now(), k.conn)
+	l.fed()
+}
+
+func (l *leader) closeAll() {
+	for _, conn := range slices.Sorted(maps.Keys(l.links)) {
+		l.close(l.links[conn])
+	}
+}
+
+// act sends urgent messages ahead of durable ones, and lets jobs start and finish in any order.
+func (l *leader) act() {
+	w := l.world
+	out, term := l.core.Drain(l.now()), l.core.Term()
+	if term != 0 && term != l.term {
+		w.logf("%s opens %s", l.machine.name, term)
+		l.term, l.opened = term, w.now
+		w.openings[term] = opening{at: w.now, by: l, offset: l.machine.offset}
+	}
+	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
+	l.checkDown(out)
+	l.send(out.Urgent, true)
+	if len(out.Durable) > 0 || term != l.durableTerm || l.disk.Dirty() {
+		l.whenSynced(func(synced bool) {
+			if l.send(out.Durable, synced); synced {
+				l.durableTerm = term
+			}
+		})
+	}
+	for _, job := range out.Jobs {
+		l.after(w.upTo(w.work), func() {
+			finish := job()
+			l.after(w.upTo(w.work), func() { finish(); l.fed() })
+		})
+	}
+	if !l.machine.stranger && w.dice.IntN(4) == 0 {
+		w.record.Fail(l.checkStanding())
+	}
+}
+
+// send ends a link that has missed a message, since it must carry no later one.
+func (l *leader) send(sends []server.Send, ok bool) {
+	for _, s := range sends {
+		k := l.links[s.Conn]
+		if k != nil && ok && s.Data != nil {
+			k.send(&k.down, s.Data)
+		}
+		if k != nil && (s.Close || !ok) {
+			l.close(k)
+		}
+	}
+}

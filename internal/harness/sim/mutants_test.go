@@ -1,0 +1,199 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"lifeboat/internal/harness/sim/check"
+)
+
+var mutantSeeds = flag.Int("mutants", 0, "play up to this many schedules with each rule turned off")
+
+// An edit replaces some of the product's source, in one build only.
+type edit struct{ file, old, new string }
+
+// Each mutant turns off one of the first six rules or another safeguard, and must be caught breaking a promise.
+var mutants = []struct {
+	name   string
+	breaks error
+	edits  []edit
+}{
+	{"1 a restart resumes its term", check.ErrReordered, []edit{
+		{"core/server/term.go", "func (s *Server) openTerm() {", `func (s *Server) openTerm() {
+			if key, _ := s.roster.ServerOf(s.roster.Highest()); s.lastTerm == 0 && key == s.cfg.Identity.Cert.Key {
+				s.lastTerm = s.roster.Highest()
+				s.setTerm(s.lastTerm, func() {})
+				return
+			}`},
+		{"core/ledger/stamp.go", "	l.open = nil\n", `	l.open = nil
+			defer func() {
+				for _, span := range l.known.OfTerm(term) {
+					l.open.last.Seq = span.Last().Page().To
+				}
+			}()
+			`},
+	}},
+	{"2 phones do not fence", check.ErrReordered, []edit{
+		{"core/phone/link.go", "m.Term != p.roster.Highest() ||", "false ||"},
+		{"core/phone/link.go", "p.link.term != p.roster.Highest()", "false"},
+		{"core/server/term.go", "s.overtaken(before) ||", "false ||"},
+	}},
+	{"3 a receipt comes without earlier indexes", check.ErrHidden, []edit{
+		{"core/server/naming.go", "shown event.Spans) event.Spans {", "shown event.Spans) event.Spans {\nreturn nil"},
+	}},
+	{"3 a hole is not filled from another copy", check.ErrLost, []edit{
+		{"core/server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},
+	}},
+	{"4 there is no roll call", check.ErrHidden, []edit{
+		{"core/server/rollcall.go", "roll.unheard = append(roll.unheard, m.Label)", ""},
+	}},
+	{"a roster from before the founding proves whole", check.ErrHidden, []edit{{"core/server/rollcall.go", "case s.founder ||", "case true ||"}}},
+	{"an enrolment needs one witness", check.ErrHidden, []edit{{"format/roster/lineage.go", "min(event.SafeCopies, phones)", "min(1, phones)"}}},
+	{"an act is done at once", check.ErrStranger, []edit{{"core/server/pending.go", "!safe.Has(act.Record) ||", "len(safe) < 0 ||"}}},
+	{"a revoked phone is no exception", check.ErrHidden, []edit{{"core/server/rollcall.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
+	{"a written-off phone is no exception", check.ErrHidden, []edit{{"core/server/rollcall.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
+	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{
+		{"core/server/clones.go", "case slices.Contains(boots, h.lastBoot()):", "case slices.Contains(boots, h.lastBoot()) || !slices.Contains(h.boots, present):"},
+	}},
+	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/server/rollcall.go", "if len(awaited) > 0 {", "if false {"}}},
+	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.asOf)", "time.UnixMilli(s.present())"}}},
+	{"a claim does not go stale", check.ErrHidden, []edit{{"core/server/rollcall.go", "roll.stale = silent > 0 &&", "roll.stale = silent < 0 &&"}}},
+	{"5 a second stamp counts", check.ErrTwice, []edit{
+		{"core/order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},
+	}},
+	{"5 every boot has one number", check.ErrLost, []edit{
+		{"core/phone/phone.go", "Boot: binary.BigEndian.Uint64(boot[:])", "Boot: 1 + binary.BigEndian.Uint64(boot[:])*0"},
+	}},
+	{"6 the stamp that arrives first counts", check.ErrReordered, []edit{
+		{"core/order/index.go", "case at.Before(first):", "case false:"},
+	}},
+	{"6 an event may follow a later one of its phone", check.ErrReordered, []edit{
+		{"core/order/walk.go", "moves: w.moves,", "moves: nil,"},
+	}},
+	{"6 a boot is not linked to writes that have no receipt", check.ErrReordered, []edit{
+		{"core/phone/outbox.go", "w.number > o.last.Number {", "w.number > o.last.Number {\nif w.tried && w.State == event.Local {\no.last.Number = w.number\nreturn\n}"},
+	}},
+	{"6 an entry whose place is not known is listed", check.ErrReordered, []edit{
+		{"core/order/walk.go", "unplaced(lines),", "unplaced(lines[:0]),"},
+	}},
+	{"a term's number ignores the clock", check.ErrReordered, []edit{{"core/server/overlap.go", "max(highest+1, s.clockNumber())", "highest + 1"}}},
+	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"core/server/excluded.go", "s.setAside(&e.Event)", ""}}},
+	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"core/server/overlap.go", "if s.lastTerm == 0 {", "if true {"}}},
+	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
+		{"core/server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},
+	}},
+	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"core/server/chart.go", "versions[entity] += shared", "versions[entity] += shared >> 48 << 48"}}},
+	{"a page is released before others have it", check.ErrLost, []edit{
+		{"core/custody/plain.go", "p.copiesElsewhere(page) >= event.SafeCopies", "true"},
+	}},
+	{"a failed read deletes the run", check.ErrLost, []edit{{"format/stock/suspend.go", "return s.Suspend(it)", "return s.Remove(it)"}}},
+	{"lost copies are not made again", check.ErrLost, []edit{{"core/server/recopy.go", "if len(s.thin) > 0 &&", "if false &&"}}},
+	{"duty gives way to the phone's other records", check.ErrLost, []edit{
+		{"core/phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
+	}},
+	{"a clone's copy counts", check.ErrLost, []edit{{"core/server/holder.go", "&& h.Line == h.Phone", ""}}},
+	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
+		{"core/server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},
+	}},
+	{"shares: copies go once their symbols just decode", check.ErrLost, []edit{{"core/custody/tally.go", "-lost-t.largest[layer] >= twice", "-lost >= share.Enough"}}},
+	{"shares: symbols go whatever is left", check.ErrLost, []edit{{"core/custody/symbols.go", "!p.spares(i, layer, held-level[layer]) &&", "false &&"}}},
+	{"shares: symbols of another seal count", check.ErrLost, []edit{{"core/custody/tally.go", "sum != h.Seals ||", "sum == 1 ||"}}},
+	{"shares: those of another seal go at once", check.ErrLost, []edit{{"core/custody/plan.go", "return t.thick(i) || p.copiesLeft(i) >= event.SafeCopies", "return true"}}},
+	{"shares: released symbols still count", check.ErrLost, []edit{{"format/share/holding.go", "for _, t := range trims {", "for _, t := range trims[:0] {"}}},
+	{"shares: they give way to the phone's other records", check.ErrLost, []edit{
+		{"core/phone/prune.go", "p.promisedBytes(event.Span{}) - p.cfg.Budget", "p.promisedBytes(event.Span{}) - p.capacity()"},
+	}},
+	{"shares: a page with too few is not repaired", check.ErrLost, []edit{
+		{"core/custody/tally.go", "min(claimed[share.Essentials], claimed[share.Rest]) >= twice", "claimed != counts{}"},
+		{"core/custody/symbols.go", "held < level[layer] &&", "held < level[layer] && p.copiesLeft(page) > 0 &&"},
+	}},
+	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/server/symbols.go", "_, _ = s.keep(r)", "_ = r"}}},
+	{"shares: a forged one is never named", check.ErrLost, []edit{{"format/share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
+	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "return g.guess()", "return run.Run{}, ErrTooFew"}}},
+	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"core/server/holder.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},
+	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "return i + 1", "return max(1, i)"}}},
+	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"core/custody/promise.go", "c.NeverFreshest = true", ""}}},
+	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
+	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"core/server/apart.go", "return set.Minus(apart)", "return set"}}},
+	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"core/custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
+	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/server/library.go", "need = need.Intersect(l.s.large.coded)", "need = nil"}}},
+	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
+	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.onlyNames(h)))) == 0", "s.onlyNames(h)))) >= 0"}}},
+	{"a leaver's copies count", check.ErrLost, []edit{{"core/server/holder.go", " && !h.Retiring", ""}}},
+	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.syncAfter = 0 //", "	p.stock.DeleteWithheld(p.excluded().Marks)\n	p.syncAfter = 0 //"}}},
+	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},
+	{"a server believes any phone", check.ErrStranger, []edit{{"core/server/handshake.go", "return key.Signed(", "return true || key.Signed("}}},
+	{"a seal is not checked", check.ErrStranger, []edit{
+		{"format/run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
+	}},
+}
+
+// Without -mutants this only checks that each edit still fits the source, and in CI that it compiles.
+func TestTurningOffARuleIsCaught(t *testing.T) {
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			overlay := overlayOf(t, mutant.edits)
+			if *mutantSeeds > 0 || os.Getenv("CI") != "" {
+				mustCompile(t, overlay, mutant.edits)
+			}
+			if *mutantSeeds == 0 {
+				return
+			}
+			broken := "s: " + mutant.breaks.Error() + ":"
+			out, _ := exec.Command("go", "run", "-overlay", overlay, "./soak", "-n", fmt.Sprint(*mutantSeeds), "-until", broken).CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+: .*` + broken + `.*`).Find(out)
+			if caught == nil {
+				t.Fatalf("not caught:\n%.2000s", out)
+			}
+			t.Logf("%.200s", caught)
+		})
+	}
+}
+
+func mustCompile(t *testing.T, overlay string, edits []edit) {
+	t.Helper()
+	for _, e := range edits {
+		if out, err := exec.Command("go", "build", "-overlay", overlay, "../../"+filepath.Dir(e.file)).CombinedOutput(); err != nil {
+			t.Fatalf("%v:\n%.2000s", err, out)
+		}
+	}
+}
+
+// overlayOf writes the edited files, and returns the path of the list that has the Go tool build with them.
+func overlayOf(t *testing.T, edits []edit) string {
+	t.Helper()
+	dir, replace := t.TempDir(), map[string]string{}
+	for i, e := range edits {
+		original := filepath.Join("..", "..", e.file)
+		from := original
+		if edited, ok := replace[original]; ok {
+			from = edited
+		}
+		source, err := os.ReadFile(from)
+		if err != nil || strings.Count(string(source), e.old) != 1 {
+			t.Fatalf("%s must have %q exactly once (%v)", e.file, e.old, err)
+		}
+		replace[original] = save(t, dir, fmt.Sprint(i, ".go"), []byte(strings.Replace(string(source), e.old, e.new, 1)))
+	}
+	list, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return save(t, dir, "overlay.json", list)
+}
+
+func save(t *testing.T, dir, name string, data []byte) string {
+	t.Helper()
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// serverSteps happen to one server. A step that does not apply, such as the death of a dead one, does nothing.
+var serverSteps = map[string]func(*machine, line){
+	"server_starts":           (*machine).startStep,
+	"standby_prepared":        (*machine).prepareStandby,
+	"server_dies":             (*machine).dieStep,
+	"server_backup":           (*machine).backUp,
+	"server_disk_full":        (*machine).fillDisk,
+	"server_disk_slow":        (*machine).slowDisk,
+	"server_paused":           (*machine).pause,
+	"server_reads_fail":       (*machine).failReads,
+	"server_corrupted":        (*machine).corrupt,
+	"server_changes_side":     func(m *machine, l line) { m.side = l.number("side", 0) },
+	"operator_revokes_server": (*machine).revoke,
+	"outside_write_to":        (*machine).takeOutsideWrite,
+	"server_roster_rots":      (*machine).rotRoster,
+	"server_out_of_reach":     (*machine).outOfReach,
+	"foreign_server":          (*machine).startForeign,
+}
+
+// siteSteps have no subject, but for the time of a wait.
+var siteSteps = map[string]func(*World, line){
+	"wait":                     func(w *World, l line) { w.wait(must(time.ParseDuration(l.subject))) },
+	"outside_write":            func(w *World, _ line) { w.outside = append(w.outside, &outsideWrite{Write: w.compose(20)}) },
+	"channel_down":             func(w *World, l line) { w.lasting(l, func(by int) { w.channelDown += by }) },
+	"channel_degraded":         (*World).degrade,
+	"partition_heals":          func(w *World, _ line) { w.joinSides() },
+	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
+	"staff_replaced":           (*World).replaceStaff,
+	"phone_joins":              (*World).joinStep,
+	"operator_makes_token":     (*World).recordToken,
+	"operator_revokes_token":   (*World).recordToken,
+	"operator_cancels_slip":    (*World).cancelSlip,
+	"operator_sets":            (*World).set,
+	"operator_accepts_review":  (*World).acceptReview,
+	"operator_confirms_roster": (*World).confirmRoster,
+	"foreign_phones":           (*World).addStrangers,
+	"operator_writes_off_gaps": (*World).writeOffGaps,
+}
+
+func (m *machine) startStep(l line) {
+	if m.running() {
+		return
+	}
+	w := m.world
+	name, fromImage := strings.CutPrefix(l.options["disk"], "image:")
+	switch img := w.images[name]; {
+	case fromImage && img != nil:
+		m.id, m.disk, m.shelf = img.machine.id, w.diskFrom(img, m.name, 0), img.shelf.Clone()
+	case name != "own" || m.disk == nil:
+		m.format(w.root)
+	}
+	m.offset = l.duration("clock_offset", 0)
+	w.skewed = w.skewed || m.offset != 0
+	m.start()
+}
+
+// dieStep kills the server now, or once it has had so many more messages, which is how a rebuild is cut short.
+func (m *machine) dieStep(l line) {
+	die := func() { m.die(l.options["disk"] == "destroyed") }
+	if n := l.number("after_messages", 0); n > 0 && m.leader != nil {
+		m.leader.fuse, m.leader.burnt = n, die
+	} else if m.running() || m.waiting {
+		die()
+	}
+}
+
+func (m *machine) backUp(l line) {
+	if m.disk != nil {
+		img := m.disk.backUp()
+		img.machine, img.shelf = *m, m.shelf.Clone()
+		m.world.images[l.options["image"]] = img
+	}
+}
+
+func (m *machine) fillDisk(l line) {
+	if d, shelf := m.disk, m.shelf; d != nil {
+		m.world.lasting(l, func(by int) {
+			d.setFull(by)
+			shelf.SetFull(d.full > 0)
+		})
+	}
+}
+
+func (m *machine) slowDisk(l line) {
+	if m.disk != nil {
+		m.disk.slow(l)
+	}
+}
+
+func (m *machine) pause(l line) {
+	if m.running() {
+		m.world.lasting(l, m.life().pause)
+	}
+}
+
+func (m *machine) corrupt(l line) {
+	if m.disk != nil {
+		m.world.rotted = true
+		m.disk.corrupt(l)
+		m.world.rottenFiles += l.number("records", 1) + len(m.shelf.Corrupt(m.world.dice, l.number("sheets", 1)))
+	}
+}
+
+func (m *machine) revoke(line) {
+	if m.id.Secret != nil {
+		m.world.asOperator(func(chief *leader) error {
+			err := chief.core.RevokeServer(m.world.root, m.id.Cert.Key)
+			if err == nil {
+				m.world.stolen[m.id.Cert.Key], m.world.harmed = true, true
+			}
+			return err
+		})
+	}
+}
+
+// startForeign starts a server of another site, or one that shows this site's certificate without its key.
+func (m *machine) startForeign(l line) {
+	if w := m.world; !m.running() {
+		m.format(must(trust.NewSecret(w.keys)))
+		if l.options["cert"] == "copied" {
+			m.id.Site, m.id.Cert = w.root.Key(), w.machines[0].id.Cert
+		}
+		m.stranger = true
+		m.lead(true)
+	}
+}
+
+// addStrangers adds a phone of another site, one with a made-up invitation, a spare made with another kit, and a phone
+// that claims to be an enrolled one.
+func (w *World) addStrangers(line) {
+	otherKit := must(trust.NewSecret(w.keys))
+	for n, site := range []trust.Key{otherKit.Key(), w.root.Key(), w.root.Key(), w.root.Key()} {
+		d := w.newDevice(fmt.Sprint("stranger-", len(w.visitors)), "", site)
+		d.stranger = true
+		if d.boot(); n == 2 {
+			id := must(trust.NewServer(otherKit, "other", epoch, w.keys))
+			id.Site = site
+			d.app.engine = must(phone.OpenMirror(d.disk, id, w.keys))
+		}
+		d.app.impostor = n == 3
+		w.visitors = append(w.visitors, d)
+	}
+}
+
+func (w *World) degrade(l line) {
+	w.lasting(l, func(by int) { w.slowBy += time.Duration(by) * l.duration("latency", time.Second) })
+}
+
+func (w *World) joinSides() {
+	for _, m := range w.machines {
+		m.side = 0
+	}
+	for _, d := range w.phones {
+		d.side = 0
+	}
+}
+
+func (w *World) writeOffGaps(l line) {
+	w.asOperator(func(chief *leader) error {
+		var all event.Spans
+		for _, span := range chief.core.Roster().Vector() {
+			all = append(all, event.Span{Term: span.Term, From: 1, To: event.MaxSeq})
+		}
+		return chief.core.WriteOffGap(all, l.options["undo"] == "")
+	})
+}
+
+func (w *World) acceptReview(line) {
+	w.asOperator(func(chief *leader) error {
+		var ids []event.ID
+		for _, e := range chief.core.ForReview() {
+			ids = append(ids, e.ID)
+		}
+		return chief.core.AcceptEvents(ids)
+	})
+}
+
+func (w *World) joinStep(l line) {
+	if d := w.join(len(w.phones)); l.number("budget", 0) > 0 {
+		d.squeeze(l)
+	}
+}
+
+// set changes the site's settings that the line's options name.
+func (w *World) set(l line) {
+	for _, name := range slices.Sorted(maps.Keys(l.options)) {
+		w.asOperator(func(chief *leader) error { return chief.core.Set(name, l.options[name]) })
+	}
+}
+
+// asOperator gives a command to the chief server, which may refuse it.
+func (w *World) asOperator(command func(*leader) error) {
+	if chief := w.chief(); chief != nil {
+		w.logf("the operator is answered: %v", command(chief))
+		chief.fed()
+	}
+}

@@ -1,0 +1,122 @@
+// Soak plays drawn stories on every core, or one story or seed with its log.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/harness/sim"
+)
+
+func main() {
+	first := flag.Uint64("first", 1, "the first seed")
+	count := flag.Uint64("n", 100_000, "how many seeds to play")
+	until := flag.String("until", "", "stop at the first failure that has these `words`")
+	draw := flag.Uint64("draw", 0, "print the story of this `seed`")
+	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
+	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
+	flag.Parse()
+	debug.SetGCPercent(800)
+	var err error
+	switch {
+	case *replay != "":
+		err = replayFile(*replay)
+	case *draw != 0:
+		fmt.Print(sim.Draw(*draw))
+	case *shrink != 0:
+		err = printShortest(*shrink)
+	default:
+		err = soak(*first, *count, *until)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func play(story string, log io.Writer) error {
+	_, err := sim.Play(story, log)
+	return err
+}
+
+func replayFile(name string) error {
+	story, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	return play(string(story), os.Stdout)
+}
+
+var particulars = regexp.MustCompile(`^line \d+ \(.*?\): |(?s)[{[\n].*|\S*\d\S*`)
+
+// kindOf is a failure without its names and numbers.
+func kindOf(err error) string { return particulars.ReplaceAllString(fmt.Sprint(err), "") }
+
+func printShortest(seed uint64) error {
+	story := sim.Draw(seed)
+	err := play(story, nil)
+	if err == nil {
+		return fmt.Errorf("seed %d breaks no promise", seed)
+	}
+	story = sim.Shrink(story, func(shorter string) bool { return kindOf(play(shorter, nil)) == kindOf(err) })
+	fmt.Print(story)
+	return play(story, nil)
+}
+
+// A tally counts the schedules that came to each case.
+type tally struct {
+	sync.Mutex
+	cases map[sim.Case]int
+}
+
+func (t *tally) add(w *sim.World) {
+	t.Lock()
+	defer t.Unlock()
+	for _, c := range w.Reached() {
+		t.cases[c]++
+	}
+}
+
+// soak stops early at a failure that has some words, unless there are none.
+func soak(first, count uint64, until string) error {
+	reached := tally{cases: map[sim.Case]int{}}
+	var next, played, failures atomic.Uint64
+	var workers sync.WaitGroup
+	start := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
+				played.Add(1)
+				if w, err := sim.Play(sim.Draw(first+n), nil); err == nil {
+					reached.add(w)
+				} else {
+					failures.Add(1)
+					summary, _, _ := strings.Cut(err.Error(), "\n")
+					fmt.Printf("seed %d: %s\n", first+n, summary)
+					if until != "" && strings.Contains(summary, until) {
+						next.Store(count)
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+	for _, c := range sim.Cases {
+		fmt.Printf("%7d in which %s\n", reached.cases[c], c)
+	}
+	fmt.Printf("%d schedules in %s: %d broke a promise\n", played.Load(), time.Since(start).Round(time.Second), failures.Load())
+	if failures.Load() > 0 {
+		return errors.New("see one with -shrink SEED > story.txt, then -replay story.txt")
+	}
+	return nil
+}

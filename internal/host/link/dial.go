@@ -1,0 +1,123 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/storage/kit"
+)
+
+const (
+	// DialTimeout bounds a whole dial. It is long, so that handshakes on a crowded channel are not begun again.
+	DialTimeout = 10 * time.Second
+	// knockEvery is how often a connect that nothing answers is raced by a new one. TCP's own retries back off
+	// to many seconds, all of which would be added to a rebuild.
+	knockEvery = 400 * time.Millisecond
+	// knockTimeout is how long each of those connects may take.
+	knockTimeout = 3 * time.Second
+)
+
+// A Dialer opens links. The zero value uses the machine's own network.
+type Dialer struct {
+	// Connect, if set, opens the connection that TLS runs over.
+	Connect func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Dial opens a link to the server at url, which has the form https://HOST:PORT.
+func (d Dialer) Dial(ctx context.Context, url string) (phonehost.Link, error) {
+	dialer := websocket.Dialer{
+		NetDialTLSContext: d.DialTLS,
+		HandshakeTimeout:  DialTimeout,
+		ReadBufferSize:    readBuffer,
+		WriteBufferSize:   writeBuffer,
+		WriteBufferPool:   &writeBuffers,
+	}
+	target := "wss://" + strings.TrimPrefix(url, "https://") + Path
+	socket, response, err := dialer.DialContext(ctx, target, http.Header{"User-Agent": {""}})
+	if response != nil {
+		response.Body.Close()
+	}
+	switch {
+	case err != nil && response != nil:
+		return nil, fmt.Errorf("%s answered %q", url, response.Status)
+	case err != nil:
+		return nil, err
+	}
+	conn, err := newConn(socket)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// DialTLS opens a TLS connection to a peer that has yet to prove itself, by signing the connection's Binding.
+func (d Dialer) DialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	raw, err := d.knock(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(&corkable{Conn: raw}, &tls.Config{
+		InsecureSkipVerify:          true, // a certificate's dates would let a wrong clock lock phones out
+		ServerName:                  kit.PhoneName,
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	})
+	if err := secure.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return secure, nil
+}
+
+// knock connects, starting another attempt every knockEvery until one is answered, with a yes or a no.
+func (d Dialer) knock(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer)
+	for {
+		go d.knockOnce(ctx, network, address, answers)
+		select {
+		case a := <-answers:
+			return a.conn, a.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
+		case <-time.After(phonehost.Pace(ctx, knockEvery)):
+		}
+	}
+}
+
+type answer struct {
+	conn net.Conn
+	err  error
+}
+
+func (d Dialer) knockOnce(ctx context.Context, network, address string, answers chan<- answer) {
+	connect := d.Connect
+	if connect == nil {
+		connect = new(net.Dialer).DialContext
+	}
+	attempt, cancel := context.WithTimeout(ctx, knockTimeout)
+	defer cancel()
+	began := time.Now()
+	conn, err := connect(attempt, network, address)
+	if err != nil && time.Since(began) >= knockTimeout {
+		return
+	}
+	select {
+	case answers <- answer{conn, err}:
+	case <-ctx.Done():
+		if err == nil {
+			conn.Close()
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/link"
+)
+
+// ServeHTTP answers another server's claim with this one's, and begins to watch the caller.
+func (w *Watcher) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
+	caller, err := open(r.Body, w.cfg.Identity.Site, unbound)
+	if err != nil {
+		http.Error(rw, err.Error(), http.StatusForbidden)
+		return
+	}
+	if url, err := link.CleanURL(caller.URL); err == nil && caller.Process != w.process {
+		w.Watch(url)
+		caller.URL = url
+	} else {
+		caller = Claim{}
+	}
+	answer, err := w.answer(r, caller)
+	if err != nil {
+		http.Error(rw, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	_, _ = rw.Write(answer) // a caller that has gone will ask again
+}
+
+func (w *Watcher) answer(r *http.Request, caller Claim) ([]byte, error) {
+	binding, err := link.Binding(r.TLS)
+	if err != nil {
+		return nil, err
+	}
+	return seal(w.claim(w.cfg.Standing(r.Context(), caller)), w.cfg.Identity, binding)
+}
+
+func (w *Watcher) claim(standing Standing) Claim {
+	return Claim{Process: w.process, URL: w.cfg.URL(), Protocol: wire.Version, Standing: standing}
+}
+
+// ask introduces this server to the one at url, and returns that one's claim.
+func (w *Watcher) ask(ctx context.Context, url string) (Claim, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	standby := w.cfg.Standby != nil && w.cfg.Standby()
+	introduction, err := seal(w.claim(Standing{Standby: standby}), w.cfg.Identity, unbound)
+	if err != nil {
+		return Claim{}, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+Path, bytes.NewReader(introduction))
+	if err != nil {
+		return Claim{}, err
+	}
+	response, err := w.transport.RoundTrip(request)
+	if err != nil {
+		return Claim{}, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 100))
+		return Claim{}, fmt.Errorf("it answered %q", bytes.TrimSpace(reason))
+	}
+	binding, err := link.Binding(response.TLS)
+	if err != nil {
+		return Claim{}, err
+	}
+	return open(response.Body, w.cfg.Identity.Site, binding)
+}

@@ -1,0 +1,140 @@
+package peer
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/trust"
+)
+
+const (
+	askEvery   = 500 * time.Millisecond
+	askTimeout = 3 * time.Second
+	maxWatched = 64
+)
+
+// Config is what a Watcher needs.
+type Config struct {
+	Identity trust.Server
+	URL      func() string // this server's
+	// Standing says whether this server takes phones, and in which term it is stamping. It is given the caller's
+	// introduction, which may be an old one played again.
+	Standing func(ctx context.Context, caller Claim) Standing
+	// Standby, if set, says whether this server is to introduce itself as one.
+	Standby func() bool
+	Dialer  link.Dialer
+	Log     *slog.Logger
+}
+
+// A Sighting is a claim that came straight from its server.
+type Sighting struct {
+	Claim
+	Address string    // where it was asked
+	At      time.Time // when it answered
+}
+
+// A Watcher keeps asking each server that it knows of, and answers those that ask.
+type Watcher struct {
+	cfg       Config
+	process   string
+	transport *http.Transport
+	ctx       context.Context
+	stop      context.CancelFunc
+
+	mu        sync.Mutex
+	asked     map[string]chan struct{} // closed once the first question is answered or has failed
+	sightings map[string]Sighting
+}
+
+// NewWatcher returns a watcher that knows of no server.
+func NewWatcher(cfg Config) *Watcher {
+	ctx, stop := context.WithCancel(context.Background())
+	w := &Watcher{
+		cfg: cfg, process: rand.Text(), ctx: ctx, stop: stop,
+		asked: map[string]chan struct{}{}, sightings: map[string]Sighting{},
+	}
+	w.transport = &http.Transport{DialTLSContext: w.dial, DisableCompression: true}
+	return w
+}
+
+// dial has a deadline of its own, since a transport lets a dial outlive its request.
+func (w *Watcher) dial(_ context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(w.ctx, askTimeout)
+	defer cancel()
+	return w.cfg.Dialer.DialTLS(ctx, network, address)
+}
+
+// Close ends the asking.
+func (w *Watcher) Close() {
+	w.stop()
+	w.transport.CloseIdleConnections()
+}
+
+// Watch adds addresses to ask at. This server's own, and those already watched, are ignored.
+func (w *Watcher) Watch(urls ...string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, url := range urls {
+		if url != w.cfg.URL() && w.asked[url] == nil && len(w.asked) < maxWatched {
+			asked := make(chan struct{})
+			w.asked[url] = asked
+			go w.watch(url, sync.OnceFunc(func() { close(asked) }))
+		}
+	}
+}
+
+func (w *Watcher) watch(url string, asked func()) {
+	defer asked()
+	for first, answering := true, false; ; first = false {
+		claim, err := w.ask(w.ctx, url)
+		switch {
+		case claim.Process == w.process || w.ctx.Err() != nil:
+			return
+		case err == nil:
+			w.saw(Sighting{Claim: claim, Address: url, At: time.Now()})
+			if !answering {
+				w.cfg.Log.Info("another server answers", "peer", url, "leading", claim.Leading)
+			}
+		case first || answering:
+			w.cfg.Log.Info("another server does not answer", "peer", url, "reason", err)
+		}
+		answering = err == nil
+		asked()
+		wake.After(w.ctx, askEvery)
+	}
+}
+
+func (w *Watcher) saw(s Sighting) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sightings[s.Address] = s
+}
+
+// AwaitFirstRound returns once every address has been asked, or ctx has ended.
+func (w *Watcher) AwaitFirstRound(ctx context.Context) {
+	w.mu.Lock()
+	rounds := slices.Collect(maps.Values(w.asked))
+	w.mu.Unlock()
+	for _, asked := range rounds {
+		select {
+		case <-asked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Since returns the last sighting at each address that has answered since t.
+func (w *Watcher) Since(t time.Time) []Sighting {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Before(t) })
+}

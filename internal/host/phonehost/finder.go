@@ -1,0 +1,159 @@
+package phonehost
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/link/sendqueue"
+	"lifeboat/internal/host/wake"
+)
+
+const (
+	redialAfter  = 300 * time.Millisecond
+	redialJitter = 200 * time.Millisecond
+	longestRest  = 5 * time.Second
+	discoverGap  = time.Second
+	// standbyAfter is how long a phone looks for its servers before it tries the standbys too. They are nearly always off.
+	// So an ordinary wake or restart costs no attempt there, and a browser, which slows down after many failures, has fewer.
+	standbyAfter = 2 * time.Second
+)
+
+// A finder looks for a server at every address at once, so that one that hangs delays no other.
+type finder struct {
+	host       *Host
+	discovered []string
+	favourite  string // the last server that the engine accepted
+	rests      map[string]rest
+	lost       time.Time // since when the phone has been looking for a server that accepts it; zero if it has yet to begin
+}
+
+// A rest keeps the phone away from an address for a while, so that a server that answers quickly but is of no
+// use (another site's, or one with an old term) cannot crowd out the right one.
+type rest struct {
+	length time.Duration
+	until  time.Time
+}
+
+// An attempt is the result of one dial.
+type attempt struct {
+	url  string
+	link Link
+	err  error
+}
+
+func newFinder(h *Host) *finder { return &finder{host: h, rests: map[string]rest{}} }
+
+// ended notes how a session went. A phone that has lost a good link, as on moving between access points, dials again at once.
+func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
+	length := redialAfter
+	if trusted {
+		f.favourite, length = url, max(0, length-lasted)
+		f.lost = time.Time{}
+	} else {
+		f.favourite = ""
+		length = min(2*max(f.rests[url].length, length), longestRest)
+	}
+	if !f.host.isAsleep() && !errors.Is(f.host.Trouble(), phone.ErrRestarted) {
+		f.rests[url] = rest{length: length, until: time.Now().Add(length)}
+	}
+}
+
+// find dials until a link opens. It returns nil if the phone falls asleep or is stopped first.
+func (f *finder) find(ctx context.Context) *session {
+	f.host.mu.Lock()
+	ctx, cancel := context.WithCancel(Among(ctx, f.host.phone.Status().Phones))
+	f.host.mu.Unlock()
+	defer cancel()
+	if f.lost.IsZero() {
+		f.lost = time.Now()
+	}
+	attempts, discoveries := make(chan attempt), make(chan []string)
+	if f.host.cfg.Discover != nil {
+		go f.discover(ctx, discoveries)
+	}
+	dialling := map[string]bool{}
+	round := time.NewTimer(0)
+	defer round.Stop()
+	for first := true; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case f.discovered = <-discoveries:
+		case a := <-attempts:
+			if a.err == nil {
+				return &session{url: a.url, link: a.link, out: sendqueue.New(a.link)}
+			}
+			delete(dialling, a.url)
+			f.host.dialFailed(a.err)
+		case <-round.C:
+			if f.host.isAsleep() {
+				f.lost = time.Time{}
+				return nil
+			}
+			for _, url := range f.due(first, time.Since(f.lost) >= standbyAfter) {
+				if !dialling[url] {
+					dialling[url] = true
+					go f.dial(ctx, url, attempts)
+				}
+			}
+			first = false
+			round.Reset(Pace(ctx, redialAfter+rand.N(redialJitter)))
+		}
+	}
+}
+
+// due lists the addresses to dial in this round. The favourite has the first round to itself, so that a phone
+// that wakes usually pays for one handshake.
+func (f *finder) due(first, standbys bool) []string {
+	now := time.Now()
+	resting := func(url string) bool { return now.Before(f.rests[url].until) }
+	if first && f.favourite != "" && !resting(f.favourite) {
+		return []string{f.favourite}
+	}
+	h := f.host
+	h.mu.Lock()
+	urls := slices.Concat(h.cfg.Addresses, h.phone.Addresses(), f.discovered)
+	if standbys {
+		urls = append(urls, h.phone.Roster().StandbyAddresses()...)
+	}
+	h.mu.Unlock()
+	return slices.DeleteFunc(urls, func(url string) bool { return resting(url) || h.cfg.Skip != nil && h.cfg.Skip(url) })
+}
+
+func (f *finder) dial(ctx context.Context, url string, attempts chan<- attempt) {
+	link, err := f.host.cfg.Dial(ctx, url)
+	select {
+	case attempts <- attempt{url: url, link: link, err: err}:
+	case <-ctx.Done():
+		if err == nil {
+			link.Close()
+		}
+	}
+}
+
+func (f *finder) discover(ctx context.Context, discoveries chan<- []string) {
+	for wake.After(ctx, redialAfter); ctx.Err() == nil; wake.After(ctx, discoverGap) {
+		if urls := f.host.cfg.Discover(ctx); len(urls) > 0 {
+			select {
+			case discoveries <- urls:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// dialFailed notes why there is no link. A refusal says more than a failed dial, and is kept.
+func (h *Host) dialFailed(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.trouble == nil {
+		h.cfg.Log.Warn("no server yet; still trying", "reason", err)
+	}
+	if !errors.Is(h.trouble, phone.ErrRefused) {
+		h.trouble = err
+	}
+}

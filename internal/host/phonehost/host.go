@@ -1,0 +1,144 @@
+// Package phonehost runs one phone engine: it gives it a link, a clock and a disk.
+//
+// A process may run thousands. The package also builds for a browser, so it imports no network code.
+package phonehost
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+// ErrClosed is what a closed host answers.
+var ErrClosed = errors.New("the phone has been stopped")
+
+// A Link carries whole messages to and from one server.
+type Link interface {
+	// Binding ties the protocol's signed challenge to this connection. It is nil in a browser.
+	Binding() []byte
+	Read() ([]byte, error)
+	// Write sends some messages together.
+	Write(messages ...[]byte) error
+	// Close ends any Read or Write that is under way. It does not wait, and may be called more than once.
+	Close() error
+}
+
+// A Dialer opens a link to the server at url. It must give up by itself on a server that hangs.
+type Dialer func(ctx context.Context, url string) (Link, error)
+
+// Config is what a host needs. Only Store and Dial are required.
+type Config struct {
+	Store store.Store // the one that the engine was opened on
+	Dial  Dialer
+	Clock clock.Source
+	// Addresses are tried as well as those that the engine knows.
+	Addresses []string
+	// Skip, if set, leaves out the addresses for which it is true.
+	Skip func(url string) bool
+	// Discover, if set, looks for more addresses. It is called over and over while there is no link.
+	Discover func(ctx context.Context) []string
+	// Asleep starts the phone asleep.
+	Asleep bool
+	// Report, if set, is given each output that has notices, charts or a hang-up, once it is durable.
+	// It is called in order, on one goroutine, and may call Do and Write.
+	Report func(phone.Output)
+	Log    *slog.Logger
+}
+
+// A Host runs one engine. Its methods are safe for concurrent use.
+type Host struct {
+	cfg     Config
+	stop    context.CancelFunc
+	stopped <-chan struct{}
+	running sync.WaitGroup
+	input   wake.Signal // the engine may have output
+	woken   wake.Signal // the phone has woken
+
+	endEnquiry context.CancelFunc // the pump's; nil unless the link is in doubt
+
+	mu       sync.Mutex // guards the engine and all below
+	phone    *phone.Phone
+	session  *session // nil without a link
+	asleep   bool
+	flushers []chan struct{}
+	trouble  error
+}
+
+// Start runs p until Close. From now on, p may be used only through the host.
+func Start(p *phone.Phone, cfg Config) *Host {
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System()
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	ctx, stop := context.WithCancel(context.Background())
+	h := &Host{
+		cfg: cfg, stop: stop, stopped: ctx.Done(), phone: p, asleep: cfg.Asleep,
+		input: wake.New(), woken: wake.New(),
+	}
+	h.input.Raise()
+	h.running.Go(func() { h.pump(ctx) })
+	h.running.Go(func() { h.stayLinked(ctx) })
+	return h
+}
+
+// Close stops the phone where it is, as a power cut would: call Flush first to keep the last writes.
+// It leaves the store open, and the engine may be given to a new host.
+func (h *Host) Close() {
+	h.stop()
+	h.running.Wait()
+}
+
+// Do calls f with the engine to itself. What f learns may not be durable until the next Flush.
+func (h *Host) Do(f func(p *phone.Phone, now clock.Now)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f(h.phone, h.cfg.Clock())
+	h.input.Raise()
+}
+
+// Write takes a write, or says why it is refused. It does not wait for the disk: a notice reports it local.
+func (h *Host) Write(w event.Write) (id event.ID, err error) {
+	h.Do(func(p *phone.Phone, now clock.Now) { id, err = p.Write(now, w) })
+	return id, err
+}
+
+// SyncNow has the phone copy recent changes without waiting for its period.
+func (h *Host) SyncNow() { h.Do((*phone.Phone).Sync) }
+
+// Status returns the engine's status.
+func (h *Host) Status() phone.Status {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.phone.Status()
+}
+
+// SetAwake wakes the phone or puts it to sleep. A sleeping phone does not dial, and drops its link as soon as
+// it has finished what it had begun.
+func (h *Host) SetAwake(awake bool) {
+	h.Do(func(*phone.Phone, clock.Now) { h.asleep = !awake })
+	if awake {
+		h.woken.Raise()
+	}
+}
+
+// Flush waits until all that the engine has been given is durable and reported.
+func (h *Host) Flush(ctx context.Context) error {
+	done := make(chan struct{})
+	h.Do(func(*phone.Phone, clock.Now) { h.flushers = append(h.flushers, done) })
+	select {
+	case <-done:
+		return nil
+	case <-h.stopped:
+		return ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,105 @@
+package phonehost
+
+import (
+	"context"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/wake"
+)
+
+const (
+	tickEvery      = 250 * time.Millisecond
+	retrySyncEvery = 500 * time.Millisecond
+)
+
+// pump turns the engine's output into action. Input goes on arriving while it waits for the disk, so one sync
+// covers however much came during the last.
+func (h *Host) pump(ctx context.Context) {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-h.input:
+			h.commit(ctx, h.drain(false))
+		case <-ticker.C:
+			h.commit(ctx, h.drain(true))
+		}
+	}
+}
+
+// A step is one output, with what was true when it was drained.
+type step struct {
+	phone.Output
+	session  *session
+	doze     bool
+	doubtful bool
+	flushers []chan struct{}
+}
+
+func (h *Host) drain(tick bool) step {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := h.cfg.Clock()
+	if tick {
+		h.phone.Tick(now)
+	}
+	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers}
+	h.flushers, s.doubtful = nil, s.session != nil && h.phone.Doubtful(now)
+	if s.Hangup != nil {
+		h.trouble = s.Hangup
+	}
+	if s.session != nil && (h.asleep || !s.session.trusted) {
+		status := h.phone.Status()
+		if status.Online && !s.session.trusted {
+			s.session.trusted, h.trouble = true, nil
+			h.cfg.Log.Info("connected", "server", s.session.url)
+			if status.Self.Revoked {
+				h.cfg.Log.Warn("this phone has been revoked: it is sent nothing, and its writes are held for review")
+			}
+		}
+		s.doze = h.asleep && !status.Busy
+	}
+	return s
+}
+
+// commit acts on a step once the disk has it.
+func (h *Host) commit(ctx context.Context, s step) {
+	if !h.syncStore(ctx) {
+		return
+	}
+	for _, warning := range s.Warnings {
+		h.cfg.Log.Warn(warning)
+	}
+	h.followDoubt(ctx, s)
+	if s.session != nil {
+		s.session.out.Send(s.Send...)
+		if s.Hangup != nil {
+			s.session.link.Close()
+		} else if s.doze {
+			s.session.out.End()
+		}
+	}
+	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || s.Hangup != nil) {
+		h.cfg.Report(s.Output)
+	}
+	for _, done := range s.flushers {
+		close(done)
+	}
+}
+
+// syncStore tries until the store syncs. It is false if the host was stopped first.
+func (h *Host) syncStore(ctx context.Context) bool {
+	for failed := false; ctx.Err() == nil; failed = true {
+		err := h.cfg.Store.Sync()
+		if err == nil {
+			return true
+		}
+		if !failed {
+			h.cfg.Log.Error("cannot write to the disk; nothing is confirmed until that works again", "error", err)
+		}
+		wake.After(ctx, retrySyncEvery)
+	}
+	return false
+}

@@ -1,0 +1,107 @@
+package serverhost
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/wake"
+)
+
+const addressEvery = time.Second
+
+// DefaultURL is the address that phones are given for a listener, unless the operator names another.
+func DefaultURL(listening *net.TCPAddr) string {
+	return urlOf(reachableIP(listening.IP, net.InterfaceAddrs, nil), listening.Port)
+}
+
+func urlOf(ip net.IP, port int) string {
+	return "https://" + net.JoinHostPort(ip.String(), strconv.Itoa(port))
+}
+
+// reachableIP is the address at which others can reach a listener. For one on every interface, it is the one in use
+// while the machine still has that, and otherwise its first IPv4 address. With no network it stays as it is, or is loopback.
+func reachableIP(listening net.IP, interfaces func() ([]net.Addr, error), inUse net.IP) net.IP {
+	if !listening.IsUnspecified() {
+		return listening
+	}
+	var first net.IP
+	addresses, _ := interfaces() // none is the same as no network
+	for _, address := range addresses {
+		network, ok := address.(*net.IPNet)
+		switch {
+		case !ok || network.IP.To4() == nil || !network.IP.IsGlobalUnicast():
+		case network.IP.Equal(inUse):
+			return inUse
+		case first == nil:
+			first = network.IP
+		}
+	}
+	switch {
+	case first != nil:
+		return first
+	case inUse != nil:
+		return inUse
+	}
+	return net.IPv4(127, 0, 0, 1)
+}
+
+// followAddress keeps up with the machine's address until ctx ends. After a power cut, a server is often up before
+// the router that gives it one.
+func (h *Host) followAddress(ctx context.Context) {
+	for wake.After(ctx, addressEvery) {
+		if ip := reachableIP(h.web.listening.IP, h.cfg.Interfaces, h.web.ip); !ip.Equal(h.web.ip) {
+			h.useAddress(ip)
+			h.cfg.Log.Info("the machine has a new address", "ip", ip, "url", h.URL())
+		}
+	}
+}
+
+// preparedURL is the address that a standby was prepared with, unless that names an IP address that the machine lacks.
+func (h *Host) preparedURL() string {
+	if h.prepared == nil {
+		return ""
+	}
+	u, err := url.Parse(h.prepared.URL)
+	if err != nil {
+		return ""
+	}
+	ip := net.ParseIP(u.Hostname())
+	addresses, _ := h.cfg.Interfaces() // none is the same as no network
+	has := slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, ok := address.(*net.IPNet)
+		return ok && network.IP.Equal(ip)
+	})
+	if ip == nil || ip.IsLoopback() || has {
+		return h.prepared.URL
+	}
+	return ""
+}
+
+// useAddress announces the server at an address, and has phones given it unless the operator has named another.
+func (h *Host) useAddress(ip net.IP) {
+	h.web.ip = ip
+	urls := h.cfg.URLs
+	if len(urls) == 0 {
+		urls = []string{cmp.Or(h.preparedURL(), urlOf(ip, h.web.listening.Port))}
+	}
+	h.urls.Store(&urls)
+	h.web.stopAnnouncing()
+	if !h.cfg.MDNS {
+		return
+	}
+	if ip.IsLoopback() {
+		h.web.unannounce, _ = discovery.AnnounceLocally(h.Identity().Site, urls[0]) // without it, a standby needs --peer
+		return
+	}
+	stop, err := discovery.Announce(h.Identity(), []net.IP{ip}, h.web.listening.Port)
+	if err != nil {
+		h.cfg.Log.Warn("cannot announce the server by mDNS; phones need its address", "error", err)
+	}
+	h.web.unannounce = stop
+}

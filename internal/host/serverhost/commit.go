@@ -1,0 +1,111 @@
+package serverhost
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	retrySyncEvery = 250 * time.Millisecond
+	// When a sync has taken stallAfter, the server falls silent. After hungAfter, it also fails commands and API calls.
+	stallAfter = 2 * time.Second
+	hungAfter  = 15 * time.Second
+)
+
+// A committer is the group commit. It holds sends back until a sync that began after them has succeeded, and
+// gathers the next group while that sync runs.
+type committer struct {
+	store store.Store
+	log   *slog.Logger
+	due   wake.Signal
+
+	mu       sync.Mutex
+	parcels  []parcel
+	barriers []chan error
+	began    time.Time // of the sync under way, if there is one
+	failed   error
+}
+
+func newCommitter(st store.Store, log *slog.Logger) *committer {
+	return &committer{store: st, log: log, due: wake.New()}
+}
+
+// add asks for a sync, after which the parcels are sent and each barrier is told how it went.
+func (c *committer) add(parcels []parcel, barriers []chan error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.parcels = append(c.parcels, parcels...)
+	c.barriers = append(c.barriers, barriers...)
+	c.due.Raise()
+}
+
+// failure is an ErrDiskFull while the last sync failed, or the present one has hung.
+func (c *committer) failure() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.began.IsZero() && time.Since(c.began) > hungAfter {
+		return fmt.Errorf("%w: it has not answered for %v", ErrDiskFull, time.Since(c.began).Round(time.Second))
+	}
+	return c.failed
+}
+
+func (c *committer) stalled() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.began.IsZero() && time.Since(c.began) > stallAfter
+}
+
+func (c *committer) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-c.due:
+			if c.commit() != nil {
+				wake.After(ctx, retrySyncEvery)
+				c.due.Raise()
+			}
+		}
+	}
+}
+
+func (c *committer) commit() error {
+	c.mu.Lock()
+	parcels, barriers := c.parcels, c.barriers
+	c.parcels, c.barriers, c.began = nil, nil, time.Now()
+	c.mu.Unlock()
+
+	err := c.note(c.store.Sync())
+	if err == nil {
+		deliver(parcels)
+	} else {
+		for _, p := range parcels {
+			p.out.Abandon() // a link that has missed a message must carry no later one
+		}
+	}
+	for _, barrier := range barriers {
+		barrier <- err
+	}
+	return err
+}
+
+func (c *committer) note(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case err == nil && c.failed != nil:
+		c.log.Info("the disk works again")
+	case err != nil && c.failed == nil:
+		c.log.Error("cannot write to the disk; phones keep their writes until that works again", "error", err)
+	}
+	c.began, c.failed = time.Time{}, nil
+	if err != nil {
+		c.failed = fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return c.failed
+}

@@ -1,0 +1,163 @@
+package serverhost
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/link/sendqueue"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	tickEvery = 10 * time.Millisecond
+	// jobsAhead is how many jobs the workers can see, so that they need not wait for the next drain.
+	jobsAhead = 64
+	// inputsAhead lets a link go on reading while the server is busy. Phones' speeds are judged by when messages come.
+	inputsAhead = 512
+)
+
+// A core runs one server.Server. One goroutine feeds it its inputs and drains it, another syncs the store, and
+// workers run its jobs. The first never waits for a disk or a peer.
+type core struct {
+	clock   clock.Source
+	commits *committer
+	inputs  chan func(*server.Server)
+	jobs    chan server.Job
+	cancel  context.CancelFunc
+	stopped chan struct{} // closed once no more inputs will run
+	running sync.WaitGroup
+	callers otherReleases
+	hooks
+
+	// Only the pump and its inputs touch these.
+	server    *server.Server
+	links     map[server.Conn]*sendqueue.Queue
+	lastConn  server.Conn
+	barriers  []chan error
+	pauses    pauseWatch
+	hadPhones bool
+}
+
+// hooks are a core's ties to its host. The pump calls them.
+type hooks struct {
+	// hasPeers reports whether another server has ever answered.
+	hasPeers func() bool
+	// drained sees the server after each drain, before anything is sent.
+	drained func(*server.Server)
+}
+
+func startCore(s *server.Server, st store.Store, source clock.Source, workers int, h hooks, log *slog.Logger) *core {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &core{
+		clock: source, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
+		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
+		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{},
+	}
+	c.running.Go(func() { c.pump(ctx) })
+	c.running.Go(func() { c.commits.run(ctx) })
+	// The server keeps as many long jobs of each of four kinds under way as it has workers. Short ones must not queue behind them.
+	for range 6 * workers {
+		c.running.Go(func() { c.work(ctx) })
+	}
+	return c
+}
+
+// stop drops every link and returns once nothing touches the server or its store.
+func (c *core) stop() {
+	c.cancel()
+	c.running.Wait()
+}
+
+func (c *core) dropLinks() {
+	for _, out := range c.links {
+		out.Abandon()
+	}
+}
+
+// feed has f called with the server to itself, unless the core stops first.
+func (c *core) feed(f func(*server.Server)) {
+	select {
+	case c.inputs <- f:
+	case <-c.stopped:
+	}
+}
+
+// peek is feed, and waits for f.
+func (c *core) peek(f func(*server.Server)) error {
+	done := make(chan struct{})
+	c.feed(func(s *server.Server) {
+		f(s)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-c.stopped:
+		return ErrUnavailable
+	}
+}
+
+// do is peek, and then waits until all that f saw or did is durable.
+func (c *core) do(ctx context.Context, f func(*server.Server)) error {
+	if err := c.commits.failure(); err != nil {
+		return err
+	}
+	barrier := make(chan error, 1)
+	err := c.peek(func(s *server.Server) {
+		f(s)
+		c.barriers = append(c.barriers, barrier)
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-barrier:
+		return err
+	case <-c.stopped:
+		return ErrUnavailable
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// serve feeds the server from a link until the link ends.
+func (c *core) serve(conn phonehost.Link) {
+	defer conn.Close()
+	var id server.Conn
+	err := c.peek(func(s *server.Server) {
+		c.lastConn++
+		id = c.lastConn
+		c.links[id] = sendqueue.New(conn)
+		s.Accept(c.clock(), id, conn.Binding())
+	})
+	for first := true; err == nil; first = false {
+		var message []byte
+		if message, err = conn.Read(); err == nil {
+			if first {
+				c.callers.hear(message, time.Now())
+			}
+			now := c.clock()
+			c.feed(func(s *server.Server) { s.Receive(now, id, message) })
+		}
+	}
+	c.feed(func(s *server.Server) {
+		delete(c.links, id)
+		s.Closed(c.clock(), id)
+	})
+}
+
+func (c *core) work(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case job := <-c.jobs:
+			finish := job()
+			c.feed(func(*server.Server) { finish() })
+		}
+	}
+}

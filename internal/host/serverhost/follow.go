@@ -1,0 +1,170 @@
+package serverhost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/peer"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	// silence is how long a spare waits before it takes over. A needless takeover costs a term, and loses nothing.
+	silence = 3 * time.Second
+	// silenceJitter keeps two spares from taking over together.
+	silenceJitter = 700 * time.Millisecond
+)
+
+// follow keeps a full copy of the server at leader, and hands it what it lacks, until ctx ends or it is time to take
+// over: the leader has gone silent, or more phones are stranded here than it has.
+func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err error) {
+	patience := silence + rand.N(silenceJitter)
+	err = h.mirrorUntil(ctx, leader, func(r role, heard *pulse) bool {
+		since := time.Now().Add(-patience)
+		standing, led := h.ledSince(r.mirror, leader, since)
+		if !led && !heard.since(since) {
+			h.cfg.Log.Warn("the other server has gone silent; taking over", "peer", leader)
+			return true
+		}
+		stranded = led && r.callers.stranded(time.Now()) > standing.Phones
+		if stranded {
+			h.cfg.Log.Warn("phones cannot reach the other server; taking over", "peer", leader)
+		}
+		return stranded
+	})
+	return stranded, err
+}
+
+// copyOnly follows whichever server leads, and returns when another does. While none does, it waits.
+func (h *Host) copyOnly(ctx context.Context, known *roster.Roster) error {
+	addresses := slices.DeleteFunc(slices.Concat(h.cfg.Peers, known.Addresses()), func(url string) bool { return url == h.URL() })
+	if len(addresses) == 0 {
+		return errors.New("a mirror needs --peer, the address of the server to copy")
+	}
+	following := addresses[0]
+	if leader, ok := h.outrankedBy(known, peer.Standing{}); ok {
+		following = leader.Address
+	}
+	return h.mirrorUntil(ctx, following, func(r role, _ *pulse) (moved bool) {
+		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led {
+			r.mirror.Do(func(p *phone.Phone, _ clock.Now) { _, moved = h.outrankedBy(p.Roster(), peer.Standing{}) })
+		}
+		return moved
+	})
+}
+
+// mirrorUntil runs the mirror engine against the server at leader, until ctx ends or done says so.
+func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *pulse) bool) error {
+	engine, err := phone.OpenMirror(h.store, h.Identity(), h.cfg.Server.Random)
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", h.Dir(), err)
+	}
+	h.cfg.Log.Info("this server is a spare", "following", leader)
+	var heard pulse
+	heard.beat()
+	disk := &watchedStore{Store: h.store}
+	mirror := phonehost.Start(engine, phonehost.Config{
+		Store: disk, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
+		Addresses: []string{leader}, Skip: func(url string) bool { return url != leader },
+	})
+	spare := role{mirror: mirror, disk: disk, following: leader, callers: &callers{}}
+	h.setRole(spare)
+	defer mirror.Close()
+	defer h.setRole(role{})
+
+	for wake.After(ctx, reviewEvery) {
+		if done(spare, &heard) {
+			break
+		}
+	}
+	return nil
+}
+
+// ledSince reports whether the server at leader has said since t that it is leading, and may be believed.
+func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (standing peer.Standing, led bool) {
+	mirror.Do(func(p *phone.Phone, _ clock.Now) {
+		h.peers.Watch(p.Roster().Addresses()...)
+		for _, s := range h.peers.Since(t) {
+			if s.Address == leader && s.Leading && !p.Roster().ServerRevoked(s.Key) {
+				standing = s.Standing
+				led = true
+			}
+		}
+	})
+	return standing, led
+}
+
+func copyOf(mirror *phonehost.Host) *Copy {
+	var c Copy
+	mirror.Do(func(p *phone.Phone, _ clock.Now) {
+		var spans []event.Span
+		for _, item := range p.Stock().Items() {
+			spans = append(spans, item.Span)
+		}
+		status := p.Status()
+		c = Copy{Connected: status.Online, Entries: event.SpansOf(spans...).Len(), Bytes: status.Bytes}
+		c.Bodies = p.Stock().Holdings().Whole.Union(p.Stock().Holdings().Sliced)
+	})
+	return &c
+}
+
+// A watchedStore remembers how its last sync went.
+type watchedStore struct {
+	store.Store
+	failed atomic.Pointer[error]
+}
+
+func (s *watchedStore) Sync() error {
+	err := s.Store.Sync()
+	s.failed.Store(&err)
+	return err
+}
+
+func (s *watchedStore) failure() error {
+	if err := s.failed.Load(); err != nil && *err != nil {
+		return fmt.Errorf("%w: %w", ErrDiskFull, *err)
+	}
+	return nil
+}
+
+// A pulse notes when the leader last sent its spare anything. On a crowded channel the questions to a peer may
+// time out while the copy still flows, and that is no silence.
+type pulse struct{ last atomic.Pointer[time.Time] }
+
+func (p *pulse) beat() { p.last.Store(new(time.Now())) }
+
+func (p *pulse) since(t time.Time) bool { return p.last.Load().After(t) }
+
+func (p *pulse) tap(dial phonehost.Dialer) phonehost.Dialer {
+	return func(ctx context.Context, url string) (phonehost.Link, error) {
+		conn, err := dial(ctx, url)
+		if err != nil {
+			return nil, err
+		}
+		return tappedLink{Link: conn, pulse: p}, nil
+	}
+}
+
+type tappedLink struct {
+	phonehost.Link
+	pulse *pulse
+}
+
+func (l tappedLink) Read() ([]byte, error) {
+	message, err := l.Link.Read()
+	if err == nil {
+		l.pulse.beat()
+	}
+	return message, err
+}

@@ -1,0 +1,219 @@
+// Package serverhost runs a server: it gives the deciding code its sockets, disk, clock and goroutines, and
+// decides whether the process leads or is a spare.
+package serverhost
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/peer"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/usbcopy"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+// Why a host cannot answer.
+var (
+	ErrSpare       = errors.New("this server is a spare")
+	ErrStandby     = errors.New("this machine is the standby")
+	ErrDiskFull    = errors.New("the server cannot write to its disk")
+	ErrUnavailable = errors.New("the server is starting or stopping; try again shortly")
+)
+
+// Config is what a host needs. Only Dir and Listen are required.
+type Config struct {
+	Dir    string
+	Kit    *kit.Kit // makes a replacement of a blank folder
+	Listen string
+	URLs   []string // given to phones; by default, worked out from Listen
+	Peers  []string // other servers, beyond those on the roster
+	// Mirror makes a server that only copies the leader, and never takes over.
+	Mirror bool
+	// Trial keeps a standby from taking over, while it is being prepared.
+	Trial   bool
+	MDNS    bool
+	Copy    string // a folder, which may come and go, for a continuous encrypted copy
+	Card    []byte // if set, it goes beside the copy, with this program
+	Release string // the program's version
+	// Server has the deciding code's settings. The host fills in Identity, New, Addresses, Workers and Random.
+	Server server.Config
+	// Mount returns the handler for every path but those of links and peers.
+	Mount   func(*Host) http.Handler
+	Workers int // by default, one for each core
+	Clock   clock.Source
+	Dialer  link.Dialer // reaches other servers
+	Disk    diskstore.Options
+	// Interfaces lists the machine's addresses. By default it asks the system.
+	Interfaces func() ([]net.Addr, error)
+	// Listening, if set, is told the address once the port is taken.
+	Listening func(address string)
+	// WrapStore, if set, is put between the server and its store.
+	WrapStore func(store.Store) store.Store
+	Log       *slog.Logger
+}
+
+func (c Config) withDefaults() Config {
+	if c.Clock == nil {
+		c.Clock = clock.System()
+	}
+	if c.Interfaces == nil {
+		c.Interfaces = net.InterfaceAddrs
+	}
+	c.Workers = cmp.Or(c.Workers, runtime.GOMAXPROCS(0))
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Server.Random, c.Server.Workers = rand.Reader, c.Workers
+	return c
+}
+
+// A Host is one running server. Its methods are safe for concurrent use.
+type Host struct {
+	cfg        Config
+	folder     *folder.Server
+	store      store.Store
+	web        *web
+	urls       atomic.Pointer[[]string] // given to phones
+	peers      *peer.Watcher
+	usb        *usbcopy.Keeper // nil without Config.Copy
+	root       trust.Secret    // the kit's, if it was given, until the copy has been read
+	prepared   *folder.Standby // nil unless the folder was prepared as a standby
+	waiting    atomic.Bool     // it is one still, and has not been called
+	tookOver   time.Time       // when it last did, as a spare or a standby
+	protection atomic.Pointer[Protection]
+	// serverRevoked is set before anything is sent that follows a server's revocation.
+	serverRevoked atomic.Bool
+
+	mu      sync.Mutex
+	role    role
+	changed chan struct{} // closed, and replaced, when the role changes
+}
+
+// A role has a core while the host leads, a mirror while it is a spare, a standby while it is that, and none in between.
+type role struct {
+	core      *core
+	mirror    *phonehost.Host
+	disk      *watchedStore // the mirror's
+	following string
+	callers   *callers // the mirror's or the standby's
+	standby   *standby
+}
+
+func (r role) diskFailure() error {
+	switch {
+	case r.core != nil:
+		return r.core.commits.failure()
+	case r.mirror != nil:
+		return r.disk.failure()
+	}
+	return nil
+}
+
+// Open takes the folder and the port. Phones that come before Run has read the store are kept waiting.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
+	var err error
+	if h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk); err != nil {
+		return nil, err
+	}
+	if cfg.Kit != nil {
+		h.root = cfg.Kit.Root()
+	}
+	h.cfg.Kit = nil
+	h.store = h.folder.Store
+	if cfg.WrapStore != nil {
+		h.store = cfg.WrapStore(h.store)
+	}
+	h.usb = h.newKeeper()
+	h.prepared = folder.LoadStandby(cfg.Dir)
+	h.waiting.Store(h.standsBy())
+	if err := h.listen(); err != nil {
+		return nil, errors.Join(err, h.folder.Close())
+	}
+	if cfg.Listening != nil {
+		cfg.Listening(h.Address())
+	}
+	return h, nil
+}
+
+// Run serves until ctx ends or the server cannot go on. Then it syncs, and lets go of the folder and the port.
+func (h *Host) Run(ctx context.Context) error {
+	stopCopy := func() {}
+	startCopy := sync.OnceFunc(func() { stopCopy = h.startCopy(ctx) })
+	if !h.waiting.Load() { // a standby reads no stick until it is called
+		startCopy()
+	}
+	watching, stopWatching := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { h.followAddress(watching) })
+	err := h.takeRoles(ctx, startCopy)
+	stopWatching()
+	watcher.Wait()
+	stopCopy()
+	h.peers.Close()
+	h.web.close()
+	return errors.Join(err, h.folder.Close())
+}
+
+// Do calls f with the server to itself, and returns once all that f saw or did is durable.
+// While f runs nothing is stamped, so it must be quick.
+func (h *Host) Do(ctx context.Context, f func(*server.Server)) error {
+	c, err := h.awaitCore(ctx)
+	if err != nil {
+		return err
+	}
+	return c.do(ctx, f)
+}
+
+// Peek is Do without the wait for the disk. What f sees may be lost in a power cut, so it is only for gauges.
+func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
+	c, err := h.awaitCore(ctx)
+	if err != nil {
+		return err
+	}
+	return c.peek(f)
+}
+
+// Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.
+func (h *Host) Attach(ctx context.Context, conn phonehost.Link) error {
+	c, err := h.awaitCore(ctx)
+	if err == nil {
+		go c.serve(conn)
+	}
+	return err
+}
+
+// Identity is the server's key, and what it knows of its site.
+func (h *Host) Identity() trust.Server { return h.folder.Identity.Server }
+
+// Folder is the server's data folder.
+func (h *Host) Folder() *folder.Server { return h.folder }
+
+// Release is the program's version.
+func (h *Host) Release() string { return h.cfg.Release }
+
+// Dir is the path of the server's data folder.
+func (h *Host) Dir() string { return h.folder.Dir }
+
+// Now reads the server's clocks.
+func (h *Host) Now() clock.Now { return h.cfg.Clock() }
+
+// URL is the address that phones are given.
+func (h *Host) URL() string { return (*h.urls.Load())[0] }
+
+// Address is where the server is listening.
+func (h *Host) Address() string { return h.web.listening.String() }

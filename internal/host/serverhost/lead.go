@@ -1,0 +1,111 @@
+package serverhost
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/peer"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+)
+
+// lead takes phones until ctx ends, or a server that outranks it answers. If it has taken over for stranded phones,
+// it first gives them time to come.
+func (h *Host) lead(ctx context.Context, stranded bool) error {
+	cfg := h.cfg.Server
+	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), *h.urls.Load()
+	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
+	s, err := server.Open(h.store, h.folder.Shelf, cfg, h.Now())
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", h.Dir(), err)
+	}
+	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations}, h.cfg.Log)
+	h.setRole(role{core: c})
+	defer c.stop()
+	defer h.setRole(role{})
+
+	progress := progressLog{log: h.cfg.Log, began: time.Now()}
+	var protectionAt time.Time
+	for wake.After(ctx, reviewEvery) {
+		if time.Since(protectionAt) >= protectionEvery {
+			protectionAt = time.Now()
+			h.reviewProtection(c)
+		}
+		var term event.Term
+		var leader peer.Sighting
+		var outranked bool
+		_ = c.peek(func(s *server.Server) { // the core stops only when this returns
+			term = s.Term()
+			leader, outranked = h.outrankedBy(s.Roster(), c.standing())
+			s.MoveTo(*h.urls.Load())
+			h.shareAddresses(s)
+			progress.logOtherRelease(c.callers.warning(time.Now()))
+			progress.review(s, int(c.lastConn)-len(c.links))
+		})
+		if outranked && (!stranded || time.Since(progress.began) > strandedFor) {
+			h.cfg.Log.Warn("another server has more phones, or a higher term; handing over", "peer", leader.Address, "phones", leader.Phones, "term", leader.Term)
+			return nil
+		}
+		cfg.New = cfg.New && (term == 0 || h.found(ctx, c) != nil)
+	}
+	return nil
+}
+
+func (h *Host) hasPeers() bool { return len(h.peers.Since(time.Time{})) > 0 }
+
+// found marks the site as no longer new, once its first term is durable.
+func (h *Host) found(ctx context.Context, c *core) error {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	if err := c.do(ctx, func(*server.Server) {}); err != nil {
+		return err
+	}
+	return h.folder.Founded()
+}
+
+// shareAddresses watches every server on the roster, and puts every spare and standby on the roster for phones to find.
+func (h *Host) shareAddresses(s *server.Server) {
+	h.peers.Watch(s.Roster().Addresses()...)
+	h.peers.Watch(s.Roster().StandbyAddresses()...)
+	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
+		if seen.Standby {
+			if seen.URL == seen.Address {
+				s.MeetStandby(seen.Key, seen.URL, seen.Protocol, true)
+			}
+			continue
+		}
+		news := !seen.Mirror && !slices.Contains(s.Roster().Addresses(), seen.URL) && !s.Roster().ServerRevoked(seen.Key)
+		if news && s.AddAddress(seen.URL) == nil {
+			h.cfg.Log.Info("phones are told of another server", "url", seen.URL, "key", hex.EncodeToString(seen.Key[:]))
+		}
+	}
+}
+
+// standing is this server's word to its peers. It waits for the disk, so that a server whose disk has hung or
+// filled does not keep its spare from taking over.
+func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
+	current, _ := h.currentRole()
+	var standing peer.Standing
+	answer := func(s *server.Server) {
+		standing = current.core.standing()
+		if caller.Standby {
+			s.MeetStandby(caller.Key, caller.URL, caller.Protocol, false)
+			standing.Verdict = string(s.StandbyState(caller.Key))
+		}
+	}
+	if current.core == nil || current.core.do(ctx, answer) != nil {
+		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: current.diskFailure() != nil}
+	}
+	return standing
+}
+
+// standing must be called with the server to itself.
+func (c *core) standing() peer.Standing {
+	phones := c.server.PhonesInTouch()
+	c.hadPhones = c.hadPhones || phones > 0
+	return peer.Standing{Leading: !c.server.Revoked(), Term: c.server.Term(), Phones: phones, HadPhones: c.hadPhones}
+}

@@ -1,0 +1,142 @@
+package serverhost
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/host/peer"
+)
+
+const (
+	headerTimeout  = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10 // anyone on the network can make the server hold this much for each connection
+	// holdLinks is how long a server that cannot take a phone yet leaves its request unanswered. When the server
+	// takes over, the phone is linked at once, and meanwhile it spends no airtime on new handshakes.
+	holdLinks = link.DialTimeout - 2*time.Second
+)
+
+// web is the server's one listener, and its announcement.
+type web struct {
+	listening  *net.TCPAddr
+	ip         net.IP // at which others reach it
+	server     *http.Server
+	unannounce func() error
+}
+
+func (w *web) close() {
+	w.server.Close()
+	w.stopAnnouncing()
+}
+
+func (w *web) stopAnnouncing() {
+	if w.unannounce != nil {
+		_ = w.unannounce() // only closes sockets
+		w.unannounce = nil
+	}
+}
+
+func (h *Host) listen() error {
+	listener, err := net.Listen("tcp", h.cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot listen on %q: %w", h.cfg.Listen, err)
+	}
+	h.web = &web{listening: listener.Addr().(*net.TCPAddr)}
+	h.useAddress(reachableIP(h.web.listening.IP, h.cfg.Interfaces, nil))
+	secure, err := h.tlsConfig()
+	if err != nil {
+		h.web.stopAnnouncing()
+		listener.Close()
+		return err
+	}
+	h.peers = peer.NewWatcher(peer.Config{
+		Identity: h.Identity(), URL: h.URL, Standing: h.standing, Standby: h.waiting.Load, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
+	})
+	h.web.server = &http.Server{
+		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug),
+	}
+	go h.web.server.Serve(link.Secure(sparingFiles(listener), secure)) //nolint:errcheck // it ends only when it is closed
+	return nil
+}
+
+func (h *Host) tlsConfig() (*tls.Config, error) {
+	var hosts []string
+	for _, address := range *h.urls.Load() {
+		u, err := url.Parse(address)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, u.Hostname())
+	}
+	leaves, err := h.folder.Identity.Leaves(hosts, h.believedTime)
+	if err != nil {
+		return nil, err
+	}
+	now := time.UnixMilli(h.Now().Wall)
+	if founded := time.Unix(h.Identity().Founded, 0); now.Before(founded) {
+		h.cfg.Log.Warn("this machine's clock is earlier than the kit; if it is wrong, set it, or iPhones may refuse the server", "clock", now, "kit", founded)
+	}
+	for _, host := range hosts {
+		if !leaves.Covers(host) {
+			h.cfg.Log.Warn("browsers will refuse this address, which the kit does not cover; use a private one", "host", host)
+		}
+	}
+	return link.ServerTLS(leaves.GetCertificate), nil
+}
+
+// believedTime is the wall clock, unless that is before the site was founded. Then it is that of the newest stamp,
+// if there is one.
+func (h *Host) believedTime() time.Time {
+	latest := time.UnixMilli(h.Now().Wall).Unix()
+	if latest < h.Identity().Founded {
+		for _, it := range stock.Open(h.store).Items() {
+			latest = max(latest, it.Time)
+		}
+	}
+	return time.Unix(latest, 0)
+}
+
+func (h *Host) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+link.Path, h.acceptLink)
+	mux.Handle("POST "+peer.Path, h.peers)
+	if h.cfg.Mount != nil {
+		mux.Handle("/", h.cfg.Mount(h))
+	}
+	return mux
+}
+
+func (h *Host) acceptLink(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), holdLinks)
+	defer cancel()
+	began := time.Now()
+	var leader string
+	current, err := h.awaitRole(ctx, func(r role) bool {
+		leader = h.leaderFor(r, began)
+		return leader != "" || h.isNeeded(r, began) || r.core != nil && r.core.commits.failure() == nil
+	})
+	if err != nil {
+		http.Error(w, "not taking phones now", http.StatusServiceUnavailable)
+		return
+	}
+	conn, err := link.Accept(w, r)
+	if err != nil {
+		return
+	}
+	if leader == "" && current.standby != nil {
+		h.answerCall(conn, current.standby)
+	} else if leader == "" {
+		go current.core.serve(conn)
+	} else if err := h.sendOn(conn, current, leader); err != nil {
+		h.cfg.Log.Debug("a phone could not be sent on to the leader", "error", err)
+	}
+}

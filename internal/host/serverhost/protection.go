@@ -1,0 +1,106 @@
+package serverhost
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/peer"
+	"lifeboat/internal/host/usbcopy"
+)
+
+const (
+	protectionEvery = time.Second
+	// A disk is nearly full with under a twentieth free, or too little for a day's records and their working files.
+	leastFreePart  = 20
+	leastFreeBytes = 200_000_000
+	// spareGrace is longer than a spare's restart.
+	spareGrace = 30 * time.Second
+)
+
+// Protection is what stands between a site and the death of its server, and is missing.
+type Protection struct {
+	Warnings []string `json:"warnings,omitempty"`
+	// The server's own disk. Both are zero if the system will not say.
+	DiskFree  uint64 `json:"disk_free_bytes,omitempty"`
+	DiskTotal uint64 `json:"disk_total_bytes,omitempty"`
+
+	troubles wire.Troubles
+}
+
+func (p *Protection) warn(trouble wire.Troubles, format string, args ...any) {
+	p.troubles |= trouble
+	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
+}
+
+// safeguards is the facts that a leader's protection is judged by.
+type safeguards struct {
+	free, total uint64
+	usb         *usbcopy.Status
+	standbys    []server.Standby
+	spare       bool      // one is running
+	rebuilding  bool      // so the operator has more urgent things to do than prepare a standby
+	aloneSince  time.Time // when this server took over, or lost its spare; zero if it has done neither
+}
+
+func (g safeguards) judge() Protection {
+	p := Protection{DiskFree: g.free, DiskTotal: g.total}
+	if g.total > 0 && g.free < max(g.total/leastFreePart, leastFreeBytes) {
+		p.warn(wire.DiskNearlyFull, "The server's disk is nearly full, with %s free. Once it is full, nothing more is saved. Make room.", humanize.Bytes(g.free))
+	}
+	switch usb := g.usb; {
+	case usb == nil:
+	case usb.State == usbcopy.Failing:
+		p.warn(wire.StickOut, "The USB copy is not being kept: the stick is failing. Change it.")
+	case usb.State == usbcopy.Absent || usb.SameDisk:
+		p.warn(wire.StickOut, "The USB copy is not being kept: the stick is out. Plug it in.")
+	}
+	if g.spare || g.rebuilding {
+		return p
+	}
+	ready := func(s server.Standby) bool { return s.State == server.StandbyReady }
+	triedSince := func(s server.Standby) bool { return ready(s) && s.Tried.After(g.aloneSince) }
+	if !g.aloneSince.IsZero() && !slices.ContainsFunc(g.standbys, triedSince) {
+		p.warn(wire.SpareGone, "A spare or standby has taken over, or the spare has gone. Start another spare, or prepare a standby.")
+	}
+	if !slices.ContainsFunc(g.standbys, ready) {
+		p.warn(wire.NoStandby, "No standby is ready. Prepare one or, if there is one, switch it on for a minute to try it.")
+	}
+	return p
+}
+
+// reviewProtection judges the leader's protection afresh, and has its pings carry the result.
+func (h *Host) reviewProtection(c *core) {
+	g := safeguards{usb: h.copyStatus()}
+	g.free, g.total = diskSpace(h.Dir())
+	var spareSeen time.Time
+	for _, s := range h.peers.Since(time.Time{}) {
+		if isSpare(s) && s.At.After(spareSeen) {
+			spareSeen = s.At
+		}
+	}
+	g.spare = time.Since(spareSeen) < spareGrace
+	alone := h.tookOver
+	if spareSeen.After(alone) {
+		alone = spareSeen
+	}
+	_ = c.peek(func(s *server.Server) { // the core stops only when its lead ends
+		g.standbys = s.Standbys()
+		g.rebuilding = s.Gathering()
+		if !alone.IsZero() {
+			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
+		}
+		protection := g.judge()
+		if warning := c.callers.warning(time.Now()); warning != "" {
+			protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
+		}
+		s.Warn(protection.troubles)
+		h.protection.Store(&protection)
+	})
+}
+
+func isSpare(s peer.Sighting) bool { return !s.Leading && !s.DiskFailed && !s.Mirror && !s.Standby }

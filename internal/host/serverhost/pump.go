@@ -1,0 +1,95 @@
+package serverhost
+
+import (
+	"context"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/link/sendqueue"
+)
+
+// pump drains the server after each batch of inputs and each tick.
+func (c *core) pump(ctx context.Context) {
+	defer close(c.stopped)
+	defer c.dropLinks()
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	var backlog []server.Job
+	for ctx.Err() == nil {
+		select {
+		case <-ticker.C:
+			c.noticePause()
+			c.takeInputs() // or phones whose messages are waiting would seem silent
+			c.server.Tick(c.clock())
+		case input := <-c.inputs:
+			c.take(input)
+			c.takeInputs()
+		}
+		backlog = append(backlog, c.drain()...)
+		for len(backlog) > 0 && len(c.jobs) < cap(c.jobs) {
+			c.jobs <- backlog[0]
+			backlog[0], backlog = nil, backlog[1:]
+		}
+	}
+}
+
+func (c *core) takeInputs() {
+	for range len(c.inputs) {
+		c.take(<-c.inputs)
+	}
+}
+
+func (c *core) take(input func(*server.Server)) {
+	c.noticePause()
+	input(c.server)
+}
+
+// drain sends what is urgent, hands the rest to the committer, and returns the new jobs.
+func (c *core) drain() []server.Job {
+	// A server whose disk has hung says nothing at all. If it answered pings, its phones and its spare would wait on.
+	if c.commits.stalled() {
+		return nil
+	}
+	out := c.server.Drain(c.clock())
+	c.drained(c.server)
+	if c.commits.failure() != nil {
+		// A server that can keep nothing sends its phones away: its memory stays bounded, and a spare takes over.
+		c.dropLinks()
+	}
+	deliver(c.address(out.Urgent))
+	c.commits.add(c.address(out.Durable), c.barriers)
+	c.barriers = nil
+	return out.Jobs
+}
+
+// A parcel is a send with its link looked up.
+type parcel struct {
+	server.Send
+	out *sendqueue.Queue
+}
+
+func (c *core) address(sends []server.Send) (parcels []parcel) {
+	for _, send := range sends {
+		if out := c.links[send.Conn]; out != nil {
+			parcels = append(parcels, parcel{Send: send, out: out})
+		}
+	}
+	return parcels
+}
+
+// deliver hands each link all its messages at once, so that they share a turn on the air.
+func deliver(parcels []parcel) {
+	messages := map[*sendqueue.Queue][][]byte{}
+	for _, p := range parcels {
+		if len(p.Data) > 0 {
+			messages[p.out] = append(messages[p.out], p.Data)
+		}
+	}
+	for _, p := range parcels {
+		p.out.Send(messages[p.out]...)
+		delete(messages, p.out)
+		if p.Close {
+			p.out.End()
+		}
+	}
+}

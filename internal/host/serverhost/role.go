@@ -1,0 +1,183 @@
+package serverhost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/peer"
+	"lifeboat/internal/host/usbcopy"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	// firstLook is the longest that a starting server waits to hear whether another is stamping.
+	firstLook = time.Second
+	// fresh is how long a peer's answer counts as its present state.
+	fresh = 1500 * time.Millisecond
+	// reviewEvery is how often a server checks that its role is still the right one.
+	reviewEvery = 100 * time.Millisecond
+	// rereadEvery is how often a server tries again to start on a disk that it could not read.
+	rereadEvery = time.Second
+)
+
+// takeRoles leads and follows by turns, until ctx ends.
+func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
+	known := roster.Load(h.store, h.Identity().Site)
+	h.peers.Watch(h.cfg.Peers...)
+	h.peers.Watch(known.Addresses()...)
+	h.peers.Watch(known.StandbyAddresses()...)
+	look, cancel := context.WithTimeout(ctx, firstLook)
+	defer cancel()
+	if !h.waiting.Load() {
+		h.peers.AwaitFirstRound(look)
+	}
+	var stranded bool // phones have been coming here, and cannot reach the leader
+	for ctx.Err() == nil {
+		var err error
+		switch leader, outranked := h.outrankedBy(known, peer.Standing{}); {
+		case h.cfg.Mirror:
+			err = h.copyOnly(ctx, known)
+		case h.standsBy():
+			if called, forStranded := h.standBy(ctx); called {
+				h.tookOver = time.Now()
+				startCopy()
+				err = h.lead(ctx, forStranded)
+			}
+		case outranked && !stranded:
+			stranded, err = h.follow(ctx, leader.Address)
+			h.tookOver = time.Now()
+		default:
+			err = h.lead(ctx, stranded)
+			stranded = false
+		}
+		if errors.Is(err, store.ErrUnreadable) {
+			h.cfg.Log.Error("cannot read the disk; trying again", "error", err)
+			wake.After(ctx, rereadEvery)
+		} else if err != nil {
+			return err
+		}
+		known = roster.Load(h.store, h.Identity().Site)
+	}
+	return nil
+}
+
+// outrankedBy finds the server that ranks highest above a standing. Only that server's own recent word counts, and not
+// if it has been revoked.
+func (h *Host) outrankedBy(known *roster.Roster, own peer.Standing) (best peer.Sighting, ok bool) {
+	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
+		if s.Outranks(own) && !known.ServerRevoked(s.Key) {
+			best = s
+			own = s.Standing
+			ok = true
+		}
+	}
+	return best, ok
+}
+
+func (h *Host) setRole(r role) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.role = r
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+func (h *Host) currentRole() (current role, changed <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.role, h.changed
+}
+
+func (h *Host) awaitRole(ctx context.Context, wanted func(role) bool) (role, error) {
+	for {
+		current, changed := h.currentRole()
+		if wanted(current) {
+			return current, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(reviewEvery):
+		case <-ctx.Done():
+			return role{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// awaitCore waits out a start or a change of role.
+func (h *Host) awaitCore(ctx context.Context) (*core, error) {
+	current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} })
+	if current.mirror != nil {
+		return nil, fmt.Errorf("%w; ask the one that it follows, at %s", ErrSpare, current.following)
+	}
+	if current.standby != nil {
+		return nil, fmt.Errorf("%w; it has no records until it takes over", ErrStandby)
+	}
+	return current.core, err
+}
+
+// A Role says what part a server is playing.
+type Role struct {
+	Spare bool `json:"spare"`
+	// Mirror is true of a spare that only copies.
+	Mirror bool `json:"mirror,omitempty"`
+	// Standby is set while the server is one.
+	Standby *Standby `json:"standby,omitempty"`
+	// Stopped is true if no server is running, and its folder was read instead.
+	Stopped bool `json:"stopped,omitempty"`
+	// Following is the address of the server that a spare copies.
+	Following string `json:"following,omitempty"`
+	// Copy is the state of a spare's copy.
+	Copy *Copy `json:"copy,omitempty"`
+	// Spares are the addresses of the servers that stand by for this one, and can write to their disks.
+	Spares []string `json:"spares,omitempty"`
+	// StandbysOn are the addresses of the standbys that are switched on.
+	StandbysOn []string `json:"standbys_on,omitempty"`
+	DiskError  string   `json:"disk_error,omitempty"`
+	// USB is the state of the encrypted copy, if one is kept.
+	USB *usbcopy.Status `json:"usb,omitempty"`
+	// Protection is a leader's.
+	Protection
+}
+
+// A Copy is what a spare holds.
+type Copy struct {
+	Connected bool  `json:"connected"`
+	Entries   int   `json:"entries"`
+	Bytes     int64 `json:"bytes"`
+	// Bodies is the positions of the runs that it has with bodies, whole or sliced.
+	Bodies event.Spans `json:"-"`
+}
+
+// Role says what part the server is playing now.
+func (h *Host) Role() Role {
+	current, _ := h.currentRole()
+	r := Role{Mirror: h.cfg.Mirror, USB: h.copyStatus()}
+	if err := current.diskFailure(); err != nil {
+		r.DiskError = err.Error()
+	}
+	if current.standby != nil {
+		r.Standby = h.standbyStatus()
+		r.USB = nil
+		return r
+	}
+	if current.mirror != nil {
+		r.Spare, r.Following, r.Copy = true, current.following, copyOf(current.mirror)
+		return r
+	}
+	if p := h.protection.Load(); p != nil {
+		r.Protection = *p
+	}
+	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
+		if s.Standby {
+			r.StandbysOn = append(r.StandbysOn, s.URL)
+		} else if isSpare(s) {
+			r.Spares = append(r.Spares, s.URL)
+		}
+	}
+	return r
+}

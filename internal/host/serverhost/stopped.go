@@ -1,0 +1,64 @@
+package serverhost
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store"
+)
+
+// Stopped is a server's folder, read with no server running on it. It opens no term and changes no record.
+// It has heard no phone, so it never stands better than rebuilding.
+type Stopped struct {
+	folder *folder.Server
+
+	mu     sync.Mutex
+	server *server.Server
+}
+
+// ReadStopped reads the folder as it is now.
+func ReadStopped(dir string) (*Stopped, error) {
+	f, err := folder.ReadServer(dir)
+	if err != nil {
+		return nil, err
+	}
+	now := clock.System()() // time stands still, so the wait before a new term never ends
+	s, err := server.Open(f.Store, readOnlyShelf{f.Shelf}, server.Config{Identity: f.Identity.Server}, now)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	for jobs := s.Drain(now).Jobs; len(jobs) > 0; jobs = s.Drain(now).Jobs {
+		for _, job := range jobs {
+			job()()
+		}
+	}
+	return &Stopped{folder: f, server: s}, nil
+}
+
+// Do calls f with the server to itself. Nothing that f does is kept.
+func (s *Stopped) Do(_ context.Context, f func(*server.Server)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f(s.server)
+	return nil
+}
+
+// Peek is Do, since there is no disk to wait for.
+func (s *Stopped) Peek(ctx context.Context, f func(*server.Server)) error { return s.Do(ctx, f) }
+
+// Role says that the server is not running.
+func (*Stopped) Role() Role { return Role{Stopped: true} }
+
+// Close lets go of the folder's files.
+func (s *Stopped) Close() error { return s.folder.Close() }
+
+type readOnlyShelf struct{ store.Shelf }
+
+func (readOnlyShelf) Put(string, func(io.Writer) error) error { return fs.ErrPermission }
+func (readOnlyShelf) Delete(string)                           {}

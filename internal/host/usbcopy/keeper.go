@@ -1,0 +1,199 @@
+package usbcopy
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+const (
+	lookEvery = 250 * time.Millisecond
+	// restAfterFailure spares a full or dying stick from being read through again and again.
+	restAfterFailure = 10 * time.Second
+	// staleAfter is how long a copy stays current without a complete sync. A mirror makes one every few seconds.
+	staleAfter = 15 * time.Second
+)
+
+// A State says how a copy is doing.
+type State string
+
+// The states of a copy.
+const (
+	Absent  State = "absent"  // the folder is not there
+	Failing State = "failing" // it is there, and cannot be written
+	Behind  State = "behind"  // it is catching up, or waiting for the server
+	Current State = "current"
+)
+
+// Status is a copy's state. While the folder is away, the figures are the last that were known.
+type Status struct {
+	Dir     string    `json:"dir"`
+	State   State     `json:"state"`
+	Entries int       `json:"entries"`
+	Bytes   int64     `json:"bytes"`
+	AsOf    time.Time `json:"as_of,omitzero"` // it had all that the server had then
+	Error   string    `json:"error,omitempty"`
+	Damage  []string  `json:"damage,omitempty"` // found since it was plugged in, and fetched again
+	// SameDisk is set if the copy would die with the server's disk, as in the mount point of a stick that is out.
+	SameDisk bool `json:"same_disk,omitempty"`
+}
+
+// Config is what a keeper needs.
+type Config struct {
+	Dir       string
+	ServerDir string
+	Identity  *kit.Identity
+	// Attach hands the server its end of a link.
+	Attach func(ctx context.Context, link phonehost.Link) error
+	// ServerRevoked reports whether any server of the site is known to be revoked. Once true, it stays true.
+	ServerRevoked func() bool
+	// Card, if set, goes on the stick with the program, once the copy is current.
+	Card  []byte
+	Clock clock.Source
+	Log   *slog.Logger
+}
+
+// A Keeper keeps the copy in one folder current. The server never waits for it.
+type Keeper struct {
+	cfg Config
+
+	mu     sync.Mutex
+	status Status
+	synced time.Time // when AsOf last moved, by this machine's monotonic clock
+}
+
+// NewKeeper returns a keeper that does nothing until Run.
+func NewKeeper(cfg Config) *Keeper {
+	return &Keeper{cfg: cfg, status: Status{Dir: cfg.Dir, State: Behind}}
+}
+
+// Status never touches the stick, so a hung one shows as behind.
+func (k *Keeper) Status() Status {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	status := k.status
+	if status.State == Current && time.Since(k.synced) > staleAfter {
+		status.State = Behind
+	}
+	return status
+}
+
+// Run copies whenever the folder is there, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	for {
+		err := k.copy(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, errServerRevoked) {
+			k.cfg.Log.Warn(err.Error())
+			continue
+		}
+		state, rest := Failing, restAfterFailure
+		if errors.Is(err, ErrAbsent) {
+			state, rest = Absent, lookEvery
+		}
+		k.update(func(s *Status) { s.State, s.Error = state, err.Error() })
+		wake.After(ctx, rest)
+	}
+}
+
+// copy mirrors the server until ctx ends, or the folder goes or fails.
+func (k *Keeper) copy(ctx context.Context) error {
+	site, exposed, err := k.target()
+	if err != nil {
+		return err
+	}
+	v, err := open(k.cfg.Dir, site, diskstore.Options{})
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	paced := &pacedStore{Store: v, fail: fail, exposed: exposed}
+	engine, err := phone.OpenMirror(paced, k.cfg.Identity.Server, rand.Reader)
+	if err != nil {
+		return err
+	}
+	found := Status{ // it may be another stick than the last
+		Dir: k.cfg.Dir, State: Behind, Entries: engine.Stock().Holdings().Whole.Len(), Bytes: engine.Status().Bytes,
+		SameDisk: sameDisk(k.cfg.Dir, k.cfg.ServerDir),
+	}
+	k.update(func(s *Status) { *s = found })
+	mirror := phonehost.Start(engine, phonehost.Config{
+		Store: paced, Clock: k.cfg.Clock, Dial: k.dialer(ctx),
+		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
+	})
+	defer mirror.Close()
+	packed := k.cfg.Card == nil
+	for wake.After(ctx, lookEvery) && v.present() {
+		idle := k.review(ctx, mirror)
+		paced.relaxed.Store(idle)
+		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
+			packed = true
+			if err := pack(site.path(k.cfg.Dir), k.cfg.Card); err != nil {
+				k.cfg.Log.Warn("cannot put the program and the card on the stick", "error", err)
+			}
+		}
+	}
+	if !v.present() {
+		return fmt.Errorf("%s: %w", k.cfg.Dir, ErrAbsent)
+	}
+	return cmp.Or(context.Cause(ctx), ErrAbsent) // with no cause, it was away only for a moment
+}
+
+// target is the copy to write now, and a test of whether its key has since been found in the wrong hands.
+func (k *Keeper) target() (site Site, exposed func() bool, err error) {
+	if !k.cfg.ServerRevoked() {
+		return SiteOf(k.cfg.Identity), k.cfg.ServerRevoked, nil
+	}
+	site, err = privateOf(k.cfg.Identity)
+	return site, func() bool { return false }, err
+}
+
+// review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle.
+func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool) {
+	var seen phone.Status
+	var entries int
+	mirror.Do(func(p *phone.Phone, _ clock.Now) { seen, entries = p.Status(), p.Stock().Holdings().Whole.Len() })
+	if mirror.Flush(ctx) != nil {
+		return false
+	}
+	k.update(func(s *Status) {
+		s.State, s.Entries, s.Bytes, s.Damage = Behind, entries, seen.Bytes, seen.Damage
+		if asOf := time.UnixMilli(seen.AsOf).UTC(); seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
+			s.AsOf, k.synced = asOf, time.Now()
+		}
+		if seen.Online && seen.AsOf != 0 {
+			s.State = Current
+		}
+	})
+	return !seen.Busy && !seen.Syncing && !seen.Rebuilding
+}
+
+// update changes the status, and logs a change of state.
+func (k *Keeper) update(change func(*Status)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before := k.status.State
+	switch change(&k.status); {
+	case k.status.State == before:
+	case k.status.Error != "":
+		k.cfg.Log.Warn("the copy is "+string(k.status.State), "reason", k.status.Error)
+	default:
+		k.cfg.Log.Info("the copy is "+string(k.status.State), "dir", k.cfg.Dir, "entries", k.status.Entries, "same_disk", k.status.SameDisk)
+	}
+}

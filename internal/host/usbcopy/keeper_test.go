@@ -1,0 +1,33 @@
+package usbcopy
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/storage/kit"
+)
+
+func TestAFreshStickDoesNotShowTheLastOnesFigures(t *testing.T) {
+	k, errKit := kit.New("Test", nil, time.Now(), rand.Reader)
+	id, errID := k.NewIdentity(rand.Reader)
+	if err := errors.Join(errKit, errID); err != nil {
+		t.Fatal(err)
+	}
+	keeper := NewKeeper(Config{
+		Dir: t.TempDir(), Identity: id, Log: slog.New(slog.DiscardHandler),
+		ServerRevoked: func() bool { return false },
+		Attach:        func(context.Context, phonehost.Link) error { return errors.New("no server") },
+	})
+	keeper.status.Entries, keeper.status.AsOf = 10_000, time.Now()
+	ended, end := context.WithCancel(t.Context())
+	end() // as when its first write fails
+	keeper.Run(ended)
+	if got := keeper.Status(); got.Entries != 0 || !got.AsOf.IsZero() {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -1,0 +1,57 @@
+package usbcopy
+
+import (
+	"encoding/hex"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/kit"
+)
+
+// Every server of a site has the key of its shared copy, so that any can read another's. A stolen one has it too.
+// So once a server has been revoked, each writes a private copy instead, which only it and the kit can open.
+
+// privateMark comes between a site's folder name and the key of the server that writes a private copy.
+const privateMark = "-by-"
+
+var errServerRevoked = errors.New("a server has been revoked, so the copy starts again under a key that it lacks")
+
+// privateOf is the copy that one server writes for itself.
+func privateOf(id *kit.Identity) (Site, error) {
+	secret, err := agree(id.Server.Secret, id.Server.Site)
+	return Site{Key: id.Server.Site, Secret: secret, writer: id.Server.Cert.Key}, err
+}
+
+// Copies lists the copies in dir that a server can open, the private ones first. With the kit's root secret that is all
+// of the site's. If there are none it lists the shared one, so that opening it gives the reason.
+func Copies(dir string, id *kit.Identity, root trust.Secret) (copies []Site) {
+	shared := SiteOf(id)
+	folder, prefix := filepath.Split(shared.path(dir) + privateMark)
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		name, isPrivate := strings.CutPrefix(entry.Name(), prefix)
+		key, err := hex.DecodeString(name)
+		if !isPrivate || err != nil || len(key) != len(trust.Key{}) {
+			continue
+		}
+		private := Site{Key: shared.Key, writer: trust.Key(key)}
+		switch {
+		case root != nil:
+			private.Secret, err = agree(root, private.writer)
+		case private.writer == id.Server.Cert.Key:
+			private, err = privateOf(id)
+		default:
+			continue
+		}
+		if err == nil {
+			copies = append(copies, private)
+		}
+	}
+	if _, err := os.Stat(shared.path(dir)); err == nil || len(copies) == 0 {
+		copies = append(copies, shared)
+	}
+	return copies
+}

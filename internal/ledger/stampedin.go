@@ -1,8 +1,0 @@
-package ledger
-
-import "lifeboat/internal/event"
-
-// FirstStampedIn is the events of a phone whose first stamp is among some positions, in no order.
-func (l *Ledger) FirstStampedIn(phone event.PhoneID, set event.Spans) []event.ID {
-	return l.stamps.FirstStampedIn(phone, set)
-}

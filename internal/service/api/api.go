@@ -1,0 +1,136 @@
+// Package api is a server's HTTP JSON API, its metrics and health checks, and the console that uses them.
+// It does its reading and folding off the server's thread.
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/service/api/bound"
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/storage/token"
+	"lifeboat/web/console"
+)
+
+const prefix = "/api/v1"
+
+// waits are how long requests are held.
+type waits struct {
+	server time.Duration // for the server to answer at all
+	whole  time.Duration // for what a read asks for to be complete
+	safe   time.Duration // for a write to be safe
+}
+
+type api struct {
+	host     *serverhost.Host
+	tokens   token.Store
+	log      *slog.Logger
+	waits    waits
+	lanes    lanes
+	kin      kin
+	patients *folds
+	units    *folds
+}
+
+// Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
+// The console also needs /common/, which the phone app serves. Work that no request has asked for ends with ctx.
+func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
+	a := newAPI(host, log)
+	a.mount(mux)
+	go a.shareTokens(ctx)
+	go a.warm(ctx, 2*time.Second)
+}
+
+// Charts answers reads of a chart, named in the query, for a caller that has been let in some other way.
+// It holds no read, so that the caller can tell a chart that was not ready from an answer that was slow.
+func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
+	a := newAPI(host, log)
+	a.waits.whole = 0
+	return a.lanes.charts.Guard(a.chart)
+}
+
+func newAPI(host *serverhost.Host, log *slog.Logger) *api {
+	return &api{
+		host: host, tokens: token.In(host.Dir()), log: log,
+		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
+		lanes:    newLanes(),
+		patients: newFolds(clinic.PatientType, foldFamily),
+		units:    newFolds(clinic.UnitType, foldDonation),
+	}
+}
+
+func (a *api) mount(mux *http.ServeMux) {
+	v1 := http.NewServeMux()
+	route := func(pattern string, role token.Role, handler reply.Handler) {
+		v1.Handle(pattern, a.require(role, bound.Work(longestWork, handler)))
+	}
+	route("GET /charts/{type}/{key...}", token.Read, a.lanes.charts.Guard(a.chart))
+	route("GET /charts/{type}", token.Read, a.lanes.charts.Guard(a.chart)) // or net/http would redirect it, without the prefix
+	route("GET /charts", token.Read, a.lanes.charts.Guard(a.chart))
+	v1.Handle("GET /board", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.board)))))
+	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.blood)))))
+	route("GET /status", token.Read, a.status)
+	route("GET /gaps", token.Read, a.lanes.gaps.Guard(a.gaps))
+	route("GET /exposure", token.Read, a.exposure)
+	route("GET /health", token.Monitor, a.health)
+	route("GET /export", token.Read, a.lanes.exports.Guard(a.export))
+	route("POST /writes", token.Write, a.lanes.admitWrites(a.write))
+	route("GET /addresses", token.Operator, a.addresses)
+	route("POST /invitations", token.Operator, a.invite)
+	route("GET /invitations", token.Operator, a.slips)
+	route("POST /cancellations", token.Operator, a.cancelSlip)
+	route("POST /roster-confirmations", token.Operator, a.confirmRoster)
+	route("POST /enrolment-lists", token.Operator, readList)
+	route("POST /wards", token.Operator, a.changeWard)
+	route("POST /revocations", token.Operator, a.revoke)
+	route("POST /retirements", token.Operator, a.retire)
+	route("POST /write-offs", token.Operator, a.writeOff)
+	route("POST /kit-checks", token.Operator, a.checkKit)
+	route("GET /session", token.Monitor, a.session)
+	v1.Handle("POST /session", reply.Handler(a.signIn))
+	v1.Handle("DELETE /session", reply.Handler(a.signOut))
+	v1.Handle(anyPath, unrouted(v1))
+
+	mux.Handle(prefix+"/", bound.Readers(longestStall, sameOrigin(http.StripPrefix(prefix, v1))))
+	mux.Handle("GET "+console.Path, console.Handler())
+	mux.Handle("GET /metrics", a.require(token.Monitor, a.metrics()))
+	mux.Handle("GET /healthz", reply.Handler(a.healthy))
+	mux.Handle("GET /readyz", reply.Handler(a.ready))
+	mux.HandleFunc("GET /ca.crt", a.authority)
+}
+
+// do calls f with the server to itself, and returns once all that f and any earlier peek saw is durable.
+func (a *api) do(ctx context.Context, f func(*server.Server)) error {
+	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
+	defer cancel()
+	return reply.With(http.StatusServiceUnavailable, a.host.Do(ctx, f))
+}
+
+// peek is do without the wait for the disk. What f sees must not be told until a later do has returned.
+func (a *api) peek(ctx context.Context, f func(*server.Server)) error {
+	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
+	defer cancel()
+	return reply.With(http.StatusServiceUnavailable, a.host.Peek(ctx, f))
+}
+
+// settle waits until all that has been peeked at is durable.
+func (a *api) settle(ctx context.Context) error { return a.do(ctx, func(*server.Server) {}) }
+
+// afresh repeats a read that the history changed under.
+func afresh(read func() error) error {
+	for range 3 {
+		if err := read(); !errors.Is(err, ledger.ErrStale) {
+			return err
+		}
+	}
+	return reply.With(http.StatusServiceUnavailable, ledger.ErrStale)
+}

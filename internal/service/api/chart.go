@@ -1,0 +1,251 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/reply"
+)
+
+// mostLinesAbridged is the longest end of a timeline that is worth reading without the rest.
+const mostLinesAbridged = 10_000
+
+// A reading is the chains that one fold has asked for.
+type reading map[event.Entity]server.Chart
+
+// siteOf gives the fold all that it needs but Read.
+func (a *api) siteOf(names *server.Snapshot) clinic.Site {
+	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: zoneOf(names)}
+}
+
+type chart struct {
+	event.Entity
+	mark
+	Lacks string `json:"lacks"`
+	// Early is set if the chart is in use, and is given in mid-rebuild because it has what care needs.
+	Early *server.Early `json:"early,omitempty"`
+	// Fingerprint is of this entity's own chains, even if others are merged with it.
+	Fingerprint event.Hash      `json:"fingerprint"`
+	Patient     *clinic.Patient `json:"patient,omitempty"`
+	Unit        *clinic.Unit    `json:"unit,omitempty"`
+	Records     int             `json:"records"`
+
+	complete bool // the reader will not take it early
+	timeline []*clinic.Record
+	stream   *stream // set if the timeline has only what the state rests on
+	// again shows a thinner one of the chains that were abridged, just as it was then.
+	again map[event.Entity]func(event.Thinner) error
+	names *server.Snapshot
+	room  *chartRoom
+	last  int // how many lines of the timeline are wanted
+}
+
+// entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
+func entityOf(r *http.Request) (event.Entity, error) {
+	part := func(name string) string { return cmp.Or(r.PathValue(name), r.URL.Query().Get(name)) }
+	e := event.Entity{Type: part("type"), Key: part("key")}
+	if e.Type == "" || e.Key == "" {
+		return e, reply.Errorf(http.StatusBadRequest, "ask for charts/TYPE/KEY, or charts?type=TYPE&key=KEY")
+	}
+	return e, nil
+}
+
+func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
+	entity, errEntity := entityOf(r)
+	last, err := limit(r, "last")
+	complete, errComplete := flag(r, "complete")
+	if err := cmp.Or(errEntity, err, errComplete); err != nil {
+		return err
+	}
+	c := chart{Entity: entity, room: a.lanes.newChartRoom(), last: last, complete: complete}
+	defer c.room.release()
+	err = a.awaitSettled(r, func() (server.Standing, bool, error) {
+		err := afresh(func() error { return a.foldChart(r.Context(), &c) })
+		return c.Standing, c.Early != nil, err
+	})
+	if err == nil {
+		err = a.settle(r.Context())
+	}
+	switch {
+	case err != nil:
+		return err
+	case c.Records == 0 && !c.Partial:
+		return &reply.Error{Status: http.StatusNotFound, Err: fmt.Errorf("there is no record of %s %q", c.Type, c.Key), Detail: c.mark}
+	}
+	return c.send(w)
+}
+
+// foldChart abridges a long chart, and reads it whole if that turns out not to be enough.
+func (a *api) foldChart(ctx context.Context, c *chart) error {
+	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
+		return err
+	}
+	a.kin.update(c.names.Named())
+	c.stream = nil
+	c.again = map[event.Entity]func(event.Thinner) error{}
+	site := a.siteOf(c.names)
+	site.EachLateDose = true
+	if done, err := a.foldAbridged(ctx, c, site); done || err != nil {
+		return err
+	}
+	read := reading{}
+	whole := a.chainReader(ctx, c, read, false)
+	site.Read = func(e event.Entity) ([]event.Entry, error) { return whole(e, nil) }
+	if err := c.fold(site, read); err != nil {
+		return err
+	}
+	return a.judge(ctx, c, site, read)
+}
+
+// foldAbridged keeps the last lines if only those are wanted. Otherwise they are read again as they are sent.
+func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (done bool, _ error) {
+	need := clinic.Need{Weight: a.lanes.abridgedWeight, Lines: c.last}
+	if c.last > mostLinesAbridged {
+		need.Lines = 0
+		need.EveryClock = true
+	}
+	read := reading{}
+	site, allowance := site.Within(a.chainReader(ctx, c, read, true), need)
+	if err := c.fold(site, read); err != nil {
+		return false, err
+	}
+	omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
+	if !allowance.Enough() || omitted > 0 && c.listsRecords() && c.room.total <= largestChart {
+		return false, nil
+	}
+	if omitted > 0 && need.Lines < c.last {
+		chain, ok := read.onlyChain(c.Entity)
+		if !ok || c.room.total <= int64(need.Weight)*3/2 { // which it has room for
+			return false, nil
+		}
+		c.stream = &stream{read: c.again[chain], line: site.Lines(chain, c.timeline)}
+		if err := c.room.admitStream(ctx); err != nil {
+			return false, err
+		}
+	}
+	c.Records += omitted
+	return true, a.judge(ctx, c, site, read)
+}
+
+// onlyChain gives the chain that has all of a chart's records, if there is one and it was read just as it lies.
+func (read reading) onlyChain(of event.Entity) (only event.Entity, ok bool) {
+	for entity, c := range read {
+		if clinic.TypeOf(entity) != clinic.TypeOf(of) || len(c.Entries) == 0 {
+			continue
+		}
+		if ok || c.MayLack || c.Spared {
+			return only, false
+		}
+		only = entity
+		ok = true
+	}
+	return only, ok
+}
+
+// listsRecords reports whether the chart may say whose each of its records is, old notes and all.
+func (c *chart) listsRecords() bool {
+	p := c.Patient
+	return p != nil && (len(p.Rivals) > 0 || len(p.Chains) > len(p.Keys))
+}
+
+// chainReader reads the chains of a chart, off the server's thread and once there is room, and notes them in a reading.
+func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged bool) event.ChartReader {
+	var others glancer
+	return func(e event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		if clinic.TypeOf(e) != clinic.TypeOf(c.Entity) {
+			if entries, ok := others.read(ctx, a, e); ok {
+				return entries, nil
+			}
+		}
+		if err := c.room.admit(ctx, a, e, abridged); err != nil {
+			return nil, err
+		}
+		var load func() (server.Chart, error)
+		through := func(entries []event.Entry) []event.Entry { return thin(entries) } // which again replaces
+		if thin == nil {
+			through = nil
+		}
+		err := a.peek(ctx, func(s *server.Server) {
+			if clinic.Folded(c.Entity) && !c.complete {
+				load = s.EarlyChart(e, through)
+			} else {
+				load = s.ThinChart(e, through)
+			}
+		})
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			read[e], err = load()
+		}
+		c.again[e] = func(other event.Thinner) error {
+			thin = other
+			_, err := load()
+			return err
+		}
+		return read[e].Entries, err
+	}
+}
+
+// judge says how far a chart that has been folded can be trusted.
+func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read reading) error {
+	st, mayLack := read.standing(c.Entity)
+	c.mark = markOf(st)
+	c.Fingerprint = read[c.Entity].Fingerprint
+	c.Partial = c.Partial || mayLack
+	doubt := clinic.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard)}
+	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
+		doubt.Unheard = -1
+	}
+	c.Early = nil
+	if early := read.early(c.Entity); early != nil && c.inUse() {
+		c.Early = early
+		doubt = c.narrow(doubt)
+	}
+	c.Lacks = site.Lacks(c.timeline, doubt)
+	if st.State == server.Rebuilding && c.Early == nil {
+		return a.hurry(ctx, c, read)
+	}
+	return nil
+}
+
+// fold fills in the timeline and, for a type that has one, the state.
+func (c *chart) fold(site clinic.Site, read reading) (err error) {
+	switch clinic.TypeOf(c.Entity) {
+	case clinic.PatientType:
+		if c.Patient, err = site.Patient(c.Key); err == nil {
+			c.timeline, c.Patient.Timeline = c.Patient.Timeline, nil
+		}
+	case clinic.UnitType:
+		if c.Unit, err = site.Unit(c.Key); err == nil {
+			c.timeline, c.Unit.Timeline = c.Unit.Timeline, nil
+		}
+	default:
+		c.timeline, err = site.Timeline(c.Entity)
+	}
+	c.Records = len(c.timeline)
+	if _, ok := read[c.Entity]; !ok && err == nil { // its type is spelt oddly, and has no record under that spelling
+		_, err = site.Read(c.Entity)
+	}
+	return err
+}
+
+var worstFirst = []server.State{server.Rebuilding, server.Gaps, server.CaughtUp, server.Whole}
+
+// standing is the worst of an entity's own and those of the entities merged with it.
+func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool) {
+	st, mayLack = read[of].Standing, read[of].MayLack
+	for entity, c := range read {
+		if entity == of || clinic.TypeOf(entity) != clinic.TypeOf(of) {
+			continue
+		}
+		st.Missing, mayLack = st.Missing+c.Standing.Missing, mayLack || c.MayLack
+		if slices.Index(worstFirst, c.Standing.State) < slices.Index(worstFirst, st.State) {
+			st.State = c.Standing.State
+		}
+	}
+	return st, mayLack
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/bound"
+	"lifeboat/internal/service/api/reply"
+)
+
+// A chartRoom is the room that one request has for the chains of its chart.
+type chartRoom struct {
+	large, huge *bound.Claim
+	weights     map[event.Entity]int64
+	total       int64 // of the chains, if they were read whole
+}
+
+func (l lanes) newChartRoom() *chartRoom {
+	return &chartRoom{large: l.largeCharts.Claim(), huge: bound.Bulk.Claim(), weights: map[event.Entity]int64{}}
+}
+
+// admit finds room for one more entity's chain before it is read.
+func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridged bool) error {
+	var weight int64
+	if err := a.peek(ctx, func(s *server.Server) { weight = s.ChartWeight(e) }); err != nil {
+		return err
+	}
+	room.total += weight - room.weights[e]
+	room.weights[e] = weight
+	switch {
+	case room.total <= smallChartBytes:
+		return nil
+	case abridged || room.total <= abridgedChartBytes:
+		return room.large.Raise(ctx, min(room.total, abridgedChartBytes))
+	case room.total <= largestChart:
+		room.large.Release()
+		return room.huge.Raise(ctx, room.total)
+	}
+	return reply.Errorf(http.StatusInsufficientStorage,
+		"this chart takes over %d MiB, too much for one answer; ask for its end with ?last=10, or use an export", largestChart>>20)
+}
+
+// admitStream trades the room of an abridged chart for room in which to send all of it, which may take minutes.
+func (room *chartRoom) admitStream(ctx context.Context) error {
+	const page = 28 << 20 // the most of a chart that is read at once
+	defer room.large.Release()
+	return room.huge.Raise(ctx, min(room.total, abridgedChartBytes+page))
+}
+
+func (room *chartRoom) release() {
+	room.large.Release()
+	room.huge.Release()
+}

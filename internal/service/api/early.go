@@ -1,0 +1,70 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+// early is what a chart rests on, if it and all that are merged with it have what care needs. It is nil otherwise,
+// and if they have everything.
+func (read reading) early(of event.Entity) (early *server.Early) {
+	writtenOff := false
+	for entity, c := range read {
+		switch {
+		case entity != of && clinic.TypeOf(entity) != clinic.TypeOf(of):
+		case !c.Standing.Unsettled():
+			writtenOff = writtenOff || c.MayLack || c.Standing.Missing > 0
+		case c.Early == nil:
+			return nil
+		case early == nil:
+			early = new(*c.Early)
+		default:
+			early.WrittenOff = early.WrittenOff || c.Early.WrittenOff
+			early.FromSnapshot += c.Early.FromSnapshot
+			early.LargeMissing += c.Early.LargeMissing
+			if c.Early.Since.After(early.Since) {
+				early.Since = c.Early.Since
+			}
+		}
+	}
+	if early != nil && writtenOff {
+		early.WrittenOff = true
+	}
+	return early
+}
+
+// inUse reports whether the chart is that of a patient in care or a unit in stock, going by the records that are here.
+func (c *chart) inUse() bool {
+	return c.Records > 0 && (c.Patient != nil && c.Patient.Discharged == "" || c.Unit != nil && c.Unit.InStock())
+}
+
+// narrow limits an early chart, and the doubt about it, to what it rests on.
+func (c *chart) narrow(doubt clinic.Doubt) clinic.Doubt {
+	doubt.Gaps = c.Early.WrittenOff
+	if c.Early.Since.IsZero() {
+		doubt.Rebuilding = false
+		doubt.Unheard = cmp.Or(doubt.Unheard, -1)
+		return doubt
+	}
+	doubt.Since = c.Early.Since.UnixMilli()
+	if c.Patient != nil {
+		c.Patient.KnownSince(doubt.Since)
+	}
+	return doubt
+}
+
+// hurry has the server fetch first what a chart lacks. Its essentials come first, since they say whether it is in use.
+func (a *api) hurry(ctx context.Context, c *chart, read reading) error {
+	whole := c.Records > 0 && !c.inUse()
+	return a.peek(ctx, func(s *server.Server) {
+		for entity, part := range read {
+			if part.Standing.Unsettled() && (whole || !part.Spared) && clinic.TypeOf(entity) == clinic.TypeOf(c.Entity) {
+				s.Hurry(entity, whole)
+			}
+		}
+	})
+}

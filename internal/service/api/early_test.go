@@ -1,0 +1,51 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+)
+
+// syncAll returns once every phone has synced, and then again, by when it has been sent the directory.
+func (s *site) syncAll() {
+	for _, p := range slices.Concat(s.phones, s.phones) {
+		before := p.Status().AsOf
+		s.eventually(func() string {
+			if st := p.Status(); st.AsOf > before && !st.Syncing {
+				return ""
+			}
+			p.SyncNow()
+			return "a phone has not synced"
+		})
+	}
+}
+
+func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
+	s := newSite(t, 0, server.Config{PageSize: 4, NoCustody: true, Care: clinic.Care{}, Recent: time.Second})
+	s.maxAge = time.Second
+	for i := range 3 {
+		s.enrol(fmt.Sprint("phone-", i))
+	}
+	s.write(0, line("in", "register", `{"name":"Amal"}`), line("in", "allergy", `{"substance":"penicillin"}`),
+		line("in", "drug_order", `{"drug":"morphine","every_h":8}`), line("in", "drug_dose", `{"drug":"morphine"}`),
+		line("out", "register", `{}`), line("out", "note", `{}`), line("out", "discharge", `{}`))
+	s.write(0, slices.Repeat([]string{line("in", "note", `{"text":"resting"}`)}, 160)...)
+	time.Sleep(3 * time.Second) // so that the phones keep only the index of all that, and a snapshot
+	s.syncAll()
+	s.phones[0].Close() // its outbox has everything
+	s.write(1, line("in", "note", `{"text":"awake"}`))
+	s.stop()
+	s.replace()
+
+	s.await("/api/v1/charts/patient/in", fields{
+		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "3", "patient.allergies": "penicillin", "timeline": "awake",
+		"patient.orders.0.doses_unknown": "true", "lacks": "Earlier doses",
+	})
+	s.expect(request{path: "/api/v1/charts/patient/in?complete"}, http.StatusServiceUnavailable, nil)
+	s.expect(request{path: "/api/v1/charts/patient/out"}, http.StatusServiceUnavailable, nil)
+}

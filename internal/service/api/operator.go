@@ -1,0 +1,152 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"github.com/skip2/go-qrcode"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/service/control"
+)
+
+// A link is an address, also drawn as a QR code.
+type link struct {
+	URL string `json:"url"`
+	PNG []byte `json:"qr_png"`
+}
+
+func newLink(url string) (link, error) {
+	const fourPixelsAModule = -4
+	png, err := qrcode.Encode(url, qrcode.Medium, fourPixelsAModule)
+	return link{URL: url, PNG: png}, err
+}
+
+// addresses gives what a phone scans to find this server, and to trust it.
+func (a *api) addresses(w http.ResponseWriter, _ *http.Request) error {
+	site, errSite := newLink(a.host.URL())
+	authority, errAuthority := newLink(a.host.URL() + "/ca.crt")
+	if err := cmp.Or(errSite, errAuthority); err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, map[string]link{"server": site, "authority": authority})
+}
+
+func (a *api) authority(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/x-x509-ca-cert")
+	_, _ = w.Write(a.host.Folder().Identity.AuthorityPEM()) // a phone that has gone will ask again
+}
+
+// change makes one change to the server. The server's refusal is the caller's mistake.
+func (a *api) change(r *http.Request, f func(*server.Server) error) error {
+	var refusal error
+	if err := a.do(r.Context(), func(s *server.Server) { refusal = f(s) }); err != nil {
+		return err
+	}
+	if errors.Is(refusal, server.ErrNotStamping) {
+		return reply.With(http.StatusServiceUnavailable, refusal)
+	}
+	return reply.With(http.StatusUnprocessableEntity, refusal)
+}
+
+// act makes an operator's change. It answers 204 once that is safe on the phones, and otherwise 202 with what is pending.
+func (a *api) act(w http.ResponseWriter, r *http.Request, f func(*server.Server) error) error {
+	if err := a.change(r, f); err != nil {
+		return err
+	}
+	pending, err := control.AwaitSafe(r.Context(), a.host)
+	if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
+	if len(pending) > 0 {
+		return reply.JSON(w, http.StatusAccepted, map[string][]string{"pending": pending})
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) invite(w http.ResponseWriter, r *http.Request) error {
+	var in struct {
+		Name, Ward string
+		Override   bool
+	}
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	var invitation wire.Invitation
+	err := a.change(r, func(s *server.Server) (err error) {
+		invitation, err = s.Invite(in.Name, in.Ward, in.Override)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	join, err := newLink(invitation.Link())
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusCreated, join)
+}
+
+func (a *api) revoke(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Phone string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.Revoke(in.Phone) })
+}
+
+func (a *api) retire(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Phone string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.Retire(in.Phone) })
+}
+
+func (a *api) slips(w http.ResponseWriter, r *http.Request) error {
+	var slips []server.Slip
+	var errSlips error
+	if err := a.do(r.Context(), func(s *server.Server) { slips, errSlips = s.Slips() }); err != nil {
+		return err
+	}
+	if errSlips != nil {
+		return reply.With(http.StatusServiceUnavailable, errSlips)
+	}
+	return reply.JSON(w, http.StatusOK, map[string][]server.Slip{"slips": slips})
+}
+
+func (a *api) cancelSlip(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Name string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.CancelSlip(in.Name) })
+}
+
+func (a *api) confirmRoster(w http.ResponseWriter, r *http.Request) error {
+	return a.act(w, r, (*server.Server).ConfirmRoster)
+}
+
+// writeOff takes a phone's name, or all the gaps that there are now.
+func (a *api) writeOff(w http.ResponseWriter, r *http.Request) error {
+	var in struct {
+		Phone      string
+		Gaps, Undo bool
+	}
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	if (in.Phone != "") == in.Gaps {
+		return reply.Errorf(http.StatusBadRequest, `give either a "phone" or "gaps": true`)
+	}
+	return a.act(w, r, func(s *server.Server) error {
+		if in.Gaps {
+			return s.WriteOffGap(control.EveryPosition(s), !in.Undo)
+		}
+		return s.WriteOffPhone(in.Phone, !in.Undo)
+	})
+}

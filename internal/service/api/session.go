@@ -1,0 +1,111 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/token"
+)
+
+// require lets through only requests whose token has a role. It logs what operators change.
+func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		who, err := a.authorise(w, r, token.Presented(r), role)
+		if err != nil {
+			return err
+		}
+		err = next(w, r)
+		if role == token.Operator && r.Method != http.MethodGet {
+			a.log.Info("operator's request", "path", r.URL.Path, "token", who.Name, "error", err)
+		}
+		return err
+	}
+}
+
+func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {
+	who, err := a.findToken(r.Context(), secret)
+	switch {
+	case errors.Is(err, token.ErrUnknown):
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		return who, reply.With(http.StatusUnauthorized, err)
+	case err == nil && !who.Role.Allows(role):
+		return who, reply.Errorf(http.StatusForbidden, "this needs a token with the role %s, and that one has %s", role, who.Role)
+	}
+	return who, err
+}
+
+func (a *api) session(w http.ResponseWriter, r *http.Request) error {
+	who, err := a.authorise(w, r, token.Presented(r), token.Monitor)
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, map[string]any{"name": who.Name, "role": who.Role, "site": a.host.Identity().SiteName})
+}
+
+// signIn gives a browser its cookie, for an operator's token or for the kit.
+func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Token, Kit string }
+	err := reply.Decode(w, r, &in)
+	if err == nil && in.Kit != "" {
+		in.Token, err = a.tokenForKit(in.Kit)
+	}
+	if err != nil {
+		return err
+	}
+	who, err := a.authorise(w, r, in.Token, token.Operator)
+	if err != nil {
+		return err
+	}
+	a.log.Info("an operator signed in", "token", who.Name, "from", r.RemoteAddr)
+	token.Remember(w, in.Token)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) tokenForKit(text string) (string, error) {
+	if err := a.matchKit(text); err != nil {
+		return "", err
+	}
+	return a.tokens.Issue(token.KitSession, token.Operator)
+}
+
+// signOut also ends a token that was made for this one browser.
+func (a *api) signOut(w http.ResponseWriter, r *http.Request) error {
+	secret := token.Presented(r)
+	if who, err := a.tokens.Check(secret); err == nil && who.Name == token.KitSession {
+		if err := a.tokens.Forget(secret); err != nil {
+			return err
+		}
+	}
+	token.Remember(w, "")
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) checkKit(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Kit string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	if err := a.matchKit(in.Kit); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// matchKit fails unless the text is this site's kit. It keeps only the time at which one was last shown.
+func (a *api) matchKit(text string) error {
+	k, err := kit.Parse([]byte(text))
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	if err := k.Matches(a.host.Identity()); err != nil {
+		return reply.With(http.StatusForbidden, err)
+	}
+	return folder.NoteKitChecked(a.host.Dir(), time.UnixMilli(a.host.Now().Wall))
+}

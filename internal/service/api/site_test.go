@@ -1,0 +1,189 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	transport "lifeboat/internal/host/link"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store/memstore"
+	"lifeboat/internal/storage/token"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// A site is a real server with real phones. Requests go straight to the API's handler.
+type site struct {
+	t       testing.TB
+	kit     *kit.Kit
+	cfg     serverhost.Config
+	api     *api
+	mux     *http.ServeMux
+	secrets map[token.Role]string
+	stop    func()
+	maxAge  time.Duration // of the bodies on phones that enrol from now on
+	phones  []*phonehost.Host
+}
+
+func newSite(t testing.TB, phones int, settings server.Config) *site {
+	settings.Essential = clinic.EssentialKinds
+	s := &site{t: t, kit: must(kit.New("Ridge", nil, time.Now(), rand.Reader))}
+	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings}
+	check(folder.Init(s.cfg.Dir, s.kit))
+	s.serve()
+	for i := range phones {
+		s.enrol(fmt.Sprint("phone-", i))
+	}
+	s.await("/api/v1/status", fields{"state": "whole"})
+	return s
+}
+
+func (s *site) serve() {
+	host := must(serverhost.Open(s.cfg))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { check(host.Run(ctx)) })
+	s.stop = func() { cancel(); running.Wait() }
+	s.t.Cleanup(s.stop)
+	s.cfg.Listen = host.Address()
+	s.api, s.mux, s.secrets = newAPI(host, slog.New(slog.DiscardHandler)), http.NewServeMux(), map[token.Role]string{}
+	s.api.waits = waits{server: time.Minute, whole: 50 * time.Millisecond, safe: time.Minute}
+	s.api.mount(s.mux)
+	for _, role := range []token.Role{token.Monitor, token.Read, token.Write, token.Operator} {
+		s.secrets[role] = must(s.api.tokens.Issue(string(role), role))
+	}
+}
+
+// replace starts a blank server in place of one that has been stopped.
+func (s *site) replace() {
+	s.cfg.Dir, s.cfg.Kit = s.t.TempDir(), s.kit
+	s.serve()
+}
+
+func (s *site) enrol(name string) {
+	w := s.do(request{path: "/api/v1/invitations", body: fmt.Sprintf(`{"name":%q,"ward":"1"}`, name)})
+	st := memstore.New()
+	check(phone.Create(st, must(wire.ParseInvitation(gjson.Get(w.Body.String(), "url").Str)), rand.Reader))
+	engine := must(phone.Open(st, phone.Config{Budget: 1 << 30, SyncPeriod: time.Hour, MaxAge: s.maxAge}))
+	p := phonehost.Start(engine, phonehost.Config{Store: st, Dial: transport.Dialer{}.Dial})
+	s.t.Cleanup(p.Close)
+	check(p.Enrolled(s.t.Context()))
+	s.phones = append(s.phones, p)
+}
+
+func line(key, kind, body string) string {
+	return fmt.Sprintf(`{"type":"patient","key":%q,"kind":%q,"body":%s}`, key, kind, body)
+}
+
+// write has a phone write some lines, and waits for their receipts.
+func (s *site) write(phone int, lines ...string) {
+	for _, l := range lines {
+		must(s.phones[phone].Write(must(event.ParseWrite([]byte(l)))))
+	}
+	s.eventually(func() string {
+		if n := s.phones[phone].Status().Local; n > 0 {
+			return fmt.Sprint(n, " writes are not stamped")
+		}
+		return ""
+	})
+}
+
+// A request is a GET, or a POST if it has a body. Its token is an operator's unless it names another role.
+type request struct {
+	method, path, body, key string
+	role                    token.Role
+	header                  http.Header
+	unread                  bool // the answer is not kept, so that a benchmark's heap has only the server's share
+}
+
+const nobody token.Role = "nobody"
+
+func (s *site) do(in request) *httptest.ResponseRecorder {
+	if in.method == "" && in.body != "" {
+		in.method = http.MethodPost
+	}
+	r := httptest.NewRequest(in.method, in.path, strings.NewReader(in.body))
+	maps.Copy(r.Header, in.header)
+	if secret, ok := s.secrets[cmp.Or(in.role, token.Operator)]; ok {
+		r.Header.Set("Authorization", "Bearer "+secret)
+	}
+	r.Header.Set("Idempotency-Key", in.key)
+	w := httptest.NewRecorder()
+	if in.unread {
+		w.Body = nil
+	}
+	s.mux.ServeHTTP(w, r)
+	return w
+}
+
+// fields maps gjson paths to text that their values must contain. The empty path is the whole answer.
+type fields map[string]string
+
+// mismatch says how an answer differs from what is wanted, or nothing.
+func mismatch(w *httptest.ResponseRecorder, status int, want fields) string {
+	if w.Code != status {
+		return fmt.Sprintf("status %d, want %d: %.500s", w.Code, status, w.Body)
+	}
+	for path, text := range want {
+		got := w.Body.String()
+		if path != "" {
+			got = gjson.Get(got, path).String()
+		}
+		if !strings.Contains(got, text) {
+			return fmt.Sprintf("%q is %.500q, want %q, in %.2000s", path, got, text, w.Body)
+		}
+	}
+	return ""
+}
+
+func (s *site) expect(in request, status int, want fields) *httptest.ResponseRecorder {
+	s.t.Helper()
+	w := s.do(in)
+	if problem := mismatch(w, status, want); problem != "" {
+		s.t.Errorf("%s: %s", in.path, problem)
+	}
+	return w
+}
+
+func (s *site) await(path string, want fields) {
+	s.t.Helper()
+	s.eventually(func() string { return mismatch(s.do(request{path: path}), http.StatusOK, want) })
+}
+
+func (s *site) eventually(problem func() string) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); problem() != ""; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatal(problem())
+		}
+	}
+}

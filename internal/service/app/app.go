@@ -1,0 +1,211 @@
+// Package app is the phone app without its screens: it runs the phone engine, keeps the ward's charts folded, and
+// answers each screen's questions. It has no browser code, and is tested natively.
+package app
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/wardscope"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	joinTimeout = 20 * time.Second
+	cacheShare  = 6 // the filed charts and the board take one part in this many of the budget
+)
+
+var errNotJoined = errors.New("this phone has not joined a site")
+
+// Config is what the app needs from where it runs.
+type Config struct {
+	Store  store.Store // the engine's
+	Cache  store.Store // for what can be made again; it must keep all of one sync or none of it
+	Erased func() bool // if set, reports that Store is gone for good
+	Dial   phonehost.Dialer
+	Budget int64  // bytes in both stores; by default, the engine's
+	Origin string // where the app was loaded from, which is tried as a server's address
+	Zone   string // the name of the phone's own time zone
+}
+
+// An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
+// for a sync or a server.
+type App struct {
+	cfg Config
+
+	mu       sync.Mutex
+	host     *phonehost.Host  // nil until the phone has an identity
+	cabinet  *cabinet.Cabinet // see files
+	unfiled  []phone.Pending  // the outbox at the start, which the cabinet may not have saved
+	board    *board
+	answers  map[event.Entity]*answer // the server's word on the charts that were asked for
+	open     opened
+	last     phone.Notice // how far the latest write has got
+	version  int          // changes whenever a screen may have to
+	pace     pace
+	listed   listed
+	behind   behind
+	saving   saving
+	typed    []string       // a server's address, from the user
+	lastZone *time.Location // see zone
+
+	chartsErased bool // since a server said that the phone is revoked
+}
+
+// Open starts the app on whatever its stores hold.
+func Open(cfg Config) (*App, error) {
+	a := &App{cfg: cfg, board: loadBoard(cfg.Cache), answers: map[event.Entity]*answer{}}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *App) start() error {
+	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare})
+	if err != nil {
+		return err
+	}
+	a.pace.asOf, a.unfiled = p.Status().AsOf, p.Outbox()
+	a.host = phonehost.Start(p, phonehost.Config{
+		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
+	})
+	return nil
+}
+
+func (a *App) budget() int64 { return cmp.Or(a.cfg.Budget, phone.DefaultBudget) }
+
+// files opens the cabinet when it is first wanted, which is after the board has been drawn.
+func (a *App) files() *cabinet.Cabinet {
+	if a.cabinet == nil {
+		a.cabinet = cabinet.Open(a.cfg.Cache, int(a.budget()/cacheShare), a.touch)
+		for _, e := range a.unfiled {
+			a.cabinet.FileWrite(e.Event, now())
+		}
+		a.unfiled = nil
+	}
+	return a.cabinet
+}
+
+// keeps is the ward's scope. A phone of no ward serves them all.
+func keeps(e *event.Entry, entity int, author, self roster.Member) bool {
+	return self.Ward == "" || wardscope.Keep(e, entity, author, self)
+}
+
+// Close stops the engine. The stores stay open.
+func (a *App) Close() {
+	a.mu.Lock()
+	host := a.host
+	a.host = nil
+	a.saving.abandon()
+	a.mu.Unlock()
+	if host != nil {
+		host.Close()
+	}
+}
+
+// Join enrols the phone from an invitation's link. After a failure it can be tried again, with any link.
+func (a *App) Join(link string) error {
+	invitation, err := wire.ParseInvitation(link)
+	if err != nil {
+		return err
+	}
+	a.Close()
+	a.mu.Lock()
+	if err = phone.Create(a.cfg.Store, invitation, rand.Reader); err == nil || errors.Is(err, phone.ErrEnrolled) {
+		err = a.start() // an attempt that timed out may have gone through since
+	}
+	host := a.host
+	a.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
+	defer cancel()
+	if err = host.Enrolled(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("not done after %v: check the Wi-Fi, have the app open on phones that have joined, and try again", joinTimeout)
+	}
+	return err
+}
+
+// report hears from the engine once its disk has what is reported.
+func (a *App) report(out phone.Output) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, notice := range out.Notices {
+		if notice.ID == a.last.ID {
+			a.last = notice
+		}
+	}
+	for _, chart := range out.Charts {
+		a.takeChart(chart)
+	}
+	a.version++
+}
+
+// touch notes that an entry was filed in a chart or, if there is none, that the chart changed in some other way.
+func (a *App) touch(entity event.Entity, e *event.Entry) {
+	a.behind.counted = false
+	if a.open.touch(entity, e) {
+		a.version++
+	}
+	if a.board.shows(entity) || a.cabinet.Card(entity).Depth == cabinet.Full {
+		a.board.touch(entity, e, a.routine(e))
+	}
+}
+
+// routine reports whether an entry is another phone's, and has come in the ordinary way to a phone that is keeping up.
+func (a *App) routine(e *event.Entry) bool {
+	list, _ := a.cabinet.List()
+	return e != nil && e.Position.Term == a.pace.term && e.Position.Seq != 0 && a.listed.fresh() && !list.Header.Held.Has(e.Position)
+}
+
+// site gives the fold the cabinet's charts and the roster's names.
+func (a *App) site() clinic.Site {
+	members := map[event.PhoneID]roster.Member{}
+	member := func(id event.ID) roster.Member {
+		m, ok := members[id.Phone]
+		if !ok {
+			a.host.Do(func(p *phone.Phone, _ clock.Now) { m, _ = p.Roster().Member(id.Phone) })
+			members[id.Phone] = m
+		}
+		return m
+	}
+	return clinic.Site{
+		Read:        func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil },
+		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
+		Staffed:     clinic.Among(a.wards()),
+		Author:      func(id event.ID) string { return member(id).Name },
+		Ward:        func(id event.ID) string { return member(id).FirstWard },
+		Zone:        a.zone(),
+		DrugClasses: a.setting(roster.SettingDrugClasses),
+	}
+}
+
+func now() int64 { return time.Now().UnixMilli() }
+
+func patient(key string) event.Entity { return event.Entity{Type: clinic.PatientType, Key: key} }
+
+func unit(key string) event.Entity { return event.Entity{Type: clinic.UnitType, Key: key} }
+
+// wards are those that have a phone.
+func (a *App) wards() (wards []string) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { wards = roster.Wards(slices.Values(p.Roster().Members())) })
+	return wards
+}

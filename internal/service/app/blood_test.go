@@ -1,0 +1,79 @@
+package app
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/app/cabinet"
+)
+
+const donation = "G123498654321"
+
+func (a offline) writeUnit(key, kind, body string) event.ID {
+	a.t.Helper()
+	return ask[event.ID](a, "write", fmt.Sprintf(`{"type":"blood_unit","key":%q,"kind":%q,"body":%s}`, key, kind, body))
+}
+
+// checks wants a label to name a key, with one warning that has some words, or with none.
+func (a offline) checks(code, use, key, warning string) {
+	a.t.Helper()
+	got := ask[clinic.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH","code":%q,%s}`, donation, code, use))
+	if got.Key != key || len(got.Warnings) != min(len(warning), 1) || !strings.Contains(strings.Join(got.Warnings, ""), warning) {
+		a.t.Errorf("code %q gives %+v, want %s and %q", code, got, key, warning)
+	}
+}
+
+func TestAUnitReceivedWithNoCodeIsFoundByItsLabel(t *testing.T) {
+	const giving, guess = `"patient":"P"`, "taken to be " + donation + " (O- red cells)"
+	a := newOffline(t)
+	receipt := a.writeUnit(donation, "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	a.write("P", "register", `"body":{"blood_group":"O-"}`)
+	a.checks("", giving, donation, "")
+	a.checks("E0336V00", giving, donation+"-E0336V00", guess)
+	a.checks("E0701V00", `"receiving":true,"product":"plasma"`, donation+"-E0701V00", "")
+
+	a.writeUnit(donation+"-E0701V00", "blood_receive", `{"group":"O-","product":"plasma"}`)
+	a.checks("E0701V00", giving, donation+"-E0701V00", "")
+	a.checks("E0336V00", giving, donation+"-E0336V00", guess)
+	a.checks("", giving, donation, "Give its product code")
+
+	a.writeUnit(donation, "correction", fmt.Sprintf(`{"target":"%s"}`, receipt))
+	a.checks("E0336V00", giving, donation+"-E0336V00", "taken to be "+donation+"-E0701V00 (O- plasma)")
+}
+
+func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
+	a, others := newOffline(t), clinictest.New()
+	others.Write(1, donation, "blood_receive", `{"group":"AB+","product":"red_cells"}`)
+	item := stock.Item{Span: others.Entries[0].Position.Span(), Parts: run.Whole}
+	a.files().FileItem(item, others.Entries, now(), func(*event.Entry, int) bool { return false })
+	a.checks("", `"receiving":true`, donation, "was received already")
+	for range a.files().Tidy(now()+(4*24*time.Hour).Milliseconds(), func(event.Entity) cabinet.Need { return cabinet.Spare }) {
+		continue
+	}
+	a.checks("", `"receiving":true`, donation, "may have been received already")
+}
+
+func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
+	a := newOffline(t)
+	a.write("P", "register", `"body":{"name":"Imani","blood_group":"O-"}`)
+	a.write("P", "transfusion", fmt.Sprintf(`"also":[{"type":"blood_unit","key":%q}],"body":{}`, donation))
+	a.writeUnit(donation+"-E0336V00", "blood_receive", `{"group":"A+","product":"red_cells"}`)
+	a.settle()
+	if inbox := ask[[]Notice](a, "inbox", "null"); len(inbox) != 1 || !strings.Contains(inbox[0].Text, "Not compatible") {
+		t.Errorf("the inbox is %+v", inbox)
+	}
+	if stock := ask[[]Bag](a, "units", "null"); len(stock) != 0 {
+		t.Errorf("%d units are in stock", len(stock))
+	}
+	found := ask[Found](a, "find", fmt.Sprintf("%q", donation)).Units
+	if len(found) != 1 || len(found[0].Recipients) != 1 || found[0].Recipients[0].Name != "Imani" {
+		t.Errorf("the donation number finds %+v", found)
+	}
+}

@@ -1,0 +1,239 @@
+package app
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/storage/store"
+)
+
+const boardKey = "board"
+
+// A board is the folded state of the ward's patients and of the blood that is in use. It is stored, so that the app
+// opens without folding anything.
+type board struct {
+	Lines     map[event.Entity]line
+	Dismissed map[event.ID]bool          // refused writes that someone has acknowledged
+	Ward      string                     // the phone's, when the lines were folded
+	stale     map[event.Entity]bool      // their charts have changed
+	later     map[event.Entity]time.Time // and so have these, which are folded at those times
+	inherited []event.Entity             // folded before this start, perhaps by a release that folded differently
+	wards     []string                   // that have phones
+}
+
+// A line is a patient's or a unit's state, with only the alerts that are still open.
+type line struct {
+	Patient *clinic.Summary
+	Unit    *clinic.Unit
+	Alerts  []clinic.Alert
+}
+
+func loadBoard(st store.Store) *board {
+	b := &board{}
+	if pack.Load(st, boardKey, b) != nil {
+		b = &board{Lines: map[event.Entity]line{}, Dismissed: map[event.ID]bool{}}
+	}
+	b.later = map[event.Entity]time.Time{}
+	b.stale, b.inherited = map[event.Entity]bool{}, slices.Collect(maps.Keys(b.Lines))
+	return b
+}
+
+// recheck has one inherited line folded again, if nothing more pressing waits.
+func (b *board) recheck() {
+	if len(b.stale) == 0 && len(b.inherited) > 0 {
+		b.stale[b.inherited[0]], b.inherited = true, b.inherited[1:]
+	}
+}
+
+// save gives the number of bytes that it stored.
+func (b *board) save(st store.Store) int {
+	record := pack.Record(b)
+	st.Put(boardKey, record)
+	return len(record)
+}
+
+// A drug's record waits for its line to be folded again by so long for each record of the chart, up to a limit. A long
+// stay has the most records and gets the most new ones, so folding each at once would keep a phone busy.
+const (
+	waitPerRecord = 10 * time.Millisecond
+	redrawEvery   = 2 * time.Second // lines that wait are folded together, so that the board is drawn once for them
+	longestWait   = 12 * time.Second
+)
+
+// touch has a line folded again. If the entry is part of the day's routine, that may be put off, or not be needed:
+// no line shows observations, which are most of what is written.
+func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
+	l := b.Lines[entity]
+	if !routine || l.Patient == nil {
+		b.stale[entity] = true
+		return
+	}
+	switch kind := clinic.KindOf(e.Kind); {
+	case clinic.Observation(kind) && l.Patient.Missing == 0 && !slices.ContainsFunc(l.Alerts, restsOnObservations):
+	case clinic.Observation(kind) || kind == clinic.KindDose || kind == clinic.KindOrder || kind == clinic.KindSurgery:
+		if _, waiting := b.later[entity]; !waiting {
+			b.later[entity] = time.Now().Add(min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
+		}
+	default:
+		b.stale[entity] = true
+	}
+}
+
+func restsOnObservations(a clinic.Alert) bool {
+	return a.Kind == clinic.AlertOrder || a.Kind == clinic.AlertUnsorted
+}
+
+// ripen makes stale the lines that have waited long enough.
+func (b *board) ripen() {
+	for entity, due := range b.later {
+		if !time.Now().Before(due) {
+			b.stale[entity] = true
+			delete(b.later, entity)
+		}
+	}
+}
+
+func (b *board) shows(entity event.Entity) bool {
+	_, ok := b.Lines[entity]
+	return ok
+}
+
+func (l line) chains() []event.Entity {
+	if l.Unit != nil {
+		return l.Unit.Chains
+	}
+	return l.Patient.Chains
+}
+
+// refold folds a chart again, with all that is read with it. It cannot fail, since reading the cabinet cannot.
+func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *cabinet.Cabinet) {
+	delete(b.stale, entity)
+	switch clinic.TypeOf(entity) {
+	case clinic.UnitType:
+		units, _ := site.Donation(entity.Key)
+		for _, u := range units {
+			b.putUnit(u, files)
+		}
+	case clinic.PatientType:
+		family, _ := site.Family(entity.Key)
+		for _, s := range family {
+			b.putPatient(s, ward)
+			if s.MergedInto == "" {
+				files.Relabel(s.Place.Ward, namings(s, family))
+			}
+		}
+	}
+}
+
+func (b *board) putUnit(u *clinic.Unit, files *cabinet.Cabinet) {
+	entity := unit(u.Key)
+	delete(b.stale, entity)
+	delete(b.Lines, entity)
+	if u.SameAs != "" {
+		return
+	}
+	u.Timeline = nil
+	u.Alerts = openAlerts(u.Alerts)
+	if u.InStock() || len(u.Alerts) > 0 {
+		b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
+	}
+	for _, key := range u.Patients { // whether it suited them may have changed
+		if files.Card(patient(key)).Depth == cabinet.Full {
+			b.stale[patient(key)] = true
+		}
+	}
+}
+
+func (b *board) putPatient(s clinic.Summary, ward string) {
+	entity := patient(s.Key)
+	delete(b.stale, entity)
+	delete(b.later, entity)
+	delete(b.Lines, entity)
+	if s.MergedInto != "" {
+		return
+	}
+	s.Alerts = openAlerts(s.Alerts)
+	if concerns(s, ward) {
+		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts}
+	}
+}
+
+// namings gives what each of a patient's keys is to be found by.
+func namings(s clinic.Summary, family map[string]clinic.Summary) map[string]clinic.Naming {
+	all := map[string]clinic.Naming{}
+	for _, key := range s.Keys {
+		naming := family[key].Naming
+		if len(s.Rivals) > 0 {
+			naming.Name = s.Name
+		}
+		all[key] = naming
+	}
+	return all
+}
+
+// noteWards has every line folded again once a ward gains its first phone or loses its last.
+func (b *board) noteWards(wards []string) {
+	if !slices.Equal(wards, b.wards) {
+		b.wards = wards
+		b.inherited = slices.Collect(maps.Keys(b.Lines))
+	}
+}
+
+// concerns reports whether a ward has the patient, has alerts left about them, or may be one of two that claim them.
+func concerns(s clinic.Summary, ward string) bool {
+	if ward == "" || s.InWard(ward) {
+		return s.InCare() || len(s.Alerts) > 0
+	}
+	return slices.ContainsFunc(s.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace })
+}
+
+func openAlerts(alerts []clinic.Alert) []clinic.Alert {
+	return slices.DeleteFunc(alerts, func(a clinic.Alert) bool { return a.Acknowledged })
+}
+
+// wardBoard gives the ward's patients, most urgent first.
+func (a *App) wardBoard() []clinic.Summary {
+	var all []clinic.Summary
+	for _, l := range a.board.Lines {
+		if l.Patient != nil {
+			all = append(all, *l.Patient)
+		}
+	}
+	return clinic.Board(all, a.host.Status().Self.Ward)
+}
+
+// A Row is a patient as the board's screen needs them. Their alerts, which are most of a summary's bytes, are only counted.
+type Row struct {
+	clinic.Summary
+	OpenAlerts int `json:"open_alerts"`
+}
+
+func (a *App) rows() []Row {
+	rows := []Row{}
+	for _, s := range a.wardBoard() {
+		row := Row{Summary: s, OpenAlerts: len(s.Alerts)}
+		row.Alerts = []clinic.Alert{}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// units gives the blood that is out of the cold store, and then the stock by group, soonest to expire first.
+func (a *App) units() []Bag {
+	units := []Bag{}
+	for _, l := range a.board.Lines {
+		if l.Unit != nil && l.Unit.InStock() {
+			units = append(units, a.bag(l.Unit))
+		}
+	}
+	slices.SortFunc(units, func(a, b Bag) int {
+		return cmp.Or(cmp.Compare(b.Fate, a.Fate), cmp.Compare(a.Group, b.Group), cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Key, b.Key))
+	})
+	return units
+}

@@ -1,0 +1,100 @@
+package app
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// A Query names a chart, and how many of its latest records to give.
+type Query struct {
+	Key   string `json:"key"`
+	Lines int    `json:"lines"`
+}
+
+// A Page is what a patient's chart and a unit's have in common, beyond what the fold gives.
+type Page struct {
+	Lacks    string                   `json:"lacks"`    // one plain sentence
+	Complete bool                     `json:"complete"` // that sentence is good news
+	Earlier  int                      `json:"earlier"`  // how many records are left out
+	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes
+	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
+}
+
+// A Chart is a patient's screen. Its orders are the current ones.
+type Chart struct {
+	clinic.Patient
+	Page
+}
+
+// A UnitChart is a blood unit's screen.
+type UnitChart struct {
+	Bag
+	Page
+}
+
+func (a *App) chart(q Query) Chart {
+	if a.open.patient == nil || a.open.key != q.Key {
+		p, _ := a.site().Patient(q.Key) // reading the cabinet cannot fail
+		a.open = opening(p.Chains, p.Timeline)
+		a.open.patient, a.open.key = p, q.Key
+	}
+	a.fetch(a.open.entities)
+	return a.trim(*a.open.patient, q.Lines)
+}
+
+func (a *App) trim(p clinic.Patient, lines int) Chart {
+	page := a.page(p.Chains, &p.Timeline, lines)
+	if p.Records == 0 && page.Complete {
+		page.Lacks = "No record has this wristband."
+		page.Complete = false
+	}
+	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
+	p.Doses, p.Transfusions = nil, nil
+	if p.Vitals != nil {
+		page.noteTime(p.Vitals)
+	}
+	return Chart{Patient: p, Page: page}
+}
+
+func (a *App) unitChart(q Query) UnitChart {
+	u, _ := a.site().Unit(q.Key)
+	a.open = opening(u.Chains, u.Timeline)
+	a.fetch(a.open.entities)
+	page := a.page(a.open.entities, &u.Timeline, q.Lines)
+	return UnitChart{Bag: a.bag(u), Page: page}
+}
+
+// handover gives the chart of everyone on the board, without the records.
+func (a *App) handover() []Chart {
+	charts, site := []Chart{}, a.site()
+	for _, s := range a.wardBoard() {
+		p, _ := site.Patient(s.Key)
+		charts = append(charts, a.trim(*p, 0))
+	}
+	return charts
+}
+
+// page judges a whole timeline, and then cuts it to its last lines.
+func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines int) Page {
+	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
+	page.Lacks, page.Complete = a.lacks(entities, *timeline)
+	*timeline = a.site().Describe((*timeline)[page.Earlier:])
+	self := a.host.Status().Self.Phone
+	for _, r := range *timeline {
+		if page.noteTime(r); r.ID.Phone == self {
+			page.States[r.ID] = event.Safe // nothing else leaves the outbox
+		}
+	}
+	for _, w := range a.outbox() {
+		page.States[w.Event.ID] = w.State
+	}
+	return page
+}
+
+func (p Page) noteTime(r *clinic.Record) {
+	if at := r.At(); at != r.Time {
+		p.At[r.ID] = at
+	}
+}

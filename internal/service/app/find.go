@@ -1,0 +1,40 @@
+package app
+
+import (
+	"cmp"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/service/app/cabinet"
+)
+
+// A Match is a patient of any ward.
+type Match struct {
+	Key  string `json:"key"`
+	Name string `json:"name"`
+	Ward string `json:"ward"`
+}
+
+func matchOf(card cabinet.Card) Match {
+	return Match{Key: card.Entity.Key, Name: cmp.Or(card.Name, card.Alias), Ward: card.Ward}
+}
+
+// Found is what some text finds.
+type Found struct {
+	Matches []Match `json:"matches"`
+	More    int     `json:"more"`  // how many others match
+	Exact   bool    `json:"exact"` // the text is the first match's wristband
+	Units   []Bag   `json:"units"` // if the text is a donation number
+}
+
+// find looks for patients by wristband, name or alias, and for blood by its donation number.
+func (a *App) find(text string) Found {
+	const most = 30
+	cards := a.files().Find(text)
+	found := Found{Matches: []Match{}, More: max(len(cards)-most, 0)}
+	for _, card := range cards[:len(cards)-found.More] {
+		found.Matches = append(found.Matches, matchOf(card))
+	}
+	found.Exact = len(cards) > 0 && clinic.KeyOf(cards[0].Entity.Key) == clinic.KeyOf(text)
+	found.Units, _ = a.donation(text) // most text is no donation number
+	return found
+}

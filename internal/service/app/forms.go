@@ -1,0 +1,49 @@
+package app
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Draft is a write that has not been made yet.
+type Draft struct {
+	Write json.RawMessage `json:"write"`
+	// Now is the site's time when Record was first pressed, so that pressing it again draws the same warnings.
+	Now int64 `json:"now"`
+}
+
+// warnings weighs a draft against the chart as it is now, which may have changed since its form was opened.
+func (a *App) warnings(d Draft) ([]string, error) {
+	w, err := event.ParseWrite(d.Write)
+	if err != nil {
+		return nil, err
+	}
+	return a.site().Warnings(w, d.Now)
+}
+
+// readTime gives the moments that a date and time, as a browser's field has them, can mean at the site.
+func (a *App) readTime(typed string) ([]int64, error) { return momentsOf(typed, a.site().Zone) }
+
+// momentsOf gives one moment in Unix milliseconds or, for a time in the hour that repeats when the clocks go back, two.
+func momentsOf(typed string, zone *time.Location) (moments []int64, err error) {
+	const layout = "2006-01-02T15:04"
+	face, err := time.Parse(layout, typed)
+	if err != nil {
+		return nil, fmt.Errorf("“%s” is not a date and a time", typed)
+	}
+	for _, side := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		_, offset := face.Add(side).In(zone).Zone()
+		moment := face.Add(-time.Duration(offset) * time.Second)
+		if moment.In(zone).Format(layout) == typed {
+			moments = append(moments, moment.UnixMilli())
+		}
+	}
+	if len(moments) == 0 {
+		return nil, fmt.Errorf("the clocks went forward past %s that day, so give the time that they showed", face.Format("15:04"))
+	}
+	return slices.Compact(moments), nil
+}

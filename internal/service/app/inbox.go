@@ -1,0 +1,76 @@
+package app
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// A Notice is one thing in the inbox: an alert, or a write of this phone's that the server refused.
+type Notice struct {
+	Alert   *clinic.Alert `json:"alert,omitempty"`
+	Refused event.ID      `json:"refused,omitzero"`
+	About   string        `json:"about"`
+	Entity  event.Entity  `json:"entity"`
+	Text    string        `json:"text"`
+	Time    int64         `json:"time"`
+}
+
+// inbox puts conflicts and refusals before late arrivals, of which an outage leaves many. Then the newest comes first.
+func (a *App) inbox() []Notice {
+	notices := a.refusals()
+	for entity, l := range a.board.Lines {
+		for _, alert := range l.Alerts {
+			notices = append(notices, Notice{Alert: &alert, About: a.about(entity), Entity: alert.Entity, Text: alert.Text, Time: alert.Time})
+		}
+	}
+	late := func(n Notice) int {
+		if n.Alert != nil && n.Alert.Kind == clinic.AlertLate {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(notices, func(a, b Notice) int {
+		return cmp.Or(late(a)-late(b), cmp.Compare(b.Time, a.Time), cmp.Compare(a.About+a.Text, b.About+b.Text))
+	})
+	return notices
+}
+
+func (a *App) refusals() []Notice {
+	notices := []Notice{}
+	for _, w := range a.outbox() {
+		if w.State == event.Refused && !a.board.Dismissed[w.Event.ID] {
+			what, entity := clinic.NewRecord(&event.Entry{Event: w.Event}).Describe(), w.Event.Entities[0]
+			text := "The server did not accept this, so it is only on this phone. " + what + ". Reason: " + w.Reason + "."
+			notices = append(notices, Notice{Refused: w.Event.ID, About: a.about(entity), Entity: entity, Text: text, Time: w.Event.Time})
+		}
+	}
+	return notices
+}
+
+// dismiss takes a refused write out of the inbox. The write stays on the phone.
+func (a *App) dismiss(id event.ID) any {
+	a.board.Dismissed[id], a.saving.unsaved = true, true
+	a.version++
+	return nil
+}
+
+func (a *App) about(entity event.Entity) string {
+	if entity.Type == clinic.UnitType {
+		return "Blood unit"
+	}
+	card := a.files().Card(entity)
+	if name := cmp.Or(card.Name, card.Alias); name != "" {
+		return name + " (" + entity.Key + ")"
+	}
+	return entity.Key
+}
+
+func (a *App) outbox() (writes []phone.Pending) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { writes = p.Outbox() })
+	return writes
+}

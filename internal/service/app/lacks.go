@@ -1,0 +1,194 @@
+package app
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	askAgain   = 10 * time.Second
+	maxAnswers = 256
+	// uncounted stands for the number of phones that are unheard, which a phone is not told.
+	uncounted = -1
+)
+
+// The standings that a server gives for the site, or for one chart.
+const (
+	rebuilding = "rebuilding"
+	gaps       = "gaps"
+	caughtUp   = "caught-up"
+	checking   = "checking" // the app's own, until it has a list to go by
+)
+
+// An answer is the server's word on one chart. It holds while the list of charts in use keeps coming and the site stands as it did.
+type answer struct {
+	term     event.Term
+	site     string // its standing when the chart was asked for
+	asked    time.Time
+	standing string // the chart's own; empty until it has come
+	mayLack  bool
+}
+
+// fetch completes the charts that staff have open.
+func (a *App) fetch(entities []event.Entity) {
+	engine := a.host.Status()
+	a.behind.settled = a.behind.settled && !slices.ContainsFunc(a.open.units, a.files().Behind)
+	for _, entity := range entities {
+		a.files().Follow(entity, now())
+		if serving(engine) {
+			a.ask(entity, engine)
+		} else {
+			a.files().Reread(entity)
+		}
+	}
+}
+
+// ask asks the server for a chart, unless its last answer still holds.
+func (a *App) ask(entity event.Entity, engine phone.Status) {
+	last := a.answers[entity]
+	if last == nil || last.term != engine.Term || last.site != engine.Standing {
+		if len(a.answers) >= maxAnswers {
+			clear(a.answers)
+		}
+		last = &answer{term: engine.Term, site: engine.Standing}
+		a.answers[entity] = last
+	}
+	final := last.standing != "" && last.standing != rebuilding && a.listed.fresh() && !a.files().Card(entity).Owed
+	if !final && time.Since(last.asked) >= askAgain {
+		last.asked = time.Now()
+		request := &wire.AskChart{Entity: entity, Have: a.files().Filed(entity), Recent: a.files().Recent()}
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(request) })
+	}
+}
+
+// judge gives the standing of one chart, and whether the server has vouched that every entry of it is named here.
+func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, named bool) {
+	said := a.answers[entity]
+	switch {
+	case serving(engine) && !a.listed.fresh() && !a.rebuilding(engine):
+		return checking, false
+	case said != nil && said.standing != "" && said.term == engine.Term && said.site == engine.Standing &&
+		(a.listed.fresh() || since(said.asked) < 2*askAgain):
+		return said.standing, !said.mayLack
+	case serving(engine) && a.rebuilding(engine):
+		return rebuilding, false
+	}
+	return engine.Standing, false
+}
+
+// lacks gives a chart's sentence, and whether it says that nothing that care needs is missing.
+func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentence string, complete bool) {
+	engine := a.host.Status()
+	doubt := clinic.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine)}
+	var brief, unchecked bool
+	leftOut := 0
+	for _, entity := range entities {
+		standing, named := a.judge(entity, engine)
+		if a.partial(entity, named) || !named && !begun(timeline) {
+			return "This phone has only part of this chart, and may lack allergies.", false
+		}
+		n := a.files().LeftOut(entity)
+		leftOut += n
+		brief = brief || n > 0 && a.files().Card(entity).Owed
+		unchecked = unchecked || standing == checking
+		doubt.Rebuilding = doubt.Rebuilding || standing == rebuilding
+		doubt.Gaps = doubt.Gaps || standing == gaps && !named
+		if standing == caughtUp {
+			doubt.Unheard = uncounted
+		}
+	}
+	unchecked = unchecked || a.bloodIsBehind(entities, timeline)
+	sentence = a.site().Lacks(timeline, doubt)
+	complete = sentence == clinic.Site{}.Lacks(nil, clinic.Doubt{})
+	switch {
+	case unchecked && !doubt.Offline:
+		return "This phone is checking this chart with the server. It may lack anything recent.", false
+	case brief && complete:
+		return onlyBrief, false
+	case brief:
+		return onlyBrief + " " + sentence, false
+	case leftOut > 0 && complete:
+		return fmt.Sprintf("Nothing is missing but older notes and vital signs (%d), which the server has.", leftOut), true
+	case leftOut > 0:
+		return fmt.Sprintf("%s Older notes and vital signs (%d) are not on this phone.", sentence, leftOut), false
+	}
+	return sentence, complete
+}
+
+const onlyBrief = "This phone has only a summary of this chart, with its allergies, open orders and last doses."
+
+// bloodIsBehind reports whether the phone is behind on a unit that could give a chart an alert.
+func (a *App) bloodIsBehind(entities []event.Entity, timeline []*clinic.Record) bool {
+	list, _ := a.files().List()
+	_, inUse := list.Find(entities[0]) // if so, the list also names each unit that gives it an alert
+	return slices.ContainsFunc(unitsGiven(timeline), func(given event.Entity) bool {
+		_, listed := list.Find(given)
+		return (listed || !inUse) && a.files().Behind(given)
+	})
+}
+
+func unitsGiven(timeline []*clinic.Record) (units []event.Entity) {
+	for _, r := range timeline {
+		if key := r.Key(clinic.UnitType); r.Kind == clinic.KindTransfusion && key != "" {
+			units = append(units, unit(key))
+		}
+	}
+	return units
+}
+
+// partial reports whether a chart lacks entries that it cannot name.
+func (a *App) partial(entity event.Entity, named bool) bool {
+	files := a.files()
+	list, _ := files.List()
+	_, listed := list.Find(entity)
+	card := files.Card(entity)
+	return files.Behind(entity) || card.Owed && !listed || !named && card.Tally.With(files.Filed(entity)).Skips()
+}
+
+// asOf is the time up to which the phone can vouch for its ward, in Unix milliseconds.
+func (a *App) asOf(engine phone.Status) int64 {
+	if a.cabinet == nil {
+		return engine.AsOf
+	}
+	_, listedAt := a.cabinet.List()
+	return cmp.Or(listedAt, engine.AsOf)
+}
+
+// boardLacks says how the board and the blood list may differ from the server's, if they may.
+func (a *App) boardLacks(engine phone.Status) string {
+	const unchecked = "This phone has not yet checked with the server who is in care. Patients may be missing, or have left."
+	if a.cabinet == nil {
+		return unchecked // the stored board is drawn before anything else is read
+	}
+	_, listedAt := a.cabinet.List()
+	switch n := len(a.lagging()); {
+	case n == 1:
+		return "This phone is behind on one chart. A patient, an allergy or a unit of blood may be missing."
+	case n > 1:
+		return fmt.Sprintf("This phone is behind on %d charts. Patients, allergies and blood may be missing.", n)
+	case !serving(engine) && listedAt != 0:
+		return "No server: anything written on other phones since it was last heard is missing."
+	case !a.listed.fresh() || a.behind.folding:
+		return unchecked
+	case a.rebuilding(engine):
+		return "Records are still being gathered from the phones. Patients may be missing."
+	case engine.Standing == gaps:
+		return "Some records have not been found. Each chart says whether it may lack any."
+	}
+	return ""
+}
+
+// begun reports whether a timeline has the record that a chart starts with.
+func begun(timeline []*clinic.Record) bool {
+	return slices.ContainsFunc(timeline, func(r *clinic.Record) bool {
+		return r.Kind == clinic.KindRegister || r.Kind == clinic.KindBloodReceive
+	})
+}

@@ -1,0 +1,101 @@
+package app
+
+import (
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+)
+
+// listHolds is how long after asking for a list the phone may still say that its board is current.
+const listHolds = 20 * time.Second
+
+// listed is the app's dealings with the server's list of charts in use.
+type listed struct {
+	asked   time.Time
+	newest  *heardList // the last to come; the next is asked for as changes to it
+	adopted time.Time  // when the cabinet's list was asked for; zero if that was on another link
+}
+
+type heardList struct {
+	*census.List
+	asOf  int64
+	asked time.Time
+}
+
+// since goes by the wall clock, since the other stands still while a phone sleeps.
+func since(t time.Time) time.Duration { return time.Since(t.Round(0)).Abs() }
+
+// fresh reports whether the cabinet's list is recent enough to vouch for the screens.
+func (l *listed) fresh() bool { return since(l.adopted) < listHolds }
+
+// askForList asks for changes to the list, unless it has asked within a period or is still waiting.
+func (a *App) askForList(period time.Duration) {
+	if since(a.listed.asked) < period {
+		return
+	}
+	have := a.newestList().Header.Edition
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		if awaited, _ := p.Awaiting(); !awaited {
+			a.listed.asked = time.Now()
+			p.Ask(&wire.AskList{Have: have, Fresh: !a.listed.fresh()})
+		}
+	})
+}
+
+func (a *App) newestList() *census.List {
+	if a.listed.newest != nil {
+		return a.listed.newest.List
+	}
+	list, _ := a.files().List()
+	return list
+}
+
+// takeList acts on the server's answer, if one has come. While lists keep coming the cabinet goes by the last but one.
+// A sync has had time to bring what that names, so a busy chart is not called behind, and fetched, at every turn.
+func (a *App) takeList() {
+	var heard *heardList
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		if answer := p.TakeList(); answer != nil {
+			heard = a.readList(p, answer)
+		}
+	})
+	if heard == nil {
+		return
+	}
+	adopted := heard
+	if last := a.listed.newest; last != nil && !a.listed.adopted.IsZero() && since(last.asked) < listHolds/2 {
+		adopted = last
+	}
+	old, _ := a.files().List()
+	a.files().Adopt(adopted.List, adopted.asOf, a.host.Status().Self.Ward, now())
+	a.listed.newest = heard
+	a.listed.adopted = adopted.asked
+	for entity := range a.board.Lines {
+		a.dropIfFinished(entity)
+	}
+	a.behind.listChanged()
+	a.saving.unsaved = a.saving.unsaved || old != adopted.List || since(a.saving.saved) > phone.DefaultSyncPeriod
+	a.version++
+}
+
+// readList gives nil for changes that do not lead to a signed list, and has the whole list asked for next.
+func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
+	a.files().Exclude(p.Roster().Void())
+	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, asked: a.listed.asked}
+	if len(answer.Packed) == 0 {
+		return heard
+	}
+	changes, err := answer.Changes()
+	if err == nil {
+		server, _ := p.Roster().ServerOf(changes.Header.Edition.Term)
+		heard.List, err = heard.Apply(changes, server)
+	}
+	if err != nil {
+		a.listed.newest = &heardList{List: &census.List{}}
+		return nil
+	}
+	return heard
+}

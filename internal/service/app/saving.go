@@ -1,0 +1,120 @@
+package app
+
+import (
+	"iter"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/app/cabinet"
+)
+
+// What a save leaves out is filed again from the engine's runs at the next start, so saves can be far apart.
+const (
+	saveEvery = 15 * time.Second // at the most
+	// Bytes a second, while nothing would be hard to come by again. The browser writes each of them several times over.
+	// An app that is out of sight may be ended at any moment, so it saves sooner.
+	saveRateVisible = 4_000
+	saveRateHidden  = 16_000
+	// After so many entries have come from the server, a save is not put off: the engine's runs do not have them.
+	manyFetched = 500
+	// Nor is it once so many have been filed, which would take long to file again.
+	manyFiled = 50_000
+)
+
+// saving is when the cabinet and the board were last put in their store, and how far the next save has got.
+type saving struct {
+	saved          time.Time
+	size           int // the bytes that a save would have written at the last look
+	unsaved        bool
+	fetched, filed int            // entries, since then
+	written        []event.Entity // charts with new writes of this phone's
+
+	step func() (struct{}, bool) // of the cabinet's tidying; nil unless a save is under way
+	stop func()
+}
+
+func (s *saving) abandon() {
+	if s.step != nil {
+		s.stop()
+		s.step = nil
+	}
+}
+
+func (a *App) saveDue(engine phone.Status, visible bool) bool {
+	s := &a.saving
+	wait := time.Since(s.saved)
+	allowed := wait.Seconds() * saveRateHidden
+	if visible {
+		allowed = wait.Seconds() * saveRateVisible
+	}
+	switch {
+	case !s.unsaved:
+		return false
+	case s.filed >= manyFiled || s.fetched >= manyFetched && (a.behind.settled || !serving(engine)):
+		return true
+	case wait < saveEvery:
+		return false
+	case !serving(engine):
+		return true
+	case allowed < float64(s.size):
+		return false
+	}
+	s.size = a.files().Unsaved()
+	return allowed >= float64(s.size)
+}
+
+// save does a moment's worth of putting the cabinet and the board in their store, if it is time to. It reports whether
+// the store should now be synced. The board must have no stale lines.
+func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync bool) {
+	s := &a.saving
+	if s.step == nil && !a.saveDue(engine, visible) {
+		return a.saveWritten()
+	}
+	if s.step == nil {
+		a.files().Reserve(a.board.save(a.cfg.Cache))
+		s.step, s.stop = iter.Pull(a.files().Tidy(now(), a.need()))
+	}
+	for _, more := s.step(); more; _, more = s.step() {
+		if time.Now().After(until) {
+			return false
+		}
+	}
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.Stock().Holdings().Sliced) })
+	a.files().Save()
+	a.board.save(a.cfg.Cache)
+	*s = saving{saved: time.Now()}
+	a.behind.counted = false
+	return true
+}
+
+// need says how much each chart matters. It allows for those that are opened while the cabinet is tidied.
+func (a *App) need() func(event.Entity) cabinet.Need {
+	needed := a.needed()
+	alerted := map[event.Entity]bool{}
+	for _, l := range a.board.Lines {
+		for _, chain := range l.chains() {
+			alerted[chain] = true
+		}
+	}
+	return func(entity event.Entity) cabinet.Need {
+		switch {
+		case needed[entity] || a.open.has(entity) || a.board.shows(entity) && !alerted[entity]:
+			return cabinet.Needed
+		case alerted[entity]:
+			return cabinet.Wanted
+		}
+		return cabinet.Spare
+	}
+}
+
+// saveWritten stores the charts that this phone has written to. Once a write is safe, the engine may keep only its index.
+func (a *App) saveWritten() (sync bool) {
+	for _, entity := range a.saving.written {
+		a.files().Flush(entity)
+		sync = true
+	}
+	a.saving.written = nil
+	return sync
+}

@@ -1,0 +1,54 @@
+package app
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+func TestADoseThatWasNeverShownIsNotClaimedAsSeen(t *testing.T) {
+	const underForm = `{"visible":true,"focus":{"type":"patient","key":"P"}}`
+	for name, c := range map[string]struct {
+		notes, orders int // written just after the first dose
+		alert         bool
+	}{
+		"the form tells of it":                    {},
+		"its run is too long to file under forms": {notes: 1200, alert: true},
+		"later news crowds it off the form":       {orders: mostNews, alert: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newTestSite(t, 1024)
+			a := s.enrol("nurse", "A")
+			s.write(patient("P"), "register", `{"ward":"A"}`)
+			order := s.write(patient("P"), "drug_order", `{"drug":"morphine","every_h":4}`)
+			a.use(10*time.Second, onScreen)
+			ask[Chart](a, "chart", `{"key":"P"}`)
+			a.use(time.Second, underForm)
+
+			dose := fmt.Sprintf(`{"drug":"morphine","order":"%s","due":1}`, order)
+			s.do(func(srv *server.Server) { // all at once, so that they come in one run
+				must(srv.Submit("dose", event.Write{Entities: []event.Entity{patient("P")}, Kind: "drug_dose", Body: []byte(dose)}))
+				for i := range c.notes {
+					must(srv.Submit(fmt.Sprint("note ", i), event.Write{Entities: []event.Entity{patient("Q")}, Kind: "note", Body: []byte(`{}`)}))
+				}
+				for i := range c.orders {
+					must(srv.Submit(fmt.Sprint("order ", i), event.Write{Entities: []event.Entity{patient("P")}, Kind: "drug_order", Body: []byte(`{}`)}))
+				}
+			})
+			a.use(10*time.Second, underForm)
+			ask[event.ID](a, "write", `{"type":"patient","key":"P","kind":"drug_dose","body":`+dose+`}`)
+			a.use(5*time.Second, onScreen)
+
+			alerts := must(s.truth().Summary("P")).Alerts
+			if slices.ContainsFunc(alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertDose }) != c.alert {
+				t.Errorf("when %s, the alerts are %+v", name, alerts)
+			}
+		})
+	}
+}

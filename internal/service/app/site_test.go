@@ -1,0 +1,220 @@
+package app
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/link/pipe"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// A testSite is a real server with apps around it, in memory. It must be made inside a synctest bubble.
+type testSite struct {
+	t     *testing.T
+	clock clock.Source
+	cfg   server.Config
+	store *memstore.Store
+	shelf *memstore.Shelf
+
+	mu     sync.Mutex
+	server *server.Server // nil while it is down
+	links  map[server.Conn]pipe.End
+	last   server.Conn
+	writes int
+	sent   map[string]int // bytes, by the type of message
+}
+
+// The codec's shared zipper makes its channels when it is first used, which must not be inside a bubble.
+func TestMain(m *testing.M) {
+	large := []*event.Entry{{Event: event.Event{Body: bytes.Repeat([]byte("x"), 1<<17)}}}
+	if err := codec.DecodeBodies(codec.EncodeBodies(large, codec.Best), large, 1<<20); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newTestSite(t *testing.T, pageSize int) *testSite {
+	identity := must(trust.NewServer(must(trust.NewSecret(rand.Reader)), "test", 0, rand.Reader))
+	s := &testSite{t: t, clock: clock.System(), store: memstore.New(), shelf: memstore.NewShelf(), sent: map[string]int{}}
+	s.cfg = server.Config{
+		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: clinic.EssentialKinds,
+		Care: clinic.Care{},
+	}
+	s.start()
+	s.cfg.New = false
+	t.Cleanup(func() { s.stop(); time.Sleep(time.Second) })
+	return s
+}
+
+func (s *testSite) start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.server = must(server.Open(s.store, s.shelf, s.cfg, s.clock()))
+	s.links = map[server.Conn]pipe.End{}
+	go func(started *server.Server) {
+		for running := true; running; {
+			time.Sleep(50 * time.Millisecond)
+			running = false
+			s.do(func(srv *server.Server) {
+				running = srv == started
+				srv.Tick(s.clock())
+			})
+		}
+	}(s.server)
+}
+
+func (s *testSite) stop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, link := range s.links {
+		link.Close()
+	}
+	s.server = nil
+}
+
+// do calls f with the server, if there is one, and then acts on the server's output.
+func (s *testSite) do(f func(*server.Server)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.server == nil {
+		return
+	}
+	f(s.server)
+	for busy := true; busy; {
+		out := s.server.Drain(s.clock())
+		for _, send := range append(out.Urgent, out.Durable...) {
+			s.pass(send)
+		}
+		for _, job := range out.Jobs {
+			job()()
+		}
+		busy = len(out.Jobs) > 0
+	}
+}
+
+func (s *testSite) pass(send server.Send) {
+	link, ok := s.links[send.Conn]
+	if ok && send.Data != nil {
+		m := must(wire.Decode(send.Data))
+		if chunk, ok := m.(*wire.Chunk); ok {
+			m, _ = new(wire.Assembly).Add(chunk) // nil unless the chunk is a whole message
+		}
+		s.sent[fmt.Sprintf("%T", m)] += len(send.Data)
+		_ = link.Write(send.Data) // the phone may have gone
+	}
+	if ok && send.Close {
+		link.Close()
+	}
+}
+
+func (s *testSite) forgetSent() { s.do(func(*server.Server) { clear(s.sent) }) }
+
+func (s *testSite) bytesSent(like wire.Message) (bytes int) {
+	s.do(func(*server.Server) { bytes = s.sent[fmt.Sprintf("%T", like)] })
+	return bytes
+}
+
+func (s *testSite) dial(context.Context, string) (phonehost.Link, error) {
+	near, far := pipe.New(s.t.Context(), 1<<14)
+	var conn server.Conn
+	s.do(func(srv *server.Server) {
+		s.last++
+		conn = s.last
+		s.links[conn] = far
+		srv.Accept(s.clock(), conn, nil)
+	})
+	if conn == 0 {
+		return nil, errors.New("the server is down")
+	}
+	go func() {
+		for message, err := far.Read(); err == nil; message, err = far.Read() {
+			s.do(func(srv *server.Server) { srv.Receive(s.clock(), conn, message) })
+		}
+		s.do(func(srv *server.Server) { srv.Closed(s.clock(), conn) })
+	}()
+	return near, nil
+}
+
+// enrol gives the app of a new phone, once it has synced.
+func (s *testSite) enrol(name, ward string) offline {
+	records := memstore.New()
+	s.do(func(srv *server.Server) {
+		if err := phone.Create(records, must(srv.Invite(name, ward, true)), rand.Reader); err != nil {
+			s.t.Fatal(err)
+		}
+	})
+	a := s.open(Config{Store: records, Cache: memstore.New()})
+	a.use(5*time.Second, onScreen)
+	return a
+}
+
+func (s *testSite) open(cfg Config) offline {
+	cfg.Dial = s.dial
+	cfg.Origin = "https://site.test"
+	a := must(Open(cfg))
+	s.t.Cleanup(a.Close)
+	return offline{a, s.t, cfg.Store.(*memstore.Store), cfg.Cache.(*memstore.Store)}
+}
+
+// write records care that none of the test's phones gave.
+func (s *testSite) write(entity event.Entity, kind, body string, also ...event.Entity) (id event.ID) {
+	s.do(func(srv *server.Server) {
+		s.writes++
+		w := event.Write{Entities: append([]event.Entity{entity}, also...), Kind: kind, Body: []byte(body)}
+		id = must(srv.Submit(fmt.Sprint(s.writes), w))
+	})
+	return id
+}
+
+// truth folds the server's own history.
+func (s *testSite) truth() clinic.Site {
+	var names *server.Snapshot
+	s.do(func(srv *server.Server) { names = srv.Snapshot() })
+	author := func(id event.ID) string { return strings.TrimPrefix(names.Author(id), server.OutsideAuthor) }
+	var index clinic.Index
+	s.do(func(srv *server.Server) {
+		for entity := range srv.Entities() {
+			index.Add(entity)
+		}
+	})
+	return clinic.Site{Author: author, Kin: index.Kin, Staffed: clinic.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
+		s.do(func(srv *server.Server) { entries, err = srv.Charts()(entity, nil) })
+		return entries, err
+	}}
+}
+
+const onScreen = `{"visible":true}`
+
+// use keeps the app working for a while, as its page does.
+func (a offline) use(d time.Duration, occasion string) {
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		if ask[Status](a, "work", occasion).Busy {
+			time.Sleep(time.Millisecond)
+		} else {
+			time.Sleep(250 * time.Millisecond)
+		}
+	}
+}

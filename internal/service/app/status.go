@@ -1,0 +1,97 @@
+package app
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// farBehind is how many unread entries it takes before staff are told that the phone is still reading.
+const farBehind = 10_000
+
+// Status is what the frame around every screen shows.
+type Status struct {
+	Enrolled   bool        `json:"enrolled"`
+	Name       string      `json:"name"`
+	Ward       string      `json:"ward"`
+	Online     bool        `json:"online"`
+	Refused    bool        `json:"refused"` // the server will have nothing to do with this phone
+	Erased     bool        `json:"erased"`  // the browser has deleted its records, and no other field is set
+	Rebuilding bool        `json:"rebuilding"`
+	WaitingFor int         `json:"waiting_for"` // how many more phones the server needs for its rebuild
+	Troubles   int         `json:"troubles"`    // the bits of wire.Troubles
+	Retiring   bool        `json:"retiring"`
+	Retired    bool        `json:"retired"` // the page must delete the store
+	AsOf       int64       `json:"as_of"`
+	Phones     int         `json:"phones"`
+	Bytes      int64       `json:"bytes"`
+	Local      int         `json:"local"`
+	Sending    int         `json:"sending"`
+	Last       event.State `json:"last,omitempty"` // of the latest write
+	Inbox      int         `json:"inbox"`
+	Reading    bool        `json:"reading"`
+	Lacks      string      `json:"lacks"` // what the board and the blood list may lack; empty if they are the server's
+	Busy       bool        `json:"busy"`
+	Version    int         `json:"version"`
+	Clock      Clock       `json:"clock"`
+	Zone       string      `json:"zone"`           // of the site, if it has one
+	News       []string    `json:"news,omitempty"` // what others have just written on the chart under a form
+}
+
+func (a *App) status() Status {
+	if a.host == nil {
+		return Status{}
+	}
+	engine := a.host.Status()
+	a.notice(engine)
+	s := Status{
+		Enrolled: engine.Enrolled, Name: engine.Self.Name, Ward: engine.Self.Ward, Phones: engine.Phones, Bytes: engine.Bytes,
+		Online: serving(engine), Rebuilding: a.rebuilding(engine), AsOf: a.asOf(engine), Lacks: a.boardLacks(engine),
+		Refused: engine.Self.Revoked || !engine.Online && errors.Is(a.host.Trouble(), phone.ErrRefused),
+		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
+		Reading: a.pace.unread > farBehind, Version: a.version,
+	}
+	needs := a.host.Needs()
+	s.WaitingFor = needs.WaitingFor
+	s.Troubles = int(needs.Troubles)
+	s.Retiring = needs.Retiring
+	s.Retired = needs.Retired
+	s.Clock = a.clock(engine)
+	s.Zone = a.setting(roster.SettingZone)
+	for _, l := range a.board.Lines {
+		s.Inbox += len(l.Alerts)
+	}
+	if engine.SetAside > 0 {
+		s.Inbox += len(a.refusals())
+	}
+	return s
+}
+
+// serving reports whether there is a server that takes writes and answers for charts.
+func serving(engine phone.Status) bool { return engine.Online && engine.Term != 0 }
+
+// notice looks for a sync that has ended, and for a server that has come or gone.
+func (a *App) notice(engine phone.Status) {
+	if engine.Term != a.pace.term {
+		a.pace.term = engine.Term
+		a.pace.heard = time.Time{}
+		a.pace.synced = time.Time{}
+		a.listed = listed{newest: a.listed.newest}
+		a.version++
+	}
+	if engine.AsOf != a.pace.asOf {
+		a.pace.asOf, a.pace.heard = engine.AsOf, time.Now()
+		a.version++
+	}
+}
+
+// rebuilding goes by the last sync or, where syncs are held back, by the last ping.
+func (a *App) rebuilding(engine phone.Status) bool {
+	if a.pace.current() {
+		return engine.Standing == rebuilding
+	}
+	return engine.Rebuilding
+}

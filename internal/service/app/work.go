@@ -1,0 +1,183 @@
+package app
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	syncEvery = 4 * time.Second // while the app is on the screen
+	// stint is how long Work goes on starting new things. A browser runs one thing at a time, so a tap waits for it.
+	stint = 20 * time.Millisecond
+	// smallItem is the most entries in an item that is quick enough to read while a form is open.
+	smallItem = 256
+)
+
+// pace is when the recurring jobs were last done, and what is left to do.
+type pace struct {
+	synced time.Time
+	unread int    // entries
+	lacks  string // as the screens were last told
+
+	term  event.Term
+	asOf  int64
+	heard time.Time // when a sync last ended, in this term
+}
+
+// current reports whether syncs are coming.
+func (p *pace) current() bool { return time.Since(p.heard) < 3*syncEvery }
+
+// An Occasion is what the user is doing.
+type Occasion struct {
+	Visible bool          `json:"visible"`
+	Focus   *event.Entity `json:"focus"` // a form is open on this chart
+}
+
+// Work does a moment's worth of syncing, filing and folding. The screens call it over and over, and rest between
+// calls unless it says that it is busy. While a form is open it starts nothing that could keep the write waiting.
+func (a *App) Work(on Occasion) (Status, error) {
+	if a.cfg.Erased != nil && a.cfg.Erased() {
+		return Status{Erased: true}, nil
+	}
+	status, save, err := a.work(on)
+	if save {
+		_ = a.cfg.Cache.Sync() // on failure the charts stay in memory, and the next save tries again
+	}
+	return status, err
+}
+
+func (a *App) work(on Occasion) (status Status, save bool, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.host == nil {
+		return status, false, errNotJoined
+	}
+	until := time.Now().Add(stint)
+	engine := a.host.Status()
+	if engine.Self.Revoked {
+		erased := a.eraseCharts()
+		return a.status(), erased, nil
+	}
+	a.chartsErased = false
+	a.notice(engine)
+	a.noticeWard(engine.Self.Ward)
+	a.keepInTouch(on, engine)
+	a.file(until, smallItem)
+	if on.Focus != nil {
+		status = a.status()
+		status.News = a.news(*on.Focus)
+		return status, false, nil
+	}
+	// A page takes long to read, and the server's charts put the board right sooner.
+	waiting := a.behind.fetching || serving(engine) && a.listed.adopted.IsZero() && since(a.listed.asked) < syncEvery
+	if !waiting && len(a.board.stale) == 0 && a.saving.step == nil {
+		a.file(until, event.MaxPageSize)
+	}
+	a.fold(until)
+	a.catchUp(engine)
+	if len(a.board.stale) == 0 {
+		save = a.save(engine, on.Visible, until)
+	}
+	if lacks := a.boardLacks(engine); lacks != a.pace.lacks {
+		a.pace.lacks = lacks
+		a.version++
+	}
+	status = a.status()
+	status.Busy = a.pace.unread > 0 && !waiting || len(a.board.stale) > 0 || a.saving.step != nil
+	return status, save, nil
+}
+
+// noticeWard makes the board afresh when the phone has been given to another ward.
+func (a *App) noticeWard(ward string) {
+	if ward == a.board.Ward {
+		return
+	}
+	a.board.Ward = ward
+	list, asOf := a.files().List()
+	a.files().Adopt(list, asOf, ward, now())
+	a.files().Reconsider()
+	a.behind.listChanged()
+	a.behind.folding = true
+}
+
+// keepInTouch asks for what is new, and for the list of charts in use. The two requests share a turn on the air.
+func (a *App) keepInTouch(on Occasion, engine phone.Status) {
+	a.takeList()
+	period := phone.DefaultSyncPeriod
+	if on.Visible {
+		period = syncEvery
+	}
+	if time.Since(a.pace.synced) < period {
+		return
+	}
+	a.pace.synced = time.Now()
+	if serving(engine) {
+		a.askForList(period * 3 / 4)
+	}
+	if on.Visible {
+		a.host.SyncNow()
+		a.version++ // what a screen says of time is due for a look too
+	}
+}
+
+// file reads items that are new to the cabinet, oldest first, so that a patient's ward is known before their doses.
+func (a *App) file(until time.Time, largest int) {
+	self := a.host.Status().Self
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		ours := func(e *event.Entry, entity int) bool {
+			author, _ := p.Roster().Member(e.ID.Phone)
+			return keeps(e, entity, author, self)
+		}
+		a.pace.unread = 0
+		for _, it := range a.files().Unread(p.Stock().Items()) {
+			if it.Span.Len() > largest || time.Now().After(until) {
+				a.pace.unread += it.Span.Len()
+			} else {
+				a.fileItem(p, it, ours)
+			}
+		}
+	})
+}
+
+func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, int) bool) {
+	entries, err := p.Read(it)
+	if err != nil && !slices.Contains(p.Stock().Items(), it) {
+		return // the engine has dropped it as damaged, and will fetch it again
+	}
+	a.files().FileItem(it, entries, now(), ours)
+	a.saving.filed += len(entries)
+	a.saving.unsaved = true
+	a.behind.counted = false
+}
+
+// fold brings stale lines of the board up to date, at least one.
+func (a *App) fold(until time.Time) {
+	site, ward := a.site(), a.host.Status().Self.Ward
+	a.board.noteWards(a.wards())
+	a.board.ripen()
+	a.board.recheck()
+	for entity := range a.board.stale {
+		a.board.refold(site, entity, ward, a.files())
+		a.dropIfFinished(entity)
+		a.saving.unsaved = true
+		a.behind.counted = false
+		if a.version++; time.Now().After(until) {
+			return
+		}
+	}
+}
+
+// dropIfFinished takes a line off the board on the list's word, though the record that ended its use may not be here.
+// A line with alerts stays for the inbox.
+func (a *App) dropIfFinished(entity event.Entity) {
+	l, shown := a.board.Lines[entity]
+	inUse := func(chain event.Entity) bool { return !a.files().Finished(chain) }
+	if shown && len(l.Alerts) == 0 && !inUse(entity) && !slices.ContainsFunc(l.chains(), inUse) {
+		delete(a.board.Lines, entity)
+	}
+}

@@ -1,0 +1,78 @@
+package app
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/model/event"
+)
+
+// Write takes one write in the command line's JSON form, and returns once it is on this phone's disk. On a full disk
+// it waits for room: the engine cannot take a write back, so an error would leave one that nobody expects.
+func (a *App) Write(line json.RawMessage) (event.ID, error) {
+	w, err := event.ParseWrite(line)
+	if err != nil {
+		return event.ID{}, err
+	}
+	host, written, err := a.submit(w)
+	if err != nil {
+		return event.ID{}, err
+	}
+	if err := host.Flush(context.Background()); err != nil {
+		return event.ID{}, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if written.Entities != nil {
+		a.files().FileWrite(written, now())
+		a.saving.written = append(a.saving.written, written.Entities...)
+	}
+	a.pace.synced = time.Time{} // at once, but behind the answer
+	a.version++
+	return written.ID, nil
+}
+
+// basis is what the author of a write could have read of its charts.
+func (a *App) basis(w event.Write) event.Basis {
+	untold := event.SpansOf(a.open.untold...)
+	site := a.site()
+	read := site.Read
+	site.Read = func(entity event.Entity) ([]event.Entry, error) {
+		entries, err := read(entity)
+		return slices.DeleteFunc(entries, func(e event.Entry) bool { return untold.Has(e.Position) }), err
+	}
+	basis, _ := site.Basis(w) // reading the cabinet cannot fail
+	shown := a.files().Shown(w.Entities[0]).Minus(untold)
+	for _, entity := range slices.Concat(w.Entities[1:], basis.Charts) {
+		if entity != w.Entities[0] {
+			shown = shown.Intersect(a.files().Shown(entity))
+		}
+	}
+	basis.Shown = &shown
+	return basis
+}
+
+// submit gives the event as the engine made it. Of a form that was recorded and is already safe, it gives only the id.
+func (a *App) submit(w event.Write) (*phonehost.Host, event.Event, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.host == nil {
+		return nil, event.Event{}, errNotJoined
+	}
+	w.Basis = a.basis(w)
+	id, err := a.host.Write(w)
+	if err != nil {
+		return nil, event.Event{}, err
+	}
+	a.last = phone.Notice{ID: id}
+	for _, pending := range slices.Backward(a.outbox()) {
+		if pending.Event.ID == id {
+			return a.host, pending.Event, nil
+		}
+	}
+	return a.host, event.Event{ID: id}, nil
+}

@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/api/bound"
+	"lifeboat/internal/service/export"
+)
+
+const (
+	exportPath     = "/export"
+	standingHeader = "Lifeboat-Standing"
+)
+
+// ExportOptions say what to export.
+type ExportOptions struct {
+	// Partial allows an export while the site is rebuilding or has gaps.
+	Partial bool
+	Format  string // as for export.ParseFormat
+}
+
+// Export writes the history to w, and returns its standing as a sentence. After an error, w may have part of it.
+func (c *Client) Export(ctx context.Context, w io.Writer, options ExportOptions) (standing string, err error) {
+	response, err := c.post(ctx, exportPath, options)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if _, err := io.CopyBuffer(w, response.Body, make([]byte, 256<<10)); err != nil {
+		return "", fmt.Errorf("the export was cut short: %w", err)
+	}
+	if failure := response.Trailer.Get(errorTrailer); failure != "" {
+		return "", fmt.Errorf("the export was cut short: %s; run it again", failure)
+	}
+	return url.PathUnescape(response.Header.Get(standingHeader))
+}
+
+func (h handlers) export(w http.ResponseWriter, r *http.Request) {
+	format, snapshot, err := h.prepareExport(r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	claim, err := RoomForExport(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	defer claim.Release()
+	w.Header().Set("Trailer", errorTrailer)
+	if err := SendExport(w, format, snapshot); err != nil {
+		w.Header().Set(errorTrailer, err.Error())
+	}
+}
+
+// RoomForExport claims the memory that one export needs, or fails if the server is busy.
+func RoomForExport(ctx context.Context) (*bound.Claim, error) {
+	const exportBytes = 96 << 20
+	claim := bound.Bulk.Claim()
+	return claim, claim.Raise(ctx, exportBytes)
+}
+
+// SendExport answers a request with a snapshot's history, and with its standing in a header.
+func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Snapshot) error {
+	standing := snapshot.Standing()
+	w.Header().Set(standingHeader, url.PathEscape(Describe(standing)))
+	w.WriteHeader(http.StatusOK)
+	return format.Write(w, snapshot, export.Standing{
+		State: string(standing.State), Complete: standing.State == server.Whole && len(standing.Except) == 0,
+		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(),
+	})
+}
+
+func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapshot, error) {
+	var options ExportOptions
+	errRequest := json.NewDecoder(r.Body).Decode(&options)
+	format, errFormat := export.ParseFormat(options.Format)
+	if err := errors.Join(errRequest, errFormat); err != nil {
+		return format, nil, err
+	}
+	snapshot, err := query(r.Context(), h.backend, (*server.Server).Snapshot)
+	if err != nil {
+		return format, nil, err
+	}
+	if st := snapshot.Standing(); !options.Partial && st.Unsettled() {
+		err = fmt.Errorf("the history is not complete (%s); add --partial to export what there is", Describe(st))
+	}
+	return format, snapshot, err
+}

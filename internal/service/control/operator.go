@@ -1,0 +1,122 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"unicode/utf8"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	inviteCommand   command[inviteArgs, string]     = "/invite"
+	revokeCommand   command[string, struct{}]       = "/revoke"
+	writeOffCommand command[writeOffArgs, struct{}] = "/write-off"
+
+	slipsCommand         command[struct{}, []server.Slip] = "/slips"
+	cancelSlipCommand    command[string, struct{}]        = "/cancel-slip"
+	confirmRosterCommand command[struct{}, struct{}]      = "/confirm-roster"
+)
+
+type inviteArgs struct {
+	Name, Ward string
+	Override   bool
+}
+
+// Invite returns a one-use join link. With override, the enrolment does not wait for other phones to hold it.
+func (c *Client) Invite(ctx context.Context, name, ward string, override bool) (link string, err error) {
+	if !utf8.ValidString(name + ward) { // JSON would mangle it before the server could refuse it
+		return "", errors.New("a name or a ward must be UTF-8 text")
+	}
+	return inviteCommand.call(ctx, c, inviteArgs{name, ward, override})
+}
+
+func (h handlers) invite(ctx context.Context, args inviteArgs) (link string, err error) {
+	_, err = change(ctx, h.backend, func(s *server.Server) error {
+		invitation, err := s.Invite(args.Name, args.Ward, args.Override)
+		link = invitation.Link()
+		return err
+	})
+	return link, err
+}
+
+// Slips lists the server's unused invitations.
+func (c *Client) Slips(ctx context.Context) ([]server.Slip, error) {
+	return slipsCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) slips(ctx context.Context, _ struct{}) (slips []server.Slip, errSlips error) {
+	err := h.backend.Do(ctx, func(s *server.Server) { slips, errSlips = s.Slips() })
+	return slips, errors.Join(err, errSlips)
+}
+
+// CancelSlip kills the unused invitation in a name.
+func (c *Client) CancelSlip(ctx context.Context, name string) error {
+	_, err := cancelSlipCommand.call(ctx, c, name)
+	return err
+}
+
+func (h handlers) cancelSlip(ctx context.Context, name string) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.CancelSlip(name) })
+}
+
+// ConfirmRoster gives the operator's word that the roster has every phone of the site.
+func (c *Client) ConfirmRoster(ctx context.Context) error {
+	_, err := confirmRosterCommand.call(ctx, c, struct{}{})
+	return err
+}
+
+func (h handlers) confirmRoster(ctx context.Context, _ struct{}) (struct{}, error) {
+	return change(ctx, h.backend, (*server.Server).ConfirmRoster)
+}
+
+// Revoke shuts a phone out for good.
+func (c *Client) Revoke(ctx context.Context, name string) error {
+	_, err := revokeCommand.call(ctx, c, name)
+	return err
+}
+
+func (h handlers) revoke(ctx context.Context, name string) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.Revoke(name) })
+}
+
+// writeOffArgs names a phone or a gap.
+type writeOffArgs struct {
+	Phone *string
+	Gap   event.Spans
+	Off   bool
+}
+
+// WriteOffPhone stops the roll call waiting for a phone, or starts it again.
+func (c *Client) WriteOffPhone(ctx context.Context, name string, off bool) error {
+	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Phone: &name, Off: off})
+	return err
+}
+
+// WriteOffGap stops missing positions from holding the site in the gaps state, or undoes that.
+// A nil gap stands for every position.
+func (c *Client) WriteOffGap(ctx context.Context, gap event.Spans, off bool) error {
+	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Gap: gap, Off: off})
+	return err
+}
+
+func (h handlers) writeOff(ctx context.Context, args writeOffArgs) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error {
+		if args.Phone != nil {
+			return s.WriteOffPhone(*args.Phone, args.Off)
+		}
+		if args.Gap == nil {
+			args.Gap = EveryPosition(s)
+		}
+		return s.WriteOffGap(args.Gap, args.Off)
+	})
+}
+
+// EveryPosition is every position of every term that a server knows of.
+func EveryPosition(s *server.Server) (all event.Spans) {
+	for _, log := range s.Roster().Vector() {
+		all = append(all, event.Span{Term: log.Term, From: 1, To: event.MaxSeq})
+	}
+	return all
+}

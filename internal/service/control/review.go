@@ -1,0 +1,62 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	forReviewCommand command[struct{}, []Held]     = "/for-review"
+	acceptCommand    command[[]event.ID, struct{}] = "/accept"
+)
+
+// Held is an event of a revoked phone or server, which is kept out of the history until an operator accepts it.
+type Held struct {
+	ID     event.ID `json:"id"`
+	Author string   `json:"author"`
+	Time   string   `json:"time"` // by the author's clock, which may say anything
+	event.Entity
+	Also []event.Entity  `json:"also,omitempty"`
+	Kind string          `json:"kind"`
+	Body json.RawMessage `json:"body"`
+	// InHistory is set if a server that had not heard of the revocation stamped it. It is flagged there until accepted.
+	InHistory bool `json:"in_history,omitempty"`
+}
+
+// ForReview lists the held events, in each author's order.
+func (c *Client) ForReview(ctx context.Context) ([]Held, error) {
+	return forReviewCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) forReview(ctx context.Context, _ struct{}) ([]Held, error) {
+	var errIntruded error
+	held, err := query(ctx, h.backend, func(s *server.Server) (held []Held) {
+		var intruded []event.Event
+		intruded, errIntruded = s.Intruded()
+		snapshot := s.Snapshot()
+		for i, e := range slices.Concat(intruded, s.ForReview()) {
+			held = append(held, Held{
+				ID: e.ID, Author: snapshot.Author(e.ID), Time: time.UnixMilli(e.Time).UTC().Format(time.RFC3339),
+				Entity: e.Entities[0], Also: e.Entities[1:], Kind: e.Kind, Body: e.Body, InHistory: i < len(intruded),
+			})
+		}
+		return held
+	})
+	return held, errors.Join(err, errIntruded)
+}
+
+// Accept puts held events into the history, under their own ids and authors.
+func (c *Client) Accept(ctx context.Context, ids []event.ID) error {
+	_, err := acceptCommand.call(ctx, c, ids)
+	return err
+}
+
+func (h handlers) accept(ctx context.Context, ids []event.ID) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.AcceptEvents(ids) })
+}

@@ -1,0 +1,67 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+	_ "time/tzdata" // Windows and small images have no time zones of their own
+	"unicode/utf8"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+)
+
+const (
+	settingCommand command[string, string]           = "/setting"
+	setCommand     command[roster.Setting, struct{}] = "/set"
+)
+
+// Setting gives the value of one of the site's settings, or nothing if it has none.
+func (c *Client) Setting(ctx context.Context, name string) (string, error) {
+	return settingCommand.call(ctx, c, name)
+}
+
+func (h handlers) setting(ctx context.Context, name string) (string, error) {
+	return query(ctx, h.backend, func(s *server.Server) string { return s.Roster().Setting(name) })
+}
+
+// SetZone gives the site a time zone, by its name in the IANA database.
+func (c *Client) SetZone(ctx context.Context, name string) error {
+	if _, err := time.LoadLocation(name); err != nil || name == "" || name == "Local" {
+		return fmt.Errorf("%q is not a time zone; use a name such as Africa/Nairobi, or UTC", name)
+	}
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingZone, Value: name})
+	return err
+}
+
+// SetDrugClasses replaces the table by which allergies are matched to drugs.
+func (c *Client) SetDrugClasses(ctx context.Context, table string) error {
+	if !utf8.ValidString(table) {
+		return errors.New("the table is not UTF-8 text; save it as UTF-8")
+	}
+	classes, err := clinic.ParseDrugClasses(table)
+	if err != nil {
+		return err
+	}
+	if len(classes) == 0 {
+		return errors.New("the table has no classes")
+	}
+	_, err = setCommand.call(ctx, c, roster.Setting{Name: roster.SettingDrugClasses, Value: table})
+	return err
+}
+
+// SetAbsentAfter sets how long a phone may be silent and still count. Less than an hour would have every tea break
+// set off repairs, and after a month a phone is surely gone.
+func (c *Client) SetAbsentAfter(ctx context.Context, text string) error {
+	if after, err := time.ParseDuration(text); err != nil || after < time.Hour || after > 720*time.Hour {
+		return fmt.Errorf("%q must be a time from 1h to 720h, such as 36h", text)
+	}
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingAbsentAfter, Value: text})
+	return err
+}
+
+func (h handlers) set(ctx context.Context, setting roster.Setting) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return s.Set(setting.Name, setting.Value) })
+}

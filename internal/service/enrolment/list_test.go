@@ -1,0 +1,63 @@
+package enrolment_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"lifeboat/internal/service/enrolment"
+)
+
+func read(text string) string {
+	list, err := enrolment.Read([]byte(text))
+	if err != nil {
+		return err.Error()
+	}
+	var phones []string
+	for _, p := range list.Phones {
+		phones = append(phones, strings.TrimSpace(fmt.Sprintf("%s@%s %s", p.Name, p.Ward, p.Problem)))
+	}
+	return strings.Join(phones, " / ")
+}
+
+func TestAListReadsAlikeHoweverItIsSaved(t *testing.T) {
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Name\tWard\r\nZoé Park\tHDU\r\nLi Wei\t3\r\n")
+	for name, text := range map[string]string{
+		"typed":                  "Zoé Park, HDU\nLi Wei,3",
+		"headings":               "Name,Ward\nZoé Park,HDU\nLi Wei,3\n",
+		"semicolons":             "sep=;\nZoé Park;HDU;;\r\n;;;\r\nLi Wei;3;;\r\n",
+		"pasted":                 "\tZoe\u0301\u00a0Park \tHDU\r\tLi  Wei\t3",
+		"a role between":         "Zoé Park\tMidwife\tHDU\nLi Wei\tPorter\t3",
+		"a title, any order":     "\ufeffNight shift\n\nNo.,WARD,Phone,Full name\n1,HDU,555,Zoé Park\nNo.,WARD,Phone,Full name\n2,3,556,Li Wei",
+		"names in two":           "First name;Surname;Unit;Role\nZoé;Park;HDU;Midwife\nLi;Wei;3",
+		"quoted":                 `"Zoé Park", "HDU"` + "\n" + `"Li` + "\n" + `Wei","3"`,
+		"unknown heading, ruled": "Employee,Ward\n-----,---\nZoé Park,HDU\nLi Wei,3",
+		"UTF-16":                 wide,
+	} {
+		if got := read(text); got != "Zoé Park@HDU / Li Wei@3" {
+			t.Errorf("%s: got %s", name, got)
+		}
+	}
+}
+
+func TestWhatIsDoubtfulIsNamedAndStopsNothingElse(t *testing.T) {
+	for text, want := range map[string]string{
+		"\"Park, Zoé\",HDU\nspare":   "Park, Zoé@HDU / spare@",
+		"Park, Zoé\tHDU\nWei, Li\t3": "Park, Zoé@HDU / Wei, Li@3",
+		"Park, Zoé;HDU":              "Park, Zoé@HDU",
+		"red 9-11, 2":                "red 9@2 / red 10@2 / red 11@2",
+		"red 3-1\nblue":              "red 3-1@ red 3-1 counts backwards. / blue@",
+		"red 1-2\nred 2, A\n,B":      "red 1@ / red 2@ / red 2@A This name is on line 1 too. / @B This line has no name.",
+		"Park, Zoé, HDU\nLi Wei, 3":  "Park@Zoé This line has more columns than the others. Put a name that has a comma in quotation marks. / Li Wei@3",
+		"red 1-501":                  "list 1 to 500 phones",
+		"Name,Ward\n":                "list 1 to 500 phones",
+		"a,1\n\"b,2\nc,3":            "line 2 has a quotation mark that is never closed",
+		"Zo\xe9,1":                   `the list is not UTF-8 text; save it as "CSV UTF-8", or copy the cells and paste them`,
+	} {
+		if got := read(text); got != want {
+			t.Errorf("%q: got %s", text, got)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+var columns = []string{
+	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
+	"patient", "unit",
+}
+
+// writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
+func writeCSV(w io.Writer, src Source, standing Standing) error {
+	charts := newGuide(src, clinic.AmendingKinds, func(site clinic.Site, entity event.Entity) (*notes, error) {
+		amendments, err := site.Amendments(entity)
+		return &notes{Amendments: amendments}, err
+	})
+	const mark = "\ufeff" // spreadsheets take a file without it for Latin-1
+	if _, err := w.Write(appendRow([]byte(mark), columns...)); err != nil {
+		return err
+	}
+	row := func(b []byte, e *event.Entry, r *clinic.Record, chart *notes) []byte {
+		var also []string
+		for _, entity := range e.Entities[1:] {
+			also = append(also, entity.Type+"/"+entity.Key)
+		}
+		by := r.Field("by")
+		return appendRow(b,
+			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
+			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
+			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), standing.label(),
+			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
+			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(charts.unitOf(r)),
+		)
+	}
+	encode := func(b []byte, e *event.Entry) []byte {
+		r, chart := charts.record(e)
+		r.Closely(func() { b = row(b, e, r, chart) })
+		return b
+	}
+	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
+		_, err := charts.prepare(entries)
+		return encode, err
+	})
+}
+
+// rowBuffers saves encoding/csv from making a buffer for each row.
+var rowBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
+
+func appendRow(b []byte, cells ...string) []byte {
+	text, buffer := bytes.NewBuffer(b), rowBuffers.Get().(*bufio.Writer)
+	defer rowBuffers.Put(buffer)
+	buffer.Reset(text)
+	_ = csv.NewWriter(buffer).WriteAll([][]string{cells}) // writing to memory cannot fail
+	return text.Bytes()
+}
+
+// inert puts an apostrophe before text that a spreadsheet would run as a formula.
+func inert(cell string) string {
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }))
+	if strings.ContainsRune("=+-@＝＋－＠", first) {
+		return "'" + cell
+	}
+	return cell
+}

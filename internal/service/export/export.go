@@ -1,0 +1,76 @@
+// Package export writes a site's history for other systems: as JSON Lines, CSV or FHIR R4.
+package export
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"lifeboat/internal/model/event"
+)
+
+// A Source is a history that does not change while it is read.
+type Source interface {
+	// Stretches cuts the history into pieces that can be read side by side, on any goroutine.
+	// End to end, they have each event whose body is held, once, in order.
+	Stretches() ([]func() ([]*event.Entry, error), error)
+	// HeldCharts gives a reader of any one entity's share of those stretches.
+	HeldCharts() event.ChartReader
+	// Named is every entity that has a chart, and perhaps others.
+	Named() []event.Entity
+	// Author names the phone that wrote an event.
+	Author(event.ID) string
+	// Zone names the site's time zone, in which a day of expiry ends. Empty is UTC.
+	Zone() string
+}
+
+// A Standing says how complete an export is.
+type Standing struct {
+	State       string // rebuilding, gaps, caught-up or whole
+	Complete    bool   // nothing is known or feared to be missing
+	Detail      string // the same, in a sentence
+	Fingerprint string
+}
+
+// A Format is one way to write a history.
+type Format struct {
+	MediaType, Extension string
+
+	write func(io.Writer, Source, Standing) error
+}
+
+// ParseFormat finds a format by name. The default is JSON Lines, which alone keeps every body byte for byte.
+func ParseFormat(name string) (Format, error) {
+	switch name {
+	case "", "jsonl":
+		return Format{MediaType: "application/jsonl", Extension: "jsonl", write: writeLines}, nil
+	case "csv":
+		return Format{MediaType: "text/csv; charset=utf-8", Extension: "csv", write: writeCSV}, nil
+	case "fhir":
+		return Format{MediaType: "application/fhir+ndjson", Extension: "ndjson", write: writeFHIR}, nil
+	}
+	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, csv or fhir", name)
+}
+
+// Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.
+func (f Format) Write(w io.Writer, src Source, standing Standing) error {
+	return f.write(w, src, standing)
+}
+
+// label is the state, marked unless it can be taken at its word.
+func (s Standing) label() string {
+	if s.Complete {
+		return s.State
+	}
+	return s.State + " (may be incomplete)"
+}
+
+// The times that RFC 3339 and FHIR can both write.
+var (
+	earliest = time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	latest   = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMilli()
+)
+
+func instant(ms int64) string {
+	return time.UnixMilli(min(max(ms, earliest), latest)).UTC().Format(time.RFC3339)
+}

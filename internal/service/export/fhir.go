@@ -1,0 +1,48 @@
+package export
+
+import (
+	"io"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// writeFHIR writes the standing, and then each event with its provenance. A patient or a blood unit, as it is now,
+// comes before the first event that is on its chart.
+func writeFHIR(w io.Writer, src Source, standing Standing) error {
+	meta := member{"meta", fixed(object{{"tag", list{coding(ownSystem+"standing", standing.State, standing.label())}}})}
+	encode := func(lines []byte, resources ...object) []byte {
+		for _, resource := range resources {
+			lines = append(appendResource(lines, resource, meta), '\n')
+		}
+		return lines
+	}
+	if _, err := w.Write(encode(nil, outcome(standing))); err != nil {
+		return err
+	}
+	entities := entityMapper{now: time.Now().UnixMilli(), written: map[event.Entity]bool{}}
+	charts := newGuide(src, clinic.OutcomeKinds, entities.fold)
+	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
+		heads, err := charts.prepare(entries)
+		return func(lines []byte, e *event.Entry) []byte {
+			r, chart := charts.record(e)
+			r.Author = src.Author(r.ID)
+			var resources []object
+			r.Closely(func() {
+				resources = eventResources(r, chart, charts.unitOf(r))
+				resources = append(resources, provenance(r, resources))
+			})
+			return encode(encode(lines, heads[e]...), resources...)
+		}, err
+	})
+}
+
+func outcome(standing Standing) object {
+	severity, code := "warning", "incomplete"
+	if standing.Complete {
+		severity, code = "information", "informational"
+	}
+	issue := object{{"severity", severity}, {"code", code}, {"details", concept(standing.Detail)}, {"diagnostics", "fingerprint " + standing.Fingerprint}}
+	return resource("OperationOutcome", "standing", object{{"issue", list{issue}}})
+}

@@ -1,0 +1,95 @@
+package export
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// An entityMapper describes each patient and their stay, and each blood unit, once.
+type entityMapper struct {
+	now     int64 // by which a unit has expired, or not
+	written map[event.Entity]bool
+}
+
+func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error) {
+	folded, err := site.Outcome(entity)
+	if err != nil {
+		return nil, err
+	}
+	n := &notes{Amendments: folded.Amendments, countsFor: folded.CountsFor, orders: make(map[event.ID]string, len(folded.Orders))}
+	for _, o := range folded.Orders {
+		n.orders[o.ID] = orderStatus(o)
+	}
+	for _, chain := range folded.Chains {
+		chain = clinic.Meant(chain)
+		if !clinic.Folded(chain) || m.written[chain] {
+			continue
+		}
+		m.written[chain] = true
+		if p, ok := folded.Patients[chain.Key]; ok {
+			n.heads = append(n.heads, patient(p), encounter(p))
+		} else if unit := folded.Units[chain.Key]; unit.SameAs == "" { // a slip for another label would count the bag twice
+			n.heads = append(n.heads, product(unit, m.now))
+		}
+	}
+	return n, nil
+}
+
+var genders = map[string]string{"m": "male", "male": "male", "f": "female", "female": "female", "other": "other", "unknown": "unknown"}
+
+func patient(p clinic.Summary) object {
+	return resource("Patient", keyID(p.Key), object{
+		{"identifier", list{object{{"system", ownSystem + clinic.PatientType}, {"value", p.Key}}}},
+		{"active", p.MergedInto == ""},
+		{"name", list{
+			concept(p.Name),
+			when(p.Alias != "", object{{"use", "temp"}, {"text", p.Alias}}),
+		}},
+		{"gender", genders[strings.ToLower(p.Sex)]},
+		{"birthDate", when(isDate(p.Born), p.Born)},
+		{"deceasedBoolean", when(p.Discharged == "died", true)},
+		{"link", list{when(p.MergedInto != "", object{{"type", "replaced-by"}, {"other", reference("Patient", p.MergedInto)}})}},
+	})
+}
+
+// isDate reports whether text is a FHIR date, which may be only a year or a month.
+func isDate(text string) bool {
+	layout := time.DateOnly[:min(len(text), len(time.DateOnly))]
+	date, err := time.Parse(layout, text)
+	return err == nil && date.Year() > 0 && slices.Contains([]string{"2006", "2006-01", time.DateOnly}, layout)
+}
+
+func encounter(p clinic.Summary) object {
+	status := "in-progress"
+	switch {
+	case p.MergedInto != "":
+		status = "entered-in-error" // the stay is the surviving patient's, and must count once
+	case p.Discharged != "":
+		status = "finished"
+	}
+	return resource("Encounter", keyID(p.Key), object{
+		{"status", status},
+		{"class", coding(hl7+"v3-ActCode", "IMP", "")},
+		{"subject", reference("Patient", p.Key)},
+		{"reasonCode", list{concept(p.Complaint)}},
+		{"location", list{when(p.Place.Ward != "", object{{"location", display("Ward " + p.Place.Ward)}})}},
+		{"hospitalization", object{{"dischargeDisposition", concept(p.Discharged)}}},
+	})
+}
+
+func product(u *clinic.Unit, now int64) object {
+	status := "unavailable"
+	if u.Available(now, clinic.DefaultLimits) {
+		status = "available"
+	}
+	return resource("BiologicallyDerivedProduct", keyID(u.Key), object{
+		{"identifier", list{object{{"system", ownSystem + clinic.UnitType}, {"value", u.Key}}}},
+		{"productCategory", "fluid"},
+		{"productCode", concept(u.Group + " " + u.Product)},
+		{"status", status},
+	})
+}

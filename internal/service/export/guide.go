@@ -1,0 +1,137 @@
+package export
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// chartWeight is the most memory that one chart's orders, doses and corrections may take: some 200,000 of them.
+	chartWeight = 128 << 20
+	// mostRemembered bounds what is known of the charts, in things such as a dose's order. Each takes about 60 bytes.
+	mostRemembered = 400_000
+	// notesSize is what the least notes take, in the same measure.
+	notesSize = 16
+)
+
+// notes is what the fold says of some charts that are folded together.
+type notes struct {
+	*clinic.Amendments
+	orders    map[event.ID]string   // the status of each
+	countsFor map[event.ID]event.ID // as in clinic.Outcome
+	// heads is the resources of the patients or the units, until they have been written.
+	heads []object
+
+	size   int
+	usedIn int // the last stretch that needed them
+}
+
+// A guide knows the charts that a stretch of history is on. A record is struck or moved by a later one, so each chart
+// is folded when the export first comes to it, and remembered while there is room. That way an export starts at once,
+// and its memory does not grow with the history.
+type guide struct {
+	site     clinic.Site
+	read     event.ChartReader
+	need     clinic.Need
+	fold     func(clinic.Site, event.Entity) (*notes, error)
+	byEntity map[event.Entity]*notes
+	size     int
+	room     int
+	stretch  int
+}
+
+// newGuide is given a fold, and the kinds of record that it looks at.
+func newGuide(src Source, kinds []string, fold func(clinic.Site, event.Entity) (*notes, error)) *guide {
+	index := &clinic.Index{}
+	for _, entity := range src.Named() {
+		index.Add(entity)
+	}
+	g := &guide{read: src.HeldCharts(), fold: fold, room: mostRemembered, byEntity: map[event.Entity]*notes{}}
+	g.need = clinic.Need{Weight: chartWeight, Kinds: kinds, EveryClock: true}
+	g.site.Kin = index.Kin
+	g.site.Zone, _ = time.LoadLocation(src.Zone()) // which leaves UTC for a name that this build does not know
+	return g
+}
+
+// prepare readies the notes of the next stretch. Until it is called again, the other methods are safe on any goroutine.
+// It gives the resources that have not been written yet, by the first entry that leads to them.
+func (g *guide) prepare(entries []*event.Entry) (heads map[*event.Entry][]object, _ error) {
+	g.forget()
+	g.stretch++
+	heads = map[*event.Entry][]object{}
+	for _, e := range entries {
+		for _, entity := range e.Entities {
+			n, err := g.learn(entity)
+			if err != nil {
+				return nil, err
+			}
+			n.usedIn = g.stretch
+			if n.heads != nil {
+				heads[e] = append(heads[e], n.heads...)
+				n.heads = nil
+			}
+		}
+	}
+	return heads, nil
+}
+
+func (g *guide) learn(entity event.Entity) (*notes, error) {
+	if n := g.byEntity[entity]; n != nil {
+		return n, nil
+	}
+	site, allowance := g.site.Within(g.read, g.need)
+	n, err := g.fold(site, entity)
+	if err != nil {
+		return nil, err
+	}
+	if allowance.Cut() {
+		return nil, fmt.Errorf("the chart of %s %q is too large for this format; jsonl has all of it", entity.Type, entity.Key)
+	}
+	n.size = notesSize + n.Size() + len(n.orders) + len(n.countsFor)
+	g.size += n.size
+	g.byEntity[entity] = n
+	for _, other := range n.Chains {
+		g.byEntity[other] = n
+	}
+	return n, nil
+}
+
+// forget makes room, starting with the charts that the export left longest ago.
+func (g *guide) forget() {
+	if g.size <= g.room {
+		return
+	}
+	held := map[*notes]bool{}
+	for _, n := range g.byEntity {
+		held[n] = true
+	}
+	g.size = 0
+	for _, n := range slices.SortedFunc(maps.Keys(held), func(a, b *notes) int { return b.usedIn - a.usedIn }) {
+		held[n] = n.usedIn == g.stretch || g.size < g.room*3/4
+		if held[n] {
+			g.size += n.size
+		}
+	}
+	maps.DeleteFunc(g.byEntity, func(_ event.Entity, n *notes) bool { return !held[n] })
+}
+
+// record gives an entry as its chart has it, and that chart's notes.
+func (g *guide) record(e *event.Entry) (*clinic.Record, *notes) {
+	n := g.byEntity[clinic.Home(e)]
+	return n.Record(e), n
+}
+
+// unitOf is the key of the bag that a record names, or empty.
+func (g *guide) unitOf(r *clinic.Record) string {
+	for _, entity := range r.Entities {
+		if clinic.TypeOf(entity) == clinic.UnitType {
+			return g.byEntity[entity].KeyFor(clinic.UnitType, entity.Key)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,61 @@
+package export
+
+import (
+	"io"
+	"strconv"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export/jsontext"
+)
+
+// writeLines builds each line by hand, because encoding/json would strip the white space from a body.
+func writeLines(w io.Writer, src Source, _ Standing) error {
+	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID)) }
+	return writeAll(w, src, func([]*event.Entry) (encoder, error) { return encode, nil })
+}
+
+// AppendLine adds one line of a JSON Lines export, which can be read back as a write.
+func AppendLine(b []byte, e *event.Entry, author string) []byte {
+	b = jsontext.AppendEntity(append(b, '{'), e.Entities[0])
+	if also := e.Entities[1:]; len(also) > 0 {
+		b = jsontext.AppendEntities(append(b, `,"also":`...), also)
+	}
+	b = jsontext.AppendString(append(b, `,"kind":`...), e.Kind)
+	b = append(append(b, `,"body":`...), e.Body...)
+	b = jsontext.AppendID(append(b, `,"id":`...), e.ID)
+	b = jsontext.AppendString(append(b, `,"author":`...), author)
+	b = jsontext.AppendPosition(append(b, `,"position":`...), e.Position)
+	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
+	b = appendSeen(append(b, `,"seen":`...), e.Seen)
+	b = strconv.AppendInt(append(b, `,"stamped":`...), e.Stamped*1000, 10)
+	return append(b, "}\n"...)
+}
+
+// appendSeen adds what the author had seen, by which a site that imports the line tells a conflict from a change of mind.
+func appendSeen(b []byte, seen event.Seen) []byte {
+	b = append(b, '{')
+	if len(seen.All) > 0 {
+		b = appendSpans(append(b, `"all":`...), seen.All)
+	}
+	if len(seen.All) > 0 && len(seen.Essential) > 0 {
+		b = append(b, ',')
+	}
+	if len(seen.Essential) > 0 {
+		b = appendSpans(append(b, `"essential":`...), seen.Essential)
+	}
+	return append(b, '}')
+}
+
+// appendSpans gives each span as its first and last position.
+func appendSpans(b []byte, spans event.Spans) []byte {
+	b = append(b, '[')
+	for i, span := range spans {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = jsontext.AppendPosition(append(b, '['), span.First())
+		b = jsontext.AppendPosition(append(b, ','), span.Last())
+		b = append(b, ']')
+	}
+	return append(b, ']')
+}

@@ -1,0 +1,41 @@
+package rescue
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run/runtest"
+	"lifeboat/internal/model/event"
+)
+
+func TestARevokedServersRunsAreExportedForReviewAndNotCalledForged(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal")
+	page := site.Stamp(site.Write(0, "valid"), site.Write(0, "late"))
+	revocation := &roster.Revocation{
+		Key: site.Identity.Server.Cert.Key, Positions: event.Spans{page.Seal.Span().First().Span()}, Roster: site.Roster.Vector(),
+	}
+	revocation.Sign(site.Kit.Root())
+	replacement, err := site.Kit.NewIdentity(rand.Reader)
+	must(t, err)
+	site.Identity = replacement
+	site.OpenTerm()
+	site.Change(roster.Change{RevokeServer: revocation})
+
+	var pool Pool
+	must(t, pool.Add(phoneOf(site, 0, nil, page)))
+	history, err := pool.Merge()
+	var out bytes.Buffer
+	must(t, errors.Join(err, history.WriteLines(&out)))
+	var forReview []bool
+	for line, err := range Lines(&out) {
+		must(t, err)
+		forReview = append(forReview, line.ForReview)
+	}
+	if history.Events != 1 || history.ForReview != 1 || len(history.Damage) > 0 || !slices.Equal(forReview, []bool{false, true}) {
+		t.Errorf("%+v, and lines for review: %v", history.Report, forReview)
+	}
+}

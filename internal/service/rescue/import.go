@@ -1,0 +1,117 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+)
+
+// An import goes in small batches, so that live writes are not held up, and runs only a little ahead of its copies.
+const (
+	batchEvents = 512
+	batchBytes  = 256 << 10
+	maxUnsafe   = 16 << 10
+	pollEvery   = 25 * time.Millisecond
+)
+
+// A Site is a running server.
+type Site interface {
+	// Do calls f with the server to itself, and returns once what f did is durable.
+	Do(ctx context.Context, f func(*server.Server)) error
+}
+
+// Import stamps the events of an export in order, and returns how many there were once every one is safe.
+// It gives up when none has become safe for as long as its patience. Running it again imports nothing twice.
+func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
+	im := importer{site: site, patience: patience}
+	if err := im.checkPhones(ctx); err != nil {
+		return 0, err
+	}
+	if err := im.checkPatients(ctx, survey); err != nil {
+		return 0, err
+	}
+	var batch []Line
+	bytes := 0
+	for line, err := range Lines(export) {
+		if err != nil {
+			return im.events, err
+		}
+		if batch, bytes = append(batch, line), bytes+len(line.Body); len(batch) < batchEvents && bytes < batchBytes {
+			continue
+		}
+		if err := im.stamp(ctx, batch, maxUnsafe); err != nil {
+			return im.events, err
+		}
+		batch, bytes = batch[:0], 0
+	}
+	err := im.stamp(ctx, batch, 0)
+	return im.events, err
+}
+
+type importer struct {
+	site     Site
+	patience time.Duration
+	places   places
+	events   int
+	unsafe   event.Spans
+}
+
+func (im *importer) checkPhones(ctx context.Context) error {
+	var phones int
+	if err := im.site.Do(ctx, func(s *server.Server) { phones = s.Roster().Phones() }); err != nil || phones >= event.SafeCopies {
+		return err
+	}
+	return fmt.Errorf("nothing was imported: a record is safe only on %d phones, and this site has %d; enrol more first", event.SafeCopies, phones)
+}
+
+// stamp imports a batch, then waits until no more than some events are unsafe.
+func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error {
+	for moved := time.Now(); ; wake.After(ctx, pollEvery) {
+		before := len(batch) + im.unsafe.Len()
+		var refused error
+		if err := im.site.Do(ctx, func(s *server.Server) {
+			batch, refused = im.place(s, batch)
+			im.unsafe = s.Unsafe(im.unsafe)
+		}); err != nil {
+			return err
+		}
+		switch left := len(batch) + im.unsafe.Len(); {
+		case refused != nil && !errors.Is(refused, server.ErrNotStamping):
+			return refused
+		case len(batch) == 0 && left <= allowed:
+			return nil
+		case left < before:
+			moved = time.Now()
+		case time.Since(moved) > im.patience:
+			return fmt.Errorf("only the first %d events are on the server, and %d of them are not safe: fewer than %d phones are awake "+
+				"and have room; wake or enrol more, and run the import again", im.events, im.unsafe.Len(), event.SafeCopies)
+		}
+	}
+}
+
+// place returns the lines that the server did not take.
+func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
+	for i, line := range batch {
+		line.Seen = event.Seen{All: im.places.translate(line.seen.All), Essential: im.places.translate(line.seen.Essential)}
+		if line.ForReview {
+			if err := s.ImportForReview(line.Event); err != nil {
+				return batch[i:], err
+			}
+			continue
+		}
+		at, err := s.Import(line.Event, line.Stamped)
+		if err != nil {
+			return batch[i:], err
+		}
+		im.places.note(line.Position, at)
+		im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
+		im.events++
+	}
+	return nil, nil
+}

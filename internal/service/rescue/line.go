@@ -1,0 +1,93 @@
+package rescue
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"lifeboat/internal/host/phonehost/lines"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export"
+)
+
+// seen is an event.Seen in a line: for each span, its first and last position.
+type seen struct {
+	All       [][2]event.Position `json:"all,omitempty"`
+	Essential [][2]event.Position `json:"essential,omitempty"`
+}
+
+// WriteLines writes the history as an export does. Then come the events that are for review, marked as that.
+func (h *History) WriteLines(w io.Writer) error {
+	out := bufio.NewWriterSize(w, 256<<10)
+	var line []byte
+	write := func(e *event.Entry, end string) error {
+		author, _ := h.roster.Member(e.ID.Phone)
+		line = export.AppendLine(line[:0], e, author.Name)
+		line = append(bytes.TrimSuffix(line, []byte("}\n")), end...)
+		_, err := out.Write(line)
+		return err
+	}
+	err := h.view.History(func(e *event.Entry) error { return write(e, "}\n") })
+	for i := 0; i < len(h.review) && err == nil; i++ {
+		err = write(&h.review[i], `,"for_review":true}`+"\n")
+	}
+	return errors.Join(err, out.Flush())
+}
+
+// A Line is one event of an export, at the position that it had in the old site.
+type Line struct {
+	event.Event
+	Position event.Position
+	Stamped  int64 // in Unix seconds; zero if no server stamped it, or the export does not say
+	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
+	ForReview bool
+	seen      seen
+}
+
+// Lines reads an export in JSON Lines. It ends with an error that names the first line that is not from one.
+func Lines(r io.Reader) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		for raw, err := range lines.Read(r) {
+			var line Line
+			if err == nil {
+				if line, err = parseLine(raw); err != nil {
+					err = fmt.Errorf("line %d: %w", raw.Number, err)
+				}
+			}
+			if !yield(line, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func parseLine(raw lines.Line) (Line, error) {
+	w, err := raw.Write()
+	if err != nil {
+		return Line{}, err
+	}
+	var in struct {
+		ID        event.ID
+		Position  event.Position
+		Time      int64
+		Stamped   int64
+		Seen      *seen
+		ForReview bool `json:"for_review"`
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(raw.Text, []byte("\ufeff")), &in); err != nil {
+		return Line{}, err
+	}
+	if in.ID == (event.ID{}) || !in.Position.Span().Valid() {
+		return Line{}, errors.New(`it has no "id" or no "position", so it is not from an export`)
+	}
+	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
+	line.Stamped = in.Stamped / 1000
+	line.ForReview = in.ForReview
+	line.seen = *cmp.Or(in.Seen, &seen{All: everything})
+	return line, line.Check()
+}

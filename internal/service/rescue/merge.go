@@ -1,0 +1,160 @@
+package rescue
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// A History is what a pool adds up to, by the rules that a server would apply.
+type History struct {
+	Report
+	view   *ledger.View
+	roster *roster.Roster
+	review []event.Entry
+}
+
+// Merge ends a pool, to which at least one phone must have been added. Each event counts once. Writes that
+// no server stamped come last, in a term of their own.
+func (p *Pool) Merge() (*History, error) {
+	coded := p.decodeShares()
+	p.applyRoster()
+	l := ledger.Open(p.stock, memstore.NewShelf())
+	p.absorb(l)
+	valid, doubtful := p.sortOutExcluded()
+	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
+		return nil, err
+	}
+	waiting := byTime(p.outboxes)
+	if err := p.fillHoles(l, waiting); err != nil {
+		return nil, err
+	}
+	stamped := l.Known().Union(coded).FromStart()
+	p.report.Missing = stamped.Minus(l.Held(stamped))
+	if len(p.report.Missing) == 0 {
+		p.report.MorePhones = 0
+	}
+	l.OpenTerm(event.NewTerm(p.roster.Highest().Number()+1, 0).WithPageSize(event.MaxPageSize))
+	for _, e := range waiting {
+		if len(l.Stamps(e.ID)) == 0 {
+			l.Stamp(e, 0, false)
+			p.report.Unstamped++
+		}
+	}
+	h := &History{Report: p.report, view: l.View(), roster: p.roster}
+	h.Events = h.view.Events()
+	h.review = notIn(l, doubtful)
+	h.ForReview = len(h.review)
+	return h, nil
+}
+
+// absorb runs the ledger's jobs until it has none.
+func (p *Pool) absorb(l *ledger.Ledger) {
+	workers := runtime.GOMAXPROCS(0)
+	for jobs := l.Jobs(workers); len(jobs) > 0; jobs = l.Jobs(workers) {
+		finishes := make([]func(), len(jobs))
+		var running sync.WaitGroup
+		for i, job := range jobs {
+			running.Go(func() { finishes[i] = job() })
+		}
+		running.Wait()
+		for _, finish := range finishes {
+			finish()
+		}
+	}
+	for _, fault := range l.Faults() {
+		p.report.Damage = append(p.report.Damage, fault.Item.Fault(fault.Err))
+	}
+}
+
+// fillHoles gives each entry that is only named the body from its author's outbox, or from its second stamp.
+func (p *Pool) fillHoles(l *ledger.Ledger, waiting []event.Event) error {
+	bodies, errSeconds := secondBodies(l)
+	for _, e := range waiting {
+		bodies[e.ID] = e.Body
+	}
+	var filled []event.Entry
+	errHoles := l.View().Holes(func(e *event.Entry) {
+		if body := bodies[e.ID]; body != nil {
+			filled = append(filled, *e)
+			filled[len(filled)-1].Body = body
+		}
+	})
+	return errors.Join(errSeconds, errHoles, p.takeIn(l, filled))
+}
+
+// takeIn adds entries to the ledger. It takes only runs, so each is sealed with a key that nobody else sees.
+func (p *Pool) takeIn(l *ledger.Ledger, entries []event.Entry) error {
+	secret, err := trust.NewSecret(rand.Reader)
+	if err != nil {
+		return err
+	}
+	for i, e := range entries {
+		it, _, err := p.stock.Add(run.Signer{Term: e.Position.Term, Secret: secret}.Seal(entries[i:i+1], run.Whole, codec.Quick))
+		if err != nil {
+			return err
+		}
+		l.Absorb(it)
+	}
+	p.absorb(l)
+	return nil
+}
+
+// secondBodies returns the bodies of the events that were stamped twice, where either stamp has one.
+func secondBodies(l *ledger.Ledger) (map[event.ID][]byte, error) {
+	bodies, twice := map[event.ID][]byte{}, []event.Span{}
+	for _, id := range l.StampedTwice() {
+		for _, at := range l.Stamps(id) {
+			twice = append(twice, at.Span())
+		}
+	}
+	wanted := event.SpansOf(twice...)
+	for _, page := range wanted.Pages() {
+		read, _ := l.Reader(page)
+		entries, err := read()
+		if err != nil {
+			return bodies, err
+		}
+		for _, e := range entries {
+			if e.Body != nil && wanted.Has(e.Position) {
+				bodies[e.ID] = e.Body
+			}
+		}
+	}
+	return bodies, nil
+}
+
+// byTime interleaves outboxes by their phones' clocks, and keeps each in order even where its clock went back.
+func byTime(outboxes [][]event.Event) []event.Event {
+	type timed struct {
+		event.Event
+		latest int64
+	}
+	var all []timed
+	for _, outbox := range outboxes {
+		var latest int64
+		for _, e := range outbox {
+			latest = max(latest, e.Time)
+			all = append(all, timed{e, latest})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b timed) int {
+		return cmp.Or(cmp.Compare(a.latest, b.latest), cmp.Compare(a.ID.Phone, b.ID.Phone))
+	})
+	events := make([]event.Event, len(all))
+	for i, t := range all {
+		events[i] = t.Event
+	}
+	return events
+}

@@ -1,0 +1,102 @@
+// Package rescue carries a site's records into a new site when its server and every copy of its kit are lost.
+// No phone will hand anything to a server made without the kit, so the records are taken from the phones in hand.
+package rescue
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/rescue/bundle"
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// A Pool gathers what some phones of one site hold. It is all in memory, so it leaves no records on a disk.
+type Pool struct {
+	site     trust.Key
+	roster   *roster.Roster
+	stock    *stock.Stock
+	runs     map[stock.Mark]run.Run // verified, and not yet in the stock
+	shares   []owned
+	excluded []run.Run
+	outboxes [][]event.Event
+	read     map[event.PhoneID]bool // by line
+	report   Report
+}
+
+// A Report says what a rescue has, and what it lacks.
+type Report struct {
+	Events    int
+	Unstamped int         // of those, how many no server is known to have stamped
+	ForReview int         // besides those, how many a server's revocation keeps out of the history
+	Missing   event.Spans // known to have been stamped, and on none of these phones
+	// MorePhones is about how many more phones it would take to decode the pages of which these have too few symbols.
+	MorePhones int
+	Unread     []string   // phones on the roster that were not given
+	Aside      []event.ID // left out: refused by a server, or waiting on a revoked phone
+	Damage     []string
+}
+
+// Add takes in one phone, checking the roster's signatures and every seal.
+func (p *Pool) Add(b bundle.Bundle) error {
+	if p.roster == nil {
+		st := memstore.New()
+		p.site, p.roster, p.stock, p.read = b.Site, roster.Load(st, b.Site), stock.Open(st), map[event.PhoneID]bool{}
+		p.runs = map[stock.Mark]run.Run{}
+	}
+	if b.Site != p.site {
+		return fmt.Errorf("it is a phone of the site %s, and those before it are of %s", kit.Code(b.Site), kit.Code(p.site))
+	}
+	if err := p.roster.Merge(b.Roster); err != nil {
+		b.Damage = append(b.Damage, err.Error())
+	}
+	for _, r := range b.Runs {
+		if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
+			b.Damage = append(b.Damage, err.Error())
+		} else {
+			p.runs[stock.MarkOf(r)] = r
+		}
+	}
+	p.shares = append(p.shares, owned{by: b.Self, shares: b.Shares})
+	for _, line := range b.Damage {
+		p.report.Damage = append(p.report.Damage, b.Self.Name+": "+line)
+	}
+	p.outboxes, p.report.Aside = append(p.outboxes, b.Outbox), append(p.report.Aside, b.Aside...)
+	p.read[b.Self.Line] = true
+	return nil
+}
+
+// applyRoster acts on the revocations, now that every phone has told of those it knows.
+func (p *Pool) applyRoster() {
+	for _, mark := range slices.Sorted(maps.Keys(p.runs)) {
+		r := p.runs[mark]
+		delete(p.runs, mark)
+		if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span()) {
+			p.excluded = append(p.excluded, r)
+		} else if _, _, err := p.stock.Add(r); err != nil {
+			p.report.Damage = append(p.report.Damage, stock.Item{Span: r.Seal.Span()}.Fault(err))
+		}
+	}
+	for i, outbox := range p.outboxes {
+		if len(outbox) == 0 {
+			continue
+		}
+		if m, _ := p.roster.Member(outbox[0].ID.Phone); m.Revoked {
+			for _, e := range outbox {
+				p.report.Aside = append(p.report.Aside, e.ID)
+			}
+			p.outboxes[i] = nil
+		}
+	}
+	for _, m := range p.roster.Members() {
+		if !p.read[m.Line] && !m.Revoked && !m.WrittenOff {
+			p.report.Unread = append(p.report.Unread, m.Name)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package rescue
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/rescue/bundle"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store"
+)
+
+// Read merges one or more phones, each given as its folder or as a bundle's file.
+func Read(paths []string) (*History, error) {
+	var pool Pool
+	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
+	for _, path := range paths {
+		b, err := readPhone(path)
+		if err == nil && b.Site == (trust.Key{}) {
+			nameless = append(nameless, b)
+		} else if err == nil {
+			err = pool.Add(b)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for _, b := range nameless {
+		b.Site = pool.site
+		if err := pool.Add(b); err != nil {
+			return nil, err
+		}
+	}
+	return pool.Merge()
+}
+
+func readPhone(path string) (bundle.Bundle, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		file, err := os.ReadFile(path)
+		if err != nil {
+			return bundle.Bundle{}, err
+		}
+		return bundle.Parse(file)
+	}
+	if !folder.IsPhone(path) {
+		return bundle.Bundle{}, errors.New("it is not a phone's folder")
+	}
+	st, err := folder.ReadStore(path)
+	if err != nil {
+		return bundle.Bundle{}, err
+	}
+	defer st.Close()
+	p, err := phone.Open(st, phone.Config{LeaveUnreadableWrites: true}) // its note of a new boot stays in memory
+	if errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0 {
+		return readNameless(st, path)
+	} else if err != nil {
+		return bundle.Bundle{}, err
+	}
+	return bundle.Of(p), nil
+}
+
+// readNameless reads what is left of a phone whose identity is damaged. A mirror is the engine that needs none.
+func readNameless(st store.Store, path string) (bundle.Bundle, error) {
+	p, err := phone.OpenMirror(st, trust.Server{Secret: make(trust.Secret, ed25519.PrivateKeySize)}, nil)
+	if err != nil {
+		return bundle.Bundle{}, err
+	}
+	b := bundle.Of(p)
+	b.Self.Name = path
+	return b, nil
+}

@@ -1,0 +1,197 @@
+// Package setup is the first run of a server whose folder is blank: a person at the console starts a new
+// site, replaces a dead server or makes a standby. Only someone who can see the server's own screen knows the code that allows it.
+package setup
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lifeboat/internal/host/link"
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store/diskstore"
+	"lifeboat/internal/storage/token"
+	"lifeboat/web"
+	"lifeboat/web/console"
+)
+
+// A Setup makes one blank folder a server's.
+type Setup struct {
+	// Code must come with each request that changes anything.
+	Code string
+
+	// URL is this machine's address, which a standby makes known to phones.
+	URL string
+	// AtBoot, if set, has the machine start the server at every boot.
+	AtBoot func() error
+
+	dir  string
+	done chan struct{}
+
+	mu    sync.Mutex
+	drawn []*kit.Kit // the kits made here; only the last may found a site
+}
+
+// New prepares the first run of a folder, and draws its code.
+func New(dir string) *Setup {
+	code := rand.Text() // 12 of its characters are 60 bits, too many to guess
+	return &Setup{Code: code[:4] + "-" + code[4:8] + "-" + code[8:12], dir: dir, done: make(chan struct{})}
+}
+
+// Handler serves the console and the first run's requests.
+func (s *Setup) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	mux.Handle("GET "+console.Path, console.Handler())
+	mux.Handle("GET /common/", web.Common)
+	mux.Handle("GET /api/v1/session", reply.Handler(func(w http.ResponseWriter, _ *http.Request) error {
+		return reply.JSON(w, http.StatusOK, map[string]bool{"setup": true})
+	}))
+	mux.Handle("POST /api/v1/setup/kit", s.guarded(s.drawKit))
+	mux.Handle("POST /api/v1/setup/start", s.guarded(s.start))
+	mux.Handle("POST /api/v1/setup/standby", s.guarded(s.standby))
+	mux.Handle("/", reply.Handler(func(http.ResponseWriter, *http.Request) error {
+		return reply.Errorf(http.StatusServiceUnavailable, "this server has not been set up; open %s", console.Path)
+	}))
+	return mux
+}
+
+type request struct {
+	Code string `json:"code"`
+	Name string `json:"name"`
+	Kit  string `json:"kit"`
+	New  bool   `json:"new"`
+	// Practice asks for the kit of a site that is for training.
+	Practice bool `json:"practice"`
+	// Paper is the site code on the printed page, which shows that the page is a copy of the same kit.
+	Paper string `json:"paper"`
+	// Server is where a standby is to find the site's server. Without it, it looks on the local network.
+	Server string `json:"server"`
+	AtBoot bool   `json:"at_boot"`
+}
+
+// guarded checks the code, and runs one step at a time until one has made the server.
+func (s *Setup) guarded(step func(http.ResponseWriter, request) error) reply.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var in request
+		if err := reply.Decode(w, r, &in); err != nil {
+			return err
+		}
+		if subtle.ConstantTimeCompare(plain(in.Code), plain(s.Code)) != 1 {
+			return reply.Errorf(http.StatusForbidden, "that is not the code on the server's screen")
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err := folder.CheckUnused(s.dir); err != nil {
+			return reply.With(http.StatusConflict, err)
+		}
+		return step(w, in)
+	}
+}
+
+// plain forgives case and spacing, and the digits that the code's alphabet lacks because they look like letters.
+func plain(code string) []byte {
+	return []byte(strings.NewReplacer("-", "", " ", "", "0", "O", "1", "I", "8", "B").Replace(strings.ToUpper(code)))
+}
+
+// drawKit makes a kit and stores nothing. The site only begins when the kit comes back, which proves it was saved.
+// Asked again for the same site, as after a reload, it gives the same kit, so copies made before and after agree.
+func (s *Setup) drawKit(w http.ResponseWriter, in request) error {
+	if in.Practice {
+		in.Name = kit.PracticeName(in.Name)
+	}
+	k, err := kit.New(in.Name, nil, time.Now(), rand.Reader)
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	if last := len(s.drawn) - 1; last >= 0 && s.drawn[last].Name == k.Name {
+		k = s.drawn[last]
+	} else {
+		s.drawn = append(s.drawn, k)
+	}
+	return reply.JSON(w, http.StatusOK, map[string]string{"kit": string(k.Marshal()), "printable": string(k.Printable())})
+}
+
+// found starts a new site, if the file and the page are both copies of the last kit that was made.
+func (s *Setup) found(k *kit.Kit, paper string) error {
+	if s.drawn[len(s.drawn)-1].Seed != k.Seed {
+		return reply.Errorf(http.StatusBadRequest, "that kit was made before the last one, and is of no use; destroy it, and choose the newer file")
+	}
+	if paper != "" && !bytes.Equal(plain(paper), plain(kit.Code(k.Site()))) {
+		return reply.Errorf(http.StatusBadRequest, "the page with that site code is a copy of another kit; destroy it, then save and print the page again")
+	}
+	return folder.Init(s.dir, k)
+}
+
+func (s *Setup) start(w http.ResponseWriter, in request) error {
+	k, err := kit.Parse([]byte(in.Kit))
+	switch {
+	case err != nil:
+		return reply.With(http.StatusBadRequest, err)
+	case slices.ContainsFunc(s.drawn, func(drawn *kit.Kit) bool { return drawn.Seed == k.Seed }):
+		err = s.found(k, in.Paper)
+	case in.New:
+		return reply.Errorf(http.StatusBadRequest, `that is not the kit that was just made; to use the kit of %q, choose "Replace a dead server"`, k.Name)
+	default:
+		err = replace(s.dir, k)
+	}
+	if err != nil {
+		return err
+	}
+	return s.finish(w, k, "")
+}
+
+// standby prepares the folder as one. A failure to start at boot does not undo that, and is told with the result.
+func (s *Setup) standby(w http.ResponseWriter, in request) error {
+	k, err := kit.Parse([]byte(in.Kit))
+	if err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	standby := folder.Standby{URL: s.URL}
+	if typed := strings.TrimSpace(in.Server); typed != "" {
+		url, err := link.CleanURL("https://" + strings.TrimPrefix(typed, "https://"))
+		if err != nil {
+			return reply.With(http.StatusBadRequest, err)
+		}
+		standby.Peers = []string{url}
+	}
+	if err := folder.MakeStandby(s.dir, k, standby); err != nil {
+		return err
+	}
+	warning := ""
+	if in.AtBoot && s.AtBoot != nil {
+		if err := s.AtBoot(); err != nil {
+			warning = fmt.Sprintf("It will not start by itself until `lifeboat boot install --data %s` succeeds: %v", s.dir, err)
+		}
+	}
+	return s.finish(w, k, warning)
+}
+
+// finish signs the browser in to the server that has just been made, and ends the first run.
+func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error {
+	defer close(s.done)
+	id, errID := folder.LoadIdentity(s.dir)
+	secret, errToken := token.In(s.dir).Issue(token.KitSession, token.Operator)
+	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now())); err != nil {
+		return err
+	}
+	token.Remember(w, secret)
+	return reply.JSON(w, http.StatusOK, map[string]string{"site": k.Name, "authority": string(id.AuthorityPEM()), "warning": warning})
+}
+
+func replace(dir string, k *kit.Kit) error {
+	f, err := folder.OpenServer(dir, k, diskstore.Options{})
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}

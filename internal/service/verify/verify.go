@@ -1,0 +1,105 @@
+// Package verify rechecks all that a server, a phone or a copy has on its disk. It changes nothing,
+// and works beside the folder's running owner.
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stock"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store"
+)
+
+// A Report is what was checked, and what was wrong with it.
+type Report struct {
+	Runs    int      `json:"runs"`    // sound ones, each under its own seal
+	Entries int      `json:"entries"` // that those runs name
+	Shares  int      `json:"shares"`  // sound ones, each under a server's signature
+	Damage  []string `json:"damage"`
+}
+
+// Folder checks a server's or a phone's folder. An error means that it could not be checked.
+func Folder(dir string) (Report, error) {
+	st, err := folder.ReadStore(dir)
+	if errors.Is(err, folder.ErrNoStore) && folder.NeverServed(dir) {
+		_, err = folder.LoadIdentity(dir)
+		return Report{Damage: []string{}}, err
+	} else if err != nil {
+		return Report{}, err
+	}
+	defer st.Close()
+	site, err := siteOf(dir, st)
+	if err != nil {
+		if damage := st.Damage(); len(damage) > 0 || !folder.IsPhone(dir) {
+			return Report{Damage: append(damage, fmt.Sprintf("no seal can be checked without the identity: %v", err))}, nil
+		}
+		return Report{}, err
+	}
+	report := Store(st, site)
+	report.Damage = append(report.Damage, sheets(folder.ReadShelf(dir))...)
+	return report, nil
+}
+
+func siteOf(dir string, st store.Store) (trust.Key, error) {
+	if folder.IsPhone(dir) {
+		return phone.SiteOf(st)
+	}
+	id, err := folder.LoadIdentity(dir)
+	if err != nil {
+		return trust.Key{}, err
+	}
+	if !id.Server.Cert.From(id.Server.Site) {
+		return trust.Key{}, errors.New("the site's kit did not sign the server's key")
+	}
+	return id.Server.Site, nil
+}
+
+// Store checks a store's records, every signature of its roster, every seal, part and chain of its runs, and
+// the signature on each of its shares.
+func Store(st store.Store, site trust.Key) Report {
+	damage := []string{}
+	if err := roster.Verify(st, site); err != nil {
+		damage = strings.Split(err.Error(), "\n")
+	}
+	held := stock.Open(st)
+	known := roster.Load(st, site)
+	var sound []stock.Item
+	for i, err := range audit(held, known) {
+		if it := held.Items()[i]; err == nil {
+			sound = append(sound, it)
+		} else {
+			damage = append(damage, it.Fault(err))
+		}
+	}
+	shares, faults := auditShares(st, known)
+	damage = append(damage, faults...)
+	return Report{Runs: len(sound), Entries: stock.Sum(sound).Index.Len(), Shares: shares, Damage: slices.Insert(damage, 0, st.Damage()...)}
+}
+
+// audit returns the verdict on each item.
+func audit(held *stock.Stock, known *roster.Roster) []error {
+	verdicts := make([]error, held.Len())
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, it := range held.Items() {
+		workers.Go(func() error {
+			r, err := held.Read(it)
+			if err == nil {
+				err = r.Audit(roster.EverSealed{Roster: known}) // a run that is held for review is no fault of the disk
+			}
+			verdicts[i] = err
+			return nil
+		})
+	}
+	_ = workers.Wait() // each verdict is kept apart
+	return verdicts
+}

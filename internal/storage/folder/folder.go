@@ -1,0 +1,61 @@
+// Package folder knows what is in the data folder of a server or a phone.
+//
+//	server:  identity  store/  shelf/  new (until the site's first term)  control (while it runs)
+//	phone:   phone/
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"lifeboat/internal/storage/durable"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+const (
+	identityFile = "identity"
+	newSiteFile  = "new"
+	storeDir     = "store"
+	shelfDir     = "shelf"
+	phoneDir     = "phone"
+)
+
+// IsServer reports whether dir is, or was, a server's.
+func IsServer(dir string) bool { return exists(dir, identityFile) || exists(dir, storeDir) }
+
+// IsPhone reports whether dir is a phone's. A server's folder stays one if somebody keeps a phone inside it.
+func IsPhone(dir string) bool { return exists(dir, phoneDir) && !exists(dir, identityFile) }
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+// OpenPhone opens a phone's store, and makes an empty one if there is none.
+func OpenPhone(dir string, options diskstore.Options) (*diskstore.Store, error) {
+	if IsServer(dir) {
+		return nil, fmt.Errorf("%s is a server's folder; a phone needs a folder of its own", dir)
+	}
+	st, err := diskstore.Open(filepath.Join(dir, phoneDir), options)
+	return st, explainLock(err, dir, "phone")
+}
+
+// ErasePhone deletes the store of a phone that has retired, with its key.
+func ErasePhone(dir string) error { return os.RemoveAll(filepath.Join(dir, phoneDir)) }
+
+func explainLock(err error, dir, owner string) error {
+	if errors.Is(err, durable.ErrLocked) {
+		return inUseError{dir: dir, owner: owner}
+	}
+	return err
+}
+
+type inUseError struct{ dir, owner string }
+
+func (e inUseError) Error() string {
+	return fmt.Sprintf("%s is locked: it is in use by another %s that is already running; stop that one, or use another folder", e.dir, e.owner)
+}
+
+func (inUseError) Unwrap() error { return durable.ErrLocked }

@@ -1,0 +1,35 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+// ErrNoStore means that a server's folder has an identity, and no store.
+var ErrNoStore = errors.New("has no store")
+
+// ReadStore opens the store of a server's or a phone's folder as it is now, and changes nothing.
+// The folder's owner may be running.
+func ReadStore(dir string) (*diskstore.Store, error) {
+	name := storeDir
+	switch {
+	case IsPhone(dir):
+		name = phoneDir
+	case !IsServer(dir):
+		return nil, fmt.Errorf("%s is neither a server's folder nor a phone's", dir)
+	case !exists(dir, storeDir):
+		return nil, fmt.Errorf("%s %w", dir, ErrNoStore)
+	}
+	return diskstore.Open(filepath.Join(dir, name), diskstore.Options{ReadOnly: true})
+}
+
+// ReadShelf is the files on the shelf of a server's folder.
+func ReadShelf(dir string) fs.FS { return os.DirFS(filepath.Join(dir, shelfDir)) }
+
+// NeverServed reports whether dir was made by Init, and has yet to open the site's first term.
+func NeverServed(dir string) bool { return exists(dir, newSiteFile) }

@@ -1,0 +1,85 @@
+package kit
+
+import (
+	"bytes"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/durable"
+)
+
+const identityMagic = "lifeboat identity 1\n"
+
+// ErrIdentityDamaged means that a server's identity file cannot be used. The kit makes a new one.
+var ErrIdentityDamaged = errors.New("the server's identity is damaged, or from a newer version; start it with its kit")
+
+// An Identity is what one server keeps of the kit. It cannot make another server.
+type Identity struct {
+	Server     trust.Server
+	Authority  []byte   // the site's root certificate, DER
+	Issuer     []byte   // this server's own intermediate certificate, DER, with which it makes leaves
+	IssuerSeed [32]byte // the intermediate's key
+	LeafSeed   [32]byte // the key of every leaf
+	CopyKey    [32]byte // encrypts the site's continuous copies; the same on every server
+}
+
+// NewIdentity makes a server of the site.
+func (k *Kit) NewIdentity(random io.Reader) (*Identity, error) {
+	server, err := trust.NewServer(k.Root(), k.Name, k.Founded, random)
+	if err != nil {
+		return nil, err
+	}
+	id := &Identity{Server: server, CopyKey: [32]byte(k.derive("copy key"))}
+	for _, seed := range [][]byte{id.IssuerSeed[:], id.LeafSeed[:]} {
+		if _, err := io.ReadFull(random, seed); err != nil {
+			return nil, err
+		}
+	}
+	return id, k.Certify(id)
+}
+
+// Certify gives a server of the site its TLS certificates. Its keys stay as they are, so this can be done again.
+func (k *Kit) Certify(id *Identity) error {
+	root, err := k.authority()
+	if err != nil {
+		return err
+	}
+	issuer, err := root.intermediate("Lifeboat server "+Code(id.Server.Cert.Key), p256(id.IssuerSeed[:]))
+	if err != nil {
+		return err
+	}
+	id.Authority = root.cert.Raw
+	id.Issuer = issuer.cert.Raw
+	return nil
+}
+
+// AuthorityPEM is the certificate that browsers install.
+func (id *Identity) AuthorityPEM() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: id.Authority})
+}
+
+// Save writes the identity durably, for its owner's eyes only.
+func (id *Identity) Save(path string) error {
+	body := must(cbor.Marshal(id))
+	return durable.WriteFile(path, fmt.Appendf(nil, "%s%s%s", identityMagic, checksum(body), body))
+}
+
+// LoadIdentity reads what Save wrote. A missing file gives fs.ErrNotExist.
+func LoadIdentity(path string) (*Identity, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	id := new(Identity)
+	data, ok := bytes.CutPrefix(data, []byte(identityMagic))
+	if !ok || len(data) < sumBytes || !bytes.HasPrefix(data, checksum(data[sumBytes:])) || cbor.Unmarshal(data[sumBytes:], id) != nil {
+		return nil, fmt.Errorf("%s: %w", path, ErrIdentityDamaged)
+	}
+	return id, nil
+}

@@ -1,0 +1,101 @@
+package diskstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+
+	"lifeboat/internal/storage/store"
+)
+
+const fileMissing = "the file is missing"
+
+// replay builds the index from the segments, given how much of each the manifest says was synced.
+// It returns the rest of the last one.
+func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte, err error) {
+	var buf []byte
+	for i, l := range labels {
+		data, err := s.load(l, buf)
+		if err != nil {
+			return nil, err
+		}
+		seg := &segment{label: l, size: int64(len(data))}
+		if seg.size < synced[l] {
+			s.report(seg, fmt.Sprintf("cut short, from %d bytes to %d", synced[l], seg.size))
+		}
+		proven := int64(math.MaxInt64) // a segment is synced before the next is begun
+		if i == len(labels)-1 {
+			proven = max(synced[l], lastDivider(data, l.salt))
+		}
+		// With neither a manifest nor a divider, as in a folder of 0.3.0, a flaw may lie far inside what was synced.
+		// A reader of a failing disk cannot tell either.
+		unsure := synced == nil && proven == 0 || s.lock == nil && len(s.damage) > 0
+		s.replaySegment(seg, data, proven, unsure)
+		unproven = data[min(proven, seg.size):seg.size]
+		s.index.segments = append(s.index.segments, seg)
+		s.index.size += seg.size
+		s.head, s.number, buf = seg, l.number, data
+		delete(synced, l)
+	}
+	for _, l := range slices.SortedFunc(maps.Keys(synced), func(a, b label) int { return int(a.number) - int(b.number) }) {
+		s.report(&segment{label: l}, fileMissing)
+	}
+	s.hideDamaged()
+	return unproven, nil
+}
+
+// replaySegment applies a segment's records. A flaw before offset proven is damage. A later one is
+// taken for a write that never finished: the segment ends there, since what follows may depend on what is lost.
+// If unsure is set, whole puts beyond it are queued again, in case they had been confirmed.
+func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bool) {
+	for p := range pieces(data, seg.salt) {
+		switch {
+		case p.off >= seg.size:
+			if unsure && p.whole && p.kind == kindPut {
+				s.Put(p.key, bytes.Clone(p.value))
+			}
+		case p.whole:
+			s.index.apply(seg, p.off, p.record)
+		case p.off >= proven:
+			seg.size = p.off
+		case p.kind == 0:
+			s.report(seg, fmt.Sprintf("bytes %d to %d are unreadable", p.off, p.end))
+		default:
+			s.report(seg, store.DamagedRecord(p.key))
+			s.index.apply(seg, p.off, record{kindPut, p.key, p.value})
+		}
+	}
+}
+
+// hideDamaged deletes each key whose last record is damaged, so that no older value takes its place.
+// A read-only store goes on listing it, so that a checker can say what the key stood for.
+// Either keeps the remains, by reading the record.
+func (s *Store) hideDamaged() {
+	if len(s.damage) == 0 {
+		return
+	}
+	for key, at := range s.index.places {
+		if _, queued := s.queue.find(key); at.segment.damaged && !queued {
+			if _, err := s.read(key, at); errors.Is(err, store.ErrDamaged) && s.lock != nil {
+				s.Delete(key)
+			}
+		}
+	}
+}
+
+// contents reads a whole segment, into buf if it is large enough.
+func (s *Store) contents(l label, buf []byte) ([]byte, error) {
+	out := bytes.NewBuffer(buf[:0])
+	err := s.open(l, func(file *os.File) error {
+		if info, err := file.Stat(); err == nil {
+			out.Grow(int(info.Size()) + bytes.MinRead)
+		}
+		_, err := out.ReadFrom(file)
+		return err
+	})
+	return out.Bytes(), err
+}

@@ -1,0 +1,69 @@
+package diskstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/storetest"
+)
+
+type badSectors struct {
+	data []byte
+	bad  func(off int64) bool
+}
+
+func (b badSectors) ReadAt(p []byte, off int64) (int, error) {
+	if b.bad(off) {
+		return 0, syscall.EIO
+	}
+	return bytes.NewReader(b.data).ReadAt(p, off)
+}
+
+func TestRecordsAroundUnreadableSectorsAreRead(t *testing.T) {
+	dir, paths := filled(t, 40, Options{})
+	image, err := os.ReadFile(paths[0])
+	must(t, err)
+	data, err := readAround(badSectors{image, func(off int64) bool { return off == 512 || off >= 3584 }}, image[:100], len(image))
+	if !errors.Is(err, syscall.EIO) {
+		t.Fatalf("got %v", err)
+	}
+	must(t, os.WriteFile(paths[0], data, 0o600))
+	s := open(t, dir, Options{ReadOnly: true})
+	for _, i := range []int{4, 11, 34} {
+		storetest.Want(t, s, fmt.Sprintf("key %04d", i), value(i))
+	}
+}
+
+func TestAReaderGetsTheOtherFilesWhenOneCannotBeRead(t *testing.T) {
+	dir, paths := filled(t, 100, small)
+	must(t, os.Remove(paths[2]))
+	must(t, os.Mkdir(paths[2], 0o700)) // it opens, and every read fails
+	if s := open(t, dir, Options{ReadOnly: true}); survivors(t, s) != 80 || len(s.Damage()) == 0 {
+		t.Fatalf("%d records are left; reported %q", len(s.List()), s.Damage())
+	}
+}
+
+func TestAFolderThatIsAwayForAMomentLosesNothing(t *testing.T) {
+	dir, _ := filled(t, 100, small)
+	s := open(t, dir, small)
+	settle(t, s)
+	must(t, os.Rename(dir, dir+".away"))
+	if _, err := store.Read(s, "key 0000"); !errors.Is(err, store.ErrUnreadable) {
+		t.Errorf("a read gave %v", err)
+	}
+	s.Put("key 0100", value(100))
+	if s.Sync() == nil {
+		t.Error("synced to a folder that is away")
+	}
+	s.tidy()
+	must(t, os.Rename(dir+".away", dir))
+	must(t, s.Sync())
+	if settle(t, s); survivors(t, s) != 101 {
+		t.Fatalf("%d records are left; reported %q", len(s.List()), s.Damage())
+	}
+}

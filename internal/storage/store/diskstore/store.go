@@ -1,0 +1,181 @@
+// Package diskstore keeps a store in a folder, as a log of checksummed records, and a shelf as plain files.
+// An idle store has one open file and no goroutine. docs/storage.md has the format.
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/storage/store"
+)
+
+// Options adjust a store. The zero value suits a server.
+type Options struct {
+	// Budget bounds the folder's size, so long as the live records, each with store.Overhead, stay under
+	// 85% of it. Nothing is refused or dropped to meet it. Zero means no bound.
+	Budget int64
+	// ReadOnly takes no lock and changes no file. It shows the folder as it was when opened,
+	// even while its owner is writing.
+	ReadOnly bool
+	// SyncDelay is added to each fsync, to stand in for a slow card.
+	SyncDelay time.Duration
+	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.
+	Throttle func(bytes int)
+	// NoSync lets Sync return before puts are durable, or even written. It is for filling a drill's site.
+	NoSync bool
+}
+
+// A Store is a store.Store in a folder.
+type Store struct {
+	folder  folder
+	lock    io.Closer          // nil when read-only
+	pinned  map[label]*os.File // when read-only: every segment, held open against the owner's compaction
+	budget  atomic.Int64
+	tidying atomic.Bool // a goroutine is waiting to tidy
+
+	// writing is held across each change to the disk. No reader takes it.
+	writing sync.Mutex
+	head    *segment    // takes the next records; nil if they need a new one
+	number  uint32      // the highest segment number used
+	torn    bool        // the head's file may hold bytes beyond its size
+	moving  *compaction // under way
+
+	// mu is never held across a system call. Changing the index takes both locks.
+	mu     sync.RWMutex
+	index  index
+	queue  queue
+	damage []string
+	peak   int64
+	// purgeAt is what queue.written must reach for a purge to begin, or zero if none is due.
+	purgeAt uint64
+}
+
+// Get implements store.Store.
+func (s *Store) Get(key string) ([]byte, error) {
+	queued, at := s.lookup(key)
+	for at.segment != nil {
+		value, err := s.read(key, at)
+		if err == nil {
+			return value, nil
+		}
+		was := at
+		if queued, at = s.lookup(key); at.segment != was.segment || at.off != was.off {
+			continue // it moved while we read
+		}
+		if errors.Is(err, store.ErrDamaged) {
+			s.report(at.segment, store.DamagedRecord(key))
+		}
+		return nil, err
+	}
+	if queued.kind != kindPut {
+		return nil, store.ErrMissing
+	}
+	return queued.value, nil
+}
+
+// lookup returns a key's queued change, or else its place, or neither.
+func (s *Store) lookup(key string) (record, place) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if r, ok := s.queue.find(key); ok {
+		return r, place{}
+	}
+	return record{}, s.index.places[key]
+}
+
+func (s *Store) read(key string, at place) ([]byte, error) {
+	buf := make([]byte, recordSize(key, int(at.length)))
+	err := s.open(at.segment.label, func(file *os.File) error {
+		_, err := file.ReadAt(buf, int64(at.off))
+		return err
+	})
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	p, ok := parse(buf, at.segment.salt, int64(at.off))
+	if !ok || p.kind != kindPut || p.key != key {
+		return nil, store.ErrDamaged
+	}
+	if !p.whole {
+		store.KeepRemains(s, key, p.value)
+		return nil, store.ErrDamaged
+	}
+	return p.value, nil
+}
+
+// open lends a segment's file for reading.
+func (s *Store) open(l label, use func(*os.File) error) error {
+	if file := s.pinned[l]; file != nil {
+		return use(file)
+	}
+	file, err := openToRead(s.folder.path(l.name()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return use(file)
+}
+
+// Put implements store.Store.
+func (s *Store) Put(key string, value []byte) {
+	if len(key) > maxKey {
+		panic(fmt.Sprintf("diskstore: a key of %d bytes", len(key)))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := record{kindPut, key, value}
+	s.queue.push(r, r.size())
+}
+
+// Delete implements store.Store.
+func (s *Store) Delete(key string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, queued := s.queue.find(key)
+	if at, stored := s.index.places[key]; r.kind == kindPut || stored && !queued {
+		s.queue.push(record{kind: kindTombstone, key: key}, recordSize(key, int(at.length)))
+	}
+}
+
+// List implements store.Store.
+func (s *Store) List() map[string]int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	list := make(map[string]int, len(s.index.places))
+	for key, at := range s.index.places {
+		list[key] = int(at.length)
+	}
+	for _, r := range s.queue.records {
+		if list[r.key] = len(r.value); r.kind != kindPut {
+			delete(list, r.key)
+		}
+	}
+	return list
+}
+
+// Damage implements store.Store.
+func (s *Store) Damage() []string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.damage)
+}
+
+// maxDamage bounds the report of a disk that is rotten throughout.
+const maxDamage = 1000
+
+// report notes damage in a segment, once.
+func (s *Store) report(seg *segment, what string) {
+	line := seg.name() + ": " + what
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.damaged = true
+	if len(s.damage) < maxDamage && !slices.Contains(s.damage, line) {
+		s.damage = append(s.damage, line)
+	}
+}
