@@ -13,8 +13,8 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/harness/drill/pool"
 	"lifeboat/internal/storage/folder"
 )
@@ -55,7 +55,7 @@ func readPhone(dir string) (pool.Holding, error) {
 		return pool.Holding{}, err
 	}
 	defer st.Close()
-	runs := stock.Open(st).Holdings()
+	runs := runstore.Open(st).Holdings()
 	id, err := phone.IDOf(st)
 	return pool.Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole, Shares: share.Open(st).Items(), Enrolment: id}, err
 }

@@ -4,22 +4,22 @@ import (
 	"iter"
 	"slices"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
 // An Album is to large bodies what a Tally is to pages: how many symbols of each the added phones have. Each body is
 // one block. A phone gets the fewest symbols that keep it thick, since room for large bodies is always short.
 type Album struct {
-	bodies  []stock.Item
+	bodies  []runstore.Item
 	proved  []int
 	claimed []int // with those that may be of another seal
 	largest int
 }
 
 // NewAlbum starts with no phones. The bodies must be in order, and at most one for each position.
-func NewAlbum(bodies []stock.Item) *Album {
+func NewAlbum(bodies []runstore.Item) *Album {
 	return &Album{bodies: bodies, proved: make([]int, len(bodies)), claimed: make([]int, len(bodies))}
 }
 
@@ -29,7 +29,7 @@ func (a *Album) Within(set event.Spans) iter.Seq[int] {
 		i := 0
 		for _, span := range set {
 			if i < len(a.bodies) && a.bodies[i].Span.First().Before(span.First()) { // most sets skip none
-				skipped, _ := slices.BinarySearchFunc(a.bodies[i:], span.First(), func(it stock.Item, at event.Position) int {
+				skipped, _ := slices.BinarySearchFunc(a.bodies[i:], span.First(), func(it runstore.Item, at event.Position) int {
 					return it.Span.First().Compare(at)
 				})
 				i += skipped

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 )
 
 const (
@@ -26,7 +26,7 @@ type PageCoders [share.LayerCount]*share.Coder
 // Coders reads and wraps a page once for all the phones that want its shares at about the same time. It is safe for
 // concurrent use.
 type Coders struct {
-	read func(stock.Item) (run.Run, error)
+	read func(runstore.Item) (run.Run, error)
 
 	mu     sync.Mutex
 	recent list.List // of *coded, the least recently used first
@@ -37,13 +37,13 @@ type Coders struct {
 }
 
 type coded struct {
-	item   stock.Item
+	item   runstore.Item
 	coders func() (PageCoders, error)
 	usedAt time.Duration
 }
 
 // NewCoders takes a function that is safe on any goroutine.
-func NewCoders(read func(stock.Item) (run.Run, error)) *Coders {
+func NewCoders(read func(runstore.Item) (run.Run, error)) *Coders {
 	return &Coders{read: read, byKey: map[string]*list.Element{}, limit: leastCodersBytes}
 }
 
@@ -59,7 +59,7 @@ func (c *Coders) Tend(now time.Duration, phones int) {
 }
 
 // Of gives a page's coders. A failed read is not remembered.
-func (c *Coders) Of(page stock.Item) (PageCoders, error) {
+func (c *Coders) Of(page runstore.Item) (PageCoders, error) {
 	entry := c.use(page)
 	coders, err := entry.coders()
 	if err != nil {
@@ -70,7 +70,7 @@ func (c *Coders) Of(page stock.Item) (PageCoders, error) {
 	return coders, err
 }
 
-func (c *Coders) use(page stock.Item) *coded {
+func (c *Coders) use(page runstore.Item) *coded {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry := c.take(page)
@@ -89,7 +89,7 @@ func (c *Coders) use(page stock.Item) *coded {
 func (c *Coders) oldest() *coded { return c.recent.Front().Value.(*coded) }
 
 // take removes a page's entry from the list, and returns it if there was one.
-func (c *Coders) take(page stock.Item) *coded {
+func (c *Coders) take(page runstore.Item) *coded {
 	element := c.byKey[page.Key]
 	if element == nil {
 		return nil
@@ -100,7 +100,7 @@ func (c *Coders) take(page stock.Item) *coded {
 	return entry
 }
 
-func (c *Coders) wrap(page stock.Item) (coders PageCoders, err error) {
+func (c *Coders) wrap(page runstore.Item) (coders PageCoders, err error) {
 	r, err := c.read(page)
 	if err != nil {
 		return coders, err

@@ -21,8 +21,8 @@ import (
 	"sort"
 
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -39,7 +39,7 @@ type counts = [len(share.Layers)]int
 
 // A Page is one whole, sealed page that the server has.
 type Page struct {
-	stock.Item
+	runstore.Item
 	// EssentialBytes is the size of its index and essential bodies, or zero while that is not known.
 	EssentialBytes int
 	// Settled is set if it has no holes and no more of it is expected, so that it is unlikely to be sealed again.

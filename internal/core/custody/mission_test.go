@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 )
@@ -64,7 +64,7 @@ func (m *mission) tally() *Tally {
 func (m *mission) play(hours int) {
 	for ; m.hour < hours; m.hour++ {
 		size := 370_000 + m.dice.IntN(80_000)
-		item := stock.Item{Span: span(uint32(m.hour)), Size: size, Seal: m.dice.Uint64(), Time: int64(m.hour) * 3600}
+		item := runstore.Item{Span: span(uint32(m.hour)), Size: size, Seal: m.dice.Uint64(), Time: int64(m.hour) * 3600}
 		m.pages = append(m.pages, Page{Item: item, EssentialBytes: size * 18 / 100, Settled: true})
 		for _, n := range m.dice.Perm(len(m.onShift()))[:min(event.SafeCopies, len(m.onShift()))] {
 			h := m.onShift()[n]

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
 const pageBytes = 100_000
 
 var twoPages = Pages{
-	{Item: stock.Item{Span: span(0), Size: pageBytes, Seal: 100}, EssentialBytes: pageBytes / 5, Settled: true},
-	{Item: stock.Item{Span: span(1), Size: pageBytes, Seal: 200}, EssentialBytes: pageBytes / 5, Settled: true},
+	{Item: runstore.Item{Span: span(0), Size: pageBytes, Seal: 100}, EssentialBytes: pageBytes / 5, Settled: true},
+	{Item: runstore.Item{Span: span(1), Size: pageBytes, Seal: 200}, EssentialBytes: pageBytes / 5, Settled: true},
 }
 
 func holds(pages ...uint32) Keeper {

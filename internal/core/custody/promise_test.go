@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -13,7 +13,7 @@ import (
 func TestWhatIsPromisedFollowsWhatEachPhoneSynced(t *testing.T) {
 	var pages Pages
 	for n := range uint32(3) {
-		pages = append(pages, Page{Item: stock.Item{Span: span(n), Time: int64(100 * (n + 1))}})
+		pages = append(pages, Page{Item: runstore.Item{Span: span(n), Time: int64(100 * (n + 1))}})
 	}
 	withShares := func(of event.Spans) Candidate {
 		c := Candidate{Keeper: Keeper{Proved: true}, Synced: of}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -65,13 +65,13 @@ func TestARunningTallyEqualsAFreshOne(t *testing.T) {
 
 func TestALargeSiteWrapsEachPageOnceAndThenLetsItGo(t *testing.T) {
 	reads := 0
-	coders := NewCoders(func(stock.Item) (run.Run, error) {
+	coders := NewCoders(func(runstore.Item) (run.Run, error) {
 		reads++
 		return run.Run{}, nil
 	})
 	everyPage := func() (err error) {
 		for i := range 700 {
-			_, failure := coders.Of(stock.Item{Key: fmt.Sprint(i), Size: 400_000})
+			_, failure := coders.Of(runstore.Item{Key: fmt.Sprint(i), Size: 400_000})
 			err = errors.Join(err, failure)
 		}
 		return err

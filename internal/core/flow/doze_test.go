@@ -54,7 +54,7 @@ func TestRequestsTakeNoRoomWhileTheyWaitForABeacon(t *testing.T) {
 		for _, l := range links[:4] {
 			n.Near.Ask(now, l, Order{Bytes: 25_000})
 		}
-		if room := n.Near.Room(now + 20*ms); room != c.room {
+		if room := n.Near.CanAsk(now + 20*ms); room != c.room {
 			t.Errorf("%s: room is %v", name, room)
 		}
 	}

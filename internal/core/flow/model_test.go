@@ -97,7 +97,7 @@ func (m *model) run(end time.Duration) (o outcome) {
 		looking := slices.ContainsFunc(m.phones, func(h *handset) bool { return n.Promising(&h.Link) })
 		for _, h := range m.phones {
 			p := pacerOf(n, &h.Link)
-			for !p.Slow(&h.Link) && (!looking || p.Promising(&h.Link)) && p.Free(now, &h.Link, true) && p.Room(now) {
+			for !p.Slow(&h.Link) && (!looking || p.Promising(&h.Link)) && p.Free(now, &h.Link, true) && p.CanAsk(now) {
 				size := p.Size(&h.Link)
 				f := &flight{Request: p.Ask(now, &h.Link, Order{Bytes: size, Movable: true}), pacer: p, phone: h, ready: now + h.trip/2, left: size}
 				flights, queues[h.channel] = append(flights, f), append(queues[h.channel], f)

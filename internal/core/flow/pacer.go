@@ -85,9 +85,9 @@ func (p *Pacer) load(now time.Duration) (total load) {
 	return total
 }
 
-// Room reports whether another request may be made. While nothing at all arrives it lets one through at growing
+// CanAsk reports whether another request may be made. While nothing at all arrives it lets one through at growing
 // intervals, to learn whether the phones or the channel are to blame.
-func (p *Pacer) Room(now time.Duration) bool {
+func (p *Pacer) CanAsk(now time.Duration) bool {
 	if len(p.requests) == 0 {
 		return true
 	}

@@ -90,11 +90,11 @@ func TestABusyHostDoesNotMakePhonesFar(t *testing.T) {
 
 func TestADozingPhoneDoesNotIdleTheChannel(t *testing.T) {
 	p, now := NewNetwork().Near, time.Second
-	for p.Room(now) {
+	for p.CanAsk(now) {
 		p.Ask(now, &Link{}, Order{Bytes: leastRequest, Unready: true})
 	}
 	now += 30 * ms
-	if !p.Room(now) {
+	if !p.CanAsk(now) {
 		t.Fatal("no other phone is tried")
 	}
 	p.Done(now+5*ms, p.Ask(now, &Link{}, Order{Bytes: leastRequest, Unready: true}), 0)

@@ -30,11 +30,11 @@ type paths struct {
 	base    time.Duration // the shortest round trip seen
 	greeted time.Duration // when the last handshake ended
 
-	reach   time.Duration // the longest round trip that has been proved, or zero
-	witness *Link         // of the phone that proved it, and may yet disprove it
-	proved  time.Duration // when it did
-	trust   time.Duration // how long that proof holds
-	misled  bool          // one has been disproved, so handshakes, which may include a phone's work, prove no more
+	reach  time.Duration // the longest round trip that has been proved, or zero
+	prover *Link         // of the phone that proved it, and may yet disprove it
+	proved time.Duration // when it did
+	trust  time.Duration // how long that proof holds
+	misled bool          // one has been disproved, so handshakes, which may include a phone's work, prove no more
 
 	claim  time.Duration // a longer round trip, of which there are some proofs
 	proofs int
@@ -64,7 +64,7 @@ func (p *Pacer) timeTrip(now time.Duration, r *Request, wait time.Duration) {
 
 func (p *paths) roundTrip(l *Link, took time.Duration) {
 	took = max(took, time.Microsecond)
-	credited := l == p.witness || p.reach > farTrip && even(l.trip, p.reach)
+	credited := l == p.prover || p.reach > farTrip && even(l.trip, p.reach)
 	if credited && took < p.reach*3/4 {
 		p.reach = 0
 		p.misled = true
@@ -96,15 +96,15 @@ func (p *paths) weigh(now time.Duration, l *Link, proof bool) {
 	}
 }
 
-func (p *paths) prove(now time.Duration, witness *Link) {
+func (p *paths) prove(now time.Duration, prover *Link) {
 	again := p.reach == 0 && now-p.proved < 2*p.trust
 	if again {
 		p.trust = min(2*p.trust, mostTrust)
 	} else {
 		p.trust = firstTrust
 	}
-	p.reach = min(witness.trip, p.claim)
-	p.witness = witness
+	p.reach = min(prover.trip, p.claim)
+	p.prover = prover
 	p.proved = now
 	p.proofs = 0
 }

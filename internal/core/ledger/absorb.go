@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,7 +14,7 @@ const keepingUp = 2
 
 // work is what remains to be done for one page.
 type work struct {
-	fresh     map[string]bool // keys of the items that are not in the sheet
+	fresh     map[string]bool // keys of the items that are not in the decoded page
 	queued    bool
 	running   bool
 	urgent    bool
@@ -23,27 +23,27 @@ type work struct {
 
 // A Fault is something that absorbing found broken.
 type Fault struct {
-	Item stock.Item // it cannot be read, or does not match its seal
+	Item runstore.Item // it cannot be read, or does not match its seal
 	Err  error
-	// Shrank is set, with no item, if a damaged sheet could not be made again in full. The ledger must be reopened.
+	// Shrank is set, with no item, if a damaged decoded page could not be made again in full. The ledger must be reopened.
 	Shrank bool
 }
 
-// Absorb queues a new item to be decoded into its page's sheet.
-func (l *Ledger) Absorb(it stock.Item) { l.schedule(it.Span.Page()).fresh[it.Key] = true }
+// Absorb queues a new item to be decoded into its page's decoded page.
+func (l *Ledger) Absorb(it runstore.Item) { l.schedule(it.Span.Page()).fresh[it.Key] = true }
 
 // Hurry puts what is queued for a page ahead of other pages' work.
 func (l *Ledger) Hurry(page event.Span) {
-	if w := l.backlog[page]; w != nil {
+	if w := l.undecoded[page]; w != nil {
 		w.urgent = true
 	}
 }
 
 func (l *Ledger) schedule(page event.Span) *work {
-	w := l.backlog[page]
+	w := l.undecoded[page]
 	if w == nil {
 		w = &work{fresh: map[string]bool{}}
-		l.backlog[page] = w
+		l.undecoded[page] = w
 	}
 	if !w.queued {
 		w.queued, l.queue = true, append(l.queue, page)
@@ -51,20 +51,20 @@ func (l *Ledger) schedule(page event.Span) *work {
 	return w
 }
 
-// Absorbing reports whether a page's sheet is behind its items.
-func (l *Ledger) Absorbing(page event.Span) bool { return l.backlog[page] != nil }
+// Absorbing reports whether a page's decoded page is behind its items.
+func (l *Ledger) Absorbing(page event.Span) bool { return l.undecoded[page] != nil }
 
 // Decoding reports whether a page has items that no job has finished with. Once it has none, Lacking is up to date.
 func (l *Ledger) Decoding(page event.Span) bool {
-	w := l.backlog[page]
+	w := l.undecoded[page]
 	return w != nil && (w.queued || w.running)
 }
 
-// Behind reports whether any sheet lacks something that the stock has.
+// Behind reports whether any decoded page lacks something that the run store has.
 func (l *Ledger) Behind() bool {
-	for page := range l.backlog {
+	for page := range l.undecoded {
 		held := l.HeldIn(page)
-		if slices.ContainsFunc(l.stock.InPage(page), func(it stock.Item) bool { return !held.Covers(it.Span) }) {
+		if slices.ContainsFunc(l.runStore.InPage(page), func(it runstore.Item) bool { return !held.Covers(it.Span) }) {
 			return true
 		}
 	}
@@ -88,7 +88,7 @@ func (l *Ledger) Jobs(limit int) (jobs []Job) {
 	for l.running < limit && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
 		next := -1
 		for i, page := range l.queue {
-			if !l.backlog[page].running && (next < 0 || l.sooner(page, l.queue[next])) {
+			if !l.undecoded[page].running && (next < 0 || l.sooner(page, l.queue[next])) {
 				next = i
 			}
 		}
@@ -105,7 +105,7 @@ func (l *Ledger) Jobs(limit int) (jobs []Job) {
 // sooner puts first the pages that have been hurried, and last those that lack only ordinary bodies. Otherwise the
 // newer goes first, since resent writes wait for it.
 func (l *Ledger) sooner(a, b event.Span) bool {
-	if urgent := l.backlog[a].urgent; urgent != l.backlog[b].urgent {
+	if urgent := l.undecoded[a].urgent; urgent != l.undecoded[b].urgent {
 		return urgent
 	}
 	if canWait := l.hasEssentialsOnly(b); canWait != l.hasEssentialsOnly(a) {
@@ -115,32 +115,32 @@ func (l *Ledger) sooner(a, b event.Span) bool {
 }
 
 func (l *Ledger) hasEssentialsOnly(page event.Span) bool {
-	s := l.sheets[page]
+	s := l.decodedPages[page]
 	return s != nil && s.heldCount < page.Len() && s.essential.Covers(page)
 }
 
 // A task is what one job is given, and what it finds.
 type task struct {
-	old          sheet
-	fresh, items []stock.Item
+	old          decodedPage
+	fresh, items []runstore.Item
 	mayGather    bool
 
 	assembly *run.Assembly
 	slice    sliceState
 	draft    *draft // nil if the job has failed, or has only gathered slices
-	gathered bool   // the assembly is not in any sheet
+	gathered bool   // the assembly is not in any decoded page
 	faults   []Fault
 }
 
 func (l *Ledger) job(page event.Span) Job {
-	w := l.backlog[page]
-	t := &task{old: sheet{page: page}, items: slices.Clone(l.stock.InPage(page))}
-	t.fresh = slices.DeleteFunc(slices.Clone(t.items), func(it stock.Item) bool { return !w.fresh[it.Key] })
-	if s := l.sheets[page]; s != nil {
+	w := l.undecoded[page]
+	t := &task{old: decodedPage{page: page}, items: slices.Clone(l.runStore.InPage(page))}
+	t.fresh = slices.DeleteFunc(slices.Clone(t.items), func(it runstore.Item) bool { return !w.fresh[it.Key] })
+	if s := l.decodedPages[page]; s != nil {
 		t.old = *s
 	}
 	t.slice = t.old.slice
-	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // with none, the job is for the sheet's own sake
+	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // with none, the job is for the decoded page's own sake
 	if w.gathering != nil {
 		t.assembly = w.gathering.assembly
 	}
@@ -172,10 +172,10 @@ func (l *Ledger) finish(w *work, t *task) {
 	w.gathering = nil
 	l.gathered = slices.DeleteFunc(l.gathered, func(other event.Span) bool { return other == page })
 	if !w.queued {
-		delete(l.backlog, page)
+		delete(l.undecoded, page)
 	}
 	filling, _ := l.Filling()
-	grown := l.sheets[page] != nil && l.sheets[page].heldCount != t.old.heldCount
+	grown := l.decodedPages[page] != nil && l.decodedPages[page].heldCount != t.old.heldCount
 	if t.draft != nil && page != filling && !grown {
 		l.install(t.draft)
 	}
@@ -185,9 +185,9 @@ func (l *Ledger) finish(w *work, t *task) {
 // twice as much.
 type workspace struct {
 	layout
-	room   run.Room // for the entries of a run
-	loaded loaded   // or those of a sheet
-	usedAt time.Duration
+	scratch run.Scratch // for the entries of a run
+	loaded  loaded      // or those of a decoded page
+	usedAt  time.Duration
 }
 
 // begin counts a job as running, and lends it memory.

@@ -16,7 +16,7 @@ import (
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/run/runtest"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
@@ -73,13 +73,13 @@ func signer(b testing.TB, term event.Term) run.Signer {
 }
 
 // history is a site's whole pages.
-func history(b *testing.B, p workload.Params) *stock.Stock {
+func history(b *testing.B, p workload.Params) *runstore.Store {
 	dir := *pagesDir
 	if dir == "" {
 		dir = b.TempDir()
 	}
 	st := openStore(b, filepath.Join(dir, fmt.Sprint(p.Events)))
-	pages := stock.Open(st)
+	pages := runstore.Open(st)
 	if pages.Len() > 0 {
 		return pages
 	}
@@ -105,25 +105,25 @@ func history(b *testing.B, p workload.Params) *stock.Stock {
 // A host runs a ledger on a disk, and times what a server would do on its one thread.
 type host struct {
 	*ledger.Ledger
-	b      *testing.B
-	store  *diskstore.Store
-	stock  *stock.Stock
-	shelf  store.Shelf
-	mutex  sync.Mutex
-	serial time.Duration
+	b         *testing.B
+	store     *diskstore.Store
+	runStore  *runstore.Store
+	fileCache store.FileCache
+	mutex     sync.Mutex
+	serial    time.Duration
 }
 
 func newHost(b *testing.B) *host {
-	shelf, err := diskstore.OpenShelf(b.TempDir())
+	fileCache, err := diskstore.OpenFileCache(b.TempDir())
 	storetest.Must(b, err)
-	h := &host{b: b, store: openStore(b, b.TempDir()), shelf: shelf}
+	h := &host{b: b, store: openStore(b, b.TempDir()), fileCache: fileCache}
 	h.open()
 	return h
 }
 
 func (h *host) open() {
-	h.stock = stock.Open(h.store)
-	h.Ledger = ledger.Open(h.stock, h.shelf)
+	h.runStore = runstore.Open(h.store)
+	h.Ledger = ledger.Open(h.runStore, h.fileCache)
 }
 
 func (h *host) alone(f func()) {
@@ -135,17 +135,17 @@ func (h *host) alone(f func()) {
 }
 
 // fetch absorbs some parts of every page.
-func (h *host) fetch(pages *stock.Stock, parts run.Parts) {
+func (h *host) fetch(pages *runstore.Store, parts run.Parts) {
 	h.receive(pages, pages.Items(), parts)
 	h.work()
 }
 
-func (h *host) receive(pages *stock.Stock, items []stock.Item, parts run.Parts) {
+func (h *host) receive(pages *runstore.Store, items []runstore.Item, parts run.Parts) {
 	for _, it := range slices.Backward(items) {
 		r, err := pages.Read(it)
 		storetest.Must(h.b, err)
 		h.alone(func() {
-			it, _, err = h.stock.Add(r.Only(parts))
+			it, _, err = h.runStore.Add(r.Only(parts))
 			h.Absorb(it)
 		})
 		storetest.Must(h.b, err)
@@ -168,7 +168,7 @@ func (h *host) work() {
 	running.Wait()
 }
 
-func (h *host) rebuild(pages *stock.Stock) {
+func (h *host) rebuild(pages *runstore.Store) {
 	h.fetch(pages, run.Index|run.Essential)
 	h.fetch(pages, run.Rest)
 	var events int
@@ -179,7 +179,7 @@ func (h *host) rebuild(pages *stock.Stock) {
 
 func (h *host) report() {
 	disk := 0
-	for _, size := range h.shelf.List() {
+	for _, size := range h.fileCache.List() {
 		disk += size
 	}
 	runtime.GC()
@@ -276,7 +276,7 @@ func BenchmarkBacklog(b *testing.B) {
 			for piece := range stamped.ByPage() {
 				read, _ := h.Reader(piece)
 				entries, _ := read()
-				_, _, err := h.stock.Add(sealer.Seal(entries, run.Whole, codec.Quick))
+				_, _, err := h.runStore.Add(sealer.Seal(entries, run.Whole, codec.Quick))
 				storetest.Must(b, err)
 			}
 		}

@@ -14,19 +14,19 @@ const shortChain = 4 << 20
 // fewEntries is how many a thinner may keep without that saying anything of the rest.
 const fewEntries = 16
 
-// A chain is one entity's entries in a view. It reads them a sheet at a time.
+// A chain is one entity's entries in a view. It reads them a decoded page at a time.
 type chain struct {
-	view   *View
-	entity event.Entity
-	number chartNumber
-	sheets []*sheet       // those that can have any
-	newest []*event.Entry // those that follow the sheets' own
+	view         *View
+	entity       event.Entity
+	number       chartNumber
+	decodedPages []*decodedPage // those that can have any
+	newest       []*event.Entry // those that follow the decoded pages' own
 }
 
-// scan appends each sheet's entries, by position and with second stamps, to what step last returned. Step is told
-// where they begin, and which sheet they are from.
-func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from, sheet int) []event.Entry) ([]event.Entry, error) {
-	for i, s := range c.sheets {
+// scan appends each decoded page's entries, by position and with second stamps, to what step last returned. Step is told
+// where they begin, and which decoded page they are from.
+func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from, decodedPage int) []event.Entry) ([]event.Entry, error) {
+	for i, s := range c.decodedPages {
 		from := len(entries)
 		entries = slices.Grow(entries, s.lengthOf(c.number))
 		var err error
@@ -39,11 +39,11 @@ func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from
 	for _, e := range c.newest {
 		entries = append(entries, *e)
 	}
-	return step(entries, from, len(c.sheets)), nil
+	return step(entries, from, len(c.decodedPages)), nil
 }
 
-// A watcher is shown each sheet's entries of a chain, by position and with second stamps. It must not keep the slice.
-type watcher func(entries []event.Entry, sheet int)
+// A watcher is shown each decoded page's entries of a chain, by position and with second stamps. It must not keep the slice.
+type watcher func(entries []event.Entry, decodedPage int)
 
 // stamps gives the entries by position, with second stamps.
 func (c chain) stamps(thin event.Thinner, watch watcher) ([]event.Entry, error) {
@@ -51,9 +51,9 @@ func (c chain) stamps(thin event.Thinner, watch watcher) ([]event.Entry, error) 
 	if thin == nil {
 		entries = make([]event.Entry, 0, c.length())
 	}
-	return c.scan(entries, func(entries []event.Entry, from, sheet int) []event.Entry {
+	return c.scan(entries, func(entries []event.Entry, from, decodedPage int) []event.Entry {
 		if watch != nil {
-			watch(entries[from:], sheet)
+			watch(entries[from:], decodedPage)
 		}
 		if thin != nil && len(entries) > from {
 			return thin(entries)
@@ -87,15 +87,15 @@ func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry
 	}
 	ends := bootEnds{}
 	sized := false
-	entries, err := c.scan(nil, func(entries []event.Entry, from, sheet int) []event.Entry {
+	entries, err := c.scan(nil, func(entries []event.Entry, from, decodedPage int) []event.Entry {
 		if watch != nil {
-			watch(entries[from:], sheet)
+			watch(entries[from:], decodedPage)
 		}
 		if len(order.Seconds)+len(order.Moves) > 0 {
 			due := moved
 			moved = nil
-			if sheet < len(c.sheets) {
-				due, moved = c.view.placedBy(c.sheets[sheet].page.Last(), due)
+			if decodedPage < len(c.decodedPages) {
+				due, moved = c.view.placedBy(c.decodedPages[decodedPage].page.Last(), due)
 			}
 			inPlace := slices.DeleteFunc(entries[from:], c.isMoved)
 			entries = append(entries[:from], order.Arrange(append(inPlace, due...))...)
@@ -168,20 +168,20 @@ func (b bootEnds) doubts(v *View, kept []event.Entry) event.Spans {
 	return v.order.Doubts(entries)
 }
 
-// length is how many entries to make room for: those on the shelf, and if they are many, all that could be in
+// length is how many entries to make room for: those in the file cache, and if they are many, all that could be in
 // memory. Growing a long list costs as much as reading it.
 func (c chain) length() int {
 	filed, unfiled := 0, 0
-	for _, s := range c.sheets {
+	for _, s := range c.decodedPages {
 		filed += s.lengthOf(c.number)
 		unfiled += len(s.entries)
 	}
 	return filed + min(unfiled, filed/4) + len(c.newest)
 }
 
-// weight is about the memory that the entries on the shelf would take.
+// weight is about the memory that the entries in the file cache would take.
 func (c chain) weight() (weight int64) {
-	for _, s := range c.sheets {
+	for _, s := range c.decodedPages {
 		if length := s.lengthOf(c.number); length > 0 {
 			weight += s.bytesOf(c.number) + int64(length)*event.EntryWeight
 		}

@@ -30,7 +30,7 @@ func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin event.Thinn
 	number := l.numberOf(entity)
 	v := l.viewOf(l.files.charts.within(l.inOrder(), number))
 	return func() (Chart, error) {
-		r := chartReader{chain: chain{view: v, entity: entity, number: number, sheets: v.sheets}, unnamed: extent.Minus(v.known)}
+		r := chartReader{chain: chain{view: v, entity: entity, number: number, decodedPages: v.decodedPages}, unnamed: extent.Minus(v.known)}
 		return r.read(thin)
 	}
 }
@@ -48,8 +48,8 @@ type chartReader struct {
 
 func (r *chartReader) read(thin event.Thinner) (_ Chart, err error) {
 	hasher := r.view.files.hashed.resume(r.chain)
-	r.chart.Entries, r.chart.Unplaced, err = r.history(thin, func(entries []event.Entry, sheet int) {
-		hasher.add(sheet, entries)
+	r.chart.Entries, r.chart.Unplaced, err = r.history(thin, func(entries []event.Entry, decodedPage int) {
+		hasher.add(decodedPage, entries)
 		r.clear(entries)
 		r.noteExceptions(entries)
 	})
@@ -93,7 +93,7 @@ func (r *chartReader) noteExceptions(entries []event.Entry) {
 	}
 }
 
-// numberOf gives an entity that has no chart a number that no sheet has.
+// numberOf gives an entity that has no chart a number that no decoded page has.
 func (l *Ledger) numberOf(entity event.Entity) chartNumber {
 	if number, ok := l.files.charts.find(entity); ok && int(number) < len(l.versions) {
 		return number

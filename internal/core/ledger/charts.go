@@ -11,13 +11,13 @@ import (
 // chains returns a function that finds any entity's chain. It is for a reader of many charts: the pages that are in
 // memory are sorted by entity once, and not searched for each.
 func (v *View) chains() func(event.Entity) chain {
-	filed := v.sheets
+	filed := v.decodedPages
 	for len(filed) > 0 && filed[len(filed)-1].base == nil {
 		filed = filed[:len(filed)-1]
 	}
 	newest := sync.OnceValue(func() map[event.Entity][]*event.Entry {
 		byEntity := map[event.Entity][]*event.Entry{}
-		for _, s := range v.sheets[len(filed):] {
+		for _, s := range v.decodedPages[len(filed):] {
 			for _, e := range event.Pointers(s.entries) {
 				for _, entity := range e.Entities {
 					byEntity[entity] = append(byEntity[entity], e)
@@ -31,7 +31,7 @@ func (v *View) chains() func(event.Entity) chain {
 		if !known {
 			number = math.MaxUint32
 		}
-		return chain{view: v, entity: entity, number: number, sheets: v.files.charts.within(filed, number), newest: newest()[entity]}
+		return chain{view: v, entity: entity, number: number, decodedPages: v.files.charts.within(filed, number), newest: newest()[entity]}
 	}
 }
 

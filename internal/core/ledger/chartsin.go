@@ -5,10 +5,10 @@ import "lifeboat/internal/model/event"
 // ChartsIn is the entities that a page's known entries name, some perhaps more than once. It reads no file.
 func (v *View) ChartsIn(page event.Span) (entities []event.Entity) {
 	i := v.find(page)
-	if i == len(v.sheets) || v.sheets[i].page != page {
+	if i == len(v.decodedPages) || v.decodedPages[i].page != page {
 		return nil
 	}
-	s, named := v.sheets[i], v.files.charts.all()
+	s, named := v.decodedPages[i], v.files.charts.all()
 	if s.base != nil {
 		for _, g := range s.base.groups {
 			entities = append(entities, named[g.chart])
@@ -20,7 +20,7 @@ func (v *View) ChartsIn(page event.Span) (entities []event.Entity) {
 	return entities
 }
 
-// PagesOf is the positions of the pages on the shelf that name an entity.
+// PagesOf is the positions of the pages in the file cache that name an entity.
 func (l *Ledger) PagesOf(entity event.Entity) (pages event.Spans) {
 	number := l.numberOf(entity)
 	for _, s := range l.inOrder() {

@@ -13,7 +13,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// A file is where the groups lie in one file of the shelf.
+// A file is where the groups lie in one file of the file cache.
 type file struct {
 	name   string
 	ends   []uint32
@@ -36,7 +36,7 @@ func (f *file) bounds(group uint32) (from, to uint32) {
 var blockBuffers = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // readGroup gives one group's rows, in memory of their own.
-func (f *file) readGroup(shelf store.Shelf, group uint32) ([]byte, error) {
+func (f *file) readGroup(fileCache store.FileCache, group uint32) ([]byte, error) {
 	from, to := f.bounds(group)
 	if from == to {
 		return nil, nil
@@ -46,7 +46,7 @@ func (f *file) readGroup(shelf store.Shelf, group uint32) ([]byte, error) {
 	if i > 0 {
 		before = f.blocks[i-1]
 	}
-	data, err := shelf.Read(f.name, int(before.End), int(f.blocks[i].End-before.End))
+	data, err := fileCache.Read(f.name, int(before.End), int(f.blocks[i].End-before.End))
 	if err != nil {
 		return nil, err
 	}
@@ -64,12 +64,12 @@ func (f *file) readGroup(shelf store.Shelf, group uint32) ([]byte, error) {
 }
 
 // readAll inflates every block into a buffer, which it grows if need be.
-func (f *file) readAll(shelf store.Shelf, buffer []byte) ([]byte, error) {
+func (f *file) readAll(fileCache store.FileCache, buffer []byte) ([]byte, error) {
 	if len(f.blocks) == 0 {
 		return buffer[:0], nil
 	}
 	last := f.blocks[len(f.blocks)-1]
-	data, err := shelf.Read(f.name, 0, int(last.End))
+	data, err := fileCache.Read(f.name, 0, int(last.End))
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 )
@@ -13,40 +13,40 @@ import (
 // ErrStale means that a view can no longer be read. A new one can.
 var ErrStale = errors.New("the history changed while it was being read")
 
-// files reads and writes sheets. Its methods are safe on any goroutine.
+// files reads and writes decoded pages. Its methods are safe on any goroutine.
 type files struct {
-	shelf  store.Shelf
-	stock  *stock.Stock
-	charts numbers
-	hashed hashed
+	fileCache store.FileCache
+	runStore  *runstore.Store
+	charts    numbers
+	hashed    hashed
 
 	mutex   sync.Mutex
 	damaged []event.Span
 }
 
-// writeBase puts a sheet on the shelf. If the disk refuses it, the sheet stays in memory.
-func (f *files) writeBase(w *workspace, m *merger, items []stock.Item, slice sliceState) *draft {
+// writeBase puts a decoded page in the file cache. If the disk refuses it, the decoded page stays in memory.
+func (f *files) writeBase(w *workspace, m *merger, items []runstore.Item, slice sliceState) *draft {
 	entries := m.entries()
 	name := baseName(m.page, items)
 	w.layBase(entries, m.source())
 	w.SliceSeal = slice.seal
 	w.Lacking = slice.lacking
-	err := f.shelf.Put(name, w.write)
+	err := f.fileCache.Put(name, w.write)
 	d := w.baseDraft(name, m.page, items, &f.charts)
-	d.sheet.slice = slice
+	d.decodedPage.slice = slice
 	if err != nil {
-		d.sheet.base = nil
-		d.sheet.refused = true
-		d.sheet.entries = copies(entries)
-		*w = workspace{} // the sheet keeps the bodies that lie in it
+		d.decodedPage.base = nil
+		d.decodedPage.refused = true
+		d.decodedPage.entries = copies(entries)
+		*w = workspace{} // the decoded page keeps the bodies that lie in it
 	}
 	return d
 }
 
-// reopen reads the summaries of the sheet that was made from exactly these items.
-func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int) (*draft, error) {
+// reopen reads the summaries of the decoded page that was made from exactly these items.
+func (f *files) reopen(page event.Span, items []runstore.Item, sizes map[string]int) (*draft, error) {
 	read := func(name string) (*summary, error) {
-		return readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.shelf.Read(name, offset, n) })
+		return readSummary(sizes[name], func(offset, n int) ([]byte, error) { return f.fileCache.Read(name, offset, n) })
 	}
 	name := baseName(page, items)
 	supplement, errSupplement := read(supplementName(page, items))
@@ -54,8 +54,8 @@ func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int
 		name = supplement.Base
 	}
 	s, err := read(name)
-	// A sheet that knows more than its items can prove was made before one of them was lost.
-	if err != nil || len(s.Known.Minus(stock.Sum(items).Index)) > 0 {
+	// A decoded page that knows more than its items can prove was made before one of them was lost.
+	if err != nil || len(s.Known.Minus(runstore.Sum(items).Index)) > 0 {
 		return nil, store.ErrDamaged
 	}
 	if errSupplement != nil {
@@ -64,13 +64,13 @@ func (f *files) reopen(page event.Span, items []stock.Item, sizes map[string]int
 	if supplement.BaseFingerprint != s.Fingerprint || len(supplement.Ends) != len(s.Ends) {
 		return nil, store.ErrDamaged
 	}
-	d := supplement.supplementDraft(s.baseDraft(name, page, items, &f.charts).sheet.base, page, items)
+	d := supplement.supplementDraft(s.baseDraft(name, page, items, &f.charts).decodedPage.base, page, items)
 	d.authors = s.Authors
 	return d, nil
 }
 
-// entries is every known entry of a sheet, in order. The caller must not change them.
-func (f *files) entries(s *sheet) ([]event.Entry, error) {
+// entries is every known entry of a decoded page, in order. The caller must not change them.
+func (f *files) entries(s *decodedPage) ([]event.Entry, error) {
 	if s.base == nil {
 		return s.entries, nil
 	}
@@ -84,7 +84,7 @@ func (f *files) entries(s *sheet) ([]event.Entry, error) {
 	return slices.DeleteFunc(page.entries, func(e event.Entry) bool { return e.Position.Seq == 0 }), nil
 }
 
-// loaded is a sheet's files, read whole. Its memory can serve one page after another.
+// loaded is a decoded page's files, read whole. Its memory can serve one page after another.
 type loaded struct {
 	entries []event.Entry // one for each position from the first known to the last; zero where none is known
 	inBase  []bool        // for each of those, whether the base has its body
@@ -92,15 +92,15 @@ type loaded struct {
 	extra   []byte // the supplement
 }
 
-// load reads a sheet's files, and puts its entries in order.
-func (f *files) load(s *sheet, page *loaded) (err error) {
+// load reads a decoded page's files, and puts its entries in order.
+func (f *files) load(s *decodedPage, page *loaded) (err error) {
 	if len(s.known) == 0 {
 		return nil
 	}
 	hull := s.known.Hull()
 	page.entries = slices.Grow(page.entries[:0], hull.Len())[:hull.Len()]
 	page.inBase = slices.Grow(page.inBase[:0], hull.Len())[:hull.Len()]
-	if page.base, err = s.base.readAll(f.shelf, page.base); err != nil {
+	if page.base, err = s.base.readAll(f.fileCache, page.base); err != nil {
 		return err
 	}
 	var r rowReader
@@ -124,7 +124,7 @@ func (f *files) load(s *sheet, page *loaded) (err error) {
 }
 
 func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) (err error) {
-	if page.extra, err = supplement.readAll(f.shelf, page.extra); err != nil {
+	if page.extra, err = supplement.readAll(f.fileCache, page.extra); err != nil {
 		return err
 	}
 	var r rowReader
@@ -141,8 +141,8 @@ func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) 
 	return r.err()
 }
 
-// chart appends one entity's entries of a sheet.
-func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number chartNumber) ([]event.Entry, error) {
+// chart appends one entity's entries of a decoded page.
+func (f *files) chart(to []event.Entry, s *decodedPage, entity event.Entity, number chartNumber) ([]event.Entry, error) {
 	if s.base != nil {
 		g, ok := s.groupOf(number)
 		if !ok {
@@ -162,8 +162,8 @@ func (f *files) chart(to []event.Entry, s *sheet, entity event.Entity, number ch
 	return to, err
 }
 
-func (f *files) readChart(to []event.Entry, s *sheet, entity event.Entity, place uint32) ([]event.Entry, error) {
-	rows, err := s.base.readGroup(f.shelf, place)
+func (f *files) readChart(to []event.Entry, s *decodedPage, entity event.Entity, place uint32) ([]event.Entry, error) {
+	rows, err := s.base.readGroup(f.fileCache, place)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +177,7 @@ func (f *files) readChart(to []event.Entry, s *sheet, entity event.Entity, place
 	if s.supplement == nil {
 		return to, r.err()
 	}
-	if rows, err = s.supplement.readGroup(f.shelf, place); err != nil {
+	if rows, err = s.supplement.readGroup(f.fileCache, place); err != nil {
 		return nil, err
 	}
 	for r.start(rows, nil); r.more(); {
@@ -193,15 +193,15 @@ func (f *files) readChart(to []event.Entry, s *sheet, entity event.Entity, place
 	return to, r.err()
 }
 
-// recompute answers from the runs when a sheet's file fails, and has the file written again.
-func (f *files) recompute(s *sheet) ([]event.Entry, error) {
+// recompute answers from the runs when a decoded page's file fails, and has the file written again.
+func (f *files) recompute(s *decodedPage) ([]event.Entry, error) {
 	f.mutex.Lock()
 	if !slices.Contains(f.damaged, s.page) {
 		f.damaged = append(f.damaged, s.page)
 	}
 	f.mutex.Unlock()
 	m := newMerger(s.page)
-	if m.addItems(f.stock, s.items); !m.covers(s) {
+	if m.addItems(f.runStore, s.items); !m.covers(s) {
 		return nil, ErrStale
 	}
 	return m.copies(), nil

@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// A file on the shelf is blocks, a summary, the summary's checksum, and its length. A block is some whole groups, and
+// A file in the file cache is blocks, a summary, the summary's checksum, and its length. A block is some whole groups, and
 // a group is one entity's rows (rows.go). Blocks and the summary are compressed with S2, which takes about as long as
 // writing the bytes that it saves would.
 const (
@@ -26,7 +26,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A summary ends a file. It is all that a restart reads.
 type summary struct {
 	_ struct{} `cbor:",toarray"`
-	// These describe the sheet: in a supplement, with its base.
+	// These describe the decoded page: in a supplement, with its base.
 	Known, Essential, Held event.Spans
 	Fingerprint            event.Hash
 	SliceSeal              uint64
@@ -116,8 +116,8 @@ func (s *summary) describes(blockBytes int) bool {
 	return named && int(last.End) == blockBytes && offset == last.InflatedEnd
 }
 
-// CheckSheet checks every byte of one file from a ledger's shelf.
-func CheckSheet(data []byte) error {
+// CheckDecodedPage checks every byte of one file from a ledger's file cache.
+func CheckDecodedPage(data []byte) error {
 	s, err := readSummary(len(data), func(offset, n int) ([]byte, error) { return data[offset:][:n], nil })
 	if err != nil {
 		return err

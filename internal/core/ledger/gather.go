@@ -4,42 +4,42 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
-// A page that no phone holds whole comes in a slice from each of them. Making its sheet again for each would cost
-// phones times pages, so the slices are gathered in memory, and the sheet is made when they are in.
+// A page that no phone holds whole comes in a slice from each of them. Making its decoded page again for each would cost
+// phones times pages, so the slices are gathered in memory, and the decoded page is made when they are in.
 const (
 	// The charts in a page fall no further behind its slices than this.
 	gatherFor = 5 * time.Second
-	// Each page that is being gathered takes about 10 MB. Any more have their sheets made for every slice.
+	// Each page that is being gathered takes about 10 MB. Any more have their decoded pages made for every slice.
 	mostGathered = 14
 )
 
-// A gathering is the slices of one page that are not yet in its sheet.
+// A gathering is the slices of one page that are not yet in its decoded page.
 type gathering struct {
 	assembly *run.Assembly // only the page's running job may touch it
 	since    time.Duration
 	slice    sliceState // as the last job left it
 }
 
-// ExpectSlices says whether more slices may be on their way. While none are, sheets take in each one at once.
+// ExpectSlices says whether more slices may be on their way. While none are, decoded pages take in each one at once.
 func (l *Ledger) ExpectSlices(expected bool) {
 	l.slicesExpected = expected
 	l.endGatherings()
 }
 
-// endGatherings has sheets made of the slices that may wait no longer.
+// endGatherings has decoded pages made of the slices that may wait no longer.
 func (l *Ledger) endGatherings() {
 	for _, page := range l.gathered {
-		if w := l.backlog[page]; !w.running && !l.mayGather(w) {
+		if w := l.undecoded[page]; !w.running && !l.mayGather(w) {
 			l.schedule(page)
 		}
 	}
 }
 
-// mayGather reports whether a page's next job may leave its slices out of the sheet.
+// mayGather reports whether a page's next job may leave its slices out of the decoded page.
 func (l *Ledger) mayGather(w *work) bool {
 	if w.gathering == nil {
 		return l.slicesExpected && len(l.gathered) < mostGathered
@@ -57,17 +57,17 @@ func (l *Ledger) Lacking(page event.Span) (seal uint64, chains []byte) {
 func (l *Ledger) Shortage(page event.Span) *run.Shortage { return l.sliceState(page).shortage }
 
 func (l *Ledger) sliceState(page event.Span) sliceState {
-	if w := l.backlog[page]; w != nil && w.gathering != nil {
+	if w := l.undecoded[page]; w != nil && w.gathering != nil {
 		return w.gathering.slice
 	}
-	if s := l.sheets[page]; s != nil {
+	if s := l.decodedPages[page]; s != nil {
 		return s.slice
 	}
 	return sliceState{}
 }
 
 // assemble adds to the task's assembly the fresh slices that are under one seal, and leaves the other items.
-func (t *task) assemble(st *stock.Stock) (others []stock.Item) {
+func (t *task) assemble(st *runstore.Store) (others []runstore.Item) {
 	for _, it := range t.fresh {
 		if !it.Parts.Has(run.Sliced) || t.assembly != nil && t.assembly.Seal() != it.Seal {
 			others = append(others, it)
@@ -81,7 +81,7 @@ func (t *task) assemble(st *stock.Stock) (others []stock.Item) {
 	return others
 }
 
-func (t *task) addSlice(st *stock.Stock, it stock.Item) error {
+func (t *task) addSlice(st *runstore.Store, it runstore.Item) error {
 	r, err := st.Read(it)
 	if err != nil {
 		return err

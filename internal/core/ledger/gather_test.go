@@ -27,7 +27,7 @@ func slicedPage(t *testing.T) (*fixture, func(event.PhoneID) run.Run) {
 }
 
 func (f *fixture) take(r run.Run) {
-	it, _, err := f.stock.Add(r)
+	it, _, err := f.runStore.Add(r)
 	storetest.Must(f.t, err)
 	f.Absorb(it)
 	f.work()
@@ -37,11 +37,11 @@ func byAuthors(authors ...event.PhoneID) func(event.Entry) bool {
 	return func(e event.Entry) bool { return slices.Contains(authors, e.ID.Phone) }
 }
 
-func TestAPagesSlicesMakeOneSheetBetweenThem(t *testing.T) {
+func TestAPagesSlicesMakeOneDecodedPageBetweenThem(t *testing.T) {
 	f, cut := slicedPage(t)
 	page := f.entries[0].Position.Page()
 	for author := range event.PhoneID(9) {
-		if files := len(f.shelf.List()); files != 1 || f.Absorbing(page) != (author > 0) || f.Decoding(page) {
+		if files := len(f.fileCache.List()); files != 1 || f.Absorbing(page) != (author > 0) || f.Decoding(page) {
 			t.Fatalf("before slice %d there are %d files, and absorbing is %v", author, files, f.Absorbing(page))
 		}
 		f.take(cut(author + 1))
@@ -53,8 +53,8 @@ func TestAPagesSlicesMakeOneSheetBetweenThem(t *testing.T) {
 			t.Fatalf("slice %d would be fetched again: %v", author, err)
 		}
 	}
-	if f.check(all); f.Absorbing(page) || len(f.shelf.List()) != 2 {
-		t.Errorf("the page is complete, and the shelf has %v", f.shelf.List())
+	if f.check(all); f.Absorbing(page) || len(f.fileCache.List()) != 2 {
+		t.Errorf("the page is complete, and the shelf has %v", f.fileCache.List())
 	}
 }
 
@@ -105,16 +105,16 @@ func TestLaterBodiesAreFiledApartAndOutliveDamageToEitherFile(t *testing.T) {
 		f.fetch(run.Index | run.Essential)
 		f.fetch(run.Rest)
 		f.Tick(time.Hour) // which deletes any file that has been replaced
-		names := slices.Sorted(maps.Keys(f.shelf.List()))
+		names := slices.Sorted(maps.Keys(f.fileCache.List()))
 		if len(names) != 2 {
 			t.Fatalf("the shelf has %v", names)
 		}
-		f.shelf.Delete(names[victim])
+		f.fileCache.Delete(names[victim])
 		f.check(all)
 		f.Tick(2 * time.Hour)
 		f.work()
 		f.Tick(3 * time.Hour)
-		f.Ledger = ledger.Open(f.stock, f.shelf)
+		f.Ledger = ledger.Open(f.runStore, f.fileCache)
 		if f.check(all); f.work() > 0 {
 			t.Errorf("without %s, the sheet was not made again", names[victim])
 		}

@@ -17,19 +17,19 @@ type hashed struct {
 	byChart map[chartNumber]hashedPrefix
 }
 
-// A hashedPrefix is a chart's fingerprint after the first sheets of the history, which their own fingerprints name.
+// A hashedPrefix is a chart's fingerprint after the first decoded pages of the history, which their own fingerprints name.
 type hashedPrefix struct {
-	sheets      []event.Hash
-	fingerprint event.Fingerprint
+	decodedPages []event.Hash
+	fingerprint  event.Fingerprint
 }
 
-// A hasher works out one chart's fingerprint, from its entries in each sheet of a view in turn.
+// A hasher works out one chart's fingerprint, from its entries in each decoded page of a view in turn.
 type hasher struct {
 	event.Fingerprint
 	memory *hashed
 	chart  chartNumber
-	filed  []event.Hash // the sheets before the first that is in memory
-	done   int          // how many sheets the fingerprint has from an earlier read
+	filed  []event.Hash // the decoded pages before the first that is in memory
+	done   int          // how many decoded pages the fingerprint has from an earlier read
 }
 
 func (h *hashed) resume(c chain) *hasher {
@@ -37,27 +37,27 @@ func (h *hashed) resume(c chain) *hasher {
 	if c.length() < longChart {
 		return x
 	}
-	for i := 0; i < len(c.sheets) && c.sheets[i].base != nil; i++ {
-		x.filed = append(x.filed, c.sheets[i].fingerprint)
+	for i := 0; i < len(c.decodedPages) && c.decodedPages[i].base != nil; i++ {
+		x.filed = append(x.filed, c.decodedPages[i].fingerprint)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if p := h.byChart[c.number]; len(p.sheets) <= len(x.filed) && slices.Equal(p.sheets, x.filed[:len(p.sheets)]) {
+	if p := h.byChart[c.number]; len(p.decodedPages) <= len(x.filed) && slices.Equal(p.decodedPages, x.filed[:len(p.decodedPages)]) {
 		x.Fingerprint = p.fingerprint.Clone()
-		x.done = len(p.sheets)
+		x.done = len(p.decodedPages)
 	}
 	return x
 }
 
-func (x *hasher) add(sheet int, entries []event.Entry) {
-	if sheet < x.done {
+func (x *hasher) add(decodedPage int, entries []event.Entry) {
+	if decodedPage < x.done {
 		return
 	}
 	for i := range entries {
 		x.Add(&entries[i])
 	}
-	if sheet == len(x.filed)-1 {
-		x.memory.keep(x.chart, hashedPrefix{sheets: x.filed, fingerprint: x.Clone()})
+	if decodedPage == len(x.filed)-1 {
+		x.memory.keep(x.chart, hashedPrefix{decodedPages: x.filed, fingerprint: x.Clone()})
 	}
 }
 

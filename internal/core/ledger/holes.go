@@ -11,17 +11,17 @@ import (
 type HoleVisitor func(chart int, hole *event.Entry)
 
 // HolesByChart visits each hole once for each of its charts. It goes page by page, and through each chart's holes in
-// position order. That is how a sheet lies, so it costs a fifth of putting them all in order.
+// position order. That is how a decoded page lies, so it costs a fifth of putting them all in order.
 func (v *View) HolesByChart(visit HoleVisitor) error {
 	var rows []byte
 	var held []bool
-	for _, s := range v.sheets {
+	for _, s := range v.decodedPages {
 		if s.heldCount == s.known.Len() {
 			continue
 		}
 		var err error
 		if s.base != nil {
-			rows, err = s.base.readAll(v.files.shelf, rows)
+			rows, err = s.base.readAll(v.files.fileCache, rows)
 		}
 		if s.base == nil || err != nil {
 			err = v.holesOfEntries(s, visit)
@@ -37,7 +37,7 @@ func (v *View) HolesByChart(visit HoleVisitor) error {
 }
 
 // markHeld says of each position of the page whether its body is held. It reuses the slice.
-func (s *sheet) markHeld(held []bool) []bool {
+func (s *decodedPage) markHeld(held []bool) []bool {
 	held = slices.Grow(held[:0], s.page.Len())[:s.page.Len()]
 	clear(held)
 	for _, span := range s.held {
@@ -48,7 +48,7 @@ func (s *sheet) markHeld(held []bool) []bool {
 	return held
 }
 
-func (v *View) holesOfRows(s *sheet, rows []byte, held []bool, visit HoleVisitor) error {
+func (v *View) holesOfRows(s *decodedPage, rows []byte, held []bool, visit HoleVisitor) error {
 	r := rowReader{skipSeen: true}
 	named := v.Named()
 	var e event.Entry
@@ -67,7 +67,7 @@ func (v *View) holesOfRows(s *sheet, rows []byte, held []bool, visit HoleVisitor
 	return r.err()
 }
 
-func (v *View) holesOfEntries(s *sheet, visit HoleVisitor) error {
+func (v *View) holesOfEntries(s *decodedPage, visit HoleVisitor) error {
 	entries, err := v.files.entries(s)
 	for i := range entries {
 		if e := &entries[i]; e.Body == nil {

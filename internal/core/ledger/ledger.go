@@ -2,14 +2,14 @@
 // find them by entity. It knows nothing of sync or of medicine.
 //
 // Pages are packed for the air, in order of time, and one takes about 50 ms to decode. A chart has entries in many.
-// So each page is decoded once, into a sheet: a summary in memory, and the entries, grouped by entity, in files on the
-// shelf. The ledger decides which page to decode next (absorb.go) and how little of it need be (merge.go, gather.go).
+// So each page is decoded once, into a decoded page: a summary in memory, and the entries, grouped by entity, in files on the
+// file cache. The ledger decides which page to decode next (absorb.go) and how little of it need be (merge.go, gather.go).
 //
 // Its invariants:
 //  1. All of it can be recomputed from the runs. So a file that is lost or damaged costs time, and never an answer.
 //  2. A body is called held only once it has been decoded and can be read. No reader waits for a page's decoding.
-//  3. A sheet only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
-//  4. Only the sheet of the page that is being stamped ever changes. The others are replaced, so a View is a snapshot
+//  3. A decoded page only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
+//  4. Only the decoded page of the page that is being stamped ever changes. The others are replaced, so a View is a snapshot
 //     that any goroutine may read.
 //  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order.
 package ledger
@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/order"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 )
@@ -29,24 +29,24 @@ import (
 type Job = func() (finish func())
 
 const (
-	// A replaced sheet's file stays this long, for the readers that still have it in view.
+	// A replaced decoded page's file stays this long, for the readers that still have it in view.
 	retireAfter = 2 * time.Minute
 	// A finished job's memory stays long enough for the next page of a rebuild.
 	keepSpareFor = 500 * time.Millisecond
 )
 
-// A Ledger has one sheet for each page that any run touches.
+// A Ledger has one decoded page for each page that any run touches.
 type Ledger struct {
-	stock    *stock.Stock
-	files    *files
-	sheets   map[event.Span]*sheet
-	sorted   []*sheet // cached
-	known    event.Spans
-	stamps   *order.Index
-	versions []uint64 // of each chart, by number; zero while it has no entries
-	open     *openTerm
+	runStore     *runstore.Store
+	files        *files
+	decodedPages map[event.Span]*decodedPage
+	sorted       []*decodedPage // cached
+	known        event.Spans
+	stamps       *order.Index
+	versions     []uint64 // of each chart, by number; zero while it has no entries
+	open         *openTerm
 
-	backlog        map[event.Span]*work
+	undecoded      map[event.Span]*work
 	queue          []event.Span // pages with work that has not started
 	running        int
 	gathered       []event.Span // pages with a gathering
@@ -64,17 +64,17 @@ type retiredFile struct {
 	at   time.Duration
 }
 
-// Open reads the summaries of the sheets that still match the stock, and queues every other page to be absorbed.
-func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
+// Open reads the summaries of the decoded pages that still match the run store, and queues every other page to be absorbed.
+func Open(st *runstore.Store, fileCache store.FileCache) *Ledger {
 	l := &Ledger{
-		stock: st, files: &files{shelf: shelf, stock: st, charts: numbers{byEntity: map[event.Entity]chartNumber{}}}, stamps: order.NewIndex(),
-		sheets: map[event.Span]*sheet{}, backlog: map[event.Span]*work{},
+		runStore: st, files: &files{fileCache: fileCache, runStore: st, charts: numbers{byEntity: map[event.Entity]chartNumber{}}}, stamps: order.NewIndex(),
+		decodedPages: map[event.Span]*decodedPage{}, undecoded: map[event.Span]*work{},
 	}
-	unused := shelf.List()
+	unused := fileCache.List()
 	for _, page := range st.Pages() {
 		items := slices.Clone(st.InPage(page))
 		if d, err := l.files.reopen(page, items, unused); err == nil {
-			for _, f := range d.sheet.files() {
+			for _, f := range d.decodedPage.files() {
 				delete(unused, f.name)
 			}
 			l.install(d)
@@ -85,19 +85,19 @@ func Open(st *stock.Stock, shelf store.Shelf) *Ledger {
 		}
 	}
 	for name := range unused {
-		shelf.Delete(name)
+		fileCache.Delete(name)
 	}
 	return l
 }
 
-// install puts a finished sheet in place of the page's last one.
+// install puts a finished decoded page in place of the page's last one.
 func (l *Ledger) install(d *draft) {
-	s := d.sheet
+	s := d.decodedPage
 	l.version++
 	for _, g := range d.groups {
 		l.touch(g.chart)
 	}
-	old := l.sheets[s.page]
+	old := l.decodedPages[s.page]
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		d.eachStamp(l.stamps)
 	}
@@ -107,8 +107,8 @@ func (l *Ledger) install(d *draft) {
 	for _, f := range s.files() {
 		l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == f.name })
 	}
-	l.sheets[s.page], l.sorted = s, nil
-	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == s.page })
+	l.decodedPages[s.page], l.sorted = s, nil
+	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == s.page })
 	l.known = l.known.Union(s.known)
 }
 
@@ -120,23 +120,23 @@ func (l *Ledger) touch(chart chartNumber) {
 	l.versions[chart] = l.version
 }
 
-// Tick deletes retired files, and has sheets that a reader found damaged made again.
+// Tick deletes retired files, and has decoded pages that a reader found damaged made again.
 func (l *Ledger) Tick(now time.Duration) {
 	for l.now = now; len(l.retired) > 0 && now-l.retired[0].at > retireAfter; l.retired = l.retired[1:] {
-		l.files.shelf.Delete(l.retired[0].name)
+		l.files.fileCache.Delete(l.retired[0].name)
 	}
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return now-r.at > keepReadFor })
 	l.spare = slices.DeleteFunc(l.spare, func(w *workspace) bool { return now-w.usedAt > keepSpareFor })
 	l.endGatherings()
 	for _, page := range l.files.takeDamaged() {
-		l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.sheet.page == page }) // it may have failed
+		l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == page }) // it may have failed
 		l.schedule(page)
 	}
 }
 
-func (l *Ledger) inOrder() []*sheet {
+func (l *Ledger) inOrder() []*decodedPage {
 	if l.sorted == nil {
-		l.sorted = slices.SortedFunc(maps.Values(l.sheets), func(a, b *sheet) int { return event.CompareSpans(a.page, b.page) })
+		l.sorted = slices.SortedFunc(maps.Values(l.decodedPages), func(a, b *decodedPage) int { return event.CompareSpans(a.page, b.page) })
 	}
 	return l.sorted
 }
@@ -149,7 +149,7 @@ func (l *Ledger) Known() event.Spans { return l.known }
 
 // Page is how much of one page the ledger has.
 func (l *Ledger) Page(bounds event.Span) Page {
-	if s := l.sheets[bounds]; s != nil {
+	if s := l.decodedPages[bounds]; s != nil {
 		return s.describe()
 	}
 	return Page{Bounds: bounds}
@@ -157,7 +157,7 @@ func (l *Ledger) Page(bounds event.Span) Page {
 
 // HeldIn is the positions of one page whose bodies are held.
 func (l *Ledger) HeldIn(page event.Span) event.Spans {
-	if s := l.sheets[page]; s != nil {
+	if s := l.decodedPages[page]; s != nil {
 		return s.held
 	}
 	return nil
@@ -176,7 +176,7 @@ func (l *Ledger) Held(set event.Spans) (held event.Spans) {
 // CountHeld is the length of Held. It does not visit the thousands of stretches of each page that has only its essentials.
 func (l *Ledger) CountHeld(set event.Spans) (n int) {
 	for piece := range set.ByPage() {
-		s := l.sheets[piece.Page()]
+		s := l.decodedPages[piece.Page()]
 		switch {
 		case s == nil || s.heldCount == 0:
 		case piece == s.page || piece.Covers(s.held.Hull()):

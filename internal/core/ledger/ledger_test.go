@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
 	"lifeboat/internal/storage/store/storetest"
@@ -28,15 +28,15 @@ func patient(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt
 // A fixture is some pages of entries, and a ledger that has none of them yet.
 type fixture struct {
 	*ledger.Ledger
-	t       *testing.T
-	entries []event.Entry
-	stock   *stock.Stock
-	shelf   *memstore.Shelf
+	t         *testing.T
+	entries   []event.Entry
+	runStore  *runstore.Store
+	fileCache *memstore.FileCache
 }
 
 func newFixture(t *testing.T, pages int) *fixture {
-	f := &fixture{t: t, stock: stock.Open(memstore.New()), shelf: memstore.NewShelf()}
-	f.Ledger = ledger.Open(f.stock, f.shelf)
+	f := &fixture{t: t, runStore: runstore.Open(memstore.New()), fileCache: memstore.NewFileCache()}
+	f.Ledger = ledger.Open(f.runStore, f.fileCache)
 	r, counters, counts := rand.New(rand.NewPCG(1, 1)), map[event.PhoneID]uint32{}, map[event.Entity]uint32{}
 	for i := range pages * smallPage {
 		e := event.Entry{Position: event.Position{Term: smallTerm, Seq: uint32(i + 1)}, Essential: r.IntN(4) == 0}
@@ -44,7 +44,7 @@ func newFixture(t *testing.T, pages int) *fixture {
 		counters[phone]++
 		e.ID, e.Kind = event.ID{Phone: phone, Boot: 1, Counter: counters[phone]}, "note"
 		e.Body = fmt.Appendf(nil, `{"text": "pulse %d, and resting"}`, r.IntN(200))
-		if i == 2*smallPage { // its sheet is written in several pieces
+		if i == 2*smallPage { // its decoded page is written in several pieces
 			e.Body = fmt.Appendf(nil, `{"photo": %q}`, bytes.Repeat([]byte("A"), 300_000))
 		}
 		for _, n := range r.Perm(patients)[:1+r.IntN(3)] {
@@ -64,7 +64,7 @@ func (f *fixture) fetch(parts run.Parts) {
 
 func (f *fixture) receive(entries []event.Entry, parts run.Parts) {
 	for page := range slices.Chunk(entries, smallPage) {
-		it, _, err := f.stock.Add(signer(f.t, smallTerm).Seal(page, run.Page, codec.Best).Only(parts))
+		it, _, err := f.runStore.Add(signer(f.t, smallTerm).Seal(page, run.Page, codec.Best).Only(parts))
 		storetest.Must(f.t, err)
 		f.Absorb(it)
 	}
@@ -130,12 +130,12 @@ func (f *fixture) stamp() {
 func TestChartsAreRightAtEachStageAndAfterARestart(t *testing.T) {
 	for _, full := range []bool{false, true} {
 		f := newFixture(t, 7)
-		f.shelf.SetFull(full)
+		f.fileCache.SetFull(full)
 		f.fetch(run.Index | run.Essential)
 		f.check(func(e event.Entry) bool { return e.Essential })
 		f.fetch(run.Rest)
 		f.check(all)
-		f.Ledger = ledger.Open(f.stock, f.shelf)
+		f.Ledger = ledger.Open(f.runStore, f.fileCache)
 		if decoded := f.work(); decoded > 0 != full {
 			t.Errorf("with a full disk %v, a restart decoded %d pages", full, decoded)
 		}
@@ -165,28 +165,28 @@ func TestStampedAndFetchedHistoriesHaveOneFingerprint(t *testing.T) {
 	}
 }
 
-func TestShelvingDoesNotSpinOnAFullDisk(t *testing.T) {
+func TestSpillingDoesNotSpinOnAFullDisk(t *testing.T) {
 	f := newFixture(t, 3)
 	f.stamp()
-	f.shelf.SetFull(true)
+	f.fileCache.SetFull(true)
 	for _, want := range []int{3, 0} {
-		if f.Shelve(0); f.work() != want {
+		if f.Spill(0); f.work() != want {
 			t.Fatalf("there were not %d jobs", want)
 		}
 	}
 	f.check(all)
 }
 
-func TestAnyFlipOrCutInASheetIsFound(t *testing.T) {
+func TestAnyFlipOrCutInADecodedPageIsFound(t *testing.T) {
 	f := newFixture(t, 1)
 	f.fetch(run.Whole)
-	for name, size := range f.shelf.List() {
-		file, err := f.shelf.Read(name, 0, size)
+	for name, size := range f.fileCache.List() {
+		file, err := f.fileCache.Read(name, 0, size)
 		storetest.Must(t, err)
-		storetest.Must(t, ledger.CheckSheet(file))
+		storetest.Must(t, ledger.CheckDecodedPage(file))
 		for i := range file {
 			flipped := slices.Clone(file)
-			if flipped[i] ^= 1 << (i % 8); ledger.CheckSheet(flipped) == nil || ledger.CheckSheet(file[:i]) == nil {
+			if flipped[i] ^= 1 << (i % 8); ledger.CheckDecodedPage(flipped) == nil || ledger.CheckDecodedPage(file[:i]) == nil {
 				t.Fatalf("a flip or a cut at %d of %d bytes passed", i, size)
 			}
 		}

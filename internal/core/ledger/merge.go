@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 )
 
-// absorb makes a page's next sheet from its last one and some fresh items, unless it need only gather slices.
+// absorb makes a page's next decoded page from its last one and some fresh items, unless it need only gather slices.
 func (f *files) absorb(w *workspace, t *task) {
-	others := t.assemble(f.stock)
+	others := t.assemble(f.runStore)
 	if t.assembly != nil {
 		named := t.old.known.Covers(t.assembly.Span())
 		t.gathered = t.mayGather && named && len(others) == 0 && !t.assembly.Complete()
@@ -25,9 +25,9 @@ func (f *files) absorb(w *workspace, t *task) {
 	}
 }
 
-// completedBy reports whether the fresh items are just the whole of the run that a sheet's index came from. That is how
+// completedBy reports whether the fresh items are just the whole of the run that a decoded page's index came from. That is how
 // nearly every page comes in a rebuild.
-func (s *sheet) completedBy(fresh []stock.Item) bool {
+func (s *decodedPage) completedBy(fresh []runstore.Item) bool {
 	if s.base == nil || len(fresh) != 1 || len(s.known) != 1 {
 		return false
 	}
@@ -35,9 +35,9 @@ func (s *sheet) completedBy(fresh []stock.Item) bool {
 	return it.Parts.Has(run.Whole) && it.Seal == s.base.source && it.Span == s.known[0] && s.heldCount < it.Span.Len()
 }
 
-// supplement decodes and files only the bodies that a sheet lacks. Whatever fails here, merge finds again and reports.
-func (f *files) supplement(w *workspace, old *sheet, it stock.Item, items []stock.Item) (*draft, error) {
-	r, err := f.stock.Read(it)
+// supplement decodes and files only the bodies that a decoded page lacks. Whatever fails here, merge finds again and reports.
+func (f *files) supplement(w *workspace, old *decodedPage, it runstore.Item, items []runstore.Item) (*draft, error) {
+	r, err := f.runStore.Read(it)
 	if err != nil {
 		return nil, err
 	}
@@ -47,21 +47,21 @@ func (f *files) supplement(w *workspace, old *sheet, it stock.Item, items []stoc
 	if old.essential.Covers(it.Span) {
 		r = r.Only(run.Rest)
 	}
-	if err := r.OpenBodies(&w.room, w.loaded.entries); err != nil {
+	if err := r.OpenBodies(&w.scratch, w.loaded.entries); err != nil {
 		return nil, err
 	}
 	w.laySupplement(event.Pointers(w.loaded.entries), old.base, w.loaded.inBase)
-	if err := f.shelf.Put(supplementName(old.page, items), w.write); err != nil {
+	if err := f.fileCache.Put(supplementName(old.page, items), w.write); err != nil {
 		return nil, err
 	}
 	return w.supplementDraft(old.base, old.page, items), nil
 }
 
-// merge writes a new base, of all that the old sheet, the assembly and some fresh items know.
-func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
+// merge writes a new base, of all that the old decoded page, the assembly and some fresh items know.
+func (f *files) merge(w *workspace, t *task, fresh []runstore.Item) {
 	old := &t.old
 	m := newMerger(old.page)
-	m.room = &w.room
+	m.scratch = &w.scratch
 	if len(old.known) > 0 && !t.assemblyReplacesOld() && old.worthReading(fresh) {
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
@@ -70,15 +70,15 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 	if t.assembly != nil {
 		m.add(t.assembly.Entries)
 	}
-	t.faults = append(t.faults, m.addItems(f.stock, fresh)...)
-	if !m.covers(old) { // a fresh item has been replaced or damaged, or the old sheet has
+	t.faults = append(t.faults, m.addItems(f.runStore, fresh)...)
+	if !m.covers(old) { // a fresh item has been replaced or damaged, or the old decoded page has
 		if entries, err := f.entries(old); err == nil {
 			m.add(entries)
 		}
 	}
 	if !m.covers(old) {
 		for _, file := range old.files() {
-			f.shelf.Delete(file.name) // or the reopened ledger would believe its summary again
+			f.fileCache.Delete(file.name) // or the reopened ledger would believe its summary again
 		}
 		t.faults = append(t.faults, Fault{Shrank: true, Err: ErrStale})
 		return
@@ -86,33 +86,33 @@ func (f *files) merge(w *workspace, t *task, fresh []stock.Item) {
 	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
 }
 
-// worthReading reports whether a new sheet should start from this one. Fresh items that have all of it make that
+// worthReading reports whether a new decoded page should start from this one. Fresh items that have all of it make that
 // needless, unless it has all of them too: a page that the server has just made need not be decoded again.
-func (s *sheet) worthReading(fresh []stock.Item) bool {
-	whole := stock.Sum(fresh).Whole
+func (s *decodedPage) worthReading(fresh []runstore.Item) bool {
+	whole := runstore.Sum(fresh).Whole
 	return s.base == nil || len(s.known.Minus(whole)) > 0 || len(whole.Minus(s.held)) == 0
 }
 
-// assemblyReplacesOld reports whether the old sheet is only the index that the assembly has decoded too.
+// assemblyReplacesOld reports whether the old decoded page is only the index that the assembly has decoded too.
 func (t *task) assemblyReplacesOld() bool {
 	return t.assembly != nil && t.old.heldCount == 0 && t.old.base != nil && t.old.base.source == t.assembly.Seal()
 }
 
-// itemsRead is the items that the new sheet stands for. A reopened ledger believes a sheet's name, and may never hear
+// itemsRead is the items that the new decoded page stands for. A reopened ledger believes a decoded page's name, and may never hear
 // of this job's faults, so the name must leave out what could not be read.
-func (t *task) itemsRead() []stock.Item {
-	return slices.DeleteFunc(slices.Clone(t.items), func(it stock.Item) bool {
+func (t *task) itemsRead() []runstore.Item {
+	return slices.DeleteFunc(slices.Clone(t.items), func(it runstore.Item) bool {
 		return slices.ContainsFunc(t.faults, func(fault Fault) bool { return fault.Item.Key == it.Key })
 	})
 }
 
 // A merger joins what several runs know of one page.
 type merger struct {
-	page  event.Span
-	slots []*event.Entry
-	added int       // how many lists of entries have been
-	seal  uint64    // of the last run added
-	room  *run.Room // if set, where the next run is opened
+	page    event.Span
+	slots   []*event.Entry
+	added   int          // how many lists of entries have been
+	seal    uint64       // of the last run added
+	scratch *run.Scratch // if set, where the next run is opened
 }
 
 func newMerger(page event.Span) *merger {
@@ -130,7 +130,7 @@ func (m *merger) add(entries []event.Entry) {
 	}
 }
 
-func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) {
+func (m *merger) addItems(st *runstore.Store, items []runstore.Item) (faults []Fault) {
 	for _, it := range items {
 		if m.has(it.Span, true) {
 			continue
@@ -149,7 +149,7 @@ func (m *merger) addItems(st *stock.Stock, items []stock.Item) (faults []Fault) 
 	return faults
 }
 
-func faultOf(it stock.Item, err error) Fault {
+func faultOf(it runstore.Item, err error) Fault {
 	if errors.Is(err, store.ErrMissing) {
 		err = ErrStale
 	}
@@ -166,9 +166,9 @@ func (m *merger) source() uint64 {
 
 // open gives the room to the first run, which is nearly always the only one.
 func (m *merger) open(r *run.Run) ([]event.Entry, error) {
-	room := cmp.Or(m.room, new(run.Room))
-	m.room = nil
-	return r.OpenIn(room)
+	scratch := cmp.Or(m.scratch, new(run.Scratch))
+	m.scratch = nil
+	return r.OpenIn(scratch)
 }
 
 func (m *merger) has(span event.Span, bodies bool) bool {
@@ -177,8 +177,8 @@ func (m *merger) has(span event.Span, bodies bool) bool {
 	})
 }
 
-// covers reports whether nothing of a sheet is absent.
-func (m *merger) covers(s *sheet) bool {
+// covers reports whether nothing of a decoded page is absent.
+func (m *merger) covers(s *decodedPage) bool {
 	return !slices.ContainsFunc(s.known, func(span event.Span) bool { return !m.has(span, false) }) &&
 		!slices.ContainsFunc(s.held, func(span event.Span) bool { return !m.has(span, true) })
 }

@@ -43,17 +43,17 @@ func (n *numbers) give(entity event.Entity, page event.Span) chartNumber {
 	return number
 }
 
-// within is those of some sheets, which are in order, that can have entries of a chart.
-func (n *numbers) within(sheets []*sheet, chart chartNumber) []*sheet {
+// within is those of some decoded pages, which are in order, that can have entries of a chart.
+func (n *numbers) within(decodedPages []*decodedPage, chart chartNumber) []*decodedPage {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if int(chart) >= len(n.reaches) {
 		return nil
 	}
 	r := n.reaches[chart]
-	from := sort.Search(len(sheets), func(i int) bool { return !sheets[i].page.First().Before(r.first) })
-	to := sort.Search(len(sheets), func(i int) bool { return r.last.Before(sheets[i].page.First()) })
-	return sheets[from:to]
+	from := sort.Search(len(decodedPages), func(i int) bool { return !decodedPages[i].page.First().Before(r.first) })
+	to := sort.Search(len(decodedPages), func(i int) bool { return r.last.Before(decodedPages[i].page.First()) })
+	return decodedPages[from:to]
 }
 
 func (n *numbers) find(entity event.Entity) (chartNumber, bool) {

@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A sheet's file is read whole to find entries by position. After a rebuild, every phone wants a receipt from
+// A decoded page's file is read whole to find entries by position. After a rebuild, every phone wants a receipt from
 // the same few pages, so those stay decoded for a moment.
 const (
 	maxRecentReads = 6
@@ -16,16 +16,16 @@ const (
 )
 
 type recentRead struct {
-	sheet *sheet
-	read  func() ([]event.Entry, error)
-	at    time.Duration
+	decodedPage *decodedPage
+	read        func() ([]event.Entry, error)
+	at          time.Duration
 }
 
 // Reader returns a function, safe on any goroutine, that gives the known entries of a span within one page as they
 // are now. If quick is set, they are in memory. The caller must not change them.
 func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), quick bool) {
 	var entries []event.Entry
-	if s := l.sheets[span.Page()]; s != nil && s.base != nil {
+	if s := l.decodedPages[span.Page()]; s != nil && s.base != nil {
 		all := l.readFile(s)
 		return func() ([]event.Entry, error) {
 			entries, err := all()
@@ -37,9 +37,9 @@ func (l *Ledger) Reader(span event.Span) (read func() ([]event.Entry, error), qu
 	return func() ([]event.Entry, error) { return entries, nil }, true
 }
 
-func (l *Ledger) readFile(s *sheet) func() ([]event.Entry, error) {
-	r := recentRead{sheet: s, at: l.now}
-	if i := slices.IndexFunc(l.recent, func(r recentRead) bool { return r.sheet == s }); i >= 0 {
+func (l *Ledger) readFile(s *decodedPage) func() ([]event.Entry, error) {
+	r := recentRead{decodedPage: s, at: l.now}
+	if i := slices.IndexFunc(l.recent, func(r recentRead) bool { return r.decodedPage == s }); i >= 0 {
 		r.read = l.recent[i].read
 		l.recent = slices.Delete(l.recent, i, i+1)
 	} else {

@@ -2,9 +2,9 @@ package ledger
 
 import "slices"
 
-// Shelve has files made for the finished sheets that are in memory, but for the newest so many entries.
+// Spill has files made for the finished decoded pages that are in memory, but for the newest so many entries.
 // It leaves those that the disk has refused.
-func (l *Ledger) Shelve(keep int) {
+func (l *Ledger) Spill(keep int) {
 	filling, _ := l.Filling()
 	for _, s := range slices.Backward(l.inOrder()) {
 		if keep -= len(s.entries); keep < 0 && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {

@@ -13,9 +13,9 @@ const largeBody = 4 << 10
 // the disk, and the large bodies that it would keep from being freed.
 func (l *Ledger) ChartWeight(entity event.Entity) int64 {
 	c := chain{number: l.numberOf(entity)}
-	c.sheets = l.files.charts.within(l.inOrder(), c.number)
+	c.decodedPages = l.files.charts.within(l.inOrder(), c.number)
 	weight := c.weight()
-	for _, s := range c.sheets {
+	for _, s := range c.decodedPages {
 		for i := range s.entries {
 			if i < len(s.stampedOn) && s.stampedOn[i] == c.number {
 				weight += event.EntryWeight
@@ -30,7 +30,7 @@ func (l *Ledger) ChartWeight(entity event.Entity) int64 {
 
 // FiledWeight is the part of that which comes from the disk.
 func (l *Ledger) FiledWeight(entity event.Entity) int64 {
-	return (&View{files: l.files, sheets: l.inOrder()}).FiledWeight(entity)
+	return (&View{files: l.files, decodedPages: l.inOrder()}).FiledWeight(entity)
 }
 
 // FiledWeight is as the ledger's.
@@ -39,5 +39,5 @@ func (v *View) FiledWeight(entity event.Entity) int64 {
 	if !known {
 		return 0
 	}
-	return chain{number: number, sheets: v.files.charts.within(v.sheets, number)}.weight()
+	return chain{number: number, decodedPages: v.files.charts.within(v.decodedPages, number)}.weight()
 }

@@ -36,7 +36,7 @@ func (l *Ledger) Filling() (page event.Span, bytes int) {
 	return event.Position{Term: l.open.last.Term, Seq: l.open.last.Seq + 1}.Page(), l.open.bytes
 }
 
-// Stamp gives an event the next position. Its sheet stays in memory until a page that covers it is absorbed.
+// Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed.
 func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
 	t := l.open
 	t.last.Seq++
@@ -53,11 +53,11 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 			on = chart
 		}
 	}
-	s := l.sheets[page]
+	s := l.decodedPages[page]
 	if s == nil {
-		s, t.hash = &sheet{page: page, entries: make([]event.Entry, 0, page.Len())}, sha256.New()
+		s, t.hash = &decodedPage{page: page, entries: make([]event.Entry, 0, page.Len())}, sha256.New()
 		t.hash.Write([]byte{pagePrefix})
-		l.sheets[page], l.sorted = s, nil
+		l.decodedPages[page], l.sorted = s, nil
 	}
 	t.scratch = entry.Append(t.scratch[:0])
 	t.hash.Write(t.scratch)

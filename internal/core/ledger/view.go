@@ -10,10 +10,10 @@ import (
 
 // A View is the ledger at one moment. Its methods are safe on any goroutine.
 type View struct {
-	files  *files
-	sheets []*sheet
-	order  *order.Order
-	known  event.Spans
+	files        *files
+	decodedPages []*decodedPage
+	order        *order.Order
+	known        event.Spans
 	// Sure leaves out of the history the entries whose place in it is not known.
 	Sure bool
 }
@@ -24,23 +24,23 @@ func (l *Ledger) Order() *order.Order { return l.stamps.Order() }
 // View takes a snapshot.
 func (l *Ledger) View() *View { return l.viewOf(l.inOrder()) }
 
-func (l *Ledger) viewOf(sheets []*sheet) *View {
-	v := &View{files: l.files, sheets: slices.Clone(sheets), order: l.stamps.Order(), known: l.known}
+func (l *Ledger) viewOf(decodedPages []*decodedPage) *View {
+	v := &View{files: l.files, decodedPages: slices.Clone(decodedPages), order: l.stamps.Order(), known: l.known}
 	filling, _ := l.Filling()
-	if i := v.find(filling); i < len(sheets) && sheets[i].page == filling {
-		v.sheets[i] = new(*sheets[i])
+	if i := v.find(filling); i < len(decodedPages) && decodedPages[i].page == filling {
+		v.decodedPages[i] = new(*decodedPages[i])
 	}
 	return v
 }
 
 func (v *View) find(page event.Span) int {
-	i, _ := slices.BinarySearchFunc(v.sheets, page, func(s *sheet, page event.Span) int { return event.CompareSpans(s.page, page) })
+	i, _ := slices.BinarySearchFunc(v.decodedPages, page, func(s *decodedPage, page event.Span) int { return event.CompareSpans(s.page, page) })
 	return i
 }
 
 // Fingerprint is the chain of every page's hash of its entries, second stamps included.
 func (v *View) Fingerprint() (head event.Hash) {
-	for _, s := range v.sheets {
+	for _, s := range v.decodedPages {
 		if len(s.known) > 0 {
 			head = event.Link(head, s.fingerprint)
 		}
@@ -50,11 +50,11 @@ func (v *View) Fingerprint() (head event.Hash) {
 
 // Events is how many events are in the history.
 func (v *View) Events() (n int) {
-	for _, s := range v.sheets {
+	for _, s := range v.decodedPages {
 		n += s.heldCount
 	}
 	for at := range v.order.Seconds {
-		if v.sheets[v.find(at.Page())].held.Has(at) {
+		if v.decodedPages[v.find(at.Page())].held.Has(at) {
 			n--
 		}
 	}
@@ -68,14 +68,14 @@ type Page struct {
 	Fingerprint            event.Hash // of its entries, with the bodies that are held
 }
 
-func (s *sheet) describe() Page {
+func (s *decodedPage) describe() Page {
 	return Page{Bounds: s.page, Known: s.known, Essential: s.essential, Held: s.held, Fingerprint: s.fingerprint}
 }
 
 // Pages describes every page of which anything is known, in order.
 func (v *View) Pages() []Page {
-	pages := make([]Page, len(v.sheets))
-	for i, s := range v.sheets {
+	pages := make([]Page, len(v.decodedPages))
+	for i, s := range v.decodedPages {
 		pages[i] = s.describe()
 	}
 	return pages
@@ -88,8 +88,8 @@ type Stretch = func() ([]*event.Entry, error)
 // is held, once, in order.
 func (v *View) Stretches() ([]Stretch, error) {
 	moved, err := v.moved()
-	stretches := make([]Stretch, len(v.sheets))
-	for i, s := range v.sheets {
+	stretches := make([]Stretch, len(v.decodedPages))
+	for i, s := range v.decodedPages {
 		var here []event.Entry
 		here, moved = v.placedBy(event.Position{Term: s.page.Term, Seq: s.page.To}, moved)
 		stretches[i] = func() ([]*event.Entry, error) { return v.stretch(s, here) }
@@ -106,7 +106,7 @@ func (v *View) placedBy(at event.Position, moved []event.Entry) (by, rest []even
 	return moved[:n], moved[n:]
 }
 
-func (v *View) stretch(s *sheet, moved []event.Entry) ([]*event.Entry, error) {
+func (v *View) stretch(s *decodedPage, moved []event.Entry) ([]*event.Entry, error) {
 	entries, err := v.files.entries(s)
 	history := make([]*event.Entry, 0, len(entries)+len(moved))
 	for _, e := range event.Pointers(entries) {
@@ -147,11 +147,11 @@ func (v *View) moved() (moved []event.Entry, err error) {
 	for at := range v.order.Moves {
 		pages[v.find(at.Page())] = true
 	}
-	var sheets []*sheet
+	var decodedPages []*decodedPage
 	for _, i := range slices.Sorted(maps.Keys(pages)) {
-		sheets = append(sheets, v.sheets[i])
+		decodedPages = append(decodedPages, v.decodedPages[i])
 	}
-	err = v.each(sheets, func(e *event.Entry) {
+	err = v.each(decodedPages, func(e *event.Entry) {
 		if _, away := v.order.Moves[e.Position]; away && e.Body != nil {
 			moved = append(moved, *e)
 		}
@@ -161,7 +161,7 @@ func (v *View) moved() (moved []event.Entry, err error) {
 
 // Holes visits each entry that is named and has no body, in position order.
 func (v *View) Holes(visit func(*event.Entry)) error {
-	partial := slices.DeleteFunc(slices.Clone(v.sheets), func(s *sheet) bool { return s.heldCount == s.known.Len() })
+	partial := slices.DeleteFunc(slices.Clone(v.decodedPages), func(s *decodedPage) bool { return s.heldCount == s.known.Len() })
 	return v.each(partial, func(e *event.Entry) {
 		if e.Body == nil {
 			visit(e)
@@ -169,8 +169,8 @@ func (v *View) Holes(visit func(*event.Entry)) error {
 	})
 }
 
-func (v *View) each(sheets []*sheet, visit func(*event.Entry)) error {
-	for _, s := range sheets {
+func (v *View) each(decodedPages []*decodedPage, visit func(*event.Entry)) error {
+	for _, s := range decodedPages {
 		entries, err := v.files.entries(s)
 		if err != nil {
 			return err

@@ -38,7 +38,7 @@ func phoneOnDuty(tb testing.TB, runs uint32) *Phone {
 // fullPhone has nothing to prune, since its duty and its outbox fill its room.
 func fullPhone(tb testing.TB) *Phone {
 	p := phoneOnDuty(tb, 2000)
-	p.SetBudget(p.stock.Bytes() * 120 / 100)
+	p.SetBudget(p.runStore.Bytes() * 120 / 100)
 	for range 3000 {
 		p.outbox.add(write, "")
 	}

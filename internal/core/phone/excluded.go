@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -30,21 +30,21 @@ func (p *Phone) withholdExcluded() {
 		return
 	}
 	if p.directory.DropRevoked(p.roster) {
-		p.stockShrank()
+		p.runStoreShrank()
 	}
-	if !p.stock.Withhold(func(it stock.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
+	if !p.runStore.Withhold(func(it runstore.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
 		return
 	}
 	if duty := p.state.Duty.Minus(p.roster.Void()); !slices.Equal(duty, p.state.Duty) {
 		p.setDuty(duty)
 	}
-	p.stockShrank()
+	p.runStoreShrank()
 	p.syncAfter = 0 // for a good copy of whatever was valid in those runs
 }
 
 func (p *Phone) excluded() (x wire.Excluded) {
 	var spans []event.Span
-	for _, it := range p.stock.Withheld() {
+	for _, it := range p.runStore.Withheld() {
 		spans = append(spans, it.Span)
 		if len(x.Marks) < maxMarks {
 			x.Marks = append(x.Marks, it.Mark())
@@ -57,11 +57,11 @@ func (p *Phone) excluded() (x wire.Excluded) {
 func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 	var answer wire.Runs
 	size := 0
-	for _, it := range p.stock.Withheld() {
+	for _, it := range p.runStore.Withheld() {
 		if size >= excludedBytes || !slices.Contains(m.Marks, it.Mark()) {
 			continue
 		}
-		if r, err := p.stock.Read(it); err == nil {
+		if r, err := p.runStore.Read(it); err == nil {
 			answer.Runs = append(answer.Runs, r)
 			size += it.Size
 		}
@@ -70,6 +70,6 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 }
 
 func (p *Phone) onDropExcluded(m *wire.DropExcluded) {
-	p.stock.DeleteWithheld(m.Marks)
-	p.stockShrank()
+	p.runStore.DeleteWithheld(m.Marks)
+	p.runStoreShrank()
 }

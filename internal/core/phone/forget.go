@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -40,21 +40,21 @@ func (p *Phone) forget(set event.Spans) {
 		return
 	}
 	stamped := p.outbox.stamped()
-	known := p.stock.Holdings().Index
+	known := p.runStore.Holdings().Index
 	coded := p.shares.Holdings().Spans()
-	for _, it := range p.stock.Items() {
+	for _, it := range p.runStore.Items() {
 		if !set.Covers(it.Span) || p.onDuty(it) {
 			continue
 		}
 		if stamped.Overlaps(it.Span) || endsItsTerm(it, known.Union(coded)) && !coded.Covers(it.Span) {
 			p.shrink(it, run.Index)
 		} else {
-			p.stock.Remove(it)
+			p.runStore.Remove(it)
 		}
 	}
 }
 
-func endsItsTerm(it stock.Item, known event.Spans) bool {
+func endsItsTerm(it runstore.Item, known event.Spans) bool {
 	ofTerm := known.OfTerm(it.Span.Term)
 	return it.Span.To == ofTerm[len(ofTerm)-1].To
 }
@@ -72,13 +72,13 @@ func (p *Phone) onErase(m *wire.Erase) {
 func (p *Phone) erase(released event.Spans) {
 	p.setDuty(p.state.Duty.Minus(released))
 	stamped := p.outbox.stamped()
-	for _, it := range p.stock.Items() {
+	for _, it := range p.runStore.Items() {
 		switch {
 		case !released.Covers(it.Span):
 		case stamped.Overlaps(it.Span):
 			p.shrink(it, run.Index)
 		default:
-			p.stock.Remove(it)
+			p.runStore.Remove(it)
 		}
 	}
 	for _, it := range slices.Clone(p.shares.Items()) {
@@ -88,7 +88,7 @@ func (p *Phone) erase(released event.Spans) {
 	}
 	p.directory.Fit(0) // its snapshot can be read
 	p.purgedAt = 0
-	p.stockShrank()
+	p.runStoreShrank()
 }
 
 // purge has the store clear its files of deleted records, twice a day. It does not slow a phone that is helping a rebuild.

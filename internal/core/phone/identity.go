@@ -137,10 +137,10 @@ func (p *Phone) saveState() { p.store.Put(stateKey, pack.Record(p.state)) }
 // is not the last that a server heard: by that one, a server tells this device from a copy of it.
 func (p *Phone) startBoot(boot uint64) {
 	if err := pack.Load(p.store, stateKey, &p.state); err != nil {
-		p.state = state{Duty: p.stock.Holdings().Whole} // it may have promised to keep any of it
+		p.state = state{Duty: p.runStore.Holdings().Whole} // it may have promised to keep any of it
 	}
 	if p.roster.Torn() { // the lost part may have a revocation, whose runs were being kept for review
-		p.state.Duty = p.state.Duty.Union(p.stock.Holdings().Whole)
+		p.state.Duty = p.state.Duty.Union(p.runStore.Holdings().Whole)
 	}
 	line := p.self().Line
 	var heard uint64

@@ -41,7 +41,7 @@ type link struct {
 	ack       *wire.Ack // of the runs that have come since the last
 	ackDue    bool      // that must not wait for another message
 	reportDue bool
-	reported  []byte // the stock in the last report
+	reported  []byte // the run store in the last report
 	syncing   bool
 	asking    asking
 }

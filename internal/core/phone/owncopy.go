@@ -22,7 +22,7 @@ func (p *Phone) fill(outline run.Outline) (run.Run, error) {
 		return w.Event, true
 	})
 	if p.dutyBytes(event.Span{})+int64(bytes) > p.capacity()/ownCopyShare {
-		r = r.Only(run.Witness)
+		r = r.Only(run.Naming)
 	}
 	return r, err
 }

@@ -14,8 +14,8 @@ import (
 
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -76,7 +76,7 @@ type Phone struct {
 	mirror    *trust.Cert
 	state     state
 	roster    *roster.Roster
-	stock     *stock.Stock
+	runStore  *runstore.Store
 	shares    *share.Store
 	directory *directory.Store
 	outbox    *outbox
@@ -135,7 +135,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	if _, err := io.ReadFull(cfg.Random, boot[8-event.BootBits/8:]); err != nil {
 		return nil, err
 	}
-	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), stock: stock.Open(st), shares: share.Open(st), fenceHeard: -1}
+	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), runStore: runstore.Open(st), shares: share.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
 	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
 	for _, err := range p.outbox.unread {
@@ -146,7 +146,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.purging = purging
 	p.directory = directory.Open(st)
-	p.stock.Salvage(p.roster)
+	p.runStore.Salvage(p.roster)
 	p.shares.Settle(p.isSound)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
@@ -157,7 +157,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 
 // neededAtBoot picks every record but the runs, the shares and the directory, which are read when they are wanted, and the outbox, which has its own rule.
 func neededAtBoot(key string) bool {
-	return !stock.IsKey(key) && !directory.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
+	return !runstore.IsKey(key) && !directory.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
 }
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.
@@ -209,8 +209,8 @@ func (p *Phone) SetBudget(bytes int64) {
 // Roster is the phone's copy of the roster.
 func (p *Phone) Roster() *roster.Roster { return p.roster }
 
-// Stock is the history that the phone holds.
-func (p *Phone) Stock() *stock.Stock { return p.stock }
+// RunStore is the history that the phone holds.
+func (p *Phone) RunStore() *runstore.Store { return p.runStore }
 
 // Addresses is where to look for a server.
 func (p *Phone) Addresses() []string {

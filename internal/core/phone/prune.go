@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -28,7 +28,7 @@ type pruning struct {
 
 	dutyWeight    int64
 	dutyWeighed   bool   // the duty has not changed since it was weighed
-	dutyWeighedAt uint64 // the stock's version then
+	dutyWeighedAt uint64 // the run store's version then
 }
 
 // capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
@@ -49,7 +49,7 @@ func (p *Phone) leastRoom() int64 {
 	return min(p.promisedBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step
 }
 
-func (p *Phone) onDuty(it stock.Item) bool {
+func (p *Phone) onDuty(it runstore.Item) bool {
 	return it.Parts.Has(run.Whole) && it.CarriesAny(p.state.Duty)
 }
 
@@ -61,21 +61,21 @@ func (p *Phone) dutyBytes(except event.Span) int64 {
 	if p.mirror != nil {
 		return 0 // it has no duty, and holds too much to count each time
 	}
-	if !p.dutyWeighed || p.dutyWeighedAt != p.stock.Version() {
-		p.dutyWeight = p.weighDuty(p.stock.Items()) + p.weighDuty(p.stock.Suspended())
+	if !p.dutyWeighed || p.dutyWeighedAt != p.runStore.Version() {
+		p.dutyWeight = p.weighDuty(p.runStore.Items()) + p.weighDuty(p.runStore.Suspended())
 		p.dutyWeighed = true
-		p.dutyWeighedAt = p.stock.Version()
+		p.dutyWeighedAt = p.runStore.Version()
 	}
 	if !except.Valid() {
 		return p.dutyWeight
 	}
-	replaced := slices.DeleteFunc(slices.Clone(p.stock.InPage(except.Page())), func(it stock.Item) bool {
+	replaced := slices.DeleteFunc(slices.Clone(p.runStore.InPage(except.Page())), func(it runstore.Item) bool {
 		return !except.Covers(it.Span) || it.IsLarge() && it.Span != except
 	})
 	return p.dutyWeight - p.weighDuty(replaced)
 }
 
-func (p *Phone) weighDuty(items []stock.Item) (bytes int64) {
+func (p *Phone) weighDuty(items []runstore.Item) (bytes int64) {
 	for _, it := range items {
 		if p.onDuty(it) {
 			bytes += int64(it.Size)
@@ -107,18 +107,18 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.fitDirectory()
 	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - incoming
 	p.overfull = false
-	if p.stock.Bytes() <= room {
+	if p.runStore.Bytes() <= room {
 		return
 	}
 	room -= p.room() / 50 // so that the next small run does not start this again
-	free, before := room-p.dutyBytes(event.Span{}), p.stock.Version()
+	free, before := room-p.dutyBytes(event.Span{}), p.runStore.Version()
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
 	p.shedDuty()
-	p.overfull = p.stock.Bytes() > room
-	if p.stock.Version() != before {
-		p.stockShrank()
+	p.overfull = p.runStore.Bytes() > room
+	if p.runStore.Version() != before {
+		p.runStoreShrank()
 	}
 }
 
@@ -133,24 +133,24 @@ func (p *Phone) shedDuty() {
 		return
 	}
 	before := p.state.Duty
-	p.strip(p.stock.Bytes()-excess, 0, 0, true)
+	p.strip(p.runStore.Bytes()-excess, 0, 0, true)
 	if dropped := before.Minus(p.state.Duty).Len(); dropped > 0 {
 		p.noteDamage(fmt.Sprintf("a budget of %d bytes is less than this phone had undertaken to keep, so it dropped its copies of %d entries", p.cfg.Budget, dropped))
 	}
 }
 
-// strip cuts items down to some parts, oldest first, until the stock fits the room. It spares the newest so many bytes.
+// strip cuts items down to some parts, oldest first, until the run store fits the room. It spares the newest so many bytes.
 func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
-	items := slices.DeleteFunc(slices.Clone(p.stock.Items()), func(it stock.Item) bool { return p.onDuty(it) != duty })
+	items := slices.DeleteFunc(slices.Clone(p.runStore.Items()), func(it runstore.Item) bool { return p.onDuty(it) != duty })
 	for len(items) > 0 && spare >= int64(items[len(items)-1].Size) {
 		items, spare = items[:len(items)-1], spare-int64(items[len(items)-1].Size)
 	}
-	if len(items) == 0 || p.stock.Bytes() <= room {
+	if len(items) == 0 || p.runStore.Bytes() <= room {
 		return
 	}
-	stamped, known := p.outbox.stamped(), p.stock.Holdings().Index
+	stamped, known := p.outbox.stamped(), p.runStore.Holdings().Index
 	for _, it := range items {
-		if p.stock.Bytes() <= room {
+		if p.runStore.Bytes() <= room {
 			return
 		}
 		parts := keep
@@ -158,19 +158,19 @@ func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 			parts |= run.Index // it is a receipt, or the proof of how far a term went
 		}
 		p.shrink(it, parts)
-		if duty && !slices.Contains(p.stock.Suspended(), it) { // one that could not be read is still there
+		if duty && !slices.Contains(p.runStore.Suspended(), it) { // one that could not be read is still there
 			p.setDuty(p.state.Duty.Minus(it.Carries()))
 		}
 	}
 }
 
 // shrink keeps no more than some parts of an item.
-func (p *Phone) shrink(it stock.Item, keep run.Parts) {
+func (p *Phone) shrink(it runstore.Item, keep run.Parts) {
 	if keep == 0 {
-		p.stock.Remove(it)
+		p.runStore.Remove(it)
 	} else if it.Parts&(run.Essential|run.Rest|run.Sliced)&^keep != 0 {
 		if r, err := p.read(it); err == nil {
-			p.stock.Shrink(it, r.Only(keep))
+			p.runStore.Shrink(it, r.Only(keep))
 		}
 	}
 }
@@ -180,7 +180,7 @@ func (p *Phone) applyRetention(nowSeconds int64) {
 	if p.cfg.MaxAge == 0 && p.cfg.Scope == nil {
 		return
 	}
-	for _, it := range p.stock.Items() {
+	for _, it := range p.runStore.Items() {
 		switch {
 		case p.onDuty(it):
 		case p.cfg.MaxAge > 0 && it.Time < nowSeconds-int64(p.cfg.MaxAge/time.Second):

@@ -29,11 +29,11 @@ func TestOnlyABudgetBelowItsDutyMakesAPhoneDropIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if held := p.stock.Holdings().Whole; p.state.Duty.Len() != 1 || !held.Covers(p.state.Duty[0]) {
+	if held := p.runStore.Holdings().Whole; p.state.Duty.Len() != 1 || !held.Covers(p.state.Duty[0]) {
 		t.Fatalf("its duty is %v, and it holds %v", p.state.Duty, held)
 	}
 	p.SetBudget(1)
-	if p.makeRoom(0); p.state.Duty.Len()+p.stock.Holdings().Whole.Len() > 0 {
+	if p.makeRoom(0); p.state.Duty.Len()+p.runStore.Holdings().Whole.Len() > 0 {
 		t.Fatal("it keeps bodies with no budget at all")
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -32,8 +32,8 @@ func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	if group < 0 {
 		return nil
 	}
-	named := mainStretches(p.stock.Holdings().Whole)
-	for _, it := range p.stock.Items() {
+	named := mainStretches(p.runStore.Holdings().Whole)
+	for _, it := range p.runStore.Items() {
 		if !p.recall.searched[it.Key] && it.Parts.Has(run.Essential) && behind(named, it.Span) {
 			p.search(it)
 		}
@@ -56,7 +56,7 @@ func behind(stretches event.Spans, s event.Span) bool {
 	return false
 }
 
-func (p *Phone) search(it stock.Item) {
+func (p *Phone) search(it runstore.Item) {
 	r, err := p.read(it)
 	if err != nil {
 		return

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/store"
 )
@@ -16,26 +16,26 @@ const (
 )
 
 // read gets a run. One that fails is set aside and no longer reported, so that the server makes another copy.
-func (p *Phone) read(it stock.Item) (run.Run, error) {
-	r, err := p.stock.Read(it)
+func (p *Phone) read(it runstore.Item) (run.Run, error) {
+	r, err := p.runStore.Read(it)
 	if err != nil {
 		p.setAside(it, err)
 	}
 	return r, err
 }
 
-func (p *Phone) setAside(it stock.Item, fault error) {
-	if p.stock.SetAside(it, fault) {
+func (p *Phone) setAside(it runstore.Item, fault error) {
+	if p.runStore.SetAside(it, fault) {
 		p.noteDamage(it.Fault(fault))
 		p.salvage(fault)
-		p.stockShrank()
+		p.runStoreShrank()
 	}
 }
 
 // salvage keeps what is intact of a run that has proved damaged.
 func (p *Phone) salvage(fault error) {
 	if !errors.Is(fault, store.ErrUnreadable) {
-		p.stock.Salvage(p.roster)
+		p.runStore.Salvage(p.roster)
 	}
 }
 
@@ -51,9 +51,9 @@ func (p *Phone) reread(now clock.Now) {
 		return
 	}
 	p.rereadAt = now.Mono
-	readable := p.stock.Readable(p.stock.Suspended())
+	readable := p.runStore.Readable(p.runStore.Suspended())
 	for _, it := range readable {
-		p.stock.Reinstate(it)
+		p.runStore.Reinstate(it)
 	}
 	settled := p.shares.Settle(p.isSound)
 	if l := p.link; l != nil && (len(readable) > 0 || p.shareUnread || settled) {

@@ -16,7 +16,7 @@ var ErrRetired = errors.New("this phone has been retired; record it on another")
 // retire erases the phone's records, if the server has released every one of them and the outbox is empty.
 // Otherwise it does nothing, and the server tries again.
 func (p *Phone) retire(released event.Spans) {
-	held := p.stock.Holdings().Index.Union(p.shares.Holdings().Spans())
+	held := p.runStore.Holdings().Index.Union(p.shares.Holdings().Spans())
 	unsafe := p.outbox.writes.len() + len(p.outbox.unread)
 	unsafe += len(p.excluded().Marks)
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {

@@ -9,7 +9,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
@@ -99,7 +99,7 @@ func (c *charts) adopt(a adoption, limit int64) {
 
 // applyScope learns from a whole page which charts are the phone's, and cuts the page down to them unless it is
 // in custody. It returns the parts that are left.
-func (p *Phone) applyScope(it stock.Item) run.Parts {
+func (p *Phone) applyScope(it runstore.Item) run.Parts {
 	r, err := p.read(it)
 	if err != nil {
 		return 0
@@ -116,7 +116,7 @@ func (p *Phone) applyScope(it stock.Item) run.Parts {
 	default:
 		r = page.Cut(p.charts.keeps, p.outbox.next.Phone)
 	}
-	p.stock.Shrink(it, r)
+	p.runStore.Shrink(it, r)
 	return r.Parts()
 }
 
@@ -124,7 +124,7 @@ func (p *Phone) learn(entries []event.Entry) {
 	a, self := adoption{Page: entries[0].Position}, p.self()
 	// Pages can arrive out of order, and one that was cut before now may lack these charts.
 	var cutTo event.Position
-	for _, it := range p.stock.Items() {
+	for _, it := range p.runStore.Items() {
 		if it.Parts.Has(run.Sliced) {
 			cutTo = it.Span.Last()
 		}

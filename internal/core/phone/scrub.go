@@ -3,7 +3,7 @@ package phone
 import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/pack"
 )
 
@@ -11,7 +11,7 @@ import (
 // while other copies still exist. Now and then it writes one copy of the identity afresh, which moves the two apart on disk.
 func (p *Phone) scrub() {
 	p.scrubs++
-	if items := p.stock.Items(); len(items) > 0 {
+	if items := p.runStore.Items(); len(items) > 0 {
 		if it := items[p.scrubs%len(items)]; it.Parts.Has(run.Paged) || p.onDuty(it) {
 			p.checkRun(it)
 		}
@@ -26,7 +26,7 @@ func (p *Phone) scrub() {
 
 // checkRun holds a run to its seal, since a record's checksum misses what went wrong before it was written. One that
 // fails is set aside and reported. If the roster has lost the signer's key, nothing can be told.
-func (p *Phone) checkRun(it stock.Item) {
+func (p *Phone) checkRun(it runstore.Item) {
 	r, err := p.read(it)
 	if _, known := p.roster.ServerOf(r.Seal.Signer()); err != nil || !known {
 		return

@@ -17,7 +17,7 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 	}
 	charts := slices.Concat(w.Entities, w.Basis.Charts)
 	large, unseen := p.unheldLarge(charts)
-	held := p.stock.Holdings()
+	held := p.runStore.Holdings()
 	if len(large) > 0 {
 		held.Whole = held.Whole.Union(large)
 	}

@@ -2,7 +2,7 @@ package phone
 
 import (
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -47,12 +47,12 @@ func (p *Phone) onAskSymbols(now clock.Now, m *wire.AskSymbols) {
 }
 
 // bestFor is the item that supplies the earliest of the needed positions and reaches furthest.
-func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool) (best stock.Item, ok bool) {
+func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool) (best runstore.Item, ok bool) {
 	if len(need) == 0 {
 		return best, false
 	}
 	var first uint32
-	for _, it := range p.stock.InPage(need[0].Page()) {
+	for _, it := range p.runStore.InPage(need[0].Page()) {
 		if ok && it.Span.From > first {
 			break
 		}
@@ -96,7 +96,7 @@ func (p *Phone) trim(r run.Run, m *wire.Ask) run.Run {
 }
 
 // Read decodes one item. An entry's Body is nil where the item does not hold it.
-func (p *Phone) Read(it stock.Item) ([]event.Entry, error) {
+func (p *Phone) Read(it runstore.Item) ([]event.Entry, error) {
 	r, err := p.read(it)
 	if err != nil {
 		return nil, err

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
@@ -132,7 +132,7 @@ func (p *Phone) shedShares(excess int64) {
 	}
 	if dropped := before - p.shares.Bytes(); dropped > 0 {
 		p.noteDamage(fmt.Sprintf("a budget of %d bytes is less than this phone had undertaken to keep, so it dropped %d bytes of its shares", p.cfg.Budget, dropped))
-		p.stockShrank()
+		p.runStoreShrank()
 	}
 }
 
@@ -163,8 +163,8 @@ func (p *Phone) readShare(it share.Item) (share.Share, error) {
 		p.shareUnread = true
 	} else if err != nil {
 		p.shares.Remove(it.Block)
-		p.noteDamage(stock.Item{Span: it.Block.Span}.Fault(err))
-		p.stockShrank()
+		p.noteDamage(runstore.Item{Span: it.Block.Span}.Fault(err))
+		p.runStoreShrank()
 	}
 	return s, err
 }
@@ -186,5 +186,5 @@ func (p *Phone) checkShare(it share.Item) {
 	}
 	p.disproved[it.Block] = true
 	p.noteDamage(it.Fault(errDisproved))
-	p.stockShrank()
+	p.runStoreShrank()
 }

@@ -22,7 +22,7 @@ type Shortcuts struct {
 func (p *Phone) PostponeSync(now clock.Now) {
 	p.lastSync = now.Wall
 	p.syncAfter = p.cfg.SyncPeriod
-	p.itemsAtSync = p.stock.Len()
+	p.itemsAtSync = p.runStore.Len()
 }
 
 func (s Shortcuts) unfold(r run.Run) (*run.Unfolded, error) {

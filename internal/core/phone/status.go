@@ -31,7 +31,7 @@ type Status struct {
 func (p *Phone) Status() Status {
 	s := Status{
 		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
-		Bytes: p.stock.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
+		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
 	}
 	if l := p.link; l != nil && l.welcomed {
 		s.Online, s.Syncing, s.Rebuilding, s.Term = true, l.syncing, l.rebuilding, l.term

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -23,7 +23,7 @@ func (p *Phone) Sync(clock.Now) { p.syncAfter = 0 }
 
 func (p *Phone) syncDue(now clock.Now) bool {
 	since := time.Duration(max(now.Wall-p.lastSync, p.lastSync-now.Wall)) * time.Millisecond
-	return p.syncAfter == 0 || since >= p.syncAfter || p.stock.Len() > p.itemsAtSync+maxLooseRuns
+	return p.syncAfter == 0 || since >= p.syncAfter || p.runStore.Len() > p.itemsAtSync+maxLooseRuns
 }
 
 // report says what is on the disk, if the server needs to know.
@@ -36,7 +36,7 @@ func (p *Phone) report(now clock.Now) {
 	p.send(p.nextReport(now, sync))
 }
 
-// nextReport leaves out the stock if the server has been told of it.
+// nextReport leaves out the run store if the server has been told of it.
 func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	l := p.link
 	m := &wire.Report{
@@ -52,11 +52,11 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 		l.hurried = false
 		m.Resent = slices.ContainsFunc(p.outbox.queue, func(w *pending) bool { return w.tried })
 	}
-	held := &wire.Stock{Holdings: p.stock.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
+	held := &wire.Inventory{Holdings: p.runStore.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
 	held.Shares, held.Others = p.shareHoldings()
 	held.Directory = p.directory.Holding()
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
-		m.Stock, l.reported = held, encoded
+		m.Inventory, l.reported = held, encoded
 	}
 	if sync {
 		m.Sync = &wire.Appetite{
@@ -70,7 +70,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 }
 
 // stockShrank has the next report say so.
-func (p *Phone) stockShrank() {
+func (p *Phone) runStoreShrank() {
 	if p.link != nil {
 		p.link.reportDue = true
 	}
@@ -106,7 +106,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	// Either clock may be far ahead, so age is judged by the earlier.
 	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
 	p.scrub()
-	p.itemsAtSync = p.stock.Len()
+	p.itemsAtSync = p.runStore.Len()
 }
 
 func (p *Phone) jitter() time.Duration {
@@ -166,7 +166,7 @@ func (p *Phone) acknowledge() {
 		return
 	}
 	ack.Runs = slices.DeleteFunc(ack.Runs, func(h wire.Held) bool {
-		gone := !slices.ContainsFunc(p.stock.InPage(h.Span[0].Page()), func(it stock.Item) bool {
+		gone := !slices.ContainsFunc(p.runStore.InPage(h.Span[0].Page()), func(it runstore.Item) bool {
 			return it.Span.Covers(h.Span.Hull()) && it.Parts.Has(h.Parts&run.Whole) &&
 				(!h.Parts.Has(run.Rest) || len(h.Span.Intersect(it.Omitted())) == 0)
 		}) || h.Kept && len(h.Span.Minus(p.state.Duty)) > 0
@@ -188,12 +188,12 @@ func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 		size += int64(len(data))
 	}
 	if r.Parts().Has(run.Whole) && size > p.free(span) {
-		return p.keep(r.Only(run.Witness), false) // the server takes it as named from now on
+		return p.keep(r.Only(run.Naming), false) // the server takes it as named from now on
 	}
 	if !p.overfull || r.Parts().Has(run.Whole) {
 		p.makeRoom(size)
 	}
-	it, added, err := p.stock.Add(r)
+	it, added, err := p.runStore.Add(r)
 	if err == nil && !added {
 		// What is already held is acknowledged only if it is still intact.
 		if _, damaged := p.read(it); damaged != nil {
@@ -203,7 +203,7 @@ func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 	if err != nil {
 		return wire.Held{}, err
 	}
-	carried := stock.ItemOf(r).Carries()
+	carried := runstore.ItemOf(r).Carries()
 	if duty = duty && r.Parts().Has(run.Whole); duty && len(carried.Minus(p.state.Duty)) > 0 {
 		p.setDuty(p.state.Duty.Union(carried))
 	}

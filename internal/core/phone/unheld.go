@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -19,7 +19,7 @@ type namedLarge struct {
 func (p *Phone) unheldLarge(charts []event.Entity) (all, theirs event.Spans) {
 	var named, ofCharts []event.Span
 	var still map[string][]namedLarge
-	for _, it := range p.stock.Items() {
+	for _, it := range p.runStore.Items() {
 		if !it.Parts.Has(run.Apart) || it.IsLarge() {
 			continue
 		}
@@ -43,11 +43,11 @@ func (p *Phone) unheldLarge(charts []event.Entity) (all, theirs event.Spans) {
 		}
 	}
 	p.recall.namedLarge = still
-	whole := p.stock.Holdings().Whole
+	whole := p.runStore.Holdings().Whole
 	return event.SpansOf(named...).Minus(whole), event.SpansOf(ofCharts...).Minus(whole)
 }
 
-func (p *Phone) readNamedLarge(it stock.Item) (large []namedLarge, ok bool) {
+func (p *Phone) readNamedLarge(it runstore.Item) (large []namedLarge, ok bool) {
 	r, err := p.read(it)
 	if err != nil {
 		return nil, false

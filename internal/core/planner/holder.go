@@ -2,8 +2,8 @@ package planner
 
 import (
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -11,7 +11,7 @@ import (
 // A Holder is a phone or mirror as the planner sees it. The server keeps the exported fields up to date.
 type Holder struct {
 	Owner    any // the server's own record of it
-	Holdings stock.Holdings
+	Holdings runstore.Holdings
 	Shares   share.Holdings
 	Number   event.PhoneID // the one that its symbols were made for
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -17,7 +17,7 @@ func positions(from, to uint32) event.Spans { return event.Spans{{Term: term, Fr
 
 // A shelf is a library whose symbols decode as soon as there are enough.
 type shelf struct {
-	stock.Holdings
+	runstore.Holdings
 	shortage *run.Shortage
 	taken    map[taking]int
 	times    map[uint32]int64 // of pages, by their first position
@@ -90,7 +90,7 @@ func coded(from, to uint32, count int) *Holder {
 }
 
 func holding(from, to uint32, parts run.Parts) *Holder {
-	return &Holder{Ready: true, Holdings: stock.Holdings{}.With(positions(from, to)[0], parts)}
+	return &Holder{Ready: true, Holdings: runstore.Holdings{}.With(positions(from, to)[0], parts)}
 }
 
 // fetch plays a rebuild one piece at a time. It lists each as "holder:first-last/level", or with "xcount" for symbols.

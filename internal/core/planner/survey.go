@@ -7,8 +7,8 @@ import (
 
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -57,7 +57,7 @@ const narrowHolders = 15
 
 // supply is what the ready holders have between them.
 type supply struct {
-	any, fast stock.Holdings
+	any, fast runstore.Holdings
 	twice     event.Spans // two or more have these whole
 	coded     event.Spans // some have symbols of these
 	// narrow is those that only a few have whole, at a site of many channels. Those few would send it all over one or two.
@@ -67,10 +67,10 @@ type supply struct {
 // supplyOf leaves out the terms after the last that is wanted. Every phone has a few stretches of the open one, each
 // different, and joining those would be most of the work.
 func supplyOf(ready []*Holder, last event.Term) supply {
-	var all, fast []stock.Holdings
+	var all, fast []runstore.Holdings
 	var wholes, coded []event.Spans
 	for _, h := range ready {
-		held := stock.Holdings{
+		held := runstore.Holdings{
 			Index: through(h.Holdings.Index, last), Essential: through(h.Holdings.Essential, last), Whole: through(h.Holdings.Whole, last),
 			Sliced: through(h.Holdings.Sliced, last), Paged: through(h.Holdings.Paged, last),
 		}
@@ -96,10 +96,10 @@ func through(set event.Spans, last event.Term) event.Spans {
 
 // unionOf joins halves. Every phone has some stretches of its own, so joining them one by one would take time in the
 // square of their number.
-func unionOf(all []stock.Holdings) stock.Holdings {
+func unionOf(all []runstore.Holdings) runstore.Holdings {
 	switch len(all) {
 	case 0:
-		return stock.Holdings{}
+		return runstore.Holdings{}
 	case 1:
 		return all[0]
 	}
@@ -284,7 +284,7 @@ func (p *Planner) need(page event.Span, level run.Parts) event.Spans {
 }
 
 // AtLevel is the positions that holdings have at a level.
-func AtLevel(h stock.Holdings, level run.Parts) event.Spans {
+func AtLevel(h runstore.Holdings, level run.Parts) event.Spans {
 	switch level {
 	case run.Whole, LargeLevel:
 		return h.Whole

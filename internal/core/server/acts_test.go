@@ -14,7 +14,7 @@ import (
 // restore starts the server on a copy of its disk.
 func (s *site) restore(backup *memstore.Store) {
 	s.cfg.Disk += "copy"
-	s.store, s.shelf = backup, memstore.NewShelf()
+	s.store, s.fileCache = backup, memstore.NewFileCache()
 	s.restart()
 }
 

@@ -53,7 +53,7 @@ func (t carrier) Downloading(p *transfer.Peer, lane transfer.Kind, last bool) {
 	c.awaited = t.s.now.Mono
 	if last {
 		c.lanes[lane].busy = false
-		t.s.startParcels(int(lane))
+		t.s.startDeliveries(int(lane))
 	}
 }
 
@@ -63,7 +63,7 @@ func (s *Server) mediumOf(h *holder) *transfer.Medium { return s.transfers.Mediu
 func (s *Server) pump() {
 	s.wasWorking = s.working()
 	for lane := range laneCount {
-		s.startParcels(lane)
+		s.startDeliveries(lane)
 	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
 	hold := s.wasWorking || len(s.backlog) > 0 && s.transfers.Downloads(transfer.Bulk) > 0

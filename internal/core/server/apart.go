@@ -5,8 +5,8 @@ import (
 	"sort"
 
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -15,7 +15,7 @@ import (
 
 // lessApart is what some whole pages really carry.
 func (s *Server) lessApart(set event.Spans) event.Spans {
-	if apart := s.stock.Apart(); len(apart) > 0 {
+	if apart := s.runStore.Apart(); len(apart) > 0 {
 		return set.Minus(apart)
 	}
 	return set
@@ -24,7 +24,7 @@ func (s *Server) lessApart(set event.Spans) event.Spans {
 // overApart turns what a phone has of pages into whole pages, by widening it over the large bodies beside it.
 // Large bodies alone are no part of any page.
 func (s *Server) overApart(set event.Spans) event.Spans {
-	apart := s.stock.Apart()
+	apart := s.runStore.Apart()
 	if len(apart) == 0 {
 		return set
 	}
@@ -56,12 +56,12 @@ func spanAt(set event.Spans, at event.Position) (event.Span, bool) {
 // namedApart is the positions that are known to be of large bodies, with those of which only an index has come.
 func (s *Server) namedApart() event.Spans {
 	var named []event.Span
-	for _, it := range s.stock.Items() {
+	for _, it := range s.runStore.Items() {
 		if it.Parts.Has(run.Apart) && !it.Parts.Has(run.Paged) {
 			named = append(named, it.Span)
 		}
 	}
-	return s.stock.Apart().Union(event.SpansOf(named...))
+	return s.runStore.Apart().Union(event.SpansOf(named...))
 }
 
 // withoutLarge leaves out of a set the large bodies, whose copies are made in large.go.
@@ -74,7 +74,7 @@ func (s *Server) withoutLarge(set event.Spans) event.Spans {
 
 // onlyNames is the large bodies that a phone has in no form, and whose safety therefore cannot rest on it.
 func (s *Server) onlyNames(h *holder) event.Spans {
-	return s.stock.Apart().Minus(h.Holdings.Whole).Minus(h.duty).Minus(h.otherShares.Spans()).Minus(h.Shares.Layer(share.Large))
+	return s.runStore.Apart().Minus(h.Holdings.Whole).Minus(h.duty).Minus(h.otherShares.Spans()).Minus(h.Shares.Layer(share.Large))
 }
 
 // readsLarge reports whether a holder is sent large bodies that it has no duty to keep.
@@ -87,7 +87,7 @@ func namingLarge(from []source) (named []source) {
 			runs, err := src.runs()
 			runs = slices.Clone(runs)
 			for i, r := range runs {
-				if stock.ItemOf(r).IsLarge() {
+				if runstore.ItemOf(r).IsLarge() {
 					runs[i] = r.Only(run.Index)
 				}
 			}
@@ -99,12 +99,12 @@ func namingLarge(from []source) (named []source) {
 
 // wantedLarge is the newest large bodies that a holder which reads them has room for and lacks, oldest first. Those of
 // the page that is being filled go with it.
-func (s *Server) wantedLarge(h *holder, room int64) (wanted []stock.Item) {
+func (s *Server) wantedLarge(h *holder, room int64) (wanted []runstore.Item) {
 	if !h.readsLarge() {
 		return nil
 	}
 	filling, _ := s.ledger.Filling()
-	for _, it := range slices.Backward(s.stock.Large()) {
+	for _, it := range slices.Backward(s.runStore.Large()) {
 		// Twice its size is allowed for, since a phone that is nearly full would prune it and be sent it again.
 		if room -= 2 * int64(it.Size); room < 0 && h.mirror == nil {
 			break

@@ -44,7 +44,7 @@ func (s *Server) spreadBacklog(made sources) {
 	if s.backlogComing() {
 		want = want.Minus(event.Spans{filling}) // the rest of the backlog may make a page of it
 	}
-	for _, page := range slices.Concat(s.unbound, s.inPress) {
+	for _, page := range slices.Concat(s.uncompacted, s.compacting) {
 		// Other terms' pages are made only after the rebuild, which is too long to wait.
 		if page != filling && (page.Term == s.term || !s.wasWorking) && want.Overlaps(page) {
 			want = want.Minus(s.loose(page)) // it is about to be a page, which need not be sent again
@@ -63,7 +63,7 @@ func (s *Server) spreadBacklog(made sources) {
 // Part of a page would have to be compressed afresh, for that keeper alone.
 func (s *Server) othersTakeWhole(c *session, page event.Span) bool {
 	const plenty = 4 * event.SafeCopies
-	items := s.stock.InPage(page)
+	items := s.runStore.InPage(page)
 	i := slices.IndexFunc(items, isPage)
 	if i < 0 || items[i].Size > largePage {
 		return false

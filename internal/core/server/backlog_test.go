@@ -24,7 +24,7 @@ func TestABacklogIsSharedAmongKeepers(t *testing.T) {
 	s.expect(server.Whole, 1+backlog)
 	s.expectAllSafe()
 	for _, p := range s.phones {
-		if held := p.Stock().Holdings().Whole.Len(); held > backlog/4 {
+		if held := p.RunStore().Holdings().Whole.Len(); held > backlog/4 {
 			t.Errorf("%s was sent %d of the %d writes", p.Status().Self.Name, held, backlog)
 		}
 	}
@@ -50,8 +50,8 @@ func TestWritingOfflineBreaksNoCustody(t *testing.T) {
 	s.replace()
 	s.write(3 * 4000)
 	for _, p := range s.phones {
-		if p.Drain(s.now); p.Stock().Holdings().Whole.Len() < 6000 {
-			t.Fatalf("%s holds %d of 6000 safe writes", p.Status().Self.Name, p.Stock().Holdings().Whole.Len())
+		if p.Drain(s.now); p.RunStore().Holdings().Whole.Len() < 6000 {
+			t.Fatalf("%s holds %d of 6000 safe writes", p.Status().Self.Name, p.RunStore().Holdings().Whole.Len())
 		}
 	}
 }

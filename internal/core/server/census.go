@@ -101,7 +101,7 @@ func (s *Server) sendList(asked listAsked) bool {
 		old = s.listing.lists[i]
 		lane = reading // it is a few hundred bytes, which pacing would make two turns on the air
 	}
-	s.deliver(asked.session, lane, parcel{quick: old == newest, build: func() (wire.Message, error) {
+	s.deliver(asked.session, lane, delivery{quick: old == newest, build: func() (wire.Message, error) {
 		if old != newest {
 			out.Pack(newest.Since(old))
 		}

@@ -65,7 +65,7 @@ func (s *Server) consult() {
 // It is nil if none has anything.
 func (s *Server) bestOffer() (best *holder, wanted directory.Holding) {
 	guide := s.guide()
-	unlisted := s.extent.Minus(s.ledger.Known()).Minus(s.stock.Holdings().Index).Minus(guide.Covered())
+	unlisted := s.extent.Minus(s.ledger.Known()).Minus(s.runStore.Holdings().Index).Minus(guide.Covered())
 	var lacking event.Spans // the pages that a snapshot might stand in for
 	if len(guide.Snapshot().Covers) == 0 {
 		lacking = s.withoutEssentials()
@@ -97,7 +97,7 @@ func (s *Server) bestOffer() (best *holder, wanted directory.Holding) {
 
 // withoutEssentials is the pages whose essentials have not all come.
 func (s *Server) withoutEssentials() (pages event.Spans) {
-	for piece := range s.extent.Minus(s.stock.Holdings().Essential).ByPage() {
+	for piece := range s.extent.Minus(s.runStore.Holdings().Essential).ByPage() {
 		if !s.ledger.Page(piece.Page()).Essential.Covers(piece) {
 			pages = pages.Extend(piece)
 		}

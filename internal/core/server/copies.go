@@ -67,7 +67,7 @@ func (s *Server) countCopies() {
 		unsafe = unsafe.Minus(s.backlog)
 	}
 	var indexes, wholes []event.Spans
-	for _, h := range s.amongNamers() {
+	for _, h := range s.amongIndexHolders() {
 		indexes = append(indexes, namedOn(h, s.unnamed))
 	}
 	for _, h := range s.copiersOf(list, unsafe) {
@@ -137,17 +137,17 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans,
 		set, bytes = s.fitting(c.holder, set, room)
 		largest = min(largest, c.holder.free)
 		c.holder.free -= bytes
-		from = s.witnesses(made, s.unnamedBefore(c, set).Minus(c.named))
+		from = s.indexRuns(made, s.unnamedBefore(c, set).Minus(c.named))
 		c.promised = c.promised.Union(set).Intersect(s.unsafe)
 	}
 	limit := func(page event.Span) event.Spans {
-		return s.ledger.HeldIn(page).Minus(s.backlog.Within(page).Union(s.stock.Apart().Within(page)).Minus(set))
+		return s.ledger.HeldIn(page).Minus(s.backlog.Within(page).Union(s.runStore.Apart().Within(page)).Minus(set))
 	}
 	for _, page := range set.Pages() {
 		part := set.Within(page)
-		for _, it := range s.stock.InPage(page) {
+		for _, it := range s.runStore.InPage(page) {
 			if isPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
-				s.deliver(c, lane, runsParcel(like, append(slices.Clip(from), s.stored(it))...))
+				s.deliver(c, lane, runsDelivery(like, append(slices.Clip(from), s.stored(it))...))
 				from, part = nil, part.Minus(it.Carries())
 			}
 		}
@@ -155,7 +155,7 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans,
 			from = append(from, s.sealed(made, span, run.Whole))
 		}
 		if len(from) > 0 {
-			s.deliver(c, lane, runsParcel(like, from...))
+			s.deliver(c, lane, runsDelivery(like, from...))
 			from = nil
 		}
 	}

@@ -28,7 +28,7 @@ func newCrowd(t testing.TB, phones int) *crowd {
 	storetest.Must(t, err)
 	identity, err := trust.NewServer(root, "test", 0, random)
 	storetest.Must(t, err)
-	s, err := Open(memstore.New(), memstore.NewShelf(), Config{Identity: identity, New: true, Random: random}, clock.Now{Wall: 1.8e12, Mono: time.Second})
+	s, err := Open(memstore.New(), memstore.NewFileCache(), Config{Identity: identity, New: true, Random: random}, clock.Now{Wall: 1.8e12, Mono: time.Second})
 	storetest.Must(t, err)
 	c := &crowd{Server: s, t: t}
 	for n := range phones {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/transfer"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 )
 
@@ -30,60 +30,60 @@ type delivering struct {
 }
 
 type lane struct {
-	parcels []parcel
-	busy    bool // its first parcel is being built or sent
+	deliveries []delivery
+	busy       bool // its first delivery is being built or sent
 }
 
 func (l *lane) idle() bool { return l.undelivered() == 0 }
 
-// undelivered is how many parcels are waiting or on their way.
+// undelivered is how many deliveries are waiting or on their way.
 func (l *lane) undelivered() int {
 	if l.busy {
-		return len(l.parcels) + 1
+		return len(l.deliveries) + 1
 	}
-	return len(l.parcels)
+	return len(l.deliveries)
 }
 
-// next takes the first parcel, and clears its place: a parcel can hold a whole page in memory, and an idle phone's
+// next takes the first delivery, and clears its place: a delivery can hold a whole page in memory, and an idle phone's
 // lane would keep that alive.
-func (l *lane) next() parcel {
-	p := l.parcels[0]
-	l.parcels[0], l.parcels = parcel{}, l.parcels[1:]
+func (l *lane) next() delivery {
+	p := l.deliveries[0]
+	l.deliveries[0], l.deliveries = delivery{}, l.deliveries[1:]
 	return p
 }
 
-// A parcel is a message that may take work to make.
-type parcel struct {
+// A delivery is a message that may take work to make.
+type delivery struct {
 	build func() (wire.Message, error) // safe on any goroutine
 	quick bool                         // it is cheap enough to build on the server's thread
 	large bool                         // it may take many megabytes, and can wait for room
 }
 
-// roomForLarge is how many bytes of long messages may be on their way before a large parcel waits. Every phone may
+// roomForLarge is how many bytes of long messages may be on their way before a large delivery waits. Every phone may
 // open a chart of photos at once, and the channel takes minutes to carry them.
 const roomForLarge = 32 << 20
 
-func ready(m wire.Message) parcel {
-	return parcel{build: func() (wire.Message, error) { return m, nil }, quick: true}
+func ready(m wire.Message) delivery {
+	return delivery{build: func() (wire.Message, error) { return m, nil }, quick: true}
 }
 
-// A damagedItem is the error of a parcel whose run could not be read.
+// A damagedItem is the error of a delivery whose run could not be read.
 type damagedItem struct {
 	error
-	item *stock.Item // the parcel reads whatever is put here, if it is built again
+	item *runstore.Item // the delivery reads whatever is put here, if it is built again
 }
 
-func (s *Server) deliver(c *session, which int, p parcel) {
-	c.lanes[which].parcels = append(c.lanes[which].parcels, p)
+func (s *Server) deliver(c *session, which int, p delivery) {
+	c.lanes[which].deliveries = append(c.lanes[which].deliveries, p)
 	s.queued[which].add(c)
 }
 
-// startParcels serves sessions in the order that they began to wait.
-func (s *Server) startParcels(which int) {
+// startDeliveries serves sessions in the order that they began to wait.
+func (s *Server) startDeliveries(which int) {
 	if len(s.queued[which]) == 0 {
 		return
 	}
-	// Parcels are built only a little ahead of the channel, since each may hold a page in memory.
+	// Deliveries are built only a little ahead of the channel, since each may hold a page in memory.
 	building := 2*s.cfg.Workers - s.preparing[which]
 	if which >= bulk {
 		building = min(building, 2*s.cfg.Workers+s.transfers.Air().Depth()-s.preparing[which]-s.transfers.Downloads(transfer.Kind(which)))
@@ -91,14 +91,14 @@ func (s *Server) startParcels(which int) {
 	s.queued[which].serve(func(c *session) bool {
 		l := &c.lanes[which]
 		held := which == routine && s.wasWorking && !c.holder.Wired || which != prompt && !c.lanes[prompt].idle()
-		for !held && !c.closed && !l.busy && len(l.parcels) > 0 {
-			if l.parcels[0].quick {
+		for !held && !c.closed && !l.busy && len(l.deliveries) > 0 {
+			if l.deliveries[0].quick {
 				p := l.next()
 				data, err := p.encode()
 				s.built(c, which, p, data, err)
 				continue
 			}
-			if building <= 0 && !c.holder.Wired || l.parcels[0].large && s.transfers.DownloadBytes(transfer.Kind(which)) >= roomForLarge {
+			if building <= 0 && !c.holder.Wired || l.deliveries[0].large && s.transfers.DownloadBytes(transfer.Kind(which)) >= roomForLarge {
 				break
 			}
 			building--
@@ -108,7 +108,7 @@ func (s *Server) startParcels(which int) {
 	})
 }
 
-func (p parcel) encode() ([]byte, error) {
+func (p delivery) encode() ([]byte, error) {
 	m, err := p.build()
 	if err != nil {
 		return nil, err
@@ -132,20 +132,20 @@ func (s *Server) prepare(c *session, which int) {
 	})
 }
 
-// built sends a parcel. It ends the connection if that could not be made, since what follows may depend on it.
+// built sends a delivery. It ends the connection if that could not be made, since what follows may depend on it.
 // One whose run has only given way to a better is made again from that.
-func (s *Server) built(c *session, which int, p parcel, data []byte, err error) {
+func (s *Server) built(c *session, which int, p delivery, data []byte, err error) {
 	l := &c.lanes[which]
 	if damaged, ok := errors.AsType[damagedItem](err); ok {
-		if better, ok := s.stock.Successor(*damaged.item); ok {
-			*damaged.item, l.parcels = better, slices.Insert(l.parcels, 0, p)
+		if better, ok := s.runStore.Successor(*damaged.item); ok {
+			*damaged.item, l.deliveries = better, slices.Insert(l.deliveries, 0, p)
 			return
 		}
 		s.discard(*damaged.item, damaged.error)
 	}
 	if err != nil {
 		// A source remembers its failure, and one that is kept would end every connection that needs it.
-		clear(s.witnessed)
+		clear(s.sentIndexes)
 		clear(s.sections)
 		s.drop(c)
 		return

@@ -15,7 +15,7 @@ func TestALaneLetsGoOfWhatItHasSent(t *testing.T) {
 	var l lane
 	message := &wire.Synced{}
 	sent := weak.Make(message)
-	l.parcels = append(l.parcels, ready(message))
+	l.deliveries = append(l.deliveries, ready(message))
 	l.next()
 	runtime.GC()
 	if sent.Value() != nil {

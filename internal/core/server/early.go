@@ -86,7 +86,7 @@ func (s *Server) heardThoseAwake() bool {
 // however long the site has been without a server.
 func (s *Server) recentSince() int64 {
 	var newest int64
-	for _, page := range s.stock.Pages() {
+	for _, page := range s.runStore.Pages() {
 		stamped, _ := library{s}.Stamped(page)
 		newest = max(newest, stamped)
 	}
@@ -103,7 +103,7 @@ func (s *Server) stampedBefore(since int64) event.Spans {
 		}
 	}
 	var runs event.Spans
-	for _, it := range s.stock.Items() {
+	for _, it := range s.runStore.Items() {
 		if it.Time < since {
 			runs = runs.Extend(it.Span)
 		}

@@ -117,8 +117,8 @@ func TestARevokedServersDirectoryIsReplaced(t *testing.T) {
 	old, _ := s.server.Roster().ServerOf(must(s.server.Chart(longStay)()).Entries[0].Position.Term)
 	var held []int // how many positions the volumes covered, in each report
 	s.passes = func(m wire.Message) bool {
-		if report, ok := m.(*wire.Report); ok && report.Stock != nil {
-			held = append(held, report.Stock.Directory.Volumes.Len())
+		if report, ok := m.(*wire.Report); ok && report.Inventory != nil {
+			held = append(held, report.Inventory.Directory.Volumes.Len())
 		}
 		return true
 	}

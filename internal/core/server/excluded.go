@@ -9,8 +9,8 @@ import (
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -26,9 +26,9 @@ const (
 
 // salvaging is the server's knowledge of excluded runs.
 type salvaging struct {
-	examined   map[stock.Mark][]event.ID // the events of each run that has been fetched
-	examining  bool                      // an answer is being decoded
-	unexamined []stock.Item              // this server's own, whose valid entries are still to be sealed again
+	examined   map[runstore.Mark][]event.ID // the events of each run that has been fetched
+	examining  bool                         // an answer is being decoded
+	unexamined []runstore.Item              // this server's own, whose valid entries are still to be sealed again
 	releasedAt time.Duration
 	coded      excludedShares
 }
@@ -38,14 +38,14 @@ type exclusions struct {
 	wire.Excluded
 	// from is the session that the rest of the fields are of. A new one is asked afresh.
 	from       *session
-	withheld   map[stock.Mark]bool // it was asked for these, and did not give them
-	askedSpans event.Spans         // of a revoked phone, which is not told of revocations and so keeps nothing apart
+	withheld   map[runstore.Mark]bool // it was asked for these, and did not give them
+	askedSpans event.Spans            // of a revoked phone, which is not told of revocations and so keeps nothing apart
 	askedCoded [share.LayerCount]event.Spans
 }
 
 // An excludedAsk is what a transfer of excluded runs was to bring.
 type excludedAsk struct {
-	marks []stock.Mark
+	marks []runstore.Mark
 	spans event.Spans
 	layer *share.Layer // if it was symbols of those spans
 }
@@ -57,7 +57,7 @@ func (s *Server) wantedOf(h *holder) *excludedAsk {
 		return nil
 	}
 	if x.from != h.session {
-		*x = exclusions{Excluded: x.Excluded, from: h.session, withheld: map[stock.Mark]bool{}}
+		*x = exclusions{Excluded: x.Excluded, from: h.session, withheld: map[runstore.Mark]bool{}}
 	}
 	var ask excludedAsk
 	for _, mark := range x.Marks {
@@ -112,7 +112,7 @@ func (s *Server) salvage() {
 
 // examineOwn treats the next of this server's excluded runs as it would a phone's. No phone may have its bodies.
 func (s *Server) examineOwn() {
-	it, st := s.unexamined[0], s.stock
+	it, st := s.unexamined[0], s.runStore
 	s.examining = true
 	s.later(func() func() {
 		r, err := st.Read(it)
@@ -122,7 +122,7 @@ func (s *Server) examineOwn() {
 				runs = append(runs, r)
 			}
 			s.openExcluded(runs, func() {
-				s.unexamined = slices.DeleteFunc(s.unexamined, func(other stock.Item) bool { return other == it })
+				s.unexamined = slices.DeleteFunc(s.unexamined, func(other runstore.Item) bool { return other == it })
 			})
 		}
 	})
@@ -207,7 +207,7 @@ func (s *Server) noteAnswered(u *upload) {
 		return
 	}
 	x.askedSpans = x.askedSpans.Union(u.excluded.spans)
-	if slices.ContainsFunc(u.excluded.marks, func(mark stock.Mark) bool { return s.examined[mark] != nil }) {
+	if slices.ContainsFunc(u.excluded.marks, func(mark runstore.Mark) bool { return s.examined[mark] != nil }) {
 		return
 	}
 	for _, mark := range u.excluded.marks {
@@ -243,9 +243,9 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 			s.setAside(&e.Event)
 		}
 	}
-	s.examined[stock.MarkOf(r)] = ids
+	s.examined[runstore.MarkOf(r)] = ids
 	if r.Parts().Has(run.Whole) {
-		s.coded.noteExamined(stock.ItemOf(r).Carries())
+		s.coded.noteExamined(runstore.ItemOf(r).Carries())
 	}
 }
 
@@ -255,9 +255,9 @@ func (s *Server) releaseExcluded() {
 		return
 	}
 	s.releasedAt = s.now.Mono
-	verdicts := map[stock.Mark]bool{}
+	verdicts := map[runstore.Mark]bool{}
 	for _, c := range s.seated() {
-		var drop []stock.Mark
+		var drop []runstore.Mark
 		for _, mark := range c.holder.excluded.Marks {
 			if _, judged := verdicts[mark]; !judged {
 				verdicts[mark] = s.examined[mark] != nil && s.allSafe(s.examined[mark])

@@ -75,7 +75,7 @@ func TestSafeWritesThatARevocationExcludesReachReview(t *testing.T) {
 		t.Fatalf("after they are accepted: except %q, %d unsafe", st.Except, st.Unsafe)
 	}
 	for i, p := range s.phones {
-		if n := len(p.Stock().Withheld()); n > 0 {
+		if n := len(p.RunStore().Withheld()); n > 0 {
 			t.Errorf("phone %d still keeps %d excluded runs", i, n)
 		}
 	}
@@ -110,7 +110,7 @@ func TestAPageThatRunsPastARevocationIsNoCopyAndIsReplaced(t *testing.T) {
 	s.run(5 * time.Second)
 	s.expectReview(24)
 	for i, p := range s.phones[:3] {
-		if n := p.Stock().Holdings().Whole.Len(); n != 40 {
+		if n := p.RunStore().Holdings().Whole.Len(); n != 40 {
 			t.Errorf("phone %d reports %d entries, want the 40 that are valid", i, n)
 		}
 	}

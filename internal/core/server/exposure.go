@@ -117,7 +117,7 @@ func (s *Server) byAge(tally *custody.Tally, loose event.Spans, count custody.Co
 		add(page.Span, page.Time, tally.Times(i, 0))
 	}
 	for span := range s.lessApart(loose).Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
-		if items := s.stock.InPage(span.Page()); len(items) > 0 {
+		if items := s.runStore.InPage(span.Page()); len(items) > 0 {
 			add(span, items[len(items)-1].Time, 0)
 		}
 	}

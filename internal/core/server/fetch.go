@@ -7,8 +7,8 @@ import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -146,7 +146,7 @@ func (s *Server) askPiece(piece planner.Piece, helped *transfer.Upload) time.Dur
 		return airtime
 	}
 	ask := &wire.Ask{Read: first, Spans: piece.Spans, Level: piece.Level &^ run.Apart, Portion: piece.Portion}
-	for _, it := range s.stock.InPage(page) {
+	for _, it := range s.runStore.InPage(page) {
 		if it.Parts.Has(run.Paged) && piece.Spans.Overlaps(it.Span) && !it.Parts.Has(run.Whole) && (ask.Seal == 0 || it.Seal == ask.Seal) {
 			ask.Seal = it.Seal
 			ask.Have |= it.Parts
@@ -185,7 +185,7 @@ func (s *Server) genuine(r run.Run) bool {
 
 // keep stores a verified run, and has the ledger absorb it.
 func (s *Server) keep(r run.Run) (added bool, err error) {
-	it, added, err := s.stock.Add(r)
+	it, added, err := s.runStore.Add(r)
 	if err != nil {
 		s.checkParts(r)
 		return false, err
@@ -203,13 +203,13 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.surveyDue = true
 	}
 	s.surveyDue = s.surveyDue || added && len(s.stranded(page)) > 0
-	if !slices.Contains(s.unbound, page) {
-		s.unbound = append(s.unbound, page)
+	if !slices.Contains(s.uncompacted, page) {
+		s.uncompacted = append(s.uncompacted, page)
 	}
 	if it.Parts.Has(run.Whole) && len(s.extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
 		s.pile.Clear(page)
 	}
-	if it.IsLarge() && len(s.large.coded.Within(page).Minus(stock.Sum(s.stock.InPage(page)).Whole)) == 0 {
+	if it.IsLarge() && len(s.large.coded.Within(page).Minus(runstore.Sum(s.runStore.InPage(page)).Whole)) == 0 {
 		s.pile.ClearLarge(page)
 	}
 	return added, nil

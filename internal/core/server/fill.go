@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
@@ -97,8 +97,8 @@ func (s *Server) offerSecondStamps() {
 func (s *Server) fillPage(page event.Span) {
 	offers := maps.Clone(s.fills[page])
 	read, _ := s.ledger.Reader(page)
-	witnesses := slices.DeleteFunc(slices.Clone(s.stock.InPage(page)), func(it stock.Item) bool { return !it.Parts.Has(run.Authors) })
-	signer, st := s.signer(), s.stock
+	sealedHeads := slices.DeleteFunc(slices.Clone(s.runStore.InPage(page)), func(it runstore.Item) bool { return !it.Parts.Has(run.Authors) })
+	signer, st := s.signer(), s.runStore
 	s.fillBusy = true
 	s.later(func() func() {
 		entries, err := read()
@@ -107,7 +107,7 @@ func (s *Server) fillPage(page event.Span) {
 		if err == nil {
 			entries = slices.Clone(entries)
 			var filled event.Spans
-			filled, wrong, err = applyFills(entries, offers, witnesses, st)
+			filled, wrong, err = applyFills(entries, offers, sealedHeads, st)
 			for _, span := range filled {
 				runs = append(runs, signer.SealAll(ledger.Between(entries, span), run.Whole, codec.Quick)...)
 			}
@@ -118,7 +118,7 @@ func (s *Server) fillPage(page event.Span) {
 
 // applyFills gives entries the offered bodies. It refuses a copy that differs from the index, and an author's batch
 // that differs from its sealed head.
-func applyFills(entries []event.Entry, offers fillOffers, witnesses []stock.Item, st *stock.Stock) (filled event.Spans, wrong []event.Entry, err error) {
+func applyFills(entries []event.Entry, offers fillOffers, sealedHeads []runstore.Item, st *runstore.Store) (filled event.Spans, wrong []event.Entry, err error) {
 	refuted := map[event.Position]bool{}
 	for i := range entries {
 		e := &entries[i]
@@ -128,7 +128,7 @@ func applyFills(entries []event.Entry, offers fillOffers, witnesses []stock.Item
 			}
 		}
 	}
-	for _, it := range witnesses {
+	for _, it := range sealedHeads {
 		r, err := st.Read(it)
 		if errors.Is(err, store.ErrUnreadable) {
 			return nil, nil, err // it may refute an offer
@@ -158,7 +158,7 @@ func sameHeader(named, copied event.Event) bool {
 
 func (s *Server) filled(page event.Span, offers fillOffers, runs []run.Run, wrong []event.Entry, err error) {
 	if s.fillBusy = false; err != nil {
-		s.ledger.Tick(s.now.Mono) // starts the sheet's repair, which the next try waits for
+		s.ledger.Tick(s.now.Mono) // starts the decoded page's repair, which the next try waits for
 		s.fillRetry = s.now.Mono + rereadEvery
 		return
 	}

@@ -1,7 +1,7 @@
 package server
 
 import (
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -45,7 +45,7 @@ func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Sp
 	}
 	for _, page := range set.Pages() {
 		rest := set.Within(page)
-		for _, it := range s.stock.InPage(page) {
+		for _, it := range s.runStore.InPage(page) {
 			if !it.CarriesAny(rest) {
 				continue
 			}
@@ -67,6 +67,6 @@ func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Sp
 }
 
 // shareOf is about how many of an item's bytes some of its entries take.
-func shareOf(it stock.Item, entries int) int64 {
+func shareOf(it runstore.Item, entries int) int64 {
 	return int64(it.Size) * int64(entries) / int64(it.Span.Len())
 }

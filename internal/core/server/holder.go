@@ -108,24 +108,24 @@ func (s *Server) setStalled(c *session, stalled bool) {
 
 func (s *Server) onReport(c *session, m *wire.Report) error {
 	h := c.holder
-	if m.Stock == nil && !c.reported {
+	if m.Inventory == nil && !c.reported {
 		return errors.New("a first report with no stock")
 	}
 	if m.Sync != nil || !c.reported { // the phone has carried out every plan, or will never get it
 		c.released = nil
 		h.trims = nil
 	}
-	if m.Stock != nil {
-		shares := slices.Concat(m.Stock.Shares, m.Stock.Others)
-		claimed := m.Stock.Holdings.Index.Union(m.Stamped).Union(shares.Spans()).Union(m.Stock.Excluded.Spans)
+	if m.Inventory != nil {
+		shares := slices.Concat(m.Inventory.Shares, m.Inventory.Others)
+		claimed := m.Inventory.Holdings.Index.Union(m.Stamped).Union(shares.Spans()).Union(m.Inventory.Excluded.Spans)
 		if !s.plausible(claimed) {
 			return errors.New("an impossible report")
 		}
-		h.Holdings, h.duty = m.Stock.Holdings, m.Stock.Duty.Minus(c.released)
-		s.noteShares(c, m.Stock)
+		h.Holdings, h.duty = m.Inventory.Holdings, m.Inventory.Duty.Minus(c.released)
+		s.noteShares(c, m.Inventory)
 		h.unconfirmed = nil
-		h.excluded.Excluded = m.Stock.Excluded
-		h.directory = m.Stock.Directory
+		h.excluded.Excluded = m.Inventory.Excluded
+		h.directory = m.Inventory.Directory
 		if s.extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}
@@ -226,7 +226,7 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 			c.rest = min(max(2*c.rest, minRest), maxRest)
 		}
 		c.fullUntil, c.promised = s.now.Mono+c.rest, nil
-		c.lanes[express].parcels = nil // they are offered afresh after its rest, and would pile up
+		c.lanes[express].deliveries = nil // they are offered afresh after its rest, and would pile up
 	}
 	c.awaited, s.countDue = s.now.Mono, true
 }

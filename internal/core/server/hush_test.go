@@ -40,7 +40,7 @@ func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T
 		c.now.Mono += after
 		c.sendReceipts()
 		c.tellSafe()
-		c.startParcels(prompt)
+		c.startDeliveries(prompt)
 		return len(sent[*wire.Safe](c))
 	}
 	for _, phone := range c.phones[:2] {

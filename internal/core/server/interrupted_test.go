@@ -45,7 +45,7 @@ func TestAnInterruptedRebuildFetchesLittleTwice(t *testing.T) {
 		"kill": func(*site) {},
 		"power cut": func(s *site) {
 			s.store.Crash(rand.New(s.random))
-			s.shelf = memstore.NewShelf()
+			s.fileCache = memstore.NewFileCache()
 		},
 	} {
 		s := begin()

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
 // largeBodies gets each large body, such as a photo, on to three phones, while they have room for that.
 type largeBodies struct {
-	items     []stock.Item // the stock's, when positions was worked out
+	items     []runstore.Item // the run store's, when positions was worked out
 	positions event.Spans
 	coded     event.Spans // any phone has reported shares of these, whether or not the server has them
 	// given is those that a phone has been seen to keep. Such a one may have been called safe, so it is always repaired.
@@ -38,7 +38,7 @@ type largeHeld struct {
 }
 
 func (s *Server) largePositions() event.Spans {
-	l, items := &s.large, s.stock.Large()
+	l, items := &s.large, s.runStore.Large()
 	if len(items) != len(l.items) || len(items) > 0 && &items[0] != &l.items[0] {
 		l.items = items
 		l.positions = nil
@@ -77,21 +77,21 @@ func (s *Server) spreadLarge() {
 	for i, c := range sessions {
 		takers[i] = s.taker(c.holder, planned, site)
 	}
-	parcels := make([][]stock.Item, len(sessions))
+	deliveries := make([][]runstore.Item, len(sessions))
 	for _, body := range short {
 		// A phone that has not been heard may have it, or have the room for it.
 		if l.crowdedOut.Covers(body.Span) || !s.unsafe.Covers(body.Span) && s.awaitingReports() {
 			continue
 		}
 		for _, i := range custody.Place(body.Large, takers) {
-			parcels[i] = append(parcels[i], body.item)
-			if bytesOf(parcels[i]) >= recopyBytes {
+			deliveries[i] = append(deliveries[i], body.item)
+			if bytesOf(deliveries[i]) >= recopyBytes {
 				takers[i].Free = 0
 			}
 		}
 	}
 	made := sources{}
-	for i, items := range parcels {
+	for i, items := range deliveries {
 		s.sendLarge(made, sessions[i], items)
 	}
 }
@@ -99,7 +99,7 @@ func (s *Server) spreadLarge() {
 // A shortBody is a large body that is short of copies.
 type shortBody struct {
 	custody.Large
-	item stock.Item
+	item runstore.Item
 }
 
 // shortOfCopies counts every phone's large bodies, and lists those with too few copies, the thinnest repairs first.
@@ -226,7 +226,7 @@ func (s *Server) taker(h *holder, planned int64, site custody.Site) custody.Take
 }
 
 // sendLarge sends large bodies as they are stored, after any index that must be shown before them.
-func (s *Server) sendLarge(made sources, c *session, items []stock.Item) {
+func (s *Server) sendLarge(made sources, c *session, items []runstore.Item) {
 	if len(items) == 0 {
 		return
 	}
@@ -235,9 +235,9 @@ func (s *Server) sendLarge(made sources, c *session, items []stock.Item) {
 		spans = append(spans, it.Span)
 	}
 	h, set := c.holder, event.SpansOf(spans...)
-	from := s.witnesses(made, s.unnamedBefore(c, set))
+	from := s.indexRuns(made, s.unnamedBefore(c, set))
 	for _, it := range items {
-		s.deliver(c, bulk, runsParcel(wire.Runs{Keep: true}, append(from, s.stored(it))...))
+		s.deliver(c, bulk, runsDelivery(wire.Runs{Keep: true}, append(from, s.stored(it))...))
 		from = nil
 	}
 	h.free -= bytesOf(items)
@@ -249,7 +249,7 @@ func (s *Server) sendLarge(made sources, c *session, items []stock.Item) {
 	s.large.busy = true
 }
 
-func bytesOf(items []stock.Item) (bytes int64) {
+func bytesOf(items []runstore.Item) (bytes int64) {
 	for _, it := range items {
 		bytes += int64(it.Size)
 	}

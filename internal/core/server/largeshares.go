@@ -12,12 +12,12 @@ import (
 // This file turns the plain copies of large bodies into shares, as phones sync.
 
 // noteShares takes a phone's report of its shares, and keeps those of large bodies apart from those of pages.
-func (s *Server) noteShares(c *session, stock *wire.Stock) {
+func (s *Server) noteShares(c *session, inventory *wire.Inventory) {
 	h := c.holder
 	c.listed.sinceReport = false
-	h.Shares = slices.Concat(stock.Shares, stock.Others)
-	h.ownShares, h.large.shares = stock.Shares.Split()
-	h.otherShares, h.large.otherShares = stock.Others.Split()
+	h.Shares = slices.Concat(inventory.Shares, inventory.Others)
+	h.ownShares, h.large.shares = inventory.Shares.Split()
+	h.otherShares, h.large.otherShares = inventory.Others.Split()
 	if coded := h.Shares.Layer(share.Large); len(coded) > 0 {
 		s.large.coded = s.large.coded.Union(coded)
 	}
@@ -25,7 +25,7 @@ func (s *Server) noteShares(c *session, stock *wire.Stock) {
 
 // album counts some phones' symbols of the large bodies.
 func (s *Server) album(counts func(*holder) bool) *custody.Album {
-	album := custody.NewAlbum(s.stock.Large())
+	album := custody.NewAlbum(s.runStore.Large())
 	for _, h := range s.holders {
 		if len(h.large.shares) > 0 && h.doubts == 0 && !s.cfg.NoCustody && counts(h) {
 			album.Add(h.large.shares)
@@ -62,7 +62,7 @@ func (s *Server) planLarge(c *session, pages custody.Pages, plan *custody.Plan) 
 		plan.More = plan.More || more
 	}
 
-	mine := h.duty.Intersect(s.stock.Apart())
+	mine := h.duty.Intersect(s.runStore.Apart())
 	elsewhere := make(custody.Layers, event.SafeCopies)
 	for _, other := range s.holders {
 		if len(mine) > 0 && other != h && s.reliedOn(other) {
@@ -74,7 +74,7 @@ func (s *Server) planLarge(c *session, pages custody.Pages, plan *custody.Plan) 
 
 // largeSeals is the seals of those of the server's large bodies that a phone has shares of, and their positions.
 func (s *Server) largeSeals(h *holder) (seals []uint64, positions event.Spans) {
-	bodies := s.stock.Large()
+	bodies := s.runStore.Large()
 	held := h.Shares.Layer(share.Large)
 	if len(held) == 0 {
 		return nil, nil
@@ -95,5 +95,5 @@ func (s *Server) largeUnsorted(c *session) bool {
 	if len(h.large.shares) == 0 || c.listed.sinceReport {
 		return false
 	}
-	return !custody.NewAlbum(s.stock.Large()).Proves(h.large.shares)
+	return !custody.NewAlbum(s.runStore.Large()).Proves(h.large.shares)
 }

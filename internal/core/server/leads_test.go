@@ -33,7 +33,7 @@ func TestLeadsAgreeWithAskingEachPhoneAboutEachHole(t *testing.T) {
 			lacking[n%charts] = append(lacking[n%charts], hole)
 		}
 		for _, page := range (event.Spans{{Term: 1, From: 1, To: 30}, {Term: 2, From: 1, To: 30}}).Pages() {
-			for chart := range lacking { // as a sheet gives them
+			for chart := range lacking { // as a decoded page gives them
 				for _, hole := range lacking[chart] {
 					if page.Covers(hole.Position.Span()) {
 						search.lacks(chart, &hole, true)

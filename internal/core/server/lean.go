@@ -37,7 +37,7 @@ func (s *Server) rushed(pages custody.Pages) bool {
 		return false
 	}
 	filling, _ := s.ledger.Filling()
-	items := s.stock.InPage(filling)
+	items := s.runStore.InPage(filling)
 	if len(items) == 0 {
 		return s.busy(pages)
 	}

@@ -3,8 +3,8 @@ package server
 import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -17,7 +17,7 @@ func (l library) Shortage(page event.Span) *run.Shortage { return l.s.ledger.Sho
 
 // Has leaves the bodies that a page holds apart to a level of their own.
 func (l library) Has(page event.Span, level run.Parts) event.Spans {
-	anyApart := l.s.stock.Apart().Overlaps(page)
+	anyApart := l.s.runStore.Apart().Overlaps(page)
 	if level == planner.LargeLevel && !anyApart && !l.s.large.coded.Overlaps(page) {
 		return event.Spans{page}
 	}
@@ -26,7 +26,7 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 		return has
 	}
 	var omitted event.Spans
-	for _, it := range l.s.stock.InPage(page) {
+	for _, it := range l.s.runStore.InPage(page) {
 		omitted = omitted.Union(it.Omitted())
 	}
 	if level == planner.LargeLevel {
@@ -38,7 +38,7 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 
 func (l library) has(page event.Span, level run.Parts) event.Spans {
 	p := l.s.ledger.Page(page)
-	has := planner.AtLevel(stock.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
+	has := planner.AtLevel(runstore.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
 	stamped := l.s.extent.Within(page)
 	scattered := len(has) > fewSpans
 	if scattered { // as essential bodies are, in thousands of pieces; only the two ends matter to the hull
@@ -49,13 +49,13 @@ func (l library) has(page event.Span, level run.Parts) event.Spans {
 		if scattered {
 			need = stamped.Within(need.Hull())
 		}
-		need = need.Minus(planner.AtLevel(stock.Sum(l.s.stock.InPage(page)), level))
+		need = need.Minus(planner.AtLevel(runstore.Sum(l.s.runStore.InPage(page)), level))
 	}
 	return event.Spans{page}.Minus(need)
 }
 
 func (l library) Stamped(page event.Span) (int64, bool) {
-	items := l.s.stock.InPage(page)
+	items := l.s.runStore.InPage(page)
 	if len(items) == 0 || page.Term == l.s.term {
 		return 0, false
 	}
@@ -86,7 +86,7 @@ func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.S
 		block.Layer = share.Essentials
 		return share.Essentials, event.Spans{block.Span}, pile.LacksOf(block)
 	}
-	if len(need) == 0 || len(stranded) > 0 && len(l.s.stock.InPage(page)) == 0 {
+	if len(need) == 0 || len(stranded) > 0 && len(l.s.runStore.InPage(page)) == 0 {
 		return 0, nil, 0 // it is here, or waits only for the essentials
 	}
 	return share.Rest, need, pile.Lacks(need, share.Rest, stranded...)

@@ -160,7 +160,7 @@ func TestBodiesFromSlicesAreCopiedOutInUpTo16Stretches(t *testing.T) {
 		s.connect(narrow, away)
 		s.syncAll()
 		s.expect(server.Gaps, stretches)
-		if got := away.Stock().Holdings().Whole.Len(); got != copied {
+		if got := away.RunStore().Holdings().Whole.Len(); got != copied {
 			t.Errorf("of %d stretches, a phone was sent %d", stretches, got)
 		}
 	}

@@ -125,7 +125,7 @@ func (s *Snapshot) ListGaps(l Listing) (*GapList, error) {
 	places := make([]int32, len(named)) // of each chart in the list, from 1
 	var kinds kindNumbers
 	err := s.HolesByChart(func(chart int, e *event.Entry) {
-		if chart >= len(named) { // only a sheet that the shelf refused can name a new one
+		if chart >= len(named) { // only a decoded page that the file cache refused can name a new one
 			named = s.Named()
 			places = append(places, make([]int32, len(named)-len(places))...)
 		}

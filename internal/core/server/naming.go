@@ -15,7 +15,7 @@ const (
 	// for them. Otherwise every phone in a storm would be sent the index of every other's backlog.
 	manyUnnamed = 48
 	// Keepers are sent the index as soon as there is that much, and otherwise this often while it is outstanding.
-	witnessEvery = 50 * time.Millisecond
+	sendIndexEvery = 50 * time.Millisecond
 	// Only the oldest are sent, so that a keeper who takes a late one's place has a bounded amount to catch up on.
 	mostNamedAtOnce = 1 << 15
 	// Outboxes stop waiting for keepers that have made no progress for this long. There may be too few of them.
@@ -29,16 +29,16 @@ const (
 // naming gets the index of each new entry on to enough phones before a later position is shown to any,
 // so that a write whose reply dies with the server leaves a hole that can be named.
 type naming struct {
-	unnamed     event.Spans    // entries whose index too few phones have
-	accounted   event.Spans    // positions of earlier terms that are in that set, or are known not to need it
-	outside     event.Spans    // API writes with short bodies, of which some may be in that set
-	namers      shortlist      // of the unnamed
-	namedAt     time.Duration  // when that last shrank
-	oldest      event.Position // the first of that
-	oldestSince time.Duration  // when it became the first
-	witnessed   sources        // the indexes that keepers have been sent, while receipts may need them too
-	witnessedAt time.Duration
-	witnessedTo event.Spans // what was unnamed then
+	unnamed      event.Spans    // entries whose index too few phones have
+	accounted    event.Spans    // positions of earlier terms that are in that set, or are known not to need it
+	outside      event.Spans    // API writes with short bodies, of which some may be in that set
+	indexHolders shortlist      // of the unnamed
+	namedAt      time.Duration  // when that last shrank
+	oldest       event.Position // the first of that
+	oldestSince  time.Duration  // when it became the first
+	sentIndexes  sources        // the indexes that keepers have been sent, while receipts may need them too
+	indexSentAt  time.Duration
+	indexSentTo  event.Spans // what was unnamed then
 }
 
 func namedOn(h *holder, of event.Spans) event.Spans {
@@ -85,18 +85,18 @@ func (s *Server) inheritUnnamed(shown event.Spans) {
 	}
 }
 
-// witnesses is the index of a set of positions, in runs that are already sealed where those fit well.
-func (s *Server) witnesses(made sources, set event.Spans) (from []source) {
+// indexRuns is the index of a set of positions, in runs that are already sealed where those fit well.
+func (s *Server) indexRuns(made sources, set event.Spans) (from []source) {
 	from = s.outsideBodies(made, set)
 	if set.Len() > manyUnnamed {
-		for _, key := range slices.SortedFunc(maps.Keys(s.witnessed), func(a, b sourceKey) int { return event.CompareSpans(a.span, b.span) }) {
+		for _, key := range slices.SortedFunc(maps.Keys(s.sentIndexes), func(a, b sourceKey) int { return event.CompareSpans(a.span, b.span) }) {
 			if key.span.Term == s.term && key.span.Len() > manyUnnamed && 5*set.Within(key.span).Len() > 4*key.span.Len() {
-				from, set = append(from, s.witnessed[key]), set.Minus(event.Spans{key.span})
+				from, set = append(from, s.sentIndexes[key]), set.Minus(event.Spans{key.span})
 			}
 		}
 	}
 	for _, span := range pieces(set, s.ledger.Known().Within) {
-		from = append(from, s.sealed(made, span, run.Witness))
+		from = append(from, s.sealed(made, span, run.Naming))
 	}
 	return from
 }
@@ -126,19 +126,19 @@ func (s *Server) spreadIndexes() {
 		s.oldest = s.unnamed[0].First()
 		s.oldestSince = s.now.Mono
 	}
-	maps.DeleteFunc(s.witnessed, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
-	if s.unnamed.Len() <= manyUnnamed || s.now.Mono-s.witnessedAt < witnessEvery && s.unnamed.Minus(s.witnessedTo).Len() <= manyUnnamed {
+	maps.DeleteFunc(s.sentIndexes, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
+	if s.unnamed.Len() <= manyUnnamed || s.now.Mono-s.indexSentAt < sendIndexEvery && s.unnamed.Minus(s.indexSentTo).Len() <= manyUnnamed {
 		return
 	}
-	s.witnessedAt, s.witnessedTo = s.now.Mono, s.unnamed
+	s.indexSentAt, s.indexSentTo = s.now.Mono, s.unnamed
 	oldest := s.unnamed[0].First().Span()
 	oldest.To += min(mostNamedAtOnce-1, event.MaxSeq-oldest.To)
-	s.spread(s.unnamed.Within(oldest), cargo{among: s.amongNamers, has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
+	s.spread(s.unnamed.Within(oldest), cargo{among: s.amongIndexHolders, has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
 }
 
 func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {
 	set = set.Union(s.unnamedBefore(c, set).Minus(c.named))
-	s.deliver(c, prompt, runsParcel(wire.Runs{}, s.witnesses(s.witnessed, set)...))
+	s.deliver(c, prompt, runsDelivery(wire.Runs{}, s.indexRuns(s.sentIndexes, set)...))
 	c.named = c.named.Union(set).Intersect(s.unnamed)
 	return set
 }

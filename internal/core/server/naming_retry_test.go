@@ -11,13 +11,13 @@ func TestAnIndexThatCouldNotBeMadeIsMadeAgain(t *testing.T) {
 	c := newCrowd(t, 2)
 	c.stamp(2 * manyUnnamed)
 	unread := source{quick: true, runs: func() ([]run.Run, error) { return nil, ledger.ErrStale }}
-	c.witnesses(c.witnessed, c.unnamed)
-	for key := range c.witnessed {
-		c.witnessed[key] = unread
+	c.indexRuns(c.sentIndexes, c.unnamed)
+	for key := range c.sentIndexes {
+		c.sentIndexes[key] = unread
 	}
 	for _, keeper := range c.phones {
 		c.sendIndex(keeper, c.unnamed)
-		c.startParcels(prompt)
+		c.startDeliveries(prompt)
 	}
 	if !c.phones[0].closed || c.phones[1].closed {
 		t.Errorf("the failure ends the first connection: %v; and the second: %v", c.phones[0].closed, c.phones[1].closed)

@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -68,7 +68,7 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 
 // hurryIfNeeded has the ledger take first a run that an opened chart needs, or the charts in use. Old pages' essentials
 // can come as fast as the ledger takes them, and would keep it waiting until the last.
-func (s *Server) hurryIfNeeded(it stock.Item) {
+func (s *Server) hurryIfNeeded(it runstore.Item) {
 	page := it.Span.Page()
 	if page.Term != s.term && (library{s}.Awaited(page) != 0 || !it.Parts.Has(run.Paged) || it.Time >= s.recentSince()) {
 		s.ledger.Hurry(page)

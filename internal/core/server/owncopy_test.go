@@ -26,7 +26,7 @@ func TestABacklogsAuthorKeepsOneOfItsThreeCopies(t *testing.T) {
 	s.expectAllSafe()
 	stamped, holders := event.Span{Term: s.server.Term(), From: 1, To: backlog}, 0
 	for _, p := range all {
-		if p.Stock().Holdings().Whole.Covers(stamped) {
+		if p.RunStore().Holdings().Whole.Covers(stamped) {
 			holders++
 		}
 	}

@@ -90,7 +90,7 @@ func TestAChartThatLacksOnlyAPhotoIsServed(t *testing.T) {
 		must(s.phones[0].Write(s.now, large)) // in the tail
 		s.run(time.Second)
 		s.syncAll()
-		s.rebuildFrom(slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return len(p.Stock().Large()) > 0 })[:2]...)
+		s.rebuildFrom(slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return len(p.RunStore().Large()) > 0 })[:2]...)
 		chart := must(s.server.EarlyChart(photographedPatient, nil)())
 		served := chart.Early != nil && chart.Early.LargeMissing == 2
 		if chart.Standing.Missing != 2 || chart.MayLack || served != (kind == "photo") {
@@ -174,8 +174,8 @@ func TestAWriteClaimsToHaveSeenAllButThePhotosOfItsPatient(t *testing.T) {
 	s := sharingSite(t, 12, 0)
 	s.writeWithPhotos(2, 2)
 	s.syncAll()
-	reader := s.phones[slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return len(p.Stock().Large()) == 0 })]
-	all := reader.Stock().Holdings().Index.Len()
+	reader := s.phones[slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return len(p.RunStore().Large()) == 0 })]
+	all := reader.RunStore().Holdings().Index.Len()
 	for entity, want := range map[event.Entity]int{photographedPatient: all - 4, {Type: "patient", Key: "P-2"}: all} {
 		id := must(reader.Write(s.now, event.Write{Entities: []event.Entity{entity}, Kind: "note", Body: []byte(`{}`)}))
 		outbox := reader.Outbox()

@@ -84,7 +84,7 @@ func (s *Server) makeDirectory(plan directory.Plan, snapshot bool) {
 // stampedBy is the latest time of the runs that have any of a span.
 func (s *Server) stampedBy(span event.Span) (latest int64) {
 	for _, page := range (event.Spans{span}).Pages() {
-		for _, it := range s.stock.InPage(page) {
+		for _, it := range s.runStore.InPage(page) {
 			latest = max(latest, it.Time)
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
 	mostWithLive     = 2048   // entries
 	carriedPerSecond = 50_000 // entries, over all live receipts
-	// None goes with it while this many parcels of that lane are being paced. More would only hold up the keepers' own.
+	// None goes with it while this many deliveries of that lane are being paced. More would only hold up the keepers' own.
 	mostPaced = 2 * event.SafeCopies
 	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
 	// them take a bounded share of the server's thread.
@@ -54,10 +54,10 @@ func (s *Server) sendReceipts() {
 }
 
 // receipt has the index of some writes and of some earlier entries. A backlog's long stretches go as outlines.
-func (s *Server) receipt(c *session, due, earlier event.Spans) parcel {
+func (s *Server) receipt(c *session, due, earlier event.Spans) delivery {
 	own := s.outlined(c, due)
 	like := wire.Runs{Receipt: due, AckLater: c.holder.Slow() || s.keepersSuffice()}
-	indexes := runsParcel(like, s.witnesses(sources{}, due.Minus(event.SpansOf(slices.Clone(own)...)).Union(earlier))...)
+	indexes := runsDelivery(like, s.indexRuns(sources{}, due.Minus(event.SpansOf(slices.Clone(own)...)).Union(earlier))...)
 	if len(own) == 0 {
 		return indexes
 	}
@@ -65,7 +65,7 @@ func (s *Server) receipt(c *session, due, earlier event.Spans) parcel {
 	for _, stretch := range own {
 		outlines = append(outlines, s.outline(stretch))
 	}
-	return parcel{build: func() (wire.Message, error) {
+	return delivery{build: func() (wire.Message, error) {
 		built, err := indexes.build()
 		if err != nil {
 			return nil, err

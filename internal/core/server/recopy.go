@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
 const (
 	// A census of copies visits every phone, so there is this long between two for each five hundred of them.
 	censusEvery = time.Second
-	// One parcel of new copies is about this large at most, so that a cut link wastes little.
+	// One delivery of new copies is about this large at most, so that a cut link wastes little.
 	recopyBytes = 2 << 20
 	// A phone that has been sent copies has this long to confirm them before another is sent them too.
 	recopyPatience = 5 * time.Second
@@ -99,7 +99,7 @@ func (r *recopying) thinEntries() int { return r.thin.Len() + r.thinLone }
 // bodies would take a seal and a line of every report for each.
 func (s *Server) loneBodies(set event.Spans) (lone event.Spans) {
 	for piece := range set.Intersect(s.scatteredPages(maxRecopySpans)).ByPage() {
-		for _, span := range (event.Spans{piece}).Minus(stock.Sum(s.stock.InPage(piece.Page())).Whole) {
+		for _, span := range (event.Spans{piece}).Minus(runstore.Sum(s.runStore.InPage(piece.Page())).Whole) {
 			lone = lone.Extend(span)
 		}
 	}
@@ -116,7 +116,7 @@ func (s *Server) scatteredPages(stretches int) (pages event.Spans) {
 	return pages
 }
 
-// sendRecopies gives each idle keeper one parcel, of the entries with the fewest copies first. Those that could
+// sendRecopies gives each idle keeper one delivery, of the entries with the fewest copies first. Those that could
 // still be decoded come last. While phones with more of their shares may be on the way, they get only room to spare.
 func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
 	for c := range s.phonesOnline {

@@ -7,7 +7,7 @@ import (
 
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 )
@@ -31,7 +31,7 @@ func (s *Server) repair() {
 		case errors.Is(fault.Err, run.ErrForged):
 			// It never got into the ledger, so it need only be fetched elsewhere.
 			s.sliceFailed, s.surveyDue = true, true
-			if s.stock.Remove(fault.Item) {
+			if s.runStore.Remove(fault.Item) {
 				s.noteDamage(fault.Item.Span, fault.Err)
 			}
 		default:
@@ -45,8 +45,8 @@ func (s *Server) repair() {
 
 // discard sets aside a stored run that cannot be read. It is made again from the ledger if it can be, and otherwise
 // the server forgets it and fetches it like anything else that is missing.
-func (s *Server) discard(it stock.Item, err error) {
-	if !s.stock.SetAside(it, err) {
+func (s *Server) discard(it runstore.Item, err error) {
+	if !s.runStore.SetAside(it, err) {
 		return // a better run has replaced it
 	}
 	s.noteDamage(it.Span, err)
@@ -54,30 +54,30 @@ func (s *Server) discard(it stock.Item, err error) {
 		s.mustReload = true
 	} else if errors.Is(err, store.ErrUnreadable) {
 		// A new run might not be readable either, so making one waits for the next reread.
-		s.unbound = slices.DeleteFunc(s.unbound, func(page event.Span) bool { return page == it.Span.Page() })
+		s.uncompacted = slices.DeleteFunc(s.uncompacted, func(page event.Span) bool { return page == it.Span.Page() })
 	} else {
 		s.remake(it)
 	}
 }
 
 // remake has a run stored again from the ledger, as far as that holds it.
-func (s *Server) remake(it stock.Item) {
+func (s *Server) remake(it runstore.Item) {
 	page := it.Span.Page()
 	if filling, _ := s.ledger.Filling(); page == filling {
 		s.uncommitted = s.uncommitted.Union(event.Spans{it.Span})
-	} else if !slices.Contains(s.unbound, page) {
-		s.unbound = append(s.unbound, page)
+	} else if !slices.Contains(s.uncompacted, page) {
+		s.uncompacted = append(s.uncompacted, page)
 	}
 }
 
 // checkParts reads the stored parts that a run could not be joined with. If they have rotted, every holder would
 // be asked for the rest alone, and taken to have failed.
 func (s *Server) checkParts(r run.Run) {
-	for _, it := range slices.Clone(s.stock.InPage(r.Seal.Span().Page())) {
+	for _, it := range slices.Clone(s.runStore.InPage(r.Seal.Span().Page())) {
 		if it.Seal != r.Seal.ID() {
 			continue
 		}
-		if _, err := s.stock.Read(it); err != nil {
+		if _, err := s.runStore.Read(it); err != nil {
 			s.discard(it, err)
 		}
 	}
@@ -87,25 +87,25 @@ func (s *Server) noteDamage(span event.Span, err error) {
 	if errors.Is(err, ledger.ErrStale) {
 		err = errors.New("the record is gone")
 	}
-	s.damage = append(s.damage[max(0, len(s.damage)-maxDamage):], stock.Item{Span: span}.Fault(err))
+	s.damage = append(s.damage[max(0, len(s.damage)-maxDamage):], runstore.Item{Span: span}.Fault(err))
 }
 
-// scrub reads one stored run and its sheet now and then, so that damage is found while other copies still exist.
+// scrub reads one stored run and its decoded page now and then, so that damage is found while other copies still exist.
 func (s *Server) scrub() {
-	if s.now.Mono-s.scrubbed < scrubEvery || s.stock.Len() == 0 {
+	if s.now.Mono-s.scrubbed < scrubEvery || s.runStore.Len() == 0 {
 		return
 	}
 	s.scrubbed = s.now.Mono
 	s.scrubs++
-	pages := s.stock.Pages()
-	items := s.stock.InPage(pages[s.scrubs%len(pages)])
-	it, st := items[s.scrubs/len(pages)%len(items)], s.stock
-	if page := it.Span.Page(); !slices.Contains(s.unbound, page) {
-		s.unbound = append(s.unbound, page) // a failed read may have kept it from being bound
+	pages := s.runStore.Pages()
+	items := s.runStore.InPage(pages[s.scrubs%len(pages)])
+	it, st := items[s.scrubs/len(pages)%len(items)], s.runStore
+	if page := it.Span.Page(); !slices.Contains(s.uncompacted, page) {
+		s.uncompacted = append(s.uncompacted, page) // a failed read may have kept it from being compacted
 	}
-	readSheet, _ := s.ledger.Reader(it.Span)
+	readDecodedPage, _ := s.ledger.Reader(it.Span)
 	s.later(func() func() {
-		_, _ = readSheet() // the ledger rewrites a sheet that it finds damaged
+		_, _ = readDecodedPage() // the ledger rewrites a decoded page that it finds damaged
 		_, err := st.Read(it)
 		return func() {
 			if err != nil {

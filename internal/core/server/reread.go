@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 )
 
 const rereadEvery = time.Second
@@ -22,7 +22,7 @@ func (s *Server) reread() {
 		return
 	}
 	s.rereadAt = s.now.Mono
-	st, suspended := s.stock, s.stock.Suspended()
+	st, suspended := s.runStore, s.runStore.Suspended()
 	if len(suspended) == 0 {
 		return
 	}
@@ -43,8 +43,8 @@ func (s *Server) reread() {
 	})
 }
 
-func (s *Server) reinstate(it stock.Item) {
-	if !s.stock.Reinstate(it) {
+func (s *Server) reinstate(it runstore.Item) {
+	if !s.runStore.Reinstate(it) {
 		return
 	}
 	if s.isExcluded(it) {
@@ -57,7 +57,7 @@ func (s *Server) reinstate(it stock.Item) {
 	}
 	s.ledger.Absorb(it)
 	s.surveyDue = true
-	if !slices.Contains(s.unbound, page) {
-		s.unbound = append(s.unbound, page)
+	if !slices.Contains(s.uncompacted, page) {
+		s.uncompacted = append(s.uncompacted, page)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 var parting = event.Write{Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Kind: "note", Body: []byte(`{"text":"last"}`)}
 
-func heldBy(p *phone.Phone) int64 { return p.Stock().Bytes() + p.Shares().Bytes() }
+func heldBy(p *phone.Phone) int64 { return p.RunStore().Bytes() + p.Shares().Bytes() }
 
 // awaitRetired has the phones sync until one has retired. The server drops its link then, so it dials again.
 func (s *site) awaitRetired(p *phone.Phone) {
@@ -66,11 +66,11 @@ func TestARetiringPhoneWaitsForOthersToTakeItsDuty(t *testing.T) {
 	s.unplug(s.phones[3])
 	s.writePages(2)
 	leaver := s.phones[0]
-	had := leaver.Stock().Holdings().Whole
+	had := leaver.RunStore().Holdings().Whole
 	s.beginRetiring("phone-0")
 	s.run(10 * time.Second)
-	if !leaver.Needs().Retiring || len(had.Minus(leaver.Stock().Holdings().Whole)) > 0 {
-		t.Fatalf("with two other phones it says %+v, and holds %v of %v", leaver.Needs(), leaver.Stock().Holdings().Whole, had)
+	if !leaver.Needs().Retiring || len(had.Minus(leaver.RunStore().Holdings().Whole)) > 0 {
+		t.Fatalf("with two other phones it says %+v, and holds %v of %v", leaver.Needs(), leaver.RunStore().Holdings().Whole, had)
 	}
 	s.rebuildFrom(s.phones...)
 	s.awaitRetired(leaver)

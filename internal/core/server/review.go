@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 )
@@ -32,7 +32,7 @@ func (s *Server) loadReview() {
 	for _, size := range s.review {
 		s.reviewBytes += size
 	}
-	s.examined = map[stock.Mark][]event.ID{}
+	s.examined = map[runstore.Mark][]event.ID{}
 	s.coded = excludedShares{}
 	s.quarantine()
 }
@@ -54,15 +54,15 @@ func (s *Server) holdForReview(h *holder, events []event.Event) {
 	}
 }
 
-func (s *Server) isExcluded(it stock.Item) bool { return s.roster.Excludes(it.Signer, it.Span) }
+func (s *Server) isExcluded(it runstore.Item) bool { return s.roster.Excludes(it.Signer, it.Span) }
 
 // quarantine takes revoked servers' runs out of the history, and lists their events for review. The runs stay in the
 // store, so one that cannot be read or listed now is tried again at the next start.
 func (s *Server) quarantine() {
-	s.stock.Withhold(s.isExcluded)
-	s.unexamined = slices.Clone(s.stock.Withheld())
-	for _, it := range s.stock.Withheld() {
-		r, err := s.stock.Read(it)
+	s.runStore.Withhold(s.isExcluded)
+	s.unexamined = slices.Clone(s.runStore.Withheld())
+	for _, it := range s.runStore.Withheld() {
+		r, err := s.runStore.Read(it)
 		if err != nil {
 			s.noteDamage(it.Span, err)
 			continue

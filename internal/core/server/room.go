@@ -33,12 +33,12 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 	}
 	r.History = pages.Bytes(pages.Spans())
 	filling, _ := s.ledger.Filling()
-	for _, it := range s.stock.InPage(filling) {
+	for _, it := range s.runStore.InPage(filling) {
 		if !it.IsLarge() {
 			r.History += int64(it.Size)
 		}
 	}
-	for _, it := range s.stock.Large() {
+	for _, it := range s.runStore.Large() {
 		if !s.large.crowdedOut.Covers(it.Span) {
 			r.History += int64(it.Size)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -24,7 +24,7 @@ func TestABadBitInTheLastCopyLeavesItsAllergies(t *testing.T) {
 			defer func() { _ = disk.Close() }()
 			for _, runs := range []bool{false, true} { // so that the page ends the file
 				for key := range source.List() {
-					if stock.IsKey(key) == runs {
+					if runstore.IsKey(key) == runs {
 						disk.Put(key, must(source.Get(key)))
 					}
 				}

@@ -29,7 +29,7 @@ func (s *site) treat(p *phone.Phone, kind, body string) {
 // treatFromChart writes as the app does, having shown what the phone holds of the chart.
 func (s *site) treatFromChart(p *phone.Phone, kind, body string) {
 	read := func(entity event.Entity) (chart []event.Entry, _ error) {
-		for _, it := range p.Stock().Items() {
+		for _, it := range p.RunStore().Items() {
 			chart = append(chart, must(p.Read(it))...)
 		}
 		return order.Arrange(slices.DeleteFunc(chart, func(e event.Entry) bool { return !slices.Contains(e.Entities, entity) })), nil
@@ -152,9 +152,9 @@ func siteWithALostPage(t *testing.T, cfg phone.Config) *site {
 	s.write(1000)
 	s.syncAll()
 	for _, p := range s.phones {
-		for _, it := range p.Stock().Items() {
+		for _, it := range p.RunStore().Items() {
 			if it.Span.Page().From == 257 {
-				p.Stock().Remove(it)
+				p.RunStore().Remove(it)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	c.charts = append(c.charts, asked)
 	s.Hurry(m.Entity, len(m.Have.Held) == 0) // a phone has something of every chart in use
 	answer := s.answerer(*m, s.standing())
-	s.deliver(c, reading, parcel{large: s.ChartWeight(m.Entity) > largeChart, build: func() (wire.Message, error) { return answer() }})
+	s.deliver(c, reading, delivery{large: s.ChartWeight(m.Entity) > largeChart, build: func() (wire.Message, error) { return answer() }})
 }
 
 // onAskCharts expects a phone to wait for one answer before it asks again.
@@ -51,7 +51,7 @@ func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
 	for _, ask := range m.Charts[:min(len(m.Charts), wire.MaxChartsAsked)] {
 		answers = append(answers, s.answerer(ask, site))
 	}
-	s.deliver(c, catchingUp, parcel{build: func() (wire.Message, error) {
+	s.deliver(c, catchingUp, delivery{build: func() (wire.Message, error) {
 		out := &wire.Charts{}
 		for size := 0; len(out.Charts) < len(answers) && size < chartsBytes; {
 			chart, err := answers[len(out.Charts)]()

@@ -40,15 +40,15 @@ func (s *Server) sendShares(c *session, gifts []custody.Gift) {
 		for size := int64(0); n < len(gifts) && size < sharesInMessage; n++ {
 			size += gifts[n].Bytes
 		}
-		s.deliver(c, routine, s.sharesParcel(c.holder.Phone, gifts[:n]))
+		s.deliver(c, routine, s.sharesDelivery(c.holder.Phone, gifts[:n]))
 		gifts = gifts[n:]
 	}
 }
 
-// sharesParcel leaves out a page that cannot be read. The phone's next report shows that, and the scrub mends the page.
-func (s *Server) sharesParcel(phone event.PhoneID, gifts []custody.Gift) parcel {
+// sharesDelivery leaves out a page that cannot be read. The phone's next report shows that, and the scrub mends the page.
+func (s *Server) sharesDelivery(phone event.PhoneID, gifts []custody.Gift) delivery {
 	signer, coders := s.signer(), s.coders
-	return parcel{build: func() (wire.Message, error) {
+	return delivery{build: func() (wire.Message, error) {
 		var m wire.Shares
 		for _, gift := range gifts {
 			layers, err := coders.Of(gift.Page.Item)

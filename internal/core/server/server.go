@@ -18,8 +18,8 @@ import (
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -77,11 +77,11 @@ type Output struct {
 
 // A Server is one run of a server on one store.
 type Server struct {
-	cfg   Config
-	store store.Store
-	shelf store.Shelf
-	now   clock.Now
-	floor clock.Now // the latest time that the site is known to have reached, and when that was learnt
+	cfg       Config
+	store     store.Store
+	fileCache store.FileCache
+	now       clock.Now
+	floor     clock.Now // the latest time that the site is known to have reached, and when that was learnt
 	// retimed is the page that was being filled when the floor was last reset. Earlier pages have stamps by another time.
 	retimed event.Span
 	setBack int64         // milliseconds by which their stamps may be ahead
@@ -96,7 +96,7 @@ type Server struct {
 // memory is all that a reload starts afresh.
 type memory struct {
 	roster    *roster.Roster
-	stock     *stock.Stock
+	runStore  *runstore.Store
 	ledger    *ledger.Ledger
 	planner   *planner.Planner
 	transfers *transfer.Scheduler
@@ -117,7 +117,7 @@ type memory struct {
 	copying
 	recopying
 	delivering
-	binding
+	compaction
 	syncing
 	tallying
 	scrubbing
@@ -133,7 +133,7 @@ type memory struct {
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
-func Open(st store.Store, shelf store.Shelf, cfg Config, now clock.Now) (*Server, error) {
+func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) (*Server, error) {
 	if !cfg.Identity.Cert.From(cfg.Identity.Site) {
 		return nil, errors.New("the server's key was not made with its site's kit")
 	}
@@ -143,37 +143,37 @@ func Open(st store.Store, shelf store.Shelf, cfg Config, now clock.Now) (*Server
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, store: st, shelf: shelf, now: now, began: now.Mono}
+	s := &Server{cfg: cfg, store: st, fileCache: fileCache, now: now, began: now.Mono}
 	s.roster = roster.Load(st, cfg.Identity.Site)
-	s.stock = stock.Open(st)
+	s.runStore = runstore.Open(st)
 	s.load()
 	s.considerTerm()
 	return s, nil
 }
 
-// load starts the memory afresh. The roster and the stock stay: they mirror the store, and a disk that is failing
+// load starts the memory afresh. The roster and the run store stay: they mirror the store, and a disk that is failing
 // might not give them back.
 func (s *Server) load() {
 	s.memory = memory{
-		roster: s.roster, stock: s.stock,
+		roster: s.roster, runStore: s.runStore,
 		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
 	}
 	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
-	s.sections, s.witnessed = sources{}, sources{}
-	s.stock.Salvage(s.roster)
+	s.sections, s.sentIndexes = sources{}, sources{}
+	s.runStore.Salvage(s.roster)
 	s.loadReview()
 	s.loadFounding()
 	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
-	for _, it := range slices.Clone(s.stock.Items()) {
+	for _, it := range slices.Clone(s.runStore.Items()) {
 		s.reached(it.Time)
 	}
-	s.extend(s.stock.Holdings().Index)
-	s.ledger = ledger.Open(s.stock, s.shelf)
+	s.extend(s.runStore.Holdings().Index)
+	s.ledger = ledger.Open(s.runStore, s.fileCache)
 	s.planner = planner.New(library{s})
 	s.transfers = transfer.New(carrier{s})
 	s.pile = share.OpenPile(s.store)
-	s.coders = custody.NewCoders(s.stock.Read)
-	s.unbound = s.stock.Pages()
+	s.coders = custody.NewCoders(s.runStore.Read)
+	s.uncompacted = s.runStore.Pages()
 	s.fillsDue = true
 }
 
@@ -240,7 +240,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.spreadLarge()
 		s.sendReceipts()
 		s.tellSafe()
-		s.bindPages()
+		s.compactPages()
 		s.sendLists()
 		s.planSyncs()
 		s.publish()

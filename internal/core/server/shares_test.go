@@ -77,7 +77,7 @@ func (s *site) rebuildFrom(phones ...*phone.Phone) server.Status {
 func (s *site) expectNothingReadable() {
 	s.t.Helper()
 	for n, p := range s.phones {
-		if held := p.Stock().Holdings(); len(held.Index) > 0 && p.Status().Online {
+		if held := p.RunStore().Holdings(); len(held.Index) > 0 && p.Status().Online {
 			s.t.Fatalf("phone %d can still read %+v", n, held)
 		}
 	}
@@ -206,7 +206,7 @@ func TestPlainCopiesStayUntilTheSharesAreTwiceWhatDecodes(t *testing.T) {
 		s.run(3 * time.Second)
 		copies := 0
 		for _, p := range s.phones[2:] {
-			copies += p.Stock().Holdings().Whole.Len()
+			copies += p.RunStore().Holdings().Whole.Len()
 		}
 		if copies != want*4*sharesPage {
 			t.Fatalf("with %d phones gone, %d plain copies of entries", n+1, copies)
@@ -328,7 +328,7 @@ func TestARevokedPhoneErasesWhatIsSafeWithoutIt(t *testing.T) {
 		s.run(time.Second)
 		s.connect(p)
 		s.run(3 * time.Second)
-		if left := p.Stock().Bytes() + p.Shares().Bytes(); (left == 0) != erases {
+		if left := p.RunStore().Bytes() + p.Shares().Bytes(); (left == 0) != erases {
 			t.Errorf("at a site of %d, the revoked phone has %d bytes", phones, left)
 		}
 	}
@@ -343,7 +343,7 @@ func TestAPhoneMayKeepEverythingReadable(t *testing.T) {
 	safe, twoDays := s.phones[6], s.phones[7]
 	for _, want := range []int{4 * sharesPage, 0} {
 		s.pass(25 * time.Hour)
-		if got := twoDays.Stock().Holdings().Whole.Len(); got != want {
+		if got := twoDays.RunStore().Holdings().Whole.Len(); got != want {
 			t.Errorf("the phone with an age of its own can read %d entries, not %d", got, want)
 		}
 	}
@@ -393,7 +393,7 @@ func TestPhonesFullOfSharesStillTakeLostCopiesWhileSomeAreUnheard(t *testing.T) 
 	s.writePhotos(1, sharesBody)
 	s.run(time.Second)
 	last := s.server.Status().Pages[len(s.server.Status().Pages)-1].First
-	keeper := slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return p.Stock().Holdings().Whole.Has(last) })
+	keeper := slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return p.RunStore().Holdings().Whole.Has(last) })
 	s.retire(keeper)
 	s.run(3 * time.Second)
 	if thin := s.server.Thin(); thin.Entries > 0 {

@@ -26,7 +26,7 @@ func (l *shortlist) add(h *holder) {
 
 // involve notes that a holder has been sent something, or has said what it has.
 func (s *Server) involve(h *holder) {
-	s.namers.add(h)
+	s.indexHolders.add(h)
 	s.copiers.add(h)
 	s.liveCopiers.add(h)
 }
@@ -49,9 +49,9 @@ func (s *Server) narrow(l *shortlist, set event.Spans, concerned func(*holder) b
 	return l.holders
 }
 
-// amongNamers is the holders that matter to the count of unnamed entries.
-func (s *Server) amongNamers() []*holder {
-	return s.narrow(&s.namers, s.unnamed, func(h *holder) bool {
+// amongIndexHolders is the holders that matter to the count of unnamed entries.
+func (s *Server) amongIndexHolders() []*holder {
+	return s.narrow(&s.indexHolders, s.unnamed, func(h *holder) bool {
 		return len(s.unnamed.Intersect(h.Holdings.Index)) > 0 || h.session != nil && len(s.unnamed.Intersect(h.session.named)) > 0
 	})
 }

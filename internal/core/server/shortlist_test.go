@@ -15,7 +15,7 @@ func TestCountsVisitOnlyTheHoldersThatMatter(t *testing.T) {
 	s.term, s.holders = 1, []*holder{old, recent, {}}
 	expect := func(when string, want ...*holder) {
 		t.Helper()
-		if got := s.amongNamers(); !slices.Equal(got, want) {
+		if got := s.amongIndexHolders(); !slices.Equal(got, want) {
 			t.Fatalf("%s: %d holders are listed, not %d", when, len(got), len(want))
 		}
 	}

@@ -17,20 +17,20 @@ import (
 
 // A site is one server and its phones on a perfect network. Faults are the simulator's business.
 type site struct {
-	t      testing.TB
-	random *rand.ChaCha8
-	root   trust.Secret
-	cfg    server.Config
-	now    clock.Now
-	skew   time.Duration // of the server's clock
-	server *server.Server
-	store  *memstore.Store
-	shelf  *memstore.Shelf
-	phones []*phone.Phone
-	conns  map[server.Conn]*phone.Phone
-	last   server.Conn
-	told   map[event.ID]event.State
-	bytes  int
+	t         testing.TB
+	random    *rand.ChaCha8
+	root      trust.Secret
+	cfg       server.Config
+	now       clock.Now
+	skew      time.Duration // of the server's clock
+	server    *server.Server
+	store     *memstore.Store
+	fileCache *memstore.FileCache
+	phones    []*phone.Phone
+	conns     map[server.Conn]*phone.Phone
+	last      server.Conn
+	told      map[event.ID]event.State
+	bytes     int
 	// fetched is the bytes of history and outboxes that phones have sent.
 	fetched int
 	// passes, if set, sees every message, and says whether it arrives.
@@ -78,12 +78,12 @@ func (s *site) serverNow() clock.Now {
 
 // replace starts a blank server.
 func (s *site) replace() {
-	s.cfg.Identity, s.store, s.shelf = must(trust.NewServer(s.root, "test", 0, s.random)), memstore.New(), memstore.NewShelf()
+	s.cfg.Identity, s.store, s.fileCache = must(trust.NewServer(s.root, "test", 0, s.random)), memstore.New(), memstore.NewFileCache()
 	s.restart()
 }
 
 func (s *site) restart() {
-	s.server, s.conns = must(server.Open(s.store, s.shelf, s.cfg, s.serverNow())), map[server.Conn]*phone.Phone{}
+	s.server, s.conns = must(server.Open(s.store, s.fileCache, s.cfg, s.serverNow())), map[server.Conn]*phone.Phone{}
 	for _, p := range s.phones {
 		p.Disconnected(s.now)
 	}

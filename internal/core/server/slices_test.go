@@ -9,7 +9,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -84,7 +84,7 @@ func TestWithCustodyOffTheBacklogIsSafeBeforeRecoveredPagesAreMadeAgain(t *testi
 	sliced := -1
 	s.passes = func(m wire.Message) bool {
 		if safe, ok := m.(*wire.Safe); ok && sliced < 0 && safe.Positions.Hull().Term == s.server.Term() {
-			sliced = stock.Open(s.store).Holdings().Sliced.Len()
+			sliced = runstore.Open(s.store).Holdings().Sliced.Len()
 		}
 		return true
 	}
@@ -93,7 +93,7 @@ func TestWithCustodyOffTheBacklogIsSafeBeforeRecoveredPagesAreMadeAgain(t *testi
 	if sliced <= 0 {
 		t.Errorf("%d entries were still in slices when the backlog was safe", sliced)
 	}
-	if left := stock.Open(s.store).Holdings().Sliced; len(left) > 0 {
+	if left := runstore.Open(s.store).Holdings().Sliced; len(left) > 0 {
 		t.Errorf("%v were never made into pages", left)
 	}
 }

@@ -103,10 +103,10 @@ func (s *Server) commit() {
 		read, _ := s.ledger.Reader(piece)
 		entries, _ := read() // they are in memory
 		for _, r := range s.signer().SealAll(entries, run.Whole, codec.Quick) {
-			_, _, _ = s.stock.Add(r) // it has its index
+			_, _, _ = s.runStore.Add(r) // it has its index
 		}
 		if piece.To == piece.Page().To {
-			s.unbound = append(s.unbound, piece.Page())
+			s.uncompacted = append(s.uncompacted, piece.Page())
 		}
 	}
 	s.extent, s.unsafe = s.extent.Union(s.uncommitted), s.unsafe.Union(s.uncommitted)

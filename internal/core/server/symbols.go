@@ -5,8 +5,8 @@ import (
 
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -48,7 +48,7 @@ func (s *Server) askedTooLittle(u *upload) bool {
 }
 
 func (s *Server) hasEssentialsOf(block share.Block) bool {
-	return slices.ContainsFunc(s.stock.InPage(block.Span.Page()), func(it stock.Item) bool {
+	return slices.ContainsFunc(s.runStore.InPage(block.Span.Page()), func(it runstore.Item) bool {
 		return it.Seal == block.Seal && it.Parts.Has(share.Essentials.Parts())
 	})
 }

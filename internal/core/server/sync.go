@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
 const (
 	// Plans are made only a little ahead of sending, so that they are fresh.
-	maxSyncing   = 48
-	bindPatience = 20 * time.Second
+	maxSyncing      = 48
+	compactPatience = 20 * time.Second
 	// readableFor is how long a phone keeps records readable, unless it has a rule of its own.
 	readableFor = 24 * time.Hour
 )
@@ -23,7 +23,7 @@ const (
 type syncing struct {
 	phonesWaiting  queue
 	mirrorsWaiting queue
-	bound          time.Duration // when a sync last had no page to wait for
+	compacted      time.Duration // when a sync last had no page to wait for
 	sections       sources       // of the page that is being filled
 	tailCopied     int64         // when a phone last got that page, in Unix milliseconds
 }
@@ -50,16 +50,16 @@ func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
 // planSyncs answers those that want a copy of what is new. Phones wait for a rebuild to end.
 func (s *Server) planSyncs() {
 	if len(s.phonesWaiting)+len(s.mirrorsWaiting) == 0 {
-		s.bound = s.now.Mono
+		s.compacted = s.now.Mono
 		return
 	}
 	// Pages that are about to be made are worth a short wait, being smaller than their entries sent any other way.
 	working := s.working()
 	var awaited []event.Span
-	if working || len(s.inPress)+len(s.unbound) == 0 {
-		s.bound = s.now.Mono
-	} else if s.now.Mono-s.bound < min(bindPatience, s.cfg.SyncPeriod) {
-		awaited = slices.Concat(s.inPress, s.unbound)
+	if working || len(s.compacting)+len(s.uncompacted) == 0 {
+		s.compacted = s.now.Mono
+	} else if s.now.Mono-s.compacted < min(compactPatience, s.cfg.SyncPeriod) {
+		awaited = slices.Concat(s.compacting, s.uncompacted)
 	}
 	if len(awaited) > 0 && !s.cfg.NoCustody {
 		return
@@ -108,17 +108,17 @@ func (s *Server) awaitsAny(c *session, pages []event.Span) bool {
 func (s *Server) catalogue() (pages custody.Pages, loose event.Spans) {
 	filling, _ := s.ledger.Filling()
 	settled := s.settledTest()
-	for _, page := range s.stock.Pages() {
+	for _, page := range s.runStore.Pages() {
 		if page == filling {
 			loose = append(loose, s.ledger.HeldIn(page)...)
 			continue
 		}
-		for _, it := range s.stock.InPage(page) {
+		for _, it := range s.runStore.InPage(page) {
 			if isPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
 				pages = append(pages, custody.Page{Item: it, EssentialBytes: s.essentialBytes[it.Seal], Settled: settled(it)})
 			}
 		}
-		if slices.Contains(s.unbound, page) || slices.Contains(s.inPress, page) {
+		if slices.Contains(s.uncompacted, page) || slices.Contains(s.compacting, page) {
 			loose = append(loose, s.loose(page)...)
 		}
 	}
@@ -184,21 +184,21 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 }
 
 // sendRuns queues some pages and some of the tail, after any index that must be shown before them.
-func (s *Server) sendRuns(c *session, pages []stock.Item, shown, loose event.Spans) {
+func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.Spans) {
 	made := sources{}
 	tail := s.tailSources(made, shown, loose)
-	if !c.holder.readsLarge() && len(s.stock.Large()) > 0 {
+	if !c.holder.readsLarge() && len(s.runStore.Large()) > 0 {
 		tail = namingLarge(tail)
 	}
 	for _, it := range pages {
 		shown = shown.Union(event.Spans{it.Span})
 	}
-	for _, src := range s.witnesses(made, s.unnamedBefore(c, shown)) {
-		s.deliver(c, routine, runsParcel(wire.Runs{}, src))
+	for _, src := range s.indexRuns(made, s.unnamedBefore(c, shown)) {
+		s.deliver(c, routine, runsDelivery(wire.Runs{}, src))
 	}
 	s.deliverStored(c, routine, append(pages, s.partialPages(c.holder)...))
 	for some := range slices.Chunk(tail, sectionsInPart) {
-		s.deliver(c, routine, runsParcel(wire.Runs{}, some...))
+		s.deliver(c, routine, runsDelivery(wire.Runs{}, some...))
 	}
 }
 
@@ -256,7 +256,7 @@ func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, w
 		m.DropOthers = m.DropOthers.Union(h.large.otherShares.Spans().Intersect(s.largePositions()))
 	}
 	// A large body must be safe in its own right, whatever the page around it.
-	if apart := m.DropOthers.Intersect(s.stock.Apart().Union(h.large.otherShares.Spans())); len(apart) > 0 {
+	if apart := m.DropOthers.Intersect(s.runStore.Apart().Union(h.large.otherShares.Spans())); len(apart) > 0 {
 		m.DropOthers = m.DropOthers.Minus(s.Unsafe(apart))
 	}
 	m.Forget = tally.Thick().Intersect(tally.Pages()[:window].Spans()).Intersect(h.Holdings.Index)
@@ -270,7 +270,7 @@ func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, w
 
 // wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones of its window
 // that it has room for and has not had before, oldest first.
-func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan custody.Plan) (wanted []stock.Item) {
+func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan custody.Plan) (wanted []runstore.Item) {
 	h := c.holder
 	duty, whole := s.overApart(h.duty), s.overApart(h.Holdings.Whole)
 	room := c.appetite.Room - c.appetite.ShareBytes - plan.Owed - pages.Bytes(duty) - h.large.plainBytes
@@ -293,15 +293,15 @@ func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan c
 }
 
 // partialPages is, for a mirror, the indexes and slices that it has not been sent on this connection.
-func (s *Server) partialPages(h *holder) (items []stock.Item) {
+func (s *Server) partialPages(h *holder) (items []runstore.Item) {
 	if h.mirror == nil || s.working() {
 		return nil
 	}
-	for _, page := range s.stock.Pages() {
+	for _, page := range s.runStore.Pages() {
 		if p := s.ledger.Page(page); slices.Equal(p.Known, p.Held) && len(p.Held) <= fewSpans {
 			continue
 		}
-		for _, it := range s.stock.InPage(page) {
+		for _, it := range s.runStore.InPage(page) {
 			if !isPage(it) && !it.IsLarge() && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
 				h.given[it.Key], items = true, append(items, it)
 			}

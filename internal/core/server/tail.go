@@ -6,7 +6,7 @@ import (
 
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -22,7 +22,7 @@ const tailCopyEvery = 30 * time.Second
 
 // tailCanWait reports whether a phone is better left to get the tail as a page at its next sync, and if so the time
 // that its copy will reach. That is when a page fills within two syncs, where sending both would cost half as much again.
-func (s *Server) tailCanWait(h *holder, wanted []stock.Item, pages custody.Pages) (asOf int64, ok bool) {
+func (s *Server) tailCanWait(h *holder, wanted []runstore.Item, pages custody.Pages) (asOf int64, ok bool) {
 	if s.cfg.NoCustody || h.mirror != nil || len(wanted) == 0 || !s.busy(pages) {
 		return 0, false
 	}

@@ -81,7 +81,7 @@ func TestAPhoneThatIsCalledUpToDateHasTheTailAfterTheTimeIsSetBack(t *testing.T)
 	s.run(time.Second)
 	for n, p := range s.phones {
 		upToDate := p.Status().AsOf <= s.now.Wall && s.now.Wall-p.Status().AsOf < 2*time.Second.Milliseconds()
-		if held := p.Stock().Holdings().Whole.Len(); upToDate && held < 2*page+page/2 {
+		if held := p.RunStore().Holdings().Whole.Len(); upToDate && held < 2*page+page/2 {
 			t.Errorf("phone %d is called up to date, with %d entries", n, held)
 		}
 	}

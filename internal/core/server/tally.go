@@ -6,8 +6,8 @@ import (
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -100,9 +100,9 @@ func (s *Server) site() (site custody.Site) {
 }
 
 // settledTest says whether a page may be coded. A dead term's last page grows if a late phone brings more of it.
-func (s *Server) settledTest() func(stock.Item) bool {
+func (s *Server) settledTest() func(runstore.Item) bool {
 	allHeard, old := s.site().Unheard == 0, s.absentBefore()/1000
-	return func(it stock.Item) bool {
+	return func(it runstore.Item) bool {
 		page := it.Span.Page()
 		if it.Span == page {
 			return true
@@ -164,7 +164,7 @@ func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
 	s.phonesFull = s.site().Codes() && s.noneToSpare()
 	s.measure(pages)
-	if !s.working() && len(s.inPress) == 0 {
+	if !s.working() && len(s.compacting) == 0 {
 		for c := range s.phonesOnline {
 			s.listSeals(c, tally)
 		}
@@ -215,7 +215,7 @@ func (t *tallying) noteSize(r run.Run) {
 
 // measure reads the pages that were stored before this start, one at a time. No share is planned until it is done.
 func (s *Server) measure(pages custody.Pages) {
-	var items []stock.Item
+	var items []runstore.Item
 	for _, page := range pages {
 		if page.EssentialBytes == 0 {
 			items = append(items, page.Item)
@@ -228,12 +228,12 @@ func (s *Server) measure(pages custody.Pages) {
 	s.measureNext(items)
 }
 
-func (s *Server) measureNext(items []stock.Item) {
+func (s *Server) measureNext(items []runstore.Item) {
 	if len(items) == 0 {
 		s.measuring = false
 		return
 	}
-	st := s.stock
+	st := s.runStore
 	s.later(func() func() {
 		r, err := st.Read(items[0])
 		return func() {

@@ -109,7 +109,7 @@ func (s *Server) openTerm() {
 // setTerm changes the term, does anything else that belongs at its start, and tells every session.
 func (s *Server) setTerm(term event.Term, atStart func()) {
 	if page, _ := s.ledger.Filling(); s.term != 0 {
-		s.unbound = append(s.unbound, page)
+		s.uncompacted = append(s.uncompacted, page)
 	}
 	s.term, s.durable = term, false
 	s.ledger.OpenTerm(term)
@@ -143,7 +143,7 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 		s.resign()
 	}
 	if len(s.roster.Vector()) > len(before) {
-		s.unbound = s.stock.Pages() // those of a term that the roster had lost could not be bound
+		s.uncompacted = s.runStore.Pages() // those of a term that the roster had lost could not be compacted
 	}
 	s.reached(s.roster.Opened())
 	if s.callTerm != 0 && (s.overtaken(before) || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
@@ -208,7 +208,7 @@ func (s *Server) rosterChanged() {
 			s.distrustPages(h)
 		}
 	}
-	if s.roster.AnyServerRevoked() && s.stock.Withhold(s.isExcluded) {
+	if s.roster.AnyServerRevoked() && s.runStore.Withhold(s.isExcluded) {
 		s.mustReload = true
 	}
 }

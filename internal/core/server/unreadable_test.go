@@ -10,7 +10,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/memstore"
@@ -39,7 +39,7 @@ func failingTimes(n int) func(string) bool {
 }
 
 func TestTheLastHoldersFailedReadsLoseNothing(t *testing.T) {
-	for name, fail := range map[string]func(string) bool{"once": failingTimes(1), "for three seconds": stock.IsKey} {
+	for name, fail := range map[string]func(string) bool{"once": failingTimes(1), "for three seconds": runstore.IsKey} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, server.Config{PageSize: 16})
 			disks := s.enrolOnDisks(3, phone.Config{})
@@ -63,8 +63,8 @@ func TestAServersFailedReadsLoseNothing(t *testing.T) {
 	s := newSite(t, server.Config{PageSize: 16}, make([]phone.Config, 3)...)
 	s.write(64)
 	s.syncAll()
-	s.shelf = memstore.NewShelf()
-	s.store.FailReads(stock.IsKey)
+	s.fileCache = memstore.NewFileCache()
+	s.store.FailReads(runstore.IsKey)
 	s.restart()
 	s.run(10 * time.Second)
 	if st := s.server.Status(); st.Missing != 64 {
@@ -89,7 +89,7 @@ func TestNobodyStartsWithHalfItsState(t *testing.T) {
 		}
 	}
 	s.store.FailReads(func(string) bool { return true })
-	if _, err := server.Open(s.store, s.shelf, s.cfg, s.now); !errors.Is(err, store.ErrUnreadable) {
+	if _, err := server.Open(s.store, s.fileCache, s.cfg, s.now); !errors.Is(err, store.ErrUnreadable) {
 		t.Errorf("a server that cannot read its roster starts with %v", err)
 	}
 }
@@ -130,12 +130,12 @@ func TestDutyWithinTheBudgetIsKept(t *testing.T) {
 	s.writePhotos(20, 10_000)
 	s.expectAllSafe()
 	for _, p := range s.phones {
-		p.SetBudget(p.Stock().Bytes() * 101 / 100)
+		p.SetBudget(p.RunStore().Bytes() * 101 / 100)
 		p.Drain(s.now)
-		if held := p.Stock().Holdings().Whole.Len(); held != 20 {
+		if held := p.RunStore().Holdings().Whole.Len(); held != 20 {
 			t.Errorf("it holds %d of 20", held)
 		}
-		p.SetBudget(p.Stock().Bytes() / 2)
+		p.SetBudget(p.RunStore().Bytes() / 2)
 		if warnings := p.Drain(s.now).Warnings; !slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, "dropped its copies") }) {
 			t.Errorf("it dropped copies, and said %q", warnings)
 		}

@@ -20,15 +20,15 @@ func earlierSite(t *testing.T, phones, pages, copies int) *site {
 	s.pass(25 * time.Hour)
 	for n, p := range s.phones {
 		var duty event.Spans
-		for i, it := range slices.Clone(p.Stock().Items()) {
+		for i, it := range slices.Clone(p.RunStore().Items()) {
 			if (n+i*copies)%phones < copies {
 				duty = duty.Extend(it.Span)
 			} else {
-				p.Stock().Remove(it)
+				p.RunStore().Remove(it)
 			}
 		}
 		p.Receive(s.now, wire.Encode(&wire.Plan{Keep: duty}))
-		p.SetBudget(p.Stock().Bytes()*2 + int64(phones)*200)
+		p.SetBudget(p.RunStore().Bytes()*2 + int64(phones)*200)
 	}
 	s.cfg.NoCustody = false
 	return s
@@ -39,7 +39,7 @@ func (s *site) outlivesTwo(page event.Span) bool {
 	plain := 0
 	var symbols [len(share.Layers)][]int
 	for _, p := range s.phones {
-		if p.Stock().Holdings().Whole.Covers(page) {
+		if p.RunStore().Holdings().Whole.Covers(page) {
 			plain++
 		}
 		for _, layer := range share.Layers {

@@ -23,11 +23,11 @@ func TestAPageMayNameMoreEntitiesThanAMessageHasItems(t *testing.T) {
 	}
 	s.run(time.Second)
 	s.expect(server.Whole, writes)
-	if len(s.shelf.List()) == 0 {
+	if len(s.fileCache.List()) == 0 {
 		t.Fatal("the page has no sheet")
 	}
-	for name, size := range s.shelf.List() {
-		if err := ledger.CheckSheet(must(s.shelf.Read(name, 0, size))); err != nil {
+	for name, size := range s.fileCache.List() {
+		if err := ledger.CheckDecodedPage(must(s.fileCache.Read(name, 0, size))); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -56,7 +56,7 @@ func (s *Scheduler) fill(now time.Duration, m *Medium, priorities Priorities) {
 		shares[Routine] = 0
 	}
 	offer := func(kind int) time.Duration { return s.request(now, m, Kind(kind)) }
-	for m.Room(now) && m.turns.Next(shares[:], offer) {
+	for m.CanAsk(now) && m.turns.Next(shares[:], offer) {
 	}
 	if m.DozesSoon() {
 		s.keepAwake(now, m)

@@ -4,7 +4,7 @@ import "math/bits"
 
 // A vocabulary is a growing set of symbols, and what has been learnt about how far to trust their contexts.
 type vocabulary struct {
-	urn
+	weightTree
 	trust *[maxContexts][2][6][8]odds // that the symbol is in a tally
 	novel [2]odds
 }
@@ -28,7 +28,7 @@ const (
 	laterWeight = 3
 )
 
-// choose codes a symbol by the first of the contexts that has seen it, else by the urn, else as new. When encoding,
+// choose codes a symbol by the first of the contexts that has seen it, else by the weight tree, else as new. When encoding,
 // a new symbol is v.size. The caller goes on to spell out a new one.
 func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, isNew bool) {
 	var missed [maxContexts]*tally
@@ -67,7 +67,7 @@ func (m *model) drawOrAdd(v *vocabulary, s symbol) (_ symbol, isNew bool) {
 		m.excluded[i].weight = v.weight(c.symbol)
 		v.add(c.symbol, -m.excluded[i].weight)
 	}
-	s = m.draw(&v.urn, s)
+	s = m.draw(&v.weightTree, s)
 	v.add(s, laterWeight)
 	for _, c := range m.excluded {
 		v.add(c.symbol, c.weight)

@@ -68,11 +68,11 @@ func EncodeIndex(entries []event.Entry, effort Effort) []byte {
 // DecodeIndex unpacks count entries with consecutive positions from first, which is zero for events with no stamp.
 // Entries may share their Entities and Seen, which must not be changed.
 func DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
-	return new(Room).DecodeIndex(data, first, count)
+	return new(Scratch).DecodeIndex(data, first, count)
 }
 
-// A Room is memory to decode into again and again, which spares the garbage collector. The zero value is ready.
-type Room struct {
+// A Scratch is memory to decode into again and again, which spares the garbage collector. The zero value is ready.
+type Scratch struct {
 	entries []event.Entry
 	bodies  []byte
 	used    bool
@@ -81,7 +81,7 @@ type Room struct {
 
 // workshop is the room's own once the room has been used before, and until then nil. The shared ones are dropped by
 // the collector, and pass between small jobs and large, so each page of a rebuild would grow its arrays afresh.
-func (r *Room) workshop() *workshop {
+func (r *Scratch) workshop() *workshop {
 	if r.used && (r.shop == nil || r.shop.overgrown()) {
 		r.shop = new(workshop)
 	}
@@ -90,7 +90,7 @@ func (r *Room) workshop() *workshop {
 }
 
 // DecodeIndex is like the function, but overwrites the entries that it last gave.
-func (r *Room) DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
+func (r *Scratch) DecodeIndex(data []byte, first event.Position, count int) ([]event.Entry, error) {
 	if len(data) == 0 || count < 0 || count > MaxEntries || int64(first.Seq)+int64(count)-1 > event.MaxSeq {
 		return nil, event.ErrMalformed
 	}
@@ -126,11 +126,11 @@ func EncodeBodies(entries []*event.Entry, effort Effort) []byte {
 // DecodeBodies sets the bodies of the entries that were given to EncodeBodies, whose other fields must be as they
 // were. It fails once the bodies pass limit bytes in all, and may then have set some of them.
 func DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
-	return new(Room).DecodeBodies(data, entries, limit)
+	return new(Scratch).DecodeBodies(data, entries, limit)
 }
 
 // DecodeBodies is like the function, but overwrites the bodies that it last set.
-func (r *Room) DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
+func (r *Scratch) DecodeBodies(data []byte, entries []*event.Entry, limit int) error {
 	if len(data) == 0 || data[0] != modelled && data[0] != withFamilies {
 		return loadBodies(data, entries, limit)
 	}

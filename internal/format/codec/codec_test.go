@@ -114,8 +114,8 @@ func TestEncodingIsPureAndRepeatable(t *testing.T) {
 	}
 }
 
-func TestARoomKeepsNothingOfItsLastUse(t *testing.T) {
-	var room Room
+func TestAScratchKeepsNothingOfItsLastUse(t *testing.T) {
+	var room Scratch
 	for seed, n := range []int{300, 40, 1, 900, 900, 30} {
 		entries := sample(uint64(seed), uint32(seed%2), n, 0.3*float64(seed%3))
 		index, bodies := roundTrip(t, entries, Best)
@@ -211,7 +211,7 @@ func TestEntriesWithNoCanonicalBytesAreRefused(t *testing.T) {
 
 func TestUrnMatchesAPlainList(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
-	var u urn
+	var u weightTree
 	for _, size := range []int{300, 1, 16, 17, 70} { // each reuses the memory of the last
 		u.empty()
 		var weights []uint32

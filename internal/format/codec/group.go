@@ -6,8 +6,8 @@ import "math/bits"
 // or one from outside. It knows how many of each symbol are still to come.
 type groupCoder struct {
 	*coder
-	outside urn // what is left of each symbol that the group has not had
-	inside  urn // by place in members: those that are neither the last nor used up
+	outside weightTree // what is left of each symbol that the group has not had
+	inside  weightTree // by place in members: those that are neither the last nor used up
 	members []member
 	starts  []uint32 // of each symbol's group
 	places  []uint32 // of each symbol in members, plus one

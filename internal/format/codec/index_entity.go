@@ -43,7 +43,7 @@ func (x *indexCoder) entities(e *event.Entry, a *author, k *entryKind) {
 		k.size = x.count(&x.sizes, len(e.Entities), event.MaxEntities)
 	}
 	if x.spend(2 * max(0, k.size-1)); x.decoding {
-		x.makeRoom(e, k.size)
+		x.makeScratch(e, k.size)
 	}
 	for i := 0; i < k.size && x.require(!x.stamped || len(e.Counts) == k.size); i++ {
 		var entity event.Entity
@@ -60,7 +60,7 @@ func (x *indexCoder) entities(e *event.Entry, a *author, k *entryKind) {
 	}
 }
 
-func (x *indexCoder) makeRoom(e *event.Entry, n int) {
+func (x *indexCoder) makeScratch(e *event.Entry, n int) {
 	if n != 1 {
 		e.Entities = make([]event.Entity, n)
 	}

@@ -19,7 +19,7 @@ type variant struct {
 type familyCoder struct {
 	*corpus
 	editor
-	weights urn // of the variants of the family in hand
+	weights weightTree // of the variants of the family in hand
 
 	written []token  // when encoding: the draft's tokens
 	symbols []symbol // when encoding: the variant that each of those was last made, in any family

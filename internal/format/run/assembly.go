@@ -51,7 +51,7 @@ func (a *Assembly) Span() event.Span {
 func (a *Assembly) Add(r *Run) error {
 	if len(r.Data[essentialPart]) > 0 && !a.essentials {
 		group := ofPart(nil, a.Entries, essentialPart)
-		if err := a.take(group, func() error { return r.OpenBodies(new(Room), a.Entries) }); err != nil {
+		if err := a.take(group, func() error { return r.OpenBodies(new(Scratch), a.Entries) }); err != nil {
 			return forged(r, err)
 		}
 		a.essentials = true

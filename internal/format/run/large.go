@@ -89,12 +89,12 @@ func (s *Seal) splitOmissions(data []byte) (all omissions, bodies []byte, err er
 }
 
 // decodeBodies undoes encode. It overwrites the list of entries.
-func (s *Seal) decodeBodies(room *codec.Room, data []byte, entries []*event.Entry) error {
+func (s *Seal) decodeBodies(scratch *codec.Scratch, data []byte, entries []*event.Entry) error {
 	all, bodies, err := s.splitOmissions(data)
 	if entries = all.others(entries, s); err != nil || len(all) > 0 && len(entries) == 0 {
 		return err
 	}
-	return room.DecodeBodies(bodies, entries, MaxBodies)
+	return scratch.DecodeBodies(bodies, entries, MaxBodies)
 }
 
 // omitted is what the run's slice or its other bodies say is left out. It is empty if it has neither, or they cannot be opened.

@@ -69,7 +69,7 @@ func TestAPageLeavesOutItsLargeBodies(t *testing.T) {
 func TestAPageWithNoLargeBodyIsUnchanged(t *testing.T) {
 	entries := withPhotos(10, 3)
 	entries[3].Essential = true
-	for _, parts := range []run.Parts{run.Page, run.Whole, run.Witness} {
+	for _, parts := range []run.Parts{run.Page, run.Whole, run.Naming} {
 		apart := apartSigner(entries).SealAll(entries, parts, codec.Best)
 		signer := apartSigner(entries)
 		signer.HoldsApart = false

@@ -8,20 +8,20 @@ import (
 )
 
 // Open decodes a verified run. An entry's Body is nil where the run does not hold it.
-func (r *Run) Open() ([]event.Entry, error) { return r.OpenIn(new(Room)) }
+func (r *Run) Open() ([]event.Entry, error) { return r.OpenIn(new(Scratch)) }
 
-// A Room is memory to open one run after another in. The zero value is ready.
-type Room struct {
-	parts [restPart + 1]codec.Room
+// A Scratch is memory to open one run after another in. The zero value is ready.
+type Scratch struct {
+	parts [restPart + 1]codec.Scratch
 	group []*event.Entry
 }
 
-// OpenIn is like Open, but the entries and their bodies last only until the room is next used.
-func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
+// OpenIn is like Open, but the entries and their bodies last only until the scratch memory is next used.
+func (r *Run) OpenIn(scratch *Scratch) ([]event.Entry, error) {
 	span := r.Seal.Span()
-	entries, err := room.parts[indexPart].DecodeIndex(r.Data[indexPart], span.First(), span.Len())
+	entries, err := scratch.parts[indexPart].DecodeIndex(r.Data[indexPart], span.First(), span.Len())
 	if err == nil {
-		err = r.OpenBodies(room, entries)
+		err = r.OpenBodies(scratch, entries)
 	}
 	if err == nil && r.Slice != nil {
 		c := chainsOf(entries)
@@ -34,16 +34,16 @@ func (r *Run) OpenIn(room *Room) ([]event.Entry, error) {
 }
 
 // OpenBodies decodes the run's parts of bodies into its entries, for a caller who has had those from its index before.
-func (r *Run) OpenBodies(room *Room, entries []event.Entry) (err error) {
+func (r *Run) OpenBodies(scratch *Scratch, entries []event.Entry) (err error) {
 	for _, place := range []int{essentialPart, restPart} {
 		if err != nil || len(r.Data[place]) == 0 {
 			continue
 		}
-		room.group = ofPart(room.group, entries, place)
+		scratch.group = ofPart(scratch.group, entries, place)
 		if place == restPart {
-			err = r.Seal.decodeBodies(&room.parts[place], r.Data[place], room.group)
+			err = r.Seal.decodeBodies(&scratch.parts[place], r.Data[place], scratch.group)
 		} else {
-			err = room.parts[place].DecodeBodies(r.Data[place], room.group, MaxBodies)
+			err = scratch.parts[place].DecodeBodies(r.Data[place], scratch.group, MaxBodies)
 		}
 	}
 	return err

@@ -33,8 +33,8 @@ const (
 
 	// Whole is all that it takes to read every entry. Heads can be recomputed from it.
 	Whole = Index | Essential | Rest
-	// Witness names entries, and lets an author's batch be checked when it is sent again.
-	Witness = Index | Authors
+	// Naming names entries, and lets an author's batch be checked when it is sent again.
+	Naming = Index | Authors
 	// Page seals every part.
 	Page = Whole | Heads | Authors
 )

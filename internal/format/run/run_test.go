@@ -133,7 +133,7 @@ func TestSliceWithAnEditedBodyIsRefused(t *testing.T) {
 
 func TestAuthorHeadsRefuteAnEditedResend(t *testing.T) {
 	p := newPage()
-	witness := p.run.Only(run.Witness)
+	witness := p.run.Only(run.Naming)
 	if wrong := witness.Refutes(p.entries); len(wrong) != 0 {
 		t.Fatalf("refuted the true entries at %v", wrong)
 	}

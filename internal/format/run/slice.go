@@ -150,17 +150,17 @@ func (r *Run) decodeSlice(c *chains, sliced []*event.Entry) error {
 	c.omit(omitted)
 	portion := r.Slice.Portion
 	if portion == nil {
-		return r.Seal.decodeBodies(new(codec.Room), r.Slice.Bodies, slices.Clone(sliced))
+		return r.Seal.decodeBodies(new(codec.Scratch), r.Slice.Bodies, slices.Clone(sliced))
 	}
 	// With two lists, the portion could give any body for an entry whose chain is checked by the other's digest.
 	if again, _, _ := r.Seal.splitOmissions(portion.Bodies); !slices.Equal(omitted, again) {
 		return errBadOmissions
 	}
 	inside, others := c.split(sliced, portion.Chains)
-	if err := r.Seal.decodeBodies(new(codec.Room), portion.Bodies, inside); err != nil {
+	if err := r.Seal.decodeBodies(new(codec.Scratch), portion.Bodies, inside); err != nil {
 		return err
 	}
-	return r.Seal.decodeBodies(new(codec.Room), r.Slice.Bodies, others)
+	return r.Seal.decodeBodies(new(codec.Scratch), r.Slice.Bodies, others)
 }
 
 // openSlice sets the bodies of the entries that are in the slice, and checks its chains.

@@ -1,14 +1,14 @@
 package wire
 
 import (
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
 // Excluded is the runs that a client keeps apart, because a server's revocation has put them out of the history.
 type Excluded struct {
 	_     struct{} `cbor:",toarray"`
-	Marks []stock.Mark
+	Marks []runstore.Mark
 	Spans event.Spans // the positions that they name
 }
 
@@ -17,13 +17,13 @@ type Excluded struct {
 type AskExcluded struct {
 	_     struct{} `cbor:",toarray"`
 	Read  Read
-	Marks []stock.Mark
+	Marks []runstore.Mark
 }
 
 // DropExcluded releases excluded runs, once every event of theirs is in the history and safe.
 type DropExcluded struct {
 	_     struct{} `cbor:",toarray"`
-	Marks []stock.Mark
+	Marks []runstore.Mark
 }
 
 func (*AskExcluded) kind() byte  { return 50 }

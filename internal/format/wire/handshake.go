@@ -3,8 +3,8 @@ package wire
 import (
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
@@ -105,9 +105,9 @@ type Welcome struct {
 
 // Report says what is on the client's disk, after it has durably recorded the term.
 type Report struct {
-	_     struct{} `cbor:",toarray"`
-	Term  event.Term
-	Stock *Stock // nil if nothing has changed since the last report on this connection
+	_         struct{} `cbor:",toarray"`
+	Term      event.Term
+	Inventory *Inventory // nil if nothing has changed since the last report on this connection
 	// Local counts the writes that have no receipt and have not been sent on this connection.
 	Local int
 	// Recent is how many milliseconds ago the last few of those were written, the oldest first, if that was lately.
@@ -128,10 +128,10 @@ type Report struct {
 	Unreadable int
 }
 
-// Stock is the runs that a client holds.
-type Stock struct {
+// Inventory is the runs that a client holds.
+type Inventory struct {
 	_         struct{} `cbor:",toarray"`
-	Holdings  stock.Holdings
+	Holdings  runstore.Holdings
 	Duty      event.Spans // it will not drop these until it is released
 	Shares    share.Holdings
 	Others    share.Holdings // shares that are not of the seals that this server has listed

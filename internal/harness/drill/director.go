@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/stage"
-	"lifeboat/internal/harness/drill/tempo"
 )
 
 const (
@@ -83,7 +83,7 @@ func (d *director) tick(ctx context.Context) error {
 	if err := d.Crashed(); err != nil {
 		return err
 	}
-	return tempo.Pause(ctx, beat)
+	return drilltime.Pause(ctx, beat)
 }
 
 func (d *director) tend(t float64) {

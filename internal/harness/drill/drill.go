@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/stage"
-	"lifeboat/internal/harness/drill/tempo"
 )
 
 // Options say what to drill. Only Program is required.
@@ -130,7 +130,7 @@ func (d *drill) perform(ctx context.Context) (report *Report, err error) {
 	feed, stopFeed := d.input.feed(ctx, from, d.Scenario.RunS)
 	defer stopFeed()
 	d.say("starting server %s and the phones, on the radio", scenario.FirstServer)
-	clock := tempo.New(d.site.Epoch, from)
+	clock := drilltime.New(d.site.Epoch, from)
 	d.stage, err = stage.Open(ctx, stage.Config{
 		Scenario: d.Scenario, Site: d.site, Clock: clock, Program: d.Program, LogDir: d.Out, Profile: d.Profile, Say: d.say,
 	})

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/stage"
-	"lifeboat/internal/harness/drill/tempo"
 )
 
 const (
@@ -62,7 +62,7 @@ func (d *director) rest(ctx context.Context) error {
 		} else if calm && now.Settled {
 			return nil
 		}
-		if err := tempo.Pause(ctx, 250*time.Millisecond); err != nil {
+		if err := drilltime.Pause(ctx, 250*time.Millisecond); err != nil {
 			return err
 		}
 	}

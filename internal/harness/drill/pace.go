@@ -32,15 +32,15 @@ const (
 
 // pace is what the director knows of whether time may be skipped.
 type pace struct {
-	rebuilds map[*stage.Server]*vigil
+	rebuilds map[*stage.Server]*rebuildWatch
 	restless bool // the last hop did not end in calm
 	airtime  time.Duration
 	looked   time.Time
 	busyAt   time.Time // when the channels were last seen mostly in use
 }
 
-// A vigil is the watch on one rebuild.
-type vigil struct {
+// A rebuildWatch is the watch on one rebuild.
+type rebuildWatch struct {
 	creditors  int       // awake phones that hold something which the server lacks
 	newcomerAt time.Time // when that last rose
 	stalled    bool
@@ -52,7 +52,7 @@ type vigil struct {
 
 // gathering reports whether a server that lacks something is still being sent history. Symbols that are too few to
 // decode are owed to nobody yet, but a phone that goes off shift can hand them over only while it is here.
-func (v *vigil) gathering(server *stage.Server) bool {
+func (v *rebuildWatch) gathering(server *stage.Server) bool {
 	last := server.Last()
 	if last.Fetched > v.fetched {
 		v.fetched = last.Fetched
@@ -61,7 +61,7 @@ func (v *vigil) gathering(server *stage.Server) bool {
 	return server.Gauge.Owed() && time.Since(v.fetchedAt) < hopPatience
 }
 
-func newPace() pace { return pace{rebuilds: map[*stage.Server]*vigil{}} }
+func newPace() pace { return pace{rebuilds: map[*stage.Server]*rebuildWatch{}} }
 
 // pressed reports whether some rebuild can get further with the phones that are awake, so that time must be real.
 func (d *director) pressed() (pressed bool) {
@@ -75,7 +75,7 @@ func (d *director) pressed() (pressed bool) {
 	for _, server := range d.Live() {
 		if server.Gauge != nil {
 			if d.rebuilds[server] == nil {
-				d.rebuilds[server] = &vigil{}
+				d.rebuilds[server] = &rebuildWatch{}
 			}
 			v := d.rebuilds[server]
 			pressed = d.fetching(server, v) || d.securing(server, v) || v.gathering(server) || pressed
@@ -84,7 +84,7 @@ func (d *director) pressed() (pressed bool) {
 	return pressed
 }
 
-func (d *director) fetching(server *stage.Server, v *vigil) bool {
+func (d *director) fetching(server *stage.Server, v *rebuildWatch) bool {
 	creditors, opened := 0, server.Opened()
 	for _, p := range d.Phones {
 		if (!opened || server.Gauge.Owes(p.N)) && p.Reaches(server) {
@@ -110,7 +110,7 @@ func (d *director) fetching(server *stage.Server, v *vigil) bool {
 }
 
 // securing reports whether a write whose wait is being timed could become safe with the phones that are awake.
-func (d *director) securing(server *stage.Server, v *vigil) bool {
+func (d *director) securing(server *stage.Server, v *rebuildWatch) bool {
 	if _, rebuilt := server.Gauge.Progress(); rebuilt && v.rebuiltAt.IsZero() {
 		v.rebuiltAt = time.Now()
 	}

@@ -69,8 +69,8 @@ func (c *client) noteReports(messages [][]byte) {
 // noteDuty ends the release of whatever a phone reports as its duty, since servers will count on it again. A phone
 // whose records are damaged takes on all that it holds.
 func (c *client) noteDuty(m *wire.Report) {
-	if m.Stock != nil {
-		c.disk.truth.Released(m.Stock.Duty, nil)
+	if m.Inventory != nil {
+		c.disk.truth.Released(m.Inventory.Duty, nil)
 	}
 	if m.Sync != nil {
 		c.syncAsked = c.world.now

@@ -8,11 +8,11 @@ import (
 
 // An image is a backup of a phone or a server.
 type image struct {
-	store   *memstore.Store
-	past    check.Past
-	shelf   *memstore.Shelf
-	machine machine
-	device  device
+	store     *memstore.Store
+	past      check.Past
+	fileCache *memstore.FileCache
+	machine   machine
+	device    device
 }
 
 // backUp copies a disk that is in use, so the copy is as after a power cut.

@@ -37,7 +37,7 @@ func (m *machine) lead(founding bool) {
 	w := m.world
 	w.logf("%s leads", m.name)
 	l := &leader{process: process{world: w, disk: m.disk}, machine: m, links: map[server.Conn]*link{}, read: map[event.Entity]reading{}}
-	l.core = must(server.Open(m.disk, m.shelf, server.Config{
+	l.core = must(server.Open(m.disk, m.fileCache, server.Config{
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 		Disk: fmt.Sprintf("%p", m.disk), Care: care{}, Recent: recent,

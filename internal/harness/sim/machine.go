@@ -14,11 +14,11 @@ const spareWaits = 3 * time.Second
 
 // A machine is one server's box. While it runs, it either leads or follows as a spare, by a host's rules.
 type machine struct {
-	world *World
-	name  string
-	id    trust.Server
-	disk  *disk
-	shelf *memstore.Shelf
+	world     *World
+	name      string
+	id        trust.Server
+	disk      *disk
+	fileCache *memstore.FileCache
 	radio
 	offset   time.Duration
 	stranger bool
@@ -58,7 +58,7 @@ func (m *machine) life() *process {
 func (m *machine) format(root trust.Secret) {
 	m.waiting = false
 	m.id = must(trust.NewServer(root, "simulated", epoch, m.world.keys))
-	m.disk, m.shelf = m.world.newDisk(m.name, 0, memstore.New()), memstore.NewShelf()
+	m.disk, m.fileCache = m.world.newDisk(m.name, 0, memstore.New()), memstore.NewFileCache()
 }
 
 func (m *machine) start() {
@@ -100,7 +100,7 @@ func (m *machine) die(destroyed bool) {
 	m.world.logf("%s dies", m.name)
 	m.stop(true)
 	m.disk.crash()
-	m.shelf.Crash(m.world.dice)
+	m.fileCache.Crash(m.world.dice)
 	if destroyed {
 		m.disk.truth.Destroy()
 		m.disk = nil

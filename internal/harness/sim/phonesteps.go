@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -145,7 +145,7 @@ func (d *device) forge(line) {
 	d.hangUp()
 	d.stop()
 	d.disk.crash()
-	runs := stock.Open(d.disk.Store)
+	runs := runstore.Open(d.disk.Store)
 	if items := runs.Items(); len(items) > 0 {
 		it := items[w.dice.IntN(len(items))]
 		if entries := slices.Clone(w.library.byKey[it.Key]); len(entries) > 0 && entries[0].Body != nil && it.Parts.Has(run.Whole) {

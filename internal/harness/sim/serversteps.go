@@ -59,7 +59,7 @@ func (m *machine) startStep(l line) {
 	name, fromImage := strings.CutPrefix(l.options["disk"], "image:")
 	switch img := w.images[name]; {
 	case fromImage && img != nil:
-		m.id, m.disk, m.shelf = img.machine.id, w.diskFrom(img, m.name, 0), img.shelf.Clone()
+		m.id, m.disk, m.fileCache = img.machine.id, w.diskFrom(img, m.name, 0), img.fileCache.Clone()
 	case name != "own" || m.disk == nil:
 		m.format(w.root)
 	}
@@ -81,16 +81,16 @@ func (m *machine) dieStep(l line) {
 func (m *machine) backUp(l line) {
 	if m.disk != nil {
 		img := m.disk.backUp()
-		img.machine, img.shelf = *m, m.shelf.Clone()
+		img.machine, img.fileCache = *m, m.fileCache.Clone()
 		m.world.images[l.options["image"]] = img
 	}
 }
 
 func (m *machine) fillDisk(l line) {
-	if d, shelf := m.disk, m.shelf; d != nil {
+	if d, fileCache := m.disk, m.fileCache; d != nil {
 		m.world.lasting(l, func(by int) {
 			d.setFull(by)
-			shelf.SetFull(d.full > 0)
+			fileCache.SetFull(d.full > 0)
 		})
 	}
 }
@@ -111,7 +111,7 @@ func (m *machine) corrupt(l line) {
 	if m.disk != nil {
 		m.world.rotted = true
 		m.disk.corrupt(l)
-		m.world.rottenFiles += l.number("records", 1) + len(m.shelf.Corrupt(m.world.dice, l.number("sheets", 1)))
+		m.world.rottenFiles += l.number("records", 1) + len(m.fileCache.Corrupt(m.world.dice, l.number("sheets", 1)))
 	}
 }
 

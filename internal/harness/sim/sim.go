@@ -62,7 +62,7 @@ type World struct {
 	skewed      bool // some server's clock has been wrong
 	outvoted    bool // some server has taken its time from wrong phones
 	rotted      bool // some server's disk has been damaged
-	rottenFiles int  // how many of the servers' records and sheets have been
+	rottenFiles int  // how many of the servers' records and decoded pages have been
 	choosy      bool // some phone has had a budget, an age limit or a scope
 	harmed      bool // some phone has lost something, or been written off
 }

@@ -147,7 +147,7 @@ func describe(m wire.Message) string {
 	case *wire.Submit:
 		return fmt.Sprintf("%T of %d", m, m.Count)
 	case *wire.Report:
-		return fmt.Sprintf("%T %+v %+v", m, *m, m.Stock)
+		return fmt.Sprintf("%T %+v %+v", m, *m, m.Inventory)
 	case *wire.Chunk:
 		if whole, _ := new(wire.Assembly).Add(m); whole != nil {
 			return fmt.Sprintf("%T %d: %s", m, m.Transfer, describe(whole))

@@ -63,7 +63,7 @@ func (m *machine) with(f func()) {
 
 func (m *machine) boot() {
 	m.with(func() {
-		m.server, m.links = must(server.Open(m.store, memstore.NewShelf(), m.cfg, m.clock())), map[server.Conn]*pipe{}
+		m.server, m.links = must(server.Open(m.store, memstore.NewFileCache(), m.cfg, m.clock())), map[server.Conn]*pipe{}
 		m.cfg.New = false
 	})
 }

@@ -25,22 +25,22 @@ type committer struct {
 	log   *slog.Logger
 	due   wake.Signal
 
-	mu       sync.Mutex
-	parcels  []parcel
-	barriers []chan error
-	began    time.Time // of the sync under way, if there is one
-	failed   error
+	mu         sync.Mutex
+	deliveries []delivery
+	barriers   []chan error
+	began      time.Time // of the sync under way, if there is one
+	failed     error
 }
 
 func newCommitter(st store.Store, log *slog.Logger) *committer {
 	return &committer{store: st, log: log, due: wake.New()}
 }
 
-// add asks for a sync, after which the parcels are sent and each barrier is told how it went.
-func (c *committer) add(parcels []parcel, barriers []chan error) {
+// add asks for a sync, after which the deliveries are sent and each barrier is told how it went.
+func (c *committer) add(deliveries []delivery, barriers []chan error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.parcels = append(c.parcels, parcels...)
+	c.deliveries = append(c.deliveries, deliveries...)
 	c.barriers = append(c.barriers, barriers...)
 	c.due.Raise()
 }
@@ -76,15 +76,15 @@ func (c *committer) run(ctx context.Context) {
 
 func (c *committer) commit() error {
 	c.mu.Lock()
-	parcels, barriers := c.parcels, c.barriers
-	c.parcels, c.barriers, c.began = nil, nil, time.Now()
+	deliveries, barriers := c.deliveries, c.barriers
+	c.deliveries, c.barriers, c.began = nil, nil, time.Now()
 	c.mu.Unlock()
 
 	err := c.note(c.store.Sync())
 	if err == nil {
-		deliver(parcels)
+		deliver(deliveries)
 	} else {
-		for _, p := range parcels {
+		for _, p := range deliveries {
 			p.out.Abandon() // a link that has missed a message must carry no later one
 		}
 	}

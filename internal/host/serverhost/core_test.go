@@ -34,7 +34,7 @@ func TestALinkReadsOnWhileTheServerIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		random, st, source := rand.NewChaCha8([32]byte{1}), memstore.New(), clock.System()
 		identity := must(trust.NewServer(must(trust.NewSecret(random)), "test", 0, random))
-		s := must(server.Open(st, memstore.NewShelf(), server.Config{Identity: identity}, source()))
+		s := must(server.Open(st, memstore.NewFileCache(), server.Config{Identity: identity}, source()))
 		c := startCore(s, st, source, 1, hooks{hasPeers: func() bool { return false }, drained: func(*server.Server) {}}, slog.New(slog.DiscardHandler))
 		defer c.stop()
 		link, busy := make(inbound, 10), make(chan struct{})

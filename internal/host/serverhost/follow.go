@@ -109,12 +109,12 @@ func copyOf(mirror *phonehost.Host) *Copy {
 	var c Copy
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
 		var spans []event.Span
-		for _, item := range p.Stock().Items() {
+		for _, item := range p.RunStore().Items() {
 			spans = append(spans, item.Span)
 		}
 		status := p.Status()
 		c = Copy{Connected: status.Online, Entries: event.SpansOf(spans...).Len(), Bytes: status.Bytes}
-		c.Bodies = p.Stock().Holdings().Whole.Union(p.Stock().Holdings().Sliced)
+		c.Bodies = p.RunStore().Holdings().Whole.Union(p.RunStore().Holdings().Sliced)
 	})
 	return &c
 }

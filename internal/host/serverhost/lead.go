@@ -19,7 +19,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
 	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
-	s, err := server.Open(h.store, h.folder.Shelf, cfg, h.Now())
+	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}

@@ -10,7 +10,7 @@ import (
 	"net/url"
 	"time"
 
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/peer"
 )
@@ -98,7 +98,7 @@ func (h *Host) tlsConfig() (*tls.Config, error) {
 func (h *Host) believedTime() time.Time {
 	latest := time.UnixMilli(h.Now().Wall).Unix()
 	if latest < h.Identity().Founded {
-		for _, it := range stock.Open(h.store).Items() {
+		for _, it := range runstore.Open(h.store).Items() {
 			latest = max(latest, it.Time)
 		}
 	}

@@ -14,7 +14,7 @@ func (c *core) pump(ctx context.Context) {
 	defer c.dropLinks()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	var backlog []server.Job
+	var waiting []server.Job
 	for ctx.Err() == nil {
 		select {
 		case <-ticker.C:
@@ -25,10 +25,10 @@ func (c *core) pump(ctx context.Context) {
 			c.take(input)
 			c.takeInputs()
 		}
-		backlog = append(backlog, c.drain()...)
-		for len(backlog) > 0 && len(c.jobs) < cap(c.jobs) {
-			c.jobs <- backlog[0]
-			backlog[0], backlog = nil, backlog[1:]
+		waiting = append(waiting, c.drain()...)
+		for len(waiting) > 0 && len(c.jobs) < cap(c.jobs) {
+			c.jobs <- waiting[0]
+			waiting[0], waiting = nil, waiting[1:]
 		}
 	}
 }
@@ -62,30 +62,30 @@ func (c *core) drain() []server.Job {
 	return out.Jobs
 }
 
-// A parcel is a send with its link looked up.
-type parcel struct {
+// A delivery is a send with its link looked up.
+type delivery struct {
 	server.Send
 	out *sendqueue.Queue
 }
 
-func (c *core) address(sends []server.Send) (parcels []parcel) {
+func (c *core) address(sends []server.Send) (deliveries []delivery) {
 	for _, send := range sends {
 		if out := c.links[send.Conn]; out != nil {
-			parcels = append(parcels, parcel{Send: send, out: out})
+			deliveries = append(deliveries, delivery{Send: send, out: out})
 		}
 	}
-	return parcels
+	return deliveries
 }
 
 // deliver hands each link all its messages at once, so that they share a turn on the air.
-func deliver(parcels []parcel) {
+func deliver(deliveries []delivery) {
 	messages := map[*sendqueue.Queue][][]byte{}
-	for _, p := range parcels {
+	for _, p := range deliveries {
 		if len(p.Data) > 0 {
 			messages[p.out] = append(messages[p.out], p.Data)
 		}
 	}
-	for _, p := range parcels {
+	for _, p := range deliveries {
 		p.out.Send(messages[p.out]...)
 		delete(messages, p.out)
 		if p.Close {

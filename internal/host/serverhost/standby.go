@@ -8,7 +8,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/discovery"
 	"lifeboat/internal/host/peer"
@@ -58,7 +58,7 @@ func (h *Host) standsBy() bool {
 	if h.prepared == nil || h.cfg.Mirror {
 		return false
 	}
-	return roster.Load(h.store, h.Identity().Site).Highest() == 0 && stock.Open(h.store).Len() == 0
+	return roster.Load(h.store, h.Identity().Site).Highest() == 0 && runstore.Open(h.store).Len() == 0
 }
 
 // standBy waits until ctx ends or phones need this server: one that has no leader to be sent on to, or more that

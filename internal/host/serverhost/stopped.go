@@ -29,7 +29,7 @@ func ReadStopped(dir string) (*Stopped, error) {
 		return nil, err
 	}
 	now := clock.System()() // time stands still, so the wait before a new term never ends
-	s, err := server.Open(f.Store, readOnlyShelf{f.Shelf}, server.Config{Identity: f.Identity.Server}, now)
+	s, err := server.Open(f.Store, readOnlyFileCache{f.FileCache}, server.Config{Identity: f.Identity.Server}, now)
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -58,7 +58,7 @@ func (*Stopped) Role() Role { return Role{Stopped: true} }
 // Close lets go of the folder's files.
 func (s *Stopped) Close() error { return s.folder.Close() }
 
-type readOnlyShelf struct{ store.Shelf }
+type readOnlyFileCache struct{ store.FileCache }
 
-func (readOnlyShelf) Put(string, func(io.Writer) error) error { return fs.ErrPermission }
-func (readOnlyShelf) Delete(string)                           {}
+func (readOnlyFileCache) Put(string, func(io.Writer) error) error { return fs.ErrPermission }
+func (readOnlyFileCache) Delete(string)                           {}

@@ -7,7 +7,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/host/usbcopy"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/trust"
@@ -39,7 +39,7 @@ func (h *Host) startCopy(ctx context.Context) (stop func()) {
 	}
 	// Other servers' private copies open only with the kit, so a start with it is the one chance to read them.
 	revoked := roster.Load(h.store, h.Identity().Site).AnyServerRevoked()
-	if !h.folder.New() && stock.Open(h.store).Len() == 0 || revoked && root != nil {
+	if !h.folder.New() && runstore.Open(h.store).Len() == 0 || revoked && root != nil {
 		h.restore(ctx, root)
 	}
 	h.serverRevoked.Store(roster.Load(h.store, h.Identity().Site).AnyServerRevoked())

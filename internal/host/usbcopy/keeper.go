@@ -129,7 +129,7 @@ func (k *Keeper) copy(ctx context.Context) error {
 		return err
 	}
 	found := Status{ // it may be another stick than the last
-		Dir: k.cfg.Dir, State: Behind, Entries: engine.Stock().Holdings().Whole.Len(), Bytes: engine.Status().Bytes,
+		Dir: k.cfg.Dir, State: Behind, Entries: engine.RunStore().Holdings().Whole.Len(), Bytes: engine.Status().Bytes,
 		SameDisk: sameDisk(k.cfg.Dir, k.cfg.ServerDir),
 	}
 	k.update(func(s *Status) { *s = found })
@@ -168,7 +168,7 @@ func (k *Keeper) target() (site Site, exposed func() bool, err error) {
 func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool) {
 	var seen phone.Status
 	var entries int
-	mirror.Do(func(p *phone.Phone, _ clock.Now) { seen, entries = p.Status(), p.Stock().Holdings().Whole.Len() })
+	mirror.Do(func(p *phone.Phone, _ clock.Now) { seen, entries = p.Status(), p.RunStore().Holdings().Whole.Len() })
 	if mirror.Flush(ctx) != nil {
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store"
@@ -34,7 +34,7 @@ func Restore(ctx context.Context, dir string, id *kit.Identity, root trust.Secre
 			unpack(ctx, dir, site, parcels)
 		}
 	}()
-	r := restorer{store: into, roster: roster.Load(into, id.Server.Site), stock: stock.Open(into)}
+	r := restorer{store: into, roster: roster.Load(into, id.Server.Site), runStore: runstore.Open(into)}
 	for open := true; open && err == nil; {
 		var p parcel
 		select {
@@ -44,7 +44,7 @@ func Restore(ctx context.Context, dir string, id *kit.Identity, root trust.Secre
 			err = context.Cause(ctx)
 		}
 	}
-	return Restored{Entries: r.stock.Holdings().Whole.Len(), Damage: r.damage}, errors.Join(err, r.unopened, into.Sync())
+	return Restored{Entries: r.runStore.Holdings().Whole.Len(), Damage: r.damage}, errors.Join(err, r.unopened, into.Sync())
 }
 
 // A parcel is the next thing read from a copy.
@@ -71,7 +71,7 @@ func unpack(ctx context.Context, dir string, site Site, parcels chan<- parcel) {
 	}
 	defer v.Close()
 	send(parcel{roster: roster.Load(v, site.Key).Beyond(nil), damage: v.Damage()})
-	held := stock.Open(v)
+	held := runstore.Open(v)
 	for _, it := range held.Items() {
 		r, err := held.Read(it)
 		p := parcel{run: &r}
@@ -87,7 +87,7 @@ func unpack(ctx context.Context, dir string, site Site, parcels chan<- parcel) {
 type restorer struct {
 	store    store.Store
 	roster   *roster.Roster
-	stock    *stock.Stock
+	runStore *runstore.Store
 	synced   int64
 	damage   []string
 	unopened error // why some copy could not be opened; the others are still read
@@ -105,19 +105,19 @@ func (r *restorer) take(p parcel) error {
 	if refused != nil {
 		r.damage = append(r.damage, refused.Error())
 	}
-	if r.stock.Bytes() < r.synced+syncEvery {
+	if r.runStore.Bytes() < r.synced+syncEvery {
 		return nil
 	}
-	r.synced = r.stock.Bytes()
+	r.synced = r.runStore.Bytes()
 	return r.store.Sync()
 }
 
 // keep lets a run that a revocation excludes take the place of no other. The server lists its events for review.
 func (r *restorer) keep(sealed run.Run) error {
 	if r.roster.Excludes(sealed.Seal.Signer(), sealed.Seal.Span()) {
-		r.stock.AddWithheld(sealed)
+		r.runStore.AddWithheld(sealed)
 		return nil
 	}
-	_, _, err := r.stock.Add(sealed)
+	_, _, err := r.runStore.Add(sealed)
 	return err
 }

@@ -8,7 +8,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run/runtest"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/storage/store/diskstore"
 	"lifeboat/internal/storage/store/memstore"
 	"lifeboat/internal/storage/store/storetest"
@@ -29,7 +29,7 @@ func TestRestoreTakesOnlyWhatIsSealed(t *testing.T) {
 		st := memstore.New()
 		done, err := Restore(t.Context(), from, site.Identity, nil, st)
 		must(t, err)
-		if done.Entries != 2 || len(done.Damage) != 1 || st.Dirty() || stock.Open(st).Len() != 1 || roster.Load(st, site.Kit.Site()).Size() != 1 {
+		if done.Entries != 2 || len(done.Damage) != 1 || st.Dirty() || runstore.Open(st).Len() != 1 || roster.Load(st, site.Kit.Site()).Size() != 1 {
 			t.Errorf("from %s: got %+v and %v", from, done, st.List())
 		}
 	}

@@ -20,7 +20,7 @@ import (
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/service/app/chartcache"
 	"lifeboat/internal/storage/store"
 )
 
@@ -47,21 +47,21 @@ type Config struct {
 type App struct {
 	cfg Config
 
-	mu       sync.Mutex
-	host     *phonehost.Host  // nil until the phone has an identity
-	cabinet  *cabinet.Cabinet // see files
-	unfiled  []phone.Pending  // the outbox at the start, which the cabinet may not have saved
-	board    *board
-	answers  map[event.Entity]*answer // the server's word on the charts that were asked for
-	open     opened
-	last     phone.Notice // how far the latest write has got
-	version  int          // changes whenever a screen may have to
-	pace     pace
-	listed   listed
-	behind   behind
-	saving   saving
-	typed    []string       // a server's address, from the user
-	lastZone *time.Location // see zone
+	mu         sync.Mutex
+	host       *phonehost.Host   // nil until the phone has an identity
+	chartCache *chartcache.Cache // see files
+	unfiled    []phone.Pending   // the outbox at the start, which the chart cache may not have saved
+	board      *board
+	answers    map[event.Entity]*answer // the server's word on the charts that were asked for
+	open       opened
+	last       phone.Notice // how far the latest write has got
+	version    int          // changes whenever a screen may have to
+	pace       pace
+	listed     listed
+	behind     behind
+	saving     saving
+	typed      []string       // a server's address, from the user
+	lastZone   *time.Location // see zone
 
 	chartsErased bool // since a server said that the phone is revoked
 }
@@ -91,16 +91,16 @@ func (a *App) start() error {
 
 func (a *App) budget() int64 { return cmp.Or(a.cfg.Budget, phone.DefaultBudget) }
 
-// files opens the cabinet when it is first wanted, which is after the board has been drawn.
-func (a *App) files() *cabinet.Cabinet {
-	if a.cabinet == nil {
-		a.cabinet = cabinet.Open(a.cfg.Cache, int(a.budget()/cacheShare), a.touch)
+// files opens the chart cache when it is first wanted, which is after the board has been drawn.
+func (a *App) files() *chartcache.Cache {
+	if a.chartCache == nil {
+		a.chartCache = chartcache.Open(a.cfg.Cache, int(a.budget()/cacheShare), a.touch)
 		for _, e := range a.unfiled {
-			a.cabinet.FileWrite(e.Event, now())
+			a.chartCache.FileWrite(e.Event, now())
 		}
 		a.unfiled = nil
 	}
-	return a.cabinet
+	return a.chartCache
 }
 
 // keeps is the ward's scope. A phone of no ward serves them all.
@@ -165,18 +165,18 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	if a.open.touch(entity, e) {
 		a.version++
 	}
-	if a.board.shows(entity) || a.cabinet.Card(entity).Depth == cabinet.Full {
+	if a.board.shows(entity) || a.chartCache.Card(entity).Depth == chartcache.Full {
 		a.board.touch(entity, e, a.routine(e))
 	}
 }
 
 // routine reports whether an entry is another phone's, and has come in the ordinary way to a phone that is keeping up.
 func (a *App) routine(e *event.Entry) bool {
-	list, _ := a.cabinet.List()
+	list, _ := a.chartCache.List()
 	return e != nil && e.Position.Term == a.pace.term && e.Position.Seq != 0 && a.listed.fresh() && !list.Header.Held.Has(e.Position)
 }
 
-// site gives the fold the cabinet's charts and the roster's names.
+// site gives the fold the chart cache's charts and the roster's names.
 func (a *App) site() clinic.Site {
 	members := map[event.PhoneID]roster.Member{}
 	member := func(id event.ID) roster.Member {

@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/service/app/chartcache"
 )
 
 // behind is the charts that the ward's screens rest on and that are known to lack something.
@@ -38,7 +38,7 @@ func (a *App) needed() map[event.Entity]bool {
 		a.behind.ours = map[event.Entity]bool{}
 		list, _ := a.files().List()
 		for _, line := range list.Lines {
-			if cabinet.Needs(a.board.Ward, line) {
+			if chartcache.Needs(a.board.Ward, line) {
 				a.behind.ours[line.Entity] = true
 			}
 		}
@@ -129,7 +129,7 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 	}
 	for _, l := range a.board.Lines { // patients who have left, and whose alerts are in the inbox
 		for _, chain := range l.chains() {
-			if card := files.Card(chain); card.Depth == cabinet.Full && (card.Owed || files.Behind(chain)) {
+			if card := files.Card(chain); card.Depth == chartcache.Full && (card.Owed || files.Behind(chain)) {
 				request(chain, files.Recent())
 			}
 		}
@@ -138,7 +138,7 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 		return requests
 	}
 	for _, line := range list.Lines {
-		if files.Card(line.Entity).Depth != cabinet.Unfollowed && files.Behind(line.Entity) {
+		if files.Card(line.Entity).Depth != chartcache.Unfollowed && files.Behind(line.Entity) {
 			request(line.Entity, 0)
 		}
 	}

@@ -24,7 +24,7 @@ func (a *App) checkUnit(label Label) (clinic.Check, error) {
 		return clinic.Check{}, err
 	}
 	if !label.Receiving {
-		who, _ := site.Summary(label.Patient) // reading the cabinet cannot fail
+		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
 		return site.CheckTransfusion(key, who.BloodGroup, a.siteNow(), clinic.DefaultLimits)
 	}
 	check, err := site.CheckReceipt(key, label.Product)
@@ -69,7 +69,7 @@ func (a *App) donation(number string) ([]Bag, error) {
 	if err != nil || len(site.Kin(unit(key))) == 0 {
 		return bags, err
 	}
-	units, _ := site.Bags(key) // reading the cabinet cannot fail
+	units, _ := site.Bags(key) // reading the chart cache cannot fail
 	for _, u := range units {
 		u.Timeline = nil
 		bags = append(bags, a.bag(u))

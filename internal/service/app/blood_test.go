@@ -9,9 +9,9 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/service/app/chartcache"
 )
 
 const donation = "G123498654321"
@@ -51,10 +51,10 @@ func TestAUnitReceivedWithNoCodeIsFoundByItsLabel(t *testing.T) {
 func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
 	a, others := newOffline(t), clinictest.New()
 	others.Write(1, donation, "blood_receive", `{"group":"AB+","product":"red_cells"}`)
-	item := stock.Item{Span: others.Entries[0].Position.Span(), Parts: run.Whole}
+	item := runstore.Item{Span: others.Entries[0].Position.Span(), Parts: run.Whole}
 	a.files().FileItem(item, others.Entries, now(), func(*event.Entry, int) bool { return false })
 	a.checks("", `"receiving":true`, donation, "was received already")
-	for range a.files().Tidy(now()+(4*24*time.Hour).Milliseconds(), func(event.Entity) cabinet.Need { return cabinet.Spare }) {
+	for range a.files().Tidy(now()+(4*24*time.Hour).Milliseconds(), func(event.Entity) chartcache.Need { return chartcache.Spare }) {
 		continue
 	}
 	a.checks("", `"receiving":true`, donation, "may have been received already")
@@ -69,8 +69,8 @@ func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
 	if inbox := ask[[]Notice](a, "inbox", "null"); len(inbox) != 1 || !strings.Contains(inbox[0].Text, "Not compatible") {
 		t.Errorf("the inbox is %+v", inbox)
 	}
-	if stock := ask[[]Bag](a, "units", "null"); len(stock) != 0 {
-		t.Errorf("%d units are in stock", len(stock))
+	if runStore := ask[[]Bag](a, "units", "null"); len(runStore) != 0 {
+		t.Errorf("%d units are in stock", len(runStore))
 	}
 	found := ask[Found](a, "find", fmt.Sprintf("%q", donation)).Units
 	if len(found) != 1 || len(found[0].Recipients) != 1 || found[0].Recipients[0].Name != "Imani" {

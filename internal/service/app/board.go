@@ -9,7 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
-	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/service/app/chartcache"
 	"lifeboat/internal/storage/store"
 )
 
@@ -111,8 +111,8 @@ func (l line) chains() []event.Entity {
 	return l.Patient.Chains
 }
 
-// refold folds a chart again, with all that is read with it. It cannot fail, since reading the cabinet cannot.
-func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *cabinet.Cabinet) {
+// refold folds a chart again, with all that is read with it. It cannot fail, since reading the chart cache cannot.
+func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *chartcache.Cache) {
 	delete(b.stale, entity)
 	switch clinic.TypeOf(entity) {
 	case clinic.UnitType:
@@ -131,7 +131,7 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 	}
 }
 
-func (b *board) putUnit(u *clinic.Unit, files *cabinet.Cabinet) {
+func (b *board) putUnit(u *clinic.Unit, files *chartcache.Cache) {
 	entity := unit(u.Key)
 	delete(b.stale, entity)
 	delete(b.Lines, entity)
@@ -144,7 +144,7 @@ func (b *board) putUnit(u *clinic.Unit, files *cabinet.Cabinet) {
 		b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
 	}
 	for _, key := range u.Patients { // whether it suited them may have changed
-		if files.Card(patient(key)).Depth == cabinet.Full {
+		if files.Card(patient(key)).Depth == chartcache.Full {
 			b.stale[patient(key)] = true
 		}
 	}
@@ -224,7 +224,7 @@ func (a *App) rows() []Row {
 	return rows
 }
 
-// units gives the blood that is out of the cold store, and then the stock by group, soonest to expire first.
+// units gives the blood that is out of the cold store, and then the run store by group, soonest to expire first.
 func (a *App) units() []Bag {
 	units := []Bag{}
 	for _, l := range a.board.Lines {

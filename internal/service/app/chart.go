@@ -36,7 +36,7 @@ type UnitChart struct {
 
 func (a *App) chart(q Query) Chart {
 	if a.open.patient == nil || a.open.key != q.Key {
-		p, _ := a.site().Patient(q.Key) // reading the cabinet cannot fail
+		p, _ := a.site().Patient(q.Key) // reading the chart cache cannot fail
 		a.open = opening(p.Chains, p.Timeline)
 		a.open.patient, a.open.key = p, q.Key
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/service/app/chartcache"
 )
 
 // A Match is a patient of any ward.
@@ -14,7 +14,7 @@ type Match struct {
 	Ward string `json:"ward"`
 }
 
-func matchOf(card cabinet.Card) Match {
+func matchOf(card chartcache.Card) Match {
 	return Match{Key: card.Entity.Key, Name: cmp.Or(card.Name, card.Alias), Ward: card.Ward}
 }
 

@@ -155,20 +155,20 @@ func (a *App) partial(entity event.Entity, named bool) bool {
 
 // asOf is the time up to which the phone can vouch for its ward, in Unix milliseconds.
 func (a *App) asOf(engine phone.Status) int64 {
-	if a.cabinet == nil {
+	if a.chartCache == nil {
 		return engine.AsOf
 	}
-	_, listedAt := a.cabinet.List()
+	_, listedAt := a.chartCache.List()
 	return cmp.Or(listedAt, engine.AsOf)
 }
 
 // boardLacks says how the board and the blood list may differ from the server's, if they may.
 func (a *App) boardLacks(engine phone.Status) string {
 	const unchecked = "This phone has not yet checked with the server who is in care. Patients may be missing, or have left."
-	if a.cabinet == nil {
+	if a.chartCache == nil {
 		return unchecked // the stored board is drawn before anything else is read
 	}
-	_, listedAt := a.cabinet.List()
+	_, listedAt := a.chartCache.List()
 	switch n := len(a.lagging()); {
 	case n == 1:
 		return "This phone is behind on one chart. A patient, an allergy or a unit of blood may be missing."

@@ -16,7 +16,7 @@ const listHolds = 20 * time.Second
 type listed struct {
 	asked   time.Time
 	newest  *heardList // the last to come; the next is asked for as changes to it
-	adopted time.Time  // when the cabinet's list was asked for; zero if that was on another link
+	adopted time.Time  // when the chart cache's list was asked for; zero if that was on another link
 }
 
 type heardList struct {
@@ -28,7 +28,7 @@ type heardList struct {
 // since goes by the wall clock, since the other stands still while a phone sleeps.
 func since(t time.Time) time.Duration { return time.Since(t.Round(0)).Abs() }
 
-// fresh reports whether the cabinet's list is recent enough to vouch for the screens.
+// fresh reports whether the chart cache's list is recent enough to vouch for the screens.
 func (l *listed) fresh() bool { return since(l.adopted) < listHolds }
 
 // askForList asks for changes to the list, unless it has asked within a period or is still waiting.
@@ -53,7 +53,7 @@ func (a *App) newestList() *census.List {
 	return list
 }
 
-// takeList acts on the server's answer, if one has come. While lists keep coming the cabinet goes by the last but one.
+// takeList acts on the server's answer, if one has come. While lists keep coming the chart cache goes by the last but one.
 // A sync has had time to bring what that names, so a busy chart is not called behind, and fetched, at every turn.
 func (a *App) takeList() {
 	var heard *heardList

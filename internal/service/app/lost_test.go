@@ -11,8 +11,8 @@ import (
 
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store/memstore"
@@ -34,7 +34,7 @@ func readStore(t *testing.T, st *memstore.Store, kinds map[string]int) (found []
 		switch {
 		case share.IsKey(key):
 			kinds["share"]++
-		case stock.IsKey(key):
+		case runstore.IsKey(key):
 			if err := pack.Load(st, key, &r); err != nil {
 				t.Fatal(err)
 			}

@@ -11,7 +11,7 @@ func (a *App) eraseCharts() bool {
 	for key := range a.cfg.Cache.List() {
 		a.cfg.Cache.Delete(key)
 	}
-	a.cabinet = nil
+	a.chartCache = nil
 	a.board = loadBoard(a.cfg.Cache)
 	a.saving = saving{}
 	a.behind = behind{}

@@ -7,7 +7,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/service/app/cabinet"
+	"lifeboat/internal/service/app/chartcache"
 )
 
 // What a save leaves out is filed again from the engine's runs at the next start, so saves can be far apart.
@@ -23,7 +23,7 @@ const (
 	manyFiled = 50_000
 )
 
-// saving is when the cabinet and the board were last put in their store, and how far the next save has got.
+// saving is when the chart cache and the board were last put in their store, and how far the next save has got.
 type saving struct {
 	saved          time.Time
 	size           int // the bytes that a save would have written at the last look
@@ -31,7 +31,7 @@ type saving struct {
 	fetched, filed int            // entries, since then
 	written        []event.Entity // charts with new writes of this phone's
 
-	step func() (struct{}, bool) // of the cabinet's tidying; nil unless a save is under way
+	step func() (struct{}, bool) // of the chart cache's tidying; nil unless a save is under way
 	stop func()
 }
 
@@ -65,7 +65,7 @@ func (a *App) saveDue(engine phone.Status, visible bool) bool {
 	return allowed >= float64(s.size)
 }
 
-// save does a moment's worth of putting the cabinet and the board in their store, if it is time to. It reports whether
+// save does a moment's worth of putting the chart cache and the board in their store, if it is time to. It reports whether
 // the store should now be synced. The board must have no stale lines.
 func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync bool) {
 	s := &a.saving
@@ -81,7 +81,7 @@ func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync boo
 			return false
 		}
 	}
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.Stock().Holdings().Sliced) })
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.files().Forget(p.RunStore().Holdings().Sliced) })
 	a.files().Save()
 	a.board.save(a.cfg.Cache)
 	*s = saving{saved: time.Now()}
@@ -89,8 +89,8 @@ func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync boo
 	return true
 }
 
-// need says how much each chart matters. It allows for those that are opened while the cabinet is tidied.
-func (a *App) need() func(event.Entity) cabinet.Need {
+// need says how much each chart matters. It allows for those that are opened while the chart cache is tidied.
+func (a *App) need() func(event.Entity) chartcache.Need {
 	needed := a.needed()
 	alerted := map[event.Entity]bool{}
 	for _, l := range a.board.Lines {
@@ -98,14 +98,14 @@ func (a *App) need() func(event.Entity) cabinet.Need {
 			alerted[chain] = true
 		}
 	}
-	return func(entity event.Entity) cabinet.Need {
+	return func(entity event.Entity) chartcache.Need {
 		switch {
 		case needed[entity] || a.open.has(entity) || a.board.shows(entity) && !alerted[entity]:
-			return cabinet.Needed
+			return chartcache.Needed
 		case alerted[entity]:
-			return cabinet.Wanted
+			return chartcache.Wanted
 		}
-		return cabinet.Spare
+		return chartcache.Spare
 	}
 }
 

@@ -26,11 +26,11 @@ import (
 
 // A testSite is a real server with apps around it, in memory. It must be made inside a synctest bubble.
 type testSite struct {
-	t     *testing.T
-	clock clock.Source
-	cfg   server.Config
-	store *memstore.Store
-	shelf *memstore.Shelf
+	t         *testing.T
+	clock     clock.Source
+	cfg       server.Config
+	store     *memstore.Store
+	fileCache *memstore.FileCache
 
 	mu     sync.Mutex
 	server *server.Server // nil while it is down
@@ -58,7 +58,7 @@ func must[T any](v T, err error) T {
 
 func newTestSite(t *testing.T, pageSize int) *testSite {
 	identity := must(trust.NewServer(must(trust.NewSecret(rand.Reader)), "test", 0, rand.Reader))
-	s := &testSite{t: t, clock: clock.System(), store: memstore.New(), shelf: memstore.NewShelf(), sent: map[string]int{}}
+	s := &testSite{t: t, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}}
 	s.cfg = server.Config{
 		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: clinic.EssentialKinds,
 		Care: clinic.Care{},
@@ -72,7 +72,7 @@ func newTestSite(t *testing.T, pageSize int) *testSite {
 func (s *testSite) start() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.server = must(server.Open(s.store, s.shelf, s.cfg, s.clock()))
+	s.server = must(server.Open(s.store, s.fileCache, s.cfg, s.clock()))
 	s.links = map[server.Conn]pipe.End{}
 	go func(started *server.Server) {
 		for running := true; running; {

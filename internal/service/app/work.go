@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -125,7 +125,7 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 	}
 }
 
-// file reads items that are new to the cabinet, oldest first, so that a patient's ward is known before their doses.
+// file reads items that are new to the chart cache, oldest first, so that a patient's ward is known before their doses.
 func (a *App) file(until time.Time, largest int) {
 	self := a.host.Status().Self
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
@@ -134,7 +134,7 @@ func (a *App) file(until time.Time, largest int) {
 			return keeps(e, entity, author, self)
 		}
 		a.pace.unread = 0
-		for _, it := range a.files().Unread(p.Stock().Items()) {
+		for _, it := range a.files().Unread(p.RunStore().Items()) {
 			if it.Span.Len() > largest || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
 			} else {
@@ -144,9 +144,9 @@ func (a *App) file(until time.Time, largest int) {
 	})
 }
 
-func (a *App) fileItem(p *phone.Phone, it stock.Item, ours func(*event.Entry, int) bool) {
+func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry, int) bool) {
 	entries, err := p.Read(it)
-	if err != nil && !slices.Contains(p.Stock().Items(), it) {
+	if err != nil && !slices.Contains(p.RunStore().Items(), it) {
 		return // the engine has dropped it as damaged, and will fetch it again
 	}
 	a.files().FileItem(it, entries, now(), ours)

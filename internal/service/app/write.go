@@ -45,7 +45,7 @@ func (a *App) basis(w event.Write) event.Basis {
 		entries, err := read(entity)
 		return slices.DeleteFunc(entries, func(e event.Entry) bool { return untold.Has(e.Position) }), err
 	}
-	basis, _ := site.Basis(w) // reading the cabinet cannot fail
+	basis, _ := site.Basis(w) // reading the chart cache cannot fail
 	shown := a.files().Shown(w.Entities[0]).Minus(untold)
 	for _, entity := range slices.Concat(w.Entities[1:], basis.Charts) {
 		if entity != w.Entities[0] {

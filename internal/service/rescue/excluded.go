@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -15,7 +15,7 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry) {
 	for _, r := range p.excluded {
 		entries, err := r.Open()
 		if err != nil {
-			p.report.Damage = append(p.report.Damage, stock.Item{Span: r.Seal.Span()}.Fault(err))
+			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))
 		}
 		for _, e := range entries {
 			_, inTime := p.roster.Sealer(r.Seal.Signer(), e.Position.Span())

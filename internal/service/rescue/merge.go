@@ -30,7 +30,7 @@ type History struct {
 func (p *Pool) Merge() (*History, error) {
 	coded := p.decodeShares()
 	p.applyRoster()
-	l := ledger.Open(p.stock, memstore.NewShelf())
+	l := ledger.Open(p.runStore, memstore.NewFileCache())
 	p.absorb(l)
 	valid, doubtful := p.sortOutExcluded()
 	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
@@ -101,7 +101,7 @@ func (p *Pool) takeIn(l *ledger.Ledger, entries []event.Entry) error {
 		return err
 	}
 	for i, e := range entries {
-		it, _, err := p.stock.Add(run.Signer{Term: e.Position.Term, Secret: secret}.Seal(entries[i:i+1], run.Whole, codec.Quick))
+		it, _, err := p.runStore.Add(run.Signer{Term: e.Position.Term, Secret: secret}.Seal(entries[i:i+1], run.Whole, codec.Quick))
 		if err != nil {
 			return err
 		}

@@ -50,7 +50,7 @@ func merge(t *testing.T, phones ...bundle.Bundle) (report Report, export, notes 
 func TestMergeFillsHolesAndCountsOnce(t *testing.T) {
 	site := runtest.NewSite(t, 1, "amal", "bea", "chen")
 	a, b, c, d := site.Write(0, "a"), site.Write(1, "b"), site.Write(0, "c"), site.Write(1, "d")
-	page, tail := site.Stamp(a, b), site.Stamp(c, d).Only(run.Witness)
+	page, tail := site.Stamp(a, b), site.Stamp(c, d).Only(run.Naming)
 	site.OpenTerm()
 	e := site.Write(1, "e")
 	second := site.Stamp(d, e)

@@ -9,7 +9,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/rescue/bundle"
@@ -21,8 +21,8 @@ import (
 type Pool struct {
 	site     trust.Key
 	roster   *roster.Roster
-	stock    *stock.Stock
-	runs     map[stock.Mark]run.Run // verified, and not yet in the stock
+	runStore *runstore.Store
+	runs     map[runstore.Mark]run.Run // verified, and not yet in the run store
 	shares   []owned
 	excluded []run.Run
 	outboxes [][]event.Event
@@ -47,8 +47,8 @@ type Report struct {
 func (p *Pool) Add(b bundle.Bundle) error {
 	if p.roster == nil {
 		st := memstore.New()
-		p.site, p.roster, p.stock, p.read = b.Site, roster.Load(st, b.Site), stock.Open(st), map[event.PhoneID]bool{}
-		p.runs = map[stock.Mark]run.Run{}
+		p.site, p.roster, p.runStore, p.read = b.Site, roster.Load(st, b.Site), runstore.Open(st), map[event.PhoneID]bool{}
+		p.runs = map[runstore.Mark]run.Run{}
 	}
 	if b.Site != p.site {
 		return fmt.Errorf("it is a phone of the site %s, and those before it are of %s", kit.Code(b.Site), kit.Code(p.site))
@@ -60,7 +60,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 			b.Damage = append(b.Damage, err.Error())
 		} else {
-			p.runs[stock.MarkOf(r)] = r
+			p.runs[runstore.MarkOf(r)] = r
 		}
 	}
 	p.shares = append(p.shares, owned{by: b.Self, shares: b.Shares})
@@ -79,8 +79,8 @@ func (p *Pool) applyRoster() {
 		delete(p.runs, mark)
 		if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span()) {
 			p.excluded = append(p.excluded, r)
-		} else if _, _, err := p.stock.Add(r); err != nil {
-			p.report.Damage = append(p.report.Damage, stock.Item{Span: r.Seal.Span()}.Fault(err))
+		} else if _, _, err := p.runStore.Add(r); err != nil {
+			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))
 		}
 	}
 	for i, outbox := range p.outboxes {

@@ -11,8 +11,8 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/model/event"
 )
 
@@ -66,7 +66,7 @@ func (p *Pool) decodeShares() event.Spans {
 			continue
 		}
 		essentials[block.Seal] = r
-		p.runs[stock.MarkOf(r)] = r
+		p.runs[runstore.MarkOf(r)] = r
 	}
 	return event.SpansOf(exist...)
 }

@@ -13,7 +13,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
@@ -45,7 +45,7 @@ func Folder(dir string) (Report, error) {
 		return Report{}, err
 	}
 	report := Store(st, site)
-	report.Damage = append(report.Damage, sheets(folder.ReadShelf(dir))...)
+	report.Damage = append(report.Damage, decodedPages(folder.ReadFileCache(dir))...)
 	return report, nil
 }
 
@@ -70,9 +70,9 @@ func Store(st store.Store, site trust.Key) Report {
 	if err := roster.Verify(st, site); err != nil {
 		damage = strings.Split(err.Error(), "\n")
 	}
-	held := stock.Open(st)
+	held := runstore.Open(st)
 	known := roster.Load(st, site)
-	var sound []stock.Item
+	var sound []runstore.Item
 	for i, err := range audit(held, known) {
 		if it := held.Items()[i]; err == nil {
 			sound = append(sound, it)
@@ -82,11 +82,11 @@ func Store(st store.Store, site trust.Key) Report {
 	}
 	shares, faults := auditShares(st, known)
 	damage = append(damage, faults...)
-	return Report{Runs: len(sound), Entries: stock.Sum(sound).Index.Len(), Shares: shares, Damage: slices.Insert(damage, 0, st.Damage()...)}
+	return Report{Runs: len(sound), Entries: runstore.Sum(sound).Index.Len(), Shares: shares, Damage: slices.Insert(damage, 0, st.Damage()...)}
 }
 
 // audit returns the verdict on each item.
-func audit(held *stock.Stock, known *roster.Roster) []error {
+func audit(held *runstore.Store, known *roster.Roster) []error {
 	verdicts := make([]error, held.Len())
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))

@@ -18,7 +18,7 @@ const (
 	identityFile = "identity"
 	newSiteFile  = "new"
 	storeDir     = "store"
-	shelfDir     = "shelf"
+	fileCacheDir = "shelf"
 	phoneDir     = "phone"
 )
 

@@ -91,7 +91,7 @@ func TestAPhoneKeptInsideLeavesTheFolderAServers(t *testing.T) {
 func TestReadingAFolderLeavesItsOwnersDraftsAlone(t *testing.T) {
 	dir, _ := newSite(t)
 	defer must(OpenServer(dir, nil, diskstore.Options{})).Close()
-	draft := must(os.CreateTemp(filepath.Join(dir, shelfDir, ".drafts"), ""))
+	draft := must(os.CreateTemp(filepath.Join(dir, fileCacheDir, ".drafts"), ""))
 	defer draft.Close()
 	defer must(ReadServer(dir)).Close()
 	if _, err := os.Stat(draft.Name()); err != nil {

@@ -28,8 +28,8 @@ func ReadStore(dir string) (*diskstore.Store, error) {
 	return diskstore.Open(filepath.Join(dir, name), diskstore.Options{ReadOnly: true})
 }
 
-// ReadShelf is the files on the shelf of a server's folder.
-func ReadShelf(dir string) fs.FS { return os.DirFS(filepath.Join(dir, shelfDir)) }
+// ReadFileCache is the files in the file cache of a server's folder.
+func ReadFileCache(dir string) fs.FS { return os.DirFS(filepath.Join(dir, fileCacheDir)) }
 
 // NeverServed reports whether dir was made by Init, and has yet to open the site's first term.
 func NeverServed(dir string) bool { return exists(dir, newSiteFile) }

@@ -17,15 +17,15 @@ import (
 // ErrNoSite means that a folder is no server's, and that no kit was given to make it one.
 var ErrNoSite = errors.New("holds no site")
 
-// spoolBytes is how far the shelf's files may get ahead of a slow disk. It is about forty pages' bodies.
+// spoolBytes is how far the file cache's files may get ahead of a slow disk. It is about forty pages' bodies.
 const spoolBytes = 64 << 20
 
 // A Server is a server's open folder.
 type Server struct {
-	Dir      string
-	Identity *kit.Identity
-	Store    *diskstore.Store
-	Shelf    *diskstore.Spool
+	Dir       string
+	Identity  *kit.Identity
+	Store     *diskstore.Store
+	FileCache *diskstore.Spool
 }
 
 // CheckUnused fails if dir already belongs to a server or a phone.
@@ -77,17 +77,17 @@ func OpenServer(dir string, k *kit.Kit, options diskstore.Options) (*Server, err
 		return nil, explainLock(err, dir, "server")
 	}
 	s := &Server{Dir: dir, Store: st}
-	var shelf *diskstore.Shelf
+	var fileCache *diskstore.FileCache
 	s.Identity, err = identity(dir, k)
 	if err == nil {
-		shelf, err = diskstore.OpenShelf(filepath.Join(dir, shelfDir))
+		fileCache, err = diskstore.OpenFileCache(filepath.Join(dir, fileCacheDir))
 	}
 	if err != nil {
 		st.Close()
 		return nil, err
 	}
-	shelf.Throttle = options.Throttle
-	s.Shelf = diskstore.NewSpool(shelf, spoolBytes)
+	fileCache.Throttle = options.Throttle
+	s.FileCache = diskstore.NewSpool(fileCache, spoolBytes)
 	return s, nil
 }
 
@@ -98,8 +98,8 @@ func ReadServer(dir string) (*Server, error) {
 		return nil, err
 	}
 	st, err := ReadStore(dir)
-	shelf := diskstore.ReadShelf(filepath.Join(dir, shelfDir))
-	return &Server{Dir: dir, Identity: id, Store: st, Shelf: diskstore.NewSpool(shelf, spoolBytes)}, err
+	fileCache := diskstore.ReadFileCache(filepath.Join(dir, fileCacheDir))
+	return &Server{Dir: dir, Identity: id, Store: st, FileCache: diskstore.NewSpool(fileCache, spoolBytes)}, err
 }
 
 // LoadIdentity reads the identity of the server whose folder is dir.
@@ -157,6 +157,6 @@ func (s *Server) Founded() error {
 
 // Close syncs the store, and lets another process have the folder.
 func (s *Server) Close() error {
-	s.Shelf.Flush()
+	s.FileCache.Flush()
 	return s.Store.Close()
 }

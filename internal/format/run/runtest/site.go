@@ -10,7 +10,7 @@ import (
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/stock"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/kit"
@@ -80,7 +80,7 @@ func (s *Site) Stamp(events ...event.Event) run.Run {
 // Fill puts the roster and some runs in a store, and syncs it.
 func (s *Site) Fill(st store.Store, runs ...run.Run) {
 	storetest.Must(s.t, roster.Load(st, s.Kit.Site()).Merge(s.Roster.Beyond(nil)))
-	held := stock.Open(st)
+	held := runstore.Open(st)
 	for _, r := range runs {
 		_, _, err := held.Add(r)
 		storetest.Must(s.t, err)

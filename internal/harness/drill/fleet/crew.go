@@ -13,11 +13,11 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/fleet/plan"
 	"lifeboat/internal/harness/drill/fleet/tally"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/folder"
@@ -28,7 +28,7 @@ type crew struct {
 	*Share
 	site   *plan.Site
 	number int
-	clock  *tempo.Clock
+	clock  *drilltime.Clock
 	pages  *handset.Pages
 	diary  *tally.Diary
 	phones map[int]*handset.Handset
@@ -37,7 +37,7 @@ type crew struct {
 
 func newCrew(sh *Share, site *plan.Site, number int) *crew {
 	c := &crew{Share: sh, site: site, number: number, pages: handset.NewPages(), record: Record{Site: site.N}}
-	c.clock = tempo.New(tempo.Epoch(sh.at(sh.Plan.ZeroS()).UnixMilli()), site.T(sh.now()))
+	c.clock = drilltime.New(drilltime.Epoch(sh.at(sh.Plan.ZeroS()).UnixMilli()), site.T(sh.now()))
 	return c
 }
 
@@ -79,7 +79,7 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 	var errFaults, errRecord error
 	chores.Go(func() { c.follow(ctx, c.site, func(cue plan.Cue) { errFaults = errors.Join(errFaults, c.harm(cue)) }) })
 	chores.Go(func() { errRecord = c.keepRecord(ctx) })
-	for tempo.Pause(ctx, liveBeat) == nil {
+	for drilltime.Pause(ctx, liveBeat) == nil {
 		for n, due := range lines.until(c.clock.T()) {
 			c.phones[n].Enter(due, false)
 		}
@@ -92,7 +92,7 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 
 // keepTime holds the phones' calendar to the timetable until ctx ends.
 func (c *crew) keepTime(ctx context.Context) {
-	for tempo.Pause(ctx, liveBeat) == nil {
+	for drilltime.Pause(ctx, liveBeat) == nil {
 		c.clock.StopAt(c.site.T(c.now()), false)
 		c.clock.Run()
 	}

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/fleet/plan"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/machine"
 	"lifeboat/internal/harness/drill/rig"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/durable"
@@ -86,7 +86,7 @@ func (p *post) found(k *kit.Kit) error {
 	}
 	var tokens bytes.Buffer
 	cfg := server.Config{Identity: f.Identity.Server, Addresses: []string{history.URL(0)}, Random: &tokens}
-	s, err := server.Open(f.Store, f.Shelf, cfg, clock.System()())
+	s, err := server.Open(f.Store, f.FileCache, cfg, clock.System()())
 	for n := 0; n < p.site.Phones.Count && err == nil; n++ {
 		token := p.site.Invitation(k.Site(), n).Token
 		tokens.Write(token[:])
@@ -156,8 +156,8 @@ func (p *post) machineConfig(life plan.Life) machine.Config {
 		Program: p.Program, Dir: p.path(life.Name), Kit: p.path("kit"), URL: history.URL(0), Log: p.path("log"),
 		Cores: min(s.Server.Cores, runtime.NumCPU()),
 		Rig: rig.Settings{
-			SyncDelay: tempo.Seconds(s.Server.FsyncMs / 1000), DiskMBS: s.Server.DiskMBS,
-			SyncPeriod: tempo.Seconds(s.Sync.PeriodS), NoCustody: !s.Custody,
+			SyncDelay: drilltime.Seconds(s.Server.FsyncMs / 1000), DiskMBS: s.Server.DiskMBS,
+			SyncPeriod: drilltime.Seconds(s.Sync.PeriodS), NoCustody: !s.Custody,
 			PageSize: s.Server.PageSize, Hasty: inHistory && s.Hasty(), ClockOffset: p.skew(life),
 		},
 	}
@@ -176,5 +176,5 @@ func (p *post) machineConfig(life plan.Life) machine.Config {
 // skew is how far a server's calendar should now be ahead of the machine's.
 func (p *post) skew(life plan.Life) time.Duration {
 	now := p.now()
-	return tempo.Seconds(p.site.T(now) - (now - p.Plan.ZeroS()) + life.ClockOffsetS).Round(time.Millisecond)
+	return drilltime.Seconds(p.site.T(now) - (now - p.Plan.ZeroS()) + life.ClockOffsetS).Round(time.Millisecond)
 }

@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/fleet/plan"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/storage/durable"
 )
 
@@ -69,10 +69,10 @@ func (sh *Share) Run(ctx context.Context) (*Result, error) {
 // now is the real time, in seconds since the start.
 func (sh *Share) now() float64 { return time.Since(sh.Start).Seconds() }
 
-func (sh *Share) at(realS float64) time.Time { return sh.Start.Add(tempo.Seconds(realS)) }
+func (sh *Share) at(realS float64) time.Time { return sh.Start.Add(drilltime.Seconds(realS)) }
 
 func (sh *Share) await(ctx context.Context, realS float64) error {
-	return tempo.Pause(ctx, time.Until(sh.at(realS)))
+	return drilltime.Pause(ctx, time.Until(sh.at(realS)))
 }
 
 // liveS is when the history has settled, and the lead-in begins.

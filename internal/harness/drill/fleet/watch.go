@@ -10,11 +10,11 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/drill"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/fleet/plan"
 	"lifeboat/internal/harness/drill/fleet/tally"
 	"lifeboat/internal/harness/drill/machine"
 	"lifeboat/internal/harness/drill/rig"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/control"
@@ -43,7 +43,7 @@ type watch struct {
 func (w *watch) run(ctx context.Context) error {
 	life, stop := context.WithDeadline(ctx, w.at(w.life.ToS))
 	defer stop()
-	for tempo.Pause(life, pollEvery) == nil {
+	for drilltime.Pause(life, pollEvery) == nil {
 		if err := w.Crashed(); err != nil {
 			return fmt.Errorf("server %s: %w", w.life.Name, err)
 		}

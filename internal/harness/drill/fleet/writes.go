@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/harness/drill/tempo"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/workload"
 )
 
@@ -82,7 +82,7 @@ func (c *crew) playHistory(ctx context.Context, lines *feed) error {
 	c.writeHistory(ctx, lines)
 	syncS := c.Plan.EnrolS + c.Plan.HistoryS + min(c.Plan.SettleS/4, 3)
 	before := map[int]int64{}
-	for c.record.Unsettled = len(c.phones); c.record.Unsettled > 0 && tempo.Pause(ctx, settleBeat) == nil; {
+	for c.record.Unsettled = len(c.phones); c.record.Unsettled > 0 && drilltime.Pause(ctx, settleBeat) == nil; {
 		if c.now() >= syncS {
 			c.record.Unsettled = c.unsettled(before)
 		}

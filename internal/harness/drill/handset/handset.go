@@ -13,8 +13,8 @@ import (
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/wake"
@@ -31,7 +31,7 @@ const MB = 1_000_000
 type Config struct {
 	Dir      string
 	Engine   phone.Config
-	Clock    *tempo.Clock
+	Clock    *drilltime.Clock
 	Book     Recorder
 	Dial     phonehost.Dialer
 	Discover func(context.Context) []string
@@ -53,7 +53,7 @@ func EngineConfig(s *scenario.Scenario, n int, pages *Pages) phone.Config {
 	return phone.Config{
 		Budget: int64(keep.MaxMB * MB), MaxAge: time.Duration(keep.MaxAgeH * float64(time.Hour)),
 		Scope:      map[string]phone.Scope{"ward": wardscope.Keep, "touched": phone.Touched}[keep.Scope],
-		SyncPeriod: tempo.Seconds(s.Sync.PeriodS), SyncJitter: tempo.Seconds(s.Sync.JitterS),
+		SyncPeriod: drilltime.Seconds(s.Sync.PeriodS), SyncJitter: drilltime.Seconds(s.Sync.JitterS),
 		KeepAll:   keep.KeepAll,
 		Shortcuts: phone.Shortcuts{Unfold: pages.Unfold},
 	}
@@ -163,7 +163,7 @@ func (h *Handset) do(f func(*phone.Phone, clock.Now)) bool {
 func (h *Handset) Enter(lines []workload.Event, timed bool) {
 	book := h.cfg.Book
 	on := h.do(func(p *phone.Phone, now clock.Now) {
-		if held := p.Stock().Holdings().Index; len(held) > 0 {
+		if held := p.RunStore().Holdings().Index; len(held) > 0 {
 			book.Saw(lines[0].Phone, held[len(held)-1].Last())
 		}
 		for _, line := range lines {

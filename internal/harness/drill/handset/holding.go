@@ -3,8 +3,8 @@ package handset
 import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/stock"
 	"lifeboat/internal/harness/drill/pool"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -12,21 +12,21 @@ import (
 
 // Whole is the positions of the runs that the phone holds entire.
 func (h *Handset) Whole() (whole event.Spans) {
-	h.do(func(p *phone.Phone, _ clock.Now) { whole = p.Stock().Holdings().Whole })
+	h.do(func(p *phone.Phone, _ clock.Now) { whole = p.RunStore().Holdings().Whole })
 	return whole
 }
 
 // Holding reads what the phone holds. A slice must be decoded to see what is in it, so those that lie within
 // known, which the caller has found entire elsewhere, are passed over.
 func (h *Handset) Holding(known event.Spans) (held pool.Holding) {
-	var slices []stock.Item
+	var slices []runstore.Item
 	h.do(func(p *phone.Phone, _ clock.Now) {
-		runs := p.Stock().Holdings()
+		runs := p.RunStore().Holdings()
 		held = pool.Holding{Index: runs.Index, Essential: runs.Essential, Bodies: runs.Whole}
 		addOutbox(&held, p.Outbox())
 		held.Shares = append(held.Shares, p.Shares().Items()...)
 		held.Enrolment, _ = phone.IDOf(h.store) // a phone that runs has an identity
-		for _, it := range p.Stock().Items() {
+		for _, it := range p.RunStore().Items() {
 			if it.Parts.Has(run.Sliced) && !known.Covers(it.Span) {
 				slices = append(slices, it)
 			}
@@ -63,8 +63,8 @@ func addOutbox(held *pool.Holding, outbox []phone.Pending) {
 // Name tells the judge which event the phone's indexes put at each position outside known, and returns known with
 // those added. That is how the drill learns of stamps whose receipts were lost.
 func (h *Handset) Name(known event.Spans) event.Spans {
-	var items []stock.Item
-	h.do(func(p *phone.Phone, _ clock.Now) { items = p.Stock().Items() })
+	var items []runstore.Item
+	h.do(func(p *phone.Phone, _ clock.Now) { items = p.RunStore().Items() })
 	for _, it := range items {
 		if known.Covers(it.Span) {
 			continue
@@ -92,10 +92,10 @@ func (h *Handset) Share(it share.Item) (s share.Share, ok bool) {
 
 // read decodes an item without the engine's help, which would mend what it found. It is empty if the item is
 // damaged, or has been pruned since it was listed.
-func (h *Handset) read(it stock.Item) (entries []event.Entry) {
+func (h *Handset) read(it runstore.Item) (entries []event.Entry) {
 	var r run.Run
 	var err error
-	if h.do(func(p *phone.Phone, _ clock.Now) { r, err = p.Stock().Read(it) }) && err == nil {
+	if h.do(func(p *phone.Phone, _ clock.Now) { r, err = p.RunStore().Read(it) }) && err == nil {
 		entries, _ = r.Open()
 	}
 	return entries

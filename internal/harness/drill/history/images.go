@@ -24,7 +24,7 @@ func (s *Site) PhoneImage(name string, n int) string {
 }
 
 // ReplaceDir makes dir a copy of another folder, or, given none, makes it not exist. A running server may replace a
-// file of its shelf during the copy, which is then made again.
+// file of its file cache during the copy, which is then made again.
 func ReplaceDir(dir, from string) (err error) {
 	for range 10 {
 		if err = os.RemoveAll(dir); err != nil || from == "" {

@@ -14,10 +14,10 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
@@ -45,7 +45,7 @@ type Plan struct {
 type past struct {
 	Plan
 	site     *Site
-	clock    *tempo.Clock
+	clock    *drilltime.Clock
 	server   *serverhost.Host
 	phones   []*handset.Handset // nil for one that joins later, or has left
 	founders int                // how many phones the site began with
@@ -55,8 +55,8 @@ type past struct {
 
 // Prepare makes a new site in dir, enrols its phones and plays its history.
 func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
-	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: tempo.Epoch(time.Now().Unix() * 1000)}
-	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: tempo.New(site.Epoch, plan.From-1)}
+	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: drilltime.Epoch(time.Now().Unix() * 1000)}
+	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: drilltime.New(site.Epoch, plan.From-1)}
 	if err := p.found(); err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (p *past) found() error {
 		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
 		Server: server.Config{
 			Essential: clinic.EssentialKinds, Care: clinic.Care{}, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
-			Hasty: p.hasty(), SyncPeriod: tempo.Seconds(s.Sync.PeriodS),
+			Hasty: p.hasty(), SyncPeriod: drilltime.Seconds(s.Sync.PeriodS),
 		},
 	})
 	return err

@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 )
 
 // siteVersion changes with the layout of a site's folder, so that no build borrows a site that it cannot read.
@@ -41,9 +41,9 @@ type Site struct {
 	// Borrowed means that another build prepared it.
 	Borrowed bool `json:"-"`
 
-	Epoch     tempo.Epoch `json:"epoch"`
-	AirBytes  int64       `json:"air_bytes"`
-	PeakBytes int64       `json:"phone_peak_bytes"`
+	Epoch     drilltime.Epoch `json:"epoch"`
+	AirBytes  int64           `json:"air_bytes"`
+	PeakBytes int64           `json:"phone_peak_bytes"`
 }
 
 // Kit is the path of the site's kit.

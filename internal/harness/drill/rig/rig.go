@@ -29,7 +29,7 @@ const Answer = "rig:"
 type Settings struct {
 	// These are read once, at the start.
 	SyncDelay  time.Duration
-	DiskMBS    float64 // the most that the store and the shelf together write in a second; 0 is no limit
+	DiskMBS    float64 // the most that the store and the file cache together write in a second; 0 is no limit
 	SyncPeriod time.Duration
 	NoCustody  bool
 	PageSize   int

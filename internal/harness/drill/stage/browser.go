@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/drill/tempo"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/phonehost"
 )
@@ -28,7 +28,7 @@ const (
 func (p *Phone) dialAsBrowser(ctx context.Context, url string) (phonehost.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, browserDialTimeout)
 	defer cancel()
-	if err := tempo.Pause(ctx, p.browserDelay()); err != nil {
+	if err := drilltime.Pause(ctx, p.browserDelay()); err != nil {
 		return nil, err
 	}
 	socket, err := p.station.Dial(ctx, "tcp", strings.TrimPrefix(url, "https://"))
@@ -52,7 +52,7 @@ func (p *Phone) browserDelay() time.Duration {
 		return 0
 	}
 	failures := min((now-p.state().unansweredSince)/browserDialTimeout.Seconds(), browserFailures)
-	return tempo.Seconds((1 + 4*rand.Float64()) * math.Exp2(failures-browserFailures))
+	return drilltime.Seconds((1 + 4*rand.Float64()) * math.Exp2(failures-browserFailures))
 }
 
 // heldOpen reports whether a rebuild keeps the screen on, if the app is open.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/harness/drill/tempo"
+	"lifeboat/internal/harness/drill/drilltime"
 )
 
 // A bustle sums up what the awake phones are doing. While it changes, the site is getting somewhere.
@@ -50,7 +50,7 @@ func (s *Stage) Calm(ctx context.Context, patience time.Duration) (bool, error) 
 		if now != last {
 			last, changed = now, time.Now()
 		}
-		if err := tempo.Pause(ctx, max(5*time.Millisecond, time.Since(looked))); err != nil {
+		if err := drilltime.Pause(ctx, max(5*time.Millisecond, time.Since(looked))); err != nil {
 			return false, err
 		}
 	}

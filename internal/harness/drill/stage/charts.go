@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 )
@@ -59,7 +59,7 @@ func (s *Stage) readChartsInUse(ctx context.Context, from *Server) {
 		if from.Last().State != string(server.Rebuilding) || await(ctx, entity) != nil {
 			return
 		}
-		if tempo.Pause(ctx, min(restFactor*time.Since(began), longestRest)) != nil {
+		if drilltime.Pause(ctx, min(restFactor*time.Since(began), longestRest)) != nil {
 			return
 		}
 	}
@@ -73,7 +73,7 @@ func (s *Stage) awaitChart(ctx context.Context, from *Server, entity event.Entit
 		if from.Gauge.ChartRead(entity, shown, s.Clock.T()) {
 			return nil
 		}
-		if err := tempo.Pause(ctx, chartRest); err != nil {
+		if err := drilltime.Pause(ctx, chartRest); err != nil {
 			return err
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Stage) chartReads(step scenario.Step) (Undo, error) {
 	ctx, stop := context.WithCancel(s.ctx)
 	readers := make(chan struct{}, mostReaders)
 	s.chores.Go(func() {
-		for tempo.Pause(ctx, tempo.Seconds(1/step.PerS)) == nil {
+		for drilltime.Pause(ctx, drilltime.Seconds(1/step.PerS)) == nil {
 			if leader := s.Leader(); leader != nil && !s.skipping.Load() {
 				readers <- struct{}{}
 				s.chores.Go(func() {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 )
 
 // introductionPatience is how long the phones may get nowhere in reporting to the first server.
@@ -50,7 +50,7 @@ func (s *Stage) awaitHeard(server *Server, phones []*Phone) bool {
 		if err == nil && !slices.ContainsFunc(phones, unheard) {
 			return true
 		}
-		if tempo.Pause(ctx, 20*time.Millisecond) != nil {
+		if drilltime.Pause(ctx, 20*time.Millisecond) != nil {
 			return false
 		}
 	}

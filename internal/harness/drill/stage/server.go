@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/gauge"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/judge"
@@ -18,7 +19,6 @@ import (
 	"lifeboat/internal/harness/drill/radio"
 	"lifeboat/internal/harness/drill/rig"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/model/event"
 )
 
@@ -112,9 +112,9 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 		Program: s.Program, Dir: s.Site.ServerDir(server.Name), URL: history.URL(server.address), Cores: settings.Cores,
 		Log: filepath.Join(s.LogDir, LogFile(server.Name)),
 		Rig: rig.Settings{
-			SyncDelay: tempo.Seconds(settings.FsyncMs / 1000), SyncPeriod: tempo.Seconds(s.Scenario.Sync.PeriodS),
+			SyncDelay: drilltime.Seconds(settings.FsyncMs / 1000), SyncPeriod: drilltime.Seconds(s.Scenario.Sync.PeriodS),
 			DiskMBS: settings.DiskMBS, NoCustody: !s.Scenario.Custody, PageSize: settings.PageSize, Routes: routes,
-			ClockOffset: s.Clock.Offset() + tempo.Seconds(server.skew),
+			ClockOffset: s.Clock.Offset() + drilltime.Seconds(server.skew),
 		},
 	}
 	if s.Profile && server.Gauge != nil {
@@ -191,7 +191,7 @@ func (s *Stage) Run() error {
 
 func (s *Stage) setServerClocks() error {
 	for _, server := range s.Live() {
-		if err := server.Adjust(s.ctx, func(r *rig.Settings) { r.ClockOffset = s.Clock.Offset() + tempo.Seconds(server.skew) }); err != nil {
+		if err := server.Adjust(s.ctx, func(r *rig.Settings) { r.ClockOffset = s.Clock.Offset() + drilltime.Seconds(server.skew) }); err != nil {
 			return fmt.Errorf("server %s: %w", server.Name, err)
 		}
 	}

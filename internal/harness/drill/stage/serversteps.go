@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/gauge"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/pool"
 	"lifeboat/internal/harness/drill/rig"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/model/event"
 )
 
@@ -132,7 +132,7 @@ func (s *Stage) operate(what string, p *Phone, try func(context.Context, *Server
 	s.errands.Add(1)
 	s.chores.Go(func() {
 		defer s.errands.Add(-1)
-		for began, told := time.Now(), false; tempo.Pause(s.ctx, 20*time.Millisecond) == nil; {
+		for began, told := time.Now(), false; drilltime.Pause(s.ctx, 20*time.Millisecond) == nil; {
 			for _, server := range s.Live() {
 				if p != nil && p.state().side != int(server.side.Load()) {
 					continue

@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/radio"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/host/wake"
 )
 
@@ -24,7 +24,7 @@ import (
 type Config struct {
 	Scenario *scenario.Scenario
 	Site     *history.Site
-	Clock    *tempo.Clock
+	Clock    *drilltime.Clock
 	Program  string // the lifeboat binary
 	LogDir   string
 	Profile  bool // each rebuild leaves a CPU profile beside its log
@@ -110,7 +110,7 @@ func (s *Stage) awaitReady(first *Server) error {
 		if err == nil && (!first.copies || role.USB != nil && role.USB.State == "current") && first.Last().State != "" {
 			return nil
 		}
-		if err := errors.Join(s.Crashed(), tempo.Pause(ctx, 20*time.Millisecond)); err != nil {
+		if err := errors.Join(s.Crashed(), drilltime.Pause(ctx, 20*time.Millisecond)); err != nil {
 			return err
 		}
 	}

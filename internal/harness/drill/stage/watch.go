@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/gauge"
 	"lifeboat/internal/harness/drill/judge"
 	"lifeboat/internal/harness/drill/rig"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/control"
 )
@@ -28,7 +28,7 @@ func (s *Stage) watch(ctx context.Context, server *Server) {
 	for born := time.Now(); ; {
 		asked := time.Now()
 		s.poll(ctx, server)
-		if tempo.Pause(ctx, max(min(max(time.Since(born)/200, soonestPoll), latestPoll), min(3*time.Since(asked), longestRest))) != nil {
+		if drilltime.Pause(ctx, max(min(max(time.Since(born)/200, soonestPoll), latestPoll), min(3*time.Since(asked), longestRest))) != nil {
 			return
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/tempo"
 	"lifeboat/internal/harness/drill/workload"
 )
 
@@ -115,7 +115,7 @@ func (s *Stage) AwaitWrites(ctx context.Context, t float64) error {
 		if err != nil || !waiting {
 			return err
 		}
-		if err := tempo.Pause(ctx, time.Millisecond); err != nil {
+		if err := drilltime.Pause(ctx, time.Millisecond); err != nil {
 			return err
 		}
 	}

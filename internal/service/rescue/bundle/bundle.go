@@ -50,8 +50,8 @@ type contents struct {
 func Of(p *phone.Phone) Bundle {
 	status := p.Status()
 	b := Bundle{Site: status.Site, Self: status.Self, Roster: p.Roster().Beyond(nil), Damage: status.Damage}
-	for _, it := range slices.Concat(p.Stock().Items(), p.Stock().Withheld()) {
-		if r, err := p.Stock().Read(it); err == nil {
+	for _, it := range slices.Concat(p.RunStore().Items(), p.RunStore().Withheld()) {
+		if r, err := p.RunStore().Read(it); err == nil {
 			b.Runs = append(b.Runs, r)
 		} else {
 			b.Damage = append(b.Damage, it.Fault(err))

@@ -21,7 +21,7 @@ type handles struct {
 
 type handle struct {
 	file *os.File
-	size int64 // a shelf's files never change
+	size int64 // a file cache's files never change
 }
 
 // find gives a handle that may be closed at any time. A read then fails, and touches no other file.

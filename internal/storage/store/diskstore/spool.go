@@ -9,11 +9,11 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// A Spool is a shelf whose files wait in memory, and go to a slower shelf one at a time. On a slow card a rebuild can
+// A Spool is a file cache whose files wait in memory, and go to a slower file cache one at a time. On a slow card a rebuild can
 // then decode pages as fast as they come, and the store's syncs share the card with one writer at most.
-// A crash loses the waiting files, as it may any file of a shelf.
+// A crash loses the waiting files, as it may any file of a file cache.
 type Spool struct {
-	disk  store.Shelf
+	disk  store.FileCache
 	limit int
 
 	mu      sync.Mutex
@@ -59,13 +59,13 @@ func (f *spooled) read(off, n int) []byte {
 }
 
 // NewSpool makes a spool whose Put waits while so many bytes do.
-func NewSpool(disk store.Shelf, limit int) *Spool {
+func NewSpool(disk store.FileCache, limit int) *Spool {
 	s := &Spool{disk: disk, limit: limit}
 	s.changed.L = &s.mu
 	return s
 }
 
-// Put implements store.Shelf. It fails while the disk does.
+// Put implements store.FileCache. It fails while the disk does.
 func (s *Spool) Put(name string, write func(io.Writer) error) error {
 	file := &spooled{name: name}
 	if err := write(file); err != nil {
@@ -153,7 +153,7 @@ func (s *Spool) forget(name string) {
 	}
 }
 
-// Read implements store.Shelf.
+// Read implements store.FileCache.
 func (s *Spool) Read(name string, off, n int) ([]byte, error) {
 	s.mu.Lock()
 	file := s.find(name)
@@ -167,7 +167,7 @@ func (s *Spool) Read(name string, off, n int) ([]byte, error) {
 	return file.read(off, n), nil
 }
 
-// Delete implements store.Shelf.
+// Delete implements store.FileCache.
 func (s *Spool) Delete(name string) {
 	s.mu.Lock()
 	s.forget(name)
@@ -175,7 +175,7 @@ func (s *Spool) Delete(name string) {
 	s.disk.Delete(name)
 }
 
-// List implements store.Shelf.
+// List implements store.FileCache.
 func (s *Spool) List() map[string]int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -11,27 +11,27 @@ import (
 	"lifeboat/internal/storage/store/memstore"
 )
 
-func putText(s store.Shelf, name, text string) error {
+func putText(s store.FileCache, name, text string) error {
 	return s.Put(name, func(w io.Writer) error {
 		_, err := io.WriteString(w, text)
 		return err
 	})
 }
 
-// A slowShelf takes a file each time that it is told to.
-type slowShelf struct {
-	store.Shelf
+// A slowFileCache takes a file each time that it is told to.
+type slowFileCache struct {
+	store.FileCache
 	next chan struct{}
 }
 
-func (s slowShelf) Put(name string, write func(io.Writer) error) error {
+func (s slowFileCache) Put(name string, write func(io.Writer) error) error {
 	<-s.next
-	return s.Shelf.Put(name, write)
+	return s.FileCache.Put(name, write)
 }
 
 func TestASpoolServesFilesThatWaitAndHoldsOnlySoMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := slowShelf{memstore.NewShelf(), make(chan struct{})}
+		disk := slowFileCache{memstore.NewFileCache(), make(chan struct{})}
 		spool := NewSpool(disk, 10)
 		must(t, putText(spool, "deleted", "12345"))
 		synctest.Wait() // it is being written
@@ -60,7 +60,7 @@ func TestASpoolServesFilesThatWaitAndHoldsOnlySoMany(t *testing.T) {
 }
 
 func TestASpoolKeepsWhatAFullDiskRefusedAndTakesNoMore(t *testing.T) {
-	disk := memstore.NewShelf()
+	disk := memstore.NewFileCache()
 	spool := NewSpool(disk, 1<<20)
 	disk.SetFull(true)
 	must(t, putText(spool, "first", "abc"))

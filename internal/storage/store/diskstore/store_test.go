@@ -65,9 +65,9 @@ func TestContract(t *testing.T) {
 			storetest.Store(t, func(t *testing.T) storetest.Subject { return subject(t, t.TempDir(), options) })
 		})
 	}
-	shelf, err := OpenShelf(t.TempDir())
+	fileCache, err := OpenFileCache(t.TempDir())
 	must(t, err)
-	storetest.Shelf(t, shelf, shelf.SetFull)
+	storetest.FileCache(t, fileCache, fileCache.SetFull)
 }
 
 func TestOneOwnerAtATime(t *testing.T) {

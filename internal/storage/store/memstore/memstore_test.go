@@ -21,8 +21,8 @@ func subject(s *memstore.Store) storetest.Subject {
 
 func TestContract(t *testing.T) {
 	storetest.Store(t, func(*testing.T) storetest.Subject { return subject(memstore.New()) })
-	shelf := memstore.NewShelf()
-	storetest.Shelf(t, shelf, shelf.SetFull)
+	fileCache := memstore.NewFileCache()
+	storetest.FileCache(t, fileCache, fileCache.SetFull)
 }
 
 func TestCrashesReachEveryOutcomeAndReplay(t *testing.T) {

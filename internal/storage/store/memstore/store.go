@@ -1,4 +1,4 @@
-// Package memstore keeps a store and a shelf in memory, and fails them in every way that their
+// Package memstore keeps a store and a file cache in memory, and fails them in every way that their
 // contracts allow. Each fault is drawn from the caller's generator, so it replays from a seed.
 package memstore
 

@@ -1,4 +1,4 @@
-// Package storetest holds the one suite that every store and every shelf must pass.
+// Package storetest holds the one suite that every store and every file cache must pass.
 package storetest
 
 import (

@@ -1,0 +1,117 @@
+// Package chartcache files a phone's history by chart. The engine keeps it by position, in pages that are slow to decode
+// and each hold a little of every chart, and keeps only the recent ones.
+//
+// So a chart comes from two sources. The server gives what care needs of it, however old, and the engine's runs add
+// what is new. The server's list of charts in use says when those two have left something out.
+//
+// Everything here can be made again from the engine's store and the server. None of it counts as a copy.
+package chartcache
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
+
+const contentsKey = "contents-2"
+
+// A Cache has a card for every patient and blood unit that it has met, and the charts of those that it follows.
+type Cache struct {
+	store   store.Store
+	changed func(event.Entity, *event.Entry)
+	cards   map[event.Entity]*Card
+	trays   map[event.Entity][]byte // canonical entries that are not yet in the store
+	read    progress
+	list    *census.List // empty until a server has given one
+	asOf    int64        // when that list was right, in Unix milliseconds
+	void    event.Spans  // positions that a revocation keeps out of the history
+
+	decoded decoded
+	again   rereading
+	space   space
+	index   *clinic.Index // of the cards; see kin
+}
+
+// progress is what has been filed of the engine's items.
+type progress struct {
+	Held   runstore.Holdings
+	Slices map[string]event.Span // by key in hexadecimal, since two slices of a page may hold different charts
+}
+
+func noProgress() progress { return progress{Slices: map[string]event.Span{}} }
+
+type contents struct {
+	_      struct{} `cbor:",toarray"`
+	Cards  []*Card
+	Read   progress
+	List   *census.List
+	AsOf   int64
+	Recent int
+}
+
+// Open reads a chart cache that may take so many bytes, or starts an empty one. It calls changed with each entry that it
+// files in a chart, and with no entry when a chart changes in some other way.
+func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *Cache {
+	saved, size, err := loadContents(st)
+	if err != nil {
+		saved = contents{Read: noProgress(), List: &census.List{}, Recent: mostRecent}
+		upgrade(st, &saved)
+	}
+	c := &Cache{
+		store: st, changed: changed, cards: map[event.Entity]*Card{}, trays: map[event.Entity][]byte{},
+		read: saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
+	}
+	for _, card := range saved.Cards {
+		c.cards[card.Entity] = card
+		c.space.charts += card.Size
+	}
+	return c
+}
+
+func loadContents(st store.Store) (saved contents, size int, err error) {
+	var packed []byte
+	if err := pack.Load(st, contentsKey, &packed); err != nil {
+		return saved, 0, err
+	}
+	encoded, err := pack.Inflate(packed, math.MaxInt32)
+	if err != nil {
+		return saved, 0, err
+	}
+	return saved, len(packed), pack.DecodeStored(encoded, &saved)
+}
+
+// Save puts all that has been filed in the store, which must keep either all of one sync or none of it.
+// After Tidy has finished, it has little left to do.
+func (c *Cache) Save() {
+	for entity := range c.trays {
+		c.Flush(entity)
+	}
+	saved := contents{Cards: slices.Collect(maps.Values(c.cards)), Read: c.read, List: c.list, AsOf: c.asOf, Recent: c.space.recent}
+	if len(c.trays) > 0 {
+		saved.Cards = c.storedCards()
+	}
+	packed := pack.Deflate(pack.Encode(saved))
+	c.store.Put(contentsKey, pack.Record(packed))
+	c.store.Delete(firstContentsKey)
+	c.space.contents = len(packed)
+	c.dropStrays()
+}
+
+// storedCards is the cards, with no claim made for a chart whose tray could not be put in the store.
+func (c *Cache) storedCards() (cards []*Card) {
+	for entity, card := range c.cards {
+		if c.trays[entity] != nil {
+			card = new(*card)
+			card.doubt()
+		}
+		cards = append(cards, card)
+	}
+	return cards
+}

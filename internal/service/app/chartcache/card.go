@@ -1,0 +1,123 @@
+package chartcache
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+)
+
+// A Depth is how much of a chart is kept.
+type Depth uint8
+
+// The depths, from least to most.
+const (
+	Unfollowed Depth = iota // only its card
+	Brief                   // what it takes to have the patient moved here with no server
+	Full                    // all but its old observations
+)
+
+// A Card is what it takes to find a chart, and to know what it lacks.
+type Card struct {
+	_           struct{} `cbor:",toarray"`
+	Entity      event.Entity
+	Name, Alias string
+	Ward        string
+	Placed      event.Position // of the record that Ward is from
+	Used        int64          // Unix milliseconds
+	Met         bool           // it is known to have entries
+	Depth       Depth
+	Owed        bool             // entries that a full chart needs may have been passed over
+	Tally       census.Tally     // the entries that were filed, or left out as not needed
+	Vouched     event.Position   // the tally had every entry up to here; it matters for charts that are not on the list
+	Order       []event.Position // of the server's last chart, if that was not the order of the positions
+
+	Size, Compacted int  // of the stored chart: now, and when it was last written afresh
+	Unpacked        bool // the stored chart is as release 0.3.0 wrote it
+}
+
+// doubt withdraws every claim that a card makes for its chart.
+func (card *Card) doubt() {
+	card.Tally = census.Tally{}
+	card.Vouched = event.Position{}
+	card.Owed = true
+}
+
+// card gives an entity's card, which it makes if need be, and marks it used.
+func (c *Cache) card(entity event.Entity, now int64) *Card {
+	card := c.cards[entity]
+	if card == nil {
+		card = &Card{Entity: entity}
+		for _, kin := range c.kin().Kin(entity) { // a new spelling of a key is part of the same chart
+			card.Depth = max(card.Depth, c.Card(kin).Depth)
+		}
+		c.cards[entity] = card
+		c.kin().Add(entity)
+	}
+	card.Used = now
+	return card
+}
+
+// note takes a name and a ward from an entry.
+func (card *Card) note(e *event.Entry) {
+	kind := clinic.KindOf(e.Kind)
+	if e.Body == nil || kind != clinic.KindRegister && kind != clinic.KindMove {
+		return
+	}
+	r := clinic.NewRecord(e)
+	if kind == clinic.KindRegister {
+		id := clinic.Identity{Name: card.Name, Alias: card.Alias}
+		id.Update(r)
+		card.Name, card.Alias = id.Name, id.Alias
+	}
+	if ward := r.Place().Ward; ward != "" && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
+		card.Ward, card.Placed = ward, cmp.Or(e.Position, card.Placed)
+	}
+}
+
+// Relabel puts a patient's cards right from the folded chart, since note knows of no corrections, and takes names in the
+// order that they arrive. Each of a merged patient's cards keeps its own name, as the merge may be undone.
+func (c *Cache) Relabel(ward string, namings map[string]clinic.Naming) {
+	var cards []*Card
+	for key, n := range namings {
+		card := c.cards[event.Entity{Type: clinic.PatientType, Key: key}]
+		if card == nil || card.Owed {
+			ward = "" // it may lack the last move
+			continue
+		}
+		card.Name, card.Alias = cmp.Or(n.Name, unless(n.Struck, card.Name)), cmp.Or(n.Alias, unless(n.Struck, card.Alias))
+		cards = append(cards, card)
+	}
+	for _, card := range cards {
+		card.Ward = cmp.Or(ward, card.Ward)
+	}
+}
+
+// unless keeps a name whose record the chart may no longer have, unless it is known to be struck.
+func unless(struck []string, name string) string {
+	if slices.Contains(struck, name) {
+		return ""
+	}
+	return name
+}
+
+// deepen has at least so much of a chart filed from now on.
+func (card *Card) deepen(depth Depth) {
+	if card.Depth == Unfollowed && card.Met {
+		card.doubt()
+	}
+	card.Depth = max(card.Depth, depth)
+}
+
+// Follow has all of an entity's entries filed from now on.
+func (c *Cache) Follow(entity event.Entity, now int64) { c.card(entity, now).deepen(Full) }
+
+// Card returns an entity's card, which is blank if nothing is known of it.
+func (c *Cache) Card(entity event.Entity) Card {
+	if card := c.cards[entity]; card != nil {
+		return *card
+	}
+	return Card{Entity: entity}
+}

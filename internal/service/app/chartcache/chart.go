@@ -1,0 +1,213 @@
+package chartcache
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"lifeboat/internal/core/order"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
+
+// maxDecoded is how many entries stay in memory: about a ward's.
+const maxDecoded = 40_000
+
+// decoded is the charts that were last read, so that a new entry does not cost the reading of all the others.
+type decoded struct {
+	charts  map[event.Entity]decodedChart
+	entries int
+}
+
+type decodedChart struct {
+	entries []event.Entry
+	tray    int // how many of its tray's bytes are among them
+}
+
+func (d *decoded) put(entity event.Entity, chart decodedChart) {
+	d.drop(entity)
+	for other := range d.charts {
+		if d.entries+len(chart.entries) <= maxDecoded {
+			break
+		}
+		d.drop(other)
+	}
+	if d.charts == nil {
+		d.charts = map[event.Entity]decodedChart{}
+	}
+	d.charts[entity] = chart
+	d.entries += len(chart.entries)
+}
+
+func (d *decoded) drop(entity event.Entity) {
+	d.entries -= len(d.charts[entity].entries)
+	delete(d.charts, entity)
+}
+
+const chartPrefix = "chart/"
+
+func chartKey(entity event.Entity) string {
+	return chartPrefix + event.Digest([]byte(entity.Type + "\x00" + entity.Key)).String()[:32]
+}
+
+// History gives an entity's events in history order, once each, and then the phone's own unstamped writes.
+// The caller may change the slice, but nothing that its entries point to.
+func (c *Cache) History(entity event.Entity) []event.Entry {
+	stamps := c.stamps(entity)
+	accounted := c.Card(entity).Tally.Held
+	entries := slices.DeleteFunc(slices.Clone(stamps), func(e event.Entry) bool {
+		// An entry that an index named is not missing if the server has since left it out as old.
+		return c.void.Has(e.Position) || e.Body == nil && accounted.Has(census.Number(&e, entity))
+	})
+	stamped := len(entries)
+	for stamped > 0 && entries[stamped-1].Position.Seq == 0 {
+		stamped--
+	}
+	return append(c.asServed(entity, order.Arrange(entries[:stamped])), entries[stamped:]...)
+}
+
+// stamps gives what is filed of an entity: its entries by position, second stamps included, and then the phone's own
+// writes that have no known stamp, as they were written. The caller must not change them.
+func (c *Cache) stamps(entity event.Entity) []event.Entry {
+	card := c.cards[entity]
+	if card == nil || card.Depth == Unfollowed {
+		return nil
+	}
+	chart, cached := c.decoded.charts[entity]
+	var err error
+	if !cached {
+		chart.entries, err = c.load(card)
+	}
+	tray := c.trays[entity]
+	if !cached || chart.tray < len(tray) {
+		chart.entries, _ = event.ReadEntries(chart.entries, tray[chart.tray:]) // the tray never leaves memory
+		chart.tray = len(tray)
+		if !merged(chart.entries) {
+			chart.entries = merge(chart.entries)
+		}
+	}
+	if err == nil {
+		c.decoded.put(entity, chart)
+	}
+	return chart.entries
+}
+
+// load reads the stored part of a chart. It fails only if the store cannot be read just now.
+func (c *Cache) load(card *Card) (entries []event.Entry, err error) {
+	frames, err := c.frames(card)
+	for _, frame := range frames {
+		// The store has checked these bytes, and this package wrote them.
+		canonical, _ := pack.Inflate(frame, math.MaxInt32)
+		entries, _ = event.ReadEntries(entries, canonical)
+	}
+	return entries, err
+}
+
+// frames gives a stored chart: the deflated entries of each save since it was last compacted. A chart that is lost or
+// cannot be read is owed, so that it is fetched again and is not shown as complete.
+func (c *Cache) frames(card *Card) (frames [][]byte, err error) {
+	key := chartKey(card.Entity)
+	if card.Unpacked {
+		frames, err = firstFrames(c.store, key)
+	} else {
+		err = pack.Load(c.store, key, &frames)
+	}
+	switch {
+	case err == nil:
+		return frames, nil
+	case errors.Is(err, store.ErrUnreadable):
+		card.doubt()
+		return nil, err
+	case card.Size > 0:
+		card.doubt()
+		c.resize(card, 0)
+	}
+	return nil, nil
+}
+
+// Flush adds an entity's tray to its stored chart.
+func (c *Cache) Flush(entity event.Entity) {
+	card, tray := c.cards[entity], c.trays[entity]
+	if tray == nil {
+		return
+	}
+	frames, err := c.frames(card)
+	if err != nil {
+		return // nothing may be written over it
+	}
+	if chart, cached := c.decoded.charts[entity]; cached {
+		chart.entries = c.stamps(entity)
+		chart.tray = 0
+		c.decoded.put(entity, chart)
+	}
+	c.put(card, append(frames, pack.Deflate(tray)))
+}
+
+// put replaces a stored chart with one that has all that was in its tray.
+func (c *Cache) put(card *Card, frames [][]byte) {
+	record := pack.Record(frames)
+	key := chartKey(card.Entity)
+	c.store.Put(key, record)
+	c.resize(card, len(key)+len(record)+store.Overhead)
+	card.Unpacked = false
+	if len(frames) == 1 {
+		card.Compacted = card.Size
+	}
+	c.emptyTray(card.Entity)
+}
+
+// Filed is the stamps that are on an entity's chart.
+func (c *Cache) Filed(entity event.Entity) census.Tally {
+	return census.TallyOf(entity, c.stamps(entity))
+}
+
+// LeftOut is how many of an entity's entries were not kept, as care did not need them.
+func (c *Cache) LeftOut(entity event.Entity) int {
+	return c.Filed(entity).Lacks(c.Card(entity).Tally)
+}
+
+// merged reports whether merge would change nothing, as when the newest entries have just been added at the end.
+func merged(entries []event.Entry) bool {
+	var last event.Position
+	for i := range entries {
+		if entries[i].Body == nil || !last.Before(entries[i].Position) {
+			return false
+		}
+		last = entries[i].Position
+	}
+	return true
+}
+
+// merge keeps one entry for each position, gives every stamp of an event whatever body any copy had, and drops an
+// unstamped write once it has a stamp.
+func merge(entries []event.Entry) []event.Entry {
+	type copies struct {
+		body  []byte
+		taken bool
+	}
+	events := make(map[event.ID]copies, len(entries))
+	var stamped, unstamped []*event.Entry
+	for i := range entries {
+		e := &entries[i]
+		if e.Body != nil {
+			events[e.ID] = copies{body: e.Body}
+		}
+		if e.Position.Seq != 0 {
+			stamped = append(stamped, e)
+		} else {
+			unstamped = append(unstamped, e)
+		}
+	}
+	slices.SortFunc(stamped, func(a, b *event.Entry) int { return a.Position.Compare(b.Position) })
+	stamped = slices.CompactFunc(stamped, func(a, b *event.Entry) bool { return a.Position == b.Position })
+	kept := make([]event.Entry, 0, len(stamped)+len(unstamped))
+	for _, e := range append(stamped, unstamped...) {
+		if known := events[e.ID]; e.Position.Seq != 0 || !known.taken {
+			e.Body, events[e.ID] = known.body, copies{body: known.body, taken: true}
+			kept = append(kept, *e)
+		}
+	}
+	return kept
+}

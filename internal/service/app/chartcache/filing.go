@@ -1,0 +1,187 @@
+package chartcache
+
+import (
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+)
+
+// rereading is a second pass over the engine's items, for charts that passed entries over.
+type rereading struct {
+	entities map[event.Entity]bool // true while the pass is for them
+	read     *progress             // nil between passes
+}
+
+// Unread gives the engine's items that may hold something new, oldest first. Those that the list of charts in use has
+// accounted for come last. A page that only replaces the small runs it was made of is not among them.
+func (c *Cache) Unread(items []runstore.Item) []runstore.Item {
+	var news, others []runstore.Item
+	for _, it := range items {
+		switch {
+		case c.read.covers(it) && (c.again.read == nil || c.again.read.covers(it)):
+		case c.list.Header.Held.Covers(it.Span):
+			others = append(others, it)
+		default:
+			news = append(news, it)
+		}
+	}
+	if len(news)+len(others) == 0 && c.again.read != nil {
+		c.again.read = nil
+		for entity := range c.again.entities {
+			c.again.entities[entity] = false
+		}
+	}
+	return append(news, others...)
+}
+
+func (p *progress) covers(it runstore.Item) bool {
+	switch {
+	case p.Held.Whole.Covers(it.Span):
+		return true
+	case it.Parts.Has(run.Whole):
+		return false
+	case it.Parts.Has(run.Sliced):
+		return p.Slices[hex.EncodeToString([]byte(it.Key))] == it.Span
+	case it.Parts.Has(run.Essential):
+		return p.Held.Essential.Covers(it.Span)
+	}
+	return p.Held.Index.Covers(it.Span)
+}
+
+func (p *progress) add(it runstore.Item) {
+	// A large body that is held apart is named here, and so its chart shows that it lacks it. No other chart is behind.
+	if it.Parts.Has(run.Apart) && !it.Parts.Has(run.Paged) {
+		it.Parts |= run.Whole
+	}
+	p.Held = p.Held.With(it.Span, it.Parts)
+	if it.Parts.Has(run.Sliced) {
+		p.Slices[hex.EncodeToString([]byte(it.Key))] = it.Span
+	}
+}
+
+// FileItem files one item's entries. Where ours is true of an entry and one of its entities, that one is followed in full.
+func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, ours func(e *event.Entry, entity int) bool) {
+	first := !c.read.covers(it)
+	for i := range entries {
+		e := &entries[i]
+		for j, entity := range e.Entities {
+			if first && charted(entity) {
+				c.meet(c.card(entity, now), e, func() bool { return ours(e, j) })
+			}
+			if c.again.entities[entity] && c.cards[entity] != nil && e.Body != nil {
+				c.file(c.cards[entity], e)
+			}
+		}
+	}
+	c.read.add(it)
+	if c.again.read != nil {
+		c.again.read.add(it)
+	}
+}
+
+func charted(entity event.Entity) bool {
+	return clinic.TypeOf(entity) == clinic.PatientType || clinic.TypeOf(entity) == clinic.UnitType
+}
+
+// meet takes an entry from the engine. The list has already said what to follow of those that it covers, but every
+// unit is followed, since a bag that was used long ago must still draw a warning.
+func (c *Cache) meet(card *Card, e *event.Entry, ours func() bool) {
+	news := !c.list.Header.Held.Has(e.Position)
+	if news {
+		c.noteBeginning(card, e.Kind)
+	}
+	switch {
+	case card.Depth == Full:
+	case clinic.TypeOf(card.Entity) == clinic.UnitType || news && ours():
+		card.deepen(Full)
+	case news && !c.Crowded():
+		card.deepen(Brief)
+	}
+	switch {
+	case card.Depth == Unfollowed:
+		card.note(e)
+		card.Met = true
+	case card.Tally.Has(e, card.Entity):
+	case card.Depth == Brief && clinic.Observation(e.Kind):
+		card.count(e)
+		card.Owed = true
+	default:
+		c.file(card, e)
+	}
+}
+
+// noteBeginning takes a chart that starts after the list, with the record that charts start with, to have no past.
+// If it has one, the next list shows that.
+func (c *Cache) noteBeginning(card *Card, kind string) {
+	if meant := clinic.KindOf(kind); !card.Met && (meant == clinic.KindRegister || meant == clinic.KindBloodReceive) {
+		card.Vouched = c.listedThrough()
+	}
+}
+
+// FileChart files the server's answer about one entity.
+func (c *Cache) FileChart(chart phone.Chart, now int64) {
+	card := c.card(chart.Entity, now)
+	if chart.Recent > 0 {
+		card.Depth = Full
+		card.Owed = false
+	} else {
+		card.Depth = max(card.Depth, Brief)
+		card.Owed = true
+	}
+	for _, e := range slices.Concat(chart.Entries, chart.Seconds) {
+		c.file(card, &e)
+	}
+	card.Tally = card.Tally.With(chart.Tally)
+	card.Vouched = chart.Through
+	card.Order = chart.Order
+	c.changed(chart.Entity, nil)
+}
+
+// FileWrite files one of the phone's own writes, which need not have been stamped.
+func (c *Cache) FileWrite(e event.Event, now int64) {
+	for _, entity := range e.Entities {
+		c.Follow(entity, now)
+		c.noteBeginning(c.cards[entity], e.Kind)
+		c.file(c.cards[entity], &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
+	}
+}
+
+func (c *Cache) file(card *Card, e *event.Entry) {
+	if e.Position.Seq == 0 || !card.Tally.Has(e, card.Entity) {
+		card.note(e)
+	}
+	card.count(e)
+	tray := c.trays[card.Entity]
+	c.trays[card.Entity] = e.Append(tray)
+	c.space.trays += len(c.trays[card.Entity]) - len(tray)
+	c.changed(card.Entity, e)
+}
+
+func (card *Card) count(e *event.Entry) {
+	card.Met = true
+	card.Tally = card.Tally.With(census.TallyOf(card.Entity, []event.Entry{*e}))
+}
+
+// Reread gives a chart that is owed whatever the engine holds of it, for when there is no server. It does that once.
+func (c *Cache) Reread(entity event.Entity) {
+	if _, done := c.again.entities[entity]; done || !c.Card(entity).Owed {
+		return
+	}
+	if c.again.entities == nil {
+		c.again.entities = map[event.Entity]bool{}
+	}
+	c.again.entities[entity] = true
+	c.again.read = new(noProgress())
+}
+
+// Forget drops the record of having read slices that the engine no longer holds.
+func (c *Cache) Forget(held event.Spans) {
+	maps.DeleteFunc(c.read.Slices, func(_ string, span event.Span) bool { return !held.Overlaps(span) })
+}

@@ -1,0 +1,72 @@
+package chartcache
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// Kin gives the entities with records whose charts must be read with one's. See clinic.Index.
+func (c *Cache) Kin(entity event.Entity) []event.Entity {
+	return slices.DeleteFunc(slices.Clone(c.kin().Kin(entity)), func(one event.Entity) bool { return !c.hasRecords(one) })
+}
+
+// kin makes the index when it is first wanted, so that opening the chart cache need not wait for it.
+func (c *Cache) kin() *clinic.Index {
+	if c.index == nil {
+		c.index = &clinic.Index{}
+		for entity := range c.cards {
+			c.index.Add(entity)
+		}
+	}
+	return c.index
+}
+
+// hasRecords is false of a key that was only looked up.
+func (c *Cache) hasRecords(entity event.Entity) bool {
+	card := c.cards[entity]
+	return card != nil && card.Met
+}
+
+// searchForm is clinic.Fold without dashes, which people leave out of both wristbands and names.
+func searchForm(text string) string { return strings.ReplaceAll(clinic.Fold(text), "-", "") }
+
+// Find gives the cards of the patients who have every word of some text, however either is accented or spelt.
+// A wristband has one card, and the one that the text names comes first.
+func (c *Cache) Find(text string) []Card {
+	words := strings.Fields(searchForm(text))
+	wanted := clinic.KeyOf(text)
+	byBand := map[string]Card{}
+	for entity, card := range c.cards {
+		if clinic.TypeOf(entity) != clinic.PatientType {
+			continue
+		}
+		label := strings.ReplaceAll(searchForm(entity.Key), " ", "") + " " + searchForm(card.Name+" "+card.Alias)
+		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(label, word) }) || !c.hasRecords(entity) {
+			continue
+		}
+		band := clinic.KeyOf(entity.Key)
+		if other, met := byBand[band]; !met || betterCard(*card, other) {
+			byBand[band] = *card
+		}
+	}
+	var found []Card
+	if exact, ok := byBand[wanted]; ok {
+		found = append(found, exact)
+		delete(byBand, wanted)
+	}
+	return append(found, slices.SortedFunc(maps.Values(byBand), func(a, b Card) int { return cmp.Compare(a.Entity.Key, b.Entity.Key) })...)
+}
+
+// betterCard chooses between the spellings of one wristband: the one with a name, and then the first in order.
+func betterCard(card, other Card) bool {
+	named := card.Name+card.Alias != ""
+	if named != (other.Name+other.Alias != "") {
+		return named
+	}
+	return card.Entity.Key < other.Entity.Key
+}

@@ -1,0 +1,103 @@
+package chartcache
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+)
+
+// List is the list of charts in use that the chart cache goes by, and when it was right. The time is zero if it has none.
+func (c *Cache) List() (list *census.List, asOf int64) { return c.list, c.asOf }
+
+// Adopt goes by a newer list. It follows in full the charts that a ward needs, and the others briefly if there is room.
+func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
+	for _, line := range c.list.Lines {
+		if card := c.cards[line.Entity]; card != nil && card.Tally.Lacks(line.Tally) == 0 {
+			card.Vouched = c.listedThrough() // it may be about to leave the list
+		}
+	}
+	c.allowFor(list.Header.Held.Minus(c.list.Header.Held).Minus(c.read.Held.Whole))
+	c.list = list
+	c.asOf = asOf
+	for _, line := range list.Lines {
+		card := c.card(line.Entity, now)
+		card.Met = card.Met || len(line.Tally.Held)+len(line.Tally.Holes) > 0
+		if len(line.Wards) == 1 && card.Depth != Full {
+			card.Ward = line.Wards[0]
+		}
+		switch {
+		case card.Depth == Full:
+		case Needs(ward, line):
+			card.deepen(Full)
+			c.changed(line.Entity, nil)
+		case !c.Crowded():
+			card.deepen(Brief)
+		}
+	}
+}
+
+// Needs reports whether a ward's screens depend on a chart. One that names no ward, as blood in stock does, is every ward's, and a phone of no ward serves them all.
+func Needs(ward string, line census.Line) bool {
+	return ward == "" || len(line.Wards) == 0 || slices.ContainsFunc(line.Wards, func(w string) bool { return clinic.SameWard(w, ward) })
+}
+
+// allowFor takes back what was vouched for beyond some positions that have not been read. It matters when a server
+// comes by old entries late.
+func (c *Cache) allowFor(unread event.Spans) {
+	if len(unread) == 0 || c.listedThrough().Before(unread[0].First()) {
+		return
+	}
+	before := event.Position{Term: unread[0].Term, Seq: unread[0].From - 1}
+	for _, card := range c.cards {
+		if before.Before(card.Vouched) {
+			card.Vouched = before
+		}
+	}
+}
+
+// listedThrough is the last position that the list accounts for.
+func (c *Cache) listedThrough() (last event.Position) {
+	if held := c.list.Header.Held; len(held) > 0 {
+		last = held[len(held)-1].Last()
+	}
+	return last
+}
+
+// Behind reports whether the server may have had entries of a chart, when it made the list, that the chart cache has not met.
+func (c *Cache) Behind(entity event.Entity) bool {
+	card := c.Card(entity)
+	if line, listed := c.list.Find(entity); listed {
+		return card.Tally.Lacks(line.Tally) > 0
+	}
+	if card.Vouched.Term == 0 || card.Depth == Unfollowed && card.Met {
+		return len(c.list.Header.Held) > 0 // whatever was read of it may have been dropped
+	}
+	return len(after(c.list.Header.Held, card.Vouched).Minus(c.read.Held.Whole)) > 0
+}
+
+// Finished reports whether the server, knowing all that the chart cache has of an entity, left it off the list.
+func (c *Cache) Finished(entity event.Entity) bool {
+	_, listed := c.list.Find(entity)
+	news := func(e event.Entry) bool { return !c.list.Header.Held.Has(e.Position) }
+	return !listed && !slices.ContainsFunc(c.stamps(entity), news)
+}
+
+// Exclude keeps some positions out of every chart.
+func (c *Cache) Exclude(void event.Spans) {
+	if slices.Equal(void, c.void) {
+		return
+	}
+	c.void = void
+	c.Reconsider()
+}
+
+// Reconsider reports every full chart as changed.
+func (c *Cache) Reconsider() {
+	for entity, card := range c.cards {
+		if card.Depth == Full {
+			c.changed(entity, nil)
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package chartcache
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+)
+
+// How long after its last use a chart that is not in use is kept, and then its card. The patient's name goes with the
+// chart, so that a lost phone tells nothing of those who left two days ago but their wristbands.
+// A record counts as a use when it is filed, which can be a day after it was written.
+const (
+	keepChart = 24 * time.Hour
+	keepCard  = 30 * 24 * time.Hour
+)
+
+// A full chart has this many of its newest observations, or fewer by steps where there is no room.
+const (
+	mostRecent  = 1024
+	leastRecent = 16
+	recentStep  = 4
+)
+
+const (
+	bytesInCard = 48 // about what a card adds to the stored contents
+	deflatesBy  = 4  // about how much smaller entries are in the store
+)
+
+// A Need is how much a chart matters when the chart cache is tidied.
+type Need int
+
+// The needs, from least to most.
+const (
+	Spare  Need = iota
+	Wanted      // it is kept in full while there is room
+	Needed      // what care needs of it is kept even if there is none
+)
+
+// space is the chart cache's bytes in its store.
+type space struct {
+	room, charts, contents int
+	reserved               int  // for others' records in the same store
+	trays                  int  // before deflating
+	swept                  bool // of strays
+	recent                 int
+}
+
+func (c *Cache) resize(card *Card, size int) {
+	c.space.charts += size - card.Size
+	card.Size = size
+}
+
+func (c *Cache) emptyTray(entity event.Entity) {
+	c.space.trays -= len(c.trays[entity])
+	delete(c.trays, entity)
+}
+
+// Bytes is about what the chart cache takes in its store.
+func (c *Cache) Bytes() int {
+	return c.space.reserved + c.space.charts + c.space.trays/deflatesBy + max(c.space.contents, len(c.cards)*bytesInCard)
+}
+
+// Reserve counts so many bytes of other records in the same store against the chart cache's room.
+func (c *Cache) Reserve(bytes int) { c.space.reserved = bytes }
+
+// Crowded reports whether the chart cache is too near its limit to take on a chart that the ward does not need.
+func (c *Cache) Crowded() bool { return c.Bytes() > c.space.room/10*9 }
+
+// Recent is how many of its newest observations a full chart keeps.
+func (c *Cache) Recent() int { return c.space.recent }
+
+// Unsaved is about how many bytes the next save would write.
+func (c *Cache) Unsaved() int {
+	bytes := c.space.contents
+	for entity, tray := range c.trays {
+		bytes += c.cards[entity].Size + len(tray)/deflatesBy
+	}
+	return bytes
+}
+
+// Tidy puts the trays in the store, and cuts the chart cache down to its room. It does a moment's work for each step that is
+// taken, and entries may be filed between steps.
+func (c *Cache) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{}] {
+	return func(yield func(struct{}) bool) {
+		each := func(do func(*Card)) bool {
+			for _, card := range slices.Collect(maps.Values(c.cards)) {
+				if do(card); !yield(struct{}{}) {
+					return false
+				}
+			}
+			return true
+		}
+		if !each(func(card *Card) { c.tidy(card, now, need(card.Entity) > Spare) }) {
+			return
+		}
+		c.shed(func(card *Card) bool {
+			return card.Depth != Unfollowed && need(card.Entity) == Spare && !c.listed(card)
+		}, c.unfollow)
+		c.shed(func(card *Card) bool { return card.Depth == Unfollowed && !c.listed(card) }, c.forget)
+		for c.Bytes() > c.space.room && c.space.recent > leastRecent {
+			c.space.recent /= recentStep
+			if !each(c.compact) {
+				return
+			}
+		}
+		for _, most := range []Need{Spare, Wanted} {
+			c.shed(func(card *Card) bool { return card.Depth != Unfollowed && need(card.Entity) <= most }, c.unfollow)
+		}
+		c.relax(need)
+	}
+}
+
+// relax lets charts grow again once those that are in use leave plenty of room. The others fill whatever is left.
+func (c *Cache) relax(need func(event.Entity) Need) {
+	inUse := 0
+	for _, card := range c.cards {
+		if need(card.Entity) > Spare || c.listed(card) {
+			inUse += card.Size
+		}
+	}
+	if inUse < c.space.room/3 {
+		c.space.recent = min(mostRecent, c.space.recent*recentStep)
+	}
+}
+
+func (c *Cache) listed(card *Card) bool {
+	_, listed := c.list.Find(card.Entity)
+	return listed
+}
+
+// tidy brings one card's stored chart up to date, or drops it if it has long been idle.
+func (c *Cache) tidy(card *Card, now int64, needed bool) {
+	const slack = 4 << 10
+	idle := time.Duration(now-card.Used) * time.Millisecond
+	listed := c.listed(card)
+	switch {
+	case !needed && !listed && idle >= keepCard:
+		c.unfollow(card)
+		c.forget(card)
+	case !needed && !listed && idle >= keepChart:
+		c.unfollow(card)
+		card.Name = ""
+		card.Alias = ""
+	case !needed && card.Depth == Full && clinic.TypeOf(card.Entity) == clinic.PatientType && listed:
+		card.Depth = Brief
+		c.compact(card)
+	case card.Unpacked || card.Size > card.Compacted*3/2+slack || card.Size == 0 && len(c.trays[card.Entity]) > 4*slack:
+		c.compact(card)
+	default:
+		c.Flush(card.Entity)
+	}
+}
+
+// compact writes a chart afresh, with each entry once and without those that care does not need.
+func (c *Cache) compact(card *Card) {
+	history := c.History(card.Entity)
+	if _, readable := c.decoded.charts[card.Entity]; !readable {
+		return
+	}
+	recent := c.space.recent
+	if card.Depth == Brief {
+		recent = 0
+	}
+	unneeded := map[event.ID]bool{}
+	for i, keep := range (clinic.Care{}).Keep(card.Entity, history, recent) {
+		if !keep {
+			unneeded[history[i].ID] = true
+		}
+	}
+	var canonical []byte
+	for _, e := range c.stamps(card.Entity) {
+		if !unneeded[e.ID] {
+			canonical = e.Append(canonical)
+		}
+	}
+	card.Owed = card.Owed || card.Depth == Brief && len(unneeded) > 0
+	c.put(card, [][]byte{pack.Deflate(canonical)})
+	c.decoded.drop(card.Entity)
+}
+
+// shed drops something of the cards that can spare it, the least recently used first, until the chart cache has room.
+func (c *Cache) shed(spare func(*Card) bool, drop func(*Card)) {
+	if c.Bytes() <= c.space.room {
+		return
+	}
+	cards := slices.DeleteFunc(slices.Collect(maps.Values(c.cards)), func(card *Card) bool { return !spare(card) })
+	slices.SortFunc(cards, func(a, b *Card) int { return cmp.Compare(a.Used, b.Used) })
+	for ; len(cards) > 0 && c.Bytes() > c.space.room; cards = cards[1:] {
+		drop(cards[0])
+	}
+}
+
+func (c *Cache) unfollow(card *Card) {
+	if card.Depth == Unfollowed {
+		return
+	}
+	card.Depth = Unfollowed
+	card.doubt()
+	card.Order = nil
+	card.Unpacked = false
+	c.resize(card, 0)
+	c.store.Delete(chartKey(card.Entity))
+	c.decoded.drop(card.Entity)
+	c.emptyTray(card.Entity)
+	delete(c.again.entities, card.Entity)
+}
+
+func (c *Cache) forget(card *Card) {
+	delete(c.cards, card.Entity)
+	c.space.contents = max(0, c.space.contents-bytesInCard)
+}
+
+// dropStrays deletes, once, the stored charts that no card has. They are left when the contents are lost or cannot be
+// read, and may then be all that there is of the ward until a server has given a list.
+func (c *Cache) dropStrays() {
+	if c.space.swept || c.asOf == 0 {
+		return
+	}
+	c.space.swept = true
+	carded := map[string]bool{}
+	for entity := range c.cards {
+		carded[chartKey(entity)] = true
+	}
+	for key := range c.store.List() {
+		if strings.HasPrefix(key, chartPrefix) && !carded[key] {
+			c.store.Delete(key)
+		}
+	}
+}
