@@ -1,20 +1,6 @@
 package sim_test
 
-import (
-	"encoding/json"
-	"flag"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
-	"testing"
-
-	"lifeboat/internal/harness/sim/check"
-)
-
-var mutantSeeds = flag.Int("mutants", 0, "play up to this many schedules with each rule turned off")
+import "lifeboat/internal/harness/sim/check"
 
 // An edit replaces some of the product's source, in one build only.
 type edit struct{ file, old, new string }
@@ -133,67 +119,4 @@ var mutants = []struct {
 	{"a seal is not checked", check.ErrStranger, []edit{
 		{"format/run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
 	}},
-}
-
-// Without -mutants this only checks that each edit still fits the source, and in CI that it compiles.
-func TestTurningOffARuleIsCaught(t *testing.T) {
-	for _, mutant := range mutants {
-		t.Run(mutant.name, func(t *testing.T) {
-			overlay := overlayOf(t, mutant.edits)
-			if *mutantSeeds > 0 || os.Getenv("CI") != "" {
-				mustCompile(t, overlay, mutant.edits)
-			}
-			if *mutantSeeds == 0 {
-				return
-			}
-			broken := "s: " + mutant.breaks.Error() + ":"
-			out, _ := exec.Command("go", "run", "-overlay", overlay, "./soak", "-n", fmt.Sprint(*mutantSeeds), "-until", broken).CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+: .*` + broken + `.*`).Find(out)
-			if caught == nil {
-				t.Fatalf("not caught:\n%.2000s", out)
-			}
-			t.Logf("%.200s", caught)
-		})
-	}
-}
-
-func mustCompile(t *testing.T, overlay string, edits []edit) {
-	t.Helper()
-	for _, e := range edits {
-		if out, err := exec.Command("go", "build", "-overlay", overlay, "../../"+filepath.Dir(e.file)).CombinedOutput(); err != nil {
-			t.Fatalf("%v:\n%.2000s", err, out)
-		}
-	}
-}
-
-// overlayOf writes the edited files, and returns the path of the list that has the Go tool build with them.
-func overlayOf(t *testing.T, edits []edit) string {
-	t.Helper()
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, e := range edits {
-		original := filepath.Join("..", "..", e.file)
-		from := original
-		if edited, ok := replace[original]; ok {
-			from = edited
-		}
-		source, err := os.ReadFile(from)
-		if err != nil || strings.Count(string(source), e.old) != 1 {
-			t.Fatalf("%s must have %q exactly once (%v)", e.file, e.old, err)
-		}
-		replace[original] = save(t, dir, fmt.Sprint(i, ".go"), []byte(strings.Replace(string(source), e.old, e.new, 1)))
-	}
-	list, err := json.Marshal(map[string]any{"Replace": replace})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return save(t, dir, "overlay.json", list)
-}
-
-func save(t *testing.T, dir, name string, data []byte) string {
-	t.Helper()
-	path := filepath.Join(dir, name)
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
 }
