@@ -25,6 +25,7 @@ func main() {
 	draw := flag.Uint64("draw", 0, "print the story of this `seed`")
 	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
 	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
+	traces := flag.Bool("traces", false, "print a hash of each seed's messages, to compare two builds by")
 	flag.Parse()
 	debug.SetGCPercent(800)
 	var err error
@@ -35,6 +36,8 @@ func main() {
 		fmt.Print(sim.Draw(*draw))
 	case *shrink != 0:
 		err = printShortest(*shrink)
+	case *traces:
+		printTraces(*first, *count)
 	default:
 		err = soak(*first, *count, *until)
 	}
