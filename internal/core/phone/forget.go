@@ -99,7 +99,7 @@ func (p *Phone) purge(now clock.Now) {
 	}
 	p.purgedAt = now.Wall
 	p.store.Put(purgedKey, pack.Record(p.purgedAt))
-	if p.purger != nil && !p.cfg.Shortcuts.Hasty {
+	if p.purger != nil && !p.shortcuts.Hasty {
 		p.purger.Purge()
 	}
 }

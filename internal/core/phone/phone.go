@@ -46,7 +46,6 @@ type Config struct {
 	LeaveUnreadableWrites bool
 	Zone                  string // the phone's own time zone, which a site that has none takes
 	Random                io.Reader
-	Shortcuts             Shortcuts
 }
 
 // Output is what the host must do, once the store has been synced.
@@ -71,6 +70,7 @@ type Notice struct {
 // A Phone is one boot of the engine on one store.
 type Phone struct {
 	cfg       Config
+	shortcuts Shortcuts
 	store     store.Store
 	id        identity
 	mirror    *trust.Cert

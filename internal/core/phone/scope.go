@@ -104,14 +104,14 @@ func (p *Phone) applyScope(it runstore.Item) run.Parts {
 	if err != nil {
 		return 0
 	}
-	page, err := p.cfg.Shortcuts.unfold(r)
+	page, err := p.shortcuts.unfold(r)
 	if err != nil {
 		return it.Parts
 	}
 	switch p.learn(page.Entries); {
 	case p.onDuty(it):
 		return it.Parts
-	case it.Time < p.cfg.Shortcuts.AgedBefore:
+	case it.Time < p.shortcuts.AgedBefore:
 		r = r.Only(run.Index)
 	default:
 		r = page.Cut(p.charts.keeps, p.outbox.next.Phone)

@@ -13,9 +13,12 @@ type Shortcuts struct {
 	Unfold func(run.Run) (*run.Unfolded, error)
 	// AgedBefore is a time, in Unix seconds. Older pages will have passed MaxAge, so no slice of them is made.
 	AgedBefore int64
-	// Hasty sends writes uncompressed.
+	// Hasty sends writes uncompressed, and leaves what is deleted in the store's files.
 	Hasty bool
 }
+
+// TakeShortcuts is for a harness, straight after Open. It is not in Config, so that no setting can turn one on.
+func (p *Phone) TakeShortcuts(s Shortcuts) { p.shortcuts = s }
 
 // PostponeSync has the phone wait a whole period, as if it had just synced. A drill uses it when it has stopped and
 // started a phone for reasons of its own.

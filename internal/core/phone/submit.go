@@ -88,7 +88,7 @@ func (p *Phone) batch(due []*pending, most int) *wire.Submit {
 		}
 		events, size = append(events, w.Event), size+len(w.Event.Body)
 	}
-	batch := wire.NewSubmit(events, p.cfg.Shortcuts.effort())
+	batch := wire.NewSubmit(events, p.shortcuts.effort())
 	batch.More = len(events) < len(due)
 	for o := p.outbox; len(o.queue) > 0 && o.queue[0].sent; o.queue = o.queue[1:] { // local writes go oldest first
 		o.queue[0] = nil

@@ -54,7 +54,7 @@ func (s *Server) sealed(made sources, span event.Span, parts run.Parts) source {
 		quick = bodyBytes(entries) <= quickBodies || parts == run.Naming && bodyBytes(entries) <= 16*quickBodies
 	}
 	signer, effort := s.signer(), codec.Best
-	if s.cfg.Hasty {
+	if s.hasty {
 		effort = codec.Quick
 	}
 	made[key] = source{quick: quick, runs: sync.OnceValues(func() ([]run.Run, error) {
@@ -149,8 +149,9 @@ func bridged(set event.Spans) (out event.Spans) {
 	return out
 }
 
-// EndHaste undoes Config.Hasty.
-func (s *Server) EndHaste() {
-	s.cfg.Hasty = false
+// SetHasty says whether to send uncompressed the runs that a page will replace. It is for a harness that plays days of
+// history in minutes. It is not in Config, so that no setting can turn it on.
+func (s *Server) SetHasty(on bool) {
+	s.hasty = on
 	clear(s.sections)
 }

@@ -51,8 +51,6 @@ type Config struct {
 	Random     io.Reader
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
-	// Hasty sends uncompressed the runs that a page will replace. It is for a drill's fast-forwarded history.
-	Hasty bool
 }
 
 // A Conn names a connection. The host numbers them in order of arrival.

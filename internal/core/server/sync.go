@@ -25,6 +25,7 @@ type syncing struct {
 	mirrorsWaiting queue
 	compacted      time.Duration // when a sync last had no page to wait for
 	sections       sources       // of the page that is being filled
+	hasty          bool          // see SetHasty
 	tailCopied     int64         // when a phone last got that page, in Unix milliseconds
 }
 

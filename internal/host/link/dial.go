@@ -11,7 +11,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -32,7 +32,7 @@ type Dialer struct {
 }
 
 // Dial opens a link to the server at url, which has the form https://HOST:PORT.
-func (d Dialer) Dial(ctx context.Context, url string) (phonehost.Link, error) {
+func (d Dialer) Dial(ctx context.Context, url string) (transport.Link, error) {
 	dialer := websocket.Dialer{
 		NetDialTLSContext: d.DialTLS,
 		HandshakeTimeout:  DialTimeout,
@@ -91,7 +91,7 @@ func (d Dialer) knock(ctx context.Context, network, address string) (net.Conn, e
 			return a.conn, a.err
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
-		case <-time.After(phonehost.Pace(ctx, knockEvery)):
+		case <-time.After(transport.Pace(ctx, knockEvery)):
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -25,7 +25,7 @@ func must[T any](value T, err error) T {
 }
 
 // pair opens a link over loopback, and returns both of its ends.
-func pair(t *testing.T, dialer Dialer) (client phonehost.Link, server *Conn) {
+func pair(t *testing.T, dialer Dialer) (client transport.Link, server *Conn) {
 	id := must(must(kit.New("Test", nil, time.Now(), rand.Reader)).NewIdentity(rand.Reader))
 	listener := Secure(must(net.Listen("tcp", "127.0.0.1:0")), ServerTLS(must(id.Leaves(nil, time.Now)).GetCertificate))
 	accepted := make(chan *Conn, 1)
@@ -120,7 +120,7 @@ func TestALargeSiteKnocksNoMoreOftenThanASmallerOne(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}}
-			ctx, cancel := context.WithTimeout(phonehost.Among(t.Context(), phones), 63900*time.Millisecond)
+			ctx, cancel := context.WithTimeout(transport.Among(t.Context(), phones), 63900*time.Millisecond)
 			defer cancel()
 			_, _ = dialer.knock(ctx, "tcp", "server:1")
 			return phones * int(knocks.Load())

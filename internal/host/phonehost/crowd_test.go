@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store/storetest"
@@ -24,7 +25,7 @@ func TestAPhoneOfALargeSiteRedialsLessOften(t *testing.T) {
 		storetest.Must(t, phone.Create(f.disk, wire.Invitation{URL: "home", Site: server.Site}, random))
 		members, term := roster.Load(f.disk, server.Site), event.NewTerm(1, 0)
 		storetest.Must(t, members.Append(term, server.Secret, roster.Change{Open: &roster.Opening{Cert: server.Cert}}))
-		for n := range 2 * crowd {
+		for n := range 2 * transport.Crowd {
 			enrolment := &roster.Enrolment{Name: fmt.Sprint(n)}
 			must(random.Read(enrolment.Key[:]))
 			storetest.Must(t, members.Append(term, server.Secret, roster.Change{Enrol: enrolment}))

@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/trust"
@@ -68,7 +69,7 @@ func (m *machine) boot() {
 	})
 }
 
-func (m *machine) dial(context.Context, string) (Link, error) {
+func (m *machine) dial(context.Context, string) (transport.Link, error) {
 	link := &pipe{muteLink: &muteLink{}, machine: m, inbox: make(chan []byte, 64)}
 	link.open, link.close = context.WithCancel(context.Background())
 	m.with(func() {

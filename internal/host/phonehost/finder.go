@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/link/sendqueue"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 )
 
@@ -41,7 +42,7 @@ type rest struct {
 // An attempt is the result of one dial.
 type attempt struct {
 	url  string
-	link Link
+	link transport.Link
 	err  error
 }
 
@@ -65,7 +66,7 @@ func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 // find dials until a link opens. It returns nil if the phone falls asleep or is stopped first.
 func (f *finder) find(ctx context.Context) *session {
 	f.host.mu.Lock()
-	ctx, cancel := context.WithCancel(Among(ctx, f.host.phone.Status().Phones))
+	ctx, cancel := context.WithCancel(transport.Among(ctx, f.host.phone.Status().Phones))
 	f.host.mu.Unlock()
 	defer cancel()
 	if f.lost.IsZero() {
@@ -101,7 +102,7 @@ func (f *finder) find(ctx context.Context) *session {
 				}
 			}
 			first = false
-			round.Reset(Pace(ctx, redialAfter+rand.N(redialJitter)))
+			round.Reset(transport.Pace(ctx, redialAfter+rand.N(redialJitter)))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -20,24 +21,10 @@ import (
 // ErrClosed is what a closed host answers.
 var ErrClosed = errors.New("the phone has been stopped")
 
-// A Link carries whole messages to and from one server.
-type Link interface {
-	// Binding ties the protocol's signed challenge to this connection. It is nil in a browser.
-	Binding() []byte
-	Read() ([]byte, error)
-	// Write sends some messages together.
-	Write(messages ...[]byte) error
-	// Close ends any Read or Write that is under way. It does not wait, and may be called more than once.
-	Close() error
-}
-
-// A Dialer opens a link to the server at url. It must give up by itself on a server that hangs.
-type Dialer func(ctx context.Context, url string) (Link, error)
-
 // Config is what a host needs. Only Store and Dial are required.
 type Config struct {
 	Store store.Store // the one that the engine was opened on
-	Dial  Dialer
+	Dial  transport.Dialer
 	Clock clock.Source
 	// Addresses are tried as well as those that the engine knows.
 	Addresses []string

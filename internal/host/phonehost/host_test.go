@@ -14,6 +14,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
@@ -43,7 +44,7 @@ type network struct {
 	answer func(ctx context.Context, url string) error
 }
 
-func (n *network) dial(ctx context.Context, url string) (Link, error) {
+func (n *network) dial(ctx context.Context, url string) (transport.Link, error) {
 	n.mu.Lock()
 	n.dials[url]++
 	n.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/link/sendqueue"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 )
@@ -16,7 +17,7 @@ import (
 // A session is the life of one link.
 type session struct {
 	url     string
-	link    Link
+	link    transport.Link
 	out     *sendqueue.Queue
 	trusted bool // the engine accepted the server
 }

@@ -8,7 +8,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/link/sendqueue"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/store"
 )
@@ -126,7 +126,7 @@ func (c *core) do(ctx context.Context, f func(*server.Server)) error {
 }
 
 // serve feeds the server from a link until the link ends.
-func (c *core) serve(conn phonehost.Link) {
+func (c *core) serve(conn transport.Link) {
 	defer conn.Close()
 	var id server.Conn
 	err := c.peek(func(s *server.Server) {

@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -146,8 +147,8 @@ func (p *pulse) beat() { p.last.Store(new(time.Now())) }
 
 func (p *pulse) since(t time.Time) bool { return p.last.Load().After(t) }
 
-func (p *pulse) tap(dial phonehost.Dialer) phonehost.Dialer {
-	return func(ctx context.Context, url string) (phonehost.Link, error) {
+func (p *pulse) tap(dial transport.Dialer) transport.Dialer {
+	return func(ctx context.Context, url string) (transport.Link, error) {
 		conn, err := dial(ctx, url)
 		if err != nil {
 			return nil, err
@@ -157,7 +158,7 @@ func (p *pulse) tap(dial phonehost.Dialer) phonehost.Dialer {
 }
 
 type tappedLink struct {
-	phonehost.Link
+	transport.Link
 	pulse *pulse
 }
 

@@ -19,6 +19,7 @@ import (
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/usbcopy"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/trust"
@@ -63,6 +64,8 @@ type Config struct {
 	Interfaces func() ([]net.Addr, error)
 	// Listening, if set, is told the address once the port is taken.
 	Listening func(address string)
+	// Opened, if set, is given the deciding code each time that this server comes to lead, before any input.
+	Opened func(*server.Server)
 	// WrapStore, if set, is put between the server and its store.
 	WrapStore func(store.Store) store.Store
 	Log       *slog.Logger
@@ -189,7 +192,7 @@ func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
 }
 
 // Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.
-func (h *Host) Attach(ctx context.Context, conn phonehost.Link) error {
+func (h *Host) Attach(ctx context.Context, conn transport.Link) error {
 	c, err := h.awaitCore(ctx)
 	if err == nil {
 		go c.serve(conn)

@@ -23,6 +23,9 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
+	if h.cfg.Opened != nil {
+		h.cfg.Opened(s)
+	}
 	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, hooks{hasPeers: h.hasPeers, drained: h.noteRevocations}, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
@@ -64,7 +65,7 @@ func (s testServer) join(url string, may func(url string) bool) *phonehost.Host 
 	st := memstore.New()
 	check(phone.Create(st, invitation, rand.Reader))
 	host := phonehost.Start(must(phone.Open(st, phone.Config{})), phonehost.Config{
-		Store: st, Dial: func(ctx context.Context, url string) (phonehost.Link, error) {
+		Store: st, Dial: func(ctx context.Context, url string) (transport.Link, error) {
 			if !may(url) {
 				return nil, errors.New("no route")
 			}

@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -81,7 +81,7 @@ func (h *Host) leaderFor(r role, since time.Time) (url string) {
 }
 
 // sendOn proves this server to a phone, and tells it where the leader is.
-func (h *Host) sendOn(conn phonehost.Link, r role, leader string) error {
+func (h *Host) sendOn(conn transport.Link, r role, leader string) error {
 	defer conn.Close()
 	defer time.AfterFunc(sendOnWithin, func() { conn.Close() }).Stop()
 	hello, err := expect[*wire.Hello](conn)
@@ -126,7 +126,7 @@ func (r role) believes(proof *wire.Proof, transcript []byte) bool {
 	return enrolled && !member.Revoked && member.Key.Signed(trust.ForClientProof, proof.Message(transcript), proof.Signature)
 }
 
-func expect[M wire.Message](conn phonehost.Link) (want M, err error) {
+func expect[M wire.Message](conn transport.Link) (want M, err error) {
 	data, err := conn.Read()
 	if err != nil {
 		return want, err

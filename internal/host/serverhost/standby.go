@@ -12,7 +12,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/discovery"
 	"lifeboat/internal/host/peer"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/storage/folder"
 )
@@ -154,7 +154,7 @@ func (h *Host) isNeeded(r role, since time.Time) bool {
 
 // answerCall takes over for a phone. A request alone proves nothing, since a phone that has found another server may
 // have left it open, so the phone must speak first.
-func (h *Host) answerCall(conn phonehost.Link, s *standby) {
+func (h *Host) answerCall(conn transport.Link, s *standby) {
 	ctx, cancel := context.WithTimeout(context.Background(), sendOnWithin)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
@@ -174,7 +174,7 @@ func (h *Host) answerCall(conn phonehost.Link, s *standby) {
 
 // A replayedLink gives again a message that has been read from it.
 type replayedLink struct {
-	phonehost.Link
+	transport.Link
 	first []byte
 }
 

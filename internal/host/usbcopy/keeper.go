@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/kit"
@@ -56,7 +57,7 @@ type Config struct {
 	ServerDir string
 	Identity  *kit.Identity
 	// Attach hands the server its end of a link.
-	Attach func(ctx context.Context, link phonehost.Link) error
+	Attach func(ctx context.Context, link transport.Link) error
 	// ServerRevoked reports whether any server of the site is known to be revoked. Once true, it stays true.
 	ServerRevoked func() bool
 	// Card, if set, goes on the stick with the program, once the copy is current.

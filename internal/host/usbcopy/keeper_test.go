@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -21,7 +21,7 @@ func TestAFreshStickDoesNotShowTheLastOnesFigures(t *testing.T) {
 	keeper := NewKeeper(Config{
 		Dir: t.TempDir(), Identity: id, Log: slog.New(slog.DiscardHandler),
 		ServerRevoked: func() bool { return false },
-		Attach:        func(context.Context, phonehost.Link) error { return errors.New("no server") },
+		Attach:        func(context.Context, transport.Link) error { return errors.New("no server") },
 	})
 	keeper.status.Entries, keeper.status.AsOf = 10_000, time.Now()
 	ended, end := context.WithCancel(t.Context())

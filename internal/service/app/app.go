@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
@@ -36,7 +37,7 @@ type Config struct {
 	Store  store.Store // the engine's
 	Cache  store.Store // for what can be made again; it must keep all of one sync or none of it
 	Erased func() bool // if set, reports that Store is gone for good
-	Dial   phonehost.Dialer
+	Dial   transport.Dialer
 	Budget int64  // bytes in both stores; by default, the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
 	Zone   string // the name of the phone's own time zone

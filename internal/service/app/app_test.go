@@ -16,7 +16,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -29,7 +29,7 @@ type offline struct {
 	records, cache *memstore.Store
 }
 
-func noServer(context.Context, string) (phonehost.Link, error) { return nil, errors.New("no network") }
+func noServer(context.Context, string) (transport.Link, error) { return nil, errors.New("no network") }
 
 func openOffline(t *testing.T, records, cache *memstore.Store) offline {
 	a, err := Open(Config{Store: records, Cache: cache, Dial: noServer})

@@ -17,7 +17,7 @@ import (
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link/pipe"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -137,7 +137,7 @@ func (s *testSite) bytesSent(like wire.Message) (bytes int) {
 	return bytes
 }
 
-func (s *testSite) dial(context.Context, string) (phonehost.Link, error) {
+func (s *testSite) dial(context.Context, string) (transport.Link, error) {
 	near, far := pipe.New(s.t.Context(), 1<<14)
 	var conn server.Conn
 	s.do(func(srv *server.Server) {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/fleet/plan"
 	"lifeboat/internal/harness/drill/fleet/tally"
@@ -101,15 +102,17 @@ func (c *crew) keepTime(ctx context.Context) {
 func (c *crew) makePhones(inHistory bool) {
 	c.phones = map[int]*handset.Handset{}
 	for n := c.number; n < c.site.Phones.Count; n += len(c.site.Crews) {
-		engine := handset.EngineConfig(c.site.Scenario, n, c.pages)
+		engine := handset.EngineConfig(c.site.Scenario, n)
+		shortcuts := phone.Shortcuts{Unfold: c.pages.Unfold}
 		if inHistory {
-			engine.SyncPeriod, engine.Shortcuts.Hasty = 100*365*24*time.Hour, c.site.Hasty() // playHistory says when
+			engine.SyncPeriod = 100 * 365 * 24 * time.Hour // playHistory says when
+			shortcuts.Hasty = c.site.Hasty()
 			if engine.MaxAge > 0 {
-				engine.Shortcuts.AgedBefore = c.at(c.liveS()).Add(-engine.MaxAge).Unix()
+				shortcuts.AgedBefore = c.at(c.liveS()).Add(-engine.MaxAge).Unix()
 			}
 		}
 		c.phones[n] = handset.New(handset.Config{
-			Dir: c.path(strconv.Itoa(n)), Engine: engine, Clock: c.clock, Book: c.diary, Durable: true,
+			Dir: c.path(strconv.Itoa(n)), Engine: engine, Shortcuts: shortcuts, Clock: c.clock, Book: c.diary, Durable: true,
 			Dial: link.Dialer{Connect: c.connector(n)}.Dial,
 		})
 		c.phones[n].SetAwake(true)

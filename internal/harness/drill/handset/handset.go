@@ -17,6 +17,7 @@ import (
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -29,13 +30,14 @@ const MB = 1_000_000
 
 // Config is what a handset is made of.
 type Config struct {
-	Dir      string
-	Engine   phone.Config
-	Clock    *drilltime.Clock
-	Book     Recorder
-	Dial     phonehost.Dialer
-	Discover func(context.Context) []string
-	Durable  bool // its store waits for the device, because the machine itself may lose power
+	Dir       string
+	Engine    phone.Config
+	Shortcuts phone.Shortcuts
+	Clock     *drilltime.Clock
+	Book      Recorder
+	Dial      transport.Dialer
+	Discover  func(context.Context) []string
+	Durable   bool // its store waits for the device, because the machine itself may lose power
 }
 
 // A Recorder is told all that a phone writes, hears and holds. A logbook.Book is one.
@@ -48,14 +50,13 @@ type Recorder interface {
 }
 
 // EngineConfig is what a scenario says about one phone.
-func EngineConfig(s *scenario.Scenario, n int, pages *Pages) phone.Config {
+func EngineConfig(s *scenario.Scenario, n int) phone.Config {
 	keep := s.RetentionOf(n)
 	return phone.Config{
 		Budget: int64(keep.MaxMB * MB), MaxAge: time.Duration(keep.MaxAgeH * float64(time.Hour)),
 		Scope:      map[string]phone.Scope{"ward": wardscope.Keep, "touched": phone.Touched}[keep.Scope],
 		SyncPeriod: drilltime.Seconds(s.Sync.PeriodS), SyncJitter: drilltime.Seconds(s.Sync.JitterS),
-		KeepAll:   keep.KeepAll,
-		Shortcuts: phone.Shortcuts{Unfold: pages.Unfold},
+		KeepAll: keep.KeepAll,
 	}
 }
 
@@ -99,7 +100,9 @@ func (h *Handset) Boot(invitation *wire.Invitation) error {
 	if err != nil {
 		return errors.Join(err, st.Close())
 	}
-	h.store, h.engine = st, engine
+	engine.TakeShortcuts(h.cfg.Shortcuts)
+	h.store = st
+	h.engine = engine
 	h.serve()
 	return nil
 }

@@ -5,14 +5,14 @@ import (
 	"sync/atomic"
 
 	"lifeboat/internal/host/link/pipe"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 )
 
 // framing is about what TLS and WebSocket would add to each message.
 const framing = 26
 
 // dial links a phone to the server in memory.
-func (p *past) dial(ctx context.Context, _ string) (phonehost.Link, error) {
+func (p *past) dial(ctx context.Context, _ string) (transport.Link, error) {
 	near, far := pipe.New(context.Background(), 16)
 	return counted{near, &p.traffic}, p.server.Attach(ctx, counted{far, &p.traffic})
 }

@@ -62,7 +62,7 @@ func (p *past) play(ctx context.Context) error {
 	p.clock.StopAt(p.Until, false)
 	p.Say("history: the last sync")
 	// No page will replace this tail. Uncompressed, it would push a small phone's whole readable window out.
-	if err := p.server.Do(ctx, (*server.Server).EndHaste); err != nil {
+	if err := p.server.Do(ctx, func(s *server.Server) { s.SetHasty(false) }); err != nil {
 		return err
 	}
 	return p.syncAll(ctx)

@@ -89,9 +89,10 @@ func (p *past) found() error {
 	}
 	p.server, err = serverhost.Open(serverhost.Config{
 		Dir: dir, Listen: "127.0.0.1:0", URLs: []string{URL(0)}, Clock: p.clock.Now, Disk: diskstore.Options{NoSync: true},
+		Opened: func(s *server.Server) { s.SetHasty(p.hasty()) },
 		Server: server.Config{
 			Essential: clinic.EssentialKinds, Care: clinic.Care{}, NoCustody: !s.Custody, PageSize: s.Server.PageSize,
-			Hasty: p.hasty(), SyncPeriod: drilltime.Seconds(s.Sync.PeriodS),
+			SyncPeriod: drilltime.Seconds(s.Sync.PeriodS),
 		},
 	})
 	return err
@@ -121,12 +122,13 @@ func (p *past) enrol(ctx context.Context) error {
 }
 
 func (p *past) join(ctx context.Context, n int) error {
-	engine := handset.EngineConfig(p.Scenario, n, p.pages)
+	engine := handset.EngineConfig(p.Scenario, n)
 	engine.SyncPeriod = 100 * 365 * 24 * time.Hour // play says when
-	if engine.Shortcuts.Hasty = p.hasty(); engine.MaxAge > 0 {
-		engine.Shortcuts.AgedBefore = p.site.Epoch.Wall(p.Until-engine.MaxAge.Seconds()) / 1000
+	shortcuts := phone.Shortcuts{Unfold: p.pages.Unfold, Hasty: p.hasty()}
+	if engine.MaxAge > 0 {
+		shortcuts.AgedBefore = p.site.Epoch.Wall(p.Until-engine.MaxAge.Seconds()) / 1000
 	}
-	h := handset.New(handset.Config{Dir: p.site.PhoneDir(n), Engine: engine, Clock: p.clock, Book: p.site.Book, Dial: p.dial})
+	h := handset.New(handset.Config{Dir: p.site.PhoneDir(n), Engine: engine, Shortcuts: shortcuts, Clock: p.clock, Book: p.site.Book, Dial: p.dial})
 	p.phones[n] = h
 	var invitation wire.Invitation
 	var refusal error

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/store"
@@ -73,7 +74,7 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 		cfg.Disk.Throttle = card(s.DiskMBS)
 	}
 	cfg.Server.SyncPeriod, cfg.Server.NoCustody, cfg.Server.PageSize = s.SyncPeriod, s.NoCustody, s.PageSize
-	cfg.Server.Hasty = s.Hasty
+	cfg.Opened = func(leader *server.Server) { leader.SetHasty(s.Hasty) }
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
 		now, offset := system(), r.settings.Load().ClockOffset

@@ -12,7 +12,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/host/link"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 )
 
 // dialAsBrowser makes one attempt to connect, which only TCP repeats. The product's own dialer knocks every 400 ms.
-func (p *Phone) dialAsBrowser(ctx context.Context, url string) (phonehost.Link, error) {
+func (p *Phone) dialAsBrowser(ctx context.Context, url string) (transport.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, browserDialTimeout)
 	defer cancel()
 	if err := drilltime.Pause(ctx, p.browserDelay()); err != nil {

@@ -7,13 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/radio"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/host/link"
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 )
 
 // A Phone is a handset with its place on the radio, and the faults that are on it.
@@ -51,7 +52,8 @@ func (s *Stage) newPhone(n int) *Phone {
 	p.unansweredSince = math.Inf(1)
 	p.station = s.Channels[p.channel].AddStation(s.Scenario.SlowMbitS(p.channel, n))
 	p.Handset = handset.New(handset.Config{
-		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n, s.pages), Clock: s.Clock, Book: s.Site.Book,
+		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n), Shortcuts: phone.Shortcuts{Unfold: s.pages.Unfold},
+		Clock: s.Clock, Book: s.Site.Book,
 		Dial: p.dial, Discover: s.discover,
 	})
 	return p
@@ -63,7 +65,7 @@ func (p *Phone) boot(invitation *wire.Invitation) error {
 	return err
 }
 
-func (p *Phone) dial(ctx context.Context, url string) (phonehost.Link, error) {
+func (p *Phone) dial(ctx context.Context, url string) (transport.Link, error) {
 	dial := link.Dialer{Connect: p.station.Dial}.Dial
 	if !p.stage.Scenario.Sync.Background {
 		dial = p.dialAsBrowser
@@ -85,7 +87,7 @@ func (p *Phone) dial(ctx context.Context, url string) (phonehost.Link, error) {
 
 // A meteredLink counts what a phone sends on request, which is history and outboxes, whether or not it arrives.
 type meteredLink struct {
-	phonehost.Link
+	transport.Link
 	fetched *atomic.Int64
 }
 

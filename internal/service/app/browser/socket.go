@@ -10,7 +10,7 @@ import (
 	"syscall/js"
 	"time"
 
-	"lifeboat/internal/host/phonehost"
+	"lifeboat/internal/host/transport"
 )
 
 // dialTimeout allows for Chromium, which holds a new socket back for up to 5 s after many have failed.
@@ -18,7 +18,7 @@ const dialTimeout = 8 * time.Second
 
 var errClosed = errors.New("the connection is closed") // browsers never say why
 
-// A socket is a phonehost.Link on the browser's own WebSocket. Go's WebSocket libraries would bring net/http
+// A socket is a transport.Link on the browser's own WebSocket. Go's WebSocket libraries would bring net/http
 // with them, and the download must stay small.
 type socket struct {
 	ws      js.Value
@@ -30,8 +30,8 @@ type socket struct {
 	queue [][]byte // a browser cannot be told to wait; the server's pacing keeps this short
 }
 
-// Dial is a phonehost.Dialer.
-func Dial(ctx context.Context, url string) (_ phonehost.Link, err error) {
+// Dial is a transport.Dialer.
+func Dial(ctx context.Context, url string) (_ transport.Link, err error) {
 	defer catch(&err)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

@@ -1,13 +1,13 @@
-package phonehost
+package transport
 
 import (
 	"context"
 	"time"
 )
 
-// crowd is how many phones can look for a server at the usual pace. The phones of a larger site slow down, or their
+// Crowd is how many phones can look for a server at the usual pace. The phones of a larger site slow down, or their
 // attempts alone would keep its server from answering.
-const crowd = 2000
+const Crowd = 2000
 
 type phonesKey struct{}
 
@@ -19,5 +19,5 @@ func Among(ctx context.Context, phones int) context.Context {
 // Pace stretches the time between attempts to suit the site.
 func Pace(ctx context.Context, usual time.Duration) time.Duration {
 	phones, _ := ctx.Value(phonesKey{}).(int)
-	return usual * time.Duration(max(phones, crowd)) / crowd
+	return usual * time.Duration(max(phones, Crowd)) / Crowd
 }
