@@ -18,9 +18,10 @@ One save put 5.2 MB in 697 records, and 38 MB reached the disk at once. LevelDB'
 | 0.4.0 | 782; 12.6% | 691; 8.4% |
 | The changes for CPU, below | 764; 8.5% | 698; 5.6% |
 | And rarer saves, run later | 375; 9.1% | 354; 6.3% |
+| The same build for 900 s, on 640,000 events from seed 1 | 716; 10.2% | 756; 7.7% |
 
-The last row's saves are further apart than its runs were long, so each held one or none. One save cost about 58 MB, which is 250 MB an hour: a run with none understates by that much.
-So against 440 MB and 7%, the site of 22 phones meets the aim for CPU and most likely that for writes. The site of 4 misses the first, and most likely the second.
+From the first of those two rows I reckoned on about 300 MB an hour among 22 phones. The second, long enough to hold a save, shows that to be wrong, and why was not found.
+So **the aim of 440 MB is missed, and rarer saves have shown no certain gain.** The aim of 7% is met in two runs of three among 22 phones, and in none among 4.
 
 ## CPU
 
