@@ -32,7 +32,7 @@ var layers = []layer{
 	{"storage", "storage storage/store/diskstore storage/store/memstore storage/store/cryptstore", "model", false},
 	{"host", "host", "model clock format core storage", false},
 	{"service", "service web docs", "model clock format core clinic storage host", false},
-	{"harness", "harness format/run/runtest storage/store/storetest bench", "model clock format core clinic storage host service", false},
+	{"harness", "harness core/history/historytest format/run/runtest storage/store/storetest bench", "model clock format core clinic storage host service", false},
 	{"command", "cmd", "model clock format core clinic storage host service harness", false},
 	{"outside check", "check", "", false},
 }

@@ -74,3 +74,11 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	l.stamps.Link(e.ID, e.After)
 	return t.last
 }
+
+// Term is the term that Stamp gives positions in, or zero.
+func (l *Ledger) Term() event.Term {
+	if l.open == nil {
+		return 0
+	}
+	return l.open.last.Term
+}

@@ -2,67 +2,12 @@ package server
 
 import (
 	"slices"
-	"sort"
 
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/model/event"
 )
-
-// Pages leave their large bodies out, while package custody reasons about whole pages. This file translates between
-// the two, so that a page's copies and shares never count for a body that they lack.
-
-// lessApart is what some whole pages really carry.
-func (s *Server) lessApart(set event.Spans) event.Spans {
-	if apart := s.runStore.Apart(); len(apart) > 0 {
-		return set.Minus(apart)
-	}
-	return set
-}
-
-// overApart turns what a phone has of pages into whole pages, by widening it over the large bodies beside it.
-// Large bodies alone are no part of any page.
-func (s *Server) overApart(set event.Spans) event.Spans {
-	apart := s.runStore.Apart()
-	if len(apart) == 0 {
-		return set
-	}
-	var widened event.Spans
-	for _, span := range set {
-		if apart.Covers(span) {
-			continue
-		}
-		if before, ok := spanAt(apart, event.Position{Term: span.Term, Seq: span.From - 1}); ok {
-			span.From = before.From
-		}
-		if after, ok := spanAt(apart, event.Position{Term: span.Term, Seq: span.To + 1}); ok {
-			span.To = after.To
-		}
-		widened = widened.Extend(span)
-	}
-	return widened
-}
-
-// spanAt is the span of a set that has a position.
-func spanAt(set event.Spans, at event.Position) (event.Span, bool) {
-	i := sort.Search(len(set), func(i int) bool { return !set[i].Last().Before(at) })
-	if i == len(set) || at.Before(set[i].First()) {
-		return event.Span{}, false
-	}
-	return set[i], true
-}
-
-// namedApart is the positions that are known to be of large bodies, with those of which only an index has come.
-func (s *Server) namedApart() event.Spans {
-	var named []event.Span
-	for _, it := range s.runStore.Items() {
-		if it.Parts.Has(run.Apart) && !it.Parts.Has(run.Paged) {
-			named = append(named, it.Span)
-		}
-	}
-	return s.runStore.Apart().Union(event.SpansOf(named...))
-}
 
 // withoutLarge leaves out of a set the large bodies, whose copies are made in large.go.
 func (s *Server) withoutLarge(set event.Spans) event.Spans {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/model/event"
 )
 
@@ -44,10 +45,10 @@ func (s *Server) spreadBacklog(made sources) {
 	if s.backlogComing() {
 		want = want.Minus(event.Spans{filling}) // the rest of the backlog may make a page of it
 	}
-	for _, page := range slices.Concat(s.uncompacted, s.compacting) {
+	for _, page := range s.compactor.Pending() {
 		// Other terms' pages are made only after the rebuild, which is too long to wait.
 		if page != filling && (page.Term == s.term || !s.wasWorking) && want.Overlaps(page) {
-			want = want.Minus(s.loose(page)) // it is about to be a page, which need not be sent again
+			want = want.Minus(s.history.Loose(page)) // it is about to be a page, which need not be sent again
 		}
 	}
 	s.spread(want, s.copies(func(c *session, lacked event.Spans) event.Spans {
@@ -64,7 +65,7 @@ func (s *Server) spreadBacklog(made sources) {
 func (s *Server) othersTakeWhole(c *session, page event.Span) bool {
 	const plenty = 4 * event.SafeCopies
 	items := s.runStore.InPage(page)
-	i := slices.IndexFunc(items, isPage)
+	i := slices.IndexFunc(items, history.IsPage)
 	if i < 0 || items[i].Size > largePage {
 		return false
 	}

@@ -31,7 +31,7 @@ func (s *Server) ThinChart(entity event.Entity, thin event.Thinner) func() (Char
 }
 
 func (s *Server) chartAt(entity event.Entity, site Standing, thin event.Thinner) func() (Chart, error) {
-	read, extent, writtenOff := s.ledger.Chart(entity, s.extent, thin), s.extent, s.roster.WrittenOff()
+	read, extent, writtenOff := s.ledger.Chart(entity, s.history.Extent, thin), s.history.Extent, s.roster.WrittenOff()
 	narrow := s.narrower(entity)
 	// While others' bodies are still coming, a chart that has all of its own is not held back.
 	settled := s.heardEnough()
@@ -85,7 +85,7 @@ func (g *gate) passes(term event.Term, opens func() bool) bool {
 // another spelling.
 func (s *Server) narrower(entity event.Entity) func(doubtful event.Spans) event.Spans {
 	guide, tag := s.guide(), s.tagOf(entity)
-	extent, known := s.extent, s.ledger.Known()
+	extent, known := s.history.Extent, s.ledger.Known()
 	return func(doubtful event.Spans) event.Spans {
 		return doubtful.Minus(guide.Covered()).Union(guide.Listed(tag).Intersect(extent).Minus(known))
 	}

@@ -44,7 +44,7 @@ func (s *Server) consult() {
 	}
 	d.busy = busy
 	d.looked = s.surveyed
-	if missing, _ := s.missing(); missing == 0 {
+	if missing, _ := s.history.Missing(); missing == 0 {
 		d.asking = false
 		s.checkSnapshot()
 		return
@@ -65,7 +65,7 @@ func (s *Server) consult() {
 // It is nil if none has anything.
 func (s *Server) bestOffer() (best *holder, wanted directory.Holding) {
 	guide := s.guide()
-	unlisted := s.extent.Minus(s.ledger.Known()).Minus(s.runStore.Holdings().Index).Minus(guide.Covered())
+	unlisted := s.history.Extent.Minus(s.ledger.Known()).Minus(s.runStore.Holdings().Index).Minus(guide.Covered())
 	var lacking event.Spans // the pages that a snapshot might stand in for
 	if len(guide.Snapshot().Covers) == 0 {
 		lacking = s.withoutEssentials()
@@ -97,7 +97,7 @@ func (s *Server) bestOffer() (best *holder, wanted directory.Holding) {
 
 // withoutEssentials is the pages whose essentials have not all come.
 func (s *Server) withoutEssentials() (pages event.Spans) {
-	for piece := range s.extent.Minus(s.runStore.Holdings().Essential).ByPage() {
+	for piece := range s.history.Extent.Minus(s.runStore.Holdings().Essential).ByPage() {
 		if !s.ledger.Page(piece.Page()).Essential.Covers(piece) {
 			pages = pages.Extend(piece)
 		}
@@ -146,7 +146,7 @@ func (s *Server) checkSnapshot() {
 		return func() {
 			*d = consulting{}
 			if differs {
-				s.noteDamage(snapshot.Covers[0], errSnapshotDiffers)
+				s.damage.Note(snapshot.Covers[0], errSnapshotDiffers)
 			}
 		}
 	})

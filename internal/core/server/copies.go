@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -146,7 +147,7 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans,
 	for _, page := range set.Pages() {
 		part := set.Within(page)
 		for _, it := range s.runStore.InPage(page) {
-			if isPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
+			if history.IsPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
 				s.deliver(c, lane, runsDelivery(like, append(slices.Clip(from), s.stored(it))...))
 				from, part = nil, part.Minus(it.Carries())
 			}

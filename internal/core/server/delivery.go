@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
@@ -129,7 +130,7 @@ func runsDelivery(like wire.Runs, from ...source) delivery {
 func pieces(set event.Spans, limit func(page event.Span) event.Spans) (out []event.Span) {
 	for _, page := range set.Pages() {
 		part := set.Within(page)
-		if len(part) > fewSpans/4 {
+		if len(part) > history.FewSpans/4 {
 			part = slices.DeleteFunc(limit(page).Intersect(bridged(part)), func(span event.Span) bool { return !set.Overlaps(span) })
 		}
 		out = append(out, part...)

@@ -31,10 +31,10 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 	if !site.Unsettled() || !s.heardThoseAwake() || s.cfg.Care == nil {
 		return read
 	}
-	snapshot, known, extent, writtenOff := s.guide().Snapshot(), s.ledger.Known(), s.extent, s.roster.WrittenOff()
+	snapshot, known, extent, writtenOff := s.guide().Snapshot(), s.ledger.Known(), s.history.Extent, s.roster.WrittenOff()
 	since := s.recentSince()
 	old := s.stampedBefore(since)
-	apart, care := s.namedApart(), s.cfg.Care
+	apart, care := s.history.NamedApart(), s.cfg.Care
 	return func() (Chart, error) {
 		chart, err := read()
 		if err != nil || !chart.Standing.Unsettled() || chart.unplaced {

@@ -68,14 +68,14 @@ func (s *Server) wantedOf(h *holder) *excludedAsk {
 	if len(ask.marks) > 0 {
 		return &ask
 	}
-	if spans := h.Holdings.Whole.Intersect(s.void).Minus(x.askedSpans); h.Revoked && len(spans) > 0 {
+	if spans := h.Holdings.Whole.Intersect(s.history.Void).Minus(x.askedSpans); h.Revoked && len(spans) > 0 {
 		return &excludedAsk{spans: spans.Within(spans[0].Page())}
 	}
-	if !slices.ContainsFunc(s.void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {
+	if !slices.ContainsFunc(s.history.Void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {
 		return nil
 	}
 	for layer := range share.LayerCount {
-		if spans := s.coded.wanted(h.Shares.Layer(layer), s.void).Minus(x.askedCoded[layer]); len(spans) > 0 {
+		if spans := s.coded.wanted(h.Shares.Layer(layer), s.history.Void).Minus(x.askedCoded[layer]); len(spans) > 0 {
 			return &excludedAsk{spans: spans.Within(spans[0].Page()), layer: &layer}
 		}
 	}
@@ -147,7 +147,7 @@ func (s *Server) takeExcluded(u *upload, answer wire.Message) {
 	s.later(func() func() {
 		runs := decode()
 		return func() {
-			sealed := slices.DeleteFunc(runs, func(r run.Run) bool { return !s.everSealed(r) })
+			sealed := slices.DeleteFunc(runs, func(r run.Run) bool { return !s.history.EverSealed(r) })
 			s.openExcluded(sealed, func() { s.noteAnswered(u) })
 		}
 	})
@@ -171,10 +171,6 @@ func (s *Server) openExcluded(runs []run.Run, done func()) {
 			done()
 		}
 	})
-}
-
-func (s *Server) everSealed(r run.Run) bool {
-	return r.Verify(roster.EverSealed{Roster: s.roster}) == nil
 }
 
 // runsOf returns a function, safe on any goroutine, that gives the runs that an answer has brought or completed.
@@ -226,7 +222,7 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 			bodies = bodies.Extend(entries[i].Position.Span())
 		}
 	}
-	valid := slices.DeleteFunc(bodies.Minus(s.void), func(span event.Span) bool {
+	valid := slices.DeleteFunc(bodies.Minus(s.history.Void), func(span event.Span) bool {
 		_, sealedInTime := s.roster.Sealer(r.Seal.Signer(), span)
 		return !sealedInTime || span.Term > s.term
 	})
@@ -239,7 +235,7 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 	for i := range entries {
 		e := &entries[i]
 		ids[i] = e.ID
-		if e.Body != nil && !valid.Has(e.Position) && !s.inHistory(e.ID) {
+		if e.Body != nil && !valid.Has(e.Position) && !s.history.HasEvent(e.ID) {
 			s.setAside(&e.Event)
 		}
 	}
@@ -275,7 +271,7 @@ func (s *Server) releaseExcluded() {
 func (s *Server) allSafe(ids []event.ID) bool {
 	positions := make([]event.Span, len(ids))
 	for i, id := range ids {
-		stamps := s.provable(id)
+		stamps := s.history.Provable(id)
 		if len(stamps) == 0 {
 			return false
 		}
@@ -287,6 +283,6 @@ func (s *Server) allSafe(ids []event.ID) bool {
 // distrustPages stops counting a holder's copies of any page in which it holds void positions. Its run there may
 // reach past the last valid one, and then serves for none. Its next report says what is left.
 func (s *Server) distrustPages(h *holder) {
-	pages := event.SpansOf(h.Holdings.Index.Intersect(s.void).Pages()...)
+	pages := event.SpansOf(h.Holdings.Index.Intersect(s.history.Void).Pages()...)
 	h.Holdings.Whole = h.Holdings.Whole.Minus(pages)
 }

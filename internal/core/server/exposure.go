@@ -54,7 +54,7 @@ func (s *Server) Exposure() Exposure {
 			whole = whole.Union(h.session.pending) // its own writes stay in its outbox until they are safe
 			reachable = append(reachable, whole)
 		}
-		sets = append(sets, s.overApart(whole))
+		sets = append(sets, s.history.OverApart(whole))
 		wholes = append(wholes, whole)
 		ofWard[h.Ward] = append(ofWard[h.Ward], whole)
 	}
@@ -65,7 +65,9 @@ func (s *Server) Exposure() Exposure {
 	all := s.outliving(tally, s.reliedOn)
 	isOnline := func(h *holder) bool { return s.reliedOn(h) && h.session != nil }
 	online := s.outliving(s.tally(pages, isOnline), isOnline)
-	without := func(plain, coded event.Spans) int { return s.ledger.CountHeld(s.extent.Minus(plain).Minus(coded)) }
+	without := func(plain, coded event.Spans) int {
+		return s.ledger.CountHeld(s.history.Extent.Minus(plain).Minus(coded))
+	}
 	x := Exposure{
 		Server: without(copies[0], all(0)), OnePhone: without(copies[1], all(1)),
 		TwoPhones: without(copies[2], all(2)), Away: without(connected.Top(), online(0)),
@@ -95,7 +97,9 @@ func (s *Server) Exposure() Exposure {
 // outliving gives what the symbols of a tally's phones would decode to, after the loss of any so many of them.
 func (s *Server) outliving(tally *custody.Tally, counts func(*holder) bool) func(phones int) event.Spans {
 	album := s.album(counts)
-	return func(phones int) event.Spans { return s.lessApart(tally.Outlives(phones)).Union(album.Outlives(phones)) }
+	return func(phones int) event.Spans {
+		return s.history.LessApart(tally.Outlives(phones)).Union(album.Outlives(phones))
+	}
 }
 
 // byAge gives the fewest copies of any entry, in each stretch of time that has some. New writes that are not yet
@@ -116,7 +120,7 @@ func (s *Server) byAge(tally *custody.Tally, loose event.Spans, count custody.Co
 	for i, page := range tally.Pages() {
 		add(page.Span, page.Time, tally.Times(i, 0))
 	}
-	for span := range s.lessApart(loose).Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
+	for span := range s.history.LessApart(loose).Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
 		if items := s.runStore.InPage(span.Page()); len(items) > 0 {
 			add(span, items[len(items)-1].Time, 0)
 		}

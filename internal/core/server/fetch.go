@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/planner"
@@ -19,32 +18,21 @@ const (
 	// In a rebuild one is made this many times less often even if no holder has changed, as more of the pages' ages
 	// and the phones' speeds become known.
 	quietSurveys = 5
-	// A set in more pieces than this is handled by its hull, or not at all.
-	fewSpans = 16
 )
 
 // fetching is the history that is to come from phones and mirrors.
 type fetching struct {
-	extent       event.Spans // every position that is known to have been stamped
 	surveyDue    bool
 	mostReported bool
 	surveyed     time.Duration
 	outboxes     queue // the sessions whose outboxes may not be empty
 	pile         *share.Pile
-	decoding     int // blocks
-	sliceFailed  bool
+	decoding     int  // blocks
 	wasWorking   bool // at the last Drain; asking again for each ping would visit every waiting outbox
 }
 
-// extend notes positions that exist. Positions are dense, so all earlier ones in their terms do too.
-// Those of a term whose opening has been lost cannot be checked, and so stay listed as missing.
-func (s *Server) extend(claimed event.Spans) {
-	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool { return span.Term == s.term })
-	s.extent = s.extent.Union(claimed.Minus(s.void))
-}
-
 func (s *Server) survey() {
-	pause := surveyEvery * time.Duration(1+len(s.holders)/200+s.extent.Len()/s.cfg.PageSize/400)
+	pause := surveyEvery * time.Duration(1+len(s.holders)/200+s.history.Extent.Len()/s.cfg.PageSize/400)
 	if !s.surveyDue {
 		pause *= quietSurveys
 	}
@@ -61,7 +49,7 @@ func (s *Server) survey() {
 		holders[i] = &h.Holder
 	}
 	s.mostReported = s.mostReported || 2*ready > s.expectedLines()
-	s.planner.Survey(s.extent, holders)
+	s.planner.Survey(s.history.Extent, holders)
 	s.surveyDue = false
 	s.surveyed = s.now.Mono
 	s.transfers.Wake()
@@ -165,7 +153,7 @@ func (s *Server) takeHistory(from *holder, piece planner.Piece, answer wire.Mess
 	switch m := answer.(type) {
 	case *wire.Runs:
 		for _, r := range m.Runs {
-			if !piece.Coded() && piece.Spans.Overlaps(r.Seal.Span()) && s.genuine(r) {
+			if !piece.Coded() && piece.Spans.Overlaps(r.Seal.Span()) && s.history.Genuine(r) {
 				added, err := s.keep(r)
 				delivered = delivered || added || err == nil && piece.Level == run.Sliced
 			}
@@ -179,15 +167,11 @@ func (s *Server) takeHistory(from *holder, piece planner.Piece, answer wire.Mess
 	return planner.Useless
 }
 
-func (s *Server) genuine(r run.Run) bool {
-	return !s.void.Overlaps(r.Seal.Span()) && r.Verify(s.roster) == nil
-}
-
 // keep stores a verified run, and has the ledger absorb it.
 func (s *Server) keep(r run.Run) (added bool, err error) {
 	it, added, err := s.runStore.Add(r)
 	if err != nil {
-		s.checkParts(r)
+		s.afterRepair(s.repairer.CheckParts(r))
 		return false, err
 	}
 	s.noteSize(r)
@@ -198,15 +182,13 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.hurryIfNeeded(it)
 	}
 	s.reached(it.Time)
-	if span := (event.Spans{it.Span}); !s.extent.Covers(it.Span) {
-		s.extend(span)
+	if span := (event.Spans{it.Span}); !s.history.Extent.Covers(it.Span) {
+		s.history.Extend(span)
 		s.surveyDue = true
 	}
 	s.surveyDue = s.surveyDue || added && len(s.stranded(page)) > 0
-	if !slices.Contains(s.uncompacted, page) {
-		s.uncompacted = append(s.uncompacted, page)
-	}
-	if it.Parts.Has(run.Whole) && len(s.extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
+	s.compactor.Consider(page)
+	if it.Parts.Has(run.Whole) && len(s.history.Extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
 		s.pile.Clear(page)
 	}
 	if it.IsLarge() && len(s.large.coded.Within(page).Minus(runstore.Sum(s.runStore.InPage(page)).Whole)) == 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/repair"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -159,7 +160,7 @@ func sameHeader(named, copied event.Event) bool {
 func (s *Server) filled(page event.Span, offers fillOffers, runs []run.Run, wrong []event.Entry, err error) {
 	if s.fillBusy = false; err != nil {
 		s.ledger.Tick(s.now.Mono) // starts the decoded page's repair, which the next try waits for
-		s.fillRetry = s.now.Mono + rereadEvery
+		s.fillRetry = s.now.Mono + repair.RereadEvery
 		return
 	}
 	for _, r := range runs {

@@ -61,10 +61,10 @@ func (s *Server) considerFounding() {
 	if !s.founder {
 		return
 	}
-	begun := len(s.extent)+len(s.uncommitted) > 0
+	begun := len(s.history.Extent)+len(s.uncommitted) > 0
 	// The term is open, so neither record can fail.
 	switch {
-	case s.roster.Founded(s.extent):
+	case s.roster.Founded(s.history.Extent):
 	case s.expectedLines() >= event.SafeCopies && (begun || s.setUp()):
 		_ = s.announce(roster.Change{Founding: &roster.Founding{}})
 	case begun && s.roster.Size() > 0 && !s.roster.BeganSmall():
@@ -95,7 +95,7 @@ func (s *Server) ConfirmRoster() error {
 	switch {
 	case s.term == 0:
 		return ErrNotStamping
-	case len(awaited) == 0 && s.roster.Founded(s.extent):
+	case len(awaited) == 0 && s.roster.Founded(s.history.Extent):
 		return nil
 	case !s.founder && s.rebuilding():
 		return errors.New("wait for the rebuild to end, since the phones may yet bring the rest of the roster")

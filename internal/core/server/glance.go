@@ -12,7 +12,7 @@ type Glance struct {
 // Glance gives each chart as EarlyChart does, with no standing.
 func (s *Server) Glance() Glance {
 	read := s.Charts()
-	snapshot, known, extent := s.guide().Snapshot(), s.ledger.Known(), s.extent
+	snapshot, known, extent := s.guide().Snapshot(), s.ledger.Known(), s.history.Extent
 	unsettled := len(snapshot.Covers) > 0 && s.standing().Unsettled()
 	return Glance{Weight: s.ledger.View().FiledWeight, Read: func(entity event.Entity) ([]event.Entry, error) {
 		entries, err := read(entity, nil)

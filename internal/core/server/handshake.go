@@ -131,7 +131,7 @@ func (s *Server) seat(c *session, h *holder) {
 	c.peer = s.transfers.Join(s.now.Mono, c, &h.link, h.Wired, c.trip)
 	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
 	h.rosterHeld = c.proof.Roster
-	h.Retry(s.sliceFailed)
+	h.Retry(s.repairer.FoundForgery())
 	s.noteRevenant(c)
 	report := c.proof.Report
 	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {

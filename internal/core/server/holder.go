@@ -126,7 +126,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		h.unconfirmed = nil
 		h.excluded.Excluded = m.Inventory.Excluded
 		h.directory = m.Inventory.Directory
-		if s.extend(claimed); !h.Revoked {
+		if s.history.Extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}
 		s.surveyDue, s.countDue = true, true
@@ -181,7 +181,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 		c.outbox.stamped = m.Stamped
 		c.pending = m.Stamped
 	}
-	s.extend(c.pending)
+	s.history.Extend(c.pending)
 	s.unsafe, s.countDue = s.unsafe.Union(c.pending), true
 	s.noteBacklog(c.pending)
 	s.declareOutbox(c, m)
@@ -193,7 +193,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
 	c.rosterHeld = c.rosterHeld.Union(records)
 	c.holder.rosterHeld = c.rosterHeld
-	if len(records) > 0 && len(s.void) > 0 {
+	if len(records) > 0 && len(s.history.Void) > 0 {
 		c.holder.Retry(false)
 		s.surveyDue = true
 	}

@@ -36,7 +36,7 @@ func (s *Server) reviewHush() {
 	s.hushedAt = s.now.Mono
 	s.hushed = false
 	if s.planner.Busy() {
-		missing, _ := s.missing()
+		missing, _ := s.history.Missing()
 		s.hushed = missing >= hushWhileMissing
 	}
 	if s.hushed {

@@ -42,7 +42,7 @@ func (s *Server) ImportForReview(e event.Event) error {
 }
 
 // Has reports whether an event has been stamped.
-func (s *Server) Has(id event.ID) bool { return len(s.provable(id)) > 0 }
+func (s *Server) Has(id event.ID) bool { return len(s.history.Provable(id)) > 0 }
 
 // Founded is when the site's kit was made, in Unix seconds.
 func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }

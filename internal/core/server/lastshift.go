@@ -83,7 +83,7 @@ func (s *Server) findLastShift() {
 func (s *Server) endOfEarlierTerms() event.Spans {
 	var end []event.Span
 	left := DefaultPageSize
-	for _, span := range slices.Backward(s.extent) {
+	for _, span := range slices.Backward(s.history.Extent) {
 		if span.Term != s.term && left > 0 {
 			span.From += uint32(max(0, span.Len()-left))
 			left -= span.Len()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -30,7 +31,7 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 		omitted = omitted.Union(it.Omitted())
 	}
 	if level == planner.LargeLevel {
-		large := omitted.Union(l.s.large.coded.Within(page).Intersect(l.s.extent))
+		large := omitted.Union(l.s.large.coded.Within(page).Intersect(l.s.history.Extent))
 		return event.Spans{page}.Minus(large.Minus(has))
 	}
 	return has.Union(omitted)
@@ -39,8 +40,8 @@ func (l library) Has(page event.Span, level run.Parts) event.Spans {
 func (l library) has(page event.Span, level run.Parts) event.Spans {
 	p := l.s.ledger.Page(page)
 	has := planner.AtLevel(runstore.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
-	stamped := l.s.extent.Within(page)
-	scattered := len(has) > fewSpans
+	stamped := l.s.history.Extent.Within(page)
+	scattered := len(has) > history.FewSpans
 	if scattered { // as essential bodies are, in thousands of pieces; only the two ends matter to the hull
 		has = event.Spans{has[0], has[len(has)-1]}
 	}

@@ -39,8 +39,8 @@ func (s *Server) Revoke(name string) error {
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	change := roster.Change{Revoke: phone}
-	if s.state() != Rebuilding && s.termHasRoom(len(s.extent.Append(nil))) {
-		change.Stamped = s.extent
+	if s.state() != Rebuilding && s.termHasRoom(len(s.history.Extent.Append(nil))) {
+		change.Stamped = s.history.Extent
 	}
 	return change
 }
@@ -58,7 +58,7 @@ func (s *Server) WriteOffPhone(name string, off bool) error {
 // and are still fetched if a holder turns up.
 func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
 	if off {
-		gap = gap.Intersect(s.extent)
+		gap = gap.Intersect(s.history.Extent)
 		if gap = gap.Minus(s.ledger.Held(gap)); len(gap) == 0 {
 			return errors.New("nothing is missing at those positions")
 		}
@@ -90,7 +90,7 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 	case s.state() == Rebuilding:
 		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
 	}
-	revocation := &roster.Revocation{Key: key, Positions: s.extent, Roster: s.roster.Vector()}
+	revocation := &roster.Revocation{Key: key, Positions: s.history.Extent, Roster: s.roster.Vector()}
 	revocation.Sign(root)
 	return s.announce(roster.Change{RevokeServer: revocation})
 }

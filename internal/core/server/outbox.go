@@ -247,7 +247,7 @@ func (s *Server) startOutbox(c *session, historyComing bool) time.Duration {
 }
 
 func (s *Server) tailComing() bool {
-	return s.planner.Stage() == planner.Tail || slices.ContainsFunc(s.extent, func(term event.Span) bool {
+	return s.planner.Stage() == planner.Tail || slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
 		return term.Term != s.term && s.ledger.Absorbing(term.Last().Page())
 	})
 }

@@ -80,7 +80,7 @@ func (s *Server) describe(c roster.Change) string {
 	case c.Founding != nil:
 		return "the confirmation of the roster"
 	}
-	text := fmt.Sprintf("the write-off of %d missing entries", c.WriteOff.Gap.Intersect(s.extent).Len())
+	text := fmt.Sprintf("the write-off of %d missing entries", c.WriteOff.Gap.Intersect(s.history.Extent).Len())
 	if c.WriteOff.Line != 0 {
 		text = "the write-off of phone " + label(c.WriteOff.Line)
 	}

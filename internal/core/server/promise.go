@@ -52,7 +52,7 @@ func (s *Server) filledSinceSync(h *holder, earlier int) bool {
 		return false
 	}
 	missed := h.synced.gaps
-	for _, span := range s.extent.Minus(h.synced.held) {
+	for _, span := range s.history.Extent.Minus(h.synced.held) {
 		if span.Term != s.term {
 			missed = missed.Union(event.Spans{span})
 		}
@@ -60,21 +60,16 @@ func (s *Server) filledSinceSync(h *holder, earlier int) bool {
 	return len(missed) > 0 && s.ledger.CountHeld(missed.Minus(h.Holdings.Whole)) > 0
 }
 
-// heldEarlier is how many entries are held of other terms than the open one.
-func (s *Server) heldEarlier() int {
-	return s.ledger.CountHeld(s.extent) - s.ledger.CountHeld(s.extent.OfTerm(s.term))
-}
-
 func (s *Server) promise(tally *custody.Tally) Promise {
 	p := Promise{CountedPhones: []string{}, NeverFreshest: []string{}, SmallestShift: s.shifts.Smallest()}
-	if missing, writtenOff := s.missing(); missing > writtenOff || s.cfg.NoCustody {
+	if missing, writtenOff := s.history.Missing(); missing > writtenOff || s.cfg.NoCustody {
 		return p
 	}
 	var phones []custody.Candidate
-	earlier := s.heldEarlier()
+	earlier := s.history.HeldEarlier()
 	for _, h := range s.holders {
 		if s.reliedOn(h) {
-			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.overApart(h.synced.covered)}
+			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.history.OverApart(h.synced.covered)}
 			c.NeverFreshest = !h.synced.full || h.synced.term != s.term || s.filledSinceSync(h, earlier)
 			phones = append(phones, c)
 		}

@@ -37,7 +37,7 @@ func (s *Server) publish() {
 	if len(p.waiting) == 0 || p.making || s.working() {
 		return
 	}
-	plan := directory.PlanFor(s.extent, s.ledger.Known(), s.term)
+	plan := directory.PlanFor(s.history.Extent, s.ledger.Known(), s.term)
 	withSnapshot := false
 	p.waiting.serve(func(c *session) bool {
 		h := c.holder

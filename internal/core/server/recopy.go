@@ -55,9 +55,9 @@ func (s *Server) recopy() {
 		return
 	}
 	tally, album := s.tendShares()
-	copies := s.census(s.lessApart(tally.Sound()).Union(album.Sound()))
+	copies := s.census(s.history.LessApart(tally.Sound()).Union(album.Sound()))
 	if len(s.thin) > 0 && !s.awaitingReports() {
-		s.sendRecopies(copies, s.lessApart(tally.Outlives(0)))
+		s.sendRecopies(copies, s.history.LessApart(tally.Outlives(0)))
 	}
 }
 
@@ -74,7 +74,7 @@ func (s *Server) uncounted() int {
 
 // census finds the thin entries, apart from those whose shares are sound, and returns the copies that it counted.
 func (s *Server) census(sound event.Spans) custody.Layers {
-	short := s.extent.Minus(s.unsafe).Minus(sound).Minus(s.large.crowdedOut)
+	short := s.history.Extent.Minus(s.unsafe).Minus(sound).Minus(s.large.crowdedOut)
 	var sets []event.Spans
 	for _, h := range s.holders {
 		if len(short) > 0 && s.reliedOn(h) {
@@ -98,22 +98,12 @@ func (r *recopying) thinEntries() int { return r.thin.Len() + r.thinLone }
 // loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. To copy those
 // bodies would take a seal and a line of every report for each.
 func (s *Server) loneBodies(set event.Spans) (lone event.Spans) {
-	for piece := range set.Intersect(s.scatteredPages(maxRecopySpans)).ByPage() {
+	for piece := range set.Intersect(s.history.Scattered(maxRecopySpans)).ByPage() {
 		for _, span := range (event.Spans{piece}).Minus(runstore.Sum(s.runStore.InPage(piece.Page())).Whole) {
 			lone = lone.Extend(span)
 		}
 	}
 	return lone
-}
-
-// scatteredPages is the pages that are held in more than so many stretches. One with only its essentials has thousands.
-func (s *Server) scatteredPages(stretches int) (pages event.Spans) {
-	for piece := range s.extent.ByPage() {
-		if page := piece.Page(); len(s.ledger.HeldIn(page)) > stretches && !pages.Covers(page) {
-			pages = pages.Extend(page)
-		}
-	}
-	return pages
 }
 
 // sendRecopies gives each idle keeper one delivery, of the entries with the fewest copies first. Those that could

@@ -64,7 +64,7 @@ func (s *Server) quarantine() {
 	for _, it := range s.runStore.Withheld() {
 		r, err := s.runStore.Read(it)
 		if err != nil {
-			s.noteDamage(it.Span, err)
+			s.damage.Note(it.Span, err)
 			continue
 		}
 		entries, _ := r.Open() // what cannot be decoded has nothing to review
@@ -74,11 +74,6 @@ func (s *Server) quarantine() {
 			}
 		}
 	}
-}
-
-// inHistory reports whether the server holds an event, body and all.
-func (s *Server) inHistory(id event.ID) bool {
-	return slices.ContainsFunc(s.ledger.Stamps(id), s.ledger.Holds)
 }
 
 // ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
@@ -91,7 +86,7 @@ func (s *Server) ForReview() (events []event.Event) {
 		}
 		if err == nil && len(value) > 0 && value[0] == reviewFormat {
 			r := event.NewReader(value[1:])
-			if e := r.Event(); r.Close() == nil && !s.inHistory(e.ID) {
+			if e := r.Event(); r.Close() == nil && !s.history.HasEvent(e.ID) {
 				events = append(events, e)
 			}
 		}

@@ -26,7 +26,7 @@ func (s *Server) intruded() (ids []event.ID) {
 
 // behindRevocation is the positions that other servers stamped without the knowledge of the one that revoked a phone.
 func (s *Server) behindRevocation(m roster.Member) event.Spans {
-	return slices.DeleteFunc(slices.Clone(s.extent.Minus(m.Trusted)), func(span event.Span) bool {
+	return slices.DeleteFunc(slices.Clone(s.history.Extent.Minus(m.Trusted)), func(span event.Span) bool {
 		return span.Term == m.RevokedIn || span.Term < m.RevokedIn && m.Trusted == nil
 	})
 }

@@ -101,8 +101,8 @@ func (s *Server) weighRoster(roll *rollCall) {
 		roll.excuse("%d lost records of the roster, written off", excused.Len())
 	}
 	switch {
-	case s.founder || s.roster.Founded(s.extent):
-	case s.roster.Small(s.extent):
+	case s.founder || s.roster.Founded(s.history.Extent):
+	case s.roster.Small(s.history.Extent):
 		roll.excuse("any phone that joined later, while the site had fewer than three; %s", remedy)
 	default:
 		roll.doubt("any phone that joined before the site's first record, of which the phones heard so far know nothing; %s", remedy)

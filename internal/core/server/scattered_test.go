@@ -13,7 +13,7 @@ func scattered(t testing.TB, phones int) *crowd {
 	const stretchesEach = 50
 	c, dice := newCrowd(t, phones), rand.New(rand.NewPCG(1, 2))
 	stretches := uint32(phones * stretchesEach / event.SafeCopies)
-	c.extent = event.Spans{{Term: c.term, From: 1, To: 64 * stretches}}
+	c.history.Extent = event.Spans{{Term: c.term, From: 1, To: 64 * stretches}}
 	for i := range stretches {
 		first := dice.IntN(phones)
 		for n := range event.SafeCopies {
@@ -30,7 +30,7 @@ func scattered(t testing.TB, phones int) *crowd {
 var countsOfCopies = map[string]func(*crowd){
 	"census":   func(c *crowd) { c.census(nil) },
 	"exposure": func(c *crowd) { c.Exposure() },
-	"unsafe":   func(c *crowd) { c.Unsafe(c.extent) },
+	"unsafe":   func(c *crowd) { c.Unsafe(c.history.Extent) },
 }
 
 // Bytes allocated stand for the work, since a busy machine does not change them.

@@ -78,8 +78,8 @@ func (s *Server) answerer(ask wire.AskChart, site Standing) func() (*wire.Chart,
 	}
 	read := s.chartAt(ask.Entity, site, thin)
 	out := wire.Chart{Entity: ask.Entity, Recent: ask.Recent}
-	if n := len(s.extent); n > 0 {
-		out.Through = s.extent[n-1].Last()
+	if n := len(s.history.Extent); n > 0 {
+		out.Through = s.history.Extent[n-1].Last()
 	}
 	return func() (*wire.Chart, error) {
 		chart, err := read()

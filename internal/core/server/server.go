@@ -11,9 +11,12 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/repair"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/census"
@@ -85,7 +88,7 @@ type Server struct {
 	setBack int64         // milliseconds by which their stamps may be ahead
 	clocks  sitetime.Poll // corrects the wall time in now
 	out     Output
-	damage  []string
+	damage  repair.Log
 	began   time.Duration // when the server was opened
 	epoch   int           // counts reloads; a job from an earlier one is dropped
 	memory
@@ -96,6 +99,9 @@ type memory struct {
 	roster    *roster.Roster
 	runStore  *runstore.Store
 	ledger    *ledger.Ledger
+	history   *history.History // those three, and which positions exist
+	compactor *compaction.Compactor
+	repairer  *repair.Repairer
 	planner   *planner.Planner
 	transfers *transfer.Scheduler
 
@@ -115,11 +121,8 @@ type memory struct {
 	copying
 	recopying
 	delivering
-	compaction
 	syncing
 	tallying
-	scrubbing
-	rereading
 	reviewing
 	listing    listing
 	publishing publishing
@@ -156,7 +159,7 @@ func (s *Server) load() {
 		roster: s.roster, runStore: s.runStore,
 		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
 	}
-	s.listening, s.scrubbed, s.void = s.now.Mono, s.now.Mono, s.roster.Void()
+	s.listening = s.now.Mono
 	s.sections, s.sentIndexes = sources{}, sources{}
 	s.runStore.Salvage(s.roster)
 	s.loadReview()
@@ -165,13 +168,14 @@ func (s *Server) load() {
 	for _, it := range slices.Clone(s.runStore.Items()) {
 		s.reached(it.Time)
 	}
-	s.extend(s.runStore.Holdings().Index)
-	s.ledger = ledger.Open(s.runStore, s.fileCache)
+	s.history = history.Open(s.roster, s.runStore, s.fileCache)
+	s.ledger = s.history.Ledger
+	s.compactor = compaction.New(s.history, s.cfg.Workers)
+	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
 	s.planner = planner.New(library{s})
 	s.transfers = transfer.New(carrier{s})
 	s.pile = share.OpenPile(s.store)
 	s.coders = custody.NewCoders(s.runStore.Read)
-	s.uncompacted = s.runStore.Pages()
 	s.fillsDue = true
 }
 
@@ -211,8 +215,7 @@ func (s *Server) Tick(now clock.Now) {
 	s.ledger.Tick(s.now.Mono)
 	s.watchTransfers()
 	s.watchSessions()
-	s.scrub()
-	s.reread()
+	s.watchDisk()
 }
 
 // Drain ends a batch of inputs. Everything stamped in the batch is committed as one run.

@@ -34,12 +34,12 @@ func (s *Server) involve(h *holder) {
 // narrow brings a list up to date. Nobody that it has dropped can have what has been stamped since, but if the set has
 // gained anything older, anyone may.
 func (s *Server) narrow(l *shortlist, set event.Spans, concerned func(*holder) bool) []*holder {
-	if fresh := s.extent.OfTerm(s.term).Minus(l.extent); len(set.Minus(l.of).Minus(fresh)) > 0 {
+	if fresh := s.history.Extent.OfTerm(s.term).Minus(l.extent); len(set.Minus(l.of).Minus(fresh)) > 0 {
 		for _, h := range s.holders {
 			l.add(h)
 		}
 	}
-	l.of, l.extent = set, s.extent
+	l.of, l.extent = set, s.history.Extent
 	l.holders = slices.DeleteFunc(l.holders, func(h *holder) bool {
 		if !concerned(h) {
 			delete(l.listed, h)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/model/event"
 )
 
@@ -12,6 +13,7 @@ func TestCountsVisitOnlyTheHoldersThatMatter(t *testing.T) {
 	old, recent := &holder{}, &holder{}
 	old.Holdings.Index = upTo(5)
 	s := &Server{}
+	s.history = &history.History{}
 	s.term, s.holders = 1, []*holder{old, recent, {}}
 	expect := func(when string, want ...*holder) {
 		t.Helper()
@@ -20,9 +22,9 @@ func TestCountsVisitOnlyTheHoldersThatMatter(t *testing.T) {
 		}
 	}
 
-	s.extent = upTo(5)
+	s.history.Extent = upTo(5)
 	expect("with all named")
-	s.extent, s.unnamed = upTo(9), upTo(9).Minus(upTo(5))
+	s.history.Extent, s.unnamed = upTo(9), upTo(9).Minus(upTo(5))
 	recent.Holdings.Index = upTo(6)
 	s.involve(old)
 	s.involve(recent)

@@ -38,7 +38,7 @@ type absentee struct {
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
 	snap := &Snapshot{
-		View: s.ledger.View(), standing: standing, extent: s.extent, known: s.ledger.Known(),
+		View: s.ledger.View(), standing: standing, extent: s.history.Extent, known: s.ledger.Known(),
 		writtenOff: s.roster.WrittenOff(), members: map[event.PhoneID]roster.Member{}, intruded: s.intruded(),
 	}
 	snap.zone = s.roster.Setting(roster.SettingZone)

@@ -70,7 +70,7 @@ func (s *Server) pageFull() bool {
 
 // place stamps an event, unless it has a position already. If the body is missing there, this copy fills it.
 func (s *Server) place(e event.Event, from *session) event.Position {
-	if stamps := s.provable(e.ID); len(stamps) > 0 {
+	if stamps := s.history.Provable(e.ID); len(stamps) > 0 {
 		if !s.ledger.Holds(stamps[0]) {
 			s.offerFill(stamps[0], from, func() (event.Event, error) { return e, nil })
 		}
@@ -86,14 +86,6 @@ func (s *Server) stamp(e event.Event, seconds int64) event.Position {
 	return at
 }
 
-// provable is an event's stamps, but for any in a term whose opening has been lost. No phone would take those.
-func (s *Server) provable(id event.ID) []event.Position {
-	return slices.DeleteFunc(s.ledger.Stamps(id), func(at event.Position) bool {
-		_, opened := s.roster.ServerOf(at.Term)
-		return !opened
-	})
-}
-
 // commit stores what has been stamped since the last one. The host's next sync makes it durable.
 func (s *Server) commit() {
 	if len(s.uncommitted) == 0 {
@@ -106,10 +98,11 @@ func (s *Server) commit() {
 			_, _, _ = s.runStore.Add(r) // it has its index
 		}
 		if piece.To == piece.Page().To {
-			s.uncompacted = append(s.uncompacted, piece.Page())
+			s.compactor.Closed(piece.Page())
 		}
 	}
-	s.extent, s.unsafe = s.extent.Union(s.uncommitted), s.unsafe.Union(s.uncommitted)
+	s.history.Committed(s.uncommitted)
+	s.unsafe = s.unsafe.Union(s.uncommitted)
 	s.unnamed, s.unmirrored = s.unnamed.Union(s.uncommitted), s.unmirrored.Union(s.uncommitted)
 	s.uncommitted = nil
 }
@@ -146,7 +139,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 // alone make it safe. The state is empty if the server lacks it.
 func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, copies int) {
 	s.commit()
-	stamps := s.provable(id)
+	stamps := s.history.Provable(id)
 	if len(stamps) == 0 || !s.ledger.Holds(stamps[0]) {
 		return "", at, 0
 	}

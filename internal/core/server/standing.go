@@ -78,7 +78,7 @@ func (s *Server) shortfall() State {
 	if s.gathering() {
 		return Rebuilding
 	}
-	missing, writtenOff := s.missing()
+	missing, writtenOff := s.history.Missing()
 	switch {
 	case missing <= writtenOff:
 		return ""
@@ -105,12 +105,6 @@ func (s *Server) gathering() bool {
 		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue
 	}
 	return !s.rollCalled || s.working() || s.stillFilling()
-}
-
-// missing counts the positions that exist and are not held, and how many of them are written off.
-func (s *Server) missing() (all, writtenOff int) {
-	off := s.roster.WrittenOff().Intersect(s.extent)
-	return s.extent.Len() - s.ledger.CountHeld(s.extent), off.Len() - s.ledger.CountHeld(off)
 }
 
 func (s *Server) state() State { return s.stateGiven(s.rollCall) }
@@ -140,7 +134,7 @@ func (s *Server) standing() Standing {
 		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale, best: roll.state(),
 	}
 	slices.Sort(st.Unheard)
-	missing, writtenOff := s.missing()
+	missing, writtenOff := s.history.Missing()
 	st.Missing = missing
 	if writtenOff > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
@@ -157,9 +151,9 @@ func (s *Server) standing() Standing {
 
 // voided is the positions that holders have and that a revocation keeps out of the history.
 func (s *Server) voided() (set event.Spans) {
-	if len(s.void) > 0 {
+	if len(s.history.Void) > 0 {
 		for _, h := range s.holders {
-			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Union(h.Shares.Spans()).Intersect(s.void))
+			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Union(h.Shares.Spans()).Intersect(s.history.Void))
 		}
 	}
 	return set

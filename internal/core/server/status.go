@@ -68,7 +68,7 @@ func (s *Server) Status() Status {
 	standing, view := s.standing(), s.ledger.View()
 	st := Status{
 		Standing: standing, Events: view.Events(), Fingerprint: view.Fingerprint(), Site: s.cfg.Identity.SiteName,
-		Stamping: s.term != 0, Positions: s.extent.Len(), Unsafe: s.waitingForCopies(), Thin: s.Thin(), ForReview: s.reviewCount(),
+		Stamping: s.term != 0, Positions: s.history.Extent.Len(), Unsafe: s.waitingForCopies(), Thin: s.Thin(), ForReview: s.reviewCount(),
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
 	st.WaitingForPhones = s.planner.Shortfall()
@@ -78,13 +78,13 @@ func (s *Server) Status() Status {
 	if st.Stamping {
 		st.Term = s.term.String()
 	}
-	for piece := range s.extent.ByPage() {
+	for piece := range s.history.Extent.ByPage() {
 		p := s.ledger.Page(piece.Page())
 		st.Pages = append(st.Pages, PageStatus{piece.First(), piece.Len(), p.Known.Len(), p.Essential.Len(), s.ledger.CountHeld(event.Spans{piece})})
 	}
 	for _, c := range s.seated() {
 		if h := c.holder; h.mirror != nil {
-			st.Mirrors = append(st.Mirrors, Mirror{*h.mirror == s.cfg.Identity.Cert.Key, s.ledger.CountHeld(s.extent.Minus(h.Holdings.Whole))})
+			st.Mirrors = append(st.Mirrors, Mirror{*h.mirror == s.cfg.Identity.Cert.Key, s.ledger.CountHeld(s.history.Extent.Minus(h.Holdings.Whole))})
 		}
 	}
 	return st

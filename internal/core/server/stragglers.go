@@ -17,7 +17,7 @@ func (s *Server) awaitsStragglers() bool {
 		if h.Ready || h.contact <= since || h.contact > s.present() {
 			return false
 		}
-		has := h.Holdings.Whole.Intersect(s.extent)
+		has := h.Holdings.Whole.Intersect(s.history.Extent)
 		return s.ledger.CountHeld(has) < has.Len()
 	})
 }

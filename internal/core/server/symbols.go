@@ -23,7 +23,7 @@ func symbolSpans(piece planner.Piece) event.Spans {
 func (s *Server) takeSymbols(from *holder, piece planner.Piece, shares []share.Share) (added bool) {
 	const mostBlocks = 2 * maxPageBytes / run.LargeBody // of one page, if it is all large bodies and has been sealed twice
 	for _, sh := range shares[:min(len(shares), mostBlocks)] {
-		if sh.Block.Layer == piece.Layer && symbolSpans(piece).Overlaps(sh.Block.Span) && !s.void.Overlaps(sh.Block.Span) {
+		if sh.Block.Layer == piece.Layer && symbolSpans(piece).Overlaps(sh.Block.Span) && !s.history.Void.Overlaps(sh.Block.Span) {
 			added = s.pile.Add(s.now.Mono, from.Phone, sh, s.roster) || added
 		}
 	}
@@ -83,9 +83,9 @@ func (s *Server) decodeSymbols() {
 // decoded keeps a block's run if its seal is good. The seal is the proof, as it is for a plain copy.
 func (s *Server) decoded(block share.Block, r run.Run, err error) {
 	s.decoding--
-	if err == nil && !s.genuine(r) {
+	if err == nil && !s.history.Genuine(r) {
 		err = share.ErrSpoiled
-		if s.everSealed(r) {
+		if s.history.EverSealed(r) {
 			s.coded.sealedLate = s.coded.sealedLate.Union(event.Spans{block.Span})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -57,10 +58,10 @@ func (s *Server) planSyncs() {
 	// Pages that are about to be made are worth a short wait, being smaller than their entries sent any other way.
 	working := s.working()
 	var awaited []event.Span
-	if working || len(s.compacting)+len(s.uncompacted) == 0 {
+	if working || !s.compactor.Waiting() && !s.compactor.Running() {
 		s.compacted = s.now.Mono
 	} else if s.now.Mono-s.compacted < min(compactPatience, s.cfg.SyncPeriod) {
-		awaited = slices.Concat(s.compacting, s.uncompacted)
+		awaited = s.compactor.Pending()
 	}
 	if len(awaited) > 0 && !s.cfg.NoCustody {
 		return
@@ -101,7 +102,7 @@ func (s *Server) planSyncs() {
 // not sent a page that it has had, and the backlog is safe only once three have synced.
 func (s *Server) awaitsAny(c *session, pages []event.Span) bool {
 	return slices.ContainsFunc(pages, func(page event.Span) bool {
-		return c.holder.Wired || len(s.extent.Within(page).Minus(c.holder.Holdings.Paged)) > 0 || page.Term == s.term
+		return c.holder.Wired || len(s.history.Extent.Within(page).Minus(c.holder.Holdings.Paged)) > 0 || page.Term == s.term
 	})
 }
 
@@ -115,12 +116,12 @@ func (s *Server) catalogue() (pages custody.Pages, loose event.Spans) {
 			continue
 		}
 		for _, it := range s.runStore.InPage(page) {
-			if isPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
+			if history.IsPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
 				pages = append(pages, custody.Page{Item: it, EssentialBytes: s.essentialBytes[it.Seal], Settled: settled(it)})
 			}
 		}
-		if slices.Contains(s.uncompacted, page) || slices.Contains(s.compacting, page) {
-			loose = append(loose, s.loose(page)...)
+		if s.compactor.IsPending(page) {
+			loose = append(loose, s.history.Loose(page)...)
 		}
 	}
 	return pages, event.SpansOf(loose...)
@@ -153,9 +154,9 @@ func (s *Server) planSync(c *session, tally *custody.RunningTally, loose event.S
 
 func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, window int, loose event.Spans, lean bool) {
 	h := c.holder
-	held := s.ledger.Held(s.extent.Minus(s.scatteredPages(fewSpans)))
+	held := s.ledger.Held(s.history.Extent.Minus(s.history.Scattered(history.FewSpans)))
 	c.syncing = &syncRecord{
-		term: s.term, covered: held, held: held, gaps: s.extent.Minus(held), earlier: s.heldEarlier(), full: !lean && !c.appetite.Scoped,
+		term: s.term, covered: held, held: held, gaps: s.history.Extent.Minus(held), earlier: s.history.HeldEarlier(), full: !lean && !c.appetite.Scoped,
 	}
 	if lean {
 		window = len(pages)
@@ -236,8 +237,8 @@ func (s *Server) planCustody(c *session, tally *custody.RunningTally) custody.Pl
 		Room: max(0, c.appetite.Room-h.large.bytes), Free: h.free, KeepAll: c.appetite.KeepAll, Lean: h.Slow(), Partial: len(h.otherShares) > 0, Site: s.site(),
 	})
 	spare := s.planLarge(c, tally.Pages(), &plan)
-	plan.Keep = s.lessApart(plan.Keep)
-	plan.Release = s.lessApart(plan.Release).Union(spare)
+	plan.Keep = s.history.LessApart(plan.Keep)
+	plan.Release = s.history.LessApart(plan.Release).Union(spare)
 	h.duty = h.duty.Minus(plan.Release).Union(plan.Keep)
 	h.unconfirmed = h.unconfirmed.Union(plan.Keep)
 	h.trims = append(h.trims, plan.Trims...)
@@ -273,9 +274,9 @@ func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, w
 // that it has room for and has not had before, oldest first.
 func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan custody.Plan) (wanted []runstore.Item) {
 	h := c.holder
-	duty, whole := s.overApart(h.duty), s.overApart(h.Holdings.Whole)
+	duty, whole := s.history.OverApart(h.duty), s.history.OverApart(h.Holdings.Whole)
 	room := c.appetite.Room - c.appetite.ShareBytes - plan.Owed - pages.Bytes(duty) - h.large.plainBytes
-	free := h.free + pages.Bytes(s.overApart(plan.Keep))
+	free := h.free + pages.Bytes(s.history.OverApart(plan.Keep))
 	for i, page := range slices.Backward(pages) {
 		it := page.Item
 		want := !h.Holdings.Paged.Covers(it.Span)
@@ -299,11 +300,11 @@ func (s *Server) partialPages(h *holder) (items []runstore.Item) {
 		return nil
 	}
 	for _, page := range s.runStore.Pages() {
-		if p := s.ledger.Page(page); slices.Equal(p.Known, p.Held) && len(p.Held) <= fewSpans {
+		if p := s.ledger.Page(page); slices.Equal(p.Known, p.Held) && len(p.Held) <= history.FewSpans {
 			continue
 		}
 		for _, it := range s.runStore.InPage(page) {
-			if !isPage(it) && !it.IsLarge() && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
+			if !history.IsPage(it) && !it.IsLarge() && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
 				h.given[it.Key], items = true, append(items, it)
 			}
 		}

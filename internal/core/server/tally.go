@@ -107,8 +107,8 @@ func (s *Server) settledTest() func(runstore.Item) bool {
 		if it.Span == page {
 			return true
 		}
-		holes := s.extent.Within(page).Minus(s.ledger.HeldIn(page)).Minus(s.roster.WrittenOff())
-		return len(holes) == 0 && (allHeard || it.Time < old || s.extent.Covers(page))
+		holes := s.history.Extent.Within(page).Minus(s.ledger.HeldIn(page)).Minus(s.roster.WrittenOff())
+		return len(holes) == 0 && (allHeard || it.Time < old || s.history.Extent.Covers(page))
 	}
 }
 
@@ -117,7 +117,7 @@ func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
 	if len(h.unconfirmed) > 0 {
 		whole = whole.Minus(h.unconfirmed)
 	}
-	k := custody.Keeper{Duty: s.overApart(h.duty), Whole: s.overApart(whole), Present: s.onShift(h)}
+	k := custody.Keeper{Duty: s.history.OverApart(h.duty), Whole: s.history.OverApart(whole), Present: s.onShift(h)}
 	if h.keepsAll {
 		k.Room = new(int64)
 	} else if h.room != 0 {
@@ -160,11 +160,11 @@ func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	pages, _ := s.catalogue()
 	tally := s.runningTally(pages).Tally
 	album := s.album(s.reliedOn)
-	s.thick = s.lessApart(tally.Thick()).Union(album.Thick())
+	s.thick = s.history.LessApart(tally.Thick()).Union(album.Thick())
 	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
 	s.phonesFull = s.site().Codes() && s.noneToSpare()
 	s.measure(pages)
-	if !s.working() && len(s.compacting) == 0 {
+	if !s.working() && !s.compactor.Running() {
 		for c := range s.phonesOnline {
 			s.listSeals(c, tally)
 		}
@@ -181,7 +181,7 @@ func (s *Server) safeInShares(set event.Spans) event.Spans {
 		return nil
 	}
 	pages, _ := s.catalogue()
-	s.thick = s.lessApart(s.runningTally(pages).Thick()).Union(s.album(s.reliedOn).Thick())
+	s.thick = s.history.LessApart(s.runningTally(pages).Thick()).Union(s.album(s.reliedOn).Thick())
 	return set.Intersect(s.thick)
 }
 
@@ -255,8 +255,8 @@ func (s *Server) eraseRevoked() {
 		if !h.Revoked || h.mirror != nil || !c.reported || s.working() {
 			continue
 		}
-		held := h.Holdings.Index.Union(h.Shares.Spans()).Intersect(s.extent)
-		if len(s.void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.released)) == 0 {
+		held := h.Holdings.Index.Union(h.Shares.Spans()).Intersect(s.history.Extent)
+		if len(s.history.Void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.released)) == 0 {
 			continue
 		}
 		if safe := held.Minus(s.Unsafe(held.Minus(s.onlyNames(h)))); len(safe.Minus(c.released)) > 0 {

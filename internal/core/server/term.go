@@ -35,7 +35,6 @@ type terms struct {
 	backoff     time.Duration
 	durable     bool // a client has answered the term's welcome, which was sent only after a sync
 	rollCalled  bool // most of the roster or of the last shift has been heard, or has had a sync period to be
-	void        event.Spans
 	mustReload  bool
 }
 
@@ -109,7 +108,7 @@ func (s *Server) openTerm() {
 // setTerm changes the term, does anything else that belongs at its start, and tells every session.
 func (s *Server) setTerm(term event.Term, atStart func()) {
 	if page, _ := s.ledger.Filling(); s.term != 0 {
-		s.uncompacted = append(s.uncompacted, page)
+		s.compactor.Closed(page)
 	}
 	s.term, s.durable = term, false
 	s.ledger.OpenTerm(term)
@@ -143,7 +142,7 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 		s.resign()
 	}
 	if len(s.roster.Vector()) > len(before) {
-		s.uncompacted = s.runStore.Pages() // those of a term that the roster had lost could not be compacted
+		s.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
 	}
 	s.reached(s.roster.Opened())
 	if s.callTerm != 0 && (s.overtaken(before) || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
@@ -201,10 +200,9 @@ func (s *Server) rosterChanged() {
 		h.Retry(false) // a seal that could not be checked may pass now
 		s.surveyDue = true
 	}
-	if void := s.roster.Void(); !slices.Equal(void, s.void) {
-		s.void, s.extent = void, s.extent.Minus(void)
+	if s.history.ApplyRevocations() {
 		for _, h := range s.holders {
-			s.extend(h.Holdings.Index.Union(h.excluded.Spans)) // another server's revocation may allow more than the one that was known
+			s.history.Extend(h.Holdings.Index.Union(h.excluded.Spans)) // another server's revocation may allow more than the one that was known
 			s.distrustPages(h)
 		}
 	}

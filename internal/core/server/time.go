@@ -43,8 +43,8 @@ func (s *Server) resetFloor(wall int64) {
 	s.floor = clock.Now{Wall: wall, Mono: s.now.Mono}
 	if filling, _ := s.ledger.Filling(); filling.Valid() {
 		s.retimed = filling
-	} else if len(s.extent) > 0 {
-		s.retimed = s.extent[len(s.extent)-1].Last().Page()
+	} else if len(s.history.Extent) > 0 {
+		s.retimed = s.history.Extent[len(s.history.Extent)-1].Last().Page()
 	}
 }
 

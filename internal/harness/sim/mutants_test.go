@@ -107,7 +107,7 @@ var mutants = []struct {
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "return i + 1", "return max(1, i)"}}},
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"core/custody/promise.go", "c.NeverFreshest = true", ""}}},
 	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
-	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"core/server/apart.go", "return set.Minus(apart)", "return set"}}},
+	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"core/history/apart.go", "return set.Minus(apart)", "return set"}}},
 	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"core/custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
 	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/server/library.go", "need = need.Intersect(l.s.large.coded)", "need = nil"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},

@@ -1,0 +1,115 @@
+// Package history is what a server has of a site's record, and how much it knows to exist. The other parts of the
+// server share one History and decide from it. It decides only which positions count as the site's.
+//
+// A History has three layers. The roster says who may seal what. The run store has the sealed runs, and is the only
+// durable form of an entry. The ledger is the decoded view of those runs. Beside them it keeps the extent: every
+// position that anyone has shown to be stamped. What is in the extent and not held in the ledger is missing.
+//
+// Its invariants:
+//  1. The extent of each term starts at its first position and has no break, because positions are given out densely.
+//     So one report of a late position reveals every gap before it.
+//  2. The open term's extent grows only by this server's own commits. Nobody else stamps in that term, so a phone's
+//     claim about it can add nothing true.
+//  3. No void position is in the extent. A position is void if a revoked server stamped it beyond what its revocation
+//     allows. Otherwise a stolen server could keep the site in a state of gaps for ever.
+package history
+
+import (
+	"slices"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+// A History is for the server's thread alone. Its sets of positions are replaced and never changed in place, so a job
+// may keep one.
+type History struct {
+	Roster *roster.Roster
+	Runs   *runstore.Store
+	Ledger *ledger.Ledger
+
+	Extent event.Spans // every position that is known to have been stamped
+	Void   event.Spans // the positions that revocations keep out of the history
+}
+
+// Open starts a ledger on the stored runs, and takes the extent from them.
+func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache) *History {
+	h := &History{Roster: members, Runs: runs, Ledger: ledger.Open(runs, fileCache), Void: members.Void()}
+	h.Extend(runs.Holdings().Index)
+	return h
+}
+
+// Term is the term that the server is stamping in, or zero.
+func (h *History) Term() event.Term { return h.Ledger.Term() }
+
+// Filling is the page that the next stamp goes in. It is zero while no term is open.
+func (h *History) Filling() event.Span {
+	page, _ := h.Ledger.Filling()
+	return page
+}
+
+// Extend notes that some positions of other terms exist, and so all the earlier ones in those terms.
+// Those of a term whose opening has been lost cannot be checked, and so stay listed as missing.
+func (h *History) Extend(claimed event.Spans) {
+	open := h.Term()
+	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool { return span.Term == open })
+	h.Extent = h.Extent.Union(claimed.Minus(h.Void))
+}
+
+// Committed notes positions that this server has stamped and stored.
+func (h *History) Committed(stamped event.Spans) { h.Extent = h.Extent.Union(stamped) }
+
+// ApplyRevocations takes the void positions from the roster again, and reports whether they have changed.
+func (h *History) ApplyRevocations() (changed bool) {
+	void := h.Roster.Void()
+	if slices.Equal(void, h.Void) {
+		return false
+	}
+	h.Void = void
+	h.Extent = h.Extent.Minus(void)
+	return true
+}
+
+// Missing counts the positions that exist and are not held, and how many of them are written off.
+func (h *History) Missing() (all, writtenOff int) {
+	off := h.Roster.WrittenOff().Intersect(h.Extent)
+	return h.Extent.Len() - h.Ledger.CountHeld(h.Extent), off.Len() - h.Ledger.CountHeld(off)
+}
+
+// HeldEarlier is how many entries are held of other terms than the open one.
+func (h *History) HeldEarlier() int {
+	return h.Ledger.CountHeld(h.Extent) - h.Ledger.CountHeld(h.Extent.OfTerm(h.Term()))
+}
+
+// HasEvent reports whether an event is held, body and all.
+func (h *History) HasEvent(id event.ID) bool {
+	return slices.ContainsFunc(h.Ledger.Stamps(id), h.Ledger.Holds)
+}
+
+// Opened reports whether the roster has a term's opening. Without that, no phone can check the term's entries.
+func (h *History) Opened(term event.Term) bool {
+	_, opened := h.Roster.ServerOf(term)
+	return opened
+}
+
+// Provable is an event's stamps, but for any in a term whose opening has been lost. No phone would take those.
+func (h *History) Provable(id event.ID) []event.Position {
+	return slices.DeleteFunc(h.Ledger.Stamps(id), func(at event.Position) bool { return !h.Opened(at.Term) })
+}
+
+// Genuine reports whether a run may go into the history.
+func (h *History) Genuine(r run.Run) bool {
+	return !h.Void.Overlaps(r.Seal.Span()) && r.Verify(h.Roster) == nil
+}
+
+// EverSealed reports whether one of the site's servers sealed a run, even if a revocation now excludes it.
+func (h *History) EverSealed(r run.Run) bool {
+	return r.Verify(roster.EverSealed{Roster: h.Roster}) == nil
+}
+
+// Excludes reports whether a revocation keeps a stored run out of the history.
+func (h *History) Excludes(it runstore.Item) bool { return h.Roster.Excludes(it.Signer, it.Span) }

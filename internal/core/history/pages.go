@@ -1,0 +1,40 @@
+package history
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+)
+
+// FewSpans is the most pieces in which a page's set of positions is handled exactly. A page that has only its essential
+// bodies is in thousands, and is handled by its hull or not at all.
+const FewSpans = 16
+
+// IsPage reports whether a stored run is a compacted page with all its bodies, and not a small run or a part of one.
+func IsPage(it runstore.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
+
+// Loose is the stretches of a page that are held, and not as a page. Where the page is full of holes it leaves out
+// those that came only in slices or as essential bodies, which would make thousands of runs out of one.
+func (h *History) Loose(page event.Span) event.Spans {
+	held := h.Ledger.HeldIn(page)
+	items := h.Runs.InPage(page)
+	whole := runstore.Sum(items).Whole
+	final := slices.DeleteFunc(slices.Clone(items), func(it runstore.Item) bool { return !IsPage(it) && !it.IsLarge() })
+	paged := runstore.Sum(final).Whole
+	return slices.DeleteFunc(slices.Clone(held), func(stretch event.Span) bool {
+		return paged.Covers(stretch) || len(held) > FewSpans && !whole.Overlaps(stretch)
+	})
+}
+
+// Scattered is the pages that are held in more than so many stretches.
+func (h *History) Scattered(stretches int) (pages event.Spans) {
+	for piece := range h.Extent.ByPage() {
+		page := piece.Page()
+		if len(h.Ledger.HeldIn(page)) > stretches && !pages.Covers(page) {
+			pages = pages.Extend(page)
+		}
+	}
+	return pages
+}

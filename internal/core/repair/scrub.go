@@ -1,0 +1,45 @@
+package repair
+
+import (
+	"time"
+
+	"lifeboat/internal/format/runstore"
+)
+
+const scrubEvery = 2 * time.Second
+
+// Scrubbed is the result of reading one stored run.
+type Scrubbed struct {
+	item runstore.Item
+	err  error
+}
+
+// Scrub returns a job that reads the next stored run and its decoded page, or nil if none is due. It takes the pages in
+// turn, and another run of each on every round. The caller passes the result to FinishScrub.
+func (r *Repairer) Scrub(now time.Duration) func() Scrubbed {
+	runs := r.history.Runs
+	if now-r.scrubbedAt < scrubEvery || runs.Len() == 0 {
+		return nil
+	}
+	r.scrubbedAt = now
+	r.scrubs++
+	pages := runs.Pages()
+	items := runs.InPage(pages[r.scrubs%len(pages)])
+	round := r.scrubs / len(pages)
+	it := items[round%len(items)]
+	r.compactor.Consider(it.Span.Page()) // a failed read may have kept it from being compacted
+	readDecodedPage, _ := r.history.Ledger.Reader(it.Span)
+	return func() Scrubbed {
+		_, _ = readDecodedPage() // the ledger rewrites a decoded page that it finds damaged
+		_, err := runs.Read(it)
+		return Scrubbed{item: it, err: err}
+	}
+}
+
+// FinishScrub discards the run if it was found damaged.
+func (r *Repairer) FinishScrub(result Scrubbed) Needs {
+	if result.err == nil {
+		return Needs{}
+	}
+	return r.Discard(result.item, result.err)
+}

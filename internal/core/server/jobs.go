@@ -1,0 +1,34 @@
+package server
+
+import (
+	"fmt"
+
+	"lifeboat/internal/core/compaction"
+	"lifeboat/internal/core/repair"
+)
+
+// start has the host run a part's job off the server's thread. A job touches nothing of the server's: it returns a
+// value, which comes back to onResult as a message comes to dispatch. A nil job is nothing to do.
+func start[Result any](s *Server, job func() Result) {
+	if job == nil {
+		return
+	}
+	s.later(func() func() {
+		result := job()
+		return func() { s.onResult(result) }
+	})
+}
+
+// onResult takes what a job has returned, unless the server has reloaded since it was started.
+func (s *Server) onResult(result any) {
+	switch r := result.(type) {
+	case compaction.Result:
+		s.onCompacted(r)
+	case repair.Scrubbed:
+		s.afterRepair(s.repairer.FinishScrub(r))
+	case repair.Reread:
+		s.onReread(r)
+	default:
+		panic(fmt.Sprintf("a job returned a %T, which nothing takes", r))
+	}
+}
