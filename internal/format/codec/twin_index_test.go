@@ -51,6 +51,9 @@ type indexTwin struct {
 }
 
 func twinIndex(data []byte, first event.Position, count int) []event.Entry {
+	if data[0] == 1 {
+		return twinStoredIndex(data[1:], first.Seq > 0, count)
+	}
 	t := newTwin(data[0], data[1:])
 	x := &indexTwin{twin: t, stamped: first.Seq > 0, kindNames: t.class(), typeNames: t.class(), inGroup: t.fresh(), latest: t.integer("start")}
 	if x.stamped {

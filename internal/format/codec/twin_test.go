@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"lifeboat/internal/format/codec"
@@ -35,9 +36,6 @@ func TestTheTwinReadsTheVectors(t *testing.T) {
 		if err := json.Unmarshal(text, &v); err != nil {
 			t.Fatalf("%s: %v", file, err)
 		}
-		if v.Index[0] == 1 {
-			continue // canonical bytes, which are not the codec's to define
-		}
 		entries := twinIndex(v.Index, v.First, v.Count)
 		twinBodies(v.Bodies, event.Pointers(entries))
 		sum := sha256.New()
@@ -49,19 +47,47 @@ func TestTheTwinReadsTheVectors(t *testing.T) {
 		}
 		formats[v.Bodies[0]] = true
 	}
-	if !formats[3] || !formats[4] {
+	if !formats[1] || !formats[3] || !formats[4] {
 		t.Errorf("the vectors have bodies only in formats %v", formats)
 	}
 }
 
 func expectTheTwinReads(t *testing.T, want []event.Entry) {
 	t.Helper()
-	got := twinIndex(codec.EncodeIndex(want, codec.Best), want[0].Position, len(want))
-	twinBodies(codec.EncodeBodies(event.Pointers(want), codec.Best), event.Pointers(got))
+	expectTheTwinReadsAt(t, codec.Best, want)
+}
+
+// expectTheTwinReadsAt returns the formats that the encoder chose.
+func expectTheTwinReadsAt(t *testing.T, effort codec.Effort, want []event.Entry) (indexFormat, bodyFormat byte) {
+	t.Helper()
+	index := codec.EncodeIndex(want, effort)
+	bodies := codec.EncodeBodies(event.Pointers(want), effort)
+	got := twinIndex(index, want[0].Position, len(want))
+	twinBodies(bodies, event.Pointers(got))
 	for i := range want {
 		if !bytes.Equal(canonical(&got[i]), canonical(&want[i])) {
 			t.Fatalf("entry %d of %d is %+v, not %+v", i, len(want), got[i], want[i])
 		}
+	}
+	return index[0], bodies[0]
+}
+
+func TestTheTwinReadsStoredEntries(t *testing.T) {
+	for seed := range uint64(30) {
+		entries := codec.Sample(seed, uint32(seed%3*1000), 1+int(seed), float64(seed%5)/15)
+		if index, bodies := expectTheTwinReadsAt(t, codec.Quick, entries); index != 1 || bodies != 1 {
+			t.Fatalf("the formats are %d and %d, not stored", index, bodies)
+		}
+	}
+}
+
+func TestTheTwinReadsZippedBodies(t *testing.T) {
+	entries := codec.Sample(1, 1, 3, 0)
+	for i := range entries {
+		entries[i].Body = []byte(`{"scan":"` + strings.Repeat("grey ", 20_000+i) + `"}`)
+	}
+	if _, bodies := expectTheTwinReadsAt(t, codec.Best, entries); bodies != 2 {
+		t.Fatalf("the bodies are in format %d, not zipped", bodies)
 	}
 }
 
