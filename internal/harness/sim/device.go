@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store/memstore"
@@ -156,7 +157,7 @@ func (d *device) takeInvitation(l *leader) {
 
 // join adds a phone, which asks the first server that it finds for an invitation.
 func (w *World) join(number int) *device {
-	d := w.newDevice(fmt.Sprint("phone-", number), fmt.Sprint("ward-", number%w.wards), w.root.Key())
+	d := w.newDevice(scenario.PhoneName(number), fmt.Sprint("ward-", number%w.wards), w.root.Key())
 	if number < len(w.phones) {
 		d.name = w.phones[number].name
 		for slices.ContainsFunc(w.phones, func(other *device) bool { return other.name == d.name }) {

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -17,44 +18,44 @@ import (
 var scopes = map[string]phone.Scope{"ward": wardscope.Keep, "touched": phone.Touched}
 
 // phoneSteps happen to each selected phone that is not lost.
-var phoneSteps = map[string]func(*device, line){
-	"write":                 (*device).writeSome,
-	"double_tap":            (*device).writeAgain,
-	"sync":                  func(d *device, _ line) { d.app.engine.Sync(d.world.clock(d.offset)) },
-	"chart_reads":           func(d *device, _ line) { d.app.engine.Ask(&wire.AskChart{Entity: d.world.anyEntity()}) },
-	"retention":             (*device).retain,
-	"drop_replies":          (*device).dropReplies,
-	"phone_asleep":          func(d *device, l line) { d.world.lasting(l, func(by int) { d.asleep += by }) },
-	"phone_offline":         func(d *device, l line) { d.world.lasting(l, func(by int) { d.offline += by }) },
-	"phone_blackholed":      func(d *device, l line) { d.world.lasting(l, func(by int) { d.blackholed += by }) },
-	"phone_garbled":         func(d *device, l line) { d.world.lasting(l, func(by int) { d.garbled += by; d.hangUp() }) },
-	"phone_paused":          func(d *device, l line) { d.world.lasting(l, d.app.pause) },
-	"phone_disk_slow":       func(d *device, l line) { d.disk.slow(l) },
-	"phone_changes_side":    func(d *device, l line) { d.side = l.number("side", 0) },
-	"phone_roams":           func(d *device, l line) { d.slowBy = l.duration("latency", 0); d.hangUp() },
-	"phone_clock":           func(d *device, l line) { d.offset = l.duration("offset", 0) },
-	"phone_power_cut":       func(d *device, _ line) { d.cutPower() },
-	"phone_lost":            func(d *device, _ line) { d.world.harmed = true; d.lose() },
-	"phone_wiped":           (*device).wipe,
-	"phone_backup":          (*device).backUp,
-	"phone_restored":        (*device).restore,
-	"phone_corrupted":       func(d *device, l line) { d.harm(); d.disk.corrupt(l) },
-	"phone_roster_rots":     func(d *device, _ line) { d.harm(); d.disk.rotRoster(); d.cutPower() },
-	"phone_reads_fail":      func(d *device, l line) { d.disk.failReads(l) },
-	"phone_budget_cut":      (*device).cutBudget,
-	"phone_forges":          (*device).forge,
-	"phone_forges_symbols":  (*device).spoilShares,
-	"phone_symbols_rot":     (*device).spoilShares,
-	"phone_storage_squeeze": (*device).squeeze,
+var phoneSteps = map[scenario.Action]func(*device, line){
+	"write":                      (*device).writeSome,
+	"double_tap":                 (*device).writeAgain,
+	"sync":                       func(d *device, _ line) { d.app.engine.Sync(d.world.clock(d.offset)) },
+	scenario.ChartReads:          func(d *device, _ line) { d.app.engine.Ask(&wire.AskChart{Entity: d.world.anyEntity()}) },
+	"retention":                  (*device).retain,
+	scenario.DropReplies:         (*device).dropReplies,
+	scenario.PhoneAsleep:         func(d *device, l line) { d.world.lasting(l, func(by int) { d.asleep += by }) },
+	scenario.PhoneOffline:        func(d *device, l line) { d.world.lasting(l, func(by int) { d.offline += by }) },
+	scenario.PhoneBlackholed:     func(d *device, l line) { d.world.lasting(l, func(by int) { d.blackholed += by }) },
+	"phone_garbled":              func(d *device, l line) { d.world.lasting(l, func(by int) { d.garbled += by; d.hangUp() }) },
+	"phone_paused":               func(d *device, l line) { d.world.lasting(l, d.app.pause) },
+	"phone_disk_slow":            func(d *device, l line) { d.disk.slow(l) },
+	scenario.PhoneChangesSide:    func(d *device, l line) { d.side = l.number("side", 0) },
+	scenario.PhoneRoams:          func(d *device, l line) { d.slowBy = l.duration("latency", 0); d.hangUp() },
+	scenario.PhoneClock:          func(d *device, l line) { d.offset = l.duration("offset", 0) },
+	scenario.PhonePowerCut:       func(d *device, _ line) { d.cutPower() },
+	scenario.PhoneLost:           func(d *device, _ line) { d.world.harmed = true; d.lose() },
+	scenario.PhoneWiped:          (*device).wipe,
+	scenario.PhoneBackup:         (*device).backUp,
+	scenario.PhoneRestored:       (*device).restore,
+	scenario.PhoneCorrupted:      func(d *device, l line) { d.harm(); d.disk.corrupt(l) },
+	"phone_roster_rots":          func(d *device, _ line) { d.harm(); d.disk.rotRoster(); d.cutPower() },
+	"phone_reads_fail":           func(d *device, l line) { d.disk.failReads(l) },
+	"phone_budget_cut":           (*device).cutBudget,
+	"phone_forges":               (*device).forge,
+	"phone_forges_symbols":       (*device).spoilShares,
+	"phone_symbols_rot":          (*device).spoilShares,
+	scenario.PhoneStorageSqueeze: (*device).squeeze,
 }
 
 // operatorSteps apply to lost phones too.
-var operatorSteps = map[string]func(*device, line){
-	"phone_cloned":        (*device).clone,
-	"operator_writes_off": (*device).writeOff,
-	"operator_moves":      (*device).changeWard,
-	"operator_retires":    (*device).retire,
-	"operator_revokes":    (*device).revoke,
+var operatorSteps = map[scenario.Action]func(*device, line){
+	"phone_cloned":             (*device).clone,
+	scenario.OperatorWritesOff: (*device).writeOff,
+	"operator_moves":           (*device).changeWard,
+	"operator_retires":         (*device).retire,
+	"operator_revokes":         (*device).revoke,
 }
 
 func (d *device) hangUp() {

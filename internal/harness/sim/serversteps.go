@@ -8,17 +8,18 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
 
 // serverSteps happen to one server. A step that does not apply, such as the death of a dead one, does nothing.
-var serverSteps = map[string]func(*machine, line){
-	"server_starts":           (*machine).startStep,
+var serverSteps = map[scenario.Action]func(*machine, line){
+	scenario.ServerStarts:     (*machine).startStep,
 	"standby_prepared":        (*machine).prepareStandby,
-	"server_dies":             (*machine).dieStep,
-	"server_backup":           (*machine).backUp,
-	"server_disk_full":        (*machine).fillDisk,
+	scenario.ServerDies:       (*machine).dieStep,
+	scenario.ServerBackup:     (*machine).backUp,
+	scenario.ServerDiskFull:   (*machine).fillDisk,
 	"server_disk_slow":        (*machine).slowDisk,
 	"server_paused":           (*machine).pause,
 	"server_reads_fail":       (*machine).failReads,
@@ -32,22 +33,22 @@ var serverSteps = map[string]func(*machine, line){
 }
 
 // siteSteps have no subject, but for the time of a wait.
-var siteSteps = map[string]func(*World, line){
+var siteSteps = map[scenario.Action]func(*World, line){
 	"wait":                     func(w *World, l line) { w.wait(must(time.ParseDuration(l.subject))) },
 	"outside_write":            func(w *World, _ line) { w.outside = append(w.outside, &outsideWrite{Write: w.compose(20)}) },
-	"channel_down":             func(w *World, l line) { w.lasting(l, func(by int) { w.channelDown += by }) },
-	"channel_degraded":         (*World).degrade,
+	scenario.ChannelDown:       func(w *World, l line) { w.lasting(l, func(by int) { w.channelDown += by }) },
+	scenario.ChannelDegraded:   (*World).degrade,
 	"partition_heals":          func(w *World, _ line) { w.joinSides() },
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
 	"staff_replaced":           (*World).replaceStaff,
-	"phone_joins":              (*World).joinStep,
+	scenario.PhoneJoins:        (*World).joinStep,
 	"operator_makes_token":     (*World).recordToken,
 	"operator_revokes_token":   (*World).recordToken,
 	"operator_cancels_slip":    (*World).cancelSlip,
 	"operator_sets":            (*World).set,
 	"operator_accepts_review":  (*World).acceptReview,
 	"operator_confirms_roster": (*World).confirmRoster,
-	"foreign_phones":           (*World).addStrangers,
+	scenario.ForeignPhones:     (*World).addStrangers,
 	"operator_writes_off_gaps": (*World).writeOffGaps,
 }
 
@@ -111,7 +112,7 @@ func (m *machine) corrupt(l line) {
 	if m.disk != nil {
 		m.world.rotted = true
 		m.disk.corrupt(l)
-		m.world.rottenFiles += l.number("records", 1) + len(m.fileCache.Corrupt(m.world.dice, l.number("sheets", 1)))
+		m.world.rottenFiles += l.number("records", 1) + len(m.fileCache.Corrupt(m.world.dice, l.number("cache", 1)))
 	}
 }
 

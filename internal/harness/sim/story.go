@@ -15,7 +15,7 @@ import (
 
 // A line is one step of a story: a verb, whom it happens to, and options such as for=3s.
 type line struct {
-	verb    string
+	verb    scenario.Action // one of the drill's, or a word of the simulator's own
 	subject string
 	options map[string]string
 }
@@ -27,7 +27,7 @@ func parseLine(text string) (l line) {
 		if name, value, ok := strings.Cut(word, "="); ok {
 			l.options[name] = value
 		} else if l.verb == "" {
-			l.verb = word
+			l.verb = scenario.Action(word)
 		} else {
 			l.subject = word
 		}

@@ -8,9 +8,9 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/model/event"
 )
 
@@ -89,14 +89,12 @@ func (t *trial) accept(l Line) number {
 
 func (t *trial) checkContent(w *write, l Line) {
 	// A phone that was enrolled again, or is a clone, may rightly go by another name.
-	if w.Life == 0 && l.Author != phoneName(int(w.Phone)) {
+	if w.Life == 0 && l.Author != scenario.PhoneName(int(w.Phone)) {
 		t.fault(&t.Altered, "line %d, by phone %d, is exported as by %q", w.Line, w.Phone, l.Author)
 	} else if l.Digest != w.Digest {
 		t.fault(&t.Altered, "line %d is exported at %s with other entities, kind or body", w.Line, l.Position)
 	}
 }
-
-func phoneName(n int) string { return "phone-" + strconv.Itoa(n) }
 
 func nextBatch(lines *bufio.Scanner) (batch [][]byte) {
 	for size := 0; size < batchBytes && lines.Scan(); size += len(lines.Bytes()) {

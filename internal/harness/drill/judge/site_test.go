@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/harness/drill/pool"
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
 )
@@ -94,7 +95,7 @@ func (s *site) exportText() (text []byte) {
 	for _, e := range s.history {
 		author, ok := s.authors[e.ID]
 		if !ok {
-			author = phoneName(int(e.ID.Phone) - 100)
+			author = scenario.PhoneName(int(e.ID.Phone) - 100)
 		}
 		text = export.AppendLine(text, &e, author)
 	}

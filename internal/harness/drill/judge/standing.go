@@ -1,6 +1,10 @@
 package judge
 
-import "slices"
+import (
+	"slices"
+
+	"lifeboat/internal/harness/drill/scenario"
+)
 
 // The states of a status.
 const (
@@ -52,7 +56,7 @@ func (t *trial) checkStanding() {
 		case slices.Contains(t.WrittenOff, phone):
 		case s.State == whole:
 			t.fault(&t.FalseClaims, "the status says whole, but phone %d was never heard", phone)
-		case s.State != rebuilding && !slices.Contains(s.Unheard, phoneName(phone)):
+		case s.State != rebuilding && !slices.Contains(s.Unheard, scenario.PhoneName(phone)):
 			t.fault(&t.FalseClaims, "phone %d was never heard, and is not listed as unheard", phone)
 		}
 	}

@@ -7,11 +7,7 @@ const findingsEach = 8
 
 // A Verdict counts the broken promises, and what the server ended up with.
 type Verdict struct {
-	Lost        int `json:"lost"`
-	Duplicated  int `json:"duplicated"`
-	Reordered   int `json:"reordered"`
-	Altered     int `json:"altered"`
-	FalseClaims int `json:"false_claims"`
+	Broken
 
 	Written       int `json:"written"` // and told local
 	Recovered     int `json:"recovered"`
@@ -20,9 +16,6 @@ type Verdict struct {
 
 	Findings []string `json:"findings,omitempty"` // the first few faults of each sort
 }
-
-// OK reports whether every promise held.
-func (v Verdict) OK() bool { return v.Lost+v.Duplicated+v.Reordered+v.Altered+v.FalseClaims == 0 }
 
 // fault adds one to count, which is one of v's own fields.
 func (v *Verdict) fault(count *int, format string, args ...any) {

@@ -7,16 +7,13 @@ import (
 	"strconv"
 	"strings"
 
+	"lifeboat/internal/harness/drill/judge"
 	"lifeboat/internal/model/event"
 )
 
 // A Verdict counts broken promises, and says how much was checked. Where only digests differ, a boot counts once.
 type Verdict struct {
-	Lost        int `json:"lost"`
-	Duplicated  int `json:"duplicated"`
-	Reordered   int `json:"reordered"`
-	Altered     int `json:"altered"`
-	FalseClaims int `json:"false_claims"`
+	judge.Broken
 	// Unfinished is the writes that were absent from a server that still said it was rebuilding.
 	Unfinished int `json:"unfinished"`
 
@@ -32,7 +29,7 @@ type Verdict struct {
 
 // OK reports whether every promise held, and nothing was still on its way.
 func (v Verdict) OK() bool {
-	return v.Lost+v.Duplicated+v.Reordered+v.Altered+v.FalseClaims+v.Unfinished == 0
+	return v.Broken.OK() && v.Unfinished == 0
 }
 
 const mostFindings = 40
