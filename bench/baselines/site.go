@@ -49,10 +49,10 @@ func newSite(s *scenario.Scenario) (*site, error) {
 		}
 		site.events = append(site.events, line{e.Text, e.T, e.Phone, e.Write.Entities[0]})
 	}
-	shelves := shelves{site: site, history: site.events[:history], now: died, pages: map[scope][]*page{}}
+	retention := retention{site: site, history: site.events[:history], now: died, pages: map[scope][]*page{}}
 	for n := range s.Phones.Count {
 		if params.Able(n, back) {
-			site.phones = append(site.phones, &phone{number: n, pages: shelves.keptBy(n), outbox: site.pack(outboxes[n])})
+			site.phones = append(site.phones, &phone{number: n, pages: retention.keptBy(n), outbox: site.pack(outboxes[n])})
 		}
 	}
 	if len(site.phones) == 0 {

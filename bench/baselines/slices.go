@@ -22,8 +22,8 @@ func (s *site) pack(events []int) *page {
 	return &page{events: events, packed: packer.EncodeAll(s.text(events), nil)}
 }
 
-// shelves works out what each phone keeps under its retention rule. Phones of one scope share their pages.
-type shelves struct {
+// retention works out what each phone keeps under its retention rule. Phones of one scope share their pages.
+type retention struct {
 	site    *site
 	history []line
 	now     float64
@@ -37,7 +37,7 @@ type scope struct {
 }
 
 // keptBy gives the newest pages of a phone's scope that fit its age limit and budget, oldest first.
-func (s *shelves) keptBy(phone int) (kept []*page) {
+func (s *retention) keptBy(phone int) (kept []*page) {
 	rule := s.site.RetentionOf(phone)
 	key := scope{rule.Scope, map[string]int{"ward": s.site.Ward(phone), "touched": phone}[rule.Scope]}
 	if s.pages[key] == nil {
@@ -58,7 +58,7 @@ func (s *shelves) keptBy(phone int) (kept []*page) {
 	return kept
 }
 
-func (s *shelves) cut(key scope) (pages []*page) {
+func (s *retention) cut(key scope) (pages []*page) {
 	wanted, events := map[event.Entity]bool{}, []int{}
 	for _, l := range s.history {
 		switch _, known := wanted[l.entity]; {

@@ -29,7 +29,7 @@ type Fault struct {
 	Shrank bool
 }
 
-// Absorb queues a new item to be decoded into its page's decoded page.
+// Absorb queues a new item to be decoded, and added to what is known of its page.
 func (l *Ledger) Absorb(it runstore.Item) { l.schedule(it.Span.Page()).fresh[it.Key] = true }
 
 // Hurry puts what is queued for a page ahead of other pages' work.
@@ -51,7 +51,7 @@ func (l *Ledger) schedule(page event.Span) *work {
 	return w
 }
 
-// Absorbing reports whether a page's decoded page is behind its items.
+// Absorbing reports whether a page has items that are still to be decoded.
 func (l *Ledger) Absorbing(page event.Span) bool { return l.undecoded[page] != nil }
 
 // Decoding reports whether a page has items that no job has finished with. Once it has none, Lacking is up to date.

@@ -186,7 +186,7 @@ func (h *host) report() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	h.b.ReportMetric(h.serial.Seconds(), "serial-s")
-	h.b.ReportMetric(float64(disk)/1e6, "shelf-MB")
+	h.b.ReportMetric(float64(disk)/1e6, "cache-MB")
 	h.b.ReportMetric(float64(live[0].Value.Uint64())/(1<<20), "live-MiB")
 	runtime.KeepAlive(h)
 }

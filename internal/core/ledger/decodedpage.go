@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A decoded page is all that is known of one page. Only the page that is being stamped changes, and only by growing,
+// A decodedPage is all that is known of one page. Only the page that is being stamped changes, and only by growing,
 // so a copy of the struct is a snapshot.
 type decodedPage struct {
 	page        event.Span
@@ -81,10 +81,10 @@ func (a *author) add(e *event.Entry) {
 type draft struct {
 	decodedPage *decodedPage
 	groups      []group
-	authors     []author // none if the page's last decoded page had the same stamps
+	authors     []author // none if the version that it replaces had the same stamps
 }
 
-// decoded page is what a summary says of its page. It shares nothing that a layout uses again.
+// decodedPage is what a summary says of its page. It shares nothing that a layout uses again.
 func (s *summary) decodedPage(page event.Span, items []runstore.Item) *decodedPage {
 	return &decodedPage{
 		page: page, known: s.Known, essential: s.Essential, held: slices.Clone(s.Held), heldCount: s.Held.Len(),

@@ -54,7 +54,7 @@ func TestAPagesSlicesMakeOneDecodedPageBetweenThem(t *testing.T) {
 		}
 	}
 	if f.check(all); f.Absorbing(page) || len(f.fileCache.List()) != 2 {
-		t.Errorf("the page is complete, and the shelf has %v", f.fileCache.List())
+		t.Errorf("the page is complete, and the file cache has %v", f.fileCache.List())
 	}
 }
 
@@ -62,7 +62,7 @@ func TestGatheredSlicesReachTheChartsSoonAndOnceNoMoreAreExpected(t *testing.T) 
 	f, cut := slicedPage(t)
 	f.take(cut(1))
 	if f.check(byAuthors()); !f.Behind() {
-		t.Error("a slice is not in its sheet, and the ledger does not say so")
+		t.Error("a slice is not in its decoded page, and the ledger does not say so")
 	}
 	f.Tick(5 * time.Second)
 	f.work()
@@ -107,7 +107,7 @@ func TestLaterBodiesAreFiledApartAndOutliveDamageToEitherFile(t *testing.T) {
 		f.Tick(time.Hour) // which deletes any file that has been replaced
 		names := slices.Sorted(maps.Keys(f.fileCache.List()))
 		if len(names) != 2 {
-			t.Fatalf("the shelf has %v", names)
+			t.Fatalf("the file cache has %v", names)
 		}
 		f.fileCache.Delete(names[victim])
 		f.check(all)
@@ -116,7 +116,7 @@ func TestLaterBodiesAreFiledApartAndOutliveDamageToEitherFile(t *testing.T) {
 		f.Tick(3 * time.Hour)
 		f.Ledger = ledger.Open(f.runStore, f.fileCache)
 		if f.check(all); f.work() > 0 {
-			t.Errorf("without %s, the sheet was not made again", names[victim])
+			t.Errorf("without %s, the decoded page was not made again", names[victim])
 		}
 	}
 }

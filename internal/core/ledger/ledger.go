@@ -90,7 +90,7 @@ func Open(st *runstore.Store, fileCache store.FileCache) *Ledger {
 	return l
 }
 
-// install puts a finished decoded page in place of the page's last one.
+// install puts a decoded page in place of its last version.
 func (l *Ledger) install(d *draft) {
 	s := d.decodedPage
 	l.version++

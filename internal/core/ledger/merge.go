@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// absorb makes a page's next decoded page from its last one and some fresh items, unless it need only gather slices.
+// absorb makes the next version of a decoded page from the last one and some fresh items, unless it need only gather slices.
 func (f *files) absorb(w *workspace, t *task) {
 	others := t.assemble(f.runStore)
 	if t.assembly != nil {

@@ -7,15 +7,15 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// counting is a shelf that counts how often it is asked about a phone.
+// counting is a fakeLibrary that counts how often it is asked about a phone.
 type counting struct {
-	*shelf
+	*fakeLibrary
 	asked int
 }
 
 func (l *counting) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
 	l.asked++
-	return l.shelf.Taken(page, layer, phone)
+	return l.fakeLibrary.Taken(page, layer, phone)
 }
 
 func crowdOf(n int, each func(i int) *Holder) (holders []*Holder) {
@@ -27,7 +27,7 @@ func crowdOf(n int, each func(i int) *Holder) (holders []*Holder) {
 }
 
 func TestAPieceIsFoundAmongThousandsWithoutAskingThemAll(t *testing.T) {
-	lib := &counting{shelf: &shelf{taken: map[taking]int{}}}
+	lib := &counting{fakeLibrary: &fakeLibrary{taken: map[taking]int{}}}
 	p := New(lib)
 	p.Survey(positions(1, 20), crowdOf(2000, func(int) *Holder { return coded(1, 20, 5) }))
 	lib.asked = 0
@@ -51,7 +51,7 @@ func TestAShortSearchOverlooksNeitherACableNorTheOneFastPhone(t *testing.T) {
 			prepare(h, i == special)
 			return h
 		})
-		p := New(&shelf{})
+		p := New(&fakeLibrary{})
 		p.Survey(positions(1, 20), holders)
 		if piece, ok := p.Next(true, lastSender{}); !ok || piece.Holder != holders[special] {
 			t.Errorf("%s: another holder was asked", name)
@@ -70,7 +70,7 @@ func TestALargeSiteTakesSymbolsInPlaceOfAFewPhonesCopies(t *testing.T) {
 			}
 			return coded(1, 20, 5)
 		})
-		p := New(&shelf{taken: map[taking]int{}})
+		p := New(&fakeLibrary{taken: map[taking]int{}})
 		p.Survey(positions(1, 20), holders)
 		if piece, ok := p.Next(true, lastSender{}); !ok || piece.Coded() != c.coded {
 			t.Errorf("with %d copies among %d phones, symbols were asked for: %v", c.plain, c.phones, piece.Coded())

@@ -15,8 +15,8 @@ var term = event.NewTerm(1, 0).WithPageSize(8)
 
 func positions(from, to uint32) event.Spans { return event.Spans{{Term: term, From: from, To: to}} }
 
-// A shelf is a library whose symbols decode as soon as there are enough.
-type shelf struct {
+// In a fakeLibrary, symbols decode as soon as there are enough.
+type fakeLibrary struct {
 	runstore.Holdings
 	shortage *run.Shortage
 	taken    map[taking]int
@@ -31,23 +31,25 @@ type taking struct {
 	phone event.PhoneID
 }
 
-func (l *shelf) Has(page event.Span, level run.Parts) event.Spans {
+func (l *fakeLibrary) Has(page event.Span, level run.Parts) event.Spans {
 	return AtLevel(l.Holdings, level).Union(positions(21, 1000)).Within(page)
 }
 
-func (*shelf) Absorbing(event.Span) bool { return false }
+func (*fakeLibrary) Absorbing(event.Span) bool { return false }
 
-func (l *shelf) Shortage(event.Span) *run.Shortage { return l.shortage }
+func (l *fakeLibrary) Shortage(event.Span) *run.Shortage { return l.shortage }
 
-func (l *shelf) Stamped(page event.Span) (int64, bool) { return l.times[page.From], l.times != nil }
+func (l *fakeLibrary) Stamped(page event.Span) (int64, bool) {
+	return l.times[page.From], l.times != nil
+}
 
-func (l *shelf) Awaited(page event.Span) run.Parts { return l.awaited[page.From] }
+func (l *fakeLibrary) Awaited(page event.Span) run.Parts { return l.awaited[page.From] }
 
-func (*shelf) Recent() int64 { return 4 * 60 * 60 }
+func (*fakeLibrary) Recent() int64 { return 4 * 60 * 60 }
 
-func (l *shelf) Spared() event.Spans { return l.spared }
+func (l *fakeLibrary) Spared() event.Spans { return l.spared }
 
-func (l *shelf) Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int) {
+func (l *fakeLibrary) Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int) {
 	if lacking = share.K; level == run.Whole {
 		layer = share.Rest
 	}
@@ -59,11 +61,11 @@ func (l *shelf) Symbols(page event.Span, level run.Parts) (layer share.Layer, ne
 	return layer, event.Spans{page}.Minus(l.Has(page, level)), lacking
 }
 
-func (l *shelf) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
+func (l *fakeLibrary) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
 	return l.taken[taking{page, layer, phone}]
 }
 
-func (l *shelf) take(piece Piece) {
+func (l *fakeLibrary) take(piece Piece) {
 	level := piece.Level
 	if piece.Coded() {
 		l.taken[taking{piece.Page(), piece.Layer, piece.Holder.Number}] = piece.Count
@@ -94,7 +96,7 @@ func holding(from, to uint32, parts run.Parts) *Holder {
 }
 
 // fetch plays a rebuild one piece at a time. It lists each as "holder:first-last/level", or with "xcount" for symbols.
-func fetch(lib *shelf, settled bool, outcome func(Piece) Outcome, holders ...*Holder) (asked []string, p *Planner) {
+func fetch(lib *fakeLibrary, settled bool, outcome func(Piece) Outcome, holders ...*Holder) (asked []string, p *Planner) {
 	lib.taken, p = map[taking]int{}, New(lib)
 	for i, h := range holders {
 		h.Number = event.PhoneID(i + 1)
@@ -177,7 +179,7 @@ func TestOrderOfARebuild(t *testing.T) {
 		if c.outcome == nil {
 			c.outcome = delivered
 		}
-		asked, _ := fetch(&shelf{times: c.times, awaited: c.awaited, spared: c.spared}, !c.early, c.outcome, c.holders...)
+		asked, _ := fetch(&fakeLibrary{times: c.times, awaited: c.awaited, spared: c.spared}, !c.early, c.outcome, c.holders...)
 		if got := fmt.Sprint(asked); got != c.want {
 			t.Errorf("%s: asked %s, want %s", name, got, c.want)
 		}
@@ -186,7 +188,7 @@ func TestOrderOfARebuild(t *testing.T) {
 
 func TestThePlannerCountsThePhonesThatItLacksAndIsNotBusyMeanwhile(t *testing.T) {
 	holders := []*Holder{coded(1, 16, 19), coded(1, 16, 19), coded(1, 16, 19)}
-	p := New(&shelf{})
+	p := New(&fakeLibrary{})
 	if p.Survey(positions(1, 16), holders); p.Shortfall() != 11 || p.Busy() || p.Idle() {
 		t.Errorf("with 3 of 14 phones: %d more are wanted, busy is %v and idle %v", p.Shortfall(), p.Busy(), p.Idle())
 	}

@@ -18,7 +18,7 @@ func TestAPagesLaterSlicesComeTogetherAndSlowPhonesLast(t *testing.T) {
 			holders[i].Slowness = 10
 		}
 	}
-	p := New(&shelf{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: &run.Shortage{}})
+	p := New(&fakeLibrary{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: &run.Shortage{}})
 	p.Survey(positions(1, 8), holders)
 	asked := map[*Holder]bool{}
 	var rounds []int
@@ -50,7 +50,7 @@ func TestTheAuthorsOfWhatIsMissingAreAskedFirst(t *testing.T) {
 	}
 	holders[4].Slowness = 10
 	shortage := &run.Shortage{ByAuthor: map[event.PhoneID]int{1: 200, 3: 700, 4: 900}, Total: 1800}
-	p := New(&shelf{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: shortage})
+	p := New(&fakeLibrary{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: shortage})
 	p.Survey(positions(1, 8), holders)
 	var asked []event.PhoneID
 	for piece, ok := p.Next(true, lastSender{}); ok; piece, ok = p.Next(true, lastSender{}) {
@@ -72,7 +72,7 @@ func slicing(phones, slow int, shortage *run.Shortage) *Planner {
 			holders[i].Slowness = 10
 		}
 	}
-	p := New(&shelf{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: shortage})
+	p := New(&fakeLibrary{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: shortage})
 	p.Survey(positions(1, 8), holders)
 	return p
 }

@@ -209,7 +209,7 @@ func TestEntriesWithNoCanonicalBytesAreRefused(t *testing.T) {
 	}
 }
 
-func TestUrnMatchesAPlainList(t *testing.T) {
+func TestAWeightTreeMatchesAPlainList(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
 	var u weightTree
 	for _, size := range []int{300, 1, 16, 17, 70} { // each reuses the memory of the last

@@ -178,17 +178,17 @@ func (w *writer) gather(s string, c class) {
 
 func (w *writer) read(c class) {
 	l := &w.shop.library
-	if !w.require(int(c) < len(l.shelves) && len(l.shelves[c]) > 0) {
+	if !w.require(int(c) < len(l.unread) && len(l.unread[c]) > 0) {
 		return
 	}
-	for text, before := l.shelves[c], c; !w.failed; {
+	for text, before := l.unread[c], c; !w.failed; {
 		var n int
 		if w.out, n = l.copyWords(w.out, text); n > 0 {
 			before = text[n-1]
 		}
 		s := text[n]
 		if text = text[n+1:]; !w.require(len(w.out) <= w.limit) || s == endOfText {
-			l.shelves[c] = text
+			l.unread[c] = text
 			return
 		}
 		if int(s) >= len(l.counts) {

@@ -5,10 +5,10 @@ import "slices"
 // A library is a decoder's corpus, from which each class's texts are taken in order.
 type library struct {
 	corpus
-	texts   []symbol // what the shelves are cut from
-	batch   []link
-	shelves [][]symbol // by class: the texts that are still unread, each with its endOfText
-	words   []word     // by symbol
+	texts  []symbol // the memory that unread is cut from
+	batch  []link
+	unread [][]symbol // by class: the texts that are still unread, each with its endOfText
+	words  []word     // by symbol
 }
 
 // batchSize is how many texts are followed at once. One alone would wait for memory at every token.
@@ -64,18 +64,18 @@ func (l *library) headOf(s symbol) symbol {
 	return l.variants[int(s)-len(l.counts)].head
 }
 
-// unsort puts every text on its shelf. Doing that first keeps the rows, which are large, from crowding all else
+// unsort sorts every text into its class. Doing that first keeps the rows, which are large, from crowding all else
 // out of the processor's cache. No row follows two others, so every text ends.
 func (l *library) unsort() {
-	l.texts, l.shelves = resize(l.texts[:0], len(l.rows)), resize(l.shelves, 1+l.classes)
+	l.texts, l.unread = resize(l.texts[:0], len(l.rows)), resize(l.unread, 1+l.classes)
 	free := l.texts
-	for c := range l.shelves {
+	for c := range l.unread {
 		n := 0
 		for firsts := range slices.Chunk(l.rows[l.starts[c]:l.starts[c+1]], batchSize) {
 			l.batch = fetch(append(l.batch[:0], firsts...), l.rows)
 			n += writeTexts(free[n:], l.batch, len(firsts))
 		}
-		l.shelves[c], free = free[:n], free[n:]
+		l.unread[c], free = free[:n], free[n:]
 	}
 }
 

@@ -33,7 +33,7 @@ const (
 
 	// Whole is all that it takes to read every entry. Heads can be recomputed from it.
 	Whole = Index | Essential | Rest
-	// Naming names entries, and lets an author's batch be checked when it is sent again.
+	// Naming is the parts that name entries, and let an author's batch be checked when it is sent again.
 	Naming = Index | Authors
 	// Page seals every part.
 	Page = Whole | Heads | Authors

@@ -8,7 +8,7 @@ var faults = []func(*author){
 	func(a *author) { a.start(a.server()) },
 	func(a *author) { a.say("server_backup %s image=%s", a.server(), pick(a, "old", "older")) },
 	func(a *author) { a.say("server_disk_full %s for=%s", a.server(), a.while()) },
-	func(a *author) { a.say("server_corrupted %s records=%d sheets=%d", a.server(), a.IntN(4), a.IntN(4)) },
+	func(a *author) { a.say("server_corrupted %s records=%d cache=%d", a.server(), a.IntN(4), a.IntN(4)) },
 	func(a *author) { a.say("channel_down for=%s", a.while()) },
 	func(a *author) { a.say("channel_degraded latency=%s for=%s", pick(a, "300ms", "2s"), a.while()) },
 	func(a *author) { a.strain("server_paused %s for=%s", a.server(), 3*a.while()) },

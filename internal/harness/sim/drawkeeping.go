@@ -4,7 +4,7 @@ package sim
 func (a *author) readsFail() {
 	percent := pick(a, 10, 50, 100, 100)
 	if a.IntN(3) == 0 {
-		a.say("server_reads_fail %s percent=%d sheets=%d for=%s", a.server(), percent, pick(a, 0, 2, 50), a.while())
+		a.say("server_reads_fail %s percent=%d cache=%d for=%s", a.server(), percent, pick(a, 0, 2, 50), a.while())
 	} else {
 		a.say("phone_reads_fail %s percent=%d for=%s", a.some(), percent, a.while())
 	}

@@ -44,7 +44,7 @@ func (d *disk) failReads(l line) {
 func (m *machine) failReads(l line) {
 	if m.disk != nil {
 		m.disk.failReads(l)
-		m.world.rottenFiles += len(m.fileCache.Corrupt(m.world.dice, l.number("sheets", 0)))
+		m.world.rottenFiles += len(m.fileCache.Corrupt(m.world.dice, l.number("cache", 0)))
 	}
 }
 

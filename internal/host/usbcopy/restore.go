@@ -27,18 +27,18 @@ type Restored struct {
 func Restore(ctx context.Context, dir string, id *kit.Identity, root trust.Secret, into store.Store) (done Restored, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	parcels := make(chan parcel, 16)
+	pieces := make(chan piece, 16)
 	go func() {
-		defer close(parcels)
+		defer close(pieces)
 		for _, site := range Copies(dir, id, root) {
-			unpack(ctx, dir, site, parcels)
+			unpack(ctx, dir, site, pieces)
 		}
 	}()
 	r := restorer{store: into, roster: roster.Load(into, id.Server.Site), runStore: runstore.Open(into)}
 	for open := true; open && err == nil; {
-		var p parcel
+		var p piece
 		select {
-		case p, open = <-parcels:
+		case p, open = <-pieces:
 			err = r.take(p)
 		case <-ctx.Done():
 			err = context.Cause(ctx)
@@ -47,8 +47,8 @@ func Restore(ctx context.Context, dir string, id *kit.Identity, root trust.Secre
 	return Restored{Entries: r.runStore.Holdings().Whole.Len(), Damage: r.damage}, errors.Join(err, r.unopened, into.Sync())
 }
 
-// A parcel is the next thing read from a copy.
-type parcel struct {
+// A piece is the next thing read from a copy.
+type piece struct {
 	roster []roster.Piece
 	run    *run.Run
 	damage []string
@@ -56,27 +56,27 @@ type parcel struct {
 }
 
 // unpack is the only side of a restore that touches the stick.
-func unpack(ctx context.Context, dir string, site Site, parcels chan<- parcel) {
-	send := func(p parcel) bool {
+func unpack(ctx context.Context, dir string, site Site, pieces chan<- piece) {
+	send := func(p piece) bool {
 		select {
-		case parcels <- p:
+		case pieces <- p:
 		case <-ctx.Done():
 		}
 		return ctx.Err() == nil
 	}
 	v, err := Read(dir, site)
 	if err != nil {
-		send(parcel{err: err})
+		send(piece{err: err})
 		return
 	}
 	defer v.Close()
-	send(parcel{roster: roster.Load(v, site.Key).Beyond(nil), damage: v.Damage()})
+	send(piece{roster: roster.Load(v, site.Key).Beyond(nil), damage: v.Damage()})
 	held := runstore.Open(v)
 	for _, it := range held.Items() {
 		r, err := held.Read(it)
-		p := parcel{run: &r}
+		p := piece{run: &r}
 		if err != nil {
-			p = parcel{damage: []string{it.Fault(err)}}
+			p = piece{damage: []string{it.Fault(err)}}
 		}
 		if !send(p) {
 			return
@@ -93,7 +93,7 @@ type restorer struct {
 	unopened error // why some copy could not be opened; the others are still read
 }
 
-func (r *restorer) take(p parcel) error {
+func (r *restorer) take(p piece) error {
 	r.damage = append(r.damage, p.damage...)
 	r.unopened = errors.Join(r.unopened, p.err)
 	refused := r.roster.Merge(p.roster)

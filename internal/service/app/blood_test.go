@@ -69,8 +69,8 @@ func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
 	if inbox := ask[[]Notice](a, "inbox", "null"); len(inbox) != 1 || !strings.Contains(inbox[0].Text, "Not compatible") {
 		t.Errorf("the inbox is %+v", inbox)
 	}
-	if runStore := ask[[]Bag](a, "units", "null"); len(runStore) != 0 {
-		t.Errorf("%d units are in stock", len(runStore))
+	if stock := ask[[]Bag](a, "units", "null"); len(stock) != 0 {
+		t.Errorf("%d units are in stock", len(stock))
 	}
 	found := ask[Found](a, "find", fmt.Sprintf("%q", donation)).Units
 	if len(found) != 1 || len(found[0].Recipients) != 1 || found[0].Recipients[0].Name != "Imani" {

@@ -224,7 +224,7 @@ func (a *App) rows() []Row {
 	return rows
 }
 
-// units gives the blood that is out of the cold store, and then the run store by group, soonest to expire first.
+// units gives the blood that is out of the cold store, and then the stock by group, soonest to expire first.
 func (a *App) units() []Bag {
 	units := []Bag{}
 	for _, l := range a.board.Lines {

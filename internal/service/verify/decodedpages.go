@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/core/ledger"
 )
 
-// decoded pages checks a server's cache of decoded pages. They are never synced, so a power cut can leave one empty:
+// decodedPages checks a server's cache of decoded pages. They are never synced, so a power cut can leave one empty:
 // that is an unfinished write, and no fault of the disk.
 func decodedPages(fileCache fs.FS) (damage []string) {
 	files, _ := fs.ReadDir(fileCache, ".") // a cache may be absent

@@ -12,6 +12,6 @@ func TestEmptyDecodedPagesAndFileManagersFilesAreNotDamage(t *testing.T) {
 		"older.sheet1": {Data: []byte("x")}, "empty.sheet2": {}, "garbled.sheet2": {Data: []byte("not a sheet")},
 	})
 	if len(damage) != 1 || !strings.Contains(damage[0], "garbled") {
-		t.Fatalf("only the garbled sheet is damaged, but got %q", damage)
+		t.Fatalf("only the garbled file is damaged, but got %q", damage)
 	}
 }

@@ -43,7 +43,7 @@ type Purger interface {
 // Overhead is the most that a store may use on disk for a record, beyond its key and value.
 const Overhead = 24
 
-// A FileCache keeps large files that can be recomputed. Nothing on it need survive a crash, and it checks
+// A FileCache keeps large files that can be recomputed. Nothing in it need survive a crash, and it checks
 // nothing: its reader does. Every method is safe for concurrent use. Names are safe as file names.
 type FileCache interface {
 	// Put makes a file of all that write writes. A reader sees the old file or the new one.

@@ -56,7 +56,7 @@ type contents struct {
 	Recent int
 }
 
-// Open reads a chart cache that may take so many bytes, or starts an empty one. It calls changed with each entry that it
+// Open reads a cache that may take so many bytes, or starts an empty one. It calls changed with each entry that it
 // files in a chart, and with no entry when a chart changes in some other way.
 func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *Cache {
 	saved, size, err := loadContents(st)

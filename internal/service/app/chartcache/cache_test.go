@@ -200,7 +200,7 @@ func TestTheChartsOfTheLastReleaseOpenWhole(t *testing.T) {
 	c.Save()
 	c = open(st)
 	if want(t, c, ours, chartOf(ours)); c.Card(ours).Name != "Name 0" || c.Bytes() > len(canonical) {
-		t.Errorf("the card is %+v, and the cabinet has %d bytes", c.Card(ours), c.Bytes())
+		t.Errorf("the card is %+v, and the cache has %d bytes", c.Card(ours), c.Bytes())
 	}
 }
 

@@ -15,7 +15,7 @@ func (c *Cache) Kin(entity event.Entity) []event.Entity {
 	return slices.DeleteFunc(slices.Clone(c.kin().Kin(entity)), func(one event.Entity) bool { return !c.hasRecords(one) })
 }
 
-// kin makes the index when it is first wanted, so that opening the chart cache need not wait for it.
+// kin makes the index when it is first wanted, so that opening the cache need not wait for it.
 func (c *Cache) kin() *clinic.Index {
 	if c.index == nil {
 		c.index = &clinic.Index{}

@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// List is the list of charts in use that the chart cache goes by, and when it was right. The time is zero if it has none.
+// List is the list of charts in use that the cache goes by, and when it was right. The time is zero if it has none.
 func (c *Cache) List() (list *census.List, asOf int64) { return c.list, c.asOf }
 
 // Adopt goes by a newer list. It follows in full the charts that a ward needs, and the others briefly if there is room.
@@ -65,7 +65,7 @@ func (c *Cache) listedThrough() (last event.Position) {
 	return last
 }
 
-// Behind reports whether the server may have had entries of a chart, when it made the list, that the chart cache has not met.
+// Behind reports whether the server may have had entries of a chart, when it made the list, that the cache has not met.
 func (c *Cache) Behind(entity event.Entity) bool {
 	card := c.Card(entity)
 	if line, listed := c.list.Find(entity); listed {
@@ -77,7 +77,7 @@ func (c *Cache) Behind(entity event.Entity) bool {
 	return len(after(c.list.Header.Held, card.Vouched).Minus(c.read.Held.Whole)) > 0
 }
 
-// Finished reports whether the server, knowing all that the chart cache has of an entity, left it off the list.
+// Finished reports whether the server, knowing all that the cache has of an entity, left it off the list.
 func (c *Cache) Finished(entity event.Entity) bool {
 	_, listed := c.list.Find(entity)
 	news := func(e event.Entry) bool { return !c.list.Header.Held.Has(e.Position) }

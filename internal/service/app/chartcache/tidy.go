@@ -33,7 +33,7 @@ const (
 	deflatesBy  = 4  // about how much smaller entries are in the store
 )
 
-// A Need is how much a chart matters when the chart cache is tidied.
+// A Need is how much a chart matters when the cache is tidied.
 type Need int
 
 // The needs, from least to most.
@@ -43,7 +43,7 @@ const (
 	Needed      // what care needs of it is kept even if there is none
 )
 
-// space is the chart cache's bytes in its store.
+// space is the cache's bytes in its store.
 type space struct {
 	room, charts, contents int
 	reserved               int  // for others' records in the same store
@@ -62,15 +62,15 @@ func (c *Cache) emptyTray(entity event.Entity) {
 	delete(c.trays, entity)
 }
 
-// Bytes is about what the chart cache takes in its store.
+// Bytes is about what the cache takes in its store.
 func (c *Cache) Bytes() int {
 	return c.space.reserved + c.space.charts + c.space.trays/deflatesBy + max(c.space.contents, len(c.cards)*bytesInCard)
 }
 
-// Reserve counts so many bytes of other records in the same store against the chart cache's room.
+// Reserve counts so many bytes of other records in the same store against the cache's room.
 func (c *Cache) Reserve(bytes int) { c.space.reserved = bytes }
 
-// Crowded reports whether the chart cache is too near its limit to take on a chart that the ward does not need.
+// Crowded reports whether the cache is too near its limit to take on a chart that the ward does not need.
 func (c *Cache) Crowded() bool { return c.Bytes() > c.space.room/10*9 }
 
 // Recent is how many of its newest observations a full chart keeps.
@@ -85,7 +85,7 @@ func (c *Cache) Unsaved() int {
 	return bytes
 }
 
-// Tidy puts the trays in the store, and cuts the chart cache down to its room. It does a moment's work for each step that is
+// Tidy puts the trays in the store, and cuts the cache down to its room. It does a moment's work for each step that is
 // taken, and entries may be filed between steps.
 func (c *Cache) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{}] {
 	return func(yield func(struct{}) bool) {
@@ -185,7 +185,7 @@ func (c *Cache) compact(card *Card) {
 	c.decoded.drop(card.Entity)
 }
 
-// shed drops something of the cards that can spare it, the least recently used first, until the chart cache has room.
+// shed drops something of the cards that can spare it, the least recently used first, until the cache has room.
 func (c *Cache) shed(spare func(*Card) bool, drop func(*Card)) {
 	if c.Bytes() <= c.space.room {
 		return

@@ -6,7 +6,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// Up to release 0.3.0, a chart cache had no tallies and did not deflate its charts. Those charts may be all that a phone
+// Up to release 0.3.0, a cache had no tallies and did not deflate its charts. Those charts may be all that a phone
 // has of its ward until it next meets a server, so they are taken over.
 
 const firstContentsKey = "contents"

@@ -9,7 +9,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// A Spool is a file cache whose files wait in memory, and go to a slower file cache one at a time. On a slow card a rebuild can
+// A Spool is a file cache whose files wait in memory, and go to a slower one one at a time. On a slow card a rebuild can
 // then decode pages as fast as they come, and the store's syncs share the card with one writer at most.
 // A crash loses the waiting files, as it may any file of a file cache.
 type Spool struct {
