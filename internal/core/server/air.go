@@ -50,14 +50,14 @@ func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
 
 func (t carrier) Downloading(p *transfer.Peer, lane transfer.Kind, last bool) {
 	c := sessionOf(p)
-	c.awaited = t.s.now.Mono
+	c.Awaited = t.s.now.Mono
 	if last {
-		c.lanes[lane].busy = false
+		state(c).lanes[lane].busy = false
 		t.s.startDeliveries(int(lane))
 	}
 }
 
-func (s *Server) mediumOf(h *holder) *transfer.Medium { return s.transfers.MediumOf(&h.link, h.Wired) }
+func (s *Server) mediumOf(h *holder) *transfer.Medium { return s.transfers.MediumOf(&h.Link, h.Wired) }
 
 // pump sends what need not wait, and then fills each medium.
 func (s *Server) pump() {
@@ -73,8 +73,8 @@ func (s *Server) pump() {
 // noteSent tells the transfers of messages that are about to take airtime.
 func (s *Server) noteSent(sends []Send) {
 	for _, send := range sends {
-		if c := s.sessions[send.Conn]; c != nil && c.peer != nil {
-			s.transfers.Sent(s.now.Mono, c.peer, len(send.Data))
+		if c := s.sessions[send.Conn]; c != nil && c.Peer != nil {
+			s.transfers.Sent(s.now.Mono, c.Peer, len(send.Data))
 		}
 	}
 }
@@ -91,9 +91,9 @@ func (s *Server) watchTransfers() {
 }
 
 func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
-	if s.transfers.Got(now.Mono, c.peer, m) {
-		c.awaited = s.now.Mono
-		s.rate(c.holder)
+	if s.transfers.Got(now.Mono, c.Peer, m) {
+		c.Awaited = s.now.Mono
+		s.rate(c.Client)
 	}
 }
 
@@ -101,12 +101,12 @@ func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
 func (s *Server) rate(h *holder) {
 	m := s.mediumOf(h)
 	wasSlow := h.Slow()
-	h.Measured = h.link.Measured()
-	h.Promising = m.Promising(&h.link)
-	h.Slowness = m.Slowness(&h.link)
-	if h.Slow() && !wasSlow && h.session != nil {
+	h.Measured = h.Link.Measured()
+	h.Promising = m.Promising(&h.Link)
+	h.Slowness = m.Slowness(&h.Link)
+	if h.Slow() && !wasSlow && h.Session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
-		s.endUploads(func(u *upload) bool { return u.session == h.session && u.isHistory() })
+		s.endUploads(func(u *upload) bool { return u.session == h.Session && u.isHistory() })
 		s.surveyDue = s.surveyDue || s.planner.Busy()
 	}
 }

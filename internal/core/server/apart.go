@@ -19,11 +19,11 @@ func (s *Server) withoutLarge(set event.Spans) event.Spans {
 
 // onlyNames is the large bodies that a phone has in no form, and whose safety therefore cannot rest on it.
 func (s *Server) onlyNames(h *holder) event.Spans {
-	return s.runStore.Apart().Minus(h.Holdings.Whole).Minus(h.duty).Minus(h.otherShares.Spans()).Minus(h.Shares.Layer(share.Large))
+	return s.runStore.Apart().Minus(h.Holdings.Whole).Minus(h.Duty).Minus(notes(h).otherShares.Spans()).Minus(h.Shares.Layer(share.Large))
 }
 
 // readsLarge reports whether a holder is sent large bodies that it has no duty to keep.
-func (h *holder) readsLarge() bool { return h.mirror != nil || h.keepsAll }
+func readsLarge(h *holder) bool { return h.Mirror != nil || notes(h).keepsAll }
 
 // namingLarge is some sources with each large body cut down to its index, from which a chart can say that it lacks it.
 func namingLarge(from []source) (named []source) {
@@ -45,13 +45,13 @@ func namingLarge(from []source) (named []source) {
 // wantedLarge is the newest large bodies that a holder which reads them has room for and lacks, oldest first. Those of
 // the page that is being filled go with it.
 func (s *Server) wantedLarge(h *holder, room int64) (wanted []runstore.Item) {
-	if !h.readsLarge() {
+	if !readsLarge(h) {
 		return nil
 	}
 	filling, _ := s.ledger.Filling()
 	for _, it := range slices.Backward(s.runStore.Large()) {
 		// Twice its size is allowed for, since a phone that is nearly full would prune it and be sent it again.
-		if room -= 2 * int64(it.Size); room < 0 && h.mirror == nil {
+		if room -= 2 * int64(it.Size); room < 0 && h.Mirror == nil {
 			break
 		}
 		if !h.Holdings.Whole.Covers(it.Span) && it.Span.Page() != filling {

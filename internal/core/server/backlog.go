@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/model/event"
 )
@@ -53,10 +54,10 @@ func (s *Server) spreadBacklog(made sources) {
 	}
 	s.spread(want, s.copies(func(c *session, lacked event.Spans) event.Spans {
 		page := lacked[0].First().Page()
-		if !c.lanes[bulk].idle() || s.othersTakeWhole(c, page) {
+		if !state(c).lanes[bulk].idle() || s.othersTakeWhole(c, page) {
 			return nil
 		}
-		return s.sendCopies(made, c, bulk, lacked.Within(page), c.holder.free)
+		return s.sendCopies(made, c, bulk, lacked.Within(page), c.Client.Space.Free)
 	}))
 }
 
@@ -69,13 +70,13 @@ func (s *Server) othersTakeWhole(c *session, page event.Span) bool {
 	if i < 0 || items[i].Size > largePage {
 		return false
 	}
-	hasRoom := func(h *holder) bool { return h.free-h.owed >= int64(items[i].Size)+leastRun }
-	if hasRoom(c.holder) {
+	hasRoom := func(h *holder) bool { return h.Space.Free-h.Space.Owed >= int64(items[i].Size)+clients.LeastRun }
+	if hasRoom(c.Client) {
 		return false
 	}
 	others := 0
 	for other := range s.keepers {
-		if hasRoom(other.holder) && !other.holder.Slow() && !other.released.Overlaps(page) {
+		if hasRoom(other.Client) && !other.Client.Slow() && !other.Released.Overlaps(page) {
 			others++
 		}
 		if others == plenty {

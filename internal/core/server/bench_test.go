@@ -18,7 +18,7 @@ func BenchmarkPing(b *testing.B) {
 	c, ping := newCrowd(b, 10_000), wire.Encode(&wire.Ping{})
 	c.declare(0, c.phones...)
 	for b.Loop() {
-		c.Receive(c.now, c.phones[0].conn, ping)
+		c.Receive(c.now, c.phones[0].Conn, ping)
 		c.out = Output{}
 	}
 }
@@ -37,7 +37,7 @@ func BenchmarkCountCopies(b *testing.B) {
 	c := newCrowd(b, 16_000)
 	c.stamp(1000)
 	for _, phone := range c.phones {
-		c.involve(phone.holder)
+		c.involve(phone.Client)
 	}
 	c.spreadCopies()
 	for b.Loop() {

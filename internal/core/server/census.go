@@ -50,14 +50,14 @@ type listBasis struct {
 }
 
 func (s *Server) onAskList(c *session, m *wire.AskList) {
-	if !c.fenced || s.cfg.Care == nil {
+	if !c.Fenced || s.cfg.Care == nil {
 		return
 	}
 	asked := listAsked{session: c, have: m.Have}
 	if m.Fresh {
 		asked.version = s.listVersion()
 	}
-	s.listing.askers = slices.DeleteFunc(s.listing.askers, func(a listAsked) bool { return a.session == c || a.session.closed })
+	s.listing.askers = slices.DeleteFunc(s.listing.askers, func(a listAsked) bool { return a.session == c || a.session.Closed })
 	s.listing.askers = append(s.listing.askers, asked)
 }
 
@@ -90,8 +90,8 @@ func (l *listing) newest() *census.List { return l.lists[len(l.lists)-1] }
 
 // sendList reports whether a request is done with.
 func (s *Server) sendList(asked listAsked) bool {
-	if !asked.session.fenced || asked.version > s.listing.basis.version {
-		return !asked.session.fenced
+	if !asked.session.Fenced || asked.version > s.listing.basis.version {
+		return !asked.session.Fenced
 	}
 	newest := s.listing.newest()
 	out := &wire.List{AsOf: s.listing.asOf}

@@ -21,42 +21,42 @@ func (s *Server) noteBoot(h *holder, boots []uint64) error {
 	if h.Revoked {
 		return nil
 	}
-	if h.boots == nil {
-		_ = pack.Load(s.store, bootsKey(h.Line), &h.boots) // with no record, this device is the first that is heard
+	if notes(h).boots == nil {
+		_ = pack.Load(s.store, bootsKey(h.Line), &notes(h).boots) // with no record, this device is the first that is heard
 	}
 	present := boots[len(boots)-1]
-	shared := slices.ContainsFunc(boots, func(boot uint64) bool { return slices.Contains(h.boots, boot) })
+	shared := slices.ContainsFunc(boots, func(boot uint64) bool { return slices.Contains(notes(h).boots, boot) })
 	switch {
 	case h.Superseded:
 		return s.welcomeBack(h)
-	case len(h.boots) == 0:
-	case !shared && !h.greeted: // it may have started many times under another server
-	case slices.Contains(boots, h.lastBoot()):
+	case len(notes(h).boots) == 0:
+	case !shared && !notes(h).greeted: // it may have started many times under another server
+	case slices.Contains(boots, lastBoot(h)):
 	case s.term == 0:
 		return errNotYet
 	default:
 		// A boot that another has followed is heard again only if there are two devices. Otherwise the device that
 		// was last heard may have been overwritten from a backup, so it is not waited for until it shows itself.
-		return s.splitLine(h, boots, !slices.Contains(h.boots, present))
+		return s.splitLine(h, boots, !slices.Contains(notes(h).boots, present))
 	}
-	if len(h.boots) == 0 || present != h.lastBoot() {
+	if len(notes(h).boots) == 0 || present != lastBoot(h) {
 		s.rememberBoots(h, boots)
 	}
-	h.greeted = true
+	notes(h).greeted = true
 	return nil
 }
 
-func (h *holder) lastBoot() uint64 { return h.boots[len(h.boots)-1] }
+func lastBoot(h *holder) uint64 { return notes(h).boots[len(notes(h).boots)-1] }
 
 // splitLine leaves a line to the device that is connecting. The one that was last heard on it gets a new line,
 // marked by a boot that is not in the other's past.
 func (s *Server) splitLine(h *holder, boots []uint64, superseded bool) error {
-	clone := &roster.Clone{Phone: h.Phone, Boot: h.lastBoot()}
-	h.boots = slices.DeleteFunc(h.boots, func(boot uint64) bool { return !slices.Contains(boots, boot) })
+	clone := &roster.Clone{Phone: h.Phone, Boot: lastBoot(h)}
+	notes(h).boots = slices.DeleteFunc(notes(h).boots, func(boot uint64) bool { return !slices.Contains(boots, boot) })
 	s.rememberBoots(h, boots)
-	h.heard = false
-	if h.session != nil {
-		s.drop(h.session)
+	h.Heard = false
+	if h.Session != nil {
+		s.drop(h.Session)
 	}
 	return cmp.Or(s.announce(roster.Change{Clone: clone, Superseded: superseded}), errNotYet)
 }
@@ -71,9 +71,9 @@ func (s *Server) welcomeBack(h *holder) error {
 
 // rememberBoots adds a device's list to its line's.
 func (s *Server) rememberBoots(h *holder, boots []uint64) {
-	h.boots = slices.DeleteFunc(h.boots, func(boot uint64) bool { return slices.Contains(boots, boot) })
-	h.boots = append(h.boots, boots...)
-	h.boots = h.boots[max(0, len(h.boots)-maxBoots):]
+	notes(h).boots = slices.DeleteFunc(notes(h).boots, func(boot uint64) bool { return slices.Contains(boots, boot) })
+	notes(h).boots = append(notes(h).boots, boots...)
+	notes(h).boots = notes(h).boots[max(0, len(notes(h).boots)-maxBoots):]
 	s.bootsUnsaved = append(s.bootsUnsaved, h)
 }
 
@@ -84,7 +84,7 @@ func (s *Server) saveBoots() {
 		return
 	}
 	for _, h := range s.bootsUnsaved {
-		s.store.Put(bootsKey(h.Line), pack.Record(h.boots))
+		s.store.Put(bootsKey(h.Line), pack.Record(notes(h).boots))
 	}
 	s.bootsUnsaved = nil
 }

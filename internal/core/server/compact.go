@@ -23,7 +23,7 @@ func (s *Server) compactPages() {
 func (s *Server) coreToSpare() bool {
 	writes := s.backlog.Len()
 	for _, c := range s.outboxes {
-		writes += c.outbox.owed
+		writes += state(c).outbox.owed
 	}
 	return writes <= compaction.MaxInMemory && !s.planner.Busy() && !s.ledger.Behind()
 }

@@ -49,15 +49,15 @@ func (s *Server) consult() {
 		s.checkSnapshot()
 		return
 	}
-	s.endUploads(func(u *upload) bool { return u.directory && (u.session.stalled || u.session.holder.Slow()) })
+	s.endUploads(func(u *upload) bool { return u.directory && (u.session.Stalled || u.session.Client.Slow()) })
 	d.asking = s.uploading(func(u *upload) bool { return u.directory })
 	if d.asking {
 		return
 	}
 	if h, wanted := s.bestOffer(); h != nil {
 		d.asking = true
-		first, _ := s.startUpload(&upload{session: h.session, directory: true}, transfer.Outboxes)
-		s.sendNow(h.session, &wire.AskDirectory{Read: first, Wanted: wanted})
+		first, _ := s.startUpload(&upload{session: h.Session, directory: true}, transfer.Outboxes)
+		s.sendNow(h.Session, &wire.AskDirectory{Read: first, Wanted: wanted})
 	}
 }
 
@@ -75,13 +75,13 @@ func (s *Server) bestOffer() (best *holder, wanted directory.Holding) {
 		worth = 1
 	}
 	var newest event.Position
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if !h.Ready || h.Slow() || h.Revoked {
 			continue
 		}
-		offer := directory.Holding{Volumes: h.directory.Volumes.Intersect(unlisted)}
+		offer := directory.Holding{Volumes: notes(h).directory.Volumes.Intersect(unlisted)}
 		var reach event.Position
-		if held := h.directory.Snapshot; len(held) == 1 && pagesUpTo(lacking, held[0]) >= worth {
+		if held := notes(h).directory.Snapshot; len(held) == 1 && pagesUpTo(lacking, held[0]) >= worth {
 			offer.Snapshot = held
 			reach = held[0].Last()
 		}
@@ -122,7 +122,7 @@ func pagesUpTo(set event.Spans, last event.Span) int {
 // takeDirectory keeps the genuine parts of an answer. The phone is not asked again until it next says what it holds.
 func (s *Server) takeDirectory(from *holder, answer wire.Message) {
 	d := &s.consulting
-	from.directory = directory.Holding{}
+	notes(from).directory = directory.Holding{}
 	s.surveyDue = true
 	if m, ok := answer.(*wire.Directory); ok {
 		d.guide = s.guide().With(slices.DeleteFunc(m.Parts, func(p directory.Part) bool { return !p.Genuine(s.roster) }))

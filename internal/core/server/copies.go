@@ -38,20 +38,9 @@ type copying struct {
 	backlogCountDue bool
 }
 
-// kept is those of some positions that a phone can be relied on to keep.
-func (s *Server) kept(h *holder, of event.Spans) event.Spans {
-	if !h.keeps() {
-		return nil
-	}
-	if !s.cfg.NoCustody {
-		of = of.Intersect(h.duty).Minus(h.unconfirmed)
-	}
-	return of.Intersect(h.Holdings.Whole)
-}
-
 // countCopies tells authors which of their writes are safe.
 func (s *Server) countCopies() {
-	hundreds := len(s.holders) / 100
+	hundreds := len(s.clients.All) / 100
 	s.backlogCountDue = s.backlogCountDue || s.countDue
 	all := s.backlogCountDue && s.now.Mono-s.backlogCounted >= time.Duration(hundreds)*backlogCountPause
 	if !all && (!s.countDue || s.now.Mono-s.counted < time.Duration(hundreds)*countPause) {
@@ -72,7 +61,7 @@ func (s *Server) countCopies() {
 		indexes = append(indexes, namedOn(h, s.unnamed))
 	}
 	for _, h := range s.copiersOf(list, unsafe) {
-		wholes = append(wholes, s.kept(h, unsafe))
+		wholes = append(wholes, s.clients.Kept(h, unsafe))
 	}
 	named := custody.LayersOf(indexes, max(1, min(event.SafeCopies, s.roster.Phones())))
 	kept := custody.LayersOf(wholes, event.SafeCopies)
@@ -84,10 +73,10 @@ func (s *Server) countCopies() {
 		return
 	}
 	s.unsafe, s.backlog = s.unsafe.Minus(safe), s.backlog.Minus(safe)
-	for _, h := range s.holders {
-		if c := h.session; c != nil && len(c.pending) > 0 {
-			if own := c.pending.Intersect(safe); len(own) > 0 {
-				c.pending = c.pending.Minus(own)
+	for _, h := range s.clients.All {
+		if c := h.Session; c != nil && len(state(c).pending) > 0 {
+			if own := state(c).pending.Intersect(safe); len(own) > 0 {
+				state(c).pending = state(c).pending.Minus(own)
 				s.noteSafe(c, own)
 			}
 		}
@@ -106,8 +95,8 @@ func (s *Server) spreadCopies() {
 	if s.copied = s.now.Mono; working {
 		s.unmirrored = s.unmirrored.Minus(s.backlog) // mirrors get it when they sync
 	}
-	for _, c := range s.seated() {
-		if c.holder.mirror != nil && c.fenced && !c.stalled {
+	for _, c := range s.clients.Seated() {
+		if c.Client.Mirror != nil && c.Fenced && !c.Stalled {
 			s.sendCopies(made, c, express, s.unmirrored, 0)
 		}
 	}
@@ -115,7 +104,7 @@ func (s *Server) spreadCopies() {
 		return
 	}
 	s.spread(s.ledger.Held(s.withoutLarge(s.unsafe).Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
-		return s.sendCopies(made, c, express, lacked, c.holder.free)
+		return s.sendCopies(made, c, express, lacked, c.Client.Space.Free)
 	}))
 	if !s.backlogComing() || s.coreToSpare() {
 		s.spreadBacklog(made)
@@ -124,22 +113,22 @@ func (s *Server) spreadCopies() {
 
 // copies is the cargo of whole entries.
 func (s *Server) copies(send func(c *session, lacked event.Spans) event.Spans) cargo {
-	return cargo{among: s.amongCopiers, has: s.kept, coming: func(c *session) event.Spans { return c.promised }, send: send}
+	return cargo{among: s.amongCopiers, has: s.clients.Kept, coming: func(c *session) event.Spans { return state(c).promised }, send: send}
 }
 
 // sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
 // A phone is sent only about so many bytes of them, and a mirror all. It returns what it sent.
 func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans, room int64) event.Spans {
-	like := wire.Runs{Keep: c.holder.mirror == nil}
+	like := wire.Runs{Keep: c.Client.Mirror == nil}
 	var from []source
 	largest := int64(largePage)
 	if like.Keep {
 		var bytes int64
-		set, bytes = s.fitting(c.holder, set, room)
-		largest = min(largest, c.holder.free)
-		c.holder.free -= bytes
-		from = s.indexRuns(made, s.unnamedBefore(c, set).Minus(c.named))
-		c.promised = c.promised.Union(set).Intersect(s.unsafe)
+		set, bytes = s.fitting(c.Client, set, room)
+		largest = min(largest, c.Client.Space.Free)
+		c.Client.Space.Free -= bytes
+		from = s.indexRuns(made, s.unnamedBefore(c, set).Minus(state(c).named))
+		state(c).promised = state(c).promised.Union(set).Intersect(s.unsafe)
 	}
 	limit := func(page event.Span) event.Spans {
 		return s.ledger.HeldIn(page).Minus(s.backlog.Within(page).Union(s.runStore.Apart().Within(page)).Minus(set))

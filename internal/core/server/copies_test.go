@@ -55,8 +55,8 @@ func TestTheBacklogsCopiesGoAheadOfSyncs(t *testing.T) {
 	c.spreadCopies()
 	c.pump()
 	for _, keeper := range c.phones {
-		if !slices.Equal(keeper.promised, c.backlog) || !keeper.lanes[bulk].idle() && !keeper.lanes[bulk].busy {
-			t.Errorf("the backlog is not on its way to phone %d", keeper.conn)
+		if !slices.Equal(state(keeper).promised, c.backlog) || !state(keeper).lanes[bulk].idle() && !state(keeper).lanes[bulk].busy {
+			t.Errorf("the backlog is not on its way to phone %d", keeper.Conn)
 		}
 	}
 }

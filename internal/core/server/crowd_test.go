@@ -33,11 +33,11 @@ func newCrowd(t testing.TB, phones int) *crowd {
 	c := &crowd{Server: s, t: t}
 	for n := range phones {
 		id := event.PhoneID(n + 1)
-		phone := &session{conn: Conn(id), holder: s.holderOf(roster.Member{Line: id, Phone: id}), rosterSent: s.roster.Vector()}
-		phone.fenced, phone.holder.counted, phone.holder.session = true, true, phone
-		phone.peer = s.transfers.Join(s.now.Mono, phone, &phone.holder.link, false, 0)
-		phone.holder.free = 16 << 20
-		s.sessions[phone.conn], c.phones = phone, append(c.phones, phone)
+		phone := &session{Conn: Conn(id), Client: s.clients.Phone(roster.Member{Line: id, Phone: id}), RosterSent: s.roster.Vector()}
+		phone.Fenced, phone.Client.Counted, phone.Client.Session = true, true, phone
+		phone.Peer = s.transfers.Join(s.now.Mono, phone, &phone.Client.Link, false, 0)
+		phone.Client.Space.Free = 16 << 20
+		s.sessions[phone.Conn], c.phones = phone, append(c.phones, phone)
 	}
 	return c
 }
@@ -62,7 +62,7 @@ func (c *crowd) stamp(n int) {
 // write stamps a live write from each of some phones.
 func (c *crowd) write(phones ...*session) {
 	for _, phone := range phones {
-		c.stampBatch(phone, c.notes(phone.holder.Phone, 1), []error{nil})
+		c.stampBatch(phone, c.notes(phone.Client.Phone, 1), []error{nil})
 	}
 	c.commit()
 }
@@ -70,7 +70,7 @@ func (c *crowd) write(phones ...*session) {
 // declare has some phones each wait with an outbox of so many writes.
 func (c *crowd) declare(writes int, phones ...*session) {
 	for _, phone := range phones {
-		phone.outbox.owed = writes
+		state(phone).outbox.owed = writes
 		c.wantOutbox(phone)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
@@ -25,7 +26,7 @@ const (
 var unpacedBytes = [laneCount]int{prompt: 12 << 10, express: 12 << 10, reading: 12 << 10, bulk: 256, routine: 256}
 
 type delivering struct {
-	queued    [laneCount]queue
+	queued    [laneCount]clients.Queue
 	preparing [laneCount]int
 }
 
@@ -74,8 +75,8 @@ type damagedItem struct {
 }
 
 func (s *Server) deliver(c *session, which int, p delivery) {
-	c.lanes[which].deliveries = append(c.lanes[which].deliveries, p)
-	s.queued[which].add(c)
+	state(c).lanes[which].deliveries = append(state(c).lanes[which].deliveries, p)
+	s.queued[which].Add(c)
 }
 
 // startDeliveries serves sessions in the order that they began to wait.
@@ -88,17 +89,17 @@ func (s *Server) startDeliveries(which int) {
 	if which >= bulk {
 		building = min(building, 2*s.cfg.Workers+s.transfers.Air().Depth()-s.preparing[which]-s.transfers.Downloads(transfer.Kind(which)))
 	}
-	s.queued[which].serve(func(c *session) bool {
-		l := &c.lanes[which]
-		held := which == routine && s.wasWorking && !c.holder.Wired || which != prompt && !c.lanes[prompt].idle()
-		for !held && !c.closed && !l.busy && len(l.deliveries) > 0 {
+	s.queued[which].Serve(func(c *session) bool {
+		l := &state(c).lanes[which]
+		held := which == routine && s.wasWorking && !c.Client.Wired || which != prompt && !state(c).lanes[prompt].idle()
+		for !held && !c.Closed && !l.busy && len(l.deliveries) > 0 {
 			if l.deliveries[0].quick {
 				p := l.next()
 				data, err := p.encode()
 				s.built(c, which, p, data, err)
 				continue
 			}
-			if building <= 0 && !c.holder.Wired || l.deliveries[0].large && s.transfers.DownloadBytes(transfer.Kind(which)) >= roomForLarge {
+			if building <= 0 && !c.Client.Wired || l.deliveries[0].large && s.transfers.DownloadBytes(transfer.Kind(which)) >= roomForLarge {
 				break
 			}
 			building--
@@ -117,14 +118,14 @@ func (p delivery) encode() ([]byte, error) {
 }
 
 func (s *Server) prepare(c *session, which int) {
-	l, term := &c.lanes[which], s.term
+	l, term := &state(c).lanes[which], s.term
 	p := l.next()
 	l.busy = true
 	s.preparing[which]++
 	s.later(func() func() {
 		data, err := p.encode()
 		return func() {
-			if s.preparing[which]--; !c.closed && s.term == term {
+			if s.preparing[which]--; !c.Closed && s.term == term {
 				l.busy = false
 				s.built(c, which, p, data, err)
 			}
@@ -135,7 +136,7 @@ func (s *Server) prepare(c *session, which int) {
 // built sends a delivery. It ends the connection if that could not be made, since what follows may depend on it.
 // One whose run has only given way to a better is made again from that.
 func (s *Server) built(c *session, which int, p delivery, data []byte, err error) {
-	l := &c.lanes[which]
+	l := &state(c).lanes[which]
 	if damaged, ok := errors.AsType[damagedItem](err); ok {
 		if better, ok := s.runStore.Successor(*damaged.item); ok {
 			*damaged.item, l.deliveries = better, slices.Insert(l.deliveries, 0, p)
@@ -151,11 +152,11 @@ func (s *Server) built(c *session, which int, p delivery, data []byte, err error
 		return
 	}
 	s.shareRoster(c)
-	c.awaited = s.now.Mono
+	c.Awaited = s.now.Mono
 	if len(data) > unpacedBytes[which] {
 		l.busy = true
-		s.transfers.Download(c.peer, transfer.Kind(which), data)
+		s.transfers.Download(c.Peer, transfer.Kind(which), data)
 	} else {
-		s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: data})
+		s.out.Durable = append(s.out.Durable, Send{Conn: c.Conn, Data: data})
 	}
 }

@@ -25,9 +25,9 @@ func TestALaneLetsGoOfWhatItHasSent(t *testing.T) {
 }
 
 func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
-	s, c := &Server{}, &session{holder: &holder{}}
-	c.batches = append(c.batches, &batch{unpacked: true})
-	taken := weak.Make(c.batches[0])
+	s, c := &Server{}, &session{Client: &holder{}}
+	state(c).batches = append(state(c).batches, &batch{unpacked: true})
+	taken := weak.Make(state(c).batches[0])
 	s.takeBatches(c)
 	runtime.GC()
 	if taken.Value() != nil {

@@ -47,7 +47,7 @@ func (s *Server) sealed(made sources, span event.Span, parts run.Parts) source {
 	}
 	read, quick := s.ledger.Reader(span)
 	most := quickEntries
-	if len(s.holders) > largeSite {
+	if len(s.clients.All) > largeSite {
 		most = quickEntriesIfLarge
 	}
 	if quick = quick && span.Len() <= most; quick {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -22,7 +23,7 @@ func errTooFewWitnesses(needed int) error {
 }
 
 func (s *Server) checkNameFree(name string) error {
-	if slices.ContainsFunc(s.roster.Members(), func(m roster.Member) bool { return m.Label == name && expected(m) }) {
+	if slices.ContainsFunc(s.roster.Members(), func(m roster.Member) bool { return m.Label == name && clients.Expected(m) }) {
 		return fmt.Errorf("a phone named %q is already enrolled; choose another name, or write that phone off first", name)
 	}
 	return nil
@@ -30,24 +31,24 @@ func (s *Server) checkNameFree(name string) error {
 
 // enrol returns nil once the joining phone is on the roster, and that is as safe on earlier phones as a write would be.
 func (s *Server) enrol(c *session) error {
-	waited := s.now.Mono - c.challenged
+	waited := s.now.Mono - state(c).challenged
 	if s.term == 0 {
 		return notYet(waited, ErrNotStamping)
 	}
-	join := c.proof.Join
-	member, enrolled := s.roster.Member(c.proof.Phone)
+	join := state(c).proof.Join
+	member, enrolled := s.roster.Member(state(c).proof.Phone)
 	if !enrolled {
 		if err := s.addMember(join, waited); err != nil {
 			return err
 		}
-		member, _ = s.roster.Member(c.proof.Phone)
+		member, _ = s.roster.Member(state(c).proof.Phone)
 	}
 	if member.Key != join.Key {
 		return errors.New("this phone's number is taken; join again from an empty folder")
 	}
 	offered := 0
-	for other := range s.phonesOnline {
-		if !other.rosterHeld.Has(member.Record) && offered < 2*event.SafeCopies {
+	for other := range s.clients.Online {
+		if !other.RosterHeld.Has(member.Record) && offered < 2*event.SafeCopies {
 			offered++
 			s.shareRoster(other)
 		}
@@ -60,7 +61,7 @@ func (s *Server) enrol(c *session) error {
 		return nil
 	}
 	if waited > time.Second { // those that were offered it are slow, or do not count
-		for other := range s.phonesOnline {
+		for other := range s.clients.Online {
 			s.shareRoster(other)
 		}
 	}
@@ -88,7 +89,7 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 		if witnesses.enrolled < needed {
 			return notYet(waited, errUnproven)
 		}
-		if s.online() < needed {
+		if s.clients.CountOnline() < needed {
 			return notYet(waited, errTooFewWitnesses(needed))
 		}
 	}

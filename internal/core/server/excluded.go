@@ -52,12 +52,12 @@ type excludedAsk struct {
 
 // wantedOf is what a holder should be asked for next. It is nil if there is nothing.
 func (s *Server) wantedOf(h *holder) *excludedAsk {
-	x := &h.excluded
+	x := &notes(h).excluded
 	if !h.Ready || len(x.Marks)+len(h.Shares) == 0 && !h.Revoked {
 		return nil
 	}
-	if x.from != h.session {
-		*x = exclusions{Excluded: x.Excluded, from: h.session, withheld: map[runstore.Mark]bool{}}
+	if x.from != h.Session {
+		*x = exclusions{Excluded: x.Excluded, from: h.Session, withheld: map[runstore.Mark]bool{}}
 	}
 	var ask excludedAsk
 	for _, mark := range x.Marks {
@@ -86,7 +86,7 @@ func (s *Server) wantedOf(h *holder) *excludedAsk {
 // A slow or a stolen phone does not hold the site up.
 func (s *Server) excludedComing() bool {
 	coming := func(h *holder) bool { return !h.Slow() && !h.Revoked && s.wantedOf(h) != nil }
-	return s.examining || len(s.unexamined) > 0 || s.roster.AnyServerRevoked() && slices.ContainsFunc(s.holders, coming)
+	return s.examining || len(s.unexamined) > 0 || s.roster.AnyServerRevoked() && slices.ContainsFunc(s.clients.All, coming)
 }
 
 // salvage has one transfer under way at a time, since most phones hold the same runs.
@@ -95,16 +95,16 @@ func (s *Server) salvage() {
 		return
 	}
 	s.releaseExcluded()
-	if s.examining || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.stalled }) {
+	if s.examining || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.Stalled }) {
 		return
 	}
 	if len(s.unexamined) > 0 && s.term != 0 {
 		s.examineOwn()
 		return
 	}
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if ask := s.wantedOf(h); ask != nil {
-			s.askExcluded(h.session, ask)
+			s.askExcluded(h.Session, ask)
 			return
 		}
 	}
@@ -184,7 +184,7 @@ func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
 		if u.excluded.layer == nil {
 			break
 		}
-		phone := u.session.holder.Phone
+		phone := u.session.Client.Phone
 		page := u.excluded.spans[0].Page()
 		for _, sh := range m.Shares {
 			if sh.Valid() && page.Covers(sh.Block.Span) {
@@ -197,7 +197,7 @@ func (s *Server) runsOf(u *upload, answer wire.Message) func() []run.Run {
 }
 
 func (s *Server) noteAnswered(u *upload) {
-	x := &u.session.holder.excluded
+	x := &notes(u.session.Client).excluded
 	if layer := u.excluded.layer; layer != nil {
 		x.askedCoded[*layer] = x.askedCoded[*layer].Union(u.excluded.spans)
 		return
@@ -252,9 +252,9 @@ func (s *Server) releaseExcluded() {
 	}
 	s.releasedAt = s.now.Mono
 	verdicts := map[runstore.Mark]bool{}
-	for _, c := range s.seated() {
+	for _, c := range s.clients.Seated() {
 		var drop []runstore.Mark
-		for _, mark := range c.holder.excluded.Marks {
+		for _, mark := range notes(c.Client).excluded.Marks {
 			if _, judged := verdicts[mark]; !judged {
 				verdicts[mark] = s.examined[mark] != nil && s.allSafe(s.examined[mark])
 			}
@@ -262,7 +262,7 @@ func (s *Server) releaseExcluded() {
 				drop = append(drop, mark)
 			}
 		}
-		if c.fenced && !c.stalled && len(drop) > 0 {
+		if c.Fenced && !c.Stalled && len(drop) > 0 {
 			s.send(c, &wire.DropExcluded{Marks: drop})
 		}
 	}

@@ -45,13 +45,13 @@ func (s *Server) Exposure() Exposure {
 	s.commit()
 	ofWard := map[string][]event.Spans{}
 	var sets, wholes, reachable []event.Spans
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if !s.reliedOn(h) {
 			continue
 		}
 		whole := h.Holdings.Whole
-		if h.session != nil {
-			whole = whole.Union(h.session.pending) // its own writes stay in its outbox until they are safe
+		if h.Session != nil {
+			whole = whole.Union(state(h.Session).pending) // its own writes stay in its outbox until they are safe
 			reachable = append(reachable, whole)
 		}
 		sets = append(sets, s.history.OverApart(whole))
@@ -63,7 +63,7 @@ func (s *Server) Exposure() Exposure {
 	pages, loose := s.catalogue()
 	tally := s.tally(pages, s.reliedOn)
 	all := s.outliving(tally, s.reliedOn)
-	isOnline := func(h *holder) bool { return s.reliedOn(h) && h.session != nil }
+	isOnline := func(h *holder) bool { return s.reliedOn(h) && h.Session != nil }
 	online := s.outliving(s.tally(pages, isOnline), isOnline)
 	without := func(plain, coded event.Spans) int {
 		return s.ledger.CountHeld(s.history.Extent.Minus(plain).Minus(coded))
@@ -71,7 +71,7 @@ func (s *Server) Exposure() Exposure {
 	x := Exposure{
 		Server: without(copies[0], all(0)), OnePhone: without(copies[1], all(1)),
 		TwoPhones: without(copies[2], all(2)), Away: without(connected.Top(), online(0)),
-		Uncounted: s.expectedLines() - len(sets), Ages: s.byAge(tally, loose, custody.CountOf(sets)), Room: s.room(pages),
+		Uncounted: s.clients.ExpectedLines() - len(sets), Ages: s.byAge(tally, loose, custody.CountOf(sets)), Room: s.room(pages),
 	}
 	x.Promise = s.promise(tally)
 	x.Large = s.largeRoom(pages)

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/run"
@@ -25,30 +26,30 @@ type fetching struct {
 	surveyDue    bool
 	mostReported bool
 	surveyed     time.Duration
-	outboxes     queue // the sessions whose outboxes may not be empty
+	outboxes     clients.Queue // the sessions whose outboxes may not be empty
 	pile         *share.Pile
 	decoding     int  // blocks
 	wasWorking   bool // at the last Drain; asking again for each ping would visit every waiting outbox
 }
 
 func (s *Server) survey() {
-	pause := surveyEvery * time.Duration(1+len(s.holders)/200+s.history.Extent.Len()/s.cfg.PageSize/400)
+	pause := surveyEvery * time.Duration(1+len(s.clients.All)/200+s.history.Extent.Len()/s.cfg.PageSize/400)
 	if !s.surveyDue {
 		pause *= quietSurveys
 	}
 	if s.planner.Busy() && s.now.Mono-s.surveyed < pause || !s.planner.Busy() && !s.surveyDue {
 		return
 	}
-	holders := make([]*planner.Holder, len(s.holders))
+	holders := make([]*planner.Holder, len(s.clients.All))
 	ready := 0
-	for i, h := range s.holders {
+	for i, h := range s.clients.All {
 		if h.Ready {
 			ready++
 		}
 		s.rate(h)
 		holders[i] = &h.Holder
 	}
-	s.mostReported = s.mostReported || 2*ready > s.expectedLines()
+	s.mostReported = s.mostReported || 2*ready > s.clients.ExpectedLines()
 	s.planner.Survey(s.history.Extent, holders)
 	s.surveyDue = false
 	s.surveyed = s.now.Mono
@@ -70,15 +71,15 @@ type links struct {
 
 func (l links) Free(p *planner.Holder) bool {
 	h := p.Owner.(*holder)
-	if l.m.OnlyPromising && !l.m.Promising(&h.link) {
+	if l.m.OnlyPromising && !l.m.Promising(&h.Link) {
 		return false
 	}
-	return l.s.mediumOf(h) == l.m && l.m.Free(l.s.now.Mono, &h.link, l.kind == transfer.History)
+	return l.s.mediumOf(h) == l.m && l.m.Free(l.s.now.Mono, &h.Link, l.kind == transfer.History)
 }
 
 func (l links) Streaming(p *planner.Holder) bool {
 	h := p.Owner.(*holder)
-	return p.Ready && l.s.mediumOf(h) == l.m && h.link.Awake(l.s.now.Mono)
+	return p.Ready && l.s.mediumOf(h) == l.m && h.Link.Awake(l.s.now.Mono)
 }
 
 // helpers is links, but for the holders that cannot help with an upload.
@@ -88,8 +89,8 @@ type helpers struct {
 }
 
 func (l helpers) Free(p *planner.Holder) bool {
-	c := p.Owner.(*holder).session
-	return c != nil && c.peer.CanHelp(l.upload) && l.links.Free(p)
+	c := p.Owner.(*holder).Session
+	return c != nil && c.Peer.CanHelp(l.upload) && l.links.Free(p)
 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
@@ -116,7 +117,7 @@ func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duratio
 
 // askPiece asks for a piece, or for help with the one that another upload is bringing.
 func (s *Server) askPiece(piece planner.Piece, helped *transfer.Upload) time.Duration {
-	c := piece.Holder.Owner.(*holder).session
+	c := piece.Holder.Owner.(*holder).Session
 	u := &upload{session: c, piece: piece}
 	u.Helps = helped
 	kind := transfer.History

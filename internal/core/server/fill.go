@@ -171,8 +171,8 @@ func (s *Server) filled(page event.Span, offers fillOffers, runs []run.Run, wron
 			s.refuted = map[event.Position]bool{}
 		}
 		s.refuted[e.Position] = true
-		if c := offers[e.Position].from; c != nil && c.fenced {
-			c.owed = c.owed.Minus(event.Spans{e.Position.Span()})
+		if c := offers[e.Position].from; c != nil && c.Fenced {
+			state(c).owed = state(c).owed.Minus(event.Spans{e.Position.Span()})
 			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: "it differs from the event that was stamped under its id"})
 		}
 	}

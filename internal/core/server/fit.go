@@ -1,33 +1,16 @@
 package server
 
 import (
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
-// leastRun is about the fewest bytes that a phone counts for a run.
-const leastRun = 400
-
-// space is what the server knows of a phone's room for more copies. Without it a full site would send every phone,
-// over and over, copies that none can keep.
+// space is what is in a phone's room, beyond its copies and shares of pages.
 type space struct {
-	free   int64 // as the phone last said, less what has been sent since
-	full   bool  // it has declined a copy, and has gained no room since
-	fullAt int64 // what was free then
 	// noRoomFor is what it was sent of the page that is being filled, and did not keep. It is not sent that again.
 	noRoomFor event.Spans
 	large     largeHeld
-}
-
-// noteFree takes a phone's word on its room.
-func (sp *space) noteFree(free int64, declined bool) {
-	sp.free = free
-	if declined {
-		sp.full = true
-		sp.fullAt = free
-	} else if free > sp.fullAt+leastRun {
-		sp.full = false
-	}
 }
 
 // fitting is as much of a set as a phone should have room for within a limit, and about how many bytes that is.
@@ -35,12 +18,12 @@ func (sp *space) noteFree(free int64, declined bool) {
 // has declined nothing is offered one entry even if that seems too large.
 func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Spans, bytes int64) {
 	if len(s.unsafe.Intersect(set)) > 0 { // old pages come before new writes
-		limit = min(limit, h.free-h.owed)
-		if s.phonesFull || h.owed > 0 && limit < leastRun {
+		limit = min(limit, h.Space.Free-h.Space.Owed)
+		if s.phonesFull || h.Space.Owed > 0 && limit < clients.LeastRun {
 			return nil, 0
 		}
 	}
-	if h.full && limit < leastRun {
+	if h.Space.Full && limit < clients.LeastRun {
 		return nil, 0
 	}
 	for _, page := range set.Pages() {
@@ -50,7 +33,7 @@ func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Sp
 				continue
 			}
 			for _, span := range rest.Intersect(it.Carries()) {
-				n := min(int64(span.Len()), (limit-bytes-leastRun)*int64(it.Span.Len())/int64(it.Size))
+				n := min(int64(span.Len()), (limit-bytes-clients.LeastRun)*int64(it.Span.Len())/int64(it.Size))
 				if n > 0 {
 					span.To = span.From + uint32(n) - 1
 					fits = fits.Union(event.Spans{span})
@@ -60,8 +43,8 @@ func (s *Server) fitting(h *holder, set event.Spans, limit int64) (fits event.Sp
 			rest = rest.Minus(it.Carries())
 		}
 	}
-	if len(fits) == 0 && len(set) > 0 && !h.full {
-		return event.Spans{set[0].First().Span()}, leastRun
+	if len(fits) == 0 && len(set) > 0 && !h.Space.Full {
+		return event.Spans{set[0].First().Span()}, clients.LeastRun
 	}
 	return fits, bytes
 }

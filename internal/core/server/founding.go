@@ -65,7 +65,7 @@ func (s *Server) considerFounding() {
 	// The term is open, so neither record can fail.
 	switch {
 	case s.roster.Founded(s.history.Extent):
-	case s.expectedLines() >= event.SafeCopies && (begun || s.setUp()):
+	case s.clients.ExpectedLines() >= event.SafeCopies && (begun || s.setUp()):
 		_ = s.announce(roster.Change{Founding: &roster.Founding{}})
 	case begun && s.roster.Size() > 0 && !s.roster.BeganSmall():
 		_ = s.announce(roster.Change{BeganSmall: true})
@@ -78,7 +78,7 @@ func (s *Server) considerFounding() {
 }
 
 func (s *Server) setUp() bool {
-	if s.apart == 0 || s.online() < s.expectedLines() {
+	if s.apart == 0 || s.clients.CountOnline() < s.clients.ExpectedLines() {
 		s.apart = s.now.Mono
 	}
 	if s.now.Mono-s.apart < setUpAfter {

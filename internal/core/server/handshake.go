@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/trust"
@@ -16,7 +17,7 @@ import (
 const rosterPatience = 400 * time.Millisecond
 
 type admissions struct {
-	lobby       queue // they have sent a proof, and are not admitted yet
+	lobby       clients.Queue // they have sent a proof, and are not admitted yet
 	lastArrival time.Duration
 	watched     time.Duration
 	upkeep
@@ -26,18 +27,18 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 	s.lastArrival = s.now.Mono
 	switch m := m.(type) {
 	case *wire.Hello:
-		if c.transcript == nil {
+		if state(c).transcript == nil {
 			return s.onHello(c, m)
 		}
 	case *wire.Proof:
-		if c.transcript != nil && c.proof == nil && len(m.Boots) > 0 && len(m.Boots) <= 64 {
-			c.proof, c.trip = m, s.now.Mono-c.challenged
-			s.lobby.add(c)
+		if state(c).transcript != nil && state(c).proof == nil && len(m.Boots) > 0 && len(m.Boots) <= 64 {
+			state(c).proof, state(c).trip = m, s.now.Mono-state(c).challenged
+			s.lobby.Add(c)
 			return nil
 		}
 	case *wire.Roster:
-		if c.asked != 0 && !c.gaveRoster {
-			c.gaveRoster = true
+		if state(c).asked != 0 && !state(c).gaveRoster {
+			state(c).gaveRoster = true
 			return s.mergeRoster(m.Pieces)
 		}
 	}
@@ -52,8 +53,8 @@ func (s *Server) onHello(c *session, hello *wire.Hello) error {
 	if _, err := io.ReadFull(s.cfg.Random, challenge.Nonce[:]); err != nil {
 		return err
 	}
-	c.transcript, c.challenged = wire.Transcript(hello, challenge, c.binding), s.now.Mono
-	challenge.Signature = s.cfg.Identity.Secret.Sign(trust.ForServerProof, c.transcript)
+	state(c).transcript, state(c).challenged = wire.Transcript(hello, challenge, state(c).binding), s.now.Mono
+	challenge.Signature = s.cfg.Identity.Secret.Sign(trust.ForServerProof, state(c).transcript)
 	s.sendNow(c, challenge)
 	return nil
 }
@@ -62,17 +63,17 @@ func (s *Server) onHello(c *session, hello *wire.Hello) error {
 // roster, so one is asked at a time.
 func (s *Server) admit() {
 	asking := slices.ContainsFunc(s.lobby, func(c *session) bool {
-		return !c.closed && c.asked != 0 && !c.gaveRoster && s.now.Mono-c.asked < rosterPatience
+		return !c.Closed && state(c).asked != 0 && !state(c).gaveRoster && s.now.Mono-state(c).asked < rosterPatience
 	})
-	s.lobby.serve(func(c *session) bool {
-		if len(c.proof.Roster.Minus(s.roster.Vector())) > 0 {
-			if c.gaveRoster {
+	s.lobby.Serve(func(c *session) bool {
+		if len(state(c).proof.Roster.Minus(s.roster.Vector())) > 0 {
+			if state(c).gaveRoster {
 				s.drop(c)
-			} else if c.asked == 0 && !asking {
-				c.asked, asking = max(s.now.Mono, 1), true
-				s.sendNow(c, &wire.AskRoster{Have: s.roster.Vector().Intersect(c.proof.Roster).FromStart()})
+			} else if state(c).asked == 0 && !asking {
+				state(c).asked, asking = max(s.now.Mono, 1), true
+				s.sendNow(c, &wire.AskRoster{Have: s.roster.Vector().Intersect(state(c).proof.Roster).FromStart()})
 			}
-			return c.closed
+			return c.Closed
 		}
 		err := s.identify(c)
 		if err != nil && !errors.Is(err, errNotYet) {
@@ -85,9 +86,9 @@ func (s *Server) admit() {
 var errNotYet = errors.New("not yet")
 
 func (s *Server) identify(c *session) error {
-	p := c.proof
+	p := state(c).proof
 	signed := func(key trust.Key) bool {
-		return key.Signed(trust.ForClientProof, p.Message(c.transcript), p.Signature)
+		return key.Signed(trust.ForClientProof, p.Message(state(c).transcript), p.Signature)
 	}
 	if p.Mirror != nil {
 		if !p.Mirror.From(s.cfg.Identity.Site) || s.roster.ServerRevoked(p.Mirror.Key) || !signed(p.Mirror.Key) {
@@ -97,7 +98,7 @@ func (s *Server) identify(c *session) error {
 		return nil
 	}
 	if p.Join != nil {
-		if c.gaveProof = c.gaveProof || roster.IDOf(p.Join.Key) == p.Phone && signed(p.Join.Key); !c.gaveProof {
+		if state(c).gaveProof = state(c).gaveProof || roster.IDOf(p.Join.Key) == p.Phone && signed(p.Join.Key); !state(c).gaveProof {
 			return errors.New("the phone's signature is wrong")
 		}
 		if err := s.enrol(c); err != nil {
@@ -111,8 +112,8 @@ func (s *Server) identify(c *session) error {
 	if !ok || !signed(member.Key) {
 		return errors.New("this phone is not enrolled at this site")
 	}
-	h := s.holderOf(member)
-	if c.conn < h.conn { // a connection that the phone has since given up
+	h := s.clients.Phone(member)
+	if c.Conn < notes(h).conn { // a connection that the phone has since given up
 		s.drop(c)
 		return nil
 	}
@@ -124,16 +125,16 @@ func (s *Server) identify(c *session) error {
 }
 
 func (s *Server) seat(c *session, h *holder) {
-	if h.session != nil {
-		s.drop(h.session)
+	if h.Session != nil {
+		s.drop(h.Session)
 	}
-	c.holder, h.session, h.conn, h.contact = h, c, c.conn, s.present()
-	c.peer = s.transfers.Join(s.now.Mono, c, &h.link, h.Wired, c.trip)
-	c.rosterSent, c.rosterHeld = c.proof.Roster, c.proof.Roster
-	h.rosterHeld = c.proof.Roster
+	c.Client, h.Session, notes(h).conn, h.Contact = h, c, c.Conn, s.present()
+	c.Peer = s.transfers.Join(s.now.Mono, c, &h.Link, h.Wired, state(c).trip)
+	c.RosterSent, c.RosterHeld = state(c).proof.Roster, state(c).proof.Roster
+	h.RosterHeld = state(c).proof.Roster
 	h.Retry(s.repairer.FoundForgery())
 	s.noteRevenant(c)
-	report := c.proof.Report
+	report := state(c).proof.Report
 	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {
 		s.drop(c)
 		return
@@ -153,19 +154,19 @@ func (s *Server) openingSoon() bool {
 // revocations that most phones know of have been heard.
 func (s *Server) welcome(c *session) {
 	s.endUploads(func(u *upload) bool { return u.session == c && !u.isHistory() })
-	s.transfers.EndDownloads(c.peer)
-	c.inTerm = inTerm{}
-	m := &wire.Welcome{Revoked: c.holder.Revoked, Hush: s.hush(c)}
+	s.transfers.EndDownloads(c.Peer)
+	s.resetSession(c)
+	m := &wire.Welcome{Revoked: c.Client.Revoked, Hush: s.hush(c)}
 	if s.term != 0 && !m.Revoked {
-		m.Term, m.Pieces, c.rosterSent = s.term, wire.Fitting(s.roster.Beyond(c.rosterSent)), s.roster.Vector()
+		m.Term, m.Pieces, c.RosterSent = s.term, wire.Fitting(s.roster.Beyond(c.RosterSent)), s.roster.Vector()
 	}
 	s.send(c, m)
 }
 
 // shareRoster sends a session the records that it lacks.
 func (s *Server) shareRoster(c *session) {
-	if vector := s.roster.Vector(); c.fenced && !slices.Equal(vector, c.rosterSent) {
-		s.send(c, &wire.Roster{Pieces: s.roster.Beyond(c.rosterSent)})
-		c.rosterSent = vector
+	if vector := s.roster.Vector(); c.Fenced && !slices.Equal(vector, c.RosterSent) {
+		s.send(c, &wire.Roster{Pieces: s.roster.Beyond(c.RosterSent)})
+		c.RosterSent = vector
 	}
 }

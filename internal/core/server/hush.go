@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -24,7 +25,7 @@ type hushing struct {
 	hushed   bool
 	hushedAt time.Duration // when that was last worked out
 	troubles wire.Troubles // as the host last said
-	untold   queue         // sessions with writes that are safe
+	untold   clients.Queue // sessions with writes that are safe
 	toldAt   time.Duration // when they were last gone through, or zero if some word cannot wait
 }
 
@@ -42,8 +43,8 @@ func (s *Server) reviewHush() {
 	if s.hushed {
 		return
 	}
-	for _, h := range s.holders {
-		if c := h.session; c != nil && c.hushed {
+	for _, h := range s.clients.All {
+		if c := h.Session; c != nil && state(c).hushed {
 			s.pong(c)
 		}
 	}
@@ -51,8 +52,8 @@ func (s *Server) reviewHush() {
 
 // hush reports whether a session is to ping less often, and notes that it has been told so.
 func (s *Server) hush(c *session) bool {
-	c.hushed = s.hushed && c.holder.mirror == nil
-	return c.hushed
+	state(c).hushed = s.hushed && c.Client.Mirror == nil
+	return state(c).hushed
 }
 
 func (s *Server) pong(c *session) {
@@ -61,12 +62,12 @@ func (s *Server) pong(c *session) {
 
 // noteSafe has an author told that some of its writes are safe.
 func (s *Server) noteSafe(c *session, own event.Spans) {
-	if len(c.safe) == 0 {
-		c.safeSince = s.now.Mono
+	if len(state(c).safe) == 0 {
+		state(c).safeSince = s.now.Mono
 	}
-	c.safe = c.safe.Union(own)
-	s.untold.add(c)
-	if c.safe.Len() > liveWrites {
+	state(c).safe = state(c).safe.Union(own)
+	s.untold.Add(c)
+	if state(c).safe.Len() > liveWrites {
 		s.toldAt = 0
 	}
 }
@@ -77,21 +78,21 @@ func (s *Server) tellSafe() {
 		return // a thousand sessions may be waiting, and none for this moment
 	}
 	s.toldAt = s.now.Mono
-	s.untold.serve(func(c *session) bool {
+	s.untold.Serve(func(c *session) bool {
 		waits := safeWaits
-		if c.holder.Slow() {
+		if c.Client.Slow() {
 			waits = safeWaitsIfSlow
 		}
-		if !s.hushed || c.safe.Len() > liveWrites || s.now.Mono-c.safeSince >= waits {
+		if !s.hushed || state(c).safe.Len() > liveWrites || s.now.Mono-state(c).safeSince >= waits {
 			s.flushSafe(c)
 		}
-		return len(c.safe) == 0
+		return len(state(c).safe) == 0
 	})
 }
 
 func (s *Server) flushSafe(c *session) {
-	if len(c.safe) > 0 {
-		s.deliver(c, prompt, ready(&wire.Safe{Positions: c.safe}))
-		c.safe = nil
+	if len(state(c).safe) > 0 {
+		s.deliver(c, prompt, ready(&wire.Safe{Positions: state(c).safe}))
+		state(c).safe = nil
 	}
 }

@@ -12,7 +12,7 @@ import (
 // rebuildOf has the crowd's last phone offer so many entries of an earlier term.
 func (c *crowd) rebuildOf(entries uint32) {
 	offered := event.Span{Term: event.NewTerm(0, 1).WithPageSize(DefaultPageSize), From: 1, To: entries}
-	h := c.phones[len(c.phones)-1].holder
+	h := c.phones[len(c.phones)-1].Client
 	h.Holdings = h.Holdings.With(offered, run.Whole|run.Paged)
 	h.Ready, c.history.Extent, c.surveyDue = true, c.history.Extent.OfTerm(c.term).Union(event.Spans{offered}), true
 	c.now.Mono += time.Second

@@ -50,8 +50,8 @@ func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 // Unsafe is those of some positions that are not yet on enough phones.
 func (s *Server) Unsafe(set event.Spans) event.Spans {
 	var sets []event.Spans
-	for _, h := range s.holders {
-		if kept := s.kept(h, set); len(kept) > 0 {
+	for _, h := range s.clients.All {
+		if kept := s.clients.Kept(h, set); len(kept) > 0 {
 			sets = append(sets, kept)
 		}
 	}

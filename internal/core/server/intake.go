@@ -35,14 +35,14 @@ func (b *batch) unpack() {
 }
 
 func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
-	if h := c.holder; !c.fenced && !h.Revoked || h.mirror != nil {
+	if h := c.Client; !c.Fenced && !h.Revoked || h.Mirror != nil {
 		return nil // it was sent in an earlier term, and will come again
 	}
-	if len(c.batches) > wire.MaxUnanswered {
+	if len(state(c).batches) > wire.MaxUnanswered {
 		return refusal("too many writes were sent without waiting for receipts")
 	}
 	b := &batch{Submit: m, from: c, asked: asked}
-	c.batches = append(c.batches, b)
+	state(c).batches = append(state(c).batches, b)
 	if len(m.Index)+len(m.Bodies) <= quickBatchBytes {
 		b.unpack()
 		s.takeUnpacked(b)
@@ -75,9 +75,9 @@ func (s *Server) takeUnpacked(b *batch) {
 
 // takeBatches stamps what is ready. A change of term, or the end of the session, empties the list.
 func (s *Server) takeBatches(c *session) {
-	for len(c.batches) > 0 && c.batches[0].unpacked {
-		b, h := c.batches[0], c.holder
-		c.batches = slices.Delete(c.batches, 0, 1) // which clears its place, so that its events can be freed
+	for len(state(c).batches) > 0 && state(c).batches[0].unpacked {
+		b, h := state(c).batches[0], c.Client
+		state(c).batches = slices.Delete(state(c).batches, 0, 1) // which clears its place, so that its events can be freed
 		switch {
 		case b.err != nil:
 			s.drop(c)
@@ -90,9 +90,9 @@ func (s *Server) takeBatches(c *session) {
 		if !b.asked {
 			continue
 		}
-		if c.outbox.took(len(b.events), b.More) {
-			h.heard = h.counted
-			s.noteCurrent(h, s.now.Mono-c.outbox.declared)
+		if state(c).outbox.took(len(b.events), b.More) {
+			h.Heard = h.Counted
+			s.noteCurrent(h, s.now.Mono-state(c).outbox.declared)
 		}
 	}
 }

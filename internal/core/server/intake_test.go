@@ -12,12 +12,12 @@ func TestAStormOfOutboxesIsUnpackedAFewAtATime(t *testing.T) {
 	const outboxes, workers = 50, 2
 	s := &Server{cfg: Config{Workers: workers}}
 	for range outboxes {
-		c := &session{holder: &holder{}}
-		c.fenced = true
+		c := &session{Client: &holder{}}
+		c.Fenced = true
 		if err := s.onSubmit(c, &wire.Submit{Bodies: make([]byte, 2*quickBatchBytes)}, true); err != nil {
 			t.Fatal(err)
 		}
-		c.batches = nil // as when a session ends, so that nothing is stamped
+		state(c).batches = nil // as when a session ends, so that nothing is stamped
 	}
 	done := 0
 	for s.unpackBatches(); len(s.out.Jobs) > 0; s.unpackBatches() {

@@ -36,7 +36,7 @@ func (s *Server) spread(want event.Spans, what cargo) {
 	var sets []event.Spans
 	for _, h := range what.among() {
 		set := what.has(h, want)
-		if c := h.session; c != nil && h.keeps() {
+		if c := h.Session; c != nil && h.Keeps() {
 			if coming := want.Intersect(what.coming(c)); len(coming) > 0 && !s.late(c) {
 				set = set.Union(coming)
 			}
@@ -46,12 +46,12 @@ func (s *Server) spread(want event.Spans, what cargo) {
 	copies := custody.LayersOf(sets, event.SafeCopies)
 	short := want.Minus(copies.Top())
 	for c := range s.keepers {
-		if len(short) == 0 || c.holder.Slow() && s.fastKeeperSoon(short, what) {
+		if len(short) == 0 || c.Client.Slow() && s.fastKeeperSoon(short, what) {
 			return
 		}
-		if lacked := short.Minus(what.has(c.holder, short)).Minus(what.coming(c)).Minus(c.released); len(lacked) > 0 {
+		if lacked := short.Minus(what.has(c.Client, short)).Minus(what.coming(c)).Minus(c.Released); len(lacked) > 0 {
 			copies.Add(what.send(c, lacked))
-			s.involve(c.holder)
+			s.involve(c.Client)
 			short = want.Minus(copies.Top())
 		}
 	}
@@ -60,12 +60,12 @@ func (s *Server) spread(want event.Spans, what cargo) {
 // fastKeeperSoon reports whether a fast phone that lacks some of a set is busy or late just now. It is then quicker
 // to wait for it than to have a slow phone hold the channel.
 func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
-	for c := range s.phonesOnline {
-		h := c.holder
-		if !h.Measured || h.Slow() || !h.keeps() || s.now.Mono < c.fullUntil || s.now.Mono-c.awaited > slowKeeperAfter {
+	for c := range s.clients.Online {
+		h := c.Client
+		if !h.Measured || h.Slow() || !h.Keeps() || s.now.Mono < state(c).fullUntil || s.now.Mono-c.Awaited > slowKeeperAfter {
 			continue
 		}
-		if (s.late(c) || !c.lanes[bulk].idle()) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
+		if (s.late(c) || !state(c).lanes[bulk].idle()) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
 			return true
 		}
 	}
@@ -74,14 +74,14 @@ func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
 
 // late reports whether a session has been sent something and is slow to answer.
 func (s *Server) late(c *session) bool {
-	if c.stalled || !c.lanes[prompt].idle() || !c.lanes[express].idle() || s.now.Mono-c.awaited <= keeperPatience+4*s.transfers.Air().Latency() {
-		return c.stalled
+	if c.Stalled || !state(c).lanes[prompt].idle() || !state(c).lanes[express].idle() || s.now.Mono-c.Awaited <= keeperPatience+4*s.transfers.Air().Latency() {
+		return c.Stalled
 	}
-	copies := c.promised.Intersect(s.unsafe)
-	if !c.lanes[bulk].idle() {
+	copies := state(c).promised.Intersect(s.unsafe)
+	if !state(c).lanes[bulk].idle() {
 		copies = copies.Minus(s.backlog) // they may not have been sent yet
 	}
-	return len(copies) > 0 || len(c.named.Intersect(s.unnamed).Minus(c.holder.Holdings.Index)) > 0
+	return len(copies) > 0 || len(state(c).named.Intersect(s.unnamed).Minus(c.Client.Holdings.Index)) > 0
 }
 
 // keepers yields the phones that can take a copy: first those known to be fast, then the untried, then the slow.
@@ -92,9 +92,9 @@ func (s *Server) keepers(yield func(*session) bool) {
 		func(h *holder) bool { return !h.Measured },
 		(*holder).Slow,
 	} {
-		for i := range s.holders {
-			h := s.holders[(first+i)%len(s.holders)]
-			if c := h.session; c != nil && c.fenced && s.now.Mono >= c.fullUntil && h.keeps() && wanted(h) && !s.late(c) && !yield(c) {
+		for i := range s.clients.All {
+			h := s.clients.All[(first+i)%len(s.clients.All)]
+			if c := h.Session; c != nil && c.Fenced && s.now.Mono >= state(c).fullUntil && h.Keeps() && wanted(h) && !s.late(c) && !yield(c) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
@@ -57,7 +58,7 @@ func (s *Server) spreadLarge() {
 		l.crowdedOut = nil
 		return
 	}
-	pause := censusEvery * time.Duration(1+len(s.holders)/500)
+	pause := censusEvery * time.Duration(1+len(s.clients.All)/500)
 	if l.busy {
 		pause = copyEvery
 	}
@@ -72,10 +73,10 @@ func (s *Server) spreadLarge() {
 	l.noteCrowded(short, s.takersAmong(s.reliedOn, planned, site))
 
 	sessions := slices.Collect(s.keepers)
-	sessions = slices.DeleteFunc(sessions, func(c *session) bool { return !c.lanes[bulk].idle() || len(c.holder.large.coming) > 0 })
+	sessions = slices.DeleteFunc(sessions, func(c *session) bool { return !state(c).lanes[bulk].idle() || len(notes(c.Client).large.coming) > 0 })
 	takers := make([]custody.Taker, len(sessions))
 	for i, c := range sessions {
-		takers[i] = s.taker(c.holder, planned, site)
+		takers[i] = s.taker(c.Client, planned, site)
 	}
 	deliveries := make([][]runstore.Item, len(sessions))
 	for _, body := range short {
@@ -109,18 +110,18 @@ func (s *Server) shortOfCopies() []shortBody {
 	album := s.album(s.reliedOn)
 	var given []event.Span
 	keepers := 0
-	for _, h := range s.holders {
-		if s.reliedOn(h) && !h.keepsAll {
+	for _, h := range s.clients.All {
+		if s.reliedOn(h) && !notes(h).keepsAll {
 			keepers++
 		}
-		held := &h.large
-		kept := s.kept(h, h.duty).Intersect(l.positions)
-		if c := h.session; c == nil || c != held.over || s.now.Mono < c.fullUntil || c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience {
+		held := &notes(h).large
+		kept := s.clients.Kept(h, h.Duty).Intersect(l.positions)
+		if c := h.Session; c == nil || c != held.over || s.now.Mono < state(c).fullUntil || state(c).lanes[bulk].idle() && s.now.Mono-c.Awaited > recopyPatience {
 			held.coming = nil
 		}
 		held.coming = held.coming.Minus(kept)
 		held.bytes = 0
-		counts := s.reliedOn(h) && (len(held.coming) == 0 || !h.session.stalled)
+		counts := s.reliedOn(h) && (len(held.coming) == 0 || !h.Session.Stalled)
 		for i := range album.Within(kept.Union(held.coming)) {
 			held.bytes += int64(l.items[i].Size)
 			if counts || s.reliedOn(h) && kept.Covers(l.items[i].Span) {
@@ -193,7 +194,7 @@ func (s *Server) planned(pages custody.Pages) int64 {
 }
 
 func (s *Server) takersAmong(counts func(*holder) bool, planned int64, site custody.Site) (takers []custody.Taker) {
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if counts(h) {
 			takers = append(takers, s.taker(h, planned, site))
 		}
@@ -202,19 +203,19 @@ func (s *Server) takersAmong(counts func(*holder) bool, planned int64, site cust
 }
 
 // knownRoom is a phone's room or, until it has synced with this server, as much as it is sure to have.
-func (h *holder) knownRoom() int64 { return cmp.Or(h.room, h.free+h.large.bytes) }
+func knownRoom(h *holder) int64 { return cmp.Or(h.Space.Room, h.Space.Free+notes(h).large.bytes) }
 
 func (s *Server) taker(h *holder, planned int64, site custody.Site) custody.Taker {
-	room, used := h.knownRoom(), h.large.bytes
-	if !h.keepsAll { // a newcomer's room is for its shares of the old bodies, before any new one
-		used = max(used, h.large.plainBytes+s.large.due)
+	room, used := knownRoom(h), notes(h).large.bytes
+	if !notes(h).keepsAll { // a newcomer's room is for its shares of the old bodies, before any new one
+		used = max(used, notes(h).large.plainBytes+s.large.due)
 	}
 	t := custody.Taker{
-		Has: s.kept(h, h.duty).Union(h.large.coming), Left: custody.LargeRoom(room, planned, site) - used,
-		Free: h.free - h.owed - leastRun, Slow: h.Slow(),
+		Has: s.clients.Kept(h, h.Duty).Union(notes(h).large.coming), Left: custody.LargeRoom(room, planned, site) - used,
+		Free: h.Space.Free - h.Space.Owed - clients.LeastRun, Slow: h.Slow(),
 	}
-	if h.session != nil {
-		t.Has = t.Has.Union(h.session.released)
+	if h.Session != nil {
+		t.Has = t.Has.Union(h.Session.Released)
 	}
 	if site.Unheard > 0 { // what seems to need repair may be on the phones that have yet to come
 		t.Free = min(t.Free, t.Left+room/reserveShare)
@@ -234,18 +235,18 @@ func (s *Server) sendLarge(made sources, c *session, items []runstore.Item) {
 	for _, it := range items {
 		spans = append(spans, it.Span)
 	}
-	h, set := c.holder, event.SpansOf(spans...)
+	h, set := c.Client, event.SpansOf(spans...)
 	from := s.indexRuns(made, s.unnamedBefore(c, set))
 	for _, it := range items {
 		s.deliver(c, bulk, runsDelivery(wire.Runs{Keep: true}, append(from, s.stored(it))...))
 		from = nil
 	}
-	h.free -= bytesOf(items)
-	h.large.bytes += bytesOf(items)
-	h.large.plainBytes += bytesOf(items)
-	h.large.coming = set
-	h.large.over = c
-	c.awaited = s.now.Mono
+	h.Space.Free -= bytesOf(items)
+	notes(h).large.bytes += bytesOf(items)
+	notes(h).large.plainBytes += bytesOf(items)
+	notes(h).large.coming = set
+	notes(h).large.over = c
+	c.Awaited = s.now.Mono
 	s.large.busy = true
 }
 

@@ -13,11 +13,11 @@ import (
 
 // noteShares takes a phone's report of its shares, and keeps those of large bodies apart from those of pages.
 func (s *Server) noteShares(c *session, inventory *wire.Inventory) {
-	h := c.holder
-	c.listed.sinceReport = false
+	h := c.Client
+	state(c).listed.sinceReport = false
 	h.Shares = slices.Concat(inventory.Shares, inventory.Others)
-	h.ownShares, h.large.shares = inventory.Shares.Split()
-	h.otherShares, h.large.otherShares = inventory.Others.Split()
+	notes(h).ownShares, notes(h).large.shares = inventory.Shares.Split()
+	notes(h).otherShares, notes(h).large.otherShares = inventory.Others.Split()
 	if coded := h.Shares.Layer(share.Large); len(coded) > 0 {
 		s.large.coded = s.large.coded.Union(coded)
 	}
@@ -26,9 +26,9 @@ func (s *Server) noteShares(c *session, inventory *wire.Inventory) {
 // album counts some phones' symbols of the large bodies.
 func (s *Server) album(counts func(*holder) bool) *custody.Album {
 	album := custody.NewAlbum(s.runStore.Large())
-	for _, h := range s.holders {
-		if len(h.large.shares) > 0 && h.doubts == 0 && !s.cfg.NoCustody && counts(h) {
-			album.Add(h.large.shares)
+	for _, h := range s.clients.All {
+		if len(notes(h).large.shares) > 0 && notes(h).doubts == 0 && !s.cfg.NoCustody && counts(h) {
+			album.Add(notes(h).large.shares)
 		}
 	}
 	return album
@@ -36,22 +36,22 @@ func (s *Server) album(counts func(*holder) bool) *custody.Album {
 
 // planLarge adds to a phone's plan its shares of large bodies, and returns the plain copies that it is released from.
 func (s *Server) planLarge(c *session, pages custody.Pages, plan *custody.Plan) (released event.Spans) {
-	h := c.holder
+	h := c.Client
 	if len(s.largePositions()) == 0 {
 		return nil
 	}
 	album := s.album(s.reliedOn)
-	if !c.appetite.KeepAll && h.doubts == 0 {
+	if !state(c).appetite.KeepAll && notes(h).doubts == 0 {
 		planned := s.planned(pages)
-		wish := custody.AlbumWish{Shares: h.large.shares, Room: c.appetite.Room, Free: plan.Free - plan.Owed, Site: s.site()}
+		wish := custody.AlbumWish{Shares: notes(h).large.shares, Room: state(c).appetite.Room, Free: plan.Free - plan.Owed, Site: s.site()}
 		// Phones that are full could trade copies for shares only a few at a time, and would keep the channel busy for hours.
 		if len(s.large.crowdedOut) == 0 {
 			wish.Given = s.large.given
 		}
 		wish.Part = custody.LargeRoom(wish.Room, planned, wish.Site)
-		for _, other := range s.holders {
-			if s.reliedOn(other) && !other.keepsAll {
-				wish.Parts = append(wish.Parts, custody.LargeRoom(other.knownRoom(), planned, wish.Site))
+		for _, other := range s.clients.All {
+			if s.reliedOn(other) && !notes(other).keepsAll {
+				wish.Parts = append(wish.Parts, custody.LargeRoom(knownRoom(other), planned, wish.Site))
 			}
 		}
 		gifts, more := album.Plan(wish)
@@ -62,11 +62,11 @@ func (s *Server) planLarge(c *session, pages custody.Pages, plan *custody.Plan) 
 		plan.More = plan.More || more
 	}
 
-	mine := h.duty.Intersect(s.runStore.Apart())
+	mine := h.Duty.Intersect(s.runStore.Apart())
 	elsewhere := make(custody.Layers, event.SafeCopies)
-	for _, other := range s.holders {
+	for _, other := range s.clients.All {
 		if len(mine) > 0 && other != h && s.reliedOn(other) {
-			elsewhere.Add(s.kept(other, mine))
+			elsewhere.Add(s.clients.Kept(other, mine))
 		}
 	}
 	return elsewhere.Top().Union(mine.Intersect(album.Thick()))
@@ -88,12 +88,12 @@ func (s *Server) largeSeals(h *holder) (seals []uint64, positions event.Spans) {
 
 // largeUnsorted reports whether a phone must be sent the list of seals for the sake of its shares of large bodies.
 func (s *Server) largeUnsorted(c *session) bool {
-	h := c.holder
-	if len(h.large.otherShares.Spans().Intersect(s.largePositions()).Minus(c.listed.large)) > 0 {
+	h := c.Client
+	if len(notes(h).large.otherShares.Spans().Intersect(s.largePositions()).Minus(state(c).listed.large)) > 0 {
 		return true
 	}
-	if len(h.large.shares) == 0 || c.listed.sinceReport {
+	if len(notes(h).large.shares) == 0 || state(c).listed.sinceReport {
 		return false
 	}
-	return !custody.NewAlbum(s.runStore.Large()).Proves(h.large.shares)
+	return !custody.NewAlbum(s.runStore.Large()).Proves(notes(h).large.shares)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/model/event"
 )
@@ -108,11 +109,11 @@ func (s *Server) shiftWait() (wait RollCallWait, ok bool) {
 	}
 	size := 0
 	for _, m := range s.roster.Members() {
-		if !expected(m) || !s.lastShift.phones[m.Phone] {
+		if !clients.Expected(m) || !s.lastShift.phones[m.Phone] {
 			continue
 		}
 		size++
-		if h := s.byLine[m.Line]; h == nil || !h.heard {
+		if h := s.clients.Line(m.Line); h == nil || !h.Heard {
 			wait.Among = append(wait.Among, m.Label)
 		}
 	}
@@ -131,7 +132,7 @@ func (s *Server) rollCallWait() *RollCallWait {
 	if s.rollCalled || s.working() || s.planner.Shortfall() > 0 {
 		return nil
 	}
-	heard, of := s.answered(func(h *holder) bool { return h.heard })
+	heard, of := s.clients.Answered(func(h *holder) bool { return h.Heard })
 	wait := RollCallWait{Phones: of/2 + 1 - heard, Among: []string{}}
 	if shift, ok := s.shiftWait(); ok && shift.Phones < wait.Phones {
 		wait = shift

@@ -51,11 +51,11 @@ func (s *Server) rushed(pages custody.Pages) bool {
 
 // lean decides whether a sync in a busy hour is to be. A phone that asks again well before its time is taken to want all of it.
 func (s *Server) lean(h *holder, plan custody.Plan) bool {
-	insists := h.leanAt != 0 && s.now.Mono-h.leanAt < s.cfg.SyncPeriod/4
+	insists := notes(h).leanAt != 0 && s.now.Mono-notes(h).leanAt < s.cfg.SyncPeriod/4
 	lean := h.Slow() && !insists
-	h.leanAt = 0
+	notes(h).leanAt = 0
 	if lean && (!plan.More || len(plan.Gifts)+len(plan.Trims) == 0) {
-		h.leanAt = s.now.Mono
+		notes(h).leanAt = s.now.Mono
 	}
 	return lean
 }
@@ -67,15 +67,15 @@ func (s *Server) timeLink(c *session, plan custody.Plan, loose event.Spans) {
 		s.sendShares(c, plan.Gifts)
 		return
 	}
-	lacked := loose.Minus(c.holder.Holdings.Whole).Minus(c.hadTail).Minus(c.holder.noRoomFor).OfTerm(s.term)
+	lacked := loose.Minus(c.Client.Holdings.Whole).Minus(state(c).hadTail).Minus(notes(c.Client).noRoomFor).OfTerm(s.term)
 	if i := slices.IndexFunc(lacked, func(span event.Span) bool { return span.Len() >= probeEntries }); i >= 0 {
 		probe := event.Spans{{Term: s.term, From: lacked[i].From, To: lacked[i].From + probeEntries - 1}}
 		s.sendRuns(c, nil, probe, loose)
-		c.hadTail = c.hadTail.Union(probe)
+		state(c).hadTail = state(c).hadTail.Union(probe)
 	}
 }
 
 // timing reports whether a session's sync is waiting for that.
-func (c *session) timing() bool {
-	return c.appetite != nil && c.holder.timed.appetite == c.appetite && (!c.lanes[routine].idle() || c.peer.Busy())
+func timing(c *session) bool {
+	return state(c).appetite != nil && notes(c.Client).timed.appetite == state(c).appetite && (!state(c).lanes[routine].idle() || c.Peer.Busy())
 }

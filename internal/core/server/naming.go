@@ -42,7 +42,7 @@ type naming struct {
 }
 
 func namedOn(h *holder, of event.Spans) event.Spans {
-	if !h.keeps() {
+	if !h.Keeps() {
 		return nil
 	}
 	return of.Intersect(h.Holdings.Index)
@@ -51,10 +51,10 @@ func namedOn(h *holder, of event.Spans) event.Spans {
 // unnamedBefore is what a session must be given the index of before it is shown some positions: every earlier
 // entry of their terms whose index too few phones have, and that it has not been given already.
 func (s *Server) unnamedBefore(c *session, shown event.Spans) event.Spans {
-	if c.holder.mirror == nil {
+	if c.Client.Mirror == nil {
 		s.inheritUnnamed(shown)
 	}
-	return s.unnamed.Intersect(shown.FromStart()).Minus(shown).Minus(c.holder.Holdings.Index)
+	return s.unnamed.Intersect(shown.FromStart()).Minus(shown).Minus(c.Client.Holdings.Index)
 }
 
 // inheritUnnamed takes up the naming that an earlier server, or this one before a restart, did not finish. The end of
@@ -65,8 +65,8 @@ func (s *Server) inheritUnnamed(shown event.Spans) {
 		return
 	}
 	// Whoever showed a phone a position named all before it.
-	for _, h := range s.holders {
-		if h.mirror == nil {
+	for _, h := range s.clients.All {
+		if h.Mirror == nil {
 			s.accounted = s.accounted.Union(h.Holdings.Index.FromStart()).Union(h.Shares.Spans().FromStart())
 		}
 	}
@@ -133,13 +133,13 @@ func (s *Server) spreadIndexes() {
 	s.indexSentAt, s.indexSentTo = s.now.Mono, s.unnamed
 	oldest := s.unnamed[0].First().Span()
 	oldest.To += min(mostNamedAtOnce-1, event.MaxSeq-oldest.To)
-	s.spread(s.unnamed.Within(oldest), cargo{among: s.amongIndexHolders, has: namedOn, coming: func(c *session) event.Spans { return c.named }, send: s.sendIndex})
+	s.spread(s.unnamed.Within(oldest), cargo{among: s.amongIndexHolders, has: namedOn, coming: func(c *session) event.Spans { return state(c).named }, send: s.sendIndex})
 }
 
 func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {
-	set = set.Union(s.unnamedBefore(c, set).Minus(c.named))
+	set = set.Union(s.unnamedBefore(c, set).Minus(state(c).named))
 	s.deliver(c, prompt, runsDelivery(wire.Runs{}, s.indexRuns(s.sentIndexes, set)...))
-	c.named = c.named.Union(set).Intersect(s.unnamed)
+	state(c).named = state(c).named.Union(set).Intersect(s.unnamed)
 	return set
 }
 

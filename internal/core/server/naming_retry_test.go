@@ -19,7 +19,7 @@ func TestAnIndexThatCouldNotBeMadeIsMadeAgain(t *testing.T) {
 		c.sendIndex(keeper, c.unnamed)
 		c.startDeliveries(prompt)
 	}
-	if !c.phones[0].closed || c.phones[1].closed {
-		t.Errorf("the failure ends the first connection: %v; and the second: %v", c.phones[0].closed, c.phones[1].closed)
+	if !c.phones[0].Closed || c.phones[1].Closed {
+		t.Errorf("the failure ends the first connection: %v; and the second: %v", c.phones[0].Closed, c.phones[1].Closed)
 	}
 }

@@ -37,7 +37,7 @@ func TestAKeeperIsSentOnlyTheOldestOfALongIndex(t *testing.T) {
 	c.stamp(40_000)
 	c.spreadIndexes()
 	for _, keeper := range c.phones {
-		if named := keeper.named; len(named) != 1 || named[0].From != 1 || named.Len() != 32_768 {
+		if named := state(keeper).named; len(named) != 1 || named[0].From != 1 || named.Len() != 32_768 {
 			t.Errorf("a keeper is being sent %v", named)
 		}
 	}

@@ -96,17 +96,17 @@ func (o *outbox) took(writes int, more bool) (heard bool) {
 
 // declareOutbox takes what a phone's first report in the term says of its writes.
 func (s *Server) declareOutbox(c *session, m *wire.Report) {
-	h, o := c.holder, &c.outbox
+	h, o := c.Client, &state(c).outbox
 	unheld := o.stamped.Len() - s.ledger.CountHeld(o.stamped)
 	o.owed = max(m.Local, 0) + unheld
-	o.resent = (m.Resent || unheld > 0) && !h.heldBack
+	o.resent = (m.Resent || unheld > 0) && !notes(h).heldBack
 	o.declared = s.now.Mono
 	o.placed = false
 	if o.owed == 0 {
-		h.heard = true
+		h.Heard = true
 		return
 	}
-	h.heldBack = h.heldBack || o.resent
+	notes(h).heldBack = notes(h).heldBack || o.resent
 	for _, age := range m.Recent {
 		if written := s.now.Mono - time.Duration(age)*time.Millisecond; age >= 0 && written >= s.began {
 			o.await(written)
@@ -119,29 +119,29 @@ func (s *Server) onWaiting(c *session, m *wire.Waiting) {
 	if !m.Again {
 		s.wantOutbox(c)
 	}
-	if c.outbox.state != outboxEmpty {
-		c.outbox.await(s.now.Mono)
+	if state(c).outbox.state != outboxEmpty {
+		state(c).outbox.await(s.now.Mono)
 	}
 	for u := range s.transfers.Uploads() {
-		u.Awaited = u.Awaited || u.Peer == c.peer && uploadOf(u).isOutbox()
+		u.Awaited = u.Awaited || u.Peer == c.Peer && uploadOf(u).isOutbox()
 	}
 }
 
 func (s *Server) wantOutbox(c *session) {
-	if !c.fenced && !c.holder.Revoked {
+	if !c.Fenced && !c.Client.Revoked {
 		return
 	}
-	c.outbox.want()
-	s.outboxes.add(c)
+	state(c).outbox.want()
+	s.outboxes.Add(c)
 	if s.rollCalled && !s.wasWorking {
-		c.holder.limitWait(s.now.Mono)
+		limitWait(c.Client, s.now.Mono)
 	}
 }
 
 // limitWait sets when the site stops waiting for the holder's outbox, unless an earlier time is set.
-func (h *holder) limitWait(until time.Duration) {
-	if h.awaitedUntil == 0 || until < h.awaitedUntil {
-		h.awaitedUntil = max(until, 1)
+func limitWait(h *holder, until time.Duration) {
+	if notes(h).awaitedUntil == 0 || until < notes(h).awaitedUntil {
+		notes(h).awaitedUntil = max(until, 1)
 	}
 }
 
@@ -152,28 +152,28 @@ func (s *Server) outboxesComing() bool { return slices.ContainsFunc(s.outboxes, 
 // unplacedComing leaves out the outboxes whose writes are all in pages, such as weeks of photos that had no room.
 // A chart that lacks one of those knows it from the page.
 func (s *Server) unplacedComing() bool {
-	return slices.ContainsFunc(s.outboxes, func(c *session) bool { return !c.outbox.placed && s.outboxComing(c) })
+	return slices.ContainsFunc(s.outboxes, func(c *session) bool { return !state(c).outbox.placed && s.outboxComing(c) })
 }
 
 func (s *Server) outboxComing(c *session) bool {
-	h, o := c.holder, &c.outbox
-	if o.owed == 0 && !o.leftOut || h.heard || c.stalled {
+	h, o := c.Client, &state(c).outbox
+	if o.owed == 0 && !o.leftOut || h.Heard || c.Stalled {
 		return false
 	}
-	awaited := !o.lengthy && (h.awaitedUntil == 0 || s.now.Mono < h.awaitedUntil)
+	awaited := !o.lengthy && (notes(h).awaitedUntil == 0 || s.now.Mono < notes(h).awaitedUntil)
 	return awaited || s.ledger.CountHeld(o.stamped) < o.stamped.Len()
 }
 
 // backlogComing reports whether the site is waiting for any outbox that can be asked for now.
 func (s *Server) backlogComing() bool {
 	return s.outboxesComing() && slices.ContainsFunc(s.outboxes, func(c *session) bool {
-		return c.outbox.kind() == transfer.Outboxes && !c.stalled && !c.closed
+		return state(c).outbox.kind() == transfer.Outboxes && !c.Stalled && !c.Closed
 	})
 }
 
 // weighOutbox sends an outbox to the back once it is plain that it will take long.
 func (s *Server) weighOutbox(u *upload) {
-	o := &u.session.outbox
+	o := &state(u.session).outbox
 	o.lengthy = o.lengthy || o.airtime+s.transfers.Airtime(&u.Upload) > transfer.LengthyAfter
 	u.Kind = o.kind()
 	u.Awaited = o.awaited != 0
@@ -188,16 +188,16 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 	historyComing := sync.OnceValue(func() bool { return s.planner.Busy() || s.ledger.Behind() })
 	tailComing := sync.OnceValue(s.tailComing)
 	coming := 0 // writes; many channels could bring far more than keepers can name
-	s.outboxes.serve(func(c *session) bool {
-		o := &c.outbox
+	s.outboxes.Serve(func(c *session) bool {
+		o := &state(c).outbox
 		switch {
 		case o.state == outboxEmpty:
 			return true
-		case c.stalled:
-		case o.state == outboxSending && c.holder.Slow(): // its writes come too slowly to outrun the keepers
+		case c.Stalled:
+		case o.state == outboxSending && c.Client.Slow(): // its writes come too slowly to outrun the keepers
 		case o.state == outboxSending:
 			coming += min(o.owed, wire.MaxBatch)
-		case o.kind() != kind, s.mediumOf(c.holder) != m, next != nil && !s.sooner(c, next):
+		case o.kind() != kind, s.mediumOf(c.Client) != m, next != nil && !s.sooner(c, next):
 		case o.state == outboxDeferred && historyComing():
 		case o.resent && s.now.Mono-o.declared < tailPatience && tailComing():
 		default:
@@ -215,23 +215,23 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 // phone's backlog, so the phones on which staff have written go first, in that order. Of the others, one whose radio is
 // awake answers at once, and a slow one takes the time of ten.
 func (s *Server) sooner(a, b *session) bool {
-	if a.outbox.awaited != b.outbox.awaited {
-		return b.outbox.awaited == 0 || a.outbox.awaited != 0 && a.outbox.awaited < b.outbox.awaited
+	if state(a).outbox.awaited != state(b).outbox.awaited {
+		return state(b).outbox.awaited == 0 || state(a).outbox.awaited != 0 && state(a).outbox.awaited < state(b).outbox.awaited
 	}
-	if a.holder.Slow() != b.holder.Slow() {
-		return b.holder.Slow()
+	if a.Client.Slow() != b.Client.Slow() {
+		return b.Client.Slow()
 	}
-	if awake := a.holder.link.Awake(s.now.Mono); awake != b.holder.link.Awake(s.now.Mono) {
+	if awake := a.Client.Link.Awake(s.now.Mono); awake != b.Client.Link.Awake(s.now.Mono) {
 		return awake
 	}
-	return a.outbox.owed < b.outbox.owed
+	return state(a).outbox.owed < state(b).outbox.owed
 }
 
 // startOutbox leaves out, while history is coming, the stamped writes that are in pages. Where few writes become safe
 // those are most of the history, and would be fetched twice, or stamped twice before their index came.
 func (s *Server) startOutbox(c *session, historyComing bool) time.Duration {
-	h, o := c.holder, &c.outbox
-	h.limitWait(s.now.Mono + outboxPatience)
+	h, o := c.Client, &state(c).outbox
+	limitWait(h, s.now.Mono+outboxPatience)
 	held := s.ledger.Held(o.stamped) // or it would send what it did not owe, and be heard too soon
 	var later event.Spans
 	if historyComing {

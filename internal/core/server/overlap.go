@@ -85,11 +85,11 @@ func (s *Server) replaceTerm() {
 // spare's. Phones carry news of terms, so only a write from outside can reach a server in that state.
 func (s *Server) mayBeReplaced() bool {
 	var spareHeard, phoneHeard int64
-	for _, h := range s.holders {
-		if h.mirror == nil {
-			phoneHeard = max(phoneHeard, h.contact)
-		} else if *h.mirror != s.cfg.Identity.Cert.Key {
-			spareHeard = max(spareHeard, h.contact)
+	for _, h := range s.clients.All {
+		if h.Mirror == nil {
+			phoneHeard = max(phoneHeard, h.Contact)
+		} else if *h.Mirror != s.cfg.Identity.Cert.Key {
+			spareHeard = max(spareHeard, h.Contact)
 		}
 	}
 	silence := func(heard int64) time.Duration { return time.Duration(s.present()-heard) * time.Millisecond }

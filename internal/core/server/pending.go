@@ -23,7 +23,7 @@ func (s *Server) Pending() []string {
 // that are known to be away, and reports whether enough phones are connected for the rest to be safe soon.
 func (s *Server) Unsettled() (pending []string, soon bool) {
 	witnesses := s.witnessing()
-	return s.pendingActs(witnesses), s.online() >= witnesses.quorum()
+	return s.pendingActs(witnesses), s.clients.CountOnline() >= witnesses.quorum()
 }
 
 func (s *Server) pendingActs(witnesses witnessing) []string {
@@ -44,7 +44,7 @@ func (s *Server) pendingActs(witnesses witnessing) []string {
 
 // acceptedAreSafe reports whether the events that this server accepted have left the list of those awaiting copies.
 func (s *Server) acceptedAreSafe(review *roster.Review) bool {
-	return review == nil || s.expectedLines() < event.SafeCopies || !slices.ContainsFunc(review.Events, func(id event.ID) bool {
+	return review == nil || s.clients.ExpectedLines() < event.SafeCopies || !slices.ContainsFunc(review.Events, func(id event.ID) bool {
 		return slices.ContainsFunc(s.ledger.Stamps(id), s.unsafe.Has)
 	})
 }
@@ -97,7 +97,7 @@ func (s *Server) shareActs() {
 		return
 	}
 	s.actsShared = len(acts)
-	for _, c := range s.seated() {
+	for _, c := range s.clients.Seated() {
 		s.shareRoster(c)
 	}
 }

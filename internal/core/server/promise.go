@@ -38,9 +38,9 @@ type syncRecord struct {
 }
 
 // doubtSync forgets a phone's last sync if its connection ends in the middle of another, which it may have finished.
-func (h *holder) doubtSync(ended *session) {
-	if ended.syncing != nil {
-		h.synced = syncRecord{}
+func doubtSync(h *holder, ended *session) {
+	if state(ended).syncing != nil {
+		notes(h).synced = syncRecord{}
 	}
 }
 
@@ -48,11 +48,11 @@ func (h *holder) doubtSync(ended *session) {
 // The server may not have known that those of other terms were missing. It is told heldEarlier.
 func (s *Server) filledSinceSync(h *holder, earlier int) bool {
 	// The ledger only gains, so the same number of entries are the same entries.
-	if earlier == h.synced.earlier && len(h.synced.gaps.OfTerm(s.term)) == 0 {
+	if earlier == notes(h).synced.earlier && len(notes(h).synced.gaps.OfTerm(s.term)) == 0 {
 		return false
 	}
-	missed := h.synced.gaps
-	for _, span := range s.history.Extent.Minus(h.synced.held) {
+	missed := notes(h).synced.gaps
+	for _, span := range s.history.Extent.Minus(notes(h).synced.held) {
 		if span.Term != s.term {
 			missed = missed.Union(event.Spans{span})
 		}
@@ -67,10 +67,10 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	}
 	var phones []custody.Candidate
 	earlier := s.history.HeldEarlier()
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if s.reliedOn(h) {
-			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.history.OverApart(h.synced.covered)}
-			c.NeverFreshest = !h.synced.full || h.synced.term != s.term || s.filledSinceSync(h, earlier)
+			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.history.OverApart(notes(h).synced.covered)}
+			c.NeverFreshest = !notes(h).synced.full || notes(h).synced.term != s.term || s.filledSinceSync(h, earlier)
 			phones = append(phones, c)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/wire"
@@ -16,7 +17,7 @@ const pressRest = time.Minute
 // publishing is the parts of the directory that this server has made, and the phones that may lack some.
 type publishing struct {
 	press     directory.Press
-	waiting   queue
+	waiting   clients.Queue
 	making    bool
 	justMade  bool
 	restUntil time.Duration
@@ -25,8 +26,8 @@ type publishing struct {
 // offerDirectory follows a phone's sync. A slow phone is left out: it would never be asked for the directory, and
 // each byte costs ten times the airtime.
 func (s *Server) offerDirectory(c *session) {
-	if h := c.holder; s.cfg.Care != nil && h.mirror == nil && !h.Slow() && s.now.Mono >= s.publishing.restUntil {
-		s.publishing.waiting.add(c)
+	if h := c.Client; s.cfg.Care != nil && h.Mirror == nil && !h.Slow() && s.now.Mono >= s.publishing.restUntil {
+		s.publishing.waiting.Add(c)
 	}
 }
 
@@ -39,16 +40,16 @@ func (s *Server) publish() {
 	}
 	plan := directory.PlanFor(s.history.Extent, s.ledger.Known(), s.term)
 	withSnapshot := false
-	p.waiting.serve(func(c *session) bool {
-		h := c.holder
-		if !c.fenced {
+	p.waiting.Serve(func(c *session) bool {
+		h := c.Client
+		if !c.Fenced {
 			return true
 		}
-		if volumes, snapshot := p.press.Lacks(plan, plan.Owed(h.directory, h.Phone)); (volumes || snapshot) && !p.justMade {
+		if volumes, snapshot := p.press.Lacks(plan, plan.Owed(notes(h).directory, h.Phone)); (volumes || snapshot) && !p.justMade {
 			withSnapshot = withSnapshot || snapshot
 			return false
 		}
-		if parts := p.press.Parts(plan, h.directory, h.Phone, h.room/directory.Share); len(parts) > 0 {
+		if parts := p.press.Parts(plan, notes(h).directory, h.Phone, h.Space.Room/directory.Share); len(parts) > 0 {
 			s.deliver(c, routine, ready(&wire.Directory{Parts: parts}))
 		}
 		return true

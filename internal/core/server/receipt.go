@@ -29,34 +29,34 @@ const (
 func (s *Server) sendReceipts() {
 	pause := time.Duration(len(s.debtors)) * retryPause
 	crowded := s.transfers.Downloads(transfer.Prompt) > mostPaced
-	s.debtors.serve(func(c *session) bool {
-		if s.now.Mono < c.owedRetry {
+	s.debtors.Serve(func(c *session) bool {
+		if s.now.Mono < state(c).owedRetry {
 			return false
 		}
-		c.owedRetry = s.now.Mono + pause
-		due := s.ledger.Held(c.owed)
+		state(c).owedRetry = s.now.Mono + pause
+		due := s.ledger.Held(state(c).owed)
 		if len(due) == 0 {
-			return len(c.owed) == 0
+			return len(state(c).owed) == 0
 		}
-		earlier := s.unnamedBefore(c, due).Minus(c.named)
+		earlier := s.unnamedBefore(c, due).Minus(state(c).named)
 		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
 		s.deliver(c, prompt, s.receipt(c, due, earlier))
-		c.fresh = c.fresh.Minus(due)
+		state(c).fresh = state(c).fresh.Minus(due)
 		s.flushSafe(c)
-		c.named = c.named.Union(due.Union(earlier)).Intersect(s.unnamed)
-		s.involve(c.holder)
-		c.owed, c.pending = c.owed.Minus(due), c.pending.Union(due)
+		state(c).named = state(c).named.Union(due.Union(earlier)).Intersect(s.unnamed)
+		s.involve(c.Client)
+		state(c).owed, state(c).pending = state(c).owed.Minus(due), state(c).pending.Union(due)
 		s.unsafe, s.countDue = s.unsafe.Union(due), s.countDue || len(due.Minus(s.unsafe)) > 0
-		return len(c.owed) == 0
+		return len(state(c).owed) == 0
 	})
 }
 
 // receipt has the index of some writes and of some earlier entries. A backlog's long stretches go as outlines.
 func (s *Server) receipt(c *session, due, earlier event.Spans) delivery {
 	own := s.outlined(c, due)
-	like := wire.Runs{Receipt: due, AckLater: c.holder.Slow() || s.keepersSuffice()}
+	like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || s.keepersSuffice()}
 	indexes := runsDelivery(like, s.indexRuns(sources{}, due.Minus(event.SpansOf(slices.Clone(own)...)).Union(earlier))...)
 	if len(own) == 0 {
 		return indexes
@@ -85,10 +85,10 @@ func (s *Server) receipt(c *session, due, earlier event.Spans) delivery {
 // outlined is the stretches of some writes that their author can make into runs, and keep as one of their copies.
 // They were stamped from this session's own batches, so its outbox has exactly their bytes.
 func (s *Server) outlined(c *session, due event.Spans) (own []event.Span) {
-	if !c.holder.keeps() || s.cfg.NoCustody {
+	if !c.Client.Keeps() || s.cfg.NoCustody {
 		return nil
 	}
-	for stretch := range due.Intersect(c.fresh).Intersect(s.backlog).ByPage() {
+	for stretch := range due.Intersect(state(c).fresh).Intersect(s.backlog).ByPage() {
 		// The server decides whether there is room for a large body.
 		if stretch.Len() > liveWrites && stretch.Len() <= wire.MaxBatch && !s.largePositions().Overlaps(stretch) {
 			own = append(own, stretch)
@@ -124,14 +124,14 @@ func (s *Server) mayCarry(c *session, writes, earlier int, crowded bool) bool {
 	case earlier <= manyUnnamed:
 	case crowded:
 		return false
-	case writes <= liveWrites && earlier <= mostWithLive && !c.holder.Slow():
+	case writes <= liveWrites && earlier <= mostWithLive && !c.Client.Slow():
 		if s.carriedUntil > s.now.Mono {
 			return false
 		}
 		s.carriedUntil = max(s.carriedUntil, s.now.Mono-receiptPatience) + time.Duration(earlier)*time.Second/carriedPerSecond
-	case earlier <= mostWithLive && s.now.Mono-c.owedSince > receiptOverdue && s.now.Mono-s.carried > receiptPatience:
+	case earlier <= mostWithLive && s.now.Mono-state(c).owedSince > receiptOverdue && s.now.Mono-s.carried > receiptPatience:
 		s.carried = s.now.Mono
-	case s.now.Mono-max(c.owedSince, s.carried, s.namedAt) < receiptPatience+8*s.transfers.Air().Latency():
+	case s.now.Mono-max(state(c).owedSince, s.carried, s.namedAt) < receiptPatience+8*s.transfers.Air().Latency():
 		return false
 	default:
 		s.carried = s.now.Mono

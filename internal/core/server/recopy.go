@@ -44,7 +44,7 @@ type Thin struct {
 // recopy takes a census now and then, and at once when a phone has been written off or revoked.
 func (s *Server) recopy() {
 	records := s.roster.Vector().Len()
-	due := s.now.Mono-s.censusAt >= censusEvery*time.Duration(1+len(s.holders)/500) || records != s.censusLines && len(s.holders) < 500
+	due := s.now.Mono-s.censusAt >= censusEvery*time.Duration(1+len(s.clients.All)/500) || records != s.censusLines && len(s.clients.All) < 500
 	if !due || s.planner.Busy() || s.ledger.Behind() {
 		return
 	}
@@ -63,22 +63,16 @@ func (s *Server) recopy() {
 
 // awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
 func (s *Server) awaitingReports() bool {
-	return s.now.Mono-s.firstOpened < s.cfg.SyncPeriod && s.uncounted() > 0
-}
-
-// uncounted is how many phones have not reported to this server, and so may keep anything.
-func (s *Server) uncounted() int {
-	counted, of := s.answered(func(h *holder) bool { return h.counted })
-	return of - counted
+	return s.now.Mono-s.firstOpened < s.cfg.SyncPeriod && s.clients.Uncounted() > 0
 }
 
 // census finds the thin entries, apart from those whose shares are sound, and returns the copies that it counted.
 func (s *Server) census(sound event.Spans) custody.Layers {
 	short := s.history.Extent.Minus(s.unsafe).Minus(sound).Minus(s.large.crowdedOut)
 	var sets []event.Spans
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if len(short) > 0 && s.reliedOn(h) {
-			sets = append(sets, s.kept(h, short))
+			sets = append(sets, s.clients.Kept(h, short))
 		}
 	}
 	copies := custody.LayersOf(sets, event.SafeCopies)
@@ -109,29 +103,29 @@ func (s *Server) loneBodies(set event.Spans) (lone event.Spans) {
 // sendRecopies gives each idle keeper one delivery, of the entries with the fewest copies first. Those that could
 // still be decoded come last. While phones with more of their shares may be on the way, they get only room to spare.
 func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
-	for c := range s.phonesOnline {
-		overdue := c.lanes[bulk].idle() && s.now.Mono-c.awaited > recopyPatience
+	for c := range s.clients.Online {
+		overdue := state(c).lanes[bulk].idle() && s.now.Mono-c.Awaited > recopyPatience
 		// A phone that has begun to retire still answers, but what it was sent will never count.
-		if overdue || s.now.Mono < c.fullUntil || !c.holder.keeps() {
-			c.recopies = nil
+		if overdue || s.now.Mono < state(c).fullUntil || !c.Client.Keeps() {
+			state(c).recopies = nil
 		}
-		c.recopies = c.recopies.Intersect(s.thin).Minus(s.kept(c.holder, c.recopies))
-		copies.Add(c.recopies)
+		state(c).recopies = state(c).recopies.Intersect(s.thin).Minus(s.clients.Kept(c.Client, state(c).recopies))
+		copies.Add(state(c).recopies)
 	}
-	unreported := s.uncounted() > 0
+	unreported := s.clients.Uncounted() > 0
 	s.offerCopies(s.thin.Minus(decodable), copies, func(h *holder) int64 {
 		if !unreported {
 			return 0
 		}
-		return (h.room - h.shareBytes) / reserveShare
+		return (h.Space.Room - notes(h).shareBytes) / reserveShare
 	})
 	expecting := s.site().Unheard > 0
 	s.offerCopies(s.thin.Intersect(decodable), copies, func(h *holder) int64 {
 		switch {
-		case h.room == 0: // it has not synced, so it is not known how much its shares will take
-			return h.free
+		case h.Space.Room == 0: // it has not synced, so it is not known how much its shares will take
+			return h.Space.Free
 		case expecting:
-			return h.room / reserveShare
+			return h.Space.Room / reserveShare
 		}
 		return 0
 	})
@@ -146,14 +140,14 @@ func (s *Server) offerCopies(thin event.Spans, copies custody.Layers, reserve fu
 		if want = want.Minus(copies.Top()); len(want) == 0 {
 			return
 		}
-		h := c.holder
-		if room := min(h.free-h.owed-reserve(h), recopyBytes); c.lanes[bulk].idle() && len(c.recopies) == 0 && room > 0 {
-			lacked := want.Minus(s.kept(h, want)).Minus(c.released)
-			c.recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), room)
-			if len(c.recopies) > 0 {
-				c.awaited = s.now.Mono
+		h := c.Client
+		if room := min(h.Space.Free-h.Space.Owed-reserve(h), recopyBytes); state(c).lanes[bulk].idle() && len(state(c).recopies) == 0 && room > 0 {
+			lacked := want.Minus(s.clients.Kept(h, want)).Minus(c.Released)
+			state(c).recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), room)
+			if len(state(c).recopies) > 0 {
+				c.Awaited = s.now.Mono
 			}
-			copies.Add(c.recopies)
+			copies.Add(state(c).recopies)
 		}
 	}
 }
@@ -187,7 +181,7 @@ func (s *Server) Thin() Thin {
 	}
 	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones and in too few shares, and the server cannot make more copies. "+
 		"Open the app on more phones, enrol more, or give them larger budgets.", t.Entries)
-	if n := s.uncounted(); n > 0 {
+	if n := s.clients.Uncounted(); n > 0 {
 		t.Warning += fmt.Sprintf(" Copies on the %d phones that have not been heard are not counted.", n)
 	}
 	return t
@@ -199,7 +193,7 @@ func (s *Server) waitingForCopies() int {
 	if len(s.large.crowdedOut) > 0 {
 		waiting = waiting.Union(s.large.crowdedOut)
 	}
-	if s.thinEntries() == 0 || s.uncounted() > 0 {
+	if s.thinEntries() == 0 || s.clients.Uncounted() > 0 {
 		return waiting.Len()
 	}
 	return waiting.Union(s.thin).Len() + s.thinLone

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -31,7 +32,7 @@ func (s *Server) Retire(name string) error {
 	}
 	staying := 0
 	for _, other := range s.roster.Members() {
-		if expected(other) && other.Line == other.Phone && !other.Retiring && other.Line != m.Line {
+		if clients.Expected(other) && other.Line == other.Phone && !other.Retiring && other.Line != m.Line {
 			staying++
 		}
 	}
@@ -47,9 +48,9 @@ func (s *Server) releaseLeavers() {
 		return
 	}
 	s.leaversSeen = s.now.Mono
-	for c := range s.phonesOnline {
-		h := c.holder
-		if !h.Retiring || !h.heard || len(c.pending) > 0 || s.working() {
+	for c := range s.clients.Online {
+		h := c.Client
+		if !h.Retiring || !h.Heard || len(state(c).pending) > 0 || s.working() {
 			continue
 		}
 		// The phone holds the roster too.
@@ -69,7 +70,7 @@ func (s *Server) releaseLeavers() {
 // noteRevenant notes the boot of a device that has come with a retired phone's key. The erased phone says what it is on
 // every connection. A copy or a backup of it does not, may have writes, and is a revoked phone like any other.
 func (s *Server) noteRevenant(c *session) {
-	h, boot := c.holder, c.proof.Boots[len(c.proof.Boots)-1]
+	h, boot := c.Client, state(c).proof.Boots[len(state(c).proof.Boots)-1]
 	if !h.Retired || slices.Contains(s.revenants[h], boot) {
 		return
 	}
@@ -81,10 +82,10 @@ func (s *Server) noteRevenant(c *session) {
 
 // onErased ends a retirement.
 func (s *Server) onErased(c *session) {
-	if boots := s.revenants[c.holder]; len(boots) > 0 {
-		s.revenants[c.holder] = slices.DeleteFunc(boots, func(boot uint64) bool { return slices.Contains(c.proof.Boots, boot) })
+	if boots := s.revenants[c.Client]; len(boots) > 0 {
+		s.revenants[c.Client] = slices.DeleteFunc(boots, func(boot uint64) bool { return slices.Contains(state(c).proof.Boots, boot) })
 	}
-	if h := c.holder; c.fenced && h.Retiring && !h.Revoked {
+	if h := c.Client; c.Fenced && h.Retiring && !h.Revoked {
 		change := s.revocationOf(h.Phone)
 		change.Erased = true
 		_ = s.announce(change) // the session is fenced, so the term is open

@@ -66,8 +66,8 @@ func (s *Server) unreviewed() (except []string) {
 	if n := len(s.intruded()); n > 0 {
 		except = append(except, fmt.Sprintf("%d events in the history that a phone handed in after it was revoked; see `lifeboat review`", n))
 	}
-	for _, h := range s.holders {
-		if h.mirror != nil || !h.Revoked {
+	for _, h := range s.clients.All {
+		if h.Mirror != nil || !h.Revoked {
 			continue
 		}
 		if _, listed := s.roster.Member(h.Line); !listed {

@@ -51,10 +51,10 @@ func (s *Server) rollCall() rollCall {
 func (s *Server) callLines(roll *rollCall) {
 	heard, silent, lapsed := 0, 0, 0
 	for _, m := range s.roster.Members() {
-		h := s.byLine[m.Line]
-		reported := h != nil && h.heard
-		if reported && h.unreadable > 0 {
-			roll.excuse("%d writes that phone %s cannot read from its disk; restart it", h.unreadable, m.Label)
+		h := s.clients.Line(m.Line)
+		reported := h != nil && h.Heard
+		if reported && h.Unreadable > 0 {
+			roll.excuse("%d writes that phone %s cannot read from its disk; restart it", h.Unreadable, m.Label)
 		}
 		switch {
 		case m.Retired && len(s.revenants[h]) == 0: // it left with nothing that others lack

@@ -23,9 +23,9 @@ type Room struct {
 
 func (s *Server) room(pages custody.Pages) (r Room) {
 	var rooms []int64
-	for _, h := range s.holders {
-		if s.reliedOn(h) && h.room != 0 {
-			rooms = append(rooms, h.room)
+	for _, h := range s.clients.All {
+		if s.reliedOn(h) && h.Space.Room != 0 {
+			rooms = append(rooms, h.Space.Room)
 		}
 	}
 	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || len(rooms) <= s.site().Unheard || s.cfg.NoCustody {
@@ -58,10 +58,10 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 // noneToSpare reports whether the phones' free room is down to what repairs may need.
 func (s *Server) noneToSpare() bool {
 	var free, room int64
-	for _, h := range s.holders {
-		if s.reliedOn(h) && h.room != 0 {
-			free += max(0, h.free-h.owed)
-			room += h.room
+	for _, h := range s.clients.All {
+		if s.reliedOn(h) && h.Space.Room != 0 {
+			free += max(0, h.Space.Free-h.Space.Owed)
+			room += h.Space.Room
 		}
 	}
 	return free < custody.Spare(room)

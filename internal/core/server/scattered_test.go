@@ -17,10 +17,10 @@ func scattered(t testing.TB, phones int) *crowd {
 	for i := range stretches {
 		first := dice.IntN(phones)
 		for n := range event.SafeCopies {
-			h := c.phones[(first+7*n)%phones].holder
-			h.duty = h.duty.Extend(event.Span{Term: c.term, From: 64*i + 1, To: 64*i + 64})
-			h.Holdings.Whole = h.duty
-			h.contact = c.present()
+			h := c.phones[(first+7*n)%phones].Client
+			h.Duty = h.Duty.Extend(event.Span{Term: c.term, From: 64*i + 1, To: 64*i + 64})
+			h.Holdings.Whole = h.Duty
+			h.Contact = c.present()
 		}
 	}
 	return c

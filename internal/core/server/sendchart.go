@@ -27,15 +27,15 @@ type chartAsked struct {
 // onAskChart ignores a request whose answer is already on its way. The app asks again while it waits, and on a slow
 // channel the repeats would crowd out the copies.
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
-	c.charts = c.charts[max(0, len(c.charts)-c.lanes[reading].undelivered()):]
-	if !c.fenced || len(c.charts) > maxChartsQueued {
+	state(c).charts = state(c).charts[max(0, len(state(c).charts)-state(c).lanes[reading].undelivered()):]
+	if !c.Fenced || len(state(c).charts) > maxChartsQueued {
 		return
 	}
 	asked := chartAsked{m.Entity, s.stateNow()}
-	if slices.Contains(c.charts, asked) {
+	if slices.Contains(state(c).charts, asked) {
 		return
 	}
-	c.charts = append(c.charts, asked)
+	state(c).charts = append(state(c).charts, asked)
 	s.Hurry(m.Entity, len(m.Have.Held) == 0) // a phone has something of every chart in use
 	answer := s.answerer(*m, s.standing())
 	s.deliver(c, reading, delivery{large: s.ChartWeight(m.Entity) > largeChart, build: func() (wire.Message, error) { return answer() }})
@@ -43,7 +43,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 
 // onAskCharts expects a phone to wait for one answer before it asks again.
 func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
-	if !c.fenced || c.lanes[catchingUp].undelivered() > maxChartsQueued {
+	if !c.Fenced || state(c).lanes[catchingUp].undelivered() > maxChartsQueued {
 		return
 	}
 	site := s.standing()

@@ -40,7 +40,7 @@ func (s *Server) sendShares(c *session, gifts []custody.Gift) {
 		for size := int64(0); n < len(gifts) && size < sharesInMessage; n++ {
 			size += gifts[n].Bytes
 		}
-		s.deliver(c, routine, s.sharesDelivery(c.holder.Phone, gifts[:n]))
+		s.deliver(c, routine, s.sharesDelivery(c.Client.Phone, gifts[:n]))
 		gifts = gifts[n:]
 	}
 }
@@ -64,32 +64,32 @@ func (s *Server) sharesDelivery(phone event.PhoneID, gifts []custody.Gift) deliv
 
 // askSample now and then asks for a random one of the symbols that a phone reports.
 func (s *Server) askSample(c *session, pages custody.Pages) {
-	h := c.holder
-	h.syncs++
-	if !h.keeps() || len(pages) == 0 || len(h.ownShares) == 0 || h.doubts == 0 && h.syncs%sampleEvery != 0 {
+	h := c.Client
+	notes(h).syncs++
+	if !h.Keeps() || len(pages) == 0 || len(notes(h).ownShares) == 0 || notes(h).doubts == 0 && notes(h).syncs%sampleEvery != 0 {
 		return
 	}
 	var dice [6]byte
-	if _, err := io.ReadFull(s.cfg.Random, dice[:]); err != nil || !custody.NewTally(pages).Proves(h.ownShares) {
+	if _, err := io.ReadFull(s.cfg.Random, dice[:]); err != nil || !custody.NewTally(pages).Proves(notes(h).ownShares) {
 		return
 	}
 	asked := sampleAsked{page: pages[binary.BigEndian.Uint32(dice[:])%uint32(len(pages))], layer: share.Layers[dice[4]%2]}
-	asked.count = h.ownShares.After(h.trims).Count(event.Spans{asked.page.Span}, asked.layer)
+	asked.count = notes(h).ownShares.After(notes(h).trims).Count(event.Spans{asked.page.Span}, asked.layer)
 	if asked.count == 0 {
 		return
 	}
 	asked.number = int(dice[5]) % asked.count
-	c.sample = &asked
+	state(c).sample = &asked
 	s.deliver(c, routine, ready(&wire.AskSample{Block: asked.page.Block(asked.layer), Number: asked.number}))
 }
 
 // onSample checks a symbol against the page, off the server's thread.
 func (s *Server) onSample(c *session, m *wire.Sample) {
-	asked, phone, coders := c.sample, c.holder.Phone, s.coders
+	asked, phone, coders := state(c).sample, c.Client.Phone, s.coders
 	if asked == nil {
 		return
 	}
-	c.sample = nil
+	state(c).sample = nil
 	s.later(func() func() {
 		layers, err := coders.Of(asked.page.Item)
 		if err != nil {
@@ -102,13 +102,13 @@ func (s *Server) onSample(c *session, m *wire.Sample) {
 
 // sampled stops counting the shares of a phone that has got a sample wrong, and sends that share again.
 func (s *Server) sampled(c *session, asked *sampleAsked, right bool) {
-	h := c.holder
+	h := c.Client
 	if right {
-		h.doubts = max(0, h.doubts-1)
+		notes(h).doubts = max(0, notes(h).doubts-1)
 		return
 	}
-	h.doubts = samplesToClear
-	if !c.closed && c.fenced {
+	notes(h).doubts = samplesToClear
+	if !c.Closed && c.Fenced {
 		gift := custody.Gift{Page: asked.page}
 		gift.Counts[asked.layer] = asked.count
 		s.sendShares(c, []custody.Gift{gift})

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
@@ -57,7 +58,7 @@ type Config struct {
 }
 
 // A Conn names a connection. The host numbers them in order of arrival.
-type Conn uint64
+type Conn = clients.Conn
 
 // A Send is a message for a connection, or the end of it, or both.
 type Send struct {
@@ -106,9 +107,7 @@ type memory struct {
 	transfers *transfer.Scheduler
 
 	sessions map[Conn]*session
-	holders  []*holder // in order of first contact
-	mirrors  []*holder // those of them that are not phones
-	byLine   map[event.PhoneID]*holder
+	clients  *clients.Table
 
 	terms
 	admissions
@@ -157,7 +156,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 func (s *Server) load() {
 	s.memory = memory{
 		roster: s.roster, runStore: s.runStore,
-		sessions: map[Conn]*session{}, byLine: map[event.PhoneID]*holder{},
+		sessions: map[Conn]*session{}, clients: clients.NewTable(s.roster, s.cfg.NoCustody),
 	}
 	s.listening = s.now.Mono
 	s.sections, s.sentIndexes = sources{}, sources{}

@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/transfer"
-	"lifeboat/internal/format/roster"
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -23,12 +22,19 @@ const (
 )
 
 // A session is one connection.
-type session struct {
-	conn    Conn
+type session = clients.Session
+
+func state(c *session) *sessionState {
+	if c.Rest == nil {
+		c.Rest = &sessionState{}
+	}
+	return c.Rest.(*sessionState)
+}
+
+// sessionState is what the server itself keeps of a session.
+type sessionState struct {
 	binding []byte
-	heard   time.Duration
 	lull    lull
-	closed  bool
 
 	// The handshake.
 	transcript []byte
@@ -39,22 +45,13 @@ type session struct {
 	gaveRoster bool
 	gaveProof  bool
 
-	// Once it is admitted.
-	holder     *holder
-	rosterSent roster.Vector
-	rosterHeld roster.Vector
-	reported   bool
-	hushed     bool // it has been told to ping less often
-	stalled    bool
-	peer       *transfer.Peer
+	hushed bool // it has been told to ping less often
 
 	inTerm
 }
 
 // inTerm is what a session forgets when the term changes.
 type inTerm struct {
-	fenced bool // it has reported in the open term
-
 	outbox      outbox
 	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
 	batches     []*batch      // of its writes, on their way to being stamped
@@ -70,10 +67,8 @@ type inTerm struct {
 	named     event.Spans // indexes on their way to it
 	promised  event.Spans // copies on their way to it
 	recopies  event.Spans // and those that replace lost ones
-	awaited   time.Duration
 	rest      time.Duration
 	fullUntil time.Duration // it has declined a copy, and is offered no more before then
-	released  event.Spans   // a report may still list these as its duty
 
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
@@ -87,7 +82,7 @@ type inTerm struct {
 // Accept notes a new connection. The binding is the TLS exporter.
 func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
 	s.advance(now)
-	s.sessions[conn] = &session{conn: conn, binding: binding, heard: s.now.Mono}
+	s.sessions[conn] = &session{Conn: conn, LastHeard: s.now.Mono, Rest: &sessionState{binding: binding}}
 	s.lastArrival = s.now.Mono
 }
 
@@ -106,16 +101,16 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	if c == nil {
 		return
 	}
-	c.lull.note(s.now.Mono, s.now.Mono-c.heard)
-	if c.heard = s.now.Mono; c.holder != nil {
-		c.holder.contact = s.present()
-		s.transfers.Received(now.Mono, c.peer, len(data))
+	state(c).lull.note(s.now.Mono, s.now.Mono-c.LastHeard)
+	if c.LastHeard = s.now.Mono; c.Client != nil {
+		c.Client.Contact = s.present()
+		s.transfers.Received(now.Mono, c.Peer, len(data))
 	}
-	if c.stalled {
+	if c.Stalled {
 		s.setStalled(c, false)
 	}
 	m, err := wire.Decode(data)
-	if err == nil && c.holder == nil {
+	if err == nil && c.Client == nil {
 		err = s.handshake(c, m)
 	} else if err == nil {
 		err = s.dispatch(now, c, m)
@@ -124,7 +119,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 		s.refuse(c, string(refusal))
 	} else if err != nil {
 		s.drop(c)
-	} else if c.fenced {
+	} else if c.Fenced {
 		s.weighMessage(c, m)
 	}
 }
@@ -164,12 +159,12 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 
 // send holds a message until everything that it may speak of is durable.
 func (s *Server) send(c *session, m wire.Message) {
-	s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Data: wire.Encode(m)})
+	s.out.Durable = append(s.out.Durable, Send{Conn: c.Conn, Data: wire.Encode(m)})
 }
 
 // sendNow is for messages that promise nothing.
 func (s *Server) sendNow(c *session, m wire.Message) {
-	s.out.Urgent = append(s.out.Urgent, Send{Conn: c.conn, Data: wire.Encode(m)})
+	s.out.Urgent = append(s.out.Urgent, Send{Conn: c.Conn, Data: wire.Encode(m)})
 }
 
 // A refusal is an error that the client is told.
@@ -183,24 +178,30 @@ func (s *Server) refuse(c *session, reason string) {
 }
 
 func (s *Server) drop(c *session) {
-	if !c.closed {
-		s.out.Durable = append(s.out.Durable, Send{Conn: c.conn, Close: true})
+	if !c.Closed {
+		s.out.Durable = append(s.out.Durable, Send{Conn: c.Conn, Close: true})
 		s.forget(c)
 	}
 }
 
 func (s *Server) forget(c *session) {
-	delete(s.sessions, c.conn)
-	c.closed = true
-	if c.peer != nil {
-		s.transfers.Leave(s.now.Mono, c.peer)
+	delete(s.sessions, c.Conn)
+	c.Closed = true
+	if c.Peer != nil {
+		s.transfers.Leave(s.now.Mono, c.Peer)
 	}
-	if h := c.holder; h != nil && h.session == c {
-		h.session = nil
-		h.doubtSync(c)
+	if h := c.Client; h != nil && h.Session == c {
+		h.Session = nil
+		doubtSync(h, c)
 		s.setReady(h, false)
 	}
-	c.inTerm = inTerm{}
+	s.resetSession(c)
+}
+
+// resetSession has every part forget what it knows of a session's part in a term.
+func (s *Server) resetSession(c *session) {
+	c.LeaveTerm()
+	state(c).inTerm = inTerm{}
 }
 
 func (s *Server) watchSessions() {
@@ -210,30 +211,10 @@ func (s *Server) watchSessions() {
 	s.watched = s.now.Mono
 	records := s.roster.Vector().Len()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
-		if c := s.sessions[conn]; s.now.Mono-c.heard > silenceLimit {
+		if c := s.sessions[conn]; s.now.Mono-c.LastHeard > silenceLimit {
 			s.drop(c)
-		} else if records-c.rosterSent.Len() > rosterLag {
+		} else if records-c.RosterSent.Len() > rosterLag {
 			s.shareRoster(c)
 		}
 	}
-}
-
-// A queue is sessions in the order that they were added, each once.
-type queue []*session
-
-func (q *queue) add(c *session) {
-	if !slices.Contains(*q, c) {
-		*q = append(*q, c)
-	}
-}
-
-// serve visits each session that is still open, and keeps those that are not done. Visits may add more.
-func (q *queue) serve(done func(*session) bool) {
-	list := *q
-	*q = nil
-	list = slices.DeleteFunc(list, func(c *session) bool { return c.closed || done(c) })
-	for _, c := range *q {
-		list.add(c)
-	}
-	*q = list
 }

@@ -20,11 +20,11 @@ func (s *Server) Set(name, value string) error {
 
 // countVote takes a phone's vote on the time. That needs no term, so that a term's number can go by it.
 func (s *Server) countVote(c *session, reading wire.ClockReading) {
-	if c.holder.mirror != nil || c.holder.Revoked {
+	if c.Client.Mirror != nil || c.Client.Revoked {
 		return
 	}
 	before := s.clocks.Correction()
-	s.clocks.Vote(c.holder.Phone, reading.Wall, s.now.Mono)
+	s.clocks.Vote(c.Client.Phone, reading.Wall, s.now.Mono)
 	if change := s.clocks.Correction() - before; change != 0 {
 		s.now.Wall += change.Milliseconds()
 		s.resetFloor(s.now.Wall) // the stamps that set it were made by a clock that has been outvoted
@@ -33,7 +33,7 @@ func (s *Server) countVote(c *session, reading wire.ClockReading) {
 
 // onClock tells a phone if its clock is wrong. A site with no zone takes the phone's, since a small server is often left on UTC.
 func (s *Server) onClock(c *session, reading wire.ClockReading) {
-	if c.holder.mirror != nil {
+	if c.Client.Mirror != nil {
 		return
 	}
 	if verdict, news := s.clocks.Judge(reading, s.now.Mono, s.cfg.Identity.Founded*1000); news {

@@ -35,7 +35,7 @@ func (s *Server) involve(h *holder) {
 // gained anything older, anyone may.
 func (s *Server) narrow(l *shortlist, set event.Spans, concerned func(*holder) bool) []*holder {
 	if fresh := s.history.Extent.OfTerm(s.term).Minus(l.extent); len(set.Minus(l.of).Minus(fresh)) > 0 {
-		for _, h := range s.holders {
+		for _, h := range s.clients.All {
 			l.add(h)
 		}
 	}
@@ -52,7 +52,7 @@ func (s *Server) narrow(l *shortlist, set event.Spans, concerned func(*holder) b
 // amongIndexHolders is the holders that matter to the count of unnamed entries.
 func (s *Server) amongIndexHolders() []*holder {
 	return s.narrow(&s.indexHolders, s.unnamed, func(h *holder) bool {
-		return len(s.unnamed.Intersect(h.Holdings.Index)) > 0 || h.session != nil && len(s.unnamed.Intersect(h.session.named)) > 0
+		return len(s.unnamed.Intersect(h.Holdings.Index)) > 0 || h.Session != nil && len(s.unnamed.Intersect(state(h.Session).named)) > 0
 	})
 }
 
@@ -62,6 +62,6 @@ func (s *Server) amongCopiers() []*holder { return s.copiersOf(&s.copiers, s.uns
 // copiersOf is the holders that have, or are being sent, a copy of any of a set.
 func (s *Server) copiersOf(l *shortlist, set event.Spans) []*holder {
 	return s.narrow(l, set, func(h *holder) bool {
-		return len(set.Intersect(h.Holdings.Whole)) > 0 || h.session != nil && len(set.Intersect(h.session.promised)) > 0
+		return len(set.Intersect(h.Holdings.Whole)) > 0 || h.Session != nil && len(set.Intersect(state(h.Session).promised)) > 0
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/model/event"
 )
@@ -13,8 +14,9 @@ func TestCountsVisitOnlyTheHoldersThatMatter(t *testing.T) {
 	old, recent := &holder{}, &holder{}
 	old.Holdings.Index = upTo(5)
 	s := &Server{}
+	s.clients = clients.NewTable(nil, false)
 	s.history = &history.History{}
-	s.term, s.holders = 1, []*holder{old, recent, {}}
+	s.term, s.clients.All = 1, []*holder{old, recent, {}}
 	expect := func(when string, want ...*holder) {
 		t.Helper()
 		if got := s.amongIndexHolders(); !slices.Equal(got, want) {

@@ -45,10 +45,10 @@ func (s *Server) Snapshot() *Snapshot {
 	snap.Sure = standing.State == Rebuilding
 	for _, m := range s.roster.Members() {
 		snap.members[m.Line] = m
-		if h := s.byLine[m.Line]; h == nil {
+		if h := s.clients.Line(m.Line); h == nil {
 			snap.absent = append(snap.absent, absentee{Member: m})
 		} else if !h.Ready {
-			snap.absent = append(snap.absent, absentee{m, time.UnixMilli(h.contact).UTC(), h.heard, h.Holdings.Whole})
+			snap.absent = append(snap.absent, absentee{m, time.UnixMilli(h.Contact).UTC(), h.Heard, h.Holdings.Whole})
 		}
 	}
 	return snap

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -24,7 +25,7 @@ type stamping struct {
 	uncommitted  event.Spans
 	carried      time.Duration   // when a receipt last went with a long index
 	carriedUntil time.Duration   // live receipts have spent their allowance of index up to this time
-	debtors      queue           // they are owed receipts
+	debtors      clients.Queue   // they are owed receipts
 	essential    map[string]bool // the plain names of the essential kinds
 }
 
@@ -34,7 +35,7 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 	before := slices.Clone(s.uncommitted)
 	for i := range events {
 		e, err := &events[i], faults[i]
-		if err == nil && e.ID.Phone != c.holder.Phone {
+		if err == nil && e.ID.Phone != c.Client.Phone {
 			err = errors.New("the event is another phone's")
 		}
 		if err != nil {
@@ -51,15 +52,15 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 			live = append(live, at)
 		}
 	}
-	if len(c.owed) == 0 {
-		c.owedSince, c.owedRetry = s.now.Mono, 0
+	if len(state(c).owed) == 0 {
+		state(c).owedSince, state(c).owedRetry = s.now.Mono, 0
 	}
 	placed := event.SpansOf(owed...)
-	c.fresh = c.fresh.Union(placed.Intersect(s.uncommitted.Minus(before)))
+	state(c).fresh = state(c).fresh.Union(placed.Intersect(s.uncommitted.Minus(before)))
 	s.noteBacklog(placed.Minus(event.SpansOf(live...)))
-	placed = placed.Minus(c.pending) // it has their receipts, and each new one would take a seal and part of a page's index
-	c.owed = c.owed.Union(placed)
-	s.debtors.add(c)
+	placed = placed.Minus(state(c).pending) // it has their receipts, and each new one would take a seal and part of a page's index
+	state(c).owed = state(c).owed.Union(placed)
+	s.debtors.Add(c)
 	return true
 }
 
@@ -146,8 +147,8 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 	at = stamps[0]
 	position := event.Spans{at.Span()}
 	coded := len(s.safeInShares(position)) > 0
-	for _, h := range s.holders {
-		if len(s.kept(h, position)) > 0 || coded && h.keeps() && h.Shares.Overlaps(at.Span()) {
+	for _, h := range s.clients.All {
+		if len(s.clients.Kept(h, position)) > 0 || coded && h.Keeps() && h.Shares.Overlaps(at.Span()) {
 			copies++
 		}
 	}

@@ -50,27 +50,27 @@ func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State 
 // back during an upload, and while it awaits many receipts, and says so only just after. Until then, only writes that
 // it sends unasked show it, since those empty its queue.
 func (s *Server) weighMessage(c *session, m wire.Message) {
-	uploading := !c.outbox.handedOver() || len(c.batches) > 0
-	if uploading || len(c.owed) > 0 || !c.lanes[prompt].idle() {
-		c.handingOver = s.now.Mono
+	uploading := !state(c).outbox.handedOver() || len(state(c).batches) > 0
+	if uploading || len(state(c).owed) > 0 || !state(c).lanes[prompt].idle() {
+		state(c).handingOver = s.now.Mono
 	}
 	_, unasked := m.(*wire.Submit)
-	if !uploading && (unasked || s.now.Mono-c.handingOver > burst) {
-		s.noteCurrent(c.holder, c.lull.age(s.now.Mono))
+	if !uploading && (unasked || s.now.Mono-state(c).handingOver > burst) {
+		s.noteCurrent(c.Client, state(c).lull.age(s.now.Mono))
 	}
 }
 
 // noteCurrent notes that a phone had no writes left to hand over so long ago.
 func (s *Server) noteCurrent(h *holder, ago time.Duration) {
-	if s.now.Mono-ago >= h.current.Mono {
-		h.current = clock.Now{Wall: s.present() - ago.Milliseconds(), Mono: s.now.Mono - ago}
+	if s.now.Mono-ago >= h.Current.Mono {
+		h.Current = clock.Now{Wall: s.present() - ago.Milliseconds(), Mono: s.now.Mono - ago}
 	}
 }
 
 // currentAt is when that last was, by whichever clock puts it earlier. The wall clock may have been set back since,
 // and the monotonic one stands still while a machine sleeps.
 func (s *Server) currentAt(h *holder) int64 {
-	return min(h.current.Wall, s.present()-(s.now.Mono-h.current.Mono).Milliseconds())
+	return min(h.Current.Wall, s.present()-(s.now.Mono-h.Current.Mono).Milliseconds())
 }
 
 // shortfall is the one rule for Rebuilding and Gaps. It is empty where neither holds, and the roll call decides.
@@ -95,7 +95,7 @@ func (s *Server) rebuilding() bool { return s.shortfall() == Rebuilding }
 // Once it has, a reopened term does not undo that.
 func (s *Server) gathering() bool {
 	if !s.rollCalled {
-		n, of := s.answered(func(h *holder) bool { return h.heard })
+		n, of := s.clients.Answered(func(h *holder) bool { return h.Heard })
 		if of == 0 && s.roster.Torn() {
 			return true // the roster may be empty only because it is damaged
 		}
@@ -152,8 +152,8 @@ func (s *Server) standing() Standing {
 // voided is the positions that holders have and that a revocation keeps out of the history.
 func (s *Server) voided() (set event.Spans) {
 	if len(s.history.Void) > 0 {
-		for _, h := range s.holders {
-			set = set.Union(h.Holdings.Index.Union(h.excluded.Spans).Union(h.Shares.Spans()).Intersect(s.history.Void))
+		for _, h := range s.clients.All {
+			set = set.Union(h.Holdings.Index.Union(notes(h).excluded.Spans).Union(h.Shares.Spans()).Intersect(s.history.Void))
 		}
 	}
 	return set

@@ -82,9 +82,9 @@ func (s *Server) Status() Status {
 		p := s.ledger.Page(piece.Page())
 		st.Pages = append(st.Pages, PageStatus{piece.First(), piece.Len(), p.Known.Len(), p.Essential.Len(), s.ledger.CountHeld(event.Spans{piece})})
 	}
-	for _, c := range s.seated() {
-		if h := c.holder; h.mirror != nil {
-			st.Mirrors = append(st.Mirrors, Mirror{*h.mirror == s.cfg.Identity.Cert.Key, s.ledger.CountHeld(s.history.Extent.Minus(h.Holdings.Whole))})
+	for _, c := range s.clients.Seated() {
+		if h := c.Client; h.Mirror != nil {
+			st.Mirrors = append(st.Mirrors, Mirror{*h.Mirror == s.cfg.Identity.Cert.Key, s.ledger.CountHeld(s.history.Extent.Minus(h.Holdings.Whole))})
 		}
 	}
 	return st
@@ -96,9 +96,9 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 		p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff}
 		p.Retiring = m.Retiring && !m.Revoked
 		p.Retired = m.Retired
-		if h := s.byLine[m.Line]; h != nil {
-			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.heard, h.Slow(), time.UnixMilli(h.contact).UTC()
-			p.Sending = h.Ready && s.uploading(func(u *upload) bool { return u.session == h.session })
+		if h := s.clients.Line(m.Line); h != nil {
+			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.Heard, h.Slow(), time.UnixMilli(h.Contact).UTC()
+			p.Sending = h.Ready && s.uploading(func(u *upload) bool { return u.session == h.Session })
 		}
 		phones = append(phones, p)
 	}

@@ -13,8 +13,8 @@ const stragglerGrace = 3 * time.Second
 // records off, for nothing.
 func (s *Server) awaitsStragglers() bool {
 	since := s.present() - stragglerGrace.Milliseconds()
-	return slices.ContainsFunc(s.holders, func(h *holder) bool {
-		if h.Ready || h.contact <= since || h.contact > s.present() {
+	return slices.ContainsFunc(s.clients.All, func(h *holder) bool {
+		if h.Ready || h.Contact <= since || h.Contact > s.present() {
 			return false
 		}
 		has := h.Holdings.Whole.Intersect(s.history.Extent)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/runstore"
@@ -22,8 +23,8 @@ const (
 
 // syncing is the periodic copies.
 type syncing struct {
-	phonesWaiting  queue
-	mirrorsWaiting queue
+	phonesWaiting  clients.Queue
+	mirrorsWaiting clients.Queue
 	compacted      time.Duration // when a sync last had no page to wait for
 	sections       sources       // of the page that is being filled
 	hasty          bool          // see SetHasty
@@ -31,21 +32,21 @@ type syncing struct {
 }
 
 func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
-	h := c.holder
-	if appetite.Room > h.room+h.room/4 {
-		h.noRoomFor = nil
+	h := c.Client
+	if appetite.Room > h.Space.Room+h.Space.Room/4 {
+		notes(h).noRoomFor = nil
 	}
-	c.appetite = appetite
-	if h.room == 0 && appetite.ShareBytes == 0 && h.keeps() && len(s.thick) > 0 {
-		h.owed = appetite.Room // a newcomer's room is not for new writes before its plan has said what is left
+	state(c).appetite = appetite
+	if h.Space.Room == 0 && appetite.ShareBytes == 0 && h.Keeps() && len(s.thick) > 0 {
+		h.Space.Owed = appetite.Room // a newcomer's room is not for new writes before its plan has said what is left
 	}
-	h.room = appetite.Room
-	h.keepsAll = appetite.KeepAll
-	h.shareBytes = appetite.ShareBytes
+	h.Space.Room = appetite.Room
+	notes(h).keepsAll = appetite.KeepAll
+	notes(h).shareBytes = appetite.ShareBytes
 	if h.Wired {
-		s.mirrorsWaiting.add(c)
+		s.mirrorsWaiting.Add(c)
 	} else {
-		s.phonesWaiting.add(c)
+		s.phonesWaiting.Add(c)
 	}
 }
 
@@ -71,25 +72,25 @@ func (s *Server) planSyncs() {
 		return s.runningTally(pages), loose
 	})
 	plan := func(c *session) bool {
-		if c.appetite != nil && !c.timing() && !s.awaitsAny(c, awaited) {
+		if state(c).appetite != nil && !timing(c) && !s.awaitsAny(c, awaited) {
 			tally, loose := catalogue()
 			s.planSync(c, tally, loose)
 		}
-		return c.appetite == nil
+		return state(c).appetite == nil
 	}
-	s.mirrorsWaiting.serve(plan)
+	s.mirrorsWaiting.Serve(plan)
 	free := maxSyncing
 	if s.cfg.NoCustody && len(s.backlog) > 0 {
 		free = event.SafeCopies + 1 // the backlog is safe when the first few end, and syncs that run together end together
 	}
 	for _, c := range s.queued[routine] {
-		if !c.stalled {
+		if !c.Stalled {
 			free--
 		}
 	}
 	if !working && free > 0 {
-		s.phonesWaiting.serve(func(c *session) bool {
-			if c.appetite == nil || c.holder.timed.appetite == c.appetite {
+		s.phonesWaiting.Serve(func(c *session) bool {
+			if state(c).appetite == nil || notes(c.Client).timed.appetite == state(c).appetite {
 				return plan(c) // it has its turn already
 			}
 			free--
@@ -102,7 +103,7 @@ func (s *Server) planSyncs() {
 // not sent a page that it has had, and the backlog is safe only once three have synced.
 func (s *Server) awaitsAny(c *session, pages []event.Span) bool {
 	return slices.ContainsFunc(pages, func(page event.Span) bool {
-		return c.holder.Wired || len(s.history.Extent.Within(page).Minus(c.holder.Holdings.Paged)) > 0 || page.Term == s.term
+		return c.Client.Wired || len(s.history.Extent.Within(page).Minus(c.Client.Holdings.Paged)) > 0 || page.Term == s.term
 	})
 }
 
@@ -130,10 +131,10 @@ func (s *Server) catalogue() (pages custody.Pages, loose event.Spans) {
 // planSync queues one sync: the plan, the readable pages, the tail, the shares, and the end. In a busy hour it stops
 // after the plan and the shares, and is called again once those have crossed.
 func (s *Server) planSync(c *session, tally *custody.RunningTally, loose event.Spans) {
-	h, pages := c.holder, tally.Pages()
+	h, pages := c.Client, tally.Pages()
 	window := s.windowOf(c, pages)
-	if timed := h.timed; timed.appetite == c.appetite {
-		h.timed = timedSync{}
+	if timed := notes(h).timed; timed.appetite == state(c).appetite {
+		notes(h).timed = timedSync{}
 		lean := s.lean(h, timed.plan)
 		timed.plan.Gifts = nil
 		s.finishSync(c, timed.plan, pages, window, loose, lean)
@@ -144,8 +145,8 @@ func (s *Server) planSync(c *session, tally *custody.RunningTally, loose event.S
 		plan = s.planCustody(c, tally)
 	}
 	s.sendPlan(c, plan, tally.Tally, window)
-	if h.mirror == nil && s.rushed(pages) {
-		h.timed = timedSync{appetite: c.appetite, plan: plan}
+	if h.Mirror == nil && s.rushed(pages) {
+		notes(h).timed = timedSync{appetite: state(c).appetite, plan: plan}
 		s.timeLink(c, plan, loose)
 		return
 	}
@@ -153,16 +154,16 @@ func (s *Server) planSync(c *session, tally *custody.RunningTally, loose event.S
 }
 
 func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, window int, loose event.Spans, lean bool) {
-	h := c.holder
+	h := c.Client
 	held := s.ledger.Held(s.history.Extent.Minus(s.history.Scattered(history.FewSpans)))
-	c.syncing = &syncRecord{
-		term: s.term, covered: held, held: held, gaps: s.history.Extent.Minus(held), earlier: s.history.HeldEarlier(), full: !lean && !c.appetite.Scoped,
+	state(c).syncing = &syncRecord{
+		term: s.term, covered: held, held: held, gaps: s.history.Extent.Minus(held), earlier: s.history.HeldEarlier(), full: !lean && !state(c).appetite.Scoped,
 	}
 	if lean {
 		window = len(pages)
 	}
 	wanted := s.wantedPages(c, pages, window, plan)
-	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(c.hadTail).Minus(h.noRoomFor), s.present()
+	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(state(c).hadTail).Minus(notes(h).noRoomFor), s.present()
 	if s.cfg.NoCustody && !h.Wired {
 		shown = shown.Minus(h.Holdings.Paged)
 	}
@@ -173,23 +174,23 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 		filling, _ := s.ledger.Filling()
 		shown = shown.Minus(event.Spans{filling})
 		asOf = min(asOf, paged)
-		c.syncing.covered = c.syncing.covered.Minus(event.Spans{filling})
-	} else if h.mirror == nil {
-		s.tailCopied, c.hadTail = s.wall(), loose
+		state(c).syncing.covered = state(c).syncing.covered.Minus(event.Spans{filling})
+	} else if h.Mirror == nil {
+		s.tailCopied, state(c).hadTail = s.wall(), loose
 	}
 	s.sendRuns(c, wanted, shown, loose)
 	s.sendShares(c, plan.Gifts)
 	s.askSample(c, pages)
 	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More}))
 	s.offerDirectory(c)
-	c.appetite = nil
+	state(c).appetite = nil
 }
 
 // sendRuns queues some pages and some of the tail, after any index that must be shown before them.
 func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.Spans) {
 	made := sources{}
 	tail := s.tailSources(made, shown, loose)
-	if !c.holder.readsLarge() && len(s.runStore.Large()) > 0 {
+	if !readsLarge(c.Client) && len(s.runStore.Large()) > 0 {
 		tail = namingLarge(tail)
 	}
 	for _, it := range pages {
@@ -198,7 +199,7 @@ func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.
 	for _, src := range s.indexRuns(made, s.unnamedBefore(c, shown)) {
 		s.deliver(c, routine, runsDelivery(wire.Runs{}, src))
 	}
-	s.deliverStored(c, routine, append(pages, s.partialPages(c.holder)...))
+	s.deliverStored(c, routine, append(pages, s.partialPages(c.Client)...))
 	for some := range slices.Chunk(tail, sectionsInPart) {
 		s.deliver(c, routine, runsDelivery(wire.Runs{}, some...))
 	}
@@ -207,9 +208,9 @@ func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.
 // windowOf is the first of the pages that a phone is to keep readable. Unless it has a rule of its own, that is the
 // last day, within a part of its room. Without shares there is no window, since old pages have no other form.
 func (s *Server) windowOf(c *session, pages custody.Pages) (first int) {
-	a := c.appetite
+	a := state(c).appetite
 	age, room := a.MaxAge, a.Room
-	if a.MaxAge == 0 && !a.Scoped && !a.KeepAll && c.holder.mirror == nil && !s.cfg.NoCustody && s.site().Codes() {
+	if a.MaxAge == 0 && !a.Scoped && !a.KeepAll && c.Client.Mirror == nil && !s.cfg.NoCustody && s.site().Codes() {
 		age = int64(readableFor / time.Second)
 		room /= custody.WindowPart
 	} else if a.MaxAge == 0 {
@@ -230,39 +231,39 @@ func (s *Server) windowOf(c *session, pages custody.Pages) (first int) {
 
 // planCustody stops counting a released copy or symbol before the phone is told.
 func (s *Server) planCustody(c *session, tally *custody.RunningTally) custody.Plan {
-	h := c.holder
+	h := c.Client
 	s.listSeals(c, tally.Tally)
 	before := s.keeper(h, tally.Tally)
 	plan := tally.Plan(before, custody.Wish{
-		Room: max(0, c.appetite.Room-h.large.bytes), Free: h.free, KeepAll: c.appetite.KeepAll, Lean: h.Slow(), Partial: len(h.otherShares) > 0, Site: s.site(),
+		Room: max(0, state(c).appetite.Room-notes(h).large.bytes), Free: h.Space.Free, KeepAll: state(c).appetite.KeepAll, Lean: h.Slow(), Partial: len(notes(h).otherShares) > 0, Site: s.site(),
 	})
 	spare := s.planLarge(c, tally.Pages(), &plan)
 	plan.Keep = s.history.LessApart(plan.Keep)
 	plan.Release = s.history.LessApart(plan.Release).Union(spare)
-	h.duty = h.duty.Minus(plan.Release).Union(plan.Keep)
-	h.unconfirmed = h.unconfirmed.Union(plan.Keep)
-	h.trims = append(h.trims, plan.Trims...)
-	h.free = plan.Free
-	h.owed = plan.Owed
-	c.released = c.released.Union(plan.Release)
+	h.Duty = h.Duty.Minus(plan.Release).Union(plan.Keep)
+	h.Unconfirmed = h.Unconfirmed.Union(plan.Keep)
+	notes(h).trims = append(notes(h).trims, plan.Trims...)
+	h.Space.Free = plan.Free
+	h.Space.Owed = plan.Owed
+	c.Released = c.Released.Union(plan.Release)
 	tally.Set(h.Line, s.keeper(h, tally.Tally))
 	return plan
 }
 
 // sendPlan also has a phone forget the thick pages that are before its window, whether or not its copies count.
 func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, window int) {
-	h := c.holder
+	h := c.Client
 	m := &wire.Plan{Keep: plan.Keep, Release: plan.Release, Trims: plan.Trims}
-	m.DropOthers = plan.DropOthers.Intersect(h.otherShares.Spans())
-	if len(h.large.otherShares) > 0 {
-		m.DropOthers = m.DropOthers.Union(h.large.otherShares.Spans().Intersect(s.largePositions()))
+	m.DropOthers = plan.DropOthers.Intersect(notes(h).otherShares.Spans())
+	if len(notes(h).large.otherShares) > 0 {
+		m.DropOthers = m.DropOthers.Union(notes(h).large.otherShares.Spans().Intersect(s.largePositions()))
 	}
 	// A large body must be safe in its own right, whatever the page around it.
-	if apart := m.DropOthers.Intersect(s.runStore.Apart().Union(h.large.otherShares.Spans())); len(apart) > 0 {
+	if apart := m.DropOthers.Intersect(s.runStore.Apart().Union(notes(h).large.otherShares.Spans())); len(apart) > 0 {
 		m.DropOthers = m.DropOthers.Minus(s.Unsafe(apart))
 	}
 	m.Forget = tally.Thick().Intersect(tally.Pages()[:window].Spans()).Intersect(h.Holdings.Index)
-	if !h.readsLarge() {
+	if !readsLarge(h) {
 		m.Forget = m.Forget.Union(plan.Release.Intersect(s.largePositions()))
 	}
 	if len(m.Keep)+len(m.Release)+len(m.Trims)+len(m.DropOthers)+len(m.Forget) > 0 {
@@ -273,16 +274,16 @@ func (s *Server) sendPlan(c *session, plan custody.Plan, tally *custody.Tally, w
 // wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones of its window
 // that it has room for and has not had before, oldest first.
 func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan custody.Plan) (wanted []runstore.Item) {
-	h := c.holder
-	duty, whole := s.history.OverApart(h.duty), s.history.OverApart(h.Holdings.Whole)
-	room := c.appetite.Room - c.appetite.ShareBytes - plan.Owed - pages.Bytes(duty) - h.large.plainBytes
-	free := h.free + pages.Bytes(s.history.OverApart(plan.Keep))
+	h := c.Client
+	duty, whole := s.history.OverApart(h.Duty), s.history.OverApart(h.Holdings.Whole)
+	room := state(c).appetite.Room - state(c).appetite.ShareBytes - plan.Owed - pages.Bytes(duty) - notes(h).large.plainBytes
+	free := h.Space.Free + pages.Bytes(s.history.OverApart(plan.Keep))
 	for i, page := range slices.Backward(pages) {
 		it := page.Item
 		want := !h.Holdings.Paged.Covers(it.Span)
-		if duty.Covers(it.Span) || h.mirror != nil {
+		if duty.Covers(it.Span) || h.Mirror != nil {
 			lacked := it.Span.Len() - whole.Within(it.Span).Len()
-			want = (want || lacked > 0) && (h.mirror != nil || lacked == 0 || shareOf(it, lacked) <= free)
+			want = (want || lacked > 0) && (h.Mirror != nil || lacked == 0 || shareOf(it, lacked) <= free)
 		} else if room -= int64(it.Size); room < 0 || i < window {
 			continue
 		}
@@ -296,7 +297,7 @@ func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan c
 
 // partialPages is, for a mirror, the indexes and slices that it has not been sent on this connection.
 func (s *Server) partialPages(h *holder) (items []runstore.Item) {
-	if h.mirror == nil || s.working() {
+	if h.Mirror == nil || s.working() {
 		return nil
 	}
 	for _, page := range s.runStore.Pages() {
@@ -304,8 +305,8 @@ func (s *Server) partialPages(h *holder) (items []runstore.Item) {
 			continue
 		}
 		for _, it := range s.runStore.InPage(page) {
-			if !history.IsPage(it) && !it.IsLarge() && !h.given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
-				h.given[it.Key], items = true, append(items, it)
+			if !history.IsPage(it) && !it.IsLarge() && !notes(h).given[it.Key] && !h.Holdings.Whole.Covers(it.Span) {
+				notes(h).given[it.Key], items = true, append(items, it)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ const tailCopyEvery = 30 * time.Second
 // tailCanWait reports whether a phone is better left to get the tail as a page at its next sync, and if so the time
 // that its copy will reach. That is when a page fills within two syncs, where sending both would cost half as much again.
 func (s *Server) tailCanWait(h *holder, wanted []runstore.Item, pages custody.Pages) (asOf int64, ok bool) {
-	if s.cfg.NoCustody || h.mirror != nil || len(wanted) == 0 || !s.busy(pages) {
+	if s.cfg.NoCustody || h.Mirror != nil || len(wanted) == 0 || !s.busy(pages) {
 		return 0, false
 	}
 	last := pages[len(pages)-1]

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
@@ -36,7 +37,6 @@ type sharesHeld struct {
 	ownShares   share.Holdings // as it last reported; they may yet prove to be of other seals
 	otherShares share.Holdings // it has been told that these are
 	trims       []share.Trim   // its reports may not show these yet
-	owed        int64          // how much of its free room is for shares that it has still to be sent
 	synced      syncRecord     // the last whose end it has reported
 	shareBytes  int64          // as of its last sync
 	keepsAll    bool
@@ -67,11 +67,11 @@ func (s *Server) absentAfter() time.Duration {
 func (s *Server) absentBefore() int64 { return s.present() - s.absentAfter().Milliseconds() }
 
 // reliedOn reports whether a holder's copies count, and it has been heard lately enough to believe in them.
-func (s *Server) reliedOn(h *holder) bool { return h.keeps() && h.contact > s.absentBefore() }
+func (s *Server) reliedOn(h *holder) bool { return h.Keeps() && h.Contact > s.absentBefore() }
 
 // onShift reports whether a holder has been heard in the last few hours.
 func (s *Server) onShift(h *holder) bool {
-	return h.keeps() && h.contact > s.present()-custody.ShiftWindow.Milliseconds()
+	return h.Keeps() && h.Contact > s.present()-custody.ShiftWindow.Milliseconds()
 }
 
 // listened is how long the server has been hearing phones.
@@ -82,13 +82,13 @@ func (s *Server) listened() time.Duration { return s.now.Mono + s.now.Skipped - 
 func (s *Server) site() (site custody.Site) {
 	gone := max(goneAfter, s.absentAfter())
 	for _, m := range s.roster.Members() {
-		if !expected(m) || m.Line != m.Phone {
+		if !clients.Expected(m) || m.Line != m.Phone {
 			continue
 		}
-		h := s.byLine[m.Line]
+		h := s.clients.Line(m.Line)
 		silent := s.listened()
-		if h != nil && h.counted {
-			silent = time.Duration(s.present()-h.contact) * time.Millisecond
+		if h != nil && h.Counted {
+			silent = time.Duration(s.present()-h.Contact) * time.Millisecond
 		} else if silent <= s.absentAfter() {
 			site.Unheard++
 		}
@@ -114,18 +114,18 @@ func (s *Server) settledTest() func(runstore.Item) bool {
 
 func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
 	whole := h.Holdings.Whole
-	if len(h.unconfirmed) > 0 {
-		whole = whole.Minus(h.unconfirmed)
+	if len(h.Unconfirmed) > 0 {
+		whole = whole.Minus(h.Unconfirmed)
 	}
-	k := custody.Keeper{Duty: s.history.OverApart(h.duty), Whole: s.history.OverApart(whole), Present: s.onShift(h)}
-	if h.keepsAll {
+	k := custody.Keeper{Duty: s.history.OverApart(h.Duty), Whole: s.history.OverApart(whole), Present: s.onShift(h)}
+	if notes(h).keepsAll {
 		k.Room = new(int64)
-	} else if h.room != 0 {
-		k.Room = new(max(0, h.room-h.large.bytes))
+	} else if h.Space.Room != 0 {
+		k.Room = new(max(0, h.Space.Room-notes(h).large.bytes))
 	}
-	if h.doubts == 0 {
-		k.Shares = h.ownShares.After(h.trims)
-		k.Proved = tally.Proves(h.ownShares)
+	if notes(h).doubts == 0 {
+		k.Shares = notes(h).ownShares.After(notes(h).trims)
+		k.Proved = tally.Proves(notes(h).ownShares)
 	}
 	return k
 }
@@ -133,7 +133,7 @@ func (s *Server) keeper(h *holder, tally *custody.Tally) custody.Keeper {
 // tally counts what some phones keep of the pages.
 func (s *Server) tally(pages custody.Pages, counts func(*holder) bool) *custody.Tally {
 	tally := custody.NewTally(pages)
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		if !s.cfg.NoCustody && counts(h) {
 			tally.Add(s.keeper(h, tally))
 		}
@@ -145,10 +145,10 @@ func (s *Server) tally(pages custody.Pages, counts func(*holder) bool) *custody.
 func (s *Server) runningTally(pages custody.Pages) *custody.RunningTally {
 	s.running = s.running.Over(pages)
 	absentBefore := s.absentBefore()
-	for _, h := range s.holders {
-		if !s.cfg.NoCustody && h.keeps() && h.contact > absentBefore {
+	for _, h := range s.clients.All {
+		if !s.cfg.NoCustody && h.Keeps() && h.Contact > absentBefore {
 			s.running.Set(h.Line, s.keeper(h, s.running.Tally))
-		} else if h.mirror == nil {
+		} else if h.Mirror == nil {
 			s.running.Drop(h.Line)
 		}
 	}
@@ -165,11 +165,11 @@ func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	s.phonesFull = s.site().Codes() && s.noneToSpare()
 	s.measure(pages)
 	if !s.working() && !s.compactor.Running() {
-		for c := range s.phonesOnline {
+		for c := range s.clients.Online {
 			s.listSeals(c, tally)
 		}
 	}
-	heard, _ := s.answered(s.onShift)
+	heard, _ := s.clients.Answered(s.onShift)
 	s.shifts.Note(s.listened(), heard)
 	s.coders.Tend(s.now.Mono, heard)
 	return tally, album
@@ -187,10 +187,10 @@ func (s *Server) safeInShares(set event.Spans) event.Spans {
 
 // listSeals has a phone sort its shares, if some are not of this server's seals, or some that were not may be now.
 func (s *Server) listSeals(c *session, tally *custody.Tally) {
-	h, pages := c.holder, tally.Pages()
-	unproved := c.listed.sum != tally.Seals() && !tally.Proves(h.ownShares)
-	gained := len(h.otherShares) > 0 && len(h.otherShares.Spans().Minus(c.listed.pages).Intersect(pages.Spans())) > 0
-	if !h.keeps() || !unproved && !gained && !s.largeUnsorted(c) {
+	h, pages := c.Client, tally.Pages()
+	unproved := state(c).listed.sum != tally.Seals() && !tally.Proves(notes(h).ownShares)
+	gained := len(notes(h).otherShares) > 0 && len(notes(h).otherShares.Spans().Minus(state(c).listed.pages).Intersect(pages.Spans())) > 0
+	if !h.Keeps() || !unproved && !gained && !s.largeUnsorted(c) {
 		return
 	}
 	seals, large := s.largeSeals(h)
@@ -198,7 +198,7 @@ func (s *Server) listSeals(c *session, tally *custody.Tally) {
 	for _, page := range pages {
 		m.Seals = append(m.Seals, page.Seal)
 	}
-	c.listed = sealsListed{sum: tally.Seals(), pages: pages.Spans(), large: large, sinceReport: true}
+	state(c).listed = sealsListed{sum: tally.Seals(), pages: pages.Spans(), large: large, sinceReport: true}
 	s.deliver(c, routine, ready(m))
 }
 
@@ -250,17 +250,17 @@ func (s *Server) measureNext(items []runstore.Item) {
 // eraseRevoked tells each revoked phone that is connected what it may erase. Runs that a server's revocation excludes
 // are fetched from it first.
 func (s *Server) eraseRevoked() {
-	for _, c := range s.seated() {
-		h := c.holder
-		if !h.Revoked || h.mirror != nil || !c.reported || s.working() {
+	for _, c := range s.clients.Seated() {
+		h := c.Client
+		if !h.Revoked || h.Mirror != nil || !c.Reported || s.working() {
 			continue
 		}
 		held := h.Holdings.Index.Union(h.Shares.Spans()).Intersect(s.history.Extent)
-		if len(s.history.Void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.released)) == 0 {
+		if len(s.history.Void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.Released)) == 0 {
 			continue
 		}
-		if safe := held.Minus(s.Unsafe(held.Minus(s.onlyNames(h)))); len(safe.Minus(c.released)) > 0 {
-			c.released = c.released.Union(safe)
+		if safe := held.Minus(s.Unsafe(held.Minus(s.onlyNames(h)))); len(safe.Minus(c.Released)) > 0 {
+			c.Released = c.Released.Union(safe)
 			s.send(c, &wire.Erase{Release: safe})
 		}
 	}

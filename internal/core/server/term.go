@@ -43,26 +43,6 @@ func (s *Server) signer() run.Signer {
 	return run.Signer{Term: s.term, Secret: s.cfg.Identity.Secret, HoldsApart: !s.cfg.NoCustody}
 }
 
-// expectedLines is how many the roll call waits for.
-func (s *Server) expectedLines() (n int) {
-	for _, m := range s.roster.Members() {
-		if expected(m) {
-			n++
-		}
-	}
-	return n
-}
-
-// answered counts the expected lines that pass a test, and all of them.
-func (s *Server) answered(test func(*holder) bool) (n, of int) {
-	for _, h := range s.holders {
-		if h.mirror == nil && expected(h.Member) && test(h) {
-			n++
-		}
-	}
-	return n, s.expectedLines()
-}
-
 func (s *Server) considerTerm() {
 	if s.term != 0 || s.now.Mono < s.reopenAt || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) {
 		return
@@ -73,7 +53,7 @@ func (s *Server) considerTerm() {
 		}
 		return
 	}
-	n, of := s.answered(func(h *holder) bool { return h.Ready })
+	n, of := s.clients.Answered(func(h *holder) bool { return h.Ready })
 	if s.lastTerm != 0 || s.now.Mono-s.listening >= listenFor || n == of && n > 0 || 2*n > of && s.now.Mono-s.lastArrival >= arrivalsGap {
 		s.openTerm()
 	}
@@ -113,23 +93,14 @@ func (s *Server) setTerm(term event.Term, atStart func()) {
 	s.term, s.durable = term, false
 	s.ledger.OpenTerm(term)
 	s.transfers.Wake()
-	sessions := s.seated()
+	sessions := s.clients.Seated()
 	for _, c := range sessions {
-		c.fenced = false
+		c.Fenced = false
 	}
 	atStart()
 	for _, c := range sessions {
 		s.welcome(c)
 	}
-}
-
-func (s *Server) seated() (sessions []*session) {
-	for _, h := range s.holders {
-		if h.session != nil {
-			sessions = append(sessions, h.session)
-		}
-	}
-	return sessions
 }
 
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things
@@ -164,8 +135,8 @@ func (s *Server) stopStamping() {
 func (s *Server) closeTerm() {
 	s.commit()
 	s.callTerm = 0
-	for _, h := range s.holders {
-		h.greeted, h.counted, h.heard = false, false, false
+	for _, h := range s.clients.All {
+		notes(h).greeted, h.Counted, h.Heard = false, false, false
 		h.Retry(true)
 	}
 	s.setTerm(0, func() {})
@@ -187,22 +158,22 @@ func (s *Server) hearOf(held event.Spans) {
 
 // rosterChanged applies revocations, clones and write-offs to what is connected and held.
 func (s *Server) rosterChanged() {
-	for _, h := range s.holders {
+	for _, h := range s.clients.All {
 		wasRevoked := h.Revoked
 		if m, ok := s.roster.Member(h.Line); ok {
 			h.Member = m
-		} else if h.mirror == nil || s.roster.ServerRevoked(*h.mirror) {
+		} else if h.Mirror == nil || s.roster.ServerRevoked(*h.Mirror) {
 			h.Revoked = true
 		}
-		if c := h.session; c != nil && (h.Revoked != wasRevoked || h.mirror == nil && s.roster.LineOf(h.Phone, c.proof.Boots) != h.Line) {
+		if c := h.Session; c != nil && (h.Revoked != wasRevoked || h.Mirror == nil && s.roster.LineOf(h.Phone, state(c).proof.Boots) != h.Line) {
 			s.drop(c)
 		}
 		h.Retry(false) // a seal that could not be checked may pass now
 		s.surveyDue = true
 	}
 	if s.history.ApplyRevocations() {
-		for _, h := range s.holders {
-			s.history.Extend(h.Holdings.Index.Union(h.excluded.Spans)) // another server's revocation may allow more than the one that was known
+		for _, h := range s.clients.All {
+			s.history.Extend(h.Holdings.Index.Union(notes(h).excluded.Spans)) // another server's revocation may allow more than the one that was known
 			s.distrustPages(h)
 		}
 	}
@@ -225,7 +196,7 @@ func (s *Server) announce(change roster.Change) error {
 		return err
 	}
 	s.rosterChanged()
-	for _, c := range s.seated() {
+	for _, c := range s.clients.Seated() {
 		s.shareRoster(c)
 	}
 	return nil

@@ -33,10 +33,10 @@ func (u *upload) isOutbox() bool { return !u.isHistory() && u.excluded == nil &&
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
 func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Duration) {
-	u.Peer = u.session.peer
+	u.Peer = u.session.Peer
 	u.Kind = kind
 	u.Purpose = u
-	u.Subject = u.session.holder
+	u.Subject = u.session.Client
 	u.Private = u.isOutbox()
 	if u.isHistory() {
 		u.Subject = u.piece.Page()
@@ -51,12 +51,12 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 }
 
 func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
-	progress, err := s.transfers.Chunk(now.Mono, c.peer, m)
+	progress, err := s.transfers.Chunk(now.Mono, c.Peer, m)
 	if progress.Complete {
 		err = s.complete(uploadOf(progress.Upload), progress.Answer)
 	}
-	if progress.Timed && !c.closed {
-		s.rate(c.holder)
+	if progress.Timed && !c.Closed {
+		s.rate(c.Client)
 	}
 	if progress.Upload != nil && !progress.Complete && uploadOf(progress.Upload).isOutbox() {
 		s.weighOutbox(uploadOf(progress.Upload))
@@ -71,17 +71,17 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 	case s.askedTooLittle(u):
 		s.planner.Done(u.piece, planner.Abandoned)
 	case u.isHistory():
-		s.planner.Done(u.piece, s.takeHistory(c.holder, u.piece, answer))
+		s.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
 	case u.excluded != nil:
 		s.takeExcluded(u, answer)
 	case u.directory:
-		s.takeDirectory(c.holder, answer)
+		s.takeDirectory(c.Client, answer)
 	default:
 		batch, ok := answer.(*wire.Submit)
 		if !ok {
 			return errors.New("an outbox that is not a batch of writes")
 		}
-		c.outbox.airtime += s.transfers.Airtime(&u.Upload)
+		state(c).outbox.airtime += s.transfers.Airtime(&u.Upload)
 		return s.onSubmit(c, batch, true)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
@@ -20,7 +21,7 @@ func (s *Server) witnessing() witnessing {
 	w := witnessing{proven: s.rosterProven(), before: map[event.PhoneID]int{}}
 	for _, m := range s.roster.Members() {
 		w.before[m.Line] = w.enrolled
-		if !expected(m) || m.Line != m.Phone {
+		if !clients.Expected(m) || m.Line != m.Phone {
 			continue
 		}
 		if m.Override && !w.proves(m) {
@@ -28,8 +29,8 @@ func (s *Server) witnessing() witnessing {
 			continue
 		}
 		w.enrolled++
-		if h := s.byLine[m.Line]; h != nil && len(h.rosterHeld) > 0 {
-			w.held = append(w.held, h.rosterHeld)
+		if h := s.clients.Line(m.Line); h != nil && len(h.RosterHeld) > 0 {
+			w.held = append(w.held, h.RosterHeld)
 		}
 	}
 	return w

@@ -46,7 +46,7 @@ var mutants = []struct {
 	{"a revoked phone is no exception", check.ErrHidden, []edit{{"core/server/rollcall.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
 	{"a written-off phone is no exception", check.ErrHidden, []edit{{"core/server/rollcall.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
 	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{
-		{"core/server/clones.go", "case slices.Contains(boots, h.lastBoot()):", "case slices.Contains(boots, h.lastBoot()) || !slices.Contains(h.boots, present):"},
+		{"core/server/clones.go", "case slices.Contains(boots, lastBoot(h)):", "case slices.Contains(boots, lastBoot(h)) || !slices.Contains(notes(h).boots, present):"},
 	}},
 	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/server/rollcall.go", "if len(awaited) > 0 {", "if false {"}}},
 	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.asOf)", "time.UnixMilli(s.present())"}}},
@@ -84,7 +84,7 @@ var mutants = []struct {
 	{"duty gives way to the phone's other records", check.ErrLost, []edit{
 		{"core/phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
 	}},
-	{"a clone's copy counts", check.ErrLost, []edit{{"core/server/holder.go", "&& h.Line == h.Phone", ""}}},
+	{"a clone's copy counts", check.ErrLost, []edit{{"core/clients/client.go", "&& h.Line == h.Phone", ""}}},
 	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
 		{"core/server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},
 	}},
@@ -112,7 +112,7 @@ var mutants = []struct {
 	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/server/library.go", "need = need.Intersect(l.s.large.coded)", "need = nil"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
 	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.onlyNames(h)))) == 0", "s.onlyNames(h)))) >= 0"}}},
-	{"a leaver's copies count", check.ErrLost, []edit{{"core/server/holder.go", " && !h.Retiring", ""}}},
+	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Retiring", ""}}},
 	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.syncAfter = 0 //", "	p.runStore.DeleteWithheld(p.excluded().Marks)\n	p.syncAfter = 0 //"}}},
 	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},
 	{"a server believes any phone", check.ErrStranger, []edit{{"core/server/handshake.go", "return key.Signed(", "return true || key.Signed("}}},

@@ -1,0 +1,63 @@
+package clients
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// A Conn names a connection. The host numbers them in order of arrival.
+type Conn uint64
+
+// A Session is one connection. Its times are by the monotonic clock.
+type Session struct {
+	Conn      Conn
+	LastHeard time.Duration
+	Closed    bool
+
+	// These are set once it is admitted.
+	Client     *Client
+	Peer       *transfer.Peer
+	RosterSent roster.Vector // the records that it has been sent, or came with
+	RosterHeld roster.Vector // those that it has said it holds
+	Reported   bool          // it has said what it holds
+	Stalled    bool          // it has gone quiet in mid-transfer
+
+	// These start afresh in each term.
+	Fenced   bool          // it has reported in the open term
+	Awaited  time.Duration // when it was last sent a delivery, or last acknowledged one
+	Released event.Spans   // positions that it has been told to drop, which a report on its way may still list as its duty
+
+	Rest any
+}
+
+// LeaveTerm forgets what was true only of the last term.
+func (c *Session) LeaveTerm() {
+	c.Fenced = false
+	c.Awaited = 0
+	c.Released = nil
+}
+
+// A Queue is sessions in the order that they were added, each once.
+type Queue []*Session
+
+// Add puts a session at the end, unless it is queued already.
+func (q *Queue) Add(c *Session) {
+	if !slices.Contains(*q, c) {
+		*q = append(*q, c)
+	}
+}
+
+// Serve visits each session that is still open, and keeps those that are not done. Visits may add more.
+func (q *Queue) Serve(done func(*Session) bool) {
+	list := *q
+	*q = nil
+	list = slices.DeleteFunc(list, func(c *Session) bool { return c.Closed || done(c) })
+	for _, c := range *q {
+		list.Add(c)
+	}
+	*q = list
+}
