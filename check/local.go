@@ -42,7 +42,8 @@ func localCommand(flags *flag.FlagSet) action {
 		}
 		lifeboat := client.Lifeboat(*binary)
 		if lifeboat == "" {
-			if lifeboat, err = build(dir); err != nil {
+			lifeboat, err = build(dir)
+			if err != nil {
 				return err
 			}
 		}

@@ -28,7 +28,8 @@ func recording(flags *flag.FlagSet, do func(context.Context, *record.Log) error)
 }
 
 func phoneCommand(flags *flag.FlagSet) action {
-	lifeboat, seed := lifeboatFlag(flags), seedFlag(flags)
+	lifeboat := lifeboatFlag(flags)
+	seed := seedFlag(flags)
 	name := flags.String("name", "", "the `name` that the phone is enrolled under")
 	rate := flags.Float64("rate", 5, "writes a second")
 	return recording(flags, func(ctx context.Context, log *record.Log) error {

@@ -67,10 +67,12 @@ func startCouch(ctx context.Context, o couchOptions, cores int) (*couch, error) 
 	}
 	password := rand.Text()
 	c := &couch{base: &url.URL{Scheme: "http", Host: host, User: url.UserPassword("bench", password)}}
-	if c.dir, err = os.MkdirTemp("", "couch-"); err != nil {
+	c.dir, err = os.MkdirTemp("", "couch-")
+	if err != nil {
 		return nil, err
 	}
-	args, ini := filepath.Join(c.dir, "vm.args"), filepath.Join(c.dir, "local.ini")
+	args := filepath.Join(c.dir, "vm.args")
+	ini := filepath.Join(c.dir, "local.ini")
 	c.process = exec.Command(filepath.Join(o.root, "bin", "couchdb"))
 	c.process.Dir = c.dir
 	c.process.Env = append(os.Environ(), "COUCHDB_ARGS_FILE="+args,
@@ -102,7 +104,8 @@ func freeAddress() (string, error) {
 // create waits for the server, and makes a database that asks for no password, which spares it that work too.
 func (c *couch) create(ctx context.Context, shards int) (err error) {
 	for range 150 {
-		if _, err = c.admin(ctx, http.MethodPut, fmt.Sprint("/site?q=", shards), ""); err == nil {
+		_, err = c.admin(ctx, http.MethodPut, fmt.Sprint("/site?q=", shards), "")
+		if err == nil {
 			_, err = c.admin(ctx, http.MethodPut, "/site/_security", "{}")
 			break
 		}

@@ -43,7 +43,8 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, flag.Args(), o)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -82,7 +83,8 @@ func run(ctx context.Context, args []string, o options) error {
 }
 
 func shrink(s *scenario.Scenario, scale float64) {
-	s.Events, s.WritesPerS = int(float64(s.Events)*scale), s.WritesPerS*scale
+	s.Events = int(float64(s.Events) * scale)
+	s.WritesPerS = s.WritesPerS * scale
 	s.Retention = append(s.Retention, s.RetentionOf(-1)) // the default, for phones that no rule names
 	for i := range s.Retention {
 		s.Retention[i].MaxMB *= scale

@@ -88,11 +88,14 @@ func (p *pile) takeXZ(body io.Reader) error {
 
 // keep makes the new lines durable.
 func (p *pile) keep(text io.Reader) error {
-	lines, added := bufio.NewScanner(text), 0
+	lines := bufio.NewScanner(text)
+	added := 0
 	var fresh []byte
 	for more := true; more; {
-		if more = lines.Scan(); more && p.isNew(lines.Bytes()) {
-			fresh, added = append(append(fresh, lines.Bytes()...), '\n'), added+1
+		more = lines.Scan()
+		if more && p.isNew(lines.Bytes()) {
+			fresh = append(append(fresh, lines.Bytes()...), '\n')
+			added++
 		}
 		if len(fresh) >= 4<<20 || !more && added > 0 {
 			if _, err := p.file.Write(fresh); err != nil {
@@ -102,7 +105,8 @@ func (p *pile) keep(text io.Reader) error {
 				return err
 			}
 			p.race.recovered(added)
-			fresh, added = fresh[:0], 0
+			fresh = fresh[:0]
+			added = 0
 		}
 	}
 	return lines.Err()

@@ -20,7 +20,8 @@ func pushAll(ctx context.Context, s *site, o options) (result, error) {
 // oneCopy has the fullest phone send its history as one xz -6 stream, and every phone its outbox.
 // Making that stream is timed apart, as if the phone always had it ready.
 func oneCopy(ctx context.Context, s *site, o options) (result, error) {
-	fullest, start := s.fullest(), time.Now()
+	fullest := s.fullest()
+	start := time.Now()
 	xz := exec.CommandContext(ctx, "xz", "-6", "--threads=1")
 	xz.Stdin = bytes.NewReader(s.text(fullest.history()))
 	packed, err := xz.Output()

@@ -65,7 +65,8 @@ func (r *race) run(ctx context.Context, h http.Handler, part func(context.Contex
 		channel := r.ChannelOf(p.number)
 		transport := server.Client().Transport.(*http.Transport).Clone()
 		transport.DialContext = channels[channel].AddStation(r.SlowMbitS(channel, p.number) * r.speedup).Dial
-		transport.TLSClientConfig.CurvePreferences, transport.MaxIdleConnsPerHost = server.TLS.CurvePreferences, 64
+		transport.TLSClientConfig.CurvePreferences = server.TLS.CurvePreferences
+		transport.MaxIdleConnsPerHost = 64
 		phones.Go(func() {
 			if err := part(ctx, &http.Client{Transport: transport}, p); err != nil {
 				r.finish(err)
@@ -81,7 +82,8 @@ func (r *race) run(ctx context.Context, h http.Handler, part func(context.Contex
 
 func (r *race) addChannels() (channels []*radio.Channel) {
 	for _, cfg := range r.Radio() {
-		cfg.MbitS, cfg.RTT = cfg.MbitS*r.speedup, time.Duration(float64(cfg.RTT)/r.speedup)
+		cfg.MbitS = cfg.MbitS * r.speedup
+		cfg.RTT = time.Duration(float64(cfg.RTT) / r.speedup)
 		channels = append(channels, r.network.AddChannel(cfg))
 	}
 	return channels
@@ -95,7 +97,8 @@ func (r *race) recovered(n int) result {
 		air := r.network.Counters()
 		r.result.Recovered += n
 		r.result.RebuildS = time.Since(r.start).Round(time.Millisecond).Seconds() * r.speedup
-		r.result.AirBytes, r.result.AirtimeS = air.Bytes(), air.Airtime.Round(time.Millisecond).Seconds()*r.speedup
+		r.result.AirBytes = air.Bytes()
+		r.result.AirtimeS = air.Airtime.Round(time.Millisecond).Seconds() * r.speedup
 	}
 	if r.result.Recovered == r.result.Written {
 		r.finish(errComplete)

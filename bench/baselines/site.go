@@ -36,8 +36,11 @@ func newSite(s *scenario.Scenario) (*site, error) {
 	if len(outages) == 0 {
 		return nil, errors.New("the scenario's server never dies")
 	}
-	died, back := outages[0].From, outages[0].To
-	site, history, outboxes := &site{Scenario: s}, 0, map[int][]int{}
+	died := outages[0].From
+	back := outages[0].To
+	site := &site{Scenario: s}
+	history := 0
+	outboxes := map[int][]int{}
 	for e, err := range workload.Generate(params) {
 		if err != nil || e.T >= back {
 			break

@@ -49,7 +49,8 @@ func (s *retention) keptBy(phone int) (kept []*page) {
 			*p = *s.site.pack(p.events)
 		}
 		age := s.now - s.history[p.events[len(p.events)-1]].t
-		if room -= len(p.packed); room < 0 || rule.MaxAgeH > 0 && age > rule.MaxAgeH*3600 {
+		room -= len(p.packed)
+		if room < 0 || rule.MaxAgeH > 0 && age > rule.MaxAgeH*3600 {
 			break
 		}
 		kept = append(kept, p)
@@ -59,7 +60,8 @@ func (s *retention) keptBy(phone int) (kept []*page) {
 }
 
 func (s *retention) cut(key scope) (pages []*page) {
-	wanted, events := map[event.Entity]bool{}, []int{}
+	wanted := map[event.Entity]bool{}
+	events := []int{}
 	for _, l := range s.history {
 		switch _, known := wanted[l.entity]; {
 		case key.name == "site", key.name == "touched" && l.author == key.of:

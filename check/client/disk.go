@@ -72,7 +72,8 @@ func (l Lifeboat) ReadAllButTwo(log *record.Log, dirs []string, round string) er
 }
 
 func (l Lifeboat) readDisk(log *record.Log, view record.View, args ...string) (err error) {
-	if view.Lines, err = l.Export(args...); err == nil {
+	view.Lines, err = l.Export(args...)
+	if err == nil {
 		log.Add(record.Record{Who: view.Of, View: &view})
 	}
 	return err

@@ -115,7 +115,8 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 		view.Early = record.Limited
 	}
 	for _, line := range chart.Timeline {
-		if line.Entity = view.Entity; line.Missing {
+		line.Entity = view.Entity
+		if line.Missing {
 			view.Holes = append(view.Holes, line.Hole)
 		} else {
 			view.Lines = append(view.Lines, &record.Line{ID: line.ID, Position: line.Position, Author: line.Author})
@@ -164,7 +165,8 @@ func (a *API) readHistory(ctx context.Context, view *record.View) error {
 		}
 	}
 	noteExceptions(view, strings.Split(standing, "; except ")[1:])
-	if view.Lines, err = parseExport(reply.Body); err != nil {
+	view.Lines, err = parseExport(reply.Body)
+	if err != nil {
 		a.add(record.Record{Probe: &record.Probe{Promise: 1, Claim: "an export can be read", Failure: err.Error()}})
 	}
 	return err

@@ -75,7 +75,8 @@ func Settle(ctx context.Context, servers []*API, quiet time.Duration, final bool
 			return false
 		}
 		if s.Fingerprint != fingerprint {
-			fingerprint, since = s.Fingerprint, time.Now()
+			fingerprint = s.Fingerprint
+			since = time.Now()
 		}
 		return time.Since(since) >= quiet
 	})

@@ -14,7 +14,8 @@ var safePromptly = Claim{5, "when nothing is wrong, 99 of 100 writes are safe wi
 
 func judgeCalms(h *history, v *Verdict) {
 	for _, r := range h.calms {
-		waits, p99 := h.waitsForSafe(r.At-r.Calm.Length, r.At-prompt), math.MaxInt
+		waits := h.waitsForSafe(r.At-r.Calm.Length, r.At-prompt)
+		p99 := math.MaxInt
 		if len(waits) > 0 {
 			p99 = waits[len(waits)*99/100]
 		}

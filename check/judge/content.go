@@ -24,7 +24,8 @@ var barred = map[record.Bar]Claim{record.Malformed: turnedAway, record.Stranger:
 func judgeContent(h *history, v *Verdict) {
 	judged := map[*record.Line]bool{} // exports share most of their lines
 	for _, s := range h.from(record.Export, record.Chart, record.ServerDisk) {
-		ids, contents := make(map[string]bool, len(s.Lines)), map[string]int{}
+		ids := make(map[string]bool, len(s.Lines))
+		contents := map[string]int{}
 		for _, line := range s.Lines {
 			v.hold(listedOnce, !ids[line.ID], "%s", line.ID)
 			ids[line.ID] = true

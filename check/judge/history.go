@@ -105,7 +105,8 @@ func gather(records []record.Record, v *Verdict) *history {
 		case r.Calm != nil:
 			h.calms = append(h.calms, r)
 		case r.Fault != nil:
-			h.lost[r.Fault.Lost], h.cloned[r.Fault.Cloned] = true, true
+			h.lost[r.Fault.Lost] = true
+			h.cloned[r.Fault.Cloned] = true
 			v.Counts["faults: "+r.Fault.What]++
 			if r.Fault.What == record.Upgraded {
 				h.upgraded = r.At
@@ -122,7 +123,8 @@ func (h *history) addSent(r record.Record, v *Verdict) {
 	}
 	v.Counts["writes"]++
 	w := &write{Sent: *r.Sent, who: r.Who, turn: len(h.writes), sentAt: r.At, told: map[string]int64{}}
-	h.writes, h.byRef[w.Ref] = append(h.writes, w), w
+	h.writes = append(h.writes, w)
+	h.byRef[w.Ref] = w
 	h.byDigest[w.Digest] = append(h.byDigest[w.Digest], w)
 	for _, entity := range w.Entities {
 		h.byEntity[entity] = append(h.byEntity[entity], w)
@@ -130,7 +132,8 @@ func (h *history) addSent(r record.Record, v *Verdict) {
 }
 
 func (h *history) addTold(r record.Record, v *Verdict) {
-	told, w := r.Told, h.byRef[r.Told.Ref]
+	told := r.Told
+	w := h.byRef[r.Told.Ref]
 	if w.told[told.State] == 0 {
 		w.told[told.State] = r.At
 		v.Counts["writes told "+told.State]++

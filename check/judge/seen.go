@@ -45,7 +45,8 @@ func judgeStampsAfter(seen []*record.Line, later []*write, v *Verdict) {
 }
 
 func judgePlacesAfter(seen []*record.Line, later []*write, final view, v *Verdict) {
-	place, last := final.places(), -1
+	place := final.places()
+	last := -1
 	for _, held := range seen {
 		if at, listed := place[held.ID]; listed && !held.Position.Before(final.Lines[at].Position) {
 			last = max(last, at)

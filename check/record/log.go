@@ -63,7 +63,8 @@ func (l *Log) abridge(v View) *View {
 	for v.Shared < min(len(v.Lines), len(l.exported)) && *v.Lines[v.Shared] == *l.exported[v.Shared] {
 		v.Shared++
 	}
-	l.exported, v.Lines = v.Lines, v.Lines[v.Shared:]
+	l.exported = v.Lines
+	v.Lines = v.Lines[v.Shared:]
 	return &v
 }
 
@@ -107,7 +108,8 @@ func readFile(path string) ([]Record, error) {
 		}
 		if v := r.View; v != nil && v.Source == Export {
 			exported = slices.Concat(exported[:v.Shared], v.Lines)
-			v.Shared, v.Lines = 0, exported
+			v.Shared = 0
+			v.Lines = exported
 		}
 		records = append(records, r)
 	}

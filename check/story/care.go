@@ -25,7 +25,9 @@ func (s *site) dayIsCalm() {
 
 // nursesDisagree has two nurses triage and dose one patient with no server. The milder triage is stamped last.
 func (s *site) nursesDisagree() {
-	v, nurses, patient := s.servers[0], s.draw(2), client.Patient("P-disputed")
+	v := s.servers[0]
+	nurses := s.draw(2)
+	patient := client.Patient("P-disputed")
 	s.destroy(v)
 	for i, category := range []string{"red", "green"} {
 		nurses[i].chart(patient, "triage", `{"category":"`+category+`"}`)
@@ -42,9 +44,13 @@ func (s *site) nursesDisagree() {
 // staysAreLong has two patients' first records grow older than the eight terms that every write names. A nurse who
 // has one's, and never had the other's, then triages both.
 func (s *site) staysAreLong() {
-	v, phones := s.servers[0], s.draw(len(s.phones))
-	away, first, last := phones[0], phones[1], phones[2]
-	known, unknown := client.Patient("P-long-known"), client.Patient("P-long-unknown")
+	v := s.servers[0]
+	phones := s.draw(len(s.phones))
+	away := phones[0]
+	first := phones[1]
+	last := phones[2]
+	known := client.Patient("P-long-known")
+	unknown := client.Patient("P-long-unknown")
 	first.chart(known, "allergy", `{"substance":"latex"}`)
 	must(first.reaches(first.chart(known, "triage", `{"category":"red"}`), record.Safe))
 

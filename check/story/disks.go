@@ -21,7 +21,8 @@ func copyFolder(from, to string) {
 }
 
 func (s *site) serverIsRestored() {
-	v, backup := s.servers[0], s.path("backup")
+	v := s.servers[0]
+	backup := s.path("backup")
 	s.crash(v)
 	copyFolder(v.dir, backup)
 	s.serve(v)
@@ -57,7 +58,8 @@ func (s *site) held(p *phone) map[string]bool {
 }
 
 func (s *site) phoneIsRestored() {
-	p, backup := s.draw(1)[0], s.path("backup")
+	p := s.draw(1)[0]
+	backup := s.path("backup")
 	killPhones(p)
 	copyFolder(p.dir, backup)
 	s.work(p)
@@ -68,7 +70,8 @@ func (s *site) phoneIsRestored() {
 
 // phoneIsCloned runs two devices on one enrolment, through the loss of the server.
 func (s *site) phoneIsCloned() {
-	v, p := s.servers[0], s.draw(1)[0]
+	v := s.servers[0]
+	p := s.draw(1)[0]
 	killPhones(p)
 	clone := s.succeed(p, "+clone", func(dir string) { copyFolder(p.dir, dir) })
 	s.fault(record.Fault{What: "phone cloned, counting both devices", Cloned: p.who})
@@ -91,7 +94,8 @@ func (s *site) serverIsCorrupted() {
 
 // phoneIsCorrupted then destroys the server, so that the rebuild is offered whatever the phone has left.
 func (s *site) phoneIsCorrupted() {
-	v, p := s.servers[0], s.draw(1)[0]
+	v := s.servers[0]
+	p := s.draw(1)[0]
 	s.lose(p, "phone's files corrupted")
 	s.corrupt(p.dir, "phone")
 	s.destroy(v)
@@ -117,7 +121,8 @@ func (s *site) corrupt(dir, store string) {
 
 // serverKeepsACopy replaces the server with the help of its encrypted copy.
 func (s *site) serverKeepsACopy() {
-	v, stick := s.servers[0], s.path("stick")
+	v := s.servers[0]
+	stick := s.path("stick")
 	must(os.MkdirAll(stick, 0o700))
 	s.crash(v)
 	s.serve(v, "--copy", stick)

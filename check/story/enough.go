@@ -29,7 +29,8 @@ func (s *site) anyFewPhonesRebuild() {
 		s.destroy(v)
 
 		drawn := s.draw(len(s.phones))
-		few, rest := drawn[:needed], drawn[needed:]
+		few := drawn[:needed]
+		rest := drawn[needed:]
 		unreadable := maps.Clone(owed)
 		for _, p := range few {
 			strike(unreadable, s.held(p))

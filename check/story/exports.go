@@ -47,7 +47,9 @@ var (
 
 // ordersAreAmended has one nurse order drugs and another amend the orders, with no server. The orders are stamped last.
 func (s *site) ordersAreAmended() {
-	v, nurses, patient := s.servers[0], s.draw(2), client.Patient("P-amended")
+	v := s.servers[0]
+	nurses := s.draw(2)
+	patient := client.Patient("P-amended")
 	s.destroy(v)
 	var orders []string
 	for _, a := range amendments {
@@ -61,7 +63,8 @@ func (s *site) ordersAreAmended() {
 	s.work(nurses[0])
 	s.settle(false)
 
-	chart, exported := get(v.api.Clinical(s.ctx, patient)), s.readExports(v)
+	chart := get(v.api.Clinical(s.ctx, patient))
+	exported := s.readExports(v)
 	for i, a := range amendments {
 		id := orders[i]
 		at := slices.IndexFunc(chart.Orders, func(o client.Order) bool { return o.ID == id })
@@ -97,9 +100,11 @@ func (s *site) readExports(v *server) exports {
 	}
 	e := exports{map[string]bool{}, map[string]string{}}
 	table := get(csv.NewReader(strings.NewReader(s.export(v, "csv"))).ReadAll())
-	id, struck := slices.Index(table[0], "id"), slices.Index(table[0], "struck")
+	id := slices.Index(table[0], "id")
+	struck := slices.Index(table[0], "struck")
 	for _, row := range table[1:] {
-		rows, e.struck[row[id]] = append(rows, row[id]), row[struck] == "true"
+		rows = append(rows, row[id])
+		e.struck[row[id]] = row[struck] == "true"
 	}
 	for line := range strings.Lines(s.export(v, "fhir")) {
 		var resource struct{ ResourceType, ID, Status string }
@@ -120,7 +125,8 @@ func (s *site) readExports(v *server) exports {
 
 // export reads one format by the command and by the API. FHIR's first line is left out of the comparison, as it has the time.
 func (s *site) export(v *server, format string) string {
-	printed, reply := s.run("export", "--data", v.dir, "--format", format), get(v.api.Get(s.ctx, "export?format="+format))
+	printed := s.run("export", "--data", v.dir, "--format", format)
+	reply := get(v.api.Get(s.ctx, "export?format="+format))
 	_, byCommand, _ := strings.Cut(printed, "\n")
 	_, byAPI, _ := strings.Cut(strings.TrimSpace(string(reply.Body)), "\n")
 	s.expect(6, "the command and the API export the same bytes",

@@ -39,8 +39,10 @@ func (s *site) excuseGaps(v *server) {
 
 // fewPhonesReturn has a blank server hear only one phone, and then all but one.
 func (s *site) fewPhonesReturn() {
-	v, phones := s.servers[0], s.draw(len(s.phones))
-	first, last := phones[0], phones[1]
+	v := s.servers[0]
+	phones := s.draw(len(s.phones))
+	first := phones[0]
+	last := phones[1]
 	s.destroy(v)
 	s.pause(time.Second)
 	killPhones(phones[1:]...)
@@ -57,7 +59,8 @@ func (s *site) fewPhonesReturn() {
 
 // phoneJoinsAlone enrols a phone while every other is off, and again once they are back. The server is lost straight after.
 func (s *site) phoneJoinsAlone() {
-	v, p := s.servers[0], s.newPhone("alone", "alone")
+	v := s.servers[0]
+	p := s.newPhone("alone", "alone")
 	s.recovers(v)
 	killPhones(s.phones...)
 	s.pause(time.Second)
@@ -84,8 +87,10 @@ func (s *site) withholds(v *server, patient string) {
 
 // soleCopyIsAway makes a true gap: a write too large for any phone but its author, who is away when the server is lost.
 func (s *site) soleCopyIsAway() {
-	v, phones := s.servers[0], s.draw(len(s.phones))
-	author, others := phones[0], phones[1:]
+	v := s.servers[0]
+	phones := s.draw(len(s.phones))
+	author := phones[0]
+	others := phones[1:]
 	s.settle(false)
 	s.setBudget(others, "1MB")
 	w := author.write("P-gap", s.largeBody(2_090_000), "")

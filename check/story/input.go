@@ -18,7 +18,8 @@ const (
 // bodiesAreLarge sends the largest body that is allowed, and one a byte longer, by both doors.
 func (s *site) bodiesAreLarge() {
 	const claim = "the largest body is kept, and a larger one is refused and blocks nothing"
-	p, api := s.draw(1)[0], s.servers[0].api
+	p := s.draw(1)[0]
+	api := s.servers[0].api
 	s.recovers(s.servers[0])
 	s.expect(5, claim, p.reaches(p.write("P-large", s.largeBody(bodyLimit+1), record.Malformed), record.Refused))
 	s.expect(5, claim, p.reaches(p.write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
@@ -51,7 +52,8 @@ func (s *site) backlogIsLong() {
 
 // backlogIsHeavy leaves more bytes in one outbox than any message could carry.
 func (s *site) backlogIsHeavy() {
-	v, p := s.servers[0], s.draw(1)[0]
+	v := s.servers[0]
+	p := s.draw(1)[0]
 	s.crash(v)
 	for range 6 {
 		p.write("P-heavy", s.largeBody(bodyLimit), "")

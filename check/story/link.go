@@ -33,7 +33,8 @@ func (s *site) linksAreCut() {
 // linksAreTooShort leaves a piece of history, and a write in an outbox, that no one link can carry.
 func (s *site) linksAreTooShort() {
 	phones := s.draw(len(s.phones))
-	author, others := phones[0], phones[1:]
+	author := phones[0]
+	others := phones[1:]
 	must(others[0].reaches(others[0].write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
 	s.servers[0].kill()
 	must(author.reaches(author.write("P-resumed", s.largeBody(bodyLimit), ""), record.Local))
@@ -51,10 +52,12 @@ func (s *site) linksAreTooShort() {
 // behindRelay replaces the server with a blank one that phones reach only through a relay. It listens at the second
 // server's address, which the outside system reads directly, and which no phone may have learned yet.
 func (s *site) behindRelay(life lifetime, meanwhile func(*server)) {
-	front, back := s.servers[0], s.servers[1]
+	front := s.servers[0]
+	back := s.servers[1]
 	s.destroy(front)
 	s.pause(3 * time.Second)
-	listener, seed := get(net.Listen("tcp", front.address)), s.random.Uint64()
+	listener := get(net.Listen("tcp", front.address))
+	seed := s.random.Uint64()
 	stop := background(s.ctx, func(ctx context.Context) { s.relay(ctx, listener, back.address, seed, life) })
 	defer stop()
 	s.serve(back, "--url", front.api.URL)

@@ -28,7 +28,8 @@ func (s *site) serverDiesAtNight() {
 		sleepers = append(sleepers, s.enrolIdle(v, fmt.Sprint("day-", len(s.started))))
 	}
 	s.pause(6 * time.Second)
-	awake, late := shift[:len(shift)/2+1], shift[len(shift)/2+1:]
+	awake := shift[:len(shift)/2+1]
+	late := shift[len(shift)/2+1:]
 	s.fault(record.Fault{What: "every phone killed at once"})
 	killPhones(s.phones...)
 	s.destroy(v)

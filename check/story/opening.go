@@ -21,7 +21,9 @@ func (s *site) phonesMeetANewServer() {
 		}
 		s.pause(time.Second)
 		phones := s.draw(len(s.phones))
-		frozen, killed, late := phones[0], phones[1], phones[2:5]
+		frozen := phones[0]
+		killed := phones[1]
+		late := phones[2:5]
 		killPhones(late...)
 		s.serve(v)
 		steps := []func(){

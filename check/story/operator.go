@@ -25,7 +25,8 @@ func nothingPending(status client.Status) bool { return len(status.Pending) == 0
 
 // phoneIsWrittenOffTooSoon writes off a phone that the server has heard, and that has written since.
 func (s *site) phoneIsWrittenOffTooSoon() {
-	v, p := s.servers[0], s.draw(1)[0]
+	v := s.servers[0]
+	p := s.draw(1)[0]
 	s.recovers(v)
 	s.crash(v)
 	must(p.reaches(p.write("P-1", `{}`, ""), record.Local))
@@ -50,7 +51,8 @@ func (s *site) phoneIsWrittenOffTooSoon() {
 
 // phoneIsRevokedInTheDark revokes a phone when no other can hold the act.
 func (s *site) phoneIsRevokedInTheDark() {
-	v, p := s.servers[0], s.draw(1)[0]
+	v := s.servers[0]
+	p := s.draw(1)[0]
 	s.settle(false)
 	s.lose(p, "phone revoked with every other off")
 	killPhones(s.phones...)
@@ -70,7 +72,8 @@ func (s *site) phoneIsRevokedInTheDark() {
 
 // tokensOutliveServer restores a disk that has the revoked token, and lacks the live one.
 func (s *site) tokensOutliveServer() {
-	v, backup := s.servers[0], s.path("backup")
+	v := s.servers[0]
+	backup := s.path("backup")
 	s.recovers(v)
 	revoked := s.run("token", "--data", v.dir, "--name", "before-backup")
 	v.kill()

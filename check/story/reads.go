@@ -13,7 +13,8 @@ import (
 // hide moves a running process's data files out of its sight, as a loose cable would, until the function that it
 // gives is called. It leaves the newest, so that writes go on.
 func (s *site) hide(dir, store string) (restore func()) {
-	files, away := get(filepath.Glob(filepath.Join(dir, store, "*.v1"))), get(os.MkdirTemp(s.dir, "away"))
+	files := get(filepath.Glob(filepath.Join(dir, store, "*.v1")))
+	away := get(os.MkdirTemp(s.dir, "away"))
 	moved := map[string]string{}
 	for _, file := range files[:len(files)-1] {
 		if to := filepath.Join(away, filepath.Base(file)); os.Rename(file, to) == nil { // it may just have been compacted

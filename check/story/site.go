@@ -106,7 +106,8 @@ func (s *site) apis() (apis []*client.API) {
 
 // watch starts the outside system's writes and reads.
 func (s *site) watch() {
-	apis, seed := s.apis(), s.random.Uint64()
+	apis := s.apis()
+	seed := s.random.Uint64()
 	s.hush = background(s.ctx, func(ctx context.Context) { client.Watch(ctx, apis, seed) })
 }
 

@@ -19,7 +19,8 @@ func (s *site) spareTakesOver() {
 	s.expect(6, "of two leaders, the older steps down", s.await(first, inState("spare")))
 	s.pause(2 * time.Second)
 	s.destroy(second)
-	died, p := time.Now(), s.draw(1)[0]
+	died := time.Now()
+	p := s.draw(1)[0]
 	must(p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe))
 	s.expect(5, "with a spare, writes are stamped again within 10 s", unless(time.Since(died) < takeover, "it took %v", time.Since(died)))
 	s.recovers(first)
@@ -38,7 +39,8 @@ func (s *site) oldLeaderWakesAlone() {
 
 // freezeLeader starts a spare, and freezes the leader until the spare has taken over.
 func (s *site) freezeLeader() (first, second *server) {
-	first, second = s.servers[0], s.servers[1]
+	first = s.servers[0]
+	second = s.servers[1]
 	s.serve(second, "--peer", first.api.URL)
 	s.expect(6, "a second server follows as a spare", s.await(second, inState("spare")))
 	s.pause(3 * time.Second)

@@ -12,7 +12,9 @@ import (
 // oldDiskMeetsOnePhone restores a disk and an encrypted copy from before a phone joined. The one phone that it
 // meets has been off since then, so all three agree on a site that is out of date.
 func (s *site) oldDiskMeetsOnePhone() {
-	v, stick, sleeper := s.servers[0], s.path("old-stick"), s.draw(1)[0]
+	v := s.servers[0]
+	stick := s.path("old-stick")
+	sleeper := s.draw(1)[0]
 	must(os.MkdirAll(stick, 0o700))
 	s.crash(v)
 	s.serve(v, "--copy", stick)
@@ -44,7 +46,8 @@ func (s *site) oldDiskMeetsOnePhone() {
 
 // staleSpareReturns has a spare miss some writes, and start again when the leader is gone and no phone is on.
 func (s *site) staleSpareReturns() {
-	first, second := s.servers[0], s.servers[1]
+	first := s.servers[0]
+	second := s.servers[1]
 	s.serve(second, "--peer", first.api.URL)
 	s.expect(6, "a second server follows as a spare", s.await(second, inState("spare")))
 	s.pause(3 * time.Second)

@@ -15,7 +15,9 @@ import (
 
 // strangersCall has another site's server take this site's address, and its phone come to this site's server.
 func (s *site) strangersCall() {
-	v, foreign, kit := s.servers[0], s.path("foreign-server"), s.path("foreign.kit")
+	v := s.servers[0]
+	foreign := s.path("foreign-server")
+	kit := s.path("foreign.kit")
 	s.run("init", "--data", foreign, "--kit", kit, "--name", "Check")
 	s.quiet() // the outside system would rightly reject the other site's certificate
 	s.crash(v)
@@ -55,7 +57,8 @@ func (s *site) getsNothing(p *phone) {
 
 // phoneIsRevoked also replaces the server, which must learn of the revocation from the other phones.
 func (s *site) phoneIsRevoked() {
-	v, p := s.servers[0], s.draw(1)[0]
+	v := s.servers[0]
+	p := s.draw(1)[0]
 	s.recovers(v)
 	s.lose(p, "phone revoked")
 	s.run("revoke", "phone", "--data", v.dir, p.name)
@@ -70,7 +73,8 @@ func (s *site) phoneIsRevoked() {
 // serverIsStolen revokes the old server from its replacement. The thief then runs it at the site's address.
 func (s *site) serverIsStolen() {
 	const secret = "written after the theft"
-	v, stolen := s.servers[0], s.path("stolen")
+	v := s.servers[0]
+	stolen := s.path("stolen")
 	s.recovers(v)
 	known := get(v.api.Status(s.ctx)).Servers
 	key := known[slices.IndexFunc(known, func(v client.Server) bool { return v.This })].Key
@@ -110,7 +114,8 @@ func (s *site) doorsAreShut() {
 	code := withToken(v.api, s.run("token", "--data", v.dir, "--name", "reader", "--role", "read")).Post(s.ctx, w)
 	s.expect(7, "a reader's token cannot write", unless(code == http.StatusForbidden, "it gave %d", code))
 
-	p, link := s.newPhone("invited", "invited"), s.run("invite", "--data", v.dir, "--name", "invited")
+	p := s.newPhone("invited", "invited")
+	link := s.run("invite", "--data", v.dir, "--name", "invited")
 	s.run("phone", "join", "--data", p.dir, link)
 	s.phones = append(s.phones, p)
 	s.work(p)

@@ -23,7 +23,8 @@ func upgradeTo(earlier, later client.Lifeboat) []Act {
 // upgrade takes the phones one by one, and the server at a drawn point among them. Before and after that point the
 // server may be lost. Phones of the other release than the server's go on writing, and can hand over nothing.
 func (s *site) upgrade(earlier, later client.Lifeboat) {
-	v, phones := s.servers[0], s.draw(len(s.phones))
+	v := s.servers[0]
+	phones := s.draw(len(s.phones))
 	serversTurn := s.random.IntN(len(phones))
 	serversRelease := earlier
 	s.pileUp()

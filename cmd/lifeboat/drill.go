@@ -67,7 +67,8 @@ func newDrillCommand() *cobra.Command {
 }
 
 func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, err error) {
-	if o.Program, err = os.Executable(); err != nil {
+	o.Program, err = os.Executable()
+	if err != nil {
 		return nil, err
 	}
 	debug.SetGCPercent(200) // the phones share this process, and its collector
@@ -84,7 +85,8 @@ func (o *drillOptions) run(cmd *cobra.Command, args []string) (result outcome, e
 	case drawn:
 		o.Scenario = scenario.Draw(o.draw)
 	case len(args) > 0:
-		if o.Scenario, err = scenario.Load(args[0]); err != nil {
+		o.Scenario, err = scenario.Load(args[0])
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -102,7 +104,8 @@ func (o *drillOptions) print(cmd *cobra.Command, result outcome) error {
 		}
 		words = cmd.ErrOrStderr()
 	}
-	if fmt.Fprintln(words, result); !result.OK() {
+	fmt.Fprintln(words, result)
+	if !result.OK() {
 		return errors.New("the drill failed")
 	}
 	return nil

@@ -54,7 +54,11 @@ func (o *shareOptions) run(cmd *cobra.Command, path string) error {
 	if err := errors.Join(errHosts, errProgram, errPlan); err != nil {
 		return err
 	}
-	o.Plan, o.Hosts, o.Start, o.Program, o.Progress = p, strings.Fields(string(hosts)), time.Unix(o.start, 0), program, cmd.ErrOrStderr()
+	o.Plan = p
+	o.Hosts = strings.Fields(string(hosts))
+	o.Start = time.Unix(o.start, 0)
+	o.Progress = cmd.ErrOrStderr()
+	o.Program = program
 	result, err := o.Run(cmd.Context())
 	if err != nil {
 		return err

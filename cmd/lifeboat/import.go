@@ -76,7 +76,8 @@ type importProgress struct {
 
 func (p *importProgress) Read(b []byte) (int, error) {
 	n, err := p.Reader.Read(b)
-	if p.lines += bytes.Count(b[:n], []byte("\n")); time.Since(p.told) > 5*time.Second {
+	p.lines += bytes.Count(b[:n], []byte("\n"))
+	if time.Since(p.told) > 5*time.Second {
 		p.told = time.Now()
 		tell(p.cmd, "sent %d of %d events", min(p.lines, p.total), p.total)
 	}

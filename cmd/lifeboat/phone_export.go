@@ -19,7 +19,8 @@ func newPhoneExportCommand() *cobra.Command {
 			"Each PHONE is a phone's folder, or the rescue file that its app saved. It needs no server and no kit, and changes nothing.\n" +
 			"The result is every record in the clear, so have someone who answers for the records watch, and delete it afterwards.",
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if sources = append(sources, args...); len(sources) == 0 {
+			sources = append(sources, args...)
+			if len(sources) == 0 {
 				return errors.New("name the folder or rescue file of at least one phone")
 			}
 			history, err := rescue.Read(sources)

@@ -101,7 +101,8 @@ func (a *abridger) omit(e *event.Entry) {
 }
 
 func (a *abridger) drop(entries []event.Entry, keep []bool) []event.Entry {
-	kept, unbroken := 0, 0
+	kept := 0
+	unbroken := 0
 	a.weight = 0
 	for i := range entries {
 		if !keep[i] {

@@ -43,7 +43,8 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 	a = &Amendments{charts: map[event.Entity]*amended{}}
 	switch TypeOf(entity) {
 	case PatientType:
-		if f, err = s.family(entity.Key); err == nil {
+		f, err = s.family(entity.Key)
+		if err == nil {
 			a.addFamily(f)
 			a.addChains(s, f.read)
 		}
@@ -79,7 +80,8 @@ func (a *Amendments) addFamily(f *family) {
 	for _, entity := range f.chains {
 		a.charts[Meant(entity)] = charts[f.wearer(entity.Key)]
 	}
-	if a.moved = f.all.moves(); len(a.moved) == 0 {
+	a.moved = f.all.moves()
+	if len(a.moved) == 0 {
 		return
 	}
 	a.followed = map[event.ID]string{}

@@ -38,7 +38,8 @@ func (h history) struck() map[event.ID]bool {
 		if !struck[ready[0]] {
 			struck[target] = true
 		}
-		if undecided[target]--; undecided[target] == 0 {
+		undecided[target]--
+		if undecided[target] == 0 {
 			ready = append(ready, target)
 		}
 	}

@@ -82,7 +82,8 @@ func (r *Record) Order() Order {
 // interval reads the hours between doses. Zero is for once.
 func interval(v gjson.Result) (hours float64, ok bool) {
 	const century = 100 * 365 * 24
-	if hours, ok = number(v); !ok || hours < 0 || hours > century {
+	hours, ok = number(v)
+	if !ok || hours < 0 || hours > century {
 		return 0, false
 	}
 	return hours, true

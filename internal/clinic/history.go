@@ -11,7 +11,8 @@ type history []*Record
 
 func (s Site) read(entity event.Entity) (history, error) {
 	entries, err := s.Read(entity)
-	h, records := make(history, len(entries)), make([]Record, len(entries))
+	h := make(history, len(entries))
+	records := make([]Record, len(entries))
 	for i := range entries {
 		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
@@ -72,7 +73,8 @@ func weave(a, b history) history {
 			continue
 		}
 		for len(a) > 0 && !r.before(a[0]) {
-			out, a = append(out, a[0]), a[1:]
+			out = append(out, a[0])
+			a = a[1:]
 		}
 		out = append(out, r)
 	}
@@ -81,7 +83,8 @@ func weave(a, b history) history {
 
 // before orders by position, with unstamped writes last, as their one phone wrote them.
 func (r *Record) before(other *Record) bool {
-	stamped, otherStamped := r.Position.Seq != 0, other.Position.Seq != 0
+	stamped := r.Position.Seq != 0
+	otherStamped := other.Position.Seq != 0
 	switch {
 	case stamped && otherStamped:
 		return r.Position.Before(other.Position)

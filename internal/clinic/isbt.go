@@ -18,7 +18,8 @@ func ParseDonation(input string) (string, error) {
 	if len(s) < donationLength || strings.Trim(s[:donationLength], isbtAlphabet[:36]) != "" {
 		return "", errors.New("a donation number has 13 letters and digits")
 	}
-	number, rest := s[:donationLength], s[donationLength:]
+	number := s[:donationLength]
+	rest := s[donationLength:]
 	flags := len(rest) >= 2 && strings.Trim(rest[:2], isbtAlphabet[:10]) == ""
 	switch {
 	case scanned && flags && len(rest) == 2:

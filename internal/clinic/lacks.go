@@ -70,7 +70,8 @@ func (s Site) listMissing(missing history) string {
 	if len(missing) == 1 {
 		return "One " + noun(missing[0].Kind).one + " " + s.attribution(missing[0]) + " is missing."
 	}
-	counts, latest := map[name]int{}, missing[0].Time
+	counts := map[name]int{}
+	latest := missing[0].Time
 	for _, r := range missing {
 		counts[noun(r.Kind)]++
 		latest = max(latest, r.Time)

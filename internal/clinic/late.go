@@ -75,13 +75,16 @@ func courses(doses history) (all []history) {
 		drug  string
 		given bool
 	}
-	index, at := map[course]int{}, make(map[*Record]int64, len(doses))
+	index := map[course]int{}
+	at := make(map[*Record]int64, len(doses))
 	for _, r := range slices.Backward(doses) {
 		c := course{cmp.Or(r.Drug(), r.Field("order")), r.Given()}
 		if _, known := index[c]; !known {
-			index[c], all = len(all), append(all, nil)
+			index[c] = len(all)
+			all = append(all, nil)
 		}
-		all[index[c]], at[r] = append(all[index[c]], r), r.At()
+		at[r] = r.At()
+		all[index[c]] = append(all[index[c]], r)
 	}
 	for _, course := range all {
 		slices.SortStableFunc(course, func(a, b *Record) int { return cmp.Compare(at[b], at[a]) })
@@ -120,9 +123,12 @@ func (in *inbox) openCourses(w witness, doses, acknowledgements history) (open [
 // raiseShared names the latest dose of each course, which is what the next one depends on, and counts the rest.
 func (in *inbox) raiseShared(open []history) {
 	var latest history
-	size, total := map[*Record]int{}, 0
+	size := map[*Record]int{}
+	total := 0
 	for _, course := range open {
-		latest, size[course[0]], total = append(latest, course[0]), len(course), total+len(course)
+		latest = append(latest, course[0])
+		size[course[0]] = len(course)
+		total += len(course)
 	}
 	a := in.raise(AlertLate, strconv.Itoa(total)+" doses arrived late", latest, func(r *Record) string {
 		if size[r] == 1 {
@@ -130,5 +136,6 @@ func (in *inbox) raiseShared(open []history) {
 		}
 		return describeDose(r) + " (the last of " + strconv.Itoa(size[r]) + ")"
 	})
-	a.ID, a.Acknowledged = a.ID+andEarlier, false
+	a.ID += andEarlier
+	a.Acknowledged = false
 }

@@ -35,7 +35,8 @@ func (s Site) stayOf(p person) (Summary, *inbox) {
 	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
 	w := p.witness()
-	if sum.Rivals = in.rivals(w, p); len(sum.Rivals) > 0 {
+	sum.Rivals = in.rivals(w, p)
+	if len(sum.Rivals) > 0 {
 		sum.Identity = eitherOf(sum.Rivals)
 	}
 	in.place(w, p, &sum)

@@ -62,7 +62,8 @@ func (s Site) Family(key string) (map[string]Summary, error) {
 func (s Site) summariseFamily(f *family) (_ map[string]Summary, err error) {
 	folded := map[*person]Summary{}
 	for _, p := range f.people {
-		if folded[p], err = s.summarise(p.survivor, *p); err != nil {
+		folded[p], err = s.summarise(p.survivor, *p)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -51,7 +51,8 @@ func (in *inbox) triage(w witness, triages history) Triage {
 			shown = r.Triage()
 		}
 	}
-	if shown.Disputed = current.differ(category); shown.Disputed {
+	shown.Disputed = current.differ(category)
+	if shown.Disputed {
 		in.raise(AlertTriage, "Triages disagree", current, category)
 	}
 	return shown

@@ -130,17 +130,20 @@ func (u *Unit) Apply(r *Record) {
 	fate, holder := custodyAfter(r)
 	switch r.Kind {
 	case KindBloodReceive:
-		u.Group, u.Product = cmp.Or(r.Field("group"), u.Group), cmp.Or(productOf(r), u.Product)
+		u.Group = cmp.Or(r.Field("group"), u.Group)
+		u.Product = cmp.Or(productOf(r), u.Product)
 		u.takeExpiry(r.get("expires"))
 		if u.Fate != FateUnknown { // a receipt written offline can land after what followed it
 			return
 		}
 	case KindBloodHandover:
-		u.OutSince, u.untimed = cmp.Or(u.OutSince, r.At()), u.untimed || r.misfit(atForm) != ""
+		u.OutSince = cmp.Or(u.OutSince, r.At())
+		u.untimed = u.untimed || r.misfit(atForm) != ""
 	case KindBloodReturn:
 		u.untimed = u.untimed || r.misfit(atForm) != ""
 		if u.OutSince != 0 {
-			u.OutSince, u.LongestOut = 0, max(u.LongestOut, r.At()-u.OutSince)
+			u.LongestOut = max(u.LongestOut, r.At()-u.OutSince)
+			u.OutSince = 0
 		}
 	case KindTransfusion:
 		if holder != "" && !slices.ContainsFunc(u.Patients, func(key string) bool { return KeyOf(key) == r.band() }) {
@@ -148,7 +151,8 @@ func (u *Unit) Apply(r *Record) {
 		}
 	}
 	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
-		u.Fate, u.Holder = fate, holder
+		u.Fate = fate
+		u.Holder = holder
 	}
 }
 
@@ -157,9 +161,11 @@ func (u *Unit) takeExpiry(v gjson.Result) {
 		u.Expires = day.AddDate(0, 0, 1).UnixMilli() - 1 // a date alone lasts to the end of that day
 		u.UnreadExpires = ""
 	} else if expires, ok := expiry(v); ok {
-		u.Expires, u.UnreadExpires = expires, ""
+		u.Expires = expires
+		u.UnreadExpires = ""
 	} else if written := asWritten(v); written != "" {
-		u.Expires, u.UnreadExpires = 0, written
+		u.Expires = 0
+		u.UnreadExpires = written
 	}
 }
 

@@ -26,7 +26,8 @@ func policy() string {
 
 // Handler serves Path. The pages also need web.Common.
 func Handler() http.Handler {
-	serve, policy := http.StripPrefix(Path, http.FileServerFS(files)), policy()
+	serve := http.StripPrefix(Path, http.FileServerFS(files))
+	policy := policy()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Cache-Control", "no-store")

@@ -36,7 +36,10 @@ func New() *Story {
 func (s *Story) Offline(phone event.PhoneID) { s.offline[phone] = slices.Clone(s.written) }
 
 // NewTerm has a new server stamp what follows.
-func (s *Story) NewTerm() { s.term, s.seq = event.NewTerm(s.term.Number()+1, 0), 0 }
+func (s *Story) NewTerm() {
+	s.term = event.NewTerm(s.term.Number()+1, 0)
+	s.seq = 0
+}
 
 // NextID is the id of the write that is n after the next one, if the phone makes it.
 func (s *Story) NextID(phone event.PhoneID, n int) event.ID {
@@ -66,7 +69,9 @@ func (s *Story) Write(phone event.PhoneID, keys, kind, body string, args ...any)
 	if body != "" {
 		e.Body = []byte(body)
 	}
-	s.Entries, s.written, s.Now = append(s.Entries, e), s.written.Extend(e.Position.Span()), s.Now.Add(time.Minute)
+	s.Entries = append(s.Entries, e)
+	s.written = s.written.Extend(e.Position.Span())
+	s.Now = s.Now.Add(time.Minute)
 	return e.ID
 }
 

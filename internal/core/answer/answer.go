@@ -163,7 +163,8 @@ func (s *Set) Close(now time.Duration, a *Answer) {
 
 // Tidy forgets the answers that are finished, and the idle ones that are old or too many.
 func (s *Set) Tidy(now time.Duration) {
-	count, bytes := 0, 0
+	count := 0
+	bytes := 0
 	for i, a := range slices.Backward(s.answers) {
 		if a.readers > 0 {
 			continue

@@ -162,7 +162,8 @@ func (a *Album) Plan(wish AlbumWish) (gifts []Gift, more bool) {
 			others = append(others, i)
 		}
 	}
-	free, batch := wish.Free-wish.Room/reservePart, wish.Room/batchPart
+	free := wish.Free - wish.Room/reservePart
+	batch := wish.Room / batchPart
 	for _, i := range append(repairs, others...) {
 		bytes := a.ShareBytes(i, level)
 		growth := bytes - a.ShareBytes(i, held[i])

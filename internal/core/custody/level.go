@@ -68,7 +68,8 @@ func (s scale) level(rung int) counts {
 // fitting is the highest rung, from the given one down, at which a load fits some room.
 func (s scale) fitting(l load, top int, room int64) int {
 	for _, rung := range ladder {
-		if rung = min(rung, top); l.bytes(s.level(rung)) <= room {
+		rung = min(rung, top)
+		if l.bytes(s.level(rung)) <= room {
 			return rung
 		}
 	}

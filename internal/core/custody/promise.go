@@ -77,7 +77,8 @@ func (t *Tally) Promise(phones []Candidate, oldBefore int64, openedAt func(event
 // begins is a time before which nothing in a page was stamped. It is never zero. Terms can overlap, so the page
 // before it tells that only if it is of the same term.
 func (t *Tally) begins(page int, openedAt func(event.Term) int64) int64 {
-	term, previous := t.pages[page].Span.Term, &t.pages[page-1]
+	term := t.pages[page].Span.Term
+	previous := &t.pages[page-1]
 	if previous.Span.Term == term {
 		return max(1, min(previous.Time, t.pages[page].Time))
 	}

@@ -46,7 +46,8 @@ func (l *Ledger) schedule(page event.Span) *work {
 		l.undecoded[page] = w
 	}
 	if !w.queued {
-		w.queued, l.queue = true, append(l.queue, page)
+		w.queued = true
+		l.queue = append(l.queue, page)
 	}
 	return w
 }

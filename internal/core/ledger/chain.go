@@ -30,7 +30,8 @@ func (c chain) scan(entries []event.Entry, step func(entries []event.Entry, from
 		from := len(entries)
 		entries = slices.Grow(entries, s.lengthOf(c.number))
 		var err error
-		if entries, err = c.view.files.chart(entries, s, c.entity, c.number); err != nil {
+		entries, err = c.view.files.chart(entries, s, c.entity, c.number)
+		if err != nil {
 			return nil, err
 		}
 		entries = step(entries, from, i)
@@ -171,7 +172,8 @@ func (b bootEnds) doubts(v *View, kept []event.Entry) event.Spans {
 // length is how many entries to make room for: those in the file cache, and if they are many, all that could be in
 // memory. Growing a long list costs as much as reading it.
 func (c chain) length() int {
-	filed, unfiled := 0, 0
+	filed := 0
+	unfiled := 0
 	for _, s := range c.decodedPages {
 		filed += s.lengthOf(c.number)
 		unfiled += len(s.entries)

@@ -8,7 +8,8 @@ func (v *View) ChartsIn(page event.Span) (entities []event.Entity) {
 	if i == len(v.decodedPages) || v.decodedPages[i].page != page {
 		return nil
 	}
-	s, named := v.decodedPages[i], v.files.charts.all()
+	s := v.decodedPages[i]
+	named := v.files.charts.all()
 	if s.base != nil {
 		for _, g := range s.base.groups {
 			entities = append(entities, named[g.chart])

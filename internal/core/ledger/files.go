@@ -100,7 +100,8 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 	hull := s.known.Hull()
 	page.entries = slices.Grow(page.entries[:0], hull.Len())[:hull.Len()]
 	page.inBase = slices.Grow(page.inBase[:0], hull.Len())[:hull.Len()]
-	if page.base, err = s.base.readAll(f.fileCache, page.base); err != nil {
+	page.base, err = s.base.readAll(f.fileCache, page.base)
+	if err != nil {
 		return err
 	}
 	var r rowReader
@@ -124,7 +125,8 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 }
 
 func (f *files) loadSupplement(supplement *file, hull event.Span, page *loaded) (err error) {
-	if page.extra, err = supplement.readAll(f.fileCache, page.extra); err != nil {
+	page.extra, err = supplement.readAll(f.fileCache, page.extra)
+	if err != nil {
 		return err
 	}
 	var r rowReader
@@ -177,7 +179,8 @@ func (f *files) readChart(to []event.Entry, s *decodedPage, entity event.Entity,
 	if s.supplement == nil {
 		return to, r.err()
 	}
-	if rows, err = s.supplement.readGroup(f.fileCache, place); err != nil {
+	rows, err = s.supplement.readGroup(f.fileCache, place)
+	if err != nil {
 		return nil, err
 	}
 	for r.start(rows, nil); r.more(); {
@@ -201,7 +204,8 @@ func (f *files) recompute(s *decodedPage) ([]event.Entry, error) {
 	}
 	f.mutex.Unlock()
 	m := newMerger(s.page)
-	if m.addItems(f.runStore, s.items); !m.covers(s) {
+	m.addItems(f.runStore, s.items)
+	if !m.covers(s) {
 		return nil, ErrStale
 	}
 	return m.copies(), nil

@@ -88,7 +88,8 @@ func (t *task) addSlice(st *runstore.Store, it runstore.Item) error {
 	}
 	assembly := t.assembly
 	if assembly == nil {
-		if assembly, err = r.Assemble(t.old.held); err != nil {
+		assembly, err = r.Assemble(t.old.held)
+		if err != nil {
 			return err
 		}
 	}

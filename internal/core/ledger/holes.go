@@ -59,7 +59,8 @@ func (v *View) holesOfRows(s *decodedPage, rows []byte, held []bool, visit HoleV
 			if seq < s.page.From || seq > s.page.To {
 				r.fail()
 			}
-			if r.entry(&e, flags, s.base); !r.bad && !held[seq-s.page.From] {
+			r.entry(&e, flags, s.base)
+			if !r.bad && !held[seq-s.page.From] {
 				visit(int(g.chart), &e)
 			}
 		}

@@ -107,7 +107,8 @@ func (l *Ledger) install(d *draft) {
 	for _, f := range s.files() {
 		l.retired = slices.DeleteFunc(l.retired, func(r retiredFile) bool { return r.name == f.name })
 	}
-	l.decodedPages[s.page], l.sorted = s, nil
+	l.decodedPages[s.page] = s
+	l.sorted = nil
 	l.recent = slices.DeleteFunc(l.recent, func(r recentRead) bool { return r.decodedPage.page == s.page })
 	l.known = l.known.Union(s.known)
 }

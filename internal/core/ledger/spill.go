@@ -7,7 +7,8 @@ import "slices"
 func (l *Ledger) Spill(keep int) {
 	filling, _ := l.Filling()
 	for _, s := range slices.Backward(l.inOrder()) {
-		if keep -= len(s.entries); keep < 0 && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {
+		keep -= len(s.entries)
+		if keep < 0 && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {
 			l.schedule(s.page)
 		}
 	}

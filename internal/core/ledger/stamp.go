@@ -55,9 +55,11 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	}
 	s := l.decodedPages[page]
 	if s == nil {
-		s, t.hash = &decodedPage{page: page, entries: make([]event.Entry, 0, page.Len())}, sha256.New()
+		s = &decodedPage{page: page, entries: make([]event.Entry, 0, page.Len())}
+		t.hash = sha256.New()
 		t.hash.Write([]byte{pagePrefix})
-		l.decodedPages[page], l.sorted = s, nil
+		l.decodedPages[page] = s
+		l.sorted = nil
 	}
 	t.scratch = entry.Append(t.scratch[:0])
 	t.hash.Write(t.scratch)
@@ -65,8 +67,11 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	s.entries = append(s.entries, entry)
 	s.stampedOn = append(s.stampedOn, on)
 	s.known = event.Spans{{Term: page.Term, From: page.From, To: t.last.Seq}}
-	s.held, s.essential, s.heldCount = s.known, s.known, len(s.entries)
-	if t.bytes += len(e.Body); t.last.Seq == page.To {
+	s.held = s.known
+	s.essential = s.known
+	s.heldCount = len(s.entries)
+	t.bytes += len(e.Body)
+	if t.last.Seq == page.To {
 		t.bytes = 0
 	}
 	l.known = l.known.Union(s.known)

@@ -117,7 +117,8 @@ func (v *View) stretch(s *decodedPage, moved []event.Entry) ([]*event.Entry, err
 			history = append(history, e)
 		}
 	}
-	if history = append(history, event.Pointers(moved)...); v.Sure && len(v.order.Unplaced) > 0 {
+	history = append(history, event.Pointers(moved)...)
+	if v.Sure && len(v.order.Unplaced) > 0 {
 		history = slices.DeleteFunc(history, func(e *event.Entry) bool { return !v.order.Placed(e) })
 	}
 	return history, err

@@ -91,6 +91,7 @@ func (b *boot) risesInto(i int) bool {
 	if i == 0 || i == len(b.chunks) {
 		return true
 	}
-	before, c := b.chunks[i-1], b.chunks[i]
+	before := b.chunks[i-1]
+	c := b.chunks[i]
 	return before.rises() && c.rises() && before.last().Before(c.first())
 }

@@ -31,10 +31,13 @@ func NewIndex() *Index {
 }
 
 func (x *Index) boot(id event.ID) *boot {
-	if id = id.OfBoot(); x.recent == nil || x.recent.id != id {
-		if x.recent = x.boots[id]; x.recent == nil {
+	id = id.OfBoot()
+	if x.recent == nil || x.recent.id != id {
+		x.recent = x.boots[id]
+		if x.recent == nil {
 			x.recent = &boot{id: id}
-			x.boots[id], x.byPhone[id.Phone] = x.recent, append(x.byPhone[id.Phone], x.recent)
+			x.boots[id] = x.recent
+			x.byPhone[id.Phone] = append(x.byPhone[id.Phone], x.recent)
 		}
 	}
 	return x.recent
@@ -114,7 +117,8 @@ func (x *Index) Twice() []event.ID { return slices.Collect(maps.Keys(x.later)) }
 func (x *Index) Order() *Order {
 	for phone := range x.dirty {
 		if found := exceptionsOf(x.byPhone[phone]); !found.equal(x.found[phone]) {
-			x.found[phone], x.frozen = found, nil
+			x.found[phone] = found
+			x.frozen = nil
 			x.revision++
 		}
 	}

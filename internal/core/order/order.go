@@ -83,7 +83,8 @@ func (o *Order) Arrange(entries []event.Entry) []event.Entry {
 // Arrange turns entries in position order into history, going by those entries alone. An entry with no body takes
 // that of its second stamp. It reuses the slice.
 func Arrange(entries []event.Entry) []event.Entry {
-	x, bodies := NewIndex(), map[event.ID][]byte{}
+	x := NewIndex()
+	bodies := map[event.ID][]byte{}
 	for i := range entries {
 		e := &entries[i]
 		if first, ok := x.First(e.ID); ok && first != e.Position && e.Body != nil {

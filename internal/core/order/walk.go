@@ -35,7 +35,8 @@ func exceptionsOf(boots []*boot) exceptions {
 	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]Place{}}
 	known := map[event.ID]bool{}
 	for _, b := range boots {
-		known[b.id], b.tip = true, false
+		known[b.id] = true
+		b.tip = false
 		w.children[b.after.OfBoot()] = append(w.children[b.after.OfBoot()], b)
 	}
 	var lines []*line
@@ -48,7 +49,8 @@ func exceptionsOf(boots []*boot) exceptions {
 	slices.SortFunc(lines, func(a, b *line) int { return b.last.Compare(a.last) })
 	if len(lines) > 0 { // forged links can make a ring
 		for _, b := range lines[0].boots {
-			b.tip, b.latest = len(w.children[b.id]) == 0, lines[0].last
+			b.tip = len(w.children[b.id]) == 0
+			b.latest = lines[0].last
 		}
 	}
 	found := exceptions{moves: w.moves, unplaced: unplaced(lines), roots: map[event.ID]uint64{}}
@@ -129,7 +131,8 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			}
 			w.reach(at)
 			counter := base + uint32(i)
-			if follow(counter); at.Before(floor) {
+			follow(counter)
+			if at.Before(floor) {
 				floor = at
 			} else {
 				w.moves[at] = Place{Position: floor, rank: depth<<32 | uint64(counter)}

@@ -55,7 +55,8 @@ func Create(st store.Store, inv wire.Invitation, random io.Reader) error {
 		if old := openOutbox(st, event.ID{}); old.writes.len()+len(old.unread) > 0 {
 			return errStranded
 		}
-		if id.Secret, err = trust.NewSecret(random); err != nil {
+		id.Secret, err = trust.NewSecret(random)
+		if err != nil {
 			return err
 		}
 	}

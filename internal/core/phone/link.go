@@ -61,7 +61,11 @@ func (p *Phone) Connected(now clock.Now, binding []byte) {
 // Disconnected forgets the connection.
 func (p *Phone) Disconnected(clock.Now) { p.hangUp(nil) }
 
-func (p *Phone) hangUp(why error) { p.link, p.out.Send, p.out.Hangup = nil, nil, why }
+func (p *Phone) hangUp(why error) {
+	p.link = nil
+	p.out.Send = nil
+	p.out.Hangup = why
+}
 
 // Receive takes one message from the server.
 func (p *Phone) Receive(now clock.Now, data []byte) {
@@ -127,7 +131,8 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	case p.mirror == nil && m.Term != 0 && m.Term < p.roster.Highest() && p.fenceHeard >= 0 && now.Mono-p.fenceHeard < loyalty:
 		return errors.New("that server is behind the one that was just heard")
 	}
-	l.server, l.lag = &m.Cert.Key, now.Mono-l.began
+	l.server = &m.Cert.Key
+	l.lag = now.Mono - l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.state.Boots, Roster: p.roster.Vector(), Mirror: p.mirror}
 	if p.id.Token != nil {
 		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
@@ -159,11 +164,17 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	clear(l.downloads)
 	l.asking = asking{}
 	p.outbox.unsend()
-	l.welcomed, l.term, l.revoked, l.spoke = true, m.Term, m.Revoked, now.Mono
+	l.welcomed = true
+	l.term = m.Term
+	l.revoked = m.Revoked
+	l.spoke = now.Mono
 	if p.id.retired && l.revoked {
 		p.send(&wire.Erased{})
 	}
-	l.waiting, l.unanswered, l.syncing, l.reportDue = len(p.outbox.queue) > 0, 0, false, true
+	l.waiting = len(p.outbox.queue) > 0
+	l.unanswered = 0
+	l.syncing = false
+	l.reportDue = true
 	p.report(now)
 	return nil
 }

@@ -131,7 +131,8 @@ func (o *outbox) load(key string, number uint64) {
 	if record.Reason != "" {
 		w.State = event.Refused
 	} else if len(record.At) > 0 {
-		w.State, w.Position = event.Stamped, record.At[0].First()
+		w.State = event.Stamped
+		w.Position = record.At[0].First()
 	}
 	o.track(w)
 	o.encode(w)
@@ -162,7 +163,8 @@ func (o *outbox) add(e event.Event, form string) Notice {
 			return Notice{ID: o.forms[i].ID, State: event.Safe, Position: o.forms[i].Position}
 		}
 	}
-	if e.ID = o.next; e.ID.Counter == 1 || o.mayBeOvertaken() {
+	e.ID = o.next
+	if e.ID.Counter == 1 || o.mayBeOvertaken() {
 		e.After = o.link
 	}
 	o.next.Counter++
@@ -201,7 +203,8 @@ func (o *outbox) encode(w *pending) []byte {
 	}
 	value := pack.Record(record)
 	size := int64(len(w.key()) + len(value) + store.Overhead)
-	o.bytes, w.size = o.bytes+size-w.size, size
+	o.bytes = o.bytes + size - w.size
+	w.size = size
 	if w.State == event.Stamped && len(w.Event.Body) >= run.LargeBody {
 		o.waiting += size - w.waiting
 		w.waiting = size
@@ -230,7 +233,8 @@ func (o *outbox) forget(w *pending) {
 		form := safeForm{formKey(w.form), trace{Number: w.number, ID: w.Event.ID, Position: w.Position}}
 		o.store.Put(form.key, pack.Record(form.trace))
 		i, _ := slices.BinarySearchFunc(o.forms, form, safeForm.compare) // a backlog is safe after the live writes that follow it
-		if o.forms = slices.Insert(o.forms, i, form); len(o.forms) > maxForms {
+		o.forms = slices.Insert(o.forms, i, form)
+		if len(o.forms) > maxForms {
 			o.store.Delete(o.forms[0].key)
 			o.forms = o.forms[1:]
 		}

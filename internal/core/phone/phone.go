@@ -129,7 +129,8 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Budget, cfg.SyncPeriod = cmp.Or(cfg.Budget, DefaultBudget), cmp.Or(cfg.SyncPeriod, DefaultSyncPeriod)
+	cfg.Budget = cmp.Or(cfg.Budget, DefaultBudget)
+	cfg.SyncPeriod = cmp.Or(cfg.SyncPeriod, DefaultSyncPeriod)
 	cfg.Random = cmp.Or(cfg.Random, rand.Reader)
 	var boot [8]byte
 	if _, err := io.ReadFull(cfg.Random, boot[8-event.BootBits/8:]); err != nil {
@@ -137,7 +138,8 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), runStore: runstore.Open(st), shares: share.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
-	p.outbox, p.charts = openOutbox(st, next), openCharts(st)
+	p.outbox = openOutbox(st, next)
+	p.charts = openCharts(st)
 	for _, err := range p.outbox.unread {
 		if !cfg.LeaveUnreadableWrites {
 			return nil, err

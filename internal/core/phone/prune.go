@@ -111,7 +111,8 @@ func (p *Phone) makeRoom(incoming int64) {
 		return
 	}
 	room -= p.room() / 50 // so that the next small run does not start this again
-	free, before := room-p.dutyBytes(event.Span{}), p.runStore.Version()
+	free := room - p.dutyBytes(event.Span{})
+	before := p.runStore.Version()
 	p.strip(room, free/2, run.Index|run.Essential|run.Heads|run.Authors|run.Sliced, false)
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
@@ -143,12 +144,14 @@ func (p *Phone) shedDuty() {
 func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 	items := slices.DeleteFunc(slices.Clone(p.runStore.Items()), func(it runstore.Item) bool { return p.onDuty(it) != duty })
 	for len(items) > 0 && spare >= int64(items[len(items)-1].Size) {
-		items, spare = items[:len(items)-1], spare-int64(items[len(items)-1].Size)
+		spare -= int64(items[len(items)-1].Size)
+		items = items[:len(items)-1]
 	}
 	if len(items) == 0 || p.runStore.Bytes() <= room {
 		return
 	}
-	stamped, known := p.outbox.stamped(), p.runStore.Holdings().Index
+	stamped := p.outbox.stamped()
+	known := p.runStore.Holdings().Index
 	for _, it := range items {
 		if p.runStore.Bytes() <= room {
 			return

@@ -73,7 +73,8 @@ func (c *charts) note(a adoption) {
 	for _, h := range a.Old {
 		c.since[h] = a.Page
 	}
-	c.batches, c.bytes = append(c.batches, a), c.bytes+a.size()
+	c.batches = append(c.batches, a)
+	c.bytes += a.size()
 }
 
 func (c *charts) keeps(e event.Entity) bool {
@@ -108,7 +109,8 @@ func (p *Phone) applyScope(it runstore.Item) run.Parts {
 	if err != nil {
 		return it.Parts
 	}
-	switch p.learn(page.Entries); {
+	p.learn(page.Entries)
+	switch {
 	case p.onDuty(it):
 		return it.Parts
 	case it.Time < p.shortcuts.AgedBefore:
@@ -121,7 +123,8 @@ func (p *Phone) applyScope(it runstore.Item) run.Parts {
 }
 
 func (p *Phone) learn(entries []event.Entry) {
-	a, self := adoption{Page: entries[0].Position}, p.self()
+	a := adoption{Page: entries[0].Position}
+	self := p.self()
 	// Pages can arrive out of order, and one that was cut before now may lack these charts.
 	var cutTo event.Position
 	for _, it := range p.runStore.Items() {
@@ -141,7 +144,8 @@ func (p *Phone) learn(entries []event.Entry) {
 			if adopted[entity] || !p.cfg.Scope(e, j, author, self) {
 				continue
 			}
-			if adopted[entity] = true; p.charts.keeps(entity) {
+			adopted[entity] = true
+			if p.charts.keeps(entity) {
 				continue
 			}
 			if e.Counts[j] == 1 && inOrder {

@@ -23,7 +23,9 @@ func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 			continue
 		}
 		answer.Runs = append(answer.Runs, p.trim(r, m))
-		if given[it.Key], size = true, size+it.Size; m.Level != run.Sliced {
+		given[it.Key] = true
+		size += it.Size
+		if m.Level != run.Sliced {
 			need = need.Minus(event.Spans{it.Span}) // the large bodies that a page leaves out are asked for last
 		}
 	}
@@ -64,7 +66,8 @@ func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool
 		}
 		if !ok || min(it.Span.To, need[len(need)-1].To) > min(best.Span.To, need[len(need)-1].To) ||
 			it.Span.To >= need[len(need)-1].To && it.Size < best.Size {
-			best, ok = it, true
+			best = it
+			ok = true
 		}
 	}
 	return best, ok

@@ -64,7 +64,9 @@ func (l *link) noteAnswer(now time.Duration) {
 	if l.pinged != 0 {
 		l.lag = max(now-l.pinged, l.lag*3/4)
 	}
-	l.heard, l.pinged, l.bypassed = now, 0, 0
+	l.heard = now
+	l.pinged = 0
+	l.bypassed = 0
 }
 
 // Doubtful reports whether a ping has gone unanswered for longer than is usual on this link. That is far too soon to

@@ -34,7 +34,10 @@ func (p *Phone) Status() Status {
 		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
 	}
 	if l := p.link; l != nil && l.welcomed {
-		s.Online, s.Syncing, s.Rebuilding, s.Term = true, l.syncing, l.rebuilding, l.term
+		s.Online = true
+		s.Syncing = l.syncing
+		s.Rebuilding = l.rebuilding
+		s.Term = l.term
 		s.Self.Revoked = s.Self.Revoked || l.revoked
 		s.Busy = l.busy() || l.unanswered > 0 || l.waiting
 	}

@@ -15,7 +15,8 @@ const (
 
 // submit sends new writes, or says that they are waiting.
 func (p *Phone) submit() {
-	l, o := p.link, p.outbox
+	l := p.link
+	o := p.outbox
 	if l.term == 0 || len(o.queue) == 0 || l.unanswered >= wire.MaxUnanswered {
 		return
 	}
@@ -69,7 +70,8 @@ func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 // written since, so that it is the same bytes and can be resumed.
 func (o *outbox) nextBatch(due []*pending) int {
 	if len(due) > 0 && due[0] != o.batchHead {
-		o.batchHead, o.batchLen = due[0], min(len(due), wire.MaxBatch)
+		o.batchHead = due[0]
+		o.batchLen = min(len(due), wire.MaxBatch)
 	}
 	return o.batchLen
 }
@@ -86,7 +88,8 @@ func (p *Phone) batch(due []*pending, most int) *wire.Submit {
 		if w.awaited {
 			p.link.unanswered++
 		}
-		events, size = append(events, w.Event), size+len(w.Event.Body)
+		events = append(events, w.Event)
+		size += len(w.Event.Body)
 	}
 	batch := wire.NewSubmit(events, p.shortcuts.effort())
 	batch.More = len(events) < len(due)
@@ -123,7 +126,8 @@ func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
 			continue
 		}
 		first := w.State == event.Local
-		w.State, w.Position = event.Stamped, e.Position
+		w.State = event.Stamped
+		w.Position = e.Position
 		p.answered(w)
 		if first {
 			p.out.Notices = append(p.out.Notices, w.notice())
@@ -134,7 +138,8 @@ func (p *Phone) takeReceipt(r run.Run, receipt event.Spans) error {
 
 func (p *Phone) onSetAside(m *wire.SetAside) {
 	if w := p.outbox.byID[event.ID{Phone: p.outbox.next.Phone, Boot: m.Boot, Counter: m.Counter}]; w != nil && w.sent && m.Reason != "" {
-		w.State, w.Reason = event.Refused, m.Reason
+		w.State = event.Refused
+		w.Reason = m.Reason
 		p.answered(w)
 		p.out.Notices = append(p.out.Notices, w.notice())
 	}
@@ -144,7 +149,8 @@ func (p *Phone) answered(w *pending) {
 	w.changed()
 	p.outbox.save(w)
 	if w.awaited {
-		w.awaited, p.link.unanswered = false, p.link.unanswered-1
+		w.awaited = false
+		p.link.unanswered--
 	}
 }
 

@@ -56,7 +56,8 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	held.Shares, held.Others = p.shareHoldings()
 	held.Directory = p.directory.Holding()
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
-		m.Inventory, l.reported = held, encoded
+		m.Inventory = held
+		l.reported = encoded
 	}
 	if sync {
 		m.Sync = &wire.Appetite{
@@ -65,7 +66,8 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 		}
 		p.sharesMoved = false
 	}
-	l.reportDue, l.syncing = false, l.syncing || sync
+	l.reportDue = false
+	l.syncing = l.syncing || sync
 	return m
 }
 
@@ -92,13 +94,16 @@ func (p *Phone) setDuty(duty event.Spans) {
 }
 
 func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
-	p.link.syncing, p.link.reportDue = false, true
-	p.lastSync, p.syncAfter = now.Wall, p.cfg.SyncPeriod+p.jitter()
+	p.link.syncing = false
+	p.link.reportDue = true
+	p.lastSync = now.Wall
+	p.syncAfter = p.cfg.SyncPeriod + p.jitter()
 	if m.More && p.sharesMoved {
 		p.syncAfter = 0
 	}
 	if !m.Lean {
-		p.state.AsOf, p.state.Standing = m.AsOf, m.Standing
+		p.state.AsOf = m.AsOf
+		p.state.Standing = m.Standing
 	}
 	if p.mirror == nil {
 		p.saveState()
@@ -183,7 +188,8 @@ func (p *Phone) acknowledge() {
 
 // keep stores a run if it fits. Its index is small, and a receipt may rest on it, so that is always stored.
 func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
-	span, size := r.Seal.Span(), int64(bytesInSeal)
+	span := r.Seal.Span()
+	size := int64(bytesInSeal)
 	for _, data := range r.Data {
 		size += int64(len(data))
 	}
@@ -204,7 +210,8 @@ func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 		return wire.Held{}, err
 	}
 	carried := runstore.ItemOf(r).Carries()
-	if duty = duty && r.Parts().Has(run.Whole); duty && len(carried.Minus(p.state.Duty)) > 0 {
+	duty = duty && r.Parts().Has(run.Whole)
+	if duty && len(carried.Minus(p.state.Duty)) > 0 {
 		p.setDuty(p.state.Duty.Union(carried))
 	}
 	parts := r.Parts()

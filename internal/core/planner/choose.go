@@ -170,7 +170,8 @@ func (p *Planner) symbolsOf(h *Holder, need event.Spans, layer share.Layer) (tak
 // gain is above the ceiling. Once a holder has reached it, only readier ones are asked for their gain, and at a large
 // site the search ends early if that holder is fast and free.
 func (c *chooser) best(holders []*Holder, ceiling int, gain func(*Holder) int) (best *Holder) {
-	most, delay := 0, 0
+	most := 0
+	delay := 0
 	weigh := func(h *Holder) {
 		if best != nil && (h.cost() > best.cost() || h.cost() == best.cost() && most == ceiling && c.delay(h) >= delay) {
 			return

@@ -124,7 +124,8 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		return
 	}
 	offered := supplyOf(p.holders, pieces[newest].Term)
-	spared, recent := p.library.Spared(), p.library.Recent()
+	spared := p.library.Spared()
+	recent := p.library.Recent()
 	var last, age int64 // the newest stamp, and how much older the page in hand is at least
 	for _, piece := range slices.Backward(pieces) {
 		page := piece.Page()

@@ -55,10 +55,12 @@ func entityOf(e *event.Entry) context {
 func (b *bodyCoder) body(e *event.Entry) []byte {
 	b.known = reading{entity: entityOf(e), clock: e.Time}
 	shape, steps := b.shape(e.Kind)
-	spots, from := b.survey.spotsOf(b.done), len(b.out)
+	spots := b.survey.spotsOf(b.done)
+	from := len(b.out)
 	b.done++
 	for i, s := range steps {
-		if b.out = append(b.out, s.text...); !b.require(len(b.out) <= b.limit) || s.field == nil {
+		b.out = append(b.out, s.text...)
+		if !b.require(len(b.out) <= b.limit) || s.field == nil {
 			break
 		}
 		var v spot
@@ -96,7 +98,9 @@ func (b *bodyCoder) fact(f *field, e *event.Entry, shape symbol) uint64 {
 func (b *bodyCoder) listed(f *field, v spot, fact uint64) {
 	contexts := []context{f.guidance.with(fact)}[:one(f.guide != unguided)]
 	s, isNew := b.choose(&f.vocabulary, v.value, contexts...)
-	if f.last, f.lastIn = s+1, b.done; isNew {
+	f.last = s + 1
+	f.lastIn = b.done
+	if isNew {
 		f.values = append(f.values, b.spellOut(f, v))
 	} else {
 		b.add(f.values[s])
@@ -111,7 +115,8 @@ func (b *bodyCoder) spellOut(f *field, v spot) []byte {
 	if f.series == nil {
 		return b.text(text, f.class)
 	}
-	from, p := len(b.out), piece{token: f.token}
+	from := len(b.out)
+	p := piece{token: f.token}
 	if !b.decoding {
 		p, _ = scanValue(text)
 	}

@@ -33,10 +33,12 @@ const (
 func (m *model) choose(v *vocabulary, s symbol, contexts ...context) (_ symbol, isNew bool) {
 	var missed [maxContexts]*tally
 	m.tallies.reserve()
-	depth, found := 0, false
+	depth := 0
+	found := false
 	for ; depth < len(contexts); depth++ {
 		missed[depth] = m.tallies.at(contexts[depth])
-		if s, found = m.pick(v, missed[depth], s, depth); found {
+		s, found = m.pick(v, missed[depth], s, depth)
+		if found {
 			break
 		}
 	}
@@ -78,14 +80,16 @@ func (m *model) drawOrAdd(v *vocabulary, s symbol) (_ symbol, isNew bool) {
 // pick codes whether the symbol is in the tally, and if so which it is. If not, the tally's symbols are excluded.
 func (m *model) pick(v *vocabulary, t *tally, s symbol, depth int) (symbol, bool) {
 	cells := m.cells[t.at:][:t.size]
-	size, total := uint32(t.size), uint32(t.total)
+	size := uint32(t.size)
+	total := uint32(t.total)
 	if len(m.excluded) > 0 {
 		size, total = m.remaining(cells)
 	}
 	if size == 0 {
 		return s, false
 	}
-	i, before := 0, uint32(0)
+	i := 0
+	before := uint32(0)
 	for ; !m.decoding && i < len(cells) && cells[i].symbol != s; i++ {
 		before += m.weigh(cells[i])
 	}
@@ -116,7 +120,8 @@ func (m *model) weigh(c cell) uint32 { return c.weight * uint32(m.live[c.symbol]
 
 func (m *model) remaining(cells []cell) (size, total uint32) {
 	for _, c := range cells {
-		size, total = size+uint32(m.live[c.symbol]), total+m.weigh(c)
+		size += uint32(m.live[c.symbol])
+		total += m.weigh(c)
 	}
 	return size, total
 }
@@ -124,7 +129,8 @@ func (m *model) remaining(cells []cell) (size, total uint32) {
 func (m *model) exclude(v *vocabulary, cells []cell) {
 	for _, c := range cells {
 		if m.live[c.symbol] != 0 && m.owns(v, c) {
-			m.excluded, m.live[c.symbol] = append(m.excluded, c), 0
+			m.excluded = append(m.excluded, c)
+			m.live[c.symbol] = 0
 		}
 	}
 }
@@ -143,7 +149,8 @@ func (t *tally) reward(cells []cell, i int) {
 	if cells[i].weight > cells[i/2].weight {
 		cells[i], cells[i/2] = cells[i/2], cells[i]
 	}
-	if t.total += laterWeight; t.total >= maxTotal {
+	t.total += laterWeight
+	if t.total >= maxTotal {
 		t.total = 0
 		for i := range cells {
 			cells[i].weight = cells[i].weight/2 + 1
@@ -159,7 +166,8 @@ func (m *model) insert(t *tally, s symbol) {
 		t.size--
 		t.total -= uint16(m.cells[t.at+uint32(t.size)].weight)
 	case t.size&(t.size-1) == 0: // its room, a power of two, is used up
-		old, at := m.cells[t.at:][:t.size], len(m.cells)
+		old := m.cells[t.at:][:t.size]
+		at := len(m.cells)
 		m.cells = append(m.cells, make([]cell, max(1, 2*t.size))...)
 		copy(m.cells[at:], old)
 		t.at = uint32(at)

@@ -14,7 +14,8 @@ func (w *writer) code(p *piece, s *series) {
 	if !w.decoding {
 		ago = len(w.codes) - numberOf(&w.codeNumbers, p.code)
 	}
-	if ago = w.count(&s.ages, ago, len(w.codes)); ago > 0 {
+	ago = w.count(&s.ages, ago, len(w.codes))
+	if ago > 0 {
 		w.add(w.codes[len(w.codes)-ago])
 		return
 	}
@@ -27,7 +28,8 @@ func (w *writer) code(p *piece, s *series) {
 
 // characters codes a few characters of a code as one number, the first of them lowest.
 func (w *writer) characters(p *piece, from, to int) {
-	v, total := uint32(0), uint32(1)
+	v := uint32(0)
+	total := uint32(1)
 	for i := from; i < to; i++ {
 		alphabet := p.alphabet(i)
 		if !w.decoding {
@@ -38,6 +40,7 @@ func (w *writer) characters(p *piece, from, to int) {
 	v = w.uniform(v, total)
 	for i := from; i < to; i++ {
 		alphabet := p.alphabet(i)
-		w.out, v = append(w.out, alphabet[v%uint32(len(alphabet))]), v/uint32(len(alphabet))
+		w.out = append(w.out, alphabet[v%uint32(len(alphabet))])
+		v = v / uint32(len(alphabet))
 	}
 }

@@ -100,7 +100,8 @@ func (r *Scratch) DecodeIndex(data []byte, first event.Position, count int) ([]e
 	w := newTextDecoder(r.workshop(), modelled, data[1:], event.MaxName)
 	defer w.release()
 	r.entries = zeroed(r.entries, count)
-	if codeIndex(w, first, r.entries); w.failed {
+	codeIndex(w, first, r.entries)
+	if w.failed {
 		return nil, event.ErrMalformed
 	}
 	return slices.Clip(r.entries), nil
@@ -191,7 +192,8 @@ func bySize(entries []*event.Entry) (small, large []*event.Entry, size int) {
 		if len(e.Body) > maxModelledBody || size+len(e.Body) > maxModelled {
 			large = append(large, e)
 		} else {
-			small, size = append(small, e), size+len(e.Body)
+			small = append(small, e)
+			size += len(e.Body)
 		}
 	}
 	return small, large, size

@@ -53,7 +53,8 @@ func (c *coder) spend(work int) bool {
 // narrow keeps size of the interval, starting at from. It is small enough to be inlined.
 func (c *coder) narrow(from, size uint64) {
 	c.low -= from
-	if c.width = size; size < 1<<32 {
+	c.width = size
+	if size < 1<<32 {
 		c.shift()
 	}
 }
@@ -64,13 +65,16 @@ func (c *coder) shift() {
 	switch {
 	case !c.decoding:
 		c.carry()
-		c.data, next = binary.BigEndian.AppendUint32(c.data, uint32(^c.low>>32)), [4]byte{0xff, 0xff, 0xff, 0xff}
+		c.data = binary.BigEndian.AppendUint32(c.data, uint32(^c.low>>32))
+		next = [4]byte{0xff, 0xff, 0xff, 0xff}
 	case len(c.data) >= len(next):
-		next, c.data = [4]byte(c.data), c.data[len(next):]
+		next = [4]byte(c.data)
+		c.data = c.data[len(next):]
 	default:
 		c.data = c.data[copy(next[:], c.data):]
 	}
-	c.low, c.width = c.low<<32|uint64(binary.BigEndian.Uint32(next[:])), c.width<<32
+	c.low = c.low<<32 | uint64(binary.BigEndian.Uint32(next[:]))
+	c.width = c.width << 32
 	c.shifted = c.low
 }
 

@@ -36,7 +36,8 @@ func (c *corpus) vocabulary(m *model) {
 		return
 	}
 	if m.decoding {
-		c.tokens, c.counts = zeroed(c.tokens, n), zeroed(c.counts, 1+c.classes+n)
+		c.tokens = zeroed(c.tokens, n)
+		c.counts = zeroed(c.counts, 1+c.classes+n)
 	}
 	spell(m, c.tokens)
 	var trees [3]tree // for classes, long tokens and short ones
@@ -114,7 +115,8 @@ func (d *draft) encode(m *model, classes int, heads []int32, format byte) {
 	for _, head := range heads {
 		c.counts[symbolOf(head, symbols)]++
 	}
-	if c.vocabulary(m); m.failed {
+	c.vocabulary(m)
+	if m.failed {
 		return
 	}
 	for rank, key := range c.ranked {
@@ -156,7 +158,8 @@ func (d *draft) sorted(heads []int32) (order []int32) {
 		}
 	}
 	slices.SortFunc(order, func(i, j int32) int {
-		a, b := &d.tokens[i], &d.tokens[j]
+		a := &d.tokens[i]
+		b := &d.tokens[j]
 		return cmp.Or(int(a.form)-int(b.form), int(a.width)-int(b.width), strings.Compare(a.text, b.text))
 	})
 	return order

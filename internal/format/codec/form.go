@@ -138,7 +138,8 @@ func (t token) appendNumber(b []byte, v int64) []byte {
 	case t.width == 0:
 		return strconv.AppendInt(b, v, 10)
 	case v < 0:
-		b, v = append(b, '-'), -v
+		b = append(b, '-')
+		v = -v
 	}
 	b = strconv.AppendUint(b, uint64(v)/uint64(tens[t.width]), 10)
 	return appendPadded(append(b, '.'), uint64(v), int(t.width))
@@ -148,7 +149,8 @@ func (t token) appendNumber(b []byte, v int64) []byte {
 func appendPadded(b []byte, v uint64, n int) []byte {
 	b = append(b, make([]byte, n)...)
 	for i := range n {
-		b[len(b)-1-i], v = digits[v%10], v/10
+		b[len(b)-1-i] = digits[v%10]
+		v = v / 10
 	}
 	return b
 }

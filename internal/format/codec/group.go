@@ -50,7 +50,9 @@ func (c *corpus) codeGroups(with *coder) {
 }
 
 func (g *groupCoder) group(rows []link) {
-	g.repeats, g.returns, g.draws = 0, 0, 0
+	g.repeats = 0
+	g.returns = 0
+	g.draws = 0
 	last := g.admit(symbol(rows[0].next))
 	for i := range rows {
 		if i > 0 && !g.isAgain(&g.members[last], symbol(rows[i].next), uint32(i)) {
@@ -60,7 +62,8 @@ func (g *groupCoder) group(rows []link) {
 		// The nth time that a token is a successor, it is the nth row of its group. The end of a text has an
 		// empty group at 0, so its row comes out negative.
 		rows[i].next = int32(m.end - m.left)
-		m.count, m.left = m.count+1, m.left-1
+		m.count++
+		m.left--
 	}
 	for _, m := range g.members {
 		g.outside.add(m.symbol, m.left)

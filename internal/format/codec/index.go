@@ -55,7 +55,8 @@ func codeIndex(w *writer, first event.Position, entries []event.Entry) {
 		return
 	}
 	x := &indexCoder{writer: w, stamped: first != event.Position{}, kindNames: w.newClass()}
-	x.typeNames, x.inGroup = w.newClass(), w.newContext()
+	x.typeNames = w.newClass()
+	x.inGroup = w.newContext()
 	if !x.decoding {
 		x.plan = planIndex(entries)
 	}
@@ -65,7 +66,8 @@ func codeIndex(w *writer, first event.Position, entries []event.Entry) {
 		if !x.decoding {
 			e = new(*e)
 		}
-		e.Position, x.left = positionOf(first, i), len(entries)-i
+		e.Position = positionOf(first, i)
+		x.left = len(entries) - i
 		x.entry(e)
 	}
 }
@@ -78,11 +80,14 @@ func (x *indexCoder) entry(e *event.Entry) {
 	}
 	e.Time = x.time(e.Time, a)
 	k := x.kind(e.Kind)
-	if e.Kind = k.name; x.stamped {
-		e.Stamped, e.Essential = x.stamp(e.Stamped, a.time), x.flag(&k.essential, e.Essential)
+	e.Kind = k.name
+	if x.stamped {
+		e.Stamped = x.stamp(e.Stamped, a.time)
+		e.Essential = x.flag(&k.essential, e.Essential)
 	}
 	x.entities(e, a, k)
-	e.Seen, a.begun = x.seen(e, a), true
+	e.Seen = x.seen(e, a)
+	a.begun = true
 }
 
 // author codes an id, and returns its author with that id as the latest.
@@ -99,7 +104,8 @@ func (x *indexCoder) author(id event.ID) *author {
 	case isNew:
 		a.id = x.newID(id, event.PhoneID(x.bits(uint64(id.Phone), 32)))
 		a.skew = x.integer(&x.skews, x.plan.skews[id.OfBoot()])
-		a.group, a.time = x.count(&x.groups, x.plan.groups[id.Phone], maxGroups-1), x.latest
+		a.group = x.count(&x.groups, x.plan.groups[id.Phone], maxGroups-1)
+		a.time = x.latest
 		x.spend(8)
 	case x.flag(&x.nextCounter, id.Counter == a.id.Counter+1):
 		a.id.Counter++

@@ -42,7 +42,8 @@ func (x *indexCoder) entities(e *event.Entry, a *author, k *entryKind) {
 	if !x.flag(&k.sameSize, len(e.Entities) == k.size) {
 		k.size = x.count(&x.sizes, len(e.Entities), event.MaxEntities)
 	}
-	if x.spend(2 * max(0, k.size-1)); x.decoding {
+	x.spend(2 * max(0, k.size-1))
+	if x.decoding {
 		x.makeScratch(e, k.size)
 	}
 	for i := 0; i < k.size && x.require(!x.stamped || len(e.Counts) == k.size); i++ {

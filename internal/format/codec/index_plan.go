@@ -49,7 +49,8 @@ func roughness(entries []event.Entry, skews map[event.ID]int64) (n int) {
 	var last int64
 	for i := range entries {
 		t := entries[i].Time - skews[entries[i].ID.OfBoot()]
-		n, last = n+distanceBits(t-last)+int(one(t < last)), t
+		n = n + distanceBits(t-last) + int(one(t < last))
+		last = t
 	}
 	return n
 }
@@ -79,7 +80,8 @@ func (p *indexPlan) findGroups(entries []event.Entry) {
 	for entity, i := range entities {
 		entities[entity] = numbers[labels[1][i]]
 	}
-	p.groups, p.homes = phones, entities
+	p.groups = phones
+	p.homes = entities
 }
 
 // propagate labels both sides of a graph. Each node on the left starts with a label of its own, and the sides take
@@ -95,10 +97,13 @@ func propagate(edges [][2]int, left, right int) [2][]int {
 		most := make([]uint32, len(labels[side]))
 		votes.reset(len(edges) * 3 / 2)
 		for _, edge := range edges {
-			node, label := edge[side], labels[1-side][edge[1-side]]
+			node := edge[side]
+			label := labels[1-side][edge[1-side]]
 			n := votes.at(pair(uint32(node), uint32(label)))
-			if *n++; *n > most[node] {
-				most[node], labels[side][node] = *n, label
+			*n++
+			if *n > most[node] {
+				most[node] = *n
+				labels[side][node] = label
 			}
 		}
 	}

@@ -60,19 +60,22 @@ func (x *indexCoder) set(c *setCoder, set, old event.Spans, at event.Position) e
 		return old
 	}
 	n := x.count(&c.sizes, len(set), maxWork)
-	if x.spend(n); n == 0 || x.failed {
+	x.spend(n)
+	if n == 0 || x.failed {
 		return nil
 	}
 	out := carve(&x.spans, n, 16)
 	copy(out, set)
 	var before event.Span
 	for i := range out {
-		s, like := &out[i], event.Span{Term: at.Term}
+		s := &out[i]
+		like := event.Span{Term: at.Term}
 		if i < len(old) {
 			like = old[i]
 		}
 		s.Term = x.term(&c.sameTerm, s.Term, like.Term)
-		edges, size := &c.edges[one(i == n-1)], event.Position{Term: s.Term, Seq: 1}.Page().To
+		edges := &c.edges[one(i == n-1)]
+		size := event.Position{Term: s.Term, Seq: 1}.Page().To
 		s.From = x.bound(&edges[0], s.From-1, like.From-1, at.Seq, size) + 1
 		s.To = x.bound(&edges[1], s.To, like.To, at.Seq, size)
 		x.require(s.Valid() && (s.Term > before.Term || i > 0 && s.Term == before.Term && s.From > before.To+1))
@@ -94,7 +97,8 @@ func (x *indexCoder) term(same *odds, term, like event.Term) event.Term {
 
 // bound codes the position after which a span starts, or at which it ends.
 func (x *indexCoder) bound(c *boundCoder, v, like, seq, pageSize uint32) uint32 {
-	way, age := boundSpelt, 0
+	way := boundSpelt
+	age := 0
 	if !x.decoding {
 		way, age = x.wayTo(v, like, seq, pageSize)
 	}
@@ -104,7 +108,8 @@ func (x *indexCoder) bound(c *boundCoder, v, like, seq, pageSize uint32) uint32 
 	case boundOnPage:
 		return uint32(x.near(&c.pages, int64(v/pageSize), int64(seq/pageSize))) * pageSize
 	case boundEchoed:
-		if age = x.count(&c.ages, age, len(x.spelt)-1); x.failed {
+		age = x.count(&c.ages, age, len(x.spelt)-1)
+		if x.failed {
 			return 0
 		}
 		return x.spelt[len(x.spelt)-1-age]

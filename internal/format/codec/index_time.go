@@ -35,15 +35,18 @@ type gapCoder struct {
 // startClocks codes a time and a stamp to measure the first entry's from.
 func (x *indexCoder) startClocks(e *event.Entry) {
 	var t tree
-	if x.latest = x.integer(&t, e.Time-x.plan.skews[e.ID.OfBoot()]); x.stamped {
+	x.latest = x.integer(&t, e.Time-x.plan.skews[e.ID.OfBoot()])
+	if x.stamped {
 		x.lastStamp = x.near(&t, e.Stamped, x.latest/1000)
 	}
 }
 
 func (x *indexCoder) time(t int64, a *author) int64 {
-	g, bases := &x.gaps[one(x.inRun)], [timeBases]int64{x.latest, a.time, x.lastStamp * 1000}
+	g := &x.gaps[one(x.inRun)]
+	bases := [timeBases]int64{x.latest, a.time, x.lastStamp * 1000}
 	if x.inRun {
-		bases[fromUsualTime], bases[fromOtherTime] = a.time, x.latest
+		bases[fromUsualTime] = a.time
+		bases[fromOtherTime] = x.latest
 	}
 	base := fromUsualTime
 	if !x.decoding {
@@ -57,7 +60,8 @@ func (x *indexCoder) time(t int64, a *author) int64 {
 	default:
 		g.base = fromStamp
 	}
-	if a.time = x.near(&g.trees[g.base], t-a.skew, bases[g.base]); !x.inRun {
+	a.time = x.near(&g.trees[g.base], t-a.skew, bases[g.base])
+	if !x.inRun {
 		x.latest = a.time
 	}
 	return a.time + a.skew
@@ -65,10 +69,12 @@ func (x *indexCoder) time(t int64, a *author) int64 {
 
 // nearest leaves fromUsualTime only for a base that is far closer.
 func nearest(t int64, bases [timeBases]int64) int {
-	best, least := fromUsualTime, distanceBits(t-bases[fromUsualTime])-3
+	best := fromUsualTime
+	least := distanceBits(t-bases[fromUsualTime]) - 3
 	for base := fromOtherTime; base < timeBases; base++ {
 		if n := max(distanceBits(t-bases[base]), 10); n < least {
-			best, least = base, n
+			best = base
+			least = n
 		}
 	}
 	return best

@@ -82,8 +82,10 @@ func (m *model) follow(at tree, out uint64, n int) (last tree, _ uint64, left in
 		next := here.next[0] ^ (here.next[0]^here.next[1])&tree(isOne)
 		m.low -= ones &^ isOne
 		m.width = ones + (m.width-2*ones)&^isOne
-		here.odds, out = o.towards(int64(2*surest&isOne)-surest), 2*out-isOne
-		if n--; n == 0 || m.width>>32 == 0 || next == 0 {
+		here.odds = o.towards(int64(2*surest&isOne) - surest)
+		out = 2*out - isOne
+		n--
+		if n == 0 || m.width>>32 == 0 || next == 0 {
 			return at, out, n
 		}
 		at = next

@@ -15,7 +15,10 @@ type model struct {
 
 // restart forgets everything, but keeps the memory.
 func (m *model) restart(c coder) {
-	m.coder, m.contexts, m.cells, m.nodes = c, 0, m.cells[:0], append(m.nodes[:0], node{})
+	m.coder = c
+	m.contexts = 0
+	m.cells = m.cells[:0]
+	m.nodes = append(m.nodes[:0], node{})
 	m.tallies.reset(64)
 }
 
@@ -37,7 +40,8 @@ func (l *lexicon[K, V]) code(m *model, key K, contexts ...context) (s symbol, is
 	if !m.decoding {
 		s = symbol(numberOf(&l.symbols, key))
 	}
-	if s, isNew = m.choose(&l.vocabulary, s, contexts...); isNew {
+	s, isNew = m.choose(&l.vocabulary, s, contexts...)
+	if isNew {
 		l.values = append(l.values, *new(V))
 	}
 	return s, isNew

@@ -17,7 +17,8 @@ func (o odds) seen() uint8 { return uint8(o) }
 // and what is added to n.
 var paces = func() (p [maxSeen + 1]struct{ rate, count int32 }) {
 	for n := range p {
-		p[n].rate, p[n].count = int32(1<<16/(n+2)), int32(one(n < maxSeen))
+		p[n].rate = int32(1 << 16 / (n + 2))
+		p[n].count = int32(one(n < maxSeen))
 	}
 	return p
 }()

@@ -27,7 +27,8 @@ func (w *writer) phrase(text string) {
 func (b *phraseBook) countSentences(text string) {
 	for len(text) >= minPhrase {
 		sentence := firstSentence(text)
-		if text = strings.TrimPrefix(text[len(sentence):], " "); len(sentence) >= minPhrase {
+		text = strings.TrimPrefix(text[len(sentence):], " ")
+		if len(sentence) >= minPhrase {
 			if b.sentences == nil {
 				b.sentences = map[string]int{}
 			}

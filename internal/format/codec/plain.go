@@ -40,7 +40,8 @@ func newZipper(window, concurrency int) *zstd.Encoder {
 func storeIndex(entries []event.Entry) []byte {
 	data := append(make([]byte, 0, 1+96*len(entries)), stored)
 	for _, e := range entries {
-		if e.Body = nil; e.Position == (event.Position{}) {
+		e.Body = nil
+		if e.Position == (event.Position{}) {
 			data = e.Event.Append(data)
 		} else {
 			data = e.Append(data)
@@ -53,7 +54,8 @@ func loadIndex(data []byte, first event.Position, count int) ([]event.Entry, err
 	if data[0] != stored || count > len(data) {
 		return nil, event.ErrMalformed
 	}
-	r, entries := event.NewReader(data[1:]), make([]event.Entry, count)
+	r := event.NewReader(data[1:])
+	entries := make([]event.Entry, count)
 	for i := range entries {
 		e := &entries[i]
 		if first == (event.Position{}) {
@@ -106,7 +108,8 @@ func zipsFarWorse(entries []*event.Entry, size, modelled int) bool {
 	if size < 2*smallWindow {
 		return false
 	}
-	n, sampled := 0, 0
+	n := 0
+	sampled := 0
 	for ; sampled < smallWindow/2; n++ {
 		sampled += len(entries[n].Body)
 	}
@@ -145,10 +148,13 @@ func loadBodies(data []byte, entries []*event.Entry, limit int) error {
 		if !ok || len(body) > event.MaxBody {
 			return event.ErrMalformed
 		}
-		if limit -= len(body); limit < 0 {
+		limit -= len(body)
+		if limit < 0 {
 			return ErrTooLarge
 		}
-		if e.Body, raw = body, rest; len(body) == 0 {
+		e.Body = body
+		raw = rest
+		if len(body) == 0 {
 			e.Body = nil
 		}
 	}

@@ -39,7 +39,8 @@ func (s *survey) findShapes() {
 		key = key[:0]
 		for n := range len(s.spotsOf(body)) + 1 {
 			step := s.step(body, n)
-			if key = append(binary.AppendUvarint(key, uint64(len(step.text))), step.text...); step.column != nil {
+			key = append(binary.AppendUvarint(key, uint64(len(step.text))), step.text...)
+			if step.column != nil {
 				key = binary.AppendUvarint(key, uint64(step.column.id))
 			}
 		}
@@ -58,7 +59,9 @@ func (s *survey) planColumn(c *column) {
 	least := alone*97/100 - 24
 	try := func(g guide, leader *column) {
 		if cost := s.cost(sample, g, leader); cost < least {
-			least, c.guide, c.leader = cost, g, leader
+			least = cost
+			c.guide = g
+			c.leader = leader
 		}
 	}
 	if len(sample) >= minSample {
@@ -71,8 +74,10 @@ func (s *survey) planColumn(c *column) {
 	}
 	// A series codes numbers better than a list does, unless they are few or follow from something else.
 	numeric := c.token.form != plainWord && c.token.form < uuid4
-	if c.listed = !numeric || len(c.values) <= 8 || c.guide != unguided && least < alone*6/10; !c.listed {
-		c.guide, c.leader = unguided, nil
+	c.listed = !numeric || len(c.values) <= 8 || c.guide != unguided && least < alone*6/10
+	if !c.listed {
+		c.guide = unguided
+		c.leader = nil
 	}
 }
 
@@ -99,8 +104,11 @@ func (s *survey) cost(sample []int32, g guide, leader *column) int {
 	var total int64
 	s.counts.reset(4 * len(sample))
 	for n, use := range sample {
-		value, where := s.spots[use].value, context(0).with(s.fact(use, g, leader))
-		in, both, alone := s.counts.at(where), s.counts.at(where.with(uint64(value))), s.counts.at(pair(1, value))
+		value := s.spots[use].value
+		where := context(0).with(s.fact(use, g, leader))
+		in := s.counts.at(where)
+		both := s.counts.at(where.with(uint64(value)))
+		alone := s.counts.at(pair(1, value))
 		cost := bitsOf(2*alone[0]+1, 2*uint32(n)+2)
 		if g != unguided && in[1] > 0 {
 			t := &trust[min(3, in[0]/in[1]-1)]
@@ -109,10 +117,14 @@ func (s *survey) cost(sample []int32, g guide, leader *column) int {
 			} else {
 				cost += bitsOf(2*(t.tries-t.hits)+1, 2*t.tries+2)
 			}
-			t.tries, t.hits = t.tries+1, t.hits+uint32(one(both[0] > 0))
+			t.tries++
+			t.hits += uint32(one(both[0] > 0))
 		}
 		in[1] += uint32(one(both[0] == 0))
-		total, in[0], both[0], alone[0] = total+cost, in[0]+1, both[0]+1, alone[0]+1
+		total += cost
+		in[0]++
+		both[0]++
+		alone[0]++
 	}
 	return int(total >> 23)
 }

@@ -24,7 +24,8 @@ const (
 // number or code any one mark. A hyphen is a minus sign only at the start of a text or after a mark.
 func scanPiece(s string, first bool) (p piece, n int) {
 	lead := int(one(s[0] < utf8.RuneSelf && traits[s[0]]&alnum == 0 && s[0] != '\\' && (!first || s[0] != '-')))
-	if p, n = scanValue(s[lead:]); n > 0 {
+	p, n = scanValue(s[lead:])
+	if n > 0 {
 		p.text = s[:lead]
 		return p, lead + n
 	}
@@ -45,16 +46,19 @@ func takesSpace(s string) bool {
 
 // scanValue cuts a time, a code or a number from s, if one starts there.
 func scanValue(s string) (p piece, n int) {
-	if n = span(s, letter, minBase64); n < minBase64 && (n == len(s) || traits[s[n]] == 0) {
+	n = span(s, letter, minBase64)
+	if n < minBase64 && (n == len(s) || traits[s[n]] == 0) {
 		return p, 0 // a word, as most are
 	}
 	numeric := traits[s[0]]&isDigit != 0
 	if numeric {
-		if p, n = scanInstant(s); n > 0 {
+		p, n = scanInstant(s)
+		if n > 0 {
 			return p, n
 		}
 	}
-	if p, n = scanCode(s); n > 0 || !numeric && s[0] != '-' {
+	p, n = scanCode(s)
+	if n > 0 || !numeric && s[0] != '-' {
 		return p, n
 	}
 	return scanNumber(s)

@@ -11,16 +11,19 @@ import (
 func scanNumber(s string) (p piece, n int) {
 	sign := int(one(s[0] == '-'))
 	whole := span(s[sign:], isDigit, maxDigits)
-	n, p.form = sign+whole, decimal
+	n = sign + whole
+	p.form = decimal
 	switch {
 	case whole == 0:
 		return p, 0
 	case whole > 1 && s[sign] == '0':
-		p.form, p.width = padded, uint8(whole)
+		p.form = padded
+		p.width = uint8(whole)
 	case whole == 13:
 		p.form = millis
 	case whole <= maxDigits-maxDecimals && strings.HasPrefix(s[n:], "."):
-		if p.width = uint8(span(s[n+1:], isDigit, maxDecimals)); p.width > 0 {
+		p.width = uint8(span(s[n+1:], isDigit, maxDecimals))
+		if p.width > 0 {
 			n += 1 + int(p.width)
 		}
 	}
@@ -30,7 +33,8 @@ func scanNumber(s string) (p piece, n int) {
 		}
 	}
 	if sign == 1 {
-		if p.number = -p.number; p.number == 0 || p.form == padded {
+		p.number = -p.number
+		if p.number == 0 || p.form == padded {
 			return p, 0
 		}
 	}
@@ -43,7 +47,8 @@ func scanInstant(s string) (p piece, n int) {
 	}
 	var scratch [32]byte
 	for i, layout := range layouts {
-		if n = len(layout.text); !looksLike(s, layout.text) {
+		n = len(layout.text)
+		if !looksLike(s, layout.text) {
 			continue
 		}
 		t, err := time.Parse(layout.text, s[:n])
@@ -73,17 +78,20 @@ func looksLike(s, layout string) bool {
 
 // scanCode finds a UUID, or a run that changes between digits, small letters and capitals too often to be words.
 func scanCode(s string) (p piece, n int) {
-	if n = len(uuidPlaces[0]); len(s) >= n && s[8] == '-' && s[13] == '-' {
+	n = len(uuidPlaces[0])
+	if len(s) >= n && s[8] == '-' && s[13] == '-' {
 		if p, ok := fitCode(s[:n], uuid4, firstCode); ok {
 			return p, n
 		}
 	}
-	if n = span(s, alnum|isBase64Mark, maxCode); n >= minBase64 && changes(s[:n]) > n*2/5 {
+	n = span(s, alnum|isBase64Mark, maxCode)
+	if n >= minBase64 && changes(s[:n]) > n*2/5 {
 		if p, ok := fitCode(s[:n], firstCode, forms); ok && traits[s[0]] != isBase64Mark {
 			return p, n
 		}
 	}
-	if n = span(s[:n], alnum, maxCode); n < minCode || span(s, letter, n) == n {
+	n = span(s[:n], alnum, maxCode)
+	if n < minCode || span(s, letter, n) == n {
 		return p, 0
 	}
 	p, _ = fitCode(s[:n], firstCode, forms)
@@ -96,7 +104,8 @@ func scanCode(s string) (p piece, n int) {
 // changes counts the places where letters and digits give way to another sort of them.
 func changes(s string) (n int) {
 	for i := 1; i < len(s); i++ {
-		a, b := traits[s[i-1]]&alnum, traits[s[i]]&alnum
+		a := traits[s[i-1]] & alnum
+		b := traits[s[i]] & alnum
 		n += int(one(a != b && a != 0 && b != 0))
 	}
 	return n
@@ -105,7 +114,8 @@ func changes(s string) (n int) {
 // fitCode finds the first form, from one and before another, that can write s.
 func fitCode(s string, from, before form) (piece, bool) {
 	for f := from; f < before; f++ {
-		t, i := token{form: f, width: uint8(min(len(s), f.widest()))}, 0
+		t := token{form: f, width: uint8(min(len(s), f.widest()))}
+		i := 0
 		for i < len(s) && strings.IndexByte(t.alphabet(i), s[i]) >= 0 {
 			i++
 		}

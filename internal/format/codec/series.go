@@ -59,7 +59,8 @@ func (w *writer) number(s *series, v, clock int64) int64 {
 			return 0
 		}
 		guess, t := s.guess(&r)
-		v, s.errors = guess+s.errors[0], s.errors[1:]
+		v = guess + s.errors[0]
+		s.errors = s.errors[1:]
 		s.learn(v, t)
 	} else {
 		w.numbers = append(w.numbers, number{r, s, w.row})
@@ -102,7 +103,10 @@ func (w *writer) sortNumbers(heads []int32, phrasesAt int) (all []*series) {
 
 // start readies the series to guess on a basis.
 func (s *series) start(b basis, centre int64) {
-	if s.basis, s.centre, s.last = b, centre, centre; b >= fromEntity {
+	s.basis = b
+	s.centre = centre
+	s.last = centre
+	if b >= fromEntity {
 		s.trends.reset(0)
 	}
 }
@@ -128,7 +132,8 @@ func (r *reading) origin(b basis) int64 {
 }
 
 func (s *series) learn(v int64, t *trend) {
-	if s.last = v; t != nil {
+	s.last = v
+	if t != nil {
 		t.n = min(t.n+1, 1+(trendMemory-1)*int64(one(s.basis == fromUsual)))
 		t.mean += (v<<4 - t.mean) / t.n
 	}
@@ -137,10 +142,12 @@ func (s *series) learn(v int64, t *trend) {
 // choose finds the best basis for a sample of the readings, and measures them all on it.
 func (s *series) choose() {
 	sample := s.readings[:min(len(s.readings), maxSample)]
-	best, least := fromCentre, s.measure(fromCentre, sample)-4-len(sample)/16
+	best := fromCentre
+	least := s.measure(fromCentre, sample) - 4 - len(sample)/16
 	for b := fromClock; b < bases && (b < fromEntity || len(sample) >= 32); b++ {
 		if cost := s.measure(b, sample); cost < least {
-			best, least = b, cost
+			best = b
+			least = cost
 		}
 	}
 	s.measure(best, s.readings)

@@ -62,7 +62,8 @@ func (b *bodyCoder) newShape(after context) (steps []step) {
 		if isNew {
 			b.steps.values[s] = step{b.aside(key.text, b.fixedText), b.field(key.column)}
 		}
-		steps, after = append(steps, b.steps.values[s]), b.afterStep.with(uint64(s))
+		steps = append(steps, b.steps.values[s])
+		after = b.afterStep.with(uint64(s))
 		if b.steps.values[s].field == nil {
 			break
 		}
@@ -82,7 +83,8 @@ func (b *bodyCoder) field(c *column) *field {
 	default:
 		reference = fresh + 1 + len(b.fields) - c.number
 	}
-	switch reference = b.count(&b.references, reference, fresh+len(b.fields)); reference {
+	reference = b.count(&b.references, reference, fresh+len(b.fields))
+	switch reference {
 	case none:
 		return nil
 	case fresh:
@@ -98,7 +100,8 @@ func (b *bodyCoder) field(c *column) *field {
 func (b *bodyCoder) newField(c *column) *field {
 	plan := int(one(c.listed)) + int(c.guide)
 	if c.leader != nil {
-		if plan += len(b.fields) - c.leader.number; c.leader.number == 0 {
+		plan += len(b.fields) - c.leader.number
+		if c.leader.number == 0 {
 			plan = 1 + int(unguided) // the leader comes only in later bodies
 		}
 	}
@@ -107,7 +110,8 @@ func (b *bodyCoder) newField(c *column) *field {
 	if f.guide == byField {
 		f.leader = b.fields[len(b.fields)+int(byField)-plan]
 	}
-	if f.token = b.formOf(&b.fieldForms, c.token); f.token.form > phrase {
+	f.token = b.formOf(&b.fieldForms, c.token)
+	if f.token.form > phrase {
 		f.series = b.newSeries()
 	} else {
 		f.class = b.newClass()

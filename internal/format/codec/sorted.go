@@ -34,7 +34,8 @@ func (c *corpus) sortRows(rows []symbol) []uint32 {
 	s := sorter{order: make([]uint32, n), rank: make([]uint32, n), next: make([]ranked, n), free: make([]uint32, n)}
 	free := slices.Clone(c.starts)
 	for i, row := range rows {
-		s.rank[i], s.order[free[row]] = c.starts[row], uint32(i)
+		s.rank[i] = c.starts[row]
+		s.order[free[row]] = uint32(i)
 		if row <= symbol(c.classes) {
 			s.rank[i] = free[row] // the texts of a class stay in their order
 		}
@@ -81,7 +82,9 @@ func (s *sorter) double(depth int) (level int) {
 		} else {
 			first = uint32(place)
 		}
-		was, s.rank[l.row], s.order[place] = s.rank[l.row], first, l.row
+		was = s.rank[l.row]
+		s.rank[l.row] = first
+		s.order[place] = l.row
 	}
 	return level
 }

@@ -22,7 +22,8 @@ type formTrees struct{ form, width tree }
 
 // formOf codes a token's form and width.
 func (m *model) formOf(trees *formTrees, t token) token {
-	if t.form = form(m.count(&trees.form, int(t.form), int(forms-1))); t.form.widest() > 0 {
+	t.form = form(m.count(&trees.form, int(t.form), int(forms-1)))
+	if t.form.widest() > 0 {
 		t.width = uint8(m.count(&trees.width, int(t.width), t.form.widest()))
 	}
 	return t
@@ -31,24 +32,33 @@ func (m *model) formOf(trees *formTrees, t token) token {
 func spell(m *model, tokens []token) {
 	s := speller{model: m, all: make([]byte, 0, 8*len(tokens))}
 	var last token
-	ends, from, shared := make([]int, len(tokens)), 0, 0
+	ends := make([]int, len(tokens))
+	from := 0
+	shared := 0
 	for i, t := range tokens {
 		if s.flag(&s.sameForm, t.form == last.form && t.width == last.width) {
-			t.form, t.width = last.form, last.width
+			t.form = last.form
+			t.width = last.width
 		} else {
 			t = s.formOf(&s.forms, t)
 		}
 		before := s.all[from:]
 		shared = s.count(&s.shared[min(shared/2, 5)], sharedLength(before, t.text), len(before))
-		from, s.all = len(s.all), append(s.all, before[:shared]...)
-		if s.rest(from, t.text, before[shared:]); !s.spend((len(s.all) - from) / 8) {
+		from = len(s.all)
+		s.all = append(s.all, before[:shared]...)
+		s.rest(from, t.text, before[shared:])
+		if !s.spend((len(s.all) - from) / 8) {
 			return
 		}
-		tokens[i], last, ends[i] = t, t, len(s.all)
+		tokens[i] = t
+		last = t
+		ends[i] = len(s.all)
 	}
-	all, from := string(s.all), 0
+	all := string(s.all)
+	from = 0
 	for i, end := range ends {
-		tokens[i].text, from = all[from:end], end
+		tokens[i].text = all[from:end]
+		from = end
 	}
 }
 
@@ -71,14 +81,16 @@ func (s *speller) rest(from int, text string, passed []byte) {
 			letter = uint16(text[n])
 		}
 		if len(passed) > 0 {
-			letter, passed = s.letter(letter, pair(0, uint32(passed[0]))), nil
+			letter = s.letter(letter, pair(0, uint32(passed[0])))
+			passed = nil
 		} else {
 			letter = s.letter(letter, pair(2, uint32(history)), pair(1, uint32(history&0xff)))
 		}
 		if letter == endOfWord {
 			return
 		}
-		s.all, history = append(s.all, byte(letter)), history<<8|letter
+		s.all = append(s.all, byte(letter))
+		history = history<<8 | letter
 	}
 }
 
@@ -91,7 +103,8 @@ func (s *speller) letter(letter uint16, contexts ...context) uint16 {
 	if isNew {
 		letter = uint16(s.uniform(uint32(letter), endOfWord+1))
 		s.require(s.symbols[letter] == 0)
-		s.symbols[letter], s.values = uint16(sym+1), append(s.values, letter)
+		s.symbols[letter] = uint16(sym + 1)
+		s.values = append(s.values, letter)
 	}
 	return s.values[sym]
 }

@@ -61,7 +61,8 @@ func (s *survey) split(body string, path context) {
 		case c == '{':
 			parents = append(parents, path)
 		case c == '}' && len(parents) > 1:
-			path, parents = parents[len(parents)-1], parents[:len(parents)-1]
+			path = parents[len(parents)-1]
+			parents = parents[:len(parents)-1]
 		case c == '"':
 			end := stringEnd(body, i+1)
 			if strings.HasPrefix(strings.TrimLeft(body[min(end+1, len(body)):], " "), ":") {
@@ -109,12 +110,14 @@ func (s *survey) column(path context, t token) *column {
 	path = path.with(uint64(t.form)<<8 | uint64(t.width))
 	c := s.byPath[path]
 	if c == nil && len(s.columns) >= maxColumns || c != nil && c.token != t {
-		path, t = 0, token{}
+		path = 0
+		t = token{}
 		c = s.byPath[path]
 	}
 	if c == nil {
 		c = &column{id: len(s.columns), token: t}
-		s.byPath[path], s.columns = c, append(s.columns, c)
+		s.byPath[path] = c
+		s.columns = append(s.columns, c)
 	}
 	return c
 }
@@ -125,7 +128,8 @@ func (s *survey) dropConstants() {
 	s.starts = make([]int, len(s.bodies)+1)
 	for _, v := range s.spots {
 		if len(v.column.values) > 1 {
-			v.column.uses, varying = append(v.column.uses, int32(len(varying))), append(varying, v)
+			v.column.uses = append(v.column.uses, int32(len(varying)))
+			varying = append(varying, v)
 			s.starts[v.body+1]++
 		}
 	}
@@ -145,7 +149,8 @@ func (s *survey) spotsOf(body int) []spot {
 
 // step is the text before a body's nth value, and that value's column. The last step has no column.
 func (s *survey) step(body, n int) stepKey {
-	spots, from := s.spotsOf(body), int32(0)
+	spots := s.spotsOf(body)
+	from := int32(0)
 	if n > 0 {
 		from = spots[n-1].to
 	}

@@ -42,7 +42,9 @@ func (t *table[T]) reset(n int) {
 	if cap(t.rows) < 1<<size {
 		t.rows = make([]row[T], 1<<size)
 	}
-	t.rows, t.used, t.shift = t.rows[:1<<size], 0, uint8(64-size)
+	t.rows = t.rows[:1<<size]
+	t.used = 0
+	t.shift = uint8(64 - size)
 	clear(t.rows)
 }
 

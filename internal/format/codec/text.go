@@ -183,11 +183,13 @@ func (w *writer) read(c class) {
 	}
 	for text, before := l.unread[c], c; !w.failed; {
 		var n int
-		if w.out, n = l.copyWords(w.out, text); n > 0 {
+		w.out, n = l.copyWords(w.out, text)
+		if n > 0 {
 			before = text[n-1]
 		}
 		s := text[n]
-		if text = text[n+1:]; !w.require(len(w.out) <= w.limit) || s == endOfText {
+		text = text[n+1:]
+		if !w.require(len(w.out) <= w.limit) || s == endOfText {
 			l.unread[c] = text
 			return
 		}

@@ -18,7 +18,8 @@ const batchSize = 128
 type word [16]byte
 
 func (l *library) decode(m *model, format byte) {
-	if l.vocabulary(m); m.failed {
+	l.vocabulary(m)
+	if m.failed {
 		return
 	}
 	l.rows = resize(l.rows[:0], int(l.starts[len(l.counts)]))
@@ -67,7 +68,8 @@ func (l *library) headOf(s symbol) symbol {
 // unsort sorts every text into its class. Doing that first keeps the rows, which are large, from crowding all else
 // out of the processor's cache. No row follows two others, so every text ends.
 func (l *library) unsort() {
-	l.texts, l.unread = resize(l.texts[:0], len(l.rows)), resize(l.unread, 1+l.classes)
+	l.texts = resize(l.texts[:0], len(l.rows))
+	l.unread = resize(l.unread, 1+l.classes)
 	free := l.texts
 	for c := range l.unread {
 		n := 0
@@ -75,7 +77,8 @@ func (l *library) unsort() {
 			l.batch = fetch(append(l.batch[:0], firsts...), l.rows)
 			n += writeTexts(free[n:], l.batch, len(firsts))
 		}
-		l.unread[c], free = free[:n], free[n:]
+		l.unread[c] = free[:n]
+		free = free[n:]
 	}
 }
 

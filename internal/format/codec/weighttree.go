@@ -50,7 +50,8 @@ func (u *weightTree) add(s symbol, weight uint32) {
 func (u *weightTree) before(s symbol) (total uint32) {
 	for i := u.base + s; i > 1; i /= fanOut {
 		first := max(i&^(fanOut-1), u.top)
-		four, n := u.sums[first:first+fanOut], i-first
+		four := u.sums[first : first+fanOut]
+		n := i - first
 		total += four[0]*uint32(one(n > 0)) + four[1]*uint32(one(n > 1)) + four[2]*uint32(one(n > 2))
 	}
 	return total
@@ -69,10 +70,16 @@ func (u *weightTree) find(point uint32) (s symbol, before uint32) {
 	rest := int64(point)
 	for i := int64(u.top); ; i *= fanOut {
 		four := u.sums[i : i+fanOut]
-		a, b, c := int64(four[0]), int64(four[1]), int64(four[2])
-		pastA, pastB, pastC := (a+^rest)>>63, (a+b+^rest)>>63, (a+b+c+^rest)>>63 // all ones, or zero
+		a := int64(four[0])
+		b := int64(four[1])
+		c := int64(four[2])
+		// all ones, or zero
+		pastA := (a + ^rest) >> 63
+		pastB := (a + b + ^rest) >> 63
+		pastC := (a + b + c + ^rest) >> 63
 		rest -= a&pastA + b&pastB + c&pastC
-		if i -= pastA + pastB + pastC; i >= int64(u.base) {
+		i -= pastA + pastB + pastC
+		if i >= int64(u.base) {
 			return symbol(i) - u.base, point - uint32(rest)
 		}
 	}

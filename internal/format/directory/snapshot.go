@@ -73,7 +73,8 @@ func (s Signer) Snapshot(last event.Span, snapshot *Snapshot) Part {
 	slices.SortFunc(entries, byPosition)
 	entries = slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
 	packed := packedSnapshot{Covers: snapshot.Covers, Ends: snapshot.Ends, Charts: pack.Deflate(pack.Encode(snapshot.Entities())), Count: len(entries)}
-	next, previous := standIn(snapshot.Covers), 0
+	next := standIn(snapshot.Covers)
+	previous := 0
 	for i := range entries {
 		rank := rankOf(snapshot.Covers, entries[i].Position)
 		packed.Steps = binary.AppendUvarint(packed.Steps, uint64(rank-previous))

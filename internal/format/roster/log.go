@@ -139,7 +139,9 @@ func (r *Roster) add(p Piece, verify bool) error {
 		return err
 	}
 	end := p.Skip + uint32(len(p.Records))
-	p.Skip, p.Records = end-uint32(added), p.Records[len(p.Records)-added:] // only these were checked
+	// only these were checked
+	p.Skip = end - uint32(added)
+	p.Records = p.Records[len(p.Records)-added:]
 	key := binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(p.Term))
 	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, p.Skip), end)
 	r.store.Put(string(key), pack.Record(p))
@@ -170,7 +172,9 @@ func (r *Roster) extend(p Piece, verify bool) (int, error) {
 	if verify && !l.server.Signed(trust.ForRoster, head[:], p.Signature) {
 		return 0, ErrForged
 	}
-	l.records, l.head, l.signature = append(l.records, fresh...), head, p.Signature
+	l.records = append(l.records, fresh...)
+	l.head = head
+	l.signature = p.Signature
 	r.logs[p.Term] = l
 	if i, found := slices.BinarySearch(r.terms, p.Term); !found {
 		r.terms = slices.Insert(r.terms, i, p.Term)

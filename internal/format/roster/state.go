@@ -116,7 +116,9 @@ func (r *Roster) admit(m Member) {
 		if i, taken := r.byName[m.Name]; taken {
 			r.members[i].Label = fmt.Sprintf("%s (former %04x)", m.Name, uint16(r.members[i].Line))
 		}
-		m.Label, r.byLine[m.Line], r.byName[m.Name] = m.Name, len(r.members), len(r.members)
+		m.Label = m.Name
+		r.byLine[m.Line] = len(r.members)
+		r.byName[m.Name] = len(r.members)
 		r.members = append(r.members, m)
 	}
 }

@@ -23,7 +23,8 @@ func chainsOf(entries []event.Entry) *chains { return chainsFor(entries, Page) }
 // chainsFor leaves out the entities' chains unless Heads is among the parts.
 func chainsFor(entries []event.Entry, parts Parts) *chains {
 	c := &chains{entries: entries, digests: make([]event.Hash, len(entries))}
-	byEntity, byAuthor := map[event.Entity]int{}, map[event.PhoneID]int{}
+	byEntity := map[event.Entity]int{}
+	byAuthor := map[event.PhoneID]int{}
 	for i := 0; i < len(entries) && parts.Has(Heads); i++ {
 		for _, entity := range entries[i].Entities {
 			c.names = join(c, byEntity, c.names, entity, i)
@@ -40,8 +41,10 @@ func chainsFor(entries []event.Entry, parts Parts) *chains {
 func join[K comparable](c *chains, byName map[K]int, names []K, name K, entry int) []K {
 	chain, ok := byName[name]
 	if !ok {
-		chain, byName[name] = len(c.members), len(c.members)
-		c.members, names = append(c.members, nil), append(names, name)
+		chain = len(c.members)
+		byName[name] = len(c.members)
+		c.members = append(c.members, nil)
+		names = append(names, name)
 	}
 	c.members[chain] = append(c.members[chain], entry)
 	return names
@@ -84,7 +87,8 @@ func (c *chains) heads(parts Parts) (entities, authors []byte) {
 func (r *Run) headOf(c *chains, chain int) []byte {
 	heads := r.Data[headsPart]
 	if chain >= c.entities {
-		heads, chain = r.Data[authorsPart], chain-c.entities
+		heads = r.Data[authorsPart]
+		chain -= c.entities
 	}
 	if len(heads) < (chain+1)*headSize {
 		return nil

@@ -91,7 +91,8 @@ func (s *Seal) splitOmissions(data []byte) (all omissions, bodies []byte, err er
 // decodeBodies undoes encode. It overwrites the list of entries.
 func (s *Seal) decodeBodies(scratch *codec.Scratch, data []byte, entries []*event.Entry) error {
 	all, bodies, err := s.splitOmissions(data)
-	if entries = all.others(entries, s); err != nil || len(all) > 0 && len(entries) == 0 {
+	entries = all.others(entries, s)
+	if err != nil || len(all) > 0 && len(entries) == 0 {
 		return err
 	}
 	return scratch.DecodeBodies(bodies, entries, MaxBodies)

@@ -26,7 +26,8 @@ type Signer struct {
 // Seal makes a run of consecutive entries of one page, with the given parts sealed.
 // Entries must have their bodies, except under an Index alone.
 func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Run {
-	first, last := &entries[0], &entries[len(entries)-1]
+	first := &entries[0]
+	last := &entries[len(entries)-1]
 	r := Run{Seal: Seal{Term: first.Position.Term, From: first.Position.Seq, To: last.Position.Seq, Time: last.Stamped}}
 	if s.Term != first.Position.Term {
 		r.Seal.By = s.Term

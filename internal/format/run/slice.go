@@ -106,7 +106,8 @@ func (r Run) Narrow(lacking ChainSet) (Run, error) {
 	set := c.pick(func(chain int) (useful bool) {
 		if r.Slice.Chains.has(chain) {
 			for _, i := range c.members[chain] {
-				useful, has[i] = useful || !has[i], true
+				useful = useful || !has[i]
+				has[i] = true
 			}
 		}
 		return useful

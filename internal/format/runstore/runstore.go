@@ -52,9 +52,11 @@ func compare(a, b Item) int {
 }
 
 func (s *Store) changed(it Item, sign int) {
-	s.bytes, s.count = s.bytes+int64(sign*it.Size), s.count+sign
+	s.bytes += int64(sign * it.Size)
+	s.count += sign
 	s.reach[it.Span.Page()] = max(s.reach[it.Span.Page()], it.Span.To)
-	s.items, s.holdings = nil, nil
+	s.items = nil
+	s.holdings = nil
 	s.apart.changed(it, sign)
 	s.version++
 }
@@ -99,7 +101,8 @@ func (s *Store) Add(r run.Run) (Item, bool, error) {
 	if i := slices.IndexFunc(rivals, func(it Item) bool { return it.replaces(added) }); i >= 0 {
 		return rivals[i], false, nil
 	}
-	if added = s.put(r); len(rivals) > 0 {
+	added = s.put(r)
+	if len(rivals) > 0 {
 		s.drop(page, func(it Item) bool { return it.Key != added.Key && added.replaces(it) })
 	}
 	return added, true, nil

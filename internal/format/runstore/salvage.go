@@ -22,7 +22,8 @@ func (s *Store) Salvage(keys run.Sealers) {
 		if errors.Is(err, store.ErrUnreadable) {
 			continue
 		}
-		if r = intactParts(r); err == nil && r.Verify(keys) == nil {
+		r = intactParts(r)
+		if err == nil && r.Verify(keys) == nil {
 			_, _, _ = s.Add(r) // without its index, it is of no use
 		}
 		s.store.Delete(key)

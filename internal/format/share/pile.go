@@ -261,7 +261,8 @@ func (p *Pile) Lacks(need event.Spans, layer Layer, except ...Block) int {
 		if slices.Contains(except, h.block) {
 			continue
 		}
-		if need = need.Minus(event.Spans{h.block.Span}); len(need) == 0 {
+		need = need.Minus(event.Spans{h.block.Span})
+		if len(need) == 0 {
 			return h.lacks()
 		}
 	}
@@ -294,7 +295,8 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 	h.decoding = true
 	h.guessing = h.lacks() > 0
 	h.untried = false
-	held, parked := []Held{}, map[int]string{}
+	held := []Held{}
+	parked := map[int]string{}
 	for i, phone := range slices.Sorted(maps.Keys(h.shares)) {
 		held = append(held, Held{Phone: phone})
 		if s := h.shares[phone].share; s != nil {

@@ -87,7 +87,8 @@ type Roster struct {
 func Fitting(pieces []roster.Piece) []roster.Piece {
 	room := MaxMessage - 64 // less the message's other fields
 	for i := range pieces {
-		if room -= pieces[i].Size(); room < 0 {
+		room -= pieces[i].Size()
+		if room < 0 {
 			return pieces[:max(i, 1)]
 		}
 	}

@@ -55,8 +55,10 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 // measure fills in the report's figures, and returns the server of each rebuild.
 func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
 	waits := d.site.Book.SafeWaits(day.from, day.to)
-	report.SafeP99Ms, report.SafeSamples = waits.P99Ms(), len(waits)
-	report.RoutineAirBytes, report.RoutineAirShare = day.airBytes, math.Round(day.airShare*1000)/1000
+	report.SafeP99Ms = waits.P99Ms()
+	report.SafeSamples = len(waits)
+	report.RoutineAirBytes = day.airBytes
+	report.RoutineAirShare = math.Round(day.airShare*1000) / 1000
 	peak := d.site.PeakBytes
 	for _, p := range d.stage.Phones {
 		peak = max(peak, p.PeakBytes())
@@ -70,7 +72,8 @@ func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
 		if limit := d.Scenario.Server.MemoryMiB; result.ServerPeakMiB > float64(limit) {
 			d.stage.Note("server %s used %.0f MiB, and the scenario's machine has %d", server.Name, result.ServerPeakMiB, limit)
 		}
-		servers, report.Rebuilds = append(servers, server), append(report.Rebuilds, result)
+		servers = append(servers, server)
+		report.Rebuilds = append(report.Rebuilds, result)
 	}
 	return servers
 }
@@ -90,7 +93,8 @@ func (d *drill) judge(ctx context.Context, last *stage.Server, report *Report) e
 	stage.TakeWord(&ending, export, status, missing)
 	var verdict judge.Verdict
 	verdict, err = d.site.Book.Judge.Judge(ending)
-	report.Verdict, report.State = verdict, ending.Status.State
+	report.Verdict = verdict
+	report.State = ending.Status.State
 	return err
 }
 
@@ -135,7 +139,8 @@ func (d *drill) tryPromises(report *Report) {
 // remark adds what the stage saw for itself.
 func (d *drill) remark(report *Report) {
 	book := d.site.Book
-	if report.UnwrittenLines = book.Skipped + book.Refused + d.input.late; report.UnwrittenLines > 0 {
+	report.UnwrittenLines = book.Skipped + book.Refused + d.input.late
+	if report.UnwrittenLines > 0 {
 		d.stage.Note("%d lines were not written: %d found their phone gone or off, %d were refused, and %d come after run_s",
 			report.UnwrittenLines, book.Skipped, book.Refused, d.input.late)
 	}
@@ -143,9 +148,11 @@ func (d *drill) remark(report *Report) {
 		d.stage.Note("another build prepared this site, so what its phones held need not be what this build would have left on them")
 	}
 	notes, lies, reads := d.stage.Remarks()
-	report.Notes, report.FalseClaims = notes, report.FalseClaims+len(lies)
+	report.Notes = notes
+	report.FalseClaims += len(lies)
 	report.Findings = append(report.Findings, lies[:min(len(lies), 8)]...)
-	report.ChartReadP99Ms, report.ChartReads = logbook.Waits(reads).P99Ms(), len(reads)
+	report.ChartReadP99Ms = logbook.Waits(reads).P99Ms()
+	report.ChartReads = len(reads)
 }
 
 func (d *drill) writeFile(name string, write func(io.Writer) error) error {

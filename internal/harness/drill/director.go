@@ -34,7 +34,8 @@ type director struct {
 
 func newDirector(s *stage.Stage, everyLine bool) *director {
 	d := &director{Stage: s, everyLine: everyLine, realUntil: math.Inf(-1), pace: newPace()}
-	fault, lead := firstFault(s.Scenario), s.Scenario.LeadInS
+	fault := firstFault(s.Scenario)
+	lead := s.Scenario.LeadInS
 	d.agenda.add(cue{at: fault - lead, do: func() error { return d.routine.begin(s) }})
 	d.agenda.add(cue{at: fault, lead: lead, do: func() error { return d.routine.end(s) }})
 	_, steps := splitTimeline(s.Scenario)
@@ -48,7 +49,9 @@ func newDirector(s *stage.Stage, everyLine bool) *director {
 
 // run returns once the writes have stopped and the site has come to rest.
 func (d *director) run(ctx context.Context, from float64, feed stage.Feed) error {
-	d.lastCue, d.tended, d.staggerUntil = from, from, from+d.Scenario.Sync.PeriodS
+	d.lastCue = from
+	d.tended = from
+	d.staggerUntil = from + d.Scenario.Sync.PeriodS
 	d.StartWriting(feed)
 	if err := d.hop(ctx, from); err != nil {
 		return err
@@ -102,7 +105,8 @@ func (d *director) fire(ctx context.Context) error {
 		} else if err == nil {
 			err = c.do()
 		}
-		if d.lastCue = d.Clock.T(); err != nil {
+		d.lastCue = d.Clock.T()
+		if err != nil {
 			return err
 		}
 	}
@@ -111,7 +115,8 @@ func (d *director) fire(ctx context.Context) error {
 
 // due finds a cue whose time has come, or a death whose rebuild has got far enough.
 func (d *director) due() int {
-	t, passed := d.Clock.T(), map[string]bool{}
+	t := d.Clock.T()
+	passed := map[string]bool{}
 	return slices.IndexFunc(d.agenda, func(c cue) bool {
 		if c.at <= t || c.step == nil {
 			return c.at <= t

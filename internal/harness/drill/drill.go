@@ -50,7 +50,8 @@ type drill struct {
 // However it ends, it leaves no process or temporary file behind.
 func Run(ctx context.Context, options Options) (report *Report, err error) {
 	d := &drill{Options: options, began: time.Now()}
-	if d.work, err = os.MkdirTemp("", "lifeboat-drill-"); err != nil {
+	d.work, err = os.MkdirTemp("", "lifeboat-drill-")
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -81,7 +82,8 @@ func (d *drill) say(format string, args ...any) {
 
 // openOut makes the folder for results, and clears an earlier drill's, so that none can be taken for this one's.
 func (d *drill) openOut() error {
-	d.keepsOut, d.Out = d.Out != "", cmp.Or(d.Out, filepath.Join(d.work, "out"))
+	d.keepsOut = d.Out != ""
+	d.Out = cmp.Or(d.Out, filepath.Join(d.work, "out"))
 	if err := os.MkdirAll(d.Out, 0o750); err != nil {
 		return err
 	}

@@ -58,7 +58,8 @@ func (d *director) rest(ctx context.Context) error {
 		}
 		now := d.Standing(ctx)
 		if now != before {
-			before, changed = now, time.Now()
+			before = now
+			changed = time.Now()
 		} else if calm && now.Settled {
 			return nil
 		}
@@ -87,7 +88,8 @@ func (r *routine) begin(s *stage.Stage) error {
 }
 
 func (r *routine) end(s *stage.Stage) error {
-	r.to, r.airBytes = s.Clock.T(), s.Site.AirBytes+s.Traffic().Bytes()
+	r.to = s.Clock.T()
+	r.airBytes = s.Site.AirBytes + s.Traffic().Bytes()
 	for i, c := range s.Channels {
 		r.airShare = max(r.airShare, (c.Counters().Airtime-r.airtimes[i]).Seconds()/max(1, r.to-r.from))
 	}

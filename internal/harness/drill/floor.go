@@ -23,14 +23,16 @@ const (
 func (d *drill) setFloors(ctx context.Context, servers []*stage.Server, rebuilds []Rebuild) error {
 	mbitS := 0.0
 	for _, c := range d.Scenario.Channels {
-		if mbitS += c.MbitS; c.MbitS == 0 {
+		mbitS += c.MbitS
+		if c.MbitS == 0 {
 			mbitS = 0
 			break
 		}
 	}
 	for i, server := range servers {
 		held, count, bytes := server.Gauge.Lines()
-		if rebuilds[i].Events = count; count == 0 {
+		rebuilds[i].Events = count
+		if count == 0 {
 			continue
 		}
 		lines := slice(workload.Filter(d.input.source, func(e workload.Event) bool { return e.Line < len(held) && held[e.Line] }), 0, bytes)
@@ -79,7 +81,8 @@ func slice(lines workload.Source, from, to int64) workload.Source {
 			if (at >= from || err != nil) && !yield(e, err) {
 				return
 			}
-			if at += int64(len(e.Text)) + 1; at >= to {
+			at += int64(len(e.Text)) + 1
+			if at >= to {
 				return
 			}
 		}

@@ -30,7 +30,8 @@ type input struct {
 
 // readInput settles the scenario and the writes. A file is read through first, so that a bad line is refused at once.
 func (d *drill) readInput() error {
-	phones, fit := anyPhone, d.Scenario == nil
+	phones := anyPhone
+	fit := d.Scenario == nil
 	if fit {
 		d.Scenario = scenario.Default()
 	} else {
@@ -62,13 +63,15 @@ func (in *input) survey(s *scenario.Scenario, fit bool) error {
 			return err
 		}
 		if fit {
-			s.Phones.Count, s.RunS = max(s.Phones.Count, line.Phone+1), max(s.RunS, line.T)
+			s.Phones.Count = max(s.Phones.Count, line.Phone+1)
+			s.RunS = max(s.RunS, line.T)
 		}
 		if line.T > s.RunS {
 			in.late++
 			continue
 		}
-		in.writes, in.first = in.writes+1, min(in.first, line.T)
+		in.writes++
+		in.first = min(in.first, line.T)
 		fmt.Fprintf(sum, "%d %s\n", line.Line, line.Text)
 	}
 	in.digest = fmt.Sprintf("%x", sum.Sum(nil))
@@ -101,7 +104,9 @@ func (in *input) feed(ctx context.Context, from, to float64) (stage.Feed, func()
 		line, err, more = next()
 	}
 	return func() (workload.Event, bool, error) {
-		due, fault, ok := line, err, more && line.T <= to
+		due := line
+		fault := err
+		ok := more && line.T <= to
 		line, err, more = next()
 		return due, ok, fault
 	}, stop

@@ -70,7 +70,8 @@ func (d *director) pressed() (pressed bool) {
 		if airtime-d.airtime > since/2 {
 			d.busyAt = time.Now()
 		}
-		d.airtime, d.looked = airtime, time.Now()
+		d.airtime = airtime
+		d.looked = time.Now()
 	}
 	for _, server := range d.Live() {
 		if server.Gauge != nil {
@@ -85,7 +86,8 @@ func (d *director) pressed() (pressed bool) {
 }
 
 func (d *director) fetching(server *stage.Server, v *rebuildWatch) bool {
-	creditors, opened := 0, server.Opened()
+	creditors := 0
+	opened := server.Opened()
 	for _, p := range d.Phones {
 		if (!opened || server.Gauge.Owes(p.N)) && p.Reaches(server) {
 			creditors++
@@ -185,7 +187,8 @@ func (d *director) hop(ctx context.Context, to float64) error {
 	if err := d.StopAt(to); err != nil {
 		return err
 	}
-	if d.tend(d.Clock.T()); d.pressed() {
+	d.tend(d.Clock.T())
+	if d.pressed() {
 		return d.Run()
 	}
 	d.SetSkipping(true)
@@ -197,7 +200,10 @@ func (d *director) hop(ctx context.Context, to float64) error {
 		patience /= 4
 	}
 	calm, err := d.Calm(ctx, patience)
-	d.restless, d.busyAt, d.airtime, d.looked = !calm, time.Time{}, d.Traffic().Airtime, time.Now()
+	d.airtime = d.Traffic().Airtime
+	d.restless = !calm
+	d.busyAt = time.Time{}
+	d.looked = time.Now()
 	d.tell()
 	d.SetSkipping(false)
 	return errors.Join(err, d.Run())

@@ -35,7 +35,9 @@ func RunSeries(ctx context.Context, options Options, first uint64, count, atOnce
 	group.SetLimit(atOnce)
 	for seed := first; seed-first < uint64(count) && ctx.Err() == nil; seed++ {
 		one := options
-		if one.Scenario, one.Progress = scenario.Draw(seed), nil; one.Out != "" {
+		one.Scenario = scenario.Draw(seed)
+		one.Progress = nil
+		if one.Out != "" {
 			one.Out = filepath.Join(one.Out, fmt.Sprint("seed-", seed))
 		}
 		group.Go(func() error {
@@ -53,15 +55,20 @@ func RunSeries(ctx context.Context, options Options, first uint64, count, atOnce
 }
 
 func (s *Series) add(seed uint64, r *Report, err error) (outcome string) {
-	if s.Drills++; err != nil || !r.OK() {
+	s.Drills++
+	if err != nil || !r.OK() {
 		s.Failed = append(s.Failed, seed)
 	}
 	if err != nil {
 		return "NO VERDICT: " + err.Error()
 	}
-	s.Lost, s.Duplicated, s.Reordered = s.Lost+r.Lost, s.Duplicated+r.Duplicated, s.Reordered+r.Reordered
-	s.Altered, s.FalseClaims = s.Altered+r.Altered, s.FalseClaims+r.FalseClaims
-	s.Written, s.Recovered = s.Written+r.Written, s.Recovered+r.Recovered
+	s.Lost += r.Lost
+	s.Duplicated += r.Duplicated
+	s.Reordered += r.Reordered
+	s.Altered += r.Altered
+	s.FalseClaims += r.FalseClaims
+	s.Written += r.Written
+	s.Recovered += r.Recovered
 	return r.Summary()
 }
 

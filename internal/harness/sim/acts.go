@@ -20,7 +20,8 @@ type doneAct struct {
 // checkActs notes each act once a server stops calling it pending, and demands it of every later server that says
 // whole. Like a safe write, it must outlive every server and any two phones.
 func (l *leader) checkActs(standing server.Standing) error {
-	w, acts := l.world, l.core.Roster().Acts()
+	w := l.world
+	acts := l.core.Roster().Acts()
 	for _, act := range acts {
 		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.record == act.Record })
 		if !noted && len(l.core.Pending()) == 0 {

@@ -14,7 +14,8 @@ import (
 
 // rebuildAgain has a blank server take the phones first and the other servers after, and demands the same answer.
 func (w *World) rebuildAgain() error {
-	w.outside, w.calm = nil, nil
+	w.outside = nil
+	w.calm = nil
 	first := w.chief()
 	// The two must have the same entries. A server can show more than it can hand over, if it has damage that it has
 	// not found yet or has lost a term's opening. A forger may give one server what it kept from the other.
@@ -75,7 +76,8 @@ func (w *World) quiet() error {
 
 func (l *leader) answer() (a check.Answer, err error) {
 	snapshot := l.core.Snapshot()
-	if a.History, err = historyOf(snapshot); err != nil {
+	a.History, err = historyOf(snapshot)
+	if err != nil {
 		return a, err
 	}
 	a.Fingerprints = []event.Hash{snapshot.Fingerprint()}

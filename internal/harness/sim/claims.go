@@ -135,7 +135,8 @@ func (l *leader) checkChart(entity event.Entity) error {
 	if err != nil {
 		return unlessStale(err)
 	}
-	record, state := l.world.record, chart.Standing.State
+	record := l.world.record
+	state := chart.Standing.State
 	record.Fail(l.checkVersion(entity, chart.Entries))
 	if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || state == server.Rebuilding {
 		return err
@@ -159,8 +160,10 @@ type reading struct {
 
 // checkVersion checks that a chart has not changed unless its version has, since the API caches by that.
 func (l *leader) checkVersion(entity event.Entity, entries []event.Entry) error {
-	last, version := l.read[entity], l.core.Entities()[entity]
-	if l.read[entity] = (reading{version, entries}); last.version != version {
+	last := l.read[entity]
+	version := l.core.Entities()[entity]
+	l.read[entity] = (reading{version, entries})
+	if last.version != version {
 		return nil
 	}
 	return check.Same(check.Answer{History: last.entries}, check.Answer{History: entries})

@@ -71,7 +71,8 @@ func (c *client) receive(k *link, data []byte) {
 func (c *client) hangUp() {
 	if k := c.link; k != nil {
 		c.world.checkHangUp(k)
-		c.link, c.failures = nil, min(c.failures+1, 4)
+		c.link = nil
+		c.failures = min(c.failures+1, 4)
 		c.redialAt = c.world.now + c.world.upTo(tickEvery<<c.failures)
 		k.send(&k.up, nil)
 		c.engine.Disconnected(c.world.clock(*c.offset))
@@ -80,7 +81,8 @@ func (c *client) hangUp() {
 
 // act syncs the disk before anything that the engine has said goes out.
 func (c *client) act() {
-	out, k := c.engine.Drain(c.world.clock(*c.offset)), c.link
+	out := c.engine.Drain(c.world.clock(*c.offset))
+	k := c.link
 	if len(out.Send)+len(out.Notices)+len(out.Charts)+len(c.disk.touched) == 0 && out.Hangup == nil && !c.disk.Dirty() {
 		return
 	}

@@ -45,7 +45,8 @@ type device struct {
 func (w *World) newDevice(name, ward string, site trust.Key) *device {
 	d := &device{world: w, name: name, ward: ward}
 	d.cfg = phone.Config{SyncPeriod: w.syncPeriod, SyncJitter: w.syncPeriod / 4, Recalls: [][]string{{"note", essentialKind}}, Random: w.keys}
-	st, key := memstore.New(), make([]byte, 32)
+	st := memstore.New()
+	key := make([]byte, 32)
 	must(w.keys.Read(key))
 	d.id = roster.IDOf(must(trust.NewSecret(repeat(key))).Key())
 	d.disk = w.newDisk(name, d.id, st)
@@ -64,7 +65,8 @@ func (d *device) boot() {
 	engine, err := phone.Open(d.disk, d.cfg)
 	if err != nil {
 		d.world.logf("%s cannot start: %v", d.name, err)
-		if d.lose(); !d.world.harmed {
+		d.lose()
+		if !d.world.harmed {
 			d.world.record.Fail(err)
 		}
 		return
@@ -80,14 +82,18 @@ func (d *device) cramped(runBytes int) bool { return d.leastBudget > 0 && runByt
 
 // setBudget takes zero for the default, which no story fills.
 func (d *device) setBudget(bytes int) {
-	if d.cfg.Budget, d.world.choosy = int64(bytes), true; bytes > 0 {
+	d.cfg.Budget = int64(bytes)
+	d.world.choosy = true
+	if bytes > 0 {
 		d.leastBudget = min(bytes, cmp.Or(d.leastBudget, bytes))
 	}
 }
 
 func (d *device) stop() {
 	if d.app != nil {
-		d.app.ended, d.app.link, d.app = true, nil, nil
+		d.app.ended = true
+		d.app.link = nil
+		d.app = nil
 	}
 }
 
@@ -103,7 +109,8 @@ func (d *device) lose() {
 }
 
 func (d *device) tick() {
-	c, w := d.app, d.world
+	c := d.app
+	w := d.world
 	if c == nil || c.paused > 0 {
 		return
 	}
@@ -163,7 +170,8 @@ func (w *World) join(number int) *device {
 		for slices.ContainsFunc(w.phones, func(other *device) bool { return other.name == d.name }) {
 			d.name += "+"
 		}
-		d.disk.truth.Name, w.phones[number] = d.name, d
+		w.phones[number] = d
+		d.disk.truth.Name = d.name
 	} else {
 		w.phones = append(w.phones, d)
 	}
@@ -190,6 +198,7 @@ func (d *device) write(content event.Write) {
 			Kind: content.Kind, Entities: content.Entities, Body: content.Body,
 		})
 	}
-	d.lastForm, d.written = content, d.written+1
+	d.lastForm = content
+	d.written++
 	d.app.fed()
 }

@@ -95,7 +95,8 @@ func (d *disk) Put(key string, value []byte) {
 		}
 		entries, _ = r.Open() // a server keeps a forged slice until it tries to open it
 		d.world.record.Stamped(entries)
-		lib.byValue[string(value)], lib.seals = entries, append(lib.seals, r.Seal)
+		lib.byValue[string(value)] = entries
+		lib.seals = append(lib.seals, r.Seal)
 		if r.Parts().Has(run.Whole) {
 			lib.whole[r.Seal.ID()] = r
 			d.world.record.Sealed(r.Seal.ID(), entries)

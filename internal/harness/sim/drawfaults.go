@@ -112,7 +112,8 @@ func (a *author) outage() {
 	a.care()
 	a.pause()
 	next := a.server()
-	if a.start(next); a.IntN(3) == 0 {
+	a.start(next)
+	if a.IntN(3) == 0 {
 		a.say("server_dies %s disk=%s after_messages=%d", next, a.fate(), 1+a.IntN(15*a.phones))
 		a.say("wait %s", a.while())
 		a.start(pick(a, next, a.server()))
@@ -120,7 +121,8 @@ func (a *author) outage() {
 }
 
 func (a *author) partition() {
-	far, side := a.server(), pick(a, 1, 1, 2)
+	far := a.server()
+	side := pick(a, 1, 1, 2)
 	a.say("server_changes_side %s side=%d", far, side)
 	a.say("phone_changes_side %s side=%d", a.some(), side)
 	a.start(pick(a, far, a.server()))

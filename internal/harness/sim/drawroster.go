@@ -44,7 +44,8 @@ func (a *author) tornFounding() {
 
 // restoredWitness enrols a phone while few are awake, and then rolls one of those back to before it.
 func (a *author) restoredWitness() {
-	old, awake := a.phones, a.IntN(min(a.phones, 3))
+	old := a.phones
+	awake := a.IntN(min(a.phones, 3))
 	a.say("write all\nwait 2s\nphone_backup 0 image=witness")
 	a.say("phone_changes_side all side=1\nphone_changes_side %s side=0\nwait 9s", span(0, awake))
 	a.say("phone_joins\nwait 5s\nwrite %d n=2\nwait 1s", old)
@@ -71,7 +72,8 @@ func (a *author) foundersApart() {
 
 // clonesByTurns uses one phone's folder on two devices that are never in reach together, and each start afresh.
 func (a *author) clonesByTurns() {
-	first, second := a.one(), a.phones
+	first := a.one()
+	second := a.phones
 	if a.losses == 0 {
 		return
 	}

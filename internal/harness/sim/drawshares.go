@@ -115,7 +115,8 @@ func (a *author) leavers() {
 
 // sealedTwice has a replacement code a dead term's last page, and then hear of more of it from a phone that was given up.
 func (a *author) sealedTwice() {
-	late, next := a.one(), a.server()
+	late := a.one()
+	next := a.server()
 	a.say("write %d n=%d bytes=3000\nwait 2s\nsync all\nwait 1s", a.one(), pick(a, 2, 3, 5))
 	a.say("phone_changes_side all side=1\nphone_changes_side %d side=0\nwrite %d bytes=500\nwait 2s", late, late)
 	a.say("server_dies A disk=destroyed\nserver_dies B disk=destroyed\nserver_dies C disk=destroyed")

@@ -37,7 +37,8 @@ func (c *client) noteSynced(k *link, data []byte) {
 	if m.Lean {
 		return
 	}
-	w, asOf := c.world, time.Duration(m.AsOf-epoch*1000)*time.Millisecond
+	w := c.world
+	asOf := time.Duration(m.AsOf-epoch*1000) * time.Millisecond
 	if w.skewed || w.outvoted {
 		// Its date is by the site's time, so only its age is used. The server last read its clock up to a tick ago.
 		asOf = 0
@@ -57,7 +58,8 @@ func (c *client) noteReports(messages [][]byte) {
 	reported := false
 	for _, data := range messages {
 		if data[0] == reportKind && c.link != nil {
-			c.link.reports, reported = append(c.link.reports, earlier), true
+			c.link.reports = append(c.link.reports, earlier)
+			reported = true
 			c.noteDuty(must(wire.Decode(data)).(*wire.Report))
 		}
 	}
@@ -94,7 +96,8 @@ func (w *World) checkPromises() {
 }
 
 func (l *leader) checkPromise() error {
-	w, stated := l.world, l.core.Exposure()
+	w := l.world
+	stated := l.core.Exposure()
 	l.fed()
 	if stated.Large.Waiting > 0 {
 		w.reach(CrowdedOut)
@@ -127,6 +130,7 @@ func (l *leader) checkPromise() error {
 
 // knowsAllOf reports whether a phone has lost nothing, and obeyed no other server, since this one last had its report.
 func (l *leader) knowsAllOf(d *device) bool {
-	now, reported := d.disk.standing, d.disk.reported
+	now := d.disk.standing
+	reported := d.disk.reported
 	return !d.disk.truth.Harmed() && !l.world.copied[d.id] && now.obeyed == l && reported.obeyed == l && now.deletions == reported.deletions
 }

@@ -22,10 +22,12 @@ func (w *World) expect(l line) error {
 
 func (w *World) factsOf(subject string) (map[string]any, error) {
 	if phones, err := scenario.ParseSelector(subject); err == nil {
-		local, stamped := 0, 0
+		local := 0
+		stamped := 0
 		for _, n := range phones.List(len(w.phones)) {
 			status := w.phones[n].app.engine.Status()
-			local, stamped = local+status.Local, stamped+status.Stamped
+			local += status.Local
+			stamped += status.Stamped
 		}
 		return map[string]any{"local": local, "stamped": stamped}, nil
 	}

@@ -54,7 +54,8 @@ func (w *World) endFaults() {
 			m.stop(false)
 		}
 	}
-	w.visitors, w.calm = nil, &calm{since: w.now}
+	w.visitors = nil
+	w.calm = &calm{since: w.now}
 	w.wait(w.work + w.fsync + tickEvery) // the last writes reach their disks
 }
 
@@ -69,7 +70,8 @@ func (w *World) operate() (*leader, error) {
 		w.replaceServer()
 		return nil, fmt.Errorf("%w: no server is stamping", check.ErrWaited)
 	}
-	lines, keepers := map[event.PhoneID]bool{}, 0
+	lines := map[event.PhoneID]bool{}
+	keepers := 0
 	for _, d := range w.living() {
 		line := d.app.engine.Status().Self.Line
 		member, listed := chief.core.Roster().Member(d.id)
@@ -173,7 +175,8 @@ func (w *World) recovered() error {
 	if counted := chief.core.Status().Events; counted != len(history) {
 		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(history))
 	}
-	claim, doubt := w.everything(chief.core.Roster()), chief.doubt(snapshot.Standing())
+	claim := w.everything(chief.core.Roster())
+	doubt := chief.doubt(snapshot.Standing())
 	doubt.Named = gaps.Named
 	return errors.Join(
 		w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, doubt), w.record.Founded(history, doubt),

@@ -42,7 +42,8 @@ func (m *machine) lead(founding bool) {
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 		Disk: fmt.Sprintf("%p", m.disk), Care: care{}, Recent: recent,
 	}, l.now()))
-	l.drain, m.leader = l.act, l
+	m.leader = l
+	l.drain = l.act
 	l.thawed = l.woke
 	l.fed()
 }
@@ -68,7 +69,8 @@ func (l *leader) receive(k *link, data []byte) {
 		k.noteHeard(data)
 		l.core.Receive(l.now(), k.conn, data)
 		l.fed()
-		if l.fuse--; l.fuse == 0 {
+		l.fuse--
+		if l.fuse == 0 {
 			l.burnt()
 		}
 	}
@@ -90,10 +92,12 @@ func (l *leader) closeAll() {
 // act sends urgent messages ahead of durable ones, and lets jobs start and finish in any order.
 func (l *leader) act() {
 	w := l.world
-	out, term := l.core.Drain(l.now()), l.core.Term()
+	out := l.core.Drain(l.now())
+	term := l.core.Term()
 	if term != 0 && term != l.term {
 		w.logf("%s opens %s", l.machine.name, term)
-		l.term, l.opened = term, w.now
+		l.term = term
+		l.opened = w.now
 		w.openings[term] = opening{at: w.now, by: l, offset: l.machine.offset}
 	}
 	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
@@ -101,7 +105,8 @@ func (l *leader) act() {
 	l.send(out.Urgent, true)
 	if len(out.Durable) > 0 || term != l.durableTerm || l.disk.Dirty() {
 		l.whenSynced(func(synced bool) {
-			if l.send(out.Durable, synced); synced {
+			l.send(out.Durable, synced)
+			if synced {
 				l.durableTerm = term
 			}
 		})

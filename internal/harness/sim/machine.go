@@ -58,7 +58,8 @@ func (m *machine) life() *process {
 func (m *machine) format(root trust.Secret) {
 	m.waiting = false
 	m.id = must(trust.NewServer(root, "simulated", epoch, m.world.keys))
-	m.disk, m.fileCache = m.world.newDisk(m.name, 0, memstore.New()), memstore.NewFileCache()
+	m.disk = m.world.newDisk(m.name, 0, memstore.New())
+	m.fileCache = memstore.NewFileCache()
 }
 
 func (m *machine) start() {
@@ -77,14 +78,17 @@ func (m *machine) follow(other *machine) {
 	w := m.world
 	w.logf("%s follows %s", m.name, other.name)
 	m.spare = w.newClient(m.name, must(phone.OpenMirror(m.disk, m.id, w.keys)), m.disk, &m.radio, &m.offset)
-	m.following, m.lastLed = other, w.now
+	m.following = other
+	m.lastLed = w.now
 }
 
 // stop ends the server's role. In a crash its connections hang.
 func (m *machine) stop(crash bool) {
 	m.waiting = false
 	if l := m.leader; l != nil {
-		if l.ended, m.leader = true, nil; !crash {
+		l.ended = true
+		m.leader = nil
+		if !crash {
 			l.closeAll()
 		}
 	}
@@ -92,7 +96,9 @@ func (m *machine) stop(crash bool) {
 		if !crash {
 			c.hangUp()
 		}
-		c.ended, c.link, m.spare = true, nil, nil
+		c.ended = true
+		c.link = nil
+		m.spare = nil
 	}
 }
 

@@ -88,7 +88,8 @@ func (k *link) move(p *pipe) {
 			w.after(next.due-w.now, func() { k.move(p) })
 			return
 		case stuck && (p.closed || k.leader.ended || k.client.link != k):
-			p.queue, p.closed = nil, true
+			p.queue = nil
+			p.closed = true
 		case stuck:
 			w.after(retryStuckEvery, func() { k.move(p) })
 			return

@@ -31,10 +31,13 @@ func (o *outsideWrite) try(l *leader) (done bool) {
 	if o.sentTo != l || l.world.now-o.sentAt > outsideTimeout {
 		record.Expect(event.Event{Kind: o.Kind, Entities: o.Entities, Body: o.Body})
 		id, err := l.core.Submit(o.Form, o.Write)
-		if record.Fail(err); o.sentTo != nil && id != o.id {
+		record.Fail(err)
+		if o.sentTo != nil && id != o.id {
 			record.Fail(fmt.Errorf("one outside write is both %s and %s", o.id, id))
 		}
-		o.id, o.sentTo, o.sentAt = id, l, l.world.now
+		o.id = id
+		o.sentTo = l
+		o.sentAt = l.world.now
 		l.fed()
 	}
 	state, at, _ := l.core.WriteState(o.id)

@@ -72,7 +72,8 @@ func (w *World) termCount(term event.Term) (n int) {
 // takeOutsideWrite sends a write to one server, whether or not it is the one that the phones have. If it is frozen,
 // the request waits in its socket.
 func (m *machine) takeOutsideWrite(line) {
-	l, w := m.leader, m.world
+	l := m.leader
+	w := m.world
 	if l == nil || m.stranger {
 		return
 	}

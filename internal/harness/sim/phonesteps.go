@@ -82,7 +82,8 @@ func (d *device) writeAgain(line) {
 
 // retain restarts the app with a policy.
 func (d *device) retain(l line) {
-	d.cfg.MaxAge, d.cfg.Scope = l.duration("max_age", 0), scopes[l.options["scope"]]
+	d.cfg.MaxAge = l.duration("max_age", 0)
+	d.cfg.Scope = scopes[l.options["scope"]]
 	d.cfg.KeepAll = l.options["keep_all"] == "yes"
 	d.setBudget(l.number("budget", 0))
 	d.hangUp()
@@ -97,7 +98,8 @@ func (d *device) squeeze(l line) {
 // dropReplies loses what was held up when it ends, by ending the connection.
 func (d *device) dropReplies(l line) {
 	d.world.lasting(l, func(by int) {
-		if d.deaf += by; by < 0 {
+		d.deaf += by
+		if by < 0 {
 			d.hangUp()
 		}
 	})
@@ -134,8 +136,11 @@ func (d *device) restore(l line) {
 	w.copied[img.device.id] = true
 	img.device.harm()
 	d.heardBy = nil
-	d.id, d.joined, d.lastForm = img.device.id, img.device.joined, event.Write{}
-	d.name, d.written = img.device.name, img.device.written
+	d.id = img.device.id
+	d.joined = img.device.joined
+	d.lastForm = event.Write{}
+	d.name = img.device.name
+	d.written = img.device.written
 	d.disk = w.diskFrom(img, d.name, d.id)
 	d.boot()
 }
@@ -155,8 +160,10 @@ func (d *device) forge(line) {
 			}
 			entries[0].Body = []byte(`{"forged":true}`)
 			forged := run.Signer{Term: it.Signer, Secret: must(trust.NewSecret(w.keys))}.Seal(entries, run.Page, codec.Best)
-			w.harmed, w.library.forged[forged.Seal.ID()] = true, true
-			d.disk.truth.Forges, w.choosy = true, true
+			w.library.forged[forged.Seal.ID()] = true
+			w.harmed = true
+			d.disk.truth.Forges = true
+			w.choosy = true
 			for _, old := range slices.Clone(runs.InPage(it.Span.Page())) {
 				d.disk.truth.Rot(old.Key)
 				runs.Remove(old)

@@ -74,8 +74,10 @@ func (p *process) sync(began time.Duration) {
 		p.after(tickEvery, func() { p.sync(began) })
 		return
 	}
-	waiting, err := p.waiting, p.disk.Sync()
-	p.waiting, p.syncing = nil, false
+	waiting := p.waiting
+	err := p.disk.Sync()
+	p.waiting = nil
+	p.syncing = false
 	for _, do := range waiting {
 		do(err == nil)
 	}

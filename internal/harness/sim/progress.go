@@ -30,20 +30,24 @@ type calm struct {
 
 // watchOutboxes holds each phone's writes to their deadlines.
 func (w *World) watchOutboxes() {
-	c, chief := w.calm, w.chief()
+	c := w.calm
+	chief := w.chief()
 	switch {
 	case c == nil:
 		return
 	case chief == nil || len(w.leaders(false)) > 1:
-		c.since, c.term = w.now, 0
+		c.since = w.now
+		c.term = 0
 		return
 	case chief.durableTerm != c.term:
-		c.since, c.term = w.now, chief.durableTerm
+		c.since = w.now
+		c.term = chief.durableTerm
 	}
 	if w.now%time.Second != 0 {
 		return
 	}
-	members, safeWithin := w.members(chief), w.safeWithin()
+	members := w.members(chief)
+	safeWithin := w.safeWithin()
 	if w.mayDecline() || len(slices.DeleteFunc(slices.Clone(members), (*device).isCopy)) < event.SafeCopies {
 		c.kept = w.now
 	}
@@ -90,7 +94,8 @@ func (d *device) isCopy() bool {
 // checkHangUp fails a connection that ends in a calm, since a new one would start a stalled outbox again.
 // A clone's is ended when it gets a line of its own, and any may be once for each file of a server's that is damaged.
 func (w *World) checkHangUp(k *link) {
-	c, enrolment := w.calm, k.client.disk.truth.Enrolment
+	c := w.calm
+	enrolment := k.client.disk.truth.Enrolment
 	if c == nil || c.term == 0 || k.leader.durableTerm != c.term || w.copied[enrolment] {
 		return
 	}

@@ -30,7 +30,8 @@ func (l *leader) ownStanding() peer.Standing {
 
 // phonesAreStranded reports whether more phones can reach only this spare than its leader has.
 func (m *machine) phonesAreStranded() bool {
-	w, leader := m.world, m.following
+	w := m.world
+	leader := m.following
 	if !m.hears(leader, m.spare.engine.Roster()) {
 		return false
 	}

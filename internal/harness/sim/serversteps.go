@@ -60,7 +60,9 @@ func (m *machine) startStep(l line) {
 	name, fromImage := strings.CutPrefix(l.options["disk"], "image:")
 	switch img := w.images[name]; {
 	case fromImage && img != nil:
-		m.id, m.disk, m.fileCache = img.machine.id, w.diskFrom(img, m.name, 0), img.fileCache.Clone()
+		m.id = img.machine.id
+		m.disk = w.diskFrom(img, m.name, 0)
+		m.fileCache = img.fileCache.Clone()
 	case name != "own" || m.disk == nil:
 		m.format(w.root)
 	}
@@ -73,7 +75,8 @@ func (m *machine) startStep(l line) {
 func (m *machine) dieStep(l line) {
 	die := func() { m.die(l.options["disk"] == "destroyed") }
 	if n := l.number("after_messages", 0); n > 0 && m.leader != nil {
-		m.leader.fuse, m.leader.burnt = n, die
+		m.leader.fuse = n
+		m.leader.burnt = die
 	} else if m.running() || m.waiting {
 		die()
 	}
@@ -82,7 +85,8 @@ func (m *machine) dieStep(l line) {
 func (m *machine) backUp(l line) {
 	if m.disk != nil {
 		img := m.disk.backUp()
-		img.machine, img.fileCache = *m, m.fileCache.Clone()
+		img.fileCache = m.fileCache.Clone()
+		img.machine = *m
 		m.world.images[l.options["image"]] = img
 	}
 }
@@ -121,7 +125,8 @@ func (m *machine) revoke(line) {
 		m.world.asOperator(func(chief *leader) error {
 			err := chief.core.RevokeServer(m.world.root, m.id.Cert.Key)
 			if err == nil {
-				m.world.stolen[m.id.Cert.Key], m.world.harmed = true, true
+				m.world.stolen[m.id.Cert.Key] = true
+				m.world.harmed = true
 			}
 			return err
 		})
@@ -133,7 +138,8 @@ func (m *machine) startForeign(l line) {
 	if w := m.world; !m.running() {
 		m.format(must(trust.NewSecret(w.keys)))
 		if l.options["cert"] == "copied" {
-			m.id.Site, m.id.Cert = w.root.Key(), w.machines[0].id.Cert
+			m.id.Site = w.root.Key()
+			m.id.Cert = w.machines[0].id.Cert
 		}
 		m.stranger = true
 		m.lead(true)
@@ -147,7 +153,8 @@ func (w *World) addStrangers(line) {
 	for n, site := range []trust.Key{otherKit.Key(), w.root.Key(), w.root.Key(), w.root.Key()} {
 		d := w.newDevice(fmt.Sprint("stranger-", len(w.visitors)), "", site)
 		d.stranger = true
-		if d.boot(); n == 2 {
+		d.boot()
+		if n == 2 {
 			id := must(trust.NewServer(otherKit, "other", epoch, w.keys))
 			id.Site = site
 			d.app.engine = must(phone.OpenMirror(d.disk, id, w.keys))

@@ -48,7 +48,8 @@ func (d *disk) remnants() (remnants []check.Remnant) {
 		if d.rotten[key] || pack.Load(d.Store, key, &s) != nil || !s.Valid() {
 			continue
 		}
-		coder, right := d.world.library.coder(s.Block), 0
+		coder := d.world.library.coder(s.Block)
+		right := 0
 		for right < s.Count() && bytes.Equal(s.Symbol(right), coder.Symbol(d.truth.Enrolment, right)) {
 			right++
 		}
@@ -76,7 +77,8 @@ func sound(s share.Share, coder *share.Coder, of event.PhoneID, doubted bool) bo
 
 // noteShare records which of the cases that shares add a story has come to.
 func (d *disk) noteShare(key string) {
-	it, w := d.world.library.shares[key], d.world
+	it := d.world.library.shares[key]
+	w := d.world
 	if it.Block.Layer == share.Large {
 		w.reach(LargeCoded)
 		return

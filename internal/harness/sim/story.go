@@ -76,7 +76,8 @@ func Play(story string, log io.Writer) (w *World, err error) {
 			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
 		}
 	}()
-	if w, err = Begin(story, log); err != nil {
+	w, err = Begin(story, log)
+	if err != nil {
 		return w, err
 	}
 	return w, w.heal()

@@ -71,7 +71,8 @@ func (k *link) checkUp(data []byte) {
 func (l *leader) checkDown(out server.Output) {
 	for _, k := range l.links {
 		member, _ := l.core.Roster().Member(k.client.disk.truth.Enrolment)
-		k.shunned, k.revoked = k.revoked && member.Revoked, member.Revoked
+		k.shunned = k.revoked && member.Revoked
+		k.revoked = member.Revoked
 	}
 	for _, s := range slices.Concat(out.Urgent, out.Durable) {
 		if k := l.links[s.Conn]; k != nil && s.Data != nil && (k.shunned || k.client.stranger) && !l.machine.stranger {
@@ -122,7 +123,8 @@ func (k *link) logMessage(p *pipe, data []byte) {
 	if k.world.log == nil {
 		return
 	}
-	arrow, text := "<-", "closed"
+	arrow := "<-"
+	text := "closed"
 	if p == &k.up {
 		arrow = "->"
 	}

@@ -42,7 +42,8 @@ func (c *redirectingConn) Read(p []byte) (int, error) {
 	if c.begun || n == 0 {
 		return n, err
 	}
-	if c.begun = true; p[0] < 'A' || p[0] > 'Z' { // an HTTP method starts with a capital, and TLS never does
+	c.begun = true
+	if p[0] < 'A' || p[0] > 'Z' { // an HTTP method starts with a capital, and TLS never does
 		return n, err
 	}
 	plain := io.MultiReader(bytes.NewReader(p[:n]), io.LimitReader(c.Conn, maxPlainRequest))

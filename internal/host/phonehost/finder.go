@@ -52,7 +52,8 @@ func newFinder(h *Host) *finder { return &finder{host: h, rests: map[string]rest
 func (f *finder) ended(url string, trusted bool, lasted time.Duration) {
 	length := redialAfter
 	if trusted {
-		f.favourite, length = url, max(0, length-lasted)
+		f.favourite = url
+		length = max(0, length-lasted)
 		f.lost = time.Time{}
 	} else {
 		f.favourite = ""
@@ -72,7 +73,8 @@ func (f *finder) find(ctx context.Context) *session {
 	if f.lost.IsZero() {
 		f.lost = time.Now()
 	}
-	attempts, discoveries := make(chan attempt), make(chan []string)
+	attempts := make(chan attempt)
+	discoveries := make(chan []string)
 	if f.host.cfg.Discover != nil {
 		go f.discover(ctx, discoveries)
 	}

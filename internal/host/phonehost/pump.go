@@ -46,14 +46,16 @@ func (h *Host) drain(tick bool) step {
 		h.phone.Tick(now)
 	}
 	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers}
-	h.flushers, s.doubtful = nil, s.session != nil && h.phone.Doubtful(now)
+	s.doubtful = s.session != nil && h.phone.Doubtful(now)
+	h.flushers = nil
 	if s.Hangup != nil {
 		h.trouble = s.Hangup
 	}
 	if s.session != nil && (h.asleep || !s.session.trusted) {
 		status := h.phone.Status()
 		if status.Online && !s.session.trusted {
-			s.session.trusted, h.trouble = true, nil
+			s.session.trusted = true
+			h.trouble = nil
 			h.cfg.Log.Info("connected", "server", s.session.url)
 			if status.Self.Revoked {
 				h.cfg.Log.Warn("this phone has been revoked: it is sent nothing, and its writes are held for review")

@@ -60,7 +60,8 @@ func (h *Host) converse(ctx context.Context, s *session) (trusted bool) {
 	// A server's last message may say why it hung up. The engine must report that before it forgets the link.
 	_ = h.Flush(ctx) // fails only when the host is stopping
 	h.Do(func(p *phone.Phone, now clock.Now) {
-		h.session, trusted = nil, s.trusted
+		h.session = nil
+		trusted = s.trusted
 		p.Disconnected(now)
 		if ctx.Err() == nil && !h.asleep {
 			h.cfg.Log.Warn("disconnected", "server", s.url, "reason", cmp.Or(h.trouble, err))

@@ -76,8 +76,11 @@ func (c *committer) run(ctx context.Context) {
 
 func (c *committer) commit() error {
 	c.mu.Lock()
-	deliveries, barriers := c.deliveries, c.barriers
-	c.deliveries, c.barriers, c.began = nil, nil, time.Now()
+	deliveries := c.deliveries
+	barriers := c.barriers
+	c.deliveries = nil
+	c.barriers = nil
+	c.began = time.Now()
 	c.mu.Unlock()
 
 	err := c.note(c.store.Sync())
@@ -103,7 +106,8 @@ func (c *committer) note(err error) error {
 	case err != nil && c.failed == nil:
 		c.log.Error("cannot write to the disk; phones keep their writes until that works again", "error", err)
 	}
-	c.began, c.failed = time.Time{}, nil
+	c.began = time.Time{}
+	c.failed = nil
 	if err != nil {
 		c.failed = fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}

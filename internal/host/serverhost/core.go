@@ -137,7 +137,8 @@ func (c *core) serve(conn transport.Link) {
 	})
 	for first := true; err == nil; first = false {
 		var message []byte
-		if message, err = conn.Read(); err == nil {
+		message, err = conn.Read()
+		if err == nil {
 			if first {
 				c.callers.hear(message, time.Now())
 			}

@@ -80,7 +80,8 @@ func (c Config) withDefaults() Config {
 	}
 	c.Workers = cmp.Or(c.Workers, runtime.GOMAXPROCS(0))
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	c.Server.Random, c.Server.Workers = rand.Reader, c.Workers
+	c.Server.Random = rand.Reader
+	c.Server.Workers = c.Workers
 	return c
 }
 
@@ -130,7 +131,8 @@ func (r role) diskFailure() error {
 func Open(cfg Config) (*Host, error) {
 	h := &Host{cfg: cfg.withDefaults(), changed: make(chan struct{})}
 	var err error
-	if h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk); err != nil {
+	h.folder, err = folder.OpenServer(cfg.Dir, cfg.Kit, cfg.Disk)
+	if err != nil {
 		return nil, err
 	}
 	if cfg.Kit != nil {

@@ -17,7 +17,9 @@ import (
 // it first gives them time to come.
 func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
-	cfg.Identity, cfg.New, cfg.Addresses = h.Identity(), h.folder.New(), *h.urls.Load()
+	cfg.Identity = h.Identity()
+	cfg.New = h.folder.New()
+	cfg.Addresses = *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy
 	s, err := server.Open(h.store, h.folder.FileCache, cfg, h.Now())
 	if err != nil {

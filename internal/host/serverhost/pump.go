@@ -28,7 +28,8 @@ func (c *core) pump(ctx context.Context) {
 		waiting = append(waiting, c.drain()...)
 		for len(waiting) > 0 && len(c.jobs) < cap(c.jobs) {
 			c.jobs <- waiting[0]
-			waiting[0], waiting = nil, waiting[1:]
+			waiting[0] = nil
+			waiting = waiting[1:]
 		}
 	}
 }

@@ -166,7 +166,9 @@ func (h *Host) Role() Role {
 		return r
 	}
 	if current.mirror != nil {
-		r.Spare, r.Following, r.Copy = true, current.following, copyOf(current.mirror)
+		r.Spare = true
+		r.Following = current.following
+		r.Copy = copyOf(current.mirror)
 		return r
 	}
 	if p := h.protection.Load(); p != nil {

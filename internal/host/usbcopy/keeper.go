@@ -102,11 +102,16 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.cfg.Log.Warn(err.Error())
 			continue
 		}
-		state, rest := Failing, restAfterFailure
+		state := Failing
+		rest := restAfterFailure
 		if errors.Is(err, ErrAbsent) {
-			state, rest = Absent, lookEvery
+			state = Absent
+			rest = lookEvery
 		}
-		k.update(func(s *Status) { s.State, s.Error = state, err.Error() })
+		k.update(func(s *Status) {
+			s.Error = err.Error()
+			s.State = state
+		})
 		wake.After(ctx, rest)
 	}
 }
@@ -169,14 +174,21 @@ func (k *Keeper) target() (site Site, exposed func() bool, err error) {
 func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool) {
 	var seen phone.Status
 	var entries int
-	mirror.Do(func(p *phone.Phone, _ clock.Now) { seen, entries = p.Status(), p.RunStore().Holdings().Whole.Len() })
+	mirror.Do(func(p *phone.Phone, _ clock.Now) {
+		seen = p.Status()
+		entries = p.RunStore().Holdings().Whole.Len()
+	})
 	if mirror.Flush(ctx) != nil {
 		return false
 	}
 	k.update(func(s *Status) {
-		s.State, s.Entries, s.Bytes, s.Damage = Behind, entries, seen.Bytes, seen.Damage
+		s.State = Behind
+		s.Entries = entries
+		s.Bytes = seen.Bytes
+		s.Damage = seen.Damage
 		if asOf := time.UnixMilli(seen.AsOf).UTC(); seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
-			s.AsOf, k.synced = asOf, time.Now()
+			s.AsOf = asOf
+			k.synced = time.Now()
 		}
 		if seen.Online && seen.AsOf != 0 {
 			s.State = Current
@@ -190,7 +202,8 @@ func (k *Keeper) update(change func(*Status)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	before := k.status.State
-	switch change(&k.status); {
+	change(&k.status)
+	switch {
 	case k.status.State == before:
 	case k.status.Error != "":
 		k.cfg.Log.Warn("the copy is "+string(k.status.State), "reason", k.status.Error)

@@ -98,7 +98,8 @@ func (r *restorer) take(p piece) error {
 	r.unopened = errors.Join(r.unopened, p.err)
 	refused := r.roster.Merge(p.roster)
 	if p.run != nil {
-		if refused = p.run.Verify(roster.EverSealed{Roster: r.roster}); refused == nil {
+		refused = p.run.Verify(roster.EverSealed{Roster: r.roster})
+		if refused == nil {
 			refused = r.keep(*p.run)
 		}
 	}

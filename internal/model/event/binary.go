@@ -58,7 +58,8 @@ func (a Spans) Append(b []byte) []byte {
 		} else {
 			b = binary.AppendUvarint(b, uint64(s.From-last.To)<<1)
 		}
-		b, last = binary.AppendUvarint(b, uint64(s.To-s.From)), s
+		b = binary.AppendUvarint(b, uint64(s.To-s.From))
+		last = s
 	}
 	return b
 }

@@ -27,7 +27,10 @@ func (r *Reader) Close() error {
 	return nil
 }
 
-func (r *Reader) fail() { r.rest, r.bad = nil, true }
+func (r *Reader) fail() {
+	r.rest = nil
+	r.bad = true
+}
 
 func (r *Reader) uvarint(limit uint64) uint64 {
 	v, n := binary.Uvarint(r.rest)
@@ -75,8 +78,10 @@ func (r *Reader) name() string {
 }
 
 func (r *Reader) id() (id ID) {
-	if id.Counter = uint32(r.uvarint(math.MaxUint32)); id.Counter != 0 {
-		id.Phone, id.Boot = PhoneID(r.fixed(4)), r.uvarint(1<<BootBits-1)
+	id.Counter = uint32(r.uvarint(math.MaxUint32))
+	if id.Counter != 0 {
+		id.Phone = PhoneID(r.fixed(4))
+		id.Boot = r.uvarint(1<<BootBits - 1)
 	}
 	return id
 }
@@ -102,14 +107,18 @@ func (r *Reader) Spans() Spans {
 			r.fail()
 			return nil
 		}
-		out[i], last = s, s
+		out[i] = s
+		last = s
 	}
 	return out
 }
 
 // Event reads one event.
 func (r *Reader) Event() (e Event) {
-	e.ID, e.After, e.Time, e.Kind = r.id(), r.id(), r.varint(), r.name()
+	e.ID = r.id()
+	e.After = r.id()
+	e.Time = r.varint()
+	e.Kind = r.name()
 	e.Entities = make([]Entity, r.uvarint(MaxEntities))
 	for i := range e.Entities {
 		e.Entities[i] = Entity{Type: r.name(), Key: r.name()}
@@ -127,11 +136,13 @@ func (r *Reader) Entry() (e Entry) {
 	e.Position = Position{Term: Term(r.fixed(8)), Seq: uint32(r.uvarint(MaxSeq))}
 	e.Stamped = r.varint()
 	n := r.uvarint(MaxEntities<<1 | 1)
-	e.Essential, e.Counts = n&1 == 1, make([]uint32, n>>1)
+	e.Essential = n&1 == 1
+	e.Counts = make([]uint32, n>>1)
 	for i := range e.Counts {
 		e.Counts[i] = uint32(r.uvarint(MaxSeq))
 	}
-	if e.Event = r.Event(); prefix != entryPrefix || len(e.Counts) != len(e.Entities) {
+	e.Event = r.Event()
+	if prefix != entryPrefix || len(e.Counts) != len(e.Entities) {
 		r.fail()
 	}
 	return e

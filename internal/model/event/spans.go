@@ -116,7 +116,8 @@ func (a Spans) Union(b Spans) Spans {
 		if len(a) == 0 || len(b) > 0 && b[0].First().Before(a[0].First()) {
 			a, b = b, a
 		}
-		out, a = out.Extend(a[0]), a[1:]
+		out = out.Extend(a[0])
+		a = a[1:]
 	}
 	return out
 }

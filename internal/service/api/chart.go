@@ -216,12 +216,16 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 func (c *chart) fold(site clinic.Site, read reading) (err error) {
 	switch clinic.TypeOf(c.Entity) {
 	case clinic.PatientType:
-		if c.Patient, err = site.Patient(c.Key); err == nil {
-			c.timeline, c.Patient.Timeline = c.Patient.Timeline, nil
+		c.Patient, err = site.Patient(c.Key)
+		if err == nil {
+			c.timeline = c.Patient.Timeline
+			c.Patient.Timeline = nil
 		}
 	case clinic.UnitType:
-		if c.Unit, err = site.Unit(c.Key); err == nil {
-			c.timeline, c.Unit.Timeline = c.Unit.Timeline, nil
+		c.Unit, err = site.Unit(c.Key)
+		if err == nil {
+			c.timeline = c.Unit.Timeline
+			c.Unit.Timeline = nil
 		}
 	default:
 		c.timeline, err = site.Timeline(c.Entity)
@@ -237,12 +241,14 @@ var worstFirst = []server.State{server.Rebuilding, server.Gaps, server.CaughtUp,
 
 // standing is the worst of an entity's own and those of the entities merged with it.
 func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool) {
-	st, mayLack = read[of].Standing, read[of].MayLack
+	st = read[of].Standing
+	mayLack = read[of].MayLack
 	for entity, c := range read {
 		if entity == of || clinic.TypeOf(entity) != clinic.TypeOf(of) {
 			continue
 		}
-		st.Missing, mayLack = st.Missing+c.Standing.Missing, mayLack || c.MayLack
+		st.Missing += c.Standing.Missing
+		mayLack = mayLack || c.MayLack
 		if slices.Index(worstFirst, c.Standing.State) < slices.Index(worstFirst, st.State) {
 			st.State = c.Standing.State
 		}

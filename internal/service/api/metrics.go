@@ -33,7 +33,8 @@ type collector struct{ *api }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	g, role := gauges(out), c.host.Role()
+	g := gauges(out)
+	role := c.host.Role()
 	g.set("spare", "1 if this server follows another.", count(role.Spare))
 	g.set("spares", "Servers that stand by for this one.", len(role.Spares))
 	g.set("disk_failing", "1 while the disk refuses writes.", count(role.DiskError != ""))
@@ -42,7 +43,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	var st server.Status
 	var exposure server.Exposure
-	if c.peek(context.Background(), func(s *server.Server) { st, exposure = s.Status(), s.Exposure() }) == nil {
+	if c.peek(context.Background(), func(s *server.Server) {
+		st = s.Status()
+		exposure = s.Exposure()
+	}) == nil {
 		g.site(st)
 		const help = "Entries that could be lost if the server died now, by what dies with it."
 		g.set("at_risk_entries", help, exposure.Server, "with", "nothing")

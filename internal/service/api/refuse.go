@@ -19,7 +19,8 @@ func unrouted(routes *http.ServeMux) reply.Handler {
 				allowed = append(allowed, method)
 			}
 		}
-		path, methods := prefix+r.URL.Path, strings.Join(allowed, ", ")
+		path := prefix + r.URL.Path
+		methods := strings.Join(allowed, ", ")
 		if methods == "" {
 			return reply.Errorf(http.StatusNotFound, "the API has nothing at %s", path)
 		}

@@ -50,10 +50,12 @@ func parseWrite(w http.ResponseWriter, r *http.Request) (key string, write event
 	if err != nil {
 		return "", write, err
 	}
-	if write, err = event.ParseWrite(body); err != nil {
+	write, err = event.ParseWrite(body)
+	if err != nil {
 		return "", write, reply.With(http.StatusBadRequest, err)
 	}
-	if key = cmp.Or(r.Header.Get("Idempotency-Key"), write.Form); key == "" || len(key) > event.MaxName {
+	key = cmp.Or(r.Header.Get("Idempotency-Key"), write.Form)
+	if key == "" || len(key) > event.MaxName {
 		err = reply.Errorf(http.StatusBadRequest,
 			"a write needs an Idempotency-Key header of at most %d bytes, such as a UUID, so that a retry is not a second event", event.MaxName)
 	}

@@ -83,7 +83,8 @@ func (a *App) start() error {
 	if err != nil {
 		return err
 	}
-	a.pace.asOf, a.unfiled = p.Status().AsOf, p.Outbox()
+	a.pace.asOf = p.Status().AsOf
+	a.unfiled = p.Outbox()
 	a.host = phonehost.Start(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
 	})

@@ -40,14 +40,16 @@ func loadBoard(st store.Store) *board {
 		b = &board{Lines: map[event.Entity]line{}, Dismissed: map[event.ID]bool{}}
 	}
 	b.later = map[event.Entity]time.Time{}
-	b.stale, b.inherited = map[event.Entity]bool{}, slices.Collect(maps.Keys(b.Lines))
+	b.stale = map[event.Entity]bool{}
+	b.inherited = slices.Collect(maps.Keys(b.Lines))
 	return b
 }
 
 // recheck has one inherited line folded again, if nothing more pressing waits.
 func (b *board) recheck() {
 	if len(b.stale) == 0 && len(b.inherited) > 0 {
-		b.stale[b.inherited[0]], b.inherited = true, b.inherited[1:]
+		b.stale[b.inherited[0]] = true
+		b.inherited = b.inherited[1:]
 	}
 }
 

@@ -38,7 +38,8 @@ func (a *App) chart(q Query) Chart {
 	if a.open.patient == nil || a.open.key != q.Key {
 		p, _ := a.site().Patient(q.Key) // reading the chart cache cannot fail
 		a.open = opening(p.Chains, p.Timeline)
-		a.open.patient, a.open.key = p, q.Key
+		a.open.patient = p
+		a.open.key = q.Key
 	}
 	a.fetch(a.open.entities)
 	return a.trim(*a.open.patient, q.Lines)
@@ -51,7 +52,8 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 		page.Complete = false
 	}
 	p.Orders = slices.DeleteFunc(slices.Clone(p.Orders), func(o clinic.Order) bool { return !o.Open() })
-	p.Doses, p.Transfusions = nil, nil
+	p.Doses = nil
+	p.Transfusions = nil
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
@@ -68,7 +70,8 @@ func (a *App) unitChart(q Query) UnitChart {
 
 // handover gives the chart of everyone on the board, without the records.
 func (a *App) handover() []Chart {
-	charts, site := []Chart{}, a.site()
+	charts := []Chart{}
+	site := a.site()
 	for _, s := range a.wardBoard() {
 		p, _ := site.Patient(s.Key)
 		charts = append(charts, a.trim(*p, 0))
@@ -83,7 +86,8 @@ func (a *App) page(entities []event.Entity, timeline *[]*clinic.Record, lines in
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	self := a.host.Status().Self.Phone
 	for _, r := range *timeline {
-		if page.noteTime(r); r.ID.Phone == self {
+		page.noteTime(r)
+		if r.ID.Phone == self {
 			page.States[r.ID] = event.Safe // nothing else leaves the outbox
 		}
 	}

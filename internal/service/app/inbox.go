@@ -44,7 +44,8 @@ func (a *App) refusals() []Notice {
 	notices := []Notice{}
 	for _, w := range a.outbox() {
 		if w.State == event.Refused && !a.board.Dismissed[w.Event.ID] {
-			what, entity := clinic.NewRecord(&event.Entry{Event: w.Event}).Describe(), w.Event.Entities[0]
+			what := clinic.NewRecord(&event.Entry{Event: w.Event}).Describe()
+			entity := w.Event.Entities[0]
 			text := "The server did not accept this, so it is only on this phone. " + what + ". Reason: " + w.Reason + "."
 			notices = append(notices, Notice{Refused: w.Event.ID, About: a.about(entity), Entity: entity, Text: text, Time: w.Event.Time})
 		}
@@ -54,7 +55,8 @@ func (a *App) refusals() []Notice {
 
 // dismiss takes a refused write out of the inbox. The write stays on the phone.
 func (a *App) dismiss(id event.ID) any {
-	a.board.Dismissed[id], a.saving.unsaved = true, true
+	a.board.Dismissed[id] = true
+	a.saving.unsaved = true
 	a.version++
 	return nil
 }

@@ -43,7 +43,8 @@ func (o *opened) touch(entity event.Entity, e *event.Entry) (changed bool) {
 		changed = true
 		if e != nil && e.Body != nil && !o.shown[e.ID] && !slices.Contains(routine, e.Kind) {
 			o.moreNews = o.moreNews || len(o.news) == mostNews
-			o.shown[e.ID], o.news = true, append(o.news[max(len(o.news)-mostNews+1, 0):], *e)
+			o.shown[e.ID] = true
+			o.news = append(o.news[max(len(o.news)-mostNews+1, 0):], *e)
 			if e.Position.Seq != 0 {
 				o.untold = append(o.untold, e.Position.Span())
 			}
@@ -61,7 +62,8 @@ func (a *App) news(focus event.Entity) (lines []string) {
 	if !slices.Contains(a.open.entities, focus) {
 		return nil
 	}
-	site, self := a.site(), a.host.Status().Self.Phone
+	site := a.site()
+	self := a.host.Status().Self.Phone
 	for _, e := range a.open.news {
 		if e.ID.Phone != self {
 			lines = append(lines, clinic.NewRecord(&e).Describe()+" ("+site.Author(e.ID)+")")

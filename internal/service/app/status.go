@@ -83,7 +83,8 @@ func (a *App) notice(engine phone.Status) {
 		a.version++
 	}
 	if engine.AsOf != a.pace.asOf {
-		a.pace.asOf, a.pace.heard = engine.AsOf, time.Now()
+		a.pace.asOf = engine.AsOf
+		a.pace.heard = time.Now()
 		a.version++
 	}
 }

@@ -157,7 +157,8 @@ func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry,
 
 // fold brings stale lines of the board up to date, at least one.
 func (a *App) fold(until time.Time) {
-	site, ward := a.site(), a.host.Status().Self.Ward
+	site := a.site()
+	ward := a.host.Status().Self.Ward
 	a.board.noteWards(a.wards())
 	a.board.ripen()
 	a.board.recheck()
@@ -166,7 +167,8 @@ func (a *App) fold(until time.Time) {
 		a.dropIfFinished(entity)
 		a.saving.unsaved = true
 		a.behind.counted = false
-		if a.version++; time.Now().After(until) {
+		a.version++
+		if time.Now().After(until) {
 			return
 		}
 	}

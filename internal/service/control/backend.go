@@ -34,7 +34,8 @@ type handlers struct {
 }
 
 func routes(dir string, backend Backend) *http.ServeMux {
-	mux, h := http.NewServeMux(), handlers{dir, backend}
+	mux := http.NewServeMux()
+	h := handlers{dir, backend}
 	roleCommand.handle(mux, h.role)
 	statusCommand.handle(mux, h.status)
 	coverageCommand.handle(mux, h.coverage)

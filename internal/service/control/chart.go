@@ -40,7 +40,8 @@ func (h handlers) chart(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
-	out, entries := bufio.NewWriterSize(w, 64<<10), chart.Entries
+	out := bufio.NewWriterSize(w, 64<<10)
+	entries := chart.Entries
 	chart.Entries = nil
 	_ = json.NewEncoder(out).Encode(chart) // writing fails only if the caller has gone
 	for i := range entries {

@@ -48,7 +48,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 func (h handlers) status(ctx context.Context, _ struct{}) (Status, error) {
 	status, err := StatusOf(ctx, h.backend)
 	if errors.Is(err, serverhost.ErrDiskFull) {
-		status.State, status.Unheard, status.Role.DiskError = DiskFailed, []string{}, err.Error()
+		status.Role.DiskError = err.Error()
+		status.State = DiskFailed
+		status.Unheard = []string{}
 		err = h.backend.Peek(ctx, func(s *server.Server) { status.InMemory = new(s.Status()) })
 	}
 	return status, err
@@ -66,7 +68,9 @@ func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 		return status, nil
 	}
 	if errors.Is(err, serverhost.ErrSpare) {
-		status.State, status.Unheard, err = Spare, []string{}, nil
+		status.State = Spare
+		status.Unheard = []string{}
+		err = nil
 		if status.Role.Copy != nil {
 			status.Events = status.Role.Copy.Entries
 		}

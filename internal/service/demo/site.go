@@ -50,7 +50,8 @@ func (s *Site) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.door, err = openDoor(s.address, identity.AuthorityPEM()); err != nil {
+	s.door, err = openDoor(s.address, identity.AuthorityPEM())
+	if err != nil {
 		return err
 	}
 	return s.admit(ctx)

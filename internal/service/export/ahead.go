@@ -26,7 +26,8 @@ func inOrder[T any](jobs []func() (T, error), use func(T) error) (err error) {
 	var queue []chan result
 	for ; err == nil && len(jobs)+len(queue) > 0; queue = queue[1:] {
 		for ; len(jobs) > 0 && len(queue) <= ahead(); jobs = jobs[1:] {
-			job, done := jobs[0], make(chan result, 1)
+			job := jobs[0]
+			done := make(chan result, 1)
 			queue = append(queue, done)
 			running.Go(func() {
 				value, err := job()

@@ -60,7 +60,8 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 var rowBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
 
 func appendRow(b []byte, cells ...string) []byte {
-	text, buffer := bytes.NewBuffer(b), rowBuffers.Get().(*bufio.Writer)
+	text := bytes.NewBuffer(b)
+	buffer := rowBuffers.Get().(*bufio.Writer)
 	defer rowBuffers.Put(buffer)
 	buffer.Reset(text)
 	_ = csv.NewWriter(buffer).WriteAll([][]string{cells}) // writing to memory cannot fail

@@ -39,9 +39,11 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 }
 
 func outcome(standing Standing) object {
-	severity, code := "warning", "incomplete"
+	severity := "warning"
+	code := "incomplete"
 	if standing.Complete {
-		severity, code = "information", "informational"
+		severity = "information"
+		code = "informational"
 	}
 	issue := object{{"severity", severity}, {"code", code}, {"details", concept(standing.Detail)}, {"diagnostics", "fingerprint " + standing.Fingerprint}}
 	return resource("OperationOutcome", "standing", object{{"issue", list{issue}}})

@@ -40,9 +40,11 @@ func order(r *clinic.Record, chart *notes) object {
 }
 
 func dose(r *clinic.Record, chart *notes) object {
-	standing, reason := "completed", ""
+	standing := "completed"
+	reason := ""
 	if !r.Given() {
-		standing, reason = "not-done", r.Field("reason")
+		standing = "not-done"
+		reason = r.Field("reason")
 	}
 	order := cmp.Or(chart.countsFor[r.ID], r.Ref("order"))
 	_, known := chart.orders[order]

@@ -27,7 +27,8 @@ func appendValue(b []byte, value any) []byte {
 	case nil:
 		return b
 	case string:
-		if v = cleaned(v); v == "" {
+		v = cleaned(v)
+		if v == "" {
 			return b
 		}
 		return jsontext.AppendString(b, v)
@@ -63,11 +64,13 @@ func appendResource(b []byte, o object, last member) []byte {
 // appendMember adds a comma, the name if there is one, and the value; or, for an empty value, none of them.
 func appendMember(b []byte, name string, value any) []byte {
 	start := len(b)
-	if b = append(b, ','); name != "" {
+	b = append(b, ',')
+	if name != "" {
 		b = append(append(append(b, '"'), name...), `":`...)
 	}
 	before := len(b)
-	if b = appendValue(b, value); len(b) == before {
+	b = appendValue(b, value)
+	if len(b) == before {
 		return b[:start]
 	}
 	return b

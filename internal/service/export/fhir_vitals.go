@@ -38,7 +38,8 @@ var (
 
 // vitals gives a panel, which has the event's id and its scores, and then an observation of each sign.
 func vitals(r *clinic.Record) []object {
-	id, shared := r.ID.String(), object{status(r, "final"), {"subject", fixed(subject(r).value)}, {"effectiveDateTime", instant(r.At())}}
+	id := r.ID.String()
+	shared := object{status(r, "final"), {"subject", fixed(subject(r).value)}, {"effectiveDateTime", instant(r.At())}}
 	observation := func(suffix string, members ...member) object {
 		return resource("Observation", id+suffix, slices.Concat(shared, members))
 	}
@@ -72,10 +73,12 @@ func (m measure) value(r *clinic.Record) (_ member, known bool) {
 
 // components gives all of some measures, unless none is known.
 func components(r *clinic.Record, measures []measure) member {
-	parts, some := list{}, false
+	parts := list{}
+	some := false
 	for _, m := range measures {
 		value, known := m.value(r)
-		parts, some = append(parts, object{{"code", m.code}, value}), some || known
+		parts = append(parts, object{{"code", m.code}, value})
+		some = some || known
 	}
 	return member{"component", when(some, parts)}
 }

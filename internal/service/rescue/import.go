@@ -42,13 +42,16 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 		if err != nil {
 			return im.events, err
 		}
-		if batch, bytes = append(batch, line), bytes+len(line.Body); len(batch) < batchEvents && bytes < batchBytes {
+		batch = append(batch, line)
+		bytes += len(line.Body)
+		if len(batch) < batchEvents && bytes < batchBytes {
 			continue
 		}
 		if err := im.stamp(ctx, batch, maxUnsafe); err != nil {
 			return im.events, err
 		}
-		batch, bytes = batch[:0], 0
+		batch = batch[:0]
+		bytes = 0
 	}
 	err := im.stamp(ctx, batch, 0)
 	return im.events, err

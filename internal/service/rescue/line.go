@@ -55,7 +55,8 @@ func Lines(r io.Reader) iter.Seq2[Line, error] {
 		for raw, err := range lines.Read(r) {
 			var line Line
 			if err == nil {
-				if line, err = parseLine(raw); err != nil {
+				line, err = parseLine(raw)
+				if err != nil {
 					err = fmt.Errorf("line %d: %w", raw.Number, err)
 				}
 			}

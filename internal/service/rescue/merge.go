@@ -113,7 +113,8 @@ func (p *Pool) takeIn(l *ledger.Ledger, entries []event.Entry) error {
 
 // secondBodies returns the bodies of the events that were stamped twice, where either stamp has one.
 func secondBodies(l *ledger.Ledger) (map[event.ID][]byte, error) {
-	bodies, twice := map[event.ID][]byte{}, []event.Span{}
+	bodies := map[event.ID][]byte{}
+	twice := []event.Span{}
 	for _, id := range l.StampedTwice() {
 		for _, at := range l.Stamps(id) {
 			twice = append(twice, at.Span())

@@ -47,7 +47,10 @@ type Report struct {
 func (p *Pool) Add(b bundle.Bundle) error {
 	if p.roster == nil {
 		st := memstore.New()
-		p.site, p.roster, p.runStore, p.read = b.Site, roster.Load(st, b.Site), runstore.Open(st), map[event.PhoneID]bool{}
+		p.site = b.Site
+		p.roster = roster.Load(st, b.Site)
+		p.runStore = runstore.Open(st)
+		p.read = map[event.PhoneID]bool{}
 		p.runs = map[runstore.Mark]run.Run{}
 	}
 	if b.Site != p.site {
@@ -67,7 +70,8 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	for _, line := range b.Damage {
 		p.report.Damage = append(p.report.Damage, b.Self.Name+": "+line)
 	}
-	p.outboxes, p.report.Aside = append(p.outboxes, b.Outbox), append(p.report.Aside, b.Aside...)
+	p.outboxes = append(p.outboxes, b.Outbox)
+	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = true
 	return nil
 }

@@ -41,7 +41,8 @@ func (p *Pool) decodeShares() event.Spans {
 		}
 	}
 	for i, block := range blocks {
-		r, err := runs[i], errs[i]
+		r := runs[i]
+		err := errs[i]
 		proved := byBlock[block].Proved
 		if len(proved) == 0 && err != nil {
 			continue // nothing shows that there is such a block

@@ -48,7 +48,8 @@ func NewSite(t testing.TB, seed byte, names ...string) *Site {
 
 // OpenTerm starts the next term, with pages of 256 entries.
 func (s *Site) OpenTerm() {
-	s.term, s.Entries = event.NewTerm(s.term.Number()+1, 0).WithPageSize(256), nil
+	s.term = event.NewTerm(s.term.Number()+1, 0).WithPageSize(256)
+	s.Entries = nil
 	s.Change(roster.Change{Open: &roster.Opening{Cert: s.Identity.Server.Cert}})
 }
 

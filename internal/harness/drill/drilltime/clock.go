@@ -85,7 +85,12 @@ func (c *Clock) Skipped() float64 {
 }
 
 // Run has the calendar go on in real time.
-func (c *Clock) Run() { c.change(func(now float64) { c.set, c.since = now, time.Now() }) }
+func (c *Clock) Run() {
+	c.change(func(now float64) {
+		c.set = now
+		c.since = time.Now()
+	})
+}
 
 func (c *Clock) change(f func(now float64)) {
 	c.mu.Lock()
@@ -106,7 +111,9 @@ func (c *Clock) RanAt(t float64) bool {
 func (c *Clock) Wait(ctx context.Context, t float64) error {
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		changed, left, stands := c.changed, t-c.read(), c.since.IsZero()
+		changed := c.changed
+		left := t - c.read()
+		stands := c.since.IsZero()
 		c.mu.Unlock()
 		if left <= 0 {
 			return nil

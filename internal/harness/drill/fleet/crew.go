@@ -87,7 +87,8 @@ func (c *crew) playLive(ctx context.Context, lines *feed) error {
 	}
 	chores.Wait()
 	stragglers := c.stragglers()
-	c.record.Waiting, c.record.Stragglers = len(stragglers), worstFirst(stragglers, stragglersOfCrew)
+	c.record.Stragglers = worstFirst(stragglers, stragglersOfCrew)
+	c.record.Waiting = len(stragglers)
 	return errors.Join(err, errFaults, errRecord, c.closePhones())
 }
 
@@ -130,7 +131,8 @@ func (c *crew) closePhones() (err error) {
 // number, so that its packets are put on its own station.
 func (c *crew) connector(phone int) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, _ string) (net.Conn, error) {
-		now, host := c.now(), c.Hosts[c.site.First]
+		now := c.now()
+		host := c.Hosts[c.site.First]
 		if now >= c.Plan.ZeroS() {
 			host = c.Hosts[c.site.Second]
 		}
@@ -169,7 +171,8 @@ func (c *crew) harm(cue plan.Cue) (err error) {
 func (c *crew) summary() Record {
 	record := c.record
 	claims, stampedAt := c.diary.Claims()
-	record.Claims, record.BacklogS = claims, max(record.BacklogS, c.site.Real(stampedAt))
+	record.BacklogS = max(record.BacklogS, c.site.Real(stampedAt))
+	record.Claims = claims
 	return record
 }
 

@@ -63,15 +63,18 @@ func (r *Report) countMachines(e evidence) {
 			r.MachinesSilent++
 			continue
 		}
-		if r.Errors = append(r.Errors, result.Errors...); result.Restarted {
+		r.Errors = append(r.Errors, result.Errors...)
+		if result.Restarted {
 			r.MachinesRestarted++
 		}
 		for _, crew := range result.Crews {
-			r.PhonesWaiting, r.Stragglers = r.PhonesWaiting+crew.Waiting, append(r.Stragglers, crew.Stragglers...)
+			r.PhonesWaiting += crew.Waiting
+			r.Stragglers = append(r.Stragglers, crew.Stragglers...)
 		}
 		lags = append(lags, result.LagS)
 	}
-	r.LagS, r.Stragglers = spreadOf(lags), worstFirst(r.Stragglers, mostListed)
+	r.LagS = spreadOf(lags)
+	r.Stragglers = worstFirst(r.Stragglers, mostListed)
 }
 
 // upset reports whether a machine was destroyed or lost its power.
@@ -99,8 +102,10 @@ func (e evidence) record(site *plan.Site) (all Record, gone int) {
 		}
 		for _, r := range e[machine].Crews {
 			if r.Site == site.N {
-				all.Claims, all.BacklogS = append(all.Claims, r.Claims...), max(all.BacklogS, r.BacklogS)
-				all.Enrolled, all.Unsettled = all.Enrolled+r.Enrolled, all.Unsettled+r.Unsettled
+				all.Claims = append(all.Claims, r.Claims...)
+				all.BacklogS = max(all.BacklogS, r.BacklogS)
+				all.Enrolled += r.Enrolled
+				all.Unsettled += r.Unsettled
 			}
 		}
 	}
@@ -111,8 +116,10 @@ func (e evidence) record(site *plan.Site) (all Record, gone int) {
 func (r *Report) judge(site *plan.Site, e evidence) (rebuild Rebuild, judged bool) {
 	record, gone := e.record(site)
 	lost := gone + len(site.LostBefore(math.Inf(1)))
-	r.Phones, r.PhonesLost = r.Phones+site.Phones.Count, r.PhonesLost+lost
-	r.PhonesUnsettled, r.PhonesUnenrolled = r.PhonesUnsettled+record.Unsettled, r.PhonesUnenrolled+site.Phones.Count-gone-record.Enrolled
+	r.Phones += site.Phones.Count
+	r.PhonesLost += lost
+	r.PhonesUnsettled += record.Unsettled
+	r.PhonesUnenrolled = r.PhonesUnenrolled + site.Phones.Count - gone - record.Enrolled
 	word, ok := e.testimony(site)
 	if !ok {
 		r.SitesUnjudged++
@@ -153,7 +160,8 @@ func timeRebuild(site *plan.Site, word Testimony, record Record) Rebuild {
 	}
 	if word.ReferenceBytes > 0 && site.MbitS() > 0 {
 		floor := float64(word.ReferenceBytes) * 8 / (site.MbitS() * 1e6)
-		r.FloorS, r.OverFloor = round(floor), round(r.RebuildS/floor)
+		r.FloorS = round(floor)
+		r.OverFloor = round(r.RebuildS / floor)
 	}
 	return r
 }

@@ -151,7 +151,8 @@ func (p *post) live(ctx context.Context, life plan.Life, lastWord func(*watch) e
 }
 
 func (p *post) machineConfig(life plan.Life) machine.Config {
-	s, inHistory := p.site, life.FromS < p.liveS()
+	s := p.site
+	inHistory := life.FromS < p.liveS()
 	cfg := machine.Config{
 		Program: p.Program, Dir: p.path(life.Name), Kit: p.path("kit"), URL: history.URL(0), Log: p.path("log"),
 		Cores: min(s.Server.Cores, runtime.NumCPU()),

@@ -81,12 +81,17 @@ func summarize(name string, rebuilds []Rebuild) GroupReport {
 	g := GroupReport{Name: name, Judged: len(rebuilds)}
 	var seconds, ratios, cpu []float64
 	for _, r := range rebuilds {
-		if seconds, ratios, cpu = append(seconds, r.RebuildS), append(ratios, r.OverFloor), append(cpu, r.ServerCPUS); r.Upset {
+		seconds = append(seconds, r.RebuildS)
+		ratios = append(ratios, r.OverFloor)
+		cpu = append(cpu, r.ServerCPUS)
+		if r.Upset {
 			g.Upset++
 		}
 	}
 	slices.SortStableFunc(rebuilds, func(a, b Rebuild) int { return cmp.Compare(b.RebuildS, a.RebuildS) })
-	g.RebuildS, g.OverFloor, g.ServerCPUS = spreadOf(seconds), spreadOf(ratios), spreadOf(cpu)
+	g.RebuildS = spreadOf(seconds)
+	g.OverFloor = spreadOf(ratios)
+	g.ServerCPUS = spreadOf(cpu)
 	g.Slowest = rebuilds[:min(len(rebuilds), mostListed)]
 	return g
 }

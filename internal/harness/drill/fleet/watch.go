@@ -65,9 +65,12 @@ func (w *watch) run(ctx context.Context) error {
 }
 
 func (w *watch) observe(c control.Coverage) {
-	now, usage, old := w.now(), w.Usage(), c.Held.Len()
+	now := w.now()
+	usage := w.Usage()
+	old := c.Held.Len()
 	if c.Term != 0 && !slices.Contains(w.terms, c.Term) {
-		if w.terms = append(w.terms, c.Term); len(w.terms) == 1 {
+		w.terms = append(w.terms, c.Term)
+		if len(w.terms) == 1 {
 			w.word.TermOpenS = now
 		}
 	}
@@ -78,9 +81,13 @@ func (w *watch) observe(c control.Coverage) {
 		if w.saidWhole {
 			w.word.TooSoon += old - w.old
 		}
-		w.old, w.word.HistoryS, w.word.CPUS, w.word.AirBytes = old, now, usage.CPUSeconds, w.air.Counters().Bytes()
+		w.old = old
+		w.word.HistoryS = now
+		w.word.CPUS = usage.CPUSeconds
+		w.word.AirBytes = w.air.Counters().Bytes()
 	}
-	w.saidWhole, w.word.PeakMiB = w.saidWhole || c.State == server.Whole, usage.PeakMiB
+	w.saidWhole = w.saidWhole || c.State == server.Whole
+	w.word.PeakMiB = usage.PeakMiB
 	if now >= w.toldS+tellEvery {
 		w.toldS = now
 		w.say(w.site, "server %s is %s with %d old entries and %d new; %.0f s of CPU, %.0f MiB",
@@ -94,8 +101,12 @@ func (p *post) testify(ctx context.Context, w *watch) (Testimony, error) {
 	if err != nil {
 		return Testimony{}, err
 	}
-	word, crews := w.word, 0
-	word.Site, word.State, word.Events, word.Missing = p.site.N, string(status.State), status.Events, status.Missing
+	word := w.word
+	crews := 0
+	word.Site = p.site.N
+	word.State = string(status.State)
+	word.Events = status.Events
+	word.Missing = status.Missing
 	if p.site.Folded() {
 		crews = len(p.site.Crews)
 	}
@@ -113,7 +124,8 @@ func (p *post) testify(ctx context.Context, w *watch) (Testimony, error) {
 func (p *post) reference(ctx context.Context) (int64, error) {
 	params := p.site.Workload()
 	params.RunS = p.site.T(p.site.Last().FromS)
-	lines, bytes := workload.Generate(params), int64(0)
+	lines := workload.Generate(params)
+	bytes := int64(0)
 	for line, err := range lines {
 		if err != nil {
 			return 0, err

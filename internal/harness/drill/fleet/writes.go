@@ -31,7 +31,8 @@ type feed struct {
 // those that fell due while the machine was off are never written.
 func (c *crew) ownLines(ctx context.Context) *feed {
 	// The generator runs well ahead: a crew that waited for it would then write several turns at once.
-	lines, from := make(chan workload.Event, c.site.Events/len(c.site.Crews)/2), math.Inf(-1)
+	lines := make(chan workload.Event, c.site.Events/len(c.site.Crews)/2)
+	from := math.Inf(-1)
 	if c.now() > c.Plan.EnrolS {
 		from = c.site.T(c.now())
 	}
@@ -64,7 +65,8 @@ func (f *feed) until(t float64) map[int][]workload.Event {
 		if f.next.T >= t {
 			return due
 		}
-		due[f.next.Phone], f.next = append(due[f.next.Phone], *f.next), nil
+		due[f.next.Phone] = append(due[f.next.Phone], *f.next)
+		f.next = nil
 	}
 }
 
@@ -137,7 +139,8 @@ func (c *crew) unsettled(before map[int]int64) (count int) {
 		if idle := status.Local == 0 && !status.Syncing; !idle {
 			count++
 		} else if asOf, asked := before[n]; !asked || asOf == status.AsOf {
-			count, before[n] = count+1, status.AsOf
+			count++
+			before[n] = status.AsOf
 			h.SyncNow()
 		}
 	}

@@ -81,7 +81,9 @@ func New(book *logbook.Book, t float64, phones []Phone) *Gauge {
 // Begin starts the clock. The server's process must start next.
 func (g *Gauge) Begin(start Reading) {
 	g.start = start
-	g.last, g.advanced, g.secured = g.start, time.Now(), time.Now()
+	g.last = g.start
+	g.advanced = time.Now()
+	g.secured = time.Now()
 }
 
 // Observe takes a reading, and reports whether it is the one that completes the rebuild.
@@ -97,7 +99,8 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 	}
 	g.awake.settle(r, g.book)
 	g.came.settle(r, g.book)
-	unstamped, unsafe := 0, 0
+	unstamped := 0
+	unsafe := 0
 	for _, a := range g.accounts {
 		a.settle(r, g.book)
 		if a.Awake {
@@ -150,7 +153,10 @@ func (g *Gauge) track(r Reading, unstamped, unsafe int) {
 	if g.done == nil || unsafe != g.unsafe {
 		g.plot(r, lacking, unsafe)
 	}
-	g.lacking, g.lackedAtFirst, g.owed, g.unsafe = lacking, max(g.lackedAtFirst, lacking), owed, unsafe
+	g.lacking = lacking
+	g.lackedAtFirst = max(g.lackedAtFirst, lacking)
+	g.owed = owed
+	g.unsafe = unsafe
 }
 
 // Progress is the share that has been fetched of what the server lacked, and whether that is all of it.

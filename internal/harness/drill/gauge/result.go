@@ -79,15 +79,19 @@ func (g *Gauge) plot(r Reading, lacking, unsafe int) {
 func (g *Gauge) Result(end float64) Result {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	until, rebuilt := g.last, logbook.Never
+	until := g.last
+	rebuilt := logbook.Never
 	if g.done != nil {
-		until, rebuilt = *g.done, g.done.T
+		until = *g.done
+		rebuilt = g.done.T
 	}
 	if g.newcomers {
 		g.reckonCame()
 	}
-	essentials, all := max(min(g.opened, rebuilt), g.awake.essentialsAt), max(rebuilt, g.came.paidAt)
-	safe, awake := g.start.T, 0
+	essentials := max(min(g.opened, rebuilt), g.awake.essentialsAt)
+	all := max(rebuilt, g.came.paidAt)
+	safe := g.start.T
+	awake := 0
 	for _, a := range g.accounts {
 		if a.Awake {
 			safe = max(safe, a.safeAt)
@@ -125,7 +129,9 @@ func (g *Gauge) Lines() (held []bool, count int, bytes int64) {
 		for i, w := range boot.Writes {
 			if w.Position.Term != 0 && g.awake.yield.Bodies.Has(w.Position) || g.awake.outboxes[boot.ID(i)] {
 				held = append(held, make([]bool, max(0, int(w.Line)+1-len(held)))...)
-				held[w.Line], count, bytes = true, count+1, bytes+int64(w.Bytes)
+				held[w.Line] = true
+				count++
+				bytes += int64(w.Bytes)
 			}
 		}
 	})
@@ -134,13 +140,15 @@ func (g *Gauge) Lines() (held []bool, count int, bytes int64) {
 
 // SetFloor works out the ratios from the reference size and the rate of all channels together, which is 0 for no limit.
 func (r *Result) SetFloor(reference int64, estimated bool, mbitS float64) {
-	r.ReferenceBytes, r.ReferenceEstimated = reference, estimated
+	r.ReferenceBytes = reference
+	r.ReferenceEstimated = estimated
 	r.AirOverReference = round(float64(r.AirBytes) / float64(reference))
 	if mbitS == 0 {
 		return
 	}
 	floor := float64(reference) * 8 / (mbitS * 1e6)
-	if r.FloorS = round(floor); r.RebuildS != nil {
+	r.FloorS = round(floor)
+	if r.RebuildS != nil {
 		r.RebuildOverFloor = round(*r.RebuildS / floor)
 	}
 	if r.SettledS != nil {

@@ -137,7 +137,8 @@ func (h *Handset) stop(leave func(*diskstore.Store) error) error {
 		return nil
 	}
 	h.host.Close()
-	h.host, h.engine = nil, nil
+	h.host = nil
+	h.engine = nil
 	h.notePeak()
 	return leave(h.store)
 }
@@ -234,7 +235,8 @@ func (h *Handset) SetClock(offset float64) { h.skew.Store(int64(offset * 1000)) 
 func (h *Handset) SetBudget(bytes int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.cfg.Engine.Budget = bytes; h.host != nil {
+	h.cfg.Engine.Budget = bytes
+	if h.host != nil {
 		h.store.SetBudget(bytes)
 		h.host.Do(func(p *phone.Phone, _ clock.Now) { p.SetBudget(bytes) })
 	}

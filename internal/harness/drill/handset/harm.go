@@ -30,9 +30,11 @@ func (h *Handset) Corrupt(mode string, amount float64, random *rand.Rand) error 
 	if err != nil || len(paths) == 0 {
 		return err
 	}
-	files, total := make([][]byte, len(paths)), 0
+	files := make([][]byte, len(paths))
+	total := 0
 	for i, path := range paths {
-		if files[i], err = os.ReadFile(path); err != nil {
+		files[i], err = os.ReadFile(path)
+		if err != nil {
 			return err
 		}
 		total += len(files[i])
@@ -52,7 +54,8 @@ func damage(files [][]byte, total int, mode string, amount float64, random *rand
 		return min(of, int(amount))
 	}
 	anywhere := func() ([]byte, int) {
-		i, at := 0, random.IntN(total)
+		i := 0
+		at := random.IntN(total)
 		for ; at >= len(files[i]); i++ {
 			at -= len(files[i])
 		}

@@ -43,7 +43,8 @@ func (h *Handset) Holding(known event.Spans) (held pool.Holding) {
 			}
 		}
 	}
-	held.Bodies, held.Essential = held.Bodies.Union(event.SpansOf(bodies...)), held.Essential.Union(event.SpansOf(essential...))
+	held.Bodies = held.Bodies.Union(event.SpansOf(bodies...))
+	held.Essential = held.Essential.Union(event.SpansOf(essential...))
 	return held
 }
 

@@ -49,12 +49,14 @@ func (p *past) play(ctx context.Context) error {
 	defer stop()
 	rounds := make(chan round, 2)
 	go p.cut(ctx, rounds)
-	played, said := 0, time.Now()
+	played := 0
+	said := time.Now()
 	for r := range rounds {
 		if err := p.playRound(ctx, r); err != nil {
 			return err
 		}
-		if played += r.writes; time.Since(said) > 2*time.Second {
+		played += r.writes
+		if time.Since(said) > 2*time.Second {
 			said = time.Now()
 			p.Say("history: %d of %d writes", played, max(played, p.Writes))
 		}
@@ -86,10 +88,13 @@ func (p *past) playRound(ctx context.Context, r round) error {
 // cut reads the history into rounds.
 func (p *past) cut(ctx context.Context, rounds chan<- round) {
 	defer close(rounds)
-	size, syncs, steps := p.roundSize(), p.newTimetable(), p.Steps
+	size := p.roundSize()
+	syncs := p.newTimetable()
+	steps := p.Steps
 	inService := p.serviceTest()
 	var r round
-	places, total := map[int]int{}, 0
+	places := map[int]int{}
+	total := 0
 	send := func() bool {
 		if r.sync {
 			syncs.last = r.end
@@ -98,7 +103,8 @@ func (p *past) cut(ctx context.Context, rounds chan<- round) {
 		case rounds <- r:
 		case <-ctx.Done():
 		}
-		r, places = round{}, map[int]int{}
+		r = round{}
+		places = map[int]int{}
 		return ctx.Err() == nil
 	}
 	// pauseBefore ends the round at each step, and each sync that can wait no longer for the end of a page.

@@ -79,7 +79,8 @@ func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 
 // found makes the kit and the first server.
 func (p *past) found() error {
-	s, dir := p.Scenario, p.site.ServerDir(scenario.FirstServer)
+	s := p.Scenario
+	dir := p.site.ServerDir(scenario.FirstServer)
 	k, err := kit.New("Drill", nil, time.UnixMilli(p.clock.Now().Wall), rand.Reader)
 	if err != nil {
 		return err

@@ -108,7 +108,8 @@ func newest(sites, key string) (path string) {
 
 // key names all that a site's past depends on, the build aside.
 func (p Plan) key() string {
-	s, late := p.Scenario, []int{}
+	s := p.Scenario
+	late := []int{}
 	for n := range s.Phones.Count {
 		if _, joins := s.JoinsAt(n); joins {
 			late = append(late, n)
@@ -163,7 +164,8 @@ func load(dir string) (*Site, error) {
 		return nil, err
 	}
 	defer f.Close()
-	r, s := bufio.NewReader(f), &Site{Dir: dir}
+	r := bufio.NewReader(f)
+	s := &Site{Dir: dir}
 	head, err := r.ReadBytes('\n')
 	if err := errors.Join(err, json.Unmarshal(head, s)); err != nil {
 		return nil, err

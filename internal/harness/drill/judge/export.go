@@ -42,7 +42,8 @@ func (t *trial) readExport() ([]placed, error) {
 			spans = appendPosition(spans, l.Position)
 		}
 	})
-	t.present, t.Recovered = event.SpansOf(spans...), len(history)
+	t.present = event.SpansOf(spans...)
+	t.Recovered = len(history)
 	return history, err
 }
 
@@ -105,7 +106,8 @@ func nextBatch(lines *bufio.Scanner) (batch [][]byte) {
 
 func parseAll(batch [][]byte) []Line {
 	out := make([]Line, len(batch))
-	share, first := len(batch)/runtime.GOMAXPROCS(0)+1, 0
+	share := len(batch)/runtime.GOMAXPROCS(0) + 1
+	first := 0
 	var workers sync.WaitGroup
 	for texts := range slices.Chunk(batch, share) {
 		part := out[first:]

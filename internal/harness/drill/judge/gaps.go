@@ -10,13 +10,15 @@ import (
 func (t *trial) checkGaps() {
 	var all, named []event.Span
 	for _, gap := range t.Gaps {
-		if all = append(all, gap.Span); len(gap.Entities) > 0 {
+		all = append(all, gap.Span)
+		if len(gap.Entities) > 0 {
 			named = append(named, gap.Span)
 		}
 		t.checkGap(gap)
 	}
 	listed := event.SpansOf(all...)
-	if t.MissingListed = listed.Len(); t.MissingListed != t.Status.Missing {
+	t.MissingListed = listed.Len()
+	if t.MissingListed != t.Status.Missing {
 		t.fault(&t.FalseClaims, "the status counts %d missing, but the list has %d", t.Status.Missing, t.MissingListed)
 	}
 	for _, s := range listed.Intersect(t.present) {

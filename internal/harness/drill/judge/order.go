@@ -56,7 +56,9 @@ func (t *trial) checkAuthorOrder(history []placed) {
 
 // checkPosition holds a write's place against what its author saw and was told.
 func (t *trial) checkPosition(n number) {
-	w, p, owner := &t.Writes[n], t.exported[n], t.Stamps.at(t.exported[n])
+	w := &t.Writes[n]
+	p := t.exported[n]
+	owner := t.Stamps.at(t.exported[n])
 	switch {
 	case owner != 0 && owner != n:
 		t.fault(&t.Reordered, "line %d is at %s, which was given to line %d", w.Line, p, t.line(owner))

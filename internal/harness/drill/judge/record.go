@@ -82,7 +82,8 @@ func (r *Record) Wrote(line, phone int, id event.ID, w event.Write) {
 	for len(numbers) <= int(id.Counter) {
 		numbers = append(numbers, 0)
 	}
-	numbers[id.Counter], r.Boots[boot] = number(len(r.Writes)), numbers
+	r.Boots[boot] = numbers
+	numbers[id.Counter] = number(len(r.Writes))
 	r.Writes = append(r.Writes, write{
 		Digest: sum, Line: int32(line), Phone: int32(phone), NamedTo: int32(len(r.Named)),
 		Life: r.Phones[phone].Life, Saw: r.Phones[phone].Saw, Losses: r.Losses,
@@ -103,7 +104,8 @@ func (r *Record) Told(id event.ID, state event.State, p event.Position) {
 	if p.Seq == 0 {
 		return
 	}
-	if w.Position = p; w.Receipt == 0 {
+	w.Position = p
+	if w.Receipt == 0 {
 		r.Receipts++
 		w.Receipt = r.Receipts
 	}

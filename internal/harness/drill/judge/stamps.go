@@ -35,7 +35,8 @@ func (s stamps) within(spans event.Spans) iter.Seq2[event.Position, number] {
 	return func(yield func(event.Position, number) bool) {
 		for _, span := range spans {
 			for p := span.First(); p.Seq <= span.To; {
-				block, end := s[blockOf(p)], min(span.To, blockOf(p).Seq+blockSize-1)
+				block := s[blockOf(p)]
+				end := min(span.To, blockOf(p).Seq+blockSize-1)
 				for ; block != nil && p.Seq <= end; p.Seq++ {
 					if n := block[p.Seq%blockSize]; n != 0 && !yield(p, n) {
 						return

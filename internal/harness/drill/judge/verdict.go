@@ -19,7 +19,8 @@ type Verdict struct {
 
 // fault adds one to count, which is one of v's own fields.
 func (v *Verdict) fault(count *int, format string, args ...any) {
-	if *count++; *count <= findingsEach {
+	*count++
+	if *count <= findingsEach {
 		v.Findings = append(v.Findings, fmt.Sprintf(format, args...))
 	}
 }

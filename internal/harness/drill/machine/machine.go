@@ -63,7 +63,8 @@ func Start(ctx context.Context, cfg Config) (*Machine, error) {
 		return nil, err
 	}
 	var err error
-	if m.Address, err = m.answer(ctx); err != nil {
+	m.Address, err = m.answer(ctx)
+	if err != nil {
 		m.Kill()
 		return nil, err
 	}
@@ -106,7 +107,8 @@ func (m *Machine) spawn(cfg Config) error {
 	if err := startPinned(cmd, cfg.Cores); err != nil {
 		return err
 	}
-	m.process, m.orders = cmd.Process, in
+	m.process = cmd.Process
+	m.orders = in
 	go m.watch(cmd, out)
 	return nil
 }

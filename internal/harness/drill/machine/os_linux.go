@@ -23,7 +23,8 @@ func startPinned(cmd *exec.Cmd, cores int) error {
 	skip := cores * rand.N(max(1, allowed.Count()/cores))
 	for cpu := 0; chosen.Count() < min(cores, allowed.Count()); cpu++ {
 		if allowed.IsSet(cpu) {
-			if skip--; skip < 0 {
+			skip--
+			if skip < 0 {
 				chosen.Set(cpu)
 			}
 		}

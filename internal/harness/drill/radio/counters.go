@@ -54,7 +54,8 @@ func (c Counters) combine(other Counters, sign int64) Counters {
 }
 
 func (c *Counters) add(t *turn) {
-	f, bytes := t.packets[0].flow, int64(0)
+	f := t.packets[0].flow
+	bytes := int64(0)
 	for _, p := range t.packets {
 		bytes += int64(len(p.data))
 	}

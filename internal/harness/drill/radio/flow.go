@@ -79,7 +79,8 @@ func (f *flow) pumpOut(to net.Conn) {
 // sendFaded is send, but a packet at a time and slowly for as long as the station's link has faded.
 func (f *flow) sendFaded(data []byte) {
 	for len(data) > 0 {
-		size, pause := len(data), time.Duration(0)
+		size := len(data)
+		pause := time.Duration(0)
 		f.link.network.with(func() {
 			if mbitS := f.link.station.fadeMbitS; mbitS > 0 && !f.link.network.instant {
 				size = min(size, packetBytes)
@@ -135,11 +136,13 @@ func (f *flow) arrive(p packet) {
 func (f *flow) receive() (data []byte, control bool) {
 	var packets []packet
 	f.await(f.mail, func() bool {
-		packets, f.arrived = f.arrived, nil
+		packets = f.arrived
+		f.arrived = nil
 		return len(packets) > 0
 	})
 	for _, p := range packets {
-		data, control = append(data, p.data...), p.data == nil
+		data = append(data, p.data...)
+		control = p.data == nil
 	}
 	f.retry(firstResend, f.link.passable)
 	f.link.network.with(func() { f.unread -= len(data) })

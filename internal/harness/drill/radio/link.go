@@ -26,7 +26,8 @@ type link struct {
 // ctx bounds only the wait for an answer.
 func (s *Station) Carry(ctx context.Context, near net.Conn, address string) error {
 	l := &link{network: s.network, station: s, host: s.network.Host(address), near: near}
-	l.up, l.down = newFlow(l, true), newFlow(l, false)
+	l.up = newFlow(l, true)
+	l.down = newFlow(l, false)
 	far, err := l.handshake(ctx)
 	if err != nil {
 		l.forget()
@@ -41,7 +42,9 @@ func (l *link) handshake(ctx context.Context) (net.Conn, error) {
 	defer context.AfterFunc(ctx, l.sever)()
 	offline := false
 	l.network.with(func() {
-		l.channel, l.slowMbitS, offline = l.station.channel, l.station.slowMbitS, l.station.offline
+		l.channel = l.station.channel
+		l.slowMbitS = l.station.slowMbitS
+		offline = l.station.offline
 		l.station.links[l] = true
 	})
 	if offline {
@@ -49,7 +52,8 @@ func (l *link) handshake(ctx context.Context) (net.Conn, error) {
 	}
 	target := ""
 	l.up.retry(firstRedial, func() bool {
-		if target = l.host.target; target == "" || !l.passable() || l.station.dropReplies {
+		target = l.host.target
+		if target == "" || !l.passable() || l.station.dropReplies {
 			return false
 		}
 		l.host.links[l] = true
@@ -57,7 +61,8 @@ func (l *link) handshake(ctx context.Context) (net.Conn, error) {
 	})
 	for _, f := range [...]*flow{l.up, l.down} {
 		f.send(nil)
-		if f.receive(); f.ctx.Err() != nil {
+		f.receive()
+		if f.ctx.Err() != nil {
 			return nil, cmp.Or(ctx.Err(), ErrOffline)
 		}
 	}

@@ -49,7 +49,8 @@ func (s *Station) Relay(l net.Listener, address string) error {
 // SetOffline turns the radio off or on. The station's connections fail at once, but their servers are not told.
 func (s *Station) SetOffline(offline bool) {
 	s.network.with(func() {
-		if s.offline = offline; offline {
+		s.offline = offline
+		if offline {
 			s.dropLinks()
 		}
 	})
@@ -58,7 +59,8 @@ func (s *Station) SetOffline(offline bool) {
 // Roam moves the station to another channel. Its connections fail, as in SetOffline.
 func (s *Station) Roam(to *Channel, slowMbitS float64) {
 	s.network.with(func() {
-		s.channel, s.slowMbitS = to, slowMbitS
+		s.channel = to
+		s.slowMbitS = slowMbitS
 		s.dropLinks()
 	})
 }

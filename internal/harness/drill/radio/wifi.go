@@ -99,7 +99,8 @@ func (m *wifi) take(at time.Time) *turn {
 
 // senders counts the radios that are waiting to send. The access point is one, however many it has packets for.
 func (m *wifi) senders() int {
-	stations, accessPoint := 0, 0
+	stations := 0
+	accessPoint := 0
 	for _, f := range m.ready {
 		if f.up {
 			stations++
@@ -114,9 +115,11 @@ func (m *wifi) senders() int {
 func (m *wifi) fill(f *flow, senders int) *turn {
 	t := &turn{flight: m.cfg.RTT/2 - m.gathering()}
 	rate := m.rateOf(f.link)
-	access, room := m.Access, m.packetsInTurn(rate)*packetBytes
+	access := m.Access
+	room := m.packetsInTurn(rate) * packetBytes
 	if f.link.slowMbitS > 0 {
-		access, room = m.SlowAccess, packetBytes
+		access = m.SlowAccess
+		room = packetBytes
 	}
 	bytes := 0
 	for len(f.unsent) > 0 && bytes < room {

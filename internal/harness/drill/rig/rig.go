@@ -67,18 +67,23 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 			return nil, err
 		}
 	}
-	r, system := &Rig{out: out}, clock.System()
+	r := &Rig{out: out}
+	system := clock.System()
 	r.settings.Store(&s)
 	cfg.Disk.SyncDelay = s.SyncDelay
 	if s.DiskMBS > 0 {
 		cfg.Disk.Throttle = card(s.DiskMBS)
 	}
-	cfg.Server.SyncPeriod, cfg.Server.NoCustody, cfg.Server.PageSize = s.SyncPeriod, s.NoCustody, s.PageSize
+	cfg.Server.SyncPeriod = s.SyncPeriod
+	cfg.Server.NoCustody = s.NoCustody
+	cfg.Server.PageSize = s.PageSize
 	cfg.Opened = func(leader *server.Server) { leader.SetHasty(s.Hasty) }
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
-		now, offset := system(), r.settings.Load().ClockOffset
-		now.Wall, now.Skipped = now.Wall+offset.Milliseconds(), offset-s.ClockOffset
+		now := system()
+		offset := r.settings.Load().ClockOffset
+		now.Wall += offset.Milliseconds()
+		now.Skipped = offset - s.ClockOffset
 		return now
 	}
 	cfg.Listening = func(address string) { fmt.Fprintln(out, Answer+address) }

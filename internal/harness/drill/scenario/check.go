@@ -45,7 +45,8 @@ func (c *checker) rate(mbitS float64) {
 
 func (s *Scenario) check() error {
 	c := &checker{}
-	if s.checkNumbers(c); len(c.faults) == 0 { // the rest loops over the phones
+	s.checkNumbers(c)
+	if len(c.faults) == 0 { // the rest loops over the phones
 		s.checkPhones(c)
 		s.checkChannels(c)
 		s.checkTimeline(c)

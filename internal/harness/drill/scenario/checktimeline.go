@@ -48,14 +48,16 @@ func (r *rehearsal) serverStep(step Step) {
 		r.oneOf("disk", step.Disk, "destroyed", "unsynced_lost")
 		r.between("or_at_progress", step.OrAtProgress, 0, 1)
 		r.deaths++
-		r.running[step.Server], r.hasDisk[step.Server] = false, step.Disk != "destroyed"
+		r.running[step.Server] = false
+		r.hasDisk[step.Server] = step.Disk != "destroyed"
 	case ServerStarts:
 		r.require(!r.running[step.Server], "server %q is running already", step.Server)
 		r.require(plainName(step.Server), "a server's name is letters, digits, - and _, unlike %q", step.Server)
 		r.oneOf("address", step.Address, "same", "new")
 		r.between("clock_offset_s", step.ClockOffsetS, -4e9, 4e9)
 		r.startingDisk(step)
-		r.running[step.Server], r.hasDisk[step.Server] = true, true
+		r.running[step.Server] = true
+		r.hasDisk[step.Server] = true
 	case ServerBackup:
 		r.require(r.hasDisk[step.Server], "server %q has no disk then", step.Server)
 		r.newImage(r.serverImages, step.Image)

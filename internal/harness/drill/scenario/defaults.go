@@ -27,19 +27,25 @@ func blank() *Scenario {
 func (s *Scenario) fillDefaults() {
 	for i := range s.Retention {
 		r := &s.Retention[i]
-		r.Phones, r.Scope, r.MaxMB = r.Phones.orAll(), cmp.Or(r.Scope, "site"), cmp.Or(r.MaxMB, defaultMaxMB)
+		r.Phones = r.Phones.orAll()
+		r.Scope = cmp.Or(r.Scope, "site")
+		r.MaxMB = cmp.Or(r.MaxMB, defaultMaxMB)
 	}
 	for i := range s.Shifts {
 		h := &s.Shifts[i]
-		h.Phones, h.Hours, h.OffShift = h.Phones.orAll(), cmp.Or(h.Hours, 12), cmp.Or(h.OffShift, Dozing)
+		h.Phones = h.Phones.orAll()
+		h.Hours = cmp.Or(h.Hours, 12)
+		h.OffShift = cmp.Or(h.OffShift, Dozing)
 	}
 	if len(s.Channels) == 0 {
 		s.Channels = []Channel{{MbitS: 20, RTTMs: 5}}
 	}
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		c.Name, c.Phones = cmp.Or(c.Name, fmt.Sprint("channel-", i)), c.Phones.orAll()
-		c.QueueKB, c.ServerLink = cmp.Or(c.QueueKB, defaultQueueKB), cmp.Or(c.ServerLink, "wired")
+		c.Name = cmp.Or(c.Name, fmt.Sprint("channel-", i))
+		c.Phones = c.Phones.orAll()
+		c.QueueKB = cmp.Or(c.QueueKB, defaultQueueKB)
+		c.ServerLink = cmp.Or(c.ServerLink, "wired")
 		if c.Wifi != nil {
 			c.Wifi.SlowAccessUs = cmp.Or(c.Wifi.SlowAccessUs, c.Wifi.AccessUs)
 		}
@@ -49,14 +55,17 @@ func (s *Scenario) fillDefaults() {
 
 func (s *Scenario) fillTimeline() {
 	slices.SortStableFunc(s.Timeline, func(a, b Step) int { return cmp.Compare(a.AtS, b.AtS) })
-	latest, started, end := FirstServer, 1, 0.0
+	latest := FirstServer
+	started := 1
+	end := 0.0
 	for i := range s.Timeline {
 		step := &s.Timeline[i]
 		if step.Do == ServerStarts {
 			if step.Server == "" && step.Disk != "own" {
 				step.Server = string(rune('A' + started))
 			}
-			latest, started = cmp.Or(step.Server, latest), started+1
+			latest = cmp.Or(step.Server, latest)
+			started++
 		}
 		s.fillStep(step, latest)
 		end = max(end, step.AtS+step.ForS)
@@ -68,15 +77,18 @@ func (s *Scenario) fillStep(step *Step, latestServer string) {
 	switch step.Do {
 	case ServerStarts:
 		step.Server = latestServer
-		step.Disk, step.Address = cmp.Or(step.Disk, "blank"), cmp.Or(step.Address, "same")
+		step.Disk = cmp.Or(step.Disk, "blank")
+		step.Address = cmp.Or(step.Address, "same")
 	case ServerDies:
-		step.Server, step.Disk = cmp.Or(step.Server, latestServer), cmp.Or(step.Disk, "destroyed")
+		step.Server = cmp.Or(step.Server, latestServer)
+		step.Disk = cmp.Or(step.Disk, "destroyed")
 	case ServerBackup, ServerDiskFull:
 		step.Server = cmp.Or(step.Server, latestServer)
 	case ChannelDown, ChannelDegraded:
 		step.Channel = cmp.Or(step.Channel, s.Channels[0].Name)
 	case PhoneCorrupted:
-		step.Mode, step.Amount = cmp.Or(step.Mode, "bit_flips"), cmp.Or(step.Amount, 1)
+		step.Mode = cmp.Or(step.Mode, "bit_flips")
+		step.Amount = cmp.Or(step.Amount, 1)
 	case PhoneFades:
 		step.MbitS = cmp.Or(step.MbitS, defaultFadeMbitS)
 	case ForeignPhones:

@@ -14,7 +14,9 @@ const (
 // mishaps to the phones and the radio around it. It ends with a live server and a quiet spell, so it can be judged.
 func Draw(seed uint64) *Scenario {
 	d := &draw{Scenario: blank(), random: rand.New(rand.NewPCG(seed, 0x64726177))}
-	d.Name, d.Seed, d.LeadInS = fmt.Sprint("drawn-", seed), seed, 2
+	d.Name = fmt.Sprint("drawn-", seed)
+	d.Seed = seed
+	d.LeadInS = 2
 	d.site()
 	d.unharmed = d.random.Perm(d.Phones.Count)
 	d.outage = oneOf(d, 3.0, 20, 120)
@@ -42,10 +44,13 @@ func oneOf[T any](d *draw, choices ...T) T { return choices[d.random.IntN(len(ch
 
 func (d *draw) site() {
 	d.Phones = Phones{Count: 6 + d.random.IntN(11), Wards: 1 + d.random.IntN(3)}
-	d.Events, d.HistoryHours, d.WritesPerS = 200+d.random.IntN(2400), oneOf(d, 1.0, 6, 24), oneOf(d, 1.0, 2)
+	d.Events = 200 + d.random.IntN(2400)
+	d.HistoryHours = oneOf(d, 1.0, 6, 24)
+	d.WritesPerS = oneOf(d, 1.0, 2)
 	d.Custody = d.random.IntN(4) > 0
 	d.Sync = Sync{PeriodS: oneOf(d, 30.0, 120, 300), JitterS: 10, ScreenOnShare: oneOf(d, 1, 1, 1, 0.5), Background: true}
-	d.Server.FsyncMs, d.Server.PageSize = oneOf(d, 0.0, 5, 20), oneOf(d, 64, 256, 1024)
+	d.Server.FsyncMs = oneOf(d, 0.0, 5, 20)
+	d.Server.PageSize = oneOf(d, 64, 256, 1024)
 	for range 2 {
 		d.Retention = append(d.Retention, Retention{
 			Phones: d.some(), Scope: oneOf(d, "site", "ward", "touched"),
@@ -53,8 +58,12 @@ func (d *draw) site() {
 		})
 	}
 	for _, c := range []Channel{{Name: "north", Phones: d.some()}, {Name: "south", Phones: All}} {
-		c.MbitS, c.RTTMs, c.Loss = oneOf(d, 2.0, 20, 20), oneOf(d, 2.0, 5, 40), oneOf(d, 0, 0.005, 0.05)
-		c.QueueKB, c.ContentionPenalty, c.ServerLink = oneOf(d, 32.0, 256), 0.004, oneOf(d, "wired", "wifi")
+		c.MbitS = oneOf(d, 2.0, 20, 20)
+		c.RTTMs = oneOf(d, 2.0, 5, 40)
+		c.Loss = oneOf(d, 0, 0.005, 0.05)
+		c.QueueKB = oneOf(d, 32.0, 256)
+		c.ServerLink = oneOf(d, "wired", "wifi")
+		c.ContentionPenalty = 0.004
 		c.SlowPhones = []SlowPhones{{Phones: Select(d.random.IntN(d.Phones.Count)), MbitS: 1}}
 		d.Channels = append(d.Channels, c)
 	}

@@ -16,9 +16,13 @@ var serverStories = []func(*draw){
 		d.add(dies(0, "A", "destroyed"), d.replacement(d.outage, "B", "image:old"))
 	},
 	func(d *draw) { // the replacement dies in its rebuild
-		second, third := dies(d.outage+4, "B", "destroyed"), d.replacement(d.outage+7, "C", "blank")
-		if second.OrAtProgress = oneOf(d, 0.1, 0.5, 0.9); d.random.IntN(2) == 0 {
-			second.Disk, third.Server, third.Disk = "unsynced_lost", "B", "own"
+		second := dies(d.outage+4, "B", "destroyed")
+		third := d.replacement(d.outage+7, "C", "blank")
+		second.OrAtProgress = oneOf(d, 0.1, 0.5, 0.9)
+		if d.random.IntN(2) == 0 {
+			third.Server = "B"
+			second.Disk = "unsynced_lost"
+			third.Disk = "own"
 		}
 		d.add(dies(0, "A", "destroyed"), d.replacement(d.outage, "B", "blank"), second, third)
 	},
@@ -104,7 +108,8 @@ func (d *draw) restore(clone bool) {
 	restored := Step{AtS: d.moment(), Do: PhoneRestored, Phones: phone, Image: backup.Image}
 	if clone {
 		original := Phone(d.unharmed[len(d.unharmed)-1]) // no schedule has enough victims to reach it
-		backup.Phones, restored.CopyOf = Select(int(original)), &original
+		backup.Phones = Select(int(original))
+		restored.CopyOf = &original
 	}
 	d.add(backup, restored)
 }

@@ -112,9 +112,11 @@ func (s *Scenario) outOfUse(phone int) (times []workload.Period) {
 		case step.Do == PhonePowerCut:
 			times = append(times, workload.Period{From: step.AtS, To: step.AtS + step.ForS})
 		case !gone && (step.Do == PhoneLost || step.Do == PhoneWiped):
-			gone, since = true, step.AtS
+			gone = true
+			since = step.AtS
 		case gone && (step.Do == PhoneJoins || step.Do == PhoneRestored):
-			gone, times = false, append(times, workload.Period{From: since, To: step.AtS})
+			gone = false
+			times = append(times, workload.Period{From: since, To: step.AtS})
 		}
 	}
 	if gone {
@@ -129,11 +131,13 @@ func (s *Scenario) Outages() (times []workload.Period) {
 	for _, step := range s.Timeline {
 		switch step.Do {
 		case ServerDies:
-			if running--; running == 0 {
+			running--
+			if running == 0 {
 				times = append(times, workload.Period{From: step.AtS, To: math.Inf(1)})
 			}
 		case ServerStarts:
-			if running++; running == 1 {
+			running++
+			if running == 1 {
 				times[len(times)-1].To = step.AtS
 			}
 		}

@@ -25,7 +25,9 @@ func (s *Stage) bustle() (b bustle) {
 		if !calm(status) {
 			b.unsettled++
 		}
-		b.unsafe, b.local, b.bytes = b.unsafe+status.Stamped, b.local+status.Local, b.bytes+status.Bytes
+		b.unsafe += status.Stamped
+		b.local += status.Local
+		b.bytes += status.Bytes
 	}
 	if len(live) > 0 {
 		b.unsettled += int(s.errands.Load())
@@ -48,7 +50,8 @@ func (s *Stage) Calm(ctx context.Context, patience time.Duration) (bool, error) 
 			return true, nil
 		}
 		if now != last {
-			last, changed = now, time.Now()
+			last = now
+			changed = time.Now()
 		}
 		if err := drilltime.Pause(ctx, max(5*time.Millisecond, time.Since(looked))); err != nil {
 			return false, err

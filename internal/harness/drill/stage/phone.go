@@ -48,7 +48,9 @@ type phoneState struct {
 
 func (s *Stage) newPhone(n int) *Phone {
 	p := &Phone{N: n, stage: s, rota: handset.RotaOf(s.Scenario, n), faults: map[scenario.Action]int{}, met: map[*Server]bool{}}
-	p.identity, p.channel, p.awakeUntil = n, s.Scenario.ChannelOf(n), math.Inf(-1)
+	p.channel = s.Scenario.ChannelOf(n)
+	p.identity = n
+	p.awakeUntil = math.Inf(-1)
 	p.unansweredSince = math.Inf(1)
 	p.station = s.Channels[p.channel].AddStation(s.Scenario.SlowMbitS(p.channel, n))
 	p.Handset = handset.New(handset.Config{
@@ -61,7 +63,10 @@ func (s *Stage) newPhone(n int) *Phone {
 
 func (p *Phone) boot(invitation *wire.Invitation) error {
 	err := p.Boot(invitation)
-	p.change(func() { p.present, p.enrolled = err == nil, p.enrolled || invitation == nil })
+	p.change(func() {
+		p.present = err == nil
+		p.enrolled = p.enrolled || invitation == nil
+	})
 	return err
 }
 

@@ -75,7 +75,10 @@ func (p *Phone) harm() error {
 	}
 	p.station.SetOffline(true)
 	err := p.CutPower()
-	p.change(func() { p.present, p.offline = false, true })
+	p.change(func() {
+		p.present = false
+		p.offline = true
+	})
 	p.refresh()
 	p.stage.Site.Book.Judge.Lost(p.N)
 	p.excuse()
@@ -101,7 +104,8 @@ func join(p *Phone, _ scenario.Step) error {
 	if p.state().present {
 		return nil
 	}
-	s, name := p.stage, scenario.PhoneName(p.N)
+	s := p.stage
+	name := scenario.PhoneName(p.N)
 	s.operate("inviting "+name, p, func(ctx context.Context, server *Server) error {
 		p.disk.Lock()
 		defer p.disk.Unlock()
@@ -139,14 +143,16 @@ func backUp(p *Phone, step scenario.Step) error {
 
 // restore puts an image on the phone: its own or another's, or, with no image named, another's disk as it is now.
 func restore(p *Phone, step scenario.Step) error {
-	s, original := p.stage, p
+	s := p.stage
+	original := p
 	if step.CopyOf != nil {
 		original = s.Phones[*step.CopyOf]
 	}
 	image := s.Site.PhoneImage(step.Image, original.N)
 	if step.Image == "" {
 		step.Image = fmt.Sprint("live for ", p.N)
-		if image = s.Site.PhoneImage(step.Image, original.N); original != p {
+		image = s.Site.PhoneImage(step.Image, original.N)
+		if original != p {
 			if err := backUp(original, step); err != nil {
 				return err
 			}

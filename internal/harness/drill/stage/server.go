@@ -78,13 +78,17 @@ func (s *Stage) Named(name string) *Server {
 // launch starts a server's process on the folder of that name, and puts it on the air.
 func (s *Stage) launch(server *Server, withKit bool) error {
 	ctx, stopWatch := context.WithCancel(s.ctx)
-	server.stopWatch, server.host, server.station = stopWatch, s.Air.Host(history.Address(server.address)), s.cable.AddStation(0)
+	server.stopWatch = stopWatch
+	server.host = s.Air.Host(history.Address(server.address))
+	server.station = s.cable.AddStation(0)
 	s.place(server)
 	cfg, err := s.machineConfig(ctx, server)
 	if withKit {
 		cfg.Kit = s.Site.Kit()
 	}
-	if server.mark, server.startS = s.Site.Book.Judge.Mark(), s.Clock.T(); server.Gauge != nil {
+	server.mark = s.Site.Book.Judge.Mark()
+	server.startS = s.Clock.T()
+	if server.Gauge != nil {
 		server.Gauge.Begin(gauge.Reading{T: server.startS, Air: s.Traffic(), Skipped: s.Clock.Skipped()})
 	}
 	if err == nil {
@@ -120,7 +124,8 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 	if s.Profile && server.Gauge != nil {
 		cfg.Rig.Profile = filepath.Join(s.LogDir, "server-"+server.Name+".pprof")
 	}
-	if cfg.Peers = s.discover(ctx); server.copies {
+	cfg.Peers = s.discover(ctx)
+	if server.copies {
 		cfg.Copy = filepath.Join(s.Site.Dir, "usb")
 		err = errors.Join(err, os.MkdirAll(cfg.Copy, 0o700))
 	}
@@ -129,7 +134,9 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 
 // relay gives a server a way, along the cable, to every other address that the timeline may come to use.
 func (s *Stage) relay(ctx context.Context, server *Server) (map[string]string, error) {
-	routes, addresses := map[string]string{}, 2 // the first, and one for a server that the drill adds
+	// the first, and one for a server that the drill adds
+	routes := map[string]string{}
+	addresses := 2
 	for _, step := range s.Scenario.Timeline {
 		if step.Do == scenario.ServerStarts {
 			addresses++
@@ -160,7 +167,8 @@ func (s *Stage) kill(server *Server) {
 	server.host.Die()
 	server.station.SetBlackholed(true)
 	s.mu.Lock()
-	server.dead, server.endS = true, s.Clock.T()
+	server.endS = s.Clock.T()
+	server.dead = true
 	s.mu.Unlock()
 	server.stopWatch()
 	server.Kill()

@@ -118,7 +118,8 @@ func (s *Stage) serverBackup(step scenario.Step) (err error) {
 func (s *Stage) serverDiskFull(step scenario.Step) (Undo, error) {
 	server := s.Named(step.Server)
 	fill := func(change int) error {
-		if server.full += change; !slices.Contains(s.Live(), server) {
+		server.full += change
+		if !slices.Contains(s.Live(), server) {
 			return nil
 		}
 		return server.Adjust(s.ctx, func(r *rig.Settings) { r.DiskFull = server.full > 0 })
@@ -139,7 +140,8 @@ func (s *Stage) operate(what string, p *Phone, try func(context.Context, *Server
 				}
 				ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
 				err := try(ctx, server)
-				if cancel(); err == nil {
+				cancel()
+				if err == nil {
 					return
 				}
 				if !told && time.Since(began) > 2*time.Second {

@@ -114,7 +114,8 @@ func (s *Stage) channelDegraded(step scenario.Step) (Undo, error) {
 	c.Degrade(step.MbitS, step.Loss)
 	c.degraded++
 	return func() error {
-		if c.degraded--; c.degraded == 0 {
+		c.degraded--
+		if c.degraded == 0 {
 			c.Restore()
 		}
 		return nil

@@ -26,7 +26,8 @@ func (s *Stage) foreignPhones(step scenario.Step) (Undo, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, first := workload.Generate(other.Workload()), len(s.strangers)
+	source := workload.Generate(other.Workload())
+	first := len(s.strangers)
 	site, err := history.Prepare(s.ctx, filepath.Join(s.Site.Dir, fmt.Sprint("foreign-", first)), history.Plan{
 		Scenario: other, Source: source, From: -other.HistoryHours * 3600, Say: func(string, ...any) {},
 	})

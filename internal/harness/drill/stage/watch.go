@@ -60,7 +60,8 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	}
 	server.mu.Lock()
 	defer server.mu.Unlock()
-	if server.last = r; r.Term != 0 && !slices.Contains(server.stamped, r.Term) {
+	server.last = r
+	if r.Term != 0 && !slices.Contains(server.stamped, r.Term) {
 		server.stamped = append(server.stamped, r.Term)
 	}
 }

@@ -41,7 +41,8 @@ func (s *Stage) StartWriting(feed Feed) {
 		defer close(w.done)
 		line, more, err := feed()
 		for ; more && err == nil; line, more, err = feed() {
-			if w.expect(line.T, nil); s.Clock.Wait(ctx, line.T) != nil {
+			w.expect(line.T, nil)
+			if s.Clock.Wait(ctx, line.T) != nil {
 				break
 			}
 			s.hand(s.Phones[line.Phone], line)
@@ -53,7 +54,8 @@ func (s *Stage) StartWriting(feed Feed) {
 func (w *writer) expect(t float64, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.next, w.err = t, err
+	w.next = t
+	w.err = err
 }
 
 func (s *Stage) hand(p *Phone, line workload.Event) {
@@ -61,7 +63,8 @@ func (s *Stage) hand(p *Phone, line workload.Event) {
 		s.Site.Book.Skip(1)
 		return
 	}
-	state, w := p.state(), s.writer
+	state := p.state()
+	w := s.writer
 	cutOff := state.away || slices.ContainsFunc(s.Live(), func(server *Server) bool { return !p.linkable(server) })
 	if cutOff {
 		s.Site.Book.CutOff(line.Line)
@@ -90,7 +93,8 @@ func (w *writer) take(p *Phone) []dueLine {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	due := w.queues[p]
-	if w.queues[p] = nil; len(due) == 0 {
+	w.queues[p] = nil
+	if len(due) == 0 {
 		delete(w.queues, p)
 	}
 	return due
@@ -107,7 +111,8 @@ func (s *Stage) NextWrite() float64 {
 func (s *Stage) AwaitWrites(ctx context.Context, t float64) error {
 	for w := s.writer; ; {
 		w.mu.Lock()
-		waiting, err := w.next < t, w.err
+		waiting := w.next < t
+		err := w.err
 		for _, due := range w.queues {
 			waiting = waiting || len(due) == 0 || due[0].T < t
 		}

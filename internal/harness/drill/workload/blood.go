@@ -34,7 +34,8 @@ func (s *site) blood(p *patient) event.Write {
 		w.Kind = "blood_discard"
 		s.body.prose("reason", "spoiled", 1)
 	default:
-		w.Kind, w.Entities = "transfusion", []event.Entity{p.Entity, u.Entity}
+		w.Kind = "transfusion"
+		w.Entities = []event.Entity{p.Entity, u.Entity}
 		s.body.number("volume_ml", float64(220+5*s.random.IntN(50)))
 		s.body.flag("emergency", s.random.IntN(10) == 0)
 		s.body.sometimes(0.5, "observation")

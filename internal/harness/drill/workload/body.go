@@ -17,7 +17,10 @@ type body struct {
 	draft  []byte
 }
 
-func (b *body) begin(t float64) { b.t, b.json = t, b.json[:0] }
+func (b *body) begin(t float64) {
+	b.t = t
+	b.json = b.json[:0]
+}
 
 func (b *body) end() []byte {
 	b.json[0] = '{' // in place of the first field's comma

@@ -40,7 +40,8 @@ type drug struct{ name, dose, route string }
 func (s *site) care(p *patient) string {
 	x := s.random.Float64()
 	for _, r := range routine {
-		if x -= r.share; x < 0 {
+		x -= r.share
+		if x < 0 {
 			return r.write(s, p)
 		}
 	}
@@ -93,7 +94,8 @@ func (s *site) note(*patient) string {
 func (s *site) order(p *patient) string {
 	name := s.body.phrase("drug")
 	d := drug{name: name, dose: s.body.phrase(name + " dose"), route: s.body.phrase("route")}
-	if p.drugs = append(p.drugs, d); len(p.drugs) > 5 {
+	p.drugs = append(p.drugs, d)
+	if len(p.drugs) > 5 {
 		p.drugs = slices.Delete(p.drugs, 0, 1)
 	}
 	s.nameDrug(d)
@@ -108,7 +110,8 @@ func (s *site) dose(p *patient) string {
 	}
 	s.nameDrug(pick(s.random, p.drugs))
 	given := s.random.IntN(14) > 0
-	if s.body.flag("given", given); !given {
+	s.body.flag("given", given)
+	if !given {
 		s.body.prose("reason", "withheld", 1)
 	}
 	s.body.time("at", -s.random.ExpFloat64()*240)

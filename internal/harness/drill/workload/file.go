@@ -30,7 +30,8 @@ func File(path string, phones int) Source {
 func read(r io.Reader, phones int, yield func(Event, error) bool) error {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, 1<<16), event.MaxLine)
-	number, last := 1, math.Inf(-1)
+	number := 1
+	last := math.Inf(-1)
 	for ; lines.Scan(); number++ {
 		text := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
 		if len(text) == 0 {
@@ -40,7 +41,9 @@ func read(r io.Reader, phones int, yield func(Event, error) bool) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
 		}
-		if e.Line, last = number, e.T; !yield(e, nil) {
+		e.Line = number
+		last = e.T
+		if !yield(e, nil) {
 			return nil
 		}
 	}

@@ -72,7 +72,8 @@ func (g *generator) times(yield func(float64) bool) {
 		}
 	}
 	for t := float64(-LeadInS); g.WritesPerS > 0; {
-		if t += g.random.ExpFloat64() / g.WritesPerS; t >= g.RunS || !yield(t) {
+		t += g.random.ExpFloat64() / g.WritesPerS
+		if t >= g.RunS || !yield(t) {
 			return
 		}
 	}
@@ -85,7 +86,8 @@ func (g *generator) author(random *rand.Rand, t float64) (int, bool) {
 	draws := 16 * g.Phones / max(1, g.Phones-g.Newcomers)
 	phone := 0
 	for try := range draws + g.Phones {
-		if phone++; try < draws {
+		phone++
+		if try < draws {
 			phone = random.IntN(g.Phones)
 		}
 		if can(phone % g.Phones) {

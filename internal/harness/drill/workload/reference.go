@@ -46,7 +46,9 @@ func compress(ctx context.Context, src Source) (int64, error) {
 		return 0, ErrNoXZ
 	}
 	var size byteCount
-	xz.Stdout, xz.Env = &size, []string{} // XZ_OPT must not change the measure
+	// XZ_OPT must not change the measure
+	xz.Stdout = &size
+	xz.Env = []string{}
 	in, err := xz.StdinPipe()
 	if err != nil {
 		return 0, err

@@ -77,7 +77,8 @@ func (s *site) attend(ward, bed int) event.Write {
 		p = s.admit(ward, bed)
 	}
 	var kind string
-	switch p.written++; {
+	p.written++
+	switch {
 	case p.written == 1:
 		kind = s.register(p)
 	case p.written == 2:

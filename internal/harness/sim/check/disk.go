@@ -78,7 +78,10 @@ func (d *Disk) Past() Past {
 // Inherit marks the disk as made from an image.
 func (d *Disk) Inherit(p Past) {
 	maps.Copy(d.shown, p.shown)
-	d.latest, d.durable, d.damaged, d.Forges = p.durable, p.durable, p.damaged, p.forges
+	d.latest = p.durable
+	d.durable = p.durable
+	d.damaged = p.damaged
+	d.Forges = p.forges
 	if p.forges { // it reports the positions of its forgery, which the record does not keep
 		d.named = p.named
 	}
@@ -98,7 +101,8 @@ func (d *Disk) Shown(entries []event.Entry) {
 
 // Given notes a run that has been put on the disk, durably or not.
 func (d *Disk) Given(entries []event.Entry) {
-	if d.Shown(entries); len(entries) > 0 {
+	d.Shown(entries)
+	if len(entries) > 0 {
 		d.named = d.named.Union(event.Spans{spanOf(entries)})
 	}
 }
@@ -115,7 +119,8 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 	}
 	d.Given(entries)
 	span := event.Spans{spanOf(entries)}
-	d.runs[key], d.released = entries, d.released.Minus(span)
+	d.runs[key] = entries
+	d.released = d.released.Minus(span)
 	d.eachBody(entries, func(w *write, at event.Position) {
 		h := d.hold(w)
 		h.runs++
@@ -158,9 +163,11 @@ func (d *Disk) remove(key string, excused func(event.Position) bool) {
 func (d *Disk) Outbox(queued map[event.ID]event.State) {
 	for id, state := range queued {
 		if w := d.record.writes[id]; w != nil {
-			d.hold(w).outbox, d.hold(w).local = true, state == event.Local
+			d.hold(w).outbox = true
+			d.hold(w).local = state == event.Local
 			w.queued = w.queued || w.author == d
-			d.durable, d.latest = newer(d.durable, w), newer(d.latest, w)
+			d.durable = newer(d.durable, w)
+			d.latest = newer(d.latest, w)
 		}
 	}
 	for _, w := range d.record.order {

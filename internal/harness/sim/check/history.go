@@ -90,7 +90,8 @@ func (r *Record) afterWhatWasSeen(history []event.Entry) error {
 // byPosition checks that an event comes before a lower position only where a later event of its phone has that one.
 func (r *Record) byPosition(history []event.Entry) error {
 	for i := 1; i < len(history); i++ {
-		ahead, next := &history[i-1], &history[i]
+		ahead := &history[i-1]
+		next := &history[i]
 		if next.Position.Before(ahead.Position) && !r.overtaken(r.writes[ahead.ID], ahead.Position) {
 			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
 		}
@@ -181,7 +182,8 @@ type Hole struct {
 // Accounts checks a server's history and gaps against every index on a claim's disks. Each event is at its earliest
 // stamp there; each one that is absent is listed by name; and each position below the highest is accounted for.
 func (r *Record) Accounts(history []event.Entry, gaps Gaps, c Claim) error {
-	at, listed := map[event.ID]event.Position{}, map[event.ID]bool{}
+	at := map[event.ID]event.Position{}
+	listed := map[event.ID]bool{}
 	for i := range history {
 		at[history[i].ID] = history[i].Position
 	}

@@ -85,7 +85,10 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 		return
 	}
 	w := r.add(e)
-	w.author, w.form, w.follows, author.latest = author, form, author.latest, w
+	w.author = author
+	w.form = form
+	w.follows = author.latest
+	author.latest = w
 	r.checkSeen(w)
 	switch last := w.follows; {
 	case last == nil || e.ID.Counter > 1 || e.After == last.ID:
@@ -98,7 +101,8 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 
 func (r *Record) add(e event.Event) *write {
 	w := &write{Event: e, sent: r.now(), number: len(r.order), lost: map[event.PhoneID]bool{}}
-	r.writes[e.ID], r.order = w, append(r.order, w)
+	r.writes[e.ID] = w
+	r.order = append(r.order, w)
 	return w
 }
 
@@ -177,7 +181,9 @@ func (r *Record) Stamped(entries []event.Entry) {
 		e.Body = nil
 		head := e.Append(nil)
 		if r.stamps[e.Position] == nil {
-			r.stamps[e.Position], r.heads[e.Position], w.stamps = w, head, append(w.stamps, e.Position)
+			r.stamps[e.Position] = w
+			r.heads[e.Position] = head
+			w.stamps = append(w.stamps, e.Position)
 			r.times[e.Position] = e.Stamped
 		} else if !bytes.Equal(head, r.heads[e.Position]) {
 			r.Fail(finding(ErrReordered, "%s was given to %s, and again to %s", e.Position, r.stamps[e.Position], w))
@@ -191,7 +197,8 @@ func sameEvent(got, want event.Event) bool {
 		want.Body = nil
 	}
 	if want.ID.Phone == 0 {
-		want.Time, want.Seen = got.Time, got.Seen
+		want.Time = got.Time
+		want.Seen = got.Seen
 	}
 	return bytes.Equal(got.Append(nil), want.Append(nil))
 }

@@ -168,7 +168,8 @@ func (r *Record) salvages(w *write, c Claim) bool {
 	honest := c.honest()
 	undamaged := slices.DeleteFunc(slices.Clone(honest), (*Disk).Harmed)
 	fails := func(block share.Block) bool {
-		sound, most := tallyOf(block, undamaged, forever), 0
+		sound := tallyOf(block, undamaged, forever)
+		most := 0
 		for _, remnant := range c.Remnants {
 			if remnant.Block == block && slices.Contains(honest, remnant.Of) {
 				most = max(most, remnant.Count-sound[remnant.Of.Enrolment])

@@ -17,7 +17,8 @@ type End struct {
 // New returns both ends of a link that lasts until either is closed or ctx ends. So many messages may wait each way.
 func New(ctx context.Context, depth int) (near, far End) {
 	ctx, cancel := context.WithCancel(ctx)
-	up, down := make(chan []byte, depth), make(chan []byte, depth)
+	up := make(chan []byte, depth)
+	down := make(chan []byte, depth)
 	return End{down, up, ctx.Done(), cancel}, End{up, down, ctx.Done(), cancel}
 }
 

@@ -69,7 +69,8 @@ func (q *Queue) Abandon() {
 }
 
 func (q *Queue) abandon() {
-	q.waiting, q.ended = nil, true
+	q.waiting = nil
+	q.ended = true
 	q.sink.Close()
 }
 

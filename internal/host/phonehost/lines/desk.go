@@ -56,7 +56,8 @@ func (d *Desk) Feed(ctx context.Context, in io.Reader, p Phone) error {
 		}
 		d.take(line, p)
 		d.out.await(ctx, maxUnread)
-		if unflushed += len(line.Text); unflushed >= maxUnflushed {
+		unflushed += len(line.Text)
+		if unflushed >= maxUnflushed {
 			unflushed = 0
 			_ = p.Flush(ctx) // fails only when the phone is stopping
 		}

@@ -63,7 +63,8 @@ func (l *Line) next(reader *bufio.Reader) error {
 	*l = Line{Number: l.Number + 1, Text: l.Text[:0]}
 	for {
 		part, err := reader.ReadSlice('\n')
-		if l.Size += len(part); l.Size <= event.MaxLine {
+		l.Size += len(part)
+		if l.Size <= event.MaxLine {
 			l.Text = append(l.Text, part...)
 		}
 		if !errors.Is(err, bufio.ErrBufferFull) {

@@ -70,10 +70,12 @@ func (card *Card) note(e *event.Entry) {
 	if kind == clinic.KindRegister {
 		id := clinic.Identity{Name: card.Name, Alias: card.Alias}
 		id.Update(r)
-		card.Name, card.Alias = id.Name, id.Alias
+		card.Name = id.Name
+		card.Alias = id.Alias
 	}
 	if ward := r.Place().Ward; ward != "" && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
-		card.Ward, card.Placed = ward, cmp.Or(e.Position, card.Placed)
+		card.Ward = ward
+		card.Placed = cmp.Or(e.Position, card.Placed)
 	}
 }
 
@@ -87,7 +89,8 @@ func (c *Cache) Relabel(ward string, namings map[string]clinic.Naming) {
 			ward = "" // it may lack the last move
 			continue
 		}
-		card.Name, card.Alias = cmp.Or(n.Name, unless(n.Struck, card.Name)), cmp.Or(n.Alias, unless(n.Struck, card.Alias))
+		card.Name = cmp.Or(n.Name, unless(n.Struck, card.Name))
+		card.Alias = cmp.Or(n.Alias, unless(n.Struck, card.Alias))
 		cards = append(cards, card)
 	}
 	for _, card := range cards {

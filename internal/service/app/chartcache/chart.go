@@ -129,7 +129,8 @@ func (c *Cache) frames(card *Card) (frames [][]byte, err error) {
 
 // Flush adds an entity's tray to its stored chart.
 func (c *Cache) Flush(entity event.Entity) {
-	card, tray := c.cards[entity], c.trays[entity]
+	card := c.cards[entity]
+	tray := c.trays[entity]
 	if tray == nil {
 		return
 	}
@@ -205,7 +206,8 @@ func merge(entries []event.Entry) []event.Entry {
 	kept := make([]event.Entry, 0, len(stamped)+len(unstamped))
 	for _, e := range append(stamped, unstamped...) {
 		if known := events[e.ID]; e.Position.Seq != 0 || !known.taken {
-			e.Body, events[e.ID] = known.body, copies{body: known.body, taken: true}
+			e.Body = known.body
+			events[e.ID] = copies{body: known.body, taken: true}
 			kept = append(kept, *e)
 		}
 	}

@@ -22,7 +22,8 @@ func (c *Cache) asServed(entity event.Entity, history []event.Entry) []event.Ent
 	slices.SortFunc(served, func(a, b event.Entry) int { return cmp.Compare(rank[a.Position], rank[b.Position]) })
 	for i := range history {
 		if rank[history[i].Position] != 0 {
-			history[i], served = served[0], served[1:]
+			history[i] = served[0]
+			served = served[1:]
 		}
 	}
 	return history

@@ -91,7 +91,8 @@ func (c *Cache) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{}]
 	return func(yield func(struct{}) bool) {
 		each := func(do func(*Card)) bool {
 			for _, card := range slices.Collect(maps.Values(c.cards)) {
-				if do(card); !yield(struct{}{}) {
+				do(card)
+				if !yield(struct{}{}) {
 					return false
 				}
 			}

@@ -54,7 +54,8 @@ func (s *Store) begin(short bool) (bool, error) {
 		}
 		c.rest = slices.DeleteFunc(slices.Collect(pieces(data, seg.salt)), func(p piece) bool { return !p.whole })
 	}
-	if s.moving = c; seg == s.head {
+	s.moving = c
+	if seg == s.head {
 		s.head = nil
 	}
 	return true, nil
@@ -66,7 +67,8 @@ func (s *Store) move(c *compaction) error {
 	n := 0
 	for bytes := int64(0); n < len(c.rest) && bytes < stepBytes; n++ {
 		if p := c.rest[n]; s.matters(c.segment, p) {
-			records, bytes = append(records, p.record), bytes+p.size()
+			records = append(records, p.record)
+			bytes += p.size()
 		}
 	}
 	for len(records) > 0 {

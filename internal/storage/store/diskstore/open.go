@@ -33,7 +33,8 @@ func (s *Store) own() (err error) {
 	if err := durable.MkdirAll(s.folder.dir); err != nil {
 		return err
 	}
-	if s.lock, err = durable.Lock(s.folder.dir); err != nil {
+	s.lock, err = durable.Lock(s.folder.dir)
+	if err != nil {
 		return err
 	}
 	labels, err := listSegments(s.folder.dir)
@@ -93,8 +94,10 @@ func (s *Store) pin(labels []label) (err error) {
 	defer closeAll(old)
 	for _, l := range labels {
 		file, ok := old[l]
-		if delete(old, l); !ok {
-			if file, err = os.Open(s.folder.path(l.name())); errors.Is(err, fs.ErrNotExist) {
+		delete(old, l)
+		if !ok {
+			file, err = os.Open(s.folder.path(l.name()))
+			if errors.Is(err, fs.ErrNotExist) {
 				continue
 			} else if err != nil && !errors.Is(err, syscall.EIO) { // replay reports that one, and goes on
 				return err

@@ -42,7 +42,8 @@ func (q *queue) pop(n int) {
 		q.bytes -= r.size()
 	}
 	clear(q.records[:n])
-	if q.records = q.records[n:]; len(q.records) == 0 {
+	q.records = q.records[n:]
+	if len(q.records) == 0 {
 		*q = queue{written: q.written}
 	}
 }

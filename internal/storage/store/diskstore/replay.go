@@ -38,7 +38,9 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 		unproven = data[min(proven, seg.size):seg.size]
 		s.index.segments = append(s.index.segments, seg)
 		s.index.size += seg.size
-		s.head, s.number, buf = seg, l.number, data
+		s.head = seg
+		s.number = l.number
+		buf = data
 		delete(synced, l)
 	}
 	for _, l := range slices.SortedFunc(maps.Keys(synced), func(a, b label) int { return int(a.number) - int(b.number) }) {

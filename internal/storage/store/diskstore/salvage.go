@@ -25,7 +25,8 @@ func (s *Store) load(l label, buf []byte) (data []byte, err error) {
 		return s.salvage(l, buf), nil
 	}
 	for range openTries {
-		if data, err = s.contents(l, buf); err == nil {
+		data, err = s.contents(l, buf)
+		if err == nil {
 			return data, nil
 		}
 		time.Sleep(openPause)

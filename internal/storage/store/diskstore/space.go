@@ -70,7 +70,8 @@ func (s *Store) victim(short bool) (best *segment) {
 			return seg
 		}
 		if share := float64(garbage) / float64(max(seg.size, 1)); short && share > bestShare {
-			best, bestShare = seg, share
+			best = seg
+			bestShare = share
 		}
 	}
 	return best
@@ -90,7 +91,8 @@ func (s *Store) tidy() {
 	defer s.writing.Unlock()
 	s.tidying.Store(false)
 	deletes := s.dueDeletes()
-	progress, err := len(deletes) > 0, s.flush(deletes)
+	progress := len(deletes) > 0
+	err := s.flush(deletes)
 	if !progress {
 		s.beginPurge()
 		progress, err = s.compact(s.crowded())

@@ -65,7 +65,8 @@ func (s *Store) Get(key string) ([]byte, error) {
 			return value, nil
 		}
 		was := at
-		if queued, at = s.lookup(key); at.segment != was.segment || at.off != was.off {
+		queued, at = s.lookup(key)
+		if at.segment != was.segment || at.off != was.off {
 			continue // it moved while we read
 		}
 		if errors.Is(err, store.ErrDamaged) {
@@ -152,7 +153,8 @@ func (s *Store) List() map[string]int {
 		list[key] = int(at.length)
 	}
 	for _, r := range s.queue.records {
-		if list[r.key] = len(r.value); r.kind != kindPut {
+		list[r.key] = len(r.value)
+		if r.kind != kindPut {
 			delete(list, r.key)
 		}
 	}

@@ -16,7 +16,9 @@ const lazyBytes = 32 << 10
 // Sync implements store.Store. Callers that overlap share one write.
 func (s *Store) Sync() error {
 	s.mu.RLock()
-	target, written, bytes := s.queue.lastPut, s.queue.written, s.queue.bytes
+	target := s.queue.lastPut
+	written := s.queue.written
+	bytes := s.queue.bytes
 	s.mu.RUnlock()
 	switch {
 	case target <= written:
@@ -98,7 +100,8 @@ func (s *Store) mend() error {
 		if s.head.size > 0 {
 			s.report(s.head, fileMissing)
 		}
-		s.head, err = nil, nil
+		s.head = nil
+		err = nil
 	}
 	s.torn = err != nil
 	return err
@@ -119,14 +122,16 @@ func (s *Store) headFor(size int64) *segment {
 
 // batch returns the first records that fit in seg, at least one, and gives each new tombstone its span.
 func (s *Store) batch(seg *segment, records []record) (batch []record) {
-	room, put := s.segmentSize()-seg.size-divider.size(), map[string]bool{}
+	room := s.segmentSize() - seg.size - divider.size()
+	put := map[string]bool{}
 	for _, r := range records {
 		if r.kind == kindPut {
 			put[r.key] = true
 		} else if r.value == nil {
 			r.value = s.spanFor(r.key, seg, put[r.key]).bytes()
 		}
-		if room -= r.size(); room < 0 && len(batch) > 0 {
+		room -= r.size()
+		if room < 0 && len(batch) > 0 {
 			break
 		}
 		batch = append(batch, r)

@@ -11,7 +11,8 @@ import (
 func (s *Store) Crash(r *rand.Rand) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	keep, undo := share(r), share(r)
+	keep := share(r)
+	undo := share(r)
 	for _, c := range s.pending[:min(len(s.pending), int(keep*float64(len(s.pending)+1)))] {
 		s.apply(c)
 	}
@@ -26,7 +27,10 @@ func (s *Store) Crash(r *rand.Rand) {
 		s.report(key)
 	}
 	clear(s.rotten)
-	s.visible, s.pending, s.deleted, s.dirty = maps.Clone(s.synced), nil, nil, false
+	s.visible = maps.Clone(s.synced)
+	s.pending = nil
+	s.deleted = nil
+	s.dirty = false
 }
 
 // Corrupt damages up to n synced records, and returns their keys. Nothing shows until one is read,

@@ -99,7 +99,8 @@ func (s *Store) Sync() error {
 	for _, c := range s.pending {
 		s.apply(c)
 	}
-	s.pending, s.dirty = nil, false
+	s.pending = nil
+	s.dirty = false
 	return nil
 }
 

@@ -75,7 +75,8 @@ func (m *Model) Recover(st store.Store) error {
 	}
 	reached := map[string]int{} // for each key, the earliest change that explains what it holds
 	for _, c := range m.changes {
-		if reached[c.key] = m.explain(c.key, got[c.key]); reached[c.key] == unexplained {
+		reached[c.key] = m.explain(c.key, got[c.key])
+		if reached[c.key] == unexplained {
 			return fmt.Errorf("%q cannot hold %.24q after a crash", c.key, got[c.key])
 		}
 	}

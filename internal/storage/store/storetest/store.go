@@ -89,10 +89,12 @@ func fullDisk(t *testing.T, s Subject) {
 }
 
 func randomCrashes(t *testing.T, s Subject) {
-	r, m := rand.New(rand.NewPCG(1, 3)), &Model{Keys: 40, MaxValue: 2000}
+	r := rand.New(rand.NewPCG(1, 3))
+	m := &Model{Keys: 40, MaxValue: 2000}
 	for range 40 {
 		for range r.IntN(100) {
-			if m.Change(s, r); r.IntN(8) == 0 {
+			m.Change(s, r)
+			if r.IntN(8) == 0 {
 				Must(t, m.Sync(s))
 			}
 		}

@@ -20,7 +20,9 @@ const drawnWritesPerS = 8
 func draw(seed uint64) *scenario.Scenario {
 	for seeds := rand.New(rand.NewPCG(seed, 0)); ; {
 		if s := scenario.Draw(seeds.Uint64()); playable(s.Timeline) {
-			s.Custody, s.WritesPerS = true, drawnWritesPerS // without custody, judging needs every phone's holdings
+			// without custody, judging needs every phone's holdings
+			s.Custody = true
+			s.WritesPerS = drawnWritesPerS
 			return s
 		}
 	}
@@ -28,11 +30,13 @@ func draw(seed uint64) *scenario.Scenario {
 
 // playable reports whether the first server is destroyed at 0, and the others follow one at a time.
 func playable(timeline []scenario.Step) bool {
-	running, deaths := true, 0
+	running := true
+	deaths := 0
 	for _, step := range timeline {
 		switch {
 		case step.Do == scenario.ServerDies && running && (deaths > 0 || step.AtS == 0 && step.Disk == "destroyed"):
-			running, deaths = false, deaths+1
+			running = false
+			deaths++
 		case step.Do == scenario.ServerStarts && !running && (step.Disk == "blank" || step.Disk == "own"):
 			running = true
 		case !slices.Contains(mishaps, step.Do):

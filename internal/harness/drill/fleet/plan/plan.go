@@ -88,6 +88,8 @@ func (p *Plan) scenario(g Group, seed uint64) (s *scenario.Scenario, err error) 
 	} else if !playable(s.Timeline) {
 		return nil, fmt.Errorf("%s has a timeline that a fleet cannot play; docs/fleet.md lists what it can", g.Scenario)
 	}
-	s.Seed, s.Phones.Count, s.Events = seed, cmp.Or(g.Phones, s.Phones.Count), cmp.Or(g.Events, s.Events)
+	s.Seed = seed
+	s.Phones.Count = cmp.Or(g.Phones, s.Phones.Count)
+	s.Events = cmp.Or(g.Events, s.Events)
 	return s, nil
 }

@@ -48,10 +48,12 @@ func (p *Plan) Sites(machines int) (sites []*Site, err error) {
 		}
 		for range g.Count {
 			s := &Site{N: len(sites), Group: g}
-			if s.Scenario, err = p.scenario(g, p.Seed<<20+uint64(s.N)); err != nil {
+			s.Scenario, err = p.scenario(g, p.Seed<<20+uint64(s.N))
+			if err != nil {
 				return nil, err
 			}
-			s.Name, s.Timetable = fmt.Sprintf("%s-%d", g.Name, s.N), p.timetable(s.Scenario)
+			s.Name = fmt.Sprintf("%s-%d", g.Name, s.N)
+			s.Timetable = p.timetable(s.Scenario)
 			s.RunS = s.T(p.ZeroS() + p.RunS)
 			l.place(s)
 			sites = append(sites, s)
@@ -69,9 +71,12 @@ type layout struct {
 func (l *layout) place(s *Site) {
 	free := l.common
 	if s.Group.Dedicated {
-		s.First, l.dedicated = 2*l.dedicated, l.dedicated+1
+		s.First = 2 * l.dedicated
+		l.dedicated++
 	} else {
-		s.First, l.shared, free = l.reserved+2*(l.shared%(l.common/2)), l.shared+1, free-2
+		s.First = l.reserved + 2*(l.shared%(l.common/2))
+		l.shared++
+		free -= 2
 	}
 	s.Second = s.First + 1
 	for len(s.Crews) < min(s.Group.Crews, s.Phones.Count, free) {

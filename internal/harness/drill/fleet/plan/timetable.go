@@ -66,7 +66,8 @@ func (tt Timetable) convert(x float64, axes func(knot) (from, to float64)) float
 			return y0 + (x-x0)*(y1-y0)/(x1-x0)
 		}
 		if x >= x1 {
-			x0, y0 = x1, y1
+			x0 = x1
+			y0 = y1
 		}
 	}
 	return y0 + x - x0

@@ -36,7 +36,8 @@ const mostFindings = 40
 
 // Fault adds n to count, which is one of v's own fields.
 func (v *Verdict) Fault(count *int, n int, format string, args ...any) {
-	if *count += n; n > 0 && len(v.Findings) < mostFindings {
+	*count += n
+	if n > 0 && len(v.Findings) < mostFindings {
 		v.Findings = append(v.Findings, fmt.Sprintf(format, args...))
 	}
 }
@@ -55,7 +56,9 @@ type Site struct {
 
 // Compare holds a site's claims against its export.
 func (v *Verdict) Compare(s Site) {
-	e, absent, unclaimed := s.Export, 0, maps.Clone(s.Export.Sums)
+	e := s.Export
+	absent := 0
+	unclaimed := maps.Clone(s.Export.Sums)
 	v.Recovered += e.Events
 	v.Fault(&v.Duplicated, e.Duplicated, "%s: %d events are exported twice", s.Name, e.Duplicated)
 	v.Fault(&v.Reordered, e.Reordered, "%s: %d events are out of order", s.Name, e.Reordered)
@@ -76,15 +79,19 @@ func (v *Verdict) Compare(s Site) {
 	}
 	if s.LostPhones >= event.SafeCopies { // even a safe write may go, but it must be listed
 		listed := min(absent, s.Missing)
-		absent, v.Forfeited = absent-listed, v.Forfeited+listed
+		absent -= listed
+		v.Forfeited += listed
 	}
 	v.Fault(&v.Lost, absent, "%s: %d writes are not in the export", s.Name, absent)
 }
 
 // compareBoot returns how many writes are owed and absent.
 func (v *Verdict) compareBoot(s Site, c Claim) (absent int) {
-	got, strays, owed := s.Export.Sums[c.Key], s.Export.Strays[c.Key], c.Local
-	if v.Written += c.Local; c.Lost {
+	got := s.Export.Sums[c.Key]
+	strays := s.Export.Strays[c.Key]
+	owed := c.Local
+	v.Written += c.Local
+	if c.Lost {
 		owed = c.Safe
 		v.Forfeited += max(0, c.Local-max(owed, got.Count+strays))
 	}

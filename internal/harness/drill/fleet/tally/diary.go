@@ -70,10 +70,12 @@ func (d *Diary) Wrote(line workload.Event, id event.ID, refusal error, _ bool) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if id = id.OfBoot(); d.boots[id] == nil {
+	id = id.OfBoot()
+	if d.boots[id] == nil {
 		d.boots[id] = &boot{phone: line.Phone, digests: []uint32{0}}
 	}
-	b, w := d.boots[id], line.Write
+	b := d.boots[id]
+	w := line.Write
 	b.digests = append(b.digests, mix(uint64(b.digests[len(b.writes)]), judge.Digest(w.Entities, w.Kind, w.Body)))
 	b.writes = append(b.writes, write{backlog: line.T < d.backlogS})
 }
@@ -93,8 +95,12 @@ func (d *Diary) Told(t float64, notices []phone.Notice) {
 // note reports whether this is the first stamp of a write of the backlog.
 func (b *boot) note(n phone.Notice) (cleared bool) {
 	w := &b.writes[n.ID.Counter-1]
-	if b.local = max(b.local, int(n.ID.Counter)); n.Position.Seq != 0 && !w.stamped {
-		w.stamped, b.stamped, b.places, cleared = true, b.stamped+1, b.places+place(n.ID.Counter, n.Position), w.backlog
+	b.local = max(b.local, int(n.ID.Counter))
+	if n.Position.Seq != 0 && !w.stamped {
+		w.stamped = true
+		b.stamped++
+		b.places += place(n.ID.Counter, n.Position)
+		cleared = w.backlog
 	}
 	for w.safe = w.safe || n.State == event.Safe; b.safe < len(b.writes) && b.writes[b.safe].safe; {
 		b.safe++
@@ -140,7 +146,8 @@ func (d *Diary) Claims() (claims []Claim, stampedS float64) {
 		if c.Lost {
 			c.From = b.safe
 		}
-		if c.Digests = slices.Clone(b.digests[c.From:]); b.settled {
+		c.Digests = slices.Clone(b.digests[c.From:])
+		if b.settled {
 			c.Places = b.places
 		}
 		claims = append(claims, c)
@@ -152,7 +159,9 @@ func (d *Diary) Claims() (claims []Claim, stampedS float64) {
 func Fold(claims []Claim, crew int) []Claim {
 	total := Claim{Key: strconv.Itoa(crew), Digests: []uint32{0}}
 	for _, c := range claims {
-		total.Local, total.Safe, total.Cut = total.Local+c.Local, total.Safe+c.Safe, total.Cut || c.Cut
+		total.Local += c.Local
+		total.Safe += c.Safe
+		total.Cut = total.Cut || c.Cut
 		total.Digests[0] += c.Digests[c.Local-c.From]
 	}
 	total.From = total.Local

@@ -21,7 +21,9 @@ type Sum struct {
 }
 
 func (s *Sum) add(other Sum) {
-	s.Count, s.Digest, s.Places = s.Count+other.Count, s.Digest+other.Digest, s.Places+other.Places
+	s.Count += other.Count
+	s.Digest += other.Digest
+	s.Places += other.Places
 }
 
 // mix is the finalizer of SplitMix64 over two words, cut to 32 bits.
@@ -81,7 +83,8 @@ func Count(export io.Reader, crews int) (Export, error) {
 		}
 		sum := c.Sums[key]
 		sum.add(t.Sum)
-		if c.Sums[key] = sum; t.strays > 0 {
+		c.Sums[key] = sum
+		if t.strays > 0 {
 			c.Strays[key] += t.strays
 		}
 	}
@@ -93,7 +96,8 @@ const mostWrites = 1 << 24
 
 func (c *counter) take(l judge.Line) {
 	phone, err := strconv.Atoi(strings.TrimPrefix(l.Author, "phone-"))
-	boot, n := l.ID.OfBoot(), l.ID.Counter
+	boot := l.ID.OfBoot()
+	n := l.ID.Counter
 	if c.threads[boot] == nil && l.Err == nil && err == nil {
 		c.threads[boot] = &thread{phone: phone}
 	}
@@ -102,7 +106,8 @@ func (c *counter) take(l judge.Line) {
 		c.Unreadable++
 		return
 	}
-	if t.seen = append(t.seen, make([]bool, max(0, int(n)+1-len(t.seen)))...); t.seen[n] {
+	t.seen = append(t.seen, make([]bool, max(0, int(n)+1-len(t.seen)))...)
+	if t.seen[n] {
 		c.Duplicated++
 		return
 	}
@@ -110,7 +115,10 @@ func (c *counter) take(l judge.Line) {
 	if n < t.highest || l.Position == c.last.Position || l.Position.Before(c.last.Position) && l.ID.Phone != c.last.ID.Phone {
 		c.Reordered++
 	}
-	c.Events, c.last, t.seen[n], t.highest = c.Events+1, l, true, max(t.highest, n)
+	c.Events++
+	c.last = l
+	t.seen[n] = true
+	t.highest = max(t.highest, n)
 	if int(n) != t.Count+1 {
 		t.strays++
 		return
