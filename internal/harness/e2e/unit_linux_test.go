@@ -11,7 +11,7 @@ import (
 // setting is the first group that a pattern matches in one of the files that a release ships.
 func setting(t *testing.T, file, pattern string) string {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join("..", "..", "deploy", file))
+	text, err := os.ReadFile(filepath.Join("..", "..", "..", "deploy", file))
 	check(t, err)
 	found := regexp.MustCompile("(?m)" + pattern).FindSubmatch(text)
 	if found == nil {
