@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/charts"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
@@ -43,10 +44,11 @@ type listAsked struct {
 
 // A listBasis is the ledger as the newest list found it.
 type listBasis struct {
-	known, held     event.Spans
-	version, shared uint64
-	wards           []string  // that have phones; a patient who is moved to any other stays on the last one's board
-	versions        *Versions // from the last time that they were compared
+	known, held event.Spans
+	version     uint64
+	shared      charts.SharedVersion
+	wards       []string  // that have phones; a patient who is moved to any other stays on the last one's board
+	versions    *Versions // from the last time that they were compared
 }
 
 func (s *Server) onAskList(c *session, m *wire.AskList) {

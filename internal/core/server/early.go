@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"lifeboat/internal/core/charts"
 	"lifeboat/internal/model/event"
 )
 
@@ -12,22 +13,11 @@ const defaultRecent = 4 * time.Hour
 
 func (l library) Recent() int64 { return int64(cmp.Or(l.s.cfg.Recent, defaultRecent) / time.Second) }
 
-// Early says what a chart rests on that has what care needs before it has everything. It has every essential entry
-// that the phones heard so far know of, and every entry that was stamped from Since on but for some large attachments.
-type Early struct {
-	Since        time.Time `json:"all_since,omitzero"` // zero if it lacks nothing that they know of
-	FromSnapshot int       `json:"from_snapshot"`      // how many of its entries have not come in their pages yet
-	// LargeMissing is how many photos and other large attachments it names from Since on, and lacks.
-	LargeMissing int `json:"large_missing"`
-	// WrittenOff is set if it may also lack entries of any kind and time, which the operator has written off.
-	WrittenOff bool `json:"may_lack_written_off"`
-}
-
 // EarlyChart is ThinChart for a reader who can be told that. While the site is rebuilding or has gaps, a chart that
 // has what care needs has Early set, and has the snapshot's entries among its own.
 func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Chart, error) {
 	site := s.standing()
-	read := s.chartAt(entity, site, thin)
+	read := s.chartSource(site).Reader(entity, thin)
 	if !site.Unsettled() || !s.heardThoseAwake() || s.cfg.Care == nil {
 		return read
 	}
@@ -37,14 +27,14 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 	apart, care := s.history.NamedApart(), s.cfg.Care
 	return func() (Chart, error) {
 		chart, err := read()
-		if err != nil || !chart.Standing.Unsettled() || chart.unplaced {
+		if err != nil || !chart.Standing.Unsettled() || chart.Unplaced {
 			return chart, err
 		}
-		if holesOf(chart.Entries).Len() < chart.Standing.Missing {
+		if charts.HolesOf(chart.Entries).Len() < chart.Standing.Missing {
 			return chart, nil // the thinner dropped some holes, which may be recent
 		}
 		early := Early{Since: time.Unix(since, 0).UTC()}
-		entries, unnamed := chart.Entries, chart.unnamed
+		entries, unnamed := chart.Entries, chart.Unnamed
 		if merged, lent, ok := snapshot.Lend(entity, entries, known, extent); ok {
 			entries = merged
 			chart.Spared = true
@@ -68,7 +58,7 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 			early.Since = time.Time{}
 		}
 		chart.Entries = entries
-		chart.Standing.Missing = holesOf(entries).Len()
+		chart.Standing.Missing = charts.HolesOf(entries).Len()
 		chart.Early = &early
 		return chart, nil
 	}
@@ -77,7 +67,7 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 // heardThoseAwake does not wait for the roll call, which at night takes a whole sync period. An early chart claims
 // nothing of the phones that are unheard.
 func (s *Server) heardThoseAwake() bool {
-	return s.chartGates.early.passes(s.term, func() bool {
+	return s.chartGates.Early.Passes(s.term, func() bool {
 		return (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.unplacedComing()
 	})
 }

@@ -1,9 +1,6 @@
 package server
 
 import (
-	"maps"
-
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -12,6 +9,3 @@ func (s *Server) Named() []event.Entity {
 	s.commit()
 	return s.ledger.Named()
 }
-
-// Wards are those that have a phone, each once and in order.
-func (s *Snapshot) Wards() []string { return roster.Wards(maps.Values(s.members)) }

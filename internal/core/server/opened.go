@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/planner"
-	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
@@ -44,7 +44,7 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 	if whole {
 		level = run.Whole
 	}
-	pages := s.ledger.PagesOf(entity).Union(guide.Listed(s.tagOf(entity)))
+	pages := s.ledger.PagesOf(entity).Union(guide.Listed(charts.TagOf(s.cfg.Care, entity)))
 	if s.awaiting == nil {
 		s.awaiting = awaiting{}
 	}
@@ -73,14 +73,6 @@ func (s *Server) hurryIfNeeded(it runstore.Item) {
 	if page.Term != s.term && (library{s}.Awaited(page) != 0 || !it.Parts.Has(run.Paged) || it.Time >= s.recentSince()) {
 		s.ledger.Hurry(page)
 	}
-}
-
-// tagOf is of no use without Care, and nor is there then any directory.
-func (s *Server) tagOf(entity event.Entity) directory.Tag {
-	if s.cfg.Care == nil {
-		return 0
-	}
-	return directory.TagOf(s.cfg.Care.Kinship(entity))
 }
 
 func (l library) Awaited(page event.Span) run.Parts {

@@ -91,12 +91,8 @@ func (s *Server) ForReview() (events []event.Event) {
 			}
 		}
 	}
-	slices.SortFunc(events, func(a, b event.Event) int { return compareIDs(a.ID, b.ID) })
+	slices.SortFunc(events, func(a, b event.Event) int { return a.ID.Compare(b.ID) })
 	return events
-}
-
-func compareIDs(a, b event.ID) int {
-	return slices.Compare([]uint64{uint64(a.Phone), a.Boot, uint64(a.Counter)}, []uint64{uint64(b.Phone), b.Boot, uint64(b.Counter)})
 }
 
 // AcceptReviewed stamps held events, which keep their authors and ids. They stay in the store, and stop being listed.

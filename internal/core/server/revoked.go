@@ -20,7 +20,7 @@ func (s *Server) intruded() (ids []event.ID) {
 		}
 	}
 	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Reviewed()[id] })
-	slices.SortFunc(ids, compareIDs)
+	slices.SortFunc(ids, event.ID.Compare)
 	return ids
 }
 
@@ -57,7 +57,7 @@ func (s *Server) heldIDs() (ids []event.ID) {
 			ids = append(ids, id)
 		}
 	}
-	slices.SortFunc(ids, compareIDs)
+	slices.SortFunc(ids, event.ID.Compare)
 	return ids
 }
 

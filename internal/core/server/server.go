@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/custody"
@@ -128,7 +129,7 @@ type memory struct {
 	consulting consulting
 	awaiting   awaiting
 	lastShift  lastShift
-	chartGates chartGates
+	chartGates charts.Gates
 	large      largeBodies
 }
 

@@ -5,46 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
-
-// A State is where a site or a chart stands.
-type State string
-
-// The states, from worst to best.
-const (
-	Rebuilding State = "rebuilding" // more is on its way, or too few phones have been heard to know
-	Gaps       State = "gaps"       // something is known to be missing, and no reachable phone has it
-	CaughtUp   State = "caught-up"  // nothing is known to be missing, and the evidence for Whole is lacking
-	Whole      State = "whole"      // see rollCall
-)
-
-// A Standing says how far the history can be relied on.
-type Standing struct {
-	State   State    `json:"state"`
-	Missing int      `json:"missing"` // entries known to exist and not held, written off or not
-	Unheard []string `json:"unheard"` // phones that have not reported in this term
-	// AsOf is a time by which every heard phone had handed over all that it had written. Writes made after it may still be on phones.
-	AsOf   time.Time `json:"as_of"`
-	Except []string  `json:"except"` // all else that the state does not vouch for, in words
-	// Stale is set when so many phones have been silent since AsOf that a later write could be safe on another server.
-	Stale bool `json:"stale"`
-
-	best State // what the roll call allows, where nothing is missing
-}
-
-// Now is the state for a reader who is not shown AsOf, and will take it for the present.
-func (st Standing) Now() State {
-	if st.State == Whole && st.Stale {
-		return CaughtUp
-	}
-	return st.State
-}
-
-// Unsettled reports whether a reader must be refused, unless it asks for what there is.
-func (st Standing) Unsettled() bool { return st.State == Rebuilding || st.State == Gaps }
 
 // weighMessage decides whether a message shows that its phone has nothing left to hand over. A phone holds new writes
 // back during an upload, and while it awaits many receipts, and says so only just after. Until then, only writes that
@@ -131,7 +96,7 @@ func (s *Server) standing() Standing {
 	roll := s.rollCall()
 	st := Standing{
 		State: s.stateGiven(func() rollCall { return roll }), Unheard: roll.unheard, Except: roll.except,
-		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale, best: roll.state(),
+		AsOf: time.UnixMilli(roll.asOf).UTC(), Stale: roll.stale, Best: roll.state(),
 	}
 	slices.Sort(st.Unheard)
 	missing, writtenOff := s.history.Missing()
@@ -142,7 +107,7 @@ func (s *Server) standing() Standing {
 	if n := s.voided().Len(); n > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", n))
 	}
-	st.Except = slices.Concat(st.Except, s.unreviewed(), s.unplaced())
+	st.Except = slices.Concat(st.Except, s.unreviewed(), report.Unplaced(s.history, s.holdingBack()))
 	if st.Except == nil {
 		st.Except = []string{}
 	}

@@ -75,7 +75,7 @@ var mutants = []struct {
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"core/server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},
 	}},
-	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"core/server/chart.go", "versions[entity] += shared", "versions[entity] += shared >> 48 << 48"}}},
+	{"a chart's version ignores its order", check.ErrDiffers, []edit{{"core/charts/versions.go", "versions[entity] += uint64(shared)", "versions[entity] += uint64(shared) >> 48 << 48"}}},
 	{"a page is released before others have it", check.ErrLost, []edit{
 		{"core/custody/plain.go", "p.copiesElsewhere(page) >= event.SafeCopies", "true"},
 	}},

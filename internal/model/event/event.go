@@ -3,6 +3,7 @@ package event
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strconv"
 )
@@ -22,6 +23,11 @@ type ID struct {
 
 // OfBoot is the id without its counter, which stands for the whole boot.
 func (id ID) OfBoot() ID { return ID{Phone: id.Phone, Boot: id.Boot} }
+
+// Compare orders ids by phone, then boot, then counter.
+func (id ID) Compare(other ID) int {
+	return cmp.Or(cmp.Compare(id.Phone, other.Phone), cmp.Compare(id.Boot, other.Boot), cmp.Compare(id.Counter, other.Counter))
+}
 
 func (id ID) String() string { return string(id.text(make([]byte, 0, 32))) }
 

@@ -1,4 +1,4 @@
-package server
+package report
 
 import (
 	"fmt"
@@ -17,10 +17,10 @@ func TestLeadsAgreeWithAskingEachPhoneAboutEachHole(t *testing.T) {
 	for range 50 {
 		s := &Snapshot{}
 		for i := range phones {
-			a := absentee{Member: roster.Member{Phone: event.PhoneID(i + 1), Label: fmt.Sprint(i)}, heard: random.IntN(2) == 0}
+			a := Absentee{Member: roster.Member{Phone: event.PhoneID(i + 1), Label: fmt.Sprint(i)}, Heard: random.IntN(2) == 0}
 			for n := range holes {
 				if random.IntN(phones) < i {
-					a.whole = a.whole.Extend(at(n).Span())
+					a.Whole = a.Whole.Extend(at(n).Span())
 				}
 			}
 			s.absent = append(s.absent, a)
@@ -46,7 +46,7 @@ func TestLeadsAgreeWithAskingEachPhoneAboutEachHole(t *testing.T) {
 			got[lead.Name] = lead.Completes
 		}
 		for _, a := range s.absent {
-			lacks := func(e event.Entry) bool { return !a.whole.Has(e.Position) && (a.heard || e.ID.Phone != a.Phone) }
+			lacks := func(e event.Entry) bool { return !a.Whole.Has(e.Position) && (a.Heard || e.ID.Phone != a.Phone) }
 			want := 0
 			for _, chart := range lacking {
 				if !slices.ContainsFunc(chart, lacks) {

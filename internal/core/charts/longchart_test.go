@@ -1,4 +1,4 @@
-package server
+package charts
 
 import (
 	"fmt"

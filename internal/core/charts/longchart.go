@@ -1,8 +1,9 @@
-package server
+package charts
 
 import (
 	"slices"
 
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -50,7 +51,7 @@ func (a *longAnswer) thin(entries []event.Entry) []event.Entry {
 
 // account corrects an answer that was made from the thinned chart, whose tally has only what was kept.
 func (a *longAnswer) account(out *wire.Chart, chart Chart) {
-	if chart.unplaced && chart.Standing.State == Rebuilding {
+	if chart.Unplaced && chart.Standing.State == report.Rebuilding {
 		out.Tally = out.Tally.With(a.ask.Have) // entries were held back, and the rest may be among those that were dropped
 		return
 	}

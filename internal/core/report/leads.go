@@ -1,4 +1,4 @@
-package server
+package report
 
 import (
 	"cmp"
@@ -65,10 +65,10 @@ type prospect struct {
 func newSearch(s *Snapshot) *search {
 	f := &search{snapshot: s, authors: map[event.PhoneID]*holeAuthor{}, wards: []string{""}, reported: []reporting{{phones: &big.Int{}}}}
 	for i, a := range s.absent {
-		for _, span := range a.whole {
+		for _, span := range a.Whole {
 			f.edges = append(f.edges, edge{span.First(), i}, edge{event.Position{Term: span.Term, Seq: span.To + 1}, i})
 		}
-		if !a.heard {
+		if !a.Heard {
 			unheard := &f.authorOf(a.Phone).unheard
 			unheard.SetBit(unheard, i, 1)
 		}
@@ -149,12 +149,12 @@ func (f *search) leads(unnamed event.Spans) []Lead {
 	}
 	leads := []Lead{}
 	for i, a := range f.snapshot.absent {
-		lead := Lead{Name: a.Label, Ward: a.Ward, LastContact: a.contact, Completes: completes[i]}
-		if !a.heard {
+		lead := Lead{Name: a.Label, Ward: a.Ward, LastContact: a.Contact, Completes: completes[i]}
+		if !a.Heard {
 			lead.MayComplete = byWard[a.Ward]
 			lead.Wrote = f.authorOf(a.Phone).wrote
 		}
-		if !a.heard && !a.Revoked || lead.Completes > 0 || len(a.whole.Intersect(unnamed)) > 0 {
+		if !a.Heard && !a.Revoked || lead.Completes > 0 || len(a.Whole.Intersect(unnamed)) > 0 {
 			leads = append(leads, lead)
 		}
 	}

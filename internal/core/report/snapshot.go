@@ -1,0 +1,88 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// OutsideAuthor is the author's name for writes that no phone made.
+const OutsideAuthor = "(outside)"
+
+// A Snapshot is the site at one moment. Its methods are safe on any goroutine, and may read the disk.
+type Snapshot struct {
+	*ledger.View
+	standing   Standing
+	extent     event.Spans
+	known      event.Spans
+	writtenOff event.Spans
+	members    map[event.PhoneID]roster.Member
+	absent     []Absentee
+	zone       string
+	intruded   []event.ID // in the order of event.ID.Compare
+}
+
+// An Absentee is a line of the roster whose phone is not connected. If this server has never heard it, only Member is set.
+type Absentee struct {
+	roster.Member
+	Contact time.Time
+	Heard   bool
+	Whole   event.Spans // as it last reported
+}
+
+// NewSnapshot is cheap. It is given the events that came in after their phones were revoked, in order.
+func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intruded []event.ID) *Snapshot {
+	s := &Snapshot{
+		View:       h.Ledger.View(),
+		standing:   standing,
+		extent:     h.Extent,
+		known:      h.Ledger.Known(),
+		writtenOff: h.Roster.WrittenOff(),
+		members:    map[event.PhoneID]roster.Member{},
+		absent:     absent,
+		zone:       h.Roster.Setting(roster.SettingZone),
+		intruded:   intruded,
+	}
+	s.Sure = standing.State == Rebuilding
+	for _, m := range h.Roster.Members() {
+		s.members[m.Line] = m
+	}
+	return s
+}
+
+// Standing is the site's.
+func (s *Snapshot) Standing() Standing { return s.standing }
+
+// Zone is the name of the site's time zone, or empty if it has none.
+func (s *Snapshot) Zone() string { return s.zone }
+
+// Author is the name of the phone that wrote an event, flagged if the event came in after that phone was revoked.
+func (s *Snapshot) Author(id event.ID) string {
+	name := nameOf(s.members[id.Phone], id.Phone)
+	if _, flagged := slices.BinarySearchFunc(s.intruded, id, event.ID.Compare); flagged {
+		return name + " (after it was revoked)"
+	}
+	return name
+}
+
+func nameOf(m roster.Member, phone event.PhoneID) string {
+	switch {
+	case phone == 0:
+		return OutsideAuthor
+	case m.Line == 0:
+		return fmt.Sprintf("(former phone %08x)", uint32(phone)) // its events were imported
+	}
+	return m.Name
+}
+
+// Ward is the ward of the phone that wrote an event.
+func (s *Snapshot) Ward(id event.ID) string { return s.members[id.Phone].FirstWard }
+
+// Wards are those that have a phone, each once and in order.
+func (s *Snapshot) Wards() []string { return roster.Wards(maps.Values(s.members)) }

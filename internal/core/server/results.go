@@ -1,0 +1,41 @@
+package server
+
+import (
+	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/report"
+)
+
+// What a Server's methods return is defined by the parts that make it. It is named here too, so that a host need
+// import only this package.
+
+// These are described in package report.
+type (
+	State      = report.State
+	Standing   = report.Standing
+	Snapshot   = report.Snapshot
+	Listing    = report.Listing
+	GapList    = report.GapList
+	Missing    = report.Missing
+	Range      = report.Range
+	EntityGaps = report.EntityGaps
+	Hole       = report.Hole
+	Lead       = report.Lead
+)
+
+// These are described in package charts.
+type (
+	Chart    = charts.Chart
+	Early    = charts.Early
+	Glance   = charts.Glance
+	Versions = charts.Versions
+)
+
+// These are described in package report.
+const (
+	Rebuilding      = report.Rebuilding
+	Gaps            = report.Gaps
+	CaughtUp        = report.CaughtUp
+	Whole           = report.Whole
+	OutsideAuthor   = report.OutsideAuthor
+	MostHolesListed = report.MostHolesListed
+)
