@@ -4,6 +4,9 @@
 // A page is kept as shares where it can be (symbols.go, level.go), and otherwise as plain copies (plain.go). From the same
 // reports comes the number of phones that it takes to rebuild the site (promise.go).
 //
+// A page is sound while its symbols are twice what decodes, and thick if they would be so without any one phone's.
+// A phone's duty is the plain copies that it has undertaken to keep. Large bodies have rules of their own (large.go, album.go).
+//
 // Its invariants:
 //  1. A copy or a symbol is released only if what stays is three plain copies, or twice the symbols that decode with
 //     any one phone's left out. No phone has over half of what decodes, so either outlives any two phones.

@@ -104,7 +104,8 @@ func (t *Tally) counted(phones []Candidate, thick, due event.Spans) (counted []C
 	return counted
 }
 
-// owed is the pages of which some phone could be the freshest, and yet has no plain copy of what it synced.
+// owed is the pages for which the promise rests on other phones: some phone that could be the freshest has synced
+// past them, and has no plain copy.
 func (t *Tally) owed(phones []Candidate) event.Spans {
 	var lacked event.Spans
 	for _, c := range phones {

@@ -11,7 +11,7 @@ const twice = 2 * share.Enough
 // A Tally is how well each page is kept by the phones that have been added to it.
 type Tally struct {
 	pages   Pages
-	seals   []uint64                               // the sum of those of all earlier pages
+	seals   []uint64                               // for each page, the sum of the seals of all the pages before it
 	steps   []kept                                 // how each page differs from the one before, so that adding a phone need not visit every page
 	sums    []kept                                 // nil until they are needed
 	largest counts                                 // the most symbols that one phone has of any block

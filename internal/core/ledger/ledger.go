@@ -2,15 +2,16 @@
 // find them by entity. It knows nothing of sync or of medicine.
 //
 // Pages are packed for the air, in order of time, and one takes about 50 ms to decode. A chart has entries in many.
-// So each page is decoded once, into a decoded page: a summary in memory, and the entries, grouped by entity, in files on the
-// file cache. The ledger decides which page to decode next (absorb.go) and how little of it need be (merge.go, gather.go).
+// So each page is decoded once, and kept as a decodedPage: a summary in memory, and the entries, grouped by entity, in the
+// file cache. To absorb a run is to add it to its decodedPage. The ledger decides which page to absorb next (absorb.go),
+// and how little of it need be decoded (merge.go, gather.go). It also stamps new events (stamp.go), and reads charts (view.go).
 //
 // Its invariants:
 //  1. All of it can be recomputed from the runs. So a file that is lost or damaged costs time, and never an answer.
 //  2. A body is called held only once it has been decoded and can be read. No reader waits for a page's decoding.
 //  3. A decoded page only gains. If one cannot be made again in full, the ledger says so, and must be opened afresh.
-//  4. Only the decoded page of the page that is being stamped ever changes. The others are replaced, so a View is a snapshot
-//     that any goroutine may read.
+//  4. Only the page that is being stamped ever changes in place. The others are replaced, so a View is a snapshot that
+//     any goroutine may read.
 //  5. Whatever takes time in proportion to a page is a Job, except for entering its stamps in the order.
 package ledger
 

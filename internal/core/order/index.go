@@ -1,5 +1,3 @@
-// Package order turns stamps into history. Each event counts once, at its earliest stamp, and never after
-// a later event of the same phone. The result depends only on the set of stamps.
 package order
 
 import (

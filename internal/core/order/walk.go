@@ -23,7 +23,8 @@ func (x exceptions) equal(y exceptions) bool {
 	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots)
 }
 
-// A line is a boot that follows no known one, and all the boots that follow from it.
+// A line is a boot that is linked to no known one, with all the boots that are linked after it. A phone whose links are
+// all known has one line.
 type line struct {
 	boots       []*boot
 	first, last event.Position // among its events' earliest stamps
@@ -64,8 +65,8 @@ func exceptionsOf(boots []*boot) exceptions {
 	return found
 }
 
-// unplaced finds the lines whose link is missing. Such a line may follow any event of another, since any stamp may be
-// a second one whose first is missing too. So it is in doubt as far as the other lines go.
+// unplaced finds the lines whose link is missing. Positions cannot say where such a line belongs, since any stamp may be
+// a second one whose first is missing too. So it is in doubt up to the last position of the phone's other lines.
 // The lines come with the latest first.
 func unplaced(lines []*line) map[event.ID]event.Position {
 	doubts := map[event.ID]event.Position{}

@@ -23,7 +23,7 @@ func (p *Phone) onAskDirectory(now clock.Now, m *wire.AskDirectory) {
 	before := p.directory.Bytes()
 	p.answer(now, m.Read, &wire.Directory{Parts: p.directory.Read(m.Wanted)})
 	if p.directory.Bytes() < before {
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 }
 
@@ -34,6 +34,6 @@ func (p *Phone) fitDirectory() {
 	}
 	unpromised := p.capacity() - p.promisedBytes(event.Span{})
 	if p.directory.Fit(max(0, min(p.cfg.Budget/directory.Share, unpromised))) {
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 }

@@ -30,7 +30,7 @@ func (p *Phone) withholdExcluded() {
 		return
 	}
 	if p.directory.DropRevoked(p.roster) {
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 	if !p.runStore.Withhold(func(it runstore.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
 		return
@@ -38,8 +38,8 @@ func (p *Phone) withholdExcluded() {
 	if duty := p.state.Duty.Minus(p.roster.Void()); !slices.Equal(duty, p.state.Duty) {
 		p.setDuty(duty)
 	}
-	p.runStoreShrank()
-	p.syncAfter = 0 // for a good copy of whatever was valid in those runs
+	p.reportSoon()
+	p.schedule.after = 0 // for a good copy of whatever was valid in those runs
 }
 
 func (p *Phone) excluded() (x wire.Excluded) {
@@ -71,5 +71,5 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 
 func (p *Phone) onDropExcluded(m *wire.DropExcluded) {
 	p.runStore.DeleteWithheld(m.Marks)
-	p.runStoreShrank()
+	p.reportSoon()
 }

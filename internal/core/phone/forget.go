@@ -87,19 +87,19 @@ func (p *Phone) erase(released event.Spans) {
 		}
 	}
 	p.directory.Fit(0) // its snapshot can be read
-	p.purgedAt = 0
-	p.runStoreShrank()
+	p.purging.purgedAt = 0
+	p.reportSoon()
 }
 
 // purge has the store clear its files of deleted records, twice a day. It does not slow a phone that is helping a rebuild.
 func (p *Phone) purge(now clock.Now) {
-	since := time.Duration(max(now.Wall-p.purgedAt, p.purgedAt-now.Wall)) * time.Millisecond
-	if since < purgeEvery || p.mirror != nil || p.link != nil && p.link.rebuilding {
+	since := time.Duration(max(now.Wall-p.purging.purgedAt, p.purging.purgedAt-now.Wall)) * time.Millisecond
+	if since < purgeEvery || p.mirror != nil || p.link != nil && p.link.news.Rebuilding {
 		return
 	}
-	p.purgedAt = now.Wall
-	p.store.Put(purgedKey, pack.Record(p.purgedAt))
-	if p.purger != nil && !p.shortcuts.Hasty {
-		p.purger.Purge()
+	p.purging.purgedAt = now.Wall
+	p.store.Put(purgedKey, pack.Record(p.purging.purgedAt))
+	if p.purging.purger != nil && !p.shortcuts.Hasty {
+		p.purging.purger.Purge()
 	}
 }

@@ -134,8 +134,8 @@ type state struct {
 
 func (p *Phone) saveState() { p.store.Put(stateKey, pack.Record(p.state)) }
 
-// startBoot adds a boot to the disk's lineage. It forgets the oldest that does not mark this device as a clone, and
-// is not the last that a server heard: by that one, a server tells this device from a copy of it.
+// startBoot adds a boot to the short list that the phone shows to servers, by which they tell it from a copy of it.
+// When the list is full the oldest goes, but never one that marks this device as a clone, or the last that a server heard.
 func (p *Phone) startBoot(boot uint64) {
 	if err := pack.Load(p.store, stateKey, &p.state); err != nil {
 		p.state = state{Duty: p.runStore.Holdings().Whole} // it may have promised to keep any of it

@@ -12,7 +12,8 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// loyalty is how long the highest term must have been silent before a phone will talk to a lower one.
+// loyalty is how long the highest term must have been silent before a phone will talk to a server in a lower one.
+// Talking to it tells it of the higher term, so it would open one above that and unseat a leader that is working.
 const loyalty = 8 * time.Second
 
 // link is the state of one connection.
@@ -24,24 +25,24 @@ type link struct {
 	revoked  bool
 	term     event.Term
 
-	began, heard, spoke time.Duration
-	pinged              time.Duration // when an unanswered ping was sent, or zero
-	bypassed            time.Duration // when a second link was answered before that ping, or zero
-	lag                 time.Duration // how long the slowest recent answer took
-	hushed              bool          // it pings less often
-	rebuilding          bool
-	ponged              bool // the server has answered a ping, so it has read what went before
-	waitingFor          int  // more phones, before the server can rebuild
-	troubles            wire.Troubles
+	began    time.Duration // when the connection was made
+	heard    time.Duration // when the server last sent anything
+	spoke    time.Duration // when the phone last did
+	pinged   time.Duration // when an unanswered ping was sent, or zero
+	bypassed time.Duration // when a second link was answered before that ping, or zero
+	lag      time.Duration // how long the slowest recent answer took
+	hushed   bool          // it pings less often
+	ponged   bool          // the server has answered a ping, so it has read what went before
+	news     wire.Ping     // the server's last, which says how the site stands
 
-	waiting    bool // for an AskOutbox
-	unanswered int
+	waiting    bool // it has too many writes to send unasked, and waits for an AskOutbox
+	unanswered int  // how many writes have been sent and have no receipt yet
 	transfers
 
 	ack       *wire.Ack // of the runs that have come since the last
-	ackDue    bool      // that must not wait for another message
+	ackDue    bool      // the ack must go now, and not wait to share a turn with another message
 	reportDue bool
-	reported  []byte // the run store in the last report
+	reported  []byte // the encoded inventory of the last report; nil if the next must have one
 	syncing   bool
 	asking    asking
 }
@@ -87,7 +88,8 @@ func (p *Phone) Receive(now clock.Now, data []byte) {
 	}
 }
 
-// handshake lets nothing through before the server has proved itself, and only asks for history before its welcome.
+// handshake takes every message. It lets nothing through until the server has proved itself. From then until the
+// welcome it lets through only requests for history, so that a blank server can start to fetch before it has a term.
 func (p *Phone) handshake(now clock.Now, m wire.Message) error {
 	l := p.link
 	if challenge, ok := m.(*wire.Challenge); ok && l.server == nil {
@@ -182,10 +184,8 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Ping:
-		p.link.rebuilding = m.Rebuilding
+		p.link.news = *m
 		p.link.hushed = m.Hush
-		p.link.waitingFor = m.WaitingFor
-		p.link.troubles = m.Troubles
 		p.link.ponged = true
 	case *wire.Ask:
 		p.onAsk(now, m)

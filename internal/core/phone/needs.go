@@ -17,8 +17,8 @@ type Needs struct {
 // Needs says what the site wants of the phone's user.
 func (p *Phone) Needs() (n Needs) {
 	if l := p.link; l != nil && l.welcomed {
-		n.WaitingFor = l.waitingFor
-		n.Troubles = l.troubles
+		n.WaitingFor = l.news.WaitingFor
+		n.Troubles = l.news.Troubles
 		n.Retired = p.id.retired && l.revoked && l.ponged
 	}
 	n.Retiring = p.id.retired || p.self().Retiring && !p.self().Revoked && (p.link == nil || !p.link.revoked)

@@ -32,12 +32,12 @@ type Pending struct {
 type pending struct {
 	Pending
 	number  uint64 // counts the writes of this disk
-	form    string
-	size    int64 // on disk
-	waiting int64 // the same, if it is a large body that a server has stamped
-	sent    bool  // on this connection, in this term
-	awaited bool  // it was sent, and is counted among the link's unanswered writes
-	tried   bool  // it may have reached some server
+	form    string // the key of the form that it came from, by which a double tap is known
+	size    int64  // bytes on disk
+	waiting int64  // its part of outbox.waiting: its size if it is a stamped large body, and otherwise zero
+	sent    bool   // on this connection, in this term
+	awaited bool   // it was sent, and is counted among the link's unanswered writes
+	tried   bool   // it may have reached some server
 	section *section
 }
 
@@ -78,10 +78,10 @@ type outbox struct {
 	byForm   map[string]*pending
 	forms    []safeForm // of the newest safe writes, oldest first
 	last     trace      // the newest write of this disk
-	link     event.ID   // the newest before this boot
+	link     event.ID   // the newest write before this boot, which this boot's events name as their After
 	released uint64     // the number of the newest that has left the outbox
-	next     event.ID
-	bytes    int64
+	next     event.ID   // of the next write
+	bytes    int64      // on disk
 	// waiting is the bytes of large bodies that wait for room on other phones, which may take weeks. They are not
 	// set against the phone's room, or they would squeeze out its shares of everything else.
 	waiting int64
@@ -203,7 +203,7 @@ func (o *outbox) encode(w *pending) []byte {
 	}
 	value := pack.Record(record)
 	size := int64(len(w.key()) + len(value) + store.Overhead)
-	o.bytes = o.bytes + size - w.size
+	o.bytes += size - w.size
 	w.size = size
 	if w.State == event.Stamped && len(w.Event.Body) >= run.LargeBody {
 		o.waiting += size - w.waiting

@@ -5,8 +5,8 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Such a copy is not compressed, so it is kept only while all of the phone's duty takes under one part in this many of
-// its room.
+// A phone's copy of its own backlog is not compressed. So it is kept only while all of the phone's duty takes under one
+// part in this many of its room.
 const ownCopyShare = 4
 
 // fill makes the receipt for a backlog from its outline and the outbox. If there is ample room the run is whole, and

@@ -1,5 +1,3 @@
-// Package phone is the engine of a phone, and of the mirrors (spares and copies) that hold history the same way.
-// It has no socket, file, clock or goroutine: a host feeds it, syncs its store, and then acts on its Output.
 package phone
 
 import (
@@ -35,12 +33,14 @@ type Config struct {
 	Budget     int64 // all bytes on disk; writes that are not yet safe may pass it
 	SyncPeriod time.Duration
 	SyncJitter time.Duration
-	MaxAge     time.Duration // of bodies, unless in custody
-	Scope      Scope         // of bodies, unless in custody; nil keeps the whole site
-	// With neither of those, a phone keeps the last day readable, within a sixth of its budget. KeepAll has it keep
-	// every page so, in place of shares. That is for a phone that is locked away.
+	MaxAge     time.Duration // older bodies are dropped, unless they are the phone's duty
+	Scope      Scope         // so are those of other charts; nil keeps the whole site
+	// KeepAll has the phone keep every page readable, in place of shares. That is for one that is locked away. A phone
+	// with no KeepAll, MaxAge or Scope keeps the last day readable, within a sixth of its budget.
 	KeepAll bool
-	Recalls [][]string // groups of kinds; a write of one has in its basis the old entries of its group
+	// Recalls is groups of kinds, such as those that say where a patient is. A write of such a kind says that it has seen
+	// the entity's old entries of the same group, so that it replaces them and raises no conflict.
+	Recalls [][]string
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool
@@ -87,20 +87,16 @@ type Phone struct {
 
 	siteClock  siteClock
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
-	pruning
-	purging
+	schedule   schedule
+	pruning    pruning
+	purging    purging
+	faults     faults
+
 	foreign     foreign
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
 	sharesMoved bool                 // this sync has changed the shares, so another may do more
-	rereadAt    time.Duration
-	recovered   bool  // runs have become readable again, and the server has not been told
-	lastSync    int64 // by the wall clock
-	syncAfter   time.Duration
-	damage      []string
-	itemsAtSync int
-	shareUnread bool // a share could not be read when it was asked for
-	scrubs      int
-	out         Output
+
+	out Output
 }
 
 // Open starts a new boot of an enrolled or enrolling phone.
@@ -157,7 +153,8 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	return p, nil
 }
 
-// neededAtBoot picks every record but the runs, the shares and the directory, which are read when they are wanted, and the outbox, which has its own rule.
+// neededAtBoot picks the records without which a phone must not start. Runs, shares and the directory are read when
+// they are wanted. For the outbox, see Config.LeaveUnreadableWrites.
 func neededAtBoot(key string) bool {
 	return !runstore.IsKey(key) && !directory.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
 }
@@ -205,7 +202,7 @@ func (p *Phone) send(m wire.Message) { p.out.Send = append(p.out.Send, wire.Enco
 // SetBudget changes how much the phone may keep.
 func (p *Phone) SetBudget(bytes int64) {
 	p.cfg.Budget = cmp.Or(bytes, DefaultBudget)
-	p.overfull = false
+	p.pruning.overfull = false
 }
 
 // Roster is the phone's copy of the roster.

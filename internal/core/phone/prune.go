@@ -39,8 +39,9 @@ func (p *Phone) capacity() int64 {
 // room is how many bytes of runs and shares fit now.
 func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes+p.outbox.waiting) }
 
-// leastRoom always lets a phone with a long outbox take on a little more. At a small site, its outbox can only be
-// emptied if it keeps copies too, and they are far smaller than the writes that they free.
+// leastRoom is the room that a phone has even when its outbox fills its budget: a little more than it keeps already.
+// At a site of three phones no write is safe until its own author keeps a copy, so with no room the outbox would never
+// empty. A compressed copy is far smaller than the writes that it frees.
 func (p *Phone) leastRoom() int64 {
 	step := p.cfg.Budget / 16
 	if p.outbox.bytes-p.outbox.waiting < step {
@@ -56,23 +57,24 @@ func (p *Phone) onDuty(it runstore.Item) bool {
 // promisedBytes is what the phone may not drop unasked: its shares and its duty.
 func (p *Phone) promisedBytes(except event.Span) int64 { return p.shares.Bytes() + p.dutyBytes(except) }
 
-// dutyBytes is the runs that the phone has promised to keep, apart from what a run over the given span would replace.
+// dutyBytes is the size of the runs that the phone has undertaken to keep. It leaves out those that a new run over
+// except would replace. The zero span leaves out none.
 func (p *Phone) dutyBytes(except event.Span) int64 {
 	if p.mirror != nil {
 		return 0 // it has no duty, and holds too much to count each time
 	}
-	if !p.dutyWeighed || p.dutyWeighedAt != p.runStore.Version() {
-		p.dutyWeight = p.weighDuty(p.runStore.Items()) + p.weighDuty(p.runStore.Suspended())
-		p.dutyWeighed = true
-		p.dutyWeighedAt = p.runStore.Version()
+	if !p.pruning.dutyWeighed || p.pruning.dutyWeighedAt != p.runStore.Version() {
+		p.pruning.dutyWeight = p.weighDuty(p.runStore.Items()) + p.weighDuty(p.runStore.Suspended())
+		p.pruning.dutyWeighed = true
+		p.pruning.dutyWeighedAt = p.runStore.Version()
 	}
 	if !except.Valid() {
-		return p.dutyWeight
+		return p.pruning.dutyWeight
 	}
 	replaced := slices.DeleteFunc(slices.Clone(p.runStore.InPage(except.Page())), func(it runstore.Item) bool {
 		return !except.Covers(it.Span) || it.IsLarge() && it.Span != except
 	})
-	return p.dutyWeight - p.weighDuty(replaced)
+	return p.pruning.dutyWeight - p.weighDuty(replaced)
 }
 
 func (p *Phone) weighDuty(items []runstore.Item) (bytes int64) {
@@ -89,14 +91,14 @@ func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.
 
 // roomHasGrown reports whether the server takes the phone to be nearly full, and would send it more if it knew better.
 func (p *Phone) roomHasGrown() bool {
-	return p.toldFree < p.cfg.Budget/4 && p.free(event.Span{}) > p.toldFree+p.cfg.Budget/32
+	return p.pruning.toldFree < p.cfg.Budget/4 && p.free(event.Span{}) > p.pruning.toldFree+p.cfg.Budget/32
 }
 
 // keepToBudget prunes at once, unless the last try failed. Each try visits every run and the whole outbox, so a phone
 // that has nothing left to drop tries only now and again.
 func (p *Phone) keepToBudget(now clock.Now) {
-	if !p.overfull || now.Mono-p.prunedAt >= pruneAgainAfter {
-		p.prunedAt = now.Mono
+	if !p.pruning.overfull || now.Mono-p.pruning.prunedAt >= pruneAgainAfter {
+		p.pruning.prunedAt = now.Mono
 		p.makeRoom(0)
 	}
 }
@@ -106,7 +108,7 @@ func (p *Phone) keepToBudget(now clock.Now) {
 func (p *Phone) makeRoom(incoming int64) {
 	p.fitDirectory()
 	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - incoming
-	p.overfull = false
+	p.pruning.overfull = false
 	if p.runStore.Bytes() <= room {
 		return
 	}
@@ -117,9 +119,9 @@ func (p *Phone) makeRoom(incoming int64) {
 	p.strip(room, free*3/4, run.Index, false)
 	p.strip(room, 0, 0, false)
 	p.shedDuty()
-	p.overfull = p.runStore.Bytes() > room
+	p.pruning.overfull = p.runStore.Bytes() > room
 	if p.runStore.Version() != before {
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 }
 
@@ -140,7 +142,8 @@ func (p *Phone) shedDuty() {
 	}
 }
 
-// strip cuts items down to some parts, oldest first, until the run store fits the room. It spares the newest so many bytes.
+// strip cuts items down to the parts in keep, oldest first, until the runs take no more than room bytes. It leaves alone
+// the newest spare bytes. It takes only items that are the phone's duty if duty is set, and otherwise only the others.
 func (p *Phone) strip(room, spare int64, keep run.Parts, duty bool) {
 	items := slices.DeleteFunc(slices.Clone(p.runStore.Items()), func(it runstore.Item) bool { return p.onDuty(it) != duty })
 	for len(items) > 0 && spare >= int64(items[len(items)-1].Size) {

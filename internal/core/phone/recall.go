@@ -8,7 +8,8 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A recall finds the basis of writes for a host that shows no charts. It reads each old index once in a boot.
+// A recall finds the old entries that a write should claim to have seen, for a host that has no chart on a screen to go
+// by, such as the command line. It reads each old index once in a boot.
 type recall struct {
 	searched   map[string]bool // by the item's key
 	found      map[subject][]event.Position

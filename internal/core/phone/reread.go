@@ -15,6 +15,15 @@ const (
 	maxDamage   = 100 // lines kept for the status
 )
 
+// faults is what the phone knows of its disk's failures.
+type faults struct {
+	lines       []string      // the newest, for the status
+	rereadAt    time.Duration // when the unreadable runs were last tried
+	recovered   bool          // runs have become readable again, and the server has not been told
+	shareUnread bool          // a share could not be read when it was asked for
+	scrubs      int           // how many there have been in this boot, which picks what the next one checks
+}
+
 // read gets a run. One that fails is set aside and no longer reported, so that the server makes another copy.
 func (p *Phone) read(it runstore.Item) (run.Run, error) {
 	r, err := p.runStore.Read(it)
@@ -28,7 +37,7 @@ func (p *Phone) setAside(it runstore.Item, fault error) {
 	if p.runStore.SetAside(it, fault) {
 		p.noteDamage(it.Fault(fault))
 		p.salvage(fault)
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 }
 
@@ -41,24 +50,24 @@ func (p *Phone) salvage(fault error) {
 
 // noteDamage keeps a line for the status, and has the host log it.
 func (p *Phone) noteDamage(line string) {
-	p.damage = append(p.damage[max(0, len(p.damage)+1-maxDamage):], line)
+	p.faults.lines = append(p.faults.lines[max(0, len(p.faults.lines)+1-maxDamage):], line)
 	p.out.Warnings = append(p.out.Warnings, line)
 }
 
 // reread tries the unreadable runs again now and then, and offers the server those that have come back.
 func (p *Phone) reread(now clock.Now) {
-	if now.Mono-p.rereadAt < rereadEvery {
+	if now.Mono-p.faults.rereadAt < rereadEvery {
 		return
 	}
-	p.rereadAt = now.Mono
+	p.faults.rereadAt = now.Mono
 	readable := p.runStore.Readable(p.runStore.Suspended())
 	for _, it := range readable {
 		p.runStore.Reinstate(it)
 	}
 	settled := p.shares.Settle(p.isSound)
-	if l := p.link; l != nil && (len(readable) > 0 || p.shareUnread || settled) {
+	if l := p.link; l != nil && (len(readable) > 0 || p.faults.shareUnread || settled) {
 		l.reportDue = true
-		p.recovered = true
+		p.faults.recovered = true
 	}
-	p.shareUnread = false
+	p.faults.shareUnread = false
 }

@@ -10,17 +10,17 @@ import (
 // scrub is done at each sync. It checks one of the runs that others rely on this phone for, and one share, so that damage is found
 // while other copies still exist. Now and then it writes one copy of the identity afresh, which moves the two apart on disk.
 func (p *Phone) scrub() {
-	p.scrubs++
+	p.faults.scrubs++
 	if items := p.runStore.Items(); len(items) > 0 {
-		if it := items[p.scrubs%len(items)]; it.Parts.Has(run.Paged) || p.onDuty(it) {
+		if it := items[p.faults.scrubs%len(items)]; it.Parts.Has(run.Paged) || p.onDuty(it) {
 			p.checkRun(it)
 		}
 	}
 	if shares := p.shares.Items(); len(shares) > 0 {
-		p.checkShare(shares[(p.scrubs+int(p.outbox.next.Boot>>16&0xffff))%len(shares)]) // each boot starts elsewhere
+		p.checkShare(shares[(p.faults.scrubs+int(p.outbox.next.Boot>>16&0xffff))%len(shares)]) // each boot starts elsewhere
 	}
-	if p.mirror == nil && p.scrubs%16 == 1 {
-		p.store.Put(identityKeys[p.scrubs/16%len(identityKeys)], pack.Record(p.id))
+	if p.mirror == nil && p.faults.scrubs%16 == 1 {
+		p.store.Put(identityKeys[p.faults.scrubs/16%len(identityKeys)], pack.Record(p.id))
 	}
 }
 

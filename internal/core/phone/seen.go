@@ -63,7 +63,7 @@ func seenOnScreen(basis event.Basis) event.Seen {
 	return event.Seen{All: named}
 }
 
-// naming adds a stretch to those that a write names, if there is room.
+// naming adds a stretch to those that a write claims to have seen, unless it has as many as an event may.
 func naming(named event.Spans, s event.Span) event.Spans {
 	if len(named) >= event.MaxSeenSpans || named.Covers(s) {
 		return named

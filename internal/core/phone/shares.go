@@ -132,7 +132,7 @@ func (p *Phone) shedShares(excess int64) {
 	}
 	if dropped := before - p.shares.Bytes(); dropped > 0 {
 		p.noteDamage(fmt.Sprintf("a budget of %d bytes is less than this phone had undertaken to keep, so it dropped %d bytes of its shares", p.cfg.Budget, dropped))
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 }
 
@@ -160,11 +160,11 @@ func (p *Phone) sharesOf(spans event.Spans, layer share.Layer) []share.Item {
 func (p *Phone) readShare(it share.Item) (share.Share, error) {
 	s, err := p.shares.Read(it)
 	if errors.Is(err, store.ErrUnreadable) {
-		p.shareUnread = true
+		p.faults.shareUnread = true
 	} else if err != nil {
 		p.shares.Remove(it.Block)
 		p.noteDamage(runstore.Item{Span: it.Block.Span}.Fault(err))
-		p.runStoreShrank()
+		p.reportSoon()
 	}
 	return s, err
 }
@@ -186,5 +186,5 @@ func (p *Phone) checkShare(it share.Item) {
 	}
 	p.disproved[it.Block] = true
 	p.noteDamage(it.Fault(errDisproved))
-	p.runStoreShrank()
+	p.reportSoon()
 }

@@ -23,9 +23,9 @@ func (p *Phone) TakeShortcuts(s Shortcuts) { p.shortcuts = s }
 // PostponeSync has the phone wait a whole period, as if it had just synced. A drill uses it when it has stopped and
 // started a phone for reasons of its own.
 func (p *Phone) PostponeSync(now clock.Now) {
-	p.lastSync = now.Wall
-	p.syncAfter = p.cfg.SyncPeriod
-	p.itemsAtSync = p.runStore.Len()
+	p.schedule.last = now.Wall
+	p.schedule.after = p.cfg.SyncPeriod
+	p.schedule.runs = p.runStore.Len()
 }
 
 func (s Shortcuts) unfold(r run.Run) (*run.Unfolded, error) {

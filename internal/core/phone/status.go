@@ -31,12 +31,12 @@ type Status struct {
 func (p *Phone) Status() Status {
 	s := Status{
 		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
-		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.damage),
+		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.faults.lines),
 	}
 	if l := p.link; l != nil && l.welcomed {
 		s.Online = true
 		s.Syncing = l.syncing
-		s.Rebuilding = l.rebuilding
+		s.Rebuilding = l.news.Rebuilding
 		s.Term = l.term
 		s.Self.Revoked = s.Self.Revoked || l.revoked
 		s.Busy = l.busy() || l.unanswered > 0 || l.waiting

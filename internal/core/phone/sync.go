@@ -18,33 +18,42 @@ import (
 // A phone that has collected this many small runs syncs early, to trade them for pages.
 const maxLooseRuns = 2000
 
-// Sync asks for a copy of what is new, now or at the next connection.
-func (p *Phone) Sync(clock.Now) { p.syncAfter = 0 }
-
-func (p *Phone) syncDue(now clock.Now) bool {
-	since := time.Duration(max(now.Wall-p.lastSync, p.lastSync-now.Wall)) * time.Millisecond
-	return p.syncAfter == 0 || since >= p.syncAfter || p.runStore.Len() > p.itemsAtSync+maxLooseRuns
+// A schedule says when the phone's next sync is due.
+type schedule struct {
+	last  int64         // when the last one ended, in Unix milliseconds by the phone's own clock
+	after time.Duration // how long after that the next is due; zero if it is due now
+	runs  int           // how many runs the phone held then
 }
+
+// due takes how many runs the phone holds now. A clock that has been set back counts as time gone by.
+func (s schedule) due(now clock.Now, runs int) bool {
+	since := time.Duration(max(now.Wall-s.last, s.last-now.Wall)) * time.Millisecond
+	return s.after == 0 || since >= s.after || runs > s.runs+maxLooseRuns
+}
+
+// Sync asks for a copy of what is new, now or at the next connection.
+func (p *Phone) Sync(clock.Now) { p.schedule.after = 0 }
 
 // report says what is on the disk, if the server needs to know.
 func (p *Phone) report(now clock.Now) {
 	l := p.link
-	sync := l.term != 0 && !l.syncing && p.syncDue(now)
+	sync := l.term != 0 && !l.syncing && p.schedule.due(now, p.runStore.Len())
 	if !sync && !l.reportDue && !p.roomHasGrown() {
 		return
 	}
 	p.send(p.nextReport(now, sync))
 }
 
-// nextReport leaves out the run store if the server has been told of it.
+// nextReport makes a report, which asks for a sync if sync is set. It leaves out the inventory if that has not changed
+// since the last report.
 func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	l := p.link
 	m := &wire.Report{
 		Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now),
-		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.recovered, Unreadable: len(p.outbox.unread),
+		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.faults.recovered, Unreadable: len(p.outbox.unread),
 	}
-	p.recovered = false
-	p.toldFree = m.Free
+	p.faults.recovered = false
+	p.pruning.toldFree = m.Free
 	if l.waiting {
 		m.Local = len(p.outbox.queue)
 		m.Recent = p.recentWrites(now)
@@ -71,8 +80,8 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	return m
 }
 
-// stockShrank has the next report say so.
-func (p *Phone) runStoreShrank() {
+// reportSoon must follow any loss of runs or shares, since the server counts copies by the last report.
+func (p *Phone) reportSoon() {
 	if p.link != nil {
 		p.link.reportDue = true
 	}
@@ -89,17 +98,17 @@ func (p *Phone) onPlan(m *wire.Plan) {
 
 func (p *Phone) setDuty(duty event.Spans) {
 	p.state.Duty = duty
-	p.dutyWeighed = false
+	p.pruning.dutyWeighed = false
 	p.saveState()
 }
 
 func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.link.syncing = false
 	p.link.reportDue = true
-	p.lastSync = now.Wall
-	p.syncAfter = p.cfg.SyncPeriod + p.jitter()
+	p.schedule.last = now.Wall
+	p.schedule.after = p.cfg.SyncPeriod + p.jitter()
 	if m.More && p.sharesMoved {
-		p.syncAfter = 0
+		p.schedule.after = 0
 	}
 	if !m.Lean {
 		p.state.AsOf = m.AsOf
@@ -111,7 +120,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	// Either clock may be far ahead, so age is judged by the earlier.
 	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
 	p.scrub()
-	p.itemsAtSync = p.runStore.Len()
+	p.schedule.runs = p.runStore.Len()
 }
 
 func (p *Phone) jitter() time.Duration {
@@ -181,12 +190,13 @@ func (p *Phone) acknowledge() {
 	p.link.ack = nil
 	p.link.ackDue = false
 	p.link.reported = nil // the server's picture now includes the acknowledgement
-	p.toldFree = p.free(event.Span{})
-	ack.Free = new(p.toldFree)
+	p.pruning.toldFree = p.free(event.Span{})
+	ack.Free = new(p.pruning.toldFree)
 	p.send(ack)
 }
 
-// keep stores a run if it fits. Its index is small, and a receipt may rest on it, so that is always stored.
+// keep stores a run, and takes it on as duty if duty is set. If the bodies do not fit, it stores the index alone and
+// takes on nothing. An index is small, and the server may rely on it to show that those positions exist.
 func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 	span := r.Seal.Span()
 	size := int64(bytesInSeal)
@@ -194,9 +204,9 @@ func (p *Phone) keep(r run.Run, duty bool) (wire.Held, error) {
 		size += int64(len(data))
 	}
 	if r.Parts().Has(run.Whole) && size > p.free(span) {
-		return p.keep(r.Only(run.Naming), false) // the server takes it as named from now on
+		return p.keep(r.Only(run.Naming), false)
 	}
-	if !p.overfull || r.Parts().Has(run.Whole) {
+	if !p.pruning.overfull || r.Parts().Has(run.Whole) {
 		p.makeRoom(size)
 	}
 	it, added, err := p.runStore.Add(r)

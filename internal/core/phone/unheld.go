@@ -14,8 +14,9 @@ type namedLarge struct {
 	entities []event.Entity
 }
 
-// unheldLarge is the large bodies that the phone names and does not hold, and those of them that are in some charts.
-// A write can claim to have seen a stretch with any of the others in it, since they are nothing to do with it.
+// unheldLarge finds the large bodies that the phone has in an index and does not hold. theirs is those that belong to
+// the given charts, which a write on those charts must not claim to have seen. The rest have no bearing on that write,
+// so they need not break up the stretches that it claims.
 func (p *Phone) unheldLarge(charts []event.Entity) (all, theirs event.Spans) {
 	var named, ofCharts []event.Span
 	var still map[string][]namedLarge

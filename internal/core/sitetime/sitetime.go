@@ -2,6 +2,9 @@
 //
 // Each clock has one vote. The largest group of two or more that agree gives the time, and the server's group wins a
 // tie. With no such group the server's clock stands, and a phone that differs is told only that there is a dispute.
+//
+// The server has no special trust, because a replacement is often a machine that has lost its date. The site's time is
+// for people, as in when a dose is due. No entry is put in order by its time.
 package sitetime
 
 import (

@@ -1,5 +1,3 @@
-// Package census is the signed list of the charts in use. A phone that holds it knows exactly which of its charts are
-// behind, however long it was closed. The package is told which entities are in use, and knows no medicine.
 package census
 
 import (

@@ -1,5 +1,3 @@
-// Package roster keeps a site's list of terms, phones and operator decisions. Each term has one signed log,
-// and the roster is the union of those logs, so any two copies merge.
 package roster
 
 import (
@@ -12,7 +10,7 @@ import (
 )
 
 // A Change is one record of a term's log. The first of a log is an Opening.
-// Exactly one field is set, apart from those at the end, which each qualify another.
+// Exactly one field says what it is. The fields that "go with" another only add to that one.
 type Change struct {
 	Open         *Opening      `cbor:"1,keyasint,omitempty"`
 	Enrol        *Enrolment    `cbor:"2,keyasint,omitempty"`

@@ -69,8 +69,8 @@ func (r *Roster) Small(stamped event.Spans) bool {
 // BeganSmall reports whether the roster has that note.
 func (r *Roster) BeganSmall() bool { return r.small }
 
-// Witnesses is how many phones must hold a record for it to be safe, at a site with so many left to hold it.
-// A roster that is not proven may list too few, so its size lowers nothing.
+// Witnesses is how many phones must hold a record for it to be safe: three, or all that a smaller site has left.
+// A roster that is not proven complete may only seem small, so it gets no such allowance.
 func Witnesses(phones int, proven bool) int {
 	if !proven {
 		return event.SafeCopies

@@ -139,7 +139,7 @@ func (r *Roster) add(p Piece, verify bool) error {
 		return err
 	}
 	end := p.Skip + uint32(len(p.Records))
-	// only these were checked
+	// Only the new records were checked, so only they are stored.
 	p.Skip = end - uint32(added)
 	p.Records = p.Records[len(p.Records)-added:]
 	key := binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(p.Term))

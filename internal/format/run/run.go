@@ -1,5 +1,3 @@
-// Package run is the unit of history that servers sign and phones carry: consecutive entries of one page,
-// in parts that are hashed apart so that each can travel alone.
 package run
 
 import (

@@ -65,7 +65,7 @@ func itemOf(key string, size int) (Item, bool) {
 	return Item{Key: key, Span: f.Span, Parts: f.Parts, Time: f.Time, Seal: f.Seal, Signer: f.Signer, Size: len(key) + size + store.Overhead}, true
 }
 
-// replaces reports whether other adds nothing to it.
+// replaces reports whether this item has all that other has, so that other need not be kept.
 func (it Item) replaces(other Item) bool {
 	switch {
 	case !it.Span.Covers(other.Span):

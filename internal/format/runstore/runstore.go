@@ -1,4 +1,3 @@
-// Package runstore keeps runs in a store. Phones, servers, spares and copies all keep them this way.
 package runstore
 
 import (

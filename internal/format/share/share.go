@@ -8,7 +8,12 @@
 // A share is one phone's first symbols of one block. It shrinks by dropping symbols from its end, which takes no
 // arithmetic, and the server's signature on it survives that (proof.go).
 //
-// Nothing here proves history. A decoded run is checked against its seal like any other.
+// Its invariants:
+//  1. Nothing here proves history. A decoded run is checked against its seal like any other, so a share's own proof is
+//     needed only to find which phone was wrong, and need not cross the air until then.
+//  2. A block is named by its seal. A page that is sealed again has other bytes, and the two seals' symbols never mix.
+//  3. The key that hides a block can be had only from all of it. So there is no key to lose with the kit, and too few
+//     symbols tell nothing.
 package share
 
 import (

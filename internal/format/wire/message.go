@@ -1,4 +1,3 @@
-// Package wire is what phones and servers say to each other. docs/protocol.md gives the order.
 package wire
 
 import (

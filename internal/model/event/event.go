@@ -1,4 +1,3 @@
-// Package event defines what phones write and what servers stamp. It knows nothing of medicine or sync.
 package event
 
 import (
