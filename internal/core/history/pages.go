@@ -38,3 +38,11 @@ func (h *History) Scattered(stretches int) (pages event.Spans) {
 	}
 	return pages
 }
+
+// LatestPage is the page that is being filled, or else the last that is known to exist. It is zero if there is neither.
+func (h *History) LatestPage() event.Span {
+	if filling := h.Filling(); filling.Valid() || len(h.Extent) == 0 {
+		return filling
+	}
+	return h.Extent[len(h.Extent)-1].Last().Page()
+}

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/wire"
@@ -52,8 +53,8 @@ func (t carrier) Downloading(p *transfer.Peer, lane transfer.Kind, last bool) {
 	c := sessionOf(p)
 	c.Awaited = t.s.now.Mono
 	if last {
-		state(c).lanes[lane].busy = false
-		t.s.startDeliveries(int(lane))
+		t.s.lanes.Downloaded(c, lane)
+		t.s.startDeliveries(lane)
 	}
 }
 
@@ -62,7 +63,7 @@ func (s *Server) mediumOf(h *holder) *transfer.Medium { return s.transfers.Mediu
 // pump sends what need not wait, and then fills each medium.
 func (s *Server) pump() {
 	s.wasWorking = s.working()
-	for lane := range laneCount {
+	for lane := range delivery.LaneCount {
 		s.startDeliveries(lane)
 	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.

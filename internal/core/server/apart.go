@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
@@ -26,10 +27,10 @@ func (s *Server) onlyNames(h *holder) event.Spans {
 func readsLarge(h *holder) bool { return h.Mirror != nil || notes(h).keepsAll }
 
 // namingLarge is some sources with each large body cut down to its index, from which a chart can say that it lacks it.
-func namingLarge(from []source) (named []source) {
+func namingLarge(from []delivery.Source) (named []delivery.Source) {
 	for _, src := range from {
-		named = append(named, source{quick: src.quick, runs: func() ([]run.Run, error) {
-			runs, err := src.runs()
+		named = append(named, delivery.Source{Quick: src.Quick, Runs: func() ([]run.Run, error) {
+			runs, err := src.Runs()
 			runs = slices.Clone(runs)
 			for i, r := range runs {
 				if runstore.ItemOf(r).IsLarge() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/model/event"
 )
@@ -30,13 +31,13 @@ func (s *Server) noteBacklog(writes event.Spans) {
 // isLive reports whether one of a batch's writes was made just now, and only had to wait behind the backlog.
 // A wrong clock costs nothing but the order of copies.
 func (s *Server) isLive(events []event.Event, i int) bool {
-	age := time.Duration(s.present()-events[i].Time) * time.Millisecond
+	age := time.Duration(s.clock.Present()-events[i].Time) * time.Millisecond
 	return len(events)-i <= liveWrites && age >= -listenFor && age <= min(liveFor, s.now.Mono-s.listening+listenFor)
 }
 
 // spreadBacklog gives each keeper one page of it at a time. A large backlog fits no one phone, and would keep the
 // keepers of live writes busy for minutes.
-func (s *Server) spreadBacklog(made sources) {
+func (s *Server) spreadBacklog(made delivery.Sources) {
 	if s.now.Mono-s.backlogSpread < time.Duration(len(s.backlog)/spansPerRound)*copyEvery {
 		return
 	}
@@ -54,10 +55,10 @@ func (s *Server) spreadBacklog(made sources) {
 	}
 	s.spread(want, s.copies(func(c *session, lacked event.Spans) event.Spans {
 		page := lacked[0].First().Page()
-		if !state(c).lanes[bulk].idle() || s.othersTakeWhole(c, page) {
+		if !s.lanes.Idle(c, delivery.Bulk) || s.othersTakeWhole(c, page) {
 			return nil
 		}
-		return s.sendCopies(made, c, bulk, lacked.Within(page), c.Client.Space.Free)
+		return s.sendCopies(made, c, delivery.Bulk, lacked.Within(page), c.Client.Space.Free)
 	}))
 }
 

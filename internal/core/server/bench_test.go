@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -18,7 +19,7 @@ func BenchmarkPing(b *testing.B) {
 	c, ping := newCrowd(b, 10_000), wire.Encode(&wire.Ping{})
 	c.declare(0, c.phones...)
 	for b.Loop() {
-		c.Receive(c.now, c.phones[0].Conn, ping)
+		c.Receive(*c.now, c.phones[0].Conn, ping)
 		c.out = Output{}
 	}
 }
@@ -26,7 +27,7 @@ func BenchmarkPing(b *testing.B) {
 // BenchmarkPump has 2,000 long messages waiting for a full channel, which should not be visited.
 func BenchmarkPump(b *testing.B) {
 	c := newCrowd(b, 2000)
-	c.occupy(express, c.phones...)
+	c.occupy(delivery.Express, c.phones...)
 	for b.Loop() {
 		c.pump()
 	}
@@ -57,7 +58,7 @@ func BenchmarkSurveyEssentials(b *testing.B) {
 	read, _ := first.ledger.Reader(page)
 	entries, _ := read() // they are in memory
 	c.setTerm(0, func() {})
-	_, err := c.keep(first.signer().Seal(entries, run.Page, codec.Best).Only(run.Index | run.Essential))
+	_, err := c.keep(first.sealer.Signer().Seal(entries, run.Page, codec.Best).Only(run.Index | run.Essential))
 	storetest.Must(b, err)
 	c.ledger.Jobs(1)[0]()()
 	if spans := len(c.ledger.HeldIn(page)); spans != DefaultPageSize/4 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
@@ -101,9 +102,9 @@ func (s *Server) sendList(asked listAsked) bool {
 	lane := catchingUp
 	if i := slices.IndexFunc(s.listing.lists, func(l *census.List) bool { return l.Header.Edition == asked.have }); i >= 0 {
 		old = s.listing.lists[i]
-		lane = reading // it is a few hundred bytes, which pacing would make two turns on the air
+		lane = delivery.Reading // it is a few hundred bytes, which pacing would make two turns on the air
 	}
-	s.deliver(asked.session, lane, delivery{quick: old == newest, build: func() (wire.Message, error) {
+	s.lanes.Add(asked.session, lane, delivery.Message{Quick: old == newest, Build: func() (wire.Message, error) {
 		if old != newest {
 			out.Pack(newest.Since(old))
 		}
@@ -115,7 +116,7 @@ func (s *Server) sendList(asked listAsked) bool {
 // renewList starts on a new list, unless the newest is still right.
 func (s *Server) renewList() {
 	l := &s.listing
-	asOf := s.present()
+	asOf := s.clock.Present()
 	was := l.basis
 	now := listBasis{known: s.ledger.Known(), held: s.ledger.Held(s.ledger.Known()), versions: was.versions}
 	now.version = s.listVersion()

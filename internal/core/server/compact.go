@@ -13,7 +13,7 @@ func (s *Server) compactPages() {
 		BacklogUnsafe: len(s.backlog) > 0,
 		TermDurable:   s.durable,
 	}
-	for _, job := range s.compactor.Start(s.now.Mono, load, s.signer()) {
+	for _, job := range s.compactor.Start(s.now.Mono, load, s.sealer.Signer()) {
 		start(s, job)
 	}
 }

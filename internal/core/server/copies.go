@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -84,7 +85,7 @@ func (s *Server) countCopies() {
 }
 
 func (s *Server) spreadCopies() {
-	made, every := sources{}, copyEvery
+	made, every := delivery.Sources{}, copyEvery
 	if s.planner.Busy() {
 		every *= 2
 	}
@@ -97,14 +98,14 @@ func (s *Server) spreadCopies() {
 	}
 	for _, c := range s.clients.Seated() {
 		if c.Client.Mirror != nil && c.Fenced && !c.Stalled {
-			s.sendCopies(made, c, express, s.unmirrored, 0)
+			s.sendCopies(made, c, delivery.Express, s.unmirrored, 0)
 		}
 	}
 	if s.unmirrored = nil; s.cfg.NoCustody {
 		return
 	}
 	s.spread(s.ledger.Held(s.withoutLarge(s.unsafe).Minus(s.backlog)), s.copies(func(c *session, lacked event.Spans) event.Spans {
-		return s.sendCopies(made, c, express, lacked, c.Client.Space.Free)
+		return s.sendCopies(made, c, delivery.Express, lacked, c.Client.Space.Free)
 	}))
 	if !s.backlogComing() || s.coreToSpare() {
 		s.spreadBacklog(made)
@@ -118,9 +119,9 @@ func (s *Server) copies(send func(c *session, lacked event.Spans) event.Spans) c
 
 // sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
 // A phone is sent only about so many bytes of them, and a mirror all. It returns what it sent.
-func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans, room int64) event.Spans {
+func (s *Server) sendCopies(made delivery.Sources, c *session, lane delivery.Lane, set event.Spans, room int64) event.Spans {
 	like := wire.Runs{Keep: c.Client.Mirror == nil}
-	var from []source
+	var from []delivery.Source
 	largest := int64(largePage)
 	if like.Keep {
 		var bytes int64
@@ -137,15 +138,15 @@ func (s *Server) sendCopies(made sources, c *session, lane int, set event.Spans,
 		part := set.Within(page)
 		for _, it := range s.runStore.InPage(page) {
 			if history.IsPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
-				s.deliver(c, lane, runsDelivery(like, append(slices.Clip(from), s.stored(it))...))
+				s.lanes.Add(c, lane, delivery.Runs(like, append(slices.Clip(from), s.sealer.Stored(it))...))
 				from, part = nil, part.Minus(it.Carries())
 			}
 		}
-		for _, span := range pieces(part, limit) {
-			from = append(from, s.sealed(made, span, run.Whole))
+		for _, span := range delivery.Pieces(part, limit) {
+			from = append(from, s.sealer.Sealed(made, span, run.Whole))
 		}
 		if len(from) > 0 {
-			s.deliver(c, lane, runsDelivery(like, from...))
+			s.lanes.Add(c, lane, delivery.Runs(like, from...))
 			from = nil
 		}
 	}

@@ -1,10 +1,10 @@
 package server
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/model/event"
 )
 
@@ -51,11 +51,14 @@ func TestTheBacklogsCopiesGoAheadOfSyncs(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
 	c.stamp(100)
 	c.backlog = c.unsafe
-	c.occupy(routine, c.phones...)
+	c.occupy(delivery.Routine, c.phones...)
+	free := c.phones[0].Client.Space.Free
 	c.spreadCopies()
 	c.pump()
 	for _, keeper := range c.phones {
-		if !slices.Equal(state(keeper).promised, c.backlog) || !state(keeper).lanes[bulk].idle() && !state(keeper).lanes[bulk].busy {
+		queued := c.lanes.Undelivered(keeper, delivery.Bulk)
+		c.lanes.Cancel(keeper, delivery.Bulk) // which leaves only what has been started
+		if keeper.Client.Space.Free == free || c.lanes.Undelivered(keeper, delivery.Bulk) != queued {
 			t.Errorf("the backlog is not on its way to phone %d", keeper.Conn)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -76,9 +77,9 @@ func (c *crowd) declare(writes int, phones ...*session) {
 }
 
 // occupy queues for some phones a message that is larger than the window.
-func (c *crowd) occupy(lane int, phones ...*session) {
+func (c *crowd) occupy(lane delivery.Lane, phones ...*session) {
 	for _, phone := range phones {
-		c.deliver(phone, lane, ready(&wire.Chunk{Data: make([]byte, 200_000)}))
+		c.lanes.Add(phone, lane, delivery.Ready(&wire.Chunk{Data: make([]byte, 200_000)}))
 	}
 }
 

@@ -6,26 +6,15 @@ import (
 	"time"
 	"weak"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
-func TestALaneLetsGoOfWhatItHasSent(t *testing.T) {
-	var l lane
-	message := &wire.Synced{}
-	sent := weak.Make(message)
-	l.deliveries = append(l.deliveries, ready(message))
-	l.next()
-	runtime.GC()
-	if sent.Value() != nil {
-		t.Error("the lane keeps its last parcel alive")
-	}
-	runtime.KeepAlive(&l)
-}
-
 func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
-	s, c := &Server{}, &session{Client: &holder{}}
+	s := newCrowd(t, 1)
+	c := s.phones[0]
 	state(c).batches = append(state(c).batches, &batch{unpacked: true})
 	taken := weak.Make(state(c).batches[0])
 	s.takeBatches(c)
@@ -39,7 +28,7 @@ func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
 // Receipts wait for the keepers' index, so it must not queue behind the copies that those keepers are being sent.
 func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
-	c.occupy(express, c.phones...)
+	c.occupy(delivery.Express, c.phones...)
 	c.pump()
 	c.stamp(manyUnnamed + 1)
 	c.spreadIndexes()
@@ -54,10 +43,10 @@ func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
 }
 
 func TestNothingOvertakesAnIndex(t *testing.T) {
-	for lane := prompt + 1; lane < laneCount; lane++ {
+	for lane := delivery.Prompt + 1; lane < delivery.LaneCount; lane++ {
 		c := newCrowd(t, 1)
-		c.occupy(prompt, c.phones...)
-		c.deliver(c.phones[0], lane, ready(&wire.Runs{}))
+		c.occupy(delivery.Prompt, c.phones...)
+		c.lanes.Add(c.phones[0], lane, delivery.Ready(&wire.Runs{}))
 		if c.pump(); len(sent[*wire.Runs](c)) > 0 {
 			t.Errorf("lane %d went ahead of an index that it may count on", lane)
 		}
@@ -66,7 +55,7 @@ func TestNothingOvertakesAnIndex(t *testing.T) {
 
 func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
 	c := newCrowd(t, 10)
-	c.occupy(express, c.phones...)
+	c.occupy(delivery.Express, c.phones...)
 	c.declare(1000, c.phones...)
 	if c.pump(); len(sent[*wire.AskOutbox](c)) > 1 {
 		t.Error("several outboxes are asked for on a channel that is full")
@@ -77,7 +66,7 @@ func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
 		for _, phone := range c.phones {
 			for id := range uint32(2 * len(c.phones)) {
 				for range 4 {
-					c.onGot(c.now, phone, &wire.Got{Transfer: id, Spread: 2000})
+					c.onGot(*c.now, phone, &wire.Got{Transfer: id, Spread: 2000})
 				}
 			}
 		}

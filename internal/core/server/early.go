@@ -80,7 +80,7 @@ func (s *Server) recentSince() int64 {
 		stamped, _ := library{s}.Stamped(page)
 		newest = max(newest, stamped)
 	}
-	return min(newest, s.wall()/1000) - library{s}.Recent()
+	return min(newest, s.clock.Wall()/1000) - library{s}.Recent()
 }
 
 // stampedBefore is the positions that are known to be older than a time. Terms can overlap, so each is judged by itself.

@@ -227,7 +227,7 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 		return !sealedInTime || span.Term > s.term
 	})
 	for _, span := range valid.Minus(s.ledger.Held(valid)) {
-		for _, sealed := range s.signer().SealAll(ledger.Between(entries, span), run.Whole, codec.Quick) {
+		for _, sealed := range s.sealer.Signer().SealAll(ledger.Between(entries, span), run.Whole, codec.Quick) {
 			_, _ = s.keep(sealed) // it has its index
 		}
 	}

@@ -107,7 +107,7 @@ func (s *Server) outliving(tally *custody.Tally, counts func(*holder) bool) func
 func (s *Server) byAge(tally *custody.Tally, loose event.Spans, count custody.Count) []Age {
 	rows := make([]Age, len(ages)+1)
 	add := func(span event.Span, stamped int64, coded int) {
-		n, _ := slices.BinarySearch(ages, time.Duration(s.wall()/1000-stamped)*time.Second)
+		n, _ := slices.BinarySearch(ages, time.Duration(s.clock.Wall()/1000-stamped)*time.Second)
 		row := &rows[n]
 		if fewest := count.Fewest(span) + coded; row.Entries == 0 || fewest < row.MinCopies {
 			row.MinCopies = fewest

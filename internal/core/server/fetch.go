@@ -182,7 +182,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.ledger.Absorb(it)
 		s.hurryIfNeeded(it)
 	}
-	s.reached(it.Time)
+	s.clock.Reached(it.Time)
 	if span := (event.Spans{it.Span}); !s.history.Extent.Covers(it.Span) {
 		s.history.Extend(span)
 		s.surveyDue = true

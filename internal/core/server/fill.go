@@ -99,7 +99,7 @@ func (s *Server) fillPage(page event.Span) {
 	offers := maps.Clone(s.fills[page])
 	read, _ := s.ledger.Reader(page)
 	sealedHeads := slices.DeleteFunc(slices.Clone(s.runStore.InPage(page)), func(it runstore.Item) bool { return !it.Parts.Has(run.Authors) })
-	signer, st := s.signer(), s.runStore
+	signer, st := s.sealer.Signer(), s.runStore
 	s.fillBusy = true
 	s.later(func() func() {
 		entries, err := read()

@@ -128,7 +128,7 @@ func (s *Server) seat(c *session, h *holder) {
 	if h.Session != nil {
 		s.drop(h.Session)
 	}
-	c.Client, h.Session, notes(h).conn, h.Contact = h, c, c.Conn, s.present()
+	c.Client, h.Session, notes(h).conn, h.Contact = h, c, c.Conn, s.clock.Present()
 	c.Peer = s.transfers.Join(s.now.Mono, c, &h.Link, h.Wired, state(c).trip)
 	c.RosterSent, c.RosterHeld = state(c).proof.Roster, state(c).proof.Roster
 	h.RosterHeld = state(c).proof.Roster

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
@@ -177,7 +178,7 @@ func (s *Server) onAck(c *session, m *wire.Ack) {
 			state(c).rest = min(max(2*state(c).rest, minRest), maxRest)
 		}
 		state(c).fullUntil, state(c).promised = s.now.Mono+state(c).rest, nil
-		state(c).lanes[express].deliveries = nil // they are offered afresh after its rest, and would pile up
+		s.lanes.Cancel(c, delivery.Express) // they are offered afresh after its rest, and would pile up
 	}
 	c.Awaited, s.countDue = s.now.Mono, true
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -92,7 +93,7 @@ func (s *Server) tellSafe() {
 
 func (s *Server) flushSafe(c *session) {
 	if len(state(c).safe) > 0 {
-		s.deliver(c, prompt, ready(&wire.Safe{Positions: state(c).safe}))
+		s.lanes.Add(c, delivery.Prompt, delivery.Ready(&wire.Safe{Positions: state(c).safe}))
 		state(c).safe = nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -40,7 +41,7 @@ func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T
 		c.now.Mono += after
 		c.sendReceipts()
 		c.tellSafe()
-		c.startDeliveries(prompt)
+		c.startDeliveries(delivery.Prompt)
 		return len(sent[*wire.Safe](c))
 	}
 	for _, phone := range c.phones[:2] {

@@ -21,7 +21,7 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 		s.openTerm()
 	}
 	if stamped > 0 && !s.Has(e.ID) {
-		s.stamp(e, min(stamped, s.wall()/1000))
+		s.stamp(e, min(stamped, s.clock.Wall()/1000))
 	}
 	at := s.place(e, nil)
 	placed := event.Spans{at.Span()}

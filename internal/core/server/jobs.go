@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lifeboat/internal/core/compaction"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/repair"
 )
 
@@ -22,6 +23,8 @@ func start[Result any](s *Server, job func() Result) {
 // onResult takes what a job has returned, unless the server has reloaded since it was started.
 func (s *Server) onResult(result any) {
 	switch r := result.(type) {
+	case delivery.Built:
+		s.lanes.Finish(r)
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/model/event"
 )
 
@@ -65,7 +66,7 @@ func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
 		if !h.Measured || h.Slow() || !h.Keeps() || s.now.Mono < state(c).fullUntil || s.now.Mono-c.Awaited > slowKeeperAfter {
 			continue
 		}
-		if (s.late(c) || !state(c).lanes[bulk].idle()) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
+		if (s.late(c) || !s.lanes.Idle(c, delivery.Bulk)) && len(set.Minus(what.has(h, set)).Minus(what.coming(c))) > 0 {
 			return true
 		}
 	}
@@ -74,11 +75,11 @@ func (s *Server) fastKeeperSoon(set event.Spans, what cargo) bool {
 
 // late reports whether a session has been sent something and is slow to answer.
 func (s *Server) late(c *session) bool {
-	if c.Stalled || !state(c).lanes[prompt].idle() || !state(c).lanes[express].idle() || s.now.Mono-c.Awaited <= keeperPatience+4*s.transfers.Air().Latency() {
+	if c.Stalled || !s.lanes.Idle(c, delivery.Prompt) || !s.lanes.Idle(c, delivery.Express) || s.now.Mono-c.Awaited <= keeperPatience+4*s.transfers.Air().Latency() {
 		return c.Stalled
 	}
 	copies := state(c).promised.Intersect(s.unsafe)
-	if !state(c).lanes[bulk].idle() {
+	if !s.lanes.Idle(c, delivery.Bulk) {
 		copies = copies.Minus(s.backlog) // they may not have been sent yet
 	}
 	return len(copies) > 0 || len(state(c).named.Intersect(s.unnamed).Minus(c.Client.Holdings.Index)) > 0

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
@@ -73,7 +74,7 @@ func (s *Server) spreadLarge() {
 	l.noteCrowded(short, s.takersAmong(s.reliedOn, planned, site))
 
 	sessions := slices.Collect(s.keepers)
-	sessions = slices.DeleteFunc(sessions, func(c *session) bool { return !state(c).lanes[bulk].idle() || len(notes(c.Client).large.coming) > 0 })
+	sessions = slices.DeleteFunc(sessions, func(c *session) bool { return !s.lanes.Idle(c, delivery.Bulk) || len(notes(c.Client).large.coming) > 0 })
 	takers := make([]custody.Taker, len(sessions))
 	for i, c := range sessions {
 		takers[i] = s.taker(c.Client, planned, site)
@@ -91,7 +92,7 @@ func (s *Server) spreadLarge() {
 			}
 		}
 	}
-	made := sources{}
+	made := delivery.Sources{}
 	for i, items := range deliveries {
 		s.sendLarge(made, sessions[i], items)
 	}
@@ -116,7 +117,7 @@ func (s *Server) shortOfCopies() []shortBody {
 		}
 		held := &notes(h).large
 		kept := s.clients.Kept(h, h.Duty).Intersect(l.positions)
-		if c := h.Session; c == nil || c != held.over || s.now.Mono < state(c).fullUntil || state(c).lanes[bulk].idle() && s.now.Mono-c.Awaited > recopyPatience {
+		if c := h.Session; c == nil || c != held.over || s.now.Mono < state(c).fullUntil || s.lanes.Idle(c, delivery.Bulk) && s.now.Mono-c.Awaited > recopyPatience {
 			held.coming = nil
 		}
 		held.coming = held.coming.Minus(kept)
@@ -190,7 +191,7 @@ func (s *Server) planned(pages custody.Pages) int64 {
 	if len(pages) == 0 {
 		return 0
 	}
-	return custody.Planned(pages.Bytes(pages.Spans()), time.UnixMilli(s.present()).Sub(time.Unix(pages[0].Time, 0)))
+	return custody.Planned(pages.Bytes(pages.Spans()), time.UnixMilli(s.clock.Present()).Sub(time.Unix(pages[0].Time, 0)))
 }
 
 func (s *Server) takersAmong(counts func(*holder) bool, planned int64, site custody.Site) (takers []custody.Taker) {
@@ -227,7 +228,7 @@ func (s *Server) taker(h *holder, planned int64, site custody.Site) custody.Take
 }
 
 // sendLarge sends large bodies as they are stored, after any index that must be shown before them.
-func (s *Server) sendLarge(made sources, c *session, items []runstore.Item) {
+func (s *Server) sendLarge(made delivery.Sources, c *session, items []runstore.Item) {
 	if len(items) == 0 {
 		return
 	}
@@ -238,7 +239,7 @@ func (s *Server) sendLarge(made sources, c *session, items []runstore.Item) {
 	h, set := c.Client, event.SpansOf(spans...)
 	from := s.indexRuns(made, s.unnamedBefore(c, set))
 	for _, it := range items {
-		s.deliver(c, bulk, runsDelivery(wire.Runs{Keep: true}, append(from, s.stored(it))...))
+		s.lanes.Add(c, delivery.Bulk, delivery.Runs(wire.Runs{Keep: true}, append(from, s.sealer.Stored(it))...))
 		from = nil
 	}
 	h.Space.Free -= bytesOf(items)

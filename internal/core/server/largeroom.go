@@ -40,7 +40,7 @@ func (s *Server) largeRoom(pages custody.Pages) (r LargeRoom) {
 		if s.large.given.Covers(it.Span) {
 			r.Kept += int64(it.Size)
 		}
-		if time.UnixMilli(s.present()).Sub(time.Unix(it.Time, 0)) < rateOver {
+		if time.UnixMilli(s.clock.Present()).Sub(time.Unix(it.Time, 0)) < rateOver {
 			r.PerDay += int64(it.Size)
 		}
 	}

@@ -104,7 +104,7 @@ type RollCallWait struct {
 
 // shiftWait is what a majority of the last shift still takes, if there is a shift to go by.
 func (s *Server) shiftWait() (wait RollCallWait, ok bool) {
-	if !s.lastShift.stillOn(s.present() / 1000) {
+	if !s.lastShift.stillOn(s.clock.Present() / 1000) {
 		return wait, false
 	}
 	size := 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -41,7 +42,7 @@ func (s *Server) rushed(pages custody.Pages) bool {
 	if len(items) == 0 {
 		return s.busy(pages)
 	}
-	age := time.Duration(s.wall()/1000-items[0].Time) * time.Second
+	age := time.Duration(s.clock.Wall()/1000-items[0].Time) * time.Second
 	if age < rateAfter {
 		return s.busy(pages)
 	}
@@ -76,6 +77,6 @@ func (s *Server) timeLink(c *session, plan custody.Plan, loose event.Spans) {
 }
 
 // timing reports whether a session's sync is waiting for that.
-func timing(c *session) bool {
-	return state(c).appetite != nil && notes(c.Client).timed.appetite == state(c).appetite && (!state(c).lanes[routine].idle() || c.Peer.Busy())
+func (s *Server) timing(c *session) bool {
+	return state(c).appetite != nil && notes(c.Client).timed.appetite == state(c).appetite && (!s.lanes.Idle(c, delivery.Routine) || c.Peer.Busy())
 }

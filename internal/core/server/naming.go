@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -29,14 +30,14 @@ const (
 // naming gets the index of each new entry on to enough phones before a later position is shown to any,
 // so that a write whose reply dies with the server leaves a hole that can be named.
 type naming struct {
-	unnamed      event.Spans    // entries whose index too few phones have
-	accounted    event.Spans    // positions of earlier terms that are in that set, or are known not to need it
-	outside      event.Spans    // API writes with short bodies, of which some may be in that set
-	indexHolders shortlist      // of the unnamed
-	namedAt      time.Duration  // when that last shrank
-	oldest       event.Position // the first of that
-	oldestSince  time.Duration  // when it became the first
-	sentIndexes  sources        // the indexes that keepers have been sent, while receipts may need them too
+	unnamed      event.Spans      // entries whose index too few phones have
+	accounted    event.Spans      // positions of earlier terms that are in that set, or are known not to need it
+	outside      event.Spans      // API writes with short bodies, of which some may be in that set
+	indexHolders shortlist        // of the unnamed
+	namedAt      time.Duration    // when that last shrank
+	oldest       event.Position   // the first of that
+	oldestSince  time.Duration    // when it became the first
+	sentIndexes  delivery.Sources // the indexes that keepers have been sent, while receipts may need them too
 	indexSentAt  time.Duration
 	indexSentTo  event.Spans // what was unnamed then
 }
@@ -86,17 +87,17 @@ func (s *Server) inheritUnnamed(shown event.Spans) {
 }
 
 // indexRuns is the index of a set of positions, in runs that are already sealed where those fit well.
-func (s *Server) indexRuns(made sources, set event.Spans) (from []source) {
+func (s *Server) indexRuns(made delivery.Sources, set event.Spans) (from []delivery.Source) {
 	from = s.outsideBodies(made, set)
 	if set.Len() > manyUnnamed {
-		for _, key := range slices.SortedFunc(maps.Keys(s.sentIndexes), func(a, b sourceKey) int { return event.CompareSpans(a.span, b.span) }) {
-			if key.span.Term == s.term && key.span.Len() > manyUnnamed && 5*set.Within(key.span).Len() > 4*key.span.Len() {
-				from, set = append(from, s.sentIndexes[key]), set.Minus(event.Spans{key.span})
+		for _, key := range slices.SortedFunc(maps.Keys(s.sentIndexes), func(a, b delivery.Key) int { return event.CompareSpans(a.Span, b.Span) }) {
+			if key.Span.Term == s.term && key.Span.Len() > manyUnnamed && 5*set.Within(key.Span).Len() > 4*key.Span.Len() {
+				from, set = append(from, s.sentIndexes[key]), set.Minus(event.Spans{key.Span})
 			}
 		}
 	}
-	for _, span := range pieces(set, s.ledger.Known().Within) {
-		from = append(from, s.sealed(made, span, run.Naming))
+	for _, span := range delivery.Pieces(set, s.ledger.Known().Within) {
+		from = append(from, s.sealer.Sealed(made, span, run.Naming))
 	}
 	return from
 }
@@ -110,13 +111,13 @@ func (s *Server) noteOutside(at event.Position, body []byte) {
 
 // outsideBodies is the API writes among some unnamed positions, whole. No outbox has those. If the server died after
 // their index had reached a phone and before their copies had, the next would say gaps with every phone heard.
-func (s *Server) outsideBodies(made sources, set event.Spans) (from []source) {
+func (s *Server) outsideBodies(made delivery.Sources, set event.Spans) (from []delivery.Source) {
 	set = set.Intersect(s.outside).Intersect(s.unnamed)
 	if set.Len() > mostWithIndex {
 		return nil
 	}
 	for span := range set.ByPage() {
-		from = append(from, s.sealed(made, span, run.Whole))
+		from = append(from, s.sealer.Sealed(made, span, run.Whole))
 	}
 	return from
 }
@@ -126,7 +127,9 @@ func (s *Server) spreadIndexes() {
 		s.oldest = s.unnamed[0].First()
 		s.oldestSince = s.now.Mono
 	}
-	maps.DeleteFunc(s.sentIndexes, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !s.unnamed.Overlaps(key.span) })
+	maps.DeleteFunc(s.sentIndexes, func(key delivery.Key, _ delivery.Source) bool {
+		return key.Span.Term != s.term || !s.unnamed.Overlaps(key.Span)
+	})
 	if s.unnamed.Len() <= manyUnnamed || s.now.Mono-s.indexSentAt < sendIndexEvery && s.unnamed.Minus(s.indexSentTo).Len() <= manyUnnamed {
 		return
 	}
@@ -138,7 +141,7 @@ func (s *Server) spreadIndexes() {
 
 func (s *Server) sendIndex(c *session, set event.Spans) event.Spans {
 	set = set.Union(s.unnamedBefore(c, set).Minus(state(c).named))
-	s.deliver(c, prompt, runsDelivery(wire.Runs{}, s.indexRuns(s.sentIndexes, set)...))
+	s.lanes.Add(c, delivery.Prompt, delivery.Runs(wire.Runs{}, s.indexRuns(s.sentIndexes, set)...))
 	state(c).named = state(c).named.Union(set).Intersect(s.unnamed)
 	return set
 }

@@ -23,10 +23,10 @@ const (
 func (s *Server) clockNumber() uint32 {
 	return termClock{
 		founded: s.cfg.Identity.Founded * 1000,
-		own:     s.now.Wall - s.clocks.Correction().Milliseconds(),
+		own:     s.now.Wall - s.clock.Poll.Correction().Milliseconds(),
 		voted:   s.now.Wall,
-		phones:  s.clocks.Phones(s.now.Mono),
-		reached: s.earliest(),
+		phones:  s.clock.Poll.Phones(s.now.Mono),
+		reached: s.clock.Earliest(),
 		highest: s.roster.Highest().Number(),
 	}.number()
 }
@@ -49,7 +49,7 @@ func (s *Server) credible(term event.Term) bool {
 // Interrupted tells the server that it has been frozen, or silent, for long enough that another may have taken over.
 // It stamps no more in its term. It opens the next after the wait, in which the host can find that other server.
 func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
-	s.advance(now)
+	s.clock.Advance(now)
 	if s.lastTerm == 0 {
 		return
 	}
@@ -92,7 +92,7 @@ func (s *Server) mayBeReplaced() bool {
 			spareHeard = max(spareHeard, h.Contact)
 		}
 	}
-	silence := func(heard int64) time.Duration { return time.Duration(s.present()-heard) * time.Millisecond }
+	silence := func(heard int64) time.Duration { return time.Duration(s.clock.Present()-heard) * time.Millisecond }
 	if spareHeard == 0 || silence(max(spareHeard, phoneHeard)) < takeoverEarliest {
 		return false
 	}

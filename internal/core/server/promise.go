@@ -87,9 +87,9 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	slices.Sort(p.CountedPhones)
 	slices.Sort(p.NeverFreshest)
 	if made.Until != 0 {
-		ahead := s.wall() - s.present() // of the stamps, over the time that a sync's "as of" is stated in
-		if !s.retimed.Last().Before(made.FirstShort.First()) {
-			ahead += s.setBack
+		ahead := s.clock.Wall() - s.clock.Present() // of the stamps, over the time that a sync's "as of" is stated in
+		if !s.clock.Retimed.Last().Before(made.FirstShort.First()) {
+			ahead += s.clock.SetBack
 		}
 		p.PromisedUntil = time.UnixMilli(made.Until*1000 - ahead).Truncate(time.Second).UTC()
 	}
@@ -105,7 +105,7 @@ func (s *Server) promiseWarnings(p Promise) []string {
 		warnings = append(warnings, fmt.Sprintf("A rebuild needs %d phones, and the smallest shift has %d. "+
 			"Give the phones larger budgets, or keep more of them on the site.", p.PhonesNeeded, p.SmallestShift))
 	}
-	if behind := time.UnixMilli(s.present()).Sub(p.PromisedUntil); !p.PromisedUntil.IsZero() && behind > shortfallWorthSaying {
+	if behind := time.UnixMilli(s.clock.Present()).Sub(p.PromisedUntil); !p.PromisedUntil.IsZero() && behind > shortfallWorthSaying {
 		warnings = append(warnings, fmt.Sprintf("The phones have no room to keep readable all that was written while others were away. "+
 			"The last %.0f hours may need more than %d phones, or those that have synced since.", behind.Hours(), p.PhonesNeeded))
 	}

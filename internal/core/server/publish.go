@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/wire"
@@ -50,7 +51,7 @@ func (s *Server) publish() {
 			return false
 		}
 		if parts := p.press.Parts(plan, notes(h).directory, h.Phone, h.Space.Room/directory.Share); len(parts) > 0 {
-			s.deliver(c, routine, ready(&wire.Directory{Parts: parts}))
+			s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Directory{Parts: parts}))
 		}
 		return true
 	})

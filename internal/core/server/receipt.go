@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/run"
@@ -42,7 +43,7 @@ func (s *Server) sendReceipts() {
 		if !s.mayCarry(c, due.Len(), earlier.Len(), crowded) {
 			return false
 		}
-		s.deliver(c, prompt, s.receipt(c, due, earlier))
+		s.lanes.Add(c, delivery.Prompt, s.receipt(c, due, earlier))
 		state(c).fresh = state(c).fresh.Minus(due)
 		s.flushSafe(c)
 		state(c).named = state(c).named.Union(due.Union(earlier)).Intersect(s.unnamed)
@@ -54,10 +55,10 @@ func (s *Server) sendReceipts() {
 }
 
 // receipt has the index of some writes and of some earlier entries. A backlog's long stretches go as outlines.
-func (s *Server) receipt(c *session, due, earlier event.Spans) delivery {
+func (s *Server) receipt(c *session, due, earlier event.Spans) delivery.Message {
 	own := s.outlined(c, due)
 	like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || s.keepersSuffice()}
-	indexes := runsDelivery(like, s.indexRuns(sources{}, due.Minus(event.SpansOf(slices.Clone(own)...)).Union(earlier))...)
+	indexes := delivery.Runs(like, s.indexRuns(delivery.Sources{}, due.Minus(event.SpansOf(slices.Clone(own)...)).Union(earlier))...)
 	if len(own) == 0 {
 		return indexes
 	}
@@ -65,8 +66,8 @@ func (s *Server) receipt(c *session, due, earlier event.Spans) delivery {
 	for _, stretch := range own {
 		outlines = append(outlines, s.outline(stretch))
 	}
-	return delivery{build: func() (wire.Message, error) {
-		built, err := indexes.build()
+	return delivery.Message{Build: func() (wire.Message, error) {
+		built, err := indexes.Build()
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +101,7 @@ func (s *Server) outlined(c *session, due event.Spans) (own []event.Span) {
 // outline returns a function that may run on any goroutine.
 func (s *Server) outline(stretch event.Span) func() (run.Outline, error) {
 	read, _ := s.ledger.Reader(stretch)
-	signer := s.signer()
+	signer := s.sealer.Signer()
 	return func() (run.Outline, error) {
 		entries, err := read()
 		if err != nil || len(entries) != stretch.Len() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
@@ -104,7 +105,7 @@ func (s *Server) loneBodies(set event.Spans) (lone event.Spans) {
 // still be decoded come last. While phones with more of their shares may be on the way, they get only room to spare.
 func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
 	for c := range s.clients.Online {
-		overdue := state(c).lanes[bulk].idle() && s.now.Mono-c.Awaited > recopyPatience
+		overdue := s.lanes.Idle(c, delivery.Bulk) && s.now.Mono-c.Awaited > recopyPatience
 		// A phone that has begun to retire still answers, but what it was sent will never count.
 		if overdue || s.now.Mono < state(c).fullUntil || !c.Client.Keeps() {
 			state(c).recopies = nil
@@ -135,15 +136,15 @@ func (s *Server) sendRecopies(copies custody.Layers, decodable event.Spans) {
 // page in fewer bytes.
 func (s *Server) offerCopies(thin event.Spans, copies custody.Layers, reserve func(*holder) int64) {
 	want := s.copiable(s.withoutLarge(thin))
-	made := sources{}
+	made := delivery.Sources{}
 	for c := range s.keepers {
 		if want = want.Minus(copies.Top()); len(want) == 0 {
 			return
 		}
 		h := c.Client
-		if room := min(h.Space.Free-h.Space.Owed-reserve(h), recopyBytes); state(c).lanes[bulk].idle() && len(state(c).recopies) == 0 && room > 0 {
+		if room := min(h.Space.Free-h.Space.Owed-reserve(h), recopyBytes); s.lanes.Idle(c, delivery.Bulk) && len(state(c).recopies) == 0 && room > 0 {
 			lacked := want.Minus(s.clients.Kept(h, want)).Minus(c.Released)
-			state(c).recopies = s.sendCopies(made, c, bulk, thinnest(lacked, copies), room)
+			state(c).recopies = s.sendCopies(made, c, delivery.Bulk, thinnest(lacked, copies), room)
 			if len(state(c).recopies) > 0 {
 				c.Awaited = s.now.Mono
 			}

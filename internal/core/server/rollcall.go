@@ -41,7 +41,7 @@ func (r *rollCall) doubt(format string, args ...any) {
 }
 
 func (s *Server) rollCall() rollCall {
-	roll := rollCall{unheard: []string{}, asOf: s.present()}
+	roll := rollCall{unheard: []string{}, asOf: s.clock.Present()}
 	s.callLines(&roll)
 	s.weighRoster(&roll)
 	return roll
@@ -87,7 +87,7 @@ func (s *Server) callLines(roll *rollCall) {
 
 // age is how long ago a phone last had nothing to hand over.
 func (s *Server) age(h *holder) time.Duration {
-	return time.Duration(s.present()-s.currentAt(h)) * time.Millisecond
+	return time.Duration(s.clock.Present()-s.currentAt(h)) * time.Millisecond
 }
 
 // weighRoster says why the roster may not have every phone.

@@ -69,7 +69,7 @@ func (s *Server) noneToSpare() bool {
 
 // roomUntil is the day on which the phones will be full at the last day's rate, or empty if there is no telling.
 func (s *Server) roomUntil(room Room, pages custody.Pages) string {
-	now := time.UnixMilli(s.present())
+	now := time.UnixMilli(s.clock.Present())
 	if room.Capacity == 0 || len(pages) == 0 {
 		return ""
 	}

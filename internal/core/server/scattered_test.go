@@ -20,7 +20,7 @@ func scattered(t testing.TB, phones int) *crowd {
 			h := c.phones[(first+7*n)%phones].Client
 			h.Duty = h.Duty.Extend(event.Span{Term: c.term, From: 64*i + 1, To: 64*i + 64})
 			h.Holdings.Whole = h.Duty
-			h.Contact = c.present()
+			h.Contact = c.clock.Present()
 		}
 	}
 	return c

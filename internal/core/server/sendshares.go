@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -40,15 +41,15 @@ func (s *Server) sendShares(c *session, gifts []custody.Gift) {
 		for size := int64(0); n < len(gifts) && size < sharesInMessage; n++ {
 			size += gifts[n].Bytes
 		}
-		s.deliver(c, routine, s.sharesDelivery(c.Client.Phone, gifts[:n]))
+		s.lanes.Add(c, delivery.Routine, s.sharesDelivery(c.Client.Phone, gifts[:n]))
 		gifts = gifts[n:]
 	}
 }
 
 // sharesDelivery leaves out a page that cannot be read. The phone's next report shows that, and the scrub mends the page.
-func (s *Server) sharesDelivery(phone event.PhoneID, gifts []custody.Gift) delivery {
-	signer, coders := s.signer(), s.coders
-	return delivery{build: func() (wire.Message, error) {
+func (s *Server) sharesDelivery(phone event.PhoneID, gifts []custody.Gift) delivery.Message {
+	signer, coders := s.sealer.Signer(), s.coders
+	return delivery.Message{Build: func() (wire.Message, error) {
 		var m wire.Shares
 		for _, gift := range gifts {
 			layers, err := coders.Of(gift.Page.Item)
@@ -80,7 +81,7 @@ func (s *Server) askSample(c *session, pages custody.Pages) {
 	}
 	asked.number = int(dice[5]) % asked.count
 	state(c).sample = &asked
-	s.deliver(c, routine, ready(&wire.AskSample{Block: asked.page.Block(asked.layer), Number: asked.number}))
+	s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.AskSample{Block: asked.page.Block(asked.layer), Number: asked.number}))
 }
 
 // onSample checks a symbol against the page, off the server's thread.

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/planner"
@@ -83,16 +84,12 @@ type Server struct {
 	cfg       Config
 	store     store.Store
 	fileCache store.FileCache
-	now       clock.Now
-	floor     clock.Now // the latest time that the site is known to have reached, and when that was learnt
-	// retimed is the page that was being filled when the floor was last reset. Earlier pages have stamps by another time.
-	retimed event.Span
-	setBack int64         // milliseconds by which their stamps may be ahead
-	clocks  sitetime.Poll // corrects the wall time in now
-	out     Output
-	damage  repair.Log
-	began   time.Duration // when the server was opened
-	epoch   int           // counts reloads; a job from an earlier one is dropped
+	clock     *sitetime.Clock
+	now       *clock.Now // the clock's latest reading
+	out       Output
+	damage    repair.Log
+	began     time.Duration // when the server was opened
+	epoch     int           // counts reloads; a job from an earlier one is dropped
 	memory
 }
 
@@ -106,6 +103,8 @@ type memory struct {
 	repairer  *repair.Repairer
 	planner   *planner.Planner
 	transfers *transfer.Scheduler
+	lanes     *delivery.Lanes
+	sealer    *delivery.Sealer
 
 	sessions map[Conn]*session
 	clients  *clients.Table
@@ -120,7 +119,6 @@ type memory struct {
 	naming
 	copying
 	recopying
-	delivering
 	syncing
 	tallying
 	reviewing
@@ -138,13 +136,17 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	if !cfg.Identity.Cert.From(cfg.Identity.Site) {
 		return nil, errors.New("the server's key was not made with its site's kit")
 	}
-	cfg.PageSize, cfg.Workers = cmp.Or(cfg.PageSize, DefaultPageSize), cmp.Or(cfg.Workers, defaultWorkers)
-	cfg.SyncPeriod, cfg.Random = cmp.Or(cfg.SyncPeriod, defaultSyncPeriod), cmp.Or(cfg.Random, rand.Reader)
+	cfg.PageSize = cmp.Or(cfg.PageSize, DefaultPageSize)
+	cfg.Workers = cmp.Or(cfg.Workers, defaultWorkers)
+	cfg.SyncPeriod = cmp.Or(cfg.SyncPeriod, defaultSyncPeriod)
+	cfg.Random = cmp.Or(cfg.Random, rand.Reader)
 	st, err := store.Preload(st, roster.IsKey)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, store: st, fileCache: fileCache, now: now, began: now.Mono}
+	s := &Server{cfg: cfg, store: st, fileCache: fileCache, began: now.Mono}
+	s.clock = sitetime.NewClock(now, cfg.Identity.Founded)
+	s.now = &s.clock.Now
 	s.roster = roster.Load(st, cfg.Identity.Site)
 	s.runStore = runstore.Open(st)
 	s.load()
@@ -160,13 +162,13 @@ func (s *Server) load() {
 		sessions: map[Conn]*session{}, clients: clients.NewTable(s.roster, s.cfg.NoCustody),
 	}
 	s.listening = s.now.Mono
-	s.sections, s.sentIndexes = sources{}, sources{}
+	s.sections, s.sentIndexes = delivery.Sources{}, delivery.Sources{}
 	s.runStore.Salvage(s.roster)
 	s.loadReview()
 	s.loadFounding()
-	s.reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
+	s.clock.Reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
 	for _, it := range slices.Clone(s.runStore.Items()) {
-		s.reached(it.Time)
+		s.clock.Reached(it.Time)
 	}
 	s.history = history.Open(s.roster, s.runStore, s.fileCache)
 	s.ledger = s.history.Ledger
@@ -174,6 +176,8 @@ func (s *Server) load() {
 	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
 	s.planner = planner.New(library{s})
 	s.transfers = transfer.New(carrier{s})
+	s.lanes = delivery.NewLanes(courier{s}, s.clock, s.transfers, s.history, s.cfg.Workers)
+	s.sealer = delivery.NewSealer(s.history, s.clients, s.cfg.Identity.Secret)
 	s.pile = share.OpenPile(s.store)
 	s.coders = custody.NewCoders(s.runStore.Read)
 	s.fillsDue = true
@@ -187,13 +191,6 @@ func (s *Server) reload() {
 	}
 	s.epoch++
 	s.load()
-}
-
-// advance never lets the monotonic clock go back, since readings come from several goroutines.
-func (s *Server) advance(now clock.Now) {
-	if now.Mono >= s.now.Mono {
-		s.now = s.clocks.Correct(now)
-	}
 }
 
 // later runs work off the server's thread.
@@ -211,7 +208,7 @@ func (s *Server) later(work Job) {
 
 // Tick does what time alone makes due. Call Drain after it.
 func (s *Server) Tick(now clock.Now) {
-	s.advance(now)
+	s.clock.Advance(now)
 	s.ledger.Tick(s.now.Mono)
 	s.watchTransfers()
 	s.watchSessions()
@@ -220,7 +217,7 @@ func (s *Server) Tick(now clock.Now) {
 
 // Drain ends a batch of inputs. Everything stamped in the batch is committed as one run.
 func (s *Server) Drain(now clock.Now) Output {
-	s.advance(now)
+	s.clock.Advance(now)
 	s.repair()
 	s.admit()
 	s.survey()

@@ -75,20 +75,19 @@ type inTerm struct {
 	listed   sealsListed
 	syncing  *syncRecord // the one that was last planned, until its end is reported
 	sample   *sampleAsked
-	lanes    [laneCount]lane
 	charts   []chartAsked // its last are those in the reading lane
 }
 
 // Accept notes a new connection. The binding is the TLS exporter.
 func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
-	s.advance(now)
+	s.clock.Advance(now)
 	s.sessions[conn] = &session{Conn: conn, LastHeard: s.now.Mono, Rest: &sessionState{binding: binding}}
 	s.lastArrival = s.now.Mono
 }
 
 // Closed notes that a connection has ended.
 func (s *Server) Closed(now clock.Now, conn Conn) {
-	s.advance(now)
+	s.clock.Advance(now)
 	if c := s.sessions[conn]; c != nil {
 		s.forget(c)
 	}
@@ -96,14 +95,14 @@ func (s *Server) Closed(now clock.Now, conn Conn) {
 
 // Receive takes one message, with the time that it came off the socket.
 func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
-	s.advance(now)
+	s.clock.Advance(now)
 	c := s.sessions[conn]
 	if c == nil {
 		return
 	}
 	state(c).lull.note(s.now.Mono, s.now.Mono-c.LastHeard)
 	if c.LastHeard = s.now.Mono; c.Client != nil {
-		c.Client.Contact = s.present()
+		c.Client.Contact = s.clock.Present()
 		s.transfers.Received(now.Mono, c.Peer, len(data))
 	}
 	if c.Stalled {
@@ -201,6 +200,7 @@ func (s *Server) forget(c *session) {
 // resetSession has every part forget what it knows of a session's part in a term.
 func (s *Server) resetSession(c *session) {
 	c.LeaveTerm()
+	s.lanes.Reset(c)
 	state(c).inTerm = inTerm{}
 }
 

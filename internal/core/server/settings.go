@@ -23,12 +23,7 @@ func (s *Server) countVote(c *session, reading wire.ClockReading) {
 	if c.Client.Mirror != nil || c.Client.Revoked {
 		return
 	}
-	before := s.clocks.Correction()
-	s.clocks.Vote(c.Client.Phone, reading.Wall, s.now.Mono)
-	if change := s.clocks.Correction() - before; change != 0 {
-		s.now.Wall += change.Milliseconds()
-		s.resetFloor(s.now.Wall) // the stamps that set it were made by a clock that has been outvoted
-	}
+	s.clock.Vote(c.Client.Phone, reading.Wall, s.history.LatestPage())
 }
 
 // onClock tells a phone if its clock is wrong. A site with no zone takes the phone's, since a small server is often left on UTC.
@@ -36,7 +31,7 @@ func (s *Server) onClock(c *session, reading wire.ClockReading) {
 	if c.Client.Mirror != nil {
 		return
 	}
-	if verdict, news := s.clocks.Judge(reading, s.now.Mono, s.cfg.Identity.Founded*1000); news {
+	if verdict, news := s.clock.Poll.Judge(reading, s.now.Mono, s.cfg.Identity.Founded*1000); news {
 		s.send(c, &wire.SetClock{Wall: reading.Wall, Verdict: verdict})
 	}
 	if reading.Zone != "" && len(reading.Zone) <= longestZone && s.roster.Setting(roster.SettingZone) == "" {

@@ -77,7 +77,7 @@ func (s *Server) place(e event.Event, from *session) event.Position {
 		}
 		return stamps[0]
 	}
-	return s.stamp(e, s.stampTime(e.Time))
+	return s.stamp(e, s.clock.StampSeconds(e.Time, s.history.LatestPage()))
 }
 
 // stamp gives an event the next position, at a time in Unix seconds.
@@ -95,7 +95,7 @@ func (s *Server) commit() {
 	for piece := range s.uncommitted.ByPage() {
 		read, _ := s.ledger.Reader(piece)
 		entries, _ := read() // they are in memory
-		for _, r := range s.signer().SealAll(entries, run.Whole, codec.Quick) {
+		for _, r := range s.sealer.Signer().SealAll(entries, run.Whole, codec.Quick) {
 			_, _, _ = s.runStore.Add(r) // it has its index
 		}
 		if piece.To == piece.Page().To {
@@ -128,7 +128,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	case s.pageFull():
 		s.openTerm()
 	}
-	e.Time = s.wall()
+	e.Time = s.clock.Wall()
 	at := s.place(e, nil)
 	s.commit()
 	s.noteOutside(at, e.Body)

@@ -47,7 +47,7 @@ func (s *Server) MeetStandby(key trust.Key, url string, protocol int, reached bo
 	}
 	met := roster.Standby{Key: key, URL: url, Protocol: protocol}
 	if reached {
-		met.Tried = s.present() / 1000
+		met.Tried = s.clock.Present() / 1000
 	}
 	for _, known := range s.roster.Standbys() {
 		// A try from before this term says nothing to a server that has just taken over, and is waiting for one.
@@ -67,7 +67,7 @@ func (s *Server) Warn(troubles wire.Troubles) { s.troubles = troubles }
 func (s *Server) Gathering() bool { return s.wasWorking || s.planner.Shortfall() > 0 }
 
 // Time is the site's.
-func (s *Server) Time() time.Time { return time.UnixMilli(s.present()) }
+func (s *Server) Time() time.Time { return time.UnixMilli(s.clock.Present()) }
 
 // Standbys lists the site's standbys.
 func (s *Server) Standbys() []Standby {
@@ -104,7 +104,7 @@ func (s *Server) standbyState(known roster.Standby) StandbyState {
 		return StandbyUsed
 	case known.Protocol != wire.Version:
 		return StandbyOutdated
-	case time.UnixMilli(s.present()).Sub(time.Unix(known.Tried, 0)) > TryStandbyEvery:
+	case time.UnixMilli(s.clock.Present()).Sub(time.Unix(known.Tried, 0)) > TryStandbyEvery:
 		return StandbyUntried
 	case !s.phonesKnow(known):
 		return StandbyPending

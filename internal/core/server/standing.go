@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -16,7 +17,7 @@ import (
 // it sends unasked show it, since those empty its queue.
 func (s *Server) weighMessage(c *session, m wire.Message) {
 	uploading := !state(c).outbox.handedOver() || len(state(c).batches) > 0
-	if uploading || len(state(c).owed) > 0 || !state(c).lanes[prompt].idle() {
+	if uploading || len(state(c).owed) > 0 || !s.lanes.Idle(c, delivery.Prompt) {
 		state(c).handingOver = s.now.Mono
 	}
 	_, unasked := m.(*wire.Submit)
@@ -28,14 +29,14 @@ func (s *Server) weighMessage(c *session, m wire.Message) {
 // noteCurrent notes that a phone had no writes left to hand over so long ago.
 func (s *Server) noteCurrent(h *holder, ago time.Duration) {
 	if s.now.Mono-ago >= h.Current.Mono {
-		h.Current = clock.Now{Wall: s.present() - ago.Milliseconds(), Mono: s.now.Mono - ago}
+		h.Current = clock.Now{Wall: s.clock.Present() - ago.Milliseconds(), Mono: s.now.Mono - ago}
 	}
 }
 
 // currentAt is when that last was, by whichever clock puts it earlier. The wall clock may have been set back since,
 // and the monotonic one stands still while a machine sleeps.
 func (s *Server) currentAt(h *holder) int64 {
-	return min(h.Current.Wall, s.present()-(s.now.Mono-h.Current.Mono).Milliseconds())
+	return min(h.Current.Wall, s.clock.Present()-(s.now.Mono-h.Current.Mono).Milliseconds())
 }
 
 // shortfall is the one rule for Rebuilding and Gaps. It is empty where neither holds, and the roll call decides.

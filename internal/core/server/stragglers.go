@@ -12,9 +12,9 @@ const stragglerGrace = 3 * time.Second
 // while they start after a power cut. An operator who was told "gaps" then would go looking for phones, or write
 // records off, for nothing.
 func (s *Server) awaitsStragglers() bool {
-	since := s.present() - stragglerGrace.Milliseconds()
+	since := s.clock.Present() - stragglerGrace.Milliseconds()
 	return slices.ContainsFunc(s.clients.All, func(h *holder) bool {
-		if h.Ready || h.Contact <= since || h.Contact > s.present() {
+		if h.Ready || h.Contact <= since || h.Contact > s.clock.Present() {
 			return false
 		}
 		has := h.Holdings.Whole.Intersect(s.history.Extent)

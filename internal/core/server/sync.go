@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
@@ -25,10 +26,10 @@ const (
 type syncing struct {
 	phonesWaiting  clients.Queue
 	mirrorsWaiting clients.Queue
-	compacted      time.Duration // when a sync last had no page to wait for
-	sections       sources       // of the page that is being filled
-	hasty          bool          // see SetHasty
-	tailCopied     int64         // when a phone last got that page, in Unix milliseconds
+	compacted      time.Duration    // when a sync last had no page to wait for
+	sections       delivery.Sources // of the page that is being filled
+	hasty          bool             // see SetHasty
+	tailCopied     int64            // when a phone last got that page, in Unix milliseconds
 }
 
 func (s *Server) wantSync(c *session, appetite *wire.Appetite) {
@@ -72,7 +73,7 @@ func (s *Server) planSyncs() {
 		return s.runningTally(pages), loose
 	})
 	plan := func(c *session) bool {
-		if state(c).appetite != nil && !timing(c) && !s.awaitsAny(c, awaited) {
+		if state(c).appetite != nil && !s.timing(c) && !s.awaitsAny(c, awaited) {
 			tally, loose := catalogue()
 			s.planSync(c, tally, loose)
 		}
@@ -83,7 +84,7 @@ func (s *Server) planSyncs() {
 	if s.cfg.NoCustody && len(s.backlog) > 0 {
 		free = event.SafeCopies + 1 // the backlog is safe when the first few end, and syncs that run together end together
 	}
-	for _, c := range s.queued[routine] {
+	for _, c := range s.lanes.Waiting(delivery.Routine) {
 		if !c.Stalled {
 			free--
 		}
@@ -163,7 +164,7 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 		window = len(pages)
 	}
 	wanted := s.wantedPages(c, pages, window, plan)
-	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(state(c).hadTail).Minus(notes(h).noRoomFor), s.present()
+	shown, asOf := loose.Minus(h.Holdings.Whole).Minus(state(c).hadTail).Minus(notes(h).noRoomFor), s.clock.Present()
 	if s.cfg.NoCustody && !h.Wired {
 		shown = shown.Minus(h.Holdings.Paged)
 	}
@@ -176,19 +177,19 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 		asOf = min(asOf, paged)
 		state(c).syncing.covered = state(c).syncing.covered.Minus(event.Spans{filling})
 	} else if h.Mirror == nil {
-		s.tailCopied, state(c).hadTail = s.wall(), loose
+		s.tailCopied, state(c).hadTail = s.clock.Wall(), loose
 	}
 	s.sendRuns(c, wanted, shown, loose)
 	s.sendShares(c, plan.Gifts)
 	s.askSample(c, pages)
-	s.deliver(c, routine, ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More}))
+	s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More}))
 	s.offerDirectory(c)
 	state(c).appetite = nil
 }
 
 // sendRuns queues some pages and some of the tail, after any index that must be shown before them.
 func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.Spans) {
-	made := sources{}
+	made := delivery.Sources{}
 	tail := s.tailSources(made, shown, loose)
 	if !readsLarge(c.Client) && len(s.runStore.Large()) > 0 {
 		tail = namingLarge(tail)
@@ -197,11 +198,11 @@ func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.
 		shown = shown.Union(event.Spans{it.Span})
 	}
 	for _, src := range s.indexRuns(made, s.unnamedBefore(c, shown)) {
-		s.deliver(c, routine, runsDelivery(wire.Runs{}, src))
+		s.lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, src))
 	}
-	s.deliverStored(c, routine, append(pages, s.partialPages(c.Client)...))
+	s.lanes.Add(c, delivery.Routine, s.sealer.StoredMessages(append(pages, s.partialPages(c.Client)...))...)
 	for some := range slices.Chunk(tail, sectionsInPart) {
-		s.deliver(c, routine, runsDelivery(wire.Runs{}, some...))
+		s.lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, some...))
 	}
 }
 
@@ -222,7 +223,7 @@ func (s *Server) windowOf(c *session, pages custody.Pages) (first int) {
 		if room -= int64(page.Size); room < 0 && a.MaxAge == 0 {
 			break
 		}
-		if page.Time >= s.wall()/1000-age {
+		if page.Time >= s.clock.Wall()/1000-age {
 			first = i
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
@@ -27,12 +28,12 @@ func (s *Server) tailCanWait(h *holder, wanted []runstore.Item, pages custody.Pa
 		return 0, false
 	}
 	last := pages[len(pages)-1]
-	if last.Span.First().Before(s.retimed.First()) {
+	if last.Span.First().Before(s.clock.Retimed.First()) {
 		return 0, false // its age cannot be told
 	}
-	itsTurn := !h.Slow() && s.wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
-	age := s.wall() - last.Time*1000 // stamps can be ahead of the time that "as of" is stated in
-	return s.present() - age, wanted[len(wanted)-1] == last.Item && !itsTurn
+	itsTurn := !h.Slow() && s.clock.Wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
+	age := s.clock.Wall() - last.Time*1000 // stamps can be ahead of the time that "as of" is stated in
+	return s.clock.Present() - age, wanted[len(wanted)-1] == last.Item && !itsTurn
 }
 
 // busy reports whether a page fills within two syncs, and the tail follows straight on from one that has just closed.
@@ -43,26 +44,28 @@ func (s *Server) busy(pages custody.Pages) bool {
 	}
 	filling, _ := s.ledger.Filling()
 	last, period := pages[n-1], s.cfg.SyncPeriod.Milliseconds()
-	quick := (last.Time-pages[n-2].Time)*1000 <= 2*period && s.wall()-last.Time*1000 <= period
+	quick := (last.Time-pages[n-2].Time)*1000 <= 2*period && s.clock.Wall()-last.Time*1000 <= period
 	return quick && last.Span.Term == s.term && last.Span.To+1 == filling.From
 }
 
 // tailSources is runs that cover what a phone lacks of the held stretches that are not in a page.
-func (s *Server) tailSources(made sources, lacking, loose event.Spans) (from []source) {
-	maps.DeleteFunc(s.sections, func(key sourceKey, _ source) bool { return key.span.Term != s.term || !loose.Covers(key.span) })
+func (s *Server) tailSources(made delivery.Sources, lacking, loose event.Spans) (from []delivery.Source) {
+	maps.DeleteFunc(s.sections, func(key delivery.Key, _ delivery.Source) bool {
+		return key.Span.Term != s.term || !loose.Covers(key.Span)
+	})
 	var cover func(part event.Span)
 	cover = func(part event.Span) {
 		size, wanted := uint32(part.Len()/sectionsInPart), lacking.Within(part)
 		if size < minSection || part.Term != s.term {
-			for _, span := range pieces(wanted, loose.Within) {
-				from = append(from, s.sealed(made, span, run.Whole))
+			for _, span := range delivery.Pieces(wanted, loose.Within) {
+				from = append(from, s.sealer.Sealed(made, span, run.Whole))
 			}
 			return
 		}
 		for first := part.From; first < part.To; first += size {
 			section := event.Span{Term: part.Term, From: first, To: first + size - 1}
 			if n := wanted.Within(section).Len(); 2*n > section.Len() && loose.Covers(section) {
-				from = append(from, s.sealed(s.sections, section, run.Whole))
+				from = append(from, s.sealer.Sealed(s.sections, section, run.Whole))
 			} else if n > 0 {
 				cover(section)
 			}

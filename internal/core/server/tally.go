@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -64,14 +65,14 @@ func (s *Server) absentAfter() time.Duration {
 }
 
 // absentBefore is the time, in Unix milliseconds, since which a phone must have been heard.
-func (s *Server) absentBefore() int64 { return s.present() - s.absentAfter().Milliseconds() }
+func (s *Server) absentBefore() int64 { return s.clock.Present() - s.absentAfter().Milliseconds() }
 
 // reliedOn reports whether a holder's copies count, and it has been heard lately enough to believe in them.
 func (s *Server) reliedOn(h *holder) bool { return h.Keeps() && h.Contact > s.absentBefore() }
 
 // onShift reports whether a holder has been heard in the last few hours.
 func (s *Server) onShift(h *holder) bool {
-	return h.Keeps() && h.Contact > s.present()-custody.ShiftWindow.Milliseconds()
+	return h.Keeps() && h.Contact > s.clock.Present()-custody.ShiftWindow.Milliseconds()
 }
 
 // listened is how long the server has been hearing phones.
@@ -88,7 +89,7 @@ func (s *Server) site() (site custody.Site) {
 		h := s.clients.Line(m.Line)
 		silent := s.listened()
 		if h != nil && h.Counted {
-			silent = time.Duration(s.present()-h.Contact) * time.Millisecond
+			silent = time.Duration(s.clock.Present()-h.Contact) * time.Millisecond
 		} else if silent <= s.absentAfter() {
 			site.Unheard++
 		}
@@ -199,7 +200,7 @@ func (s *Server) listSeals(c *session, tally *custody.Tally) {
 		m.Seals = append(m.Seals, page.Seal)
 	}
 	state(c).listed = sealsListed{sum: tally.Seals(), pages: pages.Spans(), large: large, sinceReport: true}
-	s.deliver(c, routine, ready(m))
+	s.lanes.Add(c, delivery.Routine, delivery.Ready(m))
 }
 
 // noteSize measures a page as it is stored.

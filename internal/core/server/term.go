@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
 )
 
@@ -38,11 +37,6 @@ type terms struct {
 	mustReload  bool
 }
 
-// signer leaves large bodies in their pages where there is no custody, since only syncs then make copies.
-func (s *Server) signer() run.Signer {
-	return run.Signer{Term: s.term, Secret: s.cfg.Identity.Secret, HoldsApart: !s.cfg.NoCustody}
-}
-
 func (s *Server) considerTerm() {
 	if s.term != 0 || s.now.Mono < s.reopenAt || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) {
 		return
@@ -67,7 +61,7 @@ func (s *Server) openTerm() {
 		return
 	}
 	term := event.NewTerm(s.nextNumber(), binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
-	opening := roster.Change{Open: &roster.Opening{Cert: s.cfg.Identity.Cert, Time: s.wall() / 1000}}
+	opening := roster.Change{Open: &roster.Opening{Cert: s.cfg.Identity.Cert, Time: s.clock.Wall() / 1000}}
 	if s.roster.Append(term, s.cfg.Identity.Secret, opening) != nil {
 		return
 	}
@@ -115,7 +109,7 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	if len(s.roster.Vector()) > len(before) {
 		s.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
 	}
-	s.reached(s.roster.Opened())
+	s.clock.Reached(s.roster.Opened())
 	if s.callTerm != 0 && (s.overtaken(before) || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
 		s.stopStamping()
 	}

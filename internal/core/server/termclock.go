@@ -3,6 +3,8 @@ package server
 import (
 	"math"
 	"time"
+
+	"lifeboat/internal/core/sitetime"
 )
 
 const (
@@ -38,7 +40,7 @@ func (c termClock) number() uint32 {
 }
 
 func (c termClock) now() int64 {
-	near := clocksAgree.Milliseconds()
+	near := sitetime.ClocksAgree.Milliseconds()
 	highestOpened := c.founded + int64(c.highest)*termEvery.Milliseconds()
 	switch {
 	case c.own < c.founded:

@@ -1,0 +1,212 @@
+package delivery
+
+import (
+	"errors"
+	"slices"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/model/event"
+)
+
+// A Lane is one of the queues down to each session.
+type Lane = transfer.Kind
+
+// The lanes, the most urgent first.
+const (
+	Prompt    = transfer.Prompt  // receipts, indexes, and the word that a write is safe
+	Express   = transfer.Express // copies of live writes
+	Reading   = transfer.Reading // charts that staff have opened
+	Bulk      = transfer.Bulk    // copies of backlogs and large bodies, and those that replace lost ones
+	Routine   = transfer.Routine // periodic syncs
+	LaneCount = Routine + 1
+)
+
+// A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
+// phones, which together would fill a slow channel.
+var unpacedBytes = [LaneCount]int{Prompt: 12 << 10, Express: 12 << 10, Reading: 12 << 10, Bulk: 256, Routine: 256}
+
+// roomForLarge is how many bytes of long messages may be on their way before a large one waits. Every phone may
+// open a chart of photos at once, and the channel takes minutes to carry them.
+const roomForLarge = 32 << 20
+
+// A Host is what Lanes need of their server.
+type Host interface {
+	// Prepare is called just before a message goes, so that the client can be sent the roster records that check it.
+	Prepare(c *clients.Session)
+	// Send sends a short message, once all that the server has stored so far is on its disk.
+	Send(c *clients.Session, data []byte)
+	// Failed must end the connection of a message that could not be built.
+	Failed(c *clients.Session, err error)
+}
+
+// Lanes are all the messages that are waiting to be built or sent.
+type Lanes struct {
+	host      Host
+	clock     *sitetime.Clock
+	transfers *transfer.Scheduler
+	history   *history.History
+	workers   int
+
+	lanes    clients.Notes[*clients.Session, [LaneCount]lane]
+	waiting  [LaneCount]clients.Queue // the sessions with something in each lane, in the order that they began to wait
+	building [LaneCount]int           // how many jobs are under way
+}
+
+type lane struct {
+	messages []Message
+	busy     bool // one more is being built or sent
+}
+
+// next takes the first message, and clears its place: a message can hold a whole page in memory, and an idle phone's
+// lane would keep that alive.
+func (l *lane) next() Message {
+	m := l.messages[0]
+	l.messages[0] = Message{}
+	l.messages = l.messages[1:]
+	return m
+}
+
+// NewLanes makes empty lanes, for a host that runs so many jobs at once.
+func NewLanes(host Host, clock *sitetime.Clock, transfers *transfer.Scheduler, h *history.History, workers int) *Lanes {
+	return &Lanes{host: host, clock: clock, transfers: transfers, history: h, workers: workers}
+}
+
+func (d *Lanes) lane(c *clients.Session, which Lane) *lane { return &d.lanes.Of(c)[which] }
+
+// Add queues messages for a session.
+func (d *Lanes) Add(c *clients.Session, which Lane, messages ...Message) {
+	if len(messages) == 0 {
+		return
+	}
+	l := d.lane(c, which)
+	l.messages = append(l.messages, messages...)
+	d.waiting[which].Add(c)
+}
+
+// Undelivered is how many messages of a session's lane are waiting or on their way.
+func (d *Lanes) Undelivered(c *clients.Session, which Lane) int {
+	l := d.lane(c, which)
+	if l.busy {
+		return len(l.messages) + 1
+	}
+	return len(l.messages)
+}
+
+// Idle reports whether all that was put in a session's lane has gone.
+func (d *Lanes) Idle(c *clients.Session, which Lane) bool { return d.Undelivered(c, which) == 0 }
+
+// Waiting is the sessions whose lane was not idle at the last Start, or has had a message since.
+func (d *Lanes) Waiting(which Lane) []*clients.Session { return d.waiting[which] }
+
+// Cancel drops the messages of a session's lane that have not been started.
+func (d *Lanes) Cancel(c *clients.Session, which Lane) { d.lane(c, which).messages = nil }
+
+// Reset drops all that was queued for a session, at the end of its connection or of the term.
+func (d *Lanes) Reset(c *clients.Session) { d.lanes.Reset(c) }
+
+// Downloaded frees a lane whose paced message has been sent to its end.
+func (d *Lanes) Downloaded(c *clients.Session, which Lane) { d.lane(c, which).busy = false }
+
+// A Job builds one message, on any goroutine. Its result must be given to Finish.
+type Job = func() Built
+
+// Built is a message that has been encoded, or has failed to be.
+type Built struct {
+	to      *clients.Session
+	lane    Lane
+	term    event.Term
+	message Message
+	data    []byte
+	err     error
+}
+
+// Start sends one lane's quick messages, and returns jobs for as many others as the channel will soon take.
+// During a rebuild, phones' routine syncs wait.
+func (d *Lanes) Start(which Lane, rebuilding bool) (jobs []Job) {
+	if len(d.waiting[which]) == 0 {
+		return nil
+	}
+	allowed := d.jobsAllowed(which)
+	d.waiting[which].Serve(func(c *clients.Session) bool {
+		wired := c.Client.Wired
+		if which == Routine && rebuilding && !wired || which != Prompt && !d.Idle(c, Prompt) {
+			return d.Idle(c, which)
+		}
+		l := d.lane(c, which)
+		for !c.Closed && !l.busy && len(l.messages) > 0 {
+			first := l.messages[0]
+			if first.Quick {
+				d.send(d.take(c, which).encode())
+				continue
+			}
+			if len(jobs) >= allowed && !wired || first.Large && d.transfers.DownloadBytes(which) >= roomForLarge {
+				break
+			}
+			jobs = append(jobs, d.take(c, which).encode)
+			l.busy = true
+			d.building[which]++
+		}
+		return !l.busy && len(l.messages) == 0
+	})
+	return jobs
+}
+
+func (d *Lanes) jobsAllowed(which Lane) int {
+	allowed := 2*d.workers - d.building[which]
+	if which >= Bulk {
+		allowed = min(allowed, allowed+d.transfers.Air().Depth()-d.transfers.Downloads(which))
+	}
+	return allowed
+}
+
+// take removes the first message of a lane, which has yet to be encoded.
+func (d *Lanes) take(c *clients.Session, which Lane) Built {
+	return Built{to: c, lane: which, term: d.history.Term(), message: d.lane(c, which).next()}
+}
+
+func (b Built) encode() Built {
+	b.data, b.err = b.message.encode()
+	return b
+}
+
+// Finish sends what a job has built, unless its connection or its term has ended.
+func (d *Lanes) Finish(b Built) {
+	d.building[b.lane]--
+	if b.to.Closed || b.term != d.history.Term() {
+		return
+	}
+	d.lane(b.to, b.lane).busy = false
+	d.send(b)
+}
+
+func (d *Lanes) send(b Built) {
+	c := b.to
+	if b.err != nil {
+		d.retryOrFail(b)
+		return
+	}
+	d.host.Prepare(c)
+	c.Awaited = d.clock.Now.Mono
+	if len(b.data) <= unpacedBytes[b.lane] {
+		d.host.Send(c, b.data)
+		return
+	}
+	d.lane(c, b.lane).busy = true
+	d.transfers.Download(c.Peer, b.lane, b.data)
+}
+
+// retryOrFail queues a message again if its run could not be read only because a better one has replaced it.
+func (d *Lanes) retryOrFail(b Built) {
+	if damaged, ok := errors.AsType[DamagedError](b.err); ok {
+		if better, ok := d.history.Runs.Successor(*damaged.Item); ok {
+			*damaged.Item = better
+			l := d.lane(b.to, b.lane)
+			l.messages = slices.Insert(l.messages, 0, b.message)
+			return
+		}
+	}
+	d.host.Failed(b.to, b.err)
+}

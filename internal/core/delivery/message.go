@@ -1,0 +1,56 @@
+// Package delivery gets a server's messages down to its clients: receipts, indexes, copies, charts and syncs.
+//
+// Other parts decide what a client is sent, and in which lane. This one decides when each message is built, whether on
+// the server's thread or in a job, and whether it goes at once or is handed to package transfer to be paced.
+//
+// Its invariants:
+//  1. Each lane of a session keeps its order.
+//  2. Nothing overtakes the Prompt lane. Indexes go in that lane, so a message in any other can count on the indexes
+//     that were queued before it.
+//  3. A message that cannot be built ends its connection, since what follows may depend on it. The phone dials again,
+//     and says what it has.
+//  4. Messages are built only a little ahead of the channel, since each may hold a page in memory.
+//  5. A message that was built in one term is not sent in another.
+package delivery
+
+import (
+	"slices"
+
+	"lifeboat/internal/format/wire"
+)
+
+// A Message is one that may take work to make.
+type Message struct {
+	Build func() (wire.Message, error) // safe on any goroutine
+	Quick bool                         // it is cheap enough to build on the server's thread
+	Large bool                         // it may take many megabytes, and can wait for room
+}
+
+// Ready is a message that has been made already.
+func Ready(m wire.Message) Message {
+	return Message{Build: func() (wire.Message, error) { return m, nil }, Quick: true}
+}
+
+// Runs is a message like the given one, with the runs of some sources.
+func Runs(like wire.Runs, from ...Source) Message {
+	quick := !slices.ContainsFunc(from, func(src Source) bool { return !src.Quick })
+	return Message{Quick: quick, Build: func() (wire.Message, error) {
+		m := like
+		for _, src := range from {
+			runs, err := src.Runs()
+			if err != nil {
+				return nil, err
+			}
+			m.Runs = append(m.Runs, runs...)
+		}
+		return &m, nil
+	}}
+}
+
+func (m Message) encode() ([]byte, error) {
+	built, err := m.Build()
+	if err != nil {
+		return nil, err
+	}
+	return wire.Encode(built), nil
+}
