@@ -99,7 +99,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	}()
 	engine, err := phonehost.OpenEngine(st, cfg)
 	switch {
-	case errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0:
+	case errors.Is(err, phone.ErrNotEnrolled) && phone.LostIdentity(st):
 		return fmt.Errorf("%s is damaged, and has lost its identity. Keep it: `lifeboat phone export` saves its writes, for `lifeboat import`. "+
 			"Then join again in an empty folder", o.dir)
 	case errors.Is(err, phone.ErrNotEnrolled) || err == nil && !engine.Status().Enrolled:

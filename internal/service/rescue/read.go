@@ -54,7 +54,7 @@ func readPhone(path string) (bundle.Bundle, error) {
 	}
 	defer st.Close()
 	p, err := phone.Open(st, phone.Config{LeaveUnreadableWrites: true}) // its note of a new boot stays in memory
-	if errors.Is(err, phone.ErrNotEnrolled) && len(st.Damage()) > 0 {
+	if errors.Is(err, phone.ErrNotEnrolled) && phone.LostIdentity(st) {
 		return readNameless(st, path)
 	} else if err != nil {
 		return bundle.Bundle{}, err

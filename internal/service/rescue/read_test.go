@@ -1,0 +1,37 @@
+package rescue
+
+import (
+	"crypto/rand"
+	"errors"
+	"maps"
+	"testing"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store/diskstore"
+)
+
+// A store that is opened for writing drops its damaged records, and the next to open it sees no damage.
+func TestWritesAreReadAfterTheStoreHasClearedAwayADamagedIdentity(t *testing.T) {
+	dir := t.TempDir()
+	st, err := folder.OpenPhone(dir, diskstore.Options{})
+	must(t, err)
+	must(t, phone.Create(st, wire.Invitation{}, rand.Reader))
+	identity := maps.Clone(st.List())
+	p, err := phone.Open(st, phone.Config{})
+	must(t, err)
+	_, err = p.Write(clock.Now{}, event.Write{Kind: "note", Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: []byte(`{}`)})
+	for key := range identity {
+		st.Delete(key)
+	}
+	must(t, errors.Join(err, st.Sync(), st.Close()))
+
+	history, err := Read([]string{dir})
+	must(t, err)
+	if history.Events != 1 {
+		t.Errorf("%d writes were rescued, not 1", history.Events)
+	}
+}
