@@ -5,8 +5,8 @@ The fleet of 1,000 sites passed on 1,000 machines, at the second try. One site p
 after more fixes, with 16,000 phones.
 
 The machines were virtual, nearly all with one core, and their traffic went through tunnels that used their own cores. Processors differ by up to
-a factor of two between machines, and each figure is from one run, so times from different runs say little about builds. The latest reports are in `bench/fleet/`, and
-the rest, failures included, in its `earlier/`.
+a factor of two between machines, and each figure is from one run, so times from different runs say little about builds. The latest reports are in `bench/fleet/`.
+The rest, failures included, are in its `earlier/` and `one-machine/` as of commit ede3112.
 
 ## Choices
 
@@ -250,3 +250,26 @@ cannot be compared with those above.
 | `large`: 2,000 phones and 13,142,084 writes, under `htb` at 200 Mbit/s for both directions together | e50b698 | Pass, with every write matched and no phone unsettled | 65.0 s, 3.3 times the floor, with 135 s of CPU and 1,173 MiB |
 
 A killed process keeps what it had not flushed, so these do not test a power cut.
+
+## The runs up to 0.4.0, in one table
+
+Each row is one run, on virtual machines whose traffic went through tunnels. In every one, nothing was lost, duplicated, reordered or altered, and no claim was false.
+Only `real-cap` ran on protocol 2, with shares; the others are of 0.3.0 or earlier. Times depend greatly on the machines, so rows cannot be compared: on over 100 others, and a slightly earlier build, `large` took 78.9 s and `phones-10000` 57.6.
+
+| Plan | Build | Machines | Sites | Phones | Rebuild, s: median, p90, worst | Over the floor |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sites-1000` | 0.2.0 | 1,000 | 20 Ridgebacks | 3,600 | 25.9, 32.5, 41.6 | 1.4, 1.7, 2.2 |
+| | | | 980 small | 49,000 | 4.8, 39.3, 75.9 | 40, 372, 961 |
+| `fleet-100` | bd9d7f1 | 100 | 2 Ridgebacks | 360 | 26.1 and 34.8 | 1.4 and 1.8 |
+| | | | 98 small | 4,900 | 5.9, 33.8, 43.9 | 46, 422, 565 |
+| `large`: 13.1 million events | 65e2b2c | 14 | 1 | 2,000 | 31.2 | 1.6 |
+| `phones-5000`: 2.4 million | 0.2.0 | 52 | 1 | 5,000 | 32.7 | 9.4 |
+| `phones-10000` | 65e2b2c | 14 | 1 | 10,000 | 20.5 | 5.8 |
+| `phones-16000` | bd9d7f1 | 122 | 1 | 16,000 | 71.8 | 20 |
+| `real-cap`: 20 Mbit/s each way, 10 ms round trip, 4 ms jitter, 0.5% loss, 1,500-byte packets | b6c8186 | 8 | 1 Ridgeback | 180 | 18.6 | 1.0 |
+
+- **Faults.** Of the 1,000 machines, 10 were destroyed, 20 lost their power and 50 were cut off for a minute. Of the 100, it was 2, 5 and 10. Times include those waits, and a small site's floor is only 0.1 s.
+- **Cores.** A server in a fleet has one core. A large site's has four, and a link capped at 200 Mbit/s. The 14 machines all had four.
+- **Cost** grows in step with the sites. A small site's rebuild took 0.8 to 1.0 s of CPU at the median, on 10, 100 and 1,000 machines. The largest fleet's timetable is 164 machine-hours.
+- **The next limit** is the server's one deciding thread, which took the backlog less than half as fast from 16,000 phones as from 5,000, on different machines. At those sizes the link also cannot keep every phone's
+  copy fresh. The server needs an open file for each phone.
