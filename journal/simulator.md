@@ -328,3 +328,22 @@ About 55,000 more on bc0109a, and 1,500 on 49cd425, gave these. The last column'
 | 32,331,390 | The time was voted ahead and back, and the earlier of two times was not the earlier page's. | The server | `promised-until-after-a-set-back` |
 | 36,000,992 | A phone kept the longer of two lengths that both failed their proofs. It began with all of the shorter. | The checker, unreviewed | `two-lengths-of-a-forgery` |
 | 32,463,022 | As 35,001,833 | | |
+
+### Still open: a whole site on an uneven path
+
+In seed 32,413,862 all ten phones have roamed, so each message takes up to 700 ms, and six have outboxes of photos. The site moves about 64 KB a second
+without a stall, and a write behind a 220 KB outbox misses the 30 s for its stamp. The pacer reads the gap between a request's two chunks as airtime.
+The story was played on the new pacer with 96 other seeds:
+
+| Change | Missed the deadline |
+| --- | --- |
+| None | 4 |
+| Long outboxes weigh as many as there are; 16; 256 | 5; 3; 7 |
+| Requests twice as long on such a path | 3 |
+| The path's wait is forgotten more slowly | 2 |
+| That wait is taken off each gap | 3 |
+| No phone is called slow while it and the best are both on such a path | 4 |
+| The last two together | 0 |
+
+With 96 fresh seeds and a deadline of 22 s, the last gave 8 against 15. So it helps, and is not the cure; it was not tried in a drill, and is not kept.
+My first guess was priority, and the second row shows that it is the total rate. The deadline is as it was.
