@@ -36,6 +36,7 @@ type api struct {
 	log      *slog.Logger
 	waits    waits
 	lanes    lanes
+	routes   *router
 	kin      kin
 	patients *folds
 	units    *folds
@@ -69,7 +70,8 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 }
 
 func (a *api) mount(mux *http.ServeMux) {
-	v1 := http.NewServeMux()
+	v1 := &router{mux: http.NewServeMux()}
+	a.routes = v1
 	route := func(pattern string, role token.Role, handler reply.Handler) {
 		v1.Handle(pattern, a.require(role, bound.Work(longestWork, handler)))
 	}
@@ -83,6 +85,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /exposure", token.Read, a.exposure)
 	route("GET /health", token.Monitor, a.health)
 	route("GET /export", token.Read, a.lanes.exports.Guard(a.export))
+	route("POST /changes", token.Read, a.lanes.changes.Guard(a.changes))
 	route("POST /writes", token.Write, a.lanes.admitWrites(a.write))
 	route("GET /addresses", token.Operator, a.addresses)
 	route("POST /invitations", token.Operator, a.invite)
@@ -98,9 +101,10 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /session", token.Monitor, a.session)
 	v1.Handle("POST /session", reply.Handler(a.signIn))
 	v1.Handle("DELETE /session", reply.Handler(a.signOut))
-	v1.Handle(anyPath, unrouted(v1))
+	v1.Handle("GET /openapi.yaml", http.HandlerFunc(describe))
+	v1.mux.Handle(anyPath, unrouted(v1.mux))
 
-	mux.Handle(prefix+"/", bound.Readers(longestStall, sameOrigin(http.StripPrefix(prefix, v1))))
+	mux.Handle(prefix+"/", bound.Readers(longestStall, sameOrigin(http.StripPrefix(prefix, v1.mux))))
 	mux.Handle("GET "+console.Path, console.Handler())
 	mux.Handle("GET /metrics", a.require(token.Monitor, a.metrics()))
 	mux.Handle("GET /healthz", reply.Handler(a.healthy))

@@ -18,6 +18,7 @@ import (
 const (
 	exportsAtOnce = 2  // each keeps several pages decoded
 	gapsAtOnce    = 4  // each may read every page that has a hole
+	changesAtOnce = 4  // each keeps a page decoded, and a batch
 	listsAtOnce   = 32 // boards and blood lists, which share their folds
 	chartsAtOnce  = 64
 	writesAtOnce  = 512 // they spend most of their time waiting for phones
@@ -40,6 +41,7 @@ const (
 // lanes is the room that requests share.
 type lanes struct {
 	exports, gaps, lists, charts, writes *bound.Lane // in requests
+	changes                              *bound.Lane // in requests
 	largeCharts, largeWrites             *bound.Lane // in bytes
 	abridgedWeight                       int         // that the fold of the end of a chart may keep
 }
@@ -48,6 +50,7 @@ func newLanes() lanes {
 	return lanes{
 		exports:     bound.NewLane("exports", exportsAtOnce),
 		gaps:        bound.NewLane("lists of gaps", gapsAtOnce),
+		changes:     bound.NewLane("reads of the feed", changesAtOnce),
 		lists:       bound.NewLane("boards and blood lists", listsAtOnce),
 		charts:      bound.NewLane("charts", chartsAtOnce),
 		writes:      bound.NewLane("writes", writesAtOnce),

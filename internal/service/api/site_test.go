@@ -142,6 +142,9 @@ func (s *site) do(in request) *httptest.ResponseRecorder {
 		w.Body = nil
 	}
 	s.mux.ServeHTTP(w, r)
+	if err := s.undescribed(r, w); err != nil {
+		s.t.Errorf("%s: the answer is not as openapi.yaml says: %.1000v", in.path, err)
+	}
 	return w
 }
 

@@ -1,0 +1,748 @@
+openapi: 3.0.3
+info:
+  title: Lifeboat
+  version: "1"
+  description: >
+    A field hospital's records. Times that are numbers are Unix milliseconds. An answer may have fields that are not
+    described here, and later releases may add more. Each operation names the least role that its token needs.
+servers:
+  - url: /api/v1
+security:
+  - token: []
+
+paths:
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: This description
+      security: []
+      responses:
+        "200": { description: The description, content: { application/yaml: { schema: { type: object } } } }
+
+  /charts/{type}/{key}:
+    get:
+      operationId: getChart
+      summary: One patient's or blood unit's chart
+      x-role: read
+      parameters:
+        - { name: type, in: path, required: true, schema: { type: string, example: patient } }
+        - { name: key, in: path, required: true, schema: { type: string, example: P-104 } }
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/complete"
+      responses:
+        "200": { $ref: "#/components/responses/Chart" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /charts/{type}:
+    get:
+      operationId: getChartOfType
+      summary: A chart whose key is in the query
+      x-role: read
+      parameters:
+        - { name: type, in: path, required: true, schema: { type: string } }
+        - { name: key, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/complete"
+      responses:
+        "200": { $ref: "#/components/responses/Chart" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /charts:
+    get:
+      operationId: findChart
+      summary: A chart of any name, even one that cannot be put in a path
+      x-role: read
+      parameters:
+        - { name: type, in: query, required: true, schema: { type: string } }
+        - { name: key, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/complete"
+      responses:
+        "200": { $ref: "#/components/responses/Chart" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /board:
+    get:
+      operationId: getBoard
+      summary: The patients who are present, most urgent first
+      x-role: read
+      parameters:
+        - { name: ward, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/partial"
+      responses:
+        "200":
+          description: The board
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Marked"
+                  - type: object
+                    required: [patients]
+                    properties:
+                      patients: { type: array, items: { $ref: "#/components/schemas/Summary" } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /blood:
+    get:
+      operationId: getBlood
+      summary: Every blood unit, once
+      x-role: read
+      parameters:
+        - { name: donation, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/partial"
+      responses:
+        "200":
+          description: The units
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Marked"
+                  - type: object
+                    required: [units]
+                    properties:
+                      units: { type: array, items: { $ref: "#/components/schemas/Unit" } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /changes:
+    post:
+      operationId: getChanges
+      summary: The next events that the holder of a cursor has not been given
+      description: >
+        It changes nothing. The cursor works on any server of the site, and misses nothing across a rebuild.
+        An event can come again under another position, so keep events by their id.
+      x-role: read
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                cursor: { type: string, description: From the last answer. Leave it out to start. }
+                limit: { type: integer, minimum: 1, maximum: 10000, description: 1000 if it is left out. }
+      responses:
+        "200":
+          description: A batch, which may be empty
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Marked"
+                  - type: object
+                    required: [changes, cursor, more]
+                    properties:
+                      changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
+                      cursor: { type: string, description: Keep it once the changes are kept. }
+                      more: { type: boolean, description: The server has more already. }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /writes:
+    post:
+      operationId: write
+      summary: Record one event
+      x-role: write
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: Such as a UUID. The same key and write are one event, however often they are sent.
+          schema: { type: string, maxLength: 256 }
+        - name: Lifeboat-After
+          in: header
+          description: The position of the caller's last write.
+          schema: { type: string }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Write" } } }
+      responses:
+        "201":
+          description: Done. Three phones hold it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "202":
+          description: Not done. Keep it, and send it again to ask again.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /export:
+    get:
+      operationId: export
+      summary: The whole history
+      x-role: read
+      parameters:
+        - { name: format, in: query, description: "jsonl, csv or fhir, among others.", schema: { type: string } }
+        - $ref: "#/components/parameters/partial"
+      responses:
+        "200":
+          description: The file. One that fails halfway breaks the connection.
+          headers:
+            Lifeboat-Standing: { description: "A sentence, percent-encoded.", schema: { type: string } }
+          content: { "*/*": { schema: { type: string, format: binary } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /status:
+    get:
+      operationId: getStatus
+      summary: Where the site stands
+      x-role: read
+      responses:
+        "200":
+          description: What `lifeboat status --json` prints
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /gaps:
+    get:
+      operationId: getGaps
+      summary: What is missing, by chart
+      x-role: read
+      parameters:
+        - { name: limit, in: query, description: "Charts, and entries of each.", schema: { type: integer, minimum: 0 } }
+        - { name: from, in: query, description: The last answer's `next`., schema: { type: string } }
+      responses:
+        "200":
+          description: What `lifeboat missing --json` prints
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: true
+                required: [charts]
+                properties:
+                  charts: { type: integer }
+                  entities: { type: array, nullable: true, items: { $ref: "#/components/schemas/Object" } }
+                  next: { type: string }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /exposure:
+    get:
+      operationId: getExposure
+      summary: What would be lost if the server died now
+      x-role: read
+      responses:
+        "200":
+          description: Counts of entries, by what would have to be lost with the server
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: true
+                required: [server, one_phone, two_phones]
+                properties:
+                  server: { type: integer }
+                  one_phone: { type: integer }
+                  two_phones: { type: integer }
+                  warnings: { $ref: "#/components/schemas/Texts" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /health:
+    get:
+      operationId: getHealth
+      summary: The file for headquarters, which names no patient
+      x-role: monitor
+      responses:
+        "200":
+          description: The file
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: true
+                required: [site, made, state, counts]
+                properties:
+                  site: { type: string }
+                  made: { type: string, format: date-time }
+                  state: { type: string }
+                  warnings: { $ref: "#/components/schemas/Texts" }
+                  counts: { type: object, additionalProperties: { type: integer } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /addresses:
+    get:
+      operationId: getAddresses
+      summary: What a phone scans to find this server, and to trust it
+      x-role: operator
+      responses:
+        "200":
+          description: The addresses
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [server, authority]
+                properties:
+                  server: { $ref: "#/components/schemas/Link" }
+                  authority: { $ref: "#/components/schemas/Link" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /invitations:
+    get:
+      operationId: getInvitations
+      summary: The join links that have not been used
+      x-role: operator
+      responses:
+        "200":
+          description: Their names
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [slips]
+                properties:
+                  slips: { type: array, nullable: true, items: { $ref: "#/components/schemas/Invitee" } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: invite
+      summary: Make a one-use join link
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Invitee" } } }
+      responses:
+        "201":
+          description: The link
+          content: { application/json: { schema: { $ref: "#/components/schemas/Link" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /cancellations:
+    post:
+      operationId: cancelInvitation
+      summary: Cancel an unused join link
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { type: object, required: [name], properties: { name: { type: string } } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /roster-confirmations:
+    post:
+      operationId: confirmRoster
+      summary: Say that no phone is missing from the roster
+      x-role: operator
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /enrolment-lists:
+    post:
+      operationId: readEnrolmentList
+      summary: Say how a list of phones is understood, and make nothing
+      x-role: operator
+      requestBody:
+        required: true
+        content: { text/plain: { schema: { type: string } } }
+      responses:
+        "200":
+          description: The phones
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [phones]
+                properties:
+                  notes: { $ref: "#/components/schemas/Texts" }
+                  phones:
+                    type: array
+                    items:
+                      type: object
+                      required: [line, name, ward]
+                      properties:
+                        line: { type: integer }
+                        name: { type: string }
+                        ward: { type: string }
+                        problem: { type: string }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /wards:
+    post:
+      operationId: changeWard
+      summary: Have a phone serve another ward
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [phone, ward]
+              properties: { phone: { type: string }, ward: { type: string } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /revocations:
+    post:
+      operationId: revoke
+      summary: Shut a phone out for good
+      x-role: operator
+      requestBody: { $ref: "#/components/requestBodies/Phone" }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /retirements:
+    post:
+      operationId: retire
+      summary: Begin a phone's retirement
+      x-role: operator
+      requestBody: { $ref: "#/components/requestBodies/Phone" }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /write-offs:
+    post:
+      operationId: writeOff
+      summary: Stop waiting for a phone, or for all that is missing now
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: { phone: { type: string }, gaps: { type: boolean }, undo: { type: boolean } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /kit-checks:
+    post:
+      operationId: checkKit
+      summary: Check that a copy of the kit is sound, and this site's
+      x-role: operator
+      requestBody: { $ref: "#/components/requestBodies/Kit" }
+      responses:
+        "204": { description: It is }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /session:
+    get:
+      operationId: getSession
+      summary: Whose token this is
+      x-role: monitor
+      responses:
+        "200":
+          description: The token
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, site]
+                properties: { name: { type: string }, role: { type: string }, site: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: signIn
+      summary: Sign a browser in with an operator's token, or the kit
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, properties: { token: { type: string }, kit: { type: string } } }
+      responses:
+        "204": { description: The answer sets a cookie }
+        default: { $ref: "#/components/responses/Refusal" }
+    delete:
+      operationId: signOut
+      summary: Sign a browser out
+      security: []
+      responses:
+        "204": { description: The cookie is cleared }
+        default: { $ref: "#/components/responses/Refusal" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: From `lifeboat token`. }
+
+  parameters:
+    partial:
+      name: partial
+      in: query
+      description: Answer with what there is, even in a rebuild or with gaps.
+      schema: { type: boolean }
+    complete:
+      name: complete
+      in: query
+      description: Do not take a chart in use early.
+      schema: { type: boolean }
+    last:
+      name: last
+      in: query
+      description: Keep only so many lines of the timeline.
+      schema: { type: integer, minimum: 0 }
+
+  requestBodies:
+    Phone:
+      required: true
+      content:
+        application/json: { schema: { type: object, required: [phone], properties: { phone: { type: string } } } }
+    Kit:
+      required: true
+      content:
+        application/json:
+          schema: { type: object, required: [kit], properties: { kit: { type: string, description: Its text. } } }
+
+  responses:
+    Refusal:
+      description: The request was refused. After a 503, send it again.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { type: string, description: "The cause, in words." }
+              detail: { $ref: "#/components/schemas/Object" }
+    Done: { description: "It is in force, and three phones hold it." }
+    Pending:
+      description: It is in force, but not yet safe.
+      content:
+        application/json:
+          schema: { type: object, required: [pending], properties: { pending: { $ref: "#/components/schemas/Texts" } } }
+    Chart:
+      description: The chart
+      content: { application/json: { schema: { $ref: "#/components/schemas/Chart" } } }
+
+  schemas:
+    Object: { type: object, additionalProperties: true }
+    Texts: { type: array, nullable: true, items: { type: string } }
+
+    Entity:
+      type: object
+      description: Something that has a chart.
+      required: [type, key]
+      properties:
+        type: { type: string, example: patient }
+        key: { type: string, example: P-104 }
+
+    Standing:
+      type: object
+      required: [state, missing]
+      properties:
+        state: { type: string, enum: [rebuilding, gaps, caught-up, whole] }
+        missing: { type: integer, description: Entries that are known to exist and are not here. }
+        unheard: { $ref: "#/components/schemas/Texts" }
+        except: { $ref: "#/components/schemas/Texts" }
+        as_of: { type: string, format: date-time }
+        stale: { type: boolean }
+
+    Marked:
+      type: object
+      required: [standing, partial]
+      properties:
+        standing: { $ref: "#/components/schemas/Standing" }
+        partial: { type: boolean, description: Something is known or feared to be missing. }
+
+    Write:
+      type: object
+      required: [type, key, kind, body]
+      properties:
+        type: { type: string, example: patient }
+        key: { type: string, example: P-104 }
+        also: { type: array, items: { $ref: "#/components/schemas/Entity" } }
+        kind: { type: string, example: allergy }
+        body: { $ref: "#/components/schemas/Object" }
+
+    Receipt:
+      type: object
+      required: [id, position, state, copies, done]
+      properties:
+        id: { type: string }
+        position: { type: string }
+        state: { type: string, enum: [stamped, safe] }
+        copies: { type: integer, description: How many phones hold it. }
+        done: { type: boolean }
+
+    Change:
+      allOf:
+        - $ref: "#/components/schemas/Write"
+        - type: object
+          required: [id, author, position, time, stamped]
+          properties:
+            id: { type: string }
+            author: { type: string, description: The phone's name. }
+            position: { type: string }
+            time: { type: integer, format: int64, description: The author's clock. }
+            stamped: { type: integer, format: int64, description: The server's clock. }
+            seen: { $ref: "#/components/schemas/Object" }
+
+    Record:
+      type: object
+      description: A line of a chart.
+      required: [id, kind, entities, time, author, text]
+      properties:
+        id: { type: string }
+        position: { type: string }
+        kind: { type: string }
+        entities: { type: array, items: { $ref: "#/components/schemas/Entity" } }
+        time: { type: integer, format: int64 }
+        author: { type: string }
+        text: { type: string }
+        body: { $ref: "#/components/schemas/Object" }
+        struck: { type: boolean, description: A correction has struck it out. }
+        missing: { type: boolean, description: "It is known to exist, and has not arrived." }
+
+    Records: { type: array, nullable: true, items: { $ref: "#/components/schemas/Record" } }
+
+    Alerts:
+      type: array
+      nullable: true
+      items:
+        type: object
+        required: [id, kind, entity, text, time, acknowledged]
+        properties:
+          id: { type: string }
+          kind: { type: string }
+          entity: { $ref: "#/components/schemas/Entity" }
+          text: { type: string }
+          time: { type: integer, format: int64 }
+          events: { $ref: "#/components/schemas/Texts" }
+          acknowledged: { type: boolean }
+          remedy: { type: string }
+
+    Summary:
+      type: object
+      description: Who a patient is, and how they stand.
+      required: [key, triage, place, allergies, alerts, records, missing]
+      properties:
+        key: { type: string }
+        keys: { $ref: "#/components/schemas/Texts" }
+        name: { type: string }
+        alias: { type: string }
+        sex: { type: string }
+        age: { type: string }
+        born: { type: string }
+        blood_group: { type: string }
+        complaint: { type: string }
+        triage:
+          type: object
+          properties: { scheme: { type: string }, category: { type: string }, disputed: { type: boolean } }
+        place: { type: object, properties: { ward: { type: string }, bed: { type: string } } }
+        allergies:
+          type: array
+          nullable: true
+          items:
+            type: object
+            required: [substance]
+            properties: { substance: { type: string }, reaction: { type: string } }
+        discharged: { type: string }
+        merged_into: { type: string }
+        alerts: { $ref: "#/components/schemas/Alerts" }
+        more_alerts: { type: integer }
+        records: { type: integer }
+        missing: { type: integer }
+
+    Patient:
+      allOf:
+        - $ref: "#/components/schemas/Summary"
+        - type: object
+          properties:
+            orders:
+              type: array
+              nullable: true
+              items:
+                type: object
+                required: [id, drug]
+                properties:
+                  id: { type: string }
+                  drug: { type: string }
+                  dose: { type: string }
+                  route: { type: string }
+                  every_h: { type: number }
+                  stopped: { type: boolean }
+                  last_dose: { type: integer, format: int64 }
+                  due_at: { type: integer, format: int64 }
+            doses: { type: array, nullable: true, items: { $ref: "#/components/schemas/Object" } }
+            vitals: { $ref: "#/components/schemas/Record" }
+            surgeries: { $ref: "#/components/schemas/Records" }
+            transfusions: { $ref: "#/components/schemas/Records" }
+
+    Unit:
+      type: object
+      description: A blood unit.
+      required: [key, fate, alerts]
+      properties:
+        key: { type: string }
+        group: { type: string }
+        product: { type: string }
+        expires: { type: integer, format: int64 }
+        unread_expires: { type: string }
+        fate: { type: string, enum: [unknown, in_stock, out, transfused, discarded] }
+        holder: { type: string }
+        patients: { $ref: "#/components/schemas/Texts" }
+        alerts: { $ref: "#/components/schemas/Alerts" }
+
+    Chart:
+      allOf:
+        - $ref: "#/components/schemas/Entity"
+        - $ref: "#/components/schemas/Marked"
+        - type: object
+          required: [lacks, fingerprint, records, timeline]
+          properties:
+            lacks: { type: string, description: A sentence for staff. }
+            early: { $ref: "#/components/schemas/Object" }
+            fingerprint: { type: string }
+            records: { type: integer }
+            patient: { $ref: "#/components/schemas/Patient" }
+            unit: { $ref: "#/components/schemas/Unit" }
+            timeline: { $ref: "#/components/schemas/Records" }
+
+    Status:
+      type: object
+      additionalProperties: true
+      required: [state, events, role]
+      properties:
+        state: { type: string }
+        role: { type: object, additionalProperties: true, properties: { spare: { type: boolean } } }
+        site: { type: string }
+        events: { type: integer }
+        missing: { type: integer }
+        unsafe: { type: integer }
+        fingerprint: { type: string }
+        unheard: { $ref: "#/components/schemas/Texts" }
+        except: { $ref: "#/components/schemas/Texts" }
+        pending: { $ref: "#/components/schemas/Texts" }
+        phones:
+          type: array
+          nullable: true
+          items:
+            type: object
+            required: [name, online]
+            properties:
+              name: { type: string }
+              ward: { type: string }
+              online: { type: boolean }
+              heard: { type: boolean }
+              revoked: { type: boolean }
+              retiring: { type: boolean }
+              retired: { type: boolean }
+              written_off: { type: boolean }
+              last_contact: { type: string, format: date-time }
+
+    Link:
+      type: object
+      required: [url, qr_png]
+      properties:
+        url: { type: string }
+        qr_png: { type: string, format: byte }
+
+    Invitee:
+      type: object
+      required: [name]
+      properties:
+        name: { type: string }
+        ward: { type: string }
+        override: { type: boolean }
