@@ -84,7 +84,7 @@ func run(ctx context.Context, args []string, o options) error {
 
 func shrink(s *scenario.Scenario, scale float64) {
 	s.Events = int(float64(s.Events) * scale)
-	s.WritesPerS = s.WritesPerS * scale
+	s.WritesPerS *= scale
 	s.Retention = append(s.Retention, s.RetentionOf(-1)) // the default, for phones that no rule names
 	for i := range s.Retention {
 		s.Retention[i].MaxMB *= scale

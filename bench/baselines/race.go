@@ -82,7 +82,7 @@ func (r *race) run(ctx context.Context, h http.Handler, part func(context.Contex
 
 func (r *race) addChannels() (channels []*radio.Channel) {
 	for _, cfg := range r.Radio() {
-		cfg.MbitS = cfg.MbitS * r.speedup
+		cfg.MbitS *= r.speedup
 		cfg.RTT = time.Duration(float64(cfg.RTT) / r.speedup)
 		channels = append(channels, r.network.AddChannel(cfg))
 	}

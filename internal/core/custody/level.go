@@ -7,18 +7,19 @@ const (
 	leastSite = twice/share.Half + 1
 	// A site of fewer phones than this may have two on its night shift, so each gets half of what decodes.
 	smallSite = 30
-	// Shares over a quarter are cut back once a site has grown to this. Staff come and go, and each change of mind
-	// would send every share again.
+	// A small site's large shares are cut back only once it has grown to this. With one threshold for both, a site whose
+	// staff come and go around it would be sent every share again and again.
 	grownSite = 36
-	// aFifth is the most symbols of the other bodies at a larger site. A quarter falls two short of letting four
-	// phones decode, so it would cost a quarter more airtime and need the same five.
+	// aFifth is the most symbols of a page's ordinary bodies that one phone of a larger site gets: 52 of the 258 that
+	// decode. It may safely have 64, but four such shares are 256, so a rebuild would still need five phones.
 	aFifth = (share.Enough + 4) / 5
 	// turnover is the symbols beyond twice that a site plans for, since some of its staff are always leaving.
 	turnover = twice / 10
 )
 
-// ladder is the numbers of symbols that a phone may be given of the other bodies. Each is the least that lets some
-// number of phones decode. They are a fifth or so apart, since every step down writes every share again.
+// ladder is the numbers of symbols that a phone may be given of each page's ordinary bodies. It steps down a rung when
+// the history outgrows its room. Each rung is the least that lets some number of phones decode: 129 for two, 86 for
+// three. They are a fifth or so apart, since every step down writes every share again.
 var ladder = []int{share.Half, 86, aFifth, 43, 33, 26, 20, 16, 13, 10, 8, 6, 5, 4, 3, 2, 1}
 
 // A load is what shares of some pages take on a phone.
@@ -51,7 +52,7 @@ type scale struct {
 	needed int // the rung at which the site's pages are thick, if every phone has it
 }
 
-// scaleOf takes the phones on the roster, and how many of them can be counted on.
+// scaleOf takes the site, and how many of its phones can be counted on to keep shares.
 func scaleOf(site Site, keepers int) scale {
 	over := func(symbols, phones int) int { return (symbols + max(1, phones) - 1) / max(1, phones) }
 	return scale{small: site.Phones < smallSite, needed: max(over(twice, keepers-1), over(twice+turnover, keepers))}
@@ -90,8 +91,8 @@ func (s scale) target(l load, room, bound int64) (level counts, forShares int64)
 // usable is how much of a phone's room closed pages may fill, in either form.
 func usable(room int64) int64 { return room - room/headroomPart - room/reservePart }
 
-// affords reports whether phones with some rooms could keep a load thick through their turnover. Those whose room is
-// not known are taken to be like the others.
+// affords reports whether the site could keep a load thick, even while some of its staff are leaving. rooms says how many
+// phones have each room. Any other keepers have not said, and are taken to be like those.
 func (s scale) affords(l load, rooms map[int64]int, keepers int) bool {
 	var symbols, largest, known int
 	for room, phones := range rooms {

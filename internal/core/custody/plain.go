@@ -20,8 +20,8 @@ const (
 // it from the others where that is safe.
 func (p *planning) planPlain() {
 	room := p.wish.Room
-	take := room / 100 * plainPercent
-	hold := take
+	take := room / 100 * plainPercent // the bytes up to which it takes on new copies
+	hold := take                      // and up to which it keeps those that it has
 	if shares := max(p.heldBytes, p.load.bytes(p.level)); shares > 0 {
 		take = min(room/WindowPart, usable(room)-shares)
 		// Copies that it already has give way only as its shares come.
@@ -52,6 +52,7 @@ func (p *planning) planPlain() {
 	p.Release = event.SpansOf(release...).Intersect(p.self.Duty)
 }
 
+// releasable reports whether a page is safe without this phone's plain copy. It is the package's first invariant.
 func (p *planning) releasable(page int) bool {
 	return p.thick(page) || p.copiesElsewhere(page) >= event.SafeCopies
 }
@@ -62,8 +63,9 @@ func (p *planning) dutyBytes(page int) int64 {
 	return int64(it.Size) * int64(p.self.Duty.Within(it.Span).Len()) / int64(it.Span.Len())
 }
 
-// weighBound leaves out a page that is about to get its shares. That will soon be released, and is no reason to cut
-// other pages' shares for good.
+// weighBound adds up the plain copies that the phone cannot be released from, which leave it less room for shares.
+// It leaves out a page that is about to get its shares. That will soon be released, and is no reason to cut other
+// pages' shares for good.
 func (p *planning) weighBound() {
 	for i := range p.pages {
 		if !p.releasable(i) && (!p.coded[i] || p.held[i] != counts{}) {

@@ -26,7 +26,7 @@ type Wish struct {
 	Room    int64 // bytes for runs and shares
 	Free    int64 // how many more it would undertake to keep
 	KeepAll bool  // it keeps every page readable, and so takes no shares
-	Lean    bool  // its link is too dear for plain copies that others could keep
+	Lean    bool  // its link is slow, so it is spared the plain copies that others could keep
 	Partial bool  // it has shares that the server cannot account for, which take some of its room
 	Site    Site
 }
@@ -57,7 +57,7 @@ type Plan struct {
 type Gift struct {
 	Page   Page
 	Counts counts // zero for a layer that is not sent
-	Large  int    // in their place, the symbols of a large body
+	Large  int    // if it is of a large body, the number of symbols, and Counts is unused
 	Bytes  int64
 
 	replaces int64 // bytes of shorter shares
@@ -104,7 +104,7 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 	if self.Proved && p.measured() {
 		p.planSymbols()
 	}
-	// Plain copies of coded pages will make way for the shares by themselves.
+	// The phone's plain copies of coded pages will soon be released, so their room need not be set aside for shares too.
 	leaving := self.Duty.Minus(p.Release).Union(p.Keep).Intersect(t.pages.Where(func(i int) bool { return p.coded[i] }))
 	p.Owed = max(0, p.Owed-t.pages.Bytes(leaving))
 	return p.Plan
@@ -113,8 +113,8 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 // chooseCoded takes every page that has any shares, and then as many others as the site can afford, the oldest first.
 // If a full site went on to new pages, each newcomer would get less of the old ones than the phone that it replaced.
 //
-// Only phones that have been heard pay for a page. After a start, the unheard include all who ever left with no word,
-// and a page that is coded stays so.
+// Only the room of phones that have been heard counts here. After a start, the unheard include all who ever left with
+// no word, and the choice to code a page cannot be taken back.
 func (p *planning) chooseCoded() {
 	p.coded = make([]bool, len(p.pages))
 	if !p.wish.Site.Codes() {
@@ -141,6 +141,7 @@ func (p *planning) chooseCoded() {
 	p.load = loads[n]
 }
 
+// measured reports whether the size of every page's essential part is known. Until then no share's size is.
 func (p *planning) measured() bool {
 	for i := range p.pages {
 		if p.pages[i].EssentialBytes == 0 {

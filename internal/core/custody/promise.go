@@ -30,8 +30,10 @@ type Promise struct {
 	FirstShort event.Span
 }
 
-// Promise works out the least that can be promised. Pages that were stamped before a time, in Unix seconds, are old:
-// that is as long ago as a counted phone may have been away.
+// Promise works out the fewest phones that are sure to be enough, and which phones count.
+//
+// oldBefore, in Unix seconds, is as long ago as a counted phone may have been away. A phone must have its part of every
+// thick page that is older, or it is not counted. It may lack a newer page, which can shorten the promise: see Until.
 func (t *Tally) Promise(phones []Candidate, oldBefore int64, openedAt func(event.Term) int64) Promise {
 	thick := t.Thick()
 	due := t.pages.Where(func(i int) bool { return t.thick(i) && t.pages[i].Time < oldBefore })

@@ -63,8 +63,8 @@ func (p *planning) give(gifts []Gift, batch, reserve int64) (bytes int64) {
 	return bytes
 }
 
-// trim cuts shares down to a level, until an excess of bytes is gone. One that is a single step above is left for as
-// long as it fits, so the writing is spread over many syncs.
+// trim cuts shares down to a level, until an excess of bytes is gone. A share that is only one rung too long is left for
+// as long as it fits, so that the phone does not write all its shares again in one sync.
 func (p *planning) trim(level counts, excess int64) {
 	batch := p.wish.Room / batchPart
 	var cut [len(share.Layers)][]event.Span

@@ -9,7 +9,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// keepingUp is how many pages may wait before every worker is used.
+// While no more pages than this are waiting, decoding is keeping up with the air, and need not use every core.
 const keepingUp = 2
 
 // work is what remains to be done for one page.
@@ -85,7 +85,7 @@ func (l *Ledger) Faults() []Fault {
 // Jobs starts work on queued pages, keeping no more than limit under way. Items that come for a page while it
 // waits are absorbed together.
 func (l *Ledger) Jobs(limit int) (jobs []Job) {
-	// While it keeps up, it leaves one core to the links: a late grant idles the channel.
+	// While decoding keeps up, one core is left to the links, since the channel stands idle when a request goes out late.
 	for l.running < limit && (l.running < max(1, limit-1) || len(l.queue) > keepingUp) {
 		next := -1
 		for i, page := range l.queue {
@@ -129,7 +129,7 @@ type task struct {
 	assembly *run.Assembly
 	slice    sliceState
 	draft    *draft // nil if the job has failed, or has only gathered slices
-	gathered bool   // the assembly is not in any decoded page
+	gathered bool   // the slices were only added to the assembly, and the decoded page is still to be made
 	faults   []Fault
 }
 
@@ -141,7 +141,7 @@ func (l *Ledger) job(page event.Span) Job {
 		t.old = *s
 	}
 	t.slice = t.old.slice
-	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // with none, the job is for the decoded page's own sake
+	t.mayGather = l.mayGather(w) && len(t.fresh) > 0 // a job with nothing fresh is there to make the decoded page
 	if w.gathering != nil {
 		t.assembly = w.gathering.assembly
 	}

@@ -8,13 +8,14 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// shortChain is the weight up to which a chain may be read at one go.
+// shortChain is the most memory, in bytes, that a chain may take if it is to be read at one go.
 const shortChain = 4 << 20
 
-// fewEntries is how many a thinner may keep without that saying anything of the rest.
+// A thinner that has kept every one of more entries than this will probably keep the rest too.
 const fewEntries = 16
 
-// A chain is one entity's entries in a view. It reads them a decoded page at a time.
+// A chain is one entity's entries in a view. It reads them a page at a time, so that an event.Thinner can drop those
+// that the caller does not need, and a very long chart need never be in memory whole.
 type chain struct {
 	view         *View
 	entity       event.Entity

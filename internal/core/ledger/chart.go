@@ -16,7 +16,7 @@ type Chart struct {
 	Holes event.Spans
 	// Fingerprint chains the heads of the entity's chains in term order, second stamps included.
 	Fingerprint event.Hash
-	// Doubtful is the positions that nothing names and that could be this entity's.
+	// Doubtful is the positions whose index is missing too, and that could be this entity's.
 	Doubtful event.Spans
 	// Unplaced is the positions of the entries that may follow others which are listed after them.
 	Unplaced event.Spans
@@ -61,8 +61,8 @@ func (r *chartReader) read(thin event.Thinner) (_ Chart, err error) {
 	return r.chart, nil
 }
 
-// clear narrows down the unnamed positions by the entries' counts: where an entry's count follows on from the last
-// one's, nothing of the entity lies between them.
+// clear rules out lost positions as this entity's. Each entry carries its count in the entity's chain. If the 7th and
+// the 8th are both here, no position between them is of this entity, even one of which nothing is known.
 func (r *chartReader) clear(entries []event.Entry) {
 	for i := 0; i < len(entries) && len(r.unnamed) > 0; i++ {
 		e := &entries[i]

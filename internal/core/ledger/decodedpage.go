@@ -16,7 +16,7 @@ import (
 type decodedPage struct {
 	page        event.Span
 	known       event.Spans
-	essential   event.Spans // known, and not an essential entry without its body
+	essential   event.Spans // the known entries, less the essential ones whose bodies are missing
 	held        event.Spans
 	heldCount   int
 	fingerprint event.Hash
@@ -28,7 +28,7 @@ type decodedPage struct {
 	supplement *file // the bodies that came after the base was written, in the same groups; nil if none did
 	entries    []event.Entry
 	refused    bool // the file cache would not take it
-	// For each entry that was stamped here, its chart or severalCharts. A chart's reader searches this, and not the entries.
+	// For each entry that this server stamped, its chart's number or severalCharts. It is quicker to search than the entries.
 	stampedOn []chartNumber
 }
 
@@ -77,7 +77,7 @@ func (a *author) add(e *event.Entry) {
 	a.seq = e.Position.Seq
 }
 
-// A draft is a decoded page on its way into the ledger.
+// A draft is a decoded page that a job has made, and that the ledger has yet to install.
 type draft struct {
 	decodedPage *decodedPage
 	groups      []group

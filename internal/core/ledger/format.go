@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-// A file in the file cache is blocks, a summary, the summary's checksum, and its length. A block is some whole groups, and
+// A decoded page's file is blocks, a summary, the summary's checksum, and its length. A block is some whole groups, and
 // a group is one entity's rows (rows.go). Blocks and the summary are compressed with S2, which takes about as long as
 // writing the bytes that it saves would.
 const (

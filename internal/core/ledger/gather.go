@@ -8,8 +8,8 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A page that no phone holds whole comes in a slice from each of them. Making its decoded page again for each would cost
-// phones times pages, so the slices are gathered in memory, and the decoded page is made when they are in.
+// A page that no phone holds whole comes in a slice from each of them. To write its file again for every slice would
+// be as many times the work as there are phones. So the slices are gathered in memory, and it is written when they are in.
 const (
 	// The charts in a page fall no further behind its slices than this.
 	gatherFor = 5 * time.Second

@@ -26,7 +26,7 @@ type layout struct {
 	writer   fileWriter
 }
 
-// A member is one row of a group, and the next, if that is not zero.
+// A member is one row of a group, in a linked list. A next of zero ends the list.
 type member struct {
 	from, to, next uint32
 	body           []byte

@@ -86,8 +86,9 @@ func (f *files) merge(w *workspace, t *task, fresh []runstore.Item) {
 	t.draft = f.writeBase(w, m, t.itemsRead(), t.slice)
 }
 
-// worthReading reports whether a new decoded page should start from this one. Fresh items that have all of it make that
-// needless, unless it has all of them too: a page that the server has just made need not be decoded again.
+// worthReading reports whether the next version of a decoded page should start from this one. It need not if the fresh
+// items have all that this has. But if they add nothing either, as when the server has just compacted the page, to read
+// this one is quicker than to decode them.
 func (s *decodedPage) worthReading(fresh []runstore.Item) bool {
 	whole := runstore.Sum(fresh).Whole
 	return s.base == nil || len(s.known.Minus(whole)) > 0 || len(whole.Minus(s.held)) == 0
@@ -98,8 +99,8 @@ func (t *task) assemblyReplacesOld() bool {
 	return t.assembly != nil && t.old.heldCount == 0 && t.old.base != nil && t.old.base.source == t.assembly.Seal()
 }
 
-// itemsRead is the items that the new decoded page stands for. A reopened ledger believes a decoded page's name, and may never hear
-// of this job's faults, so the name must leave out what could not be read.
+// itemsRead is the items that went into the new decoded page. Its file is named after them, and a ledger that is opened
+// later takes the name's word for what is in it. So the name must leave out any item that could not be read.
 func (t *task) itemsRead() []runstore.Item {
 	return slices.DeleteFunc(slices.Clone(t.items), func(it runstore.Item) bool {
 		return slices.ContainsFunc(t.faults, func(fault Fault) bool { return fault.Item.Key == it.Key })
@@ -164,7 +165,7 @@ func (m *merger) source() uint64 {
 	return m.seal
 }
 
-// open gives the room to the first run, which is nearly always the only one.
+// open decodes a run. The first gets the job's scratch memory, and is nearly always the only one.
 func (m *merger) open(r *run.Run) ([]event.Entry, error) {
 	scratch := cmp.Or(m.scratch, new(run.Scratch))
 	m.scratch = nil

@@ -24,7 +24,8 @@ func stem(page event.Span, items []runstore.Item) string {
 	return fmt.Sprintf("%016x-%08x-%x", uint64(page.Term), page.From, h.Sum(nil)[:12])
 }
 
-// IsDecodedPage reports whether a file in a file cache is named as a decoded page of this format is. A server deletes the others.
+// IsDecodedPage reports whether a name is that of a decoded page in this release's format. A server deletes any other
+// file in its file cache.
 func IsDecodedPage(name string) bool {
 	stem, ok := strings.CutSuffix(name, fileSuffix)
 	return ok && stem != "" && !strings.Contains(stem, ".")

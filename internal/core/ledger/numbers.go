@@ -19,8 +19,8 @@ type numbers struct {
 	reaches  []reach
 }
 
-// A reach is the first and the last page that a chart has entries in, by their first positions. A stay is days of a
-// mission's weeks, so its reader need not look in most pages.
+// A reach is the first and the last page that a chart has entries in, by their first positions. A patient stays for days
+// and a mission lasts for weeks, so the reader of a chart can skip most pages.
 type reach struct{ first, last event.Position }
 
 // give returns the number of an entity that is in a page. The number may be new.

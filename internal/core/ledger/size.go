@@ -33,7 +33,7 @@ func (l *Ledger) FiledWeight(entity event.Entity) int64 {
 	return (&View{files: l.files, decodedPages: l.inOrder()}).FiledWeight(entity)
 }
 
-// FiledWeight is as the ledger's.
+// FiledWeight is Ledger.FiledWeight, as of the view.
 func (v *View) FiledWeight(entity event.Entity) int64 {
 	number, known := v.files.charts.find(entity)
 	if !known {

@@ -2,7 +2,7 @@ package ledger
 
 import "slices"
 
-// Spill has files made for the finished decoded pages that are in memory, but for the newest so many entries.
+// Spill frees memory: it has finished pages written to the file cache, apart from the newest so many entries.
 // It leaves those that the disk has refused.
 func (l *Ledger) Spill(keep int) {
 	filling, _ := l.Filling()

@@ -28,7 +28,6 @@ type syncing struct {
 	mirrorsWaiting clients.Queue
 	compacted      time.Duration    // when a sync last had no page to wait for
 	sections       delivery.Sources // of the page that is being filled
-	hasty          bool             // see SetHasty
 	tailCopied     int64            // when a phone last got that page, in Unix milliseconds
 }
 

@@ -41,6 +41,6 @@ func (w *writer) characters(p *piece, from, to int) {
 	for i := from; i < to; i++ {
 		alphabet := p.alphabet(i)
 		w.out = append(w.out, alphabet[v%uint32(len(alphabet))])
-		v = v / uint32(len(alphabet))
+		v /= uint32(len(alphabet))
 	}
 }

@@ -74,7 +74,7 @@ func (c *coder) shift() {
 		c.data = c.data[copy(next[:], c.data):]
 	}
 	c.low = c.low<<32 | uint64(binary.BigEndian.Uint32(next[:]))
-	c.width = c.width << 32
+	c.width <<= 32
 	c.shifted = c.low
 }
 

@@ -150,7 +150,7 @@ func appendPadded(b []byte, v uint64, n int) []byte {
 	b = append(b, make([]byte, n)...)
 	for i := range n {
 		b[len(b)-1-i] = digits[v%10]
-		v = v / 10
+		v /= 10
 	}
 	return b
 }

@@ -73,7 +73,7 @@ func (u *weightTree) find(point uint32) (s symbol, before uint32) {
 		a := int64(four[0])
 		b := int64(four[1])
 		c := int64(four[2])
-		// all ones, or zero
+		// Each of these is all ones, or zero.
 		pastA := (a + ^rest) >> 63
 		pastB := (a + b + ^rest) >> 63
 		pastC := (a + b + c + ^rest) >> 63

@@ -134,9 +134,8 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 
 // relay gives a server a way, along the cable, to every other address that the timeline may come to use.
 func (s *Stage) relay(ctx context.Context, server *Server) (map[string]string, error) {
-	// the first, and one for a server that the drill adds
 	routes := map[string]string{}
-	addresses := 2
+	addresses := 2 // the first, and one for a server that the drill adds
 	for _, step := range s.Scenario.Timeline {
 		if step.Do == scenario.ServerStarts {
 			addresses++

@@ -149,7 +149,10 @@ func TestNoPhoneWritesForAllThoseThatHaveLeft(t *testing.T) {
 	p := Params{Events: events, HistoryHours: 1, Phones: 400, Newcomers: 400 - serving, Wards: 2}
 	p.Able = func(phone int, _ float64) bool { return phone < serving }
 	writes := map[int]int{}
-	for e := range Generate(p) {
+	for e, err := range Generate(p) {
+		if err != nil {
+			t.Fatal(err)
+		}
 		writes[e.Phone]++
 	}
 	if fair := events / serving; len(writes) != serving || writes[0] > fair*5/4 {

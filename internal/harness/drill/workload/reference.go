@@ -46,9 +46,8 @@ func compress(ctx context.Context, src Source) (int64, error) {
 		return 0, ErrNoXZ
 	}
 	var size byteCount
-	// XZ_OPT must not change the measure
 	xz.Stdout = &size
-	xz.Env = []string{}
+	xz.Env = []string{} // XZ_OPT must not change the measure
 	in, err := xz.StdinPipe()
 	if err != nil {
 		return 0, err

@@ -20,8 +20,7 @@ const drawnWritesPerS = 8
 func draw(seed uint64) *scenario.Scenario {
 	for seeds := rand.New(rand.NewPCG(seed, 0)); ; {
 		if s := scenario.Draw(seeds.Uint64()); playable(s.Timeline) {
-			// without custody, judging needs every phone's holdings
-			s.Custody = true
+			s.Custody = true // without custody, judging needs every phone's holdings
 			s.WritesPerS = drawnWritesPerS
 			return s
 		}
