@@ -71,6 +71,7 @@ func (r statusReport) print(w io.Writer) error {
 		}
 	default:
 		r.printHistory(t)
+		printCheckpointStanding(t, r.Checkpoint)
 		r.printHolders(t)
 	}
 	for _, warning := range r.Role.Warnings {

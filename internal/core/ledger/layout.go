@@ -9,9 +9,6 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// pagePrefix starts the input of a page's fingerprint.
-const pagePrefix = 'G'
-
 // A layout sorts a page's entries by entity, and summarises them. It keeps its memory from one page to the next,
 // so the summary's lists are valid only until then.
 type layout struct {
@@ -76,7 +73,7 @@ func (y *layout) laySupplement(entries []*event.Entry, b *base, inBase []bool) {
 func (y *layout) describe(entries []*event.Entry) {
 	y.reset()
 	hash := sha256.New()
-	y.scratch = append(y.scratch[:0], pagePrefix)
+	y.scratch = append(y.scratch[:0], event.PagePrefix)
 	for _, e := range entries {
 		y.scratch = e.Append(y.scratch)
 		if len(y.scratch) >= blockSize {

@@ -57,7 +57,7 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	if s == nil {
 		s = &decodedPage{page: page, entries: make([]event.Entry, 0, page.Len())}
 		t.hash = sha256.New()
-		t.hash.Write([]byte{pagePrefix})
+		t.hash.Write([]byte{event.PagePrefix})
 		l.decodedPages[page] = s
 		l.sorted = nil
 	}

@@ -21,7 +21,7 @@ func (p *Phone) onDirectory(m *wire.Directory) {
 
 func (p *Phone) onAskDirectory(now clock.Now, m *wire.AskDirectory) {
 	before := p.directory.Bytes()
-	p.answer(now, m.Read, &wire.Directory{Parts: p.directory.Read(m.Wanted)})
+	p.answer(now, m.Read, &wire.Directory{Parts: p.directory.Read(m.Wanted), Checkpoints: p.checkpoints.Read(m.Wanted.Checkpoints)})
 	if p.directory.Bytes() < before {
 		p.reportSoon()
 	}

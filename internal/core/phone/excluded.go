@@ -29,6 +29,9 @@ func (p *Phone) withholdExcluded() {
 	if !p.roster.AnyServerRevoked() {
 		return
 	}
+	if p.checkpoints.DropRevoked(p.roster) {
+		p.reportSoon()
+	}
 	if p.directory.DropRevoked(p.roster) {
 		p.reportSoon()
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
@@ -69,21 +70,22 @@ type Notice struct {
 
 // A Phone is one boot of the engine on one store.
 type Phone struct {
-	cfg       Config
-	shortcuts Shortcuts
-	store     store.Store
-	id        identity
-	mirror    *trust.Cert
-	state     state
-	roster    *roster.Roster
-	runStore  *runstore.Store
-	shares    *share.Store
-	directory *directory.Store
-	outbox    *outbox
-	charts    *charts
-	recall    recall
-	link      *link  // nil while there is no connection
-	sentTo    string // where a spare last said that the leader is
+	cfg         Config
+	shortcuts   Shortcuts
+	store       store.Store
+	id          identity
+	mirror      *trust.Cert
+	state       state
+	roster      *roster.Roster
+	runStore    *runstore.Store
+	shares      *share.Store
+	directory   *directory.Store
+	checkpoints *checkpoint.Store
+	outbox      *outbox
+	charts      *charts
+	recall      recall
+	link        *link  // nil while there is no connection
+	sentTo      string // where a spare last said that the leader is
 
 	siteClock  siteClock
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
@@ -144,6 +146,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.purging = purging
 	p.directory = directory.Open(st)
+	p.checkpoints = checkpoint.Open(st)
 	p.runStore.Salvage(p.roster)
 	p.shares.Settle(p.isSound)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
@@ -154,9 +157,9 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 }
 
 // neededAtBoot picks the records without which a phone must not start. Runs, shares and the directory are read when
-// they are wanted. For the outbox, see Config.LeaveUnreadableWrites.
+// they are wanted, and a server sends a checkpoint again. For the outbox, see Config.LeaveUnreadableWrites.
 func neededAtBoot(key string) bool {
-	return !runstore.IsKey(key) && !directory.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
+	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !strings.HasPrefix(key, outboxPrefix)
 }
 
 // Write records an event. It is local once the store has been synced. An error means that it was refused.

@@ -33,7 +33,7 @@ type pruning struct {
 
 // capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
 func (p *Phone) capacity() int64 {
-	return p.cfg.Budget*liveShare/100 - p.charts.bytes - int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
+	return p.cfg.Budget*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size()+len(p.outbox.forms))*bytesInLine
 }
 
 // room is how many bytes of runs and shares fit now.

@@ -25,5 +25,6 @@ func (p *Phone) retire(released event.Spans) {
 	p.id.retired = true
 	p.id.save(p.store)
 	p.erase(released)
+	p.checkpoints.Clear()
 	p.send(&wire.Erased{})
 }

@@ -64,6 +64,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	held := &wire.Inventory{Holdings: p.runStore.Holdings(), Duty: p.state.Duty, Excluded: p.excluded()}
 	held.Shares, held.Others = p.shareHoldings()
 	held.Directory = p.directory.Holding()
+	held.Directory.Checkpoints = p.checkpoints.Names()
 	if encoded := pack.Encode(held); !bytes.Equal(encoded, l.reported) {
 		m.Inventory = held
 		l.reported = encoded
@@ -110,6 +111,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	if m.More && p.sharesMoved {
 		p.schedule.after = 0
 	}
+	p.keepCheckpoint(m.Checkpoint)
 	if !m.Lean {
 		p.state.AsOf = m.AsOf
 		p.state.Standing = m.Standing

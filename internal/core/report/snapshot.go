@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 )
 
 // OutsideAuthor is the author's name for writes that no phone made.
@@ -25,10 +26,12 @@ type Snapshot struct {
 	members    map[event.PhoneID]roster.Member
 	absent     []Absentee
 	zone       string
+	signer     trust.Server
 	intruded   []event.ID // in the order of event.ID.Compare
 }
 
-// An Absentee is a line of the roster whose phone is not connected. If this server has never heard it, only Member is set.
+// An Absentee is a line of the roster whose phone is not connected. If this server has never heard it, it has only
+// Member, and the Contact that an earlier server signed for.
 type Absentee struct {
 	roster.Member
 	Contact time.Time

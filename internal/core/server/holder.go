@@ -42,7 +42,10 @@ type holderNotes struct {
 }
 
 func (s *Server) mirrorOf(p *wire.Proof) *holder {
-	h, _ := s.clients.AddMirror(p.Mirror.Key)
+	h, dropped := s.clients.AddMirror(p.Mirror.Key)
+	for _, gone := range dropped {
+		s.checkpoints.Forget(gone)
+	}
 	return h
 }
 
@@ -56,6 +59,7 @@ func (s *Server) setStalled(c *session, stalled bool) {
 	c.Stalled = stalled
 	c.Peer.Stalled = stalled
 	s.setReady(c.Client, c.Reported && !stalled)
+	s.checkpoints.Reached(c.Client)
 }
 
 func (s *Server) onReport(c *session, m *wire.Report) error {
@@ -78,6 +82,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		h.Unconfirmed = nil
 		notes(h).excluded.Excluded = m.Inventory.Excluded
 		notes(h).directory = m.Inventory.Directory
+		s.checkpoints.Heard(h, m.Inventory.Directory.Checkpoints)
 		if s.history.Extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}

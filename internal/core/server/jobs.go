@@ -3,9 +3,11 @@ package server
 import (
 	"fmt"
 
+	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/repair"
+	"lifeboat/internal/format/checkpoint"
 )
 
 // start has the host run a part's job off the server's thread. A job touches nothing of the server's: it returns a
@@ -25,6 +27,10 @@ func (s *Server) onResult(result any) {
 	switch r := result.(type) {
 	case delivery.Built:
 		s.lanes.Finish(r)
+	case checkpoints.Comparison:
+		s.checkpoints.Checked(r, s.now.Mono)
+	case *checkpoint.Issue:
+		s.KeepCheckpoint(r)
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:

@@ -44,6 +44,9 @@ func (s *Server) rollCall() rollCall {
 	roll := rollCall{unheard: []string{}, asOf: s.clock.Present()}
 	s.callLines(&roll)
 	s.weighRoster(&roll)
+	unmatched, doubted := s.checkpoints.Exceptions()
+	roll.except = append(roll.except, unmatched...)
+	roll.doubted = roll.doubted || doubted
 	return roll
 }
 

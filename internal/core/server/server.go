@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/custody"
@@ -90,6 +91,8 @@ type Server struct {
 	damage    repair.Log
 	began     time.Duration // when the server was opened
 	epoch     int           // counts reloads; a job from an earlier one is dropped
+	// checkpoints outlives a reload, since it knows which were signed before the server started.
+	checkpoints *checkpoints.Keeper
 	memory
 }
 
@@ -149,6 +152,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	s.now = &s.clock.Now
 	s.roster = roster.Load(st, cfg.Identity.Site)
 	s.runStore = runstore.Open(st)
+	s.checkpoints = checkpoints.Open(st, cfg.Identity, cfg.SyncPeriod)
 	s.load()
 	s.considerTerm()
 	return s, nil
@@ -171,6 +175,7 @@ func (s *Server) load() {
 		s.clock.Reached(it.Time)
 	}
 	s.history = history.Open(s.roster, s.runStore, s.fileCache)
+	s.checkpoints.Attach(s.history)
 	s.ledger = s.history.Ledger
 	s.compactor = compaction.New(s.history, s.cfg.Workers)
 	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
@@ -243,6 +248,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.planSyncs()
 		s.publish()
 	}
+	s.tendCheckpoints()
 	s.decodeSymbols()
 	s.pump()
 	s.unpackBatches()

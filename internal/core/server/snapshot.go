@@ -9,14 +9,16 @@ import (
 // Snapshot is cheap to take.
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
-	return report.NewSnapshot(s.history, standing, s.absentees(), s.intruded())
+	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.intruded())
+	snapshot.SignAs(s.cfg.Identity)
+	return snapshot
 }
 
 func (s *Server) absentees() (absent []report.Absentee) {
 	for _, m := range s.roster.Members() {
 		h := s.clients.Line(m.Line)
 		if h == nil {
-			absent = append(absent, report.Absentee{Member: m})
+			absent = append(absent, report.Absentee{Member: m, Contact: s.checkpoints.LastContact(m.Line)})
 		} else if !h.Ready {
 			absent = append(absent, report.Absentee{Member: m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.Heard, Whole: h.Holdings.Whole})
 		}

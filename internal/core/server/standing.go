@@ -68,9 +68,9 @@ func (s *Server) gathering() bool {
 		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.listened() > s.cfg.SyncPeriod || s.lastShiftHeard())
 	}
 	if s.term == 0 && s.rollCalled {
-		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue
+		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue || s.checkpoints.Busy()
 	}
-	return !s.rollCalled || s.working() || s.stillFilling()
+	return !s.rollCalled || s.working() || s.stillFilling() || s.checkpoints.Busy()
 }
 
 func (s *Server) state() State { return s.stateGiven(s.rollCall) }

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/model/event"
 )
 
@@ -20,6 +21,8 @@ type Status struct {
 	Thin      Thin     `json:"thin"`
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
 	Damage    []string `json:"damage"`
+	// Checkpoint is the newest from before this server started, or nil.
+	Checkpoint *checkpoints.Standing `json:"checkpoint"`
 	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.
 	WaitingForPhones int `json:"waiting_for_phones"`
 	// RollCall is set while the state is rebuilding only because too few phones have been heard.
@@ -46,6 +49,8 @@ type PhoneStatus struct {
 	Retired     bool      `json:"retired"`  // it has, and is revoked too
 	WrittenOff  bool      `json:"written_off"`
 	LastContact time.Time `json:"last_contact,omitzero"` // with this server, since it started
+	// LastContactBefore is with an earlier server, by the newest checkpoint that a phone has brought.
+	LastContactBefore time.Time `json:"last_contact_before,omitzero"`
 }
 
 // A Mirror is a connected spare or copy.
@@ -73,6 +78,7 @@ func (s *Server) Status() Status {
 	}
 	st.WaitingForPhones = s.planner.Shortfall()
 	st.RollCall = s.rollCallWait()
+	st.Checkpoint = s.checkpoints.Standing()
 	st.Pending = s.Pending()
 	st.KeyClashes = s.keyClashes()
 	if st.Stamping {
@@ -96,6 +102,7 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 		p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff}
 		p.Retiring = m.Retiring && !m.Revoked
 		p.Retired = m.Retired
+		p.LastContactBefore = s.checkpoints.LastContact(m.Line)
 		if h := s.clients.Line(m.Line); h != nil {
 			p.Online, p.Heard, p.Slow, p.LastContact = h.Ready, h.Heard, h.Slow(), time.UnixMilli(h.Contact).UTC()
 			p.Sending = h.Ready && s.uploading(func(u *upload) bool { return u.session == h.Session })

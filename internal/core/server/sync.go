@@ -181,7 +181,8 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 	s.sendRuns(c, wanted, shown, loose)
 	s.sendShares(c, plan.Gifts)
 	s.askSample(c, pages)
-	s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More}))
+	synced := &wire.Synced{AsOf: asOf, Standing: string(s.stateNow()), Lean: lean, More: plan.More, Checkpoint: s.checkpoints.Give(h)}
+	s.lanes.Add(c, delivery.Routine, delivery.Ready(synced))
 	s.offerDirectory(c)
 	state(c).appetite = nil
 }

@@ -171,6 +171,7 @@ func (s *Server) rosterChanged() {
 			s.distrustPages(h)
 		}
 	}
+	s.checkpoints.DropRevoked()
 	if s.roster.AnyServerRevoked() && s.runStore.Withhold(s.isExcluded) {
 		s.mustReload = true
 	}

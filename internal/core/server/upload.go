@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -19,17 +20,20 @@ type upload struct {
 	transfer.Upload
 	session *session
 
-	piece     planner.Piece // with a holder, if it is history
-	proofs    bool          // it is symbols, and their proofs were asked for too
-	excluded  *excludedAsk  // if it is runs that a revocation excludes
-	directory bool          // it is parts of the directory
+	piece       planner.Piece     // with a holder, if it is history
+	proofs      bool              // it is symbols, and their proofs were asked for too
+	excluded    *excludedAsk      // if it is runs that a revocation excludes
+	directory   bool              // it is parts of the directory
+	checkpoints []checkpoint.Name // if it is those
 }
 
 func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 
 func (u *upload) isHistory() bool { return u.piece.Holder != nil }
 
-func (u *upload) isOutbox() bool { return !u.isHistory() && u.excluded == nil && !u.directory }
+func (u *upload) isOutbox() bool {
+	return !u.isHistory() && u.excluded == nil && !u.directory && u.checkpoints == nil
+}
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
 func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Duration) {
@@ -74,6 +78,8 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		s.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
 	case u.excluded != nil:
 		s.takeExcluded(u, answer)
+	case u.checkpoints != nil:
+		s.takeCheckpoints(c.Client, answer)
 	case u.directory:
 		s.takeDirectory(c.Client, answer)
 	default:

@@ -13,6 +13,7 @@
 package directory
 
 import (
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
@@ -81,9 +82,10 @@ func revoked(signers Signers, term event.Term) bool {
 	return opened && signers.ServerRevoked(key)
 }
 
-// A Holding is some parts, by what they cover.
+// A Holding is some parts, by what they cover, and some checkpoints, which are asked for in the same way.
 type Holding struct {
-	_        struct{} `cbor:",toarray"`
-	Volumes  event.Spans
-	Snapshot event.Spans // the span in its name, if there is one
+	_           struct{} `cbor:",toarray"`
+	Volumes     event.Spans
+	Snapshot    event.Spans // the span in its name, if there is one
+	Checkpoints []checkpoint.Name
 }

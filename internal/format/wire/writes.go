@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"lifeboat/internal/format/checkpoint"
 
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
@@ -127,4 +128,6 @@ type Synced struct {
 	AsOf     int64    // the server's clock when the plan was made, in Unix milliseconds
 	Lean     bool     // it brought only shares, so what the phone can read is no newer than it was
 	More     bool     // there are more shares to send or to cut, so the phone should sync again at once
+	// Checkpoint is the server's newest, unless the client has it.
+	Checkpoint *checkpoint.Issue
 }

@@ -66,6 +66,9 @@ func (r *Report) String() string {
 		line("all phones", "%s", after(rebuild.AllPhonesS))
 		line("backlog safe", "%s", after(rebuild.BacklogSafeS))
 		line("settled", "%s%s", after(rebuild.SettledS), times(rebuild.SettledOverFloor, "the floor"))
+		if matches := rebuild.CheckpointMatches; matches != nil {
+			line("checkpoint", "of %d events; it matches: %v", rebuild.CheckpointEvents, *matches)
+		}
 		if rebuild.SkippedS > 0 {
 			line("skipped", "%.0f s of that", rebuild.SkippedS)
 		}

@@ -92,6 +92,9 @@ func (l *leader) checkStanding() error {
 	if err := l.checkActs(standing); err != nil {
 		return err
 	}
+	if err := l.checkCheckpoints(snapshot); err != nil {
+		return err
+	}
 	claim := l.claim(standing)
 	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second), 0}
 	if !standing.Stale {

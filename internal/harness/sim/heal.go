@@ -180,7 +180,7 @@ func (w *World) recovered() error {
 	doubt.Named = gaps.Named
 	return errors.Join(
 		w.record.Includes(history, claim), w.record.Accounts(history, gaps, claim), w.record.InOrder(history, doubt), w.record.Founded(history, doubt),
-		w.record.AfterWhatWasSafe(w.overlap), chief.reviewHasTheRest(history),
+		w.record.AfterWhatWasSafe(w.overlap), chief.reviewHasTheRest(history), chief.foundNewestCheckpoint(),
 	)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -25,6 +26,7 @@ type leader struct {
 	opened      time.Duration
 	tiny        bool // it has stamped while it knew of too few phones to make a write safe
 	checked     claimKey
+	borneOut    []checkpoint.Name // the checkpoints that have been held to the record
 	read        map[event.Entity]reading
 	fuse        int // if positive, it dies after so many more messages
 	burnt       func()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // A PhoneID names one enrolment. Zero is the author of writes that no phone made.
@@ -126,3 +127,13 @@ const (
 
 // SafeCopies is how many phones hold a safe write.
 const SafeCopies = 3
+
+// NameEntities names some entities for a message, as in `patient "P-17" and unit "B-4"`.
+func NameEntities(entities []Entity) string {
+	names := make([]string, len(entities))
+	for i, e := range entities {
+		typeName := strconv.Quote(e.Type)
+		names[i] = fmt.Sprintf("%s %q", typeName[1:len(typeName)-1], e.Key)
+	}
+	return strings.Join(names, " and ")
+}

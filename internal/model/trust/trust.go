@@ -25,6 +25,7 @@ const (
 	ForClientProof Purpose = "lifeboat 1 client proof\n"
 	ForPeerClaim   Purpose = "lifeboat 1 peer claim\n"
 	ForShare       Purpose = "lifeboat 1 share\n"
+	ForArchive     Purpose = "lifeboat 1 archive\n"
 )
 
 // A Secret is an Ed25519 private key.

@@ -38,6 +38,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	h := handlers{dir, backend}
 	roleCommand.handle(mux, h.role)
 	statusCommand.handle(mux, h.status)
+	checkpointCommand.handle(mux, h.checkpoint)
 	coverageCommand.handle(mux, h.coverage)
 	exposureCommand.handle(mux, h.exposure)
 	wardCommand.handle(mux, h.changeWard)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
 )
@@ -21,8 +22,16 @@ type Coverage struct {
 	State           server.State
 	Term            event.Term // zero while it is not stamping
 	Events, Missing int
-	Held            event.Spans // verified, durable and readable
-	Essential       event.Spans // held, or named and not of an essential kind
+	Held            event.Spans     // verified, durable and readable
+	Essential       event.Spans     // held, or named and not of an essential kind
+	Checkpoint      *CheckpointWord // nil if it has none from before it started
+}
+
+// A CheckpointWord is what a server says of the newest checkpoint from before it started.
+type CheckpointWord struct {
+	Covers  event.Spans
+	Events  int
+	Verdict checkpoint.Verdict
 }
 
 // A pageVersion is the start of a page's fingerprint, which changes whenever the page gains anything.
@@ -35,6 +44,7 @@ type coverageAnswer struct {
 	Events, Missing int
 	Pages           []pageAnswer // in order
 	Copied          []byte       // in place of those, what a spare has
+	Checkpoint      *CheckpointWord
 }
 
 // A pageAnswer has no sets if the client knows them.
@@ -57,7 +67,7 @@ func (c *Client) Coverage(ctx context.Context) (Coverage, error) {
 	if err != nil {
 		return Coverage{}, err
 	}
-	all := Coverage{State: answer.State, Term: answer.Term, Events: answer.Events, Missing: answer.Missing}
+	all := Coverage{State: answer.State, Term: answer.Term, Events: answer.Events, Missing: answer.Missing, Checkpoint: answer.Checkpoint}
 	if answer.Copied != nil {
 		err = all.Held.UnmarshalBinary(answer.Copied)
 		all.Essential = all.Held
@@ -90,6 +100,9 @@ func followedBy(set, later event.Spans) event.Spans {
 func (h handlers) coverage(ctx context.Context, known []pageVersion) (answer coverageAnswer, err error) {
 	snapshot, err := query(ctx, h.backend, func(s *server.Server) *server.Snapshot {
 		answer.Term = s.Term()
+		if c, verdict := s.EarlierCheckpoint(); verdict != "" {
+			answer.Checkpoint = &CheckpointWord{Covers: c.Covers, Events: c.Events, Verdict: verdict}
+		}
 		return s.Snapshot()
 	})
 	if errors.Is(err, serverhost.ErrSpare) {

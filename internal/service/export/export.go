@@ -44,12 +44,14 @@ func ParseFormat(name string) (Format, error) {
 	switch name {
 	case "", "jsonl":
 		return Format{MediaType: "application/jsonl", Extension: "jsonl", write: writeLines}, nil
+	case "archive":
+		return Format{MediaType: "application/jsonl", Extension: "archive.jsonl", write: writeArchive}, nil
 	case "csv":
 		return Format{MediaType: "text/csv; charset=utf-8", Extension: "csv", write: writeCSV}, nil
 	case "fhir":
 		return Format{MediaType: "application/fhir+ndjson", Extension: "ndjson", write: writeFHIR}, nil
 	}
-	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, csv or fhir", name)
+	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv or fhir", name)
 }
 
 // Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.

@@ -35,27 +35,13 @@ func AppendLine(b []byte, e *event.Entry, author string) []byte {
 func appendSeen(b []byte, seen event.Seen) []byte {
 	b = append(b, '{')
 	if len(seen.All) > 0 {
-		b = appendSpans(append(b, `"all":`...), seen.All)
+		b = jsontext.AppendSpans(append(b, `"all":`...), seen.All)
 	}
 	if len(seen.All) > 0 && len(seen.Essential) > 0 {
 		b = append(b, ',')
 	}
 	if len(seen.Essential) > 0 {
-		b = appendSpans(append(b, `"essential":`...), seen.Essential)
+		b = jsontext.AppendSpans(append(b, `"essential":`...), seen.Essential)
 	}
 	return append(b, '}')
-}
-
-// appendSpans gives each span as its first and last position.
-func appendSpans(b []byte, spans event.Spans) []byte {
-	b = append(b, '[')
-	for i, span := range spans {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = jsontext.AppendPosition(append(b, '['), span.First())
-		b = jsontext.AppendPosition(append(b, ','), span.Last())
-		b = append(b, ']')
-	}
-	return append(b, ']')
 }

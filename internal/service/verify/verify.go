@@ -25,6 +25,8 @@ type Report struct {
 	Entries int      `json:"entries"` // that those runs name
 	Shares  int      `json:"shares"`  // sound ones, each under a server's signature
 	Damage  []string `json:"damage"`
+	// Checkpoint is set if one was given.
+	Checkpoint *Match `json:"checkpoint,omitempty"`
 }
 
 // Folder checks a server's or a phone's folder. An error means that it could not be checked.

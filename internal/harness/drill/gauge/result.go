@@ -34,6 +34,10 @@ type Result struct {
 	ServerCPUS    float64 `json:"server_cpu_s"`
 	ServerPeakMiB float64 `json:"server_peak_mib"`
 
+	// CheckpointMatches is the server's last word on the checkpoint from before it started. It is null if it found none.
+	CheckpointMatches *bool `json:"checkpoint_matches"`
+	CheckpointEvents  int   `json:"checkpoint_events"`
+
 	AwakePhones int `json:"awake_phones"`
 	Events      int `json:"events"` // that those phones held
 	Floor

@@ -16,6 +16,8 @@ type Ending struct {
 	WrittenOff []int
 	Durable    []event.Term // terms that were stamped on a disk that the last server still has
 
+	Checkpoints []CheckpointClaim // the last word of each server that found one
+
 	// The last server's word.
 	Fetched event.Spans // what it said that it had got from phones, which may have pruned it since
 	Export  io.Reader
@@ -70,6 +72,7 @@ func (r *Record) Judge(end Ending) (Verdict, error) {
 	t.checkLosses()
 	t.checkGaps()
 	t.checkStanding()
+	t.checkCheckpoints()
 	return t.Verdict, nil
 }
 

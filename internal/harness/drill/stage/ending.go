@@ -89,6 +89,11 @@ func (s *Stage) Ending(ctx context.Context, last *Server) (judge.Ending, error) 
 	if last.Gauge != nil {
 		ending.Fetched = last.Gauge.Fetched()
 	}
+	for _, server := range s.Servers() {
+		if claim := server.Checkpoint(); claim != nil {
+			ending.Checkpoints = append(ending.Checkpoints, *claim)
+		}
+	}
 	held, err := s.lastHoldings(ctx, last)
 	named := s.Site.Book.Positions(math.Inf(-1))
 	for _, p := range s.Phones {

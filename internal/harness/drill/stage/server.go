@@ -42,10 +42,11 @@ type Server struct {
 	stopWatch    context.CancelFunc
 	dead         bool // guarded by the stage's lock
 
-	polling sync.Mutex // held for each reading, so that they are in order
-	mu      sync.Mutex // guards all below
-	last    gauge.Reading
-	stamped []event.Term // the terms that were stamped on its disk
+	polling    sync.Mutex // held for each reading, so that they are in order
+	mu         sync.Mutex // guards all below
+	last       gauge.Reading
+	checkpoint *judge.CheckpointClaim // at the last reading that had one
+	stamped    []event.Term           // the terms that were stamped on its disk
 }
 
 // LogFile is the name of the file that has the logs of every start of a server.

@@ -60,6 +60,9 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 	}
 	server.mu.Lock()
 	defer server.mu.Unlock()
+	if word := c.Checkpoint; word != nil {
+		server.checkpoint = &judge.CheckpointClaim{Covers: word.Covers, Events: word.Events, Verdict: string(word.Verdict), State: r.State, Held: c.Held}
+	}
 	server.last = r
 	if r.Term != 0 && !slices.Contains(server.stamped, r.Term) {
 		server.stamped = append(server.stamped, r.Term)
@@ -71,6 +74,13 @@ func (server *Server) Last() gauge.Reading {
 	server.mu.Lock()
 	defer server.mu.Unlock()
 	return server.last
+}
+
+// Checkpoint is the server's latest word on the checkpoint from before it started, or nil if it found none.
+func (server *Server) Checkpoint() *judge.CheckpointClaim {
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	return server.checkpoint
 }
 
 // Opened reports whether the server has taken up a part: stamping, or following another.
@@ -103,6 +113,10 @@ func (s *Stage) Result(server *Server) gauge.Result {
 	}
 	result := server.Gauge.Result(end)
 	result.Server = server.Name
+	if claim := server.Checkpoint(); claim != nil {
+		result.CheckpointMatches = new(claim.Matches())
+		result.CheckpointEvents = claim.Events
+	}
 	result.Air.SetChannels(len(s.Channels))
 	if result.RebuildS == nil {
 		result.FetchedBytes = server.fetched.Load() // some came after its last reading

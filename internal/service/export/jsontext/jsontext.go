@@ -46,3 +46,17 @@ func AppendPosition(b []byte, at event.Position) []byte {
 	b, _ = at.AppendText(append(b, '"')) // it cannot fail
 	return append(b, '"')
 }
+
+// AppendSpans gives each span as its first and last position.
+func AppendSpans(b []byte, spans event.Spans) []byte {
+	b = append(b, '[')
+	for i, span := range spans {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = AppendPosition(append(b, '['), span.First())
+		b = AppendPosition(append(b, ','), span.Last())
+		b = append(b, ']')
+	}
+	return append(b, ']')
+}

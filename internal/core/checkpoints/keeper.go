@@ -1,0 +1,116 @@
+// Package checkpoints is a server's side of checkpoints. It decides when to sign one and what it covers, which of the
+// phones' to fetch, and how the history stands against those that were signed before this server started.
+//
+// Its invariants:
+//  1. A checkpoint covers only entries that are held here and have been safe, so a rebuild from the phones can match it.
+//  2. Each earlier checkpoint crosses the air once. Phones name theirs in their reports, which is also how they vouch.
+//  3. The newest earlier checkpoint of every key is checked, since two servers may have led two parts of the site.
+//  4. A phone keeps one checkpoint for each key, so a new one replaces the evidence of an old one. None is signed or
+//     given while an earlier one of this server's own key is still to be fetched, or is not borne out.
+//  5. Hashing is a job. Its result comes back through Checked or Signed.
+package checkpoints
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store"
+)
+
+// A Keeper is the checkpoints of one run of a server.
+type Keeper struct {
+	identity trust.Server
+	history  *history.History
+	store    *checkpoint.Store
+
+	earlier []*earlier // one for each key, the oldest first
+	offers
+	signing
+}
+
+// earlier is a checkpoint that this run of the server did not sign.
+type earlier struct {
+	checkpoint.Checkpoint
+	contacts checkpoint.Contacts
+	verdict  checkpoint.Verdict // Matches or Differs, once it has been compared
+	checking bool
+	retryAt  time.Duration // set if the history could not be read for it
+}
+
+// Open reads the checkpoints in a server's store. A new one is due at least once in each sync period.
+// Call Attach next.
+func Open(st store.Store, identity trust.Server, syncPeriod time.Duration) *Keeper {
+	k := &Keeper{identity: identity, store: checkpoint.Open(st)}
+	k.vouchers = map[checkpoint.Name][]event.PhoneID{}
+	k.period = syncPeriod
+	for _, issue := range k.store.Read(k.store.Names()) {
+		k.inherit(issue)
+	}
+	return k
+}
+
+// Attach gives the keeper a history that has just been read afresh. It forgets every verdict and job.
+func (k *Keeper) Attach(h *history.History) {
+	k.history = h
+	for _, e := range k.earlier {
+		*e = earlier{Checkpoint: e.Checkpoint, contacts: e.contacts}
+	}
+	k.DropRevoked()
+	h.Extend(k.covered())
+	k.offers = offers{vouchers: k.vouchers}
+	k.drafted = false
+	k.own = nil
+}
+
+// DropRevoked forgets what revoked servers signed.
+func (k *Keeper) DropRevoked() {
+	k.store.DropRevoked(k.history.Roster)
+	k.earlier = slices.DeleteFunc(k.earlier, func(e *earlier) bool { return k.history.Roster.ServerRevoked(e.Server.Key) })
+}
+
+func (k *Keeper) inherit(issue checkpoint.Issue) {
+	c := issue.Checkpoint
+	k.earlier = slices.DeleteFunc(k.earlier, func(e *earlier) bool { return e.Server.Key == c.Server.Key })
+	k.earlier = append(k.earlier, &earlier{Checkpoint: c, contacts: issue.LastContacts()})
+	slices.SortFunc(k.earlier, func(a, b *earlier) int { return a.Name.Compare(b.Name) })
+}
+
+func (k *Keeper) ofKey(key trust.Key) *earlier {
+	for _, e := range k.earlier {
+		if e.Server.Key == key {
+			return e
+		}
+	}
+	return nil
+}
+
+// covered is the positions that the earlier checkpoints prove to exist.
+func (k *Keeper) covered() (covered event.Spans) {
+	for _, e := range k.earlier {
+		covered = covered.Union(e.Covers)
+	}
+	return covered
+}
+
+// Newest is the newest checkpoint that the server has, its own or not.
+func (k *Keeper) Newest() (checkpoint.Checkpoint, bool) { return k.store.Newest() }
+
+// LastContact is when an earlier server last heard a line, going by the newest checkpoint that says. It is zero if none does.
+func (k *Keeper) LastContact(line event.PhoneID) time.Time {
+	for _, e := range slices.Backward(k.earlier) {
+		if at, heard := e.contacts[line]; heard {
+			return labelTime(at)
+		}
+	}
+	return time.Time{}
+}
+
+// labelTime keeps the time of a server with a wild clock within what RFC 3339 can say.
+func labelTime(seconds int64) time.Time {
+	const year10000 = 253402300800
+	return time.Unix(min(max(seconds, 0), year10000-1), 0).UTC()
+}

@@ -1,0 +1,163 @@
+package checkpoints
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+const (
+	// The server looks this often for what has become safe, so that a phone that syncs gets a fresh checkpoint.
+	lookEvery = time.Second
+	// Once a phone has been given a checkpoint, it stands for this fraction of a sync period, or until a page ends.
+	// So about that fraction of the phones can vouch for it.
+	standsForPart = 10
+	// A page whose held entries lie in more stretches than this is left out, or the text would have thousands of lines.
+	mostStretches = 4
+)
+
+// signing is the checkpoints that this run of the server has signed.
+type signing struct {
+	period   time.Duration
+	terms    []event.Term // that it has signed in
+	serial   uint32
+	own      *checkpoint.Issue // the newest
+	signedAt time.Duration
+	lookedAt time.Duration
+	given    bool // a phone has been sent the newest
+	drafted  bool // a job is signing the next
+}
+
+func (s *signing) signedIn(term event.Term) bool { return slices.Contains(s.terms, term) }
+
+// A Site is what a checkpoint is made from, beside the history. A term must be open, and
+// nothing that is known to exist may be missing, unless it is written off.
+type Site struct {
+	Time     int64 // Unix seconds
+	Unsafe   func(event.Spans) event.Spans
+	Contacts func() checkpoint.Contacts // of the phones that this server has heard
+}
+
+// A Draft is a checkpoint that lacks its fingerprint and signature.
+type Draft struct {
+	checkpoint checkpoint.Checkpoint
+	contacts   checkpoint.Contacts
+	view       *ledger.View
+	identity   trust.Server
+}
+
+// Sign completes a draft, on any goroutine. It is nil if the history could not be read.
+func (d *Draft) Sign() *checkpoint.Issue {
+	c := d.checkpoint
+	fingerprint, err := d.view.FingerprintOf(c.Covers)
+	if err != nil {
+		return nil
+	}
+	c.Fingerprint = fingerprint
+	return new(checkpoint.NewIssue(c, d.contacts, d.identity))
+}
+
+// TimeToLook reports whether to call Due. It is cheap.
+func (k *Keeper) TimeToLook(now time.Duration) bool {
+	if k.drafted || now-k.lookedAt < min(lookEvery, k.period/standsForPart) {
+		return false
+	}
+	k.lookedAt = now
+	return true
+}
+
+// Due is the next checkpoint if it is time for one, or else nil. What its Sign returns must be given to Signed.
+func (k *Keeper) Due(site Site, now time.Duration) *Draft {
+	covers := k.safePrefixes(site)
+	if k.own != nil && now-k.signedAt < k.period {
+		last := k.own.Checkpoint.Covers
+		stands := k.given && now-k.signedAt < k.period/standsForPart && !endsAPage(covers.Minus(last))
+		if stands || slices.Equal(covers, last) {
+			return nil
+		}
+	}
+	draft := k.draft(site, covers)
+	k.drafted = draft != nil
+	return draft
+}
+
+// Now is a checkpoint of all that is safe, due or not. It is nil if none can be signed.
+func (k *Keeper) Now(site Site) *Draft { return k.draft(site, k.safePrefixes(site)) }
+
+func endsAPage(set event.Spans) bool {
+	return slices.ContainsFunc(set, func(span event.Span) bool { return span.To >= span.Page().To })
+}
+
+// safePrefixes is the held entries of each term, as far as they have all been safe. What an earlier checkpoint
+// covered stays covered when a phone is lost, since its copies are made again.
+func (k *Keeper) safePrefixes(site Site) (prefixes event.Spans) {
+	var held event.Spans
+	for _, page := range k.history.Ledger.Known().Pages() {
+		if stretches := k.history.Ledger.HeldIn(page); len(stretches) <= mostStretches {
+			for _, span := range stretches {
+				held = held.Extend(span)
+			}
+		}
+	}
+	fresh := held.Minus(k.covered())
+	if k.own != nil {
+		fresh = fresh.Minus(k.own.Checkpoint.Covers)
+	}
+	var beyond event.Spans
+	for _, span := range site.Unsafe(fresh) {
+		beyond = beyond.Extend(event.Span{Term: span.Term, From: span.From, To: event.MaxSeq})
+	}
+	return held.Minus(beyond.Intersect(fresh))
+}
+
+func (k *Keeper) draft(site Site, covers event.Spans) *Draft {
+	if len(covers) == 0 || !k.mayReplace() {
+		return nil
+	}
+	if !k.signedIn(k.history.Term()) {
+		k.terms = append(k.terms, k.history.Term())
+	}
+	k.serial++
+	contacts := checkpoint.Contacts{}
+	for _, e := range k.earlier {
+		maps.Copy(contacts, e.contacts)
+	}
+	maps.Copy(contacts, site.Contacts())
+	return &Draft{
+		checkpoint: checkpoint.Checkpoint{
+			Name: checkpoint.Name{Term: k.history.Term(), Serial: k.serial}, Time: labelTime(site.Time).Unix(),
+			Covers: covers, Events: k.history.Ledger.EventsIn(covers),
+		},
+		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity,
+	}
+}
+
+// mayReplace reports whether this key's earlier checkpoint has served its purpose.
+func (k *Keeper) mayReplace() bool {
+	e := k.ofKey(k.identity.Cert.Key)
+	if e == nil {
+		return true
+	}
+	verdict := k.verdictOn(e)
+	return verdict == checkpoint.Matches || verdict == checkpoint.Excepted
+}
+
+// Signed keeps what a draft's Sign returned.
+func (k *Keeper) Signed(issue *checkpoint.Issue, now time.Duration) {
+	k.drafted = false
+	if issue == nil || !k.mayReplace() || k.own != nil && k.own.Checkpoint.Name.Compare(issue.Checkpoint.Name) > 0 {
+		return
+	}
+	if e := k.ofKey(k.identity.Cert.Key); e != nil && e.verdict == checkpoint.Matches && len(e.Covers.Minus(issue.Checkpoint.Covers)) > 0 {
+		return // a fuller one came from a phone while this was being signed
+	}
+	k.own = issue
+	k.signedAt = now
+	k.given = false
+	k.store.Keep(*issue)
+}

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// decodedPageAt is nil if nothing of the page is known.
+func (v *View) decodedPageAt(page event.Span) *decodedPage {
+	if i := v.find(page); i < len(v.decodedPages) && v.decodedPages[i].page == page {
+		return v.decodedPages[i]
+	}
+	return nil
+}
+
+// Lacks is those of some positions whose bodies are not held.
+func (v *View) Lacks(set event.Spans) (lacked event.Spans) {
+	for piece := range set.ByPage() {
+		var held event.Spans
+		if s := v.decodedPageAt(piece.Page()); s != nil {
+			held = s.held
+		}
+		for _, span := range (event.Spans{piece}).Minus(held) {
+			lacked = lacked.Extend(span)
+		}
+	}
+	return lacked
+}
+
+// FingerprintOf is what Fingerprint would be if the ledger had nothing outside a set of positions.
+// It reads only the pages that the set cuts through.
+func (v *View) FingerprintOf(set event.Spans) (event.Hash, error) {
+	var sum event.SiteFingerprint
+	for _, s := range v.decodedPages {
+		within := s.known.Intersect(set)
+		switch {
+		case len(within) == 0:
+		case slices.Equal(within, s.known):
+			sum.AddPage(s.fingerprint)
+		default:
+			entries, err := v.files.entries(s)
+			if err != nil {
+				return event.Hash{}, err
+			}
+			for _, span := range within {
+				for _, e := range event.Pointers(Between(entries, span)) {
+					sum.Add(e)
+				}
+			}
+		}
+	}
+	return sum.Sum(), nil
+}
+
+// EventsIn is how many different events some known positions have.
+func (l *Ledger) EventsIn(set event.Spans) int {
+	events := set.Len()
+	for _, id := range l.StampedTwice() {
+		stamps := 0
+		for _, at := range l.Stamps(id) {
+			if set.Has(at) {
+				stamps++
+			}
+		}
+		events -= max(0, stamps-1)
+	}
+	return events
+}
+
+// Entries visits every known entry by position, second stamps and holes included. The visitor must not change them.
+func (v *View) Entries(visit func(*event.Entry) error) error {
+	for _, s := range v.decodedPages {
+		entries, err := v.files.entries(s)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(&entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

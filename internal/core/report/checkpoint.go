@@ -1,0 +1,30 @@
+package report
+
+import (
+	"lifeboat/internal/core/checkpoints"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// Check holds the history against a checkpoint. Its verdict is Matches, Incomplete or Differs.
+func (s *Snapshot) Check(c checkpoint.Checkpoint) (checkpoint.Verdict, error) {
+	return checkpoints.Compare(s.View, c)
+}
+
+// SignAs says which server signs an archive of the snapshot.
+func (s *Snapshot) SignAs(server trust.Server) { s.signer = server }
+
+// SignArchive signs the hash of an archive's summary.
+func (s *Snapshot) SignArchive(summary event.Hash) (trust.Cert, trust.Signature) {
+	return s.signer.Cert, s.signer.Secret.Sign(trust.ForArchive, summary[:])
+}
+
+// Authors names the site's phones.
+func (s *Snapshot) Authors() map[event.PhoneID]string {
+	names := map[event.PhoneID]string{}
+	for _, m := range s.members {
+		names[m.Phone] = m.Name
+	}
+	return names
+}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"slices"
+
+	"lifeboat/internal/core/checkpoints"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// This file joins package checkpoints to the phones and the history.
+
+// tendCheckpoints fetches and checks the earlier checkpoints, and signs the next when it is due.
+func (s *Server) tendCheckpoints() {
+	if s.term != 0 {
+		s.seekCheckpoints()
+	}
+	if s.planner.Busy() {
+		return
+	}
+	for _, check := range s.checkpoints.Checks(s.now.Mono) {
+		start(s, check)
+	}
+	if !s.checkpoints.TimeToLook(s.now.Mono) || !s.maySign() {
+		return
+	}
+	if draft := s.checkpoints.Due(s.siteToSign(), s.now.Mono); draft != nil {
+		start(s, draft.Sign)
+	}
+}
+
+// seekCheckpoints asks the phone that has the newest wanted checkpoint, one phone at a time. It waits for the term, by
+// when most have said what they hold.
+func (s *Server) seekCheckpoints() {
+	if !s.checkpoints.Seeking() {
+		return
+	}
+	s.endUploads(func(u *upload) bool { return u.checkpoints != nil && u.session.Stalled })
+	if s.uploading(func(u *upload) bool { return u.checkpoints != nil }) {
+		return
+	}
+	if from, wanted := s.checkpoints.Seek(s.clients.All); from != nil {
+		first, _ := s.startUpload(&upload{session: from.Session, checkpoints: wanted}, transfer.Outboxes)
+		s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: directory.Holding{Checkpoints: wanted}})
+	}
+}
+
+func (s *Server) takeCheckpoints(from *holder, answer wire.Message) {
+	var issues []checkpoint.Issue
+	if m, ok := answer.(*wire.Directory); ok {
+		issues = slices.DeleteFunc(m.Checkpoints, func(i checkpoint.Issue) bool { return !s.plausible(i.Checkpoint.Covers) })
+	}
+	s.checkpoints.Take(from, issues)
+	s.surveyDue = true
+}
+
+func (s *Server) maySign() bool {
+	return s.term != 0 && len(s.history.Extent) > 0 && s.shortfall() == ""
+}
+
+func (s *Server) siteToSign() checkpoints.Site {
+	const msInSecond = 1000
+	return checkpoints.Site{
+		Time:   s.clock.Present() / msInSecond,
+		Unsafe: func(set event.Spans) event.Spans { return s.Unsafe(s.withoutLarge(set)) },
+		Contacts: func() checkpoint.Contacts {
+			contacts := checkpoint.Contacts{}
+			for _, h := range s.clients.All {
+				if h.Mirror == nil {
+					contacts[h.Line] = h.Contact / msInSecond
+				}
+			}
+			return contacts
+		},
+	}
+}
+
+// DraftCheckpoint starts a checkpoint of all that is safe now. It is nil if nothing is, or while the site is
+// rebuilding or has gaps. The caller signs it on any goroutine, and gives the result to KeepCheckpoint.
+func (s *Server) DraftCheckpoint() *checkpoints.Draft {
+	s.commit()
+	if !s.maySign() {
+		return nil
+	}
+	return s.checkpoints.Now(s.siteToSign())
+}
+
+// KeepCheckpoint takes a signed draft, which phones then get as they sync.
+func (s *Server) KeepCheckpoint(issue *checkpoint.Issue) {
+	s.checkpoints.Signed(issue, s.now.Mono)
+}
+
+// Checkpoint is the newest that the server has, whoever signed it.
+func (s *Server) Checkpoint() (checkpoint.Checkpoint, bool) { return s.checkpoints.Newest() }
+
+// EarlierCheckpoint is the newest from before the server started, of which its status speaks.
+// The verdict is empty if there is none.
+func (s *Server) EarlierCheckpoint() (checkpoint.Checkpoint, checkpoint.Verdict) {
+	return s.checkpoints.Earlier()
+}

@@ -1,0 +1,114 @@
+// Package archive is one file with all that a fingerprint covers, which an outsider can check against a checkpoint.
+// docs/checkpoints.md has the format, and scripts/check-archive.py is a second checker that shares no code with this.
+//
+// The checkpoint is the proof: its fingerprint fails if any covered entry differs. It cannot say which. So an archive
+// ends with each chart's count and fingerprint, signed by the server that wrote it, and those name the chart.
+package archive
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+const version = "lifeboat 1"
+
+// A Source is a history that does not change while it is read.
+type Source interface {
+	// Entries visits every known entry by position, second stamps included.
+	Entries(visit func(*event.Entry) error) error
+	// Authors names the site's phones.
+	Authors() map[event.PhoneID]string
+	// SignArchive signs the hash of the lines that are not entries.
+	SignArchive(event.Hash) (trust.Cert, trust.Signature)
+}
+
+// header is the first line.
+type header struct {
+	Archive  string            `json:"archive"`
+	Standing string            `json:"standing"`
+	Authors  map[string]string `json:"authors"` // by the first part of an event's id
+}
+
+// A chartLine sums up one entity's entries.
+type chartLine struct {
+	Chart       event.Entity `json:"chart"`
+	Count       int          `json:"count"`
+	Fingerprint event.Hash   `json:"fingerprint"`
+}
+
+// ending is the last line.
+type ending struct {
+	Server      string `json:"server"`
+	Certificate string `json:"certificate"`
+	Signature   string `json:"signature"`
+}
+
+// charts sums up entries by entity.
+type charts map[event.Entity]*chartSum
+
+type chartSum struct {
+	event.Fingerprint
+	count int
+}
+
+func (c charts) add(e *event.Entry) {
+	for _, entity := range e.Entities {
+		if c[entity] == nil {
+			c[entity] = &chartSum{}
+		}
+		c[entity].Add(e)
+		c[entity].count++
+	}
+}
+
+func (c charts) entities() []event.Entity {
+	return slices.SortedFunc(maps.Keys(c), func(a, b event.Entity) int {
+		return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
+	})
+}
+
+// Write writes an archive of a history, with its standing in a sentence.
+func Write(w io.Writer, src Source, standing string) error {
+	out := bufio.NewWriterSize(w, 256<<10)
+	signed := sha256.New()
+	signedLines := json.NewEncoder(io.MultiWriter(out, signed))
+	first := header{Archive: version, Standing: standing, Authors: map[string]string{}}
+	for phone, name := range src.Authors() {
+		first.Authors[fmt.Sprintf("%08x", uint32(phone))] = name
+	}
+	if err := signedLines.Encode(first); err != nil {
+		return err
+	}
+	sums := charts{}
+	var line []byte
+	err := src.Entries(func(e *event.Entry) error {
+		sums.add(e)
+		line = append(appendEntry(line[:0], e), '\n')
+		_, err := out.Write(line)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, entity := range sums.entities() {
+		if err := signedLines.Encode(chartLine{Chart: entity, Count: sums[entity].count, Fingerprint: sums[entity].Sum()}); err != nil {
+			return err
+		}
+	}
+	cert, signature := src.SignArchive(event.Hash(signed.Sum(nil)))
+	last := ending{hex.EncodeToString(cert.Key[:]), hex.EncodeToString(cert.Signature[:]), hex.EncodeToString(signature[:])}
+	if err := json.NewEncoder(out).Encode(last); err != nil {
+		return err
+	}
+	return out.Flush()
+}
