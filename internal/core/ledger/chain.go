@@ -134,7 +134,7 @@ func (c chain) moved() ([]event.Entry, error) {
 	moved, err := c.scan(nil, func(entries []event.Entry, from, _ int) []event.Entry {
 		away := slices.DeleteFunc(entries[from:], func(e event.Entry) bool { return !c.isMoved(e) })
 		for i := range away {
-			away[i].Body = bytes.Clone(away[i].Body) // or it would keep its neighbours in memory
+			away[i].Body = bytes.Clone(away[i].Body) // it lies in a larger buffer, which would stay in memory with it
 		}
 		return entries[:from+len(away)]
 	})

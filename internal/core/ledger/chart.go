@@ -85,7 +85,7 @@ func (r *chartReader) noteExceptions(entries []event.Entry) {
 		switch e := &entries[i]; {
 		case r.view.order.Seconds[e.Position]:
 			second := *e
-			second.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+			second.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 			r.chart.Seconds = append(r.chart.Seconds, second)
 		case e.Body == nil:
 			r.chart.Holes = r.chart.Holes.Extend(e.Position.Span())

@@ -35,8 +35,9 @@ type chooser struct {
 	slicedPages int       // how many wants of slices have been looked at
 }
 
-// first is a piece for the most urgent want that can have one now, among so many. If it must come from a holder
-// that is sending, it is of the same stage and level as the most urgent, and no other holder could do better.
+// first finds a piece for the most urgent want that can have one now. It looks at no more wants than it is told to.
+// With streaming set it takes only a holder that is already sending, and only where that costs nothing: the want is
+// of the same stage and level as the most urgent, and no other holder could do better.
 func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 	if streaming && len(c.streaming) == 0 {
 		return Piece{}, false
@@ -80,7 +81,7 @@ func (c *chooser) inTail(page event.Span) bool {
 	return false
 }
 
-// pieceFor is a want's next piece, if the want is open, which is to say that all it needs is not on its way already.
+// pieceFor is a want's next piece. A want is open unless all that it needs is on its way already.
 // The piece has no holder if it has to wait.
 func (c *chooser) pieceFor(w *want, streaming bool) (piece Piece, open bool) {
 	coming := c.coming[w.page]
@@ -166,9 +167,10 @@ func (p *Planner) symbolsOf(h *Holder, need event.Spans, layer share.Layer) (tak
 	return taken, max(count-taken, 0)
 }
 
-// best is the holder whose bytes cost the channel least, then the one with the most to give, then the readiest. No
-// gain is above the ceiling. Once a holder has reached it, only readier ones are asked for their gain, and at a large
-// site the search ends early if that holder is fast and free.
+// best is the holder whose bytes cost the channel least, then the one with the most to give, then the readiest.
+//
+// What a holder has to give is its gain, which takes time to work out and is never above the ceiling. So once one holder
+// has reached the ceiling, only readier ones are looked at. At a large site the search ends there, if that one is fast and free.
 func (c *chooser) best(holders []*Holder, ceiling int, gain func(*Holder) int) (best *Holder) {
 	most := 0
 	delay := 0

@@ -18,7 +18,7 @@ type Holder struct {
 	Ready     bool    // connected and answering
 	Wired     bool    // what it sends does not cross the air
 	Measured  bool    // its speed is known
-	Promising bool    // it is not, and may well be better than those that are
+	Promising bool    // its speed is not known, and may well be better than that of the measured ones
 	Slowness  float64 // how many times a good phone's airtime its bytes take
 
 	active int

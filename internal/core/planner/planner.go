@@ -24,7 +24,8 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A Library is what the server has.
+// A Library tells the planner what the server has already. A level is the parts of a page that are wanted: the
+// essentials, or all of it.
 type Library interface {
 	// Has is the positions of a page that need not be fetched at a level.
 	Has(page event.Span, level run.Parts) event.Spans
@@ -103,7 +104,8 @@ type Planner struct {
 	wired   []*Holder // those of them on a cable
 	queue   []*want   // the most urgent first
 	coming  map[event.Span][]Piece
-	// cut is the holder that was first cut off in each page. Another may keep the page as other bytes, and start again.
+	// cut is the holder that was first cut off in each page. It can go on where it stopped, while another holder may have
+	// the page as other bytes, and would start again.
 	cut       map[event.Span]*Holder
 	recent    []*Holder
 	turn      int // spreads requests among holders that are equally good
@@ -118,7 +120,7 @@ func New(library Library) *Planner {
 	return &Planner{library: library, coming: map[event.Span][]Piece{}, cut: map[event.Span]*Holder{}}
 }
 
-// Next is the most urgent piece that a holder is free to send. Until the roll is settled, which is when most phones have
+// Next is the most urgent piece that a holder is free to send. Until the roll call has settled, which is when most phones have
 // reported, it leaves alone the tail and what only slow phones have, since a better holder may be about to turn up.
 func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
 	c := chooser{Planner: p, links: links, settled: settled}

@@ -17,14 +17,15 @@ import (
 // what the server lacks when it asks. Two that are asked at once may both send a chart, so the first come one at a time.
 // The later ones are what few phones have, and waiting for each in turn would take a round trip for every phone.
 const (
-	// One more cut of a page may be on its way for each so many that have come.
+	// Each time this many of a page's slices have come, one more may be asked for at once.
 	slicesPerPlace = 3
 	slicesOfPage   = 12
 	// A phone may be dozing or cutting for far longer than it sends, so many are asked at once.
 	slicesInAll = 40
 	// Only the most urgent pages are worked on, since the server keeps each in memory until its slices are in.
 	slicedPages = 12
-	// So few phones cut a page in little time, and their large slices compress better than portions and what is left.
+	// With no more holders than this, the first round is skipped. They cut a page in little time, and their large
+	// slices compress better than portions and what is left.
 	fewHolders = 6
 	// A slow phone sends this many bodies in less airtime than it takes to ask a few dozen fast ones in vain.
 	fewBodies = 128

@@ -60,7 +60,8 @@ type supply struct {
 	any, fast runstore.Holdings
 	twice     event.Spans // two or more have these whole
 	coded     event.Spans // some have symbols of these
-	// narrow is those that only a few have whole, at a site of many channels. Those few would send it all over one or two.
+	// narrow is the positions that only a few holders have whole, at a site of many channels. Their plain copies would
+	// all come over one or two channels, so symbols are quicker.
 	narrow event.Spans
 }
 

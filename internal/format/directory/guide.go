@@ -118,7 +118,7 @@ func (s *Snapshot) Sieve(entity event.Entity) event.Thinner {
 		for _, e := range stamps[len(kept):] {
 			_, lent := slices.BinarySearchFunc(s.Charts[entity], e, byPosition)
 			if lent || e.Essential && s.Covers.Has(e.Position) {
-				e.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 				kept = append(kept, e)
 			}
 		}

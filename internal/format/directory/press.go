@@ -93,7 +93,7 @@ type Source struct {
 	Care     census.Care
 }
 
-// A Press is the parts that a server has made. It never changes, so any goroutine may read it.
+// A Press makes and signs parts, and holds those that it has made. It never changes, so any goroutine may read it.
 // The zero value has none.
 type Press struct {
 	plan     Plan // that it was last made to
@@ -239,7 +239,7 @@ func needed(entity event.Entity, covers event.Spans, from Source) (entries []eve
 			case e.Essential && e.Body == nil:
 				ok = false
 			case e.Essential, !from.Care.Routine(e.Kind) && e.Body != nil:
-				e.Body = bytes.Clone(e.Body) // or it would keep its neighbours in memory
+				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 				entries = append(entries, e)
 				bodies += len(e.Body)
 			}

@@ -15,7 +15,7 @@ import (
 
 const (
 	pilePrefix = "sy"
-	// A share that has failed its proof is kept under its key and this. It is not kept across a restart.
+	// A share that has failed its proof is stored with this added to its key. It is not kept across a restart.
 	doubtedSuffix = "?"
 	// Most blocks have all their symbols well within this time, and never cost a write. The others' go to the disk.
 	parkAfter = 2 * time.Second

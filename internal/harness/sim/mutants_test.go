@@ -49,7 +49,7 @@ var mutants = []struct {
 		{"core/server/clones.go", "case slices.Contains(boots, lastBoot(h)):", "case slices.Contains(boots, lastBoot(h)) || !slices.Contains(notes(h).boots, present):"},
 	}},
 	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/server/rollcall.go", "if len(awaited) > 0 {", "if false {"}}},
-	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.asOf)", "time.UnixMilli(s.present())"}}},
+	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.asOf)", "time.UnixMilli(s.clock.Present())"}}},
 	{"a claim does not go stale", check.ErrHidden, []edit{{"core/server/rollcall.go", "roll.stale = silent > 0 &&", "roll.stale = silent < 0 &&"}}},
 	{"5 a second stamp counts", check.ErrTwice, []edit{
 		{"core/order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},

@@ -1,5 +1,3 @@
-// Package serverhost runs a server: it gives the deciding code its sockets, disk, clock and goroutines, and
-// decides whether the process leads or is a spare.
 package serverhost
 
 import (

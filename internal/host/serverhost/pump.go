@@ -19,7 +19,7 @@ func (c *core) pump(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			c.noticePause()
-			c.takeInputs() // or phones whose messages are waiting would seem silent
+			c.takeInputs() // first, since a phone whose message is still in the queue would seem silent
 			c.server.Tick(c.clock())
 		case input := <-c.inputs:
 			c.take(input)

@@ -1,0 +1,45 @@
+# What CI proves, and code that explains itself
+
+## The problem
+
+CI said that 55 rules could be turned off and caught, but it only compiled the edits. It had never run the race detector. The second decoder
+skipped one format. And beside the codebases that we measure ourselves against, the code explained little: 0.3.0 had 509 parallel assignments, and no
+package doc over 78 words.
+
+All times here are from one 32-core machine that eight others were using.
+
+## Playing every mutant
+
+| Option | Cost | |
+| --- | --- | --- |
+| Search from seed 1 each time | 366 s on nine cores | Half are caught by seed 30, and the rarest at 1,198. |
+| A stored story for each | Not built | 55 files that drift as timing changes, and each drift would fail CI for no fault. |
+| **A stored seed, and the search if it misses** | 43 s, 12 at a time; 473 s of CPU | Drift costs time and fails nothing. |
+
+All 55 were caught. The first run with stored seeds found a mutant that still matched its line and no longer compiled.
+
+## The race detector
+
+`go test -race ./...` found no race in the packages that it finished, and was the wrong check. After eight minutes the simulator, which has one goroutine, was
+still going. Meanwhile the tests that matter most start the real binary, and that was built without the detector.
+
+`scripts/race` sets `GOFLAGS=-race`, so that those builds have it too, and takes only the packages with goroutines. Reports go to files, since
+most servers in those tests end by being killed. It takes 98 s, and also found no race. We had expected some. The likely reason is that
+the core is only ever touched by one goroutine, and gives its jobs values that never change.
+
+Its slowness did show a fault of another kind. `phone run` refuses a folder whose identity is damaged, and says to use `phone export`. But opening
+the store starts to compact the damaged segment. When that had time to finish, the export saw no damage, said that the phone had never joined, and left its
+writes where they were. A lost identity is now known by what the store still holds.
+
+## Unpacking statements
+
+A throwaway tool with type information split the parallel assignments and moved assignments out of `if` headers. It put the parts in an order in which none reads
+what an earlier one wrote, and did 617 places by itself. It listed about 100 that it could not prove, mostly two calls in one line. Those were read, and split left to
+right, but for swaps and a few whose order mattered. The simulator's traces were the same for the 60 seeds that were compared.
+
+## The three judges
+
+We set out to share one judge among the simulator, the drill and the fleet, and shared much less. They have different evidence. The simulator sees every disk after
+every step, the drill has a record of each write, and the fleet has only digests, since its records must fit in 50 KB a machine. One judge would have been the
+weakest of them, or three behind one interface. What does mean the same is now written once: the counts of broken promises and the reading of an export (drill and fleet),
+and the names of faults and phones (all three). A test fails if the drill gains a fault that the simulator neither plays nor excuses.
