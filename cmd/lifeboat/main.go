@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newImportCommand(),
 		newCheckpointCommand(),
+		newReceiveCommand(),
 		newVerifyCommand(),
 		newKitCommand(),
 		newRetireCommand(),

@@ -6,6 +6,7 @@ func newPhoneCommand() *cobra.Command {
 	return group("phone", "Enrol and run a phone without a browser",
 		newPhoneJoinCommand(),
 		newPhoneRunCommand(),
+		newPhoneHandoverCommand(),
 		newPhoneExportCommand(),
 	)
 }

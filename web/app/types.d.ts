@@ -220,6 +220,8 @@ export interface Calls {
   dismiss(id: string): void;
   /** The file, in base 64. */
   rescue(): string;
+  /** The file for the site's servers, in base 64. */
+  handoverFile(): string;
   lookAt(address: string): void;
   /** Gives the text of the QR code in a picture, or nothing. The pixels are grey, in base 64. */
   scan(picture: { width: number; pixels: string }): string;

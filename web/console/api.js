@@ -13,16 +13,19 @@ export class Refusal extends Error {
   }
 }
 
-const patience = 15_000;
+const usualPatience = 15_000;
+/** For a request that sends a large file, or reads many charts. */
+export const longPatience = 600_000;
 
 /**
  * Calls the API. The caller states the type of the answer.
  * @param {"GET" | "POST" | "PUT" | "DELETE"} method
  * @param {string} path Under /api/v1/.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
+ * @param {number} [patience] In milliseconds.
  * @returns {Promise<unknown>}
  */
-export async function call(method, path, body) {
+export async function call(method, path, body, patience = usualPatience) {
   const request = {
     method,
     body: body instanceof Blob ? body : JSON.stringify(body),

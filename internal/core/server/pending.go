@@ -35,8 +35,12 @@ func (s *Server) pendingActs(witnesses witnessing) []string {
 	safe := witnesses.safe(event.SpansOf(records...))
 	pending := []string{}
 	for _, act := range acts {
-		if !safe.Has(act.Record) || !s.acceptedAreSafe(act.Change.Review) {
-			pending = append(pending, s.describe(act.Change))
+		if safe.Has(act.Record) && s.acceptedAreSafe(act.Change.Review) {
+			continue
+		}
+		// A standby has a record for its introduction and one for each try, which are one act to the operator.
+		if text := s.describe(act.Change); act.Change.Standby == nil || !slices.Contains(pending, text) {
+			pending = append(pending, text)
 		}
 	}
 	return pending

@@ -56,6 +56,8 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
+	// HandoverKey goes on a roster that has none, so that phones can save files for the site's servers.
+	HandoverKey string
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
 }

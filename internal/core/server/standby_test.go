@@ -10,6 +10,17 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
+func TestAStandbyIsPendingOnce(t *testing.T) {
+	const url = "https://192.168.1.11:7443"
+	s := sharingSite(t, 3, 0)
+	s.write(1)
+	s.server.MeetStandby(trust.Key{1}, url, wire.Version, false)
+	s.server.MeetStandby(trust.Key{1}, url, wire.Version, true)
+	if got := s.server.Pending(); !slices.Equal(got, []string{"the standby at " + url}) {
+		t.Errorf("pending: %q", got)
+	}
+}
+
 func TestTheSiteKnowsWhetherItsStandbyWouldWork(t *testing.T) {
 	const url = "https://192.168.1.11:7443"
 	s := sharingSite(t, 3, 0)

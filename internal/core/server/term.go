@@ -76,6 +76,7 @@ func (s *Server) openTerm() {
 		for _, url := range slices.Backward(s.cfg.Addresses) {
 			_ = s.addAddress(url) // the term is open, so it cannot fail
 		}
+		s.publishHandoverKey()
 	})
 }
 

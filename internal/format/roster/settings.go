@@ -5,6 +5,7 @@ const (
 	SettingZone        = "zone"         // a name in the IANA time zone database
 	SettingDrugClasses = "drug-classes" // the table for warnings of allergy
 	SettingAbsentAfter = "absent-after" // how long a phone may be silent and still count, such as 24h
+	SettingHandoverKey = "handover-key" // in hex, the public key to which phones encrypt a handover file
 )
 
 // MaxSetting is the most bytes in a setting's value. Every phone keeps every value that a setting has had.

@@ -24,6 +24,7 @@ const (
 	ForServerProof Purpose = "lifeboat 1 server proof\n"
 	ForClientProof Purpose = "lifeboat 1 client proof\n"
 	ForPeerClaim   Purpose = "lifeboat 1 peer claim\n"
+	ForHandover    Purpose = "lifeboat 1 handover\n"
 	ForShare       Purpose = "lifeboat 1 share\n"
 	ForArchive     Purpose = "lifeboat 1 archive\n"
 )

@@ -48,6 +48,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return json.Marshal(a.servers())
 	case "rescue":
 		return json.Marshal(a.rescue())
+	case "handoverFile":
+		return call(argument, a.handoverFile)
 	case "find":
 		return call(argument, sure(a.find))
 	case "chart":

@@ -60,6 +60,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	mux.HandleFunc("POST "+chartPath, h.chart)
 	mux.HandleFunc("POST "+exportPath, h.export)
 	mux.HandleFunc("POST "+importPath, h.importEvents)
+	mux.HandleFunc("POST "+receivePath, h.receive)
 	return mux
 }
 

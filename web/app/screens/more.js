@@ -86,14 +86,47 @@ function addressScreen() {
 }
 
 /**
+ * @param {string} name
+ * @param {string} base64
+ */
+function saveFile(name, base64) {
+  const text = atob(base64);
+  const bytes = new Uint8Array(text.length).map((_, i) => text.charCodeAt(i));
+  h("a", { href: URL.createObjectURL(new Blob([bytes])), download: name }).click();
+}
+
+/**
+ * @param {Status} status
+ * @returns {Screen}
+ */
+function sendAsFileScreen({ name }) {
+  const outcome = h("p", { role: "status" });
+  const save = async () => {
+    fill(outcome, "Saving…");
+    try {
+      saveFile(`lifeboat-${name}.handover`, await call("handoverFile"));
+      fill(outcome, "Now send it to the operator. Keep the app as it is: the records stay on this phone too.");
+    } catch (error) {
+      fill(outcome, reason(error));
+    }
+  };
+  const draw = () => [
+    h("p", {}, "For when the site needs this phone's records, and the phone cannot get there."),
+    h("p", {}, "Only this site's servers can read the file, so you may send it by any means."),
+    button("Save the file", save, "primary wide"),
+    outcome,
+  ];
+  return { title: "Send as a file", draw };
+}
+
+/**
  * @param {Status} status
  * @returns {Screen}
  */
 function rescueScreen({ name }) {
   const save = async () => {
     await lock();
-    const bytes = Uint8Array.from(atob(await call("rescue")), (character) => character.charCodeAt(0));
-    h("a", { href: URL.createObjectURL(new Blob([bytes])), download: `lifeboat-${name}.rescue` }).click();
+    saveFile(`lifeboat-${name}.rescue`, await call("rescue"));
   };
   const draw = () => [
     h("p", {}, "Only for when the server and every copy of the kit are lost, and only with the operator beside you."),
@@ -117,6 +150,7 @@ export function moreScreen(status) {
     h("h2", {}, "This phone"),
     facts(status()),
     ...warnings(status()),
+    button("Send records as a file", () => open(sendAsFileScreen(status())), "wide"),
     button("Sites", () => open(sitesScreen(status)), "wide"),
     button("If the kit is lost", () => open(rescueScreen(status())), "quiet wide"),
   ];

@@ -3,6 +3,7 @@ import { h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { card, careful, table } from "../ui.js";
 import { count, lastContact } from "../words.js";
+import { receiveCard } from "./receive.js";
 
 /** @import { Phone, Screen } from "../types.js" */
 
@@ -68,4 +69,5 @@ export const phones = () => ({
       card(count(rows.length, "phone"), advice, table(["Phone", "Ward", "State", "Last contact", ""], rows)),
     );
   },
+  after: receiveCard(),
 });

@@ -1,0 +1,14 @@
+package phone
+
+import "lifeboat/internal/model/trust"
+
+// Key is the public key that the phone was enrolled with.
+func (p *Phone) Key() trust.Key { return p.id.Secret.Key() }
+
+// SignHandover vouches for a file that goes to a server in the phone's place.
+func (p *Phone) SignHandover(message []byte) trust.Signature {
+	return p.id.Secret.Sign(trust.ForHandover, message)
+}
+
+// UnreadableWrites counts those of the outbox that this boot had to start without.
+func (p *Phone) UnreadableWrites() int { return len(p.outbox.unread) }

@@ -1,0 +1,138 @@
+package server
+
+import (
+	"errors"
+	"math"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// What a phone sends in a file goes the same ways as what it sends over a link. But the file is no report: the phone
+// may have written since, and has not been fenced. So it is not heard, and nothing that it holds counts as a copy.
+
+// ErrNotSealed is returned for a run or a share that no server of the site vouches for, or only a revoked one.
+var ErrNotSealed = errors.New("it is not under a valid seal")
+
+// publishHandoverKey is for the start of a term, so that the key reaches phones with their welcome.
+func (s *Server) publishHandoverKey() {
+	if s.cfg.HandoverKey != "" && s.roster.Setting(roster.SettingHandoverKey) == "" {
+		key := roster.Setting{Name: roster.SettingHandoverKey, Value: s.cfg.HandoverKey, Default: true}
+		_ = s.record(roster.Change{Set: &key}) // the term is open, so it cannot fail
+	}
+}
+
+// ReceiveRoster merges the roster of the phone with a key, and then finds that phone on it.
+func (s *Server) ReceiveRoster(key trust.Key, pieces []roster.Piece) (roster.Member, error) {
+	if err := s.mergeRoster(pieces); err != nil {
+		return roster.Member{}, err
+	}
+	return s.sender(key)
+}
+
+func (s *Server) sender(key trust.Key) (roster.Member, error) {
+	member, ok := s.roster.Member(roster.IDOf(key))
+	if !ok {
+		member, ok = s.roster.Disowned(roster.IDOf(key))
+	}
+	if !ok || member.Key != key {
+		return member, errors.New("the phone that saved that file is not enrolled at this site")
+	}
+	return member, nil
+}
+
+// lacked is those of a span's positions whose bodies are not here.
+func (s *Server) lacked(span event.Span) event.Spans {
+	set := event.Spans{span}
+	return set.Minus(s.ledger.Held(set))
+}
+
+// ReceiveRun keeps a run under its seal, and returns the positions that it may fill.
+func (s *Server) ReceiveRun(r run.Run) (event.Spans, error) {
+	if !s.history.Genuine(r) {
+		return nil, ErrNotSealed
+	}
+	lacked := s.lacked(r.Seal.Span())
+	if len(lacked) == 0 {
+		return nil, nil
+	}
+	if _, err := s.keep(r); err != nil {
+		return nil, err
+	}
+	s.surveyDue = true
+	return lacked, nil
+}
+
+// ReceiveShare piles up a phone's share with any others of its block, and returns the positions that it may fill.
+// It returns none if the share is of no use, or is on the pile already.
+func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans, error) {
+	if !sh.Valid() {
+		return nil, ErrNotSealed
+	}
+	lacked := s.lacked(sh.Block.Span)
+	if len(lacked) == 0 || sh.Block.Layer == share.Essentials && s.hasEssentialsOf(sh.Block) {
+		return nil, nil
+	}
+	if s.history.Void.Overlaps(sh.Block.Span) || !sh.Proved(phone, s.roster) {
+		return nil, ErrNotSealed
+	}
+	s.history.Extend(event.Spans{sh.Block.Span})
+	s.surveyDue = true
+	if !s.pile.Add(s.now.Mono, phone, sh, s.roster) {
+		return nil, nil
+	}
+	return lacked, nil
+}
+
+// ParkSymbols writes out all the symbols that wait for more phones, since a file cannot be asked for them again.
+func (s *Server) ParkSymbols() { s.pile.Park(math.MaxInt64) }
+
+// Fetching reports whether history is on its way in. A write that is stamped meanwhile may get a second stamp.
+func (s *Server) Fetching() bool {
+	s.survey()
+	return s.term == 0 || s.planner.Busy() || s.decoding > 0 || s.ledger.Behind() || s.stillFilling()
+}
+
+// CountHeld is how many of some positions the server holds whole.
+func (s *Server) CountHeld(set event.Spans) int { return s.ledger.CountHeld(set) }
+
+// ReceivedWrites counts what became of an outbox.
+type ReceivedWrites struct {
+	New       int `json:"new"`
+	Known     int `json:"known"`      // they were in the history already
+	ForReview int `json:"for_review"` // the phone is revoked
+	Refused   int `json:"refused"`    // they are malformed, or another phone's
+}
+
+// ReceiveWrites stamps some of a phone's outbox under its own author, and adds to the tally.
+func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *ReceivedWrites) error {
+	if s.term == 0 {
+		return ErrNotStamping
+	}
+	author, err := s.sender(key)
+	if err != nil {
+		return err
+	}
+	for _, e := range writes {
+		switch {
+		case e.Check() != nil || e.ID.Phone != author.Phone:
+			tally.Refused++
+		case s.history.HasEvent(e.ID):
+			tally.Known++
+		case author.Revoked:
+			if err := s.ImportForReview(e); err != nil {
+				return err
+			}
+			tally.ForReview++
+		default:
+			if _, err := s.Import(e, 0); err != nil {
+				return err
+			}
+			tally.New++
+		}
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type received struct {
+	Recovered, Shares, Missing int
+	Writes                     struct {
+		New, Known int
+		ForReview  int `json:"for_review"`
+	}
+	Summary []string
+}
+
+func (s *site) handOver(name string) string {
+	file := s.path(name + ".handover")
+	run(s.t, "phone", "handover", "--data", s.path(name), "--out", file)
+	return file
+}
+
+func (s *server) receive(file string) (r received) {
+	s.t.Helper()
+	check(s.t, json.Unmarshal([]byte(run(s.t, "receive", "--data", s.dir, "--json", file)), &r))
+	return r
+}
+
+func TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen", "ambulance")
+	ambulance := phones[3]
+	write("safe", 3, phones...)
+	first.destroy()
+	write("local", 300, ambulance)
+	file := site.handOver("ambulance")
+	write("local", 1, ambulance)
+	ambulance.stop()
+	sound, err := os.ReadFile(file)
+	check(t, err)
+	if bytes.Contains(sound, []byte("ketamine")) || bytes.Contains(sound, []byte("ambulance")) {
+		t.Error("the file can be read")
+	}
+
+	second := site.blank("second", first.address())
+	second.await("caught-up", 12)
+	flipped := slices.Clone(sound)
+	flipped[len(flipped)-100] ^= 1
+	for cause, bad := range map[string][]byte{"damaged": flipped, "cut short": sound[:len(sound)-1], "not a phone's handover": nil} {
+		check(t, os.WriteFile(site.path("bad"), bad, 0o600))
+		refused(t, cause, "receive", "--data", second.dir, site.path("bad"))
+	}
+	_, foreign := newSite(t)
+	refused(t, "another site", "receive", "--data", foreign.dir, file)
+	second.await("caught-up", 12)
+
+	if got := second.receive(file); got.Writes.New != 300 {
+		t.Errorf("the file brought %+v", got)
+	}
+	if st := second.await("caught-up", 312); !slices.Equal(st.Unheard, []string{"ambulance"}) {
+		t.Errorf("unheard: %v", st.Unheard)
+	}
+	if got := second.receive(file); got.Writes.Known != 300 || !strings.Contains(got.Summary[1], "nothing that this server lacks") {
+		t.Errorf("the same file again brought %+v", got)
+	}
+	site.runPhone("ambulance")
+	second.await("whole", 313)
+	hasEachOnce(t, second.export(), phones...)
+	eventually(t, "the phone's outbox is empty", func() bool { return second.receive(site.handOver("ambulance")).Writes.Known == 0 })
+}
+
+func TestTheWritesInARevokedPhonesFileAreHeldForReview(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	phones := site.enrol(server, "amal", "bea", "chen", "stolen")
+	write("safe", 1, phones...)
+	server.stop()
+	write("local", 2, phones[3])
+	phones[3].stop()
+	server = site.serve("first", server.address())
+	run(t, "revoke", "phone", "--data", server.dir, "stolen")
+	if got := server.receive(site.handOver("stolen")); got.Writes.ForReview != 2 || got.Writes.New != 0 {
+		t.Errorf("the file brought %+v", got)
+	}
+	server.await("whole", 4)
+	if held := run(t, "review", "list", "--data", server.dir); strings.Count(held, "drug_dose") != 2 {
+		t.Errorf("held for review: %s", held)
+	}
+}
+
+// siteInShares has six phones with small budgets, of which no one can read the history and any two can.
+func siteInShares(t *testing.T, writes int) (*site, *server, []*phone) {
+	names := []string{"amal", "bea", "chen", "dara", "eli", "fay"}
+	site, first := newSite(t)
+	first.stop()
+	s := site.serve("first", first.address(), "--rig", `{"PageSize":64}`)
+	s.url = first.url // a rigged server prints more than that
+	var phones []*phone
+	for _, p := range site.enrol(s, names...) {
+		p.stop()
+		phones = append(phones, site.runPhone(p.name, "--budget", "400kB", "--sync", "1s"))
+	}
+	for i := range writes {
+		phones[i%len(phones)].input(fmt.Sprintf(`{"type":"patient","key":"P-%d","kind":"note","body":{"text":"%s"}}`, i%7, noise(12)))
+	}
+	awaitAll("safe", phones...)
+	eventually(t, "the old pages are in shares alone", func() bool {
+		history, _, _ := try("phone", "export", "--partial", site.path("amal"))
+		return strings.Count(history, "\n") < writes && strings.Contains(run(t, "status", "--data", s.dir), "Any 2 of these 6 phones")
+	})
+	return site, s, phones
+}
+
+func TestFilesAloneRebuildAHistoryThatIsInShares(t *testing.T) {
+	t.Parallel()
+	const writes = 640
+	site, first, phones := siteInShares(t, writes)
+	want := first.export()
+	first.destroy()
+	for _, p := range phones {
+		p.stop()
+	}
+	second := site.blank("second", first.address())
+	if got := second.receive(site.handOver("amal")); got.Shares == 0 || got.Missing == 0 {
+		t.Errorf("the first file brought %+v", got)
+	}
+	second.kill() // the first file's symbols must be on the disk
+	second = site.serve("second", first.address())
+	if got := second.receive(site.handOver("bea")); got.Recovered == 0 || got.Missing != 0 {
+		t.Errorf("the second file brought %+v", got)
+	}
+	if got := run(t, "export", "--data", second.dir, "--partial"); strings.Count(got, "\n") < strings.Count(want, "\n") {
+		t.Errorf("the export has %d lines", strings.Count(got, "\n"))
+	}
+	if st := second.status(); st.Events != writes || st.State == "whole" {
+		t.Errorf("the status is %+v", st)
+	}
+}

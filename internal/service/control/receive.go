@@ -1,0 +1,166 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/handover"
+	"lifeboat/internal/storage/folder"
+)
+
+const (
+	receivePath = "/receive"
+	// largestHandover is far more than a phone that keeps everything holds after a year.
+	largestHandover = 8 << 30
+	// A file's writes wait this long for history that is on its way, so that few are stamped twice.
+	fetchPatience = 20 * time.Second
+)
+
+// Receive has the server take in a phone's handover file.
+func (c *Client) Receive(ctx context.Context, file io.Reader) (Received, error) {
+	var received Received
+	response, err := c.send(ctx, receivePath, file)
+	if err != nil {
+		return received, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&received)
+	return received, err
+}
+
+func (h handlers) receive(w http.ResponseWriter, r *http.Request) {
+	received, err := Receive(r.Context(), h.dir, h.backend, r.Body)
+	if err == nil {
+		err = json.NewEncoder(w).Encode(received)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}
+
+// Receive is Client.Receive for a server in this process. The file is read twice, so that nothing is taken from one
+// that is damaged. In between it lies in the server's folder, still encrypted.
+func Receive(ctx context.Context, dir string, backend Backend, file io.Reader) (Received, error) {
+	file = io.LimitReader(file, largestHandover)
+	defer io.Copy(io.Discard, file) //nolint:errcheck // a caller that is still sending would see a broken connection, and not the refusal
+	id, err := folder.LoadIdentity(dir)
+	if err != nil {
+		return Received{}, err
+	}
+	open := func(in io.Reader) (*handover.Reader, error) {
+		return handover.Open(bufio.NewReader(in), id.Server.Site, id.HandoverKey())
+	}
+	spool, err := os.CreateTemp(dir, "receiving-")
+	if err != nil {
+		return Received{}, err
+	}
+	defer os.Remove(spool.Name())
+	defer spool.Close()
+	_ = os.Remove(spool.Name()) // where an open file can be removed, a crash then leaves nothing behind
+
+	kept := bufio.NewWriter(spool)
+	reader, err := open(io.TeeReader(file, kept))
+	if err == nil {
+		err = reader.Each(func(handover.Record) error { return ctx.Err() })
+	}
+	if failed := kept.Flush(); failed != nil {
+		err = failed // a full disk would otherwise pass for a damaged file
+	}
+	if err == nil {
+		reader, err = open(io.NewSectionReader(spool, 0, largestHandover))
+	}
+	if err != nil {
+		return Received{}, fmt.Errorf("nothing was taken in: %w", err)
+	}
+	return (&receiver{backend: backend, file: reader}).take(ctx)
+}
+
+// A receiver feeds one sound file to the server, a record at a time, so that live work goes on between them.
+type receiver struct {
+	backend Backend
+	file    *handover.Reader
+	result  Received
+	mayFill event.Spans
+	waited  bool // for the history, before the first write
+}
+
+func (r *receiver) take(ctx context.Context) (Received, error) {
+	r.result.Saved = time.UnixMilli(r.file.Saved).UTC()
+	_, err := change(ctx, r.backend, func(s *server.Server) error {
+		sender, err := s.ReceiveRoster(r.file.Phone, r.file.Roster)
+		r.result.Phone = sender.Label
+		r.result.Revoked = sender.Revoked
+		return err
+	})
+	if err == nil {
+		err = r.file.Each(func(record handover.Record) error { return r.takeRecord(ctx, record) })
+	}
+	if err == nil {
+		err = r.awaitHistory(ctx)
+	}
+	if err != nil {
+		return Received{}, err
+	}
+	err = r.backend.Do(ctx, func(s *server.Server) {
+		s.ParkSymbols()
+		r.result.Recovered = s.CountHeld(r.mayFill)
+		r.result.conclude(s.Status())
+	})
+	return r.result, err
+}
+
+func (r *receiver) takeRecord(ctx context.Context, record handover.Record) error {
+	switch {
+	case record.Run != nil:
+		return r.backend.Peek(ctx, func(s *server.Server) { r.note(s.ReceiveRun(*record.Run)) })
+	case record.Share != nil:
+		return r.backend.Peek(ctx, func(s *server.Server) {
+			if r.note(s.ReceiveShare(roster.IDOf(r.file.Phone), *record.Share)) {
+				r.result.Shares++
+			}
+		})
+	case record.End != nil:
+		r.result.Unreadable = record.End.Unreadable
+		return nil
+	}
+	if !r.waited {
+		r.waited = true
+		if err := r.awaitHistory(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := change(ctx, r.backend, func(s *server.Server) error {
+		return s.ReceiveWrites(r.file.Phone, record.Writes, &r.result.Writes)
+	})
+	return err
+}
+
+// note takes the server's word on a run or a share, and reports whether it was of use.
+func (r *receiver) note(mayFill event.Spans, err error) bool {
+	if errors.Is(err, server.ErrNotSealed) {
+		r.result.Unsealed++
+	}
+	r.mayFill = r.mayFill.Union(mayFill)
+	return len(mayFill) > 0
+}
+
+func (r *receiver) awaitHistory(ctx context.Context) error {
+	for began := time.Now(); wake.After(ctx, retryEvery); {
+		fetching, err := query(ctx, r.backend, (*server.Server).Fetching)
+		if err != nil || !fetching || time.Since(began) > fetchPatience {
+			return err
+		}
+	}
+	return ctx.Err()
+}

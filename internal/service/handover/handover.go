@@ -1,0 +1,64 @@
+// Package handover is the file in which a phone that cannot come sends all that it holds. It builds for a browser.
+//
+// Only the site's servers can read it. They all derive one key pair from the kit, and phones learn its public half from
+// the roster, so a replacement that the phone has never met can read it too. The phone signs it, since its outbox has
+// no seal. It is a stream of records, so that a server needs little memory however much the phone holds.
+// docs/handover.md gives the format.
+package handover
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/hex"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
+)
+
+const magic = "lifeboat handover 1\n"
+
+// A Head is a file's first record.
+type Head struct {
+	_      struct{} `cbor:",toarray"`
+	Phone  trust.Key
+	Saved  int64 // Unix milliseconds, by the phone's idea of the site's time
+	Roster []roster.Piece
+	// Signature covers the file's encapsulated key, and so every record: only its maker and the servers can seal one.
+	Signature trust.Signature
+}
+
+// message is what the phone signs.
+func (h Head) message(preamble []byte) []byte {
+	h.Signature = trust.Signature{}
+	return pack.Encode([]any{preamble, h})
+}
+
+// A Record has one of its fields. Runs come first, then shares, then writes, and the end.
+type Record struct {
+	Run    *run.Run      `cbor:"1,keyasint,omitempty"`
+	Share  *share.Share  `cbor:"2,keyasint,omitempty"`
+	Writes []event.Event `cbor:"3,keyasint,omitempty"` // of the outbox, oldest first
+	End    *End          `cbor:"4,keyasint,omitempty"`
+}
+
+// End shows that the file is all there.
+type End struct {
+	_          struct{} `cbor:",toarray"`
+	Unreadable int      // runs, shares and writes that the phone could not read from its own disk
+}
+
+func parsePublic(text string) (hpke.PublicKey, error) {
+	bytes, err := hex.DecodeString(text)
+	if err != nil {
+		return nil, err
+	}
+	public, err := ecdh.X25519().NewPublicKey(bytes)
+	if err != nil {
+		return nil, err
+	}
+	return hpke.NewDHKEMPublicKey(public)
+}

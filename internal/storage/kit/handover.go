@@ -1,0 +1,13 @@
+package kit
+
+import (
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/sha256"
+)
+
+// HandoverKey opens the files of phones that cannot come. It is the same on every server of the site.
+func (id *Identity) HandoverKey() *ecdh.PrivateKey {
+	seed := must(hkdf.Expand(sha256.New, id.CopyKey[:], "lifeboat 1 handover key", 32))
+	return must(ecdh.X25519().NewPrivateKey(seed))
+}
