@@ -67,7 +67,7 @@ func (s *Server) pump() {
 		s.startDeliveries(lane)
 	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
-	hold := s.wasWorking || len(s.backlog) > 0 && s.transfers.Downloads(transfer.Bulk) > 0
+	hold := s.wasWorking || len(s.replicator.Backlog()) > 0 && s.transfers.Downloads(transfer.Bulk) > 0
 	s.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.planner.Stage()], HoldRoutine: hold})
 }
 

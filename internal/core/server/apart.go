@@ -10,14 +10,6 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// withoutLarge leaves out of a set the large bodies, whose copies are made in large.go.
-func (s *Server) withoutLarge(set event.Spans) event.Spans {
-	if large := s.largePositions(); len(large) > 0 {
-		return set.Minus(large)
-	}
-	return set
-}
-
 // onlyNames is the large bodies that a phone has in no form, and whose safety therefore cannot rest on it.
 func (s *Server) onlyNames(h *holder) event.Spans {
 	return s.runStore.Apart().Minus(h.Holdings.Whole).Minus(h.Duty).Minus(notes(h).otherShares.Spans()).Minus(h.Shares.Layer(share.Large))

@@ -38,12 +38,12 @@ func BenchmarkCountCopies(b *testing.B) {
 	c := newCrowd(b, 16_000)
 	c.stamp(1000)
 	for _, phone := range c.phones {
-		c.involve(phone.Client)
+		c.replicator.Reported(phone.Client)
 	}
 	c.spreadCopies()
 	for b.Loop() {
 		c.now.Mono += time.Second
-		c.countDue = true
+		c.replicator.Recount()
 		c.countCopies()
 	}
 }

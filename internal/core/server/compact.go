@@ -10,7 +10,7 @@ func (s *Server) compactPages() {
 	load := compaction.Load{
 		Rebuilding:    s.working() || s.stillFilling(),
 		BacklogComing: s.backlogComing() && !s.coreToSpare(),
-		BacklogUnsafe: len(s.backlog) > 0,
+		BacklogUnsafe: len(s.replicator.Backlog()) > 0,
 		TermDurable:   s.durable,
 	}
 	for _, job := range s.compactor.Start(s.now.Mono, load, s.sealer.Signer()) {
@@ -21,7 +21,7 @@ func (s *Server) compactPages() {
 // coreToSpare reports whether outboxes are all that is coming, as after a restart, and they are of an ordinary size.
 // They then wait for the air. A backlog that is too large to stay in memory waits for the cores.
 func (s *Server) coreToSpare() bool {
-	writes := s.backlog.Len()
+	writes := s.replicator.Backlog().Len()
 	for _, c := range s.outboxes {
 		writes += state(c).outbox.owed
 	}

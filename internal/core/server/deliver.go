@@ -21,7 +21,7 @@ func (r courier) Failed(c *session, err error) {
 		s.discard(*damaged.Item, damaged.Err)
 	}
 	// A source remembers its failure, and one that is kept would end every connection that needs it.
-	clear(s.sentIndexes)
+	s.replicator.ForgetSources()
 	clear(s.sections)
 	s.drop(c)
 }

@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -30,8 +31,8 @@ func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
 	c.occupy(delivery.Express, c.phones...)
 	c.pump()
-	c.stamp(manyUnnamed + 1)
-	c.spreadIndexes()
+	c.stamp(replication.ManyUnnamed + 1)
+	c.replicator.SpreadIndexes()
 	if c.pump(); len(sent[*wire.Runs](c)) != len(c.phones) {
 		t.Error("an index is waiting")
 	}

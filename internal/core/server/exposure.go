@@ -51,7 +51,7 @@ func (s *Server) Exposure() Exposure {
 		}
 		whole := h.Holdings.Whole
 		if h.Session != nil {
-			whole = whole.Union(state(h.Session).pending) // its own writes stay in its outbox until they are safe
+			whole = whole.Union(s.receipts.Pending(h.Session)) // its own writes stay in its outbox until they are safe
 			reachable = append(reachable, whole)
 		}
 		sets = append(sets, s.history.OverApart(whole))
@@ -120,7 +120,7 @@ func (s *Server) byAge(tally *custody.Tally, loose event.Spans, count custody.Co
 	for i, page := range tally.Pages() {
 		add(page.Span, page.Time, tally.Times(i, 0))
 	}
-	for span := range s.history.LessApart(loose).Minus(tally.Pages().Spans()).Minus(s.unsafe).ByPage() {
+	for span := range s.history.LessApart(loose).Minus(tally.Pages().Spans()).Minus(s.replicator.Unsafe()).ByPage() {
 		if items := s.runStore.InPage(span.Page()); len(items) > 0 {
 			add(span, items[len(items)-1].Time, 0)
 		}

@@ -202,6 +202,6 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 func (s *Server) absorbed() {
 	s.transfers.Wake()
 	s.fillsDue = true
-	s.countDue = true
+	s.replicator.Recount()
 	s.offerSecondStamps() // or, until the next Drain, a reader would be told that the site is rebuilding
 }

@@ -172,7 +172,7 @@ func (s *Server) filled(page event.Span, offers fillOffers, runs []run.Run, wron
 		}
 		s.refuted[e.Position] = true
 		if c := offers[e.Position].from; c != nil && c.Fenced {
-			state(c).owed = state(c).owed.Minus(event.Spans{e.Position.Span()})
+			s.receipts.Withdraw(c, e.Position)
 			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: "it differs from the event that was stamped under its id"})
 		}
 	}

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -86,8 +84,8 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		if s.history.Extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}
-		s.surveyDue, s.countDue = true, true
-		s.involve(h)
+		s.surveyDue = true
+		s.replicator.Reported(h)
 	}
 	h.Space.NoteFree(m.Free, false)
 	h.Unreadable = m.Unreadable
@@ -134,13 +132,14 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.Client
 	s.durable, c.Fenced, h.Counted = true, true, true
 	s.noteRosterHeld(c, c.RosterSent)
+	var stamped event.Spans
 	if s.plausible(m.Stamped) {
-		state(c).outbox.stamped = m.Stamped
-		state(c).pending = m.Stamped
+		stamped = m.Stamped
 	}
-	s.history.Extend(state(c).pending)
-	s.unsafe, s.countDue = s.unsafe.Union(state(c).pending), true
-	s.noteBacklog(state(c).pending)
+	state(c).outbox.stamped = stamped
+	s.history.Extend(stamped)
+	s.receipts.Declare(c, stamped)
+	s.replicator.NoteBacklog(stamped, s.working)
 	s.declareOutbox(c, m)
 	s.shareRoster(c)
 }
@@ -157,33 +156,6 @@ func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
 }
 
 func (s *Server) onAck(c *session, m *wire.Ack) {
-	h := c.Client
 	s.noteRosterHeld(c, m.Roster)
-	s.involve(h)
-	for _, held := range m.Runs {
-		if len(held.Span) > run.MaxApart+1 || len(held.Span.Minus(s.ledger.Known())) > 0 {
-			continue
-		}
-		for _, span := range held.Span {
-			h.Holdings = h.Holdings.With(span, held.Parts)
-		}
-		if held.Kept {
-			state(c).rest = 0
-			h.Duty, h.Unconfirmed = h.Duty.Union(held.Span.Minus(c.Released)), h.Unconfirmed.Minus(held.Span)
-		}
-		if held.Kept || h.Mirror != nil && held.Parts.Has(run.Whole) {
-			state(c).promised = state(c).promised.Minus(held.Span)
-		}
-	}
-	if m.Free != nil {
-		h.Space.NoteFree(*m.Free, m.Declined)
-	}
-	if m.Declined {
-		if s.now.Mono >= state(c).fullUntil {
-			state(c).rest = min(max(2*state(c).rest, minRest), maxRest)
-		}
-		state(c).fullUntil, state(c).promised = s.now.Mono+state(c).rest, nil
-		s.lanes.Cancel(c, delivery.Express) // they are offered afresh after its rest, and would pile up
-	}
-	c.Awaited, s.countDue = s.now.Mono, true
+	s.replicator.Acknowledged(c, m)
 }

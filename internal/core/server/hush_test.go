@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -31,29 +30,5 @@ func TestPhonesAreHushedOnlyWhileMuchIsStillToCome(t *testing.T) {
 	c.rebuildOf(hushWhileMissing - 1)
 	if pongs := sent[*wire.Ping](c); len(pongs) != 1 || pongs[0].Hush {
 		t.Errorf("near the end, the one hushed phone is sent %v", pongs)
-	}
-}
-
-func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T) {
-	c := newCrowd(t, 3)
-	c.rebuildOf(hushWhileMissing)
-	told := func(after time.Duration) int {
-		c.now.Mono += after
-		c.sendReceipts()
-		c.tellSafe()
-		c.startDeliveries(delivery.Prompt)
-		return len(sent[*wire.Safe](c))
-	}
-	for _, phone := range c.phones[:2] {
-		c.noteSafe(phone, event.Spans{{Term: c.term, From: 1, To: 1}})
-	}
-	if told(safeWaits/2) != 0 {
-		t.Error("it took a turn of its own at once")
-	}
-	if c.write(c.phones[0]); told(0) != 1 {
-		t.Error("it did not go with a receipt")
-	}
-	if told(safeWaits/2) != 1 {
-		t.Error("it waits too long")
 	}
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 
-	"lifeboat/internal/core/custody"
 	"lifeboat/internal/model/event"
 )
 
@@ -25,7 +24,8 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	}
 	at := s.place(e, nil)
 	placed := event.Spans{at.Span()}
-	s.unsafe, s.backlog, s.countDue = s.unsafe.Union(placed), s.backlog.Union(placed), true
+	s.replicator.Await(placed)
+	s.replicator.Defer(placed)
 	return at, nil
 }
 
@@ -49,12 +49,5 @@ func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 
 // Unsafe is those of some positions that are not yet on enough phones.
 func (s *Server) Unsafe(set event.Spans) event.Spans {
-	var sets []event.Spans
-	for _, h := range s.clients.All {
-		if kept := s.clients.Kept(h, set); len(kept) > 0 {
-			sets = append(sets, kept)
-		}
-	}
-	copies := custody.LayersOf(sets, event.SafeCopies)
-	return set.Minus(s.ledger.Held(copies.Top())).Minus(s.safeInShares(set))
+	return s.replicator.ShortOfCopies(set).Minus(s.safeInShares(set))
 }

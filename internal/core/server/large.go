@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
@@ -59,9 +60,9 @@ func (s *Server) spreadLarge() {
 		l.crowdedOut = nil
 		return
 	}
-	pause := censusEvery * time.Duration(1+len(s.clients.All)/500)
+	pause := replication.CensusEvery * time.Duration(1+len(s.clients.All)/500)
 	if l.busy {
-		pause = copyEvery
+		pause = replication.CopyEvery
 	}
 	if s.now.Mono-l.spreadAt < pause || s.cfg.NoCustody || s.planner.Busy() || s.ledger.Behind() {
 		return
@@ -73,7 +74,7 @@ func (s *Server) spreadLarge() {
 	planned, site := s.planned(pages), s.site()
 	l.noteCrowded(short, s.takersAmong(s.reliedOn, planned, site))
 
-	sessions := slices.Collect(s.keepers)
+	sessions := slices.Collect(s.replicator.Keepers)
 	sessions = slices.DeleteFunc(sessions, func(c *session) bool { return !s.lanes.Idle(c, delivery.Bulk) || len(notes(c.Client).large.coming) > 0 })
 	takers := make([]custody.Taker, len(sessions))
 	for i, c := range sessions {
@@ -82,12 +83,12 @@ func (s *Server) spreadLarge() {
 	deliveries := make([][]runstore.Item, len(sessions))
 	for _, body := range short {
 		// A phone that has not been heard may have it, or have the room for it.
-		if l.crowdedOut.Covers(body.Span) || !s.unsafe.Covers(body.Span) && s.awaitingReports() {
+		if l.crowdedOut.Covers(body.Span) || !s.replicator.Unsafe().Covers(body.Span) && s.awaitingReports() {
 			continue
 		}
 		for _, i := range custody.Place(body.Large, takers) {
 			deliveries[i] = append(deliveries[i], body.item)
-			if bytesOf(deliveries[i]) >= recopyBytes {
+			if bytesOf(deliveries[i]) >= replication.RecopyBytes {
 				takers[i].Free = 0
 			}
 		}
@@ -117,7 +118,7 @@ func (s *Server) shortOfCopies() []shortBody {
 		}
 		held := &notes(h).large
 		kept := s.clients.Kept(h, h.Duty).Intersect(l.positions)
-		if c := h.Session; c == nil || c != held.over || s.now.Mono < state(c).fullUntil || s.lanes.Idle(c, delivery.Bulk) && s.now.Mono-c.Awaited > recopyPatience {
+		if c := h.Session; c == nil || c != held.over || s.replicator.Resting(c) || s.lanes.Idle(c, delivery.Bulk) && s.now.Mono-c.Awaited > replication.RecopyPatience {
 			held.coming = nil
 		}
 		held.coming = held.coming.Minus(kept)
@@ -145,7 +146,7 @@ func (s *Server) shortOfCopies() []shortBody {
 	var repairs, others []shortBody
 	for i, it := range l.items {
 		// A new write is safe only once its shares are thick, so until then it needs its copies.
-		if copies[i] >= event.SafeCopies || album.IsSound(i) && !s.unsafe.Covers(it.Span) {
+		if copies[i] >= event.SafeCopies || album.IsSound(i) && !s.replicator.Unsafe().Covers(it.Span) {
 			continue
 		}
 		// No phone could check an entry of a term whose opening is lost.
@@ -219,7 +220,7 @@ func (s *Server) taker(h *holder, planned int64, site custody.Site) custody.Take
 		t.Has = t.Has.Union(h.Session.Released)
 	}
 	if site.Unheard > 0 { // what seems to need repair may be on the phones that have yet to come
-		t.Free = min(t.Free, t.Left+room/reserveShare)
+		t.Free = min(t.Free, t.Left+room/replication.ReserveShare)
 	}
 	if s.phonesFull {
 		t.Left = min(t.Left, 0)
@@ -237,7 +238,7 @@ func (s *Server) sendLarge(made delivery.Sources, c *session, items []runstore.I
 		spans = append(spans, it.Span)
 	}
 	h, set := c.Client, event.SpansOf(spans...)
-	from := s.indexRuns(made, s.unnamedBefore(c, set))
+	from := s.replicator.IndexRuns(made, s.replicator.UnnamedBefore(c, set))
 	for _, it := range items {
 		s.lanes.Add(c, delivery.Bulk, delivery.Runs(wire.Runs{Keep: true}, append(from, s.sealer.Stored(it))...))
 		from = nil

@@ -5,22 +5,29 @@ import (
 
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 func TestAnIndexThatCouldNotBeMadeIsMadeAgain(t *testing.T) {
-	c := newCrowd(t, 2)
-	c.stamp(2 * manyUnnamed)
-	unread := delivery.Source{Quick: true, Runs: func() ([]run.Run, error) { return nil, ledger.ErrStale }}
-	c.indexRuns(c.sentIndexes, c.unnamed)
-	for key := range c.sentIndexes {
-		c.sentIndexes[key] = unread
+	c := newCrowd(t, event.SafeCopies)
+	c.stamp(2 * replication.ManyUnnamed)
+	c.replicator.SpreadIndexes()
+	kept := func() bool { // an index that was sealed for keepers is used again, so nothing new is made
+		made := delivery.Sources{}
+		c.replicator.IndexRuns(made, c.replicator.Unnamed())
+		return len(made) == 0
 	}
-	for _, keeper := range c.phones {
-		c.sendIndex(keeper, c.unnamed)
-		c.startDeliveries(delivery.Prompt)
+	if !kept() {
+		t.Fatal("the keepers' index is not kept")
 	}
-	if !c.phones[0].Closed || c.phones[1].Closed {
-		t.Errorf("the failure ends the first connection: %v; and the second: %v", c.phones[0].Closed, c.phones[1].Closed)
+	c.lanes.Add(c.phones[0], delivery.Prompt, delivery.Runs(wire.Runs{}, delivery.Source{
+		Quick: true, Runs: func() ([]run.Run, error) { return nil, ledger.ErrStale },
+	}))
+	c.startDeliveries(delivery.Prompt)
+	if !c.phones[0].Closed || c.phones[1].Closed || kept() {
+		t.Errorf("the failure ends the first connection: %v; and the second: %v; the index is kept: %v", c.phones[0].Closed, c.phones[1].Closed, kept())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -50,7 +51,7 @@ func (o *outbox) kind() transfer.Kind {
 	switch {
 	case o.lengthy:
 		return transfer.Lengthy
-	case o.owed <= liveWrites:
+	case o.owed <= replication.LiveWrites:
 		return transfer.LiveOutboxes
 	}
 	return transfer.Outboxes
@@ -181,7 +182,7 @@ func (s *Server) weighOutbox(u *upload) {
 
 // askOutbox asks for a batch of one kind, and returns the airtime of the request.
 func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration {
-	if len(s.outboxes) == 0 || s.namingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
+	if len(s.outboxes) == 0 || s.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
 		return 0
 	}
 	var next *session
@@ -205,7 +206,7 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 		}
 		return false
 	})
-	if next == nil || coming > mostNamedAtOnce {
+	if next == nil || coming > replication.MostNamedAtOnce {
 		return 0
 	}
 	return s.startOutbox(next, historyComing())

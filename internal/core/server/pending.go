@@ -49,7 +49,7 @@ func (s *Server) pendingActs(witnesses witnessing) []string {
 // acceptedAreSafe reports whether the events that this server accepted have left the list of those awaiting copies.
 func (s *Server) acceptedAreSafe(review *roster.Review) bool {
 	return review == nil || s.clients.ExpectedLines() < event.SafeCopies || !slices.ContainsFunc(review.Events, func(id event.ID) bool {
-		return slices.ContainsFunc(s.ledger.Stamps(id), s.unsafe.Has)
+		return slices.ContainsFunc(s.ledger.Stamps(id), s.replicator.Unsafe().Has)
 	})
 }
 

@@ -50,7 +50,7 @@ func (s *Server) releaseLeavers() {
 	s.leaversSeen = s.now.Mono
 	for c := range s.clients.Online {
 		h := c.Client
-		if !h.Retiring || !h.Heard || len(state(c).pending) > 0 || s.working() {
+		if !h.Retiring || !h.Heard || len(s.receipts.Pending(c)) > 0 || s.working() {
 			continue
 		}
 		// The phone holds the roster too.

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/model/event"
 )
 
@@ -28,7 +29,7 @@ func scattered(t testing.TB, phones int) *crowd {
 
 // These counts run on the server's one thread, so nothing is stamped while they last.
 var countsOfCopies = map[string]func(*crowd){
-	"census":   func(c *crowd) { c.census(nil) },
+	"census":   func(c *crowd) { c.recopier.Count(replication.Census{ReliedOn: c.reliedOn}) },
 	"exposure": func(c *crowd) { c.Exposure() },
 	"unsafe":   func(c *crowd) { c.Unsafe(c.history.Extent) },
 }

@@ -34,7 +34,7 @@ type sampleAsked struct {
 func (s *Server) sendShares(c *session, gifts []custody.Gift) {
 	// A share shows that its positions exist, so it waits until every entry up to there is named on enough phones.
 	gifts = slices.DeleteFunc(slices.Clone(gifts), func(g custody.Gift) bool {
-		return len(s.unnamed.Intersect(event.Spans{g.Page.Span}.FromStart())) > 0
+		return len(s.replicator.Unnamed().Intersect(event.Spans{g.Page.Span}.FromStart())) > 0
 	})
 	for len(gifts) > 0 {
 		n := 0

@@ -21,6 +21,7 @@ import (
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/repair"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/census"
@@ -111,6 +112,10 @@ type memory struct {
 	lanes     *delivery.Lanes
 	sealer    *delivery.Sealer
 
+	replicator *replication.Replicator
+	receipts   *replication.Receipts
+	recopier   *replication.Recopier
+
 	sessions map[Conn]*session
 	clients  *clients.Table
 
@@ -121,9 +126,6 @@ type memory struct {
 	intake
 	stamping
 	filling
-	naming
-	copying
-	recopying
 	syncing
 	tallying
 	reviewing
@@ -168,7 +170,7 @@ func (s *Server) load() {
 		sessions: map[Conn]*session{}, clients: clients.NewTable(s.roster, s.cfg.NoCustody),
 	}
 	s.listening = s.now.Mono
-	s.sections, s.sentIndexes = delivery.Sources{}, delivery.Sources{}
+	s.sections = delivery.Sources{}
 	s.runStore.Salvage(s.roster)
 	s.loadReview()
 	s.loadFounding()
@@ -185,6 +187,9 @@ func (s *Server) load() {
 	s.transfers = transfer.New(carrier{s})
 	s.lanes = delivery.NewLanes(courier{s}, s.clock, s.transfers, s.history, s.cfg.Workers)
 	s.sealer = delivery.NewSealer(s.history, s.clients, s.cfg.Identity.Secret)
+	s.replicator = replication.New(s.clock, s.history, s.clients, s.lanes, s.sealer, s.transfers)
+	s.receipts = replication.NewReceipts(s.replicator)
+	s.recopier = replication.NewRecopier(s.replicator)
 	s.pile = share.OpenPile(s.store)
 	s.coders = custody.NewCoders(s.runStore.Read)
 	s.fillsDue = true
@@ -239,12 +244,12 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.consult()
 		s.findLastShift()
 		s.countCopies()
-		s.spreadIndexes()
+		s.replicator.SpreadIndexes()
 		s.spreadCopies()
 		s.recopy()
 		s.spreadLarge()
 		s.sendReceipts()
-		s.tellSafe()
+		s.receipts.TellSafe(s.hushed)
 		s.compactPages()
 		s.sendLists()
 		s.planSyncs()

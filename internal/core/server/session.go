@@ -56,20 +56,6 @@ type inTerm struct {
 	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
 	batches     []*batch      // of its writes, on their way to being stamped
 
-	owed      event.Spans // receipts
-	fresh     event.Spans // those of them that were first stamped from its batches
-	owedSince time.Duration
-	owedRetry time.Duration // they could not go, and are not looked at again before then
-	safe      event.Spans   // its writes that are safe, of which it has yet to be told
-	safeSince time.Duration
-	pending   event.Spans // its stamped writes that are not yet safe
-
-	named     event.Spans // indexes on their way to it
-	promised  event.Spans // copies on their way to it
-	recopies  event.Spans // and those that replace lost ones
-	rest      time.Duration
-	fullUntil time.Duration // it has declined a copy, and is offered no more before then
-
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
 	listed   sealsListed
@@ -201,6 +187,8 @@ func (s *Server) forget(c *session) {
 func (s *Server) resetSession(c *session) {
 	c.LeaveTerm()
 	s.lanes.Reset(c)
+	s.replicator.Reset(c)
+	s.receipts.Reset(c)
 	state(c).inTerm = inTerm{}
 }
 

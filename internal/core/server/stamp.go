@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -22,11 +22,8 @@ const maxPageBytes = 24 << 20
 var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
 
 type stamping struct {
-	uncommitted  event.Spans
-	carried      time.Duration   // when a receipt last went with a long index
-	carriedUntil time.Duration   // live receipts have spent their allowance of index up to this time
-	debtors      clients.Queue   // they are owed receipts
-	essential    map[string]bool // the plain names of the essential kinds
+	uncommitted event.Spans
+	essential   map[string]bool // the plain names of the essential kinds
 }
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
@@ -52,15 +49,9 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 			live = append(live, at)
 		}
 	}
-	if len(state(c).owed) == 0 {
-		state(c).owedSince, state(c).owedRetry = s.now.Mono, 0
-	}
 	placed := event.SpansOf(owed...)
-	state(c).fresh = state(c).fresh.Union(placed.Intersect(s.uncommitted.Minus(before)))
-	s.noteBacklog(placed.Minus(event.SpansOf(live...)))
-	placed = placed.Minus(state(c).pending) // it has their receipts, and each new one would take a seal and part of a page's index
-	state(c).owed = state(c).owed.Union(placed)
-	s.debtors.Add(c)
+	s.replicator.NoteBacklog(placed.Minus(event.SpansOf(live...)), s.working)
+	s.receipts.Owe(c, placed, placed.Intersect(s.uncommitted.Minus(before)))
 	return true
 }
 
@@ -103,8 +94,7 @@ func (s *Server) commit() {
 		}
 	}
 	s.history.Committed(s.uncommitted)
-	s.unsafe = s.unsafe.Union(s.uncommitted)
-	s.unnamed, s.unmirrored = s.unnamed.Union(s.uncommitted), s.unmirrored.Union(s.uncommitted)
+	s.replicator.Committed(s.uncommitted)
 	s.uncommitted = nil
 }
 
@@ -131,8 +121,8 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	e.Time = s.clock.Wall()
 	at := s.place(e, nil)
 	s.commit()
-	s.noteOutside(at, e.Body)
-	s.unsafe, s.countDue = s.unsafe.Union(event.Spans{at.Span()}), true
+	s.replicator.NoteOutside(at, e.Body)
+	s.replicator.Await(event.Spans{at.Span()})
 	return e.ID, nil
 }
 
@@ -167,4 +157,14 @@ func (s *Server) isEssential(kind string) bool {
 		}
 	}
 	return s.essential[event.PlainName(kind)]
+}
+
+// The last writes of a backlog are live ones if they were made since the server started, and this lately.
+const liveFor = 15 * time.Second
+
+// isLive reports whether one of a batch's writes was made just now, and only had to wait behind the backlog.
+// A wrong clock costs nothing but the order of copies.
+func (s *Server) isLive(events []event.Event, i int) bool {
+	age := time.Duration(s.clock.Present()-events[i].Time) * time.Millisecond
+	return len(events)-i <= replication.LiveWrites && age >= -listenFor && age <= min(liveFor, s.now.Mono-s.listening+listenFor)
 }

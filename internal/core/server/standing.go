@@ -17,7 +17,7 @@ import (
 // it sends unasked show it, since those empty its queue.
 func (s *Server) weighMessage(c *session, m wire.Message) {
 	uploading := !state(c).outbox.handedOver() || len(state(c).batches) > 0
-	if uploading || len(state(c).owed) > 0 || !s.lanes.Idle(c, delivery.Prompt) {
+	if uploading || s.receipts.Owes(c) || !s.lanes.Idle(c, delivery.Prompt) {
 		state(c).handingOver = s.now.Mono
 	}
 	_, unasked := m.(*wire.Submit)

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -80,7 +81,7 @@ func (s *Server) planSyncs() {
 	}
 	s.mirrorsWaiting.Serve(plan)
 	free := maxSyncing
-	if s.cfg.NoCustody && len(s.backlog) > 0 {
+	if s.cfg.NoCustody && len(s.replicator.Backlog()) > 0 {
 		free = event.SafeCopies + 1 // the backlog is safe when the first few end, and syncs that run together end together
 	}
 	for _, c := range s.lanes.Waiting(delivery.Routine) {
@@ -197,7 +198,7 @@ func (s *Server) sendRuns(c *session, pages []runstore.Item, shown, loose event.
 	for _, it := range pages {
 		shown = shown.Union(event.Spans{it.Span})
 	}
-	for _, src := range s.indexRuns(made, s.unnamedBefore(c, shown)) {
+	for _, src := range s.replicator.IndexRuns(made, s.replicator.UnnamedBefore(c, shown)) {
 		s.lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, src))
 	}
 	s.lanes.Add(c, delivery.Routine, s.sealer.StoredMessages(append(pages, s.partialPages(c.Client)...))...)
@@ -284,7 +285,7 @@ func (s *Server) wantedPages(c *session, pages custody.Pages, window int, plan c
 		want := !h.Holdings.Paged.Covers(it.Span)
 		if duty.Covers(it.Span) || h.Mirror != nil {
 			lacked := it.Span.Len() - whole.Within(it.Span).Len()
-			want = (want || lacked > 0) && (h.Mirror != nil || lacked == 0 || shareOf(it, lacked) <= free)
+			want = (want || lacked > 0) && (h.Mirror != nil || lacked == 0 || replication.ShareOf(it, lacked) <= free)
 		} else if room -= int64(it.Size); room < 0 || i < window {
 			continue
 		}

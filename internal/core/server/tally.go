@@ -162,7 +162,9 @@ func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 	tally := s.runningTally(pages).Tally
 	album := s.album(s.reliedOn)
 	s.thick = s.history.LessApart(tally.Thick()).Union(album.Thick())
-	s.countDue = s.countDue || len(s.unsafe.Intersect(s.thick)) > 0
+	if len(s.replicator.Unsafe().Intersect(s.thick)) > 0 {
+		s.replicator.Recount()
+	}
 	s.phonesFull = s.site().Codes() && s.noneToSpare()
 	s.measure(pages)
 	if !s.working() && !s.compactor.Running() {

@@ -32,7 +32,7 @@ var mutants = []struct {
 		{"core/server/term.go", "s.overtaken(before) ||", "false ||"},
 	}},
 	{"3 a receipt comes without earlier indexes", check.ErrHidden, []edit{
-		{"core/server/naming.go", "shown event.Spans) event.Spans {", "shown event.Spans) event.Spans {\nreturn nil"},
+		{"core/replication/naming.go", "UnnamedBefore(c *clients.Session, shown event.Spans) event.Spans {", "UnnamedBefore(c *clients.Session, shown event.Spans) event.Spans {\nreturn nil"},
 	}},
 	{"3 a hole is not filled from another copy", check.ErrLost, []edit{
 		{"core/server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},
@@ -80,7 +80,7 @@ var mutants = []struct {
 		{"core/custody/plain.go", "p.copiesElsewhere(page) >= event.SafeCopies", "true"},
 	}},
 	{"a failed read deletes the run", check.ErrLost, []edit{{"format/runstore/suspend.go", "return s.Suspend(it)", "return s.Remove(it)"}}},
-	{"lost copies are not made again", check.ErrLost, []edit{{"core/server/recopy.go", "if len(s.thin) > 0 &&", "if false &&"}}},
+	{"lost copies are not made again", check.ErrLost, []edit{{"core/replication/recopy.go", "copies, len(m.thin) > 0 &&", "copies, false &&"}}},
 	{"duty gives way to the phone's other records", check.ErrLost, []edit{
 		{"core/phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
 	}},

@@ -1,22 +1,25 @@
-package server
+package replication
 
 import (
 	"testing"
 	"time"
+
+	"lifeboat/internal/format/wire"
 )
 
 // expectOwed lets some time pass, and counts the phones that then still wait for a receipt.
 func (c *crowd) expectOwed(after time.Duration, want int) {
 	c.t.Helper()
-	c.now.Mono += after
-	if c.sendReceipts(); len(c.debtors) != want {
-		c.t.Fatalf("%d phones are owed a receipt, not %d", len(c.debtors), want)
+	c.clock.Now.Mono += after
+	c.receipts.Send(false, nil)
+	if len(c.receipts.debtors) != want {
+		c.t.Fatalf("%d phones are owed a receipt, not %d", len(c.receipts.debtors), want)
 	}
 }
 
 func TestALiveReceiptDoesNotWaitForKeepers(t *testing.T) {
 	c := newCrowd(t, 1)
-	c.stamp(2 * manyUnnamed)
+	c.stamp(2 * ManyUnnamed)
 	c.write(c.phones...)
 	c.expectOwed(0, 0)
 }
@@ -37,7 +40,7 @@ func TestNoReceiptCarriesALongIndexWhileKeepersAreNaming(t *testing.T) {
 	c.stamp(2 * mostWithLive)
 	c.write(c.phones...)
 	for range 10 {
-		c.namedAt = c.now.Mono
+		c.naming.namedAt = c.clock.Now.Mono
 		c.expectOwed(receiptPatience/2, 1)
 	}
 	c.expectOwed(receiptPatience, 0)
@@ -49,7 +52,32 @@ func TestThousandsOfWaitingReceiptsAreLookedAtLessOften(t *testing.T) {
 	c.stamp(2 * mostWithLive)
 	c.write(c.phones...)
 	c.expectOwed(0, 1000)
-	c.unnamed = nil
+	c.naming.unnamed = nil
 	c.expectOwed(time.Millisecond, 1000)
 	c.expectOwed(20*time.Millisecond, 0)
+}
+
+func TestTheWordThatAWriteIsSafeWaitsForTheNextReceiptButNotForLong(t *testing.T) {
+	c := newCrowd(t, 3)
+	told := func(after time.Duration) int {
+		c.clock.Now.Mono += after
+		c.receipts.Send(false, nil)
+		c.receipts.TellSafe(true)
+		return sent[*wire.Safe](c)
+	}
+	written := c.stamp(1)
+	for _, phone := range c.phones[:2] {
+		c.receipts.Declare(phone, written)
+	}
+	c.receipts.NoteSafe(written)
+	if told(safeWaits/2) != 0 {
+		t.Error("it took a turn of its own at once")
+	}
+	c.write(c.phones[0])
+	if told(0) != 1 {
+		t.Error("it did not go with a receipt")
+	}
+	if told(safeWaits/2) != 1 {
+		t.Error("it waits too long")
+	}
 }

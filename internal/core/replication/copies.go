@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// CopyEvery is how often new entries go to keepers, in batches that share a seal. In a rebuild it is half as often.
+	CopyEvery = 200 * time.Millisecond
+	// A keeper may have no room for a page of more bytes than this, so it is sent smaller runs.
+	largePage = 2 << 20
+)
+
+// A Round is what one round of copies needs to know of the rest of the server.
+type Round struct {
+	Rebuilding    bool // something within reach has still to be fetched or taken in
+	WasRebuilding bool // that was so at the end of the last batch of inputs
+	BacklogComing bool // more outboxes are on their way
+	CoreToSpare   bool // the host could compress a backlog's copies without slowing the rebuild
+	PhonesFull    bool // what room is left is kept for repairs
+
+	Large      event.Spans  // the large bodies, whose copies are made by another part
+	Compacting []event.Span // the pages that are about to be made
+}
+
+func (round Round) withoutLarge(set event.Spans) event.Spans {
+	if len(round.Large) == 0 {
+		return set
+	}
+	return set.Minus(round.Large)
+}
+
+// CopiesDue reports whether it is time for SpreadCopies. It is told whether history is being fetched.
+func (r *Replicator) CopiesDue(fetching bool) bool {
+	every := CopyEvery
+	if fetching {
+		every *= 2
+	}
+	return r.now()-r.copied >= every && len(r.unsafe)+len(r.unmirrored) > 0
+}
+
+// SpreadCopies sends new entries to every mirror, and unsafe ones to keepers: the live writes, and then the backlog.
+func (r *Replicator) SpreadCopies(round Round) {
+	r.copied = r.now()
+	made := delivery.Sources{}
+	r.copyToMirrors(made, round.Rebuilding)
+	if r.clients.NoCustody {
+		return
+	}
+	live := r.history.Ledger.Held(round.withoutLarge(r.unsafe).Minus(r.backlog))
+	r.spread(live, r.copies(func(c *clients.Session, lacked event.Spans) event.Spans {
+		return r.sendCopies(made, c, delivery.Express, lacked, c.Client.Space.Free, round.PhonesFull)
+	}))
+	if !round.BacklogComing || round.CoreToSpare {
+		r.spreadBacklog(made, round)
+	}
+}
+
+func (r *Replicator) copyToMirrors(made delivery.Sources, rebuilding bool) {
+	if rebuilding {
+		r.unmirrored = r.unmirrored.Minus(r.backlog) // mirrors get it when they sync
+	}
+	for _, h := range r.clients.Mirrors {
+		if c := h.Session; c != nil && c.Fenced && !c.Stalled {
+			r.sendCopies(made, c, delivery.Express, r.unmirrored, 0, false)
+		}
+	}
+	r.unmirrored = nil
+}
+
+// copies is the cargo of whole entries.
+func (r *Replicator) copies(send func(c *clients.Session, lacked event.Spans) event.Spans) cargo {
+	return cargo{
+		among:  r.amongCopiers,
+		has:    r.clients.Kept,
+		coming: func(c *clients.Session) event.Spans { return r.keepers.Of(c).promised },
+		send:   send,
+	}
+}
+
+// sendCopies sends whole entries, as a stored page where that is not much more than what is wanted.
+// A phone is sent only about so many bytes of them, and a mirror all. It returns what it sent.
+func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane delivery.Lane, set event.Spans, room int64, phonesFull bool) event.Spans {
+	like := wire.Runs{Keep: c.Client.Mirror == nil}
+	var from []delivery.Source
+	largest := int64(largePage)
+	if like.Keep {
+		var bytes int64
+		set, bytes = r.fitting(c.Client, set, room, phonesFull)
+		largest = min(largest, c.Client.Space.Free)
+		c.Client.Space.Free -= bytes
+		from = r.IndexRuns(made, r.indexOwed(c, set))
+		k := r.keepers.Of(c)
+		k.promised = k.promised.Union(set).Intersect(r.unsafe)
+	}
+	// A run may bridge the gaps in the set, but not over a backlog or a large body that is not wanted.
+	limit := func(page event.Span) event.Spans {
+		return r.history.Ledger.HeldIn(page).Minus(r.backlog.Within(page).Union(r.history.Runs.Apart().Within(page)).Minus(set))
+	}
+	for _, page := range set.Pages() {
+		part := set.Within(page)
+		for _, it := range r.history.Runs.InPage(page) {
+			if history.IsPage(it) && int64(it.Size) <= largest && 2*part.Within(it.Span).Len() > it.Span.Len() {
+				r.lanes.Add(c, lane, delivery.Runs(like, append(slices.Clip(from), r.sealer.Stored(it))...))
+				from = nil
+				part = part.Minus(it.Carries())
+			}
+		}
+		for _, span := range delivery.Pieces(part, limit) {
+			from = append(from, r.sealer.Sealed(made, span, run.Whole))
+		}
+		if len(from) > 0 {
+			r.lanes.Add(c, lane, delivery.Runs(like, from...))
+			from = nil
+		}
+	}
+	return set
+}

@@ -1,0 +1,168 @@
+package replication
+
+import (
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// A receipt waits this long for keepers to name the earlier entries, before it carries a long index itself.
+	receiptPatience = 300 * time.Millisecond
+	// Keepers that are full can name so slowly that they never seem to have stopped. A short index waits no longer than this.
+	receiptOverdue = 5 * time.Second
+	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
+	mostWithLive     = 2048   // entries
+	carriedPerSecond = 50_000 // entries, over all live receipts
+	// No receipt carries a long index while more than this many prompt messages are being paced. It would only hold up
+	// the indexes that keepers are being sent.
+	mostPaced = 2 * event.SafeCopies
+	// A receipt that must wait is looked at again after this long for each one that waits, so that thousands of
+	// them take a bounded share of the server's thread.
+	retryPause = 20 * time.Microsecond
+)
+
+// Receipts are what authors have yet to be told of their writes: that they are stamped, and then that they are safe.
+type Receipts struct {
+	replicator *Replicator
+	authors    clients.Notes[*clients.Session, author]
+
+	debtors      clients.Queue // the sessions that are owed receipts
+	carried      time.Duration // when a receipt last went with a long index
+	carriedUntil time.Duration // live receipts have spent their allowance of index up to this time
+
+	untold clients.Queue // the sessions with writes that are safe
+	toldAt time.Duration // when those were last gone through, or zero if some word cannot wait
+}
+
+// An author is one session's stamped writes, by how much it has been told of them.
+type author struct {
+	owed      event.Spans // it has had no receipt for these
+	fresh     event.Spans // those of them that were first stamped from its own batches
+	owedSince time.Duration
+	retryAt   time.Duration // the receipt could not go, and is not looked at again before then
+
+	pending event.Spans // it has their receipts, and they are not yet safe
+
+	safe      event.Spans // they are, and it has not been told
+	safeSince time.Duration
+}
+
+// NewReceipts makes the receipts for a replicator's entries.
+func NewReceipts(r *Replicator) *Receipts { return &Receipts{replicator: r} }
+
+// Owe notes that a session's writes have positions. Some are fresh: they had none before.
+func (t *Receipts) Owe(c *clients.Session, placed, fresh event.Spans) {
+	a := t.authors.Of(c)
+	if len(a.owed) == 0 {
+		a.owedSince = t.replicator.now()
+		a.retryAt = 0
+	}
+	a.fresh = a.fresh.Union(fresh)
+	// It has the receipts of its pending writes, and each new one would take a seal and part of a page's index.
+	a.owed = a.owed.Union(placed.Minus(a.pending))
+	t.debtors.Add(c)
+}
+
+// Withdraw takes back the receipt that a session was to have for a position.
+func (t *Receipts) Withdraw(c *clients.Session, at event.Position) {
+	a := t.authors.Of(c)
+	a.owed = a.owed.Minus(event.Spans{at.Span()})
+}
+
+// Owes reports whether a session is waiting for any receipt.
+func (t *Receipts) Owes(c *clients.Session) bool { return len(t.authors.Of(c).owed) > 0 }
+
+// Declare takes a session's word, at the start of a term, on which of its writes are stamped and not yet safe.
+func (t *Receipts) Declare(c *clients.Session, stamped event.Spans) {
+	t.authors.Of(c).pending = stamped
+	t.replicator.Await(stamped)
+}
+
+// Pending is a session's writes that have receipts and are not yet safe. They stay in its outbox until they are.
+func (t *Receipts) Pending(c *clients.Session) event.Spans { return t.authors.Of(c).pending }
+
+// Reset forgets a session's writes, at the end of its connection or of the term. Its next report declares them again.
+func (t *Receipts) Reset(c *clients.Session) { t.authors.Reset(c) }
+
+// Send sends each receipt that may go now. A site is calm if it is not rebuilding, and has phones enough for thick
+// shares. It is told which entries are large bodies.
+func (t *Receipts) Send(calm bool, large event.Spans) {
+	r := t.replicator
+	pause := time.Duration(len(t.debtors)) * retryPause
+	crowded := r.transfers.Downloads(transfer.Prompt) > mostPaced
+	t.debtors.Serve(func(c *clients.Session) bool {
+		a := t.authors.Of(c)
+		if r.now() < a.retryAt {
+			return false
+		}
+		a.retryAt = r.now() + pause
+		due := r.history.Ledger.Held(a.owed)
+		if len(due) == 0 {
+			return len(a.owed) == 0
+		}
+		earlier := r.indexOwed(c, due)
+		if !t.mayCarry(c, due.Len(), earlier.Len(), crowded) {
+			return false
+		}
+		// While keepers name new entries soon enough by themselves, the author's word that it has the index can wait for
+		// its next message. That saves a turn on the air for each write.
+		keepersSuffice := calm && r.naming.unnamed.Len() <= ManyUnnamed/2
+		like := wire.Runs{Receipt: due, AckLater: c.Client.Slow() || keepersSuffice}
+		r.lanes.Add(c, delivery.Prompt, r.receipt(like, t.outlined(c, due, large), earlier))
+		t.noteSent(c, due, earlier)
+		return len(a.owed) == 0
+	})
+}
+
+func (t *Receipts) noteSent(c *clients.Session, due, earlier event.Spans) {
+	r := t.replicator
+	a := t.authors.Of(c)
+	t.flushSafe(c) // it shares the receipt's turn on the air
+	a.fresh = a.fresh.Minus(due)
+	a.owed = a.owed.Minus(due)
+	a.pending = a.pending.Union(due)
+	r.noteIndexSent(c, due.Union(earlier))
+	r.involve(c.Client)
+	if len(due.Minus(r.unsafe)) > 0 {
+		r.Await(due)
+	}
+}
+
+// mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
+// A long index goes only when keepers have stopped naming, and one at a time: many at once would delay the keepers,
+// and so grow longer still.
+func (t *Receipts) mayCarry(c *clients.Session, writes, earlier int, crowded bool) bool {
+	r := t.replicator
+	now := r.now()
+	switch {
+	case earlier <= ManyUnnamed:
+		return true
+	case crowded:
+		return false
+	case writes <= LiveWrites && earlier <= mostWithLive && !c.Client.Slow():
+		return t.spendAllowance(earlier)
+	}
+	since := t.authors.Of(c).owedSince
+	overdue := earlier <= mostWithLive && now-since > receiptOverdue && now-t.carried > receiptPatience
+	keepersStopped := now-max(since, t.carried, r.naming.namedAt) >= receiptPatience+8*r.transfers.Air().Latency()
+	if !overdue && !keepersStopped {
+		return false
+	}
+	t.carried = now
+	return true
+}
+
+// spendAllowance reports whether a live write's receipt may carry so many entries of index, and if so counts them.
+func (t *Receipts) spendAllowance(entries int) bool {
+	now := t.replicator.now()
+	if t.carriedUntil > now {
+		return false
+	}
+	t.carriedUntil = max(t.carriedUntil, now-receiptPatience) + time.Duration(entries)*time.Second/carriedPerSecond
+	return true
+}

@@ -1,0 +1,200 @@
+package replication
+
+import (
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// CensusEvery is the time between two censuses for each five hundred phones, since a census visits every one.
+	CensusEvery = time.Second
+	// RecopyBytes is about the most in one delivery of new copies, so that a cut link wastes little.
+	RecopyBytes = 2 << 20
+	// RecopyPatience is how long a phone has to confirm copies before another is sent them too.
+	RecopyPatience = 5 * time.Second
+	// The operator is warned once entries have been short of copies, with no gain, for this long.
+	warnAfter = 10 * time.Second
+	// ReserveShare says what part of each room is left for new writes while phones that may have copies are unheard.
+	ReserveShare = 4
+	// A page that is held in more stretches than this is copied only where it came in whole runs.
+	maxRecopySpans = 256
+)
+
+// A Recopier brings every entry that the server holds back to its copies, when phones have left or lost theirs.
+// It works by position, so it covers the page that is being filled, pages with holes, and pages whose shares are too few.
+// Entries that have never had their copies are the Replicator's business.
+type Recopier struct {
+	replicator *Replicator
+
+	thin      event.Spans   // held entries that too few phones keep, as of the last census
+	thinLone  int           // how many more there are, which cannot be copied and are too scattered to list
+	thinSince time.Duration // when those last were none, or became fewer
+	censusAt  time.Duration // when the last census was
+	records   int           // how many the roster had then
+}
+
+// NewRecopier makes a recopier that shares a replicator's keepers.
+func NewRecopier(r *Replicator) *Recopier { return &Recopier{replicator: r} }
+
+// Thin is how many entries were short of copies at the last census.
+func (m *Recopier) Thin() int { return m.thin.Len() + m.thinLone }
+
+// Stuck reports whether some entries have long been thin, and have not become fewer.
+func (m *Recopier) Stuck() bool { return m.Thin() > 0 && m.censusAt-m.thinSince >= warnAfter }
+
+// CountWith counts some entries together with the thin ones.
+func (m *Recopier) CountWith(others event.Spans) int { return others.Union(m.thin).Len() + m.thinLone }
+
+// BeginCensus reports whether it is time for one, and if so notes that. One is due now and then, and at a small site as
+// soon as the roster changes, since a phone may have been written off or revoked.
+func (m *Recopier) BeginCensus() bool {
+	r := m.replicator
+	records := r.history.Roster.Vector().Len()
+	fiveHundreds := len(r.clients.All) / 500
+	timely := r.now()-m.censusAt >= CensusEvery*time.Duration(1+fiveHundreds)
+	if !timely && (records == m.records || fiveHundreds > 0) {
+		return false
+	}
+	m.censusAt = r.now()
+	m.records = records
+	return true
+}
+
+// A Census says what counts in one.
+type Census struct {
+	Excused  event.Spans                // entries that need no copies: their shares are sound, or no phone has room for them
+	ReliedOn func(*clients.Client) bool // whether a phone has been heard lately enough for its copies to count
+	// Early is set while phones that may keep anything have yet to report. Nothing is then sent, and no warning is due.
+	Early bool
+}
+
+// Count finds the thin entries. It returns the copies that it counted, and whether any are to be sent.
+func (m *Recopier) Count(census Census) (copies custody.Layers, send bool) {
+	r := m.replicator
+	short := r.history.Extent.Minus(r.unsafe).Minus(census.Excused)
+	var sets []event.Spans
+	for _, h := range r.clients.All {
+		if len(short) > 0 && census.ReliedOn(h) {
+			sets = append(sets, r.clients.Kept(h, short))
+		}
+	}
+	copies = custody.LayersOf(sets, event.SafeCopies)
+	short = short.Minus(copies.Top())
+	lone := r.loneBodies(short)
+	before := m.Thin()
+	m.thin = r.history.Ledger.Held(short.Minus(lone))
+	m.thinLone = r.history.Ledger.CountHeld(lone)
+	if before == 0 || m.Thin() < before || census.Early {
+		m.thinSince = r.now()
+	}
+	return copies, len(m.thin) > 0 && !census.Early
+}
+
+// A Mending is what a round of new copies needs to know of the shares, and of the phones' room.
+type Mending struct {
+	Decodable  event.Spans                 // entries that could still be decoded from their shares
+	Large      event.Spans                 // the large bodies, whose copies are made by another part
+	ShareBytes func(*clients.Client) int64 // how much of a phone's room its shares take
+	Expecting  bool                        // phones with more shares may be on their way
+	PhonesFull bool                        // what room is left is kept for repairs
+}
+
+// Send gives each idle keeper one delivery, of the entries with the fewest copies first. Those that could still be
+// decoded come last. While phones with more of their shares may be on the way, they get only room to spare.
+func (m *Recopier) Send(copies custody.Layers, mending Mending) {
+	m.countComing(copies)
+	unreported := m.replicator.clients.Uncounted() > 0
+	m.offer(m.thin.Minus(mending.Decodable), copies, mending, func(h *clients.Client) int64 {
+		if !unreported {
+			return 0
+		}
+		return (h.Space.Room - mending.ShareBytes(h)) / ReserveShare
+	})
+	m.offer(m.thin.Intersect(mending.Decodable), copies, mending, func(h *clients.Client) int64 {
+		switch {
+		case h.Space.Room == 0: // it has not synced, so it is not known how much its shares will take
+			return h.Space.Free
+		case mending.Expecting:
+			return h.Space.Room / ReserveShare
+		}
+		return 0
+	})
+}
+
+// countComing adds the copies that are on their way, and gives up on those that will not be confirmed.
+func (m *Recopier) countComing(copies custody.Layers) {
+	r := m.replicator
+	for c := range r.clients.Online {
+		k := r.keepers.Of(c)
+		overdue := r.lanes.Idle(c, delivery.Bulk) && r.now()-c.Awaited > RecopyPatience
+		// A phone that has begun to retire still answers, but what it was sent will never count.
+		if overdue || r.Resting(c) || !c.Client.Keeps() {
+			k.recopies = nil
+		}
+		k.recopies = k.recopies.Intersect(m.thin).Minus(r.clients.Kept(c.Client, k.recopies))
+		copies.Add(k.recopies)
+	}
+}
+
+// offer leaves each phone some reserve, and the room for the shares that it is still to be sent, which mend a
+// page in fewer bytes.
+func (m *Recopier) offer(thin event.Spans, copies custody.Layers, mending Mending, reserve func(*clients.Client) int64) {
+	r := m.replicator
+	want := r.copiable(thin.Minus(mending.Large))
+	made := delivery.Sources{}
+	for c := range r.Keepers {
+		want = want.Minus(copies.Top())
+		if len(want) == 0 {
+			return
+		}
+		h := c.Client
+		k := r.keepers.Of(c)
+		room := min(h.Space.Free-h.Space.Owed-reserve(h), RecopyBytes)
+		if room <= 0 || len(k.recopies) > 0 || !r.lanes.Idle(c, delivery.Bulk) {
+			continue
+		}
+		lacked := want.Minus(r.clients.Kept(h, want)).Minus(c.Released)
+		k.recopies = r.sendCopies(made, c, delivery.Bulk, thinnest(lacked, copies), room, mending.PhonesFull)
+		if len(k.recopies) > 0 {
+			c.Awaited = r.now()
+		}
+		copies.Add(k.recopies)
+	}
+}
+
+// copiable leaves out of a set the terms whose opening is lost, which no phone could check. They stay thin, so the
+// operator is told of them.
+func (r *Replicator) copiable(set event.Spans) (can event.Spans) {
+	for _, span := range set {
+		if r.history.Opened(span.Term) {
+			can = can.Extend(span)
+		}
+	}
+	return can
+}
+
+// loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. To copy those
+// bodies would take a seal and a line of every report for each.
+func (r *Replicator) loneBodies(set event.Spans) (lone event.Spans) {
+	for piece := range set.Intersect(r.history.Scattered(maxRecopySpans)).ByPage() {
+		for _, span := range (event.Spans{piece}).Minus(runstore.Sum(r.history.Runs.InPage(piece.Page())).Whole) {
+			lone = lone.Extend(span)
+		}
+	}
+	return lone
+}
+
+// thinnest is the part of a set that has the fewest copies.
+func thinnest(set event.Spans, copies custody.Layers) event.Spans {
+	for _, layer := range copies {
+		if fewer := set.Minus(layer); len(fewer) > 0 {
+			return fewer
+		}
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"fmt"
+
+	"lifeboat/internal/core/replication"
+)
+
+// This file tells package replication what it needs to know of the other parts.
+
+// countCopies tells authors which of their writes have become safe.
+func (s *Server) countCopies() { s.receipts.NoteSafe(s.replicator.Count(s.safeInShares)) }
+
+func (s *Server) spreadCopies() {
+	if !s.replicator.CopiesDue(s.planner.Busy()) {
+		return
+	}
+	s.replicator.SpreadCopies(replication.Round{
+		Rebuilding:    s.working(),
+		WasRebuilding: s.wasWorking,
+		BacklogComing: s.backlogComing(),
+		CoreToSpare:   s.coreToSpare(),
+		PhonesFull:    s.phonesFull,
+		Large:         s.largePositions(),
+		Compacting:    s.compactor.Pending(),
+	})
+}
+
+func (s *Server) sendReceipts() {
+	s.receipts.Send(!s.wasWorking && len(s.thick) > 0, s.largePositions())
+}
+
+// recopy takes a census of copies now and then, but not while history is coming in.
+func (s *Server) recopy() {
+	if s.planner.Busy() || s.ledger.Behind() || !s.recopier.BeginCensus() {
+		return
+	}
+	s.eraseRevoked()
+	if s.cfg.NoCustody {
+		return
+	}
+	tally, album := s.tendShares()
+	copies, send := s.recopier.Count(replication.Census{
+		Excused:  s.history.LessApart(tally.Sound()).Union(album.Sound()).Union(s.large.crowdedOut),
+		ReliedOn: s.reliedOn,
+		Early:    s.awaitingReports(),
+	})
+	if !send {
+		return
+	}
+	s.recopier.Send(copies, replication.Mending{
+		Decodable:  s.history.LessApart(tally.Outlives(0)),
+		Large:      s.largePositions(),
+		ShareBytes: func(h *holder) int64 { return notes(h).shareBytes },
+		Expecting:  s.site().Unheard > 0,
+		PhonesFull: s.phonesFull,
+	})
+}
+
+// Thin is the entries that are on fewer than three phones and have too few shares, apart from new writes on their way there.
+type Thin struct {
+	Entries int    `json:"entries"`
+	Warning string `json:"warning,omitempty"` // set while the server cannot put that right
+}
+
+// awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
+func (s *Server) awaitingReports() bool {
+	return s.now.Mono-s.firstOpened < s.cfg.SyncPeriod && s.clients.Uncounted() > 0
+}
+
+// Thin says how much is short of copies, and warns if that is not being put right.
+func (s *Server) Thin() Thin {
+	t := Thin{Entries: s.recopier.Thin()}
+	if !s.recopier.Stuck() {
+		return t
+	}
+	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones and in too few shares, and the server cannot make more copies. "+
+		"Open the app on more phones, enrol more, or give them larger budgets.", t.Entries)
+	if n := s.clients.Uncounted(); n > 0 {
+		t.Warning += fmt.Sprintf(" Copies on the %d phones that have not been heard are not counted.", n)
+	}
+	return t
+}
+
+// waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
+func (s *Server) waitingForCopies() int {
+	waiting := s.replicator.Unsafe()
+	if len(s.large.crowdedOut) > 0 {
+		waiting = waiting.Union(s.large.crowdedOut)
+	}
+	if s.recopier.Thin() == 0 || s.clients.Uncounted() > 0 {
+		return waiting.Len()
+	}
+	return s.recopier.CountWith(waiting)
+}
