@@ -39,8 +39,8 @@ type bodyCoder struct {
 	isApart odds
 }
 
-func newBodyCoder(w *writer, s *survey, room []byte) *bodyCoder {
-	w.out = room[:0]
+func newBodyCoder(w *writer, s *survey, buffer []byte) *bodyCoder {
+	w.out = buffer[:0]
 	return &bodyCoder{writer: w, survey: s, shapeCoder: newShapeCoder(w)}
 }
 

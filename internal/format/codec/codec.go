@@ -79,7 +79,7 @@ type Scratch struct {
 	shop    *workshop
 }
 
-// workshop is the room's own once the room has been used before, and until then nil. The shared ones are dropped by
+// workshop is the Scratch's own once that has been used before, and until then nil. The shared ones are dropped by
 // the collector, and pass between small jobs and large, so each page of a rebuild would grow its arrays afresh.
 func (r *Scratch) workshop() *workshop {
 	if r.used && (r.shop == nil || r.shop.overgrown()) {
