@@ -390,6 +390,20 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /handovers:
+    post:
+      operationId: receiveHandover
+      summary: Take in the file of a phone that cannot come
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: What came of it
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /retirements:
     post:
       operationId: retire
