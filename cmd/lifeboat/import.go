@@ -1,29 +1,39 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/service/control"
+	"lifeboat/internal/service/patientlist"
 	"lifeboat/internal/service/rescue"
 )
 
+type importOptions struct {
+	dir          string
+	wait         time.Duration
+	samePatients bool
+	dryRun       bool
+	dates        string
+}
+
 func newImportCommand() *cobra.Command {
-	var dir string
-	var wait time.Duration
-	var samePatients bool
+	var o importOptions
 	cmd := &cobra.Command{
-		Use:   "import --data DIR FILE",
-		Short: "Carry an export's events into a new site",
-		Long: "Carry the events of a `lifeboat phone export` or `lifeboat export` into a running site, with their ids and times.\n" +
-			"It succeeds only when every event is safe on three phones. Running it again imports nothing twice.",
+		Use:   "import --data DIR [--dry-run] FILE",
+		Short: "Bring in a list of patients, or carry an export's events into a new site",
+		Long: "Register the patients of a CSV file, after showing how it was understood. Or carry the events of a\n" +
+			"`lifeboat phone export` or `lifeboat export` into a running site, with their ids and times.\n" +
+			"It succeeds only when all of the file is safe on three phones. Running it again imports nothing twice.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
@@ -31,28 +41,52 @@ func newImportCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			survey, err := surveyFile(file)
-			if err != nil {
-				return fmt.Errorf("nothing was imported: %s: %w", args[0], err)
+			start := bufio.NewReader(file)
+			if isExport(file.Name(), start) {
+				return importEvents(cmd, file, o)
 			}
-			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				survey.SamePatients = samePatients
-				events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, wait)
-				if err == nil && survey.ForReview > 0 {
-					tell(cmd, "%d events of a revoked server are held for review, on this server alone; see `lifeboat review`", survey.ForReview)
-				}
-				return confirm(cmd, err, "All %d events are in the history, and safe.", events)
-			})
+			return importPatients(cmd, o.dir, start, patientlist.Request{Dates: patientlist.DateOrder(o.dates), DryRun: o.dryRun, Patience: o.wait})
 		},
 	}
-	serverDataFlag(cmd, &dir)
-	cmd.Flags().DurationVar(&wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
-	cmd.Flags().BoolVar(&samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
+	serverDataFlag(cmd, &o.dir)
+	flags := cmd.Flags()
+	flags.BoolVar(&o.dryRun, "dry-run", false, "show what is understood of the file, and write nothing")
+	flags.StringVar(&o.dates, "dates", "", "day-first or month-first, for a list whose dates could be read either way")
+	flags.DurationVar(&o.wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
+	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
 	return cmd
+}
+
+// isExport tells JSON Lines from a list, by the file's name or its first character.
+func isExport(name string, file *bufio.Reader) bool {
+	const blank = " \t\r\n\x00\ufeff\xfe\xff" // with the byte-order marks, and UTF-16's other half of each character
+	start, _ := file.Peek(file.Size())        // whoever reads it next meets any error again
+	return filepath.Ext(name) == ".jsonl" || bytes.HasPrefix(bytes.TrimLeft(start, blank), []byte("{"))
+}
+
+func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
+	survey, err := surveyFile(file)
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %s: %w", file.Name(), err)
+	}
+	if o.dryRun {
+		return confirm(cmd, nil, "Nothing was written. The file has %d events, and every line can be read.", survey.Events)
+	}
+	return change(cmd, o.dir, func(ctx context.Context, c *control.Client) error {
+		survey.SamePatients = o.samePatients
+		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
+		if err == nil && survey.ForReview > 0 {
+			tell(cmd, "%d events of a revoked server are held for review, on this server alone; see `lifeboat review`", survey.ForReview)
+		}
+		return confirm(cmd, err, "All %d events are in the history, and safe.", events)
+	})
 }
 
 // surveyFile checks every line of an export, and rewinds it.
 func surveyFile(file io.ReadSeeker) (rescue.Survey, error) {
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return rescue.Survey{}, fmt.Errorf("it must be a file, since it is read twice: %w", err)
+	}
 	survey, err := rescue.SurveyOf(file)
 	if err != nil {
 		return survey, err
@@ -60,10 +94,8 @@ func surveyFile(file io.ReadSeeker) (rescue.Survey, error) {
 	if survey.Events == 0 {
 		return survey, errors.New("it has no events")
 	}
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return survey, fmt.Errorf("it must be a file, since it is read twice: %w", err)
-	}
-	return survey, nil
+	_, err = file.Seek(0, io.SeekStart)
+	return survey, err
 }
 
 // importProgress says now and then how far the server has read.

@@ -5,6 +5,7 @@ import { clockWarning } from "./clock.js";
 import { enrol } from "./screens/enrol.js";
 import { handOver } from "./screens/handover.js";
 import { overview } from "./screens/overview.js";
+import { patients } from "./screens/patients.js";
 import { phones } from "./screens/phones.js";
 import { setup } from "./screens/setup.js";
 import { signIn } from "./screens/signin.js";
@@ -19,6 +20,7 @@ const screens = {
   "#overview": ["Overview", overview],
   "#phones": ["Phones", phones],
   "#enrol": ["Enrol", enrol],
+  "#patients": ["Patients", patients],
   "#files": ["Exports and kit", handOver],
 };
 

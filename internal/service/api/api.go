@@ -93,6 +93,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /cancellations", token.Operator, a.cancelSlip)
 	route("POST /roster-confirmations", token.Operator, a.confirmRoster)
 	route("POST /enrolment-lists", token.Operator, readList)
+	route("POST /patient-lists", token.Write, a.lanes.lists.Guard(a.importPatients))
 	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /revocations", token.Operator, a.revoke)
 	route("POST /retirements", token.Operator, a.retire)

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/service/cases"
 )
 
 // mostLinesAbridged is the longest end of a timeline that is worth reading without the rest.
@@ -21,7 +22,7 @@ type reading map[event.Entity]server.Chart
 
 // siteOf gives the fold all that it needs but Read.
 func (a *api) siteOf(names *server.Snapshot) clinic.Site {
-	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: zoneOf(names)}
+	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: cases.ZoneOf(names)}
 }
 
 type chart struct {

@@ -361,6 +361,26 @@ paths:
                         problem: { type: string }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /patient-lists:
+    post:
+      operationId: importPatients
+      summary: Register the patients of a spreadsheet. Sending it again writes nothing twice.
+      x-role: write
+      parameters:
+        - { name: dry_run, in: query, description: "Say how it is understood, and write nothing.", schema: { type: boolean } }
+        - { name: dates, in: query, schema: { type: string, enum: [day-first, month-first] } }
+      requestBody:
+        required: true
+        content: { text/csv: { schema: { type: string } } }
+      responses:
+        "200":
+          description: What became of each row
+          content: { application/json: { schema: { $ref: "#/components/schemas/PatientList" } } }
+        "202":
+          description: The same, but some of the records are not yet safe. Keep the list.
+          content: { application/json: { schema: { $ref: "#/components/schemas/PatientList" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /wards:
     post:
       operationId: changeWard
@@ -683,6 +703,29 @@ components:
             vitals: { $ref: "#/components/schemas/Record" }
             surgeries: { $ref: "#/components/schemas/Records" }
             transfusions: { $ref: "#/components/schemas/Records" }
+
+    PatientList:
+      type: object
+      required: [columns, notes, patients, unsafe]
+      properties:
+        heading_line: { type: integer }
+        columns:
+          type: array
+          items: { type: object, properties: { heading: { type: string }, meaning: { type: string } } }
+        notes: { $ref: "#/components/schemas/Texts" }
+        ambiguous_dates: { type: boolean }
+        unsafe: { type: integer }
+        patients:
+          type: array
+          items:
+            type: object
+            required: [line, wristband, fields, state]
+            properties:
+              line: { type: integer }
+              wristband: { type: string }
+              fields: { type: object, additionalProperties: { type: string } }
+              state: { type: string, enum: [new, imported, known, refused] }
+              problem: { type: string }
 
     Unit:
       type: object

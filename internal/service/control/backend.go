@@ -56,6 +56,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	setCommand.handle(mux, h.set)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)
+	patientListCommand.handle(mux, h.importPatients)
 	mux.HandleFunc("POST "+missingPath, h.missing)
 	mux.HandleFunc("POST "+chartPath, h.chart)
 	mux.HandleFunc("POST "+exportPath, h.export)

@@ -16,6 +16,9 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// byteOrderMark begins a CSV file, since spreadsheets take one without it for Latin-1.
+const byteOrderMark = "\ufeff"
+
 var columns = []string{
 	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
 	"patient", "unit",
@@ -27,8 +30,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		amendments, err := site.Amendments(entity)
 		return &notes{Amendments: amendments}, err
 	})
-	const mark = "\ufeff" // spreadsheets take a file without it for Latin-1
-	if _, err := w.Write(appendRow([]byte(mark), columns...)); err != nil {
+	if _, err := w.Write(appendRow([]byte(byteOrderMark), columns...)); err != nil {
 		return err
 	}
 	row := func(b []byte, e *event.Entry, r *clinic.Record, chart *notes) []byte {

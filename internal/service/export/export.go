@@ -48,10 +48,12 @@ func ParseFormat(name string) (Format, error) {
 		return Format{MediaType: "application/jsonl", Extension: "archive.jsonl", write: writeArchive}, nil
 	case "csv":
 		return Format{MediaType: "text/csv; charset=utf-8", Extension: "csv", write: writeCSV}, nil
+	case "patients":
+		return Format{MediaType: "text/csv; charset=utf-8", Extension: "patients.csv", write: writePatients}, nil
 	case "fhir":
 		return Format{MediaType: "application/fhir+ndjson", Extension: "ndjson", write: writeFHIR}, nil
 	}
-	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv or fhir", name)
+	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv, fhir or patients", name)
 }
 
 // Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.

@@ -5,7 +5,12 @@ import { card, form, kitInput } from "../ui.js";
 
 /** @import { Screen, Status } from "../types.js" */
 
-const formats = { csv: "CSV, for a spreadsheet", fhir: "FHIR R4", jsonl: "JSON Lines, exact" };
+const formats = {
+  csv: "CSV, for a spreadsheet",
+  fhir: "FHIR R4",
+  jsonl: "JSON Lines, exact",
+  patients: "One row a patient",
+};
 
 /** @param {Status} status */
 function exportsCard(status) {

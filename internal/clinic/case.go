@@ -1,0 +1,91 @@
+package clinic
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// CaseKinds are the records that a Case rests on, apart from its Timeline.
+var CaseKinds = slices.Concat(whereaboutsKinds, []string{KindTriage, KindAllergy, KindSurgery})
+
+// A Case is one patient, as a list of many patients needs them. It rests on no blood unit's chart.
+type Case struct {
+	// Summary has nothing about drugs, and its alerts have no texts.
+	Summary
+	Stays    []Stay
+	Timeline []*Record
+}
+
+// A Stay is the time from one arrival to its discharge.
+type Stay struct {
+	// Arrival is the first of the records.
+	Arrival *Record
+	// Discharge is the last of the stay's discharges, and nil while the stay lasts.
+	Discharge *Record
+	// Records are the registrations, moves, operations and discharges that stand, in order of care.
+	Records []*Record
+}
+
+// Cases folds a key's patient, and everyone whose chart must be read with theirs. It also gives the chains that it read.
+func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
+	f, err := s.family(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, p := range f.people {
+		if len(p.history) > 0 {
+			cases = append(cases, s.caseOf(*p))
+		}
+	}
+	return cases, f.chains, nil
+}
+
+func (s Site) caseOf(p person) Case {
+	sum, in := s.stayOf(p)
+	w := p.witness()
+	sum.Allergies = p.allergies()
+	sum.Triage = in.triage(w, p.triages())
+	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(w, p.groupings())
+	if len(sum.Rivals) > 0 {
+		sum.withholdGroup()
+	}
+	in.unsorted(p, &sum)
+	return Case{Summary: sum, Stays: p.stays(), Timeline: p.history}
+}
+
+// Wears reports whether a wristband, in any spelling, is one of the patient's.
+func (c Case) Wears(key string) bool {
+	return slices.ContainsFunc(c.Keys, func(own string) bool { return KeyOf(own) == KeyOf(key) })
+}
+
+// stays cuts a chart at each return after a discharge.
+func (p person) stays() (stays []Stay) {
+	changes := map[*Record]bool{}
+	for _, r := range p.changesOfPlace() {
+		changes[r] = true
+	}
+	for _, r := range p.witness().inCareOrder(p.of(KindRegister, KindMove, KindSurgery, KindDischarge)) {
+		if len(stays) == 0 || changes[r] && stays[len(stays)-1].isFollowedBy(r) {
+			stays = append(stays, Stay{Arrival: r})
+		}
+		stays[len(stays)-1].add(r)
+	}
+	return stays
+}
+
+// isFollowedBy reports whether a change of place begins another stay. A move by someone who had not heard of the
+// discharge is a dispute about this one.
+func (stay *Stay) isFollowedBy(change *Record) bool {
+	if stay.Discharge == nil || change.Kind == KindDischarge {
+		return false
+	}
+	return change.Kind == KindRegister || change.byOutsider() || change.knew(stay.Discharge)
+}
+
+func (stay *Stay) add(r *Record) {
+	stay.Records = append(stay.Records, r)
+	if r.Kind == KindDischarge {
+		stay.Discharge = r
+	}
+}

@@ -1,0 +1,62 @@
+package clinic
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// The sexes that are counted apart.
+const (
+	Female = "female"
+	Male   = "male"
+)
+
+// SexOf gives Female or Male for the usual ways of writing them, and otherwise nothing.
+func SexOf(written string) string {
+	switch strings.Trim(Fold(written), " .") {
+	case "f", "female", "woman", "girl", "femme", "feminin", "femenino", "feminino", "mujer", "انثي":
+		return Female
+	case "m", "h", "male", "man", "boy", "homme", "masculin", "masculino", "hombre", "ذكر":
+		return Male
+	}
+	return ""
+}
+
+// ageUnits has the words for each unit of age, by how many of it make a year.
+var ageUnits = map[float64][]string{
+	1:          {"", "s", "y", "yo", "yr", "yrs", "year", "years", "a", "an", "ans", "ano", "anos", "سنه", "سنوات"},
+	12:         {"m", "mo", "mos", "mth", "mths", "month", "months", "mois", "mes", "meses", "شهر", "اشهر"},
+	365.25 / 7: {"w", "wk", "wks", "week", "weeks", "semaines", "semanas"},
+	365.25:     {"d", "day", "days", "j", "jour", "jours", "dia", "dias", "يوم", "ايام"},
+	8766:       {"h", "hour", "hours"},
+}
+
+// YearsOf reads an age such as "34", "about 40", "18 months" or "<1".
+func YearsOf(written string) (years float64, ok bool) {
+	const oldest = 130
+	age := strings.TrimSpace(Fold(written))
+	if age == "newborn" || age == "<1" {
+		return 0, true
+	}
+	for _, roughly := range []string{"about", "approx.", "approx", "around", "~", "?"} {
+		age = strings.TrimSpace(strings.TrimPrefix(age, roughly))
+	}
+	age = strings.TrimRightFunc(strings.TrimSuffix(age, " old"), unicode.IsPunct)
+	amount, unit, ok := Amount(age)
+	for inAYear, words := range ageUnits {
+		if ok && slices.Contains(words, unit) {
+			return amount / inAYear, amount/inAYear <= oldest
+		}
+	}
+	return 0, false
+}
+
+// IsBloodGroup reports whether a text is understood as an ABO group, with or without its RhD.
+func IsBloodGroup(written string) bool {
+	_, ok := parseGroup(written)
+	return ok
+}
+
+// SameBloodGroup compares groups by their meaning or, where one cannot be read, as they are written.
+func SameBloodGroup(a, b string) bool { return sameGroup(a, b) }

@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func (s *site) save(name, text string) string {
+	check(s.t, os.WriteFile(s.path(name), []byte(text), 0o600))
+	return s.path(name)
+}
+
+func prints(t *testing.T, want string, args ...string) {
+	t.Helper()
+	if out := run(t, args...); !strings.Contains(out, want) {
+		t.Errorf("%v printed\n%s\nwithout %q", args, out, want)
+	}
+}
+
+func TestAListOfPatientsIsWrittenOnceEvenAcrossARebuild(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	phones := site.enrol(first, "amal", "bea", "chen")
+	phones[0].input(`{"type":"patient","key":"P-3","kind":"register","body":{"name":"Ana Ruiz"}}`)
+	awaitAll("safe", phones[0])
+	const text = "\ufeffEast tent\r\nWristband;Name;Allergies;Triage\r\n007;Zoé Park;latex;Red\r\nP-2;Li Wei;;\r\np3;ANA RUIZ;none;\r\n"
+	list := site.save("list.csv", text)
+
+	prints(t, "Would import: 2. Here already: 1.", "import", "--data", first.dir, "--dry-run", list)
+	first.await("whole", 1)
+	prints(t, "Imported: 2.", "import", "--data", first.dir, list)
+	prints(t, "Imported: 0. Here already: 3.", "import", "--data", first.dir, list)
+	first.await("whole", 4)
+
+	first.destroy()
+	second := site.blank("second", first.address())
+	second.await("whole", 4)
+	prints(t, "Imported: 0. Here already: 3.", "import", "--data", second.dir, list)
+
+	// A row that adds to a chart is never passed over in silence, and stops no other.
+	later := site.save("later.csv", strings.Replace(text, "Li Wei;", "Li Wei;sulfa", 1)+"P-4;Omar Said;;\r\n")
+	if _, said, err := try("import", "--data", second.dir, later); err == nil || !strings.Contains(said, "line 4") || !strings.Contains(said, "sulfa") {
+		t.Errorf("the import ended in %v, and said %q", err, said)
+	}
+	second.await("whole", 5)
+	prints(t, "\n'007,,Zoé Park,,,,,,latex,,red,", "export", "--data", second.dir, "--format", "patients")
+}

@@ -1,0 +1,69 @@
+// Package cases reads many patients at once, off the server's thread.
+package cases
+
+import (
+	"context"
+	"sync"
+	"time"
+	_ "time/tzdata" // Windows and small images have no time zones of their own
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+// A Backend is a server, running or read from its folder.
+type Backend interface {
+	// Do calls f with the server to itself, and returns once all that f saw or did is durable.
+	Do(ctx context.Context, f func(*server.Server)) error
+}
+
+// A View is the site at one moment. It can be read on any goroutine.
+type View struct {
+	*server.Snapshot
+	Charts event.ChartReader
+	// Now is the site's time, in the site's zone.
+	Now time.Time
+}
+
+// Look takes a view of a server.
+func Look(ctx context.Context, backend Backend) (view View, err error) {
+	err = backend.Do(ctx, func(s *server.Server) { view = viewOf(s) })
+	return view, err
+}
+
+func viewOf(s *server.Server) View {
+	view := View{Snapshot: s.Snapshot(), Charts: s.Charts()}
+	view.Now = s.Time().In(ZoneOf(view.Snapshot))
+	return view
+}
+
+// Site gives what a fold needs, but for its reader.
+func (v View) Site(kin *clinic.Index) clinic.Site {
+	return clinic.Site{Kin: kin.Kin, Staffed: clinic.Among(v.Wards()), Author: v.Author, Ward: v.Ward, Zone: v.Now.Location()}
+}
+
+// KinOf indexes some entities.
+func KinOf(entities []event.Entity) *clinic.Index {
+	kin := &clinic.Index{}
+	for _, entity := range entities {
+		kin.Add(entity)
+	}
+	return kin
+}
+
+// zones has each zone that the site has had, by name, since loading one reads a file.
+var zones sync.Map
+
+// ZoneOf is the site's time zone or, until it has one, the server's.
+func ZoneOf(site *server.Snapshot) *time.Location {
+	if zone, loaded := zones.Load(site.Zone()); loaded {
+		return zone.(*time.Location)
+	}
+	zone, err := time.LoadLocation(site.Zone())
+	if err != nil || site.Zone() == "" {
+		zone = time.Local
+	}
+	zones.Store(site.Zone(), zone)
+	return zone
+}

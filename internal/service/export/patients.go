@@ -1,0 +1,121 @@
+package export
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+var patientColumns = []string{
+	"wristband", "other_wristbands", "name", "alias", "sex", "age", "born", "blood_group", "allergies", "complaint", "triage",
+	"ward", "bed", "arrived", "stays", "discharged", "outcome", "discharged_to", "operations", "standing",
+}
+
+// patientsInAJob is how many charts one goroutine folds before their rows are written.
+const patientsInAJob = 64
+
+// A patientRow is a line of the list, and the key that stands for its patient.
+type patientRow struct {
+	key  string
+	text []byte
+}
+
+// writePatients gives one row to a patient, however many wristbands they have had, in order of their first records.
+func writePatients(w io.Writer, src Source, standing Standing) error {
+	if _, err := w.Write(appendRow([]byte(byteOrderMark), patientColumns...)); err != nil {
+		return err
+	}
+	index := &clinic.Index{}
+	var keys []string
+	for _, entity := range src.Named() {
+		if clinic.TypeOf(entity) == clinic.PatientType {
+			index.Add(entity)
+			keys = append(keys, entity.Key)
+		}
+	}
+	site := clinic.Site{Kin: index.Kin}
+	read := src.HeldCharts()
+	var jobs []func() ([]patientRow, error)
+	for some := range slices.Chunk(keys, patientsInAJob) {
+		jobs = append(jobs, func() ([]patientRow, error) { return patientRows(site, read, some, standing) })
+	}
+	written := map[string]bool{}
+	return inOrder(jobs, func(rows []patientRow) error {
+		var text []byte
+		for _, row := range rows {
+			if !written[row.key] {
+				written[row.key] = true
+				text = append(text, row.text...)
+			}
+		}
+		_, err := w.Write(text)
+		return err
+	})
+}
+
+func patientRows(site clinic.Site, read event.ChartReader, keys []string, standing Standing) (rows []patientRow, _ error) {
+	for _, key := range keys {
+		within, allowance := site.Within(read, clinic.Need{Kinds: clinic.CaseKinds})
+		cases, _, err := within.Cases(key)
+		if err != nil {
+			return nil, err
+		}
+		if allowance.Cut() {
+			return nil, fmt.Errorf("the chart of patient %q is too large for this format; jsonl has all of it", key)
+		}
+		for _, c := range cases {
+			if slices.ContainsFunc(c.Timeline, isCare) || len(cases) == 1 && allowance.Omitted(clinic.PatientType) > 0 {
+				rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, standing)...)})
+			}
+		}
+	}
+	return rows, nil
+}
+
+// isCare is false of all that is left on a wristband that was written on by mistake, and then corrected.
+func isCare(r *clinic.Record) bool { return !r.Struck && r.Kind != clinic.KindCorrection }
+
+func patientCells(c clinic.Case, standing Standing) []string {
+	var arrived, discharged, to string
+	var allergies, operations []string
+	for _, allergy := range c.Allergies {
+		allergies = append(allergies, allergy.Substance)
+	}
+	for _, stay := range c.Stays {
+		for _, r := range stay.Records {
+			if r.Kind == clinic.KindSurgery && r.Field("procedure") != "" {
+				operations = append(operations, r.Field("procedure"))
+			}
+		}
+	}
+	if len(c.Stays) > 0 {
+		arrived = instant(c.Stays[0].Arrival.At())
+		if last := c.Stays[len(c.Stays)-1].Discharge; last != nil && c.Discharged != "" {
+			discharged = instant(last.At())
+			to = last.Field("to")
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(c.Keys), func(key string) bool { return key == c.Key })
+	return []string{
+		identifier(c.Key), identifiers(others), identifier(c.Name), identifier(c.Alias), identifier(c.Sex), identifier(c.Age),
+		birthDate(c.Born), identifier(c.BloodGroup), identifiers(allergies), identifier(c.Complaint), identifier(c.Triage.Category),
+		identifier(c.Place.Ward), identifier(c.Place.Bed), arrived, strconv.Itoa(len(c.Stays)),
+		discharged, identifier(c.Discharged), identifier(to), identifiers(operations), standing.label(),
+	}
+}
+
+func identifiers(parts []string) string { return identifier(strings.Join(parts, "; ")) }
+
+// birthDate lets a spreadsheet have a date that it cannot misread.
+func birthDate(born string) string {
+	if _, err := time.Parse(time.DateOnly, born); err == nil {
+		return born
+	}
+	return identifier(born)
+}

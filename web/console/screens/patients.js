@@ -1,0 +1,6 @@
+// What concerns many patients at once.
+import { h } from "../../common/dom.js";
+import { importCard } from "./import.js";
+
+/** @returns {import("../types.js").Screen} */
+export const patients = () => ({ before: importCard(), live: () => h("div") });
