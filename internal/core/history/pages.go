@@ -46,3 +46,16 @@ func (h *History) LatestPage() event.Span {
 	}
 	return h.Extent[len(h.Extent)-1].Last().Page()
 }
+
+// StampedAt is the time of a page's last stored entry, in Unix seconds, if it has one and is not of the open term.
+func (h *History) StampedAt(page event.Span) (seconds int64, ok bool) {
+	items := h.Runs.InPage(page)
+	if len(items) == 0 || page.Term == h.Term() {
+		return 0, false
+	}
+	return items[len(items)-1].Time, true
+}
+
+// MaxPageBytes bounds the bodies of one page, which is worked on whole in memory. Pages have fixed bounds within
+// a term, so the way to end one early is to open the next term.
+const MaxPageBytes = 24 << 20

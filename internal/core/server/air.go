@@ -108,6 +108,8 @@ func (s *Server) rate(h *holder) {
 	if h.Slow() && !wasSlow && h.Session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
 		s.endUploads(func(u *upload) bool { return u.session == h.Session && u.isHistory() })
-		s.surveyDue = s.surveyDue || s.planner.Busy()
+		if s.planner.Busy() {
+			s.fetcher.Resurvey()
+		}
 	}
 }

@@ -66,6 +66,6 @@ func BenchmarkSurveyEssentials(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		library{c.Server}.Has(page, run.Whole)
+		c.fetcher.Has(page, run.Whole)
 	}
 }

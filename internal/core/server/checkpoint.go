@@ -54,7 +54,7 @@ func (s *Server) takeCheckpoints(from *holder, answer wire.Message) {
 		issues = slices.DeleteFunc(m.Checkpoints, func(i checkpoint.Issue) bool { return !s.plausible(i.Checkpoint.Covers) })
 	}
 	s.checkpoints.Take(from, issues)
-	s.surveyDue = true
+	s.fetcher.Resurvey()
 }
 
 func (s *Server) maySign() bool {

@@ -33,7 +33,5 @@ func (s *Server) onCompacted(result compaction.Result) {
 	if result.Err != nil {
 		s.damage.Note(result.Page, result.Err)
 	}
-	for _, r := range result.Runs {
-		_, _ = s.keep(r) // it has its index
-	}
+	s.keepOwn(result.Runs)
 }

@@ -29,7 +29,7 @@ type consulting struct {
 func (s *Server) guide() directory.Guide {
 	if d := &s.consulting; d.guide.Revoked(s.roster) {
 		*d = consulting{}
-		s.surveyDue = true
+		s.fetcher.Resurvey()
 	}
 	return s.consulting.guide
 }
@@ -39,11 +39,11 @@ func (s *Server) guide() directory.Guide {
 func (s *Server) consult() {
 	d := &s.consulting
 	busy := s.planner.Busy()
-	if s.cfg.Care == nil || d.looked == s.surveyed && d.busy == busy && !d.asking {
+	if s.cfg.Care == nil || d.looked == s.fetcher.SurveyedAt() && d.busy == busy && !d.asking {
 		return
 	}
 	d.busy = busy
-	d.looked = s.surveyed
+	d.looked = s.fetcher.SurveyedAt()
 	if missing, _ := s.history.Missing(); missing == 0 {
 		d.asking = false
 		s.checkSnapshot()
@@ -123,7 +123,7 @@ func pagesUpTo(set event.Spans, last event.Span) int {
 func (s *Server) takeDirectory(from *holder, answer wire.Message) {
 	d := &s.consulting
 	notes(from).directory = directory.Holding{}
-	s.surveyDue = true
+	s.fetcher.Resurvey()
 	if m, ok := answer.(*wire.Directory); ok {
 		d.guide = s.guide().With(slices.DeleteFunc(m.Parts, func(p directory.Part) bool { return !p.Genuine(s.roster) }))
 	}

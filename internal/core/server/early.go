@@ -77,7 +77,7 @@ func (s *Server) heardThoseAwake() bool {
 func (s *Server) recentSince() int64 {
 	var newest int64
 	for _, page := range s.runStore.Pages() {
-		stamped, _ := library{s}.Stamped(page)
+		stamped, _ := s.history.StampedAt(page)
 		newest = max(newest, stamped)
 	}
 	return min(newest, s.clock.Wall()/1000) - library{s}.Recent()

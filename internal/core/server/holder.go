@@ -49,7 +49,10 @@ func (s *Server) mirrorOf(p *wire.Proof) *holder {
 
 func (s *Server) setReady(h *holder, ready bool) {
 	if h.Ready != ready {
-		h.Ready, s.surveyDue = ready, s.surveyDue || ready || s.planner.Busy()
+		h.Ready = ready
+		if ready || s.planner.Busy() {
+			s.fetcher.Resurvey()
+		}
 	}
 }
 
@@ -84,7 +87,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		if s.history.Extend(claimed); !h.Revoked {
 			s.hearOf(claimed)
 		}
-		s.surveyDue = true
+		s.fetcher.Resurvey()
 		s.replicator.Reported(h)
 	}
 	h.Space.NoteFree(m.Free, false)
@@ -98,7 +101,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	if m.Recovered {
 		h.Retry(true)
-		s.surveyDue = true
+		s.fetcher.Resurvey()
 	}
 	c.Reported = true
 	s.setReady(h, true)
@@ -151,7 +154,7 @@ func (s *Server) noteRosterHeld(c *session, records roster.Vector) {
 	c.Client.RosterHeld = c.RosterHeld
 	if len(records) > 0 && len(s.history.Void) > 0 {
 		c.Client.Retry(false)
-		s.surveyDue = true
+		s.fetcher.Resurvey()
 	}
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/format/wire"
 )
 
@@ -24,7 +25,7 @@ type hushing struct {
 
 // reviewHush starts the hush, which phones learn of as they speak, and ends it, which they are told at once.
 func (s *Server) reviewHush() {
-	if s.now.Mono-s.hushedAt < surveyEvery {
+	if s.now.Mono-s.hushedAt < recovery.SurveyEvery {
 		return
 	}
 	s.hushedAt = s.now.Mono

@@ -14,7 +14,9 @@ func (c *crowd) rebuildOf(entries uint32) {
 	offered := event.Span{Term: event.NewTerm(0, 1).WithPageSize(DefaultPageSize), From: 1, To: entries}
 	h := c.phones[len(c.phones)-1].Client
 	h.Holdings = h.Holdings.With(offered, run.Whole|run.Paged)
-	h.Ready, c.history.Extent, c.surveyDue = true, c.history.Extent.OfTerm(c.term).Union(event.Spans{offered}), true
+	h.Ready = true
+	c.history.Extent = c.history.Extent.OfTerm(c.term).Union(event.Spans{offered})
+	c.fetcher.Resurvey()
 	c.now.Mono += time.Second
 	c.survey()
 	c.reviewHush()

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
 	"lifeboat/internal/format/checkpoint"
 )
@@ -37,6 +38,10 @@ func (s *Server) onResult(result any) {
 		s.afterRepair(s.repairer.FinishScrub(r))
 	case repair.Reread:
 		s.onReread(r)
+	case recovery.Decoded:
+		s.onDecoded(r)
+	case recovery.Filled:
+		s.onFilled(r)
 	default:
 		panic(fmt.Sprintf("a job returned a %T, which nothing takes", r))
 	}

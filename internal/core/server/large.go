@@ -19,7 +19,6 @@ import (
 type largeBodies struct {
 	items     []runstore.Item // the run store's, when positions was worked out
 	positions event.Spans
-	coded     event.Spans // any phone has reported shares of these, whether or not the server has them
 	// given is those that a phone has been seen to keep. Such a one may have been called safe, so it is always repaired.
 	given event.Spans
 	// crowdedOut is those that no phone keeps, and that too few have room for.
@@ -139,7 +138,7 @@ func (s *Server) shortOfCopies() []shortBody {
 		given = append(given, kept.Minus(l.given)...)
 		l.busy = l.busy || len(held.coming) > 0
 	}
-	l.given = l.given.Union(event.SpansOf(given...)).Union(l.coded)
+	l.given = l.given.Union(event.SpansOf(given...)).Union(s.fetcher.CodedLarge())
 
 	l.due = album.Due(s.site(), keepers)
 

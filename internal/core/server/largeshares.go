@@ -18,9 +18,7 @@ func (s *Server) noteShares(c *session, inventory *wire.Inventory) {
 	h.Shares = slices.Concat(inventory.Shares, inventory.Others)
 	notes(h).ownShares, notes(h).large.shares = inventory.Shares.Split()
 	notes(h).otherShares, notes(h).large.otherShares = inventory.Others.Split()
-	if coded := h.Shares.Layer(share.Large); len(coded) > 0 {
-		s.large.coded = s.large.coded.Union(coded)
-	}
+	s.fetcher.NoteShares(h.Shares)
 }
 
 // album counts some phones' symbols of the large bodies.

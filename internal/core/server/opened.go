@@ -51,7 +51,7 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 	maps.DeleteFunc(s.awaiting, func(_ event.Span, a awaited) bool { return a.until < s.now.Mono })
 	left := maxAwaitedByChart
 	for _, page := range slices.Backward(pages.Pages()) {
-		if (library{s}).Has(page, level).Covers(page) {
+		if s.fetcher.Has(page, level).Covers(page) {
 			s.ledger.Hurry(page)
 			delete(s.awaiting, page)
 			continue
@@ -62,7 +62,9 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 		}
 		left--
 		s.awaiting[page] = awaited{level: level | old.level, until: s.now.Mono + awaitedFor}
-		s.surveyDue = s.surveyDue || old.level != level|old.level
+		if old.level != level|old.level {
+			s.fetcher.Resurvey()
+		}
 	}
 }
 

@@ -34,7 +34,9 @@ func (s *Server) discard(it runstore.Item, err error) { s.afterRepair(s.repairer
 // afterRepair does what a repair has left to the other parts.
 func (s *Server) afterRepair(needs repair.Needs) {
 	s.mustReload = s.mustReload || needs.Reload
-	s.surveyDue = s.surveyDue || needs.Survey
+	if needs.Survey {
+		s.fetcher.Resurvey()
+	}
 	if len(needs.Recommit) > 0 {
 		s.uncommitted = s.uncommitted.Union(needs.Recommit)
 	}

@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/sitetime"
@@ -107,6 +108,8 @@ type memory struct {
 	history   *history.History // those three, and which positions exist
 	compactor *compaction.Compactor
 	repairer  *repair.Repairer
+	fetcher   *recovery.Fetcher
+	filler    *recovery.Filler
 	planner   *planner.Planner
 	transfers *transfer.Scheduler
 	lanes     *delivery.Lanes
@@ -122,10 +125,10 @@ type memory struct {
 	terms
 	admissions
 	hushing
-	fetching
+	outboxes   clients.Queue // the sessions whose outboxes may not be empty
+	wasWorking bool          // at the last Drain; asking again for each ping would visit every waiting outbox
 	intake
 	stamping
-	filling
 	syncing
 	tallying
 	reviewing
@@ -183,16 +186,18 @@ func (s *Server) load() {
 	s.ledger = s.history.Ledger
 	s.compactor = compaction.New(s.history, s.cfg.Workers)
 	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
-	s.planner = planner.New(library{s})
+	s.fetcher = recovery.NewFetcher(recovery.Config{
+		History: s.history, Clients: s.clients, Pile: share.OpenPile(s.store), Hints: library{s}, PageSize: s.cfg.PageSize, Workers: s.cfg.Workers,
+	})
+	s.planner = s.fetcher.Planner
+	s.filler = recovery.NewFiller(s.history)
 	s.transfers = transfer.New(carrier{s})
 	s.lanes = delivery.NewLanes(courier{s}, s.clock, s.transfers, s.history, s.cfg.Workers)
 	s.sealer = delivery.NewSealer(s.history, s.clients, s.cfg.Identity.Secret)
 	s.replicator = replication.New(s.clock, s.history, s.clients, s.lanes, s.sealer, s.transfers)
 	s.receipts = replication.NewReceipts(s.replicator)
 	s.recopier = replication.NewRecopier(s.replicator)
-	s.pile = share.OpenPile(s.store)
 	s.coders = custody.NewCoders(s.runStore.Read)
-	s.fillsDue = true
 }
 
 // reload drops every connection and starts again from the store, for the rare news that undoes what was believed.

@@ -7,16 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
-
-// maxPageBytes bounds the bodies of one page, which is worked on whole in memory. Pages have fixed bounds within
-// a term, so the way to end one early is to open the next term.
-const maxPageBytes = 24 << 20
 
 // ErrKeyReused is returned for an idempotency key that was first used with a different write.
 var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
@@ -57,14 +54,14 @@ func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bo
 
 func (s *Server) pageFull() bool {
 	page, bytes := s.ledger.Filling()
-	return bytes > maxPageBytes || page.To == event.MaxSeq
+	return bytes > history.MaxPageBytes || page.To == event.MaxSeq
 }
 
 // place stamps an event, unless it has a position already. If the body is missing there, this copy fills it.
 func (s *Server) place(e event.Event, from *session) event.Position {
 	if stamps := s.history.Provable(e.ID); len(stamps) > 0 {
 		if !s.ledger.Holds(stamps[0]) {
-			s.offerFill(stamps[0], from, func() (event.Event, error) { return e, nil })
+			s.filler.Offer(stamps[0], from, e)
 		}
 		return stamps[0]
 	}

@@ -68,7 +68,7 @@ func (s *Server) gathering() bool {
 		s.rollCalled = s.term != 0 && (n == of || 2*n > of || s.listened() > s.cfg.SyncPeriod || s.lastShiftHeard())
 	}
 	if s.term == 0 && s.rollCalled {
-		return s.planner.Busy() || s.ledger.Behind() || s.surveyDue || s.checkpoints.Busy()
+		return s.planner.Busy() || s.ledger.Behind() || s.fetcher.Stale() || s.checkpoints.Busy()
 	}
 	return !s.rollCalled || s.working() || s.stillFilling() || s.checkpoints.Busy()
 }

@@ -164,7 +164,7 @@ func (s *Server) rosterChanged() {
 			s.drop(c)
 		}
 		h.Retry(false) // a seal that could not be checked may pass now
-		s.surveyDue = true
+		s.fetcher.Resurvey()
 	}
 	if s.history.ApplyRevocations() {
 		for _, h := range s.clients.All {

@@ -46,7 +46,7 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 		u.Subject = u.piece.Page()
 		u.Replaceable = true
 		u.Divisible = !u.piece.Coded()
-		u.Expected = s.symbolBytes(u.piece)
+		u.Expected = s.fetcher.SymbolBytes(u.piece)
 	}
 	if u.piece.Level == run.Sliced {
 		u.Work = cuttingTakes

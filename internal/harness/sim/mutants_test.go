@@ -35,7 +35,7 @@ var mutants = []struct {
 		{"core/replication/naming.go", "UnnamedBefore(c *clients.Session, shown event.Spans) event.Spans {", "UnnamedBefore(c *clients.Session, shown event.Spans) event.Spans {\nreturn nil"},
 	}},
 	{"3 a hole is not filled from another copy", check.ErrLost, []edit{
-		{"core/server/fill.go", "	if s.fills == nil {", "return\nif s.fills == nil {"},
+		{"core/recovery/fill.go", "	if f.offers[at.Page()] == nil {", "return\nif f.offers[at.Page()] == nil {"},
 	}},
 	{"4 there is no roll call", check.ErrHidden, []edit{
 		{"core/server/rollcall.go", "roll.unheard = append(roll.unheard, m.Label)", ""},
@@ -100,7 +100,7 @@ var mutants = []struct {
 		{"core/custody/tally.go", "min(claimed[share.Essentials], claimed[share.Rest]) >= twice", "claimed != counts{}"},
 		{"core/custody/symbols.go", "held < level[layer] &&", "held < level[layer] && p.copiesLeft(page) > 0 &&"},
 	}},
-	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/server/symbols.go", "_, _ = s.keep(r)", "_ = r"}}},
+	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/server/fetch.go", "_, _ = s.keep(result.Run)", "_ = result"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"format/share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
 	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "return g.guess()", "return run.Run{}, ErrTooFew"}}},
 	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"core/server/holder.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},
@@ -109,7 +109,7 @@ var mutants = []struct {
 	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
 	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"core/history/apart.go", "return set.Minus(apart)", "return set"}}},
 	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"core/custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
-	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/server/library.go", "need = need.Intersect(l.s.large.coded)", "need = nil"}}},
+	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/recovery/library.go", "need = need.Intersect(l.codedLarge)", "need = nil"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
 	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.onlyNames(h)))) == 0", "s.onlyNames(h)))) >= 0"}}},
 	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Retiring", ""}}},

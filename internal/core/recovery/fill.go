@@ -1,0 +1,150 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/repair"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+)
+
+// A Filler puts bodies back where an index names them. A body comes from its author, who sends a write again until it is
+// safe, or from a second stamp of the same event.
+type Filler struct {
+	history *history.History
+
+	offers     map[event.Span]offers // by page; none is empty
+	refuted    map[event.Position]bool
+	secondsDue bool // second stamps must be looked over
+	busy       bool
+	retryAt    time.Duration // a read has failed, and nothing is filled before then
+}
+
+// offers is the copies that could fill the holes of one page.
+type offers map[event.Position]offer
+
+type offer struct {
+	from *clients.Session            // nil unless a phone sent it again
+	copy func() (event.Event, error) // safe on any goroutine
+}
+
+// NewFiller returns a Filler that will first look over the second stamps that are stored.
+func NewFiller(h *history.History) *Filler {
+	return &Filler{history: h, offers: map[event.Span]offers{}, refuted: map[event.Position]bool{}, secondsDue: true}
+}
+
+// Offer takes a copy of an event whose body is missing at a position. The session is that of its sender, or nil.
+func (f *Filler) Offer(at event.Position, from *clients.Session, e event.Event) {
+	f.add(at, offer{from: from, copy: func() (event.Event, error) { return e, nil }})
+}
+
+func (f *Filler) add(at event.Position, o offer) {
+	if f.offers[at.Page()] == nil {
+		f.offers[at.Page()] = offers{}
+	}
+	f.offers[at.Page()][at] = o
+}
+
+// Busy reports whether any hole may yet be filled.
+func (f *Filler) Busy() bool { return f.secondsDue || f.busy || len(f.offers) > 0 }
+
+// Absorbed notes that the ledger has decoded more, and so may know of more second stamps.
+func (f *Filler) Absorbed(fetching bool) {
+	f.secondsDue = true
+	f.offerSecondStamps(fetching) // or, until the next call of Fill, a reader would be told that the site is rebuilding
+}
+
+// Fill returns a job for the newest page that has offers, or nil. Only one runs at a time. The caller passes its result
+// to Finish.
+func (f *Filler) Fill(now time.Duration, fetching bool, signer run.Signer) func() Filled {
+	if f.busy || now < f.retryAt {
+		return nil
+	}
+	f.offerSecondStamps(fetching)
+	l := f.history.Ledger
+	for _, page := range slices.Backward(slices.SortedFunc(maps.Keys(f.offers), event.CompareSpans)) {
+		if l.Absorbing(page) {
+			continue
+		}
+		f.dropOffers(page, l.Holds)
+		if f.offers[page] != nil {
+			f.busy = true
+			return newFillJob(f.history, page, maps.Clone(f.offers[page]), signer)
+		}
+	}
+	return nil
+}
+
+// offerSecondStamps looks for holes whose events are held at another position, once nothing else is coming.
+func (f *Filler) offerSecondStamps(fetching bool) {
+	l := f.history.Ledger
+	if !f.secondsDue || len(f.offers) > 0 || fetching || l.Behind() {
+		return
+	}
+	f.secondsDue = false
+	readers := map[event.Span]func() ([]event.Entry, error){}
+	for _, id := range l.StampedTwice() {
+		stamps := l.Stamps(id)
+		i := slices.IndexFunc(stamps, l.Holds)
+		if i < 0 {
+			continue
+		}
+		held := stamps[i]
+		for _, hole := range stamps {
+			if l.Holds(hole) || f.refuted[hole] {
+				continue
+			}
+			if readers[held.Page()] == nil {
+				readers[held.Page()], _ = l.Reader(held.Page())
+			}
+			f.add(hole, offer{copy: eventAt(held, readers[held.Page()])})
+		}
+	}
+}
+
+func eventAt(at event.Position, readPage func() ([]event.Entry, error)) func() (event.Event, error) {
+	return func() (event.Event, error) {
+		entries, err := readPage()
+		if err != nil {
+			return event.Event{}, err
+		}
+		return ledger.Between(entries, at.Span())[0].Event, nil
+	}
+}
+
+// A Refusal is a copy that differs from the event that was stamped under its id.
+type Refusal struct {
+	Entry event.Entry
+	From  *clients.Session // nil unless a phone sent it
+}
+
+// Finish ends a job. The caller stores the result's runs, and tells the senders of the copies that were refused.
+func (f *Filler) Finish(now time.Duration, result Filled) (refusals []Refusal) {
+	f.busy = false
+	if result.err != nil {
+		f.history.Ledger.Tick(now) // starts the decoded page's repair, which the next try waits for
+		f.retryAt = now + repair.RereadEvery
+		return nil
+	}
+	for _, e := range result.wrong {
+		f.refuted[e.Position] = true
+		refusals = append(refusals, Refusal{Entry: e, From: result.tried[e.Position].from})
+	}
+	f.dropOffers(result.page, func(at event.Position) bool {
+		_, tried := result.tried[at]
+		return tried
+	})
+	return refusals
+}
+
+func (f *Filler) dropOffers(page event.Span, test func(event.Position) bool) {
+	maps.DeleteFunc(f.offers[page], func(at event.Position, _ offer) bool { return test(at) })
+	if len(f.offers[page]) == 0 {
+		delete(f.offers, page)
+	}
+}

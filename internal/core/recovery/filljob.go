@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+// Filled is the result of trying the offers for one page.
+type Filled struct {
+	Runs []run.Run // of the entries that have their bodies again, sealed by this server
+
+	page  event.Span
+	tried offers
+	wrong []event.Entry
+	err   error
+}
+
+func newFillJob(h *history.History, page event.Span, tried offers, signer run.Signer) func() Filled {
+	read, _ := h.Ledger.Reader(page)
+	runs := h.Runs
+	withHeads := slices.DeleteFunc(slices.Clone(runs.InPage(page)), func(it runstore.Item) bool { return !it.Parts.Has(run.Authors) })
+	return func() Filled {
+		entries, err := read()
+		if err != nil {
+			return Filled{err: err}
+		}
+		entries = slices.Clone(entries)
+		refuted := giveBodies(entries, tried)
+		if err := checkHeads(entries, withHeads, runs, refuted); err != nil {
+			return Filled{err: err}
+		}
+		result := Filled{page: page, tried: tried}
+		var filled event.Spans
+		for _, e := range entries {
+			_, offered := tried[e.Position]
+			if offered && refuted[e.Position] {
+				result.wrong = append(result.wrong, e)
+			} else if offered && e.Body != nil {
+				filled = filled.Extend(e.Position.Span())
+			}
+		}
+		for _, span := range filled {
+			result.Runs = append(result.Runs, signer.SealAll(ledger.Between(entries, span), run.Whole, codec.Quick)...)
+		}
+		return result
+	}
+}
+
+// giveBodies gives entries the offered bodies, and marks those whose copies differ from the index.
+func giveBodies(entries []event.Entry, offered offers) (refuted map[event.Position]bool) {
+	refuted = map[event.Position]bool{}
+	for i := range entries {
+		e := &entries[i]
+		o, ok := offered[e.Position]
+		if !ok || e.Body != nil {
+			continue
+		}
+		if copied, err := o.copy(); err == nil {
+			e.Body = copied.Body
+			refuted[e.Position] = !sameHeader(e.Event, copied)
+		}
+	}
+	return refuted
+}
+
+// checkHeads also marks the entries of any author's batch that differs from its sealed head.
+func checkHeads(entries []event.Entry, withHeads []runstore.Item, runs *runstore.Store, refuted map[event.Position]bool) error {
+	for _, it := range withHeads {
+		r, err := runs.Read(it)
+		if errors.Is(err, store.ErrUnreadable) {
+			return err // it may refute an offer
+		}
+		covered := ledger.Between(entries, it.Span)
+		if err != nil || len(covered) != it.Span.Len() {
+			continue
+		}
+		for _, at := range r.Refutes(covered) {
+			refuted[at] = true
+		}
+	}
+	return nil
+}
+
+func sameHeader(named, copied event.Event) bool {
+	named.Body = nil
+	copied.Body = nil
+	if named.ID.Phone == 0 {
+		copied.Time = named.Time // a write through the API is timed by whichever server took it
+	}
+	return bytes.Equal(named.Append(nil), copied.Append(nil))
+}

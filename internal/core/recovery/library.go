@@ -1,0 +1,105 @@
+package recovery
+
+import (
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// Hints say what readers need first. The methods are those of planner.Library.
+type Hints interface {
+	Awaited(page event.Span) run.Parts
+	Recent() int64
+	Spared() event.Spans
+}
+
+// library is what the server has, as the planner sees it.
+type library struct {
+	*Fetcher
+	Hints
+}
+
+func (l library) Absorbing(page event.Span) bool { return l.History.Ledger.Decoding(page) }
+
+func (l library) Shortage(page event.Span) *run.Shortage { return l.History.Ledger.Shortage(page) }
+
+func (l library) Stamped(page event.Span) (int64, bool) { return l.History.StampedAt(page) }
+
+func (l library) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
+	return l.Pile.Taken(page, layer, phone)
+}
+
+// Has is the positions of a page that need not be fetched at a level. The bodies that a page holds apart are left to a
+// level of their own.
+func (f *Fetcher) Has(page event.Span, level run.Parts) event.Spans {
+	runs := f.History.Runs
+	anyApart := runs.Apart().Overlaps(page)
+	if level == planner.LargeLevel && !anyApart && !f.codedLarge.Overlaps(page) {
+		return event.Spans{page}
+	}
+	has := f.stored(page, level&^run.Apart)
+	if !level.Has(run.Whole) || level != planner.LargeLevel && !anyApart {
+		return has
+	}
+	var omitted event.Spans
+	for _, it := range runs.InPage(page) {
+		omitted = omitted.Union(it.Omitted())
+	}
+	if level == planner.LargeLevel {
+		large := omitted.Union(f.codedLarge.Within(page).Intersect(f.History.Extent))
+		return event.Spans{page}.Minus(large.Minus(has))
+	}
+	return has.Union(omitted)
+}
+
+// stored is the positions of a page that are here at a level, decoded or not, and those that were never stamped.
+func (f *Fetcher) stored(page event.Span, level run.Parts) event.Spans {
+	h := f.History
+	p := h.Ledger.Page(page)
+	has := planner.AtLevel(runstore.Holdings{Index: p.Known, Essential: p.Essential, Whole: p.Held}, level)
+	stamped := h.Extent.Within(page)
+	scattered := len(has) > history.FewSpans
+	if scattered { // as essential bodies are, in thousands of pieces; only the two ends matter to the hull
+		has = event.Spans{has[0], has[len(has)-1]}
+	}
+	need := stamped.Minus(has)
+	if len(need) > 0 && (scattered || h.Ledger.Decoding(page)) {
+		if scattered {
+			need = stamped.Within(need.Hull())
+		}
+		need = need.Minus(planner.AtLevel(runstore.Sum(h.Runs.InPage(page)), level))
+	}
+	return event.Spans{page}.Minus(need)
+}
+
+// Symbols allows for a page that has been sealed twice. Its other bodies can be read only with the index of their own
+// seal, so a block of them may be stranded. Both ways out are then tried: its essentials, and the other seal's bodies.
+func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.Spans, int) {
+	need := event.Spans{page}.Minus(l.Has(page, level))
+	if level == planner.LargeLevel {
+		need = need.Intersect(l.codedLarge)
+		if len(need) == 0 {
+			return 0, nil, 0
+		}
+		return share.Large, need, l.Pile.Lacks(need, share.Large)
+	}
+	stranded := l.stranded(page)
+	if level != run.Whole {
+		if len(need) > 0 {
+			return share.Essentials, need, l.Pile.Lacks(need, share.Essentials)
+		}
+		if len(stranded) == 0 {
+			return 0, nil, 0
+		}
+		block := stranded[0]
+		block.Layer = share.Essentials
+		return share.Essentials, event.Spans{block.Span}, l.Pile.LacksOf(block)
+	}
+	if len(need) == 0 || len(stranded) > 0 && len(l.History.Runs.InPage(page)) == 0 {
+		return 0, nil, 0 // it is here, or waits only for the essentials
+	}
+	return share.Rest, need, l.Pile.Lacks(need, share.Rest, stranded...)
+}

@@ -1,0 +1,143 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// mostBlocks is how many one page has, if it is all large bodies and has been sealed twice.
+const mostBlocks = 2 * history.MaxPageBytes / run.LargeBody
+
+// symbolSpans is what a phone is asked for, to get a piece. A page that was sealed in parts has several blocks, and a
+// phone's symbols of a page are taken only once, so all of them come together. Large bodies come only as they are needed.
+func symbolSpans(piece planner.Piece) event.Spans {
+	if piece.Layer == share.Large {
+		return piece.Spans
+	}
+	return event.Spans{piece.Page()}
+}
+
+// NeedsProofs reports whether a piece is symbols of a page that has decoded wrongly, so that each must be proved.
+func (f *Fetcher) NeedsProofs(piece planner.Piece) bool {
+	return piece.Coded() && f.Pile.Suspect(piece.Page(), piece.Layer)
+}
+
+// SymbolBytes is about the size of the answer to a piece that is symbols, or zero until others of its block have come.
+// At a large site a phone has only a few kilobytes of each page.
+func (f *Fetcher) SymbolBytes(piece planner.Piece) int {
+	if !piece.Coded() || piece.Layer == share.Large || f.NeedsProofs(piece) {
+		return 0
+	}
+	return piece.Count * f.Pile.Width(piece.Page(), piece.Layer)
+}
+
+// TakeSymbols piles up the shares that a phone was asked for, and reports whether any was new. They are checked once
+// they are decoded.
+func (f *Fetcher) TakeSymbols(now time.Duration, from event.PhoneID, piece planner.Piece, shares []share.Share) (added bool) {
+	if !piece.Coded() {
+		return false
+	}
+	for _, sh := range shares[:min(len(shares), mostBlocks)] {
+		asked := sh.Block.Layer == piece.Layer && symbolSpans(piece).Overlaps(sh.Block.Span)
+		if asked && !f.History.Void.Overlaps(sh.Block.Span) && f.Pile.Add(now, from, sh, f.History.Roster) {
+			added = true
+		}
+	}
+	if added && len(f.stranded(piece.Page())) > 0 {
+		f.Resurvey()
+	}
+	if !added && piece.Layer == share.Large {
+		f.Resurvey() // others of those bodies may be had as plain copies
+	}
+	return added
+}
+
+// HasEssentialsOf reports whether the index and the essential bodies are stored that go with a block's seal.
+func (f *Fetcher) HasEssentialsOf(block share.Block) bool {
+	return slices.ContainsFunc(f.History.Runs.InPage(block.Span.Page()), func(it runstore.Item) bool {
+		return it.Seal == block.Seal && it.Parts.Has(share.Essentials.Parts())
+	})
+}
+
+// stranded is a page's blocks of other bodies that have enough symbols, and whose own essentials have not come.
+func (f *Fetcher) stranded(page event.Span) []share.Block {
+	return slices.DeleteFunc(f.Pile.Full(), func(block share.Block) bool {
+		return block.Layer != share.Rest || !page.Covers(block.Span) || f.HasEssentialsOf(block)
+	})
+}
+
+// dropNeedlessSymbols follows the storing of a run.
+func (f *Fetcher) dropNeedlessSymbols(it runstore.Item) {
+	page := it.Span.Page()
+	if it.Parts.Has(run.Whole) && len(f.History.Extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
+		f.Pile.Clear(page)
+	}
+	if it.IsLarge() && len(f.codedLarge.Within(page).Minus(runstore.Sum(f.History.Runs.InPage(page)).Whole)) == 0 {
+		f.Pile.ClearLarge(page)
+	}
+}
+
+// Decoded is what a block's symbols came to. Its run is not to be believed until FinishDecoding says so.
+type Decoded struct {
+	Block share.Block
+	Run   run.Run
+	err   error
+}
+
+// Decode returns a job for each block that has enough symbols, as far as there are cores for them. It also writes out the
+// symbols that are waiting for more phones. The caller passes each job's result to FinishDecoding.
+func (f *Fetcher) Decode(now time.Duration) (jobs []func() Decoded) {
+	f.Pile.Park(now)
+	for _, block := range f.Pile.Full() {
+		if f.decoding >= f.Workers {
+			break
+		}
+		if block.Layer == share.Rest && !f.HasEssentialsOf(block) {
+			continue
+		}
+		if decode := f.Pile.Decoder(block); decode != nil {
+			f.decoding++
+			jobs = append(jobs, func() Decoded {
+				r, err := decode()
+				return Decoded{Block: block, Run: r, err: err}
+			})
+		}
+	}
+	return jobs
+}
+
+// A Verdict is what a decoded run is worth.
+type Verdict int
+
+// The verdicts.
+const (
+	Genuine  Verdict = iota // the caller should keep it
+	Excluded                // a server of the site sealed it, and has been revoked
+	Spoiled                 // some symbols were wrong, so more will be asked for, with proofs
+)
+
+// FinishDecoding judges a decoded run. The seal is the proof, as it is for a plain copy.
+func (f *Fetcher) FinishDecoding(result Decoded) Verdict {
+	f.decoding--
+	if result.err == nil && f.History.Genuine(result.Run) {
+		f.Pile.Decoded(result.Block, nil)
+		return Genuine
+	}
+	f.Resurvey()
+	if result.err != nil {
+		f.Pile.Decoded(result.Block, result.err)
+		return Spoiled
+	}
+	f.Pile.Decoded(result.Block, share.ErrSpoiled)
+	if f.History.EverSealed(result.Run) {
+		return Excluded
+	}
+	return Spoiled
+}
