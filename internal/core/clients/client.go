@@ -42,7 +42,8 @@ type Client struct {
 	Unconfirmed event.Spans // those of its duty that it has not yet said it took on
 	Space       Space
 
-	Rest any
+	Rest  any
+	notes []note
 }
 
 // Of is the client that the planner knows as a holder.

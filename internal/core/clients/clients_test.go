@@ -32,15 +32,15 @@ func TestOnlyAConfirmedCopyOnAFencedOriginalCounts(t *testing.T) {
 	}
 }
 
-func TestAClosedSessionLeavesNoNotes(t *testing.T) {
-	var notes Notes[*Session, int]
-	c := &Session{}
-	held := notes.Of(c)
+func TestEachPartHasItsOwnNotesOfEachSession(t *testing.T) {
+	var mine, theirs Notes[*Session, int]
+	c, other := &Session{}, &Session{}
+	held := mine.Of(c)
 	*held = 1
-	c.Closed = true
-	notes.Reset(c)
-	*notes.Of(c) = 2
-	if *held != 0 || len(notes.records) != 0 {
-		t.Errorf("the record is %d, and %d are kept", *held, len(notes.records))
+	*theirs.Of(c) = 2
+	*mine.Of(other) = 3
+	mine.Reset(c)
+	if *held != 0 || *theirs.Of(c) != 2 || *mine.Of(other) != 3 {
+		t.Errorf("after a reset of the first, the records are %d, %d and %d", *held, *theirs.Of(c), *mine.Of(other))
 	}
 }

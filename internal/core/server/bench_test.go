@@ -54,10 +54,10 @@ func BenchmarkSurveyEssentials(b *testing.B) {
 	for i, e := range first.notes(0, DefaultPageSize) {
 		first.ledger.Stamp(e, 0, i%4 == 0)
 	}
-	page := event.Position{Term: first.term, Seq: 1}.Page()
+	page := event.Position{Term: first.terms.Open(), Seq: 1}.Page()
 	read, _ := first.ledger.Reader(page)
 	entries, _ := read() // they are in memory
-	c.setTerm(0, func() {})
+	c.closeTerm()
 	_, err := c.keep(first.sealer.Signer().Seal(entries, run.Page, codec.Best).Only(run.Index | run.Essential))
 	storetest.Must(b, err)
 	c.ledger.Jobs(1)[0]()()

@@ -73,7 +73,7 @@ func (s *Server) sendLists() {
 	if len(l.askers) == 0 || l.taking || s.now.Mono < l.restUntil || s.working() {
 		return
 	}
-	if l.has(s.term) && s.now.Mono-l.made <= listLasts {
+	if l.has(s.terms.Open()) && s.now.Mono-l.made <= listLasts {
 		l.askers = slices.DeleteFunc(l.askers, s.sendList)
 	}
 	if len(l.askers) == 0 {
@@ -125,7 +125,7 @@ func (s *Server) renewList() {
 	if !slices.Equal(now.wards, was.wards) {
 		was.versions = nil // so every chart is read again
 	}
-	if l.has(s.term) && was.versions != nil && now.same(was) {
+	if l.has(s.terms.Open()) && was.versions != nil && now.same(was) {
 		l.basis = now
 		l.made = s.now.Mono
 		l.asOf = asOf
@@ -135,7 +135,7 @@ func (s *Server) renewList() {
 		l.taker = census.NewTaker(s.cfg.Care)
 	}
 	l.number++
-	round := census.Round{History: s.historyNow(), Edition: census.Edition{Term: s.term, Number: l.number}, Held: now.held}
+	round := census.Round{History: s.historyNow(), Edition: census.Edition{Term: s.terms.Open(), Number: l.number}, Held: now.held}
 	appended, only := now.appendedTo(was)
 	readers := s.readersOf(appended)
 	if !only {

@@ -15,7 +15,7 @@ import (
 
 // tendCheckpoints fetches and checks the earlier checkpoints, and signs the next when it is due.
 func (s *Server) tendCheckpoints() {
-	if s.term != 0 {
+	if s.terms.Open() != 0 {
 		s.seekCheckpoints()
 	}
 	if s.planner.Busy() {
@@ -58,7 +58,7 @@ func (s *Server) takeCheckpoints(from *holder, answer wire.Message) {
 }
 
 func (s *Server) maySign() bool {
-	return s.term != 0 && len(s.history.Extent) > 0 && s.shortfall() == ""
+	return s.terms.Open() != 0 && len(s.history.Extent) > 0 && s.shortfall() == ""
 }
 
 func (s *Server) siteToSign() checkpoints.Site {

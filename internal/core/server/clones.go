@@ -32,7 +32,7 @@ func (s *Server) noteBoot(h *holder, boots []uint64) error {
 	case len(notes(h).boots) == 0:
 	case !shared && !notes(h).greeted: // it may have started many times under another server
 	case slices.Contains(boots, lastBoot(h)):
-	case s.term == 0:
+	case s.terms.Open() == 0:
 		return errNotYet
 	default:
 		// A boot that another has followed is heard again only if there are two devices. Otherwise the device that
@@ -63,7 +63,7 @@ func (s *Server) splitLine(h *holder, boots []uint64, superseded bool) error {
 
 // welcomeBack has the roll call wait for a superseded device, which has turned out to exist.
 func (s *Server) welcomeBack(h *holder) error {
-	if s.term == 0 {
+	if s.terms.Open() == 0 {
 		return errNotYet
 	}
 	return cmp.Or(s.announce(roster.Change{WriteOff: &roster.WriteOff{Line: h.Line, Undo: true}}), errNotYet)

@@ -11,7 +11,7 @@ func (s *Server) compactPages() {
 		Rebuilding:    s.working() || s.stillFilling(),
 		BacklogComing: s.backlogComing() && !s.coreToSpare(),
 		BacklogUnsafe: len(s.replicator.Backlog()) > 0,
-		TermDurable:   s.durable,
+		TermDurable:   s.terms.Durable,
 	}
 	for _, job := range s.compactor.Start(s.now.Mono, load, s.sealer.Signer()) {
 		start(s, job)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/model/event"
 )
 
@@ -67,8 +68,8 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 // heardThoseAwake does not wait for the roll call, which at night takes a whole sync period. An early chart claims
 // nothing of the phones that are unheard.
 func (s *Server) heardThoseAwake() bool {
-	return s.chartGates.Early.Passes(s.term, func() bool {
-		return (s.rollCalled || s.now.Mono-s.openedAt >= stragglerGrace) && !s.unplacedComing()
+	return s.chartGates.Early.Passes(s.terms.Open(), func() bool {
+		return (s.roll.Over() || s.terms.Age() >= rollcall.StragglerGrace) && !s.unplacedComing()
 	})
 }
 

@@ -32,7 +32,7 @@ func (s *Server) checkNameFree(name string) error {
 // enrol returns nil once the joining phone is on the roster, and that is as safe on earlier phones as a write would be.
 func (s *Server) enrol(c *session) error {
 	waited := s.now.Mono - state(c).challenged
-	if s.term == 0 {
+	if s.terms.Open() == 0 {
 		return notYet(waited, ErrNotStamping)
 	}
 	join := state(c).proof.Join
@@ -93,12 +93,12 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 			return notYet(waited, errTooFewWitnesses(needed))
 		}
 	}
-	if !s.termHasRoom(0) {
+	if !s.terms.HasRoom(0) {
 		s.openTerm()
 	}
 	made.UsedBy = roster.IDOf(join.Key)
 	s.saveSlip(made)
-	return s.record(roster.Change{
+	return s.terms.Record(roster.Change{
 		Enrol: &roster.Enrolment{Key: join.Key, Name: made.Name, Ward: made.Ward, Early: early}, Override: made.Override && !early,
 	})
 }

@@ -98,7 +98,7 @@ func (s *Server) salvage() {
 	if s.examining || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.Stalled }) {
 		return
 	}
-	if len(s.unexamined) > 0 && s.term != 0 {
+	if len(s.unexamined) > 0 && s.terms.Open() != 0 {
 		s.examineOwn()
 		return
 	}
@@ -162,7 +162,7 @@ func (s *Server) openExcluded(runs []run.Run, done func()) {
 		}
 		return func() {
 			s.examining = false
-			if s.term == 0 {
+			if s.terms.Open() == 0 {
 				return // nothing can be sealed again now, so it is asked for later
 			}
 			for i, entries := range opened {
@@ -224,7 +224,7 @@ func (s *Server) examine(r run.Run, entries []event.Entry) {
 	}
 	valid := slices.DeleteFunc(bodies.Minus(s.history.Void), func(span event.Span) bool {
 		_, sealedInTime := s.roster.Sealer(r.Seal.Signer(), span)
-		return !sealedInTime || span.Term > s.term
+		return !sealedInTime || span.Term > s.terms.Open()
 	})
 	for _, span := range valid.Minus(s.ledger.Held(valid)) {
 		for _, sealed := range s.sealer.Signer().SealAll(ledger.Between(entries, span), run.Whole, codec.Quick) {

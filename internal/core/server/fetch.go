@@ -29,7 +29,7 @@ func (s *Server) survey() {
 // working reports whether anything that is within reach has still to be fetched or taken in.
 func (s *Server) working() bool {
 	s.survey()
-	return s.term == 0 || s.fetcher.Busy() || s.outboxesComing()
+	return s.terms.Open() == 0 || s.fetcher.Busy() || s.outboxesComing()
 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
@@ -39,7 +39,7 @@ func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duratio
 		return 0
 	}
 	opening := recovery.Opening{Now: s.now.Mono, Transfers: s.transfers, Medium: m, Kind: kind}
-	if piece, ok := s.fetcher.Next(opening, s.lastTerm != 0); ok {
+	if piece, ok := s.fetcher.Next(opening, s.terms.Last() != 0); ok {
 		return s.askPiece(piece, nil)
 	}
 	if u := s.transfers.Longest(m, kind); u != nil {

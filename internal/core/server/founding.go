@@ -93,7 +93,7 @@ func (s *Server) setUp() bool {
 func (s *Server) ConfirmRoster() error {
 	awaited, _ := s.roster.Lacking()
 	switch {
-	case s.term == 0:
+	case s.terms.Open() == 0:
 		return ErrNotStamping
 	case len(awaited) == 0 && s.roster.Founded(s.history.Extent):
 		return nil

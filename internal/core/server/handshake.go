@@ -17,14 +17,13 @@ import (
 const rosterPatience = 400 * time.Millisecond
 
 type admissions struct {
-	lobby       clients.Queue // they have sent a proof, and are not admitted yet
-	lastArrival time.Duration
-	watched     time.Duration
+	lobby   clients.Queue // they have sent a proof, and are not admitted yet
+	watched time.Duration
 	upkeep
 }
 
 func (s *Server) handshake(c *session, m wire.Message) error {
-	s.lastArrival = s.now.Mono
+	s.terms.NoteArrival()
 	switch m := m.(type) {
 	case *wire.Hello:
 		if state(c).transcript == nil {
@@ -49,7 +48,7 @@ func (s *Server) onHello(c *session, hello *wire.Hello) error {
 	if hello.Version != wire.Version {
 		return refusal(fmt.Sprintf("this server speaks protocol %d, and the phone speaks %d; update the older", wire.Version, hello.Version))
 	}
-	challenge := &wire.Challenge{Cert: s.cfg.Identity.Cert, Term: s.lastTerm}
+	challenge := &wire.Challenge{Cert: s.cfg.Identity.Cert, Term: s.terms.Last()}
 	if _, err := io.ReadFull(s.cfg.Random, challenge.Nonce[:]); err != nil {
 		return err
 	}
@@ -139,15 +138,10 @@ func (s *Server) seat(c *session, h *holder) {
 		s.drop(c)
 		return
 	}
-	if report == nil || h.Revoked || !s.openingSoon() {
+	// While the first term is about to open, a phone is welcomed only once, with the term. That spares two turns on the air.
+	if report == nil || h.Revoked || !s.terms.OpeningSoon() {
 		s.welcome(c)
 	}
-}
-
-// openingSoon reports whether the server is only listening for more phones before it opens its first term. It then
-// welcomes each of them once, with the term, which spares two turns on the air for each.
-func (s *Server) openingSoon() bool {
-	return s.lastTerm == 0 && s.roster.Highest() != 0 && !s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)
 }
 
 // welcome starts a session's part in the present term. No record goes out before a term is open, by when the
@@ -157,8 +151,8 @@ func (s *Server) welcome(c *session) {
 	s.transfers.EndDownloads(c.Peer)
 	s.resetSession(c)
 	m := &wire.Welcome{Revoked: c.Client.Revoked, Hush: s.hush(c)}
-	if s.term != 0 && !m.Revoked {
-		m.Term, m.Pieces, c.RosterSent = s.term, wire.Fitting(s.roster.Beyond(c.RosterSent)), s.roster.Vector()
+	if s.terms.Open() != 0 && !m.Revoked {
+		m.Term, m.Pieces, c.RosterSent = s.terms.Open(), wire.Fitting(s.roster.Beyond(c.RosterSent)), s.roster.Vector()
 	}
 	s.send(c, m)
 }

@@ -84,8 +84,9 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		notes(h).excluded.Excluded = m.Inventory.Excluded
 		notes(h).directory = m.Inventory.Directory
 		s.checkpoints.Heard(h, m.Inventory.Directory.Checkpoints)
-		if s.history.Extend(claimed); !h.Revoked {
-			s.hearOf(claimed)
+		s.history.Extend(claimed)
+		if !h.Revoked && s.terms.HearOf(claimed) {
+			s.closeTerm()
 		}
 		s.fetcher.Resurvey()
 		s.replicator.Reported(h)
@@ -109,7 +110,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.wantOutbox(c)
 	}
 	s.countVote(c, m.Clock)
-	if m.Term == 0 || m.Term != s.term || h.Revoked {
+	if m.Term == 0 || m.Term != s.terms.Open() || h.Revoked {
 		return nil
 	}
 	s.onClock(c, m.Clock)
@@ -133,7 +134,9 @@ func (s *Server) plausible(claimed event.Spans) bool {
 // onFenced takes a session's first report in the open term.
 func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.Client
-	s.durable, c.Fenced, h.Counted = true, true, true
+	s.terms.Durable = true
+	c.Fenced = true
+	h.Counted = true
 	s.noteRosterHeld(c, c.RosterSent)
 	var stamped event.Spans
 	if s.plausible(m.Stamped) {

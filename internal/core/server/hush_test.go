@@ -15,7 +15,7 @@ func (c *crowd) rebuildOf(entries uint32) {
 	h := c.phones[len(c.phones)-1].Client
 	h.Holdings = h.Holdings.With(offered, run.Whole|run.Paged)
 	h.Ready = true
-	c.history.Extent = c.history.Extent.OfTerm(c.term).Union(event.Spans{offered})
+	c.history.Extent = c.history.Extent.OfTerm(c.terms.Open()).Union(event.Spans{offered})
 	c.fetcher.Resurvey()
 	c.now.Mono += time.Second
 	c.survey()

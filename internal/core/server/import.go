@@ -13,7 +13,7 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	if err := e.Check(); err != nil {
 		return event.Position{}, err
 	}
-	if s.term == 0 {
+	if s.terms.Open() == 0 {
 		return event.Position{}, ErrNotStamping
 	}
 	if s.pageFull() {

@@ -92,7 +92,7 @@ func (s *Server) takeBatches(c *session) {
 		}
 		if state(c).outbox.took(len(b.events), b.More) {
 			h.Heard = h.Counted
-			s.noteCurrent(h, s.now.Mono-state(c).outbox.declared)
+			s.roll.NoteCurrent(h, s.now.Mono-state(c).outbox.declared)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
+	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/format/checkpoint"
 )
 
@@ -32,6 +33,8 @@ func (s *Server) onResult(result any) {
 		s.checkpoints.Checked(r, s.now.Mono)
 	case *checkpoint.Issue:
 		s.KeepCheckpoint(r)
+	case rollcall.LastShift:
+		s.roll.NoteLastShift(r)
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:

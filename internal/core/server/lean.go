@@ -68,9 +68,9 @@ func (s *Server) timeLink(c *session, plan custody.Plan, loose event.Spans) {
 		s.sendShares(c, plan.Gifts)
 		return
 	}
-	lacked := loose.Minus(c.Client.Holdings.Whole).Minus(state(c).hadTail).Minus(notes(c.Client).noRoomFor).OfTerm(s.term)
+	lacked := loose.Minus(c.Client.Holdings.Whole).Minus(state(c).hadTail).Minus(notes(c.Client).noRoomFor).OfTerm(s.terms.Open())
 	if i := slices.IndexFunc(lacked, func(span event.Span) bool { return span.Len() >= probeEntries }); i >= 0 {
-		probe := event.Spans{{Term: s.term, From: lacked[i].From, To: lacked[i].From + probeEntries - 1}}
+		probe := event.Spans{{Term: s.terms.Open(), From: lacked[i].From, To: lacked[i].From + probeEntries - 1}}
 		s.sendRuns(c, nil, probe, loose)
 		state(c).hadTail = state(c).hadTail.Union(probe)
 	}

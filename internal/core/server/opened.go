@@ -72,7 +72,7 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 // can come as fast as the ledger takes them, and would keep it waiting until the last.
 func (s *Server) hurryIfNeeded(it runstore.Item) {
 	page := it.Span.Page()
-	if page.Term != s.term && (library{s}.Awaited(page) != 0 || !it.Parts.Has(run.Paged) || it.Time >= s.recentSince()) {
+	if page.Term != s.terms.Open() && (library{s}.Awaited(page) != 0 || !it.Parts.Has(run.Paged) || it.Time >= s.recentSince()) {
 		s.ledger.Hurry(page)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -39,7 +38,7 @@ func (s *Server) Revoke(name string) error {
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	change := roster.Change{Revoke: phone}
-	if s.state() != Rebuilding && s.termHasRoom(len(s.history.Extent.Append(nil))) {
+	if s.state() != Rebuilding && s.terms.HasRoom(len(s.history.Extent.Append(nil))) {
 		change.Stamped = s.history.Extent
 	}
 	return change
@@ -62,22 +61,13 @@ func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
 		if gap = gap.Minus(s.ledger.Held(gap)); len(gap) == 0 {
 			return errors.New("nothing is missing at those positions")
 		}
-		if !s.termHasRoom(len(gap.Append(nil))) {
+		if !s.terms.HasRoom(len(gap.Append(nil))) {
 			return errors.New("those gaps are in too many pieces to record; write off one range at a time, and restart the server when that is refused too")
 		}
 	} else if len(gap.Intersect(s.roster.WrittenOff())) == 0 {
 		return errors.New("nothing is written off at those positions")
 	}
 	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: !off}})
-}
-
-// termHasRoom keeps the open term's log well within a message, since a replacement could take no longer one.
-func (s *Server) termHasRoom(bytes int) bool {
-	vector := s.roster.Vector()
-	for _, piece := range s.roster.Beyond(vector.Minus(vector.OfTerm(s.term))) {
-		bytes += piece.Size()
-	}
-	return bytes <= wire.MaxMessage/2
 }
 
 // RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.
@@ -100,10 +90,10 @@ func (s *Server) RecordToken(token roster.Token) error {
 	if known, ok := s.roster.Token(token.Hash); ok && (known.Revoked || !token.Revoked) {
 		return nil
 	}
-	if s.term != 0 && !s.termHasRoom(0) {
+	if s.terms.Open() != 0 && !s.terms.HasRoom(0) {
 		s.openTerm()
 	}
-	if err := s.record(roster.Change{Token: &token}); err != nil {
+	if err := s.terms.Record(roster.Change{Token: &token}); err != nil {
 		return err
 	}
 	s.shareActs()

@@ -134,7 +134,7 @@ func (s *Server) wantOutbox(c *session) {
 	}
 	state(c).outbox.want()
 	s.outboxes.Add(c)
-	if s.rollCalled && !s.wasWorking {
+	if s.roll.Over() && !s.wasWorking {
 		limitWait(c.Client, s.now.Mono)
 	}
 }
@@ -249,6 +249,6 @@ func (s *Server) startOutbox(c *session, historyComing bool) time.Duration {
 
 func (s *Server) tailComing() bool {
 	return s.planner.Stage() == planner.Tail || slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
-		return term.Term != s.term && s.ledger.Absorbing(term.Last().Page())
+		return term.Term != s.terms.Open() && s.ledger.Absorbing(term.Last().Page())
 	})
 }

@@ -48,12 +48,12 @@ func doubtSync(h *holder, ended *session) {
 // The server may not have known that those of other terms were missing. It is told heldEarlier.
 func (s *Server) filledSinceSync(h *holder, earlier int) bool {
 	// The ledger only gains, so the same number of entries are the same entries.
-	if earlier == notes(h).synced.earlier && len(notes(h).synced.gaps.OfTerm(s.term)) == 0 {
+	if earlier == notes(h).synced.earlier && len(notes(h).synced.gaps.OfTerm(s.terms.Open())) == 0 {
 		return false
 	}
 	missed := notes(h).synced.gaps
 	for _, span := range s.history.Extent.Minus(notes(h).synced.held) {
-		if span.Term != s.term {
+		if span.Term != s.terms.Open() {
 			missed = missed.Union(event.Spans{span})
 		}
 	}
@@ -70,7 +70,7 @@ func (s *Server) promise(tally *custody.Tally) Promise {
 	for _, h := range s.clients.All {
 		if s.reliedOn(h) {
 			c := custody.Candidate{Keeper: s.keeper(h, tally), Name: h.Label, Synced: s.history.OverApart(notes(h).synced.covered)}
-			c.NeverFreshest = !notes(h).synced.full || notes(h).synced.term != s.term || s.filledSinceSync(h, earlier)
+			c.NeverFreshest = !notes(h).synced.full || notes(h).synced.term != s.terms.Open() || s.filledSinceSync(h, earlier)
 			phones = append(phones, c)
 		}
 	}

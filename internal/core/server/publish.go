@@ -39,7 +39,7 @@ func (s *Server) publish() {
 	if len(p.waiting) == 0 || p.making || s.working() {
 		return
 	}
-	plan := directory.PlanFor(s.history.Extent, s.ledger.Known(), s.term)
+	plan := directory.PlanFor(s.history.Extent, s.ledger.Known(), s.terms.Open())
 	withSnapshot := false
 	p.waiting.Serve(func(c *session) bool {
 		h := c.Client
@@ -67,7 +67,7 @@ func (s *Server) makeDirectory(plan directory.Plan, snapshot bool) {
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, s.stampedBy(span))
 	}
-	signer := directory.Signer{Term: s.term, Secret: s.cfg.Identity.Secret}
+	signer := directory.Signer{Term: s.terms.Open(), Secret: s.cfg.Identity.Secret}
 	press := p.press
 	p.making = true
 	s.later(func() func() {

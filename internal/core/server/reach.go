@@ -19,7 +19,7 @@ func (s *Server) PhonesInTouch() (n int) {
 }
 
 // Revoked reports whether the server knows that it has been revoked. It then never stamps again.
-func (s *Server) Revoked() bool { return s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) }
+func (s *Server) Revoked() bool { return s.terms.Revoked() }
 
 // MoveTo changes the addresses that this server gives to phones.
 func (s *Server) MoveTo(urls []string) {

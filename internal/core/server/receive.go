@@ -21,7 +21,7 @@ var ErrNotSealed = errors.New("it is not under a valid seal")
 func (s *Server) publishHandoverKey() {
 	if s.cfg.HandoverKey != "" && s.roster.Setting(roster.SettingHandoverKey) == "" {
 		key := roster.Setting{Name: roster.SettingHandoverKey, Value: s.cfg.HandoverKey, Default: true}
-		_ = s.record(roster.Change{Set: &key}) // the term is open, so it cannot fail
+		_ = s.terms.Record(roster.Change{Set: &key}) // the term is open, so it cannot fail
 	}
 }
 
@@ -93,7 +93,7 @@ func (s *Server) ParkSymbols() { s.fetcher.Pile.Park(math.MaxInt64) }
 // Fetching reports whether history is on its way in. A write that is stamped meanwhile may get a second stamp.
 func (s *Server) Fetching() bool {
 	s.survey()
-	return s.term == 0 || s.fetcher.Busy() || s.stillFilling()
+	return s.terms.Open() == 0 || s.fetcher.Busy() || s.stillFilling()
 }
 
 // CountHeld is how many of some positions the server holds whole.
@@ -109,7 +109,7 @@ type ReceivedWrites struct {
 
 // ReceiveWrites stamps some of a phone's outbox under its own author, and adds to the tally.
 func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *ReceivedWrites) error {
-	if s.term == 0 {
+	if s.terms.Open() == 0 {
 		return ErrNotStamping
 	}
 	author, err := s.sender(key)

@@ -65,7 +65,7 @@ type Thin struct {
 
 // awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
 func (s *Server) awaitingReports() bool {
-	return s.now.Mono-s.firstOpened < s.cfg.SyncPeriod && s.clients.Uncounted() > 0
+	return s.terms.ListenedAwake() < s.cfg.SyncPeriod && s.clients.Uncounted() > 0
 }
 
 // Thin says how much is short of copies, and warns if that is not being put right.

@@ -97,7 +97,7 @@ func (s *Server) ForReview() (events []event.Event) {
 
 // AcceptReviewed stamps held events, which keep their authors and ids. They stay in the store, and stop being listed.
 func (s *Server) AcceptReviewed(ids []event.ID) error {
-	if s.term == 0 {
+	if s.terms.Open() == 0 {
 		return ErrNotStamping
 	}
 	chosen := map[event.ID]bool{}

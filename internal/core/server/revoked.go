@@ -33,7 +33,7 @@ func (s *Server) behindRevocation(m roster.Member) event.Spans {
 
 // listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.
 func (s *Server) listReview() {
-	if len(s.review) == s.reviewsListed || s.term == 0 {
+	if len(s.review) == s.reviewsListed || s.terms.Open() == 0 {
 		return
 	}
 	s.reviewsListed = len(s.review)
@@ -120,7 +120,7 @@ func (s *Server) AcceptEvents(ids []event.ID) error {
 		return err
 	}
 	for some := range slices.Chunk(ids, maxListed) {
-		if !s.termHasRoom(0) {
+		if !s.terms.HasRoom(0) {
 			s.openTerm()
 		}
 		if err := s.announce(roster.Change{Review: &roster.Review{Events: some, Accepted: true}}); err != nil {

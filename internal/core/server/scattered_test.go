@@ -14,12 +14,12 @@ func scattered(t testing.TB, phones int) *crowd {
 	const stretchesEach = 50
 	c, dice := newCrowd(t, phones), rand.New(rand.NewPCG(1, 2))
 	stretches := uint32(phones * stretchesEach / event.SafeCopies)
-	c.history.Extent = event.Spans{{Term: c.term, From: 1, To: 64 * stretches}}
+	c.history.Extent = event.Spans{{Term: c.terms.Open(), From: 1, To: 64 * stretches}}
 	for i := range stretches {
 		first := dice.IntN(phones)
 		for n := range event.SafeCopies {
 			h := c.phones[(first+7*n)%phones].Client
-			h.Duty = h.Duty.Extend(event.Span{Term: c.term, From: 64*i + 1, To: 64*i + 64})
+			h.Duty = h.Duty.Extend(event.Span{Term: c.terms.Open(), From: 64*i + 1, To: 64*i + 64})
 			h.Holdings.Whole = h.Duty
 			h.Contact = c.clock.Present()
 		}

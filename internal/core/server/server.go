@@ -23,7 +23,9 @@ import (
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
 	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/terms"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/roster"
@@ -43,7 +45,7 @@ const (
 )
 
 // ErrNotStamping is returned while no term is open. The caller may try again shortly.
-var ErrNotStamping = errors.New("the server is still listening for phones, and has not opened a term")
+var ErrNotStamping = terms.ErrNotStamping
 
 // Config is a server's identity and the site's settings.
 type Config struct {
@@ -122,7 +124,10 @@ type memory struct {
 	sessions map[Conn]*session
 	clients  *clients.Table
 
-	terms
+	terms      *terms.Terms
+	roll       *rollcall.RollCall
+	mustReload bool
+
 	admissions
 	hushing
 	outboxes   clients.Queue // the sessions whose outboxes may not be empty
@@ -136,7 +141,6 @@ type memory struct {
 	publishing publishing
 	consulting consulting
 	awaiting   awaiting
-	lastShift  lastShift
 	chartGates charts.Gates
 	large      largeBodies
 }
@@ -172,7 +176,6 @@ func (s *Server) load() {
 		roster: s.roster, runStore: s.runStore,
 		sessions: map[Conn]*session{}, clients: clients.NewTable(s.roster, s.cfg.NoCustody),
 	}
-	s.listening = s.now.Mono
 	s.sections = delivery.Sources{}
 	s.runStore.Salvage(s.roster)
 	s.loadReview()
@@ -184,6 +187,8 @@ func (s *Server) load() {
 	s.history = history.Open(s.roster, s.runStore, s.fileCache)
 	s.checkpoints.Attach(s.history)
 	s.ledger = s.history.Ledger
+	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
+	s.roll = rollcall.New(s.clock, s.history, s.clients, s.terms, s.cfg.SyncPeriod)
 	s.compactor = compaction.New(s.history, s.cfg.Workers)
 	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
 	s.fetcher = recovery.NewFetcher(recovery.Config{
@@ -242,12 +247,12 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.considerTerm()
 	s.survey()
 	s.commit()
-	if s.term != 0 {
+	if s.terms.Open() != 0 {
 		s.tendRoster()
 		s.fill()
 		s.salvage()
 		s.consult()
-		s.findLastShift()
+		start(s, s.roll.ReadLastShift())
 		s.countCopies()
 		s.replicator.SpreadIndexes()
 		s.spreadCopies()
@@ -278,7 +283,7 @@ func (s *Server) Drain(now clock.Now) Output {
 }
 
 // Term is the term that the server is stamping in, or zero.
-func (s *Server) Term() event.Term { return s.term }
+func (s *Server) Term() event.Term { return s.terms.Open() }
 
 // Roster is the server's copy of the roster.
 func (s *Server) Roster() *roster.Roster { return s.roster }

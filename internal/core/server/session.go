@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -34,7 +36,6 @@ func state(c *session) *sessionState {
 // sessionState is what the server itself keeps of a session.
 type sessionState struct {
 	binding []byte
-	lull    lull
 
 	// The handshake.
 	transcript []byte
@@ -52,9 +53,8 @@ type sessionState struct {
 
 // inTerm is what a session forgets when the term changes.
 type inTerm struct {
-	outbox      outbox
-	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
-	batches     []*batch      // of its writes, on their way to being stamped
+	outbox  outbox
+	batches []*batch // of its writes, on their way to being stamped
 
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
@@ -68,7 +68,7 @@ type inTerm struct {
 func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
 	s.clock.Advance(now)
 	s.sessions[conn] = &session{Conn: conn, LastHeard: s.now.Mono, Rest: &sessionState{binding: binding}}
-	s.lastArrival = s.now.Mono
+	s.terms.NoteArrival()
 }
 
 // Closed notes that a connection has ended.
@@ -86,8 +86,9 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	if c == nil {
 		return
 	}
-	state(c).lull.note(s.now.Mono, s.now.Mono-c.LastHeard)
-	if c.LastHeard = s.now.Mono; c.Client != nil {
+	s.roll.NoteSilence(c, s.now.Mono-c.LastHeard)
+	c.LastHeard = s.now.Mono
+	if c.Client != nil {
 		c.Client.Contact = s.clock.Present()
 		s.transfers.Received(now.Mono, c.Peer, len(data))
 	}
@@ -107,6 +108,16 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	} else if c.Fenced {
 		s.weighMessage(c, m)
 	}
+}
+
+// weighMessage has the roll call decide whether a message shows that its phone has nothing left to hand over.
+func (s *Server) weighMessage(c *session, m wire.Message) {
+	_, unasked := m.(*wire.Submit)
+	s.roll.Weigh(c, rollcall.Message{
+		Uploading:       !state(c).outbox.handedOver() || len(state(c).batches) > 0,
+		ReceiptsComing:  s.receipts.Owes(c) || !s.lanes.Idle(c, delivery.Prompt),
+		IsUnaskedWrites: unasked,
+	})
 }
 
 func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
@@ -187,6 +198,7 @@ func (s *Server) forget(c *session) {
 func (s *Server) resetSession(c *session) {
 	c.LeaveTerm()
 	s.lanes.Reset(c)
+	s.roll.Reset(c)
 	s.replicator.Reset(c)
 	s.receipts.Reset(c)
 	state(c).inTerm = inTerm{}

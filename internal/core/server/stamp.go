@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/terms"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -104,13 +105,13 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	keySum, writeSum := sha256.Sum256([]byte("K"+key)), sha256.Sum256(e.Append([]byte{'W'}))
 	e.ID = event.ID{Boot: binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits), Counter: max(1, binary.BigEndian.Uint32(writeSum[:])>>1)}
 	switch {
-	case s.term == 0:
+	case s.terms.Open() == 0:
 		return e.ID, ErrNotStamping
 	case s.ledger.HasBoot(e.ID) && s.ledger.Stamps(e.ID) == nil:
 		return e.ID, ErrKeyReused
 	case len(s.ledger.OfKey(e.ID)) > 1:
 		return e.ID, s.keyClash(e.ID)
-	case s.mayBeReplaced():
+	case s.terms.MayBeReplaced():
 		s.replaceTerm()
 	case s.pageFull():
 		s.openTerm()
@@ -163,5 +164,5 @@ const liveFor = 15 * time.Second
 // A wrong clock costs nothing but the order of copies.
 func (s *Server) isLive(events []event.Event, i int) bool {
 	age := time.Duration(s.clock.Present()-events[i].Time) * time.Millisecond
-	return len(events)-i <= replication.LiveWrites && age >= -listenFor && age <= min(liveFor, s.now.Mono-s.listening+listenFor)
+	return len(events)-i <= replication.LiveWrites && age >= -terms.ListenFor && age <= min(liveFor, s.terms.SinceRoster()+terms.ListenFor)
 }

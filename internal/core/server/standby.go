@@ -42,7 +42,7 @@ type Standby struct {
 // MeetStandby puts a standby on the roster, so that phones learn its address. If it was reached there, that is
 // noted too. Otherwise this is only its introduction, which could be an old one played again, and changes nothing that is known.
 func (s *Server) MeetStandby(key trust.Key, url string, protocol int, reached bool) {
-	if s.roster.ServerRevoked(key) || slices.Contains(s.cfg.Addresses, url) || s.term == 0 {
+	if s.roster.ServerRevoked(key) || slices.Contains(s.cfg.Addresses, url) || s.terms.Open() == 0 {
 		return
 	}
 	met := roster.Standby{Key: key, URL: url, Protocol: protocol}

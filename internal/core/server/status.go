@@ -73,7 +73,7 @@ func (s *Server) Status() Status {
 	standing, view := s.standing(), s.ledger.View()
 	st := Status{
 		Standing: standing, Events: view.Events(), Fingerprint: view.Fingerprint(), Site: s.cfg.Identity.SiteName,
-		Stamping: s.term != 0, Positions: s.history.Extent.Len(), Unsafe: s.waitingForCopies(), Thin: s.Thin(), ForReview: s.reviewCount(),
+		Stamping: s.terms.Open() != 0, Positions: s.history.Extent.Len(), Unsafe: s.waitingForCopies(), Thin: s.Thin(), ForReview: s.reviewCount(),
 		Damage: append([]string{}, s.Damage()...), Phones: s.phoneStatuses(), Mirrors: []Mirror{}, Pages: []PageStatus{},
 	}
 	st.WaitingForPhones = s.planner.Shortfall()
@@ -82,7 +82,7 @@ func (s *Server) Status() Status {
 	st.Pending = s.Pending()
 	st.KeyClashes = s.keyClashes()
 	if st.Stamping {
-		st.Term = s.term.String()
+		st.Term = s.terms.Open().String()
 	}
 	for piece := range s.history.Extent.ByPage() {
 		p := s.ledger.Page(piece.Page())

@@ -104,7 +104,7 @@ func (s *Server) planSyncs() {
 // not sent a page that it has had, and the backlog is safe only once three have synced.
 func (s *Server) awaitsAny(c *session, pages []event.Span) bool {
 	return slices.ContainsFunc(pages, func(page event.Span) bool {
-		return c.Client.Wired || len(s.history.Extent.Within(page).Minus(c.Client.Holdings.Paged)) > 0 || page.Term == s.term
+		return c.Client.Wired || len(s.history.Extent.Within(page).Minus(c.Client.Holdings.Paged)) > 0 || page.Term == s.terms.Open()
 	})
 }
 
@@ -158,7 +158,7 @@ func (s *Server) finishSync(c *session, plan custody.Plan, pages custody.Pages, 
 	h := c.Client
 	held := s.ledger.Held(s.history.Extent.Minus(s.history.Scattered(history.FewSpans)))
 	state(c).syncing = &syncRecord{
-		term: s.term, covered: held, held: held, gaps: s.history.Extent.Minus(held), earlier: s.history.HeldEarlier(), full: !lean && !state(c).appetite.Scoped,
+		term: s.terms.Open(), covered: held, held: held, gaps: s.history.Extent.Minus(held), earlier: s.history.HeldEarlier(), full: !lean && !state(c).appetite.Scoped,
 	}
 	if lean {
 		window = len(pages)

@@ -45,18 +45,18 @@ func (s *Server) busy(pages custody.Pages) bool {
 	filling, _ := s.ledger.Filling()
 	last, period := pages[n-1], s.cfg.SyncPeriod.Milliseconds()
 	quick := (last.Time-pages[n-2].Time)*1000 <= 2*period && s.clock.Wall()-last.Time*1000 <= period
-	return quick && last.Span.Term == s.term && last.Span.To+1 == filling.From
+	return quick && last.Span.Term == s.terms.Open() && last.Span.To+1 == filling.From
 }
 
 // tailSources is runs that cover what a phone lacks of the held stretches that are not in a page.
 func (s *Server) tailSources(made delivery.Sources, lacking, loose event.Spans) (from []delivery.Source) {
 	maps.DeleteFunc(s.sections, func(key delivery.Key, _ delivery.Source) bool {
-		return key.Span.Term != s.term || !loose.Covers(key.Span)
+		return key.Span.Term != s.terms.Open() || !loose.Covers(key.Span)
 	})
 	var cover func(part event.Span)
 	cover = func(part event.Span) {
 		size, wanted := uint32(part.Len()/sectionsInPart), lacking.Within(part)
-		if size < minSection || part.Term != s.term {
+		if size < minSection || part.Term != s.terms.Open() {
 			for _, span := range delivery.Pieces(wanted, loose.Within) {
 				from = append(from, s.sealer.Sealed(made, span, run.Whole))
 			}

@@ -75,9 +75,6 @@ func (s *Server) onShift(h *holder) bool {
 	return h.Keeps() && h.Contact > s.clock.Present()-custody.ShiftWindow.Milliseconds()
 }
 
-// listened is how long the server has been hearing phones.
-func (s *Server) listened() time.Duration { return s.now.Mono + s.now.Skipped - s.firstOpened }
-
 // site leaves out the phones that have been silent for a week, or staff who left with no word would make a small site
 // seem large. After only a day, a large site on holiday would be given half shares.
 func (s *Server) site() (site custody.Site) {
@@ -87,7 +84,7 @@ func (s *Server) site() (site custody.Site) {
 			continue
 		}
 		h := s.clients.Line(m.Line)
-		silent := s.listened()
+		silent := s.terms.Listened()
 		if h != nil && h.Counted {
 			silent = time.Duration(s.clock.Present()-h.Contact) * time.Millisecond
 		} else if silent <= s.absentAfter() {
@@ -173,7 +170,7 @@ func (s *Server) tendShares() (*custody.Tally, *custody.Album) {
 		}
 	}
 	heard, _ := s.clients.Answered(s.onShift)
-	s.shifts.Note(s.listened(), heard)
+	s.shifts.Note(s.terms.Listened(), heard)
 	s.coders.Tend(s.now.Mono, heard)
 	return tally, album
 }

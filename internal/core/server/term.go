@@ -1,101 +1,92 @@
 package server
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
-const (
-	// With a roster, a server listens this long for phones, or until most have reported and no more are arriving.
-	listenFor   = 1500 * time.Millisecond
-	arrivalsGap = 100 * time.Millisecond
-	// A server that keeps hearing of higher terms waits longer each time before it opens another.
-	minBackoff = 250 * time.Millisecond
-	maxBackoff = 16 * time.Second
-	maxRumour  = 64 // terms
-)
-
-type terms struct {
-	term        event.Term // zero while not stamping
-	lastTerm    event.Term
-	callTerm    event.Term    // the one in which the roll call began; zero until it has
-	rumoured    event.Term    // the highest that a phone or a caller has spoken of and no roster has
-	firstOpened time.Duration // not by the wall clock, whose jumps must not end a roll call
-	listening   time.Duration // since when it has had a roster
-	openedAt    time.Duration
-	reopenAt    time.Duration
-	backoff     time.Duration
-	durable     bool // a client has answered the term's welcome, which was sent only after a sync
-	rollCalled  bool // most of the roster or of the last shift has been heard, or has had a sync period to be
-	mustReload  bool
-}
+// Package terms decides when a term opens and closes. This file does what follows from that in the other parts.
 
 func (s *Server) considerTerm() {
-	if s.term != 0 || s.now.Mono < s.reopenAt || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) {
-		return
-	}
-	if s.roster.Highest() == 0 {
-		if s.listening = s.now.Mono; s.cfg.New {
-			s.openTerm()
-		}
-		return
-	}
-	n, of := s.clients.Answered(func(h *holder) bool { return h.Ready })
-	if s.lastTerm != 0 || s.now.Mono-s.listening >= listenFor || n == of && n > 0 || 2*n > of && s.now.Mono-s.lastArrival >= arrivalsGap {
+	if s.terms.Due(s.cfg.New) {
 		s.openTerm()
 	}
 }
 
-// openTerm opens a term above every one that has been heard of.
+// openTerm goes on in a new term. The roll call carries on, if one is under way.
 func (s *Server) openTerm() {
 	s.commit()
-	var tieBreak [4]byte
-	if _, err := io.ReadFull(s.cfg.Random, tieBreak[:]); err != nil {
+	if !s.terms.Begin() {
 		return
 	}
-	term := event.NewTerm(s.nextNumber(), binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(s.cfg.PageSize)
-	opening := roster.Change{Open: &roster.Opening{Cert: s.cfg.Identity.Cert, Time: s.clock.Wall() / 1000}}
-	if s.roster.Append(term, s.cfg.Identity.Secret, opening) != nil {
-		return
-	}
-	if s.lastTerm == 0 {
-		s.firstOpened = s.now.Mono + s.now.Skipped
-	}
-	s.openedAt = s.now.Mono
-	s.lastTerm = term
-	s.callTerm = cmp.Or(s.callTerm, term)
 	s.cfg.New = false
-	s.setTerm(term, func() {
-		for _, url := range slices.Backward(s.cfg.Addresses) {
-			_ = s.addAddress(url) // the term is open, so it cannot fail
-		}
-		s.publishHandoverKey()
-	})
+	sessions := s.leaveTerm()
+	for _, url := range slices.Backward(s.cfg.Addresses) {
+		_ = s.addAddress(url) // the term is open, so it cannot fail
+	}
+	s.publishHandoverKey()
+	for _, c := range sessions {
+		s.welcome(c)
+	}
 }
 
-// setTerm changes the term, does anything else that belongs at its start, and tells every session.
-func (s *Server) setTerm(term event.Term, atStart func()) {
-	if page, _ := s.ledger.Filling(); s.term != 0 {
-		s.compactor.Closed(page)
+// closeTerm ends the open term and its roll call, since another server may have had the phones.
+func (s *Server) closeTerm() {
+	s.commit()
+	s.terms.End()
+	for _, h := range s.clients.All {
+		notes(h).greeted = false
+		h.Counted = false
+		h.Heard = false
+		h.Retry(true)
 	}
-	s.term, s.durable = term, false
-	s.ledger.OpenTerm(term)
+	for _, c := range s.leaveTerm() {
+		s.welcome(c)
+	}
+}
+
+// leaveTerm moves the ledger on to the term that is now open, if any. It returns the sessions, which must be welcomed afresh.
+func (s *Server) leaveTerm() []*session {
+	if s.history.Term() != 0 {
+		s.compactor.Closed(s.history.Filling())
+	}
+	s.ledger.OpenTerm(s.terms.Open())
 	s.transfers.Wake()
 	sessions := s.clients.Seated()
 	for _, c := range sessions {
 		c.Fenced = false
 	}
-	atStart()
-	for _, c := range sessions {
-		s.welcome(c)
+	return sessions
+}
+
+// replaceTerm goes on at once in a new term, with a new roll call.
+func (s *Server) replaceTerm() {
+	s.closeTerm()
+	s.openTerm()
+}
+
+// Interrupted tells the server that it has been frozen, or silent, for long enough that another may have taken over.
+// It stamps no more in its term. It opens the next after the wait, in which the host can find that other server.
+func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
+	s.clock.Advance(now)
+	if s.terms.Interrupt(wait) {
+		s.closeTerm()
 	}
+}
+
+// StampAfter has every later write of this server listed after a position, which may be another server's.
+// It reports false for one so far ahead that no server can have given it.
+func (s *Server) StampAfter(at event.Position) bool {
+	credible, mustReplace := s.terms.Outrank(at.Term)
+	if mustReplace {
+		s.replaceTerm()
+	}
+	return credible
 }
 
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things
@@ -111,44 +102,11 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 		s.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
 	}
 	s.clock.Reached(s.roster.Opened())
-	if s.callTerm != 0 && (s.overtaken(before) || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key)) {
-		s.stopStamping()
+	if s.terms.Merged(before) {
+		s.closeTerm()
 	}
 	s.rosterChanged()
 	return err
-}
-
-func (s *Server) stopStamping() {
-	if s.backoff = min(max(2*s.backoff, minBackoff), maxBackoff); s.now.Mono-s.openedAt > 2*maxBackoff {
-		s.backoff = 0
-	}
-	s.reopenAt = s.now.Mono + s.backoff
-	s.closeTerm()
-}
-
-// closeTerm ends the open term and its roll call, since another server may have had the phones.
-func (s *Server) closeTerm() {
-	s.commit()
-	s.callTerm = 0
-	for _, h := range s.clients.All {
-		notes(h).greeted, h.Counted, h.Heard = false, false, false
-		h.Retry(true)
-	}
-	s.setTerm(0, func() {})
-}
-
-// hearOf stands in for the fence of a phone that has lost its roster to damage, and still holds entries of a higher term.
-func (s *Server) hearOf(held event.Spans) {
-	if len(held) == 0 {
-		return
-	}
-	term, known := held[len(held)-1].Term, s.roster.Highest()
-	if term > max(known, s.rumoured) && s.credible(term) {
-		s.rumoured = term
-		if s.callTerm != 0 {
-			s.stopStamping()
-		}
-	}
 }
 
 // rosterChanged applies revocations, clones and write-offs to what is connected and held.
@@ -178,17 +136,9 @@ func (s *Server) rosterChanged() {
 	}
 }
 
-// record adds a change to the open term's log.
-func (s *Server) record(change roster.Change) error {
-	if s.term == 0 {
-		return ErrNotStamping
-	}
-	return s.roster.Append(s.term, s.cfg.Identity.Secret, change)
-}
-
 // announce records a change that every phone should have at once.
 func (s *Server) announce(change roster.Change) error {
-	if err := s.record(change); err != nil {
+	if err := s.terms.Record(change); err != nil {
 		return err
 	}
 	s.rosterChanged()

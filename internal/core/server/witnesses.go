@@ -18,7 +18,7 @@ type witnessing struct {
 }
 
 func (s *Server) witnessing() witnessing {
-	w := witnessing{proven: s.rosterProven(), before: map[event.PhoneID]int{}}
+	w := witnessing{proven: s.roll.RosterProven(s.founder), before: map[event.PhoneID]int{}}
 	for _, m := range s.roster.Members() {
 		w.before[m.Line] = w.enrolled
 		if !clients.Expected(m) || m.Line != m.Phone {

@@ -12,11 +12,11 @@ var mutants = []struct {
 	edits  []edit
 }{
 	{"1 a restart resumes its term", check.ErrReordered, []edit{
-		{"core/server/term.go", "func (s *Server) openTerm() {", `func (s *Server) openTerm() {
-			if key, _ := s.roster.ServerOf(s.roster.Highest()); s.lastTerm == 0 && key == s.cfg.Identity.Cert.Key {
-				s.lastTerm = s.roster.Highest()
-				s.setTerm(s.lastTerm, func() {})
-				return
+		{"core/terms/terms.go", "func (t *Terms) Begin() bool {", `func (t *Terms) Begin() bool {
+			if key, _ := t.roster.ServerOf(t.roster.Highest()); t.last == 0 && key == t.cfg.Identity.Cert.Key {
+				t.last = t.roster.Highest()
+				t.open = t.last
+				return true
 			}`},
 		{"core/ledger/stamp.go", "	l.open = nil\n", `	l.open = nil
 			defer func() {
@@ -29,7 +29,7 @@ var mutants = []struct {
 	{"2 phones do not fence", check.ErrReordered, []edit{
 		{"core/phone/link.go", "m.Term != p.roster.Highest() ||", "false ||"},
 		{"core/phone/link.go", "p.link.term != p.roster.Highest()", "false"},
-		{"core/server/term.go", "s.overtaken(before) ||", "false ||"},
+		{"core/terms/overlap.go", "t.overtaken(before) ||", "false ||"},
 	}},
 	{"3 a receipt comes without earlier indexes", check.ErrHidden, []edit{
 		{"core/replication/naming.go", "UnnamedBefore(c *clients.Session, shown event.Spans) event.Spans {", "UnnamedBefore(c *clients.Session, shown event.Spans) event.Spans {\nreturn nil"},
@@ -38,19 +38,19 @@ var mutants = []struct {
 		{"core/recovery/fill.go", "	if f.offers[at.Page()] == nil {", "return\nif f.offers[at.Page()] == nil {"},
 	}},
 	{"4 there is no roll call", check.ErrHidden, []edit{
-		{"core/server/rollcall.go", "roll.unheard = append(roll.unheard, m.Label)", ""},
+		{"core/rollcall/result.go", "roll.Unheard = append(roll.Unheard, m.Label)", ""},
 	}},
-	{"a roster from before the founding proves whole", check.ErrHidden, []edit{{"core/server/rollcall.go", "case s.founder ||", "case true ||"}}},
+	{"a roster from before the founding proves whole", check.ErrHidden, []edit{{"core/rollcall/result.go", "case founder ||", "case true ||"}}},
 	{"an enrolment needs one witness", check.ErrHidden, []edit{{"format/roster/lineage.go", "min(event.SafeCopies, phones)", "min(1, phones)"}}},
-	{"an act is done at once", check.ErrStranger, []edit{{"core/server/pending.go", "!safe.Has(act.Record) ||", "len(safe) < 0 ||"}}},
-	{"a revoked phone is no exception", check.ErrHidden, []edit{{"core/server/rollcall.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
-	{"a written-off phone is no exception", check.ErrHidden, []edit{{"core/server/rollcall.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
+	{"an act is done at once", check.ErrStranger, []edit{{"core/server/pending.go", "if safe.Has(act.Record) &&", "if len(safe) >= 0 &&"}}},
+	{"a revoked phone is no exception", check.ErrHidden, []edit{{"core/rollcall/result.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
+	{"a written-off phone is no exception", check.ErrHidden, []edit{{"core/rollcall/result.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
 	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{
 		{"core/server/clones.go", "case slices.Contains(boots, lastBoot(h)):", "case slices.Contains(boots, lastBoot(h)) || !slices.Contains(notes(h).boots, present):"},
 	}},
-	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/server/rollcall.go", "if len(awaited) > 0 {", "if false {"}}},
-	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.asOf)", "time.UnixMilli(s.clock.Present())"}}},
-	{"a claim does not go stale", check.ErrHidden, []edit{{"core/server/rollcall.go", "roll.stale = silent > 0 &&", "roll.stale = silent < 0 &&"}}},
+	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/rollcall/result.go", "if len(awaited) > 0 {", "if false {"}}},
+	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.AsOf)", "time.UnixMilli(s.clock.Present())"}}},
+	{"a claim does not go stale", check.ErrHidden, []edit{{"core/rollcall/result.go", "roll.Stale = silent > 0 &&", "roll.Stale = silent < 0 &&"}}},
 	{"5 a second stamp counts", check.ErrTwice, []edit{
 		{"core/order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},
 	}},
@@ -69,9 +69,9 @@ var mutants = []struct {
 	{"6 an entry whose place is not known is listed", check.ErrReordered, []edit{
 		{"core/order/walk.go", "unplaced(lines),", "unplaced(lines[:0]),"},
 	}},
-	{"a term's number ignores the clock", check.ErrReordered, []edit{{"core/server/overlap.go", "max(highest+1, s.clockNumber())", "highest + 1"}}},
+	{"a term's number ignores the clock", check.ErrReordered, []edit{{"core/terms/overlap.go", "max(highest+1, t.clockNumber())", "highest + 1"}}},
 	{"what a revocation excludes is not held for review", check.ErrLost, []edit{{"core/server/excluded.go", "s.setAside(&e.Event)", ""}}},
-	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"core/server/overlap.go", "if s.lastTerm == 0 {", "if true {"}}},
+	{"a frozen server goes on in its term", check.ErrReordered, []edit{{"core/terms/overlap.go", "if t.last == 0 {", "if true {"}}},
 	{"a phone that says that writes are waiting is not asked for them", check.ErrWaited, []edit{
 		{"core/server/session.go", "case *wire.Waiting:\n		s.onWaiting(c, m)", "case *wire.Waiting:"},
 	}},

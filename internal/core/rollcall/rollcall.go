@@ -1,0 +1,87 @@
+// Package rollcall decides whether enough phones have been heard to end a rebuild, and whether the site may be called whole.
+//
+// A phone is *heard* when it has reported in the open term, and handed over the outbox that it declared. docs/whole.md has
+// the argument: a roster that is unbroken since the founding, and whose phones have all been heard, has every phone of the
+// site, so no write that was called safe can be hidden.
+//
+// Its invariants:
+//  1. Every line of the roster is in exactly one place in a Result: under AsOf, among the unheard, or among the exceptions.
+//     So "whole" never passes over a phone in silence.
+//  2. AsOf is never later than a time at which each heard phone had nothing left to hand over. Where clocks or delays leave
+//     doubt, it is the earlier time, which is still true.
+//  3. The wait for phones ends when most of the roster or of the last shift has been heard, or after a sync period. Care
+//     cannot wait for a phone that has gone home.
+//  4. Once that wait is over it does not begin again, even in a new term. Only the claim of "whole" starts afresh.
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/terms"
+	"lifeboat/internal/model/event"
+)
+
+// A RollCall is one server's. Whether each phone has been heard is kept in its Client.
+type RollCall struct {
+	clock      *sitetime.Clock
+	history    *history.History
+	clients    *clients.Table
+	terms      *terms.Terms
+	syncPeriod time.Duration
+
+	over      bool
+	lastShift LastShift
+	shiftFrom event.Spans // the positions that it was last worked out from
+	reading   bool        // a job is doing that
+	sessions  clients.Notes[*clients.Session, messages]
+}
+
+// New starts a roll call that waits for one sync period at most.
+func New(clock *sitetime.Clock, h *history.History, table *clients.Table, t *terms.Terms, syncPeriod time.Duration) *RollCall {
+	return &RollCall{clock: clock, history: h, clients: table, terms: t, syncPeriod: syncPeriod}
+}
+
+// Over reports whether the wait for phones had ended at the last Review.
+func (r *RollCall) Over() bool { return r.over }
+
+// Review ends the wait for phones if it has had its chance, and reports whether it is over.
+func (r *RollCall) Review() bool {
+	if r.over {
+		return true
+	}
+	heard, of := r.heard()
+	if r.terms.Open() == 0 || of == 0 && r.history.Roster.Torn() { // the roster may be empty only because it is damaged
+		return false
+	}
+	r.over = heard == of || 2*heard > of || r.terms.Listened() > r.syncPeriod || r.lastShiftHeard()
+	return r.over
+}
+
+func (r *RollCall) heard() (n, of int) {
+	return r.clients.Answered(func(h *clients.Client) bool { return h.Heard })
+}
+
+// A Wait says what would end a roll call that is all that a rebuild still waits for.
+type Wait struct {
+	Phones int `json:"phones"` // how many more must be heard
+	// Among is the unheard phones of the last shift, if it is those that count. Otherwise any will do.
+	Among []string  `json:"among"`
+	Until time.Time `json:"until"` // when it ends without them
+}
+
+// Wait is the quickest way to end a roll call that is not over.
+func (r *RollCall) Wait() Wait {
+	heard, of := r.heard()
+	wait := Wait{Phones: of/2 + 1 - heard, Among: []string{}}
+	if shift, ok := r.shiftWait(); ok && shift.Phones < wait.Phones {
+		wait = shift
+		slices.Sort(wait.Among)
+	}
+	left := r.syncPeriod - r.terms.Listened()
+	wait.Until = time.UnixMilli(r.clock.Present()).Add(left).UTC().Truncate(time.Second)
+	return wait
+}

@@ -1,0 +1,138 @@
+package terms
+
+import (
+	"time"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// History is in the order of terms, so a write that is stamped in a lower term than one already used lands in the past.
+// This file keeps a server from doing that when another server overlaps with it.
+
+const (
+	// A mere word of a term is believed if it is at most this many above the roster's highest,
+	maxRumour = 64
+	// or if a clock that is at most this far ahead of this server's could have numbered it.
+	maxClockLead = uint32(2 * 365 * 24 * time.Hour / termEvery)
+
+	// A spare that hears nothing from its leader opens a term of its own between these times afterwards.
+	takeoverEarliest = 3 * time.Second
+	takeoverLatest   = 12 * time.Second
+)
+
+// clockNumber is above the number of any term that a server with a sound clock opened earlier, heard of or not.
+func (t *Terms) clockNumber() uint32 {
+	return termClock{
+		founded: t.clock.Founded(),
+		own:     t.clock.Own(),
+		voted:   t.clock.Now.Wall,
+		phones:  t.clock.Poll.Phones(t.now()),
+		reached: t.clock.Earliest(),
+		highest: t.roster.Highest().Number(),
+	}.number()
+}
+
+// nextNumber is the number of a term that is opened now.
+func (t *Terms) nextNumber() uint32 {
+	highest := max(t.roster.Highest(), t.rumoured).Number()
+	if highest == 0 {
+		return 1
+	}
+	return max(highest+1, t.clockNumber())
+}
+
+// credible reports whether some server could have opened a term that no roster has. Nothing proves such a term, and
+// one that is far ahead would use up the numbers.
+func (t *Terms) credible(term event.Term) bool {
+	return term.Number() <= max(t.roster.Highest().Number()+maxRumour, t.clockNumber()+maxClockLead)
+}
+
+// Merged is called when another copy of the roster has been taken in, with the roster's vector from before that.
+// It reports whether the open term must be closed.
+func (t *Terms) Merged(before roster.Vector) (mustClose bool) {
+	mustClose = t.first != 0 && (t.overtaken(before) || t.Revoked())
+	if mustClose {
+		t.backOff()
+	}
+	return mustClose
+}
+
+// overtaken reports whether any term that was not in an earlier vector of the roster is above the one in which the
+// roll call began.
+func (t *Terms) overtaken(before roster.Vector) bool {
+	for _, log := range t.roster.Vector() {
+		if log.Term > t.first && len(before.OfTerm(log.Term)) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// HearOf takes the positions that a phone holds, and reports whether the open term must be closed. A phone that has
+// lost its roster to damage cannot show a higher term's opening, but may still hold its entries.
+func (t *Terms) HearOf(held event.Spans) (mustClose bool) {
+	if len(held) == 0 {
+		return false
+	}
+	term := held[len(held)-1].Term
+	if term <= max(t.roster.Highest(), t.rumoured) || !t.credible(term) {
+		return false
+	}
+	t.rumoured = term
+	if t.first == 0 {
+		return false
+	}
+	t.backOff()
+	return true
+}
+
+func (t *Terms) backOff() {
+	t.backoff = min(max(2*t.backoff, minBackoff), maxBackoff)
+	if t.Age() > 2*maxBackoff {
+		t.backoff = 0
+	}
+	t.reopenAt = t.now() + t.backoff
+}
+
+// Interrupt puts off the next term after a freeze, and reports whether the open one must be closed.
+func (t *Terms) Interrupt(wait time.Duration) (mustClose bool) {
+	if t.last == 0 {
+		return false
+	}
+	t.reopenAt = max(t.reopenAt, t.now()+wait)
+	return t.open != 0
+}
+
+// Outrank has later writes stamped in no lower a term than one that a caller has seen. It reports whether that term is
+// credible, and whether the open one must be replaced.
+func (t *Terms) Outrank(seen event.Term) (credible, mustReplace bool) {
+	if seen <= max(t.open, t.rumoured) {
+		return true, false
+	}
+	if !t.credible(seen) {
+		return false, false
+	}
+	t.rumoured = seen
+	return true, t.open != 0
+}
+
+// MayBeReplaced reports whether the server has lost its spare and its phones, and its term may be older than the
+// spare's. Phones carry news of terms, so only a write from outside can reach a server in that state.
+func (t *Terms) MayBeReplaced() bool {
+	var spareHeard, phoneHeard int64
+	for _, h := range t.clients.All {
+		if h.Mirror == nil {
+			phoneHeard = max(phoneHeard, h.Contact)
+		} else if *h.Mirror != t.cfg.Identity.Cert.Key {
+			spareHeard = max(spareHeard, h.Contact)
+		}
+	}
+	silence := func(heard int64) time.Duration { return time.Duration(t.clock.Present()-heard) * time.Millisecond }
+	if spareHeard == 0 || silence(max(spareHeard, phoneHeard)) < takeoverEarliest {
+		return false
+	}
+	// A term that was opened after the spare's must have been is numbered above it by the clock.
+	openedAfterSilence := silence(spareHeard) - t.Age()
+	return t.Age() >= termEvery && openedAfterSilence < takeoverLatest
+}

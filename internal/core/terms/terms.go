@@ -1,0 +1,172 @@
+// Package terms decides when a server opens a term, what its number is, and when the server must stop stamping in it.
+//
+// A term is one unbroken spell of stamping by one server. History is in the order of terms, and phones take nothing from
+// a term below the highest that they know. There is no election: any server with the site's kit may open one.
+//
+// Its invariants:
+//  1. A term is never resumed. Every start, and every freeze, opens a new one, since the server cannot know what another
+//     did meanwhile.
+//  2. A new term is above every one that has been heard of, and no lower than the site's age by the clock. Otherwise its
+//     writes would land before those of a term that it has not heard of.
+//  3. The first term needs a roster, and waits a moment for phones. Most revocations are then known before anything is sent.
+//  4. News of a higher term ends the open one. Its server may have stamped and released things behind this one's back.
+//  5. A server that keeps being overtaken waits longer each time, so that two of them do not take turns for ever.
+package terms
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+const (
+	// ListenFor is how long a server with a roster listens for phones before its first term. It stops sooner if most have
+	// reported, and none has arrived for arrivalsGap.
+	ListenFor   = 1500 * time.Millisecond
+	arrivalsGap = 100 * time.Millisecond
+	// A server that keeps hearing of higher terms waits longer each time before it opens another.
+	minBackoff = 250 * time.Millisecond
+	maxBackoff = 16 * time.Second
+)
+
+// ErrNotStamping is returned while no term is open. The caller may try again shortly.
+var ErrNotStamping = errors.New("the server is still listening for phones, and has not opened a term")
+
+// Config is who opens the terms, and how.
+type Config struct {
+	Identity trust.Server
+	PageSize int
+	Random   io.Reader
+}
+
+// Terms is one server's open term, and what it has heard of others. Its times are by the monotonic clock.
+type Terms struct {
+	// Durable is set once the open term's opening is known to be on the server's disk: a client has answered its welcome,
+	// which was sent only after a sync.
+	Durable bool
+
+	cfg     Config
+	clock   *sitetime.Clock
+	roster  *roster.Roster
+	clients *clients.Table
+
+	open     event.Term // zero while not stamping
+	last     event.Term // the last that was opened, even if it has been closed
+	first    event.Term // the one in which the present roll call began; zero while there is none
+	rumoured event.Term // the highest that a phone or a caller has spoken of and no roster has
+
+	listening   time.Duration // since when the server has had a roster
+	lastArrival time.Duration // when a client last connected, or took a step in its handshake
+	firstOpened time.Duration // this counts the time for which the machine slept
+	openedAt    time.Duration
+	reopenAt    time.Duration // no term is opened before then
+	backoff     time.Duration
+}
+
+// New starts a server listening, with no term.
+func New(cfg Config, clock *sitetime.Clock, r *roster.Roster, table *clients.Table) *Terms {
+	return &Terms{cfg: cfg, clock: clock, roster: r, clients: table, listening: clock.Now.Mono}
+}
+
+func (t *Terms) now() time.Duration { return t.clock.Now.Mono }
+
+// Open is the term that the server is stamping in, or zero.
+func (t *Terms) Open() event.Term { return t.open }
+
+// Last is the last term that the server opened, or zero.
+func (t *Terms) Last() event.Term { return t.last }
+
+// Age is how long ago the last term was opened.
+func (t *Terms) Age() time.Duration { return t.now() - t.openedAt }
+
+// SinceRoster is how long the server has had a roster.
+func (t *Terms) SinceRoster() time.Duration { return t.now() - t.listening }
+
+// Listened is how long ago the first term was opened. It is not by the wall clock, whose jumps must not end a roll call.
+func (t *Terms) Listened() time.Duration { return t.ListenedAwake() + t.clock.Now.Skipped }
+
+// ListenedAwake is Listened, less all the time for which the machine has slept.
+func (t *Terms) ListenedAwake() time.Duration { return t.now() - t.firstOpened }
+
+// Revoked reports whether the server knows that it has been revoked. It then never opens a term again.
+func (t *Terms) Revoked() bool { return t.roster.ServerRevoked(t.cfg.Identity.Cert.Key) }
+
+// OpeningSoon reports whether the server is only listening for more phones before it opens its first term.
+func (t *Terms) OpeningSoon() bool { return t.last == 0 && t.roster.Highest() != 0 && !t.Revoked() }
+
+// NoteArrival notes that clients are still connecting.
+func (t *Terms) NoteArrival() { t.lastArrival = t.now() }
+
+// Due reports whether a term should be opened now. Only a site that has just been made can open one with no roster.
+func (t *Terms) Due(newSite bool) bool {
+	if t.open != 0 || t.now() < t.reopenAt || t.Revoked() {
+		return false
+	}
+	if t.roster.Highest() == 0 {
+		t.listening = t.now()
+		return newSite
+	}
+	if t.last != 0 || t.SinceRoster() >= ListenFor {
+		return true
+	}
+	ready, of := t.clients.Answered(func(h *clients.Client) bool { return h.Ready })
+	all := ready == of && ready > 0
+	most := 2*ready > of
+	return all || most && t.now()-t.lastArrival >= arrivalsGap
+}
+
+// Begin opens a term above every one that has been heard of, in place of any that is open. It reports whether it could.
+func (t *Terms) Begin() bool {
+	var tieBreak [4]byte
+	if _, err := io.ReadFull(t.cfg.Random, tieBreak[:]); err != nil {
+		return false
+	}
+	term := event.NewTerm(t.nextNumber(), binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(t.cfg.PageSize)
+	opening := roster.Change{Open: &roster.Opening{Cert: t.cfg.Identity.Cert, Time: t.clock.Wall() / 1000}}
+	if t.roster.Append(term, t.cfg.Identity.Secret, opening) != nil {
+		return false
+	}
+	if t.last == 0 {
+		t.firstOpened = t.now() + t.clock.Now.Skipped
+	}
+	t.openedAt = t.now()
+	t.open = term
+	t.last = term
+	t.first = cmp.Or(t.first, term)
+	t.Durable = false
+	return true
+}
+
+// End closes the open term, and with it the roll call.
+func (t *Terms) End() {
+	t.open = 0
+	t.first = 0
+	t.Durable = false
+}
+
+// Record adds a change to the open term's log in the roster.
+func (t *Terms) Record(change roster.Change) error {
+	if t.open == 0 {
+		return ErrNotStamping
+	}
+	return t.roster.Append(t.open, t.cfg.Identity.Secret, change)
+}
+
+// HasRoom reports whether the open term's log could take so many more bytes, and stay well within one message.
+// A replacement server could not be sent a longer one.
+func (t *Terms) HasRoom(bytes int) bool {
+	vector := t.roster.Vector()
+	for _, piece := range t.roster.Beyond(vector.Minus(vector.OfTerm(t.open))) {
+		bytes += piece.Size()
+	}
+	return bytes <= wire.MaxMessage/2
+}
