@@ -36,9 +36,11 @@ type History struct {
 	Void   event.Spans // the positions that revocations keep out of the history
 }
 
-// Open starts a ledger on the stored runs, and takes the extent from them.
+// Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
 func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache) *History {
-	h := &History{Roster: members, Runs: runs, Ledger: ledger.Open(runs, fileCache), Void: members.Void()}
+	h := &History{Roster: members, Runs: runs, Void: members.Void()}
+	runs.Withhold(h.Excludes)
+	h.Ledger = ledger.Open(runs, fileCache)
 	h.Extend(runs.Holdings().Index)
 	return h
 }

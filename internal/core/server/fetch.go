@@ -9,7 +9,6 @@ import (
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/model/event"
 )
 
 // This file joins package recovery to the transfers, and to the parts that must hear of each run that is kept.
@@ -127,7 +126,7 @@ func (s *Server) onDecoded(result recovery.Decoded) {
 	case recovery.Genuine:
 		_, _ = s.keep(result.Run) // if its index has gone meanwhile, the page is fetched again
 	case recovery.Excluded:
-		s.coded.sealedLate = s.coded.sealedLate.Union(event.Spans{result.Block.Span})
+		s.salvager.NoteSealedLate(result.Block.Span)
 	}
 	s.planner.Review(result.Block.Span.Page())
 	s.decodeSymbols() // or, until the next Drain, a reader could be told of gaps
@@ -135,7 +134,7 @@ func (s *Server) onDecoded(result recovery.Decoded) {
 }
 
 // stillFilling reports whether any hole may yet be filled from another copy of its event, or from an excluded run.
-func (s *Server) stillFilling() bool { return s.filler.Busy() || s.excludedComing() }
+func (s *Server) stillFilling() bool { return s.filler.Busy() || s.salvager.Busy() }
 
 func (s *Server) fill() {
 	fetching := s.planner.Busy()

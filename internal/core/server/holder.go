@@ -34,7 +34,6 @@ type holderNotes struct {
 	greeted      bool          // it has shown its boots since this server started, or last closed a term
 	awaitedUntil time.Duration // when the site stops waiting for its outbox, or zero
 	heldBack     bool          // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
-	excluded     exclusions
 	directory    directory.Holding
 	given        map[string]bool // the items of partial pages that a mirror has been sent
 }
@@ -42,6 +41,7 @@ type holderNotes struct {
 func (s *Server) mirrorOf(p *wire.Proof) *holder {
 	h, dropped := s.clients.AddMirror(p.Mirror.Key)
 	for _, gone := range dropped {
+		s.salvager.Forget(gone)
 		s.checkpoints.Forget(gone)
 	}
 	return h
@@ -81,7 +81,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		h.Holdings, h.Duty = m.Inventory.Holdings, m.Inventory.Duty.Minus(c.Released)
 		s.noteShares(c, m.Inventory)
 		h.Unconfirmed = nil
-		notes(h).excluded.Excluded = m.Inventory.Excluded
+		s.salvager.NoteReport(h, m.Inventory.Excluded)
 		notes(h).directory = m.Inventory.Directory
 		s.checkpoints.Heard(h, m.Inventory.Directory.Checkpoints)
 		s.history.Extend(claimed)

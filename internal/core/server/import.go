@@ -34,10 +34,10 @@ func (s *Server) ImportForReview(e event.Event) error {
 	if err := e.Check(); err != nil {
 		return err
 	}
-	if s.reviewBytes >= maxReviewBytes {
+	if s.review.Full() {
 		return errors.New("no more events can be held for review")
 	}
-	s.setAside(&e)
+	s.review.Hold(&e)
 	return nil
 }
 

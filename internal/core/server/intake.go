@@ -83,7 +83,7 @@ func (s *Server) takeBatches(c *session) {
 			s.drop(c)
 			return
 		case h.Revoked:
-			s.holdForReview(h, b.events)
+			s.review.HoldWrites(h.Phone, b.events)
 		case !s.stampBatch(c, b.events, b.faults):
 			return
 		}

@@ -6,8 +6,10 @@ import (
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/format/checkpoint"
 )
@@ -45,6 +47,12 @@ func (s *Server) onResult(result any) {
 		s.onDecoded(r)
 	case recovery.Filled:
 		s.onFilled(r)
+	case review.Gathered:
+		start(s, s.salvager.Open(r))
+	case review.Opened:
+		s.onExcludedOpened(r)
+	case lists.Taken:
+		s.lister.Finish(s.now.Mono, r)
 	default:
 		panic(fmt.Sprintf("a job returned a %T, which nothing takes", r))
 	}

@@ -10,7 +10,7 @@ import (
 // repair acts on what the ledger has found broken. It is the one place where the server reloads.
 func (s *Server) repair() {
 	s.afterRepair(s.repairer.TakeFaults())
-	if s.mustReload {
+	if s.review.DeleteDamaged() || s.mustReload {
 		s.reload()
 	}
 }
@@ -41,7 +41,7 @@ func (s *Server) afterRepair(needs repair.Needs) {
 		s.uncommitted = s.uncommitted.Union(needs.Recommit)
 	}
 	if needs.Quarantine {
-		s.quarantine()
+		s.salvager.Quarantine(&s.damage)
 	}
 }
 

@@ -2,97 +2,28 @@ package server
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
-	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/core/review"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/storage/store"
 )
-
-const (
-	reviewPrefix   = "sh"
-	reviewFormat   = 1
-	maxReviewBytes = 256 << 20 // so that a stolen phone cannot fill the disk; beyond it, writes stay on the phone
-)
-
-// reviewing keeps what revoked phones and servers wrote out of the history, until an operator accepts it.
-type reviewing struct {
-	review      map[string]int // store keys, with sizes
-	reviewBytes int
-	salvaging
-}
-
-func (s *Server) loadReview() {
-	s.review = s.store.List()
-	maps.DeleteFunc(s.review, func(key string, _ int) bool { return !strings.HasPrefix(key, reviewPrefix) })
-	for _, size := range s.review {
-		s.reviewBytes += size
-	}
-	s.examined = map[runstore.Mark][]event.ID{}
-	s.coded = excludedShares{}
-	s.quarantine()
-}
-
-func (s *Server) setAside(e *event.Event) {
-	key := reviewPrefix + e.ID.String()
-	if _, held := s.review[key]; !held && s.reviewBytes < maxReviewBytes {
-		value := e.Append([]byte{reviewFormat})
-		s.store.Put(key, value)
-		s.review[key], s.reviewBytes = len(value), s.reviewBytes+len(value)
-	}
-}
-
-func (s *Server) holdForReview(h *holder, events []event.Event) {
-	for i := range events {
-		if e := &events[i]; e.Check() == nil && e.ID.Phone == h.Phone && s.ledger.Stamps(e.ID) == nil {
-			s.setAside(e)
-		}
-	}
-}
-
-func (s *Server) isExcluded(it runstore.Item) bool { return s.roster.Excludes(it.Signer, it.Span) }
-
-// quarantine takes revoked servers' runs out of the history, and lists their events for review. The runs stay in the
-// store, so one that cannot be read or listed now is tried again at the next start.
-func (s *Server) quarantine() {
-	s.runStore.Withhold(s.isExcluded)
-	s.unexamined = slices.Clone(s.runStore.Withheld())
-	for _, it := range s.runStore.Withheld() {
-		r, err := s.runStore.Read(it)
-		if err != nil {
-			s.damage.Note(it.Span, err)
-			continue
-		}
-		entries, _ := r.Open() // what cannot be decoded has nothing to review
-		for i := range entries {
-			if entries[i].Body != nil {
-				s.setAside(&entries[i].Event)
-			}
-		}
-	}
-}
 
 // ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
-func (s *Server) ForReview() (events []event.Event) {
-	for key := range s.review {
-		value, err := store.Insist(s.store, key)
-		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) {
-			s.store.Delete(key)
-			s.mustReload = true // so that it is fetched again from whoever has it
-		}
-		if err == nil && len(value) > 0 && value[0] == reviewFormat {
-			r := event.NewReader(value[1:])
-			if e := r.Event(); r.Close() == nil && !s.history.HasEvent(e.ID) {
-				events = append(events, e)
-			}
-		}
+func (s *Server) ForReview() []event.Event { return s.review.Events() }
+
+// Intruded is the events that are in the history and await review, since their phone had been revoked.
+func (s *Server) Intruded() ([]event.Event, error) { return review.ReadIntruded(s.history) }
+
+// listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.
+func (s *Server) listReview() {
+	if s.history.Term() == 0 {
+		return
 	}
-	slices.SortFunc(events, func(a, b event.Event) int { return a.ID.Compare(b.ID) })
-	return events
+	if fresh := s.review.TakeUnlisted(); len(fresh) > 0 {
+		_ = s.announce(roster.Change{Review: &roster.Review{Events: fresh}}) // the term is open, so it cannot fail
+	}
 }
 
 // AcceptReviewed stamps held events, which keep their authors and ids. They stay in the store, and stop being listed.
@@ -117,5 +48,24 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 		s.place(e, nil)
 	}
 	s.commit()
+	return nil
+}
+
+// AcceptEvents is the operator's word that some events under review are true. Those that are held go into the
+// history, and those that are there already lose their flag.
+func (s *Server) AcceptEvents(ids []event.ID) error {
+	intruded := review.Intruded(s.history)
+	held := slices.DeleteFunc(slices.Clone(ids), func(id event.ID) bool { return slices.Contains(intruded, id) })
+	if err := s.AcceptReviewed(held); err != nil {
+		return err
+	}
+	for some := range slices.Chunk(ids, review.MaxListed) {
+		if !s.terms.HasRoom(0) {
+			s.openTerm()
+		}
+		if err := s.announce(roster.Change{Review: &roster.Review{Events: some, Accepted: true}}); err != nil {
+			return err
+		}
+	}
 	return nil
 }

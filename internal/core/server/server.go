@@ -19,10 +19,12 @@ import (
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
 	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/terms"
@@ -136,8 +138,9 @@ type memory struct {
 	stamping
 	syncing
 	tallying
-	reviewing
-	listing    listing
+	review     *review.Queue
+	salvager   *review.Salvager
+	lister     *lists.Lister
 	publishing publishing
 	consulting consulting
 	awaiting   awaiting
@@ -178,13 +181,15 @@ func (s *Server) load() {
 	}
 	s.sections = delivery.Sources{}
 	s.runStore.Salvage(s.roster)
-	s.loadReview()
+	s.history = history.Open(s.roster, s.runStore, s.fileCache)
+	s.review = review.OpenQueue(s.history, s.store)
+	s.salvager = review.NewSalvager(s.history, s.clients, s.review)
+	s.salvager.Quarantine(&s.damage)
 	s.loadFounding()
 	s.clock.Reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
 	for _, it := range slices.Clone(s.runStore.Items()) {
 		s.clock.Reached(it.Time)
 	}
-	s.history = history.Open(s.roster, s.runStore, s.fileCache)
 	s.checkpoints.Attach(s.history)
 	s.ledger = s.history.Ledger
 	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
@@ -195,6 +200,7 @@ func (s *Server) load() {
 		History: s.history, Clients: s.clients, Pile: share.OpenPile(s.store), Hints: library{s}, PageSize: s.cfg.PageSize, Workers: s.cfg.Workers,
 	})
 	s.planner = s.fetcher.Planner
+	s.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret)
 	s.filler = recovery.NewFiller(s.history)
 	s.transfers = transfer.New(carrier{s})
 	s.lanes = delivery.NewLanes(courier{s}, s.clock, s.transfers, s.history, s.cfg.Workers)

@@ -145,7 +145,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.AskCharts:
 		s.onAskCharts(c, m)
 	case *wire.AskList:
-		s.onAskList(c, m)
+		s.lister.Ask(c, m)
 	case *wire.Roster: // a late answer from the handshake
 	default:
 		return fmt.Errorf("an unexpected %T", m)

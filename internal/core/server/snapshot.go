@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/review"
 )
 
 // Snapshot is cheap to take.
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
-	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.intruded())
+	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), review.Intruded(s.history))
 	snapshot.SignAs(s.cfg.Identity)
 	return snapshot
 }

@@ -7,7 +7,6 @@ import (
 
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/rollcall"
-	"lifeboat/internal/model/event"
 )
 
 // shortfall is the one rule for Rebuilding and Gaps. It is empty where neither holds, and the roll call decides.
@@ -99,22 +98,12 @@ func (s *Server) standing() Standing {
 	if writtenOff > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
 	}
-	if n := s.voided().Len(); n > 0 {
+	if n := s.salvager.Voided().Len(); n > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", n))
 	}
-	st.Except = slices.Concat(st.Except, s.unreviewed(), report.Unplaced(s.history, s.holdingBack()))
+	st.Except = slices.Concat(st.Except, s.review.Exceptions(s.clients), report.Unplaced(s.history, s.holdingBack()))
 	if st.Except == nil {
 		st.Except = []string{}
 	}
 	return st
-}
-
-// voided is the positions that holders have and that a revocation keeps out of the history.
-func (s *Server) voided() (set event.Spans) {
-	if len(s.history.Void) > 0 {
-		for _, h := range s.clients.All {
-			set = set.Union(h.Holdings.Index.Union(notes(h).excluded.Spans).Union(h.Shares.Spans()).Intersect(s.history.Void))
-		}
-	}
-	return set
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/checkpoints"
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/model/event"
 )
 
@@ -112,4 +113,4 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 	return phones
 }
 
-func (s *Server) reviewCount() int { return len(s.heldIDs()) + len(s.intruded()) }
+func (s *Server) reviewCount() int { return len(s.review.IDs()) + len(review.Intruded(s.history)) }

@@ -125,13 +125,10 @@ func (s *Server) rosterChanged() {
 		s.fetcher.Resurvey()
 	}
 	if s.history.ApplyRevocations() {
-		for _, h := range s.clients.All {
-			s.history.Extend(h.Holdings.Index.Union(notes(h).excluded.Spans)) // another server's revocation may allow more than the one that was known
-			s.distrustPages(h)
-		}
+		s.salvager.VoidChanged()
 	}
 	s.checkpoints.DropRevoked()
-	if s.roster.AnyServerRevoked() && s.runStore.Withhold(s.isExcluded) {
+	if s.roster.AnyServerRevoked() && s.runStore.Withhold(s.history.Excludes) {
 		s.mustReload = true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/run"
@@ -22,7 +23,7 @@ type upload struct {
 
 	piece       planner.Piece     // with a holder, if it is history
 	proofs      bool              // it is symbols, and their proofs were asked for too
-	excluded    *excludedAsk      // if it is runs that a revocation excludes
+	excluded    *review.Ask       // if it is runs that a revocation excludes
 	directory   bool              // it is parts of the directory
 	checkpoints []checkpoint.Name // if it is those
 }
@@ -77,7 +78,7 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 	case u.isHistory():
 		s.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
 	case u.excluded != nil:
-		s.takeExcluded(u, answer)
+		start(s, s.salvager.Gather(c.Client, u.excluded, answer))
 	case u.checkpoints != nil:
 		s.takeCheckpoints(c.Client, answer)
 	case u.directory:

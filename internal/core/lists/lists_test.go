@@ -1,0 +1,50 @@
+package lists
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history/historytest"
+	"lifeboat/internal/core/report"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+)
+
+func TestOneListServesUntilTheHistoryChanges(t *testing.T) {
+	h := historytest.New(t, "ann")
+	h.Hold(h.Seal(h.Stamp(3), run.Whole))
+	l := New(h.History, clinic.Care{}, h.Signer().Secret)
+	l.Ask(&clients.Session{Fenced: true}, &wire.AskList{})
+	if !l.Due(time.Second) || len(l.Answers(time.Second)) > 0 {
+		t.Fatal("the phone is not kept waiting for a first list")
+	}
+	s := report.NewSnapshot(h.History, report.Standing{}, nil, nil)
+	job := l.Renew(l.Basis(0, 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Ward: s.Ward})
+	l.Finish(time.Second, job())
+	if answers := l.Answers(time.Second); len(answers) != 1 || answers[0].Known {
+		t.Fatalf("the answers are %+v", answers)
+	}
+	if !l.Confirm(time.Minute, l.Basis(0, 0)) {
+		t.Error("the list would be made again, though nothing has changed")
+	}
+	h.Hold(h.Seal(h.Stamp(1), run.Whole))
+	if l.Confirm(time.Minute, l.Basis(0, 0)) {
+		t.Error("the list stands, though more has been written")
+	}
+}
+
+func TestFewerListsAreKeptWhenTheyAreLong(t *testing.T) {
+	for lines, want := range map[int]int{0: listsKept, 2000: listsKept, 62_000: 8, 600_000: 2} {
+		var l Lister
+		list := &census.List{Lines: make([]census.Line, lines)}
+		for range 2 * listsKept {
+			l.keep(list)
+		}
+		if len(l.lists) != want {
+			t.Errorf("of lists with %d lines, %d are kept", lines, len(l.lists))
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package review
+
+import (
+	"slices"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// Excluded runs are examined in three steps. A job gathers them (GatherOwn, Gather). Their seals are checked, and a
+// second job decodes them (Open). Then each is sealed again as far as it is valid, and the rest is held (Reseal, Examine).
+
+// An origin is where some excluded runs came from: a client's answer, or this server's own store.
+type origin struct {
+	client *clients.Client
+	ask    *Ask
+	own    runstore.Item // if there is no client
+}
+
+// Gathered is excluded runs whose seals have yet to be checked.
+type Gathered struct {
+	origin
+	runs []run.Run
+}
+
+// Opened is excluded runs that have been decoded.
+type Opened struct {
+	origin
+	runs []OpenRun
+}
+
+// An OpenRun is one of them.
+type OpenRun struct {
+	run     run.Run
+	entries []event.Entry
+}
+
+// GatherOwn returns a job that reads the next of this server's excluded runs, or nil. No phone may have its bodies.
+func (s *Salvager) GatherOwn() func() Gathered {
+	if len(s.own) == 0 {
+		return nil
+	}
+	from := origin{own: s.own[0]}
+	runs := s.history.Runs
+	s.examining = true
+	return func() Gathered {
+		r, err := runs.Read(from.own)
+		if err != nil {
+			return Gathered{origin: from} // it is tried again at the next start
+		}
+		return Gathered{origin: from, runs: []run.Run{r}}
+	}
+}
+
+// Gather returns a job that gives the runs which a client's answer has brought, or has completed the symbols of.
+func (s *Salvager) Gather(h *clients.Client, ask *Ask, answer wire.Message) func() Gathered {
+	runs := func() []run.Run { return nil }
+	switch m := answer.(type) {
+	case *wire.Runs:
+		runs = func() []run.Run { return m.Runs }
+	case *wire.Symbols:
+		if ask.layer == nil {
+			break
+		}
+		page := ask.spans[0].Page()
+		for _, sh := range m.Shares {
+			if sh.Valid() && page.Covers(sh.Block.Span) {
+				s.coded.add(h.Phone, sh, sh.Proved(h.Phone, roster.EverSealed{Roster: s.history.Roster}))
+			}
+		}
+		runs = s.coded.decoder(page)
+	}
+	s.examining = true
+	return func() Gathered { return Gathered{origin: origin{client: h, ask: ask}, runs: runs()} }
+}
+
+// Open returns a job that decodes the gathered runs, but for any from a client that no server of the site sealed.
+func (s *Salvager) Open(g Gathered) func() Opened {
+	if g.client != nil {
+		g.runs = slices.DeleteFunc(g.runs, func(r run.Run) bool { return !s.history.EverSealed(r) })
+	}
+	return func() Opened {
+		opened := Opened{origin: g.origin}
+		for _, r := range g.runs {
+			if entries, _ := r.Open(); len(entries) > 0 { // what cannot be decoded has nothing to review
+				opened.runs = append(opened.runs, OpenRun{run: r, entries: entries})
+			}
+		}
+		return opened
+	}
+}
+
+// Runs is those that the caller should pass, one by one, to Reseal and to Examine. It then calls Finish.
+// While no term is open nothing can be sealed again, so there are none, and they are asked for later.
+func (s *Salvager) Runs(o Opened) []OpenRun {
+	if s.history.Term() == 0 {
+		return nil
+	}
+	return o.runs
+}
+
+// Reseal gives the valid entries of an excluded run that the history lacks, in new runs for the caller to keep.
+func (s *Salvager) Reseal(r OpenRun, signer run.Signer) (runs []run.Run) {
+	valid := s.valid(r)
+	for _, span := range valid.Minus(s.history.Ledger.Held(valid)) {
+		runs = append(runs, signer.SealAll(ledger.Between(r.entries, span), run.Whole, codec.Quick)...)
+	}
+	return runs
+}
+
+// Examine holds for review the other events of an excluded run, unless they are in the history.
+func (s *Salvager) Examine(r OpenRun) {
+	valid := s.valid(r)
+	ids := make([]event.ID, len(r.entries))
+	for i := range r.entries {
+		e := &r.entries[i]
+		ids[i] = e.ID
+		if e.Body != nil && !valid.Has(e.Position) && !s.history.HasEvent(e.ID) {
+			s.queue.Hold(&e.Event)
+		}
+	}
+	s.examined[runstore.MarkOf(r.run)] = ids
+	if r.run.Parts().Has(run.Whole) {
+		s.coded.noteExamined(runstore.ItemOf(r.run).Carries())
+	}
+}
+
+// Finish ends the examination of some runs.
+func (s *Salvager) Finish(o Opened) {
+	s.examining = false
+	switch {
+	case s.history.Term() == 0:
+	case o.client != nil:
+		s.noteAnswered(o.client, o.ask)
+	default:
+		s.own = slices.DeleteFunc(s.own, func(it runstore.Item) bool { return it == o.own })
+	}
+}
+
+// valid is the positions of a run that have their bodies, and that its server stamped and sealed before it was revoked.
+func (s *Salvager) valid(r OpenRun) event.Spans {
+	var bodies event.Spans
+	for i := range r.entries {
+		if e := &r.entries[i]; e.Body != nil {
+			bodies = bodies.Extend(e.Position.Span())
+		}
+	}
+	return slices.DeleteFunc(bodies.Minus(s.history.Void), func(span event.Span) bool {
+		_, sealedInTime := s.history.Roster.Sealer(r.run.Seal.Signer(), span)
+		return !sealedInTime || span.Term > s.history.Term()
+	})
+}

@@ -1,0 +1,143 @@
+// Package review decides what becomes of the writing of revoked phones and servers.
+//
+// A stolen phone's writes may be false, and may equally be the only record of a dose. So they go neither into the
+// history nor away: a Queue (this file) holds them until an operator accepts them. A server's revocation admits only
+// what the revoking server knew of, and phones that were away may hold more of its runs, with safe writes among them.
+// A Salvager (salvager.go) fetches those excluded runs. Their valid entries go into the history, and the rest to the Queue.
+//
+// Its invariants:
+//  1. No held event is in any chart until an operator accepts it.
+//  2. An event that was stamped before its phone's revocation was heard of stays in the history, since phones may have
+//     acted on it. It is flagged instead (intruded.go).
+//  3. Review outlives a server. The ids of held events go on the roster, and a phone keeps an excluded run until every
+//     event in it is in the history and safe.
+//  4. A thief cannot fill the server's disk or the phones' rosters. Both are bounded, and what does not fit stays on
+//     the phone that sent it.
+package review
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	keyPrefix    = "sh"
+	recordFormat = 1
+	maxBytes     = 256 << 20
+)
+
+// MaxListed bounds the held events that the roster names.
+const MaxListed = 2048
+
+// A Queue is the events that are kept out of the history, each in a record of the store.
+type Queue struct {
+	history *history.History
+	store   store.Store
+
+	sizes   map[string]int // of each record, by its key
+	bytes   int
+	listed  int      // how many records there were when they were last put on the roster
+	damaged []string // the keys of records that could not be read
+}
+
+// OpenQueue lists the held events of a store. It reads none of them.
+func OpenQueue(h *history.History, st store.Store) *Queue {
+	q := &Queue{history: h, store: st, sizes: st.List()}
+	maps.DeleteFunc(q.sizes, func(key string, _ int) bool { return !strings.HasPrefix(key, keyPrefix) })
+	for _, size := range q.sizes {
+		q.bytes += size
+	}
+	return q
+}
+
+func keyOf(id event.ID) string { return keyPrefix + id.String() }
+
+// Full reports whether no more events can be held.
+func (q *Queue) Full() bool { return q.bytes >= maxBytes }
+
+// Hold stores an event, unless it is held already or the queue is full.
+func (q *Queue) Hold(e *event.Event) {
+	key := keyOf(e.ID)
+	if _, held := q.sizes[key]; held || q.Full() {
+		return
+	}
+	record := e.Append([]byte{recordFormat})
+	q.store.Put(key, record)
+	q.sizes[key] = len(record)
+	q.bytes += len(record)
+}
+
+// HoldWrites holds those of a revoked phone's writes that are well formed, its own, and not yet stamped.
+func (q *Queue) HoldWrites(phone event.PhoneID, events []event.Event) {
+	for i := range events {
+		e := &events[i]
+		if e.Check() == nil && e.ID.Phone == phone && q.history.Ledger.Stamps(e.ID) == nil {
+			q.Hold(e)
+		}
+	}
+}
+
+// Events reads the held events that are not in the history, in each author's order. One that has been accepted stays in
+// the store, and is no longer listed.
+func (q *Queue) Events() (events []event.Event) {
+	for key := range q.sizes {
+		record, err := store.Insist(q.store, key)
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) {
+			q.damaged = append(q.damaged, key)
+		}
+		if err != nil || len(record) == 0 || record[0] != recordFormat {
+			continue
+		}
+		r := event.NewReader(record[1:])
+		e := r.Event()
+		if r.Close() == nil && !q.history.HasEvent(e.ID) {
+			events = append(events, e)
+		}
+	}
+	slices.SortFunc(events, func(a, b event.Event) int { return a.ID.Compare(b.ID) })
+	return events
+}
+
+// DeleteDamaged deletes the records that Events has found damaged. If there were any, the server must start afresh, so
+// that it fetches those events again from whoever has them.
+func (q *Queue) DeleteDamaged() (deleted bool) {
+	for _, key := range q.damaged {
+		q.store.Delete(key)
+		deleted = true
+	}
+	q.damaged = nil
+	return deleted
+}
+
+// IDs is the held events that have no stamp, in each author's order.
+func (q *Queue) IDs() (ids []event.ID) {
+	for key := range q.sizes {
+		var id event.ID
+		if id.UnmarshalText([]byte(key[len(keyPrefix):])) == nil && q.history.Ledger.Stamps(id) == nil {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, event.ID.Compare)
+	return ids
+}
+
+// TakeUnlisted is the newly held events that the caller should put on the roster, so that a replacement knows what it lacks.
+func (q *Queue) TakeUnlisted() (fresh []event.ID) {
+	if len(q.sizes) == q.listed {
+		return nil
+	}
+	q.listed = len(q.sizes)
+	onRoster := q.history.Roster.Reviewed()
+	for _, id := range q.IDs() {
+		if _, known := onRoster[id]; !known && len(onRoster)+len(fresh) < MaxListed {
+			fresh = append(fresh, id)
+		}
+	}
+	return fresh
+}

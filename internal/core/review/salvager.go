@@ -1,0 +1,253 @@
+package review
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/repair"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	releaseEvery  = time.Second
+	maxMarksAsked = 1024
+)
+
+// A Salvager fetches and examines the runs that servers' revocations exclude. It works on one answer at a time, since
+// most phones hold the same runs. Each goes through two jobs (examine.go).
+type Salvager struct {
+	history *history.History
+	clients *clients.Table
+	queue   *Queue
+
+	held       clients.Notes[*clients.Client, exclusions]
+	examined   map[runstore.Mark][]event.ID // the events of each run that has been fetched
+	examining  bool                         // a job is under way
+	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
+	coded      excludedShares
+	releasedAt time.Duration
+}
+
+// exclusions is what one client has of excluded runs.
+type exclusions struct {
+	wire.Excluded // as it last reported
+	asked
+}
+
+// asked is what one session has been asked for. A new session is asked afresh.
+type asked struct {
+	session  *clients.Session
+	withheld map[runstore.Mark]bool // it did not give these
+	spans    event.Spans            // of a revoked phone, which is not told of revocations and so keeps nothing apart
+	coded    [share.LayerCount]event.Spans
+}
+
+// An Ask is what one transfer is to bring: marked runs, or the runs or the symbols of some spans of one page.
+type Ask struct {
+	marks []runstore.Mark
+	spans event.Spans
+	layer *share.Layer // set if it is symbols
+}
+
+// Message is the request that starts the transfer.
+func (a *Ask) Message(first wire.Read) wire.Message {
+	switch {
+	case len(a.marks) > 0:
+		return &wire.AskExcluded{Read: first, Marks: a.marks}
+	case a.layer != nil:
+		return &wire.AskSymbols{Read: first, Spans: a.spans, Layer: *a.layer, Count: share.Half, Proofs: true}
+	}
+	return &wire.Ask{Read: first, Spans: a.spans, Level: run.Whole}
+}
+
+// NewSalvager returns a Salvager that puts what is not valid in a queue.
+func NewSalvager(h *history.History, table *clients.Table, queue *Queue) *Salvager {
+	return &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}}
+}
+
+// Quarantine takes this server's excluded runs out of the history, and holds their events. The runs stay in the store,
+// so one that cannot be read now is tried again at the next start.
+func (s *Salvager) Quarantine(damage *repair.Log) {
+	runs := s.history.Runs
+	runs.Withhold(s.history.Excludes)
+	s.own = runs.Withheld()
+	for _, it := range s.own {
+		r, err := runs.Read(it)
+		if err != nil {
+			damage.Note(it.Span, err)
+			continue
+		}
+		entries, _ := r.Open() // what cannot be decoded has nothing to review
+		for i := range entries {
+			if entries[i].Body != nil {
+				s.queue.Hold(&entries[i].Event)
+			}
+		}
+	}
+}
+
+// NoteReport takes a client's word on the excluded runs that it has.
+func (s *Salvager) NoteReport(h *clients.Client, excluded wire.Excluded) {
+	s.held.Of(h).Excluded = excluded
+}
+
+// Reported is the positions of those runs.
+func (s *Salvager) Reported(h *clients.Client) event.Spans { return s.held.Of(h).Spans }
+
+// Forget drops what is known of a mirror that has gone.
+func (s *Salvager) Forget(h *clients.Client) { s.held.Reset(h) }
+
+// NoteSealedLate notes a block that has decoded to a run which was sealed after its server's revocation.
+func (s *Salvager) NoteSealedLate(span event.Span) {
+	s.coded.sealedLate = s.coded.sealedLate.Union(event.Spans{span})
+}
+
+// Voided is the positions that clients have and that a revocation keeps out of the history.
+func (s *Salvager) Voided() (set event.Spans) {
+	if len(s.history.Void) == 0 {
+		return nil
+	}
+	for _, h := range s.clients.All {
+		has := h.Holdings.Index.Union(s.Reported(h)).Union(h.Shares.Spans())
+		set = set.Union(has.Intersect(s.history.Void))
+	}
+	return set
+}
+
+// Examining reports whether a job is under way, so that nothing more should be started.
+func (s *Salvager) Examining() bool { return s.examining }
+
+// Busy reports whether there are excluded runs within reach that have not been looked at. A slow or a stolen phone does
+// not hold the site up.
+func (s *Salvager) Busy() bool {
+	if s.examining || len(s.own) > 0 {
+		return true
+	}
+	return s.history.Roster.AnyServerRevoked() && slices.ContainsFunc(s.clients.All, func(h *clients.Client) bool {
+		return !h.Slow() && !h.Revoked && s.wantedOf(h) != nil
+	})
+}
+
+// Next is the session that should be asked for something, and what. Both are nil if there is none.
+func (s *Salvager) Next() (*clients.Session, *Ask) {
+	for _, h := range s.clients.All {
+		if ask := s.wantedOf(h); ask != nil {
+			return h.Session, ask
+		}
+	}
+	return nil, nil
+}
+
+// wantedOf is what a client should be asked for next, or nil.
+func (s *Salvager) wantedOf(h *clients.Client) *Ask {
+	x := s.held.Of(h)
+	if !h.Ready || len(x.Marks)+len(h.Shares) == 0 && !h.Revoked {
+		return nil
+	}
+	if x.session != h.Session {
+		x.asked = asked{session: h.Session}
+	}
+	var marks []runstore.Mark
+	for _, mark := range x.Marks {
+		if s.examined[mark] == nil && !x.withheld[mark] && len(marks) < maxMarksAsked {
+			marks = append(marks, mark)
+		}
+	}
+	if len(marks) > 0 {
+		return &Ask{marks: marks}
+	}
+	void := s.history.Void
+	if spans := h.Holdings.Whole.Intersect(void).Minus(x.spans); h.Revoked && len(spans) > 0 {
+		return &Ask{spans: spans.Within(spans[0].Page())}
+	}
+	if !slices.ContainsFunc(void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {
+		return nil
+	}
+	for layer := range share.LayerCount {
+		if spans := s.coded.wanted(h.Shares.Layer(layer), void).Minus(x.coded[layer]); len(spans) > 0 {
+			return &Ask{spans: spans.Within(spans[0].Page()), layer: &layer}
+		}
+	}
+	return nil
+}
+
+// noteAnswered keeps a client that gave nothing new from being asked for the same again.
+func (s *Salvager) noteAnswered(h *clients.Client, ask *Ask) {
+	x := s.held.Of(h)
+	if ask.layer != nil {
+		x.coded[*ask.layer] = x.coded[*ask.layer].Union(ask.spans)
+		return
+	}
+	x.spans = x.spans.Union(ask.spans)
+	if slices.ContainsFunc(ask.marks, func(mark runstore.Mark) bool { return s.examined[mark] != nil }) {
+		return
+	}
+	if x.withheld == nil {
+		x.withheld = map[runstore.Mark]bool{}
+	}
+	for _, mark := range ask.marks {
+		x.withheld[mark] = true
+	}
+}
+
+// A Release lets a session drop some excluded runs.
+type Release struct {
+	To    *clients.Session
+	Marks []runstore.Mark
+}
+
+// Releases is, at most once a second, the excluded runs that nothing depends on any more. The function that it is given
+// says which of some positions are not yet safe.
+func (s *Salvager) Releases(now time.Duration, unsafe func(event.Spans) event.Spans) (releases []Release) {
+	if now-s.releasedAt < releaseEvery {
+		return nil
+	}
+	s.releasedAt = now
+	needless := map[runstore.Mark]bool{}
+	for _, c := range s.clients.Seated() {
+		release := Release{To: c}
+		for _, mark := range s.held.Of(c.Client).Marks {
+			if _, judged := needless[mark]; !judged {
+				stamps, all := s.stampsOf(mark)
+				needless[mark] = all && len(unsafe(stamps)) == 0
+			}
+			if needless[mark] {
+				release.Marks = append(release.Marks, mark)
+			}
+		}
+		if c.Fenced && !c.Stalled && len(release.Marks) > 0 {
+			releases = append(releases, release)
+		}
+	}
+	return releases
+}
+
+// stampsOf is where the events of an excluded run are in the history, if it has been examined and they all are.
+func (s *Salvager) stampsOf(mark runstore.Mark) (_ event.Spans, all bool) {
+	var positions []event.Span
+	for _, id := range s.examined[mark] {
+		stamps := s.history.Provable(id)
+		if len(stamps) == 0 {
+			return nil, false
+		}
+		positions = append(positions, stamps[0].Span())
+	}
+	return event.SpansOf(positions...), s.examined[mark] != nil
+}
+
+// VoidChanged follows a change in the void positions. Another server's revocation may allow more than the one that was
+// known, so each client's claims are taken again. Its copies stop counting in any page where it holds void positions: its
+// run there may reach past the last valid one, and then serves for none. Its next report says what is left.
+func (s *Salvager) VoidChanged() {
+	for _, h := range s.clients.All {
+		s.history.Extend(h.Holdings.Index.Union(s.Reported(h)))
+		pages := event.SpansOf(h.Holdings.Index.Intersect(s.history.Void).Pages()...)
+		h.Holdings.Whole = h.Holdings.Whole.Minus(pages)
+	}
+}

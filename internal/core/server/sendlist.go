@@ -1,0 +1,40 @@
+package server
+
+import (
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/wire"
+)
+
+// sendLists answers the phones that have asked for the list of charts in use. While a rebuild needs the channel, they wait.
+func (s *Server) sendLists() {
+	if !s.lister.Due(s.now.Mono) || s.working() {
+		return
+	}
+	s.answerLists()
+	if !s.lister.Due(s.now.Mono) {
+		return
+	}
+	basis := s.lister.Basis(s.clock.Present(), s.sharedVersion())
+	if s.lister.Confirm(s.now.Mono, basis) {
+		s.answerLists()
+	} else {
+		start(s, s.lister.Renew(basis, s.historyNow()))
+	}
+}
+
+func (s *Server) answerLists() {
+	for _, answer := range s.lister.Answers(s.now.Mono) {
+		lane := catchingUp
+		if answer.Known {
+			lane = delivery.Reading // it is a few hundred bytes, which pacing would make two turns on the air
+		}
+		s.lanes.Add(answer.To, lane, delivery.Message{Quick: answer.Same, Build: func() (wire.Message, error) { return answer.Build(), nil }})
+	}
+}
+
+// historyNow is safe on any goroutine.
+func (s *Server) historyNow() census.History {
+	snapshot := s.Snapshot()
+	return census.History{Stamps: snapshot.Stamps(), Read: snapshot.Charts(), Ward: snapshot.Ward, Wards: snapshot.Wards()}
+}
