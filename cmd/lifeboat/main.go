@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newCheckpointCommand(),
 		newReceiveCommand(),
 		newVerifyCommand(),
+		newRehearseCommand(),
 		newKitCommand(),
 		newRetireCommand(),
 		newRevokeCommand(),

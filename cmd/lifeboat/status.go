@@ -72,6 +72,7 @@ func (r statusReport) print(w io.Writer) error {
 	default:
 		r.printHistory(t)
 		printCheckpointStanding(t, r.Checkpoint)
+		printRehearsals(t, r.Rehearsals)
 		r.printHolders(t)
 	}
 	for _, warning := range r.Role.Warnings {

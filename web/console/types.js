@@ -22,6 +22,7 @@
  * @property {{own: boolean, behind: number}[]} mirrors
  * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
  * @property {Role} role
+ * @property {Rehearsals} rehearsals
  * @property {string} [kit_checked]
  */
 
@@ -52,6 +53,17 @@
  * @property {string} [disk_error]
  * @property {UsbCopy} [usb]
  */
+
+/**
+ * @typedef {object} Rehearsals
+ * @property {{done: number, pages: number}} [running]
+ * @property {Rehearsal} [last]
+ * @property {Rehearsal} [sample]
+ * @property {string} [passed]
+ * @property {string} [failure]
+ */
+
+/** @typedef {{time: string, matches: boolean, lost: unknown[], summary: string[]}} Rehearsal */
 
 /** @typedef {{state: string, as_of?: string, error?: string, same_disk?: boolean}} UsbCopy */
 

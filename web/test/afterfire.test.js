@@ -61,4 +61,14 @@ test("after a fire", async (t) => {
     await ambulance.restart();
     await eventually(() => assert.deepEqual([status().state, status().events], ["whole", 2]));
   });
+
+  await t.test("a rehearsal passes, with the browser among its phones", async () => {
+    await page.getByRole("link", { name: "Overview" }).click();
+    await sees("None has passed");
+    page.once("dialog", (dialog) => void dialog.accept());
+    await press(page, "Rehearse a rebuild");
+    await sees("Last passed");
+    await sees(/brought back all 2 records. Phones: 4./);
+    await screenshot(page, "rehearsed");
+  });
 });

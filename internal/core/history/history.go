@@ -34,6 +34,7 @@ type History struct {
 
 	Extent event.Spans // every position that is known to have been stamped
 	Void   event.Spans // the positions that revocations keep out of the history
+	Only   event.Spans // if set, as in a rehearsal, the extent takes in no other positions
 }
 
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
@@ -59,6 +60,9 @@ func (h *History) Filling() event.Span {
 func (h *History) Extend(claimed event.Spans) {
 	open := h.Term()
 	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool { return span.Term == open })
+	if h.Only != nil {
+		claimed = claimed.Intersect(h.Only)
+	}
 	h.Extent = h.Extent.Union(claimed.Minus(h.Void))
 }
 

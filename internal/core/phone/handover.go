@@ -1,6 +1,9 @@
 package phone
 
-import "lifeboat/internal/model/trust"
+import (
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/model/trust"
+)
 
 // Key is the public key that the phone was enrolled with.
 func (p *Phone) Key() trust.Key { return p.id.Secret.Key() }
@@ -12,3 +15,6 @@ func (p *Phone) SignHandover(message []byte) trust.Signature {
 
 // UnreadableWrites counts those of the outbox that this boot had to start without.
 func (p *Phone) UnreadableWrites() int { return len(p.outbox.unread) }
+
+// Checkpoints is the newest of each server.
+func (p *Phone) Checkpoints() []checkpoint.Issue { return p.checkpoints.Read(p.checkpoints.Names()) }

@@ -64,6 +64,7 @@ func (p *Phone) Disconnected(clock.Now) { p.hangUp(nil) }
 
 func (p *Phone) hangUp(why error) {
 	p.link = nil
+	p.rehearsal = nil
 	p.out.Send = nil
 	p.out.Hangup = why
 }
@@ -75,6 +76,9 @@ func (p *Phone) Receive(now clock.Now, data []byte) {
 		return
 	}
 	m, err := wire.Decode(data)
+	if err == nil && p.onRehearsal(now, m) {
+		return
+	}
 	if err == nil {
 		err = p.handshake(now, m)
 	}

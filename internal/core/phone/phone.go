@@ -84,8 +84,9 @@ type Phone struct {
 	outbox      *outbox
 	charts      *charts
 	recall      recall
-	link        *link  // nil while there is no connection
-	sentTo      string // where a spare last said that the leader is
+	link        *link      // nil while there is no connection
+	rehearsal   *rehearsal // nil unless one is under way on that connection
+	sentTo      string     // where a spare last said that the leader is
 
 	siteClock  siteClock
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
@@ -195,6 +196,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 			l.spoke = now.Mono
 		}
 	}
+	p.drainRehearsal()
 	out := p.out
 	p.out = Output{}
 	return out

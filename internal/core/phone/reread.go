@@ -35,6 +35,7 @@ func (p *Phone) read(it runstore.Item) (run.Run, error) {
 
 func (p *Phone) setAside(it runstore.Item, fault error) {
 	if p.runStore.SetAside(it, fault) {
+		p.noteLostRun(it)
 		p.noteDamage(it.Fault(fault))
 		p.salvage(fault)
 		p.reportSoon()

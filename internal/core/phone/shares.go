@@ -159,6 +159,9 @@ func (p *Phone) sharesOf(spans event.Spans, layer share.Layer) []share.Item {
 // readShare gets a share. One that is proved damaged is dropped and reported, so that a server makes it again.
 func (p *Phone) readShare(it share.Item) (share.Share, error) {
 	s, err := p.shares.Read(it)
+	if err != nil {
+		p.noteLostShare(it)
+	}
 	if errors.Is(err, store.ErrUnreadable) {
 		p.faults.shareUnread = true
 	} else if err != nil {
@@ -185,6 +188,7 @@ func (p *Phone) checkShare(it share.Item) {
 		p.disproved = map[share.Block]bool{}
 	}
 	p.disproved[it.Block] = true
+	p.noteLostShare(it)
 	p.noteDamage(it.Fault(errDisproved))
 	p.reportSoon()
 }

@@ -31,6 +31,7 @@ func (p *Phone) Tick(now clock.Now) {
 		return
 	}
 	l.forgetAnswers(now)
+	p.tickRehearsal(now)
 	switch silence := now.Mono - l.heard; {
 	case !l.welcomed:
 		if silence > handshakeTimeout+l.slack() && (p.id.Token == nil || silence > joinTimeout) {

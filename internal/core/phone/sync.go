@@ -42,6 +42,7 @@ func (p *Phone) report(now clock.Now) {
 		return
 	}
 	p.send(p.nextReport(now, sync))
+	p.reportToRehearsal(now)
 }
 
 // nextReport makes a report, which asks for a sync if sync is set. It leaves out the inventory if that has not changed

@@ -66,6 +66,9 @@ func (s *Server) pump() {
 	for lane := range delivery.LaneCount {
 		s.startDeliveries(lane)
 	}
+	if s.cfg.Rehearsal != nil && s.cfg.Rehearsal.Yields() {
+		return
+	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
 	hold := s.wasWorking || len(s.replicator.Backlog()) > 0 && s.transfers.Downloads(transfer.Bulk) > 0
 	s.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.planner.Stage()], HoldRoutine: hold})

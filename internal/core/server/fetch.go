@@ -38,7 +38,7 @@ func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duratio
 		return 0
 	}
 	opening := recovery.Opening{Now: s.now.Mono, Transfers: s.transfers, Medium: m, Kind: kind}
-	if piece, ok := s.fetcher.Next(opening, s.terms.Last() != 0); ok {
+	if piece, ok := s.fetcher.Next(opening, s.terms.Last() != 0 || s.cfg.Rehearsal != nil); ok {
 		return s.askPiece(piece, nil)
 	}
 	if u := s.transfers.Longest(m, kind); u != nil {

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"math"
 
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -42,6 +44,21 @@ func (s *Server) sender(key trust.Key) (roster.Member, error) {
 		return member, errors.New("the phone that saved that file is not enrolled at this site")
 	}
 	return member, nil
+}
+
+// ReceiveCheckpoints takes those of a phone that is not revoked, which then vouches for them.
+func (s *Server) ReceiveCheckpoints(sender roster.Member, issues []checkpoint.Issue) {
+	if sender.Revoked {
+		return
+	}
+	from := &holder{Member: sender} // a stand-in, since the phone itself has not been heard
+	defer s.checkpoints.Forget(from)
+	var names []checkpoint.Name
+	for _, issue := range issues {
+		names = append(names, issue.Checkpoint.Name)
+	}
+	s.checkpoints.Heard(from, names)
+	s.takeCheckpoints(from, &wire.Directory{Checkpoints: issues})
 }
 
 // lacked is those of a span's positions whose bodies are not here.

@@ -64,6 +64,7 @@ type Config struct {
 	Random     io.Reader
 	// HandoverKey goes on a roster that has none, so that phones can save files for the site's servers.
 	HandoverKey string
+	Rehearsal   *Rehearsal // set only for the blank server of one
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
 }
@@ -191,6 +192,9 @@ func (s *Server) load() {
 		s.clock.Reached(it.Time)
 	}
 	s.checkpoints.Attach(s.history)
+	if s.cfg.Rehearsal != nil {
+		s.history.Only = s.cfg.Rehearsal.Of
+	}
 	s.ledger = s.history.Ledger
 	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
 	s.roll = rollcall.New(s.clock, s.history, s.clients, s.terms, s.cfg.SyncPeriod)

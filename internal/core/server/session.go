@@ -211,7 +211,7 @@ func (s *Server) watchSessions() {
 	s.watched = s.now.Mono
 	records := s.roster.Vector().Len()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
-		if c := s.sessions[conn]; s.now.Mono-c.LastHeard > silenceLimit {
+		if c := s.sessions[conn]; s.now.Mono-c.LastHeard > silenceLimit && s.cfg.Rehearsal == nil {
 			s.drop(c)
 		} else if records-c.RosterSent.Len() > rosterLag {
 			s.shareRoster(c)

@@ -121,7 +121,10 @@ func TestFilesAloneRebuildAHistoryThatIsInShares(t *testing.T) {
 	t.Parallel()
 	const writes = 640
 	site, first, phones := siteInShares(t, writes)
-	want := first.export()
+	eventually(t, "a phone has a checkpoint", func() bool {
+		_, _, err := try("checkpoint", "--data", site.path("amal"))
+		return err == nil
+	})
 	first.destroy()
 	for _, p := range phones {
 		p.stop()
@@ -135,9 +138,10 @@ func TestFilesAloneRebuildAHistoryThatIsInShares(t *testing.T) {
 	if got := second.receive(site.handOver("bea")); got.Recovered == 0 || got.Missing != 0 {
 		t.Errorf("the second file brought %+v", got)
 	}
-	if got := run(t, "export", "--data", second.dir, "--partial"); strings.Count(got, "\n") < strings.Count(want, "\n") {
-		t.Errorf("the export has %d lines", strings.Count(got, "\n"))
-	}
+	hasEachOnce(t, run(t, "export", "--data", second.dir, "--partial"), phones...)
+	eventually(t, "the files' checkpoint matches", func() bool {
+		return strings.Contains(run(t, "status", "--data", second.dir, "--json"), `"verdict":"matches"`)
+	})
 	if st := second.status(); st.Events != writes || st.State == "whole" {
 		t.Errorf("the status is %+v", st)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/core/server"
@@ -32,6 +33,9 @@ type core struct {
 	stopped chan struct{} // closed once no more inputs will run
 	running sync.WaitGroup
 	callers otherReleases
+	relays  relays
+	// transferring is set while the server has long messages on the air, for which a rehearsal makes way.
+	transferring atomic.Bool
 	hooks
 
 	// Only the pump and its inputs touch these.
@@ -138,7 +142,7 @@ func (c *core) serve(conn transport.Link) {
 	for first := true; err == nil; first = false {
 		var message []byte
 		message, err = conn.Read()
-		if err == nil {
+		if err == nil && !c.relays.take(id, message) {
 			if first {
 				c.callers.hear(message, time.Now())
 			}
@@ -148,6 +152,7 @@ func (c *core) serve(conn transport.Link) {
 	}
 	c.feed(func(s *server.Server) {
 		delete(c.links, id)
+		c.relays.forget(id)
 		s.Closed(c.clock(), id)
 	})
 }

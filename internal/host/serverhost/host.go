@@ -66,7 +66,9 @@ type Config struct {
 	Opened func(*server.Server)
 	// WrapStore, if set, is put between the server and its store.
 	WrapStore func(store.Store) store.Store
-	Log       *slog.Logger
+	// SampleRetry is how often it looks whether the daily sample of a rehearsal is due. The default is an hour.
+	SampleRetry time.Duration
+	Log         *slog.Logger
 }
 
 func (c Config) withDefaults() Config {
@@ -77,6 +79,7 @@ func (c Config) withDefaults() Config {
 		c.Interfaces = net.InterfaceAddrs
 	}
 	c.Workers = cmp.Or(c.Workers, runtime.GOMAXPROCS(0))
+	c.SampleRetry = cmp.Or(c.SampleRetry, defaultSampleRetry)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Server.Random = rand.Reader
 	c.Server.Workers = c.Workers
@@ -97,6 +100,7 @@ type Host struct {
 	waiting    atomic.Bool     // it is one still, and has not been called
 	tookOver   time.Time       // when it last did, as a spare or a standby
 	protection atomic.Pointer[Protection]
+	rehearsals rehearsals
 	// serverRevoked is set before anything is sent that follows a server's revocation.
 	serverRevoked atomic.Bool
 
@@ -141,6 +145,7 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.WrapStore != nil {
 		h.store = cfg.WrapStore(h.store)
 	}
+	h.openRehearsals()
 	h.usb = h.newKeeper()
 	h.prepared = folder.LoadStandby(cfg.Dir)
 	h.waiting.Store(h.standsBy())
@@ -163,6 +168,7 @@ func (h *Host) Run(ctx context.Context) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { h.followAddress(watching) })
+	watcher.Go(func() { h.sampleDaily(watching) })
 	err := h.takeRoles(ctx, startCopy)
 	stopWatching()
 	watcher.Wait()

@@ -53,6 +53,7 @@ func (c *core) drain() []server.Job {
 	}
 	out := c.server.Drain(c.clock())
 	c.drained(c.server)
+	c.transferring.Store(c.server.Transferring())
 	if c.commits.failure() != nil {
 		// A server that can keep nothing sends its phones away: its memory stays bounded, and a spare takes over.
 		c.dropLinks()

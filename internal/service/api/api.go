@@ -98,6 +98,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /revocations", token.Operator, a.revoke)
 	route("POST /retirements", token.Operator, a.retire)
 	route("POST /write-offs", token.Operator, a.writeOff)
+	route("POST /rehearsals", token.Operator, a.rehearse)
 	route("POST /kit-checks", token.Operator, a.checkKit)
 	v1.Handle("POST /handovers", a.require(token.Operator, a.receive)) // a large file may take longer than other work
 	route("GET /session", token.Monitor, a.session)

@@ -452,6 +452,15 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /rehearsals:
+    post:
+      operationId: startRehearsal
+      summary: Rebuild a scratch copy from the connected phones, and compare
+      x-role: operator
+      responses:
+        "202": { description: It has begun. The status has its progress and result under rehearsals. }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /kit-checks:
     post:
       operationId: checkKit

@@ -54,6 +54,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	writeOffCommand.handle(mux, h.writeOff)
 	settingCommand.handle(mux, h.setting)
 	setCommand.handle(mux, h.set)
+	rehearseCommand.handle(mux, h.rehearse)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)
 	patientListCommand.handle(mux, h.importPatients)

@@ -99,9 +99,13 @@ func (r *receiver) take(ctx context.Context) (Received, error) {
 	r.result.Saved = time.UnixMilli(r.file.Saved).UTC()
 	_, err := change(ctx, r.backend, func(s *server.Server) error {
 		sender, err := s.ReceiveRoster(r.file.Phone, r.file.Roster)
+		if err != nil {
+			return err
+		}
+		s.ReceiveCheckpoints(sender, r.file.Checkpoints)
 		r.result.Phone = sender.Label
 		r.result.Revoked = sender.Revoked
-		return err
+		return nil
 	})
 	if err == nil {
 		err = r.file.Each(func(record handover.Record) error { return r.takeRecord(ctx, record) })

@@ -24,9 +24,10 @@ const (
 // Status is where a server stands, and what part it plays.
 type Status struct {
 	server.Status
-	Role     serverhost.Role  `json:"role"`
-	Servers  []KnownServer    `json:"servers"`
-	Standbys []server.Standby `json:"standbys"`
+	Role       serverhost.Role       `json:"role"`
+	Servers    []KnownServer         `json:"servers"`
+	Standbys   []server.Standby      `json:"standbys"`
+	Rehearsals serverhost.Rehearsals `json:"rehearsals"`
 	// InMemory is where a server whose disk has failed would stand, if all that it has were durable.
 	InMemory *server.Status `json:"in_memory,omitempty"`
 }
@@ -62,6 +63,7 @@ func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 		return Status{Status: s.Status(), Servers: knownServers(s), Standbys: s.Standbys()}
 	})
 	status.Role = backend.Role()
+	status.Rehearsals = rehearsalsOf(backend)
 	if errors.Is(err, serverhost.ErrStandby) {
 		status.State = Standby
 		status.Unheard = []string{}

@@ -11,6 +11,7 @@ import (
 	"crypto/hpke"
 	"encoding/hex"
 
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
@@ -23,10 +24,11 @@ const magic = "lifeboat handover 1\n"
 
 // A Head is a file's first record.
 type Head struct {
-	_      struct{} `cbor:",toarray"`
-	Phone  trust.Key
-	Saved  int64 // Unix milliseconds, by the phone's idea of the site's time
-	Roster []roster.Piece
+	_           struct{} `cbor:",toarray"`
+	Phone       trust.Key
+	Saved       int64 // Unix milliseconds, by the phone's idea of the site's time
+	Roster      []roster.Piece
+	Checkpoints []checkpoint.Issue
 	// Signature covers the file's encapsulated key, and so every record: only its maker and the servers can seal one.
 	Signature trust.Signature
 }

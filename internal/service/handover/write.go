@@ -51,7 +51,7 @@ func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
 		return err
 	}
 	preamble := slices.Concat(info, encapsulated)
-	head := Head{Phone: p.Key(), Saved: p.SiteTime(now), Roster: p.Roster().Beyond(nil)}
+	head := Head{Phone: p.Key(), Saved: p.SiteTime(now), Roster: p.Roster().Beyond(nil), Checkpoints: p.Checkpoints()}
 	head.Signature = p.SignHandover(head.message(preamble))
 
 	s := &sealer{out: out, sender: sender}

@@ -6,6 +6,7 @@ import { count, moment, some } from "../words.js";
 import { gapCards, tooManyCard, unheardCard } from "./gaps.js";
 import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
+import { rehearsalCard } from "./rehearsal.js";
 
 /** @import { Addresses, Exposure, Gaps, Screen, Status } from "../types.js" */
 
@@ -39,6 +40,7 @@ export function overview(addresses) {
         lacking && (listable ? gapCards(/** @type {Gaps} */ (await gaps(status))) : unheardCard(status)),
         !listable && !rebuilding && tooManyCard(status),
         !rebuilding && readinessCards(status, /** @type {Exposure} */ (await exposure(status))),
+        !rebuilding && rehearsalCard(status),
         address(addresses),
       ),
     );

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/model/event"
+)
+
+// A Rehearsal makes a blank server fetch history as in a rebuild, beside the real one. It never opens a term, so it
+// fences no phone, stamps nothing and releases nothing.
+type Rehearsal struct {
+	Of event.Spans // it fetches no other positions
+	// Yields reports whether the real server needs the air just now.
+	Yields func() bool
+}
+
+// Saved is the positions that the phones should be able to bring back: all that are here, but for new writes that
+// are still being copied. Those would come from their authors' outboxes, which a rehearsal leaves alone.
+func (s *Server) Saved() (saved event.Spans, notYet int) {
+	s.commit()
+	held := s.ledger.Held(s.history.Extent)
+	saved = held.Minus(s.replicator.Unsafe()).Minus(s.large.crowdedOut)
+	return saved, held.Len() - saved.Len()
+}
+
+// Connected gives the names of the phones that are answering, by their connections.
+func (s *Server) Connected() map[Conn]string {
+	names := map[Conn]string{}
+	for c := range s.clients.Online {
+		names[c.Conn] = c.Client.Label
+	}
+	return names
+}
+
+// Transferring reports whether any long message is crossing the air, or any history is to be fetched.
+func (s *Server) Transferring() bool {
+	for range s.transfers.Uploads() {
+		return true
+	}
+	for lane := transfer.Prompt; lane <= transfer.Routine; lane++ {
+		if s.transfers.Downloads(lane) > 0 {
+			return true
+		}
+	}
+	return s.wasWorking
+}
+
+// Rehearsed is how far a rehearsal's server has got.
+type Rehearsed struct {
+	Held             event.Spans // of those that it is to fetch
+	Working          bool        // more is within its reach
+	WaitingForPhones int
+}
+
+// Rehearsed is for a server with a Rehearsal.
+func (s *Server) Rehearsed() Rehearsed {
+	s.survey()
+	return Rehearsed{
+		Held:             s.ledger.Held(s.cfg.Rehearsal.Of),
+		Working:          s.fetcher.Busy(),
+		WaitingForPhones: s.planner.Shortfall(),
+	}
+}
