@@ -26,7 +26,7 @@ const updateFlag = "update"
 
 // policy lets the app reach a spare or a replacement at another address, which must then prove itself to the engine.
 const policy = "default-src 'self'; connect-src 'self' wss: https:; script-src 'self' 'wasm-unsafe-eval'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Config is what the app is served with.
 type Config struct {

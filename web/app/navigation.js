@@ -118,3 +118,9 @@ export async function refresh(urgent = false) {
   if (!drawn.isEqualNode(part("screen").firstChild)) fill(part("screen"), drawn);
   return true;
 }
+
+/** Prints the screen. Paper cannot catch up, so it is drawn again first. */
+export async function printAfresh() {
+  await refresh(true);
+  print();
+}

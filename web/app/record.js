@@ -19,13 +19,19 @@ const stuck = h(
 /**
  * Resolves once the write is on this phone's disk. The engine keeps one write for each `form`, however often it is sent.
  * @param {Write} write
+ * @param {() => Promise<unknown>} [first] Makes a write that this one names.
  */
-export async function record(write) {
+export async function record(write, first) {
   const recorder = await carer();
   const { by } = write.body;
   const body = { ...write.body, ...(by && by !== recorder ? { recorder } : { by: recorder }) };
   const patience = setTimeout(() => part("banners").after(stuck), stuckMs);
-  await call("write", { ...write, body }).finally(() => clearTimeout(patience));
+  try {
+    await first?.();
+    await call("write", { ...write, body });
+  } finally {
+    clearTimeout(patience);
+  }
   stuck.remove();
   showReceipt();
   steady();

@@ -131,6 +131,25 @@ export interface Chart extends Page, Summary {
   orders: Order[];
   signs: { name: string; value: string; at: number; unlikely?: boolean }[];
   surgeries: Line[];
+  /** Newest first. */
+  photos: Photo[];
+}
+
+export type Photo = { picture: string; text: string; at: number };
+export type Dated = { at: number; text: string; by: string };
+export type Course = { doses: number; first: number; last: Dated };
+
+/** The summary that leaves with a patient. */
+export interface Paper extends Chart {
+  born?: string;
+  arrived?: number;
+  discharge?: Dated;
+  operations: Dated[];
+  blood: Dated[];
+  courses: Course[];
+  notes: Dated[];
+  earlier_notes: number;
+  unsaved: number;
 }
 
 export interface Unit {
@@ -213,6 +232,9 @@ export interface Calls {
   checkWard(ward: string): { staffed: boolean; wards: string[] };
   chart(which: { key: string; lines: number }): Chart;
   handover(): Chart[];
+  paper(key: string): Paper;
+  /** Gives a JPEG in base 64, or else why not. */
+  picture(which: { key: string; pressed: boolean }): { jpeg?: string; lacks?: string };
   units(): Unit[];
   unit(which: { key: string; lines: number }): Unit & Page;
   checkUnit(label: Label): { key: string; warnings: string[] };

@@ -164,7 +164,7 @@ func (a *App) report(out phone.Output) {
 // touch notes that an entry was filed in a chart or, if there is none, that the chart changed in some other way.
 func (a *App) touch(entity event.Entity, e *event.Entry) {
 	a.behind.counted = false
-	if a.open.touch(entity, e) {
+	if a.open.touch(entity, e) || entity.Type == pictureType {
 		a.version++
 	}
 	if a.board.shows(entity) || a.chartCache.Card(entity).Depth == chartcache.Full {

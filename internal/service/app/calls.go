@@ -54,6 +54,10 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.find))
 	case "chart":
 		return call(argument, sure(a.chart))
+	case "paper":
+		return call(argument, sure(a.paper))
+	case "picture":
+		return call(argument, sure(a.picture))
 	case "unit":
 		return call(argument, sure(a.unitChart))
 	case "dismiss":

@@ -26,6 +26,7 @@ type Page struct {
 type Chart struct {
 	clinic.Patient
 	Page
+	Photos []Photo `json:"photos"`
 }
 
 // A UnitChart is a blood unit's screen.
@@ -46,6 +47,7 @@ func (a *App) chart(q Query) Chart {
 }
 
 func (a *App) trim(p clinic.Patient, lines int) Chart {
+	taken := photos(p.Timeline)
 	page := a.page(p.Chains, &p.Timeline, lines)
 	if p.Records == 0 && page.Complete {
 		page.Lacks = "No record has this wristband."
@@ -57,7 +59,7 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 	if p.Vitals != nil {
 		page.noteTime(p.Vitals)
 	}
-	return Chart{Patient: p, Page: page}
+	return Chart{Patient: p, Page: page, Photos: taken}
 }
 
 func (a *App) unitChart(q Query) UnitChart {

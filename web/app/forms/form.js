@@ -19,6 +19,7 @@ import { interpret } from "./interpret.js";
  * @property {Entity} [entity] If not the form's own.
  * @property {Entity[]} [also]
  * @property {string[]} [warnings] Shown first. A warning never stops a record: pressing again keeps it.
+ * @property {() => Promise<unknown>} [first] Writes what the record names, once it is sure to be made.
  * @property {Screen} [next] Where to go afterwards, if not back.
  */
 
@@ -74,7 +75,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
   }
 
   async function attempt() {
-    const { body, entity = focus, also, warnings = [], next } = await prepare(await interpret(form));
+    const { body, entity = focus, also, warnings = [], first, next } = await prepare(await interpret(form));
     const write = { ...entity, kind, also, body, form: token };
     if (!warned) firstPressed = siteNow();
     warnings.push(...(await call("warnings", { write, now: firstPressed })));
@@ -84,7 +85,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
       return steady();
     }
     answers.inert = true; // the engine keeps the first body that it is sent, so a later change would be lost
-    await record(write).finally(() => (answers.inert = false));
+    await record(write, first).finally(() => (answers.inert = false));
     form.inert = true;
     if (current() === screen) await leave(next);
   }

@@ -6,12 +6,15 @@ import { allergyForm, noteForm, surgeryForm, triageForm, vitalsForm } from "../f
 import { doseForm, orderForm, stopForm } from "../forms/drugs.js";
 import { detailsForm, dischargeForm, moveForm } from "../forms/identity.js";
 import { mergeForm } from "../forms/merge.js";
+import { photoForm } from "../forms/photo.js";
 import { open, refresh } from "../navigation.js";
 import { button, patientHeading, section } from "../parts.js";
 import { siteNow } from "../time.js";
 import { orderText, orderTimes, vitalsText } from "../words.js";
 import { caveats, history, linesAtATime } from "./history.js";
 import { identityDoubts, unknownWristband } from "./identity.js";
+import { paperScreen } from "./paper.js";
+import { photoSection } from "./photos.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Order } from "../types.js" */
 
@@ -25,10 +28,12 @@ const actions = () => ({
   Transfuse: transfusionForm,
   Surgery: surgeryForm,
   Note: noteForm,
+  Photo: photoForm,
   Move: moveForm,
   Discharge: dischargeForm,
   Details: detailsForm,
   Merge: mergeForm,
+  Summary: (chart) => paperScreen(chart.key),
 });
 
 /**
@@ -80,6 +85,7 @@ export function chartScreen(key) {
         chart.orders.toSorted(soonestFirst).map((order) => orderRow(chart, order)),
       ),
       h("div", { class: "grid three" }, buttons),
+      await photoSection(chart),
       ...history(chart, query),
     ];
   };

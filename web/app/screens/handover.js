@@ -2,7 +2,7 @@
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { listStanding } from "../lacks.js";
-import { refresh } from "../navigation.js";
+import { printAfresh } from "../navigation.js";
 import { bedOf, button, substances, triageTag } from "../parts.js";
 import { inFull, siteNow } from "../time.js";
 import {
@@ -55,12 +55,6 @@ function row(chart) {
       !chart.complete && h("small", { class: "caution" }, chart.lacks),
     ),
   );
-}
-
-/** Paper cannot catch up, so the sheet is made again first. */
-async function printAfresh() {
-  await refresh(true);
-  print();
 }
 
 /**

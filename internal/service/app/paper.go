@@ -1,0 +1,113 @@
+package app
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// notesOnPaper is how many of the latest notes leave with a patient.
+const notesOnPaper = 5
+
+// A Paper is the summary that leaves with a patient. It is made from what this phone has, so it needs no server.
+type Paper struct {
+	Chart
+	Arrived      int64    `json:"arrived,omitempty"`   // at the start of the latest stay
+	Discharge    *Dated   `json:"discharge,omitempty"` // at its end
+	Operations   []Dated  `json:"operations"`
+	Blood        []Dated  `json:"blood"`
+	Courses      []Course `json:"courses"`
+	Notes        []Dated  `json:"notes"`
+	EarlierNotes int      `json:"earlier_notes"`
+	// Unsaved is how many of this phone's records on the chart are not yet on three phones.
+	Unsaved int `json:"unsaved"`
+}
+
+// A Dated is a record in words, with the time of care and who gave it.
+type Dated struct {
+	At   int64  `json:"at"`
+	Text string `json:"text"`
+	By   string `json:"by"`
+}
+
+// A Course is the doses of one drug that were given.
+type Course struct {
+	Doses int   `json:"doses"`
+	First int64 `json:"first"`
+	Last  Dated `json:"last"`
+}
+
+func (a *App) paper(key string) Paper {
+	paper := Paper{Chart: a.chart(Query{Key: key})}
+	patient, site := a.open.patient, a.site()
+	dated := func(records ...*clinic.Record) []Dated {
+		lines := []Dated{}
+		for _, r := range site.Describe(records) {
+			lines = append(lines, Dated{At: r.At(), Text: r.Text, By: cmp.Or(r.Field("by"), r.Author)})
+		}
+		return lines
+	}
+	if stay, found := latestStay(site, key); found {
+		paper.Arrived = stay.Arrival.At()
+		if stay.Discharge != nil && patient.Discharged != "" {
+			paper.Discharge = &dated(stay.Discharge)[0]
+		}
+	}
+	paper.Operations = dated(inOrderOfCare(patient.Surgeries)...)
+	paper.Blood = dated(inOrderOfCare(patient.Transfusions)...)
+	notes := inOrderOfCare(standing(patient.Timeline, clinic.KindNote))
+	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
+	paper.Notes = dated(notes[paper.EarlierNotes:]...)
+	paper.Courses = []Course{}
+	for _, doses := range dosesByDrug(patient) {
+		paper.Courses = append(paper.Courses, Course{Doses: len(doses), First: doses[0].At(), Last: dated(doses[len(doses)-1])[0]})
+	}
+	for _, r := range patient.Timeline {
+		if state, own := paper.States[r.ID]; own && state != event.Safe {
+			paper.Unsaved++
+		}
+	}
+	return paper
+}
+
+func latestStay(site clinic.Site, key string) (clinic.Stay, bool) {
+	cases, _, _ := site.Cases(key) // reading the chart cache cannot fail
+	for _, c := range cases {
+		if c.Wears(key) && len(c.Stays) > 0 {
+			return c.Stays[len(c.Stays)-1], true
+		}
+	}
+	return clinic.Stay{}, false
+}
+
+// standing gives the records of a kind that are here and have not been struck.
+func standing(timeline []*clinic.Record, kind string) []*clinic.Record {
+	return slices.DeleteFunc(slices.Clone(timeline), func(r *clinic.Record) bool { return r.Kind != kind || r.Struck || r.Missing })
+}
+
+func inOrderOfCare(records []*clinic.Record) []*clinic.Record {
+	return slices.SortedStableFunc(slices.Values(records), func(a, b *clinic.Record) int { return cmp.Compare(a.At(), b.At()) })
+}
+
+// dosesByDrug groups the doses that were given, each drug's in order of care.
+func dosesByDrug(patient *clinic.Patient) (groups [][]*clinic.Record) {
+	given := map[event.ID]bool{}
+	for _, dose := range patient.Doses {
+		given[dose.ID] = dose.Given
+	}
+	groupOf := map[string]int{}
+	for _, r := range inOrderOfCare(standing(patient.Timeline, clinic.KindDose)) {
+		if !given[r.ID] {
+			continue
+		}
+		drug := clinic.KeyOf(r.Drug())
+		if _, met := groupOf[drug]; !met {
+			groupOf[drug] = len(groups)
+			groups = append(groups, nil)
+		}
+		groups[groupOf[drug]] = append(groups[groupOf[drug]], r)
+	}
+	return groups
+}

@@ -1,0 +1,75 @@
+package app
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// A photo is two records. The picture is a large body on an entity of its own, and a small record on the patient's
+// chart names it. Every phone follows the charts of patients in care, so a picture on one would cross the air to all of them.
+const (
+	kindPhoto   = "photo"
+	pictureType = "picture"
+)
+
+// A Photo is a chart's record of a picture.
+type Photo struct {
+	Picture string `json:"picture"` // its key
+	Text    string `json:"text"`
+	At      int64  `json:"at"`
+}
+
+// photos gives those of a timeline that stand, newest first.
+func photos(timeline []*clinic.Record) []Photo {
+	all := []Photo{}
+	for _, r := range slices.Backward(inOrderOfCare(standing(timeline, kindPhoto))) {
+		if key := r.Field("picture"); key != "" && len(key) <= event.MaxName {
+			all = append(all, Photo{Picture: key, Text: r.Field("text"), At: r.At()})
+		}
+	}
+	return all
+}
+
+// A PictureQuery names a picture.
+type PictureQuery struct {
+	Key string `json:"key"`
+	// Pressed is set if someone asked for it. Only then is it fetched in a rebuild, where it would hold up records.
+	Pressed bool `json:"pressed"`
+}
+
+// An Image is a picture as a JPEG in base 64, or else why it cannot be shown.
+type Image struct {
+	JPEG  string `json:"jpeg,omitempty"`
+	Lacks string `json:"lacks,omitempty"`
+}
+
+// picture gives what this phone has, and otherwise asks the server.
+func (a *App) picture(q PictureQuery) Image {
+	entity := event.Entity{Type: pictureType, Key: q.Key}
+	a.files().Follow(entity, now())
+	for _, e := range a.files().History(entity) {
+		if jpeg := clinic.NewRecord(&e).Field("jpeg"); jpeg != "" {
+			return Image{JPEG: jpeg}
+		}
+	}
+	engine := a.host.Status()
+	switch {
+	case !serving(engine):
+		return Image{Lacks: "No server: this photo is not on this phone."}
+	case a.rebuilding(engine) && !q.Pressed:
+		return Image{Lacks: "The server is gathering records. Photos come last."}
+	}
+	// A picture is on no list of charts in use, so nothing else would tell this phone that it has reached the server.
+	last := a.answers[entity]
+	answered := last != nil && last.standing != ""
+	if answered && since(last.asked) >= askAgain {
+		last.standing = ""
+	}
+	a.ask(entity, engine)
+	if answered {
+		return Image{Lacks: "This photo has not reached the server."}
+	}
+	return Image{Lacks: "Fetching this photo…"}
+}
