@@ -9,7 +9,7 @@ func (s *Server) compactPages() {
 	}
 	load := compaction.Load{
 		Rebuilding:    s.working() || s.stillFilling(),
-		BacklogComing: s.backlogComing() && !s.coreToSpare(),
+		BacklogComing: s.outboxes.BacklogComing() && !s.coreToSpare(),
 		BacklogUnsafe: len(s.replicator.Backlog()) > 0,
 		TermDurable:   s.terms.Durable,
 	}
@@ -21,10 +21,7 @@ func (s *Server) compactPages() {
 // coreToSpare reports whether outboxes are all that is coming, as after a restart, and they are of an ordinary size.
 // They then wait for the air. A backlog that is too large to stay in memory waits for the cores.
 func (s *Server) coreToSpare() bool {
-	writes := s.replicator.Backlog().Len()
-	for _, c := range s.outboxes {
-		writes += state(c).outbox.owed
-	}
+	writes := s.replicator.Backlog().Len() + s.outboxes.Owed()
 	return writes <= compaction.MaxInMemory && !s.planner.Busy() && !s.ledger.Behind()
 }
 

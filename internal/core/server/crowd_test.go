@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -55,7 +56,7 @@ func (c *crowd) notes(author event.PhoneID, n int) (events []event.Event) {
 // stamp adds entries that no phone has, and that are owed no receipt.
 func (c *crowd) stamp(n int) {
 	for _, e := range c.notes(0, n) {
-		c.place(e, nil)
+		c.place(e)
 	}
 	c.commit()
 }
@@ -63,7 +64,7 @@ func (c *crowd) stamp(n int) {
 // write stamps a live write from each of some phones.
 func (c *crowd) write(phones ...*session) {
 	for _, phone := range phones {
-		c.stampBatch(phone, c.notes(phone.Client.Phone, 1), []error{nil})
+		c.stampBatch(&sequencer.Batch{From: phone, Events: c.notes(phone.Client.Phone, 1), Faults: []error{nil}})
 	}
 	c.commit()
 }
@@ -71,8 +72,8 @@ func (c *crowd) write(phones ...*session) {
 // declare has some phones each wait with an outbox of so many writes.
 func (c *crowd) declare(writes int, phones ...*session) {
 	for _, phone := range phones {
-		state(phone).outbox.owed = writes
-		c.wantOutbox(phone)
+		c.outboxes.Declare(phone, &wire.Report{Local: writes}, nil, false)
+		c.outboxes.Want(phone, false) // even if it has none
 	}
 }
 

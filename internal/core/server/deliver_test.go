@@ -1,10 +1,8 @@
 package server
 
 import (
-	"runtime"
 	"testing"
 	"time"
-	"weak"
 
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/replication"
@@ -12,19 +10,6 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
-
-func TestASessionLetsGoOfWhatHasBeenStamped(t *testing.T) {
-	s := newCrowd(t, 1)
-	c := s.phones[0]
-	state(c).batches = append(state(c).batches, &batch{unpacked: true})
-	taken := weak.Make(state(c).batches[0])
-	s.takeBatches(c)
-	runtime.GC()
-	if taken.Value() != nil {
-		t.Error("the session keeps its last batch alive")
-	}
-	runtime.KeepAlive(c)
-}
 
 // Receipts wait for the keepers' index, so it must not queue behind the copies that those keepers are being sent.
 func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {

@@ -69,7 +69,7 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 // nothing of the phones that are unheard.
 func (s *Server) heardThoseAwake() bool {
 	return s.chartGates.Early.Passes(s.terms.Open(), func() bool {
-		return (s.roll.Over() || s.terms.Age() >= rollcall.StragglerGrace) && !s.unplacedComing()
+		return (s.roll.Over() || s.terms.Age() >= rollcall.StragglerGrace) && !s.outboxes.UnplacedComing()
 	})
 }
 

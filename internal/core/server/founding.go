@@ -61,7 +61,7 @@ func (s *Server) considerFounding() {
 	if !s.founder {
 		return
 	}
-	begun := len(s.history.Extent)+len(s.uncommitted) > 0
+	begun := len(s.history.Extent)+len(s.sequencer.Uncommitted()) > 0
 	// The term is open, so neither record can fail.
 	switch {
 	case s.roster.Founded(s.history.Extent):

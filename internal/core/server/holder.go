@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/format/directory"
@@ -29,13 +28,11 @@ func notes(h *holder) *holderNotes {
 type holderNotes struct {
 	space
 	sharesHeld
-	conn         Conn // its latest
-	boots        []uint64
-	greeted      bool          // it has shown its boots since this server started, or last closed a term
-	awaitedUntil time.Duration // when the site stops waiting for its outbox, or zero
-	heldBack     bool          // its outbox has waited for the tail once; on a link that keeps breaking, it could wait for ever
-	directory    directory.Holding
-	given        map[string]bool // the items of partial pages that a mirror has been sent
+	conn      Conn // its latest
+	boots     []uint64
+	greeted   bool // it has shown its boots since this server started, or last closed a term
+	directory directory.Holding
+	given     map[string]bool // the items of partial pages that a mirror has been sent
 }
 
 func (s *Server) mirrorOf(p *wire.Proof) *holder {
@@ -106,8 +103,8 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	c.Reported = true
 	s.setReady(h, true)
-	if h.Revoked && m.Local+len(m.Stamped) > 0 && state(c).outbox.state != outboxSending {
-		s.wantOutbox(c)
+	if h.Revoked && m.Local+len(m.Stamped) > 0 && !s.outboxes.Sending(c) {
+		s.outboxes.Want(c, s.afterRebuild())
 	}
 	s.countVote(c, m.Clock)
 	if m.Term == 0 || m.Term != s.terms.Open() || h.Revoked {
@@ -142,11 +139,10 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	if s.plausible(m.Stamped) {
 		stamped = m.Stamped
 	}
-	state(c).outbox.stamped = stamped
 	s.history.Extend(stamped)
 	s.receipts.Declare(c, stamped)
 	s.replicator.NoteBacklog(stamped, s.working)
-	s.declareOutbox(c, m)
+	s.outboxes.Declare(c, m, stamped, s.afterRebuild())
 	s.shareRoster(c)
 }
 

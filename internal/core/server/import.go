@@ -16,13 +16,13 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	if s.terms.Open() == 0 {
 		return event.Position{}, ErrNotStamping
 	}
-	if s.pageFull() {
+	if s.sequencer.PageFull() {
 		s.openTerm()
 	}
 	if stamped > 0 && !s.Has(e.ID) {
-		s.stamp(e, min(stamped, s.clock.Wall()/1000))
+		s.sequencer.Stamp(e, min(stamped, s.clock.Wall()/1000))
 	}
-	at := s.place(e, nil)
+	at := s.place(e)
 	placed := event.Spans{at.Span()}
 	s.replicator.Await(placed)
 	s.replicator.Defer(placed)

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/repair"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/checkpoint"
 )
 
@@ -37,6 +38,9 @@ func (s *Server) onResult(result any) {
 		s.KeepCheckpoint(r)
 	case rollcall.LastShift:
 		s.roll.NoteLastShift(r)
+	case *sequencer.Batch:
+		s.intake.Unpacked(r)
+		s.takeBatches(r.From)
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:

@@ -38,7 +38,7 @@ func (s *Server) afterRepair(needs repair.Needs) {
 		s.fetcher.Resurvey()
 	}
 	if len(needs.Recommit) > 0 {
-		s.uncommitted = s.uncommitted.Union(needs.Recommit)
+		s.sequencer.Recommit(needs.Recommit)
 	}
 	if needs.Quarantine {
 		s.salvager.Quarantine(&s.damage)

@@ -18,7 +18,7 @@ func (s *Server) spreadCopies() {
 	s.replicator.SpreadCopies(replication.Round{
 		Rebuilding:    s.working(),
 		WasRebuilding: s.wasWorking,
-		BacklogComing: s.backlogComing(),
+		BacklogComing: s.outboxes.BacklogComing(),
 		CoreToSpare:   s.coreToSpare(),
 		PhonesFull:    s.phonesFull,
 		Large:         s.largePositions(),

@@ -42,10 +42,10 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}
 	for _, e := range events {
-		if s.pageFull() {
+		if s.sequencer.PageFull() {
 			s.openTerm()
 		}
-		s.place(e, nil)
+		s.place(e)
 	}
 	s.commit()
 	return nil

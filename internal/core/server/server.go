@@ -20,12 +20,14 @@ import (
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/lists"
+	"lifeboat/internal/core/outboxes"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
 	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/terms"
 	"lifeboat/internal/core/transfer"
@@ -120,6 +122,9 @@ type memory struct {
 	lanes     *delivery.Lanes
 	sealer    *delivery.Sealer
 
+	outboxes   *outboxes.Outboxes
+	intake     sequencer.Intake
+	sequencer  *sequencer.Sequencer
 	replicator *replication.Replicator
 	receipts   *replication.Receipts
 	recopier   *replication.Recopier
@@ -133,10 +138,7 @@ type memory struct {
 
 	admissions
 	hushing
-	outboxes   clients.Queue // the sessions whose outboxes may not be empty
-	wasWorking bool          // at the last Drain; asking again for each ping would visit every waiting outbox
-	intake
-	stamping
+	wasWorking bool // at the last Drain; asking again for each ping would visit every waiting outbox
 	syncing
 	tallying
 	review     *review.Queue
@@ -198,6 +200,8 @@ func (s *Server) load() {
 	s.ledger = s.history.Ledger
 	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
 	s.roll = rollcall.New(s.clock, s.history, s.clients, s.terms, s.cfg.SyncPeriod)
+	s.outboxes = outboxes.New(s.clock, s.history, s.began)
+	s.sequencer = sequencer.New(s.clock, s.history, s.cfg.Essential)
 	s.compactor = compaction.New(s.history, s.cfg.Workers)
 	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
 	s.fetcher = recovery.NewFetcher(recovery.Config{

@@ -53,9 +53,6 @@ type sessionState struct {
 
 // inTerm is what a session forgets when the term changes.
 type inTerm struct {
-	outbox  outbox
-	batches []*batch // of its writes, on their way to being stamped
-
 	appetite *wire.Appetite
 	hadTail  event.Spans // what it lacks of these, it had no room for
 	listed   sealsListed
@@ -114,7 +111,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 func (s *Server) weighMessage(c *session, m wire.Message) {
 	_, unasked := m.(*wire.Submit)
 	s.roll.Weigh(c, rollcall.Message{
-		Uploading:       !state(c).outbox.handedOver() || len(state(c).batches) > 0,
+		Uploading:       !s.outboxes.HandedOver(c) || s.intake.Holds(c),
 		ReceiptsComing:  s.receipts.Owes(c) || !s.lanes.Idle(c, delivery.Prompt),
 		IsUnaskedWrites: unasked,
 	})
@@ -197,6 +194,8 @@ func (s *Server) forget(c *session) {
 // resetSession has every part forget what it knows of a session's part in a term.
 func (s *Server) resetSession(c *session) {
 	c.LeaveTerm()
+	s.outboxes.Reset(c)
+	s.intake.Reset(c)
 	s.lanes.Reset(c)
 	s.roll.Reset(c)
 	s.replicator.Reset(c)

@@ -1,99 +1,91 @@
 package server
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"slices"
-	"time"
-
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/replication"
-	"lifeboat/internal/core/terms"
-	"lifeboat/internal/format/codec"
-	"lifeboat/internal/format/run"
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
-// ErrKeyReused is returned for an idempotency key that was first used with a different write.
-var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
+// A KeyClash is different writes under one idempotency key.
+type KeyClash = sequencer.KeyClash
 
-type stamping struct {
-	uncommitted event.Spans
-	essential   map[string]bool // the plain names of the essential kinds
+// ErrKeyReused is returned for an idempotency key that was first used with a different write.
+var ErrKeyReused = sequencer.ErrKeyReused
+
+func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
+	if err := s.intake.Add(c, m, asked); err != nil {
+		return refusal(err.Error())
+	}
+	s.takeBatches(c)
+	return nil
+}
+
+func (s *Server) unpackBatches() {
+	for _, job := range s.intake.Jobs(s.cfg.Workers) {
+		start(s, job)
+	}
+}
+
+// takeBatches stamps those of a session's batches that are ready.
+func (s *Server) takeBatches(c *session) {
+	for b := s.intake.Next(c); b != nil; b = s.intake.Next(c) {
+		switch {
+		case b.Err != nil:
+			s.drop(c)
+			return
+		case c.Client.Revoked:
+			s.review.HoldWrites(c.Client.Phone, b.Events)
+		case !s.stampBatch(b):
+			return
+		}
+		if !b.Asked {
+			continue
+		}
+		if ago, complete := s.outboxes.Took(c, len(b.Events), b.More); complete {
+			s.roll.NoteCurrent(c.Client, ago)
+		}
+	}
 }
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
-func (s *Server) stampBatch(c *session, events []event.Event, faults []error) bool {
-	var owed, live []event.Span
-	before := slices.Clone(s.uncommitted)
-	for i := range events {
-		e, err := &events[i], faults[i]
-		if err == nil && e.ID.Phone != c.Client.Phone {
-			err = errors.New("the event is another phone's")
-		}
-		if err != nil {
-			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: err.Error()})
-			continue
-		}
-		if s.pageFull() {
-			s.openTerm()
-			return false
-		}
-		at := s.place(*e, c).Span()
-		owed = append(owed, at)
-		if s.isLive(events, i) {
-			live = append(live, at)
-		}
+func (s *Server) stampBatch(b *sequencer.Batch) bool {
+	stamped := s.sequencer.StampBatch(b, s.terms.SinceRoster())
+	for _, refused := range stamped.Refused {
+		s.send(b.From, refused)
 	}
-	placed := event.SpansOf(owed...)
-	s.replicator.NoteBacklog(placed.Minus(event.SpansOf(live...)), s.working)
-	s.receipts.Owe(c, placed, placed.Intersect(s.uncommitted.Minus(before)))
+	for i := range stamped.Fills {
+		s.filler.Offer(stamped.Fills[i].Position, b.From, stamped.Fills[i].Event)
+	}
+	if stamped.Cut {
+		s.openTerm()
+		return false
+	}
+	s.replicator.NoteBacklog(stamped.Waited, s.working)
+	s.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
 	return true
 }
 
-func (s *Server) pageFull() bool {
-	page, bytes := s.ledger.Filling()
-	return bytes > history.MaxPageBytes || page.To == event.MaxSeq
-}
-
-// place stamps an event, unless it has a position already. If the body is missing there, this copy fills it.
-func (s *Server) place(e event.Event, from *session) event.Position {
-	if stamps := s.history.Provable(e.ID); len(stamps) > 0 {
-		if !s.ledger.Holds(stamps[0]) {
-			s.filler.Offer(stamps[0], from, e)
-		}
-		return stamps[0]
+// place stamps an event that came from no session, unless it has a position already.
+func (s *Server) place(e event.Event) event.Position {
+	at, fillsHole := s.sequencer.Place(e)
+	if fillsHole {
+		s.filler.Offer(at, nil, e)
 	}
-	return s.stamp(e, s.clock.StampSeconds(e.Time, s.history.LatestPage()))
-}
-
-// stamp gives an event the next position, at a time in Unix seconds.
-func (s *Server) stamp(e event.Event, seconds int64) event.Position {
-	at := s.ledger.Stamp(e, seconds, s.isEssential(e.Kind))
-	s.uncommitted = s.uncommitted.Extend(at.Span())
 	return at
 }
 
-// commit stores what has been stamped since the last one. The host's next sync makes it durable.
+// commit stores what has been stamped since the last one, and hands that on to be copied and made into pages.
 func (s *Server) commit() {
-	if len(s.uncommitted) == 0 {
+	if len(s.sequencer.Uncommitted()) == 0 {
 		return
 	}
-	for piece := range s.uncommitted.ByPage() {
-		read, _ := s.ledger.Reader(piece)
-		entries, _ := read() // they are in memory
-		for _, r := range s.sealer.Signer().SealAll(entries, run.Whole, codec.Quick) {
-			_, _, _ = s.runStore.Add(r) // it has its index
-		}
+	committed := s.sequencer.Commit(s.sealer.Signer())
+	for piece := range committed.ByPage() {
 		if piece.To == piece.Page().To {
 			s.compactor.Closed(piece.Page())
 		}
 	}
-	s.history.Committed(s.uncommitted)
-	s.replicator.Committed(s.uncommitted)
-	s.uncommitted = nil
+	s.replicator.Committed(committed)
 }
 
 // Submit records a write that no phone authored. The same key and write always give the same event, on any server.
@@ -101,23 +93,21 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
-	e := event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}
-	keySum, writeSum := sha256.Sum256([]byte("K"+key)), sha256.Sum256(e.Append([]byte{'W'}))
-	e.ID = event.ID{Boot: binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits), Counter: max(1, binary.BigEndian.Uint32(writeSum[:])>>1)}
-	switch {
-	case s.terms.Open() == 0:
+	e := sequencer.KeyedEvent(key, w)
+	if s.terms.Open() == 0 {
 		return e.ID, ErrNotStamping
-	case s.ledger.HasBoot(e.ID) && s.ledger.Stamps(e.ID) == nil:
-		return e.ID, ErrKeyReused
-	case len(s.ledger.OfKey(e.ID)) > 1:
-		return e.ID, s.keyClash(e.ID)
+	}
+	if err := s.sequencer.CheckKey(e.ID); err != nil {
+		return e.ID, err
+	}
+	switch {
 	case s.terms.MayBeReplaced():
 		s.replaceTerm()
-	case s.pageFull():
+	case s.sequencer.PageFull():
 		s.openTerm()
 	}
 	e.Time = s.clock.Wall()
-	at := s.place(e, nil)
+	at := s.place(e)
 	s.commit()
 	s.replicator.NoteOutside(at, e.Body)
 	s.replicator.Await(event.Spans{at.Span()})
@@ -144,25 +134,4 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 		return event.Safe, at, copies
 	}
 	return event.Stamped, at, copies
-}
-
-// isEssential takes a kind however it is spelt, so that a rebuild fetches an "Allergy" as early as an "allergy".
-func (s *Server) isEssential(kind string) bool {
-	if s.essential == nil {
-		s.essential = map[string]bool{}
-		for _, essential := range s.cfg.Essential {
-			s.essential[event.PlainName(essential)] = true
-		}
-	}
-	return s.essential[event.PlainName(kind)]
-}
-
-// The last writes of a backlog are live ones if they were made since the server started, and this lately.
-const liveFor = 15 * time.Second
-
-// isLive reports whether one of a batch's writes was made just now, and only had to wait behind the backlog.
-// A wrong clock costs nothing but the order of copies.
-func (s *Server) isLive(events []event.Event, i int) bool {
-	age := time.Duration(s.clock.Present()-events[i].Time) * time.Millisecond
-	return len(events)-i <= replication.LiveWrites && age >= -terms.ListenFor && age <= min(liveFor, s.terms.SinceRoster()+terms.ListenFor)
 }

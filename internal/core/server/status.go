@@ -81,7 +81,7 @@ func (s *Server) Status() Status {
 	st.RollCall = s.rollCallWait()
 	st.Checkpoint = s.checkpoints.Standing()
 	st.Pending = s.Pending()
-	st.KeyClashes = s.keyClashes()
+	st.KeyClashes = s.sequencer.KeyClashes()
 	if st.Stamping {
 		st.Term = s.terms.Open().String()
 	}

@@ -64,7 +64,8 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 		s.rate(c.Client)
 	}
 	if progress.Upload != nil && !progress.Complete && uploadOf(progress.Upload).isOutbox() {
-		s.weighOutbox(uploadOf(progress.Upload))
+		u := progress.Upload
+		u.Kind, u.Awaited = s.outboxes.Weigh(uploadOf(u).session, s.transfers.Airtime(u))
 	}
 	return err
 }
@@ -88,7 +89,7 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		if !ok {
 			return errors.New("an outbox that is not a batch of writes")
 		}
-		state(c).outbox.airtime += s.transfers.Airtime(&u.Upload)
+		s.outboxes.Arrived(c, s.transfers.Airtime(&u.Upload))
 		return s.onSubmit(c, batch, true)
 	}
 	return nil

@@ -1,0 +1,141 @@
+// Package sequencer gives each write its place in the history.
+//
+// An Intake unpacks the batches that phones send. A Sequencer stamps their events: it gives each the next position of the
+// open term, and a time. At the end of a batch of inputs, it seals and stores all that was stamped.
+//
+// Its invariants:
+//  1. An event whose id has a position keeps it, and is not stamped again. So a phone may send a write any number of times.
+//  2. A session's batches are stamped in the order that they came, however long each takes to unpack.
+//  3. A phone's event is stamped only if it is well formed and that phone's own. Otherwise the phone is told why, and the
+//     rest of its batch goes on.
+//  4. A stamp is in the extent only once it is committed, and the server sends nothing that speaks of it before the
+//     store is synced.
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// The last writes of a backlog are live ones if they were made since the server started, and this lately.
+	liveFor = 15 * time.Second
+	// A phone's clock may be out by this much for that.
+	liveSlack = 1500 * time.Millisecond
+)
+
+// A Sequencer stamps in whichever term its history has open. It must not be asked to while there is none.
+type Sequencer struct {
+	clock       *sitetime.Clock
+	history     *history.History
+	essential   map[string]bool // the plain names of the kinds whose bodies a rebuild fetches first
+	uncommitted event.Spans
+}
+
+// New makes a sequencer. It takes an essential kind however it is spelt, so that a rebuild fetches an "Allergy" as early
+// as an "allergy".
+func New(clock *sitetime.Clock, h *history.History, essential []string) *Sequencer {
+	q := &Sequencer{clock: clock, history: h, essential: map[string]bool{}}
+	for _, kind := range essential {
+		q.essential[event.PlainName(kind)] = true
+	}
+	return q
+}
+
+// PageFull reports whether the next term must be opened before anything more is stamped.
+func (q *Sequencer) PageFull() bool {
+	page, bytes := q.history.Ledger.Filling()
+	return bytes > history.MaxPageBytes || page.To == event.MaxSeq
+}
+
+// Place stamps an event, unless it has a position already. If the body is missing there, it reports that this copy can
+// fill the hole.
+func (q *Sequencer) Place(e event.Event) (at event.Position, fillsHole bool) {
+	if stamps := q.history.Provable(e.ID); len(stamps) > 0 {
+		return stamps[0], !q.history.Ledger.Holds(stamps[0])
+	}
+	return q.Stamp(e, q.clock.StampSeconds(e.Time, q.history.LatestPage())), false
+}
+
+// Stamp gives an event the next position, at a time in Unix seconds.
+func (q *Sequencer) Stamp(e event.Event, seconds int64) event.Position {
+	at := q.history.Ledger.Stamp(e, seconds, q.essential[event.PlainName(e.Kind)])
+	q.uncommitted = q.uncommitted.Extend(at.Span())
+	return at
+}
+
+// Stamped is what became of a batch's events.
+type Stamped struct {
+	Placed  event.Spans // their positions
+	Fresh   event.Spans // those of them that are new
+	Waited  event.Spans // those of them that were not written just now, and that staff are not waiting on
+	Refused []*wire.SetAside
+	Fills   []event.Entry // events whose positions were holes
+	// Cut is set if the page filled up before the end. The next term must then be opened, and the phone sends the batch again.
+	Cut bool
+}
+
+// StampBatch places a batch's events. It is told how long the server has been up with a roster.
+func (q *Sequencer) StampBatch(b *Batch, uptime time.Duration) (result Stamped) {
+	var placed, live []event.Span
+	before := slices.Clone(q.uncommitted)
+	for i := range b.Events {
+		e := &b.Events[i]
+		if err := b.fault(i); err != nil {
+			result.Refused = append(result.Refused, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: err.Error()})
+			continue
+		}
+		if q.PageFull() {
+			result.Cut = true
+			return result
+		}
+		at, fillsHole := q.Place(*e)
+		if fillsHole {
+			result.Fills = append(result.Fills, event.Entry{Event: *e, Position: at})
+		}
+		placed = append(placed, at.Span())
+		if len(b.Events)-i <= replication.LiveWrites && q.justWritten(e, uptime) {
+			live = append(live, at.Span())
+		}
+	}
+	result.Placed = event.SpansOf(placed...)
+	result.Fresh = result.Placed.Intersect(q.uncommitted.Minus(before))
+	result.Waited = result.Placed.Minus(event.SpansOf(live...))
+	return result
+}
+
+// justWritten reports whether a write only had to wait behind its phone's backlog. A wrong clock costs nothing but the
+// order of copies.
+func (q *Sequencer) justWritten(e *event.Event, uptime time.Duration) bool {
+	age := time.Duration(q.clock.Present()-e.Time) * time.Millisecond
+	return age >= -liveSlack && age <= min(liveFor, uptime+liveSlack)
+}
+
+// Uncommitted is what has been stamped since the last Commit.
+func (q *Sequencer) Uncommitted() event.Spans { return q.uncommitted }
+
+// Recommit has some entries of the open term stored again, since their runs have been found damaged.
+func (q *Sequencer) Recommit(set event.Spans) { q.uncommitted = q.uncommitted.Union(set) }
+
+// Commit stores what has been stamped since the last one, and returns that. The host's next sync makes it durable.
+func (q *Sequencer) Commit(signer run.Signer) event.Spans {
+	committed := q.uncommitted
+	q.uncommitted = nil
+	for piece := range committed.ByPage() {
+		read, _ := q.history.Ledger.Reader(piece)
+		entries, _ := read() // they are in memory
+		for _, r := range signer.SealAll(entries, run.Whole, codec.Quick) {
+			_, _, _ = q.history.Runs.Add(r) // it fails only for a run with no index
+		}
+	}
+	q.history.Committed(committed)
+	return committed
+}
