@@ -2,50 +2,63 @@ package server
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
-	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
-const enrolTimeout = 15 * time.Second
+// A new enrolment is offered to a few phones, and to all once those have had this long to confirm it.
+const witnessPatience = time.Second
 
-var errUnproven = errors.New("this server knows of fewer than three phones, and cannot tell whether the site has more; " +
-	"open the app on any others, or run `lifeboat confirm-roster`, and join again with the same link")
-
-func errTooFewWitnesses(needed int) error {
-	return fmt.Errorf("too few enrolled phones are awake to hold this enrolment, and a replacement server might not know of it; "+
-		"open the app on %d of them and join again with the same link, or invite with --override", needed)
-}
-
-func (s *Server) checkNameFree(name string) error {
-	if slices.ContainsFunc(s.roster.Members(), func(m roster.Member) bool { return m.Label == name && clients.Expected(m) }) {
-		return fmt.Errorf("a phone named %q is already enrolled; choose another name, or write that phone off first", name)
-	}
-	return nil
+func (s *Server) witnesses() admission.Witnesses {
+	return admission.CountWitnesses(s.roster, s.clients, s.roll.RosterProven(s.founding.Founder()))
 }
 
 // enrol returns nil once the joining phone is on the roster, and that is as safe on earlier phones as a write would be.
 func (s *Server) enrol(c *session) error {
-	waited := s.now.Mono - state(c).challenged
-	if s.terms.Open() == 0 {
-		return notYet(waited, ErrNotStamping)
+	if err := s.gate.CheckJoiner(c); err != nil {
+		return err
 	}
-	join := state(c).proof.Join
-	member, enrolled := s.roster.Member(state(c).proof.Phone)
-	if !enrolled {
-		if err := s.addMember(join, waited); err != nil {
+	proof := s.gate.Proof(c)
+	waited := s.gate.Waited(c)
+	if s.terms.Open() == 0 {
+		return admission.NotYet(waited, ErrNotStamping)
+	}
+	if _, enrolled := s.roster.Member(proof.Phone); !enrolled {
+		if err := s.addMember(proof.Join, waited); err != nil {
 			return err
 		}
-		member, _ = s.roster.Member(state(c).proof.Phone)
 	}
-	if member.Key != join.Key {
+	member, _ := s.roster.Member(proof.Phone)
+	if member.Key != proof.Join.Key {
 		return errors.New("this phone's number is taken; join again from an empty folder")
 	}
+	return s.awaitWitnesses(member, waited)
+}
+
+func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
+	slip, err := s.slips.Check(join)
+	if err != nil {
+		return err
+	}
+	s.considerFounding()
+	early := s.founding.Founder()
+	if !early && !slip.Override {
+		if err := s.witnesses().CanHold(s.clients.CountOnline(), waited); err != nil {
+			return err
+		}
+	}
+	if !s.terms.HasRoom(0) {
+		s.openTerm()
+	}
+	return s.terms.Record(s.slips.Use(join, early))
+}
+
+// awaitWitnesses sends phones an enrolment, and returns nil once it needs no more of them.
+func (s *Server) awaitWitnesses(member roster.Member, waited time.Duration) error {
 	offered := 0
 	for other := range s.clients.Online {
 		if !other.RosterHeld.Has(member.Record) && offered < 2*event.SafeCopies {
@@ -56,49 +69,23 @@ func (s *Server) enrol(c *session) error {
 	if member.Early || member.Override {
 		return nil
 	}
-	witnesses := s.witnessing()
-	if witnesses.proves(member) {
-		return nil
-	}
-	if waited > time.Second { // those that were offered it are slow, or do not count
+	err := s.witnesses().Hold(member, waited)
+	if err != nil && waited > witnessPatience { // those that were offered it are slow, or do not count
 		for other := range s.clients.Online {
 			s.shareRoster(other)
 		}
 	}
-	return notYet(waited, errTooFewWitnesses(witnesses.needed(member)))
+	return err
 }
 
-func notYet(waited time.Duration, otherwise error) error {
-	if waited < enrolTimeout {
-		return errNotYet
+// considerFounding runs before any entry is sent, so that each phone has its record first.
+func (s *Server) considerFounding() {
+	begun := len(s.history.Extent)+len(s.sequencer.Uncommitted()) > 0
+	change, closed := s.founding.Consider(s.now.Mono, s.history.Extent, begun)
+	if change != nil {
+		_ = s.announce(*change) // the term is open, so it cannot fail
 	}
-	return otherwise
-}
-
-// addMember puts a phone on the roster, unless its enrolment plainly cannot be finished: the roll call would wait for it.
-func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
-	made, err := s.slipFor(join)
-	if err != nil {
-		return err
+	if closed {
+		s.founding.Close()
 	}
-	s.considerFounding()
-	early := s.founder
-	if !early && !made.Override {
-		witnesses := s.witnessing()
-		needed := roster.Witnesses(witnesses.enrolled, witnesses.proven)
-		if witnesses.enrolled < needed {
-			return notYet(waited, errUnproven)
-		}
-		if s.clients.CountOnline() < needed {
-			return notYet(waited, errTooFewWitnesses(needed))
-		}
-	}
-	if !s.terms.HasRoom(0) {
-		s.openTerm()
-	}
-	made.UsedBy = roster.IDOf(join.Key)
-	s.saveSlip(made)
-	return s.terms.Record(roster.Change{
-		Enrol: &roster.Enrolment{Key: join.Key, Name: made.Name, Ward: made.Ward, Early: early}, Override: made.Override && !early,
-	})
 }

@@ -28,9 +28,6 @@ func notes(h *holder) *holderNotes {
 type holderNotes struct {
 	space
 	sharesHeld
-	conn      Conn // its latest
-	boots     []uint64
-	greeted   bool // it has shown its boots since this server started, or last closed a term
 	directory directory.Holding
 	given     map[string]bool // the items of partial pages that a mirror has been sent
 }

@@ -2,22 +2,11 @@ package server
 
 import (
 	"errors"
-	"fmt"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
-
-// named finds a line by what the status calls it.
-func (s *Server) named(name string) (roster.Member, error) {
-	for _, m := range s.roster.Members() {
-		if m.Label == name {
-			return m, nil
-		}
-	}
-	return roster.Member{}, fmt.Errorf("no phone is named %q", name)
-}
 
 // Revoke shuts a phone out for good. It may still hand over sealed history, and its writes are held for review.
 // Any unused slip in its name dies with it.
@@ -26,7 +15,7 @@ func (s *Server) Revoke(name string) error {
 	if err != nil {
 		return err
 	}
-	m, err := s.named(name)
+	m, err := s.desk.Named(name)
 	if err != nil && cancelled > 0 {
 		return nil // no phone had joined yet
 	}
@@ -37,37 +26,29 @@ func (s *Server) Revoke(name string) error {
 }
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
-	change := roster.Change{Revoke: phone}
-	if s.state() != Rebuilding && s.terms.HasRoom(len(s.history.Extent.Append(nil))) {
-		change.Stamped = s.history.Extent
-	}
-	return change
+	return s.desk.Revocation(phone, s.state() == Rebuilding)
 }
+
+// act announces the change that the desk has made of a request, if there is one.
+func (s *Server) act(change *roster.Change, err error) error {
+	if change == nil {
+		return err
+	}
+	return s.announce(*change)
+}
+
+// ChangeWard has a phone serve another ward or, with none, every ward. No patient moves.
+func (s *Server) ChangeWard(name, ward string) error { return s.act(s.desk.ChangeWard(name, ward)) }
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (s *Server) WriteOffPhone(name string, off bool) error {
-	m, err := s.named(name)
-	if err != nil || m.WrittenOff == off && !m.Superseded {
-		return err
-	}
-	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}})
+	return s.act(s.desk.WriteOffPhone(name, off))
 }
 
 // WriteOffGap stops some missing positions holding the site in the gaps state, or undoes that. They stay listed,
 // and are still fetched if a holder turns up.
 func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
-	if off {
-		gap = gap.Intersect(s.history.Extent)
-		if gap = gap.Minus(s.ledger.Held(gap)); len(gap) == 0 {
-			return errors.New("nothing is missing at those positions")
-		}
-		if !s.terms.HasRoom(len(gap.Append(nil))) {
-			return errors.New("those gaps are in too many pieces to record; write off one range at a time, and restart the server when that is refused too")
-		}
-	} else if len(gap.Intersect(s.roster.WrittenOff())) == 0 {
-		return errors.New("nothing is written off at those positions")
-	}
-	return s.announce(roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: !off}})
+	return s.act(s.desk.WriteOffGap(gap, off))
 }
 
 // RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.
@@ -98,4 +79,18 @@ func (s *Server) RecordToken(token roster.Token) error {
 	}
 	s.shareActs()
 	return nil
+}
+
+// ConfirmRoster is the operator's word that the roster has every phone of the site, where the phones cannot prove it.
+func (s *Server) ConfirmRoster() error {
+	awaited, _ := s.roster.Lacking()
+	switch {
+	case s.terms.Open() == 0:
+		return ErrNotStamping
+	case len(awaited) == 0 && s.roster.Founded(s.history.Extent):
+		return nil
+	case !s.founding.Founder() && s.rebuilding():
+		return errors.New("wait for the rebuild to end, since the phones may yet bring the rest of the roster")
+	}
+	return s.announce(roster.Change{Founding: &roster.Founding{Confirmed: true, Lost: awaited}})
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/acts"
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/clients"
@@ -136,7 +138,14 @@ type memory struct {
 	roll       *rollcall.RollCall
 	mustReload bool
 
-	admissions
+	gate        *admission.Gate
+	clones      *admission.Clones
+	slips       *admission.Slips
+	founding    *admission.Founding
+	desk        *acts.Desk
+	retirements acts.Retirements
+	watched     time.Duration // when the sessions were last checked for silence
+
 	hushing
 	wasWorking bool // at the last Drain; asking again for each ping would visit every waiting outbox
 	syncing
@@ -188,7 +197,10 @@ func (s *Server) load() {
 	s.review = review.OpenQueue(s.history, s.store)
 	s.salvager = review.NewSalvager(s.history, s.clients, s.review)
 	s.salvager.Quarantine(&s.damage)
-	s.loadFounding()
+	s.gate = admission.NewGate(s.cfg.Identity, s.cfg.Random, s.clock, s.roster)
+	s.clones = admission.NewClones(s.store)
+	s.slips = admission.NewSlips(s.store, s.roster, s.cfg.Random)
+	s.founding = admission.LoadFounding(s.store, s.roster, s.clients, s.slips, s.cfg.New, s.cfg.Disk)
 	s.clock.Reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
 	for _, it := range slices.Clone(s.runStore.Items()) {
 		s.clock.Reached(it.Time)
@@ -200,6 +212,7 @@ func (s *Server) load() {
 	s.ledger = s.history.Ledger
 	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
 	s.roll = rollcall.New(s.clock, s.history, s.clients, s.terms, s.cfg.SyncPeriod)
+	s.desk = acts.NewDesk(s.clock, s.history, s.clients, s.terms)
 	s.outboxes = outboxes.New(s.clock, s.history, s.began)
 	s.sequencer = sequencer.New(s.clock, s.history, s.cfg.Essential)
 	s.compactor = compaction.New(s.history, s.cfg.Workers)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/rollcall"
@@ -35,17 +36,6 @@ func state(c *session) *sessionState {
 
 // sessionState is what the server itself keeps of a session.
 type sessionState struct {
-	binding []byte
-
-	// The handshake.
-	transcript []byte
-	challenged time.Duration
-	trip       time.Duration // from the challenge to the proof
-	proof      *wire.Proof
-	asked      time.Duration // when its roster was asked for, or zero
-	gaveRoster bool
-	gaveProof  bool
-
 	hushed bool // it has been told to ping less often
 
 	inTerm
@@ -64,7 +54,9 @@ type inTerm struct {
 // Accept notes a new connection. The binding is the TLS exporter.
 func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
 	s.clock.Advance(now)
-	s.sessions[conn] = &session{Conn: conn, LastHeard: s.now.Mono, Rest: &sessionState{binding: binding}}
+	c := &session{Conn: conn, LastHeard: s.now.Mono}
+	s.sessions[conn] = c
+	s.gate.Accept(c, binding)
 	s.terms.NoteArrival()
 }
 
@@ -98,7 +90,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	} else if err == nil {
 		err = s.dispatch(now, c, m)
 	}
-	if refusal, ok := errors.AsType[refusal](err); ok {
+	if refusal, ok := errors.AsType[admission.Refusal](err); ok {
 		s.refuse(c, string(refusal))
 	} else if err != nil {
 		s.drop(c)
@@ -159,11 +151,6 @@ func (s *Server) send(c *session, m wire.Message) {
 func (s *Server) sendNow(c *session, m wire.Message) {
 	s.out.Urgent = append(s.out.Urgent, Send{Conn: c.Conn, Data: wire.Encode(m)})
 }
-
-// A refusal is an error that the client is told.
-type refusal string
-
-func (r refusal) Error() string { return string(r) }
 
 func (s *Server) refuse(c *session, reason string) {
 	s.send(c, &wire.Refusal{Reason: reason})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -14,7 +15,7 @@ var ErrKeyReused = sequencer.ErrKeyReused
 
 func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
 	if err := s.intake.Add(c, m, asked); err != nil {
-		return refusal(err.Error())
+		return admission.Refusal(err.Error())
 	}
 	s.takeBatches(c)
 	return nil

@@ -39,7 +39,7 @@ func (s *Server) gathering() bool {
 }
 
 func (s *Server) rollCall() rollcall.Result {
-	roll := s.roll.Call(s.founder, func(h *holder) bool { return len(s.revenants[h]) > 0 })
+	roll := s.roll.Call(s.founding.Founder(), s.retirements.Revenant)
 	unmatched, doubted := s.checkpoints.Exceptions()
 	roll.Except = append(roll.Except, unmatched...)
 	roll.Doubted = roll.Doubted || doubted

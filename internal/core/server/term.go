@@ -40,7 +40,7 @@ func (s *Server) closeTerm() {
 	s.commit()
 	s.terms.End()
 	for _, h := range s.clients.All {
-		notes(h).greeted = false
+		s.clones.MayHaveLeft(h)
 		h.Counted = false
 		h.Heard = false
 		h.Retry(true)
@@ -93,11 +93,7 @@ func (s *Server) StampAfter(at event.Position) bool {
 // behind this server's back, so if it is higher, stamping stops and the roll call starts again.
 func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	before := s.roster.Vector()
-	first := s.firstPhones()
-	err := s.roster.Merge(pieces)
-	if s.founder && s.firstPhones() > first {
-		s.resign()
-	}
+	err := s.founding.Merge(pieces)
 	if len(s.roster.Vector()) > len(before) {
 		s.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
 	}
@@ -118,7 +114,7 @@ func (s *Server) rosterChanged() {
 		} else if h.Mirror == nil || s.roster.ServerRevoked(*h.Mirror) {
 			h.Revoked = true
 		}
-		if c := h.Session; c != nil && (h.Revoked != wasRevoked || h.Mirror == nil && s.roster.LineOf(h.Phone, state(c).proof.Boots) != h.Line) {
+		if c := h.Session; c != nil && (h.Revoked != wasRevoked || h.Mirror == nil && s.roster.LineOf(h.Phone, s.gate.Proof(c).Boots) != h.Line) {
 			s.drop(c)
 		}
 		h.Retry(false) // a seal that could not be checked may pass now

@@ -42,11 +42,11 @@ var mutants = []struct {
 	}},
 	{"a roster from before the founding proves whole", check.ErrHidden, []edit{{"core/rollcall/result.go", "case founder ||", "case true ||"}}},
 	{"an enrolment needs one witness", check.ErrHidden, []edit{{"format/roster/lineage.go", "min(event.SafeCopies, phones)", "min(1, phones)"}}},
-	{"an act is done at once", check.ErrStranger, []edit{{"core/server/pending.go", "if safe.Has(act.Record) &&", "if len(safe) >= 0 &&"}}},
+	{"an act is done at once", check.ErrStranger, []edit{{"core/acts/pending.go", "if safe.Has(act.Record) &&", "if len(safe) >= 0 &&"}}},
 	{"a revoked phone is no exception", check.ErrHidden, []edit{{"core/rollcall/result.go", `roll.excuse("phone %s, revoked", m.Label)`, ""}}},
 	{"a written-off phone is no exception", check.ErrHidden, []edit{{"core/rollcall/result.go", `roll.excuse("phone %s, written off", m.Label)`, ""}}},
 	{"a clone that is used by turns gets no line", check.ErrHidden, []edit{
-		{"core/server/clones.go", "case slices.Contains(boots, lastBoot(h)):", "case slices.Contains(boots, lastBoot(h)) || !slices.Contains(notes(h).boots, present):"},
+		{"core/admission/clones.go", "|| slices.Contains(boots, l.lastBoot()) {", "|| slices.Contains(boots, l.lastBoot()) || !slices.Contains(l.boots, boots[len(boots)-1]) {"},
 	}},
 	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/rollcall/result.go", "if len(awaited) > 0 {", "if false {"}}},
 	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.AsOf)", "time.UnixMilli(s.clock.Present())"}}},
@@ -115,7 +115,7 @@ var mutants = []struct {
 	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Retiring", ""}}},
 	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.schedule.after = 0 //", "	p.runStore.DeleteWithheld(p.excluded().Marks)\n	p.schedule.after = 0 //"}}},
 	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},
-	{"a server believes any phone", check.ErrStranger, []edit{{"core/server/handshake.go", "return key.Signed(", "return true || key.Signed("}}},
+	{"a server believes any phone", check.ErrStranger, []edit{{"core/admission/gate.go", "return key.Signed(", "return true || key.Signed("}}},
 	{"a seal is not checked", check.ErrStranger, []edit{
 		{"format/run/run.go", "!key.Signed(trust.ForSeal, r.Seal.message(), r.Seal.Signature)", "len(key) == 0"},
 	}},

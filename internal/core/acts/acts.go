@@ -1,0 +1,111 @@
+// Package acts turns what an operator asks for into a change to the roster, and says which changes are not yet safe.
+//
+// An act is a revocation, a write-off, a retirement, a setting, a token or a standby. The server records the change
+// in its open term, and sends it to the phones, which are where the roster outlives the server.
+//
+// The invariants:
+//  1. An act is in force at once, but is reported as done only when three phones hold it. Until then it would be undone
+//     if the server were lost.
+//  2. Asking for what is already so changes nothing, so an operator may repeat any act. The change is then nil.
+//  3. A revocation that says what is valid is made only when the rebuild is over, or it would void sound records that
+//     had yet to come.
+//  4. A retiring phone is released only when all that it holds is safe without it.
+package acts
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/terms"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// A Desk checks an operator's requests. Apart from Retirements, it changes nothing itself.
+type Desk struct {
+	clock   *sitetime.Clock
+	history *history.History
+	clients *clients.Table
+	terms   *terms.Terms
+	shared  int // how many acts the roster had when phones were last sent them
+}
+
+// NewDesk makes a server's desk.
+func NewDesk(clock *sitetime.Clock, h *history.History, table *clients.Table, t *terms.Terms) *Desk {
+	return &Desk{clock: clock, history: h, clients: table, terms: t}
+}
+
+// Named finds a line by what the status calls it.
+func (d *Desk) Named(name string) (roster.Member, error) {
+	for _, m := range d.history.Roster.Members() {
+		if m.Label == name {
+			return m, nil
+		}
+	}
+	return roster.Member{}, fmt.Errorf("no phone is named %q", name)
+}
+
+// TakeNews reports whether the roster has gained any act since the last call, such as one from another server.
+func (d *Desk) TakeNews() bool {
+	count := len(d.history.Roster.Acts())
+	news := count != d.shared
+	d.shared = count
+	return news
+}
+
+// Revocation shuts a phone out. Unless the site is rebuilding, it also lists the positions that are stamped so far.
+func (d *Desk) Revocation(phone event.PhoneID, rebuilding bool) roster.Change {
+	change := roster.Change{Revoke: phone}
+	if extent := d.history.Extent; !rebuilding && d.terms.HasRoom(len(extent.Append(nil))) {
+		change.Stamped = extent
+	}
+	return change
+}
+
+// WriteOffPhone stops the roll call waiting for a phone, or starts it again.
+func (d *Desk) WriteOffPhone(name string, off bool) (*roster.Change, error) {
+	m, err := d.Named(name)
+	if err != nil || m.WrittenOff == off && !m.Superseded {
+		return nil, err
+	}
+	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}}, nil
+}
+
+// WriteOffGap gives up those of some positions that are missing, or undoes that.
+func (d *Desk) WriteOffGap(gap event.Spans, off bool) (*roster.Change, error) {
+	if !off {
+		if len(gap.Intersect(d.history.Roster.WrittenOff())) == 0 {
+			return nil, errors.New("nothing is written off at those positions")
+		}
+		return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: true}}, nil
+	}
+	gap = gap.Intersect(d.history.Extent)
+	gap = gap.Minus(d.history.Ledger.Held(gap))
+	if len(gap) == 0 {
+		return nil, errors.New("nothing is missing at those positions")
+	}
+	if !d.terms.HasRoom(len(gap.Append(nil))) {
+		return nil, errors.New("those gaps are in too many pieces to record; write off one range at a time, and restart the server when that is refused too")
+	}
+	return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap}}, nil
+}
+
+// ChangeWard has a phone serve another ward or, with none, every ward.
+func (d *Desk) ChangeWard(name, ward string) (*roster.Change, error) {
+	ward = strings.TrimSpace(ward)
+	if len(ward) > admission.MaxNameBytes || !utf8.ValidString(ward) || strings.ContainsFunc(ward, unicode.IsControl) {
+		return nil, fmt.Errorf("a ward is plain text on one line, of at most %d bytes", admission.MaxNameBytes)
+	}
+	m, err := d.Named(name)
+	if err != nil || m.Ward == ward {
+		return nil, err
+	}
+	return &roster.Change{Assign: &roster.Assignment{Line: m.Line, Ward: ward}}, nil
+}

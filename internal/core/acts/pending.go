@@ -1,0 +1,79 @@
+package acts
+
+import (
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/core/admission"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// Pending describes the acts that are not yet known to be safe. It is told which entries are waiting for copies.
+func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans) []string {
+	acts := d.history.Roster.Acts()
+	records := make([]event.Span, len(acts))
+	for i, act := range acts {
+		records[i] = act.Record.Span()
+	}
+	safe := witnesses.Safe(event.SpansOf(records...))
+	pending := []string{}
+	for _, act := range acts {
+		if safe.Has(act.Record) && d.acceptedAreSafe(act.Change.Review, unsafe) {
+			continue
+		}
+		// A standby has a record for its introduction and one for each try, which are one act to the operator.
+		if text := d.describe(act.Change); act.Change.Standby == nil || !slices.Contains(pending, text) {
+			pending = append(pending, text)
+		}
+	}
+	return pending
+}
+
+// acceptedAreSafe reports whether the events that this server accepted have left the list of those awaiting copies.
+func (d *Desk) acceptedAreSafe(review *roster.Review, unsafe event.Spans) bool {
+	return review == nil || d.clients.ExpectedLines() < event.SafeCopies || !slices.ContainsFunc(review.Events, func(id event.ID) bool {
+		return slices.ContainsFunc(d.history.Ledger.Stamps(id), unsafe.Has)
+	})
+}
+
+func (d *Desk) describe(c roster.Change) string {
+	label := func(line event.PhoneID) string {
+		m, _ := d.history.Roster.Member(line)
+		return m.Label
+	}
+	switch {
+	case c.Standby != nil:
+		return "the standby at " + c.Standby.URL
+	case c.Retire != 0:
+		return "the retirement of phone " + label(c.Retire)
+	case c.Erased:
+		return "the end of the retirement of phone " + label(c.Revoke)
+	case c.Revoke != 0:
+		return "the revocation of phone " + label(c.Revoke)
+	case c.RevokeServer != nil:
+		return fmt.Sprintf("the revocation of server %x", c.RevokeServer.Key[:4])
+	case c.Token != nil && c.Token.Revoked:
+		return "the revocation of token " + c.Token.Name
+	case c.Token != nil:
+		return "the token " + c.Token.Name
+	case c.Assign != nil:
+		return "the new ward of phone " + label(c.Assign.Line)
+	case c.Set != nil:
+		return "the setting of " + c.Set.Name
+	case c.Cancel != nil:
+		return "the cancellation of a slip for " + c.Cancel.Name
+	case c.Review != nil:
+		return fmt.Sprintf("the acceptance of %d reviewed events", len(c.Review.Events))
+	case c.Founding != nil:
+		return "the confirmation of the roster"
+	}
+	text := fmt.Sprintf("the write-off of %d missing entries", c.WriteOff.Gap.Intersect(d.history.Extent).Len())
+	if c.WriteOff.Line != 0 {
+		text = "the write-off of phone " + label(c.WriteOff.Line)
+	}
+	if c.WriteOff.Undo {
+		return "the undoing of " + text
+	}
+	return text
+}

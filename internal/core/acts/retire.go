@@ -1,0 +1,79 @@
+package acts
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// A retirement has three steps. The phone's copies stop counting, so that the usual repair makes them again elsewhere.
+// When all that it holds is safe without it, it is released, and erases itself unless it has a write that is not safe.
+// When it says that it has, its key is revoked. Any server can take up a retirement at any step.
+
+const leaversEvery = time.Second
+
+// Retire begins the retirement of a phone whose user is leaving.
+func (d *Desk) Retire(name string) (*roster.Change, error) {
+	m, err := d.Named(name)
+	switch {
+	case err != nil || m.Retired:
+		return nil, err
+	case m.Revoked:
+		return nil, fmt.Errorf("%s is revoked already, and erases what is safe without it when it next connects", name)
+	case m.Line != m.Phone:
+		return nil, fmt.Errorf("%s is a copy of another phone, and keeps nothing for the site; write it off", name)
+	case m.Retiring:
+		return nil, nil
+	}
+	staying := 0
+	for _, other := range d.history.Roster.Members() {
+		if clients.Expected(other) && other.Line == other.Phone && !other.Retiring && other.Line != m.Line {
+			staying++
+		}
+	}
+	if staying < event.SafeCopies {
+		return nil, fmt.Errorf("records are safe only on %d phones, and %d would be left; enrol another first", event.SafeCopies, staying)
+	}
+	return &roster.Change{Retire: m.Line}, nil
+}
+
+// Retirements are those that are under way, and those whose phones have turned up again. The zero value is ready to use.
+type Retirements struct {
+	looked time.Duration // when the retiring phones were last looked at
+	// revenants is the boots, under each retired phone's key, that have not said that they are erased.
+	revenants clients.Notes[*clients.Client, []uint64]
+}
+
+// Due reports whether it is time to look at the retiring phones again, and if so notes that.
+func (r *Retirements) Due(now time.Duration) bool {
+	if now-r.looked < leaversEvery {
+		return false
+	}
+	r.looked = now
+	return true
+}
+
+// Seated notes the boots of a device that has been admitted. An erased phone says what it is on every connection. A copy
+// or a backup of it does not, may have writes, and is a revoked phone like any other.
+func (r *Retirements) Seated(h *clients.Client, boots []uint64) {
+	if !h.Retired {
+		return
+	}
+	known := r.revenants.Of(h)
+	if boot := boots[len(boots)-1]; !slices.Contains(*known, boot) {
+		*known = append(*known, boot)
+	}
+}
+
+// Erased takes the word of the device with some boots that it has erased itself.
+func (r *Retirements) Erased(h *clients.Client, boots []uint64) {
+	known := r.revenants.Of(h)
+	*known = slices.DeleteFunc(*known, func(boot uint64) bool { return slices.Contains(boots, boot) })
+}
+
+// Revenant reports whether a copy of a retired phone has turned up.
+func (r *Retirements) Revenant(h *clients.Client) bool { return len(*r.revenants.Of(h)) > 0 }
