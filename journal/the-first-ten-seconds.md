@@ -39,6 +39,21 @@ took most phones for distant ones and paced them apart. [The new pacer](../docs/
 **Outlines.** The seal of a backlog's receipt covers uncompressed parts, so its author can make the same bytes in any release. The cost is on the phone: where it has no room for the copy, it keeps an index
 of about 80 bytes a write in place of 6, until that is pruned.
 
+## Live receipts wait for keepers after all
+
+While a backlog's index was on its way to keepers, each live receipt carried it too, so as not to wait: 0.8 MB in all. [Waiting had been tried](sparing-turns.md#each-change), and had put a live write's p99 at 270 ms.
+With one slow phone sending at a time, keepers answer sooner, so we tried again. Beside it we tried longer requests, of 16 or 20 ms in place of 10. One run for each figure, on `e1f529d` or just before it.
+
+| | `ridgeback-wifi`, settled, s | Write with no backlog, p99, ms | `ridgeback`, settled | Its p99 | On ns-3, settled |
+| --- | --- | --- | --- | --- | --- |
+| Receipts carry the index | 25.1, 25.0 | 157, 117 | 19.3 | 198 | 25.7, 25.8, 25.6, 25.5 |
+| Receipts wait | 24.0, 24.6 | 156, 115 | 18.8 | 241 | 25.5, 25.6, 24.5 |
+| Longer requests | | | | | 25.2, 25.2 |
+| Both | 24.0, 24.2 | 132, 136 | 18.4 | 214 | |
+
+We took the first, which also deletes a rule. It costs about 40 ms at p99 on a channel with one queue for all, during the outboxes' few seconds. The last commit that carries is `3b36559`.
+Longer requests gain a further 0.3 s or so on one access point. But in the pacer's model six slow access points on a busy host fell as low as 25% busy, at 13 ms, so we left them.
+
 ## Not built
 
 | Idea | By arithmetic | Why not |

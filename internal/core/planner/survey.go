@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/run"
@@ -65,15 +64,18 @@ type supply struct {
 	narrow event.Spans
 }
 
-// supplyOf leaves out the terms after the last that is wanted. Every phone has a few stretches of the open one, each
-// different, and joining those would be most of the work.
-func supplyOf(ready []*Holder, last event.Term) supply {
+// supplyOf looks only at the pages that are wanted. Every phone has a few stretches of the others, each different,
+// and joining those would be most of the work.
+func supplyOf(ready []*Holder, wanted event.Spans) supply {
 	var all, fast []runstore.Holdings
 	var wholes, coded []event.Spans
 	for _, h := range ready {
 		held := runstore.Holdings{
-			Index: through(h.Holdings.Index, last), Essential: through(h.Holdings.Essential, last), Whole: through(h.Holdings.Whole, last),
-			Sliced: through(h.Holdings.Sliced, last), Paged: through(h.Holdings.Paged, last),
+			Index:     h.Holdings.Index.Intersect(wanted),
+			Essential: h.Holdings.Essential.Intersect(wanted),
+			Whole:     h.Holdings.Whole.Intersect(wanted),
+			Sliced:    h.Holdings.Sliced.Intersect(wanted),
+			Paged:     h.Holdings.Paged.Intersect(wanted),
 		}
 		all = append(all, held)
 		if !h.Slow() {
@@ -88,11 +90,6 @@ func supplyOf(ready []*Holder, last event.Term) supply {
 		s.narrow = copies[0].Minus(copies.Top())
 	}
 	return s
-}
-
-// through is the part of a set that is of a term or an earlier one.
-func through(set event.Spans, last event.Term) event.Spans {
-	return set[:sort.Search(len(set), func(i int) bool { return set[i].Term > last })]
 }
 
 // unionOf joins halves. Every phone has some stretches of its own, so joining them one by one would take time in the
@@ -117,14 +114,16 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	pieces := slices.Collect(extent.ByPage())
 	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
 	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }
-	newest := len(pieces) - 1
-	for newest >= 0 && !lacking(pieces[newest]) && !lackingLarge(pieces[newest]) {
-		newest--
+	var wanted event.Spans
+	for _, piece := range pieces {
+		if lacking(piece) || lackingLarge(piece) {
+			wanted = wanted.Extend(piece.Page())
+		}
 	}
-	if newest < 0 {
+	if len(wanted) == 0 {
 		return
 	}
-	offered := supplyOf(p.holders, pieces[newest].Term)
+	offered := supplyOf(p.holders, wanted)
 	spared := p.library.Spared()
 	recent := p.library.Recent()
 	var last, age int64 // the newest stamp, and how much older the page in hand is at least
@@ -133,6 +132,9 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		if stamped, known := p.library.Stamped(page); known {
 			last = cmp.Or(last, stamped)
 			age = last - stamped
+		}
+		if !wanted.Overlaps(page) {
+			continue
 		}
 		if lackingLarge(piece) {
 			p.consider(&want{page: page, levels: largeLevels, stage: Large}, &offered, holders)

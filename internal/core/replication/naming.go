@@ -177,5 +177,5 @@ func (r *Replicator) sendIndex(c *clients.Session, set event.Spans) event.Spans 
 // NamingBehind reports whether keepers are still working through so much index that more outboxes should wait.
 // Only the oldest entry shows progress: full phones go on naming live writes while they drop a backlog's index.
 func (r *Replicator) NamingBehind() bool {
-	return r.naming.unnamed.Len() > 2*mostWithLive && r.now()-r.naming.oldestSince < namingPatience
+	return r.naming.unnamed.Len() > 2*shortIndex && r.now()-r.naming.oldestSince < namingPatience
 }

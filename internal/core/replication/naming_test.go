@@ -44,7 +44,7 @@ func TestAKeeperIsSentOnlyTheOldestOfALongIndex(t *testing.T) {
 // Full phones go on naming live writes while they drop a backlog's index.
 func TestOnlyTheOldestEntryShowsThatKeepersAreNaming(t *testing.T) {
 	c := newCrowd(t, 10)
-	c.stamp(3 * mostWithLive)
+	c.stamp(3 * shortIndex)
 	c.SpreadIndexes()
 	if !c.NamingBehind() {
 		t.Error("naming is not behind, with thousands still to be named")

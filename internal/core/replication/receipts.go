@@ -13,11 +13,10 @@ import (
 const (
 	// A receipt waits this long for keepers to name the earlier entries, before it carries a long index itself.
 	receiptPatience = 300 * time.Millisecond
-	// Keepers that are full can name so slowly that they never seem to have stopped. A short index waits no longer than this.
+	// Keepers that are full can name so slowly that they never seem to have stopped. An index of up to so many entries
+	// waits no longer than this.
+	shortIndex     = 2048
 	receiptOverdue = 5 * time.Second
-	// Staff are waiting for a live write's receipt, so it does not wait for keepers, and takes the index itself.
-	mostWithLive     = 2048   // entries
-	carriedPerSecond = 50_000 // entries, over all live receipts
 	// No receipt carries a long index while more than this many prompt messages are being paced. It would only hold up
 	// the indexes that keepers are being sent.
 	mostPaced = 2 * event.SafeCopies
@@ -31,9 +30,8 @@ type Receipts struct {
 	replicator *Replicator
 	authors    clients.Notes[*clients.Session, author]
 
-	debtors      clients.Queue // the sessions that are owed receipts
-	carried      time.Duration // when a receipt last went with a long index
-	carriedUntil time.Duration // live receipts have spent their allowance of index up to this time
+	debtors clients.Queue // the sessions that are owed receipts
+	carried time.Duration // when a receipt last went with a long index
 
 	untold clients.Queue // the sessions with writes that are safe
 	toldAt time.Duration // when those were last gone through, or zero if some word cannot wait
@@ -106,7 +104,7 @@ func (t *Receipts) Send(calm bool, large event.Spans) {
 			return len(a.owed) == 0
 		}
 		earlier := r.indexOwed(c, due)
-		if !t.mayCarry(c, due.Len(), earlier.Len(), crowded) {
+		if !t.mayCarry(c, earlier.Len(), crowded) {
 			return false
 		}
 		// While keepers name new entries soon enough by themselves, the author's word that it has the index can wait for
@@ -133,10 +131,10 @@ func (t *Receipts) noteSent(c *clients.Session, due, earlier event.Spans) {
 	}
 }
 
-// mayCarry reports whether a receipt for some writes may go now, with the index of so many earlier entries.
+// mayCarry reports whether a receipt may go now, with the index of so many earlier entries.
 // A long index goes only when keepers have stopped naming, and one at a time: many at once would delay the keepers,
 // and so grow longer still.
-func (t *Receipts) mayCarry(c *clients.Session, writes, earlier int, crowded bool) bool {
+func (t *Receipts) mayCarry(c *clients.Session, earlier int, crowded bool) bool {
 	r := t.replicator
 	now := r.now()
 	switch {
@@ -144,25 +142,13 @@ func (t *Receipts) mayCarry(c *clients.Session, writes, earlier int, crowded boo
 		return true
 	case crowded:
 		return false
-	case writes <= LiveWrites && earlier <= mostWithLive && !c.Client.Slow():
-		return t.spendAllowance(earlier)
 	}
 	since := t.authors.Of(c).owedSince
-	overdue := earlier <= mostWithLive && now-since > receiptOverdue && now-t.carried > receiptPatience
+	overdue := earlier <= shortIndex && now-since > receiptOverdue && now-t.carried > receiptPatience
 	keepersStopped := now-max(since, t.carried, r.naming.namedAt) >= receiptPatience+8*r.transfers.Air().Latency()
 	if !overdue && !keepersStopped {
 		return false
 	}
 	t.carried = now
-	return true
-}
-
-// spendAllowance reports whether a live write's receipt may carry so many entries of index, and if so counts them.
-func (t *Receipts) spendAllowance(entries int) bool {
-	now := t.replicator.now()
-	if t.carriedUntil > now {
-		return false
-	}
-	t.carriedUntil = max(t.carriedUntil, now-receiptPatience) + time.Duration(entries)*time.Second/carriedPerSecond
 	return true
 }

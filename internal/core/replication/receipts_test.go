@@ -17,17 +17,22 @@ func (c *crowd) expectOwed(after time.Duration, want int) {
 	}
 }
 
-func TestALiveReceiptDoesNotWaitForKeepers(t *testing.T) {
+func TestAReceiptCarriesAShortIndexAndWaitsForKeepersToTakeALongerOne(t *testing.T) {
 	c := newCrowd(t, 1)
-	c.stamp(2 * ManyUnnamed)
+	c.stamp(ManyUnnamed)
 	c.write(c.phones...)
 	c.expectOwed(0, 0)
+	c.stamp(2 * ManyUnnamed)
+	c.write(c.phones...)
+	c.expectOwed(time.Millisecond, 1)
+	c.naming.unnamed = nil
+	c.expectOwed(time.Millisecond, 0)
 }
 
 // If every waiting receipt took the whole unnamed index at the same moment, they would starve the rebuild.
 func TestLongIndexesGoWithOneReceiptAtATime(t *testing.T) {
 	c := newCrowd(t, 20)
-	c.stamp(2 * mostWithLive)
+	c.stamp(2 * shortIndex)
 	c.write(c.phones...)
 	c.expectOwed(0, 20)
 	c.expectOwed(receiptPatience, 19)
@@ -37,7 +42,7 @@ func TestLongIndexesGoWithOneReceiptAtATime(t *testing.T) {
 
 func TestNoReceiptCarriesALongIndexWhileKeepersAreNaming(t *testing.T) {
 	c := newCrowd(t, 1)
-	c.stamp(2 * mostWithLive)
+	c.stamp(2 * shortIndex)
 	c.write(c.phones...)
 	for range 10 {
 		c.naming.namedAt = c.clock.Now.Mono
@@ -49,7 +54,7 @@ func TestNoReceiptCarriesALongIndexWhileKeepersAreNaming(t *testing.T) {
 // Looking at every waiting receipt at every step would fill a large site's deciding thread.
 func TestThousandsOfWaitingReceiptsAreLookedAtLessOften(t *testing.T) {
 	c := newCrowd(t, 1000)
-	c.stamp(2 * mostWithLive)
+	c.stamp(2 * shortIndex)
 	c.write(c.phones...)
 	c.expectOwed(0, 1000)
 	c.naming.unnamed = nil
