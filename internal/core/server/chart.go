@@ -31,7 +31,6 @@ func (s *Server) ChartWeight(entity event.Entity) int64 { return s.ledger.ChartW
 
 // Charts reads every chart as it is now, on any goroutine, for a caller who takes the standing from elsewhere.
 func (s *Server) Charts() event.ChartReader {
-	s.commit()
 	if s.holdingBack() {
 		return s.ledger.View().PlacedCharts()
 	}

@@ -81,7 +81,7 @@ func (s *Server) siteToSign() checkpoints.Site {
 // DraftCheckpoint starts a checkpoint of all that is safe now. It is nil if nothing is, or while the site is
 // rebuilding or has gaps. The caller signs it on any goroutine, and gives the result to KeepCheckpoint.
 func (s *Server) DraftCheckpoint() *checkpoints.Draft {
-	s.commit()
+	s.Commit()
 	if !s.maySign() {
 		return nil
 	}

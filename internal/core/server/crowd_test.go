@@ -58,7 +58,7 @@ func (c *crowd) stamp(n int) {
 	for _, e := range c.notes(0, n) {
 		c.place(e)
 	}
-	c.commit()
+	c.Commit()
 }
 
 // write stamps a live write from each of some phones.
@@ -66,7 +66,7 @@ func (c *crowd) write(phones ...*session) {
 	for _, phone := range phones {
 		c.stampBatch(&sequencer.Batch{From: phone, Events: c.notes(phone.Client.Phone, 1), Faults: []error{nil}})
 	}
-	c.commit()
+	c.Commit()
 }
 
 // declare has some phones each wait with an outbox of so many writes.

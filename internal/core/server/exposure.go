@@ -42,7 +42,6 @@ var ages = []time.Duration{10 * time.Minute, time.Hour, 4 * time.Hour, 24 * time
 
 // Exposure counts the copies and the symbols on phones.
 func (s *Server) Exposure() Exposure {
-	s.commit()
 	ofWard := map[string][]event.Spans{}
 	var sets, wholes, reachable []event.Spans
 	for _, h := range s.clients.All {

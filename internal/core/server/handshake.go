@@ -120,7 +120,7 @@ func (s *Server) welcome(c *session) {
 	s.endUploads(func(u *upload) bool { return u.session == c && !u.isHistory() })
 	s.transfers.EndDownloads(c.Peer)
 	s.resetSession(c)
-	m := &wire.Welcome{Revoked: c.Client.Revoked, Hush: s.hush(c)}
+	m := &wire.Welcome{Revoked: c.Client.Revoked, Hush: s.hush.Tell(c)}
 	if s.terms.Open() != 0 && !m.Revoked {
 		m.Term = s.terms.Open()
 		m.Pieces = wire.Fitting(s.roster.Beyond(c.RosterSent))

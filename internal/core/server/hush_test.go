@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/hush"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -24,12 +25,12 @@ func (c *crowd) rebuildOf(entries uint32) {
 
 func TestPhonesAreHushedOnlyWhileMuchIsStillToCome(t *testing.T) {
 	c := newCrowd(t, 3)
-	c.rebuildOf(hushWhileMissing)
+	c.rebuildOf(hush.WhileMissing)
 	c.pong(c.phones[0])
 	if pongs := sent[*wire.Ping](c); !pongs[0].Hush {
 		t.Error("a long rebuild hushes nobody")
 	}
-	c.rebuildOf(hushWhileMissing - 1)
+	c.rebuildOf(hush.WhileMissing - 1)
 	if pongs := sent[*wire.Ping](c); len(pongs) != 1 || pongs[0].Hush {
 		t.Errorf("near the end, the one hushed phone is sent %v", pongs)
 	}

@@ -6,6 +6,5 @@ import (
 
 // Named is every entity that has a chart here, or had one. It must not be changed.
 func (s *Server) Named() []event.Entity {
-	s.commit()
 	return s.ledger.Named()
 }

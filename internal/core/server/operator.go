@@ -26,6 +26,7 @@ func (s *Server) Revoke(name string) error {
 }
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
+	s.Commit() // so that the revocation lists all that is stamped
 	return s.desk.Revocation(phone, s.state() == Rebuilding)
 }
 
@@ -53,6 +54,7 @@ func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
 
 // RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.
 func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
+	s.Commit() // so that all that is stamped stays valid
 	switch {
 	case root.Key() != s.cfg.Identity.Site:
 		return errors.New("that kit belongs to another site")

@@ -16,7 +16,6 @@ type Rehearsal struct {
 // Saved is the positions that the phones should be able to bring back: all that are here, but for new writes that
 // are still being copied. Those would come from their authors' outboxes, which a rehearsal leaves alone.
 func (s *Server) Saved() (saved event.Spans, notYet int) {
-	s.commit()
 	held := s.ledger.Held(s.history.Extent)
 	saved = held.Minus(s.replicator.Unsafe()).Minus(s.large.crowdedOut)
 	return saved, held.Len() - saved.Len()

@@ -47,7 +47,7 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 		}
 		s.place(e)
 	}
-	s.commit()
+	s.Commit()
 	return nil
 }
 

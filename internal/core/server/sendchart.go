@@ -29,6 +29,7 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.Fenced || len(state(c).charts) > maxChartsQueued {
 		return
 	}
+	s.Commit()
 	asked := chartAsked{m.Entity, s.stateNow()}
 	if slices.Contains(state(c).charts, asked) {
 		return
@@ -44,6 +45,7 @@ func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
 	if !c.Fenced || s.lanes.Undelivered(c, catchingUp) > maxChartsQueued {
 		return
 	}
+	s.Commit()
 	answer := s.chartSource(s.standing()).AnswerSeveral(m.Charts)
 	s.lanes.Add(c, catchingUp, delivery.Message{Build: func() (wire.Message, error) { return answer() }})
 }

@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/hush"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/outboxes"
@@ -37,6 +38,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -146,8 +148,9 @@ type memory struct {
 	retirements acts.Retirements
 	watched     time.Duration // when the sessions were last checked for silence
 
-	hushing
-	wasWorking bool // at the last Drain; asking again for each ping would visit every waiting outbox
+	hush       hush.Hush
+	troubles   wire.Troubles // as the host last said
+	wasWorking bool          // at the last Drain; asking again for each ping would visit every waiting outbox
 	syncing
 	tallying
 	review     *review.Queue
@@ -234,7 +237,7 @@ func (s *Server) load() {
 
 // reload drops every connection and starts again from the store, for the rare news that undoes what was believed.
 func (s *Server) reload() {
-	s.commit()
+	s.Commit()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		s.out.Durable = append(s.out.Durable, Send{Conn: conn, Close: true})
 	}
@@ -273,7 +276,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.reviewHush()
 	s.considerTerm()
 	s.survey()
-	s.commit()
+	s.Commit()
 	if s.terms.Open() != 0 {
 		s.tendRoster()
 		s.fill()
@@ -286,7 +289,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.recopy()
 		s.spreadLarge()
 		s.sendReceipts()
-		s.receipts.TellSafe(s.hushed)
+		s.receipts.TellSafe(s.hush.On())
 		s.compactPages()
 		s.sendLists()
 		s.planSyncs()

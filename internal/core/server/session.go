@@ -36,8 +36,6 @@ func state(c *session) *sessionState {
 
 // sessionState is what the server itself keeps of a session.
 type sessionState struct {
-	hushed bool // it has been told to ping less often
-
 	inTerm
 }
 

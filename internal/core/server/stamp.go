@@ -75,8 +75,9 @@ func (s *Server) place(e event.Event) event.Position {
 	return at
 }
 
-// commit stores what has been stamped since the last one, and hands that on to be copied and made into pages.
-func (s *Server) commit() {
+// Commit seals and stores what has been stamped since the last one, and hands that on to be copied and made into pages.
+// Drain does so too. A host that reads between two Drains calls this first, or what it reads may not add up.
+func (s *Server) Commit() {
 	if len(s.sequencer.Uncommitted()) == 0 {
 		return
 	}
@@ -109,7 +110,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	}
 	e.Time = s.clock.Wall()
 	at := s.place(e)
-	s.commit()
+	s.Commit()
 	s.replicator.NoteOutside(at, e.Body)
 	s.replicator.Await(event.Spans{at.Span()})
 	return e.ID, nil
@@ -118,7 +119,6 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 // WriteState says how far an event has got, and how many phones keep it: as copies, and as shares too if those
 // alone make it safe. The state is empty if the server lacks it.
 func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, copies int) {
-	s.commit()
 	stamps := s.history.Provable(id)
 	if len(stamps) == 0 || !s.ledger.Holds(stamps[0]) {
 		return "", at, 0

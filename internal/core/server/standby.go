@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lifeboat/internal/core/acts"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/trust"
 )
 
@@ -40,9 +39,6 @@ func (s *Server) Standbys() []Standby { return s.desk.Standbys(s.witnesses) }
 func (s *Server) StandbyState(key trust.Key) StandbyState {
 	return s.desk.StandbyState(key, s.witnesses)
 }
-
-// Warn has pings tell the phones what protection the site has lost.
-func (s *Server) Warn(troubles wire.Troubles) { s.troubles = troubles }
 
 // Gathering reports whether the server is fetching records, or waiting for more phones so that it can.
 func (s *Server) Gathering() bool { return s.wasWorking || s.planner.Shortfall() > 0 }

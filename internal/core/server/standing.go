@@ -79,7 +79,6 @@ func (s *Server) stateNow() State {
 
 // stateGiven asks for the roll call only if nothing worse settles the matter, since that visits every line.
 func (s *Server) stateGiven(roll func() rollcall.Result) State {
-	s.commit()
 	if state := s.shortfall(); state != "" {
 		return state
 	}

@@ -20,7 +20,7 @@ func (s *Server) considerTerm() {
 
 // openTerm goes on in a new term. The roll call carries on, if one is under way.
 func (s *Server) openTerm() {
-	s.commit()
+	s.Commit()
 	if !s.terms.Begin() {
 		return
 	}
@@ -37,7 +37,7 @@ func (s *Server) openTerm() {
 
 // closeTerm ends the open term and its roll call, since another server may have had the phones.
 func (s *Server) closeTerm() {
-	s.commit()
+	s.Commit()
 	s.terms.End()
 	for _, h := range s.clients.All {
 		s.clones.MayHaveLeft(h)

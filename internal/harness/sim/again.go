@@ -20,7 +20,7 @@ func (w *World) rebuildAgain() error {
 	// The two must have the same entries. A server can show more than it can hand over, if it has damage that it has
 	// not found yet or has lost a term's opening. A forger may give one server what it kept from the other.
 	unequal := len(first.disk.rotten) > 0 || slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges }) ||
-		slices.ContainsFunc(first.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
+		slices.ContainsFunc(first.committed().Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
 	want, err := first.answer()
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (w *World) quiet() error {
 }
 
 func (l *leader) answer() (a check.Answer, err error) {
-	snapshot := l.core.Snapshot()
+	snapshot := l.committed().Snapshot()
 	a.History, err = historyOf(snapshot)
 	if err != nil {
 		return a, err
@@ -85,7 +85,7 @@ func (l *leader) answer() (a check.Answer, err error) {
 		a.Positions = a.Positions.Union(page.Known)
 	}
 	for n := range l.world.entities {
-		chart, err := l.core.Chart(entity(n))()
+		chart, err := l.committed().Chart(entity(n))()
 		if err = errors.Join(err, check.ChartOf(a.History, entity(n), chart.Entries)); err != nil {
 			return a, err
 		}

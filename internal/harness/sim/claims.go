@@ -87,7 +87,7 @@ func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
 
 // checkStanding holds the server's present word against the record.
 func (l *leader) checkStanding() error {
-	snapshot := l.core.Snapshot()
+	snapshot := l.committed().Snapshot()
 	standing := snapshot.Standing()
 	if err := l.checkActs(standing); err != nil {
 		return err
@@ -134,7 +134,7 @@ func (l *leader) checkCurrent(standing server.Standing, history []event.Entry) e
 
 // checkChart checks that a chart is in order, and either lists all that it lacks or says that it cannot.
 func (l *leader) checkChart(entity event.Entity) error {
-	chart, err := l.core.Chart(entity)()
+	chart, err := l.committed().Chart(entity)()
 	if err != nil {
 		return unlessStale(err)
 	}

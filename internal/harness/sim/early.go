@@ -38,7 +38,7 @@ func (care) Keep(_ event.Entity, history []event.Entry, _ int) []bool {
 // checkEarly opens a chart as the API does. One that is served early must be in order, and have every essential event
 // and every one stamped since its stated time, of all that a complete chart would owe.
 func (l *leader) checkEarly(entity event.Entity) error {
-	chart, err := l.core.EarlyChart(entity, nil)()
+	chart, err := l.committed().EarlyChart(entity, nil)()
 	if err != nil {
 		return unlessStale(err)
 	}

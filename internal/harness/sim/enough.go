@@ -97,7 +97,7 @@ func (w *World) checkPromises() {
 
 func (l *leader) checkPromise() error {
 	w := l.world
-	stated := l.core.Exposure()
+	stated := l.committed().Exposure()
 	l.fed()
 	if stated.Large.Waiting > 0 {
 		w.reach(CrowdedOut)

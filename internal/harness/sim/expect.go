@@ -35,16 +35,16 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 	if m.leader == nil {
 		return map[string]any{"spare": m.spare != nil}, nil
 	}
-	status := m.leader.core.Status()
+	status := m.leader.committed().Status()
 	earlier, verdict := m.leader.core.EarlierCheckpoint()
-	gaps, err := gapsOf(m.leader.core.Snapshot())
-	history, errHistory := historyOf(m.leader.core.Snapshot())
+	gaps, err := gapsOf(m.leader.committed().Snapshot())
+	history, errHistory := historyOf(m.leader.committed().Snapshot())
 	return map[string]any{
 		"spare": false, "state": status.State, "events": status.Events, "positions": status.Positions, "missing": status.Missing,
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
 		"checkpoint": verdict, "signed_for": earlier.Events,
 		"pending": len(status.Pending), "stale": status.Stale,
-		"coded": w.Coded() > 0, "phones_needed": m.leader.core.Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
+		"coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)
 }

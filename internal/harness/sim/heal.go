@@ -163,7 +163,7 @@ func (w *World) recovered() error {
 	if err != nil {
 		return err
 	}
-	snapshot := chief.core.Snapshot()
+	snapshot := chief.committed().Snapshot()
 	if s := snapshot.Standing(); s.State == server.Rebuilding || len(s.Unheard) > 0 {
 		return fmt.Errorf("%w: %s is %s, and has not heard %v", check.ErrWaited, chief.machine.name, s.State, s.Unheard)
 	}
@@ -172,7 +172,7 @@ func (w *World) recovered() error {
 	if err = errors.Join(err, gapsErr); err != nil {
 		return err
 	}
-	if counted := chief.core.Status().Events; counted != len(history) {
+	if counted := chief.committed().Status().Events; counted != len(history) {
 		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(history))
 	}
 	claim := w.everything(chief.core.Roster())

@@ -62,7 +62,7 @@ func (w *World) replaceStaff(line) {
 		if chief == nil || slices.ContainsFunc(w.living(), func(d *device) bool { return d.joined == 0 }) {
 			return check.ErrWaited
 		}
-		if status := chief.core.Status(); status.Unsafe > 0 || len(status.Unheard) > 0 {
+		if status := chief.committed().Status(); status.Unsafe > 0 || len(status.Unheard) > 0 {
 			return check.ErrWaited
 		}
 		return nil
@@ -98,7 +98,7 @@ func (w *World) replenished() error {
 
 // hasForgottenTerm reports whether a server holds entries that no phone could check.
 func (w *World) hasForgottenTerm(l *leader) bool {
-	return slices.ContainsFunc(l.core.Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
+	return slices.ContainsFunc(l.committed().Snapshot().Pages(), func(p ledger.Page) bool { return w.forgotten(p.Bounds.Term) })
 }
 
 // checkCopies goes by the phones' disks, whatever the server believes.
@@ -106,7 +106,7 @@ func (w *World) checkCopies(chief *leader) error {
 	if w.noCustody {
 		return nil
 	}
-	history, err := historyOf(chief.core.Snapshot())
+	history, err := historyOf(chief.committed().Snapshot())
 	if err != nil {
 		return unlessStale(err)
 	}

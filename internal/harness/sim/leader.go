@@ -52,6 +52,12 @@ func (m *machine) lead(founding bool) {
 
 func (l *leader) now() clock.Now { return l.world.clock(l.machine.offset) }
 
+// committed is the server as a host's reader sees it, with all that it has stamped committed.
+func (l *leader) committed() *server.Server {
+	l.core.Commit()
+	return l.core
+}
+
 func (l *leader) tick() {
 	l.core.Tick(l.now())
 	l.fed()

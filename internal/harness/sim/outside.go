@@ -40,7 +40,7 @@ func (o *outsideWrite) try(l *leader) (done bool) {
 		o.sentAt = l.world.now
 		l.fed()
 	}
-	state, at, _ := l.core.WriteState(o.id)
+	state, at, _ := l.committed().WriteState(o.id)
 	if state == event.Safe {
 		record.Told(o.id, state, at)
 	}

@@ -114,7 +114,7 @@ func (w *World) confirmIfAsked(chief *leader) {
 		return
 	}
 	asks := func(exception string) bool { return strings.Contains(exception, "confirm-roster") }
-	if !slices.ContainsFunc(chief.core.Snapshot().Standing().Except, asks) {
+	if !slices.ContainsFunc(chief.committed().Snapshot().Standing().Except, asks) {
 		return
 	}
 	if slices.ContainsFunc(w.members(chief), (*device).provesRoster) && !w.harmed && !w.rotted {

@@ -91,8 +91,16 @@ func (c *core) feed(f func(*server.Server)) {
 	}
 }
 
-// peek is feed, and waits for f.
+// peek has f called once all that has been stamped is committed, and waits for it.
 func (c *core) peek(f func(*server.Server)) error {
+	return c.await(func(s *server.Server) {
+		s.Commit()
+		f(s)
+	})
+}
+
+// await is feed, and waits for f.
+func (c *core) await(f func(*server.Server)) error {
 	done := make(chan struct{})
 	c.feed(func(s *server.Server) {
 		f(s)
@@ -133,7 +141,7 @@ func (c *core) do(ctx context.Context, f func(*server.Server)) error {
 func (c *core) serve(conn transport.Link) {
 	defer conn.Close()
 	var id server.Conn
-	err := c.peek(func(s *server.Server) {
+	err := c.await(func(s *server.Server) {
 		c.lastConn++
 		id = c.lastConn
 		c.links[id] = sendqueue.New(conn)

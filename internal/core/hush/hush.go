@@ -1,0 +1,59 @@
+// Package hush decides when idle phones are to ping less often.
+//
+// In a long rebuild the channel is full, and Wi-Fi charges for each turn however little it carries. A thousand phones'
+// pings would take much of it.
+//
+// Its invariants:
+//  1. Phones learn of a hush as they speak, so that starting one costs no turn. They are told of its end at once.
+//  2. A hush lasts only while much is still to come. If the server dies then, the next one has that much to fetch before
+//     it needs the idle phones, and any phone that writes or sends notices at once.
+//  3. A mirror is never hushed, since a spare must notice at once that its leader has gone.
+package hush
+
+import (
+	"time"
+
+	"lifeboat/internal/core/clients"
+)
+
+const (
+	// WhileMissing is the fewest entries that must be still to come.
+	WhileMissing = 200_000
+	reviewEvery  = 50 * time.Millisecond
+)
+
+// A Hush is whether phones are to ping less often, and which have been told so. The zero value is off.
+type Hush struct {
+	on       bool
+	reviewed time.Duration
+	told     clients.Notes[*clients.Session, bool]
+}
+
+// On reports whether there is a hush.
+func (h *Hush) On() bool { return h.on }
+
+// Review starts or ends the hush now and then, by how many entries are still to come. It returns the sessions that must
+// be told of its end.
+func (h *Hush) Review(now time.Duration, table *clients.Table, toCome func() int) (wake []*clients.Session) {
+	if now-h.reviewed < reviewEvery {
+		return nil
+	}
+	h.reviewed = now
+	h.on = toCome() >= WhileMissing
+	if h.on {
+		return nil
+	}
+	for _, client := range table.All {
+		if c := client.Session; c != nil && *h.told.Of(c) {
+			wake = append(wake, c)
+		}
+	}
+	return wake
+}
+
+// Tell is what to say to a session, which is taken to have been told.
+func (h *Hush) Tell(c *clients.Session) (hushed bool) {
+	hushed = h.on && c.Client.Mirror == nil
+	*h.told.Of(c) = hushed
+	return hushed
+}

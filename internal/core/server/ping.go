@@ -1,0 +1,25 @@
+package server
+
+import "lifeboat/internal/format/wire"
+
+// reviewHush tells the hushed phones when a long rebuild is near its end.
+func (s *Server) reviewHush() {
+	for _, c := range s.hush.Review(s.now.Mono, s.clients, s.entriesToCome) {
+		s.pong(c)
+	}
+}
+
+func (s *Server) entriesToCome() int {
+	if !s.planner.Busy() {
+		return 0
+	}
+	missing, _ := s.history.Missing()
+	return missing
+}
+
+func (s *Server) pong(c *session) {
+	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.hush.Tell(c), WaitingFor: s.planner.Shortfall(), Troubles: s.troubles})
+}
+
+// Warn has pings tell the phones what protection the site has lost.
+func (s *Server) Warn(troubles wire.Troubles) { s.troubles = troubles }
