@@ -2,6 +2,7 @@
 """Times what users call, through the real commands and the HTTP API, and prints a line for each. Needs Linux.
 
 Usage: bench/reads.py BINARY site FOLDER [SERVE-FLAG...]   every read, on a copy of a server's folder
+       bench/reads.py BINARY across FOLDER [SERVE-FLAG...] lists, reports and questions, likewise
        bench/reads.py BINARY long WRITES                   one phone hands over a chart of so many readings, which is then read
 
 With ONLY set to a regular expression, the first form makes only the reads whose names match.
@@ -9,6 +10,7 @@ With ONLY set to a regular expression, the first form makes only the reads whose
 
 import collections
 import contextlib
+import csv
 import http.client
 import json
 import os
@@ -130,6 +132,52 @@ def read_site(site: Site, folder: str, *flags: str) -> None:
     site.measure("a crowd, for 30 s", *[for_a_while(answer, 30) for answer in crowd])
 
 
+def ask(site: Site, path: str, most: int = sys.maxsize) -> Iterator[bytes]:
+    """Asks as the console does, again after each word of progress and for each part, and prints the longest wait for either."""
+    after, records, longest = "", 0, 0.0
+    while records <= most:
+        began = time.monotonic()
+        try:
+            part = b"".join(site.get(f"{path}&partial&after={after}"))
+        except RuntimeError as refusal:
+            if '"progress"' not in str(refusal):
+                raise
+            continue
+        finally:
+            longest = max(longest, time.monotonic() - began)
+        yield part
+        answer = json.loads(part)
+        records += len(answer.get("records", []))
+        after = answer.get("next")
+        if not after:
+            break
+    print(f"  {records} records; the longest wait was {longest:.2f} s")
+
+
+def read_across(site: Site, folder: str, *flags: str) -> None:
+    shutil.copytree(folder, site.root / "server", ignore=shutil.ignore_patterns("tokens", "control"))
+    site.serve(*flags)
+    site.measure("the board", site.get("board?partial"))  # whose rows then share the server's memory, as they do in use
+    site.measure("the blood list", site.get("blood?partial"))
+    listed: list[bytes] = []
+    site.measure("export patients", (listed.append(piece) or piece for piece in site.command("export", "--partial", "--format", "patients")))
+    arrivals = sorted(row["arrived"] for row in csv.DictReader(b"".join(listed).decode("utf-8-sig").splitlines()) if row["arrived"])
+    day = arrivals[len(arrivals) * 9 // 10][:10]
+    print(f"{len(arrivals)} patients; the day is {day}")
+    donation = json.loads(b"".join(site.get("blood?partial")))["units"][0]["key"].split("-")[0]
+    site.measure("a donation", ask(site, "records?donation=" + donation))
+    for name in ["the first report", "the report again"]:
+        site.measure(name, ask(site, "report?day=" + day))
+    for name in ["the command's first report", "the command's report again"]:
+        site.measure(name, site.command("report", "--partial", "--day", day, "--format", "csv"))
+    site.measure("a drug, in one hour", ask(site, f"records?drug=morphine&from={day}T08:00&to={day}T09:00"))
+    site.measure("a drug, for all time, until the console is full", ask(site, "records?drug=morphine", 2000))
+    site.measure("a carer who has no records, for all time", ask(site, "records?carer=nobody"))
+    rows = "".join(f"NEW-{i},Name {i},female,{i % 90},1\n" for i in range(5000))
+    (site.root / "list.csv").write_text("Wristband,Name,Sex,Age,Ward\n" + rows)
+    site.measure("a list of 5,000, understood", site.command("import", "--dry-run", "list.csv"))
+
+
 def for_a_while(answer: Iterator[bytes], seconds: float) -> Iterator[bytes]:
     end = time.monotonic() + seconds
     for piece in answer:
@@ -209,7 +257,7 @@ def main(binary: str, mode: str, *args: str) -> None:
     with tempfile.TemporaryDirectory() as root:
         site = Site(os.path.abspath(binary), Path(root))
         try:
-            {"site": read_site, "long": read_long}[mode](site, *args)
+            {"site": read_site, "across": read_across, "long": read_long}[mode](site, *args)
         finally:
             for process in site.running:
                 process.kill()

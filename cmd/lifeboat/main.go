@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newMissingCommand(),
 		newExportCommand(),
 		newImportCommand(),
+		newReportCommand(),
 		newCheckpointCommand(),
 		newReceiveCommand(),
 		newVerifyCommand(),

@@ -10,14 +10,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/control"
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, its classes of drug, or when a phone is absent",
-		newZoneCommand(), newDrugClassesCommand(), newAbsentAfterCommand())
+	return group("setting", "Show or change the site's time zone, its classes of drug, its report's items, or when a phone is absent",
+		newZoneCommand(), newDrugClassesCommand(), newReportItemsCommand(), newAbsentAfterCommand())
 }
 
 func newZoneCommand() *cobra.Command {
@@ -40,21 +41,32 @@ func newZoneCommand() *cobra.Command {
 }
 
 func newDrugClassesCommand() *cobra.Command {
+	return newTableCommand(roster.SettingDrugClasses, "the table by which an allergy warns of other drugs in its class", "classes",
+		clinic.DefaultDrugClasses, (*control.Client).SetDrugClasses)
+}
+
+func newReportItemsCommand() *cobra.Command {
+	return newTableCommand(roster.SettingReportItems, "the daily report's items, and so the ticks on the app's forms", "items",
+		daily.DefaultItems, (*control.Client).SetReportItems)
+}
+
+// newTableCommand shows or replaces a setting that is a file of text.
+func newTableCommand(name, about, rows, otherwise string, set func(*control.Client, context.Context, string) error) *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "drug-classes --data DIR [FILE]",
-		Short: "Show or replace the table by which an allergy warns of other drugs in its class",
+		Use:   name + " --data DIR [FILE]",
+		Short: "Show or replace " + about,
 		Args:  cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return showSetting(cmd, dir, roster.SettingDrugClasses, clinic.DefaultDrugClasses)
+				return showSetting(cmd, dir, name, otherwise)
 			}
 			table, err := os.ReadFile(args[0])
 			if err != nil {
 				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirmAct(cmd, c, c.SetDrugClasses(ctx, string(table)), "The site now uses the classes in %s.", args[0])
+				return confirmAct(cmd, c, set(c, ctx, string(table)), "The site now uses the %s in %s.", rows, args[0])
 			})
 		},
 	}

@@ -42,7 +42,7 @@ func (r *Record) describe() string {
 	if !ok {
 		return joined(". ", describeOther(r), r.Field("note"))
 	}
-	return joined(". ", describe(r), r.unread(), labelled("Check:", joined("; ", r.doubts()...)), r.Field("note"))
+	return joined(". ", describe(r), r.ticksInWords(), r.unread(), labelled("Check:", joined("; ", r.doubts()...)), r.Field("note"))
 }
 
 func describeRegister(r *Record) string { return joined(": ", "Registered", particulars(r)) }

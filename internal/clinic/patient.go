@@ -12,6 +12,8 @@ type Patient struct {
 	Surgeries    []*Record `json:"surgeries"`
 	Transfusions []*Record `json:"transfusions"`
 	Timeline     []*Record `json:"timeline,omitzero"`
+	// ReportItems is what the latest stay's registrations have ticked for the daily report.
+	ReportItems []string `json:"report_items,omitempty"`
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -32,6 +34,7 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Surgeries:    s.Describe(who.of(KindSurgery)),
 		Transfusions: s.Describe(who.of(KindTransfusion)),
 		Timeline:     who.history,
+		ReportItems:  who.reportItems(),
 	}
 	vitals := who.witness().inCareOrder(who.of(KindVitals))
 	p.Signs = signs(vitals)

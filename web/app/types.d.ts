@@ -131,6 +131,7 @@ export interface Chart extends Page, Summary {
   orders: Order[];
   signs: { name: string; value: string; at: number; unlikely?: boolean }[];
   surgeries: Line[];
+  report_items?: string[];
   /** Newest first. */
   photos: Photo[];
 }
@@ -150,6 +151,14 @@ export interface Paper extends Chart {
   notes: Dated[];
   earlier_notes: number;
   unsaved: number;
+}
+
+/** A line of the daily report. */
+export interface ReportItem {
+  code: string;
+  group: string;
+  label: string;
+  source: string;
 }
 
 export interface Unit {
@@ -227,6 +236,7 @@ export interface Calls {
   join(link: string): void;
   status(): Status;
   work(how: { visible: boolean; focus?: Entity }): Status;
+  reportItems(): ReportItem[];
   board(): Row[];
   find(text: string): Found;
   checkWard(ward: string): { staffed: boolean; wards: string[] };

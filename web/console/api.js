@@ -6,10 +6,12 @@ export class Refusal extends Error {
   /**
    * @param {string} message
    * @param {number} status
+   * @param {Record<string, unknown>} [detail] What the server said beside the message.
    */
-  constructor(message, status) {
+  constructor(message, status, detail = {}) {
     super(message);
     this.status = status;
+    this.detail = detail;
   }
 }
 
@@ -35,7 +37,7 @@ export async function call(method, path, body, patience = usualPatience) {
   compareClocks(response);
   const isJSON = response.headers.get("Content-Type") === "application/json";
   const answer = isJSON ? await response.json().catch(silence) : {};
-  if (!response.ok) throw new Refusal(sentence(answer.error ?? response.statusText), response.status);
+  if (!response.ok) throw new Refusal(sentence(answer.error ?? response.statusText), response.status, answer.detail);
   return answer;
 }
 

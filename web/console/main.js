@@ -7,6 +7,7 @@ import { handOver } from "./screens/handover.js";
 import { overview } from "./screens/overview.js";
 import { patients } from "./screens/patients.js";
 import { phones } from "./screens/phones.js";
+import { dailyReport } from "./screens/report.js";
 import { setup } from "./screens/setup.js";
 import { signIn } from "./screens/signin.js";
 import { forgetSlips } from "./slips.js";
@@ -21,6 +22,7 @@ const screens = {
   "#phones": ["Phones", phones],
   "#enrol": ["Enrol", enrol],
   "#patients": ["Patients", patients],
+  "#report": ["Daily report", dailyReport],
   "#files": ["Exports and kit", handOver],
 };
 

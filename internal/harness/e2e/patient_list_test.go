@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 func (s *site) save(name, text string) string {
@@ -45,4 +46,22 @@ func TestAListOfPatientsIsWrittenOnceEvenAcrossARebuild(t *testing.T) {
 	}
 	second.await("whole", 5)
 	prints(t, "\n'007,,Zoé Park,,,,,,latex,,red,", "export", "--data", second.dir, "--format", "patients")
+}
+
+func TestTheDailyReportHasTheSitesDayAndItemsAndItsStanding(t *testing.T) {
+	t.Parallel()
+	site, first := newSite(t)
+	site.enrol(first, "amal", "bea", "chen")
+	run(t, "setting", "zone", "--data", first.dir, "Pacific/Auckland")
+	run(t, "setting", "report-items", "--data", first.dir, site.save("items.txt", "Seen:\r\nC | Arrivals | arrival\r\n"))
+	day := time.Now().AddDate(0, 0, -3).Format(time.DateOnly)
+	run(t, "import", "--data", first.dir, site.save("list.csv", "ID,Age,Sex,Arrived\nP-1,70,f,"+day+" 00:30\nP-2,,m,"+day+"\nP-3,2,m,\n"))
+
+	report := []string{"report", "--data", first.dir, "--day", day}
+	prints(t, day+",Pacific/Auckland,Seen,C,Arrivals,0,0,0,0,1,1,2,whole as of", append(report, "--format", "csv")...)
+	prints(t, "No age that can be read:\n  00:00  \"P-2\"", report...)
+	refused(t, "is not a day", "report", "--data", first.dir, "--day", "1/3/2027")
+	first.stop()
+	refused(t, "--partial", report...)
+	prints(t, "counts may be too low", append(report, "--partial")...)
 }

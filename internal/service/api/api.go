@@ -17,6 +17,7 @@ import (
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/service/cases"
 	"lifeboat/internal/storage/token"
 	"lifeboat/web/console"
 )
@@ -40,6 +41,7 @@ type api struct {
 	kin      kin
 	patients *folds
 	units    *folds
+	cases    *cases.Index
 }
 
 // Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
@@ -66,6 +68,7 @@ func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 		lanes:    newLanes(),
 		patients: newFolds(clinic.PatientType, foldFamily),
 		units:    newFolds(clinic.UnitType, foldDonation),
+		cases:    cases.NewIndex(host),
 	}
 }
 
@@ -93,7 +96,11 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /cancellations", token.Operator, a.cancelSlip)
 	route("POST /roster-confirmations", token.Operator, a.confirmRoster)
 	route("POST /enrolment-lists", token.Operator, readList)
-	route("POST /patient-lists", token.Write, a.lanes.lists.Guard(a.importPatients))
+	route("POST /patient-lists", token.Write, a.lanes.across.Guard(a.importPatients))
+	route("GET /report", token.Read, a.lanes.across.Guard(a.report))
+	route("GET /report-items", token.Read, a.reportItems)
+	route("POST /report-items", token.Operator, a.setReportItems)
+	route("GET /records", token.Read, a.lanes.across.Guard(a.records))
 	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /revocations", token.Operator, a.revoke)
 	route("POST /retirements", token.Operator, a.retire)

@@ -20,6 +20,7 @@ const (
 	gapsAtOnce    = 4  // each may read every page that has a hole
 	changesAtOnce = 4  // each keeps a page decoded, and a batch
 	listsAtOnce   = 32 // boards and blood lists, which share their folds
+	acrossAtOnce  = 4  // reports, questions and lists of patients; a question folds several charts at once
 	chartsAtOnce  = 64
 	writesAtOnce  = 512 // they spend most of their time waiting for phones
 
@@ -42,6 +43,7 @@ const (
 type lanes struct {
 	exports, gaps, lists, charts, writes *bound.Lane // in requests
 	changes                              *bound.Lane // in requests
+	across                               *bound.Lane // in requests too
 	largeCharts, largeWrites             *bound.Lane // in bytes
 	abridgedWeight                       int         // that the fold of the end of a chart may keep
 }
@@ -52,6 +54,7 @@ func newLanes() lanes {
 		gaps:        bound.NewLane("lists of gaps", gapsAtOnce),
 		changes:     bound.NewLane("reads of the feed", changesAtOnce),
 		lists:       bound.NewLane("boards and blood lists", listsAtOnce),
+		across:      bound.NewLane("reports, questions and lists of patients", acrossAtOnce),
 		charts:      bound.NewLane("charts", chartsAtOnce),
 		writes:      bound.NewLane("writes", writesAtOnce),
 		largeCharts: bound.NewLane("large charts", largeChartBytes),

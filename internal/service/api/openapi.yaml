@@ -381,6 +381,107 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/PatientList" } } }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /report:
+    get:
+      operationId: getDailyReport
+      summary: One day's counts. A 503 with `detail.progress` means that charts are still being read.
+      x-role: read
+      parameters:
+        - { name: day, in: query, description: "In the site's zone. The default is today.", schema: { type: string, format: date } }
+        - { name: format, in: query, schema: { type: string, enum: [json, csv] } }
+        - $ref: "#/components/parameters/partial"
+      responses:
+        "200":
+          description: The report
+          content:
+            text/csv: { schema: { type: string } }
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Marked"
+                  - type: object
+                    required: [site, day, zone, ended, age_bands, rows, uncounted]
+                    properties:
+                      site: { type: string }
+                      day: { type: string, format: date }
+                      zone: { type: string }
+                      made: { type: string, format: date-time }
+                      ended: { type: boolean }
+                      standing_text: { type: string }
+                      age_bands: { $ref: "#/components/schemas/Texts" }
+                      rows: { $ref: "#/components/schemas/ReportRows" }
+                      uncounted: { $ref: "#/components/schemas/ReportRows" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /report-items:
+    get:
+      operationId: getReportItems
+      summary: The table of the daily report's items
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReportItems" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setReportItems
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ReportItems" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /records:
+    get:
+      operationId: findRecords
+      summary: The records of any patient that fit a question. A 503 with `detail.progress` means that charts are still being read.
+      x-role: read
+      parameters:
+        - { name: drug, in: query, schema: { type: string } }
+        - { name: carer, in: query, schema: { type: string } }
+        - { name: donation, in: query, schema: { type: string } }
+        - { name: from, in: query, description: "A date or a time at the site, or RFC 3339.", schema: { type: string } }
+        - { name: to, in: query, description: "The same. A date includes all of that day.", schema: { type: string } }
+        - { name: after, in: query, description: "The last part's `next`.", schema: { type: string } }
+        - $ref: "#/components/parameters/partial"
+      responses:
+        "200":
+          description: A part of the answer. It is the last unless it has `next`.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Marked"
+                  - type: object
+                    required: [records, too_long, progress]
+                    properties:
+                      next: { type: string }
+                      zone: { type: string }
+                      standing_text: { type: string }
+                      too_long: { $ref: "#/components/schemas/Texts" }
+                      progress: { type: object, properties: { read: { type: integer }, of: { type: integer } } }
+                      records:
+                        type: array
+                        items:
+                          type: object
+                          required: [id, kind, at, text, author]
+                          properties:
+                            id: { type: string }
+                            kind: { type: string }
+                            at: { type: integer, format: int64 }
+                            patient: { type: string }
+                            name: { type: string }
+                            unit: { type: string }
+                            text: { type: string }
+                            by: { type: string }
+                            recorder: { type: string }
+                            author: { type: string }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /wards:
     post:
       operationId: changeWard
@@ -710,8 +811,33 @@ components:
                   due_at: { type: integer, format: int64 }
             doses: { type: array, nullable: true, items: { $ref: "#/components/schemas/Object" } }
             vitals: { $ref: "#/components/schemas/Record" }
+            report_items: { $ref: "#/components/schemas/Texts" }
             surgeries: { $ref: "#/components/schemas/Records" }
             transfusions: { $ref: "#/components/schemas/Records" }
+
+    ReportItems: { type: object, required: [table], properties: { table: { type: string } } }
+
+    ReportRows:
+      type: array
+      items:
+        type: object
+        required: [code, group, label, counts, total, patients]
+        properties:
+          code: { type: string }
+          group: { type: string }
+          label: { type: string }
+          counts: { type: array, items: { type: integer } }
+          total: { type: integer }
+          patients:
+            type: array
+            items:
+              type: object
+              properties:
+                key: { type: string }
+                name: { type: string }
+                age_band: { type: integer }
+                record: { type: string }
+                at: { type: integer, format: int64 }
 
     PatientList:
       type: object

@@ -66,6 +66,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, a.checkUnit)
 	case "checkWard":
 		return call(argument, sure(a.checkWard))
+	case "reportItems":
+		return call(argument, a.reportItems)
 	case "warnings":
 		return call(argument, a.warnings)
 	case "readNumber":

@@ -1,4 +1,3 @@
-// Package cases reads many patients at once, off the server's thread.
 package cases
 
 import (

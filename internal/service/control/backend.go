@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/cases"
 )
 
 // A command waits this long for a server that is about to be able to answer it.
@@ -29,13 +30,14 @@ type Backend interface {
 
 // handlers is the server's side of each command.
 type handlers struct {
-	dir     string
-	backend Backend
+	dir      string
+	backend  Backend
+	patients *cases.Index
 }
 
 func routes(dir string, backend Backend) *http.ServeMux {
 	mux := http.NewServeMux()
-	h := handlers{dir, backend}
+	h := handlers{dir, backend, cases.NewIndex(backend)}
 	roleCommand.handle(mux, h.role)
 	statusCommand.handle(mux, h.status)
 	checkpointCommand.handle(mux, h.checkpoint)
@@ -58,6 +60,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)
 	patientListCommand.handle(mux, h.importPatients)
+	mux.HandleFunc("POST "+reportPath, h.report)
 	mux.HandleFunc("POST "+missingPath, h.missing)
 	mux.HandleFunc("POST "+chartPath, h.chart)
 	mux.HandleFunc("POST "+exportPath, h.export)

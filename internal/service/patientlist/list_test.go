@@ -25,9 +25,10 @@ func understood(text string, order DateOrder) string {
 		for _, meaning := range slices.Sorted(maps.Keys(p.Fields)) {
 			row += " " + meaning + "=" + p.Fields[meaning]
 		}
-		if p.State == Refused {
+		switch p.State {
+		case Refused:
 			row = fmt.Sprintf("line %d: %s", p.Line, p.Problem)
-		} else if p.State == Known {
+		case Known:
 			row = "again"
 		}
 		rows = append(rows, row)

@@ -4,6 +4,7 @@ import { meanings } from "../parts.js";
 import { capital } from "../words.js";
 import { choice, moment, number, pair, prose, required, text } from "./fields.js";
 import { chartForm } from "./form.js";
+import { reportTicks } from "./ticks.js";
 /** @import { Body, Chart, Line } from "../types.js" */
 
 /** @type {Record<string, string[]>} */
@@ -74,6 +75,7 @@ export function surgeryForm(chart) {
     prose("findings", "Findings"),
     pair(number("blood_loss_ml", "Blood loss, ml"), number("packs_left", "Packs left in")),
     text("planned_return", "Planned return to theatre"),
+    reportTicks("surgery"),
   ];
   return chartForm(chart, { title: "Surgery note", kind: "surgery", fields });
 }
@@ -86,7 +88,11 @@ export function addendumForm(chart, surgery) {
   return chartForm(chart, {
     title: "Addendum",
     kind: "surgery",
-    fields: [h("p", { class: "card" }, surgery.text), prose("findings", "To add", { required: true })],
+    fields: [
+      h("p", { class: "card" }, surgery.text),
+      prose("findings", "To add", { required: true }),
+      reportTicks("surgery"),
+    ],
     prepare: (body) => ({ body: { ...body, addendum_to: surgery.id } }),
   });
 }

@@ -77,6 +77,22 @@ export const groups = ["O-", "O+", "A-", "A+", "B-", "B+", "AB-", "AB+"];
 const valueOf = (field) => (field.type === "checkbox" ? true : field.value.trim());
 
 /**
+ * The items of the daily report that have been ticked or unticked, since a record says only what has changed.
+ * @param {HTMLFormElement} form
+ * @returns {Body}
+ */
+function changedTicks(form) {
+  const boxes = [...form.querySelectorAll(/** @type {"input"} */ ("input[data-report]"))];
+  const changed = boxes.filter((box) => box.checked !== box.defaultChecked);
+  const ticked = changed.filter((box) => box.checked).map((box) => box.value);
+  const unticked = changed.filter((box) => !box.checked).map((box) => box.value);
+  return {
+    ...(ticked.length > 0 && { report_items: ticked }),
+    ...(unticked.length > 0 && { report_items_clear: unticked }),
+  };
+}
+
+/**
  * What has been filled in, as it was typed. Empty fields are left out.
  * @param {HTMLFormElement} form
  * @returns {Body}
@@ -84,5 +100,6 @@ const valueOf = (field) => (field.type === "checkbox" ? true : field.value.trim(
 export function read(form) {
   const selector = "input:checked:not(.aside *), input:not([type=radio], [type=checkbox]), textarea";
   const fields = /** @type {(HTMLInputElement | HTMLTextAreaElement)[]} */ ([...form.querySelectorAll(selector)]);
-  return Object.fromEntries(fields.filter((field) => field.value.trim()).map((field) => [field.name, valueOf(field)]));
+  const filled = fields.filter((field) => field.value.trim()).map((field) => [field.name, valueOf(field)]);
+  return { ...Object.fromEntries(filled), ...changedTicks(form) };
 }

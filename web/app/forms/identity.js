@@ -6,6 +6,7 @@ import { chartScreen } from "../screens/chart.js";
 import { dotted, nameOf } from "../words.js";
 import { choice, groups, pair, read, required, text } from "./fields.js";
 import { chartForm, formScreen, patient } from "./form.js";
+import { reportTicks } from "./ticks.js";
 /** @import { Body, Chart, Summary } from "../types.js" */
 
 /** @param {Partial<Summary>} known */
@@ -63,6 +64,7 @@ export function registerForm(ward, wristband) {
     text("name", "Name", { autocapitalize: "words" }),
     placeFields({ ward }),
     personalFields({}),
+    reportTicks("register"),
   ];
   return formScreen(patient(""), { title: "Register", kind: "register", fields, prepare });
 }
@@ -79,7 +81,7 @@ export async function registerUnknown(ward) {
     h("p", {}, "Write this on the wristband, and call them by it:"),
     h("strong", { class: "name" }, `“${alias}”`, h("br"), key),
   );
-  const fields = [placeFields({ ward }), personalFields({})];
+  const fields = [placeFields({ ward }), personalFields({}), reportTicks("register")];
   /** @param {Body} body */
   const prepare = async (body) => ({
     body: { ...body, alias },
@@ -95,7 +97,11 @@ const details = /** @type {const} */ (["name", "sex", "age", "complaint", "blood
 
 /** @param {Chart} chart */
 export function detailsForm(chart) {
-  const fields = [text("name", "Name", { value: chart.name, autocapitalize: "words" }), personalFields(chart)];
+  const fields = [
+    text("name", "Name", { value: chart.name, autocapitalize: "words" }),
+    personalFields(chart),
+    reportTicks("register", chart.report_items),
+  ];
   const shown = new Map(Object.entries(chart));
   // A value that no button stands for, such as "F" or "A pos", was never shown, so it cannot have been taken away.
   const hadValue = new Set(Object.keys(read(h("form", {}, personalFields(chart)))));
@@ -129,6 +135,7 @@ export function dischargeForm(chart) {
     choice("outcome", "Outcome", ["home", "transferred", "left", "died"], { required: true }),
     text("to", "Where to"),
     text("note", "Note"),
+    reportTicks("discharge"),
   ];
   return chartForm(chart, { title: "Discharge", kind: "discharge", fields });
 }

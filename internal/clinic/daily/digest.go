@@ -1,0 +1,165 @@
+package daily
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// Why a record is not counted, or not in full.
+const (
+	noAge         = "No age that can be read"
+	noSex         = "Arrived, with no sex that can be counted"
+	noDiagnosis   = "Arrived, with no health event ticked"
+	noProcedure   = "An operation with no procedure ticked"
+	unregistered  = "Has records, and no registration"
+	sharedBand    = "Two people may share this wristband"
+	disputed      = "Records disagree on whether or how they left"
+	oddOutcome    = "An outcome that no item counts"
+	oddTick       = "A tick that is not among the items"
+	oddTime       = "A time that was not understood"
+	notArrived    = "A record that has not reached this server"
+	chartTooLarge = "A chart too large to read in full"
+)
+
+// The sources of facts that no item names.
+const (
+	tick  Source = "(tick)"
+	doubt Source = "(doubt)"
+)
+
+// A Patient is all that any day's report needs of one chart. It keeps none of the chart's memory.
+type Patient struct {
+	Key, Name      string
+	sex, age, born string
+	facts          []fact
+}
+
+// A fact is one thing to count.
+type fact struct {
+	source Source
+	at     int64
+	until  int64 // when a Bed was given up
+	record event.ID
+	text   string   // a tick's code, or the reason for a doubt
+	with   []string // the codes that are ticked beside it
+}
+
+// countedKinds are the records that facts come from.
+var countedKinds = []string{clinic.KindRegister, clinic.KindMove, clinic.KindSurgery, clinic.KindDischarge}
+
+// Digest finds the facts of one chart. It is told whether records that they rest on were left out for want of room.
+func Digest(c clinic.Case, cut bool) Patient {
+	p := Patient{
+		Key: strings.Clone(c.Key), Name: strings.Clone(cmp.Or(c.Name, c.Alias)),
+		sex: clinic.SexOf(c.Sex), age: strings.Clone(c.Age), born: strings.Clone(c.Born),
+	}
+	for _, stay := range c.Stays {
+		p.addStay(c, stay)
+	}
+	for _, r := range c.Timeline {
+		if r.Missing && !r.Struck && slices.Contains(countedKinds, r.Kind) {
+			p.doubt(r, notArrived)
+		}
+	}
+	cared := slices.IndexFunc(c.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Kind != clinic.KindCorrection })
+	registered := slices.ContainsFunc(c.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Kind == clinic.KindRegister })
+	if cared >= 0 && !registered {
+		p.doubt(c.Timeline[cared], unregistered)
+	}
+	if cut {
+		p.facts = append(p.facts, fact{source: doubt, at: math.MinInt64, until: math.MaxInt64, text: chartTooLarge})
+	}
+	p.facts = slices.Clone(p.facts) // with no room to spare
+	return p
+}
+
+func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
+	ticks := stay.Ticked()
+	returned := stay.Arrival != c.Stays[0].Arrival
+	if returned || slices.ContainsFunc(stay.Records, func(r *clinic.Record) bool { return r.Kind == clinic.KindRegister }) {
+		p.add(stay.Arrival, fact{source: Arrival, with: codesOf(ticks)})
+		if len(c.Rivals) > 0 {
+			p.doubt(stay.Arrival, sharedBand)
+		}
+	}
+	p.addTicks(ticks)
+	for _, r := range stay.Records {
+		if r.Kind == clinic.KindSurgery {
+			p.addTicks(r.Ticks())
+			if len(r.Ticks()) == 0 && r.Field("addendum_to") == "" {
+				p.doubt(r, noProcedure)
+			}
+		}
+	}
+	left := p.addDischarge(c, stay.Discharge)
+	if i := slices.IndexFunc(stay.Records, func(r *clinic.Record) bool { return r.Place().Bed != "" }); i >= 0 {
+		p.add(stay.Records[i], fact{source: Admission})
+		p.add(stay.Records[i], fact{source: Bed, until: left})
+	}
+}
+
+// addDischarge gives when the patient left, which is never for one who is still on a board.
+func (p *Patient) addDischarge(c clinic.Case, r *clinic.Record) (left int64) {
+	if r == nil {
+		return math.MaxInt64
+	}
+	inDispute := func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace && slices.Contains(a.Events, r.ID) }
+	outcome := slices.Index(outcomes, Source(strings.ToLower(r.Field("outcome"))))
+	switch {
+	case slices.ContainsFunc(c.Alerts, inDispute):
+		p.doubt(r, disputed)
+		if c.Discharged == "" {
+			return math.MaxInt64
+		}
+	case outcome < 0:
+		p.doubt(r, oddOutcome)
+		p.addTicks(r.Ticks())
+	default:
+		p.add(r, fact{source: outcomes[outcome], with: codesOf(r.Ticks())})
+		p.addTicks(r.Ticks())
+	}
+	return r.At()
+}
+
+func (p *Patient) addTicks(ticks []clinic.Tick) {
+	for _, t := range ticks {
+		p.add(t.Record, fact{source: tick, text: strings.Clone(t.Code()), with: codesOf(t.Record.Ticks())})
+	}
+}
+
+// add dates a fact by its record. One that may be of any day is counted on none.
+func (p *Patient) add(r *clinic.Record, f fact) {
+	if _, understood := r.Moment("at"); !understood && r.Field("at") != "" {
+		p.doubt(r, oddTime)
+		return
+	}
+	f.record = r.ID
+	f.at = timeOf(r)
+	p.facts = append(p.facts, f)
+}
+
+func (p *Patient) doubt(r *clinic.Record, reason string) {
+	if !slices.ContainsFunc(p.facts, func(f fact) bool { return f.record == r.ID && f.text == reason }) {
+		p.facts = append(p.facts, fact{source: doubt, at: timeOf(r), record: r.ID, text: reason})
+	}
+}
+
+// timeOf puts an operation on the day that it began, though its note is often written after midnight.
+func timeOf(r *clinic.Record) int64 {
+	if start, ok := r.Moment("start"); ok && r.Kind == clinic.KindSurgery {
+		return start
+	}
+	return r.At()
+}
+
+func codesOf(ticks []clinic.Tick) (codes []string) {
+	for _, t := range ticks {
+		codes = append(codes, strings.Clone(t.Code()))
+	}
+	return codes
+}

@@ -1,0 +1,31 @@
+package clinic
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// NamesDrug reports whether a drug's name has every word of one that is asked for, alone or as part of a longer word,
+// in any usual spelling. So morphine finds Morphine sulphate, and penicillin finds benzylpenicillin.
+func NamesDrug(name, asked string) bool {
+	words := spellings(name)
+	for wanted := range strings.FieldsSeq(drugKey(asked)) {
+		if !slices.ContainsFunc(words, func(word string) bool { return strings.Contains(word, wanted) }) {
+			return false
+		}
+	}
+	return len(words) > 0
+}
+
+// NamesPerson reports whether a text has every word of a name, in any order, as Fold compares them.
+func NamesPerson(text, asked string) bool {
+	between := func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }
+	words := strings.FieldsFunc(Fold(text), between)
+	for wanted := range strings.FieldsFuncSeq(Fold(asked), between) {
+		if !slices.Contains(words, wanted) {
+			return false
+		}
+	}
+	return len(words) > 0
+}

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"time"
+
+	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/control"
+	"lifeboat/internal/service/export"
+)
+
+// promptly is how long a read across patients works before it answers, or says how far it has got.
+const promptly = 1200 * time.Millisecond
+
+// report gives the daily report of ?day, or of today.
+func (a *api) report(w http.ResponseWriter, r *http.Request) error {
+	format := cmp.Or(r.URL.Query().Get("format"), "json")
+	if format != "json" && format != "csv" {
+		return reply.Errorf(http.StatusBadRequest, "%q is not a format of the report; use json or csv", format)
+	}
+	var report cases.Report
+	err := a.acrossPatients(r, func() (_ server.Standing, err error) {
+		var deadline <-chan time.Time
+		if format == "json" { // whoever saves a file cannot ask again, and so waits
+			deadline = time.After(promptly)
+		}
+		report, err = a.cases.Report(r.Context(), r.URL.Query().Get("day"), deadline)
+		return report.Standing, err
+	})
+	if err != nil {
+		return err
+	}
+	if format == "csv" {
+		w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+		w.Header().Set("Content-Disposition", `attachment; filename="daily-report-`+report.Day+`.csv"`)
+		return export.WriteDailyReport(w, report.Site, report.Report, control.DescribeReport(report))
+	}
+	return reply.JSON(w, http.StatusOK, struct {
+		cases.Report
+		Partial bool   `json:"partial"`
+		Trust   string `json:"standing_text"`
+	}{report, markOf(report.Standing).Partial, control.DescribeReport(report)})
+}
+
+// records answers a question across patients, a part at a time.
+func (a *api) records(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	question := cases.Question{
+		Drug: query.Get("drug"), Carer: query.Get("carer"), Donation: query.Get("donation"),
+		From: query.Get("from"), To: query.Get("to"), After: query.Get("after"),
+	}
+	var answer cases.Answer
+	err := a.acrossPatients(r, func() (_ server.Standing, err error) {
+		answer, err = a.cases.Search(r.Context(), question, promptly)
+		return answer.Standing, err
+	})
+	if err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, struct {
+		cases.Answer
+		Partial bool   `json:"partial"`
+		Trust   string `json:"standing_text"`
+	}{answer, markOf(answer.Standing).Partial, control.Describe(answer.Standing)})
+}
+
+// acrossPatients makes a read once the site has settled, and gives its failure a status.
+func (a *api) acrossPatients(r *http.Request, read func() (server.Standing, error)) error {
+	if _, err := a.awaitSite(r); err != nil {
+		return err
+	}
+	return a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
+		err = afresh(func() (err error) {
+			st, err = read()
+			return err
+		})
+		if progress, ok := errors.AsType[cases.Progress](err); ok {
+			return st, false, &reply.Error{Status: http.StatusServiceUnavailable, Err: err, Detail: map[string]any{"progress": progress}}
+		}
+		if errors.As(err, new(cases.Refusal)) {
+			return st, false, reply.With(http.StatusBadRequest, err)
+		}
+		return st, false, err
+	})
+}
+
+type reportItems struct {
+	Table string `json:"table"`
+}
+
+func (a *api) reportItems(w http.ResponseWriter, r *http.Request) error {
+	var table string
+	if err := a.do(r.Context(), func(s *server.Server) { table = s.Roster().Setting(roster.SettingReportItems) }); err != nil {
+		return err
+	}
+	return reply.JSON(w, http.StatusOK, reportItems{cmp.Or(table, daily.DefaultItems)})
+}
+
+func (a *api) setReportItems(w http.ResponseWriter, r *http.Request) error {
+	var in reportItems
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	if err := control.CheckReportItems(in.Table); err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.Set(roster.SettingReportItems, in.Table) })
+}

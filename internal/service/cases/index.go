@@ -1,0 +1,268 @@
+// Package cases reads many patients at once, off the server's thread: for the daily report, and for questions such as
+// who was given a drug.
+//
+// No order of the history says which records are of one day, since care is written up late, corrected and merged.
+// So an Index folds every chart once, keeps a few hundred bytes of each, and after that folds only what has changed.
+// It stores nothing, and does no work until it is asked.
+package cases
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/bound"
+)
+
+const (
+	// manyFolds is how many make enough garbage to matter.
+	manyFolds = 100
+	// justFinished is how long a reading will do for a caller whose time ran out while a newer one was being made.
+	// Without that, nobody would be answered in a rebuild, when every chart changes all the time.
+	justFinished = 5 * time.Second
+)
+
+// foldsAtOnce leaves two threads for live writes, where there are more than two, and bounds the memory.
+func foldsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)-2, 2), 4) }
+
+// A family is what is kept of the charts that are folded together. It never changes.
+type family struct {
+	key         string         // of its first chain
+	chains      []event.Entity // all that were read
+	first, last int64          // the times of care of its records lie between these
+	patients    []daily.Patient
+}
+
+// A reading is every family at one moment.
+type reading struct {
+	View
+	families []*family // by key
+	finished time.Time
+
+	siteName, reportItems string
+}
+
+// Progress says how many charts have been read, of those that are due. As an error, it says that they have not all been.
+type Progress struct {
+	Read int `json:"read"`
+	Of   int `json:"of"`
+}
+
+func (p Progress) Error() string {
+	return fmt.Sprintf("the server has read %d of %d charts; ask again", p.Read, p.Of)
+}
+
+// An Index keeps a reading up to date. Its methods are safe on any goroutine.
+type Index struct {
+	backend   Backend
+	read, due atomic.Int64
+
+	mu      sync.Mutex
+	running *refresh
+	latest  *reading
+
+	// The rest belongs to the running refresh.
+	term     event.Term
+	versions server.Versions
+	kin      *clinic.Index
+	byBand   map[string]*family
+	queue    []string // the keys to fold, in the order that the ledger met them, so that neighbours share files
+}
+
+// A refresh outlives the request that began it, so that asking again finds it further on.
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+// NewIndex returns an index of a server's patients.
+func NewIndex(backend Backend) *Index { return &Index{backend: backend} }
+
+// Progress is that of the running refresh.
+func (x *Index) Progress() Progress { return Progress{Read: int(x.read.Load()), Of: int(x.due.Load())} }
+
+// current gives a reading of the site as it is now or, if that has not been made by a deadline, the Progress.
+func (x *Index) current(ctx context.Context, deadline <-chan time.Time) (*reading, error) {
+	// A refresh that was running may have looked before the caller's last write. The next one cannot have.
+	for range 2 {
+		r, began := x.join(ctx)
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-deadline:
+			if latest := x.last(); latest != nil && latest.Standing().State == server.Rebuilding && time.Since(latest.finished) < justFinished {
+				return latest, nil
+			}
+			return nil, x.Progress()
+		}
+		if r.err != nil {
+			return nil, r.err
+		}
+		if began {
+			break
+		}
+	}
+	return x.last(), nil
+}
+
+func (x *Index) last() *reading {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.latest
+}
+
+// join gives the running refresh, and begins one if there is none.
+func (x *Index) join(ctx context.Context) (r *refresh, began bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.running != nil {
+		return x.running, false
+	}
+	r = &refresh{done: make(chan struct{})}
+	x.running = r
+	go func() {
+		defer close(r.done)
+		made, err := x.refreshUntilSteady(context.WithoutCancel(ctx))
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		r.err = err
+		x.running = nil
+		if err == nil {
+			x.latest = made
+		}
+	}()
+	return r, true
+}
+
+// refreshUntilSteady goes on from where it was if the history's files change under it.
+func (x *Index) refreshUntilSteady(ctx context.Context) (made *reading, err error) {
+	for range 5 {
+		if made, err = x.refresh(ctx); !errors.Is(err, ledger.ErrStale) {
+			break
+		}
+	}
+	return made, err
+}
+
+func (x *Index) refresh(ctx context.Context) (*reading, error) {
+	made := &reading{}
+	var versions server.Versions
+	var term event.Term
+	err := x.backend.Do(ctx, func(s *server.Server) {
+		made.View = viewOf(s)
+		made.siteName = s.Status().Site
+		made.reportItems = s.Roster().Setting(roster.SettingReportItems)
+		versions = s.Versions()
+		term = s.Term()
+	})
+	if err != nil {
+		return nil, err
+	}
+	x.noteChanges(term, versions)
+	if err := x.foldQueue(ctx, made.View); err != nil {
+		return nil, err
+	}
+	made.families = slices.SortedFunc(maps.Values(x.byBand), func(a, b *family) int { return strings.Compare(a.key, b.key) })
+	made.families = slices.Compact(made.families)
+	made.finished = time.Now()
+	return made, nil
+}
+
+// noteChanges drops the families that are out of date, and queues their keys and the new ones.
+func (x *Index) noteChanges(term event.Term, versions server.Versions) {
+	changed, all := versions.Since(x.versions)
+	if all || term == 0 || term != x.term { // versions are only comparable within one term
+		changed, _ = versions.Since(server.Versions{})
+		x.kin = &clinic.Index{}
+		x.byBand = map[string]*family{}
+		x.queue = nil
+	}
+	x.term = term
+	x.versions = versions
+	for entity := range changed {
+		if clinic.TypeOf(entity) != clinic.PatientType {
+			continue
+		}
+		x.kin.Add(entity)
+		stale := x.byBand[clinic.KeyOf(entity.Key)]
+		if stale == nil {
+			x.queue = append(x.queue, entity.Key)
+			continue
+		}
+		for _, chain := range stale.chains {
+			delete(x.byBand, clinic.KeyOf(chain.Key))
+			x.queue = append(x.queue, chain.Key)
+		}
+	}
+}
+
+// foldQueue keeps what it finishes, even if it fails.
+func (x *Index) foldQueue(ctx context.Context, view View) error {
+	if len(x.queue) > manyFolds {
+		defer bound.Frugal()()
+	}
+	x.read.Store(0)
+	x.due.Store(int64(len(x.queue)))
+	site := view.Site(x.kin)
+	var keeping sync.Mutex
+	err := wake.Each(ctx, x.queue, foldsAtOnce(), func(ctx context.Context, key string) error {
+		defer x.read.Add(1)
+		keeping.Lock()
+		done := x.byBand[clinic.KeyOf(key)] != nil // with a key that it is merged with, or before a failure
+		keeping.Unlock()
+		if done || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		f, err := foldFamily(site, view.Charts, key)
+		if err != nil {
+			return err
+		}
+		keeping.Lock()
+		defer keeping.Unlock()
+		for _, chain := range f.chains {
+			x.byBand[clinic.KeyOf(chain.Key)] = f
+		}
+		return nil
+	})
+	if err == nil {
+		x.queue = nil
+	}
+	return err
+}
+
+func foldFamily(site clinic.Site, read event.ChartReader, key string) (*family, error) {
+	site, allowance := site.Within(read, clinic.Need{})
+	people, chains, err := site.Cases(key)
+	if err != nil {
+		return nil, err
+	}
+	f := &family{key: chains[0].Key, chains: chains, first: math.MaxInt64, last: math.MinInt64}
+	for _, c := range people {
+		f.patients = append(f.patients, daily.Digest(c, allowance.Cut()))
+		for _, r := range c.Timeline {
+			f.first = min(f.first, r.At())
+			f.last = max(f.last, r.At())
+		}
+	}
+	if allowance.Omitted(clinic.PatientType) > 0 { // what was left out may be of any time
+		f.first = math.MinInt64
+		f.last = math.MaxInt64
+	}
+	return f, nil
+}

@@ -1,0 +1,173 @@
+package cases
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/bound"
+)
+
+const (
+	// recordsInAPart ends a part of an answer, once the charts in hand are finished.
+	recordsInAPart = 5000
+	// chartsAtATime is how many are searched between looks at the clock and at that count.
+	chartsAtATime = 32
+	// searchBytes is the most memory that the folds of one search take at once.
+	searchBytes = 96 << 20
+)
+
+// An Answer is a part of what a question found. The parts go through the patients by wristband, and each is in order of care.
+type Answer struct {
+	Standing server.Standing `json:"standing"`
+	Zone     string          `json:"zone"`
+	Records  []Found         `json:"records"`
+	// TooLong names the charts whose older notes, vital signs and attachments were not searched.
+	TooLong []string `json:"too_long"`
+	// Progress counts the charts that have records of the time that was asked for.
+	Progress Progress `json:"progress"`
+	// Next is the After of the next part, and is empty on the last.
+	Next string `json:"next,omitempty"`
+}
+
+// Search answers as much of a question as it can in about the time given. If the index is not up to date by then,
+// the error is a Progress.
+func (x *Index) Search(ctx context.Context, q Question, patience time.Duration) (answer Answer, err error) {
+	if _, err := q.filter(time.UTC); err != nil {
+		return answer, err
+	}
+	if q.Donation != "" {
+		answer, err = x.searchDonation(ctx, q)
+	} else {
+		answer, err = x.searchPatients(ctx, q, time.Now().Add(patience))
+	}
+	slices.SortStableFunc(answer.Records, func(a, b Found) int {
+		return cmp.Or(cmp.Compare(a.At, b.At), strings.Compare(a.Patient, b.Patient))
+	})
+	return answer, err
+}
+
+func newAnswer(view View) Answer {
+	return Answer{Standing: view.Standing(), Zone: daily.ZoneName(view.Now), Records: []Found{}, TooLong: []string{}}
+}
+
+func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Time) (Answer, error) {
+	r, err := x.current(ctx, time.After(time.Until(deadline)))
+	if err != nil {
+		return Answer{}, err
+	}
+	f, err := q.filter(r.Now.Location())
+	if err != nil {
+		return Answer{}, err
+	}
+	claim := bound.Bulk.Claim()
+	defer claim.Release()
+	if err := claim.Raise(ctx, searchBytes); err != nil {
+		return Answer{}, err
+	}
+	answer := newAnswer(r.View)
+	var left []*family
+	for _, one := range r.families {
+		if one.last >= f.from && one.first < f.to {
+			answer.Progress.Of++
+			if one.key > q.After {
+				left = append(left, one)
+			}
+		}
+	}
+	for len(left) > 0 {
+		some := left[:min(len(left), chartsAtATime)]
+		left = left[len(some):]
+		if err := answer.addAll(ctx, r.View, f, some); err != nil {
+			return answer, err
+		}
+		if len(left) > 0 && (len(answer.Records) >= recordsInAPart || time.Now().After(deadline)) {
+			answer.Next = some[len(some)-1].key
+			break
+		}
+	}
+	answer.Progress.Read = answer.Progress.Of - len(left)
+	return answer, nil
+}
+
+func (a *Answer) addAll(ctx context.Context, view View, f filter, families []*family) error {
+	var adding sync.Mutex
+	base := view.Site(nil)
+	return wake.Each(ctx, families, foldsAtOnce(), func(ctx context.Context, one *family) error {
+		site := base
+		site.Kin = KinOf(one.chains).Kin
+		site, allowance := site.Within(view.Charts, clinic.Need{})
+		people, _, err := site.Cases(one.key)
+		var found []Found
+		for _, c := range people {
+			for _, r := range f.matches(site, c.Timeline) {
+				found = append(found, foundOf(site, r, c))
+			}
+		}
+		adding.Lock()
+		defer adding.Unlock()
+		a.Records = append(a.Records, found...)
+		if allowance.Cut() || f.Drug == "" && allowance.Omitted(clinic.PatientType) > 0 {
+			a.TooLong = append(a.TooLong, one.key)
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+}
+
+// searchDonation gives the records of every bag of a donation. It needs no index, so a recall never waits for one.
+func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) {
+	view, err := Look(ctx, x.backend)
+	if err != nil {
+		return Answer{}, err
+	}
+	f, err := q.filter(view.Now.Location())
+	if err != nil {
+		return Answer{}, err
+	}
+	base := view.Site(KinOf(view.Named()))
+	site, _ := base.Within(view.Charts, clinic.Need{})
+	units, err := site.Donation(q.Donation)
+	if err != nil {
+		return Answer{}, err
+	}
+	answer := newAnswer(view)
+	listed := map[event.ID]bool{} // a bag is given under each of its labels
+	for _, unit := range units {
+		for _, r := range f.matches(site, unit.Timeline) {
+			if listed[r.ID] {
+				continue
+			}
+			listed[r.ID] = true
+			c, err := recipient(base, view, r)
+			if err != nil {
+				return answer, err
+			}
+			answer.Records = append(answer.Records, foundOf(site, r, c))
+		}
+	}
+	return answer, nil
+}
+
+// recipient is the patient whose chart has a unit's record now, after any merges and splits, or nobody.
+func recipient(site clinic.Site, view View, r *clinic.Record) (clinic.Case, error) {
+	key := r.Key(clinic.PatientType)
+	if key == "" {
+		return clinic.Case{}, nil
+	}
+	site, _ = site.Within(view.Charts, clinic.Need{})
+	people, _, err := site.Cases(key)
+	for _, c := range people {
+		if slices.ContainsFunc(c.Timeline, func(own *clinic.Record) bool { return own.ID == r.ID }) {
+			return c, err
+		}
+	}
+	return clinic.Case{Summary: clinic.Summary{Key: key}}, err
+}

@@ -1,0 +1,129 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/cases"
+)
+
+// reportPath answers with a reportLine now and then, and last with one that has the report or an error.
+const reportPath = "/report"
+
+type reportLine struct {
+	Progress cases.Progress
+	Report   *cases.Report
+	Error    string
+}
+
+// ReportOptions say which report is wanted.
+type ReportOptions struct {
+	Day string // empty is today
+	// Partial allows a report while the site is rebuilding or has gaps.
+	Partial bool
+}
+
+// Report gives the daily report. If that takes long, it says now and then how far the server has got.
+func (c *Client) Report(ctx context.Context, options ReportOptions, progress func(cases.Progress)) (cases.Report, error) {
+	response, err := c.post(ctx, reportPath, options)
+	if err != nil {
+		return cases.Report{}, err
+	}
+	defer response.Body.Close()
+	for lines := json.NewDecoder(response.Body); ; {
+		var line reportLine
+		switch err := lines.Decode(&line); {
+		case err != nil:
+			return cases.Report{}, fmt.Errorf("the report was cut short: %w", err)
+		case line.Error != "":
+			return cases.Report{}, errors.New(line.Error)
+		case line.Report != nil:
+			return *line.Report, nil
+		}
+		progress(line.Progress)
+	}
+}
+
+func (h handlers) report(w http.ResponseWriter, r *http.Request) {
+	lines := json.NewEncoder(w) // which fails only if the caller has gone
+	waiting, done := context.WithCancel(r.Context())
+	var telling sync.WaitGroup
+	telling.Go(func() {
+		for wake.After(waiting, 1500*time.Millisecond) {
+			_ = lines.Encode(reportLine{Progress: h.patients.Progress()})
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	report, err := h.makeReport(r)
+	done()
+	telling.Wait()
+	if err != nil {
+		_ = lines.Encode(reportLine{Error: err.Error()})
+		return
+	}
+	_ = lines.Encode(reportLine{Report: &report})
+}
+
+func (h handlers) makeReport(r *http.Request) (report cases.Report, err error) {
+	var options ReportOptions
+	if err := json.NewDecoder(r.Body).Decode(&options); err != nil {
+		return report, err
+	}
+	refuse := func(st server.Standing) error {
+		if options.Partial || !st.Unsettled() {
+			return nil
+		}
+		return fmt.Errorf("the history is not complete (%s); add --partial to count what there is", Describe(st))
+	}
+	view, err := cases.Look(r.Context(), h.backend)
+	if err == nil {
+		err = refuse(view.Standing()) // before any chart is read for nothing
+	}
+	if err == nil {
+		report, err = h.patients.Report(r.Context(), options.Day, nil)
+	}
+	if err == nil {
+		err = refuse(report.Standing)
+	}
+	return report, err
+}
+
+// DescribeReport says in one line how far a report's counts can be trusted.
+func DescribeReport(report cases.Report) string {
+	line := Describe(report.Standing)
+	if report.Standing.State != server.Whole || len(report.Standing.Except) > 0 {
+		line += "; counts may be too low"
+	}
+	if !report.Ended {
+		line += "; the day is not over"
+	}
+	return line
+}
+
+// CheckReportItems says what is wrong with a table of the daily report's items, if anything.
+func CheckReportItems(table string) error {
+	if !utf8.ValidString(table) {
+		return errors.New("the table is not UTF-8 text; save it as UTF-8")
+	}
+	_, err := daily.ParseItems(table)
+	return err
+}
+
+// SetReportItems replaces the daily report's items, and so the ticks on every phone's forms.
+func (c *Client) SetReportItems(ctx context.Context, table string) error {
+	if err := CheckReportItems(table); err != nil {
+		return err
+	}
+	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingReportItems, Value: table})
+	return err
+}
