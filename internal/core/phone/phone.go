@@ -124,6 +124,9 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 
 func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	purging := loadPurging(st)
+	if id.retired && eraseAgain(st) {
+		purging.purgedAt = 0
+	}
 	st, err := store.Preload(st, neededAtBoot)
 	if err != nil {
 		return nil, err

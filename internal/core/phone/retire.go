@@ -2,9 +2,12 @@ package phone
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
 )
 
 // oldRetiredKey is where 0.4.0 marked a retirement. It is copied into the identity when that is loaded.
@@ -12,6 +15,18 @@ const oldRetiredKey = "pe"
 
 // ErrRetired refuses a write on a phone that has erased itself.
 var ErrRetired = errors.New("this phone has been retired; record it on another")
+
+// eraseAgain deletes whatever records a power cut has brought back to a retired phone, and reports whether there were
+// any. They were all safe without it, and servers take it to hold nothing.
+func eraseAgain(st store.Store) (found bool) {
+	for _, key := range slices.Sorted(maps.Keys(st.List())) {
+		if !neededAtBoot(key) {
+			st.Delete(key)
+			found = true
+		}
+	}
+	return found
+}
 
 // retire erases the phone's records, if the server has released every one of them and the outbox is empty.
 // Otherwise it does nothing, and the server tries again.

@@ -61,6 +61,12 @@ func (p *Phone) bestFor(need event.Spans, level run.Parts, given map[string]bool
 		if given[it.Key] || !it.Parts.Has(level) || !need.Overlaps(it.Span) || level.Has(run.Rest) && !it.CarriesAny(need) {
 			continue
 		}
+		if ok && it.Span == best.Span && it.Parts.Has(run.Paged) != best.Parts.Has(run.Paged) {
+			if it.Parts.Has(run.Paged) { // only its essentials can be joined to the other bodies of the page's shares
+				best = it
+			}
+			continue
+		}
 		if !ok {
 			first = need.Within(it.Span)[0].From
 		}

@@ -17,7 +17,7 @@ const (
 func (p *Phone) submit() {
 	l := p.link
 	o := p.outbox
-	if l.term == 0 || len(o.queue) == 0 || l.unanswered >= wire.MaxUnanswered {
+	if l.term == 0 || len(o.queue) == 0 {
 		return
 	}
 	if l.waiting {
@@ -28,7 +28,8 @@ func (p *Phone) submit() {
 	for _, w := range o.queue[:min(len(o.queue), unaskedWrites)] {
 		size += len(w.Event.Body)
 	}
-	if len(o.queue) > unaskedWrites || size > unaskedBytes {
+	// A phone that held writes back in silence would be taken to have none, however long its receipts took.
+	if len(o.queue) > unaskedWrites || size > unaskedBytes || l.unanswered >= wire.MaxUnanswered {
 		l.waiting = true
 		l.hurried = true
 		p.send(&wire.Waiting{})

@@ -42,3 +42,24 @@ func TestAPhoneThatRetiredUnderTheLastReleaseStaysRetired(t *testing.T) {
 	s.boot(disk)
 	expectNoDamageRevives(t, s, disk)
 }
+
+func TestARetiredPhoneErasesWhatAPowerCutBringsBack(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "leaver")
+	s.write(8)
+	s.syncAll()
+	disk := phones[3].disk
+	before := disk.Clone()
+	s.beginRetiring("leaver")
+	s.awaitRetired(phones[3].Phone)
+	undone := 0
+	for key := range before.List() {
+		if _, kept := disk.List()[key]; !kept {
+			disk.Put(key, must(before.Get(key)))
+			undone++
+		}
+	}
+	p := must(phone.Open(disk, phone.Config{Random: s.random}))
+	if held := p.Status().Bytes; undone == 0 || held > 0 {
+		t.Errorf("with %d deletes undone, it holds %d bytes", undone, held)
+	}
+}
