@@ -230,7 +230,7 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 		vitals[i].wrongClock = a.wrong[vitals[i].ID]
 	}
 	marked := map[*event.Entry]bool{vitals[0].entry: true, vitals.last().entry: true}
-	vitals = witness{}.inCareOrder(vitals)
+	vitals = knowledge{}.inCareOrder(vitals)
 	markLatest := func(has func(*Record) bool) {
 		for i, found := len(vitals)-1, 0; i >= 0 && found < readingsKept; i-- {
 			if has(vitals[i]) {
@@ -257,7 +257,7 @@ func markSupports(inOrder history, marked map[*event.Entry]bool) {
 		for before >= 0 && (before >= i || !marked[inOrder[before].entry]) {
 			before--
 		}
-		if !marked[r.entry] || before < 0 || !(witness{}).precedes(r, inOrder[before]) {
+		if !marked[r.entry] || before < 0 || !(knowledge{}).precedes(r, inOrder[before]) {
 			continue
 		}
 		for support := i - 1; support > before; support-- {

@@ -15,20 +15,20 @@ var RelatedKinds = [][]string{
 
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
-var weighedAgainst = map[string]func(witness, person) history{
-	KindTriage:      func(w witness, p person) history { return w.unreplaced(p.triages()) },
+var weighedAgainst = map[string]func(knowledge, person) history{
+	KindTriage:      func(k knowledge, p person) history { return k.unreplaced(p.triages()) },
 	KindMove:        places,
 	KindDischarge:   places,
-	KindRegister:    func(w witness, p person) history { return append(p.of(KindRegister), places(w, p)...) },
-	KindSplit:       func(_ witness, p person) history { return p.history },
+	KindRegister:    func(k knowledge, p person) history { return append(p.of(KindRegister), places(k, p)...) },
+	KindSplit:       func(_ knowledge, p person) history { return p.history },
 	KindOrder:       drugs,
 	KindDose:        drugs,
-	KindAcknowledge: func(w witness, p person) history { return w.late(p.history).of(KindDose) },
+	KindAcknowledge: func(k knowledge, p person) history { return k.late(p.history).of(KindDose) },
 }
 
-func places(w witness, p person) history { return w.unreplaced(p.changesOfPlace()) }
+func places(k knowledge, p person) history { return k.unreplaced(p.changesOfPlace()) }
 
-func drugs(_ witness, p person) history { return append(p.of(KindDose), p.of(KindAllergy)...) }
+func drugs(_ knowledge, p person) history { return append(p.of(KindDose), p.of(KindAllergy)...) }
 
 // Basis gives the records that a new write replaces or is weighed against. Whoever shows a chart to staff puts it in
 // their writes, so that those settle a dispute of any age, and none that was not shown.
@@ -42,7 +42,7 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			if err != nil {
 				return basis, err
 			}
-			records = slices.Concat(records, pick(p.witness(), p), p.of(KindMerge, KindSplit))
+			records = slices.Concat(records, pick(p.knowledge(), p), p.of(KindMerge, KindSplit))
 			basis.Charts = append(basis.Charts, p.family.chains...)
 		case TypeOf(entity) == UnitType && slices.Contains(custodyKinds, kind):
 			d, err := s.donation(entity.Key)
@@ -50,7 +50,7 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				return basis, err
 			}
 			h := d.holding(entity.Key).chains.together()
-			records = slices.Concat(records, groupReceipts(h), witness{}.unreplaced(h.of(custodyKinds...)))
+			records = slices.Concat(records, groupReceipts(h), knowledge{}.unreplaced(h.of(custodyKinds...)))
 		}
 	}
 	for _, r := range slices.Backward(records) {

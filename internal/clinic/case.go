@@ -43,10 +43,10 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 
 func (s Site) caseOf(p person) Case {
 	sum, in := s.stayOf(p)
-	w := p.witness()
+	k := p.knowledge()
 	sum.Allergies = p.allergies()
-	sum.Triage = in.triage(w, p.triages())
-	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(w, p.groupings())
+	sum.Triage = in.triage(k, p.triages())
+	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(k, p.groupings())
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 	}
@@ -65,7 +65,7 @@ func (p person) stays() (stays []Stay) {
 	for _, r := range p.changesOfPlace() {
 		changes[r] = true
 	}
-	for _, r := range p.witness().inCareOrder(p.of(KindRegister, KindMove, KindSurgery, KindDischarge)) {
+	for _, r := range p.knowledge().inCareOrder(p.of(KindRegister, KindMove, KindSurgery, KindDischarge)) {
 		if len(stays) == 0 || changes[r] && stays[len(stays)-1].isFollowedBy(r) {
 			stays = append(stays, Stay{Arrival: r})
 		}

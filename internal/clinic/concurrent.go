@@ -6,41 +6,41 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A witness says what each author of a chart had seen.
-type witness struct {
+// knowledge says what each author of a chart had seen.
+type knowledge struct {
 	merges history
 	opened map[*Record]*Links // the merges that some records' authors held, since each is weighed against many
 }
 
-func (p person) witness() witness {
-	return witness{merges: p.of(KindMerge), opened: map[*Record]*Links{}}
+func (p person) knowledge() knowledge {
+	return knowledge{merges: p.of(KindMerge), opened: map[*Record]*Links{}}
 }
 
 // saw reports whether the author of later held earlier, which comes before it in history.
-func (w witness) saw(later, earlier *Record) bool {
+func (k knowledge) saw(later, earlier *Record) bool {
 	held := later.held(earlier)
-	if !held || len(w.merges) == 0 || shareEntity(later, earlier) {
+	if !held || len(k.merges) == 0 || shareEntity(later, earlier) {
 		return held
 	}
 	// An event only says what was held of its own entities. Whoever held a merge opened both charts as one.
-	links := w.linksOf(later)
+	links := k.linksOf(later)
 	return links.Survivor(later.band()) == links.Survivor(earlier.band())
 }
 
-func (w witness) linksOf(r *Record) *Links {
+func (k knowledge) linksOf(r *Record) *Links {
 	const mostLinks = 1 << 18 // in all, which is some megabytes
-	if w.opened[r] == nil {
-		if len(w.opened)*len(w.merges) > mostLinks {
-			clear(w.opened)
+	if k.opened[r] == nil {
+		if len(k.opened)*len(k.merges) > mostLinks {
+			clear(k.opened)
 		}
-		w.opened[r] = &Links{}
-		for _, merge := range w.merges {
+		k.opened[r] = &Links{}
+		for _, merge := range k.merges {
 			if r.knew(merge) {
-				w.opened[r].Add(merge)
+				k.opened[r].Add(merge)
 			}
 		}
 	}
-	return w.opened[r]
+	return k.opened[r]
 }
 
 // held goes by position alone. What the author did not name is taken as unseen, however old it is.

@@ -18,11 +18,11 @@ const (
 )
 
 // current gives the records that nothing has replaced, in order of care. More than one is a doubt.
-func (w witness) current(h history) history {
-	candidates := w.inCareOrder(w.unreplaced(h))
+func (k knowledge) current(h history) history {
+	candidates := k.inCareOrder(k.unreplaced(h))
 	var kept history
 	for i, r := range candidates {
-		outdated := slices.ContainsFunc(candidates[i+1:], func(later *Record) bool { return w.outdates(later, r) })
+		outdated := slices.ContainsFunc(candidates[i+1:], func(later *Record) bool { return k.outdates(later, r) })
 		if !outdated {
 			kept = append(kept, r)
 		}
@@ -31,16 +31,16 @@ func (w witness) current(h history) history {
 }
 
 // unreplaced leaves out each record that was seen by the author of one that was written at the time.
-func (w witness) unreplaced(h history) history {
+func (k knowledge) unreplaced(h history) history {
 	var prompt, backdated history
 	for _, r := range h {
 		if !r.doneEarlier() {
-			seen := func(old *Record) bool { return w.saw(r, old) }
+			seen := func(old *Record) bool { return k.saw(r, old) }
 			prompt = slices.DeleteFunc(prompt, seen)
 			backdated = slices.DeleteFunc(backdated, seen)
 		}
 		switch {
-		case slices.ContainsFunc(prompt, func(old *Record) bool { return w.sawAhead(old, r) }):
+		case slices.ContainsFunc(prompt, func(old *Record) bool { return k.sawAhead(old, r) }):
 		case r.doneEarlier():
 			backdated = append(backdated, r)
 		default:
@@ -55,14 +55,14 @@ func (w witness) unreplaced(h history) history {
 }
 
 // outdates reports whether times of care settle it that one unreplaced record comes after another.
-func (w witness) outdates(later, earlier *Record) bool {
+func (k knowledge) outdates(later, earlier *Record) bool {
 	apart := later.careTime() - earlier.careTime()
 	switch {
 	case apart <= 0 || !later.doneEarlier() && !earlier.doneEarlier():
 		return false
 	case earlier.mayFollow(later):
 		return false
-	case w.saw(later, earlier) || w.saw(earlier, later):
+	case k.saw(later, earlier) || k.saw(earlier, later):
 		return true
 	}
 	// The two were written unknown to each other. One that was written at the time stays until somebody has seen it.
@@ -79,11 +79,11 @@ func (r *Record) mayFollow(backdated *Record) bool {
 }
 
 // inCareOrder gives records in the order in which the care was given.
-func (w witness) inCareOrder(h history) history {
+func (k knowledge) inCareOrder(h history) history {
 	ordered := make(history, 0, len(h))
 	for _, r := range h {
 		at := len(ordered)
-		for at > 0 && w.precedes(r, ordered[at-1]) {
+		for at > 0 && k.precedes(r, ordered[at-1]) {
 			at--
 		}
 		ordered = slices.Insert(ordered, at, r)
@@ -92,11 +92,11 @@ func (w witness) inCareOrder(h history) history {
 }
 
 // precedes reports whether a record's care came before that of one which is listed before it.
-func (w witness) precedes(r, listed *Record) bool {
+func (k knowledge) precedes(r, listed *Record) bool {
 	switch {
-	case !r.doneEarlier() && w.follows(r, listed):
+	case !r.doneEarlier() && k.follows(r, listed):
 		return false
-	case !listed.doneEarlier() && w.sawAhead(listed, r):
+	case !listed.doneEarlier() && k.sawAhead(listed, r):
 		return true
 	case !r.doneEarlier() && !listed.doneEarlier() && listed.stampedBefore(r):
 		return false // however fast the other's clock was
@@ -109,13 +109,13 @@ func (w witness) precedes(r, listed *Record) bool {
 }
 
 // follows is saw, for records that may no longer be in history order.
-func (w witness) follows(r, listed *Record) bool { return w.saw(r, listed) && !w.sawAhead(listed, r) }
+func (k knowledge) follows(r, listed *Record) bool { return k.saw(r, listed) && !k.sawAhead(listed, r) }
 
 // sawAhead reports whether a record's author held one that history lists after it. That happens when a server stamps
 // in a term that sorts below one already used.
-func (w witness) sawAhead(r, listedLater *Record) bool {
+func (k knowledge) sawAhead(r, listedLater *Record) bool {
 	return r.Position.Seq != 0 && r.Position.Term < listedLater.Position.Term &&
-		r.entry.Saw(listedLater.entry) && w.saw(r, listedLater)
+		r.entry.Saw(listedLater.entry) && k.saw(r, listedLater)
 }
 
 // stampedBefore reports whether a server had stamped this record by the time that another was written.

@@ -9,14 +9,14 @@ import (
 const sameDose = 30 * time.Minute
 
 // doubleDoses raises each dose that was given by someone who did not know that it had been.
-func (in *inbox) doubleDoses(w witness, c *drugChart) {
+func (in *inbox) doubleDoses(k knowledge, c *drugChart) {
 	raised := map[[2]*Record]bool{}
 	raise := func(a, b *Dose) {
 		pair := [2]*Record{a.record, b.record}
 		if b.record.before(a.record) {
 			slices.Reverse(pair[:])
 		}
-		unknowing := !w.saw(pair[1], pair[0]) && !w.sawAhead(pair[0], pair[1])
+		unknowing := !k.saw(pair[1], pair[0]) && !k.sawAhead(pair[0], pair[1])
 		if unknowing && !raised[pair] {
 			raised[pair] = true
 			in.raise(AlertDose, "One dose was given twice", pair[:], (*Record).Dose)

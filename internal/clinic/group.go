@@ -42,8 +42,8 @@ func (h history) groupings() history {
 }
 
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
-func (in *inbox) bloodGroup(w witness, groupings history) (group string, withheld bool) {
-	current := w.current(groupings)
+func (in *inbox) bloodGroup(k knowledge, groupings history) (group string, withheld bool) {
+	current := k.current(groupings)
 	if len(current) == 0 {
 		return "", false
 	}

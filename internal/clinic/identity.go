@@ -126,7 +126,7 @@ func (f *family) namings() map[string]Naming {
 func (p person) registrations() history {
 	var others, own history
 	band := KeyOf(p.survivor)
-	for _, r := range p.witness().inCareOrder(p.of(KindRegister)) {
+	for _, r := range p.knowledge().inCareOrder(p.of(KindRegister)) {
 		if r.band() == band {
 			own = append(own, r)
 		} else {

@@ -64,7 +64,7 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 		if sum.InCare() {
 			use.Wards = append(use.Wards, sum.Wards()...)
 		}
-		if err := in.mismatches(p.witness(), *p); err != nil {
+		if err := in.mismatches(p.knowledge(), *p); err != nil {
 			return use, err
 		}
 		for _, unit := range p.unsuitedUnits(in.alerts) {

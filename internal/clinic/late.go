@@ -20,9 +20,9 @@ const (
 )
 
 // lateArrivals raises doses and allergies that others may have acted without.
-func (in *inbox) lateArrivals(w witness, h history) {
-	late := w.late(h)
-	open := in.openCourses(w, late.of(KindDose), h.of(KindAcknowledge))
+func (in *inbox) lateArrivals(k knowledge, h history) {
+	late := k.late(h)
+	open := in.openCourses(k, late.of(KindDose), h.of(KindAcknowledge))
 	isOpen := map[*Record]bool{}
 	for _, r := range slices.Concat(open...) {
 		isOpen[r] = true
@@ -42,13 +42,13 @@ func (in *inbox) lateArrivals(w witness, h history) {
 }
 
 // late picks out the late doses and allergies.
-func (w witness) late(h history) (late history) {
+func (k knowledge) late(h history) (late history) {
 	var next, nextTerm *Record // the next order or dose, and the first one of a later term
 	for _, r := range slices.Backward(h.of(KindAllergy, KindOrder, KindDose)) {
 		if next != nil && next.Position.Term > r.Position.Term {
 			nextTerm = next
 		}
-		if r.Kind != KindOrder && r.Position.Seq != 0 && (r.slowToArrive() || w.missed(nextTerm, r)) {
+		if r.Kind != KindOrder && r.Position.Seq != 0 && (r.slowToArrive() || k.missed(nextTerm, r)) {
 			late = append(late, r)
 		}
 		if r.Kind != KindAllergy && r.Position.Seq != 0 {
@@ -62,8 +62,8 @@ func (w witness) late(h history) (late history) {
 func (r *Record) slowToArrive() bool { return r.entry.Stamped*1000-r.Time > lateAfter.Milliseconds() }
 
 // missed reports whether drugs were ordered or given, under a new server, without a record of the old one.
-func (w witness) missed(next, old *Record) bool {
-	if next == nil || w.saw(next, old) {
+func (k knowledge) missed(next, old *Record) bool {
+	if next == nil || k.saw(next, old) {
 		return false
 	}
 	return old.Kind == KindAllergy || next.Time-old.Time < doseMatters.Milliseconds()
@@ -94,7 +94,7 @@ func courses(doses history) (all []history) {
 
 // openCourses gives the late doses that nobody has acknowledged. Acknowledging a shared alert covers each dose that it
 // names, and the earlier ones of that course which its author held: one that turns up afterwards is raised.
-func (in *inbox) openCourses(w witness, doses, acknowledgements history) (open []history) {
+func (in *inbox) openCourses(k knowledge, doses, acknowledgements history) (open []history) {
 	naming := map[string]history{}
 	for _, ack := range acknowledgements {
 		if ids, shared := strings.CutSuffix(ack.Field("alert"), andEarlier); shared {
@@ -108,7 +108,7 @@ func (in *inbox) openCourses(w witness, doses, acknowledgements history) (open [
 		for _, r := range course {
 			id := r.ID.String()
 			covering = append(covering, naming[id]...)
-			held := slices.ContainsFunc(covering, func(ack *Record) bool { return w.saw(ack, r) })
+			held := slices.ContainsFunc(covering, func(ack *Record) bool { return k.saw(ack, r) })
 			if !held && naming[id] == nil && !in.acked[AlertLate+":"+id] {
 				left = append(left, r)
 			}

@@ -34,12 +34,12 @@ func (s Site) stayOf(p person) (Summary, *inbox) {
 		sum.Update(r)
 	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	w := p.witness()
-	sum.Rivals = in.rivals(w, p)
+	k := p.knowledge()
+	sum.Rivals = in.rivals(k, p)
 	if len(sum.Rivals) > 0 {
 		sum.Identity = eitherOf(sum.Rivals)
 	}
-	in.place(w, p, &sum)
+	in.place(k, p, &sum)
 	sum.Alerts = in.alerts
 	return sum, in
 }

@@ -4,12 +4,12 @@ import "slices"
 
 // mismatches raises each transfusion of a unit that does not suit the patient, as the records now stand. Whoever gave it
 // may have had no warning, if the unit's receipt or the patient's group reached them only afterwards.
-func (in *inbox) mismatches(w witness, p person) error {
+func (in *inbox) mismatches(k knowledge, p person) error {
 	transfusions := p.of(KindTransfusion)
 	if len(transfusions) == 0 {
 		return nil
 	}
-	groupings := w.current(p.groupings()) // all of them, since a group that is disputed may be the true one
+	groupings := k.current(p.groupings()) // all of them, since a group that is disputed may be the true one
 	bags := map[string]*bag{}             // by label, so that each donation is read once
 	for _, r := range transfusions {
 		key := r.Key(UnitType)
@@ -64,5 +64,5 @@ func (b *bag) receipts() history {
 
 // groupReceipts gives the receipts with a group that nobody has knowingly replaced. More than one must agree.
 func groupReceipts(h history) history {
-	return witness{}.current(slices.DeleteFunc(h.of(KindBloodReceive), func(r *Record) bool { return r.Field("group") == "" }))
+	return knowledge{}.current(slices.DeleteFunc(h.of(KindBloodReceive), func(r *Record) bool { return r.Field("group") == "" }))
 }

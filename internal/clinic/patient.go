@@ -36,7 +36,7 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Timeline:     who.history,
 		ReportItems:  who.reportItems(),
 	}
-	vitals := who.witness().inCareOrder(who.of(KindVitals))
+	vitals := who.knowledge().inCareOrder(who.of(KindVitals))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]

@@ -80,7 +80,7 @@ func (s Site) ward(id event.ID) string {
 // that admits them, names a ward, or is under a new wristband. Any other only changes their details.
 func (p person) changesOfPlace() (changes history) {
 	known := map[string]bool{}
-	for _, r := range p.witness().inCareOrder(p.of(KindRegister, KindMove, KindDischarge)) {
+	for _, r := range p.knowledge().inCareOrder(p.of(KindRegister, KindMove, KindDischarge)) {
 		left := len(changes) > 0 && changes.last().Kind == KindDischarge
 		if r.Kind != KindRegister || left && (r.admits() || r.Field("ward") != "" || !known[r.band()]) {
 			changes = append(changes, r)
@@ -92,17 +92,17 @@ func (p person) changesOfPlace() (changes history) {
 
 // whereabouts gives the records that each say where the patient is now. A merge by itself moves and discharges nobody,
 // so a wristband's registration is one of them if it disagrees with the rest, and nothing has been written knowing both.
-func (p person) whereabouts(w witness) history {
+func (p person) whereabouts(k knowledge) history {
 	changes := p.changesOfPlace()
-	current := w.current(changes)
+	current := k.current(changes)
 	returned := current.of(KindRegister).last()
 	current = slices.DeleteFunc(current, func(r *Record) bool {
 		return r.Kind == KindDischarge && returned != nil && returned.knew(r)
 	})
-	if len(w.merges) == 0 {
+	if len(k.merges) == 0 {
 		return current
 	}
-	stays := p.untouchedStays(w, changes)
+	stays := p.untouchedStays(k, changes)
 	all := slices.Concat(stays, current)
 	wards := slices.DeleteFunc(slices.Clone(all), func(r *Record) bool { return r.Field("ward") == "" })
 	if len(current.of(KindDischarge)) > 0 || wards.differ(func(r *Record) string { return wardName(r.Field("ward")) }) {
@@ -112,12 +112,12 @@ func (p person) whereabouts(w witness) history {
 }
 
 // untouchedStays gives the registration that placed each wristband that has no change of place, either of its own or since its merge.
-func (p person) untouchedStays(w witness, changes history) (stays history) {
+func (p person) untouchedStays(k knowledge, changes history) (stays history) {
 	touched := map[string]bool{}
 	for _, r := range changes {
 		touched[r.band()] = true
 	}
-	for _, merge := range w.merges {
+	for _, merge := range k.merges {
 		knew := func(r *Record) bool { return r.knew(merge) || r.byOutsider() && merge.before(r) }
 		if slices.ContainsFunc(changes, knew) {
 			from, into := merge.Merged()
@@ -140,7 +140,7 @@ func (p person) untouchedStays(w witness, changes history) (stays history) {
 }
 
 // place follows moves and discharges. A patient is discharged only when no move is left that the discharge did not know of.
-func (in *inbox) place(w witness, p person, sum *Summary) {
+func (in *inbox) place(k knowledge, p person, sum *Summary) {
 	j := in.site.firstPlace(p)
 	changes := p.changesOfPlace()
 	for i, r := range changes {
@@ -153,7 +153,7 @@ func (in *inbox) place(w witness, p person, sum *Summary) {
 		}
 		j.to(r.Place())
 	}
-	current := p.whereabouts(w)
+	current := p.whereabouts(k)
 	if len(changes) > 0 && changes.last().Kind == KindDischarge && len(current) > len(current.of(KindDischarge)) {
 		for _, r := range current.of(KindMove, KindRegister) { // the stay that has not ended
 			j.to(r.Place())

@@ -72,7 +72,7 @@ func sameBirth(a, b string) bool { return strings.HasPrefix(a, b) || strings.Has
 
 // rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
 // are not compared, since whoever merged them has said that they are one person.
-func (in *inbox) rivals(w witness, p person) (rivals []Rival) {
+func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
 	var bands []string
 	byBand := map[string]history{}
 	for _, r := range p.of(KindRegister) {
@@ -82,7 +82,7 @@ func (in *inbox) rivals(w witness, p person) (rivals []Rival) {
 		}
 	}
 	for _, band := range bands {
-		found := in.site.rivalsIn(w, byBand[band])
+		found := in.site.rivalsIn(k, byBand[band])
 		if len(found) < 2 {
 			continue
 		}
@@ -90,7 +90,7 @@ func (in *inbox) rivals(w witness, p person) (rivals []Rival) {
 		for i := range found {
 			disputed = append(disputed, found[i].registrations...)
 		}
-		p.attribute(w, found)
+		p.attribute(k, found)
 		in.raise(AlertIdentity, "Wristband "+disputed[0].Key(PatientType)+" may be on more than one person", disputed, particulars)
 		rivals = append(rivals, found...)
 	}
@@ -98,8 +98,8 @@ func (in *inbox) rivals(w witness, p person) (rivals []Rival) {
 }
 
 // rivalsIn sorts one wristband's registrations into as few people as can be.
-func (s Site) rivalsIn(w witness, registrations history) (rivals []Rival) {
-	claims := w.claims(registrations)
+func (s Site) rivalsIn(k knowledge, registrations history) (rivals []Rival) {
+	claims := k.claims(registrations)
 	for _, r := range registrations {
 		claim, ok := claims[r]
 		if !ok {
@@ -124,7 +124,7 @@ func (s Site) rivalsIn(w witness, registrations history) (rivals []Rival) {
 
 // claims gives what each registration says, less the traits that a later one knowingly changed. One that is left
 // with no trait has no claim. An arrival changes nothing knowingly, since it says who has come, not who was here.
-func (w witness) claims(registrations history) map[*Record]*Identity {
+func (k knowledge) claims(registrations history) map[*Record]*Identity {
 	claims := map[*Record]*Identity{}
 	standing := map[string]history{} // by trait
 	spelt := map[string]bool{}
@@ -138,7 +138,7 @@ func (w witness) claims(registrations history) map[*Record]*Identity {
 				continue
 			}
 			standing[t.field] = slices.DeleteFunc(standing[t.field], func(old *Record) bool {
-				replaced := !arrival && w.saw(r, old)
+				replaced := !arrival && k.saw(r, old)
 				if replaced {
 					*t.of(claims[old]) = ""
 				}
@@ -156,21 +156,21 @@ func (w witness) claims(registrations history) map[*Record]*Identity {
 }
 
 // attribute gives each rival their registrations, and the records whose authors had heard of that rival alone.
-func (p person) attribute(w witness, rivals []Rival) {
+func (p person) attribute(k knowledge, rivals []Rival) {
 	for _, r := range p.history {
-		if i := owner(w, r, rivals); i >= 0 && r.movable() {
+		if i := owner(k, r, rivals); i >= 0 && r.movable() {
 			rivals[i].Records = append(rivals[i].Records, r.ID)
 		}
 	}
 }
 
 // owner gives the index of the rival whom a record must be about, or -1.
-func owner(w witness, r *Record, rivals []Rival) int {
+func owner(k knowledge, r *Record, rivals []Rival) int {
 	if i := slices.IndexFunc(rivals, func(rival Rival) bool { return slices.Contains(rival.registrations, r) }); i >= 0 {
 		return i
 	}
 	heardOf := func(rival Rival) bool {
-		return slices.ContainsFunc(rival.registrations, func(first *Record) bool { return first.before(r) && w.saw(r, first) })
+		return slices.ContainsFunc(rival.registrations, func(first *Record) bool { return first.before(r) && k.saw(r, first) })
 	}
 	i := slices.IndexFunc(rivals, heardOf)
 	if slices.ContainsFunc(rivals[i+1:], heardOf) {

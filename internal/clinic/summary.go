@@ -131,24 +131,24 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		sum.Update(r)
 	}
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	w := p.witness()
-	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(w, p.groupings())
-	sum.Rivals = in.rivals(w, p)
+	k := p.knowledge()
+	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(k, p.groupings())
+	sum.Rivals = in.rivals(k, p)
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 		sum.Identity = eitherOf(sum.Rivals)
 	}
 	in.unsorted(p, &sum)
-	sum.Triage = in.triage(w, p.triages())
-	in.place(w, p, &sum)
-	in.vitalsInDoubt(w, p.of(KindVitals))
+	sum.Triage = in.triage(k, p.triages())
+	in.place(k, p, &sum)
+	in.vitalsInDoubt(k, p.of(KindVitals))
 	if sum.Discharged == "" {
 		sum.Due = drugs.due()
 	}
-	in.doubleDoses(w, drugs)
+	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))
-	in.lateArrivals(w, p.history)
-	err := in.mismatches(w, p)
+	in.lateArrivals(k, p.history)
+	err := in.mismatches(k, p)
 	in.tooLarge()
 	sum.Alerts, sum.MoreAlerts = in.worded()
 	return sum.under(key), err

@@ -43,8 +43,8 @@ func (p person) triages() history {
 }
 
 // triage gives the most urgent of the triages that nobody has knowingly replaced.
-func (in *inbox) triage(w witness, triages history) Triage {
-	current := w.current(triages)
+func (in *inbox) triage(k knowledge, triages history) Triage {
+	current := k.current(triages)
 	var shown Triage
 	for i, r := range current {
 		if i == 0 || urgency(category(r)) >= urgency(shown.Category) {

@@ -94,7 +94,7 @@ func (s Site) unit(b *bag) *Unit {
 		u.Candidates = append(u.Candidates, candidate.key)
 	}
 	custody := h.of(custodyKinds...)
-	for _, r := range (witness{}).inCareOrder(custody) {
+	for _, r := range (knowledge{}).inCareOrder(custody) {
 		u.Apply(r)
 	}
 	in := s.inbox(event.Entity{Type: UnitType, Key: b.key}, h)
@@ -118,7 +118,7 @@ func (s Site) unit(b *bag) *Unit {
 // claims gives the records that each say where the unit is now. Steps that merely led up to a later one make no
 // claim, seen or not: a receipt, and a handover that a transfusion followed.
 func claims(custody history) history {
-	current := witness{}.current(custody)
+	current := knowledge{}.current(custody)
 	transfused := len(current) > 0 && current.last().Kind == KindTransfusion
 	return slices.DeleteFunc(current, func(r *Record) bool {
 		return r.Kind == KindBloodReceive || transfused && r.Kind == KindBloodHandover

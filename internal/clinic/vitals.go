@@ -82,15 +82,15 @@ func describeVitals(r *Record) string {
 }
 
 // vitalsInDoubt raises the latest vitals if only the clocks of two servers say that they are the latest.
-func (in *inbox) vitalsInDoubt(w witness, vitals history) {
+func (in *inbox) vitalsInDoubt(k knowledge, vitals history) {
 	if len(vitals) == 0 || vitals[0].Position.Term == vitals.last().Position.Term {
 		return
 	}
-	ordered := w.inCareOrder(vitals)
+	ordered := k.inCareOrder(vitals)
 	pair := ordered[len(ordered)-2:]
 	earlier := pair[0]
 	later := pair[1]
-	settled := later.doneEarlier() || earlier.doneEarlier() || w.saw(later, earlier)
+	settled := later.doneEarlier() || earlier.doneEarlier() || k.saw(later, earlier)
 	if overlap(earlier, later) && !settled && pair.differ(describeVitals) {
 		in.raise(AlertOrder, "Two servers took these, so it is not certain which is the later", pair, describeVitals)
 	}

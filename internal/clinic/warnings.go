@@ -86,7 +86,7 @@ func (c drugCheck) ordersAgainst(a Allergy) (warnings []string) {
 
 // gone warns of a patient whose stay had ended by the time of the draft.
 func (c drugCheck) gone() string {
-	changes := c.who.whereabouts(c.who.witness())
+	changes := c.who.whereabouts(c.who.knowledge())
 	end := changes.last()
 	if end == nil || len(changes.of(KindDischarge)) < len(changes) || c.draft.doneEarlier() && c.draft.At() < end.At() {
 		return ""

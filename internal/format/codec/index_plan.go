@@ -31,7 +31,7 @@ func planIndex(entries []event.Entry) (p indexPlan) {
 func findSkews(entries []event.Entry) map[event.ID]int64 {
 	skews := map[event.ID]int64{}
 	for i := range entries {
-		// The entry that reached the server soonest is the best witness.
+		// The entry that reached the server soonest says most.
 		e := &entries[i]
 		lead := e.Time - e.Stamped*1000 - 999
 		if old, ok := skews[e.ID.OfBoot()]; !ok || lead > old {

@@ -65,7 +65,7 @@ func (d *drill) measure(report *Report, day routine) (servers []*stage.Server) {
 	}
 	report.PhonePeakMB = math.Round(float64(peak)/handset.MB*100) / 100
 	for _, server := range d.stage.Servers() {
-		if server.Gauge == nil || server.Name == witness {
+		if server.Gauge == nil || server.Name == lastServer {
 			continue
 		}
 		result := d.stage.Result(server)

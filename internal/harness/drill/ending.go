@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// witness is the server that the drill adds if the timeline leaves none running. No scenario can use the name.
-	witness = "+witness"
+	// lastServer is the server that the drill adds if the timeline leaves none running. No scenario can use the name.
+	lastServer = "+witness"
 	// lastPatience is how long the ending waits for a site that is getting nowhere.
 	lastPatience = 10 * time.Second
 )
@@ -28,7 +28,7 @@ func (d *director) wrapUp(ctx context.Context) error {
 	}
 	if len(d.Live()) == 0 {
 		d.Note("no server was running at the end, so a blank one was started to judge what the phones hold")
-		if err := d.begin(scenario.Step{Do: scenario.ServerStarts, Server: witness, Disk: "blank", Address: "same"}); err != nil {
+		if err := d.begin(scenario.Step{Do: scenario.ServerStarts, Server: lastServer, Disk: "blank", Address: "same"}); err != nil {
 			return err
 		}
 	} else if d.pressed() {
