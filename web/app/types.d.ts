@@ -252,6 +252,8 @@ export interface Calls {
   dismiss(id: string): void;
   /** The file, in base 64. */
   rescue(): string;
+  /** The newest of each server, the newest first. */
+  checkpoints(): { code: string; time: number }[];
   /** The file for the site's servers, in base 64. */
   handoverFile(): string;
   lookAt(address: string): void;

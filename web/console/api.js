@@ -1,5 +1,6 @@
 // The console's only way to the server.
 import { compareClocks } from "./clock.js";
+import { headings } from "./headings.js";
 
 /** A request that the server refused, or that never reached it (status 0). */
 export class Refusal extends Error {
@@ -43,7 +44,7 @@ export async function call(method, path, body, patience = usualPatience) {
 
 /** @returns {never} */
 function silence() {
-  throw new Refusal("The server does not answer.", 0);
+  throw new Refusal(`${headings.silent}.`, 0);
 }
 
 /** @param {string} text */

@@ -2,12 +2,16 @@
 import { fill, h } from "../common/dom.js";
 import { call, Refusal } from "./api.js";
 import { clockWarning } from "./clock.js";
+import { headings } from "./headings.js";
 import { enrol } from "./screens/enrol.js";
 import { handOver } from "./screens/handover.js";
+import { missingScreen } from "./screens/missing.js";
 import { overview } from "./screens/overview.js";
 import { patients } from "./screens/patients.js";
 import { phones } from "./screens/phones.js";
 import { dailyReport } from "./screens/report.js";
+import { proofScreen } from "./screens/proof.js";
+import { reviewScreen } from "./screens/review.js";
 import { setup } from "./screens/setup.js";
 import { signIn } from "./screens/signin.js";
 import { forgetSlips } from "./slips.js";
@@ -24,6 +28,10 @@ const screens = {
   "#patients": ["Patients", patients],
   "#report": ["Daily report", dailyReport],
   "#files": ["Exports and kit", handOver],
+  // The overview leads to these when they are of use, so they have no tab.
+  "#missing": ["", missingScreen],
+  "#proof": ["", proofScreen],
+  "#review": ["", reviewScreen],
 };
 
 const every = 1000;
@@ -34,7 +42,7 @@ const spare = (status) =>
     "div",
     {},
     card(
-      "This server is the spare",
+      headings.spare,
       h("p", {}, "It keeps a full copy, and takes over by itself if the main server goes silent."),
       h("a", { href: `${status.role.following ?? ""}/console/` }, "Open the main server's console"),
     ),
@@ -51,7 +59,7 @@ const standby = ({ state, url, server, advice }) =>
         class: "standing",
         "data-state": { ready: "whole", alone: "caught-up", pending: "caught-up" }[state] ?? "gaps",
       },
-      h("h1", { role: "status" }, "This machine is the standby"),
+      h("h1", { role: "status" }, headings.standby),
       h("p", {}, advice),
       h("p", { class: "quiet" }, `It is at ${url}, and has no records.`),
       server ? h("a", { href: `${server}/console/` }, "Open the main server's console") : null,
@@ -73,7 +81,7 @@ const pending = h("p", { id: "pending", role: "status" });
 /** @param {Status} status */
 function showPending(status) {
   const text = status.pending?.length
-    ? `Pending: ${some(status.pending)}. It is in force, but would be undone if this server died now. Have more phones open the app.`
+    ? `${headings.pending}: ${some(status.pending)}. It is in force, but would be undone if this server died now. Have more phones open the app.`
     : "";
   if (text !== pending.textContent) fill(pending, text !== "" && text);
 }
@@ -106,8 +114,8 @@ async function follow(screen, live, silence) {
 function show(site, addresses) {
   const open = location.hash in screens ? location.hash : "#overview";
   const screen = (screens[open]?.[1] ?? overview)(addresses);
-  const links = Object.entries(screens).map(([href, [title]]) =>
-    h("a", { href, "aria-current": href === open && "page" }, title),
+  const links = Object.entries(screens).map(
+    ([href, [title]]) => title !== "" && h("a", { href, "aria-current": href === open && "page" }, title),
   );
   const signOut = h("button", { onclick: () => call("DELETE", "session").then(() => location.reload()) }, "Sign out");
   const [live, silence] = [h("div"), h("p", { id: "silence", role: "alert" })];

@@ -21,6 +21,7 @@
  * @property {Page[]} pages
  * @property {{own: boolean, behind: number}[]} mirrors
  * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
+ * @property {Checkpoint | null} checkpoint
  * @property {Role} role
  * @property {Rehearsals} rehearsals
  * @property {string} [kit_checked]
@@ -96,6 +97,30 @@
  * @property {{first: string, last: string, entries: number, written_off: boolean}[]} unnamed
  * @property {{name: string, ward: string, last_contact?: string, completes: number, may_complete: number}[]} find
  */
+
+/**
+ * @typedef {object} Checkpoint
+ * @property {"matches" | "checking" | "incomplete" | "excepted" | "differs"} verdict
+ * @property {string} code
+ * @property {string} time
+ * @property {number} events
+ * @property {number} lacking
+ * @property {number} later
+ * @property {number} vouched
+ * @property {string[]} vouchers
+ */
+
+/**
+ * @typedef {object} Lacking
+ * @property {Pick<Status, "state" | "missing" | "unheard" | "except">} standing
+ * @property {(Entity & {missing: number, in_care: boolean, name: string, ward: string, bed?: string, latest?: Hole})[]} charts
+ * @property {(Gaps["find"][number] & {last_carer: string, last_record?: string})[]} phones
+ * @property {number} unnamed
+ */
+
+/** @typedef {{type: string, key: string}} Entity */
+
+/** @typedef {Entity & {id: string, author: string, time: string, kind: string, body: unknown, also?: Entity[], in_history?: boolean}} Held */
 
 /** @typedef {{kind: string, author: string, time: string, written_off?: boolean}} Hole */
 

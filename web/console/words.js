@@ -24,8 +24,11 @@ export const moment = (time) =>
 /** @param {string} date Such as 2027-03-01. */
 export const day = (date) => new Date(date).toLocaleDateString("en-GB", { dateStyle: "long", timeZone: "UTC" });
 
-/** @param {{last_contact?: string}} phone */
-export const lastContact = (phone) => (phone.last_contact ? moment(phone.last_contact) : "None yet");
+/** @param {{last_contact?: string, last_contact_before?: string}} phone */
+export function lastContact(phone) {
+  const time = phone.last_contact ?? phone.last_contact_before;
+  return time ? moment(time) : "None yet";
+}
 
 /**
  * Names the first few, and counts the rest.

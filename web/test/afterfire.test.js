@@ -1,13 +1,18 @@
 // After a fire, an operator finds out what is missing, and gets it back from a phone that cannot come.
 // The steps follow on from each other.
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
 import { screenshot } from "./browser.js";
 import { openConsole, press } from "./operator.js";
 import { Phone } from "./phone.js";
-import { eventually, Site } from "./site.js";
+import { binary, eventually, Site } from "./site.js";
 import { commandLinePhone } from "./ward.js";
+
+const formula = "=1+1 <b>Reyes";
 
 test("after a fire", async (t) => {
   const site = await Site.found();
@@ -15,16 +20,29 @@ test("after a fire", async (t) => {
   const status = () => JSON.parse(site.run("status", "--json"));
   const ambulance = await Phone.enrol(site, { name: "ambulance", carer: "Amina" });
   t.after(() => ambulance.close());
+  /** @type {Awaited<ReturnType<typeof commandLinePhone>>[]} */
+  const wardPhones = [];
   for (const name of ["ward-1", "ward-2", "ward-3"]) {
-    const phone = await commandLinePhone(site, name);
+    const phone = await commandLinePhone(site, name, "100kB");
     t.after(() => phone.kill());
+    wardPhones.push(phone);
   }
-  await ambulance.record("Register", { Wristband: "P-8", Name: "Tomas Reyes" });
-  await eventually(() => assert.deepEqual([status().events, status().unsafe], [1, 0]));
+  await ambulance.record("Register", { Wristband: "P-8", Name: formula, Bed: "4" });
+  const checkpointOf = () =>
+    execFileSync(binary, ["checkpoint", "--data", join(site.folder, "ward-1")], { encoding: "utf8", stdio: "pipe" });
+  const code = await eventually(
+    () => /^code (\S+)\n[^]*^events 1$/m.exec(checkpointOf())?.[1] ?? assert.fail("no checkpoint"),
+  );
+  // The other phones have no room for this note, and keep only its index.
+  await ambulance.record("Note", { Note: randomBytes(120_000).toString("base64") });
+  await eventually(() => assert.equal(status().events, 2));
+  const exportOf = (/** @type {string} */ name) =>
+    execFileSync(binary, ["phone", "export", join(site.folder, name)], { stdio: "pipe" });
+  await eventually(() => assert.throws(() => exportOf("ward-1"), /has gaps/));
   await site.destroy();
   await ambulance.press("Ward");
   await ambulance.record("Register", { Wristband: "P-9", Name: "Imani Okoro" });
-  const file = `${site.folder}/ambulance.handover`;
+  const file = join(site.folder, "ambulance.handover");
 
   await t.test("the app saves a file that nobody else can read", async () => {
     await ambulance.press("More");
@@ -40,35 +58,89 @@ test("after a fire", async (t) => {
   await site.serve("--kit", site.kit);
   const page = await openConsole(site);
   t.after(() => page.context().close());
+  page.on("dialog", (dialog) => void dialog.accept());
   /** @param {string | RegExp} text */
   const sees = (text) => page.getByText(text).first().waitFor();
+  /** @param {string} name */
+  async function download(name) {
+    const [saved] = await Promise.all([page.waitForEvent("download"), press(page, name)]);
+    return readFileSync(await saved.path(), "utf8");
+  }
 
-  await t.test("the console refuses a damaged file, and takes a sound one in", async () => {
-    await page.getByRole("link", { name: "Phones" }).click();
+  await t.test("the report says what is proved, what is missing and who is unheard, on one page", async () => {
+    await sees("Some records are missing");
+    await screenshot(page, "gaps");
+    await press(page, "The rebuild's report");
+    await sees("It is the same history");
+    await sees(code);
+    await sees(/[1-3] phones? vouched for it: ward-1/);
+    await page.getByRole("row", { name: `P-8 ${formula} A 4 1 note by ambulance` }).waitFor();
+    await sees("may be on 1 phone not heard from yet");
+    await screenshot(page, "report");
+    assert.match((await page.pdf({ format: "A4" })).toString("latin1"), /\/Count 1\b/);
+  });
+
+  await t.test("the list names the patient's bed and the phone's carer, and can be saved", async () => {
+    await press(page, "The full list");
+    await sees("Patients in care: 1");
+    await page.getByRole("row", { name: /ambulance A Amina \d+ \w+, \d\d:\d\d 1 chart/ }).waitFor();
+    await screenshot(page, "missing");
+    assert.match(await download("Save the charts"), /\nP-8,patient,true,'=1\+1 <b>Reyes,A,4,1,note,ambulance,/);
+    assert.match(await download("Save the phones"), /\nambulance,A,Amina,/);
+    await press(page, "Write them off");
+    await press(page, "Undo the write-off");
+    await page.getByRole("button", { name: "Write them off" }).waitFor();
+  });
+
+  await t.test("the console refuses a damaged file, and a sound one closes the gap", async () => {
     const input = page.getByLabel("The phone's file");
     await input.setInputFiles({ name: "half", mimeType: "text/plain", buffer: readFileSync(file).subarray(0, 300) });
     await press(page, "Take it in");
     await sees("damaged or cut short");
     await input.setInputFiles(file);
     await press(page, "Take it in");
-    await sees("Its own records that are new here: 1.");
     await sees("still counts as not heard");
+    await sees("Nothing is known to be missing");
     await screenshot(page, "received");
-    assert.equal(site.events()[1].author, "ambulance");
+    assert.deepEqual(
+      site.events().map((event) => [event.author, event.kind]),
+      ["register", "note", "register"].map((kind) => ["ambulance", kind]),
+    );
+    assert.equal(status().state, "caught-up");
   });
 
-  await t.test("the phone returns, and its record counts once", async () => {
+  await t.test("the phone returns, its records count once, and it shows its checkpoint", async () => {
     await ambulance.restart();
-    await eventually(() => assert.deepEqual([status().state, status().events], ["whole", 2]));
+    await eventually(() => assert.deepEqual([status().state, status().events], ["whole", 3]));
+    await ambulance.press("More");
+    await ambulance.sees(/^\w{4}-\w{4}-\w{4}, /);
+    await screenshot(ambulance.page, "more");
   });
 
   await t.test("a rehearsal passes, with the browser among its phones", async () => {
-    await page.getByRole("link", { name: "Overview" }).click();
+    await press(page, "Overview");
     await sees("None has passed");
-    page.once("dialog", (dialog) => void dialog.accept());
     await press(page, "Rehearse a rebuild");
     await sees("Last passed");
-    await sees(/brought back all 2 records. Phones: 4./);
+    await sees(/brought back all \d records. Phones: 4./);
     await screenshot(page, "rehearsed");
+  });
+
+  await t.test("what a revoked phone wrote is reviewed, and only what is ticked is accepted", async () => {
+    const stolen = wardPhones[2] ?? assert.fail();
+    site.run("revoke", "phone", "ward-3");
+    for (const text of ["genuine", "forged"]) {
+      stolen.stdin.write(`${JSON.stringify({ type: "patient", key: `P-${text}`, kind: "note", body: { text } })}\n`);
+    }
+    await site.stop(); // a revoked phone hands over its outbox when it connects
+    await site.serve();
+    await sees("Held for review: 2 records");
+    await press(page, "Review them");
+    await page.getByRole("row", { name: "text: genuine" }).getByRole("checkbox").check();
+    await screenshot(page, "review");
+    await press(page, "Accept the ticked records");
+    await sees("1 record accepted");
+    await page.getByRole("row", { name: "text: genuine" }).waitFor({ state: "detached" });
+    assert.deepEqual([status().events, status().for_review], [4, 1]);
   });
 });

@@ -12,9 +12,10 @@ import (
 
 // A Lead is a phone to go and find.
 type Lead struct {
-	Name        string    `json:"name"`
-	Ward        string    `json:"ward"`
-	LastContact time.Time `json:"last_contact,omitzero"`
+	Phone       event.PhoneID `json:"-"`
+	Name        string        `json:"name"`
+	Ward        string        `json:"ward"`
+	LastContact time.Time     `json:"last_contact,omitzero"`
 	// Completes is how many charts it would complete, going by its last report or by what it wrote.
 	Completes int `json:"completes"`
 	// MayComplete is, for a phone that has not been heard, how many incomplete charts are its ward's.
@@ -149,7 +150,7 @@ func (f *search) leads(unnamed event.Spans) []Lead {
 	}
 	leads := []Lead{}
 	for i, a := range f.snapshot.absent {
-		lead := Lead{Name: a.Label, Ward: a.Ward, LastContact: a.Contact, Completes: completes[i]}
+		lead := Lead{Phone: a.Phone, Name: a.Label, Ward: a.Ward, LastContact: a.Contact, Completes: completes[i]}
 		if !a.Heard {
 			lead.MayComplete = byWard[a.Ward]
 			lead.Wrote = f.authorOf(a.Phone).wrote

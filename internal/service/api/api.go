@@ -85,6 +85,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	v1.Handle("GET /blood", gzhttp.GzipHandler(a.require(token.Read, a.lanes.lists.Guard(bound.Work(longestWork, a.blood)))))
 	route("GET /status", token.Read, a.status)
 	route("GET /gaps", token.Read, a.lanes.gaps.Guard(a.gaps))
+	route("GET /missing", token.Read, a.lanes.gaps.Guard(a.missing))
 	route("GET /exposure", token.Read, a.exposure)
 	route("GET /health", token.Monitor, a.health)
 	route("GET /export", token.Read, a.lanes.exports.Guard(a.export))
@@ -105,6 +106,8 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /revocations", token.Operator, a.revoke)
 	route("POST /retirements", token.Operator, a.retire)
 	route("POST /write-offs", token.Operator, a.writeOff)
+	route("GET /reviews", token.Operator, a.lanes.gaps.Guard(a.forReview))
+	route("POST /acceptances", token.Operator, a.accept)
 	route("POST /rehearsals", token.Operator, a.rehearse)
 	route("POST /kit-checks", token.Operator, a.checkKit)
 	v1.Handle("POST /handovers", a.require(token.Operator, a.receive)) // a large file may take longer than other work

@@ -157,6 +157,12 @@ func TestReadsSayWhatARebuildLacks(t *testing.T) {
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 503, fields{"error": "missing"})
 	s.expect(request{path: v1 + "charts/patient/P-1?partial=true"}, 200, fields{"partial": "true", "lacks": "One dose by phone-0"})
 	s.expect(request{path: v1 + "board?partial"}, 200, fields{"partial": "true", "patients.#.missing": "[1,0]"})
+	s.expect(request{path: v1 + "board?partial"}, 200, fields{
+		"patients.#.standing.state": `["gaps","caught-up"]`, "patients.#.standing.missing": "[1,0]",
+	})
+	s.expect(request{path: v1 + "missing"}, 200, fields{"charts.#": "1", "charts.0.in_care": "true", "phones.0.name": "phone-0"})
+	s.expect(request{path: v1 + "missing?format=charts"}, 200, fields{"": "P-1,patient,true,"})
+	s.expect(request{path: v1 + "missing?format=pdf"}, 400, fields{"error": "charts or phones"})
 	s.expect(request{path: v1 + "export?format=csv&partial"}, 200, fields{"": "gaps (may be incomplete)"})
 	s.expect(request{path: v1 + "gaps?limit=1"}, 200, fields{"entities.0.key": "P-1", "find.0.name": "phone-0"})
 	s.expect(request{path: v1 + "gaps?from=1.0:1"}, 200, fields{"entities.0.missing": "1", "entities.0.in_care": "true", "entities.0.entries.#": "1"})
@@ -165,6 +171,7 @@ func TestReadsSayWhatARebuildLacks(t *testing.T) {
 	s.expect(request{path: v1 + "write-offs", body: `{"gaps":true}`}, 202, fields{"pending.0": "write-off of 1 missing"})
 	s.expect(request{path: v1 + "write-offs", body: `{"phone":"phone-0"}`}, 204, nil)
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"standing.state": "whole", "standing.except.#": "2", "partial": "true"})
+	s.expect(request{path: v1 + "board"}, 200, fields{"patients.#.standing.state": `["whole","whole"]`, "patients.#.standing.missing": "[1,0]"})
 	s.expect(request{path: v1 + "write-offs", body: `{"gaps":true,"undo":true}`}, 204, nil)
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 503, nil)
 }

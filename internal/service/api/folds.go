@@ -35,10 +35,11 @@ func foldsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)-2, 2), 4) }
 // A row is one patient's or one unit's part of a list. It is kept as JSON, compressed, which takes a tenth of the
 // memory of the state that it came from. It never changes.
 type row struct {
-	key     string
-	urgency int
-	wards   []string
-	packed  []byte
+	key      string
+	urgency  int
+	wards    []string
+	packed   []byte
+	standing rowStanding
 }
 
 func newRow(key string, state any) (*row, error) {
@@ -49,7 +50,7 @@ func newRow(key string, state any) (*row, error) {
 // json unpacks the row into a buffer, if that has room.
 func (r *row) json(buffer []byte) []byte {
 	text, _ := s2.Decode(buffer[:cap(buffer)], r.packed) // it was packed by this process
-	return text
+	return r.standing.appendTo(text)
 }
 
 // A rowMaker gives the rows of a key and of the keys that must be read with it, and names all those keys' chains.
@@ -67,7 +68,7 @@ type folds struct {
 	versions server.Versions
 	due      map[string]bool // the keys that have changed and are yet to be folded, and whether each had a row
 	queue    []string        // those, and perhaps others, in the order that the ledger met them, so that neighbours share files
-	byKey    map[string]folded
+	byKey    map[string]*folded
 	rows     []*row          // most urgent first, and then by key; nil after a change. Callers share it.
 	standing server.Standing // as it was before the last refresh read anything
 	restTill time.Time
@@ -81,8 +82,10 @@ type foldBasis struct {
 }
 
 type folded struct {
-	row  *row
-	read []kinship // of the chains that it came from
+	row      *row
+	read     []kinship // of the chains that it came from
+	chains   []event.Entity
+	judgedBy standingBasis
 }
 
 // A kinship is a hash that is the same for all the spellings of a key, so a row is out of date once a new one has a record.
@@ -143,6 +146,9 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	if err := f.foldDue(ctx, a.siteOf(snap), read); err != nil {
 		return err
 	}
+	if err := f.judgeRows(ctx, a, snap.Standing()); err != nil {
+		return err
+	}
 	f.standing = snap.Standing()
 	f.restTill = time.Now().Add(restFactor * time.Since(start))
 	return nil
@@ -155,7 +161,7 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 		changed, _ = versions.Since(server.Versions{})
 		f.due = map[string]bool{}
 		f.queue = nil
-		f.byKey = map[string]folded{}
+		f.byKey = map[string]*folded{}
 		f.rows = nil
 	}
 	f.basis = basis
@@ -183,7 +189,7 @@ func (f *folds) noteChanges(basis foldBasis, versions server.Versions) {
 
 func (f *folds) makeDue(key string) {
 	if _, due := f.due[key]; !due {
-		f.due[key] = f.byKey[key].row != nil
+		f.due[key] = f.byKey[key] != nil
 		f.queue = append(f.queue, key)
 	}
 }
@@ -228,7 +234,7 @@ func (f *folds) keep(rows []*row, chains []event.Entity, read []kinship) {
 		delete(f.due, entity.Key)
 	}
 	for _, one := range rows {
-		f.byKey[one.key] = folded{row: one, read: read}
+		f.byKey[one.key] = &folded{row: one, read: read, chains: chains}
 		f.rows = nil
 	}
 }

@@ -21,7 +21,7 @@ func TestAListThatIsGivenUpStopsFoldingAndGoesOnFromThere(t *testing.T) {
 		}
 		return []*row{{key: key}}, []event.Entity{{Key: key}}, nil
 	})
-	f.due, f.byKey = map[string]bool{}, map[string]folded{}
+	f.due, f.byKey = map[string]bool{}, map[string]*folded{}
 	for n := range keys {
 		f.makeDue(fmt.Sprint(n))
 	}

@@ -217,6 +217,21 @@ paths:
                   next: { type: string }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /missing:
+    get:
+      operationId: getMissing
+      summary: The charts that lack anything, by name, ward and bed, and the phones to find
+      x-role: read
+      parameters:
+        - { name: format, in: query, description: One of the two lists as CSV, schema: { type: string, enum: [charts, phones] } }
+      responses:
+        "200":
+          description: The lists
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Object" } }
+            text/csv: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /exposure:
     get:
       operationId: getExposure
@@ -553,6 +568,34 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /reviews:
+    get:
+      operationId: listForReview
+      summary: The first 500 events that are held for review, and the total
+      x-role: operator
+      responses:
+        "200":
+          description: The events
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /acceptances:
+    post:
+      operationId: acceptReviewed
+      summary: Put held events into the history
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { $ref: "#/components/schemas/Texts" } } }
+      responses:
+        "202":
+          description: It is in force, and pending
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        "204": { description: It is safe }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /rehearsals:
     post:
       operationId: startRehearsal
@@ -788,6 +831,16 @@ components:
         more_alerts: { type: integer }
         records: { type: integer }
         missing: { type: integer }
+        standing: { $ref: "#/components/schemas/RowStanding" }
+
+    RowStanding:
+      type: object
+      description: On a row of a list, the standing of that row's own chart.
+      required: [state, missing, may_lack]
+      properties:
+        state: { type: string }
+        missing: { type: integer }
+        may_lack: { type: boolean }
 
     Patient:
       allOf:

@@ -44,6 +44,8 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return json.Marshal(a.inbox())
 	case "handover":
 		return json.Marshal(a.handover())
+	case "checkpoints":
+		return json.Marshal(a.checkpoints())
 	case "servers":
 		return json.Marshal(a.servers())
 	case "rescue":

@@ -35,8 +35,13 @@ func (c *Client) ForReview(ctx context.Context) ([]Held, error) {
 }
 
 func (h handlers) forReview(ctx context.Context, _ struct{}) ([]Held, error) {
+	return ForReview(ctx, h.backend)
+}
+
+// ForReview is Client.ForReview for a server in this process.
+func ForReview(ctx context.Context, backend Backend) ([]Held, error) {
 	var errIntruded error
-	held, err := query(ctx, h.backend, func(s *server.Server) (held []Held) {
+	held, err := query(ctx, backend, func(s *server.Server) (held []Held) {
 		var intruded []event.Event
 		intruded, errIntruded = s.Intruded()
 		snapshot := s.Snapshot()

@@ -37,6 +37,7 @@ function row(patient) {
       h("small", {}, dotted(bedOf(patient), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
       dueLine(patient),
+      patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
       patient.open_alerts > 0 && h("small", { class: "caution" }, `${count(patient.open_alerts, "alert")} to check`),
     ),
   );

@@ -10,6 +10,7 @@ import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
 import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
+import { when } from "../time.js";
 import { count, reason, wardName } from "../words.js";
 import { handoverScreen } from "./handover.js";
 import { sitesScreen } from "./sites.js";
@@ -31,7 +32,8 @@ function warnings({ phones }) {
 }
 
 /** @param {Status} status */
-function facts({ name, ward, online, local, sending, bytes }) {
+async function facts({ name, ward, online, local, sending, bytes }) {
+  const [newest, earlier] = (await call("checkpoints")).map(({ code, time }) => `${code}, ${when(time)}`);
   const rows = {
     Site: currentSite()?.name || "Not known yet",
     Name: name,
@@ -40,6 +42,8 @@ function facts({ name, ward, online, local, sending, bytes }) {
     "Only on this phone": count(local, "record"),
     [online ? "Sending" : "Maybe only on this phone"]: count(sending, "record"),
     "Kept for the site": `${(bytes / 1e6).toFixed(1)} MB`,
+    Checkpoint: newest ?? "None yet",
+    ...(earlier && { "Before that": earlier }),
     Version: version(),
   };
   return h(
@@ -141,14 +145,14 @@ function rescueScreen({ name }) {
  * @returns {Screen}
  */
 export function moreScreen(status) {
-  const draw = () => [
+  const draw = async () => [
     updateReady() && button("Restart with the update", () => location.reload(), "primary wide"),
     !status().online && button("The server has a new address", () => open(addressScreen()), "wide"),
     button("Handover sheet", () => open(handoverScreen(status())), "wide"),
     h("div", { class: "grid" }, button("Lock", lock), button("Change PIN", changePin)),
     alwaysOnSwitch(),
     h("h2", {}, "This phone"),
-    facts(status()),
+    await facts(status()),
     ...warnings(status()),
     button("Send records as a file", () => open(sendAsFileScreen(status())), "wide"),
     button("Sites", () => open(sitesScreen(status)), "wide"),

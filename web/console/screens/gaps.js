@@ -1,12 +1,14 @@
 // What is missing, by patient, and which phones to go and find.
 import { h } from "../../common/dom.js";
-import { call } from "../api.js";
-import { card, careful, table } from "../ui.js";
+import { card, table } from "../ui.js";
 import { count, lastContact, moment, number } from "../words.js";
 
 /** @import { Gaps, Status } from "../types.js" */
 
 const mostPhones = 20;
+
+/** @param {string} label */
+const fullList = (label) => h("p", {}, h("a", { class: "button", href: "#missing" }, label));
 
 /** @param {Gaps} gaps */
 export const gapCards = (gaps) => [
@@ -22,8 +24,8 @@ export const gapCards = (gaps) => [
 const more = (all, shown, noun) =>
   all > shown && h("p", { class: "quiet" }, `And ${count(all - shown, `more ${noun}`)}.`);
 
-/** @param {Gaps["find"][number]} lead */
-function promise(lead) {
+/** @param {{completes: number, may_complete: number}} lead */
+export function promise(lead) {
   if (lead.completes > 0) return count(lead.completes, "chart");
   return lead.may_complete > 0 ? `perhaps ${count(lead.may_complete, "chart")}` : "not known";
 }
@@ -41,14 +43,7 @@ export function unheardCard({ phones, unheard }) {
 
 /** @param {Status} status */
 export const tooManyCard = ({ missing }) =>
-  card(
-    "What is missing",
-    h(
-      "p",
-      {},
-      `${count(missing, "record")}: too many to list here. On the server, "lifeboat missing" names each chart.`,
-    ),
-  );
+  card("What is missing", h("p", {}, `${count(missing, "record")}.`), fullList("The full list, by ward and bed"));
 
 /** @param {Pick<Gaps, "find">} gaps */
 const find = (gaps) =>
@@ -59,6 +54,7 @@ const find = (gaps) =>
       gaps.find.slice(0, mostPhones).map((lead) => [lead.name, lead.ward, lastContact(lead), promise(lead)]),
     ),
     more(gaps.find.length, mostPhones, "phone"),
+    fullList("Who had each phone"),
   );
 
 /** @param {Gaps["entities"][number]} chart */
@@ -75,18 +71,12 @@ function chartRow(chart) {
 /** @param {Gaps} gaps */
 function missing(gaps) {
   const unnamed = gaps.unnamed.reduce((sum, range) => sum + range.entries, 0);
-  const question =
-    "Stop waiting for the records that are missing now? They stay listed, and are fetched if they turn up.";
   return card(
     gaps.state === "rebuilding" ? "Not here yet" : "What is missing",
     gaps.charts > 0 && table(["Patient", "Records", "The latest"], gaps.entities.map(chartRow)),
     more(gaps.charts, gaps.entities.length, "chart"),
     unnamed > 0 &&
       h("p", {}, `Nothing says whose ${gaps.charts > 0 ? "the other" : "the"} ${count(unnamed, "record")} may be.`),
-    gaps.state === "gaps" && careful("Write them off", question, () => call("POST", "write-offs", { gaps: true })),
-    gaps.except.some((exception) => exception.includes("missing")) &&
-      careful("Undo the write-off", "Wait for these records again?", () =>
-        call("POST", "write-offs", { gaps: true, undo: true }),
-      ),
+    fullList("The full list, by ward and bed"),
   );
 }

@@ -1,8 +1,11 @@
 // Where the site stands: during a rebuild, and on an ordinary day.
 import { h } from "../../common/dom.js";
 import { call } from "../api.js";
+import { headings } from "../headings.js";
+import { sparingly } from "../sparingly.js";
 import { card, careful, qr } from "../ui.js";
 import { count, moment, some } from "../words.js";
+import { checkpointVerdict } from "./checkpoint.js";
 import { gapCards, tooManyCard, unheardCard } from "./gaps.js";
 import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
@@ -14,7 +17,6 @@ import { rehearsalCard } from "./rehearsal.js";
 const mostToList = 100_000;
 /** With more than this, the page would stand still for seconds each time it asked for the list. */
 const mostToListAfterwards = 2_000_000;
-const longestRestMs = 15_000;
 
 /**
  * @param {Addresses} addresses
@@ -49,23 +51,6 @@ export function overview(addresses) {
 }
 
 /**
- * Asks for something that costs the server work. It rests for twenty times as long as the last answer took, unless
- * the state has changed, so that watching a rebuild does not slow it. One stall must not freeze a card for minutes.
- * @param {string} path
- */
-function sparingly(path) {
-  let last = { answer: /** @type {unknown} */ (undefined), state: "", until: 0 };
-  return async (/** @type {Status} */ { state }) => {
-    const start = performance.now();
-    if (state !== last.state || start > last.until) {
-      const answer = await call("GET", path);
-      last = { answer, state, until: start + Math.min(20 * (performance.now() - start), longestRestMs) };
-    }
-    return last.answer;
-  };
-}
-
-/**
  * Phones in pockets make a claim stale on an ordinary day. It is news only when too few are left to save a write.
  * @param {Status} status
  */
@@ -75,11 +60,11 @@ const outOfTouch = (status) => status.stale && status.phones.filter((phone) => p
  * @param {Status} status
  * @returns {[title: string, text: string]}
  */
-function verdict(status) {
+export function verdict(status) {
   const unheard = `${count(status.unheard.length, "phone")} not heard from yet: ${some(status.unheard)}.`;
   if (status.waiting_for_phones > 0) {
     return [
-      `Open the app on ${count(status.waiting_for_phones, "more phone")}`,
+      `${headings.openTheApp} ${count(status.waiting_for_phones, "more phone")}`,
       "Any of the site's phones will do. Keep it open on those that are connected. Staff can read and write already.",
     ];
   }
@@ -88,50 +73,51 @@ function verdict(status) {
     const which =
       among.length > 0 ? `These were in use last: ${some(among, 12)}.` : "Any of the site's phones will do.";
     return [
-      `Open the app on ${count(phones, "more phone")}`,
+      `${headings.openTheApp} ${count(phones, "more phone")}`,
       `They may have newer records. ${which} Without them, the server goes on at ${moment(until)}.`,
     ];
   }
   if (outOfTouch(status) && status.state !== "rebuilding" && status.state !== "gaps") {
-    return [
-      "Out of touch with the phones",
-      `This server can vouch only for what was written by ${moment(status.as_of)}.`,
-    ];
+    return [headings.outOfTouch, `This server can vouch only for what was written by ${moment(status.as_of)}.`];
   }
   switch (status.state) {
     case "rebuilding":
       return status.stamping
-        ? ["Rebuilding", "Staff can read and write already. Ask everyone to keep the app open."]
-        : ["Waiting for the phones", "The rebuild starts when a phone of this site connects."];
+        ? [headings.rebuilding, "Staff can read and write already. Ask everyone to keep the app open."]
+        : [headings.waiting, "The rebuild starts when a phone of this site connects."];
     case "gaps":
-      return ["Some records are missing", `${count(status.missing, "record")} that no phone within reach has.`];
+      return [headings.gaps, `${count(status.missing, "record")} that no phone within reach has.`];
     case "caught-up":
       return [
-        "Caught up",
+        headings.caughtUp,
         `Nothing is known to be missing, but there may be more. ${status.unheard.length ? unheard : ""}`,
       ];
     default:
-      return [status.except.length > 0 ? "Whole, with exceptions" : "Whole", `As of ${moment(status.as_of)}.`];
+      return [status.except.length > 0 ? headings.excepted : headings.whole, `As of ${moment(status.as_of)}.`];
   }
 }
 
 /** @param {Status} status */
 function standing(status) {
   const [title, text] = verdict(status);
+  const [tone, proved] = status.checkpoint ? checkpointVerdict(status.checkpoint) : [];
   const online = status.phones.filter((phone) => phone.online).length;
   const problems = [
     status.thin?.warning,
     ...(status.role.warnings ?? []),
-    status.role.disk_error && `The server cannot write to its disk: ${status.role.disk_error}`,
-    status.damage.length > 0 && `Damage was found on the disk, and is fetched again: ${some(status.damage, 2)}`,
-    status.for_review > 0 &&
-      `${count(status.for_review, "record")} from revoked phones or servers: see "lifeboat review".`,
+    status.role.disk_error && `${headings.diskFailed}: ${status.role.disk_error}`,
+    status.damage.length > 0 && `${headings.damage}, and is fetched again: ${some(status.damage, 2)}`,
+    status.for_review > 0 && [
+      `${headings.review}: ${count(status.for_review, "record")} from revoked phones or servers. `,
+      h("a", { href: "#review" }, "Review them"),
+    ],
   ];
   return h(
     "section",
     { class: "standing", "data-state": outOfTouch(status) && status.state === "whole" ? "stale" : status.state },
     h("h1", { role: "status" }, title),
     h("p", {}, text),
+    status.checkpoint && h("p", { class: tone }, proved),
     status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`)),
     status.except.some((exception) => exception.includes("confirm-roster")) &&
       careful(
@@ -141,6 +127,8 @@ function standing(status) {
       ),
     problems.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null)),
     h("p", { class: "quiet" }, `${count(status.events, "record")} held. ${count(online, "phone")} connected.`),
+    (status.checkpoint || status.state !== "whole") &&
+      h("a", { class: "button", href: "#proof" }, "The rebuild's report"),
   );
 }
 
@@ -173,7 +161,7 @@ function noPhones(status, { server }) {
     !status.stamping && [`Was it the right kit? Phones ignore a server that was made with another site's.`],
   ];
   return card(
-    "No phones connected",
+    headings.noPhones,
     h(
       "ol",
       {},

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/service/control"
+)
+
+// A thief's phone may have written a great deal, and a browser is shown only so much of it at once.
+const (
+	mostForReview   = 500
+	longestReviewed = 4 << 10
+)
+
+// forReview lists the first of the events that are held for review, and counts them all.
+func (a *api) forReview(w http.ResponseWriter, r *http.Request) error {
+	held, err := control.ForReview(r.Context(), a.host)
+	if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
+	shown := append([]control.Held{}, held[:min(len(held), mostForReview)]...)
+	for i := range shown {
+		if body := shown[i].Body; len(body) > longestReviewed || event.TooDeep(body) {
+			shown[i].Body, _ = json.Marshal(map[string]int{"bytes_not_shown": len(body)}) // a map of numbers always encodes
+		}
+	}
+	return reply.JSON(w, http.StatusOK, map[string]any{"events": shown, "total": len(held)})
+}
+
+func (a *api) accept(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ IDs []event.ID }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	if len(in.IDs) == 0 {
+		return reply.Errorf(http.StatusBadRequest, `give the "ids" of the events to accept`)
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.AcceptEvents(in.IDs) })
+}

@@ -1,0 +1,47 @@
+package lacking
+
+import (
+	"io"
+	"strconv"
+	"time"
+
+	"lifeboat/internal/service/export"
+)
+
+// WriteCharts gives the charts as a spreadsheet. A last row counts the entries that no index describes, so that the
+// file never looks complete when it is not.
+func (l List) WriteCharts(w io.Writer) error {
+	columns := []string{"key", "type", "in_care", "name", "ward", "bed", "missing", "latest_kind", "latest_author", "latest_time"}
+	var rows [][]string
+	for _, c := range l.Charts {
+		latest := make([]string, 3)
+		if hole := c.Latest; hole != nil {
+			latest = []string{hole.Kind, hole.Author, timeText(hole.Time)}
+		}
+		row := []string{c.Key, c.Type, strconv.FormatBool(c.InCare), c.Name, c.Ward, c.Bed, strconv.Itoa(c.Missing)}
+		rows = append(rows, append(row, latest...))
+	}
+	if l.Unnamed > 0 {
+		rows = append(rows, []string{"", "not described by any index", "", "", "", "", strconv.Itoa(l.Unnamed), "", "", ""})
+	}
+	return export.WriteTable(w, columns, rows)
+}
+
+// WritePhones gives the phones to find as a spreadsheet.
+func (l List) WritePhones(w io.Writer) error {
+	columns := []string{"phone", "ward", "last_carer", "last_record", "last_contact", "completes", "may_complete"}
+	var rows [][]string
+	for _, p := range l.Phones {
+		rows = append(rows, []string{
+			p.Name, p.Ward, p.LastCarer, timeText(p.LastRecord), timeText(p.LastContact), strconv.Itoa(p.Completes), strconv.Itoa(p.MayComplete),
+		})
+	}
+	return export.WriteTable(w, columns, rows)
+}
+
+func timeText(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format(time.RFC3339)
+}

@@ -1,0 +1,140 @@
+// Package lacking says what a site is missing in the words of the people who must act on it: which patients, in which
+// beds, and whom to ask for each phone. The server's own list knows only keys and positions.
+package lacking
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/report"
+	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// chartsAtOnce leaves a small server's other cores to live writes.
+	chartsAtOnce = 2
+	// A phone's last record is looked for in so many of the newest pages: two days of the busiest site.
+	pagesForCarers = 48
+)
+
+// A List is all that is known to be missing.
+type List struct {
+	Standing report.Standing `json:"standing"`
+	Charts   []Chart         `json:"charts"`  // patients in care first, by ward and bed
+	Phones   []Phone         `json:"phones"`  // the most promising first
+	Unnamed  int             `json:"unnamed"` // missing entries that no surviving index describes
+}
+
+// A Chart lacks something. Who and where its patient is goes by the records that are here.
+type Chart struct {
+	event.Entity
+	Missing int    `json:"missing"`
+	InCare  bool   `json:"in_care"`
+	Name    string `json:"name"`
+	clinic.Place
+	Latest *report.Hole `json:"latest,omitempty"` // the newest of what it lacks that an index names
+}
+
+// A Phone is one to go and find.
+type Phone struct {
+	report.Lead
+	LastCarer  string    `json:"last_carer"`           // who wrote its newest record that is here
+	LastRecord time.Time `json:"last_record,omitzero"` // when that was stamped
+}
+
+// Listing is what Of asks the snapshot for.
+var Listing = report.Listing{PerChart: 1, Most: report.MostHolesListed}
+
+// Of makes the list. The site must know every patient's spellings.
+func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List, error) {
+	gaps, err := snapshot.ListGaps(Listing)
+	if err != nil {
+		return List{}, err
+	}
+	list := List{Standing: gaps.Head.Standing}
+	for _, positions := range gaps.Head.Unnamed {
+		list.Unnamed += positions.Entries
+	}
+	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.Charts())
+	if err != nil {
+		return List{}, err
+	}
+	list.Phones, err = phonesOf(snapshot, gaps.Head.Find)
+	return list, err
+}
+
+func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read event.ChartReader) ([]Chart, error) {
+	charts := make([]Chart, gaps.Charts())
+	var patients []*Chart
+	for i := range charts {
+		lacks, holes := gaps.Chart(i)
+		charts[i] = Chart{Entity: lacks.Entity, Missing: lacks.Missing}
+		for hole := range holes {
+			charts[i].Latest = &hole
+		}
+		if clinic.TypeOf(lacks.Entity) == clinic.PatientType {
+			patients = append(patients, &charts[i])
+		}
+	}
+	err := wake.Each(ctx, patients, chartsAtOnce, func(_ context.Context, chart *Chart) error {
+		brief, _ := site.Within(read, clinic.Whereabouts)
+		patient, err := brief.Find(chart.Key)
+		chart.Name = cmp.Or(patient.Name, patient.Alias)
+		chart.InCare = patient.InCare()
+		if chart.InCare {
+			chart.Place = patient.Place
+		}
+		return err
+	})
+	slices.SortStableFunc(charts, walkingOrder)
+	return charts, err
+}
+
+// walkingOrder is that of a ward round, and then the patients who have left, and then everything else.
+func walkingOrder(a, b Chart) int {
+	rank := func(c Chart) int {
+		switch {
+		case c.InCare:
+			return 0
+		case clinic.TypeOf(c.Entity) == clinic.PatientType:
+			return 1
+		}
+		return 2
+	}
+	byNumber := cmp.Or(len(a.Bed)-len(b.Bed), cmp.Compare(a.Bed, b.Bed)) // so bed 9 is before bed 10
+	return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Ward, b.Ward), byNumber)
+}
+
+func phonesOf(snapshot *report.Snapshot, leads []report.Lead) ([]Phone, error) {
+	phones := make([]Phone, len(leads))
+	sought := map[event.PhoneID]*Phone{}
+	for i, lead := range leads {
+		phones[i].Lead = lead
+		sought[lead.Phone] = &phones[i]
+	}
+	pages, err := snapshot.Stretches()
+	if err != nil {
+		return nil, err
+	}
+	for _, read := range slices.Backward(pages[max(0, len(pages)-pagesForCarers):]) {
+		if len(sought) == 0 {
+			break
+		}
+		entries, err := read()
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range slices.Backward(entries) {
+			if phone := sought[e.ID.Phone]; phone != nil {
+				phone.LastCarer = clinic.NewRecord(e).Carer()
+				phone.LastRecord = time.Unix(e.Stamped, 0).UTC()
+				delete(sought, e.ID.Phone)
+			}
+		}
+	}
+	return phones, nil
+}

@@ -1,0 +1,118 @@
+// All that is missing: which patients, in which beds, and which phones to go and find.
+import { h } from "../../common/dom.js";
+import { call } from "../api.js";
+import { sparingly } from "../sparingly.js";
+import { card, careful, table } from "../ui.js";
+import { count, moment, number } from "../words.js";
+import { promise } from "./gaps.js";
+import { receiveCard } from "./receive.js";
+
+/** @import { Lacking, Screen, Status } from "../types.js" */
+
+const rowsAtATime = 500;
+
+/** Makes the function that fetches the list, which can take the server seconds. */
+export function missingList() {
+  const ask = sparingly("missing", 120_000);
+  return async (/** @type {Status} */ status) => /** @type {Lacking} */ (await ask(status));
+}
+
+/** @param {Lacking["charts"][number]} chart */
+const latest = ({ latest: hole }) =>
+  hole ? `${hole.kind.replaceAll("_", " ")} by ${hole.author}, ${moment(hole.time)}` : "Not known";
+
+/** @param {Lacking["charts"]} charts */
+export const inCareTable = (charts) =>
+  table(
+    ["Wristband", "Name", "Ward", "Bed", "Records missing", "The latest"],
+    charts.map((c) => [c.key, c.name || "Not known", c.ward, c.bed, number(c.missing), latest(c)]),
+  );
+
+/** @param {Lacking["charts"]} charts */
+const othersTable = (charts) =>
+  table(
+    ["Chart", "Name", "Records missing", "The latest"],
+    charts.map((c) => [
+      c.type === "patient" ? c.key : `${c.type.replaceAll("_", " ")} ${c.key}`,
+      c.name,
+      number(c.missing),
+      latest(c),
+    ]),
+  );
+
+/** @param {Lacking["phones"][number]} phone */
+function lastSeen({ last_contact: contact = "", last_record: record = "" }) {
+  const later = contact > record ? contact : record;
+  return later ? moment(later) : "Not known";
+}
+
+/** @param {Lacking["phones"]} phones */
+export const phonesTable = (phones) =>
+  table(
+    ["Phone", "Ward", "Last carer", "Last contact", "Would complete"],
+    phones.map((phone) => [phone.name, phone.ward, phone.last_carer || "Not known", lastSeen(phone), promise(phone)]),
+  );
+
+/**
+ * @param {string} label
+ * @param {string} format
+ */
+const save = (label, format) =>
+  h("a", { class: "button", download: true, href: `/api/v1/missing?format=${format}` }, label);
+
+/** @param {Lacking} list */
+function writeOffCard({ standing: { state, missing, except } }) {
+  const question = `Stop waiting for the ${count(missing, "record")} that are missing now? They stay listed, and are fetched if they turn up.`;
+  const writtenOff = except.some((exception) => exception.includes("missing"));
+  return (
+    (state === "gaps" || writtenOff) &&
+    card(
+      "If the phones are gone for good",
+      h("p", {}, "Save the list above first, and tell each ward."),
+      state === "gaps" && careful("Write them off", question, () => call("POST", "write-offs", { gaps: true })),
+      writtenOff &&
+        careful("Undo the write-off", "Wait for these records again?", () =>
+          call("POST", "write-offs", { gaps: true, undo: true }),
+        ),
+    )
+  );
+}
+
+/** @returns {Screen} */
+export function missingScreen() {
+  const fetchList = missingList();
+  let shown = rowsAtATime;
+  /** @param {Status} status */
+  async function live(status) {
+    const list = await fetchList(status);
+    const inCare = list.charts.filter((chart) => chart.in_care);
+    const others = list.charts.filter((chart) => !chart.in_care);
+    const { missing, state } = list.standing;
+    return h(
+      "div",
+      {},
+      card(
+        missing > 0 ? `${count(missing, "record")} missing` : "Nothing is known to be missing",
+        state === "rebuilding" && h("p", { class: "warn" }, "The rebuild is not over, so more may come."),
+        list.unnamed > 0 &&
+          h(
+            "p",
+            { class: "problem" },
+            `Nothing says what ${number(list.unnamed)} of them are. Charts that are not listed here may lack those.`,
+          ),
+        h("p", {}, save("Save the charts", "charts"), " ", save("Save the phones", "phones")),
+      ),
+      inCare.length > 0 && card(`Patients in care: ${number(inCare.length)}`, inCareTable(inCare)),
+      list.phones.length > 0 && card("Phones to go and find", phonesTable(list.phones)),
+      others.length > 0 &&
+        card(
+          `Other charts: ${number(others.length)}`,
+          othersTable(others.slice(0, shown)),
+          others.length > shown &&
+            h("button", { onclick: () => (shown *= 4) }, `Show more (${number(others.length - shown)} left)`),
+        ),
+      writeOffCard(list),
+    );
+  }
+  return { before: h("h1", {}, "What is missing"), live, after: receiveCard() };
+}

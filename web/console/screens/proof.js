@@ -1,0 +1,120 @@
+// The rebuild's report: one page to print, which says whether this is the same history, and what it lacks.
+import { h } from "../../common/dom.js";
+import { count, moment, number, some } from "../words.js";
+import { checkpointVerdict } from "./checkpoint.js";
+import { inCareTable, missingList, phonesTable } from "./missing.js";
+import { verdict } from "./overview.js";
+
+/** @import { Lacking, Screen, Status } from "../types.js" */
+
+// So many fit on the page, with the rest.
+const mostPatients = 10;
+const mostPhones = 6;
+
+/** @param {Status} status */
+function proof({ checkpoint, events }) {
+  if (!checkpoint) {
+    return h(
+      "p",
+      {},
+      "No phone has brought a checkpoint from before this server started, so there is nothing to compare.",
+    );
+  }
+  const [tone, text] = checkpointVerdict(checkpoint);
+  const vouchers = checkpoint.vouched > 0 ? `: ${some(checkpoint.vouchers, 10)}` : "";
+  return [
+    h("p", { class: tone }, text),
+    h(
+      "p",
+      {},
+      "Checkpoint ",
+      h("strong", { class: "address" }, checkpoint.code),
+      `, of ${moment(checkpoint.time)}, covers ${count(checkpoint.events, "record")}.`,
+    ),
+    h("p", {}, `${count(checkpoint.vouched, "phone")} vouched for it${vouchers}. Each shows its code under More.`),
+    h("h2", {}, "What came after it"),
+    h(
+      "p",
+      {},
+      `${count(checkpoint.later, "later record")}, from the phones or written since. The server holds ${count(events, "record")} in all.`,
+    ),
+  ];
+}
+
+/**
+ * @param {number} all
+ * @param {number} most
+ * @param {string} noun
+ */
+const rest = (all, most, noun) =>
+  all > most && h("p", {}, `And ${count(all - most, `more ${noun}`)}, in the full list that goes with this page.`);
+
+/** @param {Lacking} list */
+function missing({ standing, charts, unnamed }) {
+  if (standing.missing === 0) return h("p", {}, "Nothing is known to be missing.");
+  const inCare = charts.filter((chart) => chart.in_care);
+  return [
+    h(
+      "p",
+      {},
+      `${count(standing.missing, "record")}, in ${count(charts.length, "chart")}. Patients in care among those: ${number(inCare.length)}. `,
+      unnamed > 0 && `Nothing says what ${number(unnamed)} of the records are, so other charts may lack those.`,
+    ),
+    inCare.length > 0 && inCareTable(inCare.slice(0, mostPatients)),
+    rest(inCare.length, mostPatients, "patient"),
+  ];
+}
+
+/** @param {Lacking} list */
+function unheard({ standing, phones }) {
+  const n = standing.unheard.length;
+  return [
+    h(
+      "p",
+      {},
+      n > 0 ? `Other records, of any time, may be on ${count(n, "phone")} not heard from yet.` : "No phone is unheard.",
+    ),
+    phones.length > 0 && phonesTable(phones.slice(0, mostPhones)),
+    rest(phones.length, mostPhones, "phone"),
+    standing.except.length > 0 && h("p", { class: "warn" }, `Except: ${some(standing.except, 4)}.`),
+  ];
+}
+
+/** @returns {Screen} */
+export function proofScreen() {
+  const fetchList = missingList();
+  /** @param {Status} status */
+  async function live(status) {
+    const list = await fetchList(status);
+    return h(
+      "div",
+      {},
+      h(
+        "section",
+        { class: "card proof" },
+        h("h1", {}, `The rebuild of ${status.site}`),
+        h(
+          "p",
+          {},
+          `${new Date().toLocaleString("en-GB", { dateStyle: "long", timeStyle: "short" })}: `,
+          h("strong", {}, verdict(status)[0]),
+        ),
+        h("h2", {}, "Is it the same history?"),
+        proof(status),
+        h("h2", {}, "What is missing"),
+        missing(list),
+        h("h2", {}, "Who is unheard"),
+        unheard(list),
+        h("p", { class: "signature" }, "Checked by ______________________ on ______________"),
+      ),
+    );
+  }
+  const buttons = h(
+    "p",
+    { class: "screen-only" },
+    h("button", { class: "primary", onclick: () => print() }, "Print"),
+    " ",
+    h("a", { class: "button", href: "#missing" }, "The full list"),
+  );
+  return { before: buttons, live };
+}
