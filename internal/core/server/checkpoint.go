@@ -65,7 +65,7 @@ func (s *Server) siteToSign() checkpoints.Site {
 	const msInSecond = 1000
 	return checkpoints.Site{
 		Time:   s.clock.Present() / msInSecond,
-		Unsafe: func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.largePositions())) },
+		Unsafe: func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.large.Positions())) },
 		Contacts: func() checkpoint.Contacts {
 			contacts := checkpoint.Contacts{}
 			for _, h := range s.clients.All {

@@ -22,7 +22,7 @@ func (r courier) Failed(c *session, err error) {
 	}
 	// A source remembers its failure, and one that is kept would end every connection that needs it.
 	s.replicator.ForgetSources()
-	clear(s.sections)
+	s.syncer.ForgetSections()
 	s.drop(c)
 }
 
@@ -36,5 +36,5 @@ func (s *Server) startDeliveries(lane delivery.Lane) {
 // history in minutes. It is not in Config, so that no setting can turn it on.
 func (s *Server) SetHasty(on bool) {
 	s.sealer.Hasty = on
-	clear(s.sections)
+	s.syncer.ForgetSections()
 }

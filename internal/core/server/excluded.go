@@ -11,7 +11,7 @@ func (s *Server) salvage() {
 	if !s.roster.AnyServerRevoked() {
 		return
 	}
-	for _, release := range s.salvager.Releases(s.now.Mono, s.Unsafe) {
+	for _, release := range s.salvager.Releases(s.now.Mono, s.shares.Unsafe) {
 		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
 	}
 	if s.salvager.Examining() || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.Stalled }) {

@@ -92,7 +92,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.afterRepair(s.repairer.CheckParts(r))
 		return false, err
 	}
-	s.noteSize(r)
+	s.accounts.NoteSize(r)
 	if kept.Absorbing {
 		s.hurryIfNeeded(kept.Item)
 	}

@@ -19,22 +19,21 @@ type holder = clients.Client
 
 func notes(h *holder) *holderNotes {
 	if h.Rest == nil {
-		h.Rest = &holderNotes{given: map[string]bool{}}
+		h.Rest = &holderNotes{}
 	}
 	return h.Rest.(*holderNotes)
 }
 
 // holderNotes is what the server itself keeps of a holder.
 type holderNotes struct {
-	space
-	sharesHeld
 	directory directory.Holding
-	given     map[string]bool // the items of partial pages that a mirror has been sent
 }
 
 func (s *Server) mirrorOf(p *wire.Proof) *holder {
 	h, dropped := s.clients.AddMirror(p.Mirror.Key)
 	for _, gone := range dropped {
+		s.accounts.Forget(gone)
+		s.syncer.Forget(gone)
 		s.salvager.Forget(gone)
 		s.checkpoints.Forget(gone)
 	}
@@ -64,7 +63,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	if m.Sync != nil || !c.Reported { // the phone has carried out every plan, or will never get it
 		c.Released = nil
-		notes(h).trims = nil
+		s.accounts.PlansEnded(h)
 	}
 	if m.Inventory != nil {
 		shares := slices.Concat(m.Inventory.Shares, m.Inventory.Others)
@@ -73,7 +72,8 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 			return errors.New("an impossible report")
 		}
 		h.Holdings, h.Duty = m.Inventory.Holdings, m.Inventory.Duty.Minus(c.Released)
-		s.noteShares(c, m.Inventory)
+		s.shares.NoteInventory(c, m.Inventory)
+		s.fetcher.NoteShares(h.Shares)
 		h.Unconfirmed = nil
 		s.salvager.NoteReport(h, m.Inventory.Excluded)
 		notes(h).directory = m.Inventory.Directory
@@ -87,12 +87,8 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	h.Space.NoteFree(m.Free, false)
 	h.Unreadable = m.Unreadable
-	if m.Synced && len(state(c).hadTail) > 0 && !s.cfg.NoCustody {
-		notes(h).noRoomFor = state(c).hadTail.Minus(h.Holdings.Whole)
-	}
-	if m.Synced && state(c).syncing != nil {
-		notes(h).synced = *state(c).syncing
-		state(c).syncing = nil
+	if m.Synced {
+		s.syncer.Ended(c)
 	}
 	if m.Recovered {
 		h.Retry(true)
@@ -112,7 +108,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.onFenced(c, m)
 	}
 	if m.Sync != nil {
-		s.wantSync(c, m.Sync)
+		s.syncer.Ask(c, m.Sync)
 	}
 	return nil
 }

@@ -49,5 +49,5 @@ func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 
 // Unsafe is those of some positions that are not yet on enough phones.
 func (s *Server) Unsafe(set event.Spans) event.Spans {
-	return s.replicator.ShortOfCopies(set).Minus(s.safeInShares(set))
+	return s.shares.Unsafe(set)
 }

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/keeping"
 	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/repair"
@@ -57,6 +58,10 @@ func (s *Server) onResult(result any) {
 		s.onExcludedOpened(r)
 	case lists.Taken:
 		s.lister.Finish(s.now.Mono, r)
+	case keeping.Measured:
+		s.onMeasured(r)
+	case keeping.Sampled:
+		s.shares.FinishSample(r)
 	default:
 		panic(fmt.Sprintf("a job returned a %T, which nothing takes", r))
 	}

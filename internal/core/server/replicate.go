@@ -9,7 +9,7 @@ import (
 // This file tells package replication what it needs to know of the other parts.
 
 // countCopies tells authors which of their writes have become safe.
-func (s *Server) countCopies() { s.receipts.NoteSafe(s.replicator.Count(s.safeInShares)) }
+func (s *Server) countCopies() { s.receipts.NoteSafe(s.replicator.Count(s.accounts.SafeInShares)) }
 
 func (s *Server) spreadCopies() {
 	if !s.replicator.CopiesDue(s.planner.Busy()) {
@@ -20,14 +20,14 @@ func (s *Server) spreadCopies() {
 		WasRebuilding: s.wasWorking,
 		BacklogComing: s.outboxes.BacklogComing(),
 		CoreToSpare:   s.coreToSpare(),
-		PhonesFull:    s.phonesFull,
-		Large:         s.largePositions(),
+		PhonesFull:    s.accounts.PhonesFull(),
+		Large:         s.large.Positions(),
 		Compacting:    s.compactor.Pending(),
 	})
 }
 
 func (s *Server) sendReceipts() {
-	s.receipts.Send(!s.wasWorking && len(s.thick) > 0, s.largePositions())
+	s.receipts.Send(!s.wasWorking && len(s.accounts.Thick()) > 0, s.large.Positions())
 }
 
 // recopy takes a census of copies now and then, but not while history is coming in.
@@ -39,21 +39,21 @@ func (s *Server) recopy() {
 	if s.cfg.NoCustody {
 		return
 	}
-	tally, album := s.tendShares()
+	shares := s.tendShares()
 	copies, send := s.recopier.Count(replication.Census{
-		Excused:  s.history.LessApart(tally.Sound()).Union(album.Sound()).Union(s.large.crowdedOut),
-		ReliedOn: s.reliedOn,
+		Excused:  s.history.LessApart(shares.Tally.Sound()).Union(shares.Album.Sound()).Union(s.large.CrowdedOut()),
+		ReliedOn: s.accounts.ReliedOn,
 		Early:    s.awaitingReports(),
 	})
 	if !send {
 		return
 	}
 	s.recopier.Send(copies, replication.Mending{
-		Decodable:  s.history.LessApart(tally.Outlives(0)),
-		Large:      s.largePositions(),
-		ShareBytes: func(h *holder) int64 { return notes(h).shareBytes },
-		Expecting:  s.site().Unheard > 0,
-		PhonesFull: s.phonesFull,
+		Decodable:  s.history.LessApart(shares.Tally.Outlives(0)),
+		Large:      s.large.Positions(),
+		ShareBytes: s.accounts.ShareBytes,
+		Expecting:  s.accounts.Site().Unheard > 0,
+		PhonesFull: s.accounts.PhonesFull(),
 	})
 }
 
@@ -85,8 +85,8 @@ func (s *Server) Thin() Thin {
 // waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
 func (s *Server) waitingForCopies() int {
 	waiting := s.replicator.Unsafe()
-	if len(s.large.crowdedOut) > 0 {
-		waiting = waiting.Union(s.large.crowdedOut)
+	if len(s.large.CrowdedOut()) > 0 {
+		waiting = waiting.Union(s.large.CrowdedOut())
 	}
 	if s.recopier.Thin() == 0 || s.clients.Uncounted() > 0 {
 		return waiting.Len()

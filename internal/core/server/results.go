@@ -2,6 +2,7 @@ package server
 
 import (
 	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/exposure"
 	"lifeboat/internal/core/report"
 )
 
@@ -28,6 +29,15 @@ type (
 	Early    = charts.Early
 	Glance   = charts.Glance
 	Versions = charts.Versions
+)
+
+// These are described in package exposure.
+type (
+	Exposure  = exposure.Exposure
+	Age       = exposure.Age
+	Room      = exposure.Room
+	LargeRoom = exposure.LargeRoom
+	Promise   = exposure.Promise
 )
 
 // These are described in package report.

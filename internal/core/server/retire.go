@@ -25,7 +25,7 @@ func (s *Server) releaseLeavers() {
 		held := h.Holdings.Index.Union(bodies)
 		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.
 		hopeless := s.roster.WrittenOff().Minus(bodies)
-		if len(s.Unsafe(held.Minus(hopeless).Minus(s.onlyNames(h)))) == 0 {
+		if len(s.Unsafe(held.Minus(hopeless).Minus(s.accounts.OnlyNames(h)))) == 0 {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
 	}

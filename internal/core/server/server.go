@@ -17,10 +17,10 @@ import (
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/compaction"
-	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/hush"
+	"lifeboat/internal/core/keeping"
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/outboxes"
@@ -32,6 +32,7 @@ import (
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/syncs"
 	"lifeboat/internal/core/terms"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/census"
@@ -151,8 +152,10 @@ type memory struct {
 	hush       hush.Hush
 	troubles   wire.Troubles // as the host last said
 	wasWorking bool          // at the last Drain; asking again for each ping would visit every waiting outbox
-	syncing
-	tallying
+	accounts   *keeping.Accounts
+	shares     *keeping.Shares
+	large      *keeping.Large
+	syncer     *syncs.Syncer
 	review     *review.Queue
 	salvager   *review.Salvager
 	lister     *lists.Lister
@@ -160,7 +163,6 @@ type memory struct {
 	consulting consulting
 	awaiting   awaiting
 	chartGates charts.Gates
-	large      largeBodies
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.
@@ -194,7 +196,6 @@ func (s *Server) load() {
 		roster: s.roster, runStore: s.runStore,
 		sessions: map[Conn]*session{}, clients: clients.NewTable(s.roster, s.cfg.NoCustody),
 	}
-	s.sections = delivery.Sources{}
 	s.runStore.Salvage(s.roster)
 	s.history = history.Open(s.roster, s.runStore, s.fileCache)
 	s.review = review.OpenQueue(s.history, s.store)
@@ -232,7 +233,13 @@ func (s *Server) load() {
 	s.replicator = replication.New(s.clock, s.history, s.clients, s.lanes, s.sealer, s.transfers)
 	s.receipts = replication.NewReceipts(s.replicator)
 	s.recopier = replication.NewRecopier(s.replicator)
-	s.coders = custody.NewCoders(s.runStore.Read)
+	s.accounts = keeping.NewAccounts(s.clock, s.history, s.clients, s.compactor, s.terms)
+	s.large = keeping.NewLarge(s.accounts, s.replicator, s.lanes, s.sealer)
+	s.shares = keeping.NewShares(s.large, s.cfg.Random)
+	s.syncer = syncs.New(syncs.Config{
+		Host: syncHost{s}, Clock: s.clock, History: s.history, Compactor: s.compactor, Accounts: s.accounts, Large: s.large, Shares: s.shares,
+		Replicator: s.replicator, Lanes: s.lanes, Sealer: s.sealer, Period: s.cfg.SyncPeriod, NoCustody: s.cfg.NoCustody,
+	})
 }
 
 // reload drops every connection and starts again from the store, for the rare news that undoes what was believed.
@@ -292,7 +299,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.receipts.TellSafe(s.hush.On())
 		s.compactPages()
 		s.sendLists()
-		s.planSyncs()
+		s.syncer.Serve(s.working)
 		s.publish()
 	}
 	s.tendCheckpoints()

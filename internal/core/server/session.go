@@ -13,7 +13,6 @@ import (
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
-	"lifeboat/internal/model/event"
 )
 
 const (
@@ -41,12 +40,7 @@ type sessionState struct {
 
 // inTerm is what a session forgets when the term changes.
 type inTerm struct {
-	appetite *wire.Appetite
-	hadTail  event.Spans // what it lacks of these, it had no room for
-	listed   sealsListed
-	syncing  *syncRecord // the one that was last planned, until its end is reported
-	sample   *sampleAsked
-	charts   []chartAsked // its last are those in the reading lane
+	charts []chartAsked // its last are those in the reading lane
 }
 
 // Accept notes a new connection. The binding is the TLS exporter.
@@ -124,7 +118,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.Got:
 		s.onGot(now, c, m)
 	case *wire.Sample:
-		s.onSample(c, m)
+		start(s, s.shares.CheckSample(c, m))
 	case *wire.Erased:
 		s.onErased(c)
 	case *wire.AskChart:
@@ -170,7 +164,7 @@ func (s *Server) forget(c *session) {
 	}
 	if h := c.Client; h != nil && h.Session == c {
 		h.Session = nil
-		doubtSync(h, c)
+		s.syncer.Cut(c)
 		s.setReady(h, false)
 	}
 	s.resetSession(c)
@@ -182,6 +176,8 @@ func (s *Server) resetSession(c *session) {
 	s.outboxes.Reset(c)
 	s.intake.Reset(c)
 	s.lanes.Reset(c)
+	s.shares.Reset(c)
+	s.syncer.Reset(c)
 	s.roll.Reset(c)
 	s.replicator.Reset(c)
 	s.receipts.Reset(c)

@@ -125,7 +125,7 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 	}
 	at = stamps[0]
 	position := event.Spans{at.Span()}
-	coded := len(s.safeInShares(position)) > 0
+	coded := len(s.accounts.SafeInShares(position)) > 0
 	for _, h := range s.clients.All {
 		if len(s.clients.Kept(h, position)) > 0 || coded && h.Keeps() && h.Shares.Overlaps(at.Span()) {
 			copies++

@@ -111,7 +111,7 @@ var mutants = []struct {
 	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"core/custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
 	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/recovery/library.go", "need = need.Intersect(l.codedLarge)", "need = nil"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
-	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.onlyNames(h)))) == 0", "s.onlyNames(h)))) >= 0"}}},
+	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.accounts.OnlyNames(h)))) == 0", "s.accounts.OnlyNames(h)))) >= 0"}}},
 	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Retiring", ""}}},
 	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.schedule.after = 0 //", "	p.runStore.DeleteWithheld(p.excluded().Marks)\n	p.schedule.after = 0 //"}}},
 	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},

@@ -1,4 +1,4 @@
-package server
+package exposure
 
 import (
 	"time"
@@ -21,32 +21,22 @@ type Room struct {
 	Warning  string `json:"warning,omitempty"` // from half full
 }
 
-func (s *Server) room(pages custody.Pages) (r Room) {
+func (f Facts) room() Room {
 	var rooms []int64
-	for _, h := range s.clients.All {
-		if s.reliedOn(h) && h.Space.Room != 0 {
-			rooms = append(rooms, h.Space.Room)
+	for _, p := range f.Phones {
+		if p.Room != 0 {
+			rooms = append(rooms, p.Room)
 		}
 	}
-	if r.Capacity = custody.Capacity(rooms); r.Capacity <= 0 || len(rooms) <= s.site().Unheard || s.cfg.NoCustody {
+	r := Room{Capacity: custody.Capacity(rooms)}
+	if r.Capacity <= 0 || len(rooms) <= f.Unheard || f.NoCustody {
 		return Room{}
 	}
-	r.History = pages.Bytes(pages.Spans())
-	filling, _ := s.ledger.Filling()
-	for _, it := range s.runStore.InPage(filling) {
-		if !it.IsLarge() {
-			r.History += int64(it.Size)
-		}
-	}
-	for _, it := range s.runStore.Large() {
-		if !s.large.crowdedOut.Covers(it.Span) {
-			r.History += int64(it.Size)
-		}
-	}
-	const advice = " Enrol more phones, or give them larger budgets."
-	if s.phonesFull {
+	r.History = f.historyBytes()
+	if f.PhonesFull {
 		r.Capacity = min(r.Capacity, max(r.History, 1))
 	}
+	const advice = " Enrol more phones, or give them larger budgets."
 	if r.History >= r.Capacity {
 		r.Warning = "The phones are full, so new writes may never become safe." + advice
 	} else if 2*r.History >= r.Capacity {
@@ -55,21 +45,25 @@ func (s *Server) room(pages custody.Pages) (r Room) {
 	return r
 }
 
-// noneToSpare reports whether the phones' free room is down to what repairs may need.
-func (s *Server) noneToSpare() bool {
-	var free, room int64
-	for _, h := range s.clients.All {
-		if s.reliedOn(h) && h.Space.Room != 0 {
-			free += max(0, h.Space.Free-h.Space.Owed)
-			room += h.Space.Room
+func (f Facts) historyBytes() int64 {
+	bytes := f.Pages.Bytes(f.Pages.Spans())
+	for _, it := range f.History.Runs.InPage(f.History.Filling()) {
+		if !it.IsLarge() {
+			bytes += int64(it.Size)
 		}
 	}
-	return free < custody.Spare(room)
+	for _, it := range f.Large.Items {
+		if !f.Large.CrowdedOut.Covers(it.Span) {
+			bytes += int64(it.Size)
+		}
+	}
+	return bytes
 }
 
 // roomUntil is the day on which the phones will be full at the last day's rate, or empty if there is no telling.
-func (s *Server) roomUntil(room Room, pages custody.Pages) string {
-	now := time.UnixMilli(s.clock.Present())
+func (f Facts) roomUntil(room Room) string {
+	now := f.now()
+	pages := f.Pages
 	if room.Capacity == 0 || len(pages) == 0 {
 		return ""
 	}

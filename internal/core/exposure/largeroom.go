@@ -1,4 +1,4 @@
-package server
+package exposure
 
 import (
 	"fmt"
@@ -27,30 +27,26 @@ const (
 	budgetPerByte = 2
 )
 
-func (s *Server) largeRoom(pages custody.Pages) (r LargeRoom) {
-	if len(s.largePositions()) == 0 || s.cfg.NoCustody {
+func (f Facts) largeRoom() (r LargeRoom) {
+	if len(f.Large.Items) == 0 {
 		return r
 	}
-	var left []int64
-	for _, t := range s.takersAmong(s.reliedOn, s.planned(pages), s.site()) {
-		left = append(left, max(0, min(t.Left, t.Free)))
-	}
-	r.Left = custody.Triplicate(left)
-	for _, it := range s.large.items {
-		if s.large.given.Covers(it.Span) {
+	r.Left = custody.Triplicate(f.Large.Left)
+	for _, it := range f.Large.Items {
+		if f.Large.Given.Covers(it.Span) {
 			r.Kept += int64(it.Size)
 		}
-		if time.UnixMilli(s.clock.Present()).Sub(time.Unix(it.Time, 0)) < rateOver {
+		if f.now().Sub(time.Unix(it.Time, 0)) < rateOver {
 			r.PerDay += int64(it.Size)
 		}
 	}
-	r.Waiting = s.large.crowdedOut.Len()
+	r.Waiting = f.Large.CrowdedOut.Len()
 	if r.Waiting > 0 {
 		r.Left = 0
 	}
 	// Phones that have not been heard have room too.
-	if r.Waiting > 0 || r.Left < largeWarnDays*r.PerDay && s.site().Unheard == 0 && len(left) >= event.SafeCopies {
-		r.Add = (s.large.crowdedBytes + largeAddDays*r.PerDay - r.Left) * event.SafeCopies * budgetPerByte
+	if r.Waiting > 0 || r.Left < largeWarnDays*r.PerDay && f.Unheard == 0 && len(f.Large.Left) >= event.SafeCopies {
+		r.Add = (f.Large.CrowdedBytes + largeAddDays*r.PerDay - r.Left) * event.SafeCopies * budgetPerByte
 	}
 	return r
 }

@@ -1,0 +1,155 @@
+// Package exposure answers the operator's question: if the server died now, what would be lost? It also says how few
+// phones a rebuild would need (promise.go), and how long the phones' room will last (room.go).
+//
+// It is one pure function, Of, from the Facts about the phones at one moment. It keeps no state and changes nothing.
+//
+// Its invariant is that it errs on the bad side. It goes by what each phone last reported, and counts no spare, no copy
+// on a stick, no slice, and no phone that has long been silent. An operator who is told that nothing is at risk will act
+// on it.
+package exposure
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/keeping"
+	"lifeboat/internal/core/sitetime"
+	"lifeboat/internal/core/syncs"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// Facts are a site at one moment.
+type Facts struct {
+	History *history.History
+	Clock   *sitetime.Clock
+
+	Pages  custody.Pages
+	Loose  event.Spans // the held entries that are in no page yet
+	Unsafe event.Spans // new writes that are on their way to three phones
+	Large  keeping.LargeUse
+
+	Phones        []Phone // those that are relied on
+	Expected      int     // how many phones the roster has, apart from those revoked or written off
+	Unheard       int     // how many of those may yet turn up
+	AbsentBefore  int64   // a phone counts only if it has been heard since this time, in Unix milliseconds
+	SmallestShift int
+	PhonesFull    bool // what room is left is kept for repairs
+	NoCustody     bool
+}
+
+// A Phone is one that is relied on.
+type Phone struct {
+	Name, Ward  string
+	Online      bool
+	Room        int64       // zero until it has synced
+	Whole       event.Spans // as it last reported
+	Outbox      event.Spans // its own stamped writes, which it keeps until they are safe
+	Keeper      custody.Keeper
+	LargeShares share.Holdings
+	LastSync    syncs.Record
+}
+
+// Exposure is what would be lost, in entries that this server holds.
+type Exposure struct {
+	Server    int    `json:"server"`     // lost with the server alone
+	OnePhone  int    `json:"one_phone"`  // at risk if any one phone goes with it
+	TwoPhones int    `json:"two_phones"` // or any two
+	Ward      int    `json:"ward"`       // lost if the worst ward's phones all go with it
+	WorstWard string `json:"worst_ward"`
+	// Away is lost if only the phones that are connected now outlive the server.
+	Away int `json:"away"`
+	// Uncounted is the phones whose copies are left out: not heard since the server started, or for too long.
+	Uncounted int   `json:"uncounted"`
+	Ages      []Age `json:"ages"`
+	Room      Room  `json:"room,omitzero"` // absent until most phones have synced, and with fewer than three
+	// RoomUntil is the day on which room will run short at the last day's rate.
+	RoomUntil string `json:"room_until,omitempty"`
+	// Large is absent until there is a large body.
+	Large LargeRoom `json:"large_bodies,omitzero"`
+	Promise
+	Warnings []string `json:"warnings"` // about the promise, and about large bodies
+}
+
+// Of counts the copies and the symbols on the phones.
+func Of(f Facts) Exposure {
+	var plain, online []event.Spans
+	ofWard := map[string][]event.Spans{}
+	for _, p := range f.Phones {
+		has := p.Whole
+		if p.Online {
+			has = has.Union(p.Outbox)
+			online = append(online, has)
+		}
+		plain = append(plain, has)
+		ofWard[p.Ward] = append(ofWard[p.Ward], has)
+	}
+	copies := custody.LayersOf(plain, event.SafeCopies) // copies[n] is on more than n phones
+	all := f.symbolsOn(func(Phone) bool { return true })
+	x := Exposure{
+		Server:    f.lost(copies[0], all, 0),
+		OnePhone:  f.lost(copies[1], all, 1),
+		TwoPhones: f.lost(copies[2], all, 2),
+		Away:      f.lost(custody.LayersOf(online, 1).Top(), f.symbolsOn(func(p Phone) bool { return p.Online }), 0),
+		Uncounted: f.Expected - len(f.Phones),
+		Ages:      f.byAge(all.tally, plain),
+		Room:      f.room(),
+		Large:     f.largeRoom(),
+		Promise:   f.promise(all.tally),
+	}
+	x.RoomUntil = f.roomUntil(x.Room)
+	x.Warnings = append(x.warnings(f.now()), x.Large.warnings()...)
+	x.Ward, x.WorstWard = f.worstWard(ofWard, copies[0], x.Server)
+	return x
+}
+
+func (f Facts) now() time.Time { return time.UnixMilli(f.Clock.Present()) }
+
+// symbols are those of some phones, counted.
+type symbols struct {
+	tally *custody.Tally // of pages
+	album *custody.Album // of large bodies
+}
+
+func (f Facts) symbolsOn(counts func(Phone) bool) symbols {
+	s := symbols{tally: custody.NewTally(f.Pages), album: custody.NewAlbum(f.History.Runs.Large())}
+	for _, p := range f.Phones {
+		if f.NoCustody || !counts(p) {
+			continue
+		}
+		s.tally.Add(p.Keeper)
+		if len(p.LargeShares) > 0 {
+			s.album.Add(p.LargeShares)
+		}
+	}
+	return s
+}
+
+// lost counts the held entries that have no plain copy left, and that some symbols would not decode to once any so many
+// of their phones had gone.
+func (f Facts) lost(plain event.Spans, s symbols, phonesGone int) int {
+	coded := f.History.LessApart(s.tally.Outlives(phonesGone)).Union(s.album.Outlives(phonesGone))
+	return f.History.Ledger.CountHeld(f.History.Extent.Minus(plain).Minus(coded))
+}
+
+// worstWard is the ward whose phones would take most with them. Its name is empty if none would take more than the server.
+func (f Facts) worstWard(ofWard map[string][]event.Spans, anywhere event.Spans, withServer int) (most int, worst string) {
+	inWard := map[string]event.Spans{}
+	for ward, sets := range ofWard {
+		inWard[ward] = custody.LayersOf(sets, 1).Top()
+	}
+	inTwoWards := custody.LayersOf(slices.Collect(maps.Values(inWard)), 2).Top()
+	most = withServer
+	for _, ward := range slices.Sorted(maps.Keys(inWard)) {
+		plain := anywhere.Minus(inWard[ward].Minus(inTwoWards))
+		elsewhere := f.symbolsOn(func(p Phone) bool { return p.Ward != ward })
+		if lost := f.lost(plain, elsewhere, 0); lost > most {
+			most = lost
+			worst = ward
+		}
+	}
+	return most, worst
+}

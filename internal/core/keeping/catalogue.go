@@ -1,0 +1,99 @@
+package keeping
+
+import (
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
+)
+
+// Catalogue is what can be copied: whole pages, and the loose stretches that are not in one yet.
+func (a *Accounts) Catalogue() (pages custody.Pages, loose event.Spans) {
+	h := a.history
+	filling := h.Filling()
+	settled := a.settledTest()
+	for _, page := range h.Runs.Pages() {
+		if page == filling {
+			loose = append(loose, h.Ledger.HeldIn(page)...)
+			continue
+		}
+		for _, it := range h.Runs.InPage(page) {
+			if history.IsPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
+				pages = append(pages, custody.Page{Item: it, EssentialBytes: a.essentialBytes[it.Seal], Settled: settled(it)})
+			}
+		}
+		if a.compactor.IsPending(page) {
+			loose = append(loose, h.Loose(page)...)
+		}
+	}
+	return pages, event.SpansOf(loose...)
+}
+
+// settledTest says whether a page may be coded. A dead term's last page grows if a late phone brings more of it, and
+// its shares would then be of no use.
+func (a *Accounts) settledTest() func(runstore.Item) bool {
+	h := a.history
+	allHeard := a.Site().Unheard == 0
+	old := a.AbsentBefore() / 1000
+	return func(it runstore.Item) bool {
+		page := it.Span.Page()
+		if it.Span == page {
+			return true
+		}
+		holes := h.Extent.Within(page).Minus(h.Ledger.HeldIn(page)).Minus(h.Roster.WrittenOff())
+		return len(holes) == 0 && (allHeard || it.Time < old || h.Extent.Covers(page))
+	}
+}
+
+// NoteSize measures the essentials of a run that is being stored, if it is a page. Its shares are planned from that.
+func (a *Accounts) NoteSize(r run.Run) {
+	if r.Parts().Has(run.Paged | share.Essentials.Parts()) {
+		a.essentialBytes[r.Seal.ID()] = custody.EssentialBytes(r)
+	}
+}
+
+// Measured is a page that has been read to be measured.
+type Measured struct {
+	Item runstore.Item
+	Err  error // the caller should have the item repaired
+
+	run  run.Run
+	next []runstore.Item
+}
+
+// Measure returns a job that reads the first of the pages that were stored before this start, or nil. No share is planned
+// until they have all been read. The caller passes its result to FinishMeasuring.
+func (a *Accounts) Measure(pages custody.Pages) func() Measured {
+	var items []runstore.Item
+	for _, page := range pages {
+		if page.EssentialBytes == 0 {
+			items = append(items, page.Item)
+		}
+	}
+	if a.measuring || len(items) == 0 || !a.Site().Codes() {
+		return nil
+	}
+	return a.measureFirst(items)
+}
+
+// FinishMeasuring returns the job for the next page, or nil.
+func (a *Accounts) FinishMeasuring(m Measured) func() Measured {
+	if m.Err == nil {
+		a.NoteSize(m.run)
+	}
+	return a.measureFirst(m.next)
+}
+
+func (a *Accounts) measureFirst(items []runstore.Item) func() Measured {
+	a.measuring = len(items) > 0
+	if !a.measuring {
+		return nil
+	}
+	runs := a.history.Runs
+	return func() Measured {
+		r, err := runs.Read(items[0])
+		return Measured{Item: items[0], Err: err, run: r, next: items[1:]}
+	}
+}

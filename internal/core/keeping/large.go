@@ -1,0 +1,161 @@
+package keeping
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/replication"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// Large gets each large body on to three phones, while they have room for that. Such bodies have a part of each phone's
+// room to themselves, so photos cannot crowd out the rest of the record.
+type Large struct {
+	accounts   *Accounts
+	replicator *replication.Replicator
+	lanes      *delivery.Lanes
+	sealer     *delivery.Sealer
+
+	items     []runstore.Item // the run store's, when positions was worked out
+	positions event.Spans
+	// given is those that a phone has been seen to keep. Such a one may have been called safe, so it is always repaired.
+	given event.Spans
+	// crowdedOut is those that no phone keeps, and that too few have room for.
+	crowdedOut   event.Spans
+	crowdedBytes int64
+	due          int64 // the bytes that each phone is to have in shares of them
+	spreadAt     time.Duration
+	busy         bool // the last round sent some, or had to put some off
+}
+
+// largeHeld is one phone's large bodies.
+type largeHeld struct {
+	bytes      int64            // of its copies, those that it is being sent, and its shares
+	plainBytes int64            // the same, without its shares
+	coming     event.Spans      // sent, and not yet confirmed
+	over       *clients.Session // the session that those were sent on
+
+	shares, otherShares share.Holdings // as for pages
+}
+
+// NewLarge returns a Large that sends to a replicator's keepers.
+func NewLarge(accounts *Accounts, replicator *replication.Replicator, lanes *delivery.Lanes, sealer *delivery.Sealer) *Large {
+	return &Large{accounts: accounts, replicator: replicator, lanes: lanes, sealer: sealer}
+}
+
+// Positions is those of the large bodies that are stored.
+func (l *Large) Positions() event.Spans {
+	items := l.accounts.history.Runs.Large()
+	unchanged := len(items) == len(l.items) && (len(items) == 0 || &items[0] == &l.items[0])
+	if unchanged {
+		return l.positions
+	}
+	l.items = items
+	l.positions = nil
+	for _, it := range items {
+		l.positions = l.positions.Extend(it.Span)
+	}
+	l.busy = true
+	return l.positions
+}
+
+// CrowdedOut is the large bodies that no phone keeps, and that too few have room for.
+func (l *Large) CrowdedOut() event.Spans { return l.crowdedOut }
+
+// PlainBytes is how much of a phone's room its copies of large bodies take.
+func (l *Large) PlainBytes(h *clients.Client) int64 { return l.accounts.phones.Of(h).large.plainBytes }
+
+// Due reports whether it is time to call Spread. It is told whether history is coming in, which goes first.
+func (l *Large) Due(fetching bool) bool {
+	a := l.accounts
+	if len(l.Positions()) == 0 {
+		l.crowdedOut = nil
+		return false
+	}
+	pause := replication.CensusEvery * time.Duration(1+len(a.clients.All)/500)
+	if l.busy {
+		pause = replication.CopyEvery
+	}
+	return a.clock.Now.Mono-l.spreadAt >= pause && !a.clients.NoCustody && !fetching
+}
+
+// Spread sends the large bodies that are short of copies, repairs first. It is told which of them any phone has reported
+// shares of, and whether it is early: phones that may keep anything have yet to report.
+func (l *Large) Spread(coded event.Spans, early bool) {
+	a := l.accounts
+	l.spreadAt = a.clock.Now.Mono
+	l.busy = false
+	short := l.shortOfCopies(coded)
+	pages, _ := a.Catalogue()
+	budget := l.budgetFor(pages)
+	l.noteCrowded(short, l.takers(budget))
+
+	sessions := slices.DeleteFunc(slices.Collect(l.replicator.Keepers), func(c *clients.Session) bool {
+		return !l.lanes.Idle(c, delivery.Bulk) || len(a.phones.Of(c.Client).large.coming) > 0
+	})
+	takers := make([]custody.Taker, len(sessions))
+	for i, c := range sessions {
+		takers[i] = l.taker(c.Client, budget)
+	}
+	made := delivery.Sources{}
+	for i, items := range l.place(short, takers, early) {
+		l.send(made, sessions[i], items)
+	}
+}
+
+// place chooses the bodies that each taker is sent.
+func (l *Large) place(short []shortBody, takers []custody.Taker, early bool) [][]runstore.Item {
+	chosen := make([][]runstore.Item, len(takers))
+	for _, body := range short {
+		// An old body waits for the phones that have not been heard, which may have it or have the room for it.
+		if l.crowdedOut.Covers(body.Span) || early && !l.replicator.Unsafe().Covers(body.Span) {
+			continue
+		}
+		for _, i := range custody.Place(body.Large, takers) {
+			chosen[i] = append(chosen[i], body.item)
+			if bytesOf(chosen[i]) >= replication.RecopyBytes {
+				takers[i].Free = 0
+			}
+		}
+	}
+	return chosen
+}
+
+// send sends large bodies as they are stored, after any index that must be shown before them.
+func (l *Large) send(made delivery.Sources, c *clients.Session, items []runstore.Item) {
+	if len(items) == 0 {
+		return
+	}
+	var spans []event.Span
+	for _, it := range items {
+		spans = append(spans, it.Span)
+	}
+	set := event.SpansOf(spans...)
+	indexes := l.replicator.IndexRuns(made, l.replicator.UnnamedBefore(c, set))
+	for _, it := range items {
+		l.lanes.Add(c, delivery.Bulk, delivery.Runs(wire.Runs{Keep: true}, append(indexes, l.sealer.Stored(it))...))
+		indexes = nil
+	}
+	bytes := bytesOf(items)
+	c.Client.Space.Free -= bytes
+	c.Awaited = l.accounts.clock.Now.Mono
+	held := &l.accounts.phones.Of(c.Client).large
+	held.bytes += bytes
+	held.plainBytes += bytes
+	held.coming = set
+	held.over = c
+	l.busy = true
+}
+
+func bytesOf(items []runstore.Item) (bytes int64) {
+	for _, it := range items {
+		bytes += int64(it.Size)
+	}
+	return bytes
+}

@@ -1,0 +1,98 @@
+package keeping
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+const (
+	// A phone is asked for a sample at one sync in this many.
+	sampleEvery = 8
+	// After a wrong sample, a phone's shares count again once it has got this many right.
+	samplesToClear = 3
+)
+
+// A sampleAsked is the symbol that a session has been asked for.
+type sampleAsked struct {
+	page   custody.Page
+	layer  share.Layer
+	number int
+	count  int // of the share that it is in
+}
+
+// AskSample is called at each sync. Now and then it asks for a random one of the symbols that the phone reports.
+func (s *Shares) AskSample(c *clients.Session, pages custody.Pages) {
+	phone := s.accounts.phones.Of(c.Client)
+	phone.syncs++
+	due := phone.doubts > 0 || phone.syncs%sampleEvery == 0
+	if !due || !c.Client.Keeps() || len(pages) == 0 || len(phone.shares) == 0 {
+		return
+	}
+	var dice [6]byte
+	if _, err := io.ReadFull(s.random, dice[:]); err != nil || !custody.NewTally(pages).Proves(phone.shares) {
+		return
+	}
+	asked := sampleAsked{page: pages[binary.BigEndian.Uint32(dice[:])%uint32(len(pages))], layer: share.Layers[dice[4]%2]}
+	asked.count = phone.shares.After(phone.trims).Count(event.Spans{asked.page.Span}, asked.layer)
+	if asked.count == 0 {
+		return
+	}
+	asked.number = int(dice[5]) % asked.count
+	s.sessions.Of(c).sample = &asked
+	s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.AskSample{Block: asked.page.Block(asked.layer), Number: asked.number}))
+}
+
+// Sampled is the result of comparing a phone's symbol with the page.
+type Sampled struct {
+	session  *clients.Session
+	asked    *sampleAsked
+	compared bool // the page could be read
+	right    bool
+}
+
+// CheckSample returns a job that checks a phone's answer, or nil if it was asked for none. The caller passes the result
+// to FinishSample.
+func (s *Shares) CheckSample(c *clients.Session, m *wire.Sample) func() Sampled {
+	asked := s.sessions.Of(c).sample
+	if asked == nil {
+		return nil
+	}
+	s.sessions.Of(c).sample = nil
+	phone := c.Client.Phone
+	coders := s.coders
+	return func() Sampled {
+		layers, err := coders.Of(asked.page.Item)
+		if err != nil {
+			return Sampled{}
+		}
+		right := bytes.Equal(m.Symbol, layers[asked.layer].Symbol(phone, asked.number))
+		return Sampled{session: c, asked: asked, compared: true, right: right}
+	}
+}
+
+// FinishSample stops counting the shares of a phone that has got a sample wrong, and sends that share again.
+func (s *Shares) FinishSample(result Sampled) {
+	if !result.compared {
+		return
+	}
+	c := result.session
+	phone := s.accounts.phones.Of(c.Client)
+	if result.right {
+		phone.doubts = max(0, phone.doubts-1)
+		return
+	}
+	phone.doubts = samplesToClear
+	if !c.Closed && c.Fenced {
+		gift := custody.Gift{Page: result.asked.page}
+		gift.Counts[result.asked.layer] = result.asked.count
+		s.Send(c, []custody.Gift{gift})
+	}
+}

@@ -1,0 +1,110 @@
+package syncs
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/replication"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/wire"
+)
+
+// readableFor is how long a phone keeps records readable, unless it has a rule of its own.
+const readableFor = 24 * time.Hour
+
+// windowOf is the first of the pages that a phone is to keep readable. Unless it has a rule of its own, that is the
+// last day, within a part of its room. Without shares there is no window, since old pages have no other form.
+func (s *Syncer) windowOf(h *clients.Client, a *wire.Appetite, pages custody.Pages) (first int) {
+	ownRule := a.MaxAge != 0
+	age := a.MaxAge
+	room := a.Room
+	if !ownRule {
+		if a.Scoped || a.KeepAll || h.Mirror != nil || s.NoCustody || !s.Accounts.Site().Codes() {
+			return 0
+		}
+		age = int64(readableFor / time.Second)
+		room /= custody.WindowPart
+	}
+	// A stamp's time can be wrong, so the window ends at the oldest page that is new enough, not the newest that is not.
+	first = len(pages)
+	for i, page := range slices.Backward(pages) {
+		room -= int64(page.Size)
+		if room < 0 && !ownRule {
+			break
+		}
+		if page.Time >= s.Clock.Wall()/1000-age {
+			first = i
+		}
+	}
+	return first
+}
+
+// wantedPages is the pages of its duty that a phone lacks and would not decline, and the newest ones of its window
+// that it has room for and has not had before, oldest first. Any large bodies that it reads come after those.
+func (s *Syncer) wantedPages(h *clients.Client, a *wire.Appetite, pages custody.Pages, window int, plan custody.Plan) (wanted []runstore.Item) {
+	duty := s.History.OverApart(h.Duty)
+	whole := s.History.OverApart(h.Holdings.Whole)
+	toRead := a.Room - a.ShareBytes - plan.Owed - pages.Bytes(duty) - s.Large.PlainBytes(h) // the room that is not spoken for
+	free := h.Space.Free + pages.Bytes(s.History.OverApart(plan.Keep))
+	for i, page := range slices.Backward(pages) {
+		it := page.Item
+		want := !h.Holdings.Paged.Covers(it.Span)
+		if duty.Covers(it.Span) || h.Mirror != nil {
+			lacked := it.Span.Len() - whole.Within(it.Span).Len()
+			fits := h.Mirror != nil || lacked == 0 || replication.ShareOf(it, lacked) <= free
+			want = (want || lacked > 0) && fits
+		} else {
+			toRead -= int64(it.Size)
+			want = want && toRead >= 0 && i >= window
+		}
+		if want {
+			wanted = append(wanted, it)
+		}
+	}
+	slices.Reverse(wanted)
+	return append(wanted, s.wantedLarge(h, toRead)...)
+}
+
+// wantedLarge is the newest large bodies that a client which reads them has room for and lacks, oldest first. Those of
+// the page that is being filled go with the tail.
+func (s *Syncer) wantedLarge(h *clients.Client, room int64) (wanted []runstore.Item) {
+	if !s.Accounts.ReadsLarge(h) {
+		return nil
+	}
+	filling := s.History.Filling()
+	for _, it := range slices.Backward(s.History.Runs.Large()) {
+		// Twice its size is allowed for, since a phone that is nearly full would prune it and be sent it again.
+		room -= 2 * int64(it.Size)
+		if room < 0 && h.Mirror == nil {
+			break
+		}
+		if !h.Holdings.Whole.Covers(it.Span) && it.Span.Page() != filling {
+			wanted = append(wanted, it)
+		}
+	}
+	slices.Reverse(wanted)
+	return wanted
+}
+
+// takePartialPages is the indexes and slices, of pages with holes, that a mirror has not been sent. It notes them as sent.
+func (s *Syncer) takePartialPages(mirror *clients.Client) (items []runstore.Item) {
+	m := s.phones.Of(mirror)
+	if m.given == nil {
+		m.given = map[string]bool{}
+	}
+	for _, page := range s.History.Runs.Pages() {
+		if p := s.History.Ledger.Page(page); slices.Equal(p.Known, p.Held) && len(p.Held) <= history.FewSpans {
+			continue
+		}
+		for _, it := range s.History.Runs.InPage(page) {
+			if !history.IsPage(it) && !it.IsLarge() && !m.given[it.Key] && !mirror.Holdings.Whole.Covers(it.Span) {
+				m.given[it.Key] = true
+				items = append(items, it)
+			}
+		}
+	}
+	return items
+}

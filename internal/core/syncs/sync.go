@@ -1,0 +1,102 @@
+package syncs
+
+import (
+	"slices"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// plan queues one sync: the plan, the readable pages, the tail, the shares, and the end. In a busy hour it stops after
+// the plan and the shares, and is called again once those have crossed.
+func (s *Syncer) plan(r *round, c *clients.Session) {
+	h := c.Client
+	p := s.phones.Of(h)
+	appetite := s.sessions.Of(c).appetite
+	pages := r.tally.Pages()
+	window := s.windowOf(h, appetite, pages)
+	if s.begun(c) {
+		plan := p.timed.plan
+		p.timed = timedSync{}
+		lean := s.chooseLean(h, plan)
+		plan.Gifts = nil
+		s.finish(r, c, plan, window, lean)
+		return
+	}
+	plan := s.Shares.Plan(c, appetite, r.tally)
+	if m := s.Shares.Announce(h, plan, r.tally.Tally, window); m != nil {
+		s.Host.Send(c, m)
+	}
+	if h.Mirror == nil && s.rushed(pages) {
+		p.timed = timedSync{appetite: appetite, plan: plan}
+		s.timeLink(r, c, plan)
+		return
+	}
+	s.finish(r, c, plan, window, false)
+}
+
+// finish queues all that follows the plan.
+func (s *Syncer) finish(r *round, c *clients.Session, plan custody.Plan, window int, lean bool) {
+	h := c.Client
+	asked := s.sessions.Of(c)
+	pages := r.tally.Pages()
+	asked.syncing = newRecord(s.History, !lean && !asked.appetite.Scoped)
+	if lean {
+		window = len(pages)
+	}
+	wanted := s.wantedPages(h, asked.appetite, pages, window, plan)
+	tail := s.lacked(c, r.loose)
+	if s.NoCustody && !h.Wired {
+		tail = tail.Minus(h.Holdings.Paged)
+	}
+	asOf := s.Clock.Present()
+	if lean {
+		tail = nil
+	} else if paged, ok := s.tailCanWait(h, wanted, pages); ok {
+		// Only the page that is being filled is later than that. Earlier entries that are in no page yet cannot wait.
+		filling := event.Spans{s.History.Filling()}
+		tail = tail.Minus(filling)
+		asked.syncing.Covered = asked.syncing.Covered.Minus(filling)
+		asOf = min(asOf, paged)
+	} else if h.Mirror == nil {
+		s.tailCopied = s.Clock.Wall()
+		asked.hadTail = r.loose
+	}
+	s.sendRuns(r, c, wanted, tail)
+	s.Shares.Send(c, plan.Gifts)
+	s.Shares.AskSample(c, pages)
+	s.Host.End(c, &wire.Synced{AsOf: asOf, Lean: lean, More: plan.More})
+	asked.appetite = nil
+}
+
+// lacked is those of the loose entries that a session lacks, and has not turned down for want of room.
+func (s *Syncer) lacked(c *clients.Session, loose event.Spans) event.Spans {
+	return loose.Minus(c.Client.Holdings.Whole).Minus(s.sessions.Of(c).hadTail).Minus(s.phones.Of(c.Client).noRoomFor)
+}
+
+// sendRuns queues some pages and some of the tail, after any index that must be shown before them.
+func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, tail event.Spans) {
+	made := delivery.Sources{}
+	sections := s.tailSources(made, tail, r.loose)
+	if !s.Accounts.ReadsLarge(c.Client) && len(s.History.Runs.Large()) > 0 {
+		sections = namingLarge(sections)
+	}
+	shown := tail
+	for _, it := range pages {
+		shown = shown.Union(event.Spans{it.Span})
+	}
+	for _, index := range s.Replicator.IndexRuns(made, s.Replicator.UnnamedBefore(c, shown)) {
+		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, index))
+	}
+	if c.Client.Mirror != nil && !r.rebuilding {
+		pages = append(pages, s.takePartialPages(c.Client)...)
+	}
+	s.Lanes.Add(c, delivery.Routine, s.Sealer.StoredMessages(pages)...)
+	for some := range slices.Chunk(sections, sectionsInPart) {
+		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, some...))
+	}
+}

@@ -1,0 +1,104 @@
+package syncs
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/event"
+)
+
+// The tail is the entries that are in no page yet. Every phone copies it, each at its own moment. So that it is not
+// encoded for each of them, it goes in sections that are sealed once: eighths of a page, then sixty-fourths. Only the
+// last few entries are sealed for one phone.
+const (
+	sectionsInPart = 8
+	minSection     = 64
+)
+
+// At least one phone copies the tail this often, so that a rebuild need not piece it together from keepers' scraps.
+const tailCopyEvery = 30 * time.Second
+
+// ForgetSections drops the sections that have been sealed, so that they are made afresh.
+func (s *Syncer) ForgetSections() { clear(s.sections) }
+
+// tailCanWait reports whether a phone is better left to get the tail as a page at its next sync, and if so the time
+// that its copy will reach. That is when a page fills within two syncs, where sending both would cost half as much again.
+func (s *Syncer) tailCanWait(h *clients.Client, wanted []runstore.Item, pages custody.Pages) (asOf int64, ok bool) {
+	if s.NoCustody || h.Mirror != nil || len(wanted) == 0 || !s.busy(pages) {
+		return 0, false
+	}
+	last := pages[len(pages)-1]
+	if last.Span.First().Before(s.Clock.Retimed.First()) {
+		return 0, false // its age cannot be told
+	}
+	itsTurn := !h.Slow() && s.Clock.Wall()-s.tailCopied >= tailCopyEvery.Milliseconds()
+	age := s.Clock.Wall() - last.Time*1000 // stamps can be ahead of the time that "as of" is stated in
+	return s.Clock.Present() - age, wanted[len(wanted)-1] == last.Item && !itsTurn
+}
+
+// busy reports whether a page fills within two syncs, and the tail follows straight on from one that has just closed.
+func (s *Syncer) busy(pages custody.Pages) bool {
+	n := len(pages)
+	if n < 2 {
+		return false
+	}
+	last := pages[n-1]
+	period := s.Period.Milliseconds()
+	filledQuickly := (last.Time-pages[n-2].Time)*1000 <= 2*period
+	justClosed := s.Clock.Wall()-last.Time*1000 <= period
+	return filledQuickly && justClosed && last.Span.Term == s.History.Term() && last.Span.To+1 == s.History.Filling().From
+}
+
+// tailSources is runs that cover what a phone lacks of the loose entries.
+func (s *Syncer) tailSources(made delivery.Sources, lacking, loose event.Spans) (from []delivery.Source) {
+	term := s.History.Term()
+	maps.DeleteFunc(s.sections, func(key delivery.Key, _ delivery.Source) bool {
+		return key.Span.Term != term || !loose.Covers(key.Span)
+	})
+	var cover func(part event.Span)
+	cover = func(part event.Span) {
+		size := uint32(part.Len() / sectionsInPart)
+		wanted := lacking.Within(part)
+		if size < minSection || part.Term != term {
+			for _, span := range delivery.Pieces(wanted, loose.Within) {
+				from = append(from, s.Sealer.Sealed(made, span, run.Whole))
+			}
+			return
+		}
+		for first := part.From; first < part.To; first += size {
+			section := event.Span{Term: part.Term, From: first, To: first + size - 1}
+			if n := wanted.Within(section).Len(); 2*n > section.Len() && loose.Covers(section) {
+				from = append(from, s.Sealer.Sealed(s.sections, section, run.Whole))
+			} else if n > 0 {
+				cover(section)
+			}
+		}
+	}
+	for _, page := range lacking.Pages() {
+		cover(page)
+	}
+	return from
+}
+
+// namingLarge is some sources with each large body cut down to its index, from which a chart can say that it lacks it.
+func namingLarge(from []delivery.Source) (named []delivery.Source) {
+	for _, src := range from {
+		named = append(named, delivery.Source{Quick: src.Quick, Runs: func() ([]run.Run, error) {
+			runs, err := src.Runs()
+			runs = slices.Clone(runs)
+			for i, r := range runs {
+				if runstore.ItemOf(r).IsLarge() {
+					runs[i] = r.Only(run.Index)
+				}
+			}
+			return runs, err
+		}})
+	}
+	return named
+}
