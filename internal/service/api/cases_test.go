@@ -1,16 +1,19 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/cases"
 )
 
 // gives waits for a read across patients, which may first say how far it has got, and wants exactly one value in it.
@@ -115,4 +118,21 @@ func TestALongAnswerComesInPartsThatMissNothing(t *testing.T) {
 	if parts < 2 || len(found) != len(lines) || strings.Contains(fmt.Sprint(found), ":2") {
 		t.Errorf("%d parts had %d records, of %d", parts, len(found), len(lines))
 	}
+}
+
+// A slowBackend takes longer over every look than any request waits.
+type slowBackend struct{ cases.Backend }
+
+func (b slowBackend) Do(ctx context.Context, f func(*server.Server)) error {
+	time.Sleep(promptly + 300*time.Millisecond)
+	return b.Backend.Do(ctx, f)
+}
+
+func TestAServerThatIsNeverInTimeShowsItsProgressAndThenAnswers(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{}`))
+	s.api.cases = cases.NewIndex(slowBackend{s.api.host})
+	s.expect(request{path: prefix + "/report"}, http.StatusServiceUnavailable, fields{"detail.progress": `"read":0`})
+	s.await(prefix+"/report", fields{"rows.0.patients.0.key": "P-1"})
 }

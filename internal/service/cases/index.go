@@ -32,8 +32,7 @@ import (
 const (
 	// manyFolds is how many make enough garbage to matter.
 	manyFolds = 100
-	// justFinished is how long a reading will do for a caller whose time ran out while a newer one was being made.
-	// Without that, nobody would be answered in a rebuild, when every chart changes all the time.
+	// justFinished is how long a reading is kept for those who are about to ask again.
 	justFinished = 5 * time.Second
 )
 
@@ -74,7 +73,7 @@ type Index struct {
 
 	mu      sync.Mutex
 	running *refresh
-	latest  *reading
+	latest  *refresh // that succeeded
 
 	// The rest belongs to the running refresh.
 	term     event.Term
@@ -86,7 +85,10 @@ type Index struct {
 
 // A refresh outlives the request that began it, so that asking again finds it further on.
 type refresh struct {
-	done chan struct{}
+	overdue atomic.Bool // a caller's time ran out while it ran
+
+	done chan struct{} // which guards the rest
+	made *reading
 	err  error
 }
 
@@ -99,32 +101,42 @@ func (x *Index) Progress() Progress { return Progress{Read: int(x.read.Load()), 
 // current gives a reading of the site as it is now or, if that has not been made by a deadline, the Progress.
 func (x *Index) current(ctx context.Context, deadline <-chan time.Time) (*reading, error) {
 	// A refresh that was running may have looked before the caller's last write. The next one cannot have.
-	for range 2 {
+	for mustBeNew := true; ; mustBeNew = false {
 		r, began := x.join(ctx)
 		select {
 		case <-r.done:
+			if r.err != nil || began || !mustBeNew {
+				return r.made, r.err
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-deadline:
-			if latest := x.last(); latest != nil && latest.Standing().State == server.Rebuilding && time.Since(latest.finished) < justFinished {
-				return latest, nil
+			r.overdue.Store(true)
+			// Where charts change faster than they are read, as in a rebuild, no refresh is ever in time.
+			// Those who were told to ask again then get the one that they waited for, whose standing says how old it is.
+			if last := x.recent(); last != nil && last.overdue.Load() {
+				return last.made, nil
 			}
 			return nil, x.Progress()
 		}
-		if r.err != nil {
-			return nil, r.err
-		}
-		if began {
-			break
-		}
 	}
-	return x.last(), nil
 }
 
-func (x *Index) last() *reading {
+// recent gives the refresh that has just finished, if any.
+func (x *Index) recent() *refresh {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	if x.latest == nil || time.Since(x.latest.made.finished) > justFinished {
+		return nil
+	}
 	return x.latest
+}
+
+// forget drops the latest reading, whose files have gone.
+func (x *Index) forget() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.latest = nil
 }
 
 // join gives the running refresh, and begins one if there is none.
@@ -138,13 +150,12 @@ func (x *Index) join(ctx context.Context) (r *refresh, began bool) {
 	x.running = r
 	go func() {
 		defer close(r.done)
-		made, err := x.refreshUntilSteady(context.WithoutCancel(ctx))
+		r.made, r.err = x.refreshUntilSteady(context.WithoutCancel(ctx))
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		r.err = err
 		x.running = nil
-		if err == nil {
-			x.latest = made
+		if r.err == nil {
+			x.latest = r
 		}
 	}()
 	return r, true

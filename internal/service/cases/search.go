@@ -3,6 +3,7 @@ package cases
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -49,6 +51,9 @@ func (x *Index) Search(ctx context.Context, q Question, patience time.Duration) 
 	} else {
 		answer, err = x.searchPatients(ctx, q, time.Now().Add(patience))
 	}
+	if errors.Is(err, ledger.ErrStale) {
+		x.forget()
+	}
 	slices.SortStableFunc(answer.Records, func(a, b Found) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), strings.Compare(a.Patient, b.Patient))
 	})
@@ -59,8 +64,16 @@ func newAnswer(view View) Answer {
 	return Answer{Standing: view.Standing(), Zone: daily.ZoneName(view.Now), Records: []Found{}, TooLong: []string{}}
 }
 
+// readingFor lets the later parts of an answer go on with a reading that has just been made.
+func (x *Index) readingFor(ctx context.Context, q Question, deadline time.Time) (*reading, error) {
+	if last := x.recent(); last != nil && q.After != "" {
+		return last.made, nil
+	}
+	return x.current(ctx, time.After(time.Until(deadline)))
+}
+
 func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Time) (Answer, error) {
-	r, err := x.current(ctx, time.After(time.Until(deadline)))
+	r, err := x.readingFor(ctx, q, deadline)
 	if err != nil {
 		return Answer{}, err
 	}

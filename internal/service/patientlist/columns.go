@@ -38,7 +38,7 @@ var meanings = []struct{ meaning, headings string }{
 	{ageMonths, "agemonths ageinmonths"},
 	{born, "born dob dateofbirth birthdate birthday yearofbirth datedenaissance fechadenacimiento تاريخالميلاد"},
 	{bloodGroup, "bloodgroup bloodtype groupesanguin gruposanguineo"},
-	{allergies, "allergies allergy drugallergies drugallergy knownallergies allergicto allergie alergia alergias الحساسيه"},
+	{allergies, "allergies drugallergies drugallergy knownallergies alergia alergias الحساسيه"},
 	{"complaint", "complaint chiefcomplaint presentingcomplaint diagnosis motif diagnostic diagnostico"},
 	{triage, "triage triagecategory"},
 	{"ward", "ward wardno wardname unit department service salle sala القسم"},
@@ -125,6 +125,9 @@ func columnsUnder(row sheet.Row) []Column {
 // plainHeading gives a heading as meanings has them, and takes off the form of date that it may end in.
 func plainHeading(cell string) (string, DateOrder) {
 	plain := strings.Join(strings.FieldsFunc(clinic.Fold(cell), func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	if strings.HasPrefix(plain, "allerg") { // an allergy that is kept only as a note raises no warning
+		return allergies, ""
+	}
 	for form, order := range map[string]DateOrder{"ddmmyyyy": DayFirst, "mmddyyyy": MonthFirst, "yyyymmdd": ""} {
 		if rest, stated := strings.CutSuffix(plain, form); stated {
 			return rest, order

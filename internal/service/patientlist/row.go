@@ -77,7 +77,7 @@ func (r rowReader) rowProblem(row sheet.Row, band string) string {
 	filled := slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" })
 	switch {
 	case len(row.Cells) > len(r.columns):
-		return "It has more cells than there are headings. Put a cell that has a comma in quotation marks."
+		return "It has more cells than there are headings. Head every column, and put a cell that has a comma in quotation marks."
 	case slices.Contains(notKnown, strings.ToLower(clinic.KeyOf(band))):
 		return "It has no wristband."
 	case len(band) > event.MaxName:
