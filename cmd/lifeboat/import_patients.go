@@ -23,6 +23,7 @@ func importPatients(cmd *cobra.Command, dir string, file io.Reader, request pati
 	reachServer := change
 	if request.DryRun {
 		reachServer = read
+		request.Patience = 0
 	}
 	return reachServer(cmd, dir, func(ctx context.Context, c *control.Client) error {
 		preview := request

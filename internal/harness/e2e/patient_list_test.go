@@ -36,8 +36,8 @@ func TestAListOfPatientsIsWrittenOnceEvenAcrossARebuild(t *testing.T) {
 
 	first.destroy()
 	second := site.blank("second", first.address())
-	second.await("whole", 4)
 	prints(t, "Imported: 0. Here already: 3.", "import", "--data", second.dir, list)
+	second.await("whole", 4)
 
 	// A row that adds to a chart is never passed over in silence, and stops no other.
 	later := site.save("later.csv", strings.Replace(text, "Li Wei;", "Li Wei;sulfa", 1)+"P-4;Omar Said;;\r\n")

@@ -21,8 +21,9 @@ import (
 
 const (
 	// batchPatients is how many are stamped at once, so that live writes are not held up.
-	batchPatients = 32
-	pollEvery     = 25 * time.Millisecond
+	batchPatients      = 32
+	pollEvery          = 25 * time.Millisecond
+	longestRebuildWait = 10 * time.Second
 )
 
 // ErrRebuilding refuses an import while nobody can say which wristbands are in use.
@@ -36,7 +37,7 @@ type Request struct {
 	Text   []byte
 	Dates  DateOrder
 	DryRun bool
-	// Patience is how long to wait for one more record to become safe.
+	// Patience is how long to wait for one more record to become safe, or for a rebuild to end.
 	Patience time.Duration
 }
 
@@ -50,7 +51,7 @@ type Result struct {
 // Import registers the patients of a list who are new to the site. A record's id comes from its contents alone, so
 // a row is one event however often it is brought in, even by servers that know nothing of each other.
 func Import(ctx context.Context, backend cases.Backend, request Request) (result Result, err error) {
-	view, err := cases.Look(ctx, backend)
+	view, err := lookAfterRebuild(ctx, backend, min(request.Patience, longestRebuildWait))
 	if err != nil {
 		return result, err
 	}
@@ -74,6 +75,16 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 	}
 	result.Unsafe, err = im.awaitSafe(ctx, request.Patience)
 	return result, err
+}
+
+// lookAfterRebuild gives a rebuild that is nearly over the time to end.
+func lookAfterRebuild(ctx context.Context, backend cases.Backend, patience time.Duration) (cases.View, error) {
+	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
+		view, err := cases.Look(ctx, backend)
+		if err != nil || view.Standing().State != server.Rebuilding || time.Since(began) >= patience {
+			return view, err
+		}
+	}
 }
 
 type importer struct {
