@@ -60,6 +60,8 @@ type lane struct {
 	busy     bool // one more is being built or sent
 }
 
+func (l *lane) idle() bool { return !l.busy && len(l.messages) == 0 }
+
 // next takes the first message, and clears its place: a message can hold a whole page in memory, and an idle phone's
 // lane would keep that alive.
 func (l *lane) next() Message {
@@ -96,7 +98,7 @@ func (d *Lanes) Undelivered(c *clients.Session, which Lane) int {
 }
 
 // Idle reports whether all that was put in a session's lane has gone.
-func (d *Lanes) Idle(c *clients.Session, which Lane) bool { return d.Undelivered(c, which) == 0 }
+func (d *Lanes) Idle(c *clients.Session, which Lane) bool { return d.lane(c, which).idle() }
 
 // Waiting is the sessions whose lane was not idle at the last Start, or has had a message since.
 func (d *Lanes) Waiting(which Lane) []*clients.Session { return d.waiting[which] }
@@ -131,11 +133,15 @@ func (d *Lanes) Start(which Lane, rebuilding bool) (jobs []Job) {
 	}
 	allowed := d.jobsAllowed(which)
 	d.waiting[which].Serve(func(c *clients.Session) bool {
-		wired := c.Client.Wired
-		if which == Routine && rebuilding && !wired || which != Prompt && !d.Idle(c, Prompt) {
-			return d.Idle(c, which)
+		lanes := d.lanes.Of(c)
+		l := &lanes[which]
+		if l.busy {
+			return false
 		}
-		l := d.lane(c, which)
+		wired := c.Client.Wired
+		if which == Routine && rebuilding && !wired || which != Prompt && !lanes[Prompt].idle() {
+			return l.idle()
+		}
 		for !c.Closed && !l.busy && len(l.messages) > 0 {
 			first := l.messages[0]
 			if first.Quick {
@@ -149,7 +155,7 @@ func (d *Lanes) Start(which Lane, rebuilding bool) (jobs []Job) {
 			l.busy = true
 			d.building[which]++
 		}
-		return !l.busy && len(l.messages) == 0
+		return l.idle()
 	})
 	return jobs
 }

@@ -29,10 +29,10 @@ func (r *Replicator) Recount() { r.liveCount.stale = true }
 // count is good enough. The function gives those of some entries that are safe as shares.
 func (r *Replicator) Count(safeInShares func(event.Spans) event.Spans) (safe event.Spans) {
 	now := r.now()
-	hundreds := time.Duration(len(r.clients.All) / 100)
+	hundreds := len(r.clients.All) / 100
 	r.backlogCount.stale = r.backlogCount.stale || r.liveCount.stale
-	all := r.backlogCount.due(now, hundreds*backlogCountPause)
-	if !all && !r.liveCount.due(now, hundreds*countPause) {
+	all := r.backlogCount.due(now, time.Duration(hundreds)*backlogCountPause)
+	if !all && !r.liveCount.due(now, time.Duration(hundreds)*countPause) {
 		return nil
 	}
 	r.liveCount = count{last: now}

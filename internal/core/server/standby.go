@@ -8,11 +8,11 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// The standbys' types and states are package acts'.
-type (
-	Standby      = acts.Standby
-	StandbyState = acts.StandbyState
-)
+// A Standby is what the site knows of one.
+type Standby = acts.Standby
+
+// A StandbyState says whether a standby would work if it were needed now.
+type StandbyState = acts.StandbyState
 
 // The states of a standby, and how often one should be tried.
 const (
