@@ -8,8 +8,8 @@ import (
 	"lifeboat/internal/core/history"
 )
 
-// Unplaced is a standing's exceptions for the phones that have entries whose place in the order is not known.
-func Unplaced(h *history.History, heldBack bool) (except []string) {
+// unplaced is a standing's exceptions for the phones that have entries whose place in the order is not known.
+func unplaced(h *history.History, heldBack bool) (except []string) {
 	names := map[string]bool{}
 	for boot := range h.Ledger.Order().Unplaced {
 		m, _ := h.Roster.Member(boot.Phone)

@@ -27,7 +27,7 @@ func (s *Server) Revoke(name string) error {
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	s.Commit() // so that the revocation lists all that is stamped
-	return s.desk.Revocation(phone, s.state() == Rebuilding)
+	return s.desk.Revocation(phone, s.rebuilding())
 }
 
 // act announces the change that the desk has made of a request, if there is one.
@@ -60,7 +60,7 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 		return errors.New("that kit belongs to another site")
 	case key == s.cfg.Identity.Cert.Key:
 		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
-	case s.state() == Rebuilding:
+	case s.rebuilding():
 		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
 	}
 	revocation := &roster.Revocation{Key: key, Positions: s.history.Extent, Roster: s.roster.Vector()}

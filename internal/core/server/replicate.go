@@ -57,12 +57,6 @@ func (s *Server) recopy() {
 	})
 }
 
-// Thin is the entries that are on fewer than three phones and have too few shares, apart from new writes on their way there.
-type Thin struct {
-	Entries int    `json:"entries"`
-	Warning string `json:"warning,omitempty"` // set while the server cannot put that right
-}
-
 // awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
 func (s *Server) awaitingReports() bool {
 	return s.terms.ListenedAwake() < s.cfg.SyncPeriod && s.clients.Uncounted() > 0

@@ -4,6 +4,7 @@ import (
 	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/exposure"
 	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/rollcall"
 )
 
 // What a Server's methods return is defined by the parts that make it. It is named here too, so that a host need
@@ -11,17 +12,25 @@ import (
 
 // These are described in package report.
 type (
-	State      = report.State
-	Standing   = report.Standing
-	Snapshot   = report.Snapshot
-	Listing    = report.Listing
-	GapList    = report.GapList
-	Missing    = report.Missing
-	Range      = report.Range
-	EntityGaps = report.EntityGaps
-	Hole       = report.Hole
-	Lead       = report.Lead
+	State       = report.State
+	Standing    = report.Standing
+	Status      = report.Status
+	PhoneStatus = report.PhoneStatus
+	PageStatus  = report.PageStatus
+	Mirror      = report.Mirror
+	Thin        = report.Thin
+	Snapshot    = report.Snapshot
+	Listing     = report.Listing
+	GapList     = report.GapList
+	Missing     = report.Missing
+	Range       = report.Range
+	EntityGaps  = report.EntityGaps
+	Hole        = report.Hole
+	Lead        = report.Lead
 )
+
+// A RollCallWait says what would end a roll call.
+type RollCallWait = rollcall.Wait
 
 // These are described in package charts.
 type (

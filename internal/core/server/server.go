@@ -149,20 +149,21 @@ type memory struct {
 	retirements acts.Retirements
 	watched     time.Duration // when the sessions were last checked for silence
 
-	hush       hush.Hush
-	troubles   wire.Troubles // as the host last said
-	wasWorking bool          // at the last Drain; asking again for each ping would visit every waiting outbox
-	accounts   *keeping.Accounts
-	shares     *keeping.Shares
-	large      *keeping.Large
-	syncer     *syncs.Syncer
-	review     *review.Queue
-	salvager   *review.Salvager
-	lister     *lists.Lister
-	publishing publishing
-	consulting consulting
-	awaiting   awaiting
-	chartGates charts.Gates
+	hush          hush.Hush
+	troubles      wire.Troubles // as the host last said
+	wasWorking    bool          // at the last Drain; asking again for each ping would visit every waiting outbox
+	accounts      *keeping.Accounts
+	shares        *keeping.Shares
+	large         *keeping.Large
+	syncer        *syncs.Syncer
+	review        *review.Queue
+	salvager      *review.Salvager
+	lister        *lists.Lister
+	publishing    publishing
+	consulting    consulting
+	awaiting      awaiting
+	chartGates    charts.Gates
+	chartRequests charts.Requests
 }
 
 // Open starts a server on whatever its store holds. A restart, an old backup and a blank disk are all the same to it.

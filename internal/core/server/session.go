@@ -34,14 +34,7 @@ func state(c *session) *sessionState {
 }
 
 // sessionState is what the server itself keeps of a session.
-type sessionState struct {
-	inTerm
-}
-
-// inTerm is what a session forgets when the term changes.
-type inTerm struct {
-	charts []chartAsked // its last are those in the reading lane
-}
+type sessionState struct{}
 
 // Accept notes a new connection. The binding is the TLS exporter.
 func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
@@ -176,12 +169,12 @@ func (s *Server) resetSession(c *session) {
 	s.outboxes.Reset(c)
 	s.intake.Reset(c)
 	s.lanes.Reset(c)
+	s.chartRequests.Reset(c)
 	s.shares.Reset(c)
 	s.syncer.Reset(c)
 	s.roll.Reset(c)
 	s.replicator.Reset(c)
 	s.receipts.Reset(c)
-	state(c).inTerm = inTerm{}
 }
 
 func (s *Server) watchSessions() {

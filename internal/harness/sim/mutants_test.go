@@ -49,7 +49,7 @@ var mutants = []struct {
 		{"core/admission/clones.go", "|| slices.Contains(boots, l.lastBoot()) {", "|| slices.Contains(boots, l.lastBoot()) || !slices.Contains(l.boots, boots[len(boots)-1]) {"},
 	}},
 	{"a roster that has lost records proves whole", check.ErrHidden, []edit{{"core/rollcall/result.go", "if len(awaited) > 0 {", "if false {"}}},
-	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "time.UnixMilli(roll.AsOf)", "time.UnixMilli(s.clock.Present())"}}},
+	{"whole is as of now, however old the phones' word", check.ErrHidden, []edit{{"core/server/standing.go", "	roll.Except = append(roll.Except, unmatched...)\n", "	roll.Except = append(roll.Except, unmatched...)\n	roll.AsOf = s.clock.Present()\n"}}},
 	{"a claim does not go stale", check.ErrHidden, []edit{{"core/rollcall/result.go", "roll.Stale = silent > 0 &&", "roll.Stale = silent < 0 &&"}}},
 	{"5 a second stamp counts", check.ErrTwice, []edit{
 		{"core/order/index.go", "x.frozen.Seconds[at] = true", "_ = at"},

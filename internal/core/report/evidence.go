@@ -1,0 +1,66 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/rollcall"
+)
+
+// Shortfall is the one rule for Rebuilding and Gaps, at a server that has nothing more to fetch or file. It is empty where
+// neither holds, and the roll call decides. It asks whether a phone with missing entries has only just dropped out, and so
+// is likely to come back, only if that would settle it.
+func Shortfall(h *history.History, awaitsStragglers func() bool) State {
+	missing, writtenOff := h.Missing()
+	switch {
+	case missing <= writtenOff:
+		return ""
+	case awaitsStragglers():
+		return Rebuilding
+	}
+	return Gaps
+}
+
+// Best is the state that a roll call allows, where nothing is known to be missing.
+func Best(roll rollcall.Result) State {
+	if roll.Whole() {
+		return Whole
+	}
+	return CaughtUp
+}
+
+// Evidence is what a standing rests on, beside the history.
+type Evidence struct {
+	Roll      rollcall.Result
+	Shortfall State
+	Voided    int      // how many entries that phones hold are void
+	Review    []string // the exceptions for what revoked phones and servers wrote
+	HeldBack  bool     // entries whose place in the order is not known are kept out of charts
+}
+
+// StandingOf weighs the evidence. All that the state does not vouch for is among the exceptions, in words.
+func StandingOf(h *history.History, e Evidence) Standing {
+	missing, writtenOff := h.Missing()
+	st := Standing{
+		State:   cmp.Or(e.Shortfall, Best(e.Roll)),
+		Best:    Best(e.Roll),
+		Missing: missing,
+		Unheard: e.Roll.Unheard,
+		AsOf:    time.UnixMilli(e.Roll.AsOf).UTC(),
+		Stale:   e.Roll.Stale,
+		Except:  append([]string{}, e.Roll.Except...),
+	}
+	slices.Sort(st.Unheard)
+	if writtenOff > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
+	}
+	if e.Voided > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", e.Voided))
+	}
+	st.Except = append(st.Except, e.Review...)
+	st.Except = append(st.Except, unplaced(h, e.HeldBack)...)
+	return st
+}

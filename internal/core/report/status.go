@@ -1,0 +1,116 @@
+package report
+
+import (
+	"time"
+
+	"lifeboat/internal/core/checkpoints"
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// Status is the site as this server sees it.
+type Status struct {
+	Standing
+	Events      int        `json:"events"`
+	Fingerprint event.Hash `json:"fingerprint"`
+	Site        string     `json:"site"`
+	Term        string     `json:"term"` // empty while not stamping
+	Stamping    bool       `json:"stamping"`
+	// Positions is how many are known to have been stamped, second stamps included.
+	Positions int      `json:"positions"`
+	Unsafe    int      `json:"unsafe"` // waiting for their first copies, or for lost ones to be made again
+	Thin      Thin     `json:"thin"`
+	ForReview int      `json:"for_review"` // events of revoked phones and servers
+	Damage    []string `json:"damage"`
+	// Checkpoint is the newest from before this server started, or nil.
+	Checkpoint *checkpoints.Standing `json:"checkpoint"`
+	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.
+	WaitingForPhones int `json:"waiting_for_phones"`
+	// RollCall is set while the state is rebuilding only because too few phones have been heard.
+	RollCall *rollcall.Wait `json:"roll_call,omitempty"`
+	// Pending is the operators' acts that are in force here, and not yet safe on the phones.
+	Pending []string `json:"pending"`
+	// KeyClashes is the idempotency keys that have more than one event.
+	KeyClashes []sequencer.KeyClash `json:"key_clashes"`
+	Phones     []PhoneStatus        `json:"phones"`
+	Mirrors    []Mirror             `json:"mirrors"`
+	Pages      []PageStatus         `json:"pages"`
+}
+
+// PhoneStatus is one line of the roster.
+type PhoneStatus struct {
+	Name        string    `json:"name"`
+	Ward        string    `json:"ward"`
+	Online      bool      `json:"online"`
+	Heard       bool      `json:"heard"`
+	Sending     bool      `json:"sending"`
+	Slow        bool      `json:"slow"`
+	Revoked     bool      `json:"revoked"`
+	Retiring    bool      `json:"retiring"` // it has yet to erase itself
+	Retired     bool      `json:"retired"`  // it has, and is revoked too
+	WrittenOff  bool      `json:"written_off"`
+	LastContact time.Time `json:"last_contact,omitzero"` // with this server, since it started
+	// LastContactBefore is with an earlier server, by the newest checkpoint that a phone has brought.
+	LastContactBefore time.Time `json:"last_contact_before,omitzero"`
+}
+
+// A Mirror is a connected spare or copy.
+type Mirror struct {
+	Own    bool `json:"own"`    // it has this server's key, as its copy does
+	Behind int  `json:"behind"` // whole entries that it lacks
+}
+
+// PageStatus is how much of one page has been rebuilt, in entries.
+type PageStatus struct {
+	First     event.Position `json:"first"`
+	Length    int            `json:"length"`
+	Known     int            `json:"known"`
+	Essential int            `json:"essential"` // known, and not an essential entry without its body
+	Held      int            `json:"held"`
+}
+
+// Thin is the entries that are on fewer than three phones and have too few shares, apart from new writes on their way there.
+type Thin struct {
+	Entries int    `json:"entries"`
+	Warning string `json:"warning,omitempty"` // set while the server cannot put that right
+}
+
+// PagesOf is how much of each page of the extent has been rebuilt.
+func PagesOf(h *history.History) []PageStatus {
+	pages := []PageStatus{}
+	for piece := range h.Extent.ByPage() {
+		p := h.Ledger.Page(piece.Page())
+		pages = append(pages, PageStatus{
+			First: piece.First(), Length: piece.Len(), Known: p.Known.Len(), Essential: p.Essential.Len(), Held: h.Ledger.CountHeld(event.Spans{piece}),
+		})
+	}
+	return pages
+}
+
+// MirrorsOf is the mirrors that are connected to the server with a key.
+func MirrorsOf(h *history.History, table *clients.Table, own trust.Key) []Mirror {
+	mirrors := []Mirror{}
+	for _, m := range table.Mirrors {
+		if m.Session != nil {
+			mirrors = append(mirrors, Mirror{Own: *m.Mirror == own, Behind: h.Ledger.CountHeld(h.Extent.Minus(m.Holdings.Whole))})
+		}
+	}
+	return mirrors
+}
+
+// PhoneOf is one line of the roster, but for Sending and LastContactBefore. Its client is nil if it has not connected.
+func PhoneOf(m roster.Member, h *clients.Client) PhoneStatus {
+	p := PhoneStatus{Name: m.Label, Ward: m.Ward, Revoked: m.Revoked, WrittenOff: m.WrittenOff, Retiring: m.Retiring && !m.Revoked, Retired: m.Retired}
+	if h != nil {
+		p.Online = h.Ready
+		p.Heard = h.Heard
+		p.Slow = h.Slow()
+		p.LastContact = time.UnixMilli(h.Contact).UTC()
+	}
+	return p
+}
