@@ -122,7 +122,7 @@ def read_site(site: Site, folder: str, *flags: str) -> None:
     site.measure("status", site.command("status"))
     site.measure("missing", site.command("missing"))
     site.measure("missing --json", site.command("missing", "--json"))
-    for path in ["gaps?limit=10", "board?partial", "board?partial&again", "blood?partial", "blood?partial&again"]:
+    for path in ["gaps?limit=10", "missing", "board?partial", "board?partial&again", "blood?partial", "blood?partial&again"]:
         site.measure(path, site.get(path))
     for name in ["jsonl", "csv", "fhir"]:
         site.measure("export " + name, export(name))
