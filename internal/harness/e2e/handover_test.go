@@ -73,6 +73,9 @@ func TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole(t *testing.T) {
 	second.await("whole", 313)
 	hasEachOnce(t, second.export(), phones...)
 	eventually(t, "the phone's outbox is empty", func() bool { return second.receive(site.handOver("ambulance")).Writes.Known == 0 })
+	if got := second.rehearse(); !got.Matches || got.Entries != 313 {
+		t.Errorf("the phones do not have what the file brought: %+v", got)
+	}
 }
 
 func TestTheWritesInARevokedPhonesFileAreHeldForReview(t *testing.T) {

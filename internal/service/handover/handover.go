@@ -7,9 +7,7 @@
 package handover
 
 import (
-	"crypto/ecdh"
-	"crypto/hpke"
-	"encoding/hex"
+	"encoding/binary"
 
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
@@ -29,7 +27,7 @@ type Head struct {
 	Saved       int64 // Unix milliseconds, by the phone's idea of the site's time
 	Roster      []roster.Piece
 	Checkpoints []checkpoint.Issue
-	// Signature covers the file's encapsulated key, and so every record: only its maker and the servers can seal one.
+	// Signature covers the file's sealed key, and so every record: only its maker and the servers can seal one.
 	Signature trust.Signature
 }
 
@@ -53,14 +51,12 @@ type End struct {
 	Unreadable int      // runs, shares and writes that the phone could not read from its own disk
 }
 
-func parsePublic(text string) (hpke.PublicKey, error) {
-	bytes, err := hex.DecodeString(text)
-	if err != nil {
-		return nil, err
-	}
-	public, err := ecdh.X25519().NewPublicKey(bytes)
-	if err != nil {
-		return nil, err
-	}
-	return hpke.NewDHKEMPublicKey(public)
+// A sequence numbers a file's records, so that none can be dropped, doubled or moved.
+type sequence uint64
+
+func (s *sequence) next() *[24]byte {
+	var nonce [24]byte
+	binary.BigEndian.PutUint64(nonce[:], uint64(*s))
+	*s++
+	return &nonce
 }

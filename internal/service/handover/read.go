@@ -3,10 +3,12 @@ package handover
 import (
 	"bytes"
 	"crypto/ecdh"
-	"crypto/hpke"
 	"encoding/binary"
 	"errors"
 	"io"
+
+	"golang.org/x/crypto/nacl/box"
+	"golang.org/x/crypto/nacl/secretbox"
 
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/pack"
@@ -21,19 +23,19 @@ var (
 	ErrUnsigned    = errors.New("that file was not signed by the phone that it names")
 )
 
-// encapsulatedSize is that of an X25519 public key.
-const encapsulatedSize = 32
+const sealedKeySize = 32 + box.AnonymousOverhead
 
 // A Reader gives a file's records in order.
 type Reader struct {
 	Head
-	in        io.Reader
-	recipient *hpke.Recipient
+	in      io.Reader
+	key     [32]byte
+	records sequence
 }
 
 // Open reads as far as the head, and checks its signature. Whether the signer is enrolled is for the server to say.
 func Open(in io.Reader, site trust.Key, key *ecdh.PrivateKey) (*Reader, error) {
-	preamble := make([]byte, len(magic)+len(site)+encapsulatedSize)
+	preamble := make([]byte, len(magic)+len(site)+sealedKeySize)
 	_, err := io.ReadFull(in, preamble)
 	info := preamble[:len(magic)+len(site)]
 	switch {
@@ -44,13 +46,12 @@ func Open(in io.Reader, site trust.Key, key *ecdh.PrivateKey) (*Reader, error) {
 	case !bytes.HasSuffix(info, site[:]):
 		return nil, ErrOtherSite
 	}
-	private, err := hpke.NewDHKEMPrivateKey(key)
-	if err != nil {
-		return nil, err
+	fileKey, opened := box.OpenAnonymous(nil, preamble[len(info):], (*[32]byte)(key.PublicKey().Bytes()), (*[32]byte)(key.Bytes()))
+	if !opened {
+		return nil, ErrDamaged
 	}
-	r := &Reader{in: in}
-	r.recipient, err = hpke.NewRecipient(preamble[len(info):], private, hpke.HKDFSHA256(), hpke.AES256GCM(), info)
-	if err != nil || r.read(&r.Head) != nil {
+	r := &Reader{in: in, key: [32]byte(fileKey)}
+	if r.read(&r.Head) != nil {
 		return nil, ErrDamaged
 	}
 	if !r.Phone.Signed(trust.ForHandover, r.message(preamble), r.Signature) {
@@ -84,9 +85,9 @@ func (r *Reader) read(into any) error {
 	if _, err := io.ReadFull(r.in, sealed); err != nil {
 		return err
 	}
-	plain, err := r.recipient.Open(nil, sealed)
-	if err != nil {
-		return err
+	plain, opened := secretbox.Open(nil, sealed, r.records.next(), &r.key)
+	if !opened {
+		return ErrDamaged
 	}
 	return pack.Decode(plain, into)
 }

@@ -1,11 +1,15 @@
 package handover
 
 import (
-	"crypto/hpke"
+	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
+
+	"golang.org/x/crypto/nacl/box"
+	"golang.org/x/crypto/nacl/secretbox"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
@@ -13,6 +17,7 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/trust"
 )
 
 // A server stamps one record's writes at a time, and nothing else meanwhile.
@@ -22,40 +27,41 @@ var errNoKey = errors.New("this phone has not met a server of this release, so i
 
 // A sealer writes records until one fails.
 type sealer struct {
-	out    io.Writer
-	sender *hpke.Sender
-	err    error
+	out     io.Writer
+	key     [32]byte
+	records sequence
+	err     error
+}
+
+// newSealer draws the file's key, and writes all that precedes the records.
+func newSealer(out io.Writer, site trust.Key, public [32]byte) (s *sealer, preamble []byte) {
+	s = &sealer{out: out}
+	_, _ = rand.Read(s.key[:]) // it never fails
+	preamble, s.err = box.SealAnonymous(slices.Concat([]byte(magic), site[:]), s.key[:], &public, rand.Reader)
+	if s.err == nil {
+		_, s.err = out.Write(preamble)
+	}
+	return s, preamble
 }
 
 func (s *sealer) put(record any) {
 	if s.err != nil {
 		return
 	}
-	var sealed []byte
-	sealed, s.err = s.sender.Seal(nil, pack.Encode(record))
-	if s.err == nil {
-		_, s.err = s.out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(sealed))), sealed...))
-	}
+	sealed := secretbox.Seal(nil, pack.Encode(record), s.records.next(), &s.key)
+	_, s.err = s.out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(sealed))), sealed...))
 }
 
 // Write makes a phone's file. It changes nothing on the phone, which hands the same over again when it returns.
 func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
-	public, err := parsePublic(p.Roster().Setting(roster.SettingHandoverKey))
-	if err != nil {
+	public, err := hex.DecodeString(p.Roster().Setting(roster.SettingHandoverKey))
+	if err != nil || len(public) != len([32]byte{}) {
 		return errNoKey
 	}
-	site := p.Status().Site
-	info := slices.Concat([]byte(magic), site[:])
-	encapsulated, sender, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.AES256GCM(), info)
-	if err != nil {
-		return err
-	}
-	preamble := slices.Concat(info, encapsulated)
+	s, preamble := newSealer(out, p.Status().Site, [32]byte(public))
 	head := Head{Phone: p.Key(), Saved: p.SiteTime(now), Roster: p.Roster().Beyond(nil), Checkpoints: p.Checkpoints()}
 	head.Signature = p.SignHandover(head.message(preamble))
 
-	s := &sealer{out: out, sender: sender}
-	_, s.err = out.Write(preamble)
 	s.put(head)
 	unreadable := s.putHistory(p)
 	s.putOutbox(p)
