@@ -13,6 +13,7 @@ type Holder struct {
 	Owner    any // the server's own record of it
 	Holdings runstore.Holdings
 	Shares   share.Holdings
+	Outbox   event.Spans   // the positions of the stamped writes that it had to hand over, when it connected
 	Number   event.PhoneID // the one that its symbols were made for
 
 	Ready     bool    // connected and answering

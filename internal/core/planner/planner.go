@@ -16,7 +16,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"lifeboat/internal/format/run"
@@ -106,13 +105,11 @@ type Planner struct {
 	coming  map[event.Span][]Piece
 	// cut is the holder that was first cut off in each page. It can go on where it stopped, while another holder may have
 	// the page as other bytes, and would start again.
-	cut       map[event.Span]*Holder
-	recent    []*Holder
-	turn      int // spreads requests among holders that are equally good
-	shortfall int
-	// largeShortfall is the same for large bodies, which take many more phones.
-	largeShortfall int
-	slicing        int // how many of the pieces that are on their way are slices
+	cut        map[event.Span]*Holder
+	recent     []*Holder
+	turn       int         // spreads requests among holders that are equally good
+	shortfalls []shortfall // the worst first
+	slicing    int         // how many of the pieces that are on their way are slices
 }
 
 // New makes a planner with nothing to do.
@@ -225,7 +222,3 @@ func (p *Planner) Busy() bool { return p.Stage() < Spare }
 
 // Idle reports whether there is nothing at all to fetch.
 func (p *Planner) Idle() bool { return len(p.queue) == 0 }
-
-// Shortfall is about how many more phones must come before every page that has symbols can be decoded.
-// Once they all can, it is how many more the large bodies need.
-func (p *Planner) Shortfall() int { return cmp.Or(p.shortfall, p.largeShortfall) }

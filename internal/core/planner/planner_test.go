@@ -193,3 +193,24 @@ func TestThePlannerCountsThePhonesThatItLacksAndIsNotBusyMeanwhile(t *testing.T)
 		t.Errorf("with 3 of 14 phones: %d more are wanted, busy is %v and idle %v", p.Shortfall(), p.Busy(), p.Idle())
 	}
 }
+
+func TestNoPhonesAreWantedForPagesThatComeAnotherWay(t *testing.T) {
+	holders := []*Holder{coded(1, 16, 19), coded(1, 16, 19), coded(1, 16, 19)}
+	library := &fakeLibrary{}
+	p := New(library)
+	p.Survey(positions(1, 16), holders)
+	library.Holdings = runstore.Holdings{Index: positions(1, 16), Essential: positions(1, 16), Whole: positions(1, 16)}
+	if wanted := p.Shortfall(); wanted != 0 {
+		t.Errorf("%d more phones are wanted for pages that have come", wanted)
+	}
+
+	library.Holdings = runstore.Holdings{}
+	holders[0].Outbox = positions(1, 8)
+	if p.Survey(positions(1, 16), holders); p.Shortfall() != 11 {
+		t.Errorf("with one page of two in an outbox, %d more are wanted", p.Shortfall())
+	}
+	holders[1].Outbox = positions(9, 16)
+	if p.Survey(positions(1, 16), holders); p.Shortfall() != 0 {
+		t.Errorf("with both in outboxes, %d more are wanted", p.Shortfall())
+	}
+}

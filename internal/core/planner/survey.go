@@ -109,8 +109,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
 	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.Wired })
 	p.queue = nil
-	p.shortfall = 0
-	p.largeShortfall = 0
+	p.shortfalls = nil
 	pieces := slices.Collect(extent.ByPage())
 	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
 	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }
@@ -161,6 +160,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		p.consider(bodies, &offered, holders)
 	}
 	slices.SortStableFunc(p.queue, compareWants)
+	p.settleShortfalls()
 }
 
 // essentialsStage goes by age alone unless there is a snapshot. The charts in use then need every page that it does
@@ -214,11 +214,7 @@ func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 		short = lacking - all
 	}
 	if !w.coded && short > 0 && !plain {
-		shortfall := &p.shortfall
-		if level == LargeLevel {
-			shortfall = &p.largeShortfall
-		}
-		*shortfall = max(*shortfall, phonesFor(short, coded, layer, holders))
+		p.shortfalls = append(p.shortfalls, shortfall{page: w.page, level: level, phones: phonesFor(short, coded, layer, holders)})
 		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
 			p.queue = append(p.queue, spare)
 		}
