@@ -632,3 +632,17 @@ An outdated standby already said so clearly. When it took over all the same, and
 | Drills: 30 with slices and custody off, 9 with slices and custody, 19 with backlogs, 19 at night | Passed. In some with custody off, no write became safe for 20 s, as only syncs make copies there. |
 
 The builds changed under these runs, so they are not a check of one commit. The browser app was not upgraded.
+
+### Other tests that were changed for 0.5.0
+
+By the same reviewer, who wrote none of them.
+
+| Change | As strict? |
+| --- | --- |
+| The judge holds an API write to its safe stamp, not its first (5027051) | Looser, and right: no phone has a receipt for it, so a stamp that was never safe can go with its server. It cannot now see a surviving first stamp being passed over; the simulator does. |
+| A destroyed server's term is not held against the next disk at its address | Yes |
+| The upgrade's order is drawn | Wider. It lost its probe that phones which wait stay unheard, and gained two on what people are told. |
+| `TestTheAuthorsOfWhatIsMissingAreAskedFirst` has a hundred times the entries | The order that it demands is the same. It no longer covers a handful of missing entries. |
+| Two tests of custody add a phone with one symbol | Yes. It only makes the pages count as coded, which unheard phones used to do. What they demand is the same. |
+| The pacer's tests were ported (f053a0d) | Three bounds are tighter. `TestOneVeryFastPhoneDoesNotSetTheSizeOfOthersRequests` was **deleted with no successor**. It passes on the new pacer, and is back. |
+| The FHIR export's expected file (311c812) | Yes: the same lines in another order. |

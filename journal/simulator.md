@@ -347,3 +347,11 @@ The story was played on the new pacer with 96 other seeds:
 
 With 96 fresh seeds and a deadline of 22 s, the last gave 8 against 15. So it helps, and is not the cure; it was not tried in a drill, and is not kept.
 My first guess was priority, and the second row shows that it is the total rate. The deadline is as it was.
+
+### 100,000 on e1f529d
+
+| Seed | Cause | What changed |
+| --- | --- | --- |
+| 34,654,192 | **A false `whole`.** Receipts waited for a slow disk, so a phone held new writes back in silence, and its pings moved `as_of` past them. | The phone says that it has writes. |
+| 34,524,779, 34,624,128 | A power cut undid a retired phone's deletes. The second stalled only because such a phone had just been made to refuse runs, and so its receipts. | It erases again at each start. |
+| 34,644,516 | A phone had a page's essentials under two seals, and gave one server those that its shares do not go with. | It gives the page's own. Where two different phones have them, a server can still get the wrong ones. |

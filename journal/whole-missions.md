@@ -50,10 +50,23 @@ A real site would do the same for a day after every restart. Now only phones tha
 new page by itself keeps it plain until the morning. The full-size run takes 36 minutes to prepare, and was not repeated; a site of 36 phones at 11 MB was run after the fix.
 
 That site was full for about its last three weeks, and lost no safe write. But its old pages still wore down, to about 485 symbols, and the thinnest to 337.
-Writes that cannot become safe stay in outboxes, which grew past the budget and so, we believe, took the room that repairs need. Not fixed.
+We first blamed the outboxes, which grew past the budget. That was the smaller part. Staff who leave with no word count for a day beside those who replace them,
+so for that day the site coded pages for a staff a quarter larger than it had, and that cannot be taken back.
+
+Twelve phones of 400 KB, full, with three replaced at once four times over, gave these for the 65 pages that were sound at the start:
+
+| Change | Fewest symbols at the end | Pages coded |
+| --- | --- | --- |
+| None | 436 | 97 |
+| Stamped writes take no more than a 64th of the budget from the room | 431 | 96 |
+| A newcomer adds no room while a phone has been silent since it came | 521 | 80 |
+| **Both** | 551 | 78 |
+
+The price of the first is that a full site's folders pass their budgets by their outboxes sooner. Giving newcomers only the pages that rest on symbols changed nothing, and is not kept.
+A leaver who is still heard after the newcomer has come is not caught, nor is a restart on that day remembered. The 36-phone site was not run again.
 
 ## Smaller things
 
 - A soak found a false k. A busy sync leaves out the page that is being filled, and also left out old entries that a blank server had not yet made into pages. It showed in 3 of 120 variants of the story, and in none after.
 - With 437 phones on the list and 70 at work, the generator's search for an author gave one phone about 6% of the writes. That probably explains the folders of 18 MB at a budget of 16, and of 141 MB with photos, since an outbox may pass the budget: at 36 phones the peak was 16.5 MB before the fix and 15.7 after. The 180-phone rows were run before it.
-- In the twelve weeks' rebuild, `waiting_for_phones` said 47 until the end, though no more phones were needed. We guess that it counted pages with a few symbols whose entries were still in outboxes. Not fixed.
+- In the twelve weeks' rebuild, `waiting_for_phones` said 47 until the end, though no more phones were needed. By reading, it counted pages whose entries were in outboxes, and was not worked out again when they came. Both are mended, with a test of the planner; the twelve weeks were not run again.

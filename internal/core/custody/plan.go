@@ -36,6 +36,9 @@ type Site struct {
 	Phones int // on the roster, and not long gone
 	// Unheard is how many of them have not reported to this server, and may yet come with their shares.
 	Unheard int
+	// Replacing is how many may have taken the place of others that have left with no word, and still count. The site
+	// cannot plan on the room of both.
+	Replacing int
 }
 
 // Codes reports whether the site has enough phones for shares.
@@ -93,7 +96,7 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 			}
 		}
 	}
-	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+wish.Site.Unheard) // those with no room take no shares
+	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+wish.Site.Unheard-wish.Site.Replacing) // those with no room take no shares
 	p.chooseCoded()
 	p.weighBound()
 	if !wish.KeepAll {
@@ -133,8 +136,9 @@ func (p *planning) chooseCoded() {
 	for n, i := range waiting {
 		loads = append(loads, loads[n].with(&p.pages[i]))
 	}
-	scale := scaleOf(p.wish.Site, p.keepers-p.rooms[0])
-	n := sort.Search(len(waiting), func(n int) bool { return !scale.affords(loads[n+1], p.rooms, p.keepers) })
+	staying := p.keepers - p.wish.Site.Replacing
+	scale := scaleOf(p.wish.Site, staying-p.rooms[0])
+	n := sort.Search(len(waiting), func(n int) bool { return !scale.affords(loads[n+1], p.rooms, staying) })
 	for _, i := range waiting[:n] {
 		p.coded[i] = true
 	}

@@ -150,5 +150,25 @@ func (a *Accounts) Site() (site custody.Site) {
 			site.Phones++
 		}
 	}
+	site.Replacing = a.replacing()
 	return site
+}
+
+// replacing is how many of the last day's newcomers could each stand for a phone that has been silent since they came.
+func (a *Accounts) replacing() int {
+	absentBefore := a.AbsentBefore()
+	newcomers, lastJoined := 0, int64(0)
+	for _, h := range a.clients.All {
+		if h.Joined > absentBefore && a.ReliedOn(h) {
+			newcomers++
+			lastJoined = max(lastJoined, h.Joined)
+		}
+	}
+	silent := 0
+	for _, h := range a.clients.All {
+		if h.Joined <= absentBefore && h.Contact < lastJoined && a.ReliedOn(h) {
+			silent++
+		}
+	}
+	return min(newcomers, silent)
 }

@@ -31,14 +31,15 @@ type Pending struct {
 
 type pending struct {
 	Pending
-	number  uint64 // counts the writes of this disk
-	form    string // the key of the form that it came from, by which a double tap is known
-	size    int64  // bytes on disk
-	waiting int64  // its part of outbox.waiting: its size if it is a stamped large body, and otherwise zero
-	sent    bool   // on this connection, in this term
-	awaited bool   // it was sent, and is counted among the link's unanswered writes
-	tried   bool   // it may have reached some server
-	section *section
+	number       uint64 // counts the writes of this disk
+	form         string // the key of the form that it came from, by which a double tap is known
+	size         int64  // bytes on disk
+	waiting      int64  // its part of outbox.waiting: its size if it is a stamped large body, and otherwise zero
+	stampedBytes int64  // likewise, of outbox.stampedBytes
+	sent         bool   // on this connection, in this term
+	awaited      bool   // it was sent, and is counted among the link's unanswered writes
+	tried        bool   // it may have reached some server
+	section      *section
 }
 
 func (w *pending) notice() Notice {
@@ -84,8 +85,9 @@ type outbox struct {
 	bytes    int64      // on disk
 	// waiting is the bytes of large bodies that wait for room on other phones, which may take weeks. They are not
 	// set against the phone's room, or they would squeeze out its shares of everything else.
-	waiting int64
-	unread  []error // one for each write that the disk could not read at boot
+	waiting      int64
+	stampedBytes int64   // of the other writes that have a receipt
+	unread       []error // one for each write that the disk could not read at boot
 
 	batchHead *pending // the first write of the last batch that was asked for
 	batchLen  int
@@ -208,6 +210,9 @@ func (o *outbox) encode(w *pending) []byte {
 	if w.State == event.Stamped && len(w.Event.Body) >= run.LargeBody {
 		o.waiting += size - w.waiting
 		w.waiting = size
+	} else if w.State == event.Stamped {
+		o.stampedBytes += size - w.stampedBytes
+		w.stampedBytes = size
 	}
 	return value
 }
@@ -242,6 +247,7 @@ func (o *outbox) forget(w *pending) {
 	o.store.Delete(w.key())
 	o.bytes -= w.size
 	o.waiting -= w.waiting
+	o.stampedBytes -= w.stampedBytes
 	delete(o.byID, w.Event.ID)
 	delete(o.byForm, w.form)
 }

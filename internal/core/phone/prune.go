@@ -37,14 +37,21 @@ func (p *Phone) capacity() int64 {
 }
 
 // room is how many bytes of runs and shares fit now.
-func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outbox.bytes+p.outbox.waiting) }
+func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outboxCharge()) }
+
+// outboxCharge is the bytes of the outbox that are set against the room. At a full site stamped writes wait for weeks.
+// If they took the room, nobody could make up for the shares of staff who leave, and old pages would wear away.
+func (p *Phone) outboxCharge() int64 {
+	o := p.outbox
+	return o.bytes - o.waiting - max(0, o.stampedBytes-p.cfg.Budget/64)
+}
 
 // leastRoom is the room that a phone has even when its outbox fills its budget: a little more than it keeps already.
 // At a site of three phones no write is safe until its own author keeps a copy, so with no room the outbox would never
 // empty. A compressed copy is far smaller than the writes that it frees.
 func (p *Phone) leastRoom() int64 {
 	step := p.cfg.Budget / 16
-	if p.outbox.bytes-p.outbox.waiting < step {
+	if p.outboxCharge() < step {
 		return 0
 	}
 	return min(p.promisedBytes(event.Span{})*100/dutyShare, p.capacity()-step) + step

@@ -126,12 +126,16 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.Client
 	s.terms.Durable = true
 	c.Fenced = true
+	if !h.Counted && h.Record.Term == s.terms.Open() {
+		h.Joined = s.clock.Present()
+	}
 	h.Counted = true
 	s.noteRosterHeld(c, c.RosterSent)
 	var stamped event.Spans
 	if s.plausible(m.Stamped) {
 		stamped = m.Stamped
 	}
+	h.Outbox = stamped
 	s.history.Extend(stamped)
 	s.receipts.Declare(c, stamped)
 	s.replicator.NoteBacklog(stamped, s.working)
