@@ -63,5 +63,5 @@ func TestTheDailyReportHasTheSitesDayAndItemsAndItsStanding(t *testing.T) {
 	refused(t, "is not a day", "report", "--data", first.dir, "--day", "1/3/2027")
 	first.stop()
 	refused(t, "--partial", report...)
-	prints(t, "counts may be too low", append(report, "--partial")...)
+	prints(t, "rebuilding; phones not heard: 3; counts may be too low", append(report, "--partial")...)
 }

@@ -98,9 +98,16 @@ func (h handlers) makeReport(r *http.Request) (report cases.Report, err error) {
 	return report, err
 }
 
-// DescribeReport says in one line how far a report's counts can be trusted.
+// DescribeReport says in one line how far a report's counts can be trusted. It names no phone, since phones are
+// often named after staff, and the line is sent out of the site.
 func DescribeReport(report cases.Report) string {
-	line := Describe(report.Standing)
+	line := Describe(server.Standing{State: report.Standing.State, AsOf: report.Standing.AsOf, Missing: report.Standing.Missing})
+	if n := len(report.Standing.Unheard); n > 0 {
+		line += fmt.Sprintf("; phones not heard: %d", n)
+	}
+	if n := len(report.Standing.Except); n > 0 {
+		line += fmt.Sprintf("; exceptions: %d", n)
+	}
 	if report.Standing.State != server.Whole || len(report.Standing.Except) > 0 {
 		line += "; counts may be too low"
 	}
