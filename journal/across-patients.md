@@ -31,6 +31,8 @@ The machine was shared, at a load of about 40. `bench/reads.py across` ran twice
   Now a caller who was told to ask again gets the reading that they waited for. A test with a slow server fails without that.
 - **The printed report named staff.** Its standing listed the unheard phones, and phones are named after people. We saw that only on the screen of a six weeks' site with no phone awake. It now counts them.
 - **A diagnosis ticked the next day hid a gap.** It counted on the next day, and also took the patient off the first day's list of what was not counted. They now stay on it.
+- **The six weeks' report had no operations.** The generator dates them eleven months before they were written, so they counted on days that nobody would ask for.
+  A mistyped year would do the same, in silence. Such a record is now also listed on the day that it was written.
 
 ## Which day a tick counts on
 

@@ -108,6 +108,7 @@ func TestAMadeUpDay(t *testing.T) {
 	s.Write(1, "F", "register", `{"age":"adult","report_items":["99"]}`)
 	s.Write(1, "F", "surgery", `{"procedure":"suture"}`)
 	s.Write(1, "F", "discharge", `{"outcome":"absconded"}`)
+	s.Write(1, "A", "surgery", `{"start":"2025-03-02T01:00:00Z","report_items":["32"]}`)
 	s.Write(1, "H", "vitals", `{"pulse":80}`)
 	s.Write(1, "I", "register", `{"at":"yesterday","sex":"male","age":"30","report_items":["8"]}`)
 	s.Write(1, "J", "register", ``)
@@ -142,6 +143,7 @@ func TestAMadeUpDay(t *testing.T) {
 		"A tick that is not among the items":           "F:5",
 		"An operation with no procedure ticked":        "F:5",
 		"An outcome that no item counts":               "F:5",
+		"Written this day, and dated far from it":      "A:3",
 		"Has records, and no registration":             "H:5",
 		"A time that was not understood":               "I:3",
 		"A record that has not reached this server":    "J:5",

@@ -22,6 +22,7 @@ const (
 	oddOutcome    = "An outcome that no item counts"
 	oddTick       = "A tick that is not among the items"
 	oddTime       = "A time that was not understood"
+	farOff        = "Written this day, and dated far from it"
 	notArrived    = "A record that has not reached this server"
 	chartTooLarge = "A chart too large to read in full"
 )
@@ -89,6 +90,7 @@ func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 	}
 	p.addTicks(ticks)
 	for _, r := range stay.Records {
+		p.checkDate(r)
 		if r.Kind == clinic.KindSurgery {
 			p.addTicks(r.Ticks())
 			if len(r.Ticks()) == 0 && r.Field("addendum_to") == "" {
@@ -141,6 +143,15 @@ func (p *Patient) add(r *clinic.Record, f fact) {
 	f.record = r.ID
 	f.at = timeOf(r)
 	p.facts = append(p.facts, f)
+}
+
+// checkDate lists a record whose month or year may be mistyped on the day that it was written. It counts on the day
+// that it gives, whose report nobody may ever look at.
+func (p *Patient) checkDate(r *clinic.Record) {
+	const day = 24 * 60 * 60 * 1000
+	if late := r.Written() - timeOf(r); late > 14*day || late < -day {
+		p.facts = append(p.facts, fact{source: doubt, at: r.Written(), record: r.ID, text: farOff})
+	}
 }
 
 func (p *Patient) doubt(r *clinic.Record, reason string) {
