@@ -61,7 +61,7 @@ func printMissing(w io.Writer, m server.Missing) error {
 		printChartGaps(t, gaps)
 	}
 	if len(m.Unnamed) > 0 {
-		t.row("\nNothing says whose these are:")
+		t.row("\nNo index of these has come. Nothing says whose %d of them are:", m.Uncounted)
 	}
 	for _, r := range m.Unnamed {
 		t.row("  %s-%d\t%d entries%s", r.First, r.Last.Seq, r.Entries, writtenOff(r.WrittenOff))
@@ -75,8 +75,11 @@ func printChartGaps(t table, gaps server.EntityGaps) {
 	for _, h := range gaps.Entries {
 		t.row("  %s\t%q\tby %s\t%s%s", h.Position, h.Kind, h.Author, localTime(h.Time), writtenOff(h.WrittenOff))
 	}
-	if more := gaps.Missing - len(gaps.Entries); more > 0 {
+	if more := gaps.Missing - gaps.Unnamed - len(gaps.Entries); more > 0 {
 		t.row("  and %d earlier, which --json lists", more)
+	}
+	if gaps.Unnamed > 0 {
+		t.row("  %d in pages that are absent, of kinds and times that are not known", gaps.Unnamed)
 	}
 }
 

@@ -30,10 +30,11 @@ import (
 // A Chart is one entity's history, with its own standing.
 type Chart struct {
 	Entries     []event.Entry   // in history order; Body is nil where an entry is known to be missing
-	Standing    report.Standing // Missing counts this chart's holes alone
+	Standing    report.Standing // Missing counts this chart's holes, and Absent
 	Fingerprint event.Hash
 	MayLack     bool        // missing entries that nothing names could be this entity's, or could change the order of its own
 	Unnamed     event.Spans // the positions that nothing names and that could be this entity's
+	Absent      int         // how many of those are known to be, by the directory's counts
 	Unplaced    bool        // the order of some of its entries is not known
 	Early       *Early      // set only for a reader who has asked for an early chart
 	Spared      bool        // likewise: the snapshot stands in for its old pages, so it awaits only recent ones
@@ -68,7 +69,7 @@ func (s Source) Reader(entity event.Entity, thin event.Thinner) func() (Chart, e
 	h := s.History
 	read := h.Ledger.Chart(entity, h.Extent, thin)
 	j := judge{
-		site: s.Site, heardEnough: s.HeardEnough, guide: s.Guide, tag: TagOf(s.Care, entity),
+		site: s.Site, heardEnough: s.HeardEnough, guide: s.Guide, entity: entity, tag: TagOf(s.Care, entity),
 		extent: h.Extent, known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(),
 	}
 	return func() (Chart, error) {
@@ -90,6 +91,7 @@ type judge struct {
 	site        report.Standing
 	heardEnough bool
 	guide       directory.Guide
+	entity      event.Entity
 	tag         directory.Tag
 
 	extent, known, writtenOff event.Spans
@@ -98,8 +100,9 @@ type judge struct {
 func (j judge) chartOf(held ledger.Chart) Chart {
 	chart := Chart{
 		Entries: held.Entries, Standing: j.site, Fingerprint: held.Fingerprint, seconds: held.Seconds,
-		Unnamed: j.narrow(held.Doubtful), Unplaced: len(held.Unplaced) > 0,
+		Unplaced: len(held.Unplaced) > 0,
 	}
+	chart.Unnamed, chart.Absent = j.guide.Narrow(j.entity, j.tag, held.Doubtful, j.extent.Minus(j.known))
 	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced
 	holes := held.Holes
 	doubtful := chart.Unnamed
@@ -108,16 +111,9 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 		holes = holes.Minus(held.Unplaced)
 		doubtful = j.extent // so it vouches for no position
 	}
-	chart.Standing.Missing = holes.Len()
+	chart.Standing.Missing = holes.Len() + chart.Absent
 	chart.Standing.State = j.stateOf(holes.Union(doubtful))
 	return chart
-}
-
-// narrow corrects by the directory which unnamed positions could be the entity's. A page that the directory lists stays
-// in doubt even if the chart's counts clear it, since it may hold another spelling.
-func (j judge) narrow(doubtful event.Spans) event.Spans {
-	listed := j.guide.Listed(j.tag).Intersect(j.extent).Minus(j.known)
-	return doubtful.Minus(j.guide.Covered()).Union(listed)
 }
 
 // stateOf does not hold back a chart that has all its own entries, though others' are still coming.

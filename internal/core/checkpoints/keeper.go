@@ -7,7 +7,8 @@
 //  3. The newest earlier checkpoint of every key is checked, since two servers may have led two parts of the site.
 //  4. A phone keeps one checkpoint for each key, so a new one replaces the evidence of an old one. None is signed or
 //     given while an earlier one of this server's own key is still to be fetched, or is not borne out.
-//  5. Hashing is a job. Its result comes back through Checked or Signed.
+//  5. A checkpoint is signed together with the directory's counts of all that it covers, and a phone is sent those first.
+//  6. Hashing is a job. Its result comes back through Checked or Signed.
 package checkpoints
 
 import (
@@ -29,7 +30,7 @@ type Keeper struct {
 
 	earlier []*earlier // one for each key, the oldest first
 	offers
-	signing
+	ownCheckpoints
 }
 
 // earlier is a checkpoint that this run of the server did not sign.
@@ -99,14 +100,15 @@ func (k *Keeper) covered() (covered event.Spans) {
 // Newest is the newest checkpoint that the server has, its own or not.
 func (k *Keeper) Newest() (checkpoint.Checkpoint, bool) { return k.store.Newest() }
 
-// LastContact is when an earlier server last heard a line, going by the newest checkpoint that says. It is zero if none does.
-func (k *Keeper) LastContact(line event.PhoneID) time.Time {
+// LastContact is when an earlier server last heard a line, and the pages that it held then, going by the newest
+// checkpoint that says. Both are zero if none does.
+func (k *Keeper) LastContact(line event.PhoneID) (time.Time, event.Spans) {
 	for _, e := range slices.Backward(k.earlier) {
-		if at, heard := e.contacts[line]; heard {
-			return labelTime(at)
+		if contact, heard := e.contacts[line]; heard {
+			return labelTime(contact.Time), contact.Pages
 		}
 	}
-	return time.Time{}
+	return time.Time{}, nil
 }
 
 // labelTime keeps the time of a server with a wild clock within what RFC 3339 can say.

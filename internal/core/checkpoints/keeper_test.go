@@ -47,7 +47,7 @@ func (b *bench) signedFor(entries []event.Entry, serial uint32) checkpoint.Issue
 		Name: checkpoint.Name{Term: last.Term, Serial: serial}, Time: 5000, Events: len(entries),
 		Covers: event.Spans{last.Span()}.FromStart(), Fingerprint: sum.Sum(),
 	}
-	return checkpoint.NewIssue(c, checkpoint.Contacts{b.phones[2].Line: 4000}, b.Site.Identity.Server)
+	return checkpoint.NewIssue(c, checkpoint.Contacts{b.phones[2].Line: {Time: 4000}}, b.Site.Identity.Server)
 }
 
 // bring has the first phone hand over a checkpoint, and runs the checks.
@@ -73,9 +73,9 @@ func (b *bench) sign(now time.Duration) int {
 	if draft == nil {
 		return 0
 	}
-	issue := draft.Sign()
-	b.Signed(issue, now)
-	return issue.Checkpoint.Events
+	signed := draft.Sign()
+	b.Signed(signed, now)
+	return signed.Issue.Checkpoint.Events
 }
 
 func TestTheNewestIsFetchedOnceAndItsHoldersVouch(t *testing.T) {
@@ -105,8 +105,8 @@ func TestTheNewestIsFetchedOnceAndItsHoldersVouch(t *testing.T) {
 	if st := b.Standing(); b.Busy() || !st.Matches || st.Later != 8 || !slices.Equal(st.Vouchers, []string{"bea", "chen"}) {
 		t.Errorf("with the history and a later tail it says %+v", st)
 	}
-	if got := b.LastContact(b.phones[2].Line).Unix(); got != 4000 {
-		t.Errorf("the last contact is %d", got)
+	if got, _ := b.LastContact(b.phones[2].Line); got.Unix() != 4000 {
+		t.Errorf("the last contact is %v", got)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -21,19 +22,20 @@ const (
 	mostStretches = 4
 )
 
-// signing is the checkpoints that this run of the server has signed.
-type signing struct {
+// ownCheckpoints is those that this run of the server has signed.
+type ownCheckpoints struct {
 	period   time.Duration
 	terms    []event.Term // that it has signed in
 	serial   uint32
 	own      *checkpoint.Issue // the newest
+	tally    directory.Tally   // of what that covers
 	signedAt time.Duration
 	lookedAt time.Duration
 	given    bool // a phone has been sent the newest
 	drafted  bool // a job is signing the next
 }
 
-func (s *signing) signedIn(term event.Term) bool { return slices.Contains(s.terms, term) }
+func (s *ownCheckpoints) signedIn(term event.Term) bool { return slices.Contains(s.terms, term) }
 
 // A Site is what a checkpoint is made from, beside the history. A term must be open, and
 // nothing that is known to exist may be missing, unless it is written off.
@@ -49,17 +51,29 @@ type Draft struct {
 	contacts   checkpoint.Contacts
 	view       *ledger.View
 	identity   trust.Server
+	tally      directory.Tally // the last
 }
 
-// Sign completes a draft, on any goroutine. It is nil if the history could not be read.
-func (d *Draft) Sign() *checkpoint.Issue {
+// A Signing is what comes of a draft. It is empty if the history could not be read.
+type Signing struct {
+	Issue *checkpoint.Issue
+	tally directory.Tally
+}
+
+// Sign completes a draft, on any goroutine.
+func (d *Draft) Sign() Signing {
 	c := d.checkpoint
 	fingerprint, err := d.view.FingerprintOf(c.Covers)
 	if err != nil {
-		return nil
+		return Signing{}
 	}
 	c.Fingerprint = fingerprint
-	return new(checkpoint.NewIssue(c, d.contacts, d.identity))
+	signer := directory.Signer{Term: c.Name.Term, Secret: d.identity.Secret}
+	tally, err := d.tally.Next(c.Covers, signer, func(span event.Span) (directory.Counts, error) { return d.view.CountsIn(span) })
+	if err != nil {
+		return Signing{}
+	}
+	return Signing{Issue: new(checkpoint.NewIssue(c, d.contacts, d.identity)), tally: tally}
 }
 
 // TimeToLook reports whether to call Due. It is cheap.
@@ -133,7 +147,7 @@ func (k *Keeper) draft(site Site, covers event.Spans) *Draft {
 			Name: checkpoint.Name{Term: k.history.Term(), Serial: k.serial}, Time: labelTime(site.Time).Unix(),
 			Covers: covers, Events: k.history.Ledger.EventsIn(covers),
 		},
-		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity,
+		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity, tally: k.tally,
 	}
 }
 
@@ -148,7 +162,8 @@ func (k *Keeper) mayReplace() bool {
 }
 
 // Signed keeps what a draft's Sign returned.
-func (k *Keeper) Signed(issue *checkpoint.Issue, now time.Duration) {
+func (k *Keeper) Signed(result Signing, now time.Duration) {
+	issue := result.Issue
 	k.drafted = false
 	if issue == nil || !k.mayReplace() || k.own != nil && k.own.Checkpoint.Name.Compare(issue.Checkpoint.Name) > 0 {
 		return
@@ -157,7 +172,11 @@ func (k *Keeper) Signed(issue *checkpoint.Issue, now time.Duration) {
 		return // a fuller one came from a phone while this was being signed
 	}
 	k.own = issue
+	k.tally = result.tally
 	k.signedAt = now
 	k.given = false
 	k.store.Keep(*issue)
 }
+
+// Tally is the counts of all that the newest of this server's own checkpoints covers.
+func (k *Keeper) Tally() directory.Tally { return k.tally }

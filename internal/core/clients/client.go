@@ -42,9 +42,7 @@ type Client struct {
 	Duty        event.Spans // the positions that it is to keep until it is released
 	Unconfirmed event.Spans // those of its duty that it has not yet said it took on
 	Space       Space
-
-	Rest  any
-	notes []note
+	notes       []note
 }
 
 // Of is the client that the planner knows as a holder.

@@ -16,7 +16,9 @@ func (p *Phone) onDirectory(m *wire.Directory) {
 		}
 	}
 	p.fitDirectory()
-	p.link.reportDue = true
+	if !p.link.syncing { // the end of a sync brings a report anyway
+		p.link.reportDue = true
+	}
 }
 
 func (p *Phone) onAskDirectory(now clock.Now, m *wire.AskDirectory) {
@@ -27,13 +29,14 @@ func (p *Phone) onAskDirectory(now clock.Now, m *wire.AskDirectory) {
 	}
 }
 
-// fitDirectory keeps it within its share of the budget, and out of the room that duty needs.
-func (p *Phone) fitDirectory() {
-	if p.directory.Bytes() == 0 {
-		return
-	}
+// directoryRoom keeps it within its share of the budget, and out of the room that duty needs.
+func (p *Phone) directoryRoom() int64 {
 	unpromised := p.capacity() - p.promisedBytes(event.Span{})
-	if p.directory.Fit(max(0, min(p.cfg.Budget/directory.Share, unpromised))) {
+	return max(0, min(p.cfg.Budget/directory.Share, unpromised))
+}
+
+func (p *Phone) fitDirectory() {
+	if p.directory.Bytes() > 0 && p.directory.Fit(p.directoryRoom(), p.outbox.next.Phone) {
 		p.reportSoon()
 	}
 }

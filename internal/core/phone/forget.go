@@ -86,7 +86,7 @@ func (p *Phone) erase(released event.Spans) {
 			p.shares.Remove(it.Block)
 		}
 	}
-	p.directory.Fit(0) // its snapshot can be read
+	p.directory.Fit(0, 0) // its snapshot can be read
 	p.purging.purgedAt = 0
 	p.reportSoon()
 }

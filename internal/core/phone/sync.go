@@ -73,7 +73,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	if sync {
 		m.Sync = &wire.Appetite{
 			Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second), ShareBytes: p.shares.Bytes(),
-			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll,
+			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll, CountRoom: p.directory.RoomForCounts(p.directoryRoom()),
 		}
 		p.sharesMoved = false
 	}

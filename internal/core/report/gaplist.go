@@ -39,6 +39,7 @@ type chartGaps struct {
 	entity  event.Entity
 	first   event.Position
 	missing int
+	unnamed int // of those
 	holes   []briefHole
 	oldest  int // its place in holes
 }
@@ -113,7 +114,7 @@ func (s *Snapshot) ListingWeight(l Listing) int64 {
 	if l.From != (event.Position{}) {
 		listed = min(listed, l.Most)
 	}
-	return int64(listed)*perHole + int64(charts)*perChart
+	return int64(listed)*perHole + int64(charts+s.guide.CountAbsences())*perChart
 }
 
 // ListGaps names every chart that lacks anything, in one pass over the holes. It keeps only the holes that it lists.
@@ -142,12 +143,41 @@ func (s *Snapshot) ListGaps(l Listing) (*GapList, error) {
 		}
 	})
 	list.kinds = kinds.names
+	list.addAbsences(search)
 	slices.SortFunc(list.charts, func(a, b chartGaps) int {
 		return cmp.Or(a.first.Compare(b.first), cmp.Compare(a.entity.Type, b.entity.Type), cmp.Compare(a.entity.Key, b.entity.Key))
 	})
 	unnamed := s.extent.Minus(s.known)
 	list.Head = Missing{Standing: s.standing, Unnamed: s.ranges(unnamed), Find: search.leads(unnamed), Next: chosen.next}
+	list.Head.Uncounted = unnamed.Minus(s.Counted()).Len()
 	return list, err
+}
+
+// addAbsences adds what the directory's counts show to be lacking where there is no index.
+func (l *GapList) addAbsences(search *search) {
+	if l.snapshot.guide.CountAbsences() == 0 {
+		return
+	}
+	places := make(map[event.Entity]int, len(l.charts))
+	for i := range l.charts {
+		places[l.charts[i].entity] = i
+	}
+	for absence := range l.snapshot.guide.Absences() {
+		first := absence.Among[0].First()
+		place, met := places[absence.Entity]
+		if !met {
+			place = len(l.charts)
+			places[absence.Entity] = place
+			l.charts = append(l.charts, chartGaps{entity: absence.Entity, first: first})
+		}
+		gaps := &l.charts[place]
+		gaps.missing += absence.Entries
+		gaps.unnamed += absence.Entries
+		if first.Before(gaps.first) {
+			gaps.first = first
+		}
+		search.lacksAmong(place, absence.Among)
+	}
 }
 
 func (c selection) has(at event.Position) bool {
@@ -191,7 +221,7 @@ func (l *GapList) Charts() int { return len(l.charts) }
 // Chart gives one of them, without its Entries, and those one by one.
 func (l *GapList) Chart(i int) (EntityGaps, iter.Seq[Hole]) {
 	g := &l.charts[i]
-	return EntityGaps{Entity: g.entity, Missing: g.missing, Entries: []Hole{}}, func(yield func(Hole) bool) {
+	return EntityGaps{Entity: g.entity, Missing: g.missing, Unnamed: g.unnamed, Entries: []Hole{}}, func(yield func(Hole) bool) {
 		for n := range g.holes {
 			if !yield(l.describe(g.holes[(g.oldest+n)%len(g.holes)])) {
 				return

@@ -16,9 +16,10 @@ type Lead struct {
 	Name        string        `json:"name"`
 	Ward        string        `json:"ward"`
 	LastContact time.Time     `json:"last_contact,omitzero"`
-	// Completes is how many charts it would complete, going by its last report or by what it wrote.
+	// Completes is how many charts it would complete, going by its last report, to this server or an earlier one, or by what it wrote.
 	Completes int `json:"completes"`
-	// MayComplete is, for a phone that has not been heard, how many incomplete charts are its ward's.
+	// MayComplete is, for a phone that has not been heard, how many incomplete charts are its ward's, or lack
+	// pages that any phone may have a share of.
 	MayComplete int `json:"may_complete"`
 	Wrote       int `json:"wrote"` // of the missing entries
 }
@@ -35,6 +36,8 @@ type search struct {
 	page     event.Span  // of the last hole
 	reported []reporting // in that page, in order
 	holders  big.Int     // scratch
+
+	byStretch map[event.Span]*big.Int // the phones that reported all of each stretch of unnamed positions
 }
 
 // A reporting is the phones that reported a position and those after it, up to the next.
@@ -60,6 +63,7 @@ type holeAuthor struct {
 type prospect struct {
 	holders  big.Int // the phones that have every one of its holes so far
 	byWard   []int32 // how many of its holes each ward wrote
+	unnamed  bool    // it lacks entries whose authors are not known
 	mainWard int     // the ward that wrote most
 }
 
@@ -138,12 +142,47 @@ func (f *search) lacks(chart int, hole *event.Entry, first bool) {
 	}
 }
 
+// lacksAmong counts against a chart some entries of which only the pages are known.
+func (f *search) lacksAmong(chart int, among event.Spans) {
+	if chart == len(f.charts) {
+		f.charts = append(f.charts, &prospect{})
+		f.charts[chart].holders.Set(f.holdersOfAll(among[0]))
+	}
+	p := f.charts[chart]
+	p.unnamed = true
+	for _, stretch := range among {
+		p.holders.And(&p.holders, f.holdersOfAll(stretch))
+	}
+}
+
+func (f *search) holdersOfAll(stretch event.Span) *big.Int {
+	if phones := f.byStretch[stretch]; phones != nil {
+		return phones
+	}
+	phones := &big.Int{}
+	for i, a := range f.snapshot.absent {
+		if a.Whole.Covers(stretch) {
+			phones.SetBit(phones, i, 1)
+		}
+	}
+	if f.byStretch == nil {
+		f.byStretch = map[event.Span]*big.Int{}
+	}
+	f.byStretch[stretch] = phones
+	return phones
+}
+
 // leads is the phones worth finding, the most promising first.
 func (f *search) leads(unnamed event.Spans) []Lead {
 	byWard := map[string]int{}
+	ofAnyWard := 0
 	completes := make([]int, len(f.snapshot.absent))
 	for _, p := range f.charts {
-		byWard[f.wards[p.mainWard]]++
+		if p.unnamed {
+			ofAnyWard++
+		} else {
+			byWard[f.wards[p.mainWard]]++
+		}
 		for i := range p.holders.BitLen() {
 			completes[i] += int(p.holders.Bit(i))
 		}
@@ -152,7 +191,7 @@ func (f *search) leads(unnamed event.Spans) []Lead {
 	for i, a := range f.snapshot.absent {
 		lead := Lead{Phone: a.Phone, Name: a.Label, Ward: a.Ward, LastContact: a.Contact, Completes: completes[i]}
 		if !a.Heard {
-			lead.MayComplete = byWard[a.Ward]
+			lead.MayComplete = byWard[a.Ward] + ofAnyWard
 			lead.Wrote = f.authorOf(a.Phone).wrote
 		}
 		if !a.Heard && !a.Revoked || lead.Completes > 0 || len(a.Whole.Intersect(unnamed)) > 0 {
@@ -160,7 +199,7 @@ func (f *search) leads(unnamed event.Spans) []Lead {
 		}
 	}
 	slices.SortFunc(leads, func(a, b Lead) int {
-		return cmp.Or(b.Completes-a.Completes, b.MayComplete-a.MayComplete, b.Wrote-a.Wrote, cmp.Compare(a.Name, b.Name))
+		return cmp.Or(b.Completes-a.Completes, b.MayComplete-a.MayComplete, b.Wrote-a.Wrote, b.LastContact.Compare(a.LastContact), cmp.Compare(a.Name, b.Name))
 	})
 	return leads
 }

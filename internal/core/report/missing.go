@@ -10,9 +10,11 @@ import (
 type Missing struct {
 	Standing
 	// Unnamed is the missing positions that no surviving index describes.
-	Unnamed  []Range      `json:"unnamed"`
-	Entities []EntityGaps `json:"entities"`
-	Find     []Lead       `json:"find"` // the most promising first
+	Unnamed []Range `json:"unnamed"`
+	// Uncounted is how many of those are in no chart's count either. If it is not zero, any chart may lack more.
+	Uncounted int          `json:"uncounted"`
+	Entities  []EntityGaps `json:"entities"`
+	Find      []Lead       `json:"find"` // the most promising first
 	// Next is set if there are too many holes for one answer. A listing from there gives the next part.
 	Next event.Position `json:"next,omitzero"`
 }
@@ -28,7 +30,8 @@ type Range struct {
 // EntityGaps is what one chart is known to lack. An entry of two entities is listed under both.
 type EntityGaps struct {
 	event.Entity
-	Missing int    `json:"missing"` // how many holes it has, listed or not
+	Missing int    `json:"missing"` // how many entries it lacks, listed or not
+	Unnamed int    `json:"unnamed"` // those of them that no index names, and that so cannot be listed
 	InCare  bool   `json:"in_care"` // left to the caller, since the server knows no medicine
 	Entries []Hole `json:"entries"`
 }

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -26,12 +27,13 @@ type Snapshot struct {
 	members    map[event.PhoneID]roster.Member
 	absent     []Absentee
 	zone       string
+	guide      directory.Guide
 	signer     trust.Server
 	intruded   []event.ID // in the order of event.ID.Compare
 }
 
 // An Absentee is a line of the roster whose phone is not connected. If this server has never heard it, it has only
-// Member, and the Contact that an earlier server signed for.
+// Member, and the Contact and Whole that an earlier server signed for.
 type Absentee struct {
 	roster.Member
 	Contact time.Time
@@ -61,6 +63,32 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 
 // Standing is the site's.
 func (s *Snapshot) Standing() Standing { return s.standing }
+
+// GuideBy gives the snapshot the directory, by whose counts it names the charts of pages that are absent.
+func (s *Snapshot) GuideBy(guide directory.Guide) { s.guide = guide }
+
+// FullestCharts is Charts with the entries that only the directory's snapshot has, so that a patient whose registration
+// is in an absent page still has a name and a bed.
+func (s *Snapshot) FullestCharts() event.ChartReader {
+	read := s.Charts()
+	lender := s.guide.Snapshot()
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		if len(lender.Charts[entity]) == 0 {
+			return read(entity, thin)
+		}
+		entries, err := read(entity, nil)
+		if merged, _, ok := lender.Lend(entity, entries, s.known, s.extent); ok {
+			entries = merged
+		}
+		if thin != nil && err == nil {
+			entries = thin(entries)
+		}
+		return entries, err
+	}
+}
+
+// Counted is the positions that no index names, and whose entities the list of gaps counts all the same.
+func (s *Snapshot) Counted() event.Spans { return s.guide.Counted() }
 
 // Zone is the name of the site's time zone, or empty if it has none.
 func (s *Snapshot) Zone() string { return s.zone }

@@ -4,10 +4,8 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/checkpoints"
-	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -35,26 +33,16 @@ func (s *Server) tendCheckpoints() {
 // seekCheckpoints asks the phone that has the newest wanted checkpoint, one phone at a time. It waits for the term, by
 // when most have said what they hold.
 func (s *Server) seekCheckpoints() {
-	if !s.checkpoints.Seeking() {
-		return
-	}
-	s.endUploads(func(u *upload) bool { return u.checkpoints != nil && u.session.Stalled })
-	if s.uploading(func(u *upload) bool { return u.checkpoints != nil }) {
+	if !s.checkpoints.Seeking() || s.stillAsking(forCheckpoints) {
 		return
 	}
 	if from, wanted := s.checkpoints.Seek(s.clients.All); from != nil {
-		first, _ := s.startUpload(&upload{session: from.Session, checkpoints: wanted}, transfer.Outboxes)
-		s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: directory.Holding{Checkpoints: wanted}})
+		s.askDirectory(from, forCheckpoints, directory.Holding{Checkpoints: wanted})
 	}
 }
 
-func (s *Server) takeCheckpoints(from *holder, answer wire.Message) {
-	var issues []checkpoint.Issue
-	if m, ok := answer.(*wire.Directory); ok {
-		issues = slices.DeleteFunc(m.Checkpoints, func(i checkpoint.Issue) bool { return !s.plausible(i.Checkpoint.Covers) })
-	}
-	s.checkpoints.Take(from, issues)
-	s.fetcher.Resurvey()
+func (s *Server) takeCheckpoints(from *holder, issues []checkpoint.Issue) {
+	s.checkpoints.Take(from, slices.DeleteFunc(issues, func(i checkpoint.Issue) bool { return !s.plausible(i.Checkpoint.Covers) }))
 }
 
 func (s *Server) maySign() bool {
@@ -70,7 +58,7 @@ func (s *Server) siteToSign() checkpoints.Site {
 			contacts := checkpoint.Contacts{}
 			for _, h := range s.clients.All {
 				if h.Mirror == nil {
-					contacts[h.Line] = h.Contact / msInSecond
+					contacts[h.Line] = checkpoint.Contact{Time: h.Contact / msInSecond, Pages: h.Holdings.Paged.Intersect(h.Holdings.Whole)}
 				}
 			}
 			return contacts
@@ -89,8 +77,8 @@ func (s *Server) DraftCheckpoint() *checkpoints.Draft {
 }
 
 // KeepCheckpoint takes a signed draft, which phones then get as they sync.
-func (s *Server) KeepCheckpoint(issue *checkpoint.Issue) {
-	s.checkpoints.Signed(issue, s.now.Mono)
+func (s *Server) KeepCheckpoint(signed checkpoints.Signing) {
+	s.checkpoints.Signed(signed, s.now.Mono)
 }
 
 // Checkpoint is the newest that the server has, whoever signed it.

@@ -94,7 +94,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 	}
 	s.accounts.NoteSize(r)
 	if kept.Absorbing {
-		s.hurryIfNeeded(kept.Item)
+		s.directory.opened.Arrived(kept.Item, s.clock.Wall())
 	}
 	s.clock.Reached(kept.Item.Time)
 	s.compactor.Consider(kept.Item.Span.Page())

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/clients"
-	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -17,18 +16,6 @@ const maxClaimedPages = 1 << 17
 // A holder is a phone or a mirror.
 type holder = clients.Client
 
-func notes(h *holder) *holderNotes {
-	if h.Rest == nil {
-		h.Rest = &holderNotes{}
-	}
-	return h.Rest.(*holderNotes)
-}
-
-// holderNotes is what the server itself keeps of a holder.
-type holderNotes struct {
-	directory directory.Holding
-}
-
 func (s *Server) mirrorOf(p *wire.Proof) *holder {
 	h, dropped := s.clients.AddMirror(p.Mirror.Key)
 	for _, gone := range dropped {
@@ -36,6 +23,7 @@ func (s *Server) mirrorOf(p *wire.Proof) *holder {
 		s.syncer.Forget(gone)
 		s.salvager.Forget(gone)
 		s.checkpoints.Forget(gone)
+		s.directory.offers.Forget(gone)
 	}
 	return h
 }
@@ -76,7 +64,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 		s.fetcher.NoteShares(h.Shares)
 		h.Unconfirmed = nil
 		s.salvager.NoteReport(h, m.Inventory.Excluded)
-		notes(h).directory = m.Inventory.Directory
+		s.directory.offers.Heard(h, m.Inventory.Directory)
 		s.checkpoints.Heard(h, m.Inventory.Directory.Checkpoints)
 		s.history.Extend(claimed)
 		if !h.Revoked && s.terms.HearOf(claimed) {

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/compaction"
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/guidance"
 	"lifeboat/internal/core/keeping"
 	"lifeboat/internal/core/lists"
 	"lifeboat/internal/core/recovery"
@@ -13,7 +14,6 @@ import (
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/rollcall"
 	"lifeboat/internal/core/sequencer"
-	"lifeboat/internal/format/checkpoint"
 )
 
 // start has the host run a part's job off the server's thread. A job touches nothing of the server's: it returns a
@@ -35,13 +35,19 @@ func (s *Server) onResult(result any) {
 		s.lanes.Finish(r)
 	case checkpoints.Comparison:
 		s.checkpoints.Checked(r, s.now.Mono)
-	case *checkpoint.Issue:
+	case checkpoints.Signing:
 		s.KeepCheckpoint(r)
 	case rollcall.LastShift:
 		s.roll.NoteLastShift(r)
 	case *sequencer.Batch:
 		s.intake.Unpacked(r)
 		s.takeBatches(r.From)
+	case guidance.Pressed:
+		s.directory.publisher.Finish(r, s.now.Mono)
+	case guidance.Compared:
+		s.onSnapshotCompared(r)
+	case guidance.Counted:
+		s.directory.counter.Finish(r, s.now.Mono)
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:

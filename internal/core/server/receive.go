@@ -8,7 +8,6 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/share"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -58,7 +57,7 @@ func (s *Server) ReceiveCheckpoints(sender roster.Member, issues []checkpoint.Is
 		names = append(names, issue.Checkpoint.Name)
 	}
 	s.checkpoints.Heard(from, names)
-	s.takeCheckpoints(from, &wire.Directory{Checkpoints: issues})
+	s.takeCheckpoints(from, issues)
 }
 
 // lacked is those of a span's positions whose bodies are not here.

@@ -159,9 +159,7 @@ type memory struct {
 	review        *review.Queue
 	salvager      *review.Salvager
 	lister        *lists.Lister
-	publishing    publishing
-	consulting    consulting
-	awaiting      awaiting
+	directory     directoryParts
 	chartGates    charts.Gates
 	chartRequests charts.Requests
 }
@@ -214,6 +212,7 @@ func (s *Server) load() {
 	if s.cfg.Rehearsal != nil {
 		s.history.Only = s.cfg.Rehearsal.Of
 	}
+	s.directory = s.newDirectoryParts()
 	s.ledger = s.history.Ledger
 	s.terms = terms.New(terms.Config{Identity: s.cfg.Identity, PageSize: s.cfg.PageSize, Random: s.cfg.Random}, s.clock, s.roster, s.clients)
 	s.roll = rollcall.New(s.clock, s.history, s.clients, s.terms, s.cfg.SyncPeriod)
@@ -223,7 +222,7 @@ func (s *Server) load() {
 	s.compactor = compaction.New(s.history, s.cfg.Workers)
 	s.repairer = repair.New(s.now.Mono, s.history, s.compactor, &s.damage)
 	s.fetcher = recovery.NewFetcher(recovery.Config{
-		History: s.history, Clients: s.clients, Pile: share.OpenPile(s.store), Hints: library{s}, PageSize: s.cfg.PageSize, Workers: s.cfg.Workers,
+		History: s.history, Clients: s.clients, Pile: share.OpenPile(s.store), Hints: s.directory.opened, PageSize: s.cfg.PageSize, Workers: s.cfg.Workers,
 	})
 	s.planner = s.fetcher.Planner
 	s.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret)

@@ -11,6 +11,7 @@ import (
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
 	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), review.Intruded(s.history))
+	snapshot.GuideBy(s.guide())
 	snapshot.SignAs(s.cfg.Identity)
 	return snapshot
 }
@@ -19,7 +20,8 @@ func (s *Server) absentees() (absent []report.Absentee) {
 	for _, m := range s.roster.Members() {
 		h := s.clients.Line(m.Line)
 		if h == nil {
-			absent = append(absent, report.Absentee{Member: m, Contact: s.checkpoints.LastContact(m.Line)})
+			contact, pages := s.checkpoints.LastContact(m.Line)
+			absent = append(absent, report.Absentee{Member: m, Contact: contact, Whole: pages})
 		} else if !h.Ready {
 			absent = append(absent, report.Absentee{Member: m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.Heard, Whole: h.Holdings.Whole})
 		}

@@ -22,9 +22,9 @@ func (s *Server) gathering() bool {
 		return true
 	}
 	if s.terms.Open() == 0 {
-		return s.planner.Busy() || s.ledger.Behind() || s.fetcher.Stale() || s.checkpoints.Busy()
+		return s.planner.Busy() || s.ledger.Behind() || s.fetcher.Stale() || s.stillProving()
 	}
-	return s.working() || s.stillFilling() || s.checkpoints.Busy()
+	return s.working() || s.stillFilling() || s.stillProving()
 }
 
 func (s *Server) rollCall() rollcall.Result {

@@ -40,7 +40,7 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 	for _, m := range s.roster.Members() {
 		h := s.clients.Line(m.Line)
 		p := report.PhoneOf(m, h)
-		p.LastContactBefore = s.checkpoints.LastContact(m.Line)
+		p.LastContactBefore, _ = s.checkpoints.LastContact(m.Line)
 		p.Sending = p.Online && s.uploading(func(u *upload) bool { return u.session == h.Session })
 		phones = append(phones, p)
 	}

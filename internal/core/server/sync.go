@@ -4,6 +4,7 @@ import (
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/core/keeping"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // This file joins packages keeping and syncs to the other parts.
@@ -16,12 +17,20 @@ type syncHost struct{ s *Server }
 
 func (o syncHost) Send(c *session, plan *wire.Plan) { o.s.send(c, plan) }
 
+// SendCounts goes before the checkpoint that they belong to.
+func (o syncHost) SendCounts(c *session, indexed event.Spans, room int64) {
+	s := o.s
+	if h := c.Client; h.Mirror == nil {
+		s.sendParts(c, s.checkpoints.Tally().Owed(h.Phone, s.directory.offers.Of(h).Counts, indexed, room))
+	}
+}
+
 func (o syncHost) End(c *session, last *wire.Synced) {
 	s := o.s
 	last.Standing = string(s.stateNow())
 	last.Checkpoint = s.checkpoints.Give(c.Client)
 	s.lanes.Add(c, delivery.Routine, delivery.Ready(last))
-	s.offerDirectory(c)
+	s.directory.publisher.Offer(c, s.now.Mono)
 }
 
 // tendShares is the shares' part in a census of copies.

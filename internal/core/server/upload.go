@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
-	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -21,11 +20,10 @@ type upload struct {
 	transfer.Upload
 	session *session
 
-	piece       planner.Piece     // with a holder, if it is history
-	proofs      bool              // it is symbols, and their proofs were asked for too
-	excluded    *review.Ask       // if it is runs that a revocation excludes
-	directory   bool              // it is parts of the directory
-	checkpoints []checkpoint.Name // if it is those
+	piece     planner.Piece // with a holder, if it is history
+	proofs    bool          // it is symbols, and their proofs were asked for too
+	excluded  *review.Ask   // if it is runs that a revocation excludes
+	directory directoryAsk  // if it is parts of the directory, or checkpoints
 }
 
 func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
@@ -33,7 +31,7 @@ func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 func (u *upload) isHistory() bool { return u.piece.Holder != nil }
 
 func (u *upload) isOutbox() bool {
-	return !u.isHistory() && u.excluded == nil && !u.directory && u.checkpoints == nil
+	return !u.isHistory() && u.excluded == nil && u.directory == 0
 }
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
@@ -80,10 +78,8 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		s.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
 	case u.excluded != nil:
 		start(s, s.salvager.Gather(c.Client, u.excluded, answer))
-	case u.checkpoints != nil:
-		s.takeCheckpoints(c.Client, answer)
-	case u.directory:
-		s.takeDirectory(c.Client, answer)
+	case u.directory != 0:
+		s.takeDirectory(c.Client, u.directory, answer)
 	default:
 		batch, ok := answer.(*wire.Submit)
 		if !ok {

@@ -69,6 +69,7 @@ func (s *Syncer) finish(r *round, c *clients.Session, plan custody.Plan, window 
 	s.sendRuns(r, c, wanted, tail)
 	s.Shares.Send(c, plan.Gifts)
 	s.Shares.AskSample(c, pages)
+	s.Host.SendCounts(c, h.Holdings.Index.Union(tail), asked.appetite.CountRoom)
 	s.Host.End(c, &wire.Synced{AsOf: asOf, Lean: lean, More: plan.More})
 	asked.appetite = nil
 }

@@ -40,6 +40,8 @@ const (
 type Host interface {
 	// Send sends a plan ahead of the lanes, once all that it speaks of is durable.
 	Send(c *clients.Session, plan *wire.Plan)
+	// SendCounts queues the directory's counts that a client lacks and has room for, given the index that it will have.
+	SendCounts(c *clients.Session, indexed event.Spans, room int64)
 	// End adds the site's standing to the last message of a sync, and queues that in the routine lane.
 	End(c *clients.Session, last *wire.Synced)
 }

@@ -15,12 +15,15 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 )
 
 // A recorder is a Syncer's host. Nothing in its lanes is ever sent.
 type recorder struct{ ended int }
 
-func (*recorder) Send(*clients.Session, *wire.Plan)    {}
+func (*recorder) Send(*clients.Session, *wire.Plan)               {}
+func (*recorder) SendCounts(*clients.Session, event.Spans, int64) {}
+
 func (r *recorder) End(*clients.Session, *wire.Synced) { r.ended++ }
 func (*recorder) Listened() time.Duration              { return time.Hour }
 

@@ -2,7 +2,6 @@ package checkpoint_test
 
 import (
 	"bytes"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -15,13 +14,18 @@ import (
 	"lifeboat/internal/storage/store/memstore"
 )
 
+var contacts = checkpoint.Contacts{
+	7: {Time: 1_799_999_000, Pages: event.Spans{{Term: 1, From: 1, To: 4}}},
+	9: {Time: 1_800_000_000, Pages: event.Spans{{Term: 1, From: 5, To: 8}}},
+}
+
 func issueOf(site *runtest.Site, serial uint32) checkpoint.Issue {
 	term := site.Roster.Highest()
 	c := checkpoint.Checkpoint{
 		Name: checkpoint.Name{Term: term, Serial: serial}, Time: 1_800_000_000, Events: 300, Fingerprint: event.Digest([]byte("x")),
 		Covers: event.Spans{{Term: term, From: 1, To: 100}, {Term: term, From: 120, To: 319}},
 	}
-	return checkpoint.NewIssue(c, checkpoint.Contacts{7: 1_799_999_000, 9: 1_800_000_000}, site.Identity.Server)
+	return checkpoint.NewIssue(c, contacts, site.Identity.Server)
 }
 
 func TestTextIsReadBackAsPeopleSaveIt(t *testing.T) {
@@ -61,7 +65,7 @@ func (revoking) ServerRevoked(trust.Key) bool { return true }
 func TestOnlyTheTermsOwnServerIsBelieved(t *testing.T) {
 	site := runtest.NewSite(t, 1)
 	issue := issueOf(site, 1)
-	if want := (checkpoint.Contacts{7: 1_799_999_000, 9: 1_800_000_000}); !issue.Genuine(site.Kit.Site(), site.Roster) || !maps.Equal(issue.LastContacts(), want) {
+	if !issue.Genuine(site.Kit.Site(), site.Roster) || !reflect.DeepEqual(issue.LastContacts(), contacts) {
 		t.Fatalf("the issue should be genuine, with its contacts; it has %v", issue.LastContacts())
 	}
 	edited := issue

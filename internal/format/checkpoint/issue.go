@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -12,42 +11,61 @@ import (
 
 const forContacts trust.Purpose = "lifeboat 1 contacts\n"
 
-// An Issue is a checkpoint as phones keep it: with when each phone had last been heard, which tells a blank server
-// whom to look for. That is signed apart, so that the checkpoint's text stays a few lines.
+// An Issue is a checkpoint as phones keep it: with when each phone had last been heard and what it held, which tells
+// a blank server whom to look for. That is signed apart, so that the checkpoint's text stays a few lines.
 type Issue struct {
 	_          struct{} `cbor:",toarray"`
 	Checkpoint Checkpoint
-	Contacts   []byte // for each line of the roster, its number and then, as a varint, how many seconds earlier
+	Contacts   []byte // encoded and deflated
 	Signature  trust.Signature
 }
 
-// Contacts is when each line of the roster was last heard, in Unix seconds.
-type Contacts map[event.PhoneID]int64
+// Contacts is what was last known of each line of the roster.
+type Contacts map[event.PhoneID]Contact
+
+// A Contact is a phone as a server last heard it.
+type Contact struct {
+	Time  int64       // Unix seconds
+	Pages event.Spans // that it held whole and readable
+}
+
+// Limits on the contacts. A phone's newest stretches of pages are kept.
+const (
+	mostStretches    = 64
+	maxContactsBytes = 8 << 20
+)
+
+type packedContact struct {
+	_     struct{} `cbor:",toarray"`
+	Line  event.PhoneID
+	Ago   int64 // seconds before the checkpoint's time
+	Pages event.Spans
+}
 
 // NewIssue signs a checkpoint and its contacts.
 func NewIssue(c Checkpoint, contacts Contacts, server trust.Server) Issue {
-	issue := Issue{Checkpoint: c.SignedBy(server)}
+	var packed []packedContact
 	for _, line := range slices.Sorted(maps.Keys(contacts)) {
-		issue.Contacts = binary.BigEndian.AppendUint32(issue.Contacts, uint32(line))
-		issue.Contacts = binary.AppendUvarint(issue.Contacts, uint64(max(0, c.Time-contacts[line])))
+		pages := contacts[line].Pages
+		packed = append(packed, packedContact{Line: line, Ago: max(0, c.Time-contacts[line].Time), Pages: pages[max(0, len(pages)-mostStretches):]})
 	}
+	issue := Issue{Checkpoint: c.SignedBy(server), Contacts: pack.Deflate(pack.Encode(packed))}
 	issue.Signature = server.Secret.Sign(forContacts, issue.contactsMessage())
 	return issue
 }
 
 func (i Issue) contactsMessage() []byte { return pack.Encode([]any{i.Checkpoint.Name, i.Contacts}) }
 
-// LastContacts decodes the contacts.
+// LastContacts decodes the contacts. There are none if they are malformed.
 func (i Issue) LastContacts() Contacts {
-	const lineBytes = 4
+	var packed []packedContact
+	data, err := pack.Inflate(i.Contacts, maxContactsBytes)
+	if err != nil || pack.Decode(data, &packed) != nil {
+		return nil
+	}
 	contacts := Contacts{}
-	for rest := i.Contacts; len(rest) > lineBytes; {
-		ago, n := binary.Uvarint(rest[lineBytes:])
-		if n <= 0 {
-			break
-		}
-		contacts[event.PhoneID(binary.BigEndian.Uint32(rest))] = i.Checkpoint.Time - int64(ago)
-		rest = rest[lineBytes+n:]
+	for _, c := range packed {
+		contacts[c.Line] = Contact{Time: i.Checkpoint.Time - c.Ago, Pages: c.Pages}
 	}
 	return contacts
 }

@@ -252,7 +252,7 @@ func TestAPhoneKeepsWhatFitsAndIsOwedNothingMore(t *testing.T) {
 	if owed := h.plan().Owed(all, 1); len(owed.Volumes)+len(owed.Snapshot) > 0 || len(kept.Read(all)) != len(h.parts(t, 1<<20)) {
 		t.Errorf("it is still owed %v", owed)
 	}
-	if kept.Fit(kept.Bytes()) || !kept.Fit(kept.Bytes()-1) || kept.Holding().Volumes.Has(h[0].Position) || len(kept.Holding().Snapshot) == 0 {
+	if kept.Fit(kept.Bytes(), 0) || !kept.Fit(kept.Bytes()-1, 0) || kept.Holding().Volumes.Has(h[0].Position) || len(kept.Holding().Snapshot) == 0 {
 		t.Errorf("with a byte less room it keeps %v", kept.Holding())
 	}
 	if !kept.DropRevoked(keys{revoked: true}) || kept.Bytes() != 0 || len(disk.List()) != 0 {

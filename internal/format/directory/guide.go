@@ -16,6 +16,8 @@ type Guide struct {
 	covered  event.Spans // by the volumes
 	snapshot Snapshot
 	signers  []event.Term
+
+	shortfalls []*Shortfall
 }
 
 // With is the guide with some more parts, which must be genuine. Any that cannot be decoded is left out.
@@ -31,6 +33,7 @@ func (g Guide) With(parts []Part) Guide {
 			if s, err := openSnapshot(p); err == nil {
 				g.snapshot = *s
 			}
+		case OfCounts: // see Counting
 		}
 		if !slices.Contains(g.signers, p.Name.Signer) {
 			g.signers = append(slices.Clip(g.signers), p.Name.Signer)

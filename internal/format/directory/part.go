@@ -2,7 +2,9 @@
 //
 // A volume says which of some pages each chart is in. With it, a chart is known to be complete once its own pages are
 // back, and those can be fetched first. A snapshot has the old entries that care needs of the charts in use, since a
-// few long stays touch hundreds of pages. Servers make and sign both, and phones keep them unread.
+// few long stays touch hundreds of pages. The counts say how many entries each entity has in some pages, so that
+// if those never come back, the charts that lack anything can be named. Servers make and sign all three, and phones
+// keep them unread.
 //
 // Its invariants:
 //  1. A part speaks only of the positions that it covers. A position never changes its entry, so a part can be old
@@ -28,17 +30,18 @@ type Kind uint8
 const (
 	OfVolume Kind = iota + 1
 	OfSnapshot
+	OfCounts
 )
 
 // A Name says which part it is.
 type Name struct {
 	_      struct{} `cbor:",toarray"`
 	Kind   Kind
-	Span   event.Spans // one: a volume's own, or that of the last volume that a snapshot covers
+	Span   event.Spans // one: its own, or for a snapshot that of the last volume that it covers
 	Signer event.Term
 }
 
-// A Part is a volume or a snapshot, as it is signed, sent and stored.
+// A Part is a volume, a snapshot or some counts, as it is signed, sent and stored.
 type Part struct {
 	_         struct{} `cbor:",toarray"`
 	Name      Name
@@ -77,6 +80,9 @@ func (p Part) Genuine(signers Signers) bool {
 	return opened && len(p.Name.Span) == 1 && !signers.ServerRevoked(key) && key.Signed(forPart, p.digest(), p.Signature)
 }
 
+// Revoked reports whether its signer has been.
+func (p Part) Revoked(signers Signers) bool { return revoked(signers, p.Name.Signer) }
+
 func revoked(signers Signers, term event.Term) bool {
 	key, opened := signers.ServerOf(term)
 	return opened && signers.ServerRevoked(key)
@@ -87,5 +93,6 @@ type Holding struct {
 	_           struct{} `cbor:",toarray"`
 	Volumes     event.Spans
 	Snapshot    event.Spans // the span in its name, if there is one
+	Counts      event.Spans
 	Checkpoints []checkpoint.Name
 }

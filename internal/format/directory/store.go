@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -45,7 +46,7 @@ func IsKey(key string) bool {
 // A Store is the parts that one phone keeps.
 type Store struct {
 	store store.Store
-	items []item // the oldest volume first, and snapshots last
+	items []item // by kind, and the oldest first
 	sizes map[item]int64
 	bytes int64
 }
@@ -99,10 +100,13 @@ func (s *Store) Bytes() int64 { return s.bytes }
 // Holding is what the parts cover.
 func (s *Store) Holding() (h Holding) {
 	for _, it := range s.items {
-		if it.Kind == OfVolume {
+		switch it.Kind {
+		case OfVolume:
 			h.Volumes = h.Volumes.Extend(it.Span)
-		} else {
+		case OfSnapshot:
 			h.Snapshot = event.Spans{it.Span}
+		case OfCounts:
+			h.Counts = h.Counts.Extend(it.Span)
 		}
 	}
 	return h
@@ -119,9 +123,29 @@ func (s *Store) Keep(p Part) {
 	s.list(added, len(record))
 }
 
-// Fit drops parts, the oldest volumes first, until the rest take no more than some room. It reports whether any went.
-func (s *Store) Fit(room int64) bool {
-	return s.bytes > room && s.remove(func(item) bool { return s.bytes > room })
+// Fit drops parts until the rest take no more than some room: counts in the phone's own order, then the oldest volumes,
+// then the snapshot. It reports whether any went.
+func (s *Store) Fit(room int64, phone event.PhoneID) bool {
+	if s.bytes <= room {
+		return false
+	}
+	counts := slices.DeleteFunc(slices.Clone(s.items), func(it item) bool { return it.Kind != OfCounts })
+	slices.SortStableFunc(counts, func(a, b item) int { return cmp.Compare(rank(phone, a.Span), rank(phone, b.Span)) })
+	for _, last := range slices.Backward(counts) {
+		s.remove(func(it item) bool { return it == last && s.bytes > room })
+	}
+	s.remove(func(item) bool { return s.bytes > room })
+	return true
+}
+
+// RoomForCounts is what the other parts leave of some room.
+func (s *Store) RoomForCounts(room int64) int64 {
+	for _, it := range s.items {
+		if it.Kind != OfCounts {
+			room -= s.sizes[it]
+		}
+	}
+	return max(room, 0)
 }
 
 // DropRevoked drops what revoked servers signed, so that it is replaced. It reports whether there was any.
@@ -132,7 +156,7 @@ func (s *Store) DropRevoked(signers Signers) bool {
 // Read gives the parts that cover any of what is wanted. Those that prove damaged are dropped.
 func (s *Store) Read(wanted Holding) (parts []Part) {
 	s.remove(func(it item) bool {
-		if it.Kind == OfVolume && !wanted.Volumes.Overlaps(it.Span) || it.Kind == OfSnapshot && !wanted.Snapshot.Covers(it.Span) {
+		if !wanted.asksFor(it) {
 			return false
 		}
 		var p Part
@@ -143,4 +167,14 @@ func (s *Store) Read(wanted Holding) (parts []Part) {
 		return err != nil && !errors.Is(err, store.ErrUnreadable)
 	})
 	return parts
+}
+
+func (h Holding) asksFor(it item) bool {
+	switch it.Kind {
+	case OfVolume:
+		return h.Volumes.Overlaps(it.Span)
+	case OfSnapshot:
+		return h.Snapshot.Covers(it.Span)
+	}
+	return h.Counts.Overlaps(it.Span)
 }

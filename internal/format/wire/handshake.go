@@ -148,6 +148,7 @@ type Appetite struct {
 	ShareBytes int64    // what its shares take now
 	Scoped     bool     // it keeps only some charts of the pages that it is sent
 	KeepAll    bool     // it keeps every page readable, and takes no shares
+	CountRoom  int64    // bytes for the directory's counts
 }
 
 // Ping checks that the other side is there. The server answers with its own.

@@ -22,12 +22,17 @@ const (
 	CrowdedOut      Case = "a large body had no room"
 	StaffReplaced   Case = "the whole staff was replaced"
 	ActOutlived     Case = "an operator's act was demanded of a later server"
+
+	CheckpointMatched  Case = "a history matched an earlier checkpoint"
+	CheckpointExcepted Case = "a checkpoint covered entries that were written off or void"
+	AbsencesCounted    Case = "entries that no index names were counted by chart"
 )
 
 // Cases lists them.
 var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, ActOutlived,
+	CheckpointMatched, CheckpointExcepted, AbsencesCounted,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
 )
 
 // checkCheckpoints holds the newest checkpoint to the record, and the server's word on the earlier one to its history.
@@ -22,6 +23,11 @@ func (l *leader) checkCheckpoints(snapshot *server.Snapshot) error {
 	standing := snapshot.Standing()
 	lacked := snapshot.Lacks(earlier.Covers)
 	excepted := slices.ContainsFunc(standing.Except, func(line string) bool { return strings.Contains(line, earlier.Code()) })
+	if verdict == checkpoint.Matches {
+		l.world.reach(CheckpointMatched)
+	} else if excepted {
+		l.world.reach(CheckpointExcepted)
+	}
 	var fault string
 	switch {
 	case verdict == checkpoint.Differs:
@@ -38,6 +44,30 @@ func (l *leader) checkCheckpoints(snapshot *server.Snapshot) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s's verdict on its checkpoint is %q, but %s", check.ErrHidden, l.machine.name, verdict, fault)
+}
+
+// checkAbsences holds the list's counts of entries that no index names to the record. They must be exact where the
+// server says that it has counted, and it must count nothing else.
+func (l *leader) checkAbsences(snapshot *server.Snapshot) error {
+	counted := snapshot.Counted()
+	if len(counted) == 0 {
+		return nil
+	}
+	missing, err := snapshot.Missing()
+	if err != nil {
+		return unlessStale(err)
+	}
+	said := map[event.Entity]int{}
+	for _, chart := range missing.Entities {
+		if chart.Unnamed > 0 {
+			said[chart.Entity] = chart.Unnamed
+		}
+		if read, err := l.core.Chart(chart.Entity)(); err == nil && read.Absent != chart.Unnamed {
+			return fmt.Errorf("%w: the chart of %s counts %d absent, and the list %d", check.ErrDiffers, chart.Key, read.Absent, chart.Unnamed)
+		}
+	}
+	l.world.reach(AbsencesCounted)
+	return l.world.record.Counts(counted, said)
 }
 
 // checkSigned checks a checkpoint that the server goes by, if it is not the zero one.

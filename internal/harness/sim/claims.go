@@ -27,6 +27,7 @@ type claimKey struct {
 	state   server.State
 	unheard int
 	except  int
+	counted int
 	since   time.Duration
 	current time.Duration // roughly the present, unless it is stale
 }
@@ -96,7 +97,7 @@ func (l *leader) checkStanding() error {
 		return err
 	}
 	claim := l.claim(standing)
-	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), claim.Since.Truncate(time.Second), 0}
+	key := claimKey{l.core.Version(), standing.State, len(standing.Unheard), len(standing.Except), snapshot.Counted().Len(), claim.Since.Truncate(time.Second), 0}
 	if !standing.Stale {
 		key.current = l.world.now.Truncate(asOfGrace)
 	}
@@ -105,7 +106,7 @@ func (l *leader) checkStanding() error {
 	}
 	l.checked = key
 	opened := l.world.anyEntity()
-	if err := cmp.Or(l.checkChart(opened), l.checkEarly(opened)); err != nil {
+	if err := cmp.Or(l.checkChart(opened), l.checkEarly(opened), l.checkAbsences(snapshot)); err != nil {
 		return err
 	}
 	history, err := historyOf(snapshot)
@@ -144,7 +145,7 @@ func (l *leader) checkChart(entity event.Entity) error {
 	if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || state == server.Rebuilding {
 		return err
 	}
-	if err := check.Marked(chart.Entries, chart.Standing.Missing, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {
+	if err := check.Marked(chart.Entries, chart.Standing.Missing-chart.Absent, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {
 		return err
 	}
 	claim := l.claim(chart.Standing)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const promiseCheckedEvery = 2 * time.Second
 var (
 	reportKind     = wire.Encode(&wire.Report{})[0]
 	syncedKind     = wire.Encode(&wire.Synced{})[0]
+	chunkKind      = wire.Encode(&wire.Chunk{})[0]
 	setClockKind   = wire.Encode(&wire.SetClock{})[0]
 	askSymbolsKind = wire.Encode(&wire.AskSymbols{})[0]
 )
@@ -28,13 +30,31 @@ type standing struct {
 	obeyed    *leader // the last server that welcomed it
 }
 
+// syncedIn is the Synced that a message from the server is or completes, or nil. With a checkpoint it comes in chunks.
+func (k *link) syncedIn(data []byte) *wire.Synced {
+	if data[0] != syncedKind && data[0] != chunkKind {
+		return nil
+	}
+	m := must(wire.Decode(data))
+	if chunk, ok := m.(*wire.Chunk); ok {
+		if k.incoming == nil {
+			k.incoming = map[uint32]*wire.Assembly{}
+		}
+		if chunk.From == 0 && bytes.HasPrefix(chunk.Data, []byte{syncedKind}) {
+			k.incoming[chunk.Transfer] = &wire.Assembly{}
+		}
+		if assembly := k.incoming[chunk.Transfer]; assembly != nil {
+			m, _ = assembly.Add(chunk) // a phone hangs up on one that does not fit
+		}
+	}
+	synced, _ := m.(*wire.Synced)
+	return synced
+}
+
 // noteSynced notes the end of a phone's sync. One that was lean does not count as its last.
 func (c *client) noteSynced(k *link, data []byte) {
-	if data[0] != syncedKind {
-		return
-	}
-	m := must(wire.Decode(data)).(*wire.Synced)
-	if m.Lean {
+	m := k.syncedIn(data)
+	if m == nil || m.Lean {
 		return
 	}
 	w := c.world

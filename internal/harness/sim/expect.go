@@ -43,7 +43,7 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"spare": false, "state": status.State, "events": status.Events, "positions": status.Positions, "missing": status.Missing,
 		"unnamed": gaps.Positions.Len(), "unheard": len(status.Unheard), "except": len(status.Except), "review": status.ForReview,
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(history),
-		"checkpoint": verdict, "signed_for": earlier.Events,
+		"counted": m.leader.core.Snapshot().Counted().Len(), "checkpoint": verdict, "signed_for": earlier.Events,
 		"pending": len(status.Pending), "stale": status.Stale,
 		"coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)

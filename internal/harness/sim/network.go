@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
 )
 
 const retryStuckEvery = 4 * tickEvery
@@ -37,10 +38,11 @@ type link struct {
 	welcomed bool
 	leader   *leader
 	up, down pipe
-	asks     map[uint32]bool // the transfers that carry history up
-	reports  []standing      // of the phone, at each report that is on its way
-	revoked  bool            // so the server's roster said of the client, after the last batch
-	shunned  bool            // and after the one before
+	asks     map[uint32]bool           // the transfers that carry history up
+	incoming map[uint32]*wire.Assembly // the long messages that are on their way down
+	reports  []standing                // of the phone, at each report that is on its way
+	revoked  bool                      // so the server's roster said of the client, after the last batch
+	shunned  bool                      // and after the one before
 }
 
 type pipe struct {

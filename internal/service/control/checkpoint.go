@@ -37,14 +37,14 @@ func CheckpointOf(ctx context.Context, backend Backend) (newest checkpoint.Check
 	if err != nil {
 		return newest, err
 	}
-	var issue *checkpoint.Issue
+	var signed checkpoints.Signing
 	if draft != nil {
-		issue = draft.Sign()
+		signed = draft.Sign()
 	}
 	found := false
 	err = backend.Do(ctx, func(s *server.Server) {
-		if issue != nil {
-			s.KeepCheckpoint(issue)
+		if draft != nil {
+			s.KeepCheckpoint(signed)
 		}
 		newest, found = s.Checkpoint()
 	})

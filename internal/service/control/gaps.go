@@ -110,6 +110,7 @@ func (a gapAnswer) writeChart(i int, inCare bool) error {
 	}
 	b = jsontext.AppendEntity(append(b, '{'), chart.Entity)
 	b = strconv.AppendInt(append(b, `,"missing":`...), int64(chart.Missing), 10)
+	b = strconv.AppendInt(append(b, `,"unnamed":`...), int64(chart.Unnamed), 10)
 	b = strconv.AppendBool(append(b, `,"in_care":`...), inCare)
 	_, _ = a.out.Write(append(b, `,"entries":[`...))
 	separator := ""
@@ -148,7 +149,7 @@ func newCareFinder(snapshot *server.Snapshot) *careFinder {
 			index.Add(entity)
 		}
 	}
-	return &careFinder{site: clinic.Site{Kin: index.Kin, Ward: snapshot.Ward}, read: snapshot.Charts()}
+	return &careFinder{site: clinic.Site{Kin: index.Kin, Ward: snapshot.Ward}, read: snapshot.FullestCharts()}
 }
 
 func (f *careFinder) inCare(key string) (bool, error) {

@@ -26,10 +26,11 @@ type List struct {
 	Standing report.Standing `json:"standing"`
 	Charts   []Chart         `json:"charts"`  // patients in care first, by ward and bed
 	Phones   []Phone         `json:"phones"`  // the most promising first
-	Unnamed  int             `json:"unnamed"` // missing entries that no surviving index describes
+	Unnamed  int             `json:"unnamed"` // missing entries that are in no chart's count
 }
 
-// A Chart lacks something. Who and where its patient is goes by the records that are here.
+// A Chart lacks something. Who and where its patient is goes by the records that are here, and by the
+// directory's snapshot.
 type Chart struct {
 	event.Entity
 	Missing int    `json:"missing"`
@@ -55,11 +56,8 @@ func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List,
 	if err != nil {
 		return List{}, err
 	}
-	list := List{Standing: gaps.Head.Standing}
-	for _, positions := range gaps.Head.Unnamed {
-		list.Unnamed += positions.Entries
-	}
-	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.Charts())
+	list := List{Standing: gaps.Head.Standing, Unnamed: gaps.Head.Uncounted}
+	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.FullestCharts())
 	if err != nil {
 		return List{}, err
 	}

@@ -1,6 +1,10 @@
 package judge
 
-import "lifeboat/internal/model/event"
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
 
 // A CheckpointClaim is what a server said of the checkpoint from before it started, and what it held just then.
 type CheckpointClaim struct {
@@ -43,4 +47,36 @@ func (t *trial) eventsIn(set event.Spans) (least, most int) {
 		}
 	}
 	return least, least + untold
+}
+
+// Absences is what a server lists of the positions that no index names.
+type Absences struct {
+	Unnamed   []event.Span
+	Uncounted int                  // how many of them it counts against no chart
+	ByChart   map[event.Entity]int // the rest
+}
+
+// checkAbsences is the promise that a server says by patient what it lacks. Where it has counted every position, and
+// the phones were told of each, every chart's count must be the record's own. Otherwise it must be within those bounds.
+func (t *trial) checkAbsences() {
+	unnamed := event.SpansOf(slices.Clone(t.Absences.Unnamed)...)
+	truth := map[int32]int{}
+	untold := unnamed.Len()
+	for _, n := range t.Stamps.within(unnamed) {
+		untold--
+		for _, entity := range t.entitiesOf(n) {
+			truth[entity]++
+		}
+	}
+	t.MissingUncounted = t.Absences.Uncounted
+	for entity, said := range t.Absences.ByChart {
+		if number := t.Entities[entity]; said > truth[number]+untold {
+			t.fault(&t.FalseClaims, "%v is said to lack %d entries of absent pages, and lacks %d", entity, said, truth[number])
+		}
+	}
+	for entity, number := range t.Entities {
+		if said := t.Absences.ByChart[entity]; said < truth[number]-t.Absences.Uncounted {
+			t.fault(&t.FalseClaims, "%v is said to lack only %d entries of absent pages, and lacks %d", entity, said, truth[number])
+		}
+	}
 }

@@ -19,10 +19,11 @@ type Ending struct {
 	Checkpoints []CheckpointClaim // the last word of each server that found one
 
 	// The last server's word.
-	Fetched event.Spans // what it said that it had got from phones, which may have pruned it since
-	Export  io.Reader
-	Status  Status
-	Gaps    []Gap
+	Fetched  event.Spans // what it said that it had got from phones, which may have pruned it since
+	Export   io.Reader
+	Status   Status
+	Gaps     []Gap
+	Absences Absences
 }
 
 // A Disk is what one phone holds intact. Its entries must also have been given to Record.Indexed.
@@ -73,6 +74,7 @@ func (r *Record) Judge(end Ending) (Verdict, error) {
 	t.checkGaps()
 	t.checkStanding()
 	t.checkCheckpoints()
+	t.checkAbsences()
 	return t.Verdict, nil
 }
 

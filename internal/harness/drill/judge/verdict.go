@@ -12,7 +12,9 @@ type Verdict struct {
 	Written       int `json:"written"` // and told local
 	Recovered     int `json:"recovered"`
 	MissingListed int `json:"missing_listed"`
-	Unheard       int `json:"unheard"`
+	// MissingUncounted is those of them that the list counts against no chart.
+	MissingUncounted int `json:"missing_uncounted"`
+	Unheard          int `json:"unheard"`
 
 	Findings []string `json:"findings,omitempty"` // the first few faults of each sort
 }

@@ -128,11 +128,14 @@ func (s *Stage) Result(server *Server) gauge.Result {
 func TakeWord(ending *judge.Ending, export io.Reader, status control.Status, missing server.Missing) {
 	ending.Export = export
 	ending.Status = judge.Status{State: string(status.State), Events: status.Events, Missing: status.Missing, Unheard: status.Unheard}
+	ending.Absences = judge.Absences{Uncounted: missing.Uncounted, ByChart: map[event.Entity]int{}}
 	for _, r := range missing.Unnamed {
+		ending.Absences.Unnamed = append(ending.Absences.Unnamed, event.Span{Term: r.First.Term, From: r.First.Seq, To: r.Last.Seq})
 		ending.Gaps = append(ending.Gaps, judge.Gap{Span: event.Span{Term: r.First.Term, From: r.First.Seq, To: r.Last.Seq}})
 	}
 	places := map[event.Position]int{}
 	for _, chart := range missing.Entities {
+		ending.Absences.ByChart[chart.Entity] = chart.Unnamed
 		for _, hole := range chart.Entries {
 			if _, listed := places[hole.Position]; !listed {
 				places[hole.Position] = len(ending.Gaps)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"crypto/sha256"
+	"maps"
 
 	"lifeboat/internal/model/event"
 )
@@ -33,6 +34,24 @@ func (r *Record) Bears(covers event.Spans, events int, fingerprint event.Hash) e
 	}
 	if len(writes) != events || head != fingerprint {
 		return finding(ErrHidden, "a checkpoint of %v says %d events and %.8s; they are %d and %.4x", covers, events, fingerprint, len(writes), head)
+	}
+	return nil
+}
+
+// Counts checks how many of some positions a server says are each entity's.
+func (r *Record) Counts(set event.Spans, said map[event.Entity]int) error {
+	truth := map[event.Entity]int{}
+	for _, span := range set {
+		for at := span.First(); at.Seq <= span.To; at.Seq++ {
+			if w := r.stamps[at]; w != nil {
+				for _, entity := range w.Entities {
+					truth[entity]++
+				}
+			}
+		}
+	}
+	if !maps.Equal(truth, said) {
+		return finding(ErrHidden, "%v are said to be %v, and are %v", set, said, truth)
 	}
 	return nil
 }

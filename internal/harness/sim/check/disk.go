@@ -66,18 +66,20 @@ func (r *Record) Enrolments() (phones []event.PhoneID) {
 type Past struct {
 	shown           map[*write]bool
 	named           event.Spans
+	trimmable       event.Spans
 	durable         *write
 	damaged, forges bool
 }
 
 // Past is for an image of the disk as it is now.
 func (d *Disk) Past() Past {
-	return Past{shown: maps.Clone(d.shown), named: d.named, durable: d.durable, damaged: d.damaged, forges: d.Forges}
+	return Past{shown: maps.Clone(d.shown), named: d.named, trimmable: d.trimmable, durable: d.durable, damaged: d.damaged, forges: d.Forges}
 }
 
 // Inherit marks the disk as made from an image.
 func (d *Disk) Inherit(p Past) {
 	maps.Copy(d.shown, p.shown)
+	d.trimmable = p.trimmable // an image of a retired phone erases again what a power cut brought back
 	d.latest = p.durable
 	d.durable = p.durable
 	d.damaged = p.damaged

@@ -1,0 +1,114 @@
+package guidance
+
+import (
+	"errors"
+	"time"
+
+	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// After the history could not be read for it, the directory is left alone for this long.
+const pressRest = time.Minute
+
+// A Publisher has the volumes and the snapshot that this server has made, and the phones that may lack some.
+type Publisher struct {
+	history *history.History
+	offers  *Offers
+	care    census.Care
+	secret  trust.Secret
+
+	press     directory.Press
+	waiting   clients.Queue
+	making    bool
+	justMade  bool
+	restUntil time.Duration
+}
+
+// NewPublisher has made nothing yet. With no care, it never does.
+func NewPublisher(h *history.History, offers *Offers, care census.Care, secret trust.Secret) *Publisher {
+	return &Publisher{history: h, offers: offers, care: care, secret: secret}
+}
+
+// Offer follows a phone's sync. A slow phone is left out: it would never be asked for these parts, and each byte costs
+// ten times the airtime.
+func (p *Publisher) Offer(c *clients.Session, now time.Duration) {
+	if p.care != nil && c.Client.Mirror == nil && !c.Client.Slow() && now >= p.restUntil {
+		p.waiting.Add(c)
+	}
+}
+
+// Due reports whether there is a phone for Publish to serve.
+func (p *Publisher) Due() bool { return len(p.waiting) > 0 && !p.making }
+
+// Pressed is the result of Publish's job.
+type Pressed struct {
+	press directory.Press
+	err   error
+}
+
+// Publish sends the waiting phones what they lack, and returns a job if something must be made first. They wait for
+// one making at most, though the history may have moved on again by its end.
+func (p *Publisher) Publish(charts func() census.History, send func(*clients.Session, []directory.Part)) func() Pressed {
+	plan := directory.PlanFor(p.history.Extent, p.history.Ledger.Known(), p.history.Term())
+	withSnapshot := false
+	p.waiting.Serve(func(c *clients.Session) bool {
+		if !c.Fenced {
+			return true
+		}
+		has := p.offers.Of(c.Client)
+		volumes, snapshot := p.press.Lacks(plan, plan.Owed(has, c.Client.Phone))
+		if (volumes || snapshot) && !p.justMade {
+			withSnapshot = withSnapshot || snapshot
+			return false
+		}
+		if parts := p.press.Parts(plan, has, c.Client.Phone, c.Client.Space.Room/directory.Share); len(parts) > 0 {
+			send(c, parts)
+		}
+		return true
+	})
+	p.justMade = false
+	if len(p.waiting) == 0 {
+		return nil
+	}
+	return p.make(plan, withSnapshot, charts())
+}
+
+func (p *Publisher) make(plan directory.Plan, snapshot bool, charts census.History) func() Pressed {
+	from := directory.Source{History: charts, Named: p.history.Ledger.Named(), ChartsIn: p.history.Ledger.View().ChartsIn, Care: p.care}
+	for _, span := range plan.Covers() {
+		from.Ends = append(from.Ends, p.stampedBy(span))
+	}
+	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret}
+	press := p.press
+	p.making = true
+	return func() Pressed {
+		made, err := press.Make(plan, snapshot, from, signer)
+		return Pressed{press: made, err: err}
+	}
+}
+
+// Finish takes the job's result.
+func (p *Publisher) Finish(result Pressed, now time.Duration) {
+	p.making = false
+	p.justMade = true
+	p.press = result.press
+	if result.err != nil && !errors.Is(result.err, ledger.ErrStale) {
+		p.restUntil = now + pressRest
+	}
+}
+
+// stampedBy is the latest time of the runs that have any of a span.
+func (p *Publisher) stampedBy(span event.Span) (latest int64) {
+	for _, page := range (event.Spans{span}).Pages() {
+		for _, it := range p.history.Runs.InPage(page) {
+			latest = max(latest, it.Time)
+		}
+	}
+	return latest
+}

@@ -1,0 +1,181 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"lifeboat/internal/core/charts"
+	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/guidance"
+	"lifeboat/internal/core/planner"
+	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// This file joins package guidance to the phones and the planner.
+
+// defaultRecent is how far back a chart in use needs every record.
+const defaultRecent = 4 * time.Hour
+
+// directoryParts is the parts of package guidance.
+type directoryParts struct {
+	offers     *guidance.Offers
+	publisher  *guidance.Publisher
+	consultant *guidance.Consultant
+	counter    *guidance.Counter
+	opened     *guidance.Opened
+}
+
+func (s *Server) newDirectoryParts() directoryParts {
+	care := s.cfg.Care
+	d := directoryParts{offers: &guidance.Offers{}}
+	d.publisher = guidance.NewPublisher(s.history, d.offers, care, s.cfg.Identity.Secret)
+	d.consultant = guidance.NewConsultant(s.history, d.offers)
+	d.counter = guidance.NewCounter(s.history, d.offers, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
+	d.opened = guidance.NewOpened(s.history, d.consultant, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
+	return d
+}
+
+// A directoryAsk is what an AskDirectory is for. One of each can be under way.
+type directoryAsk int
+
+const (
+	forGuide directoryAsk = iota + 1
+	forCounts
+	forCheckpoints
+)
+
+// stillAsking reports whether such a transfer is under way, once any from a phone that has stalled is given up.
+// Charts wait for the guide, so that is not taken from a slow phone either.
+func (s *Server) stillAsking(what directoryAsk) bool {
+	s.endUploads(func(u *upload) bool {
+		return u.directory == what && (u.session.Stalled || what == forGuide && u.session.Client.Slow())
+	})
+	return s.uploading(func(u *upload) bool { return u.directory == what })
+}
+
+func (s *Server) askDirectory(from *holder, what directoryAsk, wanted directory.Holding) {
+	first, _ := s.startUpload(&upload{session: from.Session, directory: what}, transfer.Outboxes)
+	s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: wanted})
+}
+
+func (s *Server) takeDirectory(from *holder, what directoryAsk, answer wire.Message) {
+	m, ok := answer.(*wire.Directory)
+	if !ok {
+		m = &wire.Directory{}
+	}
+	switch what {
+	case forGuide:
+		s.directory.consultant.Take(from, m.Parts)
+	case forCounts:
+		s.directory.counter.Take(from, m.Parts)
+	case forCheckpoints:
+		s.takeCheckpoints(from, m.Checkpoints)
+	}
+	s.fetcher.Resurvey()
+}
+
+// guide is as much of the directory as has come.
+func (s *Server) guide() directory.Guide {
+	return s.directory.consultant.Guide().Counting(s.directory.counter.Shortfalls())
+}
+
+// consult takes the directory back from the phones. It waits for the term, by when most have said what they hold.
+func (s *Server) consult() {
+	s.countAbsent()
+	consultant := s.directory.consultant
+	if s.cfg.Care == nil || !consultant.Due(guidance.Survey{At: s.fetcher.SurveyedAt(), Fetching: s.planner.Busy()}) {
+		return
+	}
+	if missing, _ := s.history.Missing(); missing == 0 {
+		start(s, consultant.Conclude(s.rebuilding))
+	} else if !s.stillAsking(forGuide) {
+		if from, wanted := consultant.Seek(s.clients.All); from != nil {
+			s.askDirectory(from, forGuide, wanted)
+		}
+	}
+}
+
+func (s *Server) onSnapshotCompared(result guidance.Compared) {
+	s.directory.consultant.Finish()
+	if result.Differs {
+		s.damage.Note(result.Span, guidance.ErrSnapshotDiffers)
+	}
+}
+
+// countAbsent finds out whose the pages are that have not come, once the phones in reach have no more to give.
+func (s *Server) countAbsent() {
+	if s.wasWorking || s.planner.Busy() || !s.awakeHaveAnswered() {
+		return
+	}
+	counter := s.directory.counter
+	if from, wanted := counter.Seek(s.clients.All); from != nil && !s.stillAsking(forCounts) {
+		s.askDirectory(from, forCounts, directory.Holding{Counts: wanted})
+	}
+	start(s, counter.Count(s.now.Mono))
+}
+
+// stillProving reports whether a checkpoint or the counts are about to change what the server says.
+func (s *Server) stillProving() bool {
+	return s.checkpoints.Busy() || s.terms.Open() != 0 && s.directory.counter.Busy(s.clients.All)
+}
+
+func (s *Server) sendParts(c *session, parts []directory.Part) {
+	if len(parts) > 0 {
+		s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Directory{Parts: parts}))
+	}
+}
+
+func (s *Server) publish() {
+	if s.directory.publisher.Due() && !s.working() {
+		start(s, s.directory.publisher.Publish(s.historyNow, s.sendParts))
+	}
+}
+
+// Hurry has the pages that a chart lacks fetched ahead of others, because someone has opened it: whole, or only
+// their essentials. A chart in the snapshot needs none of its old pages, unless it is still wanted once the others in
+// use have theirs.
+func (s *Server) Hurry(entity event.Entity, whole bool) {
+	if !s.planner.Busy() {
+		return
+	}
+	guide := s.directory.consultant.Guide()
+	_, inSnapshot := guide.Snapshot().Charts[entity]
+	if inSnapshot && !whole && (s.planner.Stage() <= planner.InUse || !s.heardEnough()) {
+		return
+	}
+	level := run.Index | run.Essential
+	if whole {
+		level = run.Whole
+	}
+	pages := s.ledger.PagesOf(entity).Union(guide.Listed(charts.TagOf(s.cfg.Care, entity)))
+	if s.directory.opened.Await(pages, level, s.fetcher.Has) {
+		s.fetcher.Resurvey()
+	}
+}
+
+// EarlyChart is ThinChart for a reader who can be told that a chart has only what care needs, while the site is
+// rebuilding or has gaps.
+func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Chart, error) {
+	site := s.standing()
+	source := s.chartSource(site)
+	if !site.Unsettled() || !s.heardThoseAwake() || s.cfg.Care == nil {
+		return source.Reader(entity, thin)
+	}
+	return source.EarlyReader(entity, thin, s.directory.opened.RecentSince(s.clock.Wall()))
+}
+
+// heardThoseAwake reports whether the phones that are awake have answered, and their outboxes have come. An early chart
+// claims nothing of the others.
+func (s *Server) heardThoseAwake() bool {
+	return s.chartGates.Early.Passes(s.terms.Open(), func() bool { return s.awakeHaveAnswered() && !s.outboxes.UnplacedComing() })
+}
+
+// awakeHaveAnswered does not wait for the roll call, which at night takes a whole sync period.
+func (s *Server) awakeHaveAnswered() bool {
+	return s.roll.Over() || s.terms.Age() >= rollcall.StragglerGrace
+}

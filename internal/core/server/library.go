@@ -1,4 +1,0 @@
-package server
-
-// library gives the fetcher its hints.
-type library struct{ s *Server }
