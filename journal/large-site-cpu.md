@@ -75,6 +75,24 @@ The fifth row is worse than the fourth. With the history no longer waiting for o
 
 Outboxes still take about 30 s, since each batch waits until three keepers have its index. A live write's p99 is over a second. The server's CPU is mostly what the roofline lists.
 
+## The full size, and one try that failed
+
+One run of the whole `ten-times`, on `06260a7` and seed 9901, settled in 74 s with every promise held. It had 8 cores of a heavily loaded machine, and the server used 213 s of CPU and 1,142 MiB.
+The outboxes took the first 42 s. That is 18,000 writes a second over ten channels, hardly more than one channel carries.
+
+A log of messages, on a copy with 3.6 million events, showed them coming in bursts. About 32,768 writes are asked for, and then none until keepers have their index, 0.7 s later at the median.
+We guessed that a keeper's lane was to blame, since it sends one message at a time and was given one for each batch. So the next index waited for the last to leave, and then took all that had been stamped meanwhile.
+
+| One run each, on two machines | Outboxes in, s | From a batch's last byte to its receipt: median; p99, s | A live write at the server after 9 s: median; p99, s |
+| --- | --- | --- | --- |
+| As it is | 25 | 0.67; 3.1 | 0.34; 2.7 |
+| One index at a time | 31 | 0.88; 1.7 | 0.37; 0.75 |
+
+That shortened the tail and slowed the whole, so it is not in. The guess was wrong or not the whole cause. The keepers' own channels are full of history meanwhile, and we did not try sparing those.
+
+With budgets of 2 MB, 2,000 phones were nearly full, and sent 60 reports a second. Each report had the idle planner survey every phone's holdings again, which was 24 of the deciding thread's 37 s. A survey now joins only the pages that are wanted;
+we did not time that site again. Before that its backlog took 94 s to be safe in one run and over 140 in another, and the server reached 3.4 GB, as late keepers' copies were sent again to others.
+
 ## Memory
 
 Six weeks, seed 77, one run each at a machine load of 40 to 80. Both passed every promise.

@@ -48,11 +48,14 @@ With one slow phone sending at a time, keepers answer sooner, so we tried again.
 | --- | --- | --- | --- | --- | --- |
 | Receipts carry the index | 25.1, 25.0 | 157, 117 | 19.3 | 198 | 25.7, 25.8, 25.6, 25.5 |
 | Receipts wait | 24.0, 24.6 | 156, 115 | 18.8 | 241 | 25.5, 25.6, 24.5 |
-| Longer requests | | | | | 25.2, 25.2 |
+| Longer requests | 24.9, 24.6 | 168, 159 | 18.3 | 222 | 25.2, 25.2 |
 | Both | 24.0, 24.2 | 132, 136 | 18.4 | 214 | |
 
 We took the first, which also deletes a rule. It costs about 40 ms at p99 on a channel with one queue for all, during the outboxes' few seconds. The last commit that carries is `3b36559`.
 Longer requests gain a further 0.3 s or so on one access point. But in the pacer's model six slow access points on a busy host fell as low as 25% busy, at 13 ms, so we left them.
+
+The plain channel idles for 2 to 3 s when the server's cores are slow, as its next request is late. A window of 33 ms in place of 23, on one access point only, settled `ridgeback` in 18.4 and 17.8 s.
+But `ridgeback-wifi` took 24.7, 24.4 and 25.0 s, with a live write's p99 at 375, 170 and 695 ms. We left that too.
 
 ## Not built
 
