@@ -91,6 +91,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a gap names the wrong patient", "false", func(s *site) { s.honestGap(5); s.Gaps[0].Entities = s.history[0].Entities }},
 		{"a gap names the wrong event", "false", func(s *site) { s.honestGap(5); s.Gaps[0].ID = s.history[0].ID }},
 		{"an indexed gap names nobody", "false", func(s *site) { s.honestGap(5); s.Gaps[0].Entities = nil }},
+		{"a checkpoint matches without all its entries", "false", func(s *site) { s.claimCheckpoint("matches", 12, 11) }},
+		{"a faultless rebuild differs", "false", func(s *site) { s.claimCheckpoint("differs", 12, 12) }},
+		{"a checkpoint is never checked", "false", func(s *site) { s.claimCheckpoint("checking", 12, 12) }},
+		{"a checkpoint miscounts", "false", func(s *site) { s.claimCheckpoint("matches", 11, 12) }},
+		{"an absent entry is counted against no chart", "false", func(s *site) { s.absentEntry(5, 0) }},
+		{"an absent entry is counted twice", "false", func(s *site) { s.absentEntry(5, 2) }},
 		{"safe, on two phones", "false", func(s *site) { s.Disks[0].Bodies, s.Disks[1].Bodies = nil, nil }},
 	}
 	for _, c := range cases {
@@ -107,6 +113,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 func TestWhatThePromisesAllowPasses(t *testing.T) {
 	cases := map[string]func(*site){
 		"nothing goes wrong":                func(s *site) { s.Claimed(s.Mark(), Status{State: whole, Events: 12}) },
+		"a checkpoint matches":              func(s *site) { s.claimCheckpoint("matches", 12, 12) },
+		"an absent entry is counted":        func(s *site) { s.absentEntry(5, 1) },
 		"a gap is listed":                   func(s *site) { s.honestGap(5) },
 		"a gap with no index has no entity": func(s *site) { s.honestGap(5); s.Disks[0].Index, s.Gaps[0].Entities = nil, nil },
 		"three losses take a safe write": func(s *site) {

@@ -91,6 +91,24 @@ func (s *site) honestGap(line int) {
 	s.Gaps = []Gap{{Span: e.Position.Span(), Entities: e.Entities, ID: e.ID}}
 }
 
+// claimCheckpoint has a server that holds the first so many entries speak of a checkpoint of twelve.
+func (s *site) claimCheckpoint(verdict string, events, held int) {
+	s.Checkpoints = []CheckpointClaim{{
+		Covers: event.Spans{span(first, 1, 12)}, Events: events, Verdict: verdict, State: whole, Held: event.Spans{span(first, 1, held)},
+	}}
+}
+
+// absentEntry leaves a line with no index, and has the server count it so many times against each of its charts.
+func (s *site) absentEntry(line, counted int) {
+	s.honestGap(line)
+	s.Absences = Absences{Unnamed: []event.Span{s.Gaps[0].Span}, ByChart: map[event.Entity]int{}}
+	for _, entity := range s.Gaps[0].Entities {
+		s.Absences.ByChart[entity] = counted
+	}
+	s.Disks[0].Index = nil
+	s.Gaps[0].Entities = nil
+}
+
 func (s *site) exportText() (text []byte) {
 	for _, e := range s.history {
 		author, ok := s.authors[e.ID]
