@@ -94,7 +94,7 @@
  * @property {string[]} except
  * @property {number} charts
  * @property {{type: string, key: string, missing: number, entries: Hole[]}[]} entities
- * @property {{first: string, last: string, entries: number, written_off: boolean}[]} unnamed
+ * @property {number} uncounted
  * @property {{name: string, ward: string, last_contact?: string, completes: number, may_complete: number}[]} find
  */
 
@@ -115,7 +115,7 @@
  * @property {Pick<Status, "state" | "missing" | "unheard" | "except">} standing
  * @property {(Entity & {missing: number, in_care: boolean, name: string, ward: string, bed?: string, latest?: Hole})[]} charts
  * @property {(Gaps["find"][number] & {last_carer: string, last_record?: string})[]} phones
- * @property {number} unnamed
+ * @property {number} uncounted
  */
 
 /** @typedef {{type: string, key: string}} Entity */

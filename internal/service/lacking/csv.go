@@ -8,7 +8,7 @@ import (
 	"lifeboat/internal/service/export"
 )
 
-// WriteCharts gives the charts as a spreadsheet. A last row counts the entries that no index describes, so that the
+// WriteCharts gives the charts as a spreadsheet. A last row counts the entries whose charts are not known, so that the
 // file never looks complete when it is not.
 func (l List) WriteCharts(w io.Writer) error {
 	columns := []string{"key", "type", "in_care", "name", "ward", "bed", "missing", "latest_kind", "latest_author", "latest_time"}
@@ -21,8 +21,8 @@ func (l List) WriteCharts(w io.Writer) error {
 		row := []string{c.Key, c.Type, strconv.FormatBool(c.InCare), c.Name, c.Ward, c.Bed, strconv.Itoa(c.Missing)}
 		rows = append(rows, append(row, latest...))
 	}
-	if l.Unnamed > 0 {
-		rows = append(rows, []string{"", "not described by any index", "", "", "", "", strconv.Itoa(l.Unnamed), "", "", ""})
+	if l.Uncounted > 0 {
+		rows = append(rows, []string{"", "any chart may lack these", "", "", "", "", strconv.Itoa(l.Uncounted), "", "", ""})
 	}
 	return export.WriteTable(w, columns, rows)
 }

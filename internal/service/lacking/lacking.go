@@ -23,10 +23,10 @@ const (
 
 // A List is all that is known to be missing.
 type List struct {
-	Standing report.Standing `json:"standing"`
-	Charts   []Chart         `json:"charts"`  // patients in care first, by ward and bed
-	Phones   []Phone         `json:"phones"`  // the most promising first
-	Unnamed  int             `json:"unnamed"` // missing entries that are in no chart's count
+	Standing  report.Standing `json:"standing"`
+	Charts    []Chart         `json:"charts"`    // patients in care first, by ward and bed
+	Phones    []Phone         `json:"phones"`    // the most promising first
+	Uncounted int             `json:"uncounted"` // missing entries that are in no chart's count
 }
 
 // A Chart lacks something. Who and where its patient is goes by the records that are here, and by the
@@ -56,7 +56,7 @@ func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List,
 	if err != nil {
 		return List{}, err
 	}
-	list := List{Standing: gaps.Head.Standing, Unnamed: gaps.Head.Uncounted}
+	list := List{Standing: gaps.Head.Standing, Uncounted: gaps.Head.Uncounted}
 	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.FullestCharts())
 	if err != nil {
 		return List{}, err

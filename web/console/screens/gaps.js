@@ -13,7 +13,7 @@ const fullList = (label) => h("p", {}, h("a", { class: "button", href: "#missing
 /** @param {Gaps} gaps */
 export const gapCards = (gaps) => [
   gaps.find.length > 0 && find(gaps),
-  (gaps.charts > 0 || gaps.unnamed.length > 0) && missing(gaps),
+  (gaps.charts > 0 || gaps.uncounted > 0) && missing(gaps),
 ];
 
 /**
@@ -70,13 +70,13 @@ function chartRow(chart) {
 
 /** @param {Gaps} gaps */
 function missing(gaps) {
-  const unnamed = gaps.unnamed.reduce((sum, range) => sum + range.entries, 0);
+  const { uncounted } = gaps;
   return card(
     gaps.state === "rebuilding" ? "Not here yet" : "What is missing",
     gaps.charts > 0 && table(["Patient", "Records", "The latest"], gaps.entities.map(chartRow)),
     more(gaps.charts, gaps.entities.length, "chart"),
-    unnamed > 0 &&
-      h("p", {}, `Nothing says whose ${gaps.charts > 0 ? "the other" : "the"} ${count(unnamed, "record")} may be.`),
+    uncounted > 0 &&
+      h("p", {}, `Nothing says whose ${gaps.charts > 0 ? "the other" : "the"} ${count(uncounted, "record")} may be.`),
     fullList("The full list, by ward and bed"),
   );
 }

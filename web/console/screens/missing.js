@@ -94,11 +94,11 @@ export function missingScreen() {
       card(
         missing > 0 ? `${count(missing, "record")} missing` : "Nothing is known to be missing",
         state === "rebuilding" && h("p", { class: "warn" }, "The rebuild is not over, so more may come."),
-        list.unnamed > 0 &&
+        list.uncounted > 0 &&
           h(
             "p",
             { class: "problem" },
-            `Nothing says what ${number(list.unnamed)} of them are. Charts that are not listed here may lack those.`,
+            `Nothing says whose ${number(list.uncounted)} of them are. Any chart may lack those, listed here or not.`,
           ),
         h("p", {}, save("Save the charts", "charts"), " ", save("Save the phones", "phones")),
       ),
@@ -107,6 +107,7 @@ export function missingScreen() {
       others.length > 0 &&
         card(
           `Other charts: ${number(others.length)}`,
+          h("p", { class: "quiet" }, "Patients who have left, patients of whom too little is back to tell, and blood."),
           othersTable(others.slice(0, shown)),
           others.length > shown &&
             h("button", { onclick: () => (shown *= 4) }, `Show more (${number(others.length - shown)} left)`),

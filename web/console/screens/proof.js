@@ -50,7 +50,7 @@ const rest = (all, most, noun) =>
   all > most && h("p", {}, `And ${count(all - most, `more ${noun}`)}, in the full list that goes with this page.`);
 
 /** @param {Lacking} list */
-function missing({ standing, charts, unnamed }) {
+function missing({ standing, charts, uncounted }) {
   if (standing.missing === 0) return h("p", {}, "Nothing is known to be missing.");
   const inCare = charts.filter((chart) => chart.in_care);
   return [
@@ -58,7 +58,7 @@ function missing({ standing, charts, unnamed }) {
       "p",
       {},
       `${count(standing.missing, "record")}, in ${count(charts.length, "chart")}. Patients in care among those: ${number(inCare.length)}. `,
-      unnamed > 0 && `Nothing says what ${number(unnamed)} of the records are, so other charts may lack those.`,
+      uncounted > 0 && `Nothing says whose ${number(uncounted)} of the records are, so any chart may lack those.`,
     ),
     inCare.length > 0 && inCareTable(inCare.slice(0, mostPatients)),
     rest(inCare.length, mostPatients, "patient"),
