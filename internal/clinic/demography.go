@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -32,9 +33,15 @@ var ageUnits = map[float64][]string{
 	8766:       {"h", "hour", "hours"},
 }
 
+// ageWithSex is how a man's age is often written. Read as months or hours, it would count him as a child.
+var ageWithSex = regexp.MustCompile(`\d\s*[MH]\W*$`)
+
 // YearsOf reads an age such as "34", "about 40", "18 months" or "<1".
 func YearsOf(written string) (years float64, ok bool) {
 	const oldest = 130
+	if ageWithSex.MatchString(written) {
+		return 0, false
+	}
 	age := strings.TrimSpace(Fold(written))
 	if age == "newborn" || age == "<1" {
 		return 0, true

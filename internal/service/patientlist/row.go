@@ -37,17 +37,26 @@ var triageCategories = map[string]string{
 // A rowReader reads the rows of one table.
 type rowReader struct {
 	table
-	order    DateOrder
-	now      time.Time
-	mIsMujer bool
+	order DateOrder
+	now   time.Time
+	woman string // see womanLetter
 }
 
-// usesMujer recognises a column of H and M, which are a man and a woman in Spanish.
-func usesMujer(sexes []string) bool {
+// womanLetter is the letter that stands for a woman in a Spanish column, where it would stand for a man in others: M
+// (mujer) beside H (hombre) or V (varón), or H (hembra) beside V. It is empty if the column is not one of those.
+func womanLetter(sexes []string) string {
 	has := func(letter string) bool {
 		return slices.ContainsFunc(sexes, func(cell string) bool { return strings.EqualFold(cell, letter) })
 	}
-	return has("H") && !has("F")
+	switch {
+	case has("F"):
+		return ""
+	case has("V") && !has("M"):
+		return "H"
+	case has("V") || has("H"):
+		return "M"
+	}
+	return ""
 }
 
 // read also reports whether the row has a date that could be read in two ways.
@@ -132,8 +141,10 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 
 func (r rowReader) readSex(cell string) (string, error) {
 	switch known := clinic.SexOf(cell); {
-	case r.mIsMujer && strings.EqualFold(cell, "M"):
+	case strings.EqualFold(cell, r.woman):
 		return clinic.Female, nil
+	case strings.EqualFold(cell, "V") && r.woman != "":
+		return clinic.Male, nil
 	case known != "":
 		return known, nil
 	case slices.Contains([]string{"x", "other", "intersex"}, clinic.Fold(cell)):

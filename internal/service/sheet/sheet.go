@@ -59,7 +59,7 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 	reader.FieldsPerRecord = -1
 	reader.LazyQuotes = true
 	reader.TrimLeadingSpace = separator != '\t'
-	unclosed := strings.Count(text, `"`)%2 == 1
+	lineStarts := startsOfLines(text)
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -68,15 +68,46 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 		if err != nil {
 			return rows, err
 		}
-		line, _ := reader.FieldPos(0)
-		all := strings.Join(cells, "")
-		if unclosed && strings.Contains(all, "\n") {
-			return rows, fmt.Errorf("line %d has a quotation mark that is never closed", line)
+		for i, cell := range cells {
+			line, column := reader.FieldPos(i)
+			if problem := quoteProblem(text[min(lineStarts[line-1]+column-1, len(text)):], cell, separator); problem != "" {
+				return rows, fmt.Errorf("line %d has %s", line, problem)
+			}
 		}
-		if wordy.MatchString(all) {
+		if wordy.MatchString(strings.Join(cells, "")) {
+			line, _ := reader.FieldPos(0)
 			rows = append(rows, Row{line, tidy(cells)})
 		}
 	}
+}
+
+// startsOfLines is where each line of a text begins.
+func startsOfLines(text string) []int {
+	starts := []int{0}
+	for line := range strings.Lines(text) {
+		starts = append(starts, starts[len(starts)-1]+len(line))
+	}
+	return starts
+}
+
+// quoteProblem says what is wrong with a cell that begins with a quotation mark, given the text from there on. Such a
+// cell runs on until the mark is closed, so a stray one would silently take in the cells and the rows that follow it.
+func quoteProblem(source, cell string, separator rune) string {
+	if !strings.HasPrefix(source, `"`) {
+		return ""
+	}
+	if !strings.Contains(source[1:], `"`) {
+		return "a quotation mark that is never closed"
+	}
+	if !strings.HasPrefix(source, `"`+strings.ReplaceAll(cell, `"`, `""`)+`"`) {
+		return "a cell that starts with a quotation mark and does not end with one; take the marks out"
+	}
+	// Two cells that are each one mark read as a single cell, of all that lies between them.
+	between := string(separator) + "\n"
+	if strings.ContainsRune(cell, separator) && strings.ContainsAny(cell[:1], between) && strings.ContainsAny(cell[len(cell)-1:], between) {
+		return "a quotation mark that stands for the cell above; write that out"
+	}
+	return ""
 }
 
 // tidy evens out the spaces in each cell, and drops the empty cells at the end.
