@@ -61,8 +61,14 @@ func (a *App) paper(key string) Paper {
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = dated(notes[paper.EarlierNotes:]...)
 	paper.Courses = []Course{}
-	for _, doses := range dosesByDrug(patient) {
-		paper.Courses = append(paper.Courses, Course{Doses: len(doses), First: doses[0].At(), Last: dated(doses[len(doses)-1])[0]})
+	drugs := drugsGiven(patient)
+	for _, doses := range dosesByDrug(patient, drugs) {
+		last := doses[len(doses)-1]
+		course := Course{Doses: len(doses), First: doses[0].At(), Last: dated(last)[0]}
+		if last.Drug() == "" && drugs[last.ID] != "" {
+			course.Last.Text += " (" + drugs[last.ID] + ")"
+		}
+		paper.Courses = append(paper.Courses, course)
 	}
 	for _, r := range patient.Timeline {
 		if state, own := paper.States[r.ID]; own && state != event.Safe {
@@ -91,19 +97,31 @@ func inOrderOfCare(records []*clinic.Record) []*clinic.Record {
 	return slices.SortedStableFunc(slices.Values(records), func(a, b *clinic.Record) int { return cmp.Compare(a.At(), b.At()) })
 }
 
-// dosesByDrug groups the doses that were given, each drug's in order of care.
-func dosesByDrug(patient *clinic.Patient) (groups [][]*clinic.Record) {
-	given := map[event.ID]bool{}
-	for _, dose := range patient.Doses {
-		given[dose.ID] = dose.Given
+// drugsGiven has the drug of each dose that was given. A dose that names only its order is of that order's drug.
+func drugsGiven(patient *clinic.Patient) map[event.ID]string {
+	ordered := map[event.ID]string{}
+	for _, order := range patient.Orders {
+		ordered[order.ID] = order.Drug
 	}
+	drugs := map[event.ID]string{}
+	for _, dose := range patient.Doses {
+		if dose.Given {
+			drugs[dose.ID] = cmp.Or(dose.Drug, ordered[dose.Order])
+		}
+	}
+	return drugs
+}
+
+// dosesByDrug groups the doses that were given, each drug's in order of care. One whose drug is not known stands alone.
+func dosesByDrug(patient *clinic.Patient, drugs map[event.ID]string) (groups [][]*clinic.Record) {
 	groupOf := map[string]int{}
 	for _, r := range inOrderOfCare(standing(patient.Timeline, clinic.KindDose)) {
-		if !given[r.ID] {
+		name, given := drugs[r.ID]
+		if !given {
 			continue
 		}
-		drug := clinic.KeyOf(r.Drug())
-		if _, met := groupOf[drug]; !met {
+		drug := clinic.KeyOf(name)
+		if _, met := groupOf[drug]; !met || drug == "" {
 			groupOf[drug] = len(groups)
 			groups = append(groups, nil)
 		}

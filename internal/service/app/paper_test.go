@@ -41,3 +41,17 @@ func TestPaperHasWhatStandsAndSaysWhatIsUnsaved(t *testing.T) {
 		t.Errorf("it has %d unsaved, and says %q", paper.Unsaved, paper.Lacks)
 	}
 }
+
+func TestOnPaperADoseThatNamesOnlyItsOrderIsOfThatDrug(t *testing.T) {
+	a := newOffline(t)
+	a.write("P", "register", `"body":{"name":"Amina"}`)
+	for _, drug := range []string{"morphine", "ceftriaxone"} {
+		order := a.write("P", "drug_order", fmt.Sprintf(`"body":{"drug":%q,"every_h":4}`, drug))
+		a.write("P", "drug_dose", fmt.Sprintf(`"body":{"drug":%q}`, drug))
+		a.write("P", "drug_dose", fmt.Sprintf(`"body":{"order":%q}`, order.String()))
+	}
+	courses := ask[Paper](a, "paper", `"P"`).Courses
+	if len(courses) != 2 || courses[0].Doses != 2 || courses[1].Doses != 2 || !strings.Contains(courses[1].Last.Text, "ceftriaxone") {
+		t.Errorf("the courses are %+v", courses)
+	}
+}
