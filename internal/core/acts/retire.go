@@ -60,7 +60,7 @@ func (r *Retirements) Due(now time.Duration) bool {
 // Seated notes the boots of a device that has been admitted. An erased phone says what it is on every connection. A copy
 // or a backup of it does not, may have writes, and is a revoked phone like any other.
 func (r *Retirements) Seated(h *clients.Client, boots []uint64) {
-	if !h.Retired {
+	if !h.Member.Retired {
 		return
 	}
 	known := r.revenants.Of(h)

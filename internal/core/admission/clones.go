@@ -37,15 +37,15 @@ func NewClones(st store.Store) *Clones { return &Clones{store: st} }
 // Check takes the boots of a device that is connecting on a line, and reports whether it may be admitted now.
 // If not, it may return a change that the roster needs first, but only while a term is open.
 func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok bool, needed *roster.Change) {
-	if h.Revoked {
+	if h.Member.Revoked {
 		return true, nil
 	}
 	l := k.lines.Of(h)
 	if l.boots == nil {
-		_ = pack.Load(k.store, bootsKey(h.Line), &l.boots) // with no record, this device is the first that is heard
+		_ = pack.Load(k.store, bootsKey(h.Member.Line), &l.boots) // with no record, this device is the first that is heard
 	}
 	switch {
-	case !h.Superseded && l.mayBeOneDevice(boots):
+	case !h.Member.Superseded && l.mayBeOneDevice(boots):
 		if len(l.boots) == 0 || boots[len(boots)-1] != l.lastBoot() {
 			k.remember(h, boots)
 		}
@@ -53,8 +53,8 @@ func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok boo
 		return true, nil
 	case !termOpen:
 		return false, nil
-	case h.Superseded: // it has turned out to exist, so the roll call waits for it again
-		return false, &roster.Change{WriteOff: &roster.WriteOff{Line: h.Line, Undo: true}}
+	case h.Member.Superseded: // it has turned out to exist, so the roll call waits for it again
+		return false, &roster.Change{WriteOff: &roster.WriteOff{Line: h.Member.Line, Undo: true}}
 	}
 	return false, k.split(h, boots)
 }
@@ -76,7 +76,7 @@ func (k *Clones) split(h *clients.Client, boots []uint64) *roster.Change {
 	// If the connecting device's present boot is one that has been followed, there are surely two devices. Otherwise the
 	// other may have been overwritten from a backup, so it is not waited for until it shows itself.
 	surelyTwo := slices.Contains(l.boots, boots[len(boots)-1])
-	change := &roster.Change{Clone: &roster.Clone{Phone: h.Phone, Boot: l.lastBoot()}, Superseded: !surelyTwo}
+	change := &roster.Change{Clone: &roster.Clone{Phone: h.Member.Phone, Boot: l.lastBoot()}, Superseded: !surelyTwo}
 	l.boots = slices.DeleteFunc(l.boots, func(boot uint64) bool { return !slices.Contains(boots, boot) })
 	k.remember(h, boots)
 	h.Heard = false
@@ -98,7 +98,7 @@ func (k *Clones) MayHaveLeft(h *clients.Client) { k.lines.Of(h).greeted = false 
 // Save stores the new boots, so that a restarted server can spot a clone too.
 func (k *Clones) Save() {
 	for _, h := range k.unsaved {
-		k.store.Put(bootsKey(h.Line), pack.Record(k.lines.Of(h).boots))
+		k.store.Put(bootsKey(h.Member.Line), pack.Record(k.lines.Of(h).boots))
 	}
 	k.unsaved = nil
 }

@@ -47,7 +47,7 @@ func (b *bench) signedFor(entries []event.Entry, serial uint32) checkpoint.Issue
 		Name: checkpoint.Name{Term: last.Term, Serial: serial}, Time: 5000, Events: len(entries),
 		Covers: event.Spans{last.Span()}.FromStart(), Fingerprint: sum.Sum(),
 	}
-	return checkpoint.NewIssue(c, checkpoint.Contacts{b.phones[2].Line: {Time: 4000}}, b.Site.Identity.Server)
+	return checkpoint.NewIssue(c, checkpoint.Contacts{b.phones[2].Member.Line: {Time: 4000}}, b.Site.Identity.Server)
 }
 
 // bring has the first phone hand over a checkpoint, and runs the checks.
@@ -92,7 +92,7 @@ func TestTheNewestIsFetchedOnceAndItsHoldersVouch(t *testing.T) {
 	}
 	b.Take(from, []checkpoint.Issue{newer})
 	if from, _ := b.Seek(b.phones); from != nil {
-		t.Errorf("it asks %s as well", from.Name)
+		t.Errorf("it asks %s as well", from.Member.Name)
 	}
 	if st := b.Standing(); st.Verdict != checkpoint.Incomplete || st.Lacking != 12 || b.Extent.Len() != 12 {
 		t.Errorf("with no history it says %+v, and knows of %v", st, b.Extent)
@@ -105,7 +105,7 @@ func TestTheNewestIsFetchedOnceAndItsHoldersVouch(t *testing.T) {
 	if st := b.Standing(); b.Busy() || !st.Matches || st.Later != 8 || !slices.Equal(st.Vouchers, []string{"bea", "chen"}) {
 		t.Errorf("with the history and a later tail it says %+v", st)
 	}
-	if got, _ := b.LastContact(b.phones[2].Line); got.Unix() != 4000 {
+	if got, _ := b.LastContact(b.phones[2].Member.Line); got.Unix() != 4000 {
 		t.Errorf("the last contact is %v", got)
 	}
 }

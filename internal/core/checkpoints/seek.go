@@ -19,8 +19,8 @@ type offers struct {
 func (k *Keeper) Heard(from *clients.Client, names []checkpoint.Name) {
 	*k.held.Of(from) = names[:min(len(names), checkpoint.MostKeys)]
 	for _, name := range *k.held.Of(from) {
-		if from.Mirror == nil && !from.Revoked && k.isEarlier(name) && !slices.Contains(k.vouchers[name], from.Line) {
-			k.vouchers[name] = append(k.vouchers[name], from.Line)
+		if from.Mirror == nil && !from.Member.Revoked && k.isEarlier(name) && !slices.Contains(k.vouchers[name], from.Member.Line) {
+			k.vouchers[name] = append(k.vouchers[name], from.Member.Line)
 		}
 	}
 	k.Reached(from)
@@ -57,7 +57,7 @@ func (k *Keeper) Seeking() bool { return k.seeking }
 // It is nil once there is nothing left to ask for.
 func (k *Keeper) Seek(among []*clients.Client) (best *clients.Client, wanted []checkpoint.Name) {
 	for _, c := range among {
-		if !c.Ready || c.Revoked {
+		if !c.Ready || c.Member.Revoked {
 			continue
 		}
 		offer := k.wanted(*k.held.Of(c))

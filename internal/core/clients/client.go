@@ -25,10 +25,10 @@ const LeastRun = 400
 
 // A Client is one line of the roster, or one mirror. It outlives connections.
 type Client struct {
-	roster.Member             // zero for a mirror
-	planner.Holder            // what it holds, and how good a source it is
-	Mirror         *trust.Key // nil for a phone
-	Session        *Session   // nil while it is not connected
+	Member         roster.Member // zero for a mirror
+	planner.Holder               // what it holds, and how good a source it is
+	Mirror         *trust.Key    // nil for a phone
+	Session        *Session      // nil while it is not connected
 	Link           flow.Link
 	Contact        int64         // when it last sent a message, in Unix milliseconds
 	Joined         int64         // when this server enrolled it, in Unix milliseconds, or zero
@@ -53,7 +53,7 @@ func Expected(m roster.Member) bool { return !m.Revoked && !m.WrittenOff }
 
 // Keeps reports whether the client's copies count.
 func (h *Client) Keeps() bool {
-	return h.Counted && h.Mirror == nil && h.Line == h.Phone && Expected(h.Member) && !h.Retiring
+	return h.Counted && h.Mirror == nil && h.Member.Line == h.Member.Phone && Expected(h.Member) && !h.Member.Retiring
 }
 
 // Space is what the server knows of a phone's room for more copies, in bytes. Without it a full site would send every

@@ -31,7 +31,6 @@ type Session struct {
 	Awaited  time.Duration // when it was last sent a delivery, or last acknowledged one
 	Released event.Spans   // positions that it has been told to drop, which a report on its way may still list as its duty
 
-	Rest  any
 	notes []note
 }
 

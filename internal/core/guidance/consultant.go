@@ -74,7 +74,7 @@ func (c *Consultant) Seek(among []*clients.Client) (best *clients.Client, wanted
 	var newest event.Position
 	for _, client := range among {
 		held := c.offers.notes.Of(client)
-		if !client.Ready || client.Slow() || client.Revoked || held.gaveGuide {
+		if !client.Ready || client.Slow() || client.Member.Revoked || held.gaveGuide {
 			continue
 		}
 		offer := directory.Holding{Volumes: held.Volumes.Intersect(unlisted)}

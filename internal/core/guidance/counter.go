@@ -61,7 +61,7 @@ func (k *Counter) Seek(among []*clients.Client) (best *clients.Client, wanted ev
 	}
 	for _, c := range among {
 		held := k.offers.notes.Of(c)
-		if !c.Ready || c.Revoked || held.gaveCounts {
+		if !c.Ready || c.Member.Revoked || held.gaveCounts {
 			continue
 		}
 		offer := held.Counts.Intersect(uncounted)

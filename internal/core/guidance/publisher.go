@@ -62,12 +62,12 @@ func (p *Publisher) Publish(charts func() census.History, send func(*clients.Ses
 			return true
 		}
 		has := p.offers.Of(c.Client)
-		volumes, snapshot := p.press.Lacks(plan, plan.Owed(has, c.Client.Phone))
+		volumes, snapshot := p.press.Lacks(plan, plan.Owed(has, c.Client.Member.Phone))
 		if (volumes || snapshot) && !p.justMade {
 			withSnapshot = withSnapshot || snapshot
 			return false
 		}
-		if parts := p.press.Parts(plan, has, c.Client.Phone, c.Client.Space.Room/directory.Share); len(parts) > 0 {
+		if parts := p.press.Parts(plan, has, c.Client.Member.Phone, c.Client.Space.Room/directory.Share); len(parts) > 0 {
 			send(c, parts)
 		}
 		return true

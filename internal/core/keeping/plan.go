@@ -40,7 +40,7 @@ func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *custod
 	h.Space.Owed = plan.Owed
 	phone.trims = append(phone.trims, plan.Trims...)
 	c.Released = c.Released.Union(plan.Release)
-	tally.Set(h.Line, a.Keeper(h, tally.Tally))
+	tally.Set(h.Member.Line, a.Keeper(h, tally.Tally))
 	return plan
 }
 

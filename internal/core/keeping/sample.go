@@ -66,7 +66,7 @@ func (s *Shares) CheckSample(c *clients.Session, m *wire.Sample) func() Sampled 
 		return nil
 	}
 	s.sessions.Of(c).sample = nil
-	phone := c.Client.Phone
+	phone := c.Client.Member.Phone
 	coders := s.coders
 	return func() Sampled {
 		layers, err := coders.Of(asked.page.Item)

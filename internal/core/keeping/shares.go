@@ -78,7 +78,7 @@ func (s *Shares) Send(c *clients.Session, gifts []custody.Gift) {
 		for size := int64(0); n < len(gifts) && size < sharesInMessage; n++ {
 			size += gifts[n].Bytes
 		}
-		s.lanes.Add(c, delivery.Routine, s.message(c.Client.Phone, gifts[:n]))
+		s.lanes.Add(c, delivery.Routine, s.message(c.Client.Member.Phone, gifts[:n]))
 		gifts = gifts[n:]
 	}
 }

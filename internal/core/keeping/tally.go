@@ -42,9 +42,9 @@ func (a *Accounts) Tally(pages custody.Pages) *custody.RunningTally {
 	absentBefore := a.AbsentBefore()
 	for _, h := range a.clients.All {
 		if !a.clients.NoCustody && h.Keeps() && h.Contact > absentBefore {
-			a.running.Set(h.Line, a.Keeper(h, a.running.Tally))
+			a.running.Set(h.Member.Line, a.Keeper(h, a.running.Tally))
 		} else if h.Mirror == nil {
-			a.running.Drop(h.Line)
+			a.running.Drop(h.Member.Line)
 		}
 	}
 	return a.running

@@ -71,7 +71,7 @@ func (s *Salvager) Gather(h *clients.Client, ask *Ask, answer wire.Message) func
 		page := ask.spans[0].Page()
 		for _, sh := range m.Shares {
 			if sh.Valid() && page.Covers(sh.Block.Span) {
-				s.coded.add(h.Phone, sh, sh.Proved(h.Phone, roster.EverSealed{Roster: s.history.Roster}))
+				s.coded.add(h.Member.Phone, sh, sh.Proved(h.Member.Phone, roster.EverSealed{Roster: s.history.Roster}))
 			}
 		}
 		runs = s.coded.decoder(page)

@@ -55,11 +55,11 @@ func (q *Queue) Exceptions(table *clients.Table) (except []string) {
 	}
 	count(len(Intruded(q.history)), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
 	for _, h := range table.All {
-		if h.Mirror != nil || !h.Revoked {
+		if h.Mirror != nil || !h.Member.Revoked {
 			continue
 		}
-		if _, listed := members.Member(h.Line); !listed {
-			except = append(except, fmt.Sprintf("phone %s, enrolled by a revoked server", h.Label))
+		if _, listed := members.Member(h.Member.Line); !listed {
+			except = append(except, fmt.Sprintf("phone %s, enrolled by a revoked server", h.Member.Label))
 		}
 	}
 	count(q.fromRetired(), "events from a copy of a retired phone; see `lifeboat review`")

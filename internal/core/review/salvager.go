@@ -130,7 +130,7 @@ func (s *Salvager) Busy() bool {
 		return true
 	}
 	return s.history.Roster.AnyServerRevoked() && slices.ContainsFunc(s.clients.All, func(h *clients.Client) bool {
-		return !h.Slow() && !h.Revoked && s.wantedOf(h) != nil
+		return !h.Slow() && !h.Member.Revoked && s.wantedOf(h) != nil
 	})
 }
 
@@ -147,7 +147,7 @@ func (s *Salvager) Next() (*clients.Session, *Ask) {
 // wantedOf is what a client should be asked for next, or nil.
 func (s *Salvager) wantedOf(h *clients.Client) *Ask {
 	x := s.held.Of(h)
-	if !h.Ready || len(x.Marks)+len(h.Shares) == 0 && !h.Revoked {
+	if !h.Ready || len(x.Marks)+len(h.Shares) == 0 && !h.Member.Revoked {
 		return nil
 	}
 	if x.session != h.Session {
@@ -163,7 +163,7 @@ func (s *Salvager) wantedOf(h *clients.Client) *Ask {
 		return &Ask{marks: marks}
 	}
 	void := s.history.Void
-	if spans := h.Holdings.Whole.Intersect(void).Minus(x.spans); h.Revoked && len(spans) > 0 {
+	if spans := h.Holdings.Whole.Intersect(void).Minus(x.spans); h.Member.Revoked && len(spans) > 0 {
 		return &Ask{spans: spans.Within(spans[0].Page())}
 	}
 	if !slices.ContainsFunc(void, h.Shares.Overlaps) && len(s.coded.sealedLate) == 0 {

@@ -42,7 +42,7 @@ func (b *Batch) unpack() *Batch {
 
 // fault is why one of the events cannot be stamped, if it cannot.
 func (b *Batch) fault(i int) error {
-	if b.Faults[i] == nil && b.Events[i].ID.Phone != b.From.Client.Phone {
+	if b.Faults[i] == nil && b.Events[i].ID.Phone != b.From.Client.Member.Phone {
 		return errors.New("the event is another phone's")
 	}
 	return b.Faults[i]
@@ -57,7 +57,7 @@ type Intake struct {
 
 // Add takes a session's writes, and unpacks them at once if they are few.
 func (in *Intake) Add(c *clients.Session, m *wire.Submit, asked bool) error {
-	if !c.Fenced && !c.Client.Revoked || c.Client.Mirror != nil {
+	if !c.Fenced && !c.Client.Member.Revoked || c.Client.Mirror != nil {
 		return nil // it was sent in an earlier term, and will come again
 	}
 	batches := in.batches.Of(c)

@@ -43,9 +43,9 @@ func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
 	u := uploadOf(abandoned)
 	switch {
 	case u.isHistory() && cut:
-		t.s.planner.Done(u.piece, planner.Cut)
+		t.s.rebuild.planner.Done(u.piece, planner.Cut)
 	case u.isHistory():
-		t.s.planner.Done(u.piece, planner.Abandoned)
+		t.s.rebuild.planner.Done(u.piece, planner.Abandoned)
 	}
 }
 
@@ -53,12 +53,14 @@ func (t carrier) Downloading(p *transfer.Peer, lane transfer.Kind, last bool) {
 	c := sessionOf(p)
 	c.Awaited = t.s.now.Mono
 	if last {
-		t.s.lanes.Downloaded(c, lane)
+		t.s.air.lanes.Downloaded(c, lane)
 		t.s.startDeliveries(lane)
 	}
 }
 
-func (s *Server) mediumOf(h *holder) *transfer.Medium { return s.transfers.MediumOf(&h.Link, h.Wired) }
+func (s *Server) mediumOf(h *client) *transfer.Medium {
+	return s.air.transfers.MediumOf(&h.Link, h.Wired)
+}
 
 // pump sends what need not wait, and then fills each medium.
 func (s *Server) pump() {
@@ -70,22 +72,22 @@ func (s *Server) pump() {
 		return
 	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
-	hold := s.wasWorking || len(s.replicator.Backlog()) > 0 && s.transfers.Downloads(transfer.Bulk) > 0
-	s.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.planner.Stage()], HoldRoutine: hold})
+	hold := s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && s.air.transfers.Downloads(transfer.Bulk) > 0
+	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.rebuild.planner.Stage()], HoldRoutine: hold})
 }
 
 // noteSent tells the transfers of messages that are about to take airtime.
 func (s *Server) noteSent(sends []Send) {
 	for _, send := range sends {
 		if c := s.sessions[send.Conn]; c != nil && c.Peer != nil {
-			s.transfers.Sent(s.now.Mono, c.Peer, len(send.Data))
+			s.air.transfers.Sent(s.now.Mono, c.Peer, len(send.Data))
 		}
 	}
 }
 
 // watchTransfers stops relying on a phone that has gone quiet in mid-transfer, until it speaks again.
 func (s *Server) watchTransfers() {
-	stalled, dead := s.transfers.Watch(s.now.Mono)
+	stalled, dead := s.air.transfers.Watch(s.now.Mono)
 	for _, p := range stalled {
 		s.setStalled(sessionOf(p), true)
 	}
@@ -95,14 +97,14 @@ func (s *Server) watchTransfers() {
 }
 
 func (s *Server) onGot(now clock.Now, c *session, m *wire.Got) {
-	if s.transfers.Got(now.Mono, c.Peer, m) {
+	if s.air.transfers.Got(now.Mono, c.Peer, m) {
 		c.Awaited = s.now.Mono
 		s.rate(c.Client)
 	}
 }
 
-// rate tells the planner how a holder's link compares with the best, which moves.
-func (s *Server) rate(h *holder) {
+// rate tells the planner how a client's link compares with the best, which moves.
+func (s *Server) rate(h *client) {
 	m := s.mediumOf(h)
 	wasSlow := h.Slow()
 	h.Measured = h.Link.Measured()
@@ -111,8 +113,8 @@ func (s *Server) rate(h *holder) {
 	if h.Slow() && !wasSlow && h.Session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
 		s.endUploads(func(u *upload) bool { return u.session == h.Session && u.isHistory() })
-		if s.planner.Busy() {
-			s.fetcher.Resurvey()
+		if s.rebuild.planner.Busy() {
+			s.rebuild.fetcher.Resurvey()
 		}
 	}
 }

@@ -38,12 +38,12 @@ func BenchmarkCountCopies(b *testing.B) {
 	c := newCrowd(b, 16_000)
 	c.stamp(1000)
 	for _, phone := range c.phones {
-		c.replicator.Reported(phone.Client)
+		c.writes.replicator.Reported(phone.Client)
 	}
 	c.spreadCopies()
 	for b.Loop() {
 		c.now.Mono += time.Second
-		c.replicator.Recount()
+		c.writes.replicator.Recount()
 		c.countCopies()
 	}
 }
@@ -58,7 +58,7 @@ func BenchmarkSurveyEssentials(b *testing.B) {
 	read, _ := first.ledger.Reader(page)
 	entries, _ := read() // they are in memory
 	c.closeTerm()
-	_, err := c.keep(first.sealer.Signer().Seal(entries, run.Page, codec.Best).Only(run.Index | run.Essential))
+	_, err := c.keep(first.air.sealer.Signer().Seal(entries, run.Page, codec.Best).Only(run.Index | run.Essential))
 	storetest.Must(b, err)
 	c.ledger.Jobs(1)[0]()()
 	if spans := len(c.ledger.HeldIn(page)); spans != DefaultPageSize/4 {
@@ -66,6 +66,6 @@ func BenchmarkSurveyEssentials(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		c.fetcher.Has(page, run.Whole)
+		c.rebuild.fetcher.Has(page, run.Whole)
 	}
 }

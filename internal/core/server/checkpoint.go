@@ -16,7 +16,7 @@ func (s *Server) tendCheckpoints() {
 	if s.terms.Open() != 0 {
 		s.seekCheckpoints()
 	}
-	if s.planner.Busy() {
+	if s.rebuild.planner.Busy() {
 		return
 	}
 	for _, check := range s.checkpoints.Checks(s.now.Mono) {
@@ -41,8 +41,8 @@ func (s *Server) seekCheckpoints() {
 	}
 }
 
-func (s *Server) takeCheckpoints(from *holder, issues []checkpoint.Issue) {
-	s.checkpoints.Take(from, slices.DeleteFunc(issues, func(i checkpoint.Issue) bool { return !s.plausible(i.Checkpoint.Covers) }))
+func (s *Server) takeCheckpoints(from *client, issues []checkpoint.Issue) {
+	s.checkpoints.Take(from, slices.DeleteFunc(issues, func(i checkpoint.Issue) bool { return !plausible(i.Checkpoint.Covers) }))
 }
 
 func (s *Server) maySign() bool {
@@ -53,12 +53,12 @@ func (s *Server) siteToSign() checkpoints.Site {
 	const msInSecond = 1000
 	return checkpoints.Site{
 		Time:   s.clock.Present() / msInSecond,
-		Unsafe: func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.large.Positions())) },
+		Unsafe: func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.upkeep.large.Positions())) },
 		Contacts: func() checkpoint.Contacts {
 			contacts := checkpoint.Contacts{}
 			for _, h := range s.clients.All {
 				if h.Mirror == nil {
-					contacts[h.Line] = checkpoint.Contact{Time: h.Contact / msInSecond, Pages: h.Holdings.Paged.Intersect(h.Holdings.Whole)}
+					contacts[h.Member.Line] = checkpoint.Contact{Time: h.Contact / msInSecond, Pages: h.Holdings.Paged.Intersect(h.Holdings.Whole)}
 				}
 			}
 			return contacts

@@ -4,16 +4,16 @@ import "lifeboat/internal/core/compaction"
 
 // compactPages tells the compactor what else the cores are needed for, and starts the pages that it chooses.
 func (s *Server) compactPages() {
-	if !s.compactor.Waiting() {
+	if !s.upkeep.compactor.Waiting() {
 		return
 	}
 	load := compaction.Load{
 		Rebuilding:    s.working() || s.stillFilling(),
-		BacklogComing: s.outboxes.BacklogComing() && !s.coreToSpare(),
-		BacklogUnsafe: len(s.replicator.Backlog()) > 0,
+		BacklogComing: s.writes.outboxes.BacklogComing() && !s.coreToSpare(),
+		BacklogUnsafe: len(s.writes.replicator.Backlog()) > 0,
 		TermDurable:   s.terms.Durable,
 	}
-	for _, job := range s.compactor.Start(s.now.Mono, load, s.sealer.Signer()) {
+	for _, job := range s.upkeep.compactor.Start(s.now.Mono, load, s.air.sealer.Signer()) {
 		start(s, job)
 	}
 }
@@ -21,12 +21,12 @@ func (s *Server) compactPages() {
 // coreToSpare reports whether outboxes are all that is coming, as after a restart, and they are of an ordinary size.
 // They then wait for the air. A backlog that is too large to stay in memory waits for the cores.
 func (s *Server) coreToSpare() bool {
-	writes := s.replicator.Backlog().Len() + s.outboxes.Owed()
-	return writes <= compaction.MaxInMemory && !s.planner.Busy() && !s.ledger.Behind()
+	writes := s.writes.replicator.Backlog().Len() + s.writes.outboxes.Owed()
+	return writes <= compaction.MaxInMemory && !s.rebuild.planner.Busy() && !s.ledger.Behind()
 }
 
 func (s *Server) onCompacted(result compaction.Result) {
-	s.compactor.Finish(result)
+	s.upkeep.compactor.Finish(result)
 	if result.Err != nil {
 		s.damage.Note(result.Page, result.Err)
 	}

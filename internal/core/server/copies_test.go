@@ -11,15 +11,15 @@ import (
 func TestTheBacklogsCopiesGoAheadOfSyncs(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
 	c.stamp(100)
-	c.replicator.Defer(c.replicator.Unsafe())
+	c.writes.replicator.Defer(c.writes.replicator.Unsafe())
 	c.occupy(delivery.Routine, c.phones...)
 	free := c.phones[0].Client.Space.Free
 	c.spreadCopies()
 	c.pump()
 	for _, keeper := range c.phones {
-		queued := c.lanes.Undelivered(keeper, delivery.Bulk)
-		c.lanes.Cancel(keeper, delivery.Bulk) // which leaves only what has been started
-		if keeper.Client.Space.Free == free || c.lanes.Undelivered(keeper, delivery.Bulk) != queued {
+		queued := c.air.lanes.Undelivered(keeper, delivery.Bulk)
+		c.air.lanes.Cancel(keeper, delivery.Bulk) // which leaves only what has been started
+		if keeper.Client.Space.Free == free || c.air.lanes.Undelivered(keeper, delivery.Bulk) != queued {
 			t.Errorf("the backlog is not on its way to phone %d", keeper.Conn)
 		}
 	}

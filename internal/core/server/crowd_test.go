@@ -37,7 +37,7 @@ func newCrowd(t testing.TB, phones int) *crowd {
 		id := event.PhoneID(n + 1)
 		phone := &session{Conn: Conn(id), Client: s.clients.Phone(roster.Member{Line: id, Phone: id}), RosterSent: s.roster.Vector()}
 		phone.Fenced, phone.Client.Counted, phone.Client.Session = true, true, phone
-		phone.Peer = s.transfers.Join(s.now.Mono, phone, &phone.Client.Link, false, 0)
+		phone.Peer = s.air.transfers.Join(s.now.Mono, phone, &phone.Client.Link, false, 0)
 		phone.Client.Space.Free = 16 << 20
 		s.sessions[phone.Conn], c.phones = phone, append(c.phones, phone)
 	}
@@ -64,7 +64,7 @@ func (c *crowd) stamp(n int) {
 // write stamps a live write from each of some phones.
 func (c *crowd) write(phones ...*session) {
 	for _, phone := range phones {
-		c.stampBatch(&sequencer.Batch{From: phone, Events: c.notes(phone.Client.Phone, 1), Faults: []error{nil}})
+		c.stampBatch(&sequencer.Batch{From: phone, Events: c.notes(phone.Client.Member.Phone, 1), Faults: []error{nil}})
 	}
 	c.Commit()
 }
@@ -72,15 +72,15 @@ func (c *crowd) write(phones ...*session) {
 // declare has some phones each wait with an outbox of so many writes.
 func (c *crowd) declare(writes int, phones ...*session) {
 	for _, phone := range phones {
-		c.outboxes.Declare(phone, &wire.Report{Local: writes}, nil, false)
-		c.outboxes.Want(phone, false) // even if it has none
+		c.writes.outboxes.Declare(phone, &wire.Report{Local: writes}, nil, false)
+		c.writes.outboxes.Want(phone, false) // even if it has none
 	}
 }
 
 // occupy queues for some phones a message that is larger than the window.
 func (c *crowd) occupy(lane delivery.Lane, phones ...*session) {
 	for _, phone := range phones {
-		c.lanes.Add(phone, lane, delivery.Ready(&wire.Chunk{Data: make([]byte, 200_000)}))
+		c.air.lanes.Add(phone, lane, delivery.Ready(&wire.Chunk{Data: make([]byte, 200_000)}))
 	}
 }
 

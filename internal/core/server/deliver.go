@@ -21,13 +21,13 @@ func (r courier) Failed(c *session, err error) {
 		s.discard(*damaged.Item, damaged.Err)
 	}
 	// A source remembers its failure, and one that is kept would end every connection that needs it.
-	s.replicator.ForgetSources()
-	s.syncer.ForgetSections()
+	s.writes.replicator.ForgetSources()
+	s.upkeep.syncer.ForgetSections()
 	s.drop(c)
 }
 
 func (s *Server) startDeliveries(lane delivery.Lane) {
-	for _, job := range s.lanes.Start(lane, s.wasWorking) {
+	for _, job := range s.air.lanes.Start(lane, s.wasWorking) {
 		start(s, job)
 	}
 }
@@ -35,6 +35,6 @@ func (s *Server) startDeliveries(lane delivery.Lane) {
 // SetHasty says whether to send uncompressed the runs that a page will replace. It is for a harness that plays days of
 // history in minutes. It is not in Config, so that no setting can turn it on.
 func (s *Server) SetHasty(on bool) {
-	s.sealer.Hasty = on
-	s.syncer.ForgetSections()
+	s.air.sealer.Hasty = on
+	s.upkeep.syncer.ForgetSections()
 }

@@ -17,7 +17,7 @@ func TestIndexesAndReceiptsDoNotWaitBehindCopies(t *testing.T) {
 	c.occupy(delivery.Express, c.phones...)
 	c.pump()
 	c.stamp(replication.ManyUnnamed + 1)
-	c.replicator.SpreadIndexes()
+	c.writes.replicator.SpreadIndexes()
 	if c.pump(); len(sent[*wire.Runs](c)) != len(c.phones) {
 		t.Error("an index is waiting")
 	}
@@ -32,7 +32,7 @@ func TestNothingOvertakesAnIndex(t *testing.T) {
 	for lane := delivery.Prompt + 1; lane < delivery.LaneCount; lane++ {
 		c := newCrowd(t, 1)
 		c.occupy(delivery.Prompt, c.phones...)
-		c.lanes.Add(c.phones[0], lane, delivery.Ready(&wire.Runs{}))
+		c.air.lanes.Add(c.phones[0], lane, delivery.Ready(&wire.Runs{}))
 		if c.pump(); len(sent[*wire.Runs](c)) > 0 {
 			t.Errorf("lane %d went ahead of an index that it may count on", lane)
 		}
@@ -57,7 +57,7 @@ func TestCopiesThatFillTheChannelDoNotStarveOutboxes(t *testing.T) {
 			}
 		}
 	}
-	if len(sent[*wire.AskOutbox](c)) == 0 || c.transfers.Downloads(transfer.Express) == 0 {
+	if len(sent[*wire.AskOutbox](c)) == 0 || c.air.transfers.Downloads(transfer.Express) == 0 {
 		t.Error("no outbox is asked for while copies are on their way")
 	}
 }

@@ -58,12 +58,12 @@ func (s *Server) stillAsking(what directoryAsk) bool {
 	return s.uploading(func(u *upload) bool { return u.directory == what })
 }
 
-func (s *Server) askDirectory(from *holder, what directoryAsk, wanted directory.Holding) {
+func (s *Server) askDirectory(from *client, what directoryAsk, wanted directory.Holding) {
 	first, _ := s.startUpload(&upload{session: from.Session, directory: what}, transfer.Outboxes)
 	s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: wanted})
 }
 
-func (s *Server) takeDirectory(from *holder, what directoryAsk, answer wire.Message) {
+func (s *Server) takeDirectory(from *client, what directoryAsk, answer wire.Message) {
 	m, ok := answer.(*wire.Directory)
 	if !ok {
 		m = &wire.Directory{}
@@ -76,7 +76,7 @@ func (s *Server) takeDirectory(from *holder, what directoryAsk, answer wire.Mess
 	case forCheckpoints:
 		s.takeCheckpoints(from, m.Checkpoints)
 	}
-	s.fetcher.Resurvey()
+	s.rebuild.fetcher.Resurvey()
 }
 
 // guide is as much of the directory as has come.
@@ -88,7 +88,7 @@ func (s *Server) guide() directory.Guide {
 func (s *Server) consult() {
 	s.countAbsent()
 	consultant := s.directory.consultant
-	if s.cfg.Care == nil || !consultant.Due(guidance.Survey{At: s.fetcher.SurveyedAt(), Fetching: s.planner.Busy()}) {
+	if s.cfg.Care == nil || !consultant.Due(guidance.Survey{At: s.rebuild.fetcher.SurveyedAt(), Fetching: s.rebuild.planner.Busy()}) {
 		return
 	}
 	if missing, _ := s.history.Missing(); missing == 0 {
@@ -109,7 +109,7 @@ func (s *Server) onSnapshotCompared(result guidance.Compared) {
 
 // countAbsent finds out whose the pages are that have not come, once the phones in reach have no more to give.
 func (s *Server) countAbsent() {
-	if s.wasWorking || s.planner.Busy() || !s.awakeHaveAnswered() {
+	if s.wasWorking || s.rebuild.planner.Busy() || !s.awakeHaveAnswered() {
 		return
 	}
 	counter := s.directory.counter
@@ -126,7 +126,7 @@ func (s *Server) stillProving() bool {
 
 func (s *Server) sendParts(c *session, parts []directory.Part) {
 	if len(parts) > 0 {
-		s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Directory{Parts: parts}))
+		s.air.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.Directory{Parts: parts}))
 	}
 }
 
@@ -140,12 +140,12 @@ func (s *Server) publish() {
 // their essentials. A chart in the snapshot needs none of its old pages, unless it is still wanted once the others in
 // use have theirs.
 func (s *Server) Hurry(entity event.Entity, whole bool) {
-	if !s.planner.Busy() {
+	if !s.rebuild.planner.Busy() {
 		return
 	}
 	guide := s.directory.consultant.Guide()
 	_, inSnapshot := guide.Snapshot().Charts[entity]
-	if inSnapshot && !whole && (s.planner.Stage() <= planner.InUse || !s.heardEnough()) {
+	if inSnapshot && !whole && (s.rebuild.planner.Stage() <= planner.InUse || !s.heardEnough()) {
 		return
 	}
 	level := run.Index | run.Essential
@@ -153,8 +153,8 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 		level = run.Whole
 	}
 	pages := s.ledger.PagesOf(entity).Union(guide.Listed(charts.TagOf(s.cfg.Care, entity)))
-	if s.directory.opened.Await(pages, level, s.fetcher.Has) {
-		s.fetcher.Resurvey()
+	if s.directory.opened.Await(pages, level, s.rebuild.fetcher.Has) {
+		s.rebuild.fetcher.Resurvey()
 	}
 }
 
@@ -172,7 +172,7 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 // heardThoseAwake reports whether the phones that are awake have answered, and their outboxes have come. An early chart
 // claims nothing of the others.
 func (s *Server) heardThoseAwake() bool {
-	return s.chartGates.Early.Passes(s.terms.Open(), func() bool { return s.awakeHaveAnswered() && !s.outboxes.UnplacedComing() })
+	return s.reads.chartGates.Early.Passes(s.terms.Open(), func() bool { return s.awakeHaveAnswered() && !s.writes.outboxes.UnplacedComing() })
 }
 
 // awakeHaveAnswered does not wait for the roll call, which at night takes a whole sync period.

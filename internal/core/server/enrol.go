@@ -14,16 +14,16 @@ import (
 const witnessPatience = time.Second
 
 func (s *Server) witnesses() admission.Witnesses {
-	return admission.CountWitnesses(s.roster, s.clients, s.roll.RosterProven(s.founding.Founder()))
+	return admission.CountWitnesses(s.roster, s.clients, s.roll.RosterProven(s.members.founding.Founder()))
 }
 
 // enrol returns nil once the joining phone is on the roster, and that is as safe on earlier phones as a write would be.
 func (s *Server) enrol(c *session) error {
-	if err := s.gate.CheckJoiner(c); err != nil {
+	if err := s.members.gate.CheckJoiner(c); err != nil {
 		return err
 	}
-	proof := s.gate.Proof(c)
-	waited := s.gate.Waited(c)
+	proof := s.members.gate.Proof(c)
+	waited := s.members.gate.Waited(c)
 	if s.terms.Open() == 0 {
 		return admission.NotYet(waited, ErrNotStamping)
 	}
@@ -40,12 +40,12 @@ func (s *Server) enrol(c *session) error {
 }
 
 func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
-	slip, err := s.slips.Check(join)
+	slip, err := s.members.slips.Check(join)
 	if err != nil {
 		return err
 	}
 	s.considerFounding()
-	early := s.founding.Founder()
+	early := s.members.founding.Founder()
 	if !early && !slip.Override {
 		if err := s.witnesses().CanHold(s.clients.CountOnline(), waited); err != nil {
 			return err
@@ -54,7 +54,7 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 	if !s.terms.HasRoom(0) {
 		s.openTerm()
 	}
-	return s.terms.Record(s.slips.Use(join, early))
+	return s.terms.Record(s.members.slips.Use(join, early))
 }
 
 // awaitWitnesses sends phones an enrolment, and returns nil once it needs no more of them.
@@ -80,12 +80,12 @@ func (s *Server) awaitWitnesses(member roster.Member, waited time.Duration) erro
 
 // considerFounding runs before any entry is sent, so that each phone has its record first.
 func (s *Server) considerFounding() {
-	begun := len(s.history.Extent)+len(s.sequencer.Uncommitted()) > 0
-	change, closed := s.founding.Consider(s.now.Mono, s.history.Extent, begun)
+	begun := len(s.history.Extent)+len(s.writes.sequencer.Uncommitted()) > 0
+	change, closed := s.members.founding.Consider(s.now.Mono, s.history.Extent, begun)
 	if change != nil {
 		_ = s.announce(*change) // the term is open, so it cannot fail
 	}
 	if closed {
-		s.founding.Close()
+		s.members.founding.Close()
 	}
 }

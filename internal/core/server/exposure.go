@@ -10,27 +10,27 @@ func (s *Server) Exposure() Exposure {
 	facts := exposure.Facts{
 		History:       s.history,
 		Clock:         s.clock,
-		Unsafe:        s.replicator.Unsafe(),
+		Unsafe:        s.writes.replicator.Unsafe(),
 		Expected:      s.clients.ExpectedLines(),
-		Unheard:       s.accounts.Site().Unheard,
-		AbsentBefore:  s.accounts.AbsentBefore(),
-		SmallestShift: s.accounts.SmallestShift(),
-		PhonesFull:    s.accounts.PhonesFull(),
+		Unheard:       s.upkeep.accounts.Site().Unheard,
+		AbsentBefore:  s.upkeep.accounts.AbsentBefore(),
+		SmallestShift: s.upkeep.accounts.SmallestShift(),
+		PhonesFull:    s.upkeep.accounts.PhonesFull(),
 		NoCustody:     s.cfg.NoCustody,
 	}
-	facts.Pages, facts.Loose = s.accounts.Catalogue()
-	facts.Large = s.large.Use(facts.Pages)
+	facts.Pages, facts.Loose = s.upkeep.accounts.Catalogue()
+	facts.Large = s.upkeep.large.Use(facts.Pages)
 	seals := custody.NewTally(facts.Pages)
 	for _, h := range s.clients.All {
-		if !s.accounts.ReliedOn(h) {
+		if !s.upkeep.accounts.ReliedOn(h) {
 			continue
 		}
 		phone := exposure.Phone{
-			Name: h.Label, Ward: h.Ward, Online: h.Session != nil, Room: h.Space.Room, Whole: h.Holdings.Whole,
-			Keeper: s.accounts.Keeper(h, seals), LargeShares: s.accounts.LargeShares(h), LastSync: s.syncer.LastSync(h),
+			Name: h.Member.Label, Ward: h.Member.Ward, Online: h.Session != nil, Room: h.Space.Room, Whole: h.Holdings.Whole,
+			Keeper: s.upkeep.accounts.Keeper(h, seals), LargeShares: s.upkeep.accounts.LargeShares(h), LastSync: s.upkeep.syncer.LastSync(h),
 		}
 		if phone.Online {
-			phone.Outbox = s.receipts.Pending(h.Session)
+			phone.Outbox = s.writes.receipts.Pending(h.Session)
 		}
 		facts.Phones = append(facts.Phones, phone)
 	}

@@ -15,34 +15,34 @@ import (
 
 // survey has the planner look afresh at what the clients hold, if that is due.
 func (s *Server) survey() {
-	if !s.fetcher.TimeToSurvey(s.now.Mono) {
+	if !s.rebuild.fetcher.TimeToSurvey(s.now.Mono) {
 		return
 	}
 	for _, h := range s.clients.All {
 		s.rate(h)
 	}
-	s.fetcher.Survey(s.now.Mono)
-	s.transfers.Wake()
+	s.rebuild.fetcher.Survey(s.now.Mono)
+	s.air.transfers.Wake()
 }
 
 // working reports whether anything that is within reach has still to be fetched or taken in.
 func (s *Server) working() bool {
 	s.survey()
-	return s.terms.Open() == 0 || s.fetcher.Busy() || s.outboxes.Coming()
+	return s.terms.Open() == 0 || s.rebuild.fetcher.Busy() || s.writes.outboxes.Coming()
 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.
 func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duration {
-	if !s.fetcher.Wants(kind) {
+	if !s.rebuild.fetcher.Wants(kind) {
 		return 0
 	}
-	opening := recovery.Opening{Now: s.now.Mono, Transfers: s.transfers, Medium: m, Kind: kind}
-	if piece, ok := s.fetcher.Next(opening, s.terms.Last() != 0 || s.cfg.Rehearsal != nil); ok {
+	opening := recovery.Opening{Now: s.now.Mono, Transfers: s.air.transfers, Medium: m, Kind: kind}
+	if piece, ok := s.rebuild.fetcher.Next(opening, s.terms.Last() != 0 || s.cfg.Rehearsal != nil); ok {
 		return s.askPiece(piece, nil)
 	}
-	if u := s.transfers.Longest(m, kind); u != nil {
-		if piece, ok := s.fetcher.Help(opening, u, uploadOf(u).piece); ok {
+	if u := s.air.transfers.Longest(m, kind); u != nil {
+		if piece, ok := s.rebuild.fetcher.Help(opening, u, uploadOf(u).piece); ok {
 			return s.askPiece(piece, u)
 		}
 	}
@@ -52,32 +52,34 @@ func (s *Server) askHistory(m *transfer.Medium, kind transfer.Kind) time.Duratio
 // askPiece asks for a piece, or for help with the one that another upload is bringing.
 func (s *Server) askPiece(piece planner.Piece, helped *transfer.Upload) time.Duration {
 	c := clients.Of(piece.Holder).Session
-	u := &upload{session: c, piece: piece, proofs: s.fetcher.NeedsProofs(piece)}
+	u := &upload{session: c, piece: piece, proofs: s.rebuild.fetcher.NeedsProofs(piece)}
 	u.Helps = helped
 	kind := transfer.History
 	if piece.Stage == planner.Tail || helped != nil && helped.Kind == transfer.Tail {
 		kind = transfer.Tail
 	}
 	first, airtime := s.startUpload(u, kind)
-	s.sendNow(c, s.fetcher.Request(piece, first))
+	s.sendNow(c, s.rebuild.fetcher.Request(piece, first))
 	return airtime
 }
 
 // askedTooLittle reports whether symbols were asked for with no proofs, and their page has come to need them since.
 // That is no fault of the phone's, so it must be asked again.
-func (s *Server) askedTooLittle(u *upload) bool { return !u.proofs && s.fetcher.NeedsProofs(u.piece) }
+func (s *Server) askedTooLittle(u *upload) bool {
+	return !u.proofs && s.rebuild.fetcher.NeedsProofs(u.piece)
+}
 
 // takeHistory takes the answer to a piece, which is nil if it was spoiled on the way.
-func (s *Server) takeHistory(from *holder, piece planner.Piece, answer wire.Message) planner.Outcome {
+func (s *Server) takeHistory(from *client, piece planner.Piece, answer wire.Message) planner.Outcome {
 	delivered := false
 	switch m := answer.(type) {
 	case *wire.Runs:
-		for _, r := range s.fetcher.Believed(piece, m.Runs) {
+		for _, r := range s.rebuild.fetcher.Believed(piece, m.Runs) {
 			added, err := s.keep(r)
 			delivered = delivered || added || err == nil && piece.Level == run.Sliced
 		}
 	case *wire.Symbols:
-		delivered = s.fetcher.TakeSymbols(s.now.Mono, from.Phone, piece, m.Shares)
+		delivered = s.rebuild.fetcher.TakeSymbols(s.now.Mono, from.Member.Phone, piece, m.Shares)
 	}
 	if delivered {
 		return planner.Delivered
@@ -87,17 +89,17 @@ func (s *Server) takeHistory(from *holder, piece planner.Piece, answer wire.Mess
 
 // keep stores a run that has been verified or made here, and tells every part that goes by the stored runs.
 func (s *Server) keep(r run.Run) (added bool, err error) {
-	kept, err := s.fetcher.Keep(r)
+	kept, err := s.rebuild.fetcher.Keep(r)
 	if err != nil {
-		s.afterRepair(s.repairer.CheckParts(r))
+		s.afterRepair(s.upkeep.repairer.CheckParts(r))
 		return false, err
 	}
-	s.accounts.NoteSize(r)
+	s.upkeep.accounts.NoteSize(r)
 	if kept.Absorbing {
 		s.directory.opened.Arrived(kept.Item, s.clock.Wall())
 	}
 	s.clock.Reached(kept.Item.Time)
-	s.compactor.Consider(kept.Item.Span.Page())
+	s.upkeep.compactor.Consider(kept.Item.Span.Page())
 	return kept.Added, nil
 }
 
@@ -110,45 +112,45 @@ func (s *Server) keepOwn(runs []run.Run) {
 
 // absorbed follows each of the ledger's jobs.
 func (s *Server) absorbed() {
-	s.transfers.Wake()
-	s.replicator.Recount()
-	s.filler.Absorbed(s.planner.Busy())
+	s.air.transfers.Wake()
+	s.writes.replicator.Recount()
+	s.rebuild.filler.Absorbed(s.rebuild.planner.Busy())
 }
 
 func (s *Server) decodeSymbols() {
-	for _, job := range s.fetcher.Decode(s.now.Mono) {
+	for _, job := range s.rebuild.fetcher.Decode(s.now.Mono) {
 		start(s, job)
 	}
 }
 
 func (s *Server) onDecoded(result recovery.Decoded) {
-	switch s.fetcher.FinishDecoding(result) {
+	switch s.rebuild.fetcher.FinishDecoding(result) {
 	case recovery.Genuine:
 		_, _ = s.keep(result.Run) // if its index has gone meanwhile, the page is fetched again
 	case recovery.Excluded:
-		s.salvager.NoteSealedLate(result.Block.Span)
+		s.rebuild.salvager.NoteSealedLate(result.Block.Span)
 	}
-	s.planner.Review(result.Block.Span.Page())
+	s.rebuild.planner.Review(result.Block.Span.Page())
 	s.decodeSymbols() // or, until the next Drain, a reader could be told of gaps
-	s.transfers.Wake()
+	s.air.transfers.Wake()
 }
 
 // stillFilling reports whether any hole may yet be filled from another copy of its event, or from an excluded run.
-func (s *Server) stillFilling() bool { return s.filler.Busy() || s.salvager.Busy() }
+func (s *Server) stillFilling() bool { return s.rebuild.filler.Busy() || s.rebuild.salvager.Busy() }
 
 func (s *Server) fill() {
-	fetching := s.planner.Busy()
+	fetching := s.rebuild.planner.Busy()
 	s.ledger.ExpectSlices(fetching)
-	start(s, s.filler.Fill(s.now.Mono, fetching, s.sealer.Signer()))
+	start(s, s.rebuild.filler.Fill(s.now.Mono, fetching, s.air.sealer.Signer()))
 }
 
 func (s *Server) onFilled(result recovery.Filled) {
-	refusals := s.filler.Finish(s.now.Mono, result)
+	refusals := s.rebuild.filler.Finish(s.now.Mono, result)
 	s.keepOwn(result.Runs)
 	for _, refusal := range refusals {
 		e := refusal.Entry
 		if c := refusal.From; c != nil && c.Fenced {
-			s.receipts.Withdraw(c, e.Position)
+			s.writes.receipts.Withdraw(c, e.Position)
 			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: "it differs from the event that was stamped under its id"})
 		}
 	}

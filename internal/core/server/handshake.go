@@ -14,15 +14,15 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 	s.terms.NoteArrival()
 	switch m := m.(type) {
 	case *wire.Hello:
-		challenge, err := s.gate.Challenge(c, m, s.terms.Last())
+		challenge, err := s.members.gate.Challenge(c, m, s.terms.Last())
 		if err == nil {
 			s.sendNow(c, challenge)
 		}
 		return err
 	case *wire.Proof:
-		return s.gate.TakeProof(c, m)
+		return s.members.gate.TakeProof(c, m)
 	case *wire.Roster:
-		if err := s.gate.TakeRoster(c); err != nil {
+		if err := s.members.gate.TakeRoster(c); err != nil {
 			return err
 		}
 		return s.mergeRoster(m.Pieces)
@@ -32,7 +32,7 @@ func (s *Server) handshake(c *session, m wire.Message) error {
 
 // admit judges the clients in the lobby.
 func (s *Server) admit() {
-	s.gate.Serve(func(c *session) (done bool) {
+	s.members.gate.Serve(func(c *session) (done bool) {
 		client, err := s.identify(c)
 		switch {
 		case err == nil:
@@ -49,17 +49,17 @@ func (s *Server) admit() {
 }
 
 // identify finds who a client in the lobby is, and enrols it first if it is joining.
-func (s *Server) identify(c *session) (*holder, error) {
-	ask, err := s.gate.CheckRoster(c)
+func (s *Server) identify(c *session) (*client, error) {
+	ask, err := s.members.gate.CheckRoster(c)
 	if ask != nil {
 		s.sendNow(c, ask)
 	}
 	if err != nil {
 		return nil, err
 	}
-	proof := s.gate.Proof(c)
+	proof := s.members.gate.Proof(c)
 	if proof.Mirror != nil {
-		if err := s.gate.CheckMirror(c); err != nil {
+		if err := s.members.gate.CheckMirror(c); err != nil {
 			return nil, err
 		}
 		return s.mirrorOf(proof), nil
@@ -69,20 +69,20 @@ func (s *Server) identify(c *session) (*holder, error) {
 			return nil, err
 		}
 	}
-	member, err := s.gate.Member(c)
+	member, err := s.members.gate.Member(c)
 	if err != nil {
 		return nil, err
 	}
 	h := s.clients.Phone(member)
-	if s.gate.GivenUp(c, h) {
+	if s.members.gate.GivenUp(c, h) {
 		return nil, admission.ErrHangUp
 	}
 	return h, s.checkBoots(h, proof.Boots)
 }
 
 // checkBoots keeps a device waiting if its boots change the roster, since it may then be on another line.
-func (s *Server) checkBoots(h *holder, boots []uint64) error {
-	ok, change := s.clones.Check(h, boots, s.terms.Open() != 0)
+func (s *Server) checkBoots(h *client, boots []uint64) error {
+	ok, change := s.members.clones.Check(h, boots, s.terms.Open() != 0)
 	if ok {
 		return nil
 	}
@@ -95,21 +95,21 @@ func (s *Server) checkBoots(h *holder, boots []uint64) error {
 	return cmp.Or(s.announce(*change), admission.ErrNotYet)
 }
 
-func (s *Server) seat(c *session, h *holder) {
+func (s *Server) seat(c *session, h *client) {
 	if h.Session != nil {
 		s.drop(h.Session)
 	}
-	s.gate.Seat(c, h)
-	c.Peer = s.transfers.Join(s.now.Mono, c, &h.Link, h.Wired, s.gate.Trip(c))
-	h.Retry(s.repairer.FoundForgery())
-	s.retirements.Seated(h, s.gate.Proof(c).Boots)
-	report := s.gate.Proof(c).Report
+	s.members.gate.Seat(c, h)
+	c.Peer = s.air.transfers.Join(s.now.Mono, c, &h.Link, h.Wired, s.members.gate.Trip(c))
+	h.Retry(s.upkeep.repairer.FoundForgery())
+	s.members.retirements.Seated(h, s.members.gate.Proof(c).Boots)
+	report := s.members.gate.Proof(c).Report
 	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {
 		s.drop(c)
 		return
 	}
 	// While the first term is about to open, a phone is welcomed only once, with the term. That spares two turns on the air.
-	if report == nil || h.Revoked || !s.terms.OpeningSoon() {
+	if report == nil || h.Member.Revoked || !s.terms.OpeningSoon() {
 		s.welcome(c)
 	}
 }
@@ -118,9 +118,9 @@ func (s *Server) seat(c *session, h *holder) {
 // revocations that most phones know of have been heard.
 func (s *Server) welcome(c *session) {
 	s.endUploads(func(u *upload) bool { return u.session == c && !u.isHistory() })
-	s.transfers.EndDownloads(c.Peer)
+	s.air.transfers.EndDownloads(c.Peer)
 	s.resetSession(c)
-	m := &wire.Welcome{Revoked: c.Client.Revoked, Hush: s.hush.Tell(c)}
+	m := &wire.Welcome{Revoked: c.Client.Member.Revoked, Hush: s.air.hush.Tell(c)}
 	if s.terms.Open() != 0 && !m.Revoked {
 		m.Term = s.terms.Open()
 		m.Pieces = wire.Fitting(s.roster.Beyond(c.RosterSent))

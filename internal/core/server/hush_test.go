@@ -17,7 +17,7 @@ func (c *crowd) rebuildOf(entries uint32) {
 	h.Holdings = h.Holdings.With(offered, run.Whole|run.Paged)
 	h.Ready = true
 	c.history.Extent = c.history.Extent.OfTerm(c.terms.Open()).Union(event.Spans{offered})
-	c.fetcher.Resurvey()
+	c.rebuild.fetcher.Resurvey()
 	c.now.Mono += time.Second
 	c.survey()
 	c.reviewHush()

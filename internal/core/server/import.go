@@ -16,16 +16,16 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	if s.terms.Open() == 0 {
 		return event.Position{}, ErrNotStamping
 	}
-	if s.sequencer.PageFull() {
+	if s.writes.sequencer.PageFull() {
 		s.openTerm()
 	}
 	if stamped > 0 && !s.Has(e.ID) {
-		s.sequencer.Stamp(e, min(stamped, s.clock.Wall()/1000))
+		s.writes.sequencer.Stamp(e, min(stamped, s.clock.Wall()/1000))
 	}
 	at := s.place(e)
 	placed := event.Spans{at.Span()}
-	s.replicator.Await(placed)
-	s.replicator.Defer(placed)
+	s.writes.replicator.Await(placed)
+	s.writes.replicator.Defer(placed)
 	return at, nil
 }
 
@@ -34,10 +34,10 @@ func (s *Server) ImportForReview(e event.Event) error {
 	if err := e.Check(); err != nil {
 		return err
 	}
-	if s.review.Full() {
+	if s.rebuild.review.Full() {
 		return errors.New("no more events can be held for review")
 	}
-	s.review.Hold(&e)
+	s.rebuild.review.Hold(&e)
 	return nil
 }
 
@@ -49,5 +49,5 @@ func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }
 
 // Unsafe is those of some positions that are not yet on enough phones.
 func (s *Server) Unsafe(set event.Spans) event.Spans {
-	return s.shares.Unsafe(set)
+	return s.upkeep.shares.Unsafe(set)
 }

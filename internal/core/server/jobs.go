@@ -32,7 +32,7 @@ func start[Result any](s *Server, job func() Result) {
 func (s *Server) onResult(result any) {
 	switch r := result.(type) {
 	case delivery.Built:
-		s.lanes.Finish(r)
+		s.air.lanes.Finish(r)
 	case checkpoints.Comparison:
 		s.checkpoints.Checked(r, s.now.Mono)
 	case checkpoints.Signing:
@@ -40,7 +40,7 @@ func (s *Server) onResult(result any) {
 	case rollcall.LastShift:
 		s.roll.NoteLastShift(r)
 	case *sequencer.Batch:
-		s.intake.Unpacked(r)
+		s.writes.intake.Unpacked(r)
 		s.takeBatches(r.From)
 	case guidance.Pressed:
 		s.directory.publisher.Finish(r, s.now.Mono)
@@ -51,7 +51,7 @@ func (s *Server) onResult(result any) {
 	case compaction.Result:
 		s.onCompacted(r)
 	case repair.Scrubbed:
-		s.afterRepair(s.repairer.FinishScrub(r))
+		s.afterRepair(s.upkeep.repairer.FinishScrub(r))
 	case repair.Reread:
 		s.onReread(r)
 	case recovery.Decoded:
@@ -59,16 +59,29 @@ func (s *Server) onResult(result any) {
 	case recovery.Filled:
 		s.onFilled(r)
 	case review.Gathered:
-		start(s, s.salvager.Open(r))
+		start(s, s.rebuild.salvager.Open(r))
 	case review.Opened:
 		s.onExcludedOpened(r)
 	case lists.Taken:
-		s.lister.Finish(s.now.Mono, r)
+		s.reads.lister.Finish(s.now.Mono, r)
 	case keeping.Measured:
 		s.onMeasured(r)
 	case keeping.Sampled:
-		s.shares.FinishSample(r)
+		s.upkeep.shares.FinishSample(r)
 	default:
 		panic(fmt.Sprintf("a job returned a %T, which nothing takes", r))
 	}
+}
+
+// later runs work off the server's thread.
+func (s *Server) later(work Job) {
+	epoch := s.epoch
+	s.out.Jobs = append(s.out.Jobs, func() func() {
+		finish := work()
+		return func() {
+			if s.epoch == epoch {
+				finish()
+			}
+		}
+	})
 }

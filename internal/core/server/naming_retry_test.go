@@ -14,16 +14,16 @@ import (
 func TestAnIndexThatCouldNotBeMadeIsMadeAgain(t *testing.T) {
 	c := newCrowd(t, event.SafeCopies)
 	c.stamp(2 * replication.ManyUnnamed)
-	c.replicator.SpreadIndexes()
+	c.writes.replicator.SpreadIndexes()
 	kept := func() bool { // an index that was sealed for keepers is used again, so nothing new is made
 		made := delivery.Sources{}
-		c.replicator.IndexRuns(made, c.replicator.Unnamed())
+		c.writes.replicator.IndexRuns(made, c.writes.replicator.Unnamed())
 		return len(made) == 0
 	}
 	if !kept() {
 		t.Fatal("the keepers' index is not kept")
 	}
-	c.lanes.Add(c.phones[0], delivery.Prompt, delivery.Runs(wire.Runs{}, delivery.Source{
+	c.air.lanes.Add(c.phones[0], delivery.Prompt, delivery.Runs(wire.Runs{}, delivery.Source{
 		Quick: true, Runs: func() ([]run.Run, error) { return nil, ledger.ErrStale },
 	}))
 	c.startDeliveries(delivery.Prompt)

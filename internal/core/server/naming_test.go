@@ -11,7 +11,7 @@ import (
 func TestOutboxesWaitForKeepersThatAreBehindUntilTheyStopNaming(t *testing.T) {
 	c := newCrowd(t, 10)
 	c.stamp(6000)
-	c.replicator.SpreadIndexes()
+	c.writes.replicator.SpreadIndexes()
 	c.declare(1000, c.phones...)
 	if c.pump(); len(sent[*wire.AskOutbox](c)) > 0 {
 		t.Error("more writes were asked for, with thousands still to be named")
@@ -27,7 +27,7 @@ func TestNoMoreWritesAreAskedForThanKeepersCanName(t *testing.T) {
 	const outbox = 1000
 	c := newCrowd(t, 100)
 	c.declare(outbox, c.phones...)
-	for c.askOutbox(c.transfers.Air(), transfer.Outboxes) > 0 { // as if there were room for all
+	for c.askOutbox(c.air.transfers.Air(), transfer.Outboxes) > 0 { // as if there were room for all
 	}
 	if asked := outbox * len(sent[*wire.AskOutbox](c)); asked != 33*outbox {
 		t.Errorf("%d writes were asked for at once", asked)

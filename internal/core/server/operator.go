@@ -15,7 +15,7 @@ func (s *Server) Revoke(name string) error {
 	if err != nil {
 		return err
 	}
-	m, err := s.desk.Named(name)
+	m, err := s.members.desk.Named(name)
 	if err != nil && cancelled > 0 {
 		return nil // no phone had joined yet
 	}
@@ -27,7 +27,7 @@ func (s *Server) Revoke(name string) error {
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	s.Commit() // so that the revocation lists all that is stamped
-	return s.desk.Revocation(phone, s.rebuilding())
+	return s.members.desk.Revocation(phone, s.rebuilding())
 }
 
 // act announces the change that the desk has made of a request, if there is one.
@@ -39,17 +39,19 @@ func (s *Server) act(change *roster.Change, err error) error {
 }
 
 // ChangeWard has a phone serve another ward or, with none, every ward. No patient moves.
-func (s *Server) ChangeWard(name, ward string) error { return s.act(s.desk.ChangeWard(name, ward)) }
+func (s *Server) ChangeWard(name, ward string) error {
+	return s.act(s.members.desk.ChangeWard(name, ward))
+}
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (s *Server) WriteOffPhone(name string, off bool) error {
-	return s.act(s.desk.WriteOffPhone(name, off))
+	return s.act(s.members.desk.WriteOffPhone(name, off))
 }
 
 // WriteOffGap stops some missing positions holding the site in the gaps state, or undoes that. They stay listed,
 // and are still fetched if a holder turns up.
 func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
-	return s.act(s.desk.WriteOffGap(gap, off))
+	return s.act(s.members.desk.WriteOffGap(gap, off))
 }
 
 // RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.
@@ -91,7 +93,7 @@ func (s *Server) ConfirmRoster() error {
 		return ErrNotStamping
 	case len(awaited) == 0 && s.roster.Founded(s.history.Extent):
 		return nil
-	case !s.founding.Founder() && s.rebuilding():
+	case !s.members.founding.Founder() && s.rebuilding():
 		return errors.New("wait for the rebuild to end, since the phones may yet bring the rest of the roster")
 	}
 	return s.announce(roster.Change{Founding: &roster.Founding{Confirmed: true, Lost: awaited}})

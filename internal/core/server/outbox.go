@@ -16,8 +16,8 @@ import (
 func (s *Server) afterRebuild() bool { return s.roll.Over() && !s.wasWorking }
 
 func (s *Server) onWaiting(c *session, m *wire.Waiting) {
-	s.outboxes.Waiting(c, m, s.afterRebuild())
-	for u := range s.transfers.Uploads() {
+	s.writes.outboxes.Waiting(c, m, s.afterRebuild())
+	for u := range s.air.transfers.Uploads() {
 		if u.Peer == c.Peer && uploadOf(u).isOutbox() {
 			u.Awaited = true
 		}
@@ -26,27 +26,27 @@ func (s *Server) onWaiting(c *session, m *wire.Waiting) {
 
 // askOutbox asks for a batch of one kind, and returns the airtime of the request.
 func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration {
-	if !s.outboxes.Any() || s.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
+	if !s.writes.outboxes.Any() || s.writes.replicator.NamingBehind() || kind != transfer.LiveOutboxes && m.Dozing(s.now.Mono) {
 		return 0
 	}
 	turn := outboxes.Turn{
 		Kind:          kind,
-		OnMedium:      func(h *holder) bool { return s.mediumOf(h) == m },
-		HistoryComing: sync.OnceValue(func() bool { return s.planner.Busy() || s.ledger.Behind() }),
+		OnMedium:      func(h *client) bool { return s.mediumOf(h) == m },
+		HistoryComing: sync.OnceValue(func() bool { return s.rebuild.planner.Busy() || s.ledger.Behind() }),
 		TailComing:    sync.OnceValue(s.tailComing),
 	}
-	c := s.outboxes.Next(turn)
+	c := s.writes.outboxes.Next(turn)
 	if c == nil {
 		return 0
 	}
-	kind, leaveOut := s.outboxes.Start(c, turn.HistoryComing())
+	kind, leaveOut := s.writes.outboxes.Start(c, turn.HistoryComing())
 	first, airtime := s.startUpload(&upload{session: c}, kind)
 	s.sendNow(c, &wire.AskOutbox{Read: first, Held: leaveOut})
 	return airtime
 }
 
 func (s *Server) tailComing() bool {
-	return s.planner.Stage() == planner.Tail || slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
+	return s.rebuild.planner.Stage() == planner.Tail || slices.ContainsFunc(s.history.Extent, func(term event.Span) bool {
 		return term.Term != s.terms.Open() && s.ledger.Absorbing(term.Last().Page())
 	})
 }

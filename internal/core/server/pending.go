@@ -4,7 +4,7 @@ package server
 // undone if this server were lost now.
 func (s *Server) Pending() []string {
 	witnesses := s.witnesses()
-	pending := s.desk.Pending(witnesses, s.replicator.Unsafe())
+	pending := s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe())
 	for _, m := range witnesses.Unproven {
 		pending = append(pending, "the enrolment of phone "+m.Label)
 	}
@@ -15,12 +15,12 @@ func (s *Server) Pending() []string {
 // that are known to be away, and reports whether enough phones are connected for the rest to be safe soon.
 func (s *Server) Unsettled() (pending []string, soon bool) {
 	witnesses := s.witnesses()
-	return s.desk.Pending(witnesses, s.replicator.Unsafe()), s.clients.CountOnline() >= witnesses.Quorum()
+	return s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe()), s.clients.CountOnline() >= witnesses.Quorum()
 }
 
 // shareActs gives every connected phone the acts that it lacks, such as those that came from another server.
 func (s *Server) shareActs() {
-	if !s.desk.TakeNews() {
+	if !s.members.desk.TakeNews() {
 		return
 	}
 	for _, c := range s.clients.Seated() {

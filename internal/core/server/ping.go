@@ -4,13 +4,13 @@ import "lifeboat/internal/format/wire"
 
 // reviewHush tells the hushed phones when a long rebuild is near its end.
 func (s *Server) reviewHush() {
-	for _, c := range s.hush.Review(s.now.Mono, s.clients, s.entriesToCome) {
+	for _, c := range s.air.hush.Review(s.now.Mono, s.clients, s.entriesToCome) {
 		s.pong(c)
 	}
 }
 
 func (s *Server) entriesToCome() int {
-	if !s.planner.Busy() {
+	if !s.rebuild.planner.Busy() {
 		return 0
 	}
 	missing, _ := s.history.Missing()
@@ -18,8 +18,8 @@ func (s *Server) entriesToCome() int {
 }
 
 func (s *Server) pong(c *session) {
-	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.hush.Tell(c), WaitingFor: s.planner.Shortfall(), Troubles: s.troubles})
+	s.sendNow(c, &wire.Ping{Rebuilding: s.wasWorking, Hush: s.air.hush.Tell(c), WaitingFor: s.rebuild.planner.Shortfall(), Troubles: s.air.troubles})
 }
 
 // Warn has pings tell the phones what protection the site has lost.
-func (s *Server) Warn(troubles wire.Troubles) { s.troubles = troubles }
+func (s *Server) Warn(troubles wire.Troubles) { s.air.troubles = troubles }

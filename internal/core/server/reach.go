@@ -11,7 +11,7 @@ const inTouchFor = 5 * time.Second
 // PhonesInTouch counts the phones that are connected and have spoken lately. Of two servers, the one with more leads.
 func (s *Server) PhonesInTouch() (n int) {
 	for _, c := range s.clients.Seated() {
-		if h := c.Client; h.Mirror == nil && !h.Revoked && s.now.Mono-c.LastHeard < inTouchFor {
+		if h := c.Client; h.Mirror == nil && !h.Member.Revoked && s.now.Mono-c.LastHeard < inTouchFor {
 			n++
 		}
 	}

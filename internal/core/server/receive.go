@@ -50,7 +50,7 @@ func (s *Server) ReceiveCheckpoints(sender roster.Member, issues []checkpoint.Is
 	if sender.Revoked {
 		return
 	}
-	from := &holder{Member: sender} // a stand-in, since the phone itself has not been heard
+	from := &client{Member: sender} // a stand-in, since the phone itself has not been heard
 	defer s.checkpoints.Forget(from)
 	var names []checkpoint.Name
 	for _, issue := range issues {
@@ -78,7 +78,7 @@ func (s *Server) ReceiveRun(r run.Run) (event.Spans, error) {
 	if _, err := s.keep(r); err != nil {
 		return nil, err
 	}
-	s.fetcher.Resurvey()
+	s.rebuild.fetcher.Resurvey()
 	return lacked, nil
 }
 
@@ -89,27 +89,27 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 		return nil, ErrNotSealed
 	}
 	lacked := s.lacked(sh.Block.Span)
-	if len(lacked) == 0 || sh.Block.Layer == share.Essentials && s.fetcher.HasEssentialsOf(sh.Block) {
+	if len(lacked) == 0 || sh.Block.Layer == share.Essentials && s.rebuild.fetcher.HasEssentialsOf(sh.Block) {
 		return nil, nil
 	}
 	if s.history.Void.Overlaps(sh.Block.Span) || !sh.Proved(phone, s.roster) {
 		return nil, ErrNotSealed
 	}
 	s.history.Extend(event.Spans{sh.Block.Span})
-	s.fetcher.Resurvey()
-	if !s.fetcher.Pile.Add(s.now.Mono, phone, sh, s.roster) {
+	s.rebuild.fetcher.Resurvey()
+	if !s.rebuild.fetcher.Pile.Add(s.now.Mono, phone, sh, s.roster) {
 		return nil, nil
 	}
 	return lacked, nil
 }
 
 // ParkSymbols writes out all the symbols that wait for more phones, since a file cannot be asked for them again.
-func (s *Server) ParkSymbols() { s.fetcher.Pile.Park(math.MaxInt64) }
+func (s *Server) ParkSymbols() { s.rebuild.fetcher.Pile.Park(math.MaxInt64) }
 
 // Fetching reports whether history is on its way in. A write that is stamped meanwhile may get a second stamp.
 func (s *Server) Fetching() bool {
 	s.survey()
-	return s.terms.Open() == 0 || s.fetcher.Busy() || s.stillFilling()
+	return s.terms.Open() == 0 || s.rebuild.fetcher.Busy() || s.stillFilling()
 }
 
 // CountHeld is how many of some positions the server holds whole.

@@ -17,7 +17,7 @@ type Rehearsal struct {
 // are still being copied. Those would come from their authors' outboxes, which a rehearsal leaves alone.
 func (s *Server) Saved() (saved event.Spans, notYet int) {
 	held := s.ledger.Held(s.history.Extent)
-	saved = held.Minus(s.replicator.Unsafe()).Minus(s.large.CrowdedOut())
+	saved = held.Minus(s.writes.replicator.Unsafe()).Minus(s.upkeep.large.CrowdedOut())
 	return saved, held.Len() - saved.Len()
 }
 
@@ -25,18 +25,18 @@ func (s *Server) Saved() (saved event.Spans, notYet int) {
 func (s *Server) Connected() map[Conn]string {
 	names := map[Conn]string{}
 	for c := range s.clients.Online {
-		names[c.Conn] = c.Client.Label
+		names[c.Conn] = c.Client.Member.Label
 	}
 	return names
 }
 
 // Transferring reports whether any long message is crossing the air, or any history is to be fetched.
 func (s *Server) Transferring() bool {
-	for range s.transfers.Uploads() {
+	for range s.air.transfers.Uploads() {
 		return true
 	}
 	for lane := transfer.Prompt; lane <= transfer.Routine; lane++ {
-		if s.transfers.Downloads(lane) > 0 {
+		if s.air.transfers.Downloads(lane) > 0 {
 			return true
 		}
 	}
@@ -55,7 +55,7 @@ func (s *Server) Rehearsed() Rehearsed {
 	s.survey()
 	return Rehearsed{
 		Held:             s.ledger.Held(s.cfg.Rehearsal.Of),
-		Working:          s.fetcher.Busy(),
-		WaitingForPhones: s.planner.Shortfall(),
+		Working:          s.rebuild.fetcher.Busy(),
+		WaitingForPhones: s.rebuild.planner.Shortfall(),
 	}
 }

@@ -9,39 +9,41 @@ import (
 
 // repair acts on what the ledger has found broken. It is the one place where the server reloads.
 func (s *Server) repair() {
-	s.afterRepair(s.repairer.TakeFaults())
-	if s.review.DeleteDamaged() || s.mustReload {
+	s.afterRepair(s.upkeep.repairer.TakeFaults())
+	if s.rebuild.review.DeleteDamaged() || s.mustReload {
 		s.reload()
 	}
 }
 
 // watchDisk starts the reads that look for damage, and those that try a failed read again.
 func (s *Server) watchDisk() {
-	start(s, s.repairer.Scrub(s.now.Mono))
-	start(s, s.repairer.Reread(s.now.Mono))
+	start(s, s.upkeep.repairer.Scrub(s.now.Mono))
+	start(s, s.upkeep.repairer.Reread(s.now.Mono))
 }
 
 func (s *Server) onReread(result repair.Reread) {
 	for _, it := range result.Readable {
-		s.afterRepair(s.repairer.Reinstate(it))
+		s.afterRepair(s.upkeep.repairer.Reinstate(it))
 	}
-	s.afterRepair(s.repairer.FinishReread(result))
+	s.afterRepair(s.upkeep.repairer.FinishReread(result))
 }
 
 // discard sets aside a stored run that could not be read.
-func (s *Server) discard(it runstore.Item, err error) { s.afterRepair(s.repairer.Discard(it, err)) }
+func (s *Server) discard(it runstore.Item, err error) {
+	s.afterRepair(s.upkeep.repairer.Discard(it, err))
+}
 
 // afterRepair does what a repair has left to the other parts.
 func (s *Server) afterRepair(needs repair.Needs) {
 	s.mustReload = s.mustReload || needs.Reload
 	if needs.Survey {
-		s.fetcher.Resurvey()
+		s.rebuild.fetcher.Resurvey()
 	}
 	if len(needs.Recommit) > 0 {
-		s.sequencer.Recommit(needs.Recommit)
+		s.writes.sequencer.Recommit(needs.Recommit)
 	}
 	if needs.Quarantine {
-		s.salvager.Quarantine(&s.damage)
+		s.rebuild.salvager.Quarantine(&s.damage)
 	}
 }
 

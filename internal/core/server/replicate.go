@@ -9,30 +9,32 @@ import (
 // This file tells package replication what it needs to know of the other parts.
 
 // countCopies tells authors which of their writes have become safe.
-func (s *Server) countCopies() { s.receipts.NoteSafe(s.replicator.Count(s.accounts.SafeInShares)) }
+func (s *Server) countCopies() {
+	s.writes.receipts.NoteSafe(s.writes.replicator.Count(s.upkeep.accounts.SafeInShares))
+}
 
 func (s *Server) spreadCopies() {
-	if !s.replicator.CopiesDue(s.planner.Busy()) {
+	if !s.writes.replicator.CopiesDue(s.rebuild.planner.Busy()) {
 		return
 	}
-	s.replicator.SpreadCopies(replication.Round{
+	s.writes.replicator.SpreadCopies(replication.Round{
 		Rebuilding:    s.working(),
 		WasRebuilding: s.wasWorking,
-		BacklogComing: s.outboxes.BacklogComing(),
+		BacklogComing: s.writes.outboxes.BacklogComing(),
 		CoreToSpare:   s.coreToSpare(),
-		PhonesFull:    s.accounts.PhonesFull(),
-		Large:         s.large.Positions(),
-		Compacting:    s.compactor.Pending(),
+		PhonesFull:    s.upkeep.accounts.PhonesFull(),
+		Large:         s.upkeep.large.Positions(),
+		Compacting:    s.upkeep.compactor.Pending(),
 	})
 }
 
 func (s *Server) sendReceipts() {
-	s.receipts.Send(!s.wasWorking && len(s.accounts.Thick()) > 0, s.large.Positions())
+	s.writes.receipts.Send(!s.wasWorking && len(s.upkeep.accounts.Thick()) > 0, s.upkeep.large.Positions())
 }
 
 // recopy takes a census of copies now and then, but not while history is coming in.
 func (s *Server) recopy() {
-	if s.planner.Busy() || s.ledger.Behind() || !s.recopier.BeginCensus() {
+	if s.rebuild.planner.Busy() || s.ledger.Behind() || !s.writes.recopier.BeginCensus() {
 		return
 	}
 	s.eraseRevoked()
@@ -40,20 +42,20 @@ func (s *Server) recopy() {
 		return
 	}
 	shares := s.tendShares()
-	copies, send := s.recopier.Count(replication.Census{
-		Excused:  s.history.LessApart(shares.Tally.Sound()).Union(shares.Album.Sound()).Union(s.large.CrowdedOut()),
-		ReliedOn: s.accounts.ReliedOn,
+	copies, send := s.writes.recopier.Count(replication.Census{
+		Excused:  s.history.LessApart(shares.Tally.Sound()).Union(shares.Album.Sound()).Union(s.upkeep.large.CrowdedOut()),
+		ReliedOn: s.upkeep.accounts.ReliedOn,
 		Early:    s.awaitingReports(),
 	})
 	if !send {
 		return
 	}
-	s.recopier.Send(copies, replication.Mending{
+	s.writes.recopier.Send(copies, replication.Mending{
 		Decodable:  s.history.LessApart(shares.Tally.Outlives(0)),
-		Large:      s.large.Positions(),
-		ShareBytes: s.accounts.ShareBytes,
-		Expecting:  s.accounts.Site().Unheard > 0,
-		PhonesFull: s.accounts.PhonesFull(),
+		Large:      s.upkeep.large.Positions(),
+		ShareBytes: s.upkeep.accounts.ShareBytes,
+		Expecting:  s.upkeep.accounts.Site().Unheard > 0,
+		PhonesFull: s.upkeep.accounts.PhonesFull(),
 	})
 }
 
@@ -64,8 +66,8 @@ func (s *Server) awaitingReports() bool {
 
 // Thin says how much is short of copies, and warns if that is not being put right.
 func (s *Server) Thin() Thin {
-	t := Thin{Entries: s.recopier.Thin()}
-	if !s.recopier.Stuck() {
+	t := Thin{Entries: s.writes.recopier.Thin()}
+	if !s.writes.recopier.Stuck() {
 		return t
 	}
 	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones and in too few shares, and the server cannot make more copies. "+
@@ -78,12 +80,12 @@ func (s *Server) Thin() Thin {
 
 // waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
 func (s *Server) waitingForCopies() int {
-	waiting := s.replicator.Unsafe()
-	if len(s.large.CrowdedOut()) > 0 {
-		waiting = waiting.Union(s.large.CrowdedOut())
+	waiting := s.writes.replicator.Unsafe()
+	if len(s.upkeep.large.CrowdedOut()) > 0 {
+		waiting = waiting.Union(s.upkeep.large.CrowdedOut())
 	}
-	if s.recopier.Thin() == 0 || s.clients.Uncounted() > 0 {
+	if s.writes.recopier.Thin() == 0 || s.clients.Uncounted() > 0 {
 		return waiting.Len()
 	}
-	return s.recopier.CountWith(waiting)
+	return s.writes.recopier.CountWith(waiting)
 }

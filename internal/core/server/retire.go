@@ -5,16 +5,16 @@ import (
 )
 
 // Retire begins the retirement of a phone whose user is leaving.
-func (s *Server) Retire(name string) error { return s.act(s.desk.Retire(name)) }
+func (s *Server) Retire(name string) error { return s.act(s.members.desk.Retire(name)) }
 
 // releaseLeavers tells each retiring phone that is connected when it may erase itself.
 func (s *Server) releaseLeavers() {
-	if !s.retirements.Due(s.now.Mono) {
+	if !s.members.retirements.Due(s.now.Mono) {
 		return
 	}
 	for c := range s.clients.Online {
 		h := c.Client
-		if !h.Retiring || !h.Heard || len(s.receipts.Pending(c)) > 0 || s.working() {
+		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c)) > 0 || s.working() {
 			continue
 		}
 		// The phone holds the roster too.
@@ -25,7 +25,7 @@ func (s *Server) releaseLeavers() {
 		held := h.Holdings.Index.Union(bodies)
 		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.
 		hopeless := s.roster.WrittenOff().Minus(bodies)
-		if len(s.Unsafe(held.Minus(hopeless).Minus(s.accounts.OnlyNames(h)))) == 0 {
+		if len(s.Unsafe(held.Minus(hopeless).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
 	}
@@ -33,9 +33,9 @@ func (s *Server) releaseLeavers() {
 
 // onErased ends a retirement.
 func (s *Server) onErased(c *session) {
-	s.retirements.Erased(c.Client, s.gate.Proof(c).Boots)
-	if h := c.Client; c.Fenced && h.Retiring && !h.Revoked {
-		change := s.revocationOf(h.Phone)
+	s.members.retirements.Erased(c.Client, s.members.gate.Proof(c).Boots)
+	if h := c.Client; c.Fenced && h.Member.Retiring && !h.Member.Revoked {
+		change := s.revocationOf(h.Member.Phone)
 		change.Erased = true
 		_ = s.announce(change) // the session is fenced, so the term is open
 	}

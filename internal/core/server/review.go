@@ -11,7 +11,7 @@ import (
 )
 
 // ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
-func (s *Server) ForReview() []event.Event { return s.review.Events() }
+func (s *Server) ForReview() []event.Event { return s.rebuild.review.Events() }
 
 // Intruded is the events that are in the history and await review, since their phone had been revoked.
 func (s *Server) Intruded() ([]event.Event, error) { return review.ReadIntruded(s.history) }
@@ -21,7 +21,7 @@ func (s *Server) listReview() {
 	if s.history.Term() == 0 {
 		return
 	}
-	if fresh := s.review.TakeUnlisted(); len(fresh) > 0 {
+	if fresh := s.rebuild.review.TakeUnlisted(); len(fresh) > 0 {
 		_ = s.announce(roster.Change{Review: &roster.Review{Events: fresh}}) // the term is open, so it cannot fail
 	}
 }
@@ -42,7 +42,7 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}
 	for _, e := range events {
-		if s.sequencer.PageFull() {
+		if s.writes.sequencer.PageFull() {
 			s.openTerm()
 		}
 		s.place(e)

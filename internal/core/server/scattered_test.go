@@ -29,7 +29,7 @@ func scattered(t testing.TB, phones int) *crowd {
 
 // These counts run on the server's one thread, so nothing is stamped while they last.
 var countsOfCopies = map[string]func(*crowd){
-	"census":   func(c *crowd) { c.recopier.Count(replication.Census{ReliedOn: c.accounts.ReliedOn}) },
+	"census":   func(c *crowd) { c.writes.recopier.Count(replication.Census{ReliedOn: c.upkeep.accounts.ReliedOn}) },
 	"exposure": func(c *crowd) { c.Exposure() },
 	"unsafe":   func(c *crowd) { c.Unsafe(c.history.Extent) },
 }

@@ -15,24 +15,24 @@ const (
 
 // onAskChart ignores a request whose answer is already on its way.
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
-	if !c.Fenced || !s.chartRequests.HasRoom(c, s.lanes.Undelivered(c, delivery.Reading)) {
+	if !c.Fenced || !s.reads.chartRequests.HasRoom(c, s.air.lanes.Undelivered(c, delivery.Reading)) {
 		return
 	}
 	s.Commit()
-	if !s.chartRequests.Add(c, m.Entity, s.stateNow()) {
+	if !s.reads.chartRequests.Add(c, m.Entity, s.stateNow()) {
 		return
 	}
 	s.Hurry(m.Entity, len(m.Have.Held) == 0) // a phone has something of every chart in use
 	answer := s.chartSource(s.standing()).Answer(*m)
-	s.lanes.Add(c, delivery.Reading, delivery.Message{Large: s.ChartWeight(m.Entity) > largeChart, Build: func() (wire.Message, error) { return answer() }})
+	s.air.lanes.Add(c, delivery.Reading, delivery.Message{Large: s.ChartWeight(m.Entity) > largeChart, Build: func() (wire.Message, error) { return answer() }})
 }
 
 // onAskCharts expects a phone to wait for one answer before it asks again.
 func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
-	if !c.Fenced || s.lanes.Undelivered(c, catchingUp) > charts.MaxQueued {
+	if !c.Fenced || s.air.lanes.Undelivered(c, catchingUp) > charts.MaxQueued {
 		return
 	}
 	s.Commit()
 	answer := s.chartSource(s.standing()).AnswerSeveral(m.Charts)
-	s.lanes.Add(c, catchingUp, delivery.Message{Build: func() (wire.Message, error) { return answer() }})
+	s.air.lanes.Add(c, catchingUp, delivery.Message{Build: func() (wire.Message, error) { return answer() }})
 }

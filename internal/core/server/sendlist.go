@@ -8,28 +8,28 @@ import (
 
 // sendLists answers the phones that have asked for the list of charts in use. While a rebuild needs the channel, they wait.
 func (s *Server) sendLists() {
-	if !s.lister.Due(s.now.Mono) || s.working() {
+	if !s.reads.lister.Due(s.now.Mono) || s.working() {
 		return
 	}
 	s.answerLists()
-	if !s.lister.Due(s.now.Mono) {
+	if !s.reads.lister.Due(s.now.Mono) {
 		return
 	}
-	basis := s.lister.Basis(s.clock.Present(), s.sharedVersion())
-	if s.lister.Confirm(s.now.Mono, basis) {
+	basis := s.reads.lister.Basis(s.clock.Present(), s.sharedVersion())
+	if s.reads.lister.Confirm(s.now.Mono, basis) {
 		s.answerLists()
 	} else {
-		start(s, s.lister.Renew(basis, s.historyNow()))
+		start(s, s.reads.lister.Renew(basis, s.historyNow()))
 	}
 }
 
 func (s *Server) answerLists() {
-	for _, answer := range s.lister.Answers(s.now.Mono) {
+	for _, answer := range s.reads.lister.Answers(s.now.Mono) {
 		lane := catchingUp
 		if answer.Known {
 			lane = delivery.Reading // it is a few hundred bytes, which pacing would make two turns on the air
 		}
-		s.lanes.Add(answer.To, lane, delivery.Message{Quick: answer.Same, Build: func() (wire.Message, error) { return answer.Build(), nil }})
+		s.air.lanes.Add(answer.To, lane, delivery.Message{Quick: answer.Same, Build: func() (wire.Message, error) { return answer.Build(), nil }})
 	}
 }
 

@@ -26,22 +26,12 @@ const (
 // A session is one connection.
 type session = clients.Session
 
-func state(c *session) *sessionState {
-	if c.Rest == nil {
-		c.Rest = &sessionState{}
-	}
-	return c.Rest.(*sessionState)
-}
-
-// sessionState is what the server itself keeps of a session.
-type sessionState struct{}
-
 // Accept notes a new connection. The binding is the TLS exporter.
 func (s *Server) Accept(now clock.Now, conn Conn, binding []byte) {
 	s.clock.Advance(now)
 	c := &session{Conn: conn, LastHeard: s.now.Mono}
 	s.sessions[conn] = c
-	s.gate.Accept(c, binding)
+	s.members.gate.Accept(c, binding)
 	s.terms.NoteArrival()
 }
 
@@ -64,7 +54,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	c.LastHeard = s.now.Mono
 	if c.Client != nil {
 		c.Client.Contact = s.clock.Present()
-		s.transfers.Received(now.Mono, c.Peer, len(data))
+		s.air.transfers.Received(now.Mono, c.Peer, len(data))
 	}
 	if c.Stalled {
 		s.setStalled(c, false)
@@ -88,8 +78,8 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 func (s *Server) weighMessage(c *session, m wire.Message) {
 	_, unasked := m.(*wire.Submit)
 	s.roll.Weigh(c, rollcall.Message{
-		Uploading:       !s.outboxes.HandedOver(c) || s.intake.Holds(c),
-		ReceiptsComing:  s.receipts.Owes(c) || !s.lanes.Idle(c, delivery.Prompt),
+		Uploading:       !s.writes.outboxes.HandedOver(c) || s.writes.intake.Holds(c),
+		ReceiptsComing:  s.writes.receipts.Owes(c) || !s.air.lanes.Idle(c, delivery.Prompt),
 		IsUnaskedWrites: unasked,
 	})
 }
@@ -111,7 +101,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.Got:
 		s.onGot(now, c, m)
 	case *wire.Sample:
-		start(s, s.shares.CheckSample(c, m))
+		start(s, s.upkeep.shares.CheckSample(c, m))
 	case *wire.Erased:
 		s.onErased(c)
 	case *wire.AskChart:
@@ -119,7 +109,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.AskCharts:
 		s.onAskCharts(c, m)
 	case *wire.AskList:
-		s.lister.Ask(c, m)
+		s.reads.lister.Ask(c, m)
 	case *wire.Roster: // a late answer from the handshake
 	default:
 		return fmt.Errorf("an unexpected %T", m)
@@ -153,11 +143,11 @@ func (s *Server) forget(c *session) {
 	delete(s.sessions, c.Conn)
 	c.Closed = true
 	if c.Peer != nil {
-		s.transfers.Leave(s.now.Mono, c.Peer)
+		s.air.transfers.Leave(s.now.Mono, c.Peer)
 	}
 	if h := c.Client; h != nil && h.Session == c {
 		h.Session = nil
-		s.syncer.Cut(c)
+		s.upkeep.syncer.Cut(c)
 		s.setReady(h, false)
 	}
 	s.resetSession(c)
@@ -166,15 +156,15 @@ func (s *Server) forget(c *session) {
 // resetSession has every part forget what it knows of a session's part in a term.
 func (s *Server) resetSession(c *session) {
 	c.LeaveTerm()
-	s.outboxes.Reset(c)
-	s.intake.Reset(c)
-	s.lanes.Reset(c)
-	s.chartRequests.Reset(c)
-	s.shares.Reset(c)
-	s.syncer.Reset(c)
+	s.writes.outboxes.Reset(c)
+	s.writes.intake.Reset(c)
+	s.air.lanes.Reset(c)
+	s.reads.chartRequests.Reset(c)
+	s.upkeep.shares.Reset(c)
+	s.upkeep.syncer.Reset(c)
 	s.roll.Reset(c)
-	s.replicator.Reset(c)
-	s.receipts.Reset(c)
+	s.writes.replicator.Reset(c)
+	s.writes.receipts.Reset(c)
 }
 
 func (s *Server) watchSessions() {

@@ -20,10 +20,10 @@ func (s *Server) Set(name, value string) error {
 
 // countVote takes a phone's vote on the time. That needs no term, so that a term's number can go by it.
 func (s *Server) countVote(c *session, reading wire.ClockReading) {
-	if c.Client.Mirror != nil || c.Client.Revoked {
+	if c.Client.Mirror != nil || c.Client.Member.Revoked {
 		return
 	}
-	s.clock.Vote(c.Client.Phone, reading.Wall, s.history.LatestPage())
+	s.clock.Vote(c.Client.Member.Phone, reading.Wall, s.history.LatestPage())
 }
 
 // onClock tells a phone if its clock is wrong. A site with no zone takes the phone's, since a small server is often left on UTC.

@@ -20,18 +20,18 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 	if len(s.cfg.Addresses) == 0 {
 		return wire.Invitation{}, errors.New("the server has no address to give to phones")
 	}
-	if err := s.slips.CheckNameFree(name); err != nil {
+	if err := s.members.slips.CheckNameFree(name); err != nil {
 		return wire.Invitation{}, err
 	}
 	if _, err := s.cancelSlips(name); err != nil {
 		return wire.Invitation{}, err
 	}
-	token, err := s.slips.Make(Slip{Name: name, Ward: ward, Override: override})
+	token, err := s.members.slips.Make(Slip{Name: name, Ward: ward, Override: override})
 	return wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site, Token: token}, err
 }
 
 // Slips lists this server's unused invitations, by name.
-func (s *Server) Slips() ([]Slip, error) { return s.slips.Unused() }
+func (s *Server) Slips() ([]Slip, error) { return s.members.slips.Unused() }
 
 // CancelSlip kills the unused invitation in a name.
 func (s *Server) CancelSlip(name string) error {
@@ -43,7 +43,7 @@ func (s *Server) CancelSlip(name string) error {
 }
 
 func (s *Server) cancelSlips(name string) (int, error) {
-	changes, err := s.slips.Cancellations(name)
+	changes, err := s.members.slips.Cancellations(name)
 	if err != nil {
 		return 0, err
 	}

@@ -14,7 +14,7 @@ type KeyClash = sequencer.KeyClash
 var ErrKeyReused = sequencer.ErrKeyReused
 
 func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
-	if err := s.intake.Add(c, m, asked); err != nil {
+	if err := s.writes.intake.Add(c, m, asked); err != nil {
 		return admission.Refusal(err.Error())
 	}
 	s.takeBatches(c)
@@ -22,27 +22,27 @@ func (s *Server) onSubmit(c *session, m *wire.Submit, asked bool) error {
 }
 
 func (s *Server) unpackBatches() {
-	for _, job := range s.intake.Jobs(s.cfg.Workers) {
+	for _, job := range s.writes.intake.Jobs(s.cfg.Workers) {
 		start(s, job)
 	}
 }
 
 // takeBatches stamps those of a session's batches that are ready.
 func (s *Server) takeBatches(c *session) {
-	for b := s.intake.Next(c); b != nil; b = s.intake.Next(c) {
+	for b := s.writes.intake.Next(c); b != nil; b = s.writes.intake.Next(c) {
 		switch {
 		case b.Err != nil:
 			s.drop(c)
 			return
-		case c.Client.Revoked:
-			s.review.HoldWrites(c.Client.Phone, b.Events)
+		case c.Client.Member.Revoked:
+			s.rebuild.review.HoldWrites(c.Client.Member.Phone, b.Events)
 		case !s.stampBatch(b):
 			return
 		}
 		if !b.Asked {
 			continue
 		}
-		if ago, complete := s.outboxes.Took(c, len(b.Events), b.More); complete {
+		if ago, complete := s.writes.outboxes.Took(c, len(b.Events), b.More); complete {
 			s.roll.NoteCurrent(c.Client, ago)
 		}
 	}
@@ -50,27 +50,27 @@ func (s *Server) takeBatches(c *session) {
 
 // stampBatch reports whether the term lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(b *sequencer.Batch) bool {
-	stamped := s.sequencer.StampBatch(b, s.terms.SinceRoster())
+	stamped := s.writes.sequencer.StampBatch(b, s.terms.SinceRoster())
 	for _, refused := range stamped.Refused {
 		s.send(b.From, refused)
 	}
 	for i := range stamped.Fills {
-		s.filler.Offer(stamped.Fills[i].Position, b.From, stamped.Fills[i].Event)
+		s.rebuild.filler.Offer(stamped.Fills[i].Position, b.From, stamped.Fills[i].Event)
 	}
 	if stamped.Cut {
 		s.openTerm()
 		return false
 	}
-	s.replicator.NoteBacklog(stamped.Waited, s.working)
-	s.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
+	s.writes.replicator.NoteBacklog(stamped.Waited, s.working)
+	s.writes.receipts.Owe(b.From, stamped.Placed, stamped.Fresh)
 	return true
 }
 
 // place stamps an event that came from no session, unless it has a position already.
 func (s *Server) place(e event.Event) event.Position {
-	at, fillsHole := s.sequencer.Place(e)
+	at, fillsHole := s.writes.sequencer.Place(e)
 	if fillsHole {
-		s.filler.Offer(at, nil, e)
+		s.rebuild.filler.Offer(at, nil, e)
 	}
 	return at
 }
@@ -78,16 +78,16 @@ func (s *Server) place(e event.Event) event.Position {
 // Commit seals and stores what has been stamped since the last one, and hands that on to be copied and made into pages.
 // Drain does so too. A host that reads between two Drains calls this first, or what it reads may not add up.
 func (s *Server) Commit() {
-	if len(s.sequencer.Uncommitted()) == 0 {
+	if len(s.writes.sequencer.Uncommitted()) == 0 {
 		return
 	}
-	committed := s.sequencer.Commit(s.sealer.Signer())
+	committed := s.writes.sequencer.Commit(s.air.sealer.Signer())
 	for piece := range committed.ByPage() {
 		if piece.To == piece.Page().To {
-			s.compactor.Closed(piece.Page())
+			s.upkeep.compactor.Closed(piece.Page())
 		}
 	}
-	s.replicator.Committed(committed)
+	s.writes.replicator.Committed(committed)
 }
 
 // Submit records a write that no phone authored. The same key and write always give the same event, on any server.
@@ -99,20 +99,20 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	if s.terms.Open() == 0 {
 		return e.ID, ErrNotStamping
 	}
-	if err := s.sequencer.CheckKey(e.ID); err != nil {
+	if err := s.writes.sequencer.CheckKey(e.ID); err != nil {
 		return e.ID, err
 	}
 	switch {
 	case s.terms.MayBeReplaced():
 		s.replaceTerm()
-	case s.sequencer.PageFull():
+	case s.writes.sequencer.PageFull():
 		s.openTerm()
 	}
 	e.Time = s.clock.Wall()
 	at := s.place(e)
 	s.Commit()
-	s.replicator.NoteOutside(at, e.Body)
-	s.replicator.Await(event.Spans{at.Span()})
+	s.writes.replicator.NoteOutside(at, e.Body)
+	s.writes.replicator.Await(event.Spans{at.Span()})
 	return e.ID, nil
 }
 
@@ -125,7 +125,7 @@ func (s *Server) WriteState(id event.ID) (state event.State, at event.Position, 
 	}
 	at = stamps[0]
 	position := event.Spans{at.Span()}
-	coded := len(s.accounts.SafeInShares(position)) > 0
+	coded := len(s.upkeep.accounts.SafeInShares(position)) > 0
 	for _, h := range s.clients.All {
 		if len(s.clients.Kept(h, position)) > 0 || coded && h.Keeps() && h.Shares.Overlaps(at.Span()) {
 			copies++

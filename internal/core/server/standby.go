@@ -28,20 +28,20 @@ const (
 // MeetStandby puts a standby on the roster, so that phones learn its address, and notes whether it was reached there.
 func (s *Server) MeetStandby(key trust.Key, url string, protocol int, reached bool) {
 	if s.terms.Open() != 0 && !slices.Contains(s.cfg.Addresses, url) {
-		_ = s.act(s.desk.MeetStandby(key, url, protocol, reached), nil) // the term is open, so it cannot fail
+		_ = s.act(s.members.desk.MeetStandby(key, url, protocol, reached), nil) // the term is open, so it cannot fail
 	}
 }
 
 // Standbys lists the site's standbys.
-func (s *Server) Standbys() []Standby { return s.desk.Standbys(s.witnesses) }
+func (s *Server) Standbys() []Standby { return s.members.desk.Standbys(s.witnesses) }
 
 // StandbyState is that of the standby with a key, or empty if there is none.
 func (s *Server) StandbyState(key trust.Key) StandbyState {
-	return s.desk.StandbyState(key, s.witnesses)
+	return s.members.desk.StandbyState(key, s.witnesses)
 }
 
 // Gathering reports whether the server is fetching records, or waiting for more phones so that it can.
-func (s *Server) Gathering() bool { return s.wasWorking || s.planner.Shortfall() > 0 }
+func (s *Server) Gathering() bool { return s.wasWorking || s.rebuild.planner.Shortfall() > 0 }
 
 // Time is the site's.
 func (s *Server) Time() time.Time { return time.UnixMilli(s.clock.Present()) }

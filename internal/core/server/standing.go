@@ -22,13 +22,13 @@ func (s *Server) gathering() bool {
 		return true
 	}
 	if s.terms.Open() == 0 {
-		return s.planner.Busy() || s.ledger.Behind() || s.fetcher.Stale() || s.stillProving()
+		return s.rebuild.planner.Busy() || s.ledger.Behind() || s.rebuild.fetcher.Stale() || s.stillProving()
 	}
 	return s.working() || s.stillFilling() || s.stillProving()
 }
 
 func (s *Server) rollCall() rollcall.Result {
-	roll := s.roll.Call(s.founding.Founder(), s.retirements.Revenant)
+	roll := s.roll.Call(s.members.founding.Founder(), s.members.retirements.Revenant)
 	unmatched, doubted := s.checkpoints.Exceptions()
 	roll.Except = append(roll.Except, unmatched...)
 	roll.Doubted = roll.Doubted || doubted
@@ -37,7 +37,7 @@ func (s *Server) rollCall() rollcall.Result {
 
 // rollCallWait is nil while there is anything to fetch, or pages wait for more phones' shares.
 func (s *Server) rollCallWait() *RollCallWait {
-	if s.roll.Over() || s.working() || s.planner.Shortfall() > 0 {
+	if s.roll.Over() || s.working() || s.rebuild.planner.Shortfall() > 0 {
 		return nil
 	}
 	wait := s.roll.Wait()
@@ -58,8 +58,8 @@ func (s *Server) standing() Standing {
 	return report.StandingOf(s.history, report.Evidence{
 		Roll:      s.rollCall(),
 		Shortfall: s.shortfall(),
-		Voided:    s.salvager.Voided().Len(),
-		Review:    s.review.Exceptions(s.clients),
+		Voided:    s.rebuild.salvager.Voided().Len(),
+		Review:    s.rebuild.review.Exceptions(s.clients),
 		HeldBack:  s.holdingBack(),
 	})
 }

@@ -21,7 +21,7 @@ func (o syncHost) Send(c *session, plan *wire.Plan) { o.s.send(c, plan) }
 func (o syncHost) SendCounts(c *session, indexed event.Spans, room int64) {
 	s := o.s
 	if h := c.Client; h.Mirror == nil {
-		s.sendParts(c, s.checkpoints.Tally().Owed(h.Phone, s.directory.offers.Of(h).Counts, indexed, room))
+		s.sendParts(c, s.checkpoints.Tally().Owed(h.Member.Phone, s.directory.offers.Of(h).Counts, indexed, room))
 	}
 }
 
@@ -29,23 +29,23 @@ func (o syncHost) End(c *session, last *wire.Synced) {
 	s := o.s
 	last.Standing = string(s.stateNow())
 	last.Checkpoint = s.checkpoints.Give(c.Client)
-	s.lanes.Add(c, delivery.Routine, delivery.Ready(last))
+	s.air.lanes.Add(c, delivery.Routine, delivery.Ready(last))
 	s.directory.publisher.Offer(c, s.now.Mono)
 }
 
 // tendShares is the shares' part in a census of copies.
 func (s *Server) tendShares() keeping.Census {
-	census := s.accounts.TakeCensus()
-	if len(s.replicator.Unsafe().Intersect(s.accounts.Thick())) > 0 {
-		s.replicator.Recount()
+	census := s.upkeep.accounts.TakeCensus()
+	if len(s.writes.replicator.Unsafe().Intersect(s.upkeep.accounts.Thick())) > 0 {
+		s.writes.replicator.Recount()
 	}
-	start(s, s.accounts.Measure(census.Tally.Pages()))
-	if !s.working() && !s.compactor.Running() {
+	start(s, s.upkeep.accounts.Measure(census.Tally.Pages()))
+	if !s.working() && !s.upkeep.compactor.Running() {
 		for c := range s.clients.Online {
-			s.shares.ListSeals(c, census.Tally)
+			s.upkeep.shares.ListSeals(c, census.Tally)
 		}
 	}
-	s.shares.TendCoders(census)
+	s.upkeep.shares.TendCoders(census)
 	return census
 }
 
@@ -53,12 +53,12 @@ func (s *Server) onMeasured(m keeping.Measured) {
 	if m.Err != nil {
 		s.discard(m.Item, m.Err)
 	}
-	start(s, s.accounts.FinishMeasuring(m))
+	start(s, s.upkeep.accounts.FinishMeasuring(m))
 }
 
 func (s *Server) spreadLarge() {
-	if s.large.Due(s.planner.Busy() || s.ledger.Behind()) {
-		s.large.Spread(s.fetcher.CodedLarge(), s.awaitingReports())
+	if s.upkeep.large.Due(s.rebuild.planner.Busy() || s.ledger.Behind()) {
+		s.upkeep.large.Spread(s.rebuild.fetcher.CodedLarge(), s.awaitingReports())
 	}
 }
 
@@ -66,10 +66,10 @@ func (s *Server) spreadLarge() {
 func (s *Server) eraseRevoked() {
 	for _, c := range s.clients.Seated() {
 		h := c.Client
-		if !h.Revoked || h.Mirror != nil || !c.Reported || s.working() {
+		if !h.Member.Revoked || h.Mirror != nil || !c.Reported || s.working() {
 			continue
 		}
-		if erase := s.shares.ReleaseRevoked(c); erase != nil {
+		if erase := s.upkeep.shares.ReleaseRevoked(c); erase != nil {
 			s.send(c, erase)
 		}
 	}

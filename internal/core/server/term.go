@@ -40,7 +40,7 @@ func (s *Server) closeTerm() {
 	s.Commit()
 	s.terms.End()
 	for _, h := range s.clients.All {
-		s.clones.MayHaveLeft(h)
+		s.members.clones.MayHaveLeft(h)
 		h.Counted = false
 		h.Heard = false
 		h.Retry(true)
@@ -53,10 +53,10 @@ func (s *Server) closeTerm() {
 // leaveTerm moves the ledger on to the term that is now open, if any. It returns the sessions, which must be welcomed afresh.
 func (s *Server) leaveTerm() []*session {
 	if s.history.Term() != 0 {
-		s.compactor.Closed(s.history.Filling())
+		s.upkeep.compactor.Closed(s.history.Filling())
 	}
 	s.ledger.OpenTerm(s.terms.Open())
-	s.transfers.Wake()
+	s.air.transfers.Wake()
 	sessions := s.clients.Seated()
 	for _, c := range sessions {
 		c.Fenced = false
@@ -93,9 +93,9 @@ func (s *Server) StampAfter(at event.Position) bool {
 // behind this server's back, so if it is higher, stamping stops and the roll call starts again.
 func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	before := s.roster.Vector()
-	err := s.founding.Merge(pieces)
+	err := s.members.founding.Merge(pieces)
 	if len(s.roster.Vector()) > len(before) {
-		s.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
+		s.upkeep.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
 	}
 	s.clock.Reached(s.roster.Opened())
 	if s.terms.Merged(before) {
@@ -108,23 +108,23 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 // rosterChanged applies revocations, clones and write-offs to what is connected and held.
 func (s *Server) rosterChanged() {
 	for _, h := range s.clients.All {
-		wasRevoked := h.Revoked
-		if m, ok := s.roster.Member(h.Line); ok {
+		wasRevoked := h.Member.Revoked
+		if m, ok := s.roster.Member(h.Member.Line); ok {
 			h.Member = m
 		} else if h.Mirror == nil || s.roster.ServerRevoked(*h.Mirror) {
-			h.Revoked = true
+			h.Member.Revoked = true
 		}
-		if c := h.Session; c != nil && (h.Revoked != wasRevoked || h.Mirror == nil && s.roster.LineOf(h.Phone, s.gate.Proof(c).Boots) != h.Line) {
+		if c := h.Session; c != nil && (h.Member.Revoked != wasRevoked || h.Mirror == nil && s.roster.LineOf(h.Member.Phone, s.members.gate.Proof(c).Boots) != h.Member.Line) {
 			s.drop(c)
 		}
 		h.Retry(false) // a seal that could not be checked may pass now
-		s.fetcher.Resurvey()
+		s.rebuild.fetcher.Resurvey()
 	}
 	if s.history.ApplyRevocations() {
-		s.salvager.VoidChanged()
+		s.rebuild.salvager.VoidChanged()
 	}
 	s.checkpoints.DropRevoked()
-	if s.roster.AnyServerRevoked() && s.runStore.Withhold(s.history.Excludes) {
+	if s.roster.AnyServerRevoked() && s.history.Runs.Withhold(s.history.Excludes) {
 		s.mustReload = true
 	}
 }

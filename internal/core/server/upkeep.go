@@ -6,7 +6,7 @@ func (s *Server) tendRoster() {
 	s.listReview()
 	s.shareActs()
 	if !s.wasWorking { // in a rebuild, a write for each connection would hold up the welcomes behind a sync
-		s.clones.Save()
+		s.members.clones.Save()
 	}
 	s.releaseLeavers()
 }

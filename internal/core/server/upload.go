@@ -45,16 +45,16 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 		u.Subject = u.piece.Page()
 		u.Replaceable = true
 		u.Divisible = !u.piece.Coded()
-		u.Expected = s.fetcher.SymbolBytes(u.piece)
+		u.Expected = s.rebuild.fetcher.SymbolBytes(u.piece)
 	}
 	if u.piece.Level == run.Sliced {
 		u.Work = cuttingTakes
 	}
-	return s.transfers.Upload(s.now.Mono, &u.Upload)
+	return s.air.transfers.Upload(s.now.Mono, &u.Upload)
 }
 
 func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
-	progress, err := s.transfers.Chunk(now.Mono, c.Peer, m)
+	progress, err := s.air.transfers.Chunk(now.Mono, c.Peer, m)
 	if progress.Complete {
 		err = s.complete(uploadOf(progress.Upload), progress.Answer)
 	}
@@ -63,7 +63,7 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 	}
 	if progress.Upload != nil && !progress.Complete && uploadOf(progress.Upload).isOutbox() {
 		u := progress.Upload
-		u.Kind, u.Awaited = s.outboxes.Weigh(uploadOf(u).session, s.transfers.Airtime(u))
+		u.Kind, u.Awaited = s.writes.outboxes.Weigh(uploadOf(u).session, s.air.transfers.Airtime(u))
 	}
 	return err
 }
@@ -73,11 +73,11 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 	c := u.session
 	switch {
 	case s.askedTooLittle(u):
-		s.planner.Done(u.piece, planner.Abandoned)
+		s.rebuild.planner.Done(u.piece, planner.Abandoned)
 	case u.isHistory():
-		s.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
+		s.rebuild.planner.Done(u.piece, s.takeHistory(c.Client, u.piece, answer))
 	case u.excluded != nil:
-		start(s, s.salvager.Gather(c.Client, u.excluded, answer))
+		start(s, s.rebuild.salvager.Gather(c.Client, u.excluded, answer))
 	case u.directory != 0:
 		s.takeDirectory(c.Client, u.directory, answer)
 	default:
@@ -85,7 +85,7 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		if !ok {
 			return errors.New("an outbox that is not a batch of writes")
 		}
-		s.outboxes.Arrived(c, s.transfers.Airtime(&u.Upload))
+		s.writes.outboxes.Arrived(c, s.air.transfers.Airtime(&u.Upload))
 		return s.onSubmit(c, batch, true)
 	}
 	return nil
@@ -93,7 +93,7 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 
 // uploading reports whether any upload passes a test.
 func (s *Server) uploading(test func(*upload) bool) bool {
-	for u := range s.transfers.Uploads() {
+	for u := range s.air.transfers.Uploads() {
 		if test(uploadOf(u)) {
 			return true
 		}
@@ -103,5 +103,5 @@ func (s *Server) uploading(test func(*upload) bool) bool {
 
 // endUploads abandons the uploads that pass a test.
 func (s *Server) endUploads(test func(*upload) bool) {
-	s.transfers.Abandon(s.now.Mono, func(u *transfer.Upload) bool { return test(uploadOf(u)) })
+	s.air.transfers.Abandon(s.now.Mono, func(u *transfer.Upload) bool { return test(uploadOf(u)) })
 }

@@ -84,7 +84,7 @@ var mutants = []struct {
 	{"duty gives way to the phone's other records", check.ErrLost, []edit{
 		{"core/phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
 	}},
-	{"a clone's copy counts", check.ErrLost, []edit{{"core/clients/client.go", "&& h.Line == h.Phone", ""}}},
+	{"a clone's copy counts", check.ErrLost, []edit{{"core/clients/client.go", "&& h.Member.Line == h.Member.Phone", ""}}},
 	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
 		{"core/server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},
 	}},
@@ -103,7 +103,7 @@ var mutants = []struct {
 	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/server/fetch.go", "_, _ = s.keep(result.Run)", "_ = result"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"format/share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
 	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "return g.guess()", "return run.Run{}, ErrTooFew"}}},
-	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"core/server/holder.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},
+	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"core/server/client.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},
 	{"shares: one phone too few is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "return i + 1", "return max(1, i)"}}},
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"core/custody/promise.go", "c.NeverFreshest = true", ""}}},
 	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
@@ -117,8 +117,8 @@ var mutants = []struct {
 	{"checkpoints: a revoked server's is believed", check.ErrStranger, []edit{{"core/checkpoints/keeper.go", "return k.history.Roster.ServerRevoked(e.Server.Key)", "return false"}}},
 	{"counts: entries that have come are still counted", check.ErrHidden, []edit{{"format/directory/absent.go", "count - known[entity]", "count"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
-	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.accounts.OnlyNames(h)))) == 0", "s.accounts.OnlyNames(h)))) >= 0"}}},
-	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Retiring", ""}}},
+	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.upkeep.accounts.OnlyNames(h)))) == 0", "s.upkeep.accounts.OnlyNames(h)))) >= 0"}}},
+	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Member.Retiring", ""}}},
 	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.schedule.after = 0 //", "	p.runStore.DeleteWithheld(p.excluded().Marks)\n	p.schedule.after = 0 //"}}},
 	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},
 	{"a server believes any phone", check.ErrStranger, []edit{{"core/admission/gate.go", "return key.Signed(", "return true || key.Signed("}}},
