@@ -17,7 +17,8 @@ import (
 
 // importPatients prints how a list is understood, and only then writes it.
 func importPatients(cmd *cobra.Command, dir string, file io.Reader, request patientlist.Request) (err error) {
-	if request.Text, err = io.ReadAll(io.LimitReader(file, patientlist.MostBytes+1)); err != nil {
+	request.Text, err = io.ReadAll(io.LimitReader(file, patientlist.MostBytes+1))
+	if err != nil {
 		return err
 	}
 	reachServer := change
@@ -37,7 +38,8 @@ func importPatients(cmd *cobra.Command, dir string, file io.Reader, request pati
 		}
 		done := fmt.Sprintf("Nothing was written. Would import: %d.", result.Count(patientlist.New))
 		if !request.DryRun {
-			if result, err = c.ImportPatients(ctx, request); err != nil {
+			result, err = c.ImportPatients(ctx, request)
+			if err != nil {
 				return fmt.Errorf("%w; running this again imports nothing twice", err)
 			}
 			done = fmt.Sprintf("Imported: %d.", result.Count(patientlist.Imported))

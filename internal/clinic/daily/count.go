@@ -238,7 +238,8 @@ func (p *Patient) years(day time.Time) (float64, bool) {
 		if years, ok := clinic.YearsOf(p.age); ok {
 			return years, true
 		}
-		if born, err = time.Parse("2006-01", p.born); err != nil {
+		born, err = time.Parse("2006-01", p.born)
+		if err != nil {
 			born, err = time.Parse("2006", p.born)
 		}
 	}

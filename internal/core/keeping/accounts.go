@@ -157,7 +157,8 @@ func (a *Accounts) Site() (site custody.Site) {
 // replacing is how many of the last day's newcomers could each stand for a phone that has been silent since they came.
 func (a *Accounts) replacing() int {
 	absentBefore := a.AbsentBefore()
-	newcomers, lastJoined := 0, int64(0)
+	newcomers := 0
+	lastJoined := int64(0)
 	for _, h := range a.clients.All {
 		if h.Joined > absentBefore && a.ReliedOn(h) {
 			newcomers++

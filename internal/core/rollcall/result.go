@@ -54,7 +54,9 @@ func (r *Result) doubt(format string, args ...any) {
 
 // callLines puts every line in exactly one place: under AsOf, among the unheard, or among the exceptions.
 func (r *RollCall) callLines(roll *Result, revenant func(*clients.Client) bool) {
-	heard, silent, lapsed := 0, 0, 0
+	heard := 0
+	silent := 0
+	lapsed := 0
 	for _, m := range r.history.Roster.Members() {
 		h := r.clients.Line(m.Line)
 		reported := h != nil && h.Heard

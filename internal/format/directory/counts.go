@@ -157,7 +157,8 @@ func (t Tally) Owed(phone event.PhoneID, has, indexed event.Spans, room int64) (
 	slices.SortStableFunc(parts, func(a, b Part) int { return cmp.Compare(rank(phone, a.Name.Span[0]), rank(phone, b.Name.Span[0])) })
 	for _, p := range parts {
 		span := p.Name.Span[0]
-		if room -= p.size(); room < 0 {
+		room -= p.size()
+		if room < 0 {
 			break
 		}
 		if !has.Covers(span) && (span != t.tail || !indexed.Covers(span)) {

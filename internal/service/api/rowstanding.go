@@ -64,7 +64,8 @@ func (a *api) standingOf(ctx context.Context, chains []event.Entity) (rowStandin
 	}
 	read := reading{}
 	for i, load := range loads {
-		if read[chains[i]], err = load(); err != nil {
+		read[chains[i]], err = load()
+		if err != nil {
 			return rowStanding{}, err
 		}
 	}

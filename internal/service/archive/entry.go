@@ -74,7 +74,8 @@ func parseEntry(line []byte) (*event.Entry, error) {
 		e.Entities = append(e.Entities, entity.Entity)
 		e.Counts = append(e.Counts, entity.Count)
 	}
-	if body = bytes.TrimSuffix(body, []byte("}")); string(body) != "null" {
+	body = bytes.TrimSuffix(body, []byte("}"))
+	if string(body) != "null" {
 		e.Body = body
 	}
 	if len(e.Entities) == 0 || !bytes.Equal(appendEntry(nil, e), line) {

@@ -164,7 +164,8 @@ func (x *Index) join(ctx context.Context) (r *refresh, began bool) {
 // refreshUntilSteady goes on from where it was if the history's files change under it.
 func (x *Index) refreshUntilSteady(ctx context.Context) (made *reading, err error) {
 	for range 5 {
-		if made, err = x.refresh(ctx); !errors.Is(err, ledger.ErrStale) {
+		made, err = x.refresh(ctx)
+		if !errors.Is(err, ledger.ErrStale) {
 			break
 		}
 	}

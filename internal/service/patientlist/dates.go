@@ -71,7 +71,8 @@ func readDate(written string, order DateOrder, zone *time.Location) (time.Time, 
 		return moment, nil
 	}
 	date := clinic.Fold(written)
-	clock, clockLayout := "0:00", "15:04"
+	clock := "0:00"
+	clockLayout := "15:04"
 	if parts := timeOfDay.FindStringSubmatch(date); parts != nil {
 		date = strings.TrimSuffix(date, parts[0])
 		clock = parts[1] + parts[3]

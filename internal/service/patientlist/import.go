@@ -55,7 +55,8 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 	if err != nil {
 		return result, err
 	}
-	if result.List, err = Read(request.Text, request.Dates, view.Now); err != nil {
+	result.List, err = Read(request.Text, request.Dates, view.Now)
+	if err != nil {
 		return result, Unreadable{err}
 	}
 	if view.Standing().State == server.Rebuilding {
