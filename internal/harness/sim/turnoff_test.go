@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -54,8 +55,11 @@ func catch(t *testing.T, soak string, promise error, likely uint64) uint64 {
 	failure := regexp.MustCompile(`seed (\d+): .*` + broken + `.*`)
 	var out []byte
 	for _, seeds := range []struct{ first, count uint64 }{{max(likely, 1), 1}, {1, uint64(*mutantSeeds)}} {
+		search := exec.Command(soak, "-first", fmt.Sprint(seeds.first), "-n", fmt.Sprint(seeds.count), "-until", broken)
+		// Many mutants are searched at once, and each would otherwise take every core.
+		search.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(6, runtime.GOMAXPROCS(0))))
 		// The soak exits with an error when it catches the mutant, so its output is what tells.
-		out, _ = exec.Command(soak, "-first", fmt.Sprint(seeds.first), "-n", fmt.Sprint(seeds.count), "-until", broken).CombinedOutput()
+		out, _ = search.CombinedOutput()
 		if caught := failure.FindSubmatch(out); caught != nil {
 			t.Logf("%.200s", caught[0])
 			seed, _ := strconv.ParseUint(string(caught[1]), 10, 64)
