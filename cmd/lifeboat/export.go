@@ -35,6 +35,6 @@ func newExportCommand() *cobra.Command {
 	}
 	serverDataFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "export what there is, even while rebuilding or with gaps")
-	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, patients (one row each), archive (to check against a checkpoint), or fhir for FHIR R4 NDJSON")
+	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, patients (one row each), archive (to check against a checkpoint), fhir for FHIR R4 NDJSON, or fhir-zip for a file of each type")
 	return cmd
 }

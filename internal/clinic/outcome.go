@@ -10,8 +10,10 @@ type Outcome struct {
 	*Amendments
 	// Patients has, under each key, only who the patient is, where they are, and whether they have left.
 	Patients map[string]Summary
-	Units    map[string]*Unit
-	Orders   []Order // struck ones too, as they were written
+	// Stays has each patient's, under the key that they keep.
+	Stays  map[string][]Stay
+	Units  map[string]*Unit
+	Orders []Order // struck ones too, as they were written
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
 }
@@ -49,7 +51,11 @@ func (o *Outcome) addFamily(s Site, f *family) {
 		}
 	}
 	o.Patients = map[string]Summary{}
+	o.Stays = map[string][]Stay{}
 	for _, entity := range f.chains {
 		o.Patients[entity.Key] = stays[f.wearer(entity.Key)].under(entity.Key)
+		if o.Patients[entity.Key].MergedInto == "" {
+			o.Stays[entity.Key] = f.wearer(entity.Key).stays()
+		}
 	}
 }

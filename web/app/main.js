@@ -46,7 +46,10 @@ const fail = (error) => halt("Lifeboat has stopped", `${reason(error)} What was 
 async function retire() {
   stopEngine();
   await eraseSite();
-  halt("This phone has retired", "Its records are safe on other phones, and have been erased from this one.");
+  halt(
+    "This phone has retired",
+    "Its records are safe on other phones or in the mission's archive, and have been erased from this one.",
+  );
 }
 
 /** @param {() => void} takeOver */

@@ -41,7 +41,7 @@ export function showReceipt() {
 function need({ rebuilding, waiting_for, retiring }) {
   if (waiting_for > 0) return `Open the app on ${count(waiting_for, "more phone")}: the server needs their records.`;
   if (rebuilding) return "The server is gathering records from the phones.";
-  return retiring && "This phone is retiring. It erases itself once its records are safe on other phones.";
+  return retiring && "This phone is retiring. It erases itself once its records are safe elsewhere.";
 }
 
 /** @param {Status} status */

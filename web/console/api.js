@@ -49,3 +49,25 @@ function silence() {
 
 /** @param {string} text */
 const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+
+/**
+ * Posts a file of any size, and takes as long as that needs. Unlike fetch, it can tell how far it has got.
+ * @param {string} path Under /api/v1/.
+ * @param {Blob} file
+ * @param {(part: number) => unknown} onProgress
+ * @returns {Promise<unknown>}
+ */
+export function upload(path, file, onProgress) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    request.open("POST", `/api/v1/${path}`);
+    request.responseType = "json";
+    request.upload.onprogress = ({ loaded, total }) => onProgress(loaded / total);
+    request.onerror = () => reject(new Refusal("The file could not be read, or the server does not answer.", 0));
+    request.onload = () => {
+      if (request.status < 300) resolve(request.response);
+      else reject(new Refusal(sentence(request.response?.error ?? request.statusText), request.status));
+    };
+    request.send(file);
+  });
+}

@@ -3,6 +3,7 @@ import { fill, h } from "../common/dom.js";
 import { call, Refusal } from "./api.js";
 import { clockWarning } from "./clock.js";
 import { headings } from "./headings.js";
+import { closeMission } from "./screens/closing.js";
 import { enrol } from "./screens/enrol.js";
 import { handOver } from "./screens/handover.js";
 import { missingScreen } from "./screens/missing.js";
@@ -28,6 +29,7 @@ const screens = {
   "#patients": ["Patients", patients],
   "#report": ["Daily report", dailyReport],
   "#files": ["Exports and kit", handOver],
+  "#close": ["End of mission", closeMission],
   // The overview leads to these when they are of use, so they have no tab.
   "#missing": ["", missingScreen],
   "#proof": ["", proofScreen],

@@ -14,6 +14,7 @@
  * @property {{phones: number, among: string[], until: string}} [roll_call]
  * @property {number} for_review
  * @property {boolean} stamping
+ * @property {boolean} closed
  * @property {string[]} unheard
  * @property {string[]} except
  * @property {string[]} damage

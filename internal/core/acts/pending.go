@@ -11,6 +11,9 @@ import (
 
 // Pending describes the acts that are not yet known to be safe. It is told which entries are waiting for copies.
 func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans) []string {
+	if d.history.Roster.Closed() {
+		return []string{} // no phone will be left to hold them
+	}
 	acts := d.history.Roster.Acts()
 	records := make([]event.Span, len(acts))
 	for i, act := range acts {
@@ -47,6 +50,8 @@ func (d *Desk) describe(c roster.Change) string {
 		return "the standby at " + c.Standby.URL
 	case c.Retire != 0:
 		return "the retirement of phone " + label(c.Retire)
+	case c.Close != nil:
+		return "the closing of the mission"
 	case c.Erased:
 		return "the end of the retirement of phone " + label(c.Revoke)
 	case c.Revoke != 0:

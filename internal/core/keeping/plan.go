@@ -87,7 +87,7 @@ func (s *Shares) ReleaseRevoked(c *clients.Session) *wire.Erase {
 	if len(history.Void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.Released)) == 0 {
 		return nil
 	}
-	safe := held.Minus(s.Unsafe(held.Minus(s.accounts.OnlyNames(h))))
+	safe := held.Minus(s.Unsafe(held.Minus(history.Roster.Archived()).Minus(s.accounts.OnlyNames(h))))
 	if len(safe.Minus(c.Released)) == 0 {
 		return nil
 	}

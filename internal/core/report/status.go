@@ -27,6 +27,7 @@ type Status struct {
 	Thin      Thin     `json:"thin"`
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
 	Damage    []string `json:"damage"`
+	Closed    bool     `json:"closed"` // the mission is, and its phones erase themselves
 	// Checkpoint is the newest from before this server started, or nil.
 	Checkpoint *checkpoints.Standing `json:"checkpoint"`
 	// WaitingForPhones is about how many more must come before a rebuild can decode all that is in shares.

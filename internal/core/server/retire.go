@@ -12,9 +12,10 @@ func (s *Server) releaseLeavers() {
 	if !s.members.retirements.Due(s.now.Mono) {
 		return
 	}
+	archived := s.roster.Archived() // these need no other phone
 	for c := range s.clients.Online {
 		h := c.Client
-		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c)) > 0 || s.working() {
+		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(archived)) > 0 || s.working() {
 			continue
 		}
 		// The phone holds the roster too.
@@ -25,7 +26,7 @@ func (s *Server) releaseLeavers() {
 		held := h.Holdings.Index.Union(bodies)
 		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.
 		hopeless := s.roster.WrittenOff().Minus(bodies)
-		if len(s.Unsafe(held.Minus(hopeless).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
+		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
 	}

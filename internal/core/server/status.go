@@ -20,6 +20,7 @@ func (s *Server) Status() Status {
 		Thin:             s.Thin(),
 		ForReview:        len(s.rebuild.review.IDs()) + len(review.Intruded(s.history)),
 		Damage:           append([]string{}, s.Damage()...),
+		Closed:           s.roster.Closed(),
 		Phones:           s.phoneStatuses(),
 		WaitingForPhones: s.rebuild.planner.Shortfall(),
 		RollCall:         s.rollCallWait(),

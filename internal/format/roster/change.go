@@ -30,6 +30,7 @@ type Change struct {
 	// Retire names a phone whose user is leaving. Nothing rests on it from then on.
 	Retire  event.PhoneID `cbor:"26,keyasint,omitempty"`
 	Standby *Standby      `cbor:"27,keyasint,omitempty"`
+	Close   *Closing      `cbor:"50,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
@@ -65,6 +66,13 @@ type Assignment struct {
 	_    struct{} `cbor:",toarray"`
 	Line event.PhoneID
 	Ward string
+}
+
+// A Closing retires every phone that is enrolled by then. It names the positions whose bodies are in an archive that
+// has been read back and checked, which phones may therefore erase.
+type Closing struct {
+	_        struct{} `cbor:",toarray"`
+	Archived event.Spans
 }
 
 // A Clone gives a second device that carries a phone's key a line of its own in the roll call.

@@ -18,6 +18,8 @@ type state struct {
 	standbys   []Standby
 	settings   map[string]string
 	writtenOff event.Spans
+	closed     bool
+	archived   event.Spans
 	revoked    map[trust.Key]Revocation
 	opened     int64
 	lineage
@@ -68,6 +70,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	case c.Open != nil:
 		r.opened = c.Open.Time
 	case c.Enrol != nil:
+		r.closed = false
 		id := IDOf(c.Enrol.Key)
 		r.admit(Member{
 			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
@@ -96,6 +99,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		if i, ok := r.byLine[c.Retire]; ok {
 			r.members[i].Retiring = true
 		}
+	case c.Close != nil:
+		r.close(*c.Close)
 	case c.Assign != nil:
 		if i, ok := r.byLine[c.Assign.Line]; ok {
 			r.members[i].Ward = c.Assign.Ward
@@ -120,6 +125,16 @@ func (r *Roster) admit(m Member) {
 		r.byLine[m.Line] = len(r.members)
 		r.byName[m.Name] = len(r.members)
 		r.members = append(r.members, m)
+	}
+}
+
+func (r *Roster) close(c Closing) {
+	r.closed = true
+	r.archived = r.archived.Union(c.Archived)
+	for i := range r.members {
+		if m := &r.members[i]; m.Line == m.Phone && !m.Revoked {
+			m.Retiring = true
+		}
 	}
 }
 
@@ -174,6 +189,12 @@ func (r *Roster) Addresses() []string { return slices.Clone(r.addresses) }
 
 // WrittenOff is the positions that the operator has stopped waiting for.
 func (r *Roster) WrittenOff() event.Spans { return r.writtenOff }
+
+// Closed reports whether the mission has been closed, and no phone has been enrolled since.
+func (r *Roster) Closed() bool { return r.closed }
+
+// Archived is the positions that are in the checked archives of a closed mission.
+func (r *Roster) Archived() event.Spans { return r.archived }
 
 // Opened is when the highest term was opened, in Unix seconds.
 func (r *Roster) Opened() int64 { return r.opened }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -38,6 +39,7 @@ type api struct {
 	waits    waits
 	lanes    lanes
 	routes   *router
+	checked  atomic.Pointer[checkedArchive]
 	kin      kin
 	patients *folds
 	units    *folds
@@ -104,6 +106,9 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /records", token.Read, a.lanes.across.Guard(a.records))
 	route("POST /wards", token.Operator, a.changeWard)
 	route("POST /revocations", token.Operator, a.revoke)
+	route("GET /closing", token.Operator, a.closing)
+	route("POST /closing", token.Operator, a.closeMission)
+	v1.Handle("POST /archive-checks", a.require(token.Operator, a.lanes.exports.Guard(a.checkArchive))) // it may take an hour
 	route("POST /retirements", token.Operator, a.retire)
 	route("POST /write-offs", token.Operator, a.writeOff)
 	route("GET /reviews", token.Operator, a.lanes.gaps.Guard(a.forReview))

@@ -551,6 +551,46 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /archive-checks:
+    post:
+      operationId: checkArchive
+      summary: Read an archive back, and compare every record with the server's
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: It has everything
+          content: { application/json: { schema: { $ref: "#/components/schemas/CheckedArchive" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /closing:
+    get:
+      operationId: getClosing
+      summary: How far the mission is from its close
+      x-role: operator
+      responses:
+        "200":
+          description: The archive that was last checked, and what it lacks
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [unarchived]
+                properties:
+                  checked: { $ref: "#/components/schemas/CheckedArchive" }
+                  unarchived: { type: integer, description: Entries that are in no checked archive. }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: closeMission
+      summary: Have each phone erase itself, if all that it has is in the archive that was last checked
+      x-role: operator
+      requestBody: { $ref: "#/components/requestBodies/Kit" }
+      responses:
+        "204": { description: The status lists each phone as retired once it has }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /write-offs:
     post:
       operationId: writeOff
@@ -903,6 +943,7 @@ components:
         notes: { $ref: "#/components/schemas/Texts" }
         ambiguous_dates: { type: boolean }
         unsafe: { type: integer }
+        closed: { type: boolean }
         patients:
           type: array
           items:
@@ -976,6 +1017,14 @@ components:
               retired: { type: boolean }
               written_off: { type: boolean }
               last_contact: { type: string, format: date-time }
+
+    CheckedArchive:
+      type: object
+      required: [at, entries]
+      properties:
+        at: { type: string, format: date-time }
+        entries: { type: integer }
+        checkpoint: { type: string, description: The text that an outsider checks the archive against. }
 
     Link:
       type: object

@@ -64,6 +64,7 @@ func (a *api) export(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}
+	format.Scratch = a.host.Dir()
 	snap, err := a.awaitSite(r)
 	if err != nil {
 		return err

@@ -85,6 +85,7 @@ func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapsho
 	if err := errors.Join(errRequest, errFormat); err != nil {
 		return format, nil, err
 	}
+	format.Scratch = h.dir
 	snapshot, err := query(r.Context(), h.backend, (*server.Server).Snapshot)
 	if err != nil {
 		return format, nil, err

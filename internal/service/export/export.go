@@ -35,8 +35,12 @@ type Standing struct {
 // A Format is one way to write a history.
 type Format struct {
 	MediaType, Extension string
+	// Scratch is a folder with room for about a tenth of the export, for a format that must put it in another order.
+	Scratch string
 
 	write func(io.Writer, Source, Standing) error
+	// spooled takes the place of write in such a format.
+	spooled func(w io.Writer, src Source, standing Standing, scratch string) error
 }
 
 // ParseFormat finds a format by name. The default is JSON Lines, which alone keeps every body byte for byte.
@@ -52,12 +56,17 @@ func ParseFormat(name string) (Format, error) {
 		return Format{MediaType: "text/csv; charset=utf-8", Extension: "patients.csv", write: writePatients}, nil
 	case "fhir":
 		return Format{MediaType: "application/fhir+ndjson", Extension: "ndjson", write: writeFHIR}, nil
+	case "fhir-zip":
+		return Format{MediaType: "application/zip", Extension: "fhir.zip", spooled: writeFHIRZip}, nil
 	}
-	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv, fhir or patients", name)
+	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv, fhir, fhir-zip or patients", name)
 }
 
 // Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.
 func (f Format) Write(w io.Writer, src Source, standing Standing) error {
+	if f.spooled != nil {
+		return f.spooled(w, src, standing, f.Scratch)
+	}
 	return f.write(w, src, standing)
 }
 

@@ -1,7 +1,9 @@
 package export
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,7 +33,8 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 		}
 		m.written[chain] = true
 		if p, ok := folded.Patients[chain.Key]; ok {
-			n.heads = append(n.heads, patient(p), encounter(p))
+			n.heads = append(n.heads, patient(p))
+			n.heads = append(n.heads, encounters(p, folded.Stays[chain.Key])...)
 		} else if unit := folded.Units[chain.Key]; unit.SameAs == "" { // a slip for another label would count the bag twice
 			n.heads = append(n.heads, product(unit, m.now))
 		}
@@ -63,7 +66,36 @@ func isDate(text string) bool {
 	return err == nil && date.Year() > 0 && slices.Contains([]string{"2006", "2006-01", time.DateOnly}, layout)
 }
 
-func encounter(p clinic.Summary) object {
+// encounters gives one for each stay. The first has the patient's own id, and the last says how they are now.
+func encounters(p clinic.Summary, stays []clinic.Stay) (all []object) {
+	if len(stays) == 0 {
+		return []object{encounter(keyID(p.Key), p, nil)}
+	}
+	for i, stay := range stays {
+		id := keyID(p.Key)
+		if i > 0 {
+			id += "-" + strconv.Itoa(i+1)
+		}
+		then := p
+		if i < len(stays)-1 {
+			then = clinic.Summary{Key: p.Key, Discharged: cmp.Or(stay.Discharge.Field("outcome"), "discharged")}
+			then.Complaint = stay.Arrival.Field("complaint")
+		}
+		all = append(all, encounter(id, then, stayPeriod(stay, then.Discharged != "")))
+	}
+	return all
+}
+
+// stayPeriod never ends before it starts, which FHIR forbids and a wrong clock could cause.
+func stayPeriod(stay clinic.Stay, over bool) object {
+	start := stay.Arrival.At()
+	if !over || stay.Discharge == nil {
+		return object{{"start", instant(start)}}
+	}
+	return object{{"start", instant(start)}, {"end", instant(max(start, stay.Discharge.At()))}}
+}
+
+func encounter(id string, p clinic.Summary, period object) object {
 	status := "in-progress"
 	switch {
 	case p.MergedInto != "":
@@ -71,10 +103,11 @@ func encounter(p clinic.Summary) object {
 	case p.Discharged != "":
 		status = "finished"
 	}
-	return resource("Encounter", keyID(p.Key), object{
+	return resource("Encounter", id, object{
 		{"status", status},
 		{"class", coding(hl7+"v3-ActCode", "IMP", "")},
 		{"subject", reference("Patient", p.Key)},
+		{"period", period},
 		{"reasonCode", list{concept(p.Complaint)}},
 		{"location", list{when(p.Place.Ward != "", object{{"location", display("Ward " + p.Place.Ward)}})}},
 		{"hospitalization", object{{"dischargeDisposition", concept(p.Discharged)}}},

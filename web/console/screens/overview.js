@@ -27,6 +27,10 @@ export function overview(addresses) {
   const [gaps, exposure] = [sparingly("gaps?limit=10"), sparingly("exposure")];
   /** @param {Status} status */
   async function live(status) {
+    if (status.closed) {
+      const link = h("a", { href: "#close" }, "See which have");
+      return h("div", {}, card("The mission is closed", h("p", {}, "Its phones erase themselves. ", link)));
+    }
     const rebuilding = status.state === "rebuilding";
     const lacking = status.missing > 0 || status.unheard.length > 0;
     const listable = status.missing < (rebuilding ? mostToList : mostToListAfterwards);

@@ -1,0 +1,179 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// archive stands for one that is made and checked now.
+func (s *site) archive() (held event.Spans) {
+	for _, page := range s.server.Snapshot().Pages() {
+		held = held.Union(page.Held)
+	}
+	return held
+}
+
+func (s *site) closeMission(archived event.Spans) {
+	s.t.Helper()
+	if err := s.server.CloseMission(archived); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) expectErased(phones ...*phone.Phone) {
+	s.t.Helper()
+	for _, p := range phones {
+		s.awaitRetired(p)
+		if heldBy(p) > 0 || len(p.Outbox()) > 0 {
+			s.t.Errorf("%s still has %d bytes, and %d writes", p.Status().Self.Name, heldBy(p), len(p.Outbox()))
+		}
+	}
+}
+
+func (s *site) expectNotErased(p *phone.Phone, writes int) {
+	s.t.Helper()
+	for range 5 {
+		s.syncAll()
+	}
+	if p.Status().Self.Revoked || heldBy(p) == 0 || len(p.Outbox()) != writes {
+		s.t.Fatalf("it is %+v, with %d bytes and %d writes", p.Status().Self, heldBy(p), len(p.Outbox()))
+	}
+}
+
+func TestClosingErasesEveryPhoneAndNotTheServer(t *testing.T) {
+	for _, phones := range []int{2, 3, 8} { // nothing safe, plain copies, and shares
+		s := sharingSite(t, phones, 0)
+		s.writePages(3)
+		s.pass(25 * time.Hour)
+		s.write(7)
+		s.syncAll()
+		before := s.history()
+		away := s.phones[0]
+		s.unplug(away)
+		s.closeMission(s.archive())
+		s.expectErased(s.phones[1:]...)
+		s.restart()
+		s.connect(away)
+		s.expectErased(away)
+		st := s.server.Status()
+		if !st.Closed || len(st.Pending) > 0 || strings.Join(s.history(), "") != strings.Join(before, "") {
+			t.Errorf("with %d phones the server ends as %+v", phones, st)
+		}
+		for _, p := range st.Phones {
+			if !p.Retired {
+				t.Errorf("%s is not listed as erased", p.Name)
+			}
+		}
+	}
+}
+
+func TestClosingIsRefusedUnlessTheArchiveHasEverything(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.writePages(1)
+	old := s.archive()
+	s.write(1)
+	s.syncAll()
+	if err := s.server.CloseMission(old); err == nil {
+		t.Error("an archive that lacks a record closed the mission")
+	}
+	whole := s.archive()
+	s.replace()
+	if err := s.server.CloseMission(whole); err == nil {
+		t.Error("a server that is rebuilding closed the mission")
+	}
+	s.connect(s.phones...)
+	s.expectNotErased(s.phones[0], 0)
+}
+
+func TestAPhoneWithALateWriteKeepsItUntilAnArchiveHasIt(t *testing.T) {
+	for _, serverLost := range []bool{false, true} {
+		s := sharingSite(t, 5, 0)
+		s.writePages(2)
+		late := s.phones[0]
+		s.unplug(late)
+		id := must(late.Write(s.now, parting))
+		s.closeMission(s.archive())
+		s.expectErased(s.phones[1:]...)
+		s.connect(late)
+		s.expectNotErased(late, 1)
+		if serverLost {
+			s.replace()
+			s.connect(late)
+			s.run(5 * time.Second)
+			s.pass(time.Hour)
+			s.expectNotErased(late, 1)
+			continue
+		}
+		s.expect(server.Whole, 2*sharesPage+1)
+		s.closeMission(s.archive())
+		s.expectErased(late)
+		if s.told[id] == event.Safe {
+			t.Error("the late write was called safe")
+		}
+	}
+}
+
+func TestAWriteThatCrossesTheCloseIsNotErased(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.writePages(1)
+	writer := s.phones[0]
+	s.unplug(s.phones[1])
+	s.unplug(s.phones[2])
+	s.unplug(s.phones[3])
+	wrote := false
+	s.passes = func(m wire.Message) bool {
+		if _, release := m.(*wire.Erase); release && !wrote {
+			wrote = true
+			must(writer.Write(s.now, parting))
+		}
+		return true
+	}
+	s.closeMission(s.archive())
+	s.expectNotErased(writer, 1)
+}
+
+// The server never heard of a tail that its predecessor stamped, so its archive cannot have it.
+func TestAPhoneWithATailThatTheArchiveLacksKeepsIt(t *testing.T) {
+	s := sharingSite(t, 6, 0)
+	s.writePages(1)
+	for _, p := range s.phones[3:] {
+		s.unplug(p)
+	}
+	must(s.phones[0].Write(s.now, parting))
+	s.syncAll()
+	s.replace()
+	s.connect(s.phones[3:]...)
+	s.run(5 * time.Second)
+	s.pass(time.Hour)
+	s.closeMission(s.archive())
+	s.expectErased(s.phones[3:]...)
+	s.connect(s.phones[1])
+	s.expectNotErased(s.phones[1], 0)
+	if n := s.server.Unarchived(s.server.Roster().Archived()); n != 1 {
+		t.Errorf("%d entries are said to be outside the archive", n)
+	}
+}
+
+func TestARevokedPhoneErasesWhatIsArchived(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.writePages(1)
+	stolen := s.phones[0]
+	s.unplug(stolen)
+	if err := s.server.Revoke("phone-0"); err != nil {
+		t.Fatal(err)
+	}
+	s.closeMission(s.archive())
+	s.expectErased(s.phones[1:]...)
+	s.connect(stolen)
+	s.run(5 * time.Second)
+	s.pass(time.Hour)
+	if heldBy(stolen) > 0 {
+		t.Errorf("it still has %d bytes", heldBy(stolen))
+	}
+}

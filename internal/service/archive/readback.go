@@ -1,0 +1,39 @@
+package archive
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// ReadBack holds an archive against a server's own history, and gives the positions whose bodies it has. It fails
+// unless the archive is signed by a server of the site, and has every body that the history has, unchanged.
+//
+// A signed checkpoint would not do: it covers only what is safe, and once phones are retiring nothing more becomes so.
+func ReadBack(r io.Reader, history *ledger.View, site trust.Key) (event.Spans, error) {
+	var held event.Spans
+	for _, page := range history.Pages() {
+		for _, span := range page.Held {
+			held = held.Extend(span)
+		}
+	}
+	fingerprint, err := history.FingerprintOf(held)
+	if err != nil {
+		return nil, err
+	}
+	report, err := Verify(r, checkpoint.Checkpoint{Site: site, Covers: held, Fingerprint: fingerprint})
+	if err != nil {
+		return nil, err
+	}
+	if !report.Matches() {
+		const mostTold = 3
+		faults := strings.Join(report.Faults[:min(len(report.Faults), mostTold)], "; ")
+		return nil, fmt.Errorf("that file is damaged, or lacks records that have come in since; save the archive again (%s)", faults)
+	}
+	return held, nil
+}
