@@ -2,6 +2,7 @@ package patientlist
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -38,7 +39,7 @@ var meanings = []struct{ meaning, headings string }{
 	{ageMonths, "agemonths ageinmonths"},
 	{born, "born dob dateofbirth birthdate birthday yearofbirth datedenaissance fechadenacimiento تاريخالميلاد"},
 	{bloodGroup, "bloodgroup bloodtype groupesanguin gruposanguineo"},
-	{allergies, "allergies drugallergies drugallergy knownallergies alergia alergias الحساسيه"},
+	{allergies, "allergies الحساسيه"},
 	{"complaint", "complaint chiefcomplaint presentingcomplaint diagnosis motif diagnostic diagnostico"},
 	{triage, "triage triagecategory"},
 	{"ward", "ward wardno wardname unit department service salle sala القسم"},
@@ -47,6 +48,11 @@ var meanings = []struct{ meaning, headings string }{
 	{outcome, "outcome discharged dischargedate dateofdischarge"},
 	{note, "note notes comment comments remarks"},
 }
+
+var (
+	allergyHeading   = regexp.MustCompile(`all?erg`)
+	noAllergyHeading = regexp.MustCompile(`^no(known|drug|all?erg)`)
+)
 
 // several are the meanings that more than one column can have.
 var several = []string{name, allergies, outcome, note}
@@ -75,8 +81,12 @@ type table struct {
 func findTable(text string) (best table, _ error) {
 	most := 0
 	var failure error
+	var failures []error
 	for _, separator := range sheet.Separators {
 		rows, err := sheet.Rows(text, separator)
+		if err != nil {
+			failures = append(failures, err)
+		}
 		for i, row := range rows[:min(len(rows), titleRows)] {
 			columns := columnsUnder(row)
 			if known := countKnown(columns); known > most {
@@ -91,6 +101,8 @@ func findTable(text string) (best table, _ error) {
 		return best, failure
 	case slices.Contains(best.heading.Cells, "position") && slices.Contains(best.heading.Cells, "body"):
 		return best, errors.New("this is a CSV export of events, not a list of patients; to carry events over, export them as jsonl")
+	case most == 0 && len(failures) == len(sheet.Separators): // as with a stray quotation mark in a title
+		return best, failures[0]
 	case most == 0:
 		return best, errors.New(`no row has headings; put "Wristband", "Name" and so on above the columns`)
 	case len(best.columnsOf(wristband)) == 0:
@@ -125,7 +137,8 @@ func columnsUnder(row sheet.Row) []Column {
 // plainHeading gives a heading as meanings has them, and takes off the form of date that it may end in.
 func plainHeading(cell string) (string, DateOrder) {
 	plain := strings.Join(strings.FieldsFunc(clinic.Fold(cell), func(r rune) bool { return !unicode.IsLetter(r) }), "")
-	if strings.HasPrefix(plain, "allerg") { // an allergy that is kept only as a note raises no warning
+	// An allergy that is kept only as a note raises no warning, so any heading that speaks of one is taken for it.
+	if allergyHeading.MatchString(plain) && !noAllergyHeading.MatchString(plain) {
 		return allergies, ""
 	}
 	for form, order := range map[string]DateOrder{"ddmmyyyy": DayFirst, "mmddyyyy": MonthFirst, "yyyymmdd": ""} {
