@@ -138,7 +138,7 @@ func (h *Host) rehearseInParts(ctx context.Context, sample bool) (Rehearsal, err
 	if err != nil {
 		return result, err
 	}
-	pages := pagesOf(saved)
+	pages := saved.Pages()
 	if sample {
 		pages = sampleOf(pages)
 	}

@@ -3,7 +3,6 @@ package serverhost
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/server"
@@ -148,7 +147,7 @@ func (r *scratchRebuild) compare(held event.Spans, result *Rehearsal) error {
 	if err != nil {
 		return err
 	}
-	for _, page := range pagesOf(held) {
+	for _, page := range held.Pages() {
 		set := held.Within(page)
 		want, errReal := real.FingerprintOf(set)
 		got, errRebuilt := rebuilt.FingerprintOf(set)
@@ -160,12 +159,4 @@ func (r *scratchRebuild) compare(held event.Spans, result *Rehearsal) error {
 		}
 	}
 	return nil
-}
-
-// pagesOf is the pages that a set has positions in, in order.
-func pagesOf(set event.Spans) (pages []event.Span) {
-	for piece := range set.ByPage() {
-		pages = append(pages, piece.Page())
-	}
-	return slices.Compact(pages)
 }
