@@ -62,3 +62,52 @@ Reading the standing used to commit what had been stamped, so that the figures a
 the host's `peek` and the handlers of chart requests call `Commit` first. The traces are the same.
 
 Getters still do two things that are not pure, though neither signs or stores: they run a survey that is due, and they note that the roll call is over.
+
+## The history, and what works on it
+
+| Package | Decides | Why here |
+| --- | --- | --- |
+| `history` | which positions count as the site's | Nearly every part reads the roster, the runs, the ledger and the extent together. It only answers questions, and sends nothing. |
+| `compaction` | when small runs become a page | Five other files used to append to its list. |
+| `repair` | how a damaged run is mended | It returns `Needs`, so the server alone reloads. |
+| `recovery` | what of an answer is believed; decoding; filling holes | The planner's library was the server under another name. It is now the fetcher, with three hints. |
+| `review` | what becomes of revoked phones' and servers' writing | Apart from `recovery`, since it runs only after a theft. |
+| `keeping` | who counts; large bodies; plans and samples | Three types in one package, since all three change one phone's account of bytes. |
+| `syncs` | whose turn it is, and what a phone gets to read | It releases nothing: what a phone must keep is `keeping`'s. |
+| `charts`, `lists` | a chart's own standing; the list of charts in use | |
+| `report`, `exposure` | nothing | Functions of values. Exposure takes its facts once, where it used to look each phone up again for every ward. |
+
+Jobs return a value, and one switch in `server/jobs.go` hands it to its part. The other option was a typed callback beside each
+job. It is checked by the compiler, but it is the old closure again, and no one place lists what can come back.
+
+The syncer calls its host through two methods. Returning each sync's last message as a value was the first plan, and was
+dropped unbuilt: the lanes serve sessions in the order that they began to wait, so a later `Synced` could reorder them.
+
+One step is not quite the same as its parent. Listing the events under review used to delete a damaged record there and
+then; the next `Drain` now does.
+
+### What the traces do not show
+
+A build with coverage showed how much of each part the 100 seeds run:
+
+| 95% or more | 90 to 92% | 62 to 79% | 2% |
+| --- | --- | --- | --- |
+| `history`, `compaction`, `keeping`, `syncs`, `exposure` | `recovery`, `repair` | `charts`, `review`, `report` | `lists` |
+
+No simulated phone asks for the list of charts. In those seeds none had a long chart, and none had symbols of an excluded page.
+For those, equal traces say nothing, and the evidence is the server's and the app's tests, which pass unchanged.
+
+Reports are not messages, so the traces miss them too. For the two steps that rewrote them, scratch builds hashed the JSON of
+the reports at every sixteenth `Drain`. Exposure agreed over 9,446 samples of 100 seeds, and with the status added, over 5,614 of 60.
+
+### Speed
+
+Ridgeback, seed 8821, on one prepared site. 2df5ae1 is from before the cut. 7b5beb8 has all of it but `guidance`, and also the
+checkpoints and other features of the same hour, so this does not isolate the cut. They ran in turn, on 32 shared cores at a load of 60 to 360.
+
+| Build | Settled, s | Charts in use, s | Server's CPU, s | Peak, MiB |
+| --- | --- | --- | --- | --- |
+| 2df5ae1 | 20.3, 20.0, 20.3 | 8.3, 7.4, 8.2 | 14.5, 17.3, 18.0 | 279, 250, 275 |
+| 7b5beb8 | 19.0, 23.0, 19.9 | 6.7, 8.6, 7.5 | 16.5, 17.1, 17.8 | 239, 243, 251 |
+
+No difference shows through that noise, which could hide one of 10%.
