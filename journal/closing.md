@@ -31,6 +31,8 @@ nothing about the copy that leaves.
 - With two phones, none was ever released: the server waited for their writes to be safe. Both sides now count a stamped write whose position is archived. The phone drops it from its outbox, and does not call it saved.
 - Reading the code showed another stall. A retirement waits until every operator's act is on three phones, and each erasure is such an act, so the last
   connected phones would wait for absent ones. A closed site has nothing pending.
+- I expected a phone to erase itself once the gaps were written off. One with a slice of such a page does not, since the server knows a slice only by its span.
+  The same goes for shares. I left that, since they might still give the records back, and the console says why.
 
 ## FHIR, one file for each type
 

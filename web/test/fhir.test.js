@@ -9,7 +9,8 @@ import { readJson } from "@medplum/definitions";
 indexStructureDefinitionBundle(readJson("fhir/r4/profiles-types.json"));
 indexStructureDefinitionBundle(readJson("fhir/r4/profiles-resources.json"));
 
-const path = process.env["FHIR_EXPORT"] ?? new URL("../../internal/service/export/testdata/story.ndjson", import.meta.url);
+const path =
+  process.env["FHIR_EXPORT"] ?? new URL("../../internal/service/export/testdata/story.ndjson", import.meta.url);
 const lines = readFileSync(path, "utf8").trimEnd().split("\n");
 
 /** @param {string} line */

@@ -10,7 +10,11 @@ test("the IndexedDB store keeps the store's contract", async (t) => {
   const scratch = scratchFolder();
   const module = join(scratch, "store.wasm");
   const env = { ...process.env, GOOS: "js", GOARCH: "wasm" };
-  execFileSync("go", ["test", "-c", "-o", module, "./internal/service/app/browser"], { cwd: root, env, stdio: "inherit" });
+  execFileSync("go", ["test", "-c", "-o", module, "./internal/service/app/browser"], {
+    cwd: root,
+    env,
+    stdio: "inherit",
+  });
 
   const browser = await openProfile(scratch, undefined);
   t.after(() => browser.close());

@@ -1,22 +1,28 @@
 package server_test
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/archive"
 )
 
-// archive stands for one that is made and checked now.
-func (s *site) archive() (held event.Spans) {
-	for _, page := range s.server.Snapshot().Pages() {
-		held = held.Union(page.Held)
+// archive makes one, reads it back, and gives the positions that it has.
+func (s *site) archive() event.Spans {
+	var file bytes.Buffer
+	snapshot := s.server.Snapshot()
+	if err := archive.Write(&file, snapshot, ""); err != nil {
+		s.t.Fatal(err)
 	}
-	return held
+	return must(archive.ReadBack(&file, snapshot.View, s.root.Key()))
 }
 
 func (s *site) closeMission(archived event.Spans) {
@@ -175,5 +181,39 @@ func TestARevokedPhoneErasesWhatIsArchived(t *testing.T) {
 	s.pass(time.Hour)
 	if heldBy(stolen) > 0 {
 		t.Errorf("it still has %d bytes", heldBy(stolen))
+	}
+}
+
+func TestClosingErasesPhotosThatAreInShares(t *testing.T) {
+	s := sharingSite(t, 40, 3_000_000)
+	s.writeWithPhotos(3, 4)
+	s.pass(25 * time.Hour)
+	s.closeMission(s.archive())
+	s.expectErased(s.phones...)
+}
+
+func TestAPhoneWithWhatWasWrittenOffKeepsIt(t *testing.T) {
+	half := func(e *event.Entry, i int, _, _ roster.Member) bool { return e.Entities[i].Key < "P-5" }
+	s := newSite(t, server.Config{PageSize: 256, NoCustody: true}, phone.Config{Scope: half}, phone.Config{}, phone.Config{})
+	s.write(1024) // with only two whole copies, these stay in their outboxes
+	s.syncAll()
+	all := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}
+	s.rebuildFrom(s.phones[0])
+	s.pass(time.Hour)
+	if err := s.server.CloseMission(s.archive()); !errors.Is(err, server.ErrIncomplete) {
+		t.Fatalf("with gaps, closing gives %v", err)
+	}
+	if err := s.server.WriteOffGap(all, true); err != nil {
+		t.Fatal(err)
+	}
+	s.run(time.Second)
+	s.closeMission(s.archive())
+	s.expectNotErased(s.phones[0], 342) // for all that the server knows, its slices have some of it
+	s.connect(s.phones[1])
+	s.expectNotErased(s.phones[1], 341)
+	s.closeMission(s.archive())
+	s.expectErased(s.phones[0], s.phones[1])
+	if n := s.server.Roster().Archived().Len(); n != 1024 {
+		t.Errorf("%d entries are archived", n)
 	}
 }

@@ -122,13 +122,16 @@ function eraseCard(lock) {
 /**
  * @param {Phone} phone
  * @param {Closing} closing
+ * @param {number} missing
  */
-function erasing(phone, { unarchived }) {
+function erasing(phone, { unarchived }, missing) {
   if (phone.retired) return h("span", { class: "good" }, "Erased");
   if (phone.revoked) return h("span", { class: "bad" }, "Revoked, and not known to be erased");
   if (!phone.retiring) return h("span", { class: "warn" }, "Not erased: revoke it, and open the app on it");
   if (!phone.online) return h("span", { class: "warn" }, "Not erased: open the app on it");
-  const why = unarchived > 0 ? "some records are not in the archive" : "if this lasts, look in its inbox";
+  let why = "if this lasts, look in its inbox";
+  if (missing > 0) why = "it may have parts of the records that were written off";
+  if (unarchived > 0) why = "some records are not in the archive";
   return h("span", { class: "warn" }, `Not erased yet: ${why}`);
 }
 
@@ -136,11 +139,11 @@ function erasing(phone, { unarchived }) {
  * @param {Status} status
  * @param {Closing} closing
  */
-function phonesCard({ phones }, closing) {
+function phonesCard({ phones, missing }, closing) {
   const sorted = phones.toSorted(
     (a, b) => +a.retired - +b.retired || a.name.localeCompare(b.name, "en", { numeric: true }),
   );
-  const rows = sorted.map((p) => [p.name, erasing(p, closing), p.online ? "Now" : lastContact(p)]);
+  const rows = sorted.map((p) => [p.name, erasing(p, closing, missing), p.online ? "Now" : lastContact(p)]);
   return card(
     `${phones.filter((phone) => phone.retired).length} of ${count(phones.length, "phone")} erased`,
     closing.unarchived > 0 &&
