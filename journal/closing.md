@@ -44,6 +44,9 @@ Instead Observation (18.6 GB of 40) goes straight into the zip, and the rest wai
 | Archive | 0.02 | 54 | 49 | 437 | 7.7 GB |
 | FHIR zip | 0.7 | 355 | 930 | 652 | 4.1 GB |
 
+In a second run, at a load of 100 to 260, the archive took 219 s (146 s of CPU), and reading it back took 274 s (231 s of CPU), with a peak of 654 MiB.
+Both runs were driven over HTTPS by a script, not by a browser.
+
 ## Not done
 
 The simulator does not draw closings. They are tested by named cases in `internal/core/server/closing_test.go`, through the API, and in Chromium.

@@ -110,7 +110,7 @@ export function paperScreen(key) {
   const draw = async () => {
     const paper = await call("paper", key);
     const { name } = await call("status");
-    const notes = paper.earlier_notes > 0 ? `Latest notes (${paper.earlier_notes} earlier are left out)` : "Notes";
+    const notes = paper.earlier_notes > 0 ? "Latest notes (earlier ones are left out)" : "Notes";
     return [
       button("Print", printAfresh, "primary wide"),
       h(
