@@ -18,6 +18,9 @@ All times here are from one 32-core machine that eight others were using.
 
 All 55 were caught. The first run with stored seeds found a mutant that still matched its line and no longer compiled.
 
+Seeds drift faster than we guessed. After checkpoints were added to the protocol, about 17 of them no longer caught their mutants, and the run took 44 minutes of
+CPU. All 61 that there were by then were still caught. Each search had also taken every core, so it is now kept to six.
+
 ## The race detector
 
 `go test -race ./...` found no race in the packages that it finished, and was the wrong check. After eight minutes the simulator, which has one goroutine, was
