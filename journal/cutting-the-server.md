@@ -11,7 +11,7 @@ connection's 44. Nothing could be tested without a whole server, and reading its
 The simulator already summed the bytes and the time of every delivered message. `soak -traces` prints that sum for each
 seed, and `scripts/same-traces` compares two commits; 100 seeds take about 25 s. Each step was compared with its parent.
 
-It caught one real mistake. Moving the roll call by rewriting three functions dropped four lines that had been added to
+It caught one real mistake. Moving the roll call by rewriting three functions dropped a few lines that had been added to
 them minutes before. The server's own tests all passed, and 53 of 100 traces differed.
 
 Equal traces are a harder rule than they sound. `working()` runs a survey when one is due, so even *when* it is asked
@@ -22,9 +22,9 @@ shows in the messages. That is why `NoteBacklog` takes a function and not a flag
 
 | Option | Verdict |
 | --- | --- |
-| Each part has its own list of phones, and is told of every change | No. Nine parts need the same dozen facts, and nine copies of "is it fenced?" are nine chances to disagree. |
+| Each part has its own list of phones, and is told of every change | No. Most parts need the same dozen facts, and each copy of "is it fenced?" is a chance to disagree. |
 | One shared record with every part's fields | No. It is the old struct under a new name. |
-| A read-only interface over the server's record | No. It would have some thirty methods, and the counts of copies call them for thousands of phones. |
+| A read-only interface over the server's record | No. It would have a method for each of those facts, and the counts of copies call them for thousands of phones. |
 | Shared facts in `clients`, and a private record in each part | Chosen. |
 
 The private records are `clients.Notes`. They began as a map in each part. That needs a rule for who deletes a closed
@@ -44,7 +44,7 @@ The cost of the choice: the shared facts are exported fields, so only review kee
 | `outboxes` | whose backlog is asked for next | It is scheduling of the air, and has nothing in common with stamping. |
 | `sequencer` | unpacking, stamping, idempotency keys | It returns what it refused and what fills a hole; it sends nothing. |
 | `replication` | naming, copies, receipts, lost copies | See below. |
-| `delivery` | lanes, and sealing what goes in them | Five parts send through it. |
+| `delivery` | lanes, and sealing what goes in them | Several parts send through it. |
 | `hush` | when idle phones ping less | |
 | `sitetime.Clock` | the site's time | Every part reads it. |
 
@@ -111,3 +111,16 @@ checkpoints and other features of the same hour, so this does not isolate the cu
 | 7b5beb8 | 19.0, 23.0, 19.9 | 6.7, 8.6, 7.5 | 16.5, 17.1, 17.8 | 239, 243, 251 |
 
 No difference shows through that noise, which could hide one of 10%.
+
+## Counts
+
+Fields are counted with those of embedded structs. The server gained checkpoints, handovers and rehearsals meanwhile, and they are in the second column.
+
+| | Before | After |
+| --- | --- | --- |
+| Fields of `Server` | 132 | 27 |
+| Its methods | 430 | 234 |
+| Lines of package `server`, without tests | 10,271 in 83 files | 3,549 in 44 |
+| Fields of a phone's record | 67 | 30 |
+
+The 27 flatters: seven of them are groups of parts, which `parts.go` lists. Most of the methods that are left hand an input to a part, or a result to the next.

@@ -186,12 +186,19 @@ func (r statusReport) printHolders(t table) {
 	}
 	for _, s := range r.Servers {
 		note := ""
-		if s.Revoked {
+		switch {
+		case s.Revoked:
 			note = ", revoked"
-		} else if s.This {
+		case s.This:
 			note = ", this one"
+		case s.New:
+			note = ", NEW on " + s.Since.Format(time.DateOnly) + "; if nobody here started it, revoke it"
 		}
-		t.row("server\t%s, last term %s%s", s.Key[:control.ShortKey], s.LastTerm, note)
+		stamped := "last term " + s.LastTerm
+		if s.LastTerm == "" {
+			stamped = "has never stamped"
+		}
+		t.row("server\t%s, %s%s", s.Key[:control.ShortKey], stamped, note)
 	}
 	for _, s := range r.Standbys {
 		tried := "never tried"

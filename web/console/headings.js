@@ -15,6 +15,7 @@ export const headings = {
   silent: "The server does not answer",
   diskFailed: "The server cannot write to its disk",
   damage: "Damage was found on the disk",
+  newServer: "A new server has joined",
   pending: "Pending",
   review: "Held for review",
   differs: "The history differs from the checkpoint",

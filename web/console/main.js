@@ -13,6 +13,7 @@ import { phones } from "./screens/phones.js";
 import { dailyReport } from "./screens/report.js";
 import { proofScreen } from "./screens/proof.js";
 import { reviewScreen } from "./screens/review.js";
+import { servers } from "./screens/servers.js";
 import { setup } from "./screens/setup.js";
 import { signIn } from "./screens/signin.js";
 import { forgetSlips } from "./slips.js";
@@ -25,6 +26,7 @@ import { some } from "./words.js";
 const screens = {
   "#overview": ["Overview", overview],
   "#phones": ["Phones", phones],
+  "#servers": ["Servers", servers],
   "#enrol": ["Enrol", enrol],
   "#patients": ["Patients", patients],
   "#report": ["Daily report", dailyReport],

@@ -22,10 +22,22 @@
  * @property {Page[]} pages
  * @property {{own: boolean, behind: number}[]} mirrors
  * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
+ * @property {KnownServer[] | null} servers
  * @property {Checkpoint | null} checkpoint
  * @property {Role} role
  * @property {Rehearsals} rehearsals
  * @property {string} [kit_checked]
+ */
+
+/**
+ * @typedef {object} KnownServer
+ * @property {string} key
+ * @property {string} last_term
+ * @property {boolean} this
+ * @property {boolean} revoked
+ * @property {boolean} copying
+ * @property {boolean} new
+ * @property {string} [since]
  */
 
 /**

@@ -28,6 +28,7 @@ const (
 // MeetStandby puts a standby on the roster, so that phones learn its address, and notes whether it was reached there.
 func (s *Server) MeetStandby(key trust.Key, url string, protocol int, reached bool) {
 	if s.terms.Open() != 0 && !slices.Contains(s.cfg.Addresses, url) {
+		s.noteServer(key)
 		_ = s.act(s.members.desk.MeetStandby(key, url, protocol, reached), nil) // the term is open, so it cannot fail
 	}
 }

@@ -28,9 +28,10 @@ type Change struct {
 	// BeganSmall is the founder's note that the site made its first record with fewer than three phones.
 	BeganSmall bool `cbor:"24,keyasint,omitempty"`
 	// Retire names a phone whose user is leaving. Nothing rests on it from then on.
-	Retire  event.PhoneID `cbor:"26,keyasint,omitempty"`
-	Standby *Standby      `cbor:"27,keyasint,omitempty"`
-	Close   *Closing      `cbor:"50,keyasint,omitempty"`
+	Retire   event.PhoneID `cbor:"26,keyasint,omitempty"`
+	Standby  *Standby      `cbor:"27,keyasint,omitempty"`
+	Close    *Closing      `cbor:"50,keyasint,omitempty"`
+	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`

@@ -16,6 +16,7 @@ type state struct {
 	clones     []Clone
 	addresses  []string
 	standbys   []Standby
+	servers    []Sighting
 	settings   map[string]string
 	writtenOff event.Spans
 	closed     bool
@@ -66,6 +67,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	}
 	r.lineage.apply(at, c)
 	r.decisions.apply(at, c)
+	r.noteServer(c)
 	switch {
 	case c.Open != nil:
 		r.opened = c.Open.Time

@@ -109,6 +109,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("GET /closing", token.Operator, a.closing)
 	route("POST /closing", token.Operator, a.closeMission)
 	v1.Handle("POST /archive-checks", a.require(token.Operator, a.lanes.exports.Guard(a.checkArchive))) // it may take an hour
+	route("POST /server-revocations", token.Operator, a.revokeServer)
 	route("POST /retirements", token.Operator, a.retire)
 	route("POST /write-offs", token.Operator, a.writeOff)
 	route("GET /reviews", token.Operator, a.lanes.gaps.Guard(a.forReview))

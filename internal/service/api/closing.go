@@ -93,7 +93,7 @@ func (a *api) closeMission(w http.ResponseWriter, r *http.Request) error {
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
-	if err := a.matchKit(in.Kit); err != nil {
+	if _, err := a.matchKit(in.Kit); err != nil {
 		return err
 	}
 	checked := a.checked.Load()

@@ -526,6 +526,26 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /server-revocations:
+    post:
+      operationId: revokeServer
+      summary: Shut a server out for good
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key, kit]
+              properties:
+                key: { type: string, description: "As the status lists it, or its first eight digits" }
+                kit: { type: string, description: "The text of the site's kit" }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /handovers:
     post:
       operationId: receiveHandover

@@ -99,6 +99,19 @@ func (a *api) revoke(w http.ResponseWriter, r *http.Request) error {
 	return a.act(w, r, func(s *server.Server) error { return s.Revoke(in.Phone) })
 }
 
+// revokeServer needs the kit too, which signs the revocation and is not kept.
+func (a *api) revokeServer(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Key, Kit string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	k, err := a.matchKit(in.Kit)
+	if err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return control.RevokeServerOn(s, k.Root(), in.Key) })
+}
+
 func (a *api) retire(w http.ResponseWriter, r *http.Request) error {
 	var in struct{ Phone string }
 	if err := reply.Decode(w, r, &in); err != nil {

@@ -67,7 +67,7 @@ func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) tokenForKit(text string) (string, error) {
-	if err := a.matchKit(text); err != nil {
+	if _, err := a.matchKit(text); err != nil {
 		return "", err
 	}
 	return a.tokens.Issue(token.KitSession, token.Operator)
@@ -91,7 +91,7 @@ func (a *api) checkKit(w http.ResponseWriter, r *http.Request) error {
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
-	if err := a.matchKit(in.Kit); err != nil {
+	if _, err := a.matchKit(in.Kit); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)
@@ -99,13 +99,13 @@ func (a *api) checkKit(w http.ResponseWriter, r *http.Request) error {
 }
 
 // matchKit fails unless the text is this site's kit. It keeps only the time at which one was last shown.
-func (a *api) matchKit(text string) error {
+func (a *api) matchKit(text string) (*kit.Kit, error) {
 	k, err := kit.Parse([]byte(text))
 	if err != nil {
-		return reply.With(http.StatusBadRequest, err)
+		return nil, reply.With(http.StatusBadRequest, err)
 	}
 	if err := k.Matches(a.host.Identity()); err != nil {
-		return reply.With(http.StatusForbidden, err)
+		return nil, reply.With(http.StatusForbidden, err)
 	}
-	return folder.NoteKitChecked(a.host.Dir(), time.UnixMilli(a.host.Now().Wall))
+	return k, folder.NoteKitChecked(a.host.Dir(), time.UnixMilli(a.host.Now().Wall))
 }

@@ -10,6 +10,7 @@ import { gapCards, tooManyCard, unheardCard } from "./gaps.js";
 import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
 import { rehearsalCard } from "./rehearsal.js";
+import { newServerNotices } from "./servers.js";
 
 /** @import { Addresses, Exposure, Gaps, Screen, Status } from "../types.js" */
 
@@ -107,6 +108,7 @@ function standing(status) {
   const [tone, proved] = status.checkpoint ? checkpointVerdict(status.checkpoint) : [];
   const online = status.phones.filter((phone) => phone.online).length;
   const problems = [
+    ...newServerNotices(status),
     status.thin?.warning,
     ...(status.role.warnings ?? []),
     status.role.disk_error && `${headings.diskFailed}: ${status.role.disk_error}`,

@@ -130,7 +130,7 @@ const copies = (exposure) =>
 /** @param {Status} status */
 function spare({ role, mirrors }) {
   const copying = mirrors.filter((mirror) => !mirror.own);
-  if (copying.length === 0) return say("warn", role.spares ? "Switched on, but not copying" : "None");
+  if (copying.length === 0) return say("warn", role.spares ? "Switched on, but not copying" : "None connected");
   const behind = Math.min(...copying.map((mirror) => mirror.behind));
   return say("good", `Standing by, ${behind === 0 ? "with everything" : `${count(behind, "record")} behind`}`);
 }
@@ -177,7 +177,7 @@ function replacement(status) {
       ["What", "State"],
       [
         ["Standby", standby(status)],
-        ["Spare server", spare(status)],
+        [h("a", { href: "#servers" }, "Spare server"), spare(status)],
         ["USB copy", usbCopy(status.role.usb)],
         [h("a", { href: "#files" }, "Kit"), kit],
       ],
