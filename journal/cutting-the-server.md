@@ -124,3 +124,18 @@ Fields are counted with those of embedded structs. The server gained checkpoints
 | Fields of a phone's record | 67 | 30 |
 
 The 27 flatters: seven of them are groups of parts, which `parts.go` lists. Most of the methods that are left hand an input to a part, or a result to the next.
+
+## The whole cut, on Wi-Fi
+
+`ridgeback-wifi`, seed 8821, on one prepared site, run in turn. 9a6cd8d is from before the cut. 7a0a927 has all of it, and the other features of that hour.
+
+| Machine | Build | Settled, s | Charts in use, s | Server's CPU, s |
+| --- | --- | --- | --- | --- |
+| 12 cores of 32, load 7 to 22 | 9a6cd8d | 25.5, 25.4, 25.4 | 11.4, 11.1, 10.9 | 21.7, 20.0, 20.1 |
+| | 7a0a927 | 24.8, 24.5, 25.0 | 10.5, 10.1, 10.6 | 21.0, 19.6, 20.3 |
+| all 32, load 15 to 200 | 9a6cd8d | 81.3, 24.7, 25.1 | 83.2, 10.3, 11.2 | 26.0, 15.6, 18.8 |
+| | 7a0a927 | 25.1, 25.2, 24.7 | 10.3, 10.8, 10.2 | 17.6, 20.8, 20.8 |
+
+It is no slower. The cut sends the same messages, so the half second that was gained is not its doing. The run of 81 s was at a load of over 180, and was not looked into.
+
+`BenchmarkCountCopies` is slower: at best 897 ns against 647, in six runs each at a load near 80. Finding a phone's notes is the likely cost.
