@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// ClocksAgree is how close two clocks must be to agree.
+	// ClocksAgree is how close two clocks must be to agree on a stamp's time or a term's number. The vote on the
+	// site's time has a looser bound of its own, which is agree.
 	ClocksAgree = time.Minute
 	// Stamps that have run ahead by less than this are not worth setting back.
 	farAhead = 5 * time.Minute

@@ -126,6 +126,10 @@ const (
 )
 
 // SafeCopies is how many phones hold a safe write.
+//
+// It is also how many phones witness an enrolment, and the roster's proof that it lists every phone goes by it, so a
+// change alters how stored rosters are read. Some things do not follow it: the number of symbols that outlives two
+// phones (twice, in package custody), the independent check's own safeCopies, and the threes in messages and in web/.
 const SafeCopies = 3
 
 // NameEntities names some entities for a message, as in `patient "P-17" and unit "B-4"`.
