@@ -37,16 +37,17 @@ var triageCategories = map[string]string{
 // A rowReader reads the rows of one table.
 type rowReader struct {
 	table
-	order DateOrder
-	now   time.Time
-	woman string // see womanLetter
+	order   DateOrder
+	now     time.Time
+	woman   string // see womanLetter
+	forAMan sexLetters
 }
 
 // womanLetter is the letter that stands for a woman in a Spanish column, where it would stand for a man in others: M
 // (mujer) beside H (hombre) or V (varón), or H (hembra) beside V. It is empty if the column is not one of those.
 func womanLetter(sexes []string) string {
 	has := func(letter string) bool {
-		return slices.ContainsFunc(sexes, func(cell string) bool { return strings.EqualFold(cell, letter) })
+		return slices.ContainsFunc(sexes, func(cell string) bool { return strings.EqualFold(sexWord(cell), letter) })
 	}
 	switch {
 	case has("F"):
@@ -58,6 +59,20 @@ func womanLetter(sexes []string) string {
 	}
 	return ""
 }
+
+// sexLetters says which of M and H a list's other cells prove to stand for a man.
+type sexLetters struct{ m, h bool }
+
+// lettersForAMan goes by how the list writes a woman. In a Spanish column, M or H alone could be either sex.
+func lettersForAMan(sexes []string) sexLetters {
+	has := func(words ...string) bool {
+		return slices.ContainsFunc(sexes, func(cell string) bool { return slices.Contains(words, sexWord(cell)) })
+	}
+	feminine := has("f", "femenino", "feminino", "female")
+	return sexLetters{m: feminine, h: feminine || has("m", "mujer")}
+}
+
+func sexWord(cell string) string { return strings.Trim(clinic.Fold(cell), " .") }
 
 // read also reports whether the row has a date that could be read in two ways.
 func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
@@ -121,7 +136,7 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 	case arrived:
 		value, err = readArrival(cell, order, r.now)
 	case sex:
-		value, err = r.readSex(cell)
+		value, err = r.readSex(column, cell)
 	case age:
 		value, err = readAge(cell)
 	case ageMonths:
@@ -139,12 +154,18 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 	return meaning, value, err
 }
 
-func (r rowReader) readSex(cell string) (string, error) {
+func (r rowReader) readSex(column Column, cell string) (string, error) {
+	word := sexWord(cell)
+	spanish := strings.Contains(clinic.Fold(column.Heading), "sexo")
 	switch known := clinic.SexOf(cell); {
-	case strings.EqualFold(cell, r.woman):
+	case r.woman != "" && strings.EqualFold(word, r.woman):
 		return clinic.Female, nil
-	case strings.EqualFold(cell, "V") && r.woman != "":
+	case word == "v" && r.woman != "":
 		return clinic.Male, nil
+	case word == "m" && spanish && !r.forAMan.m:
+		return "", fmt.Errorf("%q could be masculino or mujer; write the word in full", cell)
+	case word == "h" && spanish && !r.forAMan.h:
+		return "", fmt.Errorf("%q could be hombre or hembra; write the word in full", cell)
 	case known != "":
 		return known, nil
 	case slices.Contains([]string{"x", "other", "intersex"}, clinic.Fold(cell)):
