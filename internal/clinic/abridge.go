@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"lifeboat/internal/model/event"
 )
@@ -20,8 +21,9 @@ const (
 type abridger struct {
 	entity event.Entity
 	need   Need
-	room   int // the weight that it may keep
-	due    int // the weight at which it next drops entries
+	zone   *time.Location // in which a date alone is read
+	room   int            // the weight that it may keep
+	due    int            // the weight at which it next drops entries
 
 	kept, weight int // of what it last returned
 	unbroken     int // how many of the last of those follow each other with none left out
@@ -227,6 +229,7 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	vitals := make(history, len(records))
 	for i := range records {
 		vitals[i] = &records[i]
+		vitals[i].zone = a.zone
 		vitals[i].wrongClock = a.wrong[vitals[i].ID]
 	}
 	marked := map[*event.Entry]bool{vitals[0].entry: true, vitals.last().entry: true}

@@ -1,6 +1,10 @@
 package clinic
 
-import "lifeboat/internal/model/event"
+import (
+	"time"
+
+	"lifeboat/internal/model/event"
+)
 
 // foldWeight is the memory that one fold may keep, unless its caller says otherwise: some 30,000 doses.
 const foldWeight = 16 << 20
@@ -20,6 +24,7 @@ type Need struct {
 type Allowance struct {
 	need     Need
 	read     event.ChartReader
+	zone     *time.Location
 	spent    int
 	abridged map[event.Entity]*abridger // the chains that lost any entry
 }
@@ -29,13 +34,14 @@ func (s Site) Within(read event.ChartReader, need Need) (Site, *Allowance) {
 	if need.Weight == 0 {
 		need.Weight = foldWeight
 	}
-	s.allowance = &Allowance{need: need, read: read}
+	s.allowance = &Allowance{need: need, read: read, zone: s.Zone}
 	s.Read = s.allowance.take
 	return s, s.allowance
 }
 
 func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
 	chain := newAbridger(entity, a.need, a.spent)
+	chain.zone = a.zone
 	entries, err := a.read(entity, chain.thin)
 	weight := 0
 	for i := range entries {

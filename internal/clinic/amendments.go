@@ -3,6 +3,7 @@ package clinic
 import (
 	"cmp"
 	"maps"
+	"time"
 
 	"lifeboat/internal/model/event"
 )
@@ -20,6 +21,7 @@ type Amendments struct {
 	moved    map[event.ID]string       // the key that a split gave each record
 	followed map[event.ID]string       // and the key of each correction that went with one
 	wrong    map[event.ID]bool         // the records whose authors' clocks were wrong
+	zone     *time.Location            // in which a date alone is read
 }
 
 type amended struct {
@@ -40,7 +42,7 @@ func (s Site) Amendments(entity event.Entity) (*Amendments, error) {
 
 // amendments gives a patient's family too.
 func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err error) {
-	a = &Amendments{charts: map[event.Entity]*amended{}}
+	a = &Amendments{charts: map[event.Entity]*amended{}, zone: s.Zone}
 	switch TypeOf(entity) {
 	case PatientType:
 		f, err = s.family(entity.Key)
@@ -129,6 +131,7 @@ func Home(e *event.Entry) event.Entity {
 // split gave it to.
 func (a *Amendments) Record(e *event.Entry) *Record {
 	r := NewRecord(e)
+	r.zone = a.zone
 	r.wrongClock = a.wrong[e.ID]
 	switch {
 	case len(a.moved) == 0:

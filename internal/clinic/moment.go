@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -14,15 +15,32 @@ const (
 	year10000   = 253_402_300_800_000 // a time in microseconds comes after it
 )
 
-// Moment reads a field as a time in Unix milliseconds.
-func (r *Record) Moment(path string) (ms int64, ok bool) { return moment(r.get(path)) }
+// Moment reads a field as a time in Unix milliseconds. A date alone is the start of that day at the site.
+func (r *Record) Moment(path string) (ms int64, ok bool) { return moment(r.get(path), r.zone) }
 
-func moment(v gjson.Result) (ms int64, ok bool) {
+// StartOfDay is the first moment in a zone of the date that a time shows. A nil zone is UTC.
+// Where the clocks go forward at midnight, that is one o'clock.
+func StartOfDay(date time.Time, zone *time.Location) time.Time {
+	start := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, cmp.Or(zone, time.UTC))
+	if start.Day() != date.Day() {
+		_, start = start.ZoneBounds()
+	}
+	return start
+}
+
+// isMoment reports whether a value is understood as a time, which does not depend on the zone.
+func isMoment(v gjson.Result) bool {
+	_, ok := moment(v, time.UTC)
+	return ok
+}
+
+func moment(v gjson.Result, zone *time.Location) (ms int64, ok bool) {
 	if v.Type == gjson.String {
-		for _, layout := range []string{time.RFC3339, time.DateOnly} {
-			if t, err := time.Parse(layout, v.Str); err == nil {
-				return t.UnixMilli(), true
-			}
+		if t, err := time.Parse(time.RFC3339, v.Str); err == nil {
+			return t.UnixMilli(), true
+		}
+		if date, err := time.Parse(time.DateOnly, v.Str); err == nil {
+			return StartOfDay(date, zone).UnixMilli(), true
 		}
 	}
 	if n, isNumber := number(v); isNumber {

@@ -157,8 +157,8 @@ func (u *Unit) Apply(r *Record) {
 }
 
 func (u *Unit) takeExpiry(v gjson.Result) {
-	if day, err := time.ParseInLocation(time.DateOnly, v.Str, cmp.Or(u.zone, time.UTC)); err == nil {
-		u.Expires = day.AddDate(0, 0, 1).UnixMilli() - 1 // a date alone lasts to the end of that day
+	if day, err := time.Parse(time.DateOnly, v.Str); err == nil {
+		u.Expires = StartOfDay(day.AddDate(0, 0, 1), u.zone).UnixMilli() - 1 // a date alone lasts to the end of that day
 		u.UnreadExpires = ""
 	} else if expires, ok := expiry(v); ok {
 		u.Expires = expires
@@ -170,7 +170,7 @@ func (u *Unit) takeExpiry(v gjson.Result) {
 }
 
 func expiry(v gjson.Result) (ms int64, ok bool) {
-	ms, _ = moment(v)
+	ms, _ = moment(v, time.UTC)
 	return ms, ms != 0
 }
 

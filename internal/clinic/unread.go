@@ -19,12 +19,12 @@ var (
 	forms = map[string][]form{
 		KindOrder:        {{"every_h", gives(interval)}, {"stop", gives(ref)}},
 		KindDose:         {{"given", isFlag}, {"order", gives(ref)}},
-		KindSurgery:      {{"start", gives(moment)}, {"end", gives(moment)}},
+		KindSurgery:      {{"start", isMoment}, {"end", isMoment}},
 		KindTransfusion:  {{"emergency", isFlag}},
 		KindBloodReceive: {{"expires", gives(expiry)}},
 		KindCorrection:   {{"target", gives(ref)}},
 	}
-	atForm = form{"at", gives(moment)}
+	atForm = form{"at", isMoment}
 )
 
 // crucialTexts has each kind's text fields that must not pass unseen if they come as an object or a list.

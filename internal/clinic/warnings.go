@@ -16,6 +16,7 @@ const onTime = 30 * time.Minute
 // time in Unix milliseconds. They are advice: a record of care is always kept.
 func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 	draft := NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
+	draft.zone = s.Zone
 	var warnings []string
 	if key := draft.Key(PatientType); key != "" && slices.Contains([]string{KindOrder, KindDose, KindAllergy}, draft.Kind) {
 		who, err := s.person(key)

@@ -67,14 +67,8 @@ func ParseDay(text string, zone *time.Location) (Day, error) {
 	return Day{noon}, nil
 }
 
-// Start is the day's first moment. Where the clocks go forward at midnight, that is one o'clock.
-func (d Day) Start() time.Time {
-	start := time.Date(d.date.Year(), d.date.Month(), d.date.Day(), 0, 0, 0, 0, d.date.Location())
-	if start.Day() != d.date.Day() {
-		start, _ = d.date.ZoneBounds()
-	}
-	return start
-}
+// Start is the day's first moment.
+func (d Day) Start() time.Time { return clinic.StartOfDay(d.date, d.date.Location()) }
 
 // End is the next day's Start.
 func (d Day) End() time.Time { return Day{d.date.AddDate(0, 0, 1)}.Start() }

@@ -77,6 +77,7 @@ type Index struct {
 
 	// The rest belongs to the running refresh.
 	term     event.Term
+	zone     *time.Location // in which the families' dates were read
 	versions server.Versions
 	kin      *clinic.Index
 	byBand   map[string]*family
@@ -186,7 +187,7 @@ func (x *Index) refresh(ctx context.Context) (*reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	x.noteChanges(term, versions)
+	x.noteChanges(term, made.Now.Location(), versions)
 	if err := x.foldQueue(ctx, made.View); err != nil {
 		return nil, err
 	}
@@ -197,15 +198,16 @@ func (x *Index) refresh(ctx context.Context) (*reading, error) {
 }
 
 // noteChanges drops the families that are out of date, and queues their keys and the new ones.
-func (x *Index) noteChanges(term event.Term, versions server.Versions) {
+func (x *Index) noteChanges(term event.Term, zone *time.Location, versions server.Versions) {
 	changed, all := versions.Since(x.versions)
-	if all || term == 0 || term != x.term { // versions are only comparable within one term
+	if all || term == 0 || term != x.term || zone.String() != x.zone.String() { // versions are only comparable within one term
 		changed, _ = versions.Since(server.Versions{})
 		x.kin = &clinic.Index{}
 		x.byBand = map[string]*family{}
 		x.queue = nil
 	}
 	x.term = term
+	x.zone = zone
 	x.versions = versions
 	for entity := range changed {
 		if clinic.TypeOf(entity) != clinic.PatientType {

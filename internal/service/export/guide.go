@@ -54,7 +54,7 @@ func newGuide(src Source, kinds []string, fold func(clinic.Site, event.Entity) (
 	g := &guide{read: src.HeldCharts(), fold: fold, room: mostRemembered, byEntity: map[event.Entity]*notes{}}
 	g.need = clinic.Need{Weight: chartWeight, Kinds: kinds, EveryClock: true}
 	g.site.Kin = index.Kin
-	g.site.Zone, _ = time.LoadLocation(src.Zone()) // which leaves UTC for a name that this build does not know
+	g.site.Zone = zoneOf(src)
 	return g
 }
 
@@ -134,4 +134,10 @@ func (g *guide) unitOf(r *clinic.Record) string {
 		}
 	}
 	return ""
+}
+
+// zoneOf is the site's zone. It is nil, which stands for UTC, for a name that this build does not know.
+func zoneOf(src Source) *time.Location {
+	zone, _ := time.LoadLocation(src.Zone())
+	return zone
 }

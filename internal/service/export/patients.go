@@ -39,7 +39,7 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 			keys = append(keys, entity.Key)
 		}
 	}
-	site := clinic.Site{Kin: index.Kin}
+	site := clinic.Site{Kin: index.Kin, Zone: zoneOf(src)}
 	read := src.HeldCharts()
 	var jobs []func() ([]patientRow, error)
 	for some := range slices.Chunk(keys, patientsInAJob) {

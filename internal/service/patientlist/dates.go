@@ -82,6 +82,9 @@ func readDate(written string, order DateOrder, zone *time.Location) (time.Time, 
 	}
 	first := func(layouts ...string) time.Time {
 		for _, layout := range layouts {
+			if day, err := time.Parse(layout, dateGaps.ReplaceAllString(date, " ")); err == nil && clock == "0:00" {
+				return clinic.StartOfDay(day, zone) // some days have no midnight
+			}
 			if moment, err := time.ParseInLocation(layout+" "+clockLayout, dateGaps.ReplaceAllString(date, " ")+" "+clock, zone); err == nil {
 				return moment
 			}
