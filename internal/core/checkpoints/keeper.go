@@ -61,7 +61,9 @@ func (k *Keeper) Attach(h *history.History) {
 		*e = earlier{Checkpoint: e.Checkpoint, contacts: e.contacts}
 	}
 	k.DropRevoked()
-	h.Extend(k.covered())
+	for _, e := range k.earlier {
+		h.ExtendOnWordOf(e.Name.Term, e.Covers)
+	}
 	k.offers = offers{vouchers: k.vouchers}
 	k.drafted = false
 	k.own = nil

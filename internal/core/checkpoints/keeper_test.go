@@ -1,6 +1,7 @@
 package checkpoints_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/storetest"
 )
 
 const period = 100 * time.Second
@@ -168,4 +170,35 @@ func TestWhenOneIsSignedAndWhatItCovers(t *testing.T) {
 	stamp(250)
 	expect("a page has ended", 4*time.Second, 261)
 	expect("a sync period has passed", 4*time.Second+period, 261)
+}
+
+func TestWhatOnlyARevokedServerClaimedOfAnothersTermIsNoLongerMissing(t *testing.T) {
+	b := newBench(t)
+	honest := b.Site.Identity
+	entries := b.Stamp(100)
+	b.Hold(b.Seal(entries[:10], run.Whole))
+	b.bring(b.signedFor(entries[:12], 1))
+
+	stolen, err := b.Site.Kit.NewIdentity(rand.NewChaCha8([32]byte{2}))
+	storetest.Must(t, err)
+	b.Site.Identity = stolen
+	b.Site.OpenTerm()
+	forged := b.signedFor(b.Stamp(5), 1).Checkpoint
+	forged.Covers = forged.Covers.Union(event.Spans{entries[99].Position.Span()}.FromStart())
+	b.bring(checkpoint.NewIssue(forged, nil, stolen.Server))
+	b.Extend(event.Spans{entries[10].Position.Span()}) // a phone reports one of them
+	if missing, _ := b.Missing(); missing != 95 {
+		t.Fatalf("%d are missing before the revocation", missing)
+	}
+
+	b.Site.Identity = honest
+	b.Site.OpenTerm()
+	revocation := &roster.Revocation{Key: stolen.Server.Cert.Key, Positions: b.Extent, Roster: b.Roster.Vector()}
+	revocation.Sign(b.Site.Kit.Root())
+	b.Site.Change(roster.Change{RevokeServer: revocation})
+	b.ApplyRevocations()
+	b.DropRevoked()
+	if missing, _ := b.Missing(); missing != 7 {
+		t.Errorf("%d are missing, want 2 of the honest checkpoint and 5 that the revocation allows", missing)
+	}
 }

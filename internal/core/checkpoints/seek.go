@@ -81,7 +81,7 @@ func (k *Keeper) Take(from *clients.Client, issues []checkpoint.Issue) {
 		}
 		k.store.Keep(issue)
 		k.inherit(issue)
-		k.history.Extend(c.Covers)
+		k.history.ExtendOnWordOf(c.Name.Term, c.Covers)
 		if c.Server.Key == k.identity.Cert.Key {
 			k.own = nil // it may cover less
 		}

@@ -87,7 +87,7 @@ func (k *Counter) Take(from *clients.Client, parts []directory.Part) {
 		}
 		k.counted = append(slices.DeleteFunc(k.counted, overlaps), &counted{part: p, span: span})
 		if k.history.Extent.Overlaps(span) {
-			k.history.Extend(p.Name.Span)
+			k.history.ExtendOnWordOf(p.Name.Signer, p.Name.Span)
 		}
 	}
 }

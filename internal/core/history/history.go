@@ -12,6 +12,7 @@
 //     claim about it can add nothing true.
 //  3. No void position is in the extent. A position is void if a revoked server stamped it beyond what its revocation
 //     allows. Otherwise a stolen server could keep the site in a state of gaps for ever.
+//  4. Nor is a position of another server's term, if nobody but a revoked server has said that it exists.
 package history
 
 import (
@@ -22,6 +23,7 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store"
 )
 
@@ -35,11 +37,14 @@ type History struct {
 	Extent event.Spans // every position that is known to have been stamped
 	Void   event.Spans // the positions that revocations keep out of the history
 	Only   event.Spans // if set, as in a rehearsal, the extent takes in no other positions
+
+	shown   event.Spans               // the positions that Extend has been given
+	hearsay map[trust.Key]event.Spans // those that each server has signed for in other servers' terms
 }
 
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
 func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCache) *History {
-	h := &History{Roster: members, Runs: runs, Void: members.Void()}
+	h := &History{Roster: members, Runs: runs, Void: members.Void(), hearsay: map[trust.Key]event.Spans{}}
 	runs.Withhold(h.Excludes)
 	h.Ledger = ledger.Open(runs, fileCache)
 	h.Extend(runs.Holdings().Index)
@@ -57,20 +62,57 @@ func (h *History) Filling() event.Span {
 
 // Extend notes that some positions of other terms exist, and so all the earlier ones in those terms.
 // Those of a term whose opening has been lost cannot be checked, and so stay listed as missing.
-func (h *History) Extend(claimed event.Spans) {
+func (h *History) Extend(claimed event.Spans) { h.shown = h.shown.Union(h.extend(claimed)) }
+
+// ExtendOnWordOf is Extend for positions that a term's server has signed for, with no entries to show.
+// Those of other servers' terms leave the extent if it is revoked, unless something else bears them out.
+func (h *History) ExtendOnWordOf(signer event.Term, claimed event.Spans) {
+	key, _ := h.Roster.ServerOf(signer)
+	for _, span := range claimed {
+		if stamper, _ := h.Roster.ServerOf(span.Term); stamper == key {
+			h.Extend(event.Spans{span})
+		} else {
+			h.hearsay[key] = h.hearsay[key].Union(h.extend(event.Spans{span}))
+		}
+	}
+}
+
+// extend returns the positions that it has taken in, whether or not they were new.
+func (h *History) extend(claimed event.Spans) event.Spans {
 	open := h.Term()
 	claimed = slices.DeleteFunc(claimed.FromStart(), func(span event.Span) bool { return span.Term == open })
 	if h.Only != nil {
 		claimed = claimed.Intersect(h.Only)
 	}
-	h.Extent = h.Extent.Union(claimed.Minus(h.Void))
+	claimed = claimed.Minus(h.Void)
+	h.Extent = h.Extent.Union(claimed)
+	return claimed
+}
+
+// dropHearsay takes out of the extent what rests on the word of revoked servers alone.
+func (h *History) dropHearsay() {
+	var doubted event.Spans
+	for key, claimed := range h.hearsay {
+		if h.Roster.ServerRevoked(key) {
+			doubted = doubted.Union(claimed)
+			delete(h.hearsay, key)
+		}
+	}
+	if len(doubted) == 0 {
+		return
+	}
+	for _, claimed := range h.hearsay {
+		doubted = doubted.Minus(claimed)
+	}
+	h.Extent = h.Extent.Minus(doubted.Minus(h.shown))
 }
 
 // Committed notes positions that this server has stamped and stored.
 func (h *History) Committed(stamped event.Spans) { h.Extent = h.Extent.Union(stamped) }
 
-// ApplyRevocations takes the void positions from the roster again, and reports whether they have changed.
+// ApplyRevocations makes the extent follow the roster's revocations, and reports whether the void positions have changed.
 func (h *History) ApplyRevocations() (changed bool) {
+	h.dropHearsay()
 	void := h.Roster.Void()
 	if slices.Equal(void, h.Void) {
 		return false

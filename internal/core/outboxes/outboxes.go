@@ -66,8 +66,8 @@ func (b *Outboxes) now() time.Duration { return b.clock.Now.Mono }
 func (b *Outboxes) Reset(c *clients.Session) { b.outboxes.Reset(c) }
 
 // Declare takes what a phone's first report in the term says of its writes, of which some are stamped and not yet safe.
-// A phone is late if the rebuild is over, and the site then does not wait for it.
-func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spans, late bool) {
+// A phone is late if the rebuild is over, and the site then does not wait for it. One that owes nothing is heard at once.
+func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spans, late bool) (heard bool) {
 	o := b.outboxes.Of(c)
 	phone := b.phones.Of(c.Client)
 	unheld := stamped.Len() - b.history.Ledger.CountHeld(stamped)
@@ -78,7 +78,7 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 	o.placed = false
 	if o.owed == 0 {
 		c.Client.Heard = true
-		return
+		return true
 	}
 	phone.heldBack = phone.heldBack || o.resent
 	for _, age := range m.Recent {
@@ -88,6 +88,7 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 		}
 	}
 	b.Want(c, late)
+	return false
 }
 
 // Want notes that a phone has writes to be asked for.

@@ -141,9 +141,9 @@ func (f *Fetcher) Keep(r run.Run) (Kept, error) {
 		h.Ledger.Absorb(it)
 	}
 	if !h.Extent.Covers(it.Span) {
-		h.Extend(event.Spans{it.Span})
 		f.Resurvey()
 	}
+	h.Extend(event.Spans{it.Span}) // even if the extent has it, since that may be on a stolen server's word
 	// A page that leaves large bodies out makes those wanted. A run may also be what stranded symbols were waiting for.
 	if added && (it.Parts.Has(run.Whole|run.Apart) || len(f.stranded(page)) > 0) {
 		f.Resurvey()

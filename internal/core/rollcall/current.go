@@ -60,8 +60,13 @@ func (r *RollCall) Weigh(c *clients.Session, m Message) {
 		timing.handingOver = now
 	}
 	if !m.Uploading && (m.IsUnaskedWrites || now-timing.handingOver > burst) {
-		r.NoteCurrent(c.Client, timing.lull.age(now))
+		r.NoteEmpty(c)
 	}
+}
+
+// NoteEmpty notes that a phone had no writes left to hand over when it sent the message that has just arrived.
+func (r *RollCall) NoteEmpty(c *clients.Session) {
+	r.NoteCurrent(c.Client, r.sessions.Of(c).lull.age(r.clock.Now.Mono))
 }
 
 // NoteCurrent notes that a phone had no writes left to hand over so long ago.

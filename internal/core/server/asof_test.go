@@ -35,3 +35,21 @@ func TestAsOfDoesNotPassAWriteThatWaitsBehindAnUpload(t *testing.T) {
 		}
 	}
 }
+
+func TestAsOfIsNotBeforeABlankServersFirstReports(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.write(30)
+	s.syncAll()
+	s.now.Mono = 0 // as in a process that has just started
+	s.replace()
+	started := time.UnixMilli(s.now.Wall)
+	s.passes = func(wire.Message) bool {
+		if st := s.server.Status(); st.AsOf.Before(started) {
+			t.Fatalf("a server that started at %v speaks as of %v", started, st.AsOf)
+		}
+		return true
+	}
+	s.connect(s.phones...)
+	s.run(3 * time.Second)
+	s.expect(server.Whole, 30)
+}

@@ -139,7 +139,9 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	s.history.Extend(stamped)
 	s.writes.receipts.Declare(c, stamped)
 	s.writes.replicator.NoteBacklog(stamped, s.working)
-	s.writes.outboxes.Declare(c, m, stamped, s.afterRebuild())
+	if s.writes.outboxes.Declare(c, m, stamped, s.afterRebuild()) {
+		s.roll.NoteEmpty(c)
+	}
 	s.shareRoster(c)
 }
 
