@@ -128,7 +128,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.survey()
 	s.reviewHush()
 	s.considerTerm()
-	s.survey()
+	s.survey() // again, in case opening a term has made one due
 	s.Commit()
 	if s.terms.Open() != 0 {
 		s.tendRoster()

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/memstore"
 )
 
@@ -30,6 +32,7 @@ type machine struct {
 
 	standbyDisk *disk         // its disk, if that was prepared as a standby's
 	waiting     bool          // it is a standby that is switched on, and has not been called
+	retrying    bool          // it could not read its disk, and tries again as a host does
 	calledSince time.Duration // when every phone in its reach last had a server
 }
 
@@ -63,6 +66,7 @@ func (m *machine) format(root trust.Secret) {
 }
 
 func (m *machine) start() {
+	m.retrying = false
 	m.waiting = m.standsBy()
 	if m.waiting {
 		m.world.logf("%s stands by", m.name)
@@ -76,14 +80,20 @@ func (m *machine) start() {
 
 func (m *machine) follow(other *machine) {
 	w := m.world
+	engine, err := phone.OpenMirror(m.disk, m.id, w.keys)
+	m.retrying = errors.Is(err, store.ErrUnreadable)
+	if m.retrying {
+		return
+	}
 	w.logf("%s follows %s", m.name, other.name)
-	m.spare = w.newClient(m.name, must(phone.OpenMirror(m.disk, m.id, w.keys)), m.disk, &m.radio, &m.offset)
+	m.spare = w.newClient(m.name, must(engine, err), m.disk, &m.radio, &m.offset)
 	m.following = other
 	m.lastLed = w.now
 }
 
 // stop ends the server's role. In a crash its connections hang.
 func (m *machine) stop(crash bool) {
+	m.retrying = false
 	m.waiting = false
 	if l := m.leader; l != nil {
 		l.ended = true
@@ -120,6 +130,8 @@ func (m *machine) tick() {
 	switch {
 	case m.waiting:
 		m.awaitCall()
+	case m.retrying:
+		m.start()
 	case !m.running() || m.life().paused > 0:
 	case m.spare != nil && review && m.phonesAreStranded():
 		m.stop(false)

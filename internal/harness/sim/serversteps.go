@@ -77,7 +77,7 @@ func (m *machine) dieStep(l line) {
 	if n := l.number("after_messages", 0); n > 0 && m.leader != nil {
 		m.leader.fuse = n
 		m.leader.burnt = die
-	} else if m.running() || m.waiting {
+	} else if m.running() || m.waiting || m.retrying {
 		die()
 	}
 }
