@@ -39,10 +39,25 @@ func (p *Phone) retire(released event.Spans) {
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return
 	}
+	if p.cannotReadALastCopy() {
+		return
+	}
 	p.id.retired = true
 	p.id.save(p.store)
 	p.outbox.release(archived) // with no notices, since they are not on three phones
 	p.erase(released)
 	p.checkpoints.Clear()
 	p.send(&wire.Erased{})
+}
+
+// cannotReadALastCopy reports whether a run whose reads are failing may have records that are nowhere else. Such a run is
+// reported as a bare index, and a server releases an index whether or not it has the bodies.
+func (p *Phone) cannotReadALastCopy() bool {
+	for _, it := range p.runStore.Suspended() {
+		unarchived := event.Spans{it.Span}.Minus(p.roster.Archived())
+		if p.roster.Closed() && len(unarchived) > 0 || len(unarchived.Intersect(p.roster.WrittenOff())) > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -25,7 +25,10 @@ func (s *Server) releaseLeavers() {
 		bodies := h.Holdings.Whole.Union(h.Holdings.Sliced).Union(h.Shares.Spans())
 		held := h.Holdings.Index.Union(bodies)
 		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.
-		hopeless := s.roster.WrittenOff().Minus(bodies)
+		// But a phone with only a page's essentials may have brought some of those entries back.
+		writtenOff := s.roster.WrittenOff()
+		broughtBack := s.ledger.Held(writtenOff.Intersect(h.Holdings.Essential))
+		hopeless := writtenOff.Minus(bodies).Minus(broughtBack)
 		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
