@@ -646,3 +646,34 @@ By the same reviewer, who wrote none of them.
 | Two tests of custody add a phone with one symbol | Yes. It only makes the pages count as coded, which unheard phones used to do. What they demand is the same. |
 | The pacer's tests were ported (f053a0d) | Three bounds are tighter. `TestOneVeryFastPhoneDoesNotSetTheSizeOfOthersRequests` was **deleted with no successor**. It passes on the new pacer, and is back. |
 | The FHIR export's expected file (311c812) | Yes: the same lines in another order. |
+
+### That reviewer's own changes, and later ones
+
+By a second model, which wrote none of them. None was found to hide a fault; three are wider than they need be, and were left. "Planted" means that
+a fault was put in and the test failed. The rest were judged by reading.
+
+| Change | Verdict |
+| --- | --- |
+| A reported duty ends a release | Sound. Servers count on that copy again, and its loss is excused only on a phone that may prune, as in promise 1. |
+| A share that was cut from a forgery gives way to the server's | Sound, but **wide**: that phone may drop those positions' symbols unreleased for the rest of the schedule. Each write must still have enough. |
+| A share gives way to a forged one that starts with all of it | Sound, but **wide**: it counts as damage, so that phone is left out of later checks of promise 8. |
+| A sync's date under wrong clocks | Sound. It is dated about a tick earlier. Nothing is owed for one from a frozen server, or with an age that cannot be right. |
+| Doubt about the order of a phone that the roster has lost | Sound. `except` must still name that phone. |
+| `aheadOfTime` | **Wider than promise 3's limit.** Once any server's clock has been wrong, it trusts the product's own term number. So it would pass a term that is numbered ahead for no good reason, or a lower term after a higher from two equally fast servers. |
+| A `Synced` that comes in chunks is seen | Stricter. Those syncs went unchecked. |
+| An image inherits its phone's releases of symbols | Sound. They were given before the image was made. Without it, `copy-just-after-an-erasure.txt` blames a retired phone for erasing again. |
+| The shorter wait in `copy-before-a-retired-phone.txt` | Sound. Planted: an erased phone's word clears its copy too. The old timing is kept as `copy-just-after-an-erasure.txt`. |
+| `TestAnIndexThatCouldNotBeMadeIsMadeAgain` | Sound. Planted: the failed index is kept. It now shows that the index is forgotten, and no longer that a second phone is sent a new one. |
+| `TestTheBacklogsCopiesGoAheadOfSyncs` | Sound. Planted: the copies go in the syncs' lane, or not at all. It no longer demands that each keeper is promised the whole backlog. |
+
+### Closing a mission
+
+The same reader looked for a way to erase a record that the archive lacks, and found two. Both need a gap that was written off, and a phone that comes late.
+The server lets a phone go with a bare index of such a gap, and two other things passed for one. Each is now a test in `closing_gaps_test.go` that failed before.
+
+| The phone has | What happened | Now |
+| --- | --- | --- |
+| A run whose reads are failing | It retired with **the only copy**. An ordinary retirement had the same path. | It waits until it can read the run. |
+| Only a page's essentials | It handed them over and erased itself, which left them on the server alone. | It waits for an archive that has them. |
+
+Not tried: a phone's snapshot of the charts in use is erased with no such check, though it may have essentials of a written-off page. The simulator draws no closings.
