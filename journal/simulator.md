@@ -355,3 +355,8 @@ My first guess was priority, and the second row shows that it is the total rate.
 | 34,654,192 | **A false `whole`.** Receipts waited for a slow disk, so a phone held new writes back in silence, and its pings moved `as_of` past them. | The phone says that it has writes. |
 | 34,524,779, 34,624,128 | A power cut undid a retired phone's deletes. The second stalled only because such a phone had just been made to refuse runs, and so its receipts. | It erases again at each start. |
 | 34,644,516 | A phone had a page's essentials under two seals, and gave one server those that its shares do not go with. | It gives the page's own. Where two different phones have them, a server can still get the wrong ones. |
+
+### 101,400 on e19739b
+
+No promise was broken. On seed 35,852,446 the simulator itself stopped: a spare could not read its disk as it started, and only the real host knew to try again.
+The checkers had changed since the last run, and [another reader](independent-check.md) found three of those changes wider than they need be.

@@ -24,8 +24,7 @@
 //	What does a reader see?       charts, lists, report and exposure
 //
 // parts.go lists and wires them. session.go has the switch that every message goes through, and jobs.go the one for
-// the results of jobs. Some files are not where their names suggest: handover.go takes a phone's records from a file,
-// client.go takes reports and acknowledgements, and settings.go takes the phones' clocks.
+// the results of jobs. client.go takes reports and acknowledgements, and settings.go the phones' clocks.
 //
 // # Invariants
 //
