@@ -677,3 +677,11 @@ The server lets a phone go with a bare index of such a gap, and two other things
 | Only a page's essentials | It handed them over and erased itself, which left them on the server alone. | It waits for an archive that has them. |
 
 Not tried: a phone's snapshot of the charts in use is erased with no such check, though it may have essentials of a written-off page. The simulator draws no closings.
+
+## The whole story on e19739b
+
+`check local` ran on two machines, once from a new site and once from a site of 0.4.0. Both stopped at the same act, with nothing lost before it: the last of many retirements in a row never ended.
+The night act had only been run alone, where the site has no photo from its first days.
+
+We started the kept site again. Two photos had 65 symbols on each of nine phones, which is enough with a phone to spare. But a third, coded when the site was small, had shares of 129, and the count took the largest share of any photo
+as the phone to spare for all of them. It is now taken for each photo, and the kept site's phone then erased itself. My first guess, that the shares lay in the slack between repair and release, was wrong.

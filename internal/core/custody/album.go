@@ -15,12 +15,12 @@ type Album struct {
 	bodies  []runstore.Item
 	proved  []int
 	claimed []int // with those that may be of another seal
-	largest int
+	largest []int // for each body, the most symbols that one phone has
 }
 
 // NewAlbum starts with no phones. The bodies must be in order, and at most one for each position.
 func NewAlbum(bodies []runstore.Item) *Album {
-	return &Album{bodies: bodies, proved: make([]int, len(bodies)), claimed: make([]int, len(bodies))}
+	return &Album{bodies: bodies, proved: make([]int, len(bodies)), largest: make([]int, len(bodies)), claimed: make([]int, len(bodies))}
 }
 
 // Within yields the place of each body that is in a set.
@@ -64,8 +64,8 @@ func (a *Album) Add(all share.Holdings) {
 		if !h.Valid() {
 			continue
 		}
-		a.largest = max(a.largest, h.Count)
 		for i := range a.Within(h.Spans) {
+			a.largest[i] = max(a.largest[i], h.Count)
 			a.claimed[i] += h.Count
 			if proved {
 				a.proved[i] += h.Count
@@ -74,7 +74,7 @@ func (a *Album) Add(all share.Holdings) {
 	}
 }
 
-func (a *Album) thick(body int) bool { return a.proved[body]-a.largest >= twice }
+func (a *Album) thick(body int) bool { return a.proved[body]-a.largest[body] >= twice }
 
 // IsSound reports whether a body's symbols need no repair.
 func (a *Album) IsSound(body int) bool { return a.claimed[body] >= twice }
@@ -90,7 +90,7 @@ func (a *Album) Sound() event.Spans { return a.where(a.IsSound) }
 
 // Outlives is the bodies that could still be decoded after the loss of any so many phones.
 func (a *Album) Outlives(phones int) event.Spans {
-	return a.where(func(body int) bool { return a.proved[body]-phones*a.largest >= share.Enough })
+	return a.where(func(body int) bool { return a.proved[body]-phones*a.largest[body] >= share.Enough })
 }
 
 func (a *Album) where(test func(body int) bool) (set event.Spans) {
