@@ -62,6 +62,7 @@ func (g Gathering) Decode() (run.Run, error) {
 }
 
 // guess tries all the doubted shares, then all but each one, then all but each two, and so on.
+// Any guesses that are left go to guessOneWrong.
 func (g Gathering) guess() (run.Run, error) {
 	type choice struct {
 		doubted []Held
@@ -84,6 +85,24 @@ func (g Gathering) guess() (run.Run, error) {
 		}
 		for i := c.settled; i < len(c.doubted); i++ {
 			consider(choice{doubted: slices.Concat(c.doubted[:i], c.doubted[i+1:]), settled: i})
+		}
+	}
+	return g.guessOneWrong(maxGuesses - guesses)
+}
+
+// guessOneWrong takes as little as it can of each doubted share in turn, and the others whole. A share can be right
+// throughout and still have no good proof, and the start of a wrong one may be all that such shares lack.
+func (g Gathering) guessOneWrong(guesses int) (run.Run, error) {
+	if len(g.Doubted) < 2 || g.symbols(g.Doubted, Half) < K {
+		return run.Run{}, ErrTooFew
+	}
+	for i, wrong := range g.Doubted[:min(guesses, len(g.Doubted))] {
+		trusting := Gathering{Proved: g.Proved}
+		for _, other := range slices.Concat(g.Doubted[:i], g.Doubted[i+1:]) {
+			trusting = trusting.With(other, true)
+		}
+		if r, err := Decode(slices.Concat(trusting.Proved, trusting.shortest([]Held{wrong}))); err == nil {
+			return r, nil
 		}
 	}
 	return run.Run{}, ErrTooFew

@@ -36,3 +36,16 @@ func TestTheSymbolsBeforeAWrongOneAreUsed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheStartOfAWrongShareCompletesRightOnesWithNoProofs(t *testing.T) {
+	coder := NewCoder(pageOf(1, 2000), Rest)
+	for wrong := range 3 {
+		counts := []int{104, 104, 104}
+		counts[(wrong+1)%3] = Half
+		g := Gathering{Doubted: sharesOf(coder, 1, counts...)}
+		spoil(&g.Doubted[wrong], Enough-Half-104)
+		if _, err := g.Decode(); err != nil {
+			t.Errorf("with share %d wrong: %v", wrong, err)
+		}
+	}
+}
