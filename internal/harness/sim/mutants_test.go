@@ -108,7 +108,7 @@ var mutants = []struct {
 	{"shares: a phone without the newest records may be the freshest", check.ErrHidden, []edit{{"core/custody/promise.go", "c.NeverFreshest = true", ""}}},
 	{"shares: what closed while phones were away is promised", check.ErrHidden, []edit{{"core/custody/promise.go", "if owed.Covers(span) {", "if owed.Covers(span) && i == 0 {"}}},
 	{"large bodies: a page's shares count for them", check.ErrLost, []edit{{"core/history/apart.go", "return set.Minus(apart)", "return set"}}},
-	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"core/custody/album.go", "a.proved[body]-a.largest >= twice", "a.proved[body] > 0"}}},
+	{"large bodies: copies go with their first share", check.ErrLost, []edit{{"core/custody/album.go", "a.proved[body]-a.largest[body] >= twice", "a.proved[body] > 0"}}},
 	{"large bodies: their symbols are not fetched", check.ErrLost, []edit{{"core/recovery/library.go", "need = need.Intersect(l.codedLarge)", "need = nil"}}},
 	{"checkpoints: what is not safe is signed for", check.ErrHidden, []edit{{"core/checkpoints/sign.go", "site.Unsafe(fresh)", "site.Unsafe(fresh[:0])"}}},
 	{"checkpoints: later entries are hashed too", check.ErrHidden, []edit{{"core/ledger/prefix.go", "case slices.Equal(within, s.known):", "case slices.Equal(within, s.known) || true:"}}},
