@@ -360,3 +360,8 @@ My first guess was priority, and the second row shows that it is the total rate.
 
 No promise was broken. On seed 35,852,446 the simulator itself stopped: a spare could not read its disk as it started, and only the real host knew to try again.
 The checkers had changed since the last run, and [another reader](independent-check.md) found three of those changes wider than they need be.
+
+### 101,400 on 66c024a
+
+Seed 36,730,386 left a page missing that could be decoded. Its three shares were all signed by a revoked server, so all were doubted. Two were right, and the third for its first 76 symbols.
+Every try cut all three to 86. [The start of one is now tried beside the others whole](spoiled-shares.md), and the story is `spoiled-share-beside-unproved-ones.txt`.

@@ -23,7 +23,8 @@ delete showed that the sound one had gone a moment before, in `share.Open`.
 | **Try the doubted shares, when the proved ones are too few** | At most 64 decodes. One takes 5.6 ms for a page of 410 KB, on a machine at a load of 80. | A block decodes only from right symbols, so the decode is the test. It needs no new format. |
 
 The tries go from all the doubted shares, to all but one, to all but two. Each takes the same few first symbols of every share, since a cut
-keeps those. That finds any choice of wholly right shares among six, and the right start of one that goes wrong later. It does not find every
+keeps those. That finds any choice of wholly right shares among six, and the right start of one that goes wrong later. Any tries that are left
+take the start of one doubted share beside the others whole. Seven doubted shares leave none for that. It does not find every
 way to take unequal starts of several. A rebuild, a review and a rescue share the code, in `share.Gathering`.
 
 Once a page needs proofs, a phone is asked for its whole share. Before, it was asked only for the symbols that were lacking, which could be two.
