@@ -365,3 +365,15 @@ The checkers had changed since the last run, and [another reader](independent-ch
 
 Seed 36,730,386 left a page missing that could be decoded. Its three shares were all signed by a revoked server, so all were doubted. Two were right, and the third for its first 76 symbols.
 Every try cut all three to 86. [The start of one is now tried beside the others whole](spoiled-shares.md), and the story is `spoiled-share-beside-unproved-ones.txt`.
+
+### About 100,000 on ed7ff70
+
+Of 100,800 that were started, 89,600 were in batches that ran to their end. Four broke a promise, and **none of the four is mended**. Each fails on 66c024a too, so the clean run above was partly luck.
+It is not yet known which are faults of the product and which of a checker.
+
+| Seed | What the checker says | What is known |
+| --- | --- | --- |
+| 38,762,341 | A server says `caught-up` without a write that a phone has had for 8 s. | The shortest story still clones that phone, and the server is hearing from one of the two. |
+| 38,890,263 | A chart is called `caught-up` without a write that a phone has had for a minute. | Not diagnosed. |
+| 38,854,270 | A safe write is on only two phones, with too few symbols, though no fault took a copy. | Not diagnosed. |
+| 38,951,874 | A write stays absent, though the right symbols of a spoiled share would make enough. | The same message as 36,730,386. Not diagnosed. |
