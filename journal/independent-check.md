@@ -685,3 +685,6 @@ The night act had only been run alone, where the site has no photo from its firs
 
 We started the kept site again. Two photos had 65 symbols on each of nine phones, which is enough with a phone to spare. But a third, coded when the site was small, had shares of 129, and the count took the largest share of any photo
 as the phone to spare for all of them. It is now taken for each photo, and the kept site's phone then erased itself. My first guess, that the shares lay in the slack between repair and release, was wrong.
+
+On 66c024a both got past that act, but **neither gave a verdict** before its machine was ended. From a site of 0.4.0, seed 51 reached the last act. From a new site, seed 50 stopped at
+"long backlogs meet one dying server after another", with six acts to go. Its servers and phones had ended, so that act probably failed. The reason is printed only with the verdict, and is not known.
