@@ -39,7 +39,7 @@ type slip struct {
 	invite
 	id roster.SlipID
 	// generation is that of its name when it was made. The slip dies when a phone joins under the name or is revoked,
-	// whichever server saw to that.
+	// or a newer slip is made, whichever server saw to that.
 	generation int
 }
 
@@ -102,8 +102,9 @@ func (b *Slips) save(made *slip) {
 	}
 }
 
-// generation counts the enrolments and revocations under a name.
-func (b *Slips) generation(name string) (n int) {
+// generation counts the enrolments, revocations and renewals under a name.
+func (b *Slips) generation(name string) int {
+	n := b.roster.Renewals(name)
 	for _, m := range b.roster.Members() {
 		if m.Name == name {
 			n++

@@ -70,21 +70,6 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 	return s.announce(roster.Change{RevokeServer: revocation})
 }
 
-// RecordToken puts an API token, or its revocation, on the roster, unless that is no news.
-func (s *Server) RecordToken(token roster.Token) error {
-	if known, ok := s.roster.Token(token.Hash); ok && (known.Revoked || !token.Revoked) {
-		return nil
-	}
-	if s.terms.Open() != 0 && !s.terms.HasRoom(0) {
-		s.openTerm()
-	}
-	if err := s.terms.Record(roster.Change{Token: &token}); err != nil {
-		return err
-	}
-	s.shareActs()
-	return nil
-}
-
 // ConfirmRoster is the operator's word that the roster has every phone of the site, where the phones cannot prove it.
 func (s *Server) ConfirmRoster() error {
 	awaited, _ := s.roster.Lacking()

@@ -5,13 +5,14 @@ import (
 	"fmt"
 
 	"lifeboat/internal/core/admission"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 )
 
 // A Slip is an invitation that can still be used.
 type Slip = admission.Slip
 
-// Invite makes a one-use invitation, and cancels any earlier one in the name.
+// Invite makes a one-use invitation, and cancels any earlier one in the name, whichever server made it.
 // With override, the enrolment does not wait for other phones to hold it.
 func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, error) {
 	if err := admission.CheckNames(name, ward); err != nil {
@@ -26,6 +27,12 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 	if _, err := s.cancelSlips(name); err != nil {
 		return wire.Invitation{}, err
 	}
+	// Only the server that made a slip knows of it, so another's can be ended only by its name.
+	if !s.roster.OnlyServer(s.cfg.Identity.Cert.Key) {
+		if err := s.announce(roster.Change{Cancel: &roster.Cancellation{Name: name}}); err != nil {
+			return wire.Invitation{}, err
+		}
+	}
 	token, err := s.members.slips.Make(Slip{Name: name, Ward: ward, Override: override})
 	return wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site, Token: token}, err
 }
@@ -37,7 +44,7 @@ func (s *Server) Slips() ([]Slip, error) { return s.members.slips.Unused() }
 func (s *Server) CancelSlip(name string) error {
 	cancelled, err := s.cancelSlips(name)
 	if err == nil && cancelled == 0 {
-		return fmt.Errorf("no unused slip is in the name %q", name)
+		return fmt.Errorf("no unused slip is in the name %q on this server; making a slip in that name ends any that another server made", name)
 	}
 	return err
 }

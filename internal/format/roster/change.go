@@ -44,6 +44,9 @@ type Change struct {
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
+	// SignedOut goes with a Token's revocation that ends every console's sign-in, whichever server made it. It is when
+	// that was asked for, in Unix milliseconds.
+	SignedOut int64 `cbor:"60,keyasint,omitempty"`
 }
 
 // An Opening names the server whose key signs the term's log and seals.

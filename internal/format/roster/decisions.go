@@ -24,7 +24,8 @@ type Review struct {
 	Accepted bool
 }
 
-// A Cancellation kills an unused invitation, on an old copy of its server's disk too.
+// A Cancellation kills an unused invitation, on an old copy of its server's disk too. With no Slip, it kills every one
+// in the name that was made without knowing of this record, whichever server made it.
 type Cancellation struct {
 	_    struct{} `cbor:",toarray"`
 	Slip SlipID
@@ -46,6 +47,8 @@ type decisions struct {
 	tokens    map[event.Hash]Token
 	reviewed  map[event.ID]bool // true once accepted
 	cancelled map[SlipID]bool
+	renewals  map[string]int // by name
+	signOuts  []int64
 }
 
 func (d *decisions) apply(at event.Position, c Change) {
@@ -53,6 +56,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.tokens = map[event.Hash]Token{}
 		d.reviewed = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
+		d.renewals = map[string]int{}
 	}
 	if c.byOperator() {
 		d.acts = append(d.acts, Act{Record: at, Change: c})
@@ -61,7 +65,12 @@ func (d *decisions) apply(at event.Position, c Change) {
 	if c.Token != nil && !d.tokens[c.Token.Hash].Revoked {
 		d.tokens[c.Token.Hash] = *c.Token
 	}
-	if c.Cancel != nil {
+	if c.Token != nil && c.SignedOut != 0 {
+		d.signOuts = append(d.signOuts, c.SignedOut)
+	}
+	if c.Cancel != nil && c.Cancel.Slip == (SlipID{}) {
+		d.renewals[c.Cancel.Name]++
+	} else if c.Cancel != nil {
 		d.cancelled[c.Cancel.Slip] = true
 	}
 	if c.Review != nil {
@@ -90,6 +99,12 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
+
+// SignOuts is the times at which every console was signed out. It is to be read and not kept.
+func (r *Roster) SignOuts() []int64 { return slices.Clip(r.signOuts) }
+
+// Renewals is how often every invitation in a name has been cancelled, to make a new one.
+func (r *Roster) Renewals(name string) int { return r.renewals[name] }
 
 // Cancelled reports whether an invitation has been cancelled.
 func (r *Roster) Cancelled(slip SlipID) bool { return r.cancelled[slip] }

@@ -39,6 +39,11 @@ func (r *Roster) KnowsServer(key trust.Key) bool {
 	return slices.ContainsFunc(r.servers, func(known Sighting) bool { return known.Key == key })
 }
 
+// OnlyServer reports whether the records name one server, and no other.
+func (r *Roster) OnlyServer(key trust.Key) bool {
+	return len(r.servers) == 1 && r.servers[0].Key == key
+}
+
 // Servers is every server that the site has had, as it was first seen, the oldest first. It is the roster's own list, to
 // be read and not kept.
 func (r *Roster) Servers() []Sighting { return slices.Clip(r.servers) }
