@@ -35,7 +35,9 @@ var noAllergy = []string{"", "-", "no", "none", "nil", "false", "nka", "nkda", "
 func (r *Record) Allergies() (found []Allergy) {
 	switch r.Kind {
 	case KindAllergy:
-		return []Allergy{r.Allergy()}
+		if !r.allergyWithdrawn() {
+			return []Allergy{r.Allergy()}
+		}
 	case KindRegister:
 		for _, field := range allergyFields {
 			for _, item := range r.get(field).Array() {

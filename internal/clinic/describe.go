@@ -49,7 +49,11 @@ func describeRegister(r *Record) string { return joined(": ", "Registered", part
 
 func describeAllergy(r *Record) string {
 	a := r.Allergy()
-	return joined(" ", "Allergy:", a.Substance, bracketed(joined(", ", a.Reaction, a.Severity)))
+	title := "Allergy:"
+	if r.allergyWithdrawn() {
+		title = "Not a current allergy:"
+	}
+	return joined(" ", title, a.Substance, bracketed(joined(", ", a.Reaction, a.Severity, r.allergyStanding())))
 }
 
 func describeOrder(r *Record) string {
@@ -60,7 +64,8 @@ func describeOrder(r *Record) string {
 	if hours, _ := interval(r.get("every_h")); hours > 0 {
 		every = "every " + r.Field("every_h") + " h"
 	}
-	return joined(": ", "Ordered", joined(" ", r.Dose(), every, bracketed(orderStanding(r))))
+	line := joined(": ", "Ordered", joined(" ", r.Dose(), every, bracketed(orderStanding(r))))
+	return joined(". ", line, labelled("Not understood: timing", r.fhirSchedule()))
 }
 
 // orderStanding gives what an order from another system says of itself, unless that is simply to give the drug.
@@ -69,9 +74,9 @@ func orderStanding(r *Record) string {
 		return "not to be given"
 	}
 	if status := r.Field("status"); status != "active" {
-		return status
+		return joined(", ", status, r.Intent())
 	}
-	return ""
+	return r.Intent()
 }
 
 func describeDose(r *Record) string {
@@ -79,9 +84,17 @@ func describeDose(r *Record) string {
 		return joined(": ", "Entered in error", r.Dose())
 	}
 	if r.Given() {
-		return joined(": ", "Given", r.Dose())
+		return joined(": ", "Given", joined(" ", r.Dose(), bracketed(unfinished(r))))
 	}
 	return joined(": ", "Not given", joined(" ", r.Dose(), bracketed(r.Field("reason"))))
+}
+
+// unfinished gives what care from another system says of itself, unless that is simply that it was given.
+func unfinished(r *Record) string {
+	if status := r.Field("status"); status != "completed" && r.Field("resourceType") != "" {
+		return status
+	}
+	return ""
 }
 
 func describeSurgery(r *Record) string {
@@ -90,7 +103,7 @@ func describeSurgery(r *Record) string {
 		title = "Surgery addendum"
 	}
 	return joined(": ", title, joined("; ",
-		joined(" ", r.Field("procedure"), bracketed(r.Field("side"))),
+		joined(" ", r.Field("procedure"), bracketed(r.Field("side")), bracketed(unfinished(r))),
 		labelled("for", r.Field("indication")),
 		r.period(),
 		labelled("findings:", r.Field("findings")),

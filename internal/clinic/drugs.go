@@ -69,12 +69,12 @@ func (r *Record) Order() Order {
 	every, ok := interval(r.get("every_h"))
 	status := r.Field("status")
 	o := Order{
-		ID: r.ID, Drug: r.Drug(), Dose: r.Field("dose"), Route: r.Field("route"), EveryH: every, Time: r.At(), Due: 1, DueAt: r.At(),
+		ID: r.ID, Drug: r.Drug(), Dose: r.DoseAmount(), Route: r.Route(), EveryH: every, Time: r.At(), Due: 1, DueAt: r.firstDue(),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
-		OnHold:  status == "on-hold" || status == "draft",
+		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || r.Intent() != "",
 	}
 	if !ok {
-		o.UnreadEvery = cmp.Or(asWritten(r.get("every_h")), asWritten(r.get("dosageInstruction.0.timing.repeat")))
+		o.UnreadEvery = cmp.Or(asWritten(r.get("every_h")), r.fhirSchedule())
 	}
 	return o
 }
@@ -90,7 +90,7 @@ func interval(v gjson.Result) (hours float64, ok bool) {
 }
 
 func (r *Record) dose() Dose {
-	d := Dose{ID: r.ID, Order: r.Ref("order"), Drug: r.Drug(), Dose: r.Field("dose"), Given: r.Given(), At: r.At(), record: r}
+	d := Dose{ID: r.ID, Order: r.Ref("order"), Drug: r.Drug(), Dose: r.DoseAmount(), Given: r.Given(), At: r.At(), record: r}
 	if !d.Given {
 		d.Reason = r.Field("reason")
 	}
@@ -115,13 +115,10 @@ func (r *Record) Drug() string {
 }
 
 // Given reports whether a dose was given, as it was unless it says otherwise.
-func (r *Record) Given() bool {
-	status := r.Field("status")
-	return r.Field("given") != "false" && status != "not-done" && !r.EnteredInError()
-}
+func (r *Record) Given() bool { return r.Field("given") != "false" && !r.NotDone() }
 
 // EnteredInError reports whether the body is a FHIR resource that its own system has withdrawn.
 func (r *Record) EnteredInError() bool { return r.Field("status") == "entered-in-error" }
 
 // Dose puts a drug, its amount and its route in words.
-func (r *Record) Dose() string { return joined(" ", r.Drug(), r.Field("dose"), r.Field("route")) }
+func (r *Record) Dose() string { return joined(" ", r.Drug(), r.DoseAmount(), r.Route()) }

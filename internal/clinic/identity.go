@@ -29,7 +29,7 @@ func (id *Identity) fields() map[string]*string {
 // identityIn reads the fields that a registration gives.
 func identityIn(r *Record) Identity {
 	return Identity{
-		Name:       cmp.Or(r.Field("name", "name.0.text"), joined(" ", r.Field("name.0.given"), r.Field("name.0.family"))),
+		Name:       cmp.Or(r.Field("name"), r.fhirName()),
 		Alias:      r.Field("alias"),
 		Sex:        r.Field("sex", "gender"),
 		Age:        r.Field("age"),
@@ -78,7 +78,7 @@ func (r *Record) admits() bool { return r.Field("admit") == "true" }
 func particulars(r *Record) string {
 	id := identityIn(r)
 	return joined(", ", cmp.Or(id.Name, id.Alias), id.Sex, labelled("age", id.Age), labelled("born", id.Born),
-		labelled("group", id.BloodGroup), labelled("ward", r.Field("ward")), id.Complaint,
+		labelled("group", id.BloodGroup), labelled("ward", r.Field("ward")), id.Complaint, r.fhirDeath(),
 		labelled("allergies:", r.Field(allergyFields...)), labelled("removed:", spaced(joined(", ", r.cleared()...))))
 }
 

@@ -23,6 +23,18 @@ func orderStatus(o clinic.Order) string {
 	return "active"
 }
 
+// requestStatus keeps another system's own word for an order that the chart has only as held, or as stopped.
+func requestStatus(r *clinic.Record, chart *notes) string {
+	switch standing := cmp.Or(chart.orders[r.ID], "unknown"); standing {
+	case "on-hold":
+		return statusAmong(r, standing, "draft", "unknown")
+	case "stopped":
+		return statusAmong(r, standing, "completed", "cancelled")
+	default:
+		return standing
+	}
+}
+
 func medication(r *clinic.Record) member {
 	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(r.Drug()), "not stated"))}
 }
@@ -30,17 +42,21 @@ func medication(r *clinic.Record) member {
 func order(r *clinic.Record, chart *notes) object {
 	o := r.Order()
 	repeat := object{{"frequency", 1}, {"period", o.EveryH}, {"periodUnit", "h"}}
-	timing := object{{"repeat", when(o.EveryH > 0, repeat)}, {"code", concept(o.UnreadEvery)}}
+	if !o.Repeats() {
+		repeat = object{{"count", 1}}
+	}
+	timing := object{{"repeat", when(o.UnreadEvery == "", repeat)}, {"code", concept(o.UnreadEvery)}}
 	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, cmp.Or(chart.orders[r.ID], orderStatus(clinic.Order{}))), subject(r), note(r), medication(r),
-		{"intent", "order"},
+		status(r, requestStatus(r, chart)), chart.subject(r), note(r), medication(r),
+		{"intent", cmp.Or(r.Intent(), "order")},
+		{"doNotPerform", when(r.Field("doNotPerform") == "true", true)},
 		{"authoredOn", instant(o.Time)},
 		{"dosageInstruction", list{object{{"text", o.Dose}, {"route", concept(o.Route)}, {"timing", timing}}}},
 	})
 }
 
 func dose(r *clinic.Record, chart *notes) object {
-	standing := "completed"
+	standing := statusAmong(r, "completed", unfinished...)
 	reason := ""
 	if !r.Given() {
 		standing = "not-done"
@@ -49,7 +65,7 @@ func dose(r *clinic.Record, chart *notes) object {
 	order := cmp.Or(chart.countsFor[r.ID], r.Ref("order"))
 	_, known := chart.orders[order]
 	return resource("MedicationAdministration", r.ID.String(), object{
-		status(r, standing), subject(r), note(r), medication(r),
+		status(r, standing), chart.subject(r), note(r), medication(r),
 		{"statusReason", list{concept(reason)}},
 		{"effectiveDateTime", instant(r.At())},
 		{"performer", list{object{{"actor", display(r.Field("by"))}}}},
@@ -60,6 +76,6 @@ func dose(r *clinic.Record, chart *notes) object {
 
 // dosage is only there for a plain amount: R4 allows none without a quantity.
 func dosage(r *clinic.Record) any {
-	value, unit, plain := clinic.Amount(r.Field("dose"))
-	return when(plain, object{{"dose", object{{"value", value}, {"unit", unit}}}, {"route", concept(r.Field("route"))}})
+	value, unit, plain := clinic.Amount(r.DoseAmount())
+	return when(plain, object{{"dose", object{{"value", value}, {"unit", unit}}}, {"route", concept(r.Route())}})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -33,7 +32,7 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 		}
 		m.written[chain] = true
 		if p, ok := folded.Patients[chain.Key]; ok {
-			n.heads = append(n.heads, patient(p))
+			n.heads = append(n.heads, patient(p, replacedBy(folded, p.Key)))
 			n.heads = append(n.heads, encounters(p, folded.Stays[chain.Key])...)
 		} else if unit := folded.Units[chain.Key]; unit.SameAs == "" { // a slip for another label would count the bag twice
 			n.heads = append(n.heads, product(unit, m.now))
@@ -42,9 +41,27 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 	return n, nil
 }
 
-var genders = map[string]string{"m": "male", "male": "male", "f": "female", "female": "female", "other": "other", "unknown": "unknown"}
+// replacedBy gives the other wristbands, and the other spellings, that a key stands for.
+func replacedBy(folded clinic.Outcome, key string) (others []string) {
+	if folded.Patients[key].MergedInto != "" {
+		return nil
+	}
+	for _, other := range folded.Patients[key].Keys {
+		if folded.Patients[other].MergedInto == key {
+			others = append(others, other)
+		}
+	}
+	return others
+}
 
-func patient(p clinic.Summary) object {
+// otherGenders has FHIR's code for what is neither female nor male.
+var otherGenders = map[string]string{"x": "other", "other": "other", "intersex": "other", "unknown": "unknown"}
+
+func patient(p clinic.Summary, replaces []string) object {
+	links := list{when(p.MergedInto != "", object{{"type", "replaced-by"}, {"other", reference("Patient", p.MergedInto)}})}
+	for _, other := range replaces {
+		links = append(links, object{{"type", "replaces"}, {"other", reference("Patient", other)}})
+	}
 	return resource("Patient", keyID(p.Key), object{
 		{"identifier", list{object{{"system", ownSystem + clinic.PatientType}, {"value", p.Key}}}},
 		{"active", p.MergedInto == ""},
@@ -52,10 +69,10 @@ func patient(p clinic.Summary) object {
 			concept(p.Name),
 			when(p.Alias != "", object{{"use", "temp"}, {"text", p.Alias}}),
 		}},
-		{"gender", genders[strings.ToLower(p.Sex)]},
+		{"gender", cmp.Or(clinic.SexOf(p.Sex), otherGenders[clinic.Fold(p.Sex)])},
 		{"birthDate", when(isDate(p.Born), p.Born)},
-		{"deceasedBoolean", when(p.Discharged == "died", true)},
-		{"link", list{when(p.MergedInto != "", object{{"type", "replaced-by"}, {"other", reference("Patient", p.MergedInto)}})}},
+		{"deceasedBoolean", when(clinic.Fold(p.Discharged) == "died", true)},
+		{"link", links},
 	})
 }
 

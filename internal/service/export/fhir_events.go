@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"lifeboat/internal/clinic"
@@ -12,22 +13,22 @@ import (
 func eventResources(r *clinic.Record, chart *notes, unit string) []object {
 	switch patient := r.Key(clinic.PatientType) != ""; {
 	case patient && r.Kind == clinic.KindTriage:
-		return []object{triage(r)}
+		return []object{triage(r, chart)}
 	case patient && r.Kind == clinic.KindVitals:
-		return vitals(r)
+		return vitals(r, chart)
 	case patient && r.Kind == clinic.KindAllergy:
-		return []object{allergy(r, r.ID.String(), r.Allergy())}
+		return []object{allergy(r, chart, r.ID.String(), r.Allergy())}
 	case isOrder(r):
 		return []object{order(r, chart)}
 	case patient && r.Kind == clinic.KindDose:
 		return []object{dose(r, chart)}
 	case patient && (isOperation(r) || r.Kind == clinic.KindTransfusion):
-		return []object{procedure(r, bloodProduct(unit))}
+		return []object{procedure(r, chart, bloodProduct(unit))}
 	}
-	resources := []object{document(r, bloodProduct(unit))}
+	resources := []object{document(r, chart, bloodProduct(unit))}
 	if r.Key(clinic.PatientType) != "" {
 		for i, listed := range r.Allergies() { // in a registration
-			resources = append(resources, allergy(r, r.ID.String()+"."+strconv.Itoa(i+1), listed))
+			resources = append(resources, allergy(r, chart, r.ID.String()+"."+strconv.Itoa(i+1), listed))
 		}
 	}
 	return resources
@@ -35,23 +36,35 @@ func eventResources(r *clinic.Record, chart *notes, unit string) []object {
 
 // status gives a resource's status, unless its record is struck.
 func status(r *clinic.Record, standing string) member {
-	if r.Struck || (r.Kind == clinic.KindOrder || r.Kind == clinic.KindDose) && r.EnteredInError() {
+	if r.Struck || (r.Kind == clinic.KindOrder || r.Kind == clinic.KindDose || r.Kind == clinic.KindSurgery) && r.EnteredInError() {
 		return member{"status", "entered-in-error"}
 	}
 	return member{"status", standing}
 }
 
-func subject(r *clinic.Record) member {
-	return member{"subject", reference("Patient", r.Key(clinic.PatientType))}
+// unfinished are the statuses of a dose or a procedure that may not have been given in full.
+var unfinished = []string{"in-progress", "on-hold", "stopped", "unknown"}
+
+// statusAmong gives the status that a record came with, if it is one of some, and otherwise the usual one.
+func statusAmong(r *clinic.Record, usual string, some ...string) string {
+	if written := r.Field("status"); slices.Contains(some, written) {
+		return written
+	}
+	return usual
+}
+
+// subject is the patient whose chart has the record now. Few systems follow a Patient's links to find an allergy.
+func (n *notes) subject(r *clinic.Record) member {
+	return member{"subject", reference("Patient", n.KeyFor(clinic.PatientType, r.Key(clinic.PatientType)))}
 }
 
 // note carries the chart's own line, which has the fields that the resource has no place for.
 func note(r *clinic.Record) member { return member{"note", list{concept(r.Describe())}} }
 
-func triage(r *clinic.Record) object {
+func triage(r *clinic.Record, chart *notes) object {
 	t := r.Triage()
 	return resource("Observation", r.ID.String(), object{
-		status(r, "final"), subject(r), note(r),
+		status(r, "final"), chart.subject(r), note(r),
 		{"code", concept("Triage category")},
 		{"effectiveDateTime", instant(t.Time)},
 		{"method", concept(t.Scheme)},
@@ -59,16 +72,36 @@ func triage(r *clinic.Record) object {
 	})
 }
 
-func allergy(r *clinic.Record, id string, a clinic.Allergy) object {
+func allergy(r *clinic.Record, chart *notes, id string, a clinic.Allergy) object {
+	clinical, verification := allergyStatus(r)
 	return resource("AllergyIntolerance", id, object{
-		{"patient", subject(r).value},
+		{"patient", chart.subject(r).value},
 		note(r),
 		{"recordedDate", instant(r.At())},
 		{"code", concept(a.Substance)},
 		{"reaction", list{object{{"manifestation", list{concept(a.Reaction)}}}}},
-		{"clinicalStatus", when(!r.Struck, coded(hl7+"allergyintolerance-clinical", "active"))},
-		{"verificationStatus", when(r.Struck, coded(hl7+"allergyintolerance-verification", "entered-in-error"))},
+		{"clinicalStatus", when(clinical != "", coded(hl7+"allergyintolerance-clinical", clinical))},
+		{"verificationStatus", when(verification != "", coded(hl7+"allergyintolerance-verification", verification))},
 	})
+}
+
+// allergyStatus keeps the statuses that an allergy came with, as far as R4 allows them. It is active where the chart
+// warns of it, and its note has any status that was not understood.
+func allergyStatus(r *clinic.Record) (clinical, verification string) {
+	clinical, verification = r.AllergyStatus()
+	if r.Struck || verification == "entered-in-error" {
+		return "", "entered-in-error"
+	}
+	if !slices.Contains([]string{"unconfirmed", "confirmed", "refuted"}, verification) {
+		verification = ""
+	}
+	switch {
+	case len(r.Allergies()) > 0:
+		return "active", verification
+	case clinical == "resolved":
+		return clinical, verification
+	}
+	return "inactive", verification
 }
 
 // isOperation is false of an addendum, which as a Procedure would count as a second operation.
@@ -77,14 +110,14 @@ func isOperation(r *clinic.Record) bool {
 }
 
 // procedure has its unit in an extension, since R4's usedReference cannot point to one.
-func procedure(r *clinic.Record, unit any) object {
+func procedure(r *clinic.Record, chart *notes, unit any) object {
 	start, started := r.Moment("start")
 	performed := member{"performedDateTime", instant(cmp.Or(start, r.At()))}
 	if end, ended := r.Moment("end"); started && ended && start <= end {
 		performed = member{"performedPeriod", object{{"start", instant(start)}, {"end", instant(end)}}}
 	}
 	return resource("Procedure", r.ID.String(), object{
-		status(r, "completed"), subject(r), note(r), performed,
+		status(r, statusAmong(r, statusAmong(r, "completed", unfinished...), "preparation", "not-done")), chart.subject(r), note(r), performed,
 		{"code", concept(cmp.Or(r.Field("procedure"), r.Kind))},
 		{"reasonCode", list{concept(r.Field("indication"))}},
 		{"bodySite", list{concept(r.Field("side"))}},
@@ -94,11 +127,11 @@ func procedure(r *clinic.Record, unit any) object {
 
 func bloodProduct(key string) any { return reference("BiologicallyDerivedProduct", key) }
 
-func document(r *clinic.Record, unit any) object {
+func document(r *clinic.Record, chart *notes, unit any) object {
 	first := r.Entities[0]
 	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
 	return resource("DocumentReference", r.ID.String(), object{
-		status(r, "current"), subject(r),
+		status(r, "current"), chart.subject(r),
 		{"type", concept(r.Kind)},
 		{"date", instant(r.Time)},
 		{"description", r.Describe()},

@@ -37,9 +37,9 @@ var (
 )
 
 // vitals gives a panel, which has the event's id and its scores, and then an observation of each sign.
-func vitals(r *clinic.Record) []object {
+func vitals(r *clinic.Record, chart *notes) []object {
 	id := r.ID.String()
-	shared := object{status(r, "final"), {"subject", fixed(subject(r).value)}, {"effectiveDateTime", instant(r.At())}}
+	shared := object{status(r, "final"), {"subject", fixed(chart.subject(r).value)}, {"effectiveDateTime", instant(r.At())}}
 	observation := func(suffix string, members ...member) object {
 		return resource("Observation", id+suffix, slices.Concat(shared, members))
 	}

@@ -48,7 +48,7 @@ func TestExportsReadKeysAndKindsAsTheChartDoes(t *testing.T) {
 	s.Write(1, "p1", "Allergy", `{"substance":"morphine"}`)
 	inFHIR(t, s, "AllergyIntolerance", "code.text", `["latex","morphine"]`)
 	inFHIR(t, s, "Patient", "active", `[true,false]`)
-	inFHIR(t, s, "Patient", "link.0.other.reference", `[`+addressOf(t, s, "Patient", "P-1")+`]`)
+	inFHIR(t, s, "Patient", "link.0.other.reference", `[`+addressOf(t, s, "Patient", "p1")+`,`+addressOf(t, s, "Patient", "P-1")+`]`)
 	inCSV(t, s, "key", "P-1", "p1")
 	inCSV(t, s, "patient", "P-1", "P-1")
 }
