@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	"lifeboat/check/client"
 	"lifeboat/check/record"
@@ -31,7 +33,28 @@ func (s *site) newServer(name string) *server {
 // serve starts a server on whatever is in its folder.
 func (s *site) serve(v *server, flags ...string) {
 	v.cmd = s.listen(v.dir, v.address, append(flags, "--kit", s.kit())...)
-	v.token.Store(s.run("token", "--data", v.dir, "--name", fmt.Sprint("check-", len(s.started))))
+	v.token.Store(s.tokenFor(v))
+}
+
+// tokenFor makes a token on a server or, since a spare refuses that, on the one that it follows.
+func (s *site) tokenFor(v *server) string {
+	name := fmt.Sprint("check-", len(s.started))
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		token, refusal := s.lifeboat.Run("token", "--data", v.dir, "--name", name)
+		if refusal == nil || time.Since(began) > patience {
+			return get(token, refusal)
+		}
+		for _, leader := range s.servers {
+			if leader.cmd == nil || !strings.Contains(refusal.Error(), leader.address) {
+				continue
+			}
+			if token, err := s.lifeboat.Run("token", "--data", leader.dir, "--name", name); err == nil {
+				v.token.Store(token)
+				s.expect(7, "a spare learns the leader's tokens", s.await(v, func(client.Status) bool { return true }))
+				return token
+			}
+		}
+	}
 }
 
 // listen starts a server of any site, and waits for it to print its address.

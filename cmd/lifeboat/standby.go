@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
 )
@@ -86,7 +88,14 @@ func (o standbyOptions) run(cmd *cobra.Command) error {
 
 // tryStandby runs a standby until the site's server has judged it, or has had time to.
 func tryStandby(ctx context.Context, dir, address string) (status serverhost.Standby, err error) {
-	host, err := serverhost.Open(serverhost.Config{Dir: dir, Listen: listenFor(address), URLs: []string{address}, MDNS: true, Trial: true})
+	// The address may be that of a server which callers still poll, and to them a 404 would mean that a chart has no record.
+	refuse := reply.Handler(func(http.ResponseWriter, *http.Request) error {
+		return reply.Errorf(http.StatusServiceUnavailable, "%w, and is being prepared", serverhost.ErrStandby)
+	})
+	host, err := serverhost.Open(serverhost.Config{
+		Dir: dir, Listen: listenFor(address), URLs: []string{address}, MDNS: true, Trial: true,
+		Mount: func(*serverhost.Host) http.Handler { return refuse },
+	})
 	if err != nil {
 		return status, err
 	}

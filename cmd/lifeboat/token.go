@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/token"
@@ -25,18 +29,13 @@ func newTokenCommand() *cobra.Command {
 			if _, err := folder.LoadIdentity(dir); err != nil {
 				return err
 			}
-			tokens := token.In(dir)
-			if !cmd.Flags().Changed("name") {
-				_ = control.NewClient(dir).ShareTokens(cmd.Context()) // with no server, the folder has all that is known
-			}
 			switch {
 			case list:
-				return listTokens(cmd, tokens)
+				return listTokens(cmd, dir)
 			case cmd.Flags().Changed("revoke"):
-				return spreadTokens(cmd, dir, tokens.Revoke(revoke))
+				return revokeTokens(cmd, dir, revoke)
 			}
-			secret, err := tokens.Issue(name, token.Role(role))
-			return spreadTokens(cmd, dir, confirm(cmd, err, "%s", secret))
+			return issueToken(cmd, dir, name, token.Role(role))
 		},
 	}
 	serverDataFlag(cmd, &dir)
@@ -49,28 +48,90 @@ func newTokenCommand() *cobra.Command {
 	return cmd
 }
 
-// spreadTokens has the folder's server, if one is stamping, hand a change of tokens to the phones.
-func spreadTokens(cmd *cobra.Command, dir string, err error) error {
-	if err != nil {
+// tokenPatience is how long a server has to take a change of tokens, and hand it to the phones.
+const tokenPatience = 5 * time.Second
+
+func issueToken(cmd *cobra.Command, dir, name string, role token.Role) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), tokenPatience)
+	defer cancel()
+	// A server that is stopped or still starting records the token when it can.
+	if known, err := control.NewClient(dir).Tokens(ctx); err == nil {
+		if err := known.Role.Refusal(); err != nil {
+			return err
+		}
+	}
+	secret, err := token.In(dir).Issue(name, role)
+	if err := confirm(cmd, err, "%s", secret); err != nil {
 		return err
 	}
-	const patience = 5 * time.Second
-	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
-	defer cancel()
-	client := control.NewClient(dir)
-	var pending []string
-	if err = client.ShareTokens(ctx); err == nil {
-		pending, err = client.AwaitSafe(ctx)
-	}
-	if err != nil || len(pending) > 0 {
+	if pending, err := spreadTokens(cmd.Context(), dir); err != nil || pending {
 		tell(cmd, "%s", pendingNotice)
 	}
 	return nil
 }
 
-func listTokens(cmd *cobra.Command, tokens token.Store) error {
-	all, err := tokens.List()
-	for _, t := range all {
+func revokeTokens(cmd *cobra.Command, dir, name string) error {
+	known, err := knownTokens(cmd.Context(), dir)
+	if err := cmp.Or(err, known.Role.Refusal()); err != nil {
+		return err
+	}
+	if err := storeRevocations(token.In(dir), known.Live, name); err != nil {
+		return err
+	}
+	pending, err := spreadTokens(cmd.Context(), dir)
+	// Where the site has had no other server, nothing else can be honouring the token.
+	if alone := known.Role.Stopped && known.Servers <= 1; err != nil && !alone {
+		return fmt.Errorf("only this folder has the revocation, so another server may still honour the token; run this where the site's server is leading: %w", err)
+	}
+	if err != nil || pending {
+		tell(cmd, "%s", pendingNotice)
+	}
+	return nil
+}
+
+// storeRevocations leaves in the folder the revocation of every token of a name.
+func storeRevocations(files token.Store, live []roster.Token, name string) error {
+	named := slices.DeleteFunc(live, func(t roster.Token) bool { return t.Name != name })
+	for _, t := range named {
+		if err := files.Put(token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: true}); err != nil {
+			return err
+		}
+	}
+	switch {
+	case name == token.KitSession: // other servers have sign-ins of their own
+		return files.SignOutAll()
+	case len(named) == 0:
+		return fmt.Errorf("no token is named %q", name)
+	}
+	return nil
+}
+
+// spreadTokens has the folder's server record a change of tokens, and reports whether too few phones hold it yet.
+func spreadTokens(ctx context.Context, dir string) (pending bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, tokenPatience)
+	defer cancel()
+	client := control.NewClient(dir)
+	if err := client.ShareTokens(ctx); err != nil {
+		return true, err
+	}
+	acts, err := client.AwaitSafe(ctx)
+	return err != nil || len(acts) > 0, nil
+}
+
+// knownTokens asks the running server, or reads the folder of one that is stopped or slow to start.
+func knownTokens(ctx context.Context, dir string) (control.Tokens, error) {
+	ctx, cancel := context.WithTimeout(ctx, tokenPatience)
+	defer cancel()
+	known, err := control.NewClient(dir).Tokens(ctx)
+	if errors.Is(err, control.ErrNotRunning) || ctx.Err() != nil {
+		return control.TokensOnDisk(dir)
+	}
+	return known, err
+}
+
+func listTokens(cmd *cobra.Command, dir string) error {
+	known, err := knownTokens(cmd.Context(), dir)
+	for _, t := range known.Live {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", t.Name, t.Role)
 	}
 	return err

@@ -40,6 +40,13 @@ const screens = {
 
 const every = 1000;
 
+/** @param {Status["role"]} role */
+function spareDoes({ revoked, mirror }) {
+  if (revoked) return "It has been revoked. It copies nothing more, and cannot take over: phones refuse it.";
+  if (mirror) return "It is a mirror. It keeps a full copy, and never takes over.";
+  return "It keeps a full copy, and takes over by itself if the main server goes silent.";
+}
+
 /** @param {Status} status */
 const spare = (status) =>
   h(
@@ -47,7 +54,7 @@ const spare = (status) =>
     {},
     card(
       headings.spare,
-      h("p", {}, "It keeps a full copy, and takes over by itself if the main server goes silent."),
+      h("p", {}, spareDoes(status.role)),
       h("a", { href: `${status.role.following ?? ""}/console/` }, "Open the main server's console"),
     ),
   );

@@ -60,6 +60,8 @@
 /**
  * @typedef {object} Role
  * @property {string} [following]
+ * @property {boolean} [mirror]
+ * @property {boolean} [revoked]
  * @property {string[]} [spares]
  * @property {string[]} [standbys_on]
  * @property {{state: string, url: string, server?: string, advice: string}} [standby]

@@ -104,11 +104,12 @@ func (d *Desk) standbyState(known roster.Standby, witnesses func() admission.Wit
 	return StandbyReady
 }
 
-// phonesKnow reports whether some record of a standby's address is safe on the phones.
+// phonesKnow reports whether some record of a standby's address is safe on the phones. One of an earlier standby there does
+// not count, since phones do not dial a revoked one.
 func (d *Desk) phonesKnow(standby roster.Standby, witnesses func() admission.Witnesses) bool {
 	var records []event.Span
 	for _, act := range d.history.Roster.Acts() {
-		if told := act.Change.Standby; told != nil && told.URL == standby.URL {
+		if told := act.Change.Standby; told != nil && told.Key == standby.Key && told.URL == standby.URL {
 			records = append(records, act.Record.Span())
 		}
 	}

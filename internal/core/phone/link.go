@@ -16,6 +16,8 @@ import (
 // Talking to it tells it of the higher term, so it would open one above that and unseat a leader that is working.
 const loyalty = 8 * time.Second
 
+var errServerRevoked = errors.New("that server has been revoked")
+
 // link is the state of one connection.
 type link struct {
 	hello    *wire.Hello
@@ -133,7 +135,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(trust.ForServerProof, transcript, m.Signature):
 		return fmt.Errorf("%w: it belongs to another site, or was not made with this site's kit", ErrRefused)
 	case p.roster.ServerRevoked(m.Cert.Key):
-		return errors.New("that server has been revoked")
+		return errServerRevoked
 	case p.mirror == nil && m.Term != 0 && m.Term < p.roster.Highest() && p.fenceHeard >= 0 && now.Mono-p.fenceHeard < loyalty:
 		return errors.New("that server is behind the one that was just heard")
 	}

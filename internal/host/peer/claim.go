@@ -50,7 +50,7 @@ type Standing struct {
 	DiskFailed bool `json:"disk_failed,omitempty"`
 	// Standby is true of one that has no records, and waits until phones need it.
 	Standby bool `json:"standby,omitempty"`
-	// Verdict is a leader's word to a standby that has asked: whether the site can rely on it.
+	// Verdict is a leader's word to a standby that has asked, on whether the site can rely on it, or to any server that is revoked.
 	Verdict string `json:"verdict,omitempty"`
 }
 

@@ -53,6 +53,7 @@ type Watcher struct {
 	mu        sync.Mutex
 	asked     map[string]chan struct{} // closed once the first question is answered or has failed
 	sightings map[string]Sighting
+	disowned  map[trust.Key]bool
 }
 
 // NewWatcher returns a watcher that knows of no server.
@@ -60,7 +61,7 @@ func NewWatcher(cfg Config) *Watcher {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &Watcher{
 		cfg: cfg, process: rand.Text(), ctx: ctx, stop: stop,
-		asked: map[string]chan struct{}{}, sightings: map[string]Sighting{},
+		asked: map[string]chan struct{}{}, sightings: map[string]Sighting{}, disowned: map[trust.Key]bool{},
 	}
 	w.transport = &http.Transport{DialTLSContext: w.dial, DisableCompression: true}
 	return w
@@ -132,9 +133,23 @@ func (w *Watcher) AwaitFirstRound(ctx context.Context) {
 	}
 }
 
-// Since returns the last sighting at each address that has answered since t.
+// Disown has a server's answers count for nothing, for good. Its address is still asked, since another may come there.
+func (w *Watcher) Disown(key trust.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.disowned[key] = true
+}
+
+// DisownedAt reports whether the server that last answered at an address is disowned.
+func (w *Watcher) DisownedAt(address string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.disowned[w.sightings[address].Key]
+}
+
+// Since returns the last sighting at each address that has answered since t, but for those of disowned servers.
 func (w *Watcher) Since(t time.Time) []Sighting {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Before(t) })
+	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Before(t) || w.disowned[s.Key] })
 }

@@ -16,6 +16,9 @@ const (
 	// When a sync has taken stallAfter, the server falls silent. After hungAfter, it also fails commands and API calls.
 	stallAfter = 2 * time.Second
 	hungAfter  = 15 * time.Second
+	// A disk whose syncs are slow, but end, is given longer for slowFor after one. Silence closes the term, and a new term needs
+	// several syncs before it stamps, so such a disk would otherwise never save anything.
+	slowFor = time.Minute
 )
 
 // A committer is the group commit. It holds sends back until a sync that began after them has succeeded, and
@@ -30,6 +33,8 @@ type committer struct {
 	barriers   []chan error
 	began      time.Time // of the sync under way, if there is one
 	failed     error
+	slowest    time.Duration // of the syncs that have lately succeeded
+	slowestAt  time.Time
 }
 
 func newCommitter(st store.Store, log *slog.Logger) *committer {
@@ -58,7 +63,15 @@ func (c *committer) failure() error {
 func (c *committer) stalled() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.began.IsZero() && time.Since(c.began) > stallAfter
+	return !c.began.IsZero() && time.Since(c.began) > c.patience()
+}
+
+// patience is how long a sync may take before the disk counts as stalled.
+func (c *committer) patience() time.Duration {
+	if c.slowest < stallAfter || time.Since(c.slowestAt) > slowFor {
+		return stallAfter
+	}
+	return min(2*c.slowest, hungAfter)
 }
 
 func (c *committer) run(ctx context.Context) {
@@ -105,6 +118,10 @@ func (c *committer) note(err error) error {
 		c.log.Info("the disk works again")
 	case err != nil && c.failed == nil:
 		c.log.Error("cannot write to the disk; phones keep their writes until that works again", "error", err)
+	}
+	if took := time.Since(c.began); err == nil && took > stallAfter && took < hungAfter {
+		c.slowest = max(took, c.patience()/2)
+		c.slowestAt = time.Now()
 	}
 	c.began = time.Time{}
 	c.failed = nil

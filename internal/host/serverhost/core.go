@@ -49,7 +49,7 @@ type core struct {
 
 // hooks are a core's ties to its host. The pump calls them.
 type hooks struct {
-	// hasPeers reports whether another server has ever answered.
+	// hasPeers reports whether a server that could take over has ever answered.
 	hasPeers func() bool
 	// drained sees the server after each drain, before anything is sent.
 	drained func(*server.Server)

@@ -28,12 +28,16 @@ const (
 )
 
 // follow keeps a full copy of the server at leader, and hands it what it lacks, until ctx ends or it is time to take
-// over: the leader has gone silent, or more phones are stranded here than it has.
+// over: the leader has gone silent or is revoked, or more phones are stranded here than it has.
 func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err error) {
 	patience := silence + rand.N(silenceJitter)
 	err = h.mirrorUntil(ctx, leader, func(r role, heard *pulse) bool {
 		since := time.Now().Add(-patience)
 		standing, led := h.ledSince(r.mirror, leader, since)
+		if h.peers.DisownedAt(leader) {
+			h.cfg.Log.Warn("the other server has been revoked; taking over", "peer", leader)
+			return true
+		}
 		if !led && !heard.since(since) {
 			h.cfg.Log.Warn("the other server has gone silent; taking over", "peer", leader)
 			return true
@@ -54,12 +58,12 @@ func (h *Host) copyOnly(ctx context.Context, known *roster.Roster) error {
 		return errors.New("a mirror needs --peer, the address of the server to copy")
 	}
 	following := addresses[0]
-	if leader, ok := h.outrankedBy(known, peer.Standing{}); ok {
+	if leader, ok := h.outrankedBy(peer.Standing{}); ok {
 		following = leader.Address
 	}
 	return h.mirrorUntil(ctx, following, func(r role, _ *pulse) (moved bool) {
 		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led {
-			r.mirror.Do(func(p *phone.Phone, _ clock.Now) { _, moved = h.outrankedBy(p.Roster(), peer.Standing{}) })
+			_, moved = h.outrankedBy(peer.Standing{})
 		}
 		return moved
 	})
@@ -96,14 +100,14 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (standing peer.Standing, led bool) {
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
 		h.peers.Watch(p.Roster().Addresses()...)
-		for _, s := range h.peers.Since(t) {
-			if s.Address == leader && s.Leading && !p.Roster().ServerRevoked(s.Key) {
-				standing = s.Standing
-				led = true
-			}
-		}
+		h.heed(p.Roster())
 	})
-	return standing, led
+	for _, s := range h.peers.Since(t) {
+		if s.Address == leader && s.Leading {
+			return s.Standing, true
+		}
+	}
+	return standing, false
 }
 
 func copyOf(mirror *phonehost.Host) *Copy {

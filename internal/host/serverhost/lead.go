@@ -46,7 +46,8 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 		var outranked bool
 		_ = c.peek(func(s *server.Server) { // the core stops only when this returns
 			term = s.Term()
-			leader, outranked = h.outrankedBy(s.Roster(), c.standing())
+			h.heed(s.Roster())
+			leader, outranked = h.outrankedBy(c.standing())
 			s.MoveTo(*h.urls.Load())
 			h.shareAddresses(s)
 			progress.logOtherRelease(c.callers.warning(time.Now()))
@@ -61,7 +62,10 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	return nil
 }
 
-func (h *Host) hasPeers() bool { return len(h.peers.Since(time.Time{})) > 0 }
+// hasPeers reports whether a server that could take over has ever answered.
+func (h *Host) hasPeers() bool {
+	return slices.ContainsFunc(h.peers.Since(time.Time{}), func(s peer.Sighting) bool { return !s.Mirror })
+}
 
 // found marks the site as no longer new, once its first term is durable.
 func (h *Host) found(ctx context.Context, c *core) error {
@@ -84,7 +88,7 @@ func (h *Host) shareAddresses(s *server.Server) {
 			}
 			continue
 		}
-		news := !seen.Mirror && !slices.Contains(s.Roster().Addresses(), seen.URL) && !s.Roster().ServerRevoked(seen.Key)
+		news := !seen.Mirror && !slices.Contains(s.Roster().Addresses(), seen.URL)
 		if news && s.AddAddress(seen.URL) == nil {
 			h.cfg.Log.Info("phones are told of another server", "url", seen.URL, "key", hex.EncodeToString(seen.Key[:]))
 		}
@@ -98,7 +102,9 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 	var standing peer.Standing
 	answer := func(s *server.Server) {
 		standing = current.core.standing()
-		if caller.Standby {
+		if s.Roster().ServerRevoked(caller.Key) {
+			standing.Verdict = string(server.StandbyRevoked)
+		} else if caller.Standby {
 			s.MeetStandby(caller.Key, caller.URL, caller.Protocol, false)
 			standing.Verdict = string(s.StandbyState(caller.Key))
 		}

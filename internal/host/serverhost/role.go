@@ -39,7 +39,8 @@ func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
 	var stranded bool // phones have been coming here, and cannot reach the leader
 	for ctx.Err() == nil {
 		var err error
-		switch leader, outranked := h.outrankedBy(known, peer.Standing{}); {
+		h.heed(known)
+		switch leader, outranked := h.outrankedBy(peer.Standing{}); {
 		case h.cfg.Mirror:
 			err = h.copyOnly(ctx, known)
 		case h.standsBy():
@@ -66,11 +67,10 @@ func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
 	return nil
 }
 
-// outrankedBy finds the server that ranks highest above a standing. Only that server's own recent word counts, and not
-// if it has been revoked.
-func (h *Host) outrankedBy(known *roster.Roster, own peer.Standing) (best peer.Sighting, ok bool) {
+// outrankedBy finds the server that ranks highest above a standing. Only that server's own recent word counts.
+func (h *Host) outrankedBy(own peer.Standing) (best peer.Sighting, ok bool) {
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
-		if s.Outranks(own) && !known.ServerRevoked(s.Key) {
+		if s.Outranks(own) {
 			best = s
 			own = s.Standing
 			ok = true
@@ -112,12 +112,29 @@ func (h *Host) awaitRole(ctx context.Context, wanted func(role) bool) (role, err
 func (h *Host) awaitCore(ctx context.Context) (*core, error) {
 	current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} })
 	if current.mirror != nil {
-		return nil, fmt.Errorf("%w; ask the one that it follows, at %s", ErrSpare, current.following)
+		return nil, spareRefusal(current.following)
 	}
 	if current.standby != nil {
-		return nil, fmt.Errorf("%w; it has no records until it takes over", ErrStandby)
+		return nil, errStandbyRefusal
 	}
 	return current.core, err
+}
+
+var errStandbyRefusal = fmt.Errorf("%w; it has no records until it takes over", ErrStandby)
+
+func spareRefusal(following string) error {
+	return fmt.Errorf("%w; ask the one that it follows, at %s", ErrSpare, following)
+}
+
+// Refusal is why a server in this role can change nothing, if it cannot.
+func (r Role) Refusal() error {
+	switch {
+	case r.Spare:
+		return spareRefusal(r.Following)
+	case r.Standby != nil:
+		return errStandbyRefusal
+	}
+	return nil
 }
 
 // A Role says what part a server is playing.
@@ -125,6 +142,8 @@ type Role struct {
 	Spare bool `json:"spare"`
 	// Mirror is true of a spare that only copies.
 	Mirror bool `json:"mirror,omitempty"`
+	// Revoked is true if another server of the site has said that this one is. Phones then refuse it.
+	Revoked bool `json:"revoked,omitempty"`
 	// Standby is set while the server is one.
 	Standby *Standby `json:"standby,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
@@ -156,7 +175,7 @@ type Copy struct {
 // Role says what part the server is playing now.
 func (h *Host) Role() Role {
 	current, _ := h.currentRole()
-	r := Role{Mirror: h.cfg.Mirror, USB: h.copyStatus()}
+	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus()}
 	if err := current.diskFailure(); err != nil {
 		r.DiskError = err.Error()
 	}

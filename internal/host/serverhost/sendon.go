@@ -8,11 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/core/phone"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
-	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -102,8 +99,14 @@ func (h *Host) sendOn(conn transport.Link, r role, leader string) error {
 	if err != nil {
 		return err
 	}
+	if err := h.learnRoster(conn, r, proof); err != nil {
+		return err
+	}
 	if r.believes(proof, transcript) {
 		r.callers.note(proof.Phone, time.Now())
+	}
+	if h.leaderFor(r, time.Time{}) == "" {
+		return errors.New("the leader has gone, or the phone knows it to be revoked")
 	}
 	if err := conn.Write(wire.Encode(&wire.Elsewhere{URL: leader})); err != nil {
 		return err
@@ -112,18 +115,6 @@ func (h *Host) sendOn(conn transport.Link, r role, leader string) error {
 		return errors.New("the phone went on talking")
 	}
 	return nil
-}
-
-// believes reports whether a caller counts as one of the site's phones. A standby has no roster to check that by. It loses
-// nothing by a false call: it is given no records, and the leader outranks it again.
-func (r role) believes(proof *wire.Proof, transcript []byte) bool {
-	if r.standby != nil {
-		return proof.Mirror == nil && proof.Join == nil
-	}
-	var member roster.Member
-	var enrolled bool
-	r.mirror.Do(func(p *phone.Phone, _ clock.Now) { member, enrolled = p.Roster().Member(proof.Phone) })
-	return enrolled && !member.Revoked && member.Key.Signed(trust.ForClientProof, proof.Message(transcript), proof.Signature)
 }
 
 func expect[M wire.Message](conn transport.Link) (want M, err error) {

@@ -3,6 +3,7 @@ package serverhost
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,9 @@ var standbyAdvice = map[server.StandbyState]string{
 type standby struct {
 	called  atomic.Bool
 	lastLed atomic.Pointer[time.Time] // when a leader was last heard, or the wait began
+
+	mu    sync.Mutex
+	shown *roster.Roster // what callers have shown, by which it tells the site's phones from others; it is not stored
 }
 
 // standsBy reports whether the folder was prepared as a standby, and no phone has given it anything since.
@@ -64,7 +68,7 @@ func (h *Host) standsBy() bool {
 // standBy waits until ctx ends or phones need this server: one that has no leader to be sent on to, or more that
 // cannot reach the leader than it has.
 func (h *Host) standBy(ctx context.Context) (called, stranded bool) {
-	r := role{standby: &standby{}, callers: &callers{}}
+	r := role{standby: &standby{shown: h.emptyRoster()}, callers: &callers{}}
 	r.standby.lastLed.Store(new(time.Now()))
 	h.waiting.Store(true)
 	h.setRole(r)

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
@@ -28,6 +30,10 @@ func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 
 func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {
 	who, err := a.findToken(r.Context(), secret)
+	// A standby may wait for weeks, so a browser is asked for the kit and not told to try again.
+	if errors.Is(err, errNoRoster) && r.Header.Get("Authorization") == "" && a.host.Role().Standby != nil {
+		err = token.ErrUnknown
+	}
 	switch {
 	case errors.Is(err, token.ErrUnknown):
 		w.Header().Set("WWW-Authenticate", "Bearer")
@@ -51,7 +57,7 @@ func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
 	var in struct{ Token, Kit string }
 	err := reply.Decode(w, r, &in)
 	if err == nil && in.Kit != "" {
-		in.Token, err = a.tokenForKit(in.Kit)
+		in.Token, err = a.tokenForKit(r.Context(), in.Kit)
 	}
 	if err != nil {
 		return err
@@ -66,18 +72,23 @@ func (a *api) signIn(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (a *api) tokenForKit(text string) (string, error) {
+func (a *api) tokenForKit(ctx context.Context, text string) (string, error) {
 	if _, err := a.matchKit(text); err != nil {
 		return "", err
 	}
-	return a.tokens.Issue(token.KitSession, token.Operator)
+	var signOuts int
+	if err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { signOuts = len(r.SignOuts()) }); err != nil {
+		return "", err
+	}
+	return a.tokens.SignIn(signOuts)
 }
 
 // signOut also ends a token that was made for this one browser.
 func (a *api) signOut(w http.ResponseWriter, r *http.Request) error {
 	secret := token.Presented(r)
-	if who, err := a.tokens.Check(secret); err == nil && who.Name == token.KitSession {
-		if err := a.tokens.Forget(secret); err != nil {
+	if who, err := a.tokens.Check(secret); err == nil && who.SignIn {
+		who.Revoked = true
+		if err := a.tokens.Put(who); err != nil {
 			return err
 		}
 	}

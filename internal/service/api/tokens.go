@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/api/reply"
@@ -18,26 +17,42 @@ const shareTokensEvery = time.Second
 
 var errNoRoster = errors.New("no phone has brought this server the site's tokens yet; try again shortly")
 
-// findToken asks the roster first, so that a token or a revocation holds from the moment that a phone has brought it.
+// findToken goes by the roster, so that a token or a revocation holds from the moment that it has come, in every role.
 func (a *api) findToken(ctx context.Context, secret string) (token.Token, error) {
 	hash := token.HashOf(secret)
-	var shared roster.Token
-	var known, blank bool
-	_ = a.peek(ctx, func(s *server.Server) { // a spare has only its folder to go by
-		shared, known = s.Roster().Token(hash)
-		blank = s.Roster().Highest() == 0
-	})
-	switch {
-	case shared.Revoked || a.tokens.Revoked(hash):
+	if secret == "" || a.tokens.Revoked(hash) {
 		return token.Token{}, token.ErrUnknown
-	case known:
-		return token.Token{Name: shared.Name, Role: token.Role(shared.Role)}, nil
 	}
-	who, err := a.tokens.Check(secret)
-	if blank && secret != "" && errors.Is(err, token.ErrUnknown) {
-		return who, reply.With(http.StatusServiceUnavailable, errNoRoster)
+	var who token.Token
+	var refusal error
+	file, errFile := a.tokens.Check(secret)
+	err := a.withRoster(ctx, func(r *roster.Roster, now time.Time) {
+		shared, known := r.Token(hash)
+		switch {
+		case shared.Revoked:
+			refusal = token.ErrUnknown
+		case known:
+			who = token.Token{Name: shared.Name, Role: token.Role(shared.Role)}
+		case errors.Is(errFile, token.ErrUnknown) && r.Highest() == 0:
+			refusal = reply.With(http.StatusServiceUnavailable, errNoRoster)
+		case errFile != nil:
+			refusal = errFile
+		case control.FileStands(file, r, now):
+			who = file
+		default:
+			refusal = token.ErrUnknown
+		}
+	})
+	if err != nil {
+		return token.Token{}, err
 	}
-	return who, err
+	return who, refusal
+}
+
+func (a *api) withRoster(ctx context.Context, f func(*roster.Roster, time.Time)) error {
+	ctx, cancel := context.WithTimeout(ctx, a.waits.server)
+	defer cancel()
+	return reply.With(http.StatusServiceUnavailable, a.host.WithRoster(ctx, f))
 }
 
 // shareTokens picks up the tokens that were made or revoked while no server was stamping.

@@ -52,6 +52,7 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	cancelSlipCommand.handle(mux, h.cancelSlip)
 	confirmRosterCommand.handle(mux, h.confirmRoster)
 	awaitSafeCommand.handle(mux, h.awaitSafe)
+	tokensCommand.handle(mux, h.tokens)
 	shareTokensCommand.handle(mux, h.shareTokens)
 	writeOffCommand.handle(mux, h.writeOff)
 	settingCommand.handle(mux, h.setting)

@@ -1,28 +1,108 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/storage/token"
 )
 
-const shareTokensCommand command[struct{}, struct{}] = "/share-tokens"
+const (
+	tokensCommand      command[struct{}, Tokens]   = "/tokens"
+	shareTokensCommand command[struct{}, struct{}] = "/share-tokens"
+)
 
-// ShareTokens has the server bring the tokens in its folder and those on its roster into step now.
+// Tokens is who may use a server's API.
+type Tokens struct {
+	// Live is the tokens that work, by name. It has this server's sign-ins, and no other's.
+	Live []roster.Token
+	// Servers is how many the roster names.
+	Servers int
+	Role    serverhost.Role
+}
+
+// Tokens waits until the server has a part to play, and asks who may use it.
+func (c *Client) Tokens(ctx context.Context) (Tokens, error) {
+	return tokensCommand.call(ctx, c, struct{}{})
+}
+
+func (h handlers) tokens(ctx context.Context, _ struct{}) (Tokens, error) {
+	if host, running := h.backend.(*serverhost.Host); running {
+		return TokensOf(ctx, host)
+	}
+	return TokensOnDisk(h.dir)
+}
+
+// TokensOf is Client.Tokens for a server in this process.
+func TokensOf(ctx context.Context, host *serverhost.Host) (all Tokens, err error) {
+	local, err := token.In(host.Dir()).All()
+	if err != nil {
+		return all, err
+	}
+	err = host.WithRoster(ctx, func(r *roster.Roster, now time.Time) { all = tokensBy(r, local, now) })
+	all.Role = host.Role()
+	return all, err
+}
+
+// TokensOnDisk is Client.Tokens for a folder whose server is not running.
+func TokensOnDisk(dir string) (Tokens, error) {
+	local, errFiles := token.In(dir).All()
+	r, errRoster := serverhost.ReadRoster(dir)
+	if err := errors.Join(errFiles, errRoster); err != nil {
+		return Tokens{}, err
+	}
+	all := tokensBy(r, local, time.Now())
+	all.Role.Stopped = true
+	return all, nil
+}
+
+func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time) Tokens {
+	live := slices.DeleteFunc(r.Tokens(), func(t roster.Token) bool { return t.Revoked || local[t.Hash].Revoked })
+	for hash, file := range local {
+		if _, known := r.Token(hash); !known && FileStands(file, r, now) {
+			live = append(live, recordOf(file))
+		}
+	}
+	slices.SortFunc(live, func(a, b roster.Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role)) })
+	return Tokens{Live: live, Servers: len(r.Servers())}
+}
+
+// FileStands reports whether a token that only the folder has may be used, at the given time of the site's.
+func FileStands(file token.Token, r *roster.Roster, now time.Time) bool {
+	if file.Revoked || file.Lapsed() {
+		return false
+	}
+	if !file.SignIn {
+		return !r.TokenVoid(file.Hash)
+	}
+	// A sign-out that is news ends a sign-in, unless it is the older of the two, as all are to a blank replacement.
+	// Ages are compared, so that a machine's clock may be wrong.
+	signOuts := r.SignOuts()
+	return len(signOuts) <= file.SignOuts || now.Sub(time.UnixMilli(slices.Max(signOuts))) > time.Since(file.Made)
+}
+
+func recordOf(file token.Token) roster.Token {
+	return roster.Token{Hash: file.Hash, Name: file.Name, Role: string(file.Role), Revoked: file.Revoked}
+}
+
+// ShareTokens has the server put what waits in its folder on its roster now, and waits if need be for it to open its term.
 func (c *Client) ShareTokens(ctx context.Context) error {
 	_, err := shareTokensCommand.call(ctx, c, struct{}{})
 	return err
 }
 
 func (h handlers) shareTokens(ctx context.Context, _ struct{}) (struct{}, error) {
-	return struct{}{}, ShareTokens(ctx, h.backend, token.In(h.dir))
+	return struct{}{}, retry(ctx, func() error { return ShareTokens(ctx, h.backend, token.In(h.dir)) })
 }
 
-// ShareTokens copies tokens and revocations from a server's folder to its roster, and back.
-// A browser's session stays with its server, since the kit opens another; its revocation travels.
+// ShareTokens puts the tokens and revocations of a server's folder on its roster. A browser's sign-in stays with its
+// server, since the kit opens another; its revocation travels. Only revocations are copied the other way.
 func ShareTokens(ctx context.Context, backend Backend, files token.Store) error {
 	local, err := files.All()
 	if err != nil {
@@ -31,16 +111,21 @@ func ShareTokens(ctx context.Context, backend Backend, files token.Store) error 
 	var shared []roster.Token
 	var errRecord error
 	err = backend.Peek(ctx, func(s *server.Server) {
-		for hash, t := range local {
-			if errRecord == nil && (t.Revoked || t.Name != token.KitSession) {
-				errRecord = s.RecordToken(roster.Token{Hash: hash, Name: t.Name, Role: string(t.Role), Revoked: t.Revoked})
+		for _, file := range local {
+			switch {
+			case errRecord != nil:
+			case file.EverySignIn:
+				errRecord = s.RecordSignOut(recordOf(file), time.Since(file.Made))
+			case file.Revoked || !file.SignIn:
+				errRecord = s.RecordToken(recordOf(file))
 			}
 		}
 		shared = s.Roster().Tokens()
 	})
 	for _, t := range shared {
-		if known, ok := local[t.Hash]; err == nil && (!ok || t.Revoked && !known.Revoked) {
-			err = files.Put(token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: t.Revoked})
+		if file, ok := local[t.Hash]; err == nil && ok && t.Revoked && !file.Revoked {
+			file.Revoked = true
+			err = files.Put(file)
 		}
 	}
 	return errors.Join(err, errRecord)

@@ -180,7 +180,7 @@ func (s *Setup) standby(w http.ResponseWriter, in request) error {
 func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error {
 	defer close(s.done)
 	id, errID := folder.LoadIdentity(s.dir)
-	secret, errToken := token.In(s.dir).Issue(token.KitSession, token.Operator)
+	secret, errToken := token.In(s.dir).SignIn(0)
 	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now())); err != nil {
 		return err
 	}

@@ -11,8 +11,27 @@ const KitSession = "console"
 
 const (
 	cookieName = "__Host-lifeboat"
-	cookieLife = 7 * 24 * time.Hour
+	signInLife = 7 * 24 * time.Hour
+	// clockSlack is how far the clock may be set back before a sign-in's age can no longer be told.
+	clockSlack = time.Hour
 )
+
+// SignIn makes the token of a browser that has shown the kit, on a server that knows of so many sign-outs of every console.
+func (s Store) SignIn(signOuts int) (secret string, err error) {
+	return s.issue(Token{Name: KitSession, Role: Operator, SignIn: true, SignOuts: signOuts})
+}
+
+// SignOutAll stores the request that every sign-in so far should end.
+func (s Store) SignOutAll() error {
+	_, err := s.issue(Token{Name: KitSession, Role: Operator, Revoked: true, EverySignIn: true})
+	return err
+}
+
+// Lapsed reports whether a sign-in's week is over.
+func (t Token) Lapsed() bool {
+	age := time.Since(t.Made)
+	return t.SignIn && (age > signInLife || age < -clockSlack)
+}
 
 // Presented gives the secret that a request carries, as a bearer token or in the console's cookie.
 func Presented(r *http.Request) string {
@@ -27,7 +46,7 @@ func Presented(r *http.Request) string {
 
 // Remember has the browser present a secret from now on, out of the reach of scripts. An empty one signs it out.
 func Remember(w http.ResponseWriter, secret string) {
-	life := int(cookieLife.Seconds())
+	life := int(signInLife.Seconds())
 	if secret == "" {
 		life = -1
 	}

@@ -2,8 +2,8 @@
 //
 // Each token is one file, named by the hash of its secret. The server looks for the file at each request, so a
 // command beside it can add or revoke a token with nothing to lock, and a copy of the folder gives no secret away.
-// A revocation is a second file, which nothing removes. A running server keeps these files and its roster in step,
-// which is how tokens outlive it.
+// A revocation is a second file, which nothing removes. A file is only a request that waits for the server to put it on
+// the roster, which is how tokens outlive the server. Wherever the roster speaks of a token, it decides.
 package token
 
 import (
@@ -15,11 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"lifeboat/internal/storage/durable"
@@ -57,6 +57,14 @@ type Token struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
+	// Made is when the file was first written, by this machine's clock.
+	Made time.Time `json:"made,omitzero"`
+	// SignIn is set for a browser that has shown the kit. Such a token stays with its server, and ends by itself.
+	SignIn bool `json:"sign_in,omitempty"`
+	// SignOuts is how many times every console had been signed out, as far as the server knew at a sign-in.
+	SignOuts int `json:"sign_outs,omitempty"`
+	// EverySignIn is set in a revocation that stands for all the sign-ins made before it, on any server.
+	EverySignIn bool `json:"every_sign_in,omitempty"`
 	// These two are in the file's name.
 	Hash    Hash `json:"-"`
 	Revoked bool `json:"-"`
@@ -86,8 +94,14 @@ func (s Store) Issue(name string, role Role) (secret string, err error) {
 	if name == "" || len(name) > maxName || strings.ContainsFunc(name, unicode.IsControl) {
 		return "", fmt.Errorf("a token's name is 1 to %d bytes of plain text", maxName)
 	}
+	return s.issue(Token{Name: name, Role: role})
+}
+
+func (s Store) issue(t Token) (secret string, err error) {
 	secret = "lb1_" + rand.Text()
-	return secret, s.Put(Token{Name: name, Role: role, Hash: HashOf(secret)})
+	t.Hash = HashOf(secret)
+	t.Made = time.Now()
+	return secret, s.Put(t)
 }
 
 // Put stores a token, or its revocation.
@@ -119,13 +133,15 @@ func (s Store) Revoked(hash Hash) bool {
 	return err == nil
 }
 
-// Check finds the token of a secret.
+// Check finds the file of a secret's token.
 func (s Store) Check(secret string) (Token, error) {
 	hash := HashOf(secret)
 	if s.Revoked(hash) {
 		return Token{}, ErrUnknown
 	}
-	return read(s.path(hash, issuedExt))
+	t, err := read(s.path(hash, issuedExt))
+	t.Hash = hash
+	return t, err
 }
 
 // read takes a file that is damaged, or from a later version, for no token at all.
@@ -136,6 +152,14 @@ func read(path string) (t Token, err error) {
 	}
 	if json.Unmarshal(text, &t) != nil || t.Version != version {
 		return Token{}, ErrUnknown
+	}
+	if t.Made.IsZero() { // a file from 0.5.0 or before has neither its time nor the mark of a sign-in
+		info, err := os.Stat(path)
+		if err != nil {
+			return Token{}, err
+		}
+		t.Made = info.ModTime()
+		t.SignIn = t.Name == KitSession && t.Role == Operator
 	}
 	return t, nil
 }
@@ -164,36 +188,4 @@ func (s Store) All() (map[Hash]Token, error) {
 		}
 	}
 	return all, nil
-}
-
-// List gives every token that works, by name.
-func (s Store) List() ([]Token, error) {
-	all, err := s.All()
-	tokens := slices.DeleteFunc(slices.Collect(maps.Values(all)), func(t Token) bool { return t.Revoked })
-	slices.SortFunc(tokens, func(a, b Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role)) })
-	return tokens, err
-}
-
-// Revoke revokes every token of a name.
-func (s Store) Revoke(name string) error {
-	tokens, err := s.List()
-	if err != nil {
-		return err
-	}
-	tokens = slices.DeleteFunc(tokens, func(t Token) bool { return t.Name != name })
-	if len(tokens) == 0 {
-		return fmt.Errorf("no token is named %q", name)
-	}
-	for _, t := range tokens {
-		t.Revoked = true
-		if err := s.Put(t); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Forget revokes the token of one browser's session.
-func (s Store) Forget(secret string) error {
-	return s.Put(Token{Name: KitSession, Role: Operator, Hash: HashOf(secret), Revoked: true})
 }

@@ -9,7 +9,7 @@ import (
 
 func TestATokensLife(t *testing.T) {
 	s := In(t.TempDir())
-	if tokens, err := s.List(); len(tokens) != 0 || err != nil {
+	if tokens, err := s.All(); len(tokens) != 0 || err != nil {
 		t.Fatalf("a new store lists %v, %v", tokens, err)
 	}
 	lab, errLab := s.Issue("lab", Write)
@@ -23,7 +23,7 @@ func TestATokensLife(t *testing.T) {
 	if text, _ := os.ReadFile(s.path(HashOf(lab), issuedExt)); strings.Contains(s.path(HashOf(lab), issuedExt)+string(text), lab) {
 		t.Error("the secret is on the disk")
 	}
-	if err := errors.Join(s.Revoke("lab"), os.WriteFile(s.path(HashOf("torn"), issuedExt), []byte(`{"ver`), 0o600)); err != nil {
+	if err := errors.Join(s.Put(Token{Name: "lab", Hash: HashOf(lab), Revoked: true}), os.WriteFile(s.path(HashOf("torn"), issuedExt), []byte(`{"ver`), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	for _, secret := range []string{lab, "", "torn"} {
@@ -31,7 +31,7 @@ func TestATokensLife(t *testing.T) {
 			t.Errorf("%q: %v", secret, err)
 		}
 	}
-	if tokens, err := s.List(); len(tokens) != 1 || err != nil {
+	if tokens, err := s.All(); len(tokens) != 2 || !tokens[HashOf(lab)].Revoked || tokens[HashOf(other)].Revoked || err != nil {
 		t.Errorf("the store lists %v, %v", tokens, err)
 	}
 	if _, err := s.Check(other); err != nil {
@@ -43,7 +43,7 @@ func TestMistakesAreRefused(t *testing.T) {
 	s := In(t.TempDir())
 	_, noName := s.Issue("", Read)
 	_, noRole := s.Issue("lab", "admin")
-	if noName == nil || noRole == nil || s.Revoke("nobody") == nil {
+	if noName == nil || noRole == nil {
 		t.Errorf("no name: %v; no role: %v", noName, noRole)
 	}
 }

@@ -1,0 +1,60 @@
+package serverhost
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/peer"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/folder"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+// WithRoster calls f with the roster and the site's time, whether the server leads or follows. It waits out a start or a
+// change of role. A standby's roster is empty.
+func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)) error {
+	current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} })
+	switch {
+	case current.core != nil:
+		return current.core.await(func(s *server.Server) { f(s.Roster(), s.Time()) })
+	case current.mirror != nil:
+		current.mirror.Do(func(p *phone.Phone, now clock.Now) { f(p.Roster(), time.UnixMilli(now.Wall)) })
+	case current.standby != nil:
+		f(h.emptyRoster(), time.UnixMilli(h.Now().Wall))
+	}
+	return err
+}
+
+// ReadRoster reads the roster of a server's folder, as it is now.
+func ReadRoster(dir string) (*roster.Roster, error) {
+	f, err := folder.ReadServer(dir)
+	if errors.Is(err, folder.ErrNoStore) {
+		return roster.Load(memstore.New(), trust.Key{}), nil
+	} else if err != nil {
+		return nil, err
+	}
+	return roster.Load(f.Store, f.Identity.Server.Site), f.Close()
+}
+
+func (h *Host) emptyRoster() *roster.Roster { return roster.Load(memstore.New(), h.Identity().Site) }
+
+// heed drops the servers that a roster revokes from the list of peers. They are then no spare, no protection and nobody's leader.
+func (h *Host) heed(known *roster.Roster) {
+	for _, s := range known.Servers() {
+		if known.ServerRevoked(s.Key) {
+			h.peers.Disown(s.Key)
+		}
+	}
+}
+
+// toldRevoked reports whether a leader has said that this server is revoked. The roster cannot say so, since a revoked
+// server is sent none. That word is not the kit's, so it is only shown.
+func (h *Host) toldRevoked() bool {
+	return slices.ContainsFunc(h.peers.Since(time.Time{}), func(s peer.Sighting) bool { return s.Verdict == string(server.StandbyRevoked) })
+}
