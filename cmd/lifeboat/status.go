@@ -60,11 +60,12 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("state\tstandby, %s, at %s", r.Role.Standby.State, r.Role.Standby.URL)
 		t.row("\t%s", r.Role.Standby.Advice)
 	case held != nil:
-		if r.Role.Revoked {
+		switch {
+		case r.Role.Revoked:
 			t.row("state\trevoked; it copies nothing more from %s, and phones refuse it", r.Role.Following)
-		} else if r.Role.Mirror {
+		case r.Role.Mirror:
 			t.row("state\tmirror; it copies %s, and never takes over", r.Role.Following)
-		} else {
+		default:
 			t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
 		}
 		t.row("copy\t%d entries; connected: %v", held.Entries, held.Connected)
