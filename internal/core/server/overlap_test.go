@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/terms"
 	"lifeboat/internal/model/event"
 )
 
@@ -84,15 +85,29 @@ func TestAServerThatWasFrozenStampsNoMoreInItsTerm(t *testing.T) {
 
 func TestACallerIsStampedAfterThePositionThatItNames(t *testing.T) {
 	s := datedSite(t)
-	elsewhere := event.Position{Term: event.NewTerm(s.server.Term().Number()+5000, 7), Seq: 3}
-	if !s.server.StampAfter(elsewhere) {
-		t.Fatal("a position 20 minutes ahead was not believed")
+	const halfAMinute = 120 // in terms' numbers
+	elsewhere := event.Position{Term: event.NewTerm(s.server.Term().Number()+halfAMinute, 7), Seq: 3}
+	if err := s.server.StampAfter(elsewhere); !errors.Is(err, terms.ErrPositionAhead) {
+		t.Fatalf("a position half a minute ahead of the clock: %v", err)
 	}
+	s.run(30 * time.Second)
+	check(t, s.server.StampAfter(elsewhere))
 	if _, at, _ := s.server.WriteState(must(s.server.Submit("k", pressure(70)))); !elsewhere.Before(at) {
 		t.Fatalf("stamped at %s, before %s", at, elsewhere)
 	}
-	if s.server.StampAfter(event.Position{Term: event.NewTerm(1<<32-1, 0), Seq: 1}) {
-		t.Fatal("the last of all terms was believed")
+}
+
+func TestAnotherSitesPositionMovesNoTerm(t *testing.T) {
+	s := datedSite(t)
+	before := s.server.Term()
+	const minutes = 240 // in terms' numbers
+	for _, number := range []uint32{before.Number() + 20*minutes, before.Number() + 28*24*60*minutes, 1<<32 - 1} {
+		if err := s.server.StampAfter(event.Position{Term: event.NewTerm(number, 7), Seq: 1}); !errors.Is(err, terms.ErrForeignPosition) {
+			t.Errorf("a position in term %d, at a site in term %s: %v", number, before, err)
+		}
+	}
+	if s.server.Term() != before {
+		t.Errorf("the term has moved from %s to %s", before, s.server.Term())
 	}
 }
 

@@ -80,13 +80,13 @@ func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
 }
 
 // StampAfter has every later write of this server listed after a position, which may be another server's.
-// It reports false for one so far ahead that no server can have given it.
-func (s *Server) StampAfter(at event.Position) bool {
-	credible, mustReplace := s.terms.Outrank(at.Term)
+// It returns terms.ErrPositionAhead or terms.ErrForeignPosition if the site has not come so far.
+func (s *Server) StampAfter(at event.Position) error {
+	mustReplace, err := s.terms.Outrank(at.Term)
 	if mustReplace {
 		s.replaceTerm()
 	}
-	return credible
+	return err
 }
 
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things

@@ -1,8 +1,10 @@
 package terms
 
 import (
+	"errors"
 	"time"
 
+	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -15,10 +17,18 @@ const (
 	maxRumour = 64
 	// or if a clock that is at most this far ahead of this server's could have numbered it.
 	maxClockLead = uint32(2 * 365 * 24 * time.Hour / termEvery)
+	// A caller whose position is at most this far ahead may have it from a server whose clock agrees with this one's.
+	maxCallerLead = uint32(sitetime.ClocksAgree / termEvery)
 
 	// A spare that hears nothing from its leader opens a term of its own between these times afterwards.
 	takeoverEarliest = 3 * time.Second
 	takeoverLatest   = 12 * time.Second
+)
+
+// Why a caller's write cannot be placed after the position that it names.
+var (
+	ErrPositionAhead   = errors.New("the position is a little ahead of this server's clock; send the write again shortly")
+	ErrForeignPosition = errors.New("it is further on than this site has come, so it is another site's, or a server's clock is wrong")
 )
 
 // clockNumber is above the number of any term that a server with a sound clock opened earlier, heard of or not.
@@ -104,17 +114,28 @@ func (t *Terms) Interrupt(wait time.Duration) (mustClose bool) {
 	return t.open != 0
 }
 
-// Outrank has later writes stamped in no lower a term than one that a caller has seen. It reports whether that term is
-// credible, and whether the open one must be replaced.
-func (t *Terms) Outrank(seen event.Term) (credible, mustReplace bool) {
+// Outrank has later writes stamped in no lower a term than one that a caller has seen, and reports whether the open one
+// must be replaced.
+//
+// A caller's word is far weaker than a phone's: its position may be another site's. A term that is opened ahead of the
+// clock leaves later servers to guess until their clocks reach it, so the caller waits for the clock, or is refused.
+func (t *Terms) Outrank(seen event.Term) (mustReplace bool, _ error) {
 	if seen <= max(t.open, t.rumoured) {
-		return true, false
+		return false, nil
 	}
-	if !t.credible(seen) {
-		return false, false
+	byClock := t.clockNumber()
+	reached := max(byClock, t.roster.Highest().Number())
+	if reached > byClock {
+		reached += maxRumour // terms no longer follow the clock, so another server may have counted on from the highest
+	}
+	switch {
+	case seen.Number() > reached+maxCallerLead:
+		return false, ErrForeignPosition
+	case seen.Number() > reached:
+		return false, ErrPositionAhead
 	}
 	t.rumoured = seen
-	return true, t.open != 0
+	return t.open != 0, nil
 }
 
 // MayBeReplaced reports whether the server has lost its spare and its phones, and its term may be older than the

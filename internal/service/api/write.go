@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/terms"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
 )
@@ -65,8 +66,6 @@ func parseWrite(w http.ResponseWriter, r *http.Request) (key string, write event
 // afterHeader carries the position of the caller's last write. It keeps the caller's order while two servers lead.
 const afterHeader = "Lifeboat-After"
 
-var errNoSuchPosition = errors.New(afterHeader + " is not a position of this site")
-
 func parseAfter(r *http.Request) (after event.Position, err error) {
 	if text := r.Header.Get(afterHeader); text != "" {
 		err = after.UnmarshalText([]byte(text))
@@ -79,15 +78,15 @@ func (a *api) submit(ctx context.Context, key string, write event.Write, after e
 	var refusal error
 	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {
 		err := a.do(ctx, func(s *server.Server) {
-			refusal = errNoSuchPosition
-			if s.StampAfter(after) {
+			refusal = s.StampAfter(after)
+			if refusal == nil {
 				id, refusal = s.Submit(key, write)
 			}
 		})
-		return !errors.Is(refusal, server.ErrNotStamping), err
+		return !errors.Is(refusal, server.ErrNotStamping) && !errors.Is(refusal, terms.ErrPositionAhead), err
 	})
-	if errors.Is(refusal, errNoSuchPosition) {
-		return id, reply.With(http.StatusBadRequest, refusal)
+	if errors.Is(refusal, terms.ErrForeignPosition) {
+		return id, reply.Errorf(http.StatusBadRequest, "%s is not a position of this site: %v", afterHeader, refusal)
 	}
 	if errors.Is(refusal, server.ErrKeyReused) {
 		return id, reply.With(http.StatusUnprocessableEntity, refusal)
