@@ -2,7 +2,6 @@ package acts
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -41,11 +40,9 @@ func (d *Desk) Retire(name string) (*roster.Change, error) {
 	return &roster.Change{Retire: m.Line}, nil
 }
 
-// Retirements are those that are under way, and those whose phones have turned up again. The zero value is ready to use.
+// Retirements are those that are under way. The zero value is ready to use.
 type Retirements struct {
 	looked time.Duration // when the retiring phones were last looked at
-	// revenants is the boots, under each retired phone's key, that have not said that they are erased.
-	revenants clients.Notes[*clients.Client, []uint64]
 }
 
 // Due reports whether it is time to look at the retiring phones again, and if so notes that.
@@ -56,24 +53,3 @@ func (r *Retirements) Due(now time.Duration) bool {
 	r.looked = now
 	return true
 }
-
-// Seated notes the boots of a device that has been admitted. An erased phone says what it is on every connection. A copy
-// or a backup of it does not, may have writes, and is a revoked phone like any other.
-func (r *Retirements) Seated(h *clients.Client, boots []uint64) {
-	if !h.Member.Retired {
-		return
-	}
-	known := r.revenants.Of(h)
-	if boot := boots[len(boots)-1]; !slices.Contains(*known, boot) {
-		*known = append(*known, boot)
-	}
-}
-
-// Erased takes the word of the device with some boots that it has erased itself.
-func (r *Retirements) Erased(h *clients.Client, boots []uint64) {
-	known := r.revenants.Of(h)
-	*known = slices.DeleteFunc(*known, func(boot uint64) bool { return slices.Contains(boots, boot) })
-}
-
-// Revenant reports whether a copy of a retired phone has turned up.
-func (r *Retirements) Revenant(h *clients.Client) bool { return len(*r.revenants.Of(h)) > 0 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"lifeboat/internal/core/clients"
@@ -20,34 +21,53 @@ const (
 // its recent boots, oldest first, and on one device each list carries on from the last.
 type Clones struct {
 	store   store.Store
-	lines   clients.Notes[*clients.Client, line]
-	unsaved []*clients.Client
+	lines   map[event.PhoneID]*line // those that have been read from the store
+	unsaved []*line
 }
 
 type line struct {
-	boots   []uint64 // oldest first
-	greeted bool     // it has shown its boots since this server started, or last closed a term
+	id    event.PhoneID
+	boots []uint64 // oldest first
+	// revenants is the latest boot of each device that has come since the line was retired, and is not erased.
+	revenants []uint64
+	greeted   bool // it has shown its boots since this server started, or last closed a term
 }
 
 func (l *line) lastBoot() uint64 { return l.boots[len(l.boots)-1] }
 
 // NewClones remembers boots in a store.
-func NewClones(st store.Store) *Clones { return &Clones{store: st} }
+func NewClones(st store.Store) *Clones { return &Clones{store: st, lines: map[event.PhoneID]*line{}} }
+
+// line is false while the store cannot be read. With no record, no device has been heard on the line.
+func (k *Clones) line(id event.PhoneID) (_ *line, ok bool) {
+	if l := k.lines[id]; l != nil {
+		return l, true
+	}
+	l := &line{id: id}
+	err := errors.Join(pack.Load(k.store, lineKey(bootsPrefix, id), &l.boots), pack.Load(k.store, lineKey(revenantsPrefix, id), &l.revenants))
+	if errors.Is(err, store.ErrUnreadable) {
+		return nil, false
+	}
+	k.lines[id] = l
+	return l, true
+}
 
 // Check takes the boots of a device that is connecting on a line, and reports whether it may be admitted now.
-// If not, it may return a change that the roster needs first, but only while a term is open.
+// If not, it may return a change that the roster needs first, but only while a term is open. Call Save next.
 func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok bool, needed *roster.Change) {
-	if h.Member.Revoked {
+	if h.Member.Revoked && !h.Member.Retired {
 		return true, nil
 	}
-	l := k.lines.Of(h)
-	if l.boots == nil {
-		_ = pack.Load(k.store, bootsKey(h.Member.Line), &l.boots) // with no record, this device is the first that is heard
-	}
+	l, readable := k.line(h.Member.Line)
 	switch {
+	case !readable:
+		return false, nil
+	case h.Member.Retired:
+		k.noteRevenant(l, boots)
+		return true, nil
 	case !h.Member.Superseded && l.mayBeOneDevice(boots):
 		if len(l.boots) == 0 || boots[len(boots)-1] != l.lastBoot() {
-			k.remember(h, boots)
+			k.remember(l, boots)
 		}
 		l.greeted = true
 		return true, nil
@@ -56,7 +76,7 @@ func (k *Clones) Check(h *clients.Client, boots []uint64, termOpen bool) (ok boo
 	case h.Member.Superseded: // it has turned out to exist, so the roll call waits for it again
 		return false, &roster.Change{WriteOff: &roster.WriteOff{Line: h.Member.Line, Undo: true}}
 	}
-	return false, k.split(h, boots)
+	return false, k.split(h, l, boots)
 }
 
 // mayBeOneDevice reports whether a list of boots can be that of the device that was last heard on the line.
@@ -71,38 +91,49 @@ func (l *line) mayBeOneDevice(boots []uint64) bool {
 
 // split leaves a line to the device that is connecting. The one that was last heard on it gets a new line, marked by a
 // boot that is not in the other's past.
-func (k *Clones) split(h *clients.Client, boots []uint64) *roster.Change {
-	l := k.lines.Of(h)
+func (k *Clones) split(h *clients.Client, l *line, boots []uint64) *roster.Change {
 	// If the connecting device's present boot is one that has been followed, there are surely two devices. Otherwise the
 	// other may have been overwritten from a backup, so it is not waited for until it shows itself.
 	surelyTwo := slices.Contains(l.boots, boots[len(boots)-1])
 	change := &roster.Change{Clone: &roster.Clone{Phone: h.Member.Phone, Boot: l.lastBoot()}, Superseded: !surelyTwo}
 	l.boots = slices.DeleteFunc(l.boots, func(boot uint64) bool { return !slices.Contains(boots, boot) })
-	k.remember(h, boots)
+	k.remember(l, boots)
 	h.Heard = false
 	return change
 }
 
 // remember adds a device's list to its line's.
-func (k *Clones) remember(h *clients.Client, boots []uint64) {
-	l := k.lines.Of(h)
-	l.boots = slices.DeleteFunc(l.boots, func(boot uint64) bool { return slices.Contains(boots, boot) })
-	l.boots = append(l.boots, boots...)
+func (k *Clones) remember(l *line, boots []uint64) {
+	l.boots = append(without(l.boots, boots), boots...)
 	l.boots = l.boots[max(0, len(l.boots)-maxBoots):]
-	k.unsaved = append(k.unsaved, h)
+	k.changed(l)
 }
 
-// MayHaveLeft notes that a phone may have been with another server since it was last heard.
-func (k *Clones) MayHaveLeft(h *clients.Client) { k.lines.Of(h).greeted = false }
+func without(boots, others []uint64) []uint64 {
+	return slices.DeleteFunc(boots, func(boot uint64) bool { return slices.Contains(others, boot) })
+}
 
-// Save stores the new boots, so that a restarted server can spot a clone too.
+func (k *Clones) changed(l *line) { k.unsaved = append(k.unsaved, l) }
+
+// MayHaveLeft notes that a phone may have been with another server since it was last heard.
+func (k *Clones) MayHaveLeft(h *clients.Client) {
+	if l := k.lines[h.Member.Line]; l != nil {
+		l.greeted = false
+	}
+}
+
+// Save stores the new boots, so that a restarted server can spot a clone too. It must come before the device's welcome,
+// and after the change that Check asked for: a crash must not keep a split line's boots and lose the other line.
 func (k *Clones) Save() {
-	for _, h := range k.unsaved {
-		k.store.Put(bootsKey(h.Member.Line), pack.Record(k.lines.Of(h).boots))
+	for _, l := range k.unsaved {
+		k.store.Put(lineKey(bootsPrefix, l.id), pack.Record(l.boots))
+		if l.revenants != nil { // it stays so once it has had any
+			k.store.Put(lineKey(revenantsPrefix, l.id), pack.Record(l.revenants))
+		}
 	}
 	k.unsaved = nil
 }
 
-func bootsKey(line event.PhoneID) string {
-	return string(binary.BigEndian.AppendUint32([]byte(bootsPrefix), uint32(line)))
+func lineKey(prefix string, line event.PhoneID) string {
+	return string(binary.BigEndian.AppendUint32([]byte(prefix), uint32(line)))
 }

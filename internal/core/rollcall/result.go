@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/clients"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -29,7 +30,7 @@ func (r *Result) Whole() bool { return !r.Doubted && len(r.Unheard) == 0 }
 
 // Call weighs every line of the roster, and the roster itself. A founder is the disk that enrolled the site's first
 // phones, and knows that it has them all. A revenant is a retired phone of which a copy has turned up.
-func (r *RollCall) Call(founder bool, revenant func(*clients.Client) bool) Result {
+func (r *RollCall) Call(founder bool, revenant func(roster.Member) bool) Result {
 	roll := Result{Unheard: []string{}, AsOf: r.clock.Present()}
 	r.callLines(&roll, revenant)
 	r.weighRoster(&roll, founder)
@@ -53,7 +54,7 @@ func (r *Result) doubt(format string, args ...any) {
 }
 
 // callLines puts every line in exactly one place: under AsOf, among the unheard, or among the exceptions.
-func (r *RollCall) callLines(roll *Result, revenant func(*clients.Client) bool) {
+func (r *RollCall) callLines(roll *Result, revenant func(roster.Member) bool) {
 	heard := 0
 	silent := 0
 	lapsed := 0
@@ -64,7 +65,7 @@ func (r *RollCall) callLines(roll *Result, revenant func(*clients.Client) bool) 
 			roll.excuse("%d writes that phone %s cannot read from its disk; restart it", h.Unreadable, m.Label)
 		}
 		switch {
-		case m.Retired && (h == nil || !revenant(h)): // it left with nothing that others lack
+		case m.Retired && !revenant(m): // it left with nothing that others lack
 		case m.Revoked:
 			roll.excuse("phone %s, revoked", m.Label)
 		case m.WrittenOff && reported && h.Ready && r.age(h) < silentAfter:

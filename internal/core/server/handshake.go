@@ -82,6 +82,7 @@ func (s *Server) identify(c *session) (*client, error) {
 
 // checkBoots keeps a device waiting if its boots change the roster, since it may then be on another line.
 func (s *Server) checkBoots(h *client, boots []uint64) error {
+	defer s.members.clones.Save()
 	ok, change := s.members.clones.Check(h, boots, s.terms.Open() != 0)
 	if ok {
 		return nil
@@ -102,7 +103,6 @@ func (s *Server) seat(c *session, h *client) {
 	s.members.gate.Seat(c, h)
 	c.Peer = s.air.transfers.Join(s.now.Mono, c, &h.Link, h.Wired, s.members.gate.Trip(c))
 	h.Retry(s.upkeep.repairer.FoundForgery())
-	s.members.retirements.Seated(h, s.members.gate.Proof(c).Boots)
 	report := s.members.gate.Proof(c).Report
 	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {
 		s.drop(c)

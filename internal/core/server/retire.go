@@ -37,10 +37,13 @@ func (s *Server) releaseLeavers() {
 
 // onErased ends a retirement.
 func (s *Server) onErased(c *session) {
-	s.members.retirements.Erased(c.Client, s.members.gate.Proof(c).Boots)
+	boots := s.members.gate.Proof(c).Boots
+	s.members.clones.Erased(c.Client.Member.Line, boots)
+	s.members.clones.Save()
 	if h := c.Client; c.Fenced && h.Member.Retiring && !h.Member.Revoked {
 		change := s.revocationOf(h.Member.Phone)
 		change.Erased = true
+		change.ErasedBoots = boots
 		_ = s.announce(change) // the session is fenced, so the term is open
 	}
 }

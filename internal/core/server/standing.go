@@ -28,7 +28,7 @@ func (s *Server) gathering() bool {
 }
 
 func (s *Server) rollCall() rollcall.Result {
-	roll := s.roll.Call(s.members.founding.Founder(), s.members.retirements.Revenant)
+	roll := s.roll.Call(s.members.founding.Founder(), s.members.clones.Revenant)
 	unmatched, doubted := s.checkpoints.Exceptions()
 	roll.Except = append(roll.Except, unmatched...)
 	roll.Doubted = roll.Doubted || doubted

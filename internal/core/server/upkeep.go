@@ -6,8 +6,5 @@ func (s *Server) tendRoster() {
 	s.noteMirrors()
 	s.listReview()
 	s.shareActs()
-	if !s.wasWorking { // in a rebuild, a write for each connection would hold up the welcomes behind a sync
-		s.members.clones.Save()
-	}
 	s.releaseLeavers()
 }

@@ -44,6 +44,8 @@ type Change struct {
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
+	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.
+	ErasedBoots []uint64 `cbor:"71,keyasint,omitempty"`
 	// SignedOut goes with a Token's revocation that ends every console's sign-in, whichever server made it. It is when
 	// that was asked for, in Unix milliseconds.
 	SignedOut int64 `cbor:"60,keyasint,omitempty"`
@@ -143,6 +145,8 @@ type Member struct {
 	Record     event.Position // the record that added the line, counting from 1 in its term's log
 	RevokedIn  event.Term
 	Trusted    event.Spans // the positions that were known when it was revoked; nil stands for all in earlier terms
+	// ErasedBoots is those of the device that retired. Servers up to 0.5.0 did not record them.
+	ErasedBoots []uint64
 }
 
 // A Vector says how much of a roster is held: for each term, records 1 to n.

@@ -95,6 +95,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 				m.RevokedIn = at.Term
 				m.Trusted = c.Stamped
 				m.Retired = c.Erased && m.Line == m.Phone
+				m.ErasedBoots = c.ErasedBoots
 			}
 		}
 	case c.Retire != 0:
