@@ -178,7 +178,7 @@ func (x *Index) refresh(ctx context.Context) (*reading, error) {
 	var versions server.Versions
 	var term event.Term
 	err := x.backend.Do(ctx, func(s *server.Server) {
-		made.View = viewOf(s)
+		made.View = ViewOf(s)
 		made.siteName = s.Status().Site
 		made.reportItems = s.Roster().Setting(roster.SettingReportItems)
 		versions = s.Versions()

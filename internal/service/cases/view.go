@@ -27,11 +27,12 @@ type View struct {
 
 // Look takes a view of a server.
 func Look(ctx context.Context, backend Backend) (view View, err error) {
-	err = backend.Do(ctx, func(s *server.Server) { view = viewOf(s) })
+	err = backend.Do(ctx, func(s *server.Server) { view = ViewOf(s) })
 	return view, err
 }
 
-func viewOf(s *server.Server) View {
+// ViewOf is Look for a caller who has the server to itself.
+func ViewOf(s *server.Server) View {
 	view := View{Snapshot: s.Snapshot(), Charts: s.Charts()}
 	view.Now = s.Time().In(ZoneOf(view.Snapshot))
 	return view

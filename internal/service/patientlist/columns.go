@@ -30,7 +30,7 @@ const (
 // meanings has each one's headings, the likeliest first, without case, accents, spaces or punctuation.
 var meanings = []struct{ meaning, headings string }{
 	{wristband, "wristband wristbandno wristbandnumber wristbandid band bracelet pulsera key patientid patientno patientnumber " +
-		"mrn recordno recordnumber id identifiant tag tagno السوار"},
+		"mrn recordno recordnumber id identifiant tag tagno السوار patient#"},
 	{name, "name names fullname patientname patient firstname givenname forename middlename lastname familyname surname " +
 		"nom prenom nombre apellido apellidos nome الاسم"},
 	{"alias", "alias"},
@@ -45,14 +45,10 @@ var meanings = []struct{ meaning, headings string }{
 	{"ward", "ward wardno wardname unit department service salle sala القسم"},
 	{"bed", "bed bedno bednumber lit cama السرير"},
 	{arrived, "arrived arrival arrivaldate dateofarrival admitted admission admissiondate dateofadmission"},
-	{outcome, "outcome discharged dischargedate dateofdischarge"},
+	{outcome, "outcome discharged dischargedate dateofdischarge disposition died dead deceased death dateofdeath deathdate " +
+		"deces decede fallecido"},
 	{note, "note notes comment comments remarks"},
 }
-
-var (
-	allergyHeading   = regexp.MustCompile(`all?erg`)
-	noAllergyHeading = regexp.MustCompile(`^no(known|drug|all?erg)`)
-)
 
 // several are the meanings that more than one column can have.
 var several = []string{name, allergies, outcome, note}
@@ -75,6 +71,9 @@ type table struct {
 	titled  bool // something comes before the headings
 	columns []Column
 	rows    []sheet.Row
+	// foreign has, by its line, each row that is under other headings, and their line.
+	foreign   map[int]int
+	separator rune
 }
 
 // findTable takes the separator and the row that give the most known headings.
@@ -87,11 +86,15 @@ func findTable(text string) (best table, _ error) {
 		if err != nil {
 			failures = append(failures, err)
 		}
-		for i, row := range rows[:min(len(rows), titleRows)] {
+		for _, row := range rows[:min(len(rows), titleRows)] {
 			columns := columnsUnder(row)
-			if known := countKnown(columns); known > most {
-				most = known
-				best = table{heading: row, titled: i > 0, columns: columns, rows: rows[i+1:]}
+			score := 2 * countKnown(columns)
+			if len(table{columns: columns}.columnsOf(wristband)) > 0 { // which only breaks a tie
+				score++
+			}
+			if score > most {
+				most = score
+				best = table{heading: row, columns: columns, rows: rows, separator: separator}
 				failure = err
 			}
 		}
@@ -108,9 +111,41 @@ func findTable(text string) (best table, _ error) {
 	case len(best.columnsOf(wristband)) == 0:
 		return best, lineError(best.heading.Line, `no column is headed "Wristband" or "Patient ID", and each patient needs one`)
 	}
-	// A printed list repeats its headings on each page.
-	best.rows = slices.DeleteFunc(best.rows, func(r sheet.Row) bool { return slices.Equal(r.Cells, best.heading.Cells) })
+	best.sortOutRows()
 	return best, nil
+}
+
+// sortOutRows leaves out the titles and the headings, which a printed list repeats on each page. It marks the rows of
+// any other table on the sheet.
+func (t *table) sortOutRows() {
+	all := t.rows
+	t.rows = nil
+	t.foreign = map[int]int{}
+	under := 0 // the line of the headings that are in force
+	for _, row := range all {
+		switch {
+		case slices.EqualFunc(row.Cells, t.heading.Cells, strings.EqualFold):
+			under = t.heading.Line
+		case t.isHeadings(row, under != 0):
+			under = row.Line
+		case under == 0:
+			t.titled = true
+		default:
+			t.rows = append(t.rows, row)
+			if under != t.heading.Line {
+				t.foreign[row.Line] = under
+			}
+		}
+	}
+}
+
+// isHeadings tells another table's headings from a title or, once a table has begun, from a patient.
+func (t table) isHeadings(row sheet.Row, begun bool) bool {
+	columns := columnsUnder(row)
+	// A title may say "ID: 17", and a patient's row that they were "admitted" with an "allergy".
+	numbered := func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsDigit) }
+	banded := slices.ContainsFunc(columns, func(c Column) bool { return c.Meaning == wristband && !numbered(c.Heading) })
+	return countKnown(columns) > 1 && (banded || begun) && (!numbered(row.Cell(t.columnsOf(wristband)[0])) || banded && !begun)
 }
 
 func columnsUnder(row sheet.Row) []Column {
@@ -137,6 +172,12 @@ func columnsUnder(row sheet.Row) []Column {
 // plainHeading gives a heading as meanings has them, and takes off the form of date that it may end in.
 func plainHeading(cell string) (string, DateOrder) {
 	plain := strings.Join(strings.FieldsFunc(clinic.Fold(cell), func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	switch {
+	case plain == "patient" && strings.Contains(cell, "#"): // their number, not their name
+		return "patient#", ""
+	case (plain == "age" || plain == "ward") && strings.ContainsFunc(cell, unicode.IsDigit): // "Age <5" is a box to tick
+		return "", ""
+	}
 	// An allergy that is kept only as a note raises no warning, so any heading that speaks of one is taken for it.
 	if allergyHeading.MatchString(plain) && !noAllergyHeading.MatchString(plain) {
 		return allergies, ""
@@ -167,11 +208,11 @@ func (t table) columnsOf(meaning string) (found []int) {
 	return found
 }
 
-// cellsOf gives every cell under the columns that have one of some meanings.
-func (t table) cellsOf(meanings ...string) (cells []string) {
-	for _, meaning := range meanings {
-		for _, column := range t.columnsOf(meaning) {
-			for _, row := range t.rows {
+// cellsOf gives the cells that have a meaning, in the rows that can be read.
+func (t table) cellsOf(meaning string) (cells []string) {
+	for _, column := range t.columnsOf(meaning) {
+		for _, row := range t.rows {
+			if t.rowProblem(row) == "" {
 				cells = append(cells, cellText(row, column))
 			}
 		}
@@ -179,5 +220,13 @@ func (t table) cellsOf(meanings ...string) (cells []string) {
 	return cells
 }
 
-// cellText takes off the apostrophe that keeps a spreadsheet from changing a cell, as in Lifeboat's own exports.
-func cellText(row sheet.Row, column int) string { return strings.TrimPrefix(row.Cell(column), "'") }
+// asText is the formula by which some systems keep a spreadsheet from changing a cell.
+var asText = regexp.MustCompile(`^="([^"]*)"$`)
+
+// cellText takes that off, or the apostrophe that does the same, as in Lifeboat's own exports.
+func cellText(row sheet.Row, column int) string {
+	if parts := asText.FindStringSubmatch(row.Cell(column)); parts != nil {
+		return strings.TrimSpace(parts[1])
+	}
+	return strings.TrimPrefix(row.Cell(column), "'")
+}

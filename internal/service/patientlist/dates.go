@@ -2,6 +2,7 @@ package patientlist
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -32,27 +33,32 @@ var (
 // oneWay are the layouts of dates that cannot be misread, once their parts are set apart by spaces.
 var oneWay = []string{"2006 1 2", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2 Jan 06"}
 
-// orderShown gives the order that some dates prove, by a number over 12. It gives none if they prove both.
-func orderShown(dates []string) DateOrder {
-	var dayFirst, monthFirst bool
-	for _, date := range dates {
-		if parts := eitherWay.FindStringSubmatch(timeOfDay.ReplaceAllString(clinic.Fold(date), "")); parts != nil {
-			dayFirst = dayFirst || overTwelve(parts[1])
-			monthFirst = monthFirst || overTwelve(parts[2])
+// orderShown gives the order that a list's dates prove, by being dates in only one. It gives none if they prove both.
+func (t table) orderShown(now time.Time) DateOrder {
+	witnesses := map[DateOrder]int{}
+	doubtful := 0
+	for meaning, read := range map[string]func(string, DateOrder, time.Time) (string, error){born: readBirth, arrived: readArrival} {
+		for _, cell := range t.cellsOf(meaning) {
+			_, err := read(cell, "", now)
+			_, errDayFirst := readDate(cell, DayFirst, now.Location())
+			_, errMonthFirst := readDate(cell, MonthFirst, now.Location())
+			switch {
+			case errors.As(err, new(ambiguousDate)):
+				doubtful++
+			case err != nil:
+			case errMonthFirst != nil:
+				witnesses[DayFirst]++
+			case errDayFirst != nil:
+				witnesses[MonthFirst]++
+			}
 		}
 	}
-	switch {
-	case dayFirst == monthFirst:
-		return ""
-	case dayFirst:
-		return DayFirst
+	for order, n := range witnesses {
+		if len(witnesses) == 1 && proves(n, doubtful) {
+			return order
+		}
 	}
-	return MonthFirst
-}
-
-func overTwelve(digits string) bool {
-	n, _ := strconv.Atoi(digits) // the pattern admits only digits
-	return n > 12
+	return ""
 }
 
 // An ambiguousDate is one that the operator can settle by stating the order.

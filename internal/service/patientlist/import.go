@@ -1,10 +1,7 @@
 package patientlist
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -65,16 +62,28 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 		}
 		result.Notes = append(result.Notes, "The server is still rebuilding, so some who seem new may be registered already.")
 	}
-	im := importer{backend: backend}
-	if err := im.compare(ctx, view, &result.List); err != nil || request.DryRun {
-		return result, err
-	}
-	for batch := range slices.Chunk(result.Patients, batchPatients) {
-		if err := im.stamp(ctx, batch); err != nil {
+	im := importer{backend: backend, dryRun: request.DryRun, strangeWards: map[string]bool{}, resent: map[*Patient]bool{}}
+	rows := result.inState(New)
+	if !request.DryRun {
+		if err := im.fillHoles(ctx, rows, min(request.Patience, longestRebuildWait)); err != nil {
 			return result, err
 		}
 	}
-	result.Unsafe, err = im.awaitSafe(ctx, request.Patience)
+	for batch := range slices.Chunk(rows, batchPatients) {
+		for len(batch) > 0 {
+			if batch, err = im.bringIn(ctx, batch); err != nil {
+				return result, err
+			}
+		}
+	}
+	result.refuseTwinsOfRefused()
+	if len(im.strangeWards) > 0 {
+		result.Notes = append(result.Notes, fmt.Sprintf("No phone belongs to these wards, so no ward's own board will show their patients: %s.",
+			strings.Join(slices.Sorted(maps.Keys(im.strangeWards)), ", ")))
+	}
+	if !request.DryRun {
+		result.Unsafe, err = im.awaitSafe(ctx, request.Patience)
+	}
 	return result, err
 }
 
@@ -90,140 +99,151 @@ func lookAfterRebuild(ctx context.Context, backend cases.Backend, patience time.
 
 type importer struct {
 	backend cases.Backend
-	unsafe  event.Spans // the list's records that are not yet known to be safe
+	dryRun  bool
+	kin     clinic.Index
+	named   []event.Entity // those that kin has
+	unsafe  event.Spans    // the list's records that are not yet known to be safe
+
+	resent       map[*Patient]bool // the rows that have filled a hole
+	strangeWards map[string]bool   // those that no phone belongs to
 }
 
-// compare finds the rows whose wristbands the site has registered, and the wards that no phone belongs to.
-func (im *importer) compare(ctx context.Context, view cases.View, list *List) error {
-	site := view.Site(cases.KinOf(view.Named()))
-	strange := map[string]bool{}
-	for i := range list.Patients {
-		p := &list.Patients[i]
-		if p.State != New {
-			continue
+// fillHoles sends again the list's own records that the history names and lacks, as it may if a server died in
+// mid-import. No phone need have them, so nothing else can end those gaps. That comes before any chart is judged.
+func (im *importer) fillHoles(ctx context.Context, rows []*Patient, patience time.Duration) error {
+	for batch := range slices.Chunk(rows, batchPatients) {
+		var refusal error
+		err := im.backend.Do(ctx, func(s *server.Server) {
+			for _, p := range batch {
+				for _, w := range p.keyedWrites() {
+					if state, _, _ := s.WriteState(w.id); state == "" && s.Has(w.id) && refusal == nil {
+						_, refusal = s.Submit(w.key, w.Write)
+						im.resent[p] = true
+					}
+				}
+			}
+		})
+		if err = errors.Join(err, refusal); err != nil {
+			return err
 		}
-		within, _ := site.Within(view.Charts, clinic.Need{Kinds: clinic.CaseKinds})
-		family, _, err := within.Cases(p.Wristband)
+	}
+	_, err := lookAfterRebuild(ctx, im.backend, patience)
+	return err
+}
+
+// bringIn compares some rows with their charts, and writes those that are new. It gives back the ones whose charts
+// were begun in between, which must be compared again.
+func (im *importer) bringIn(ctx context.Context, batch []*Patient) (again []*Patient, _ error) {
+	if err := im.compare(ctx, batch); err != nil || im.dryRun {
+		return nil, err
+	}
+	batch = slices.DeleteFunc(slices.Clone(batch), func(p *Patient) bool { return p.State != New })
+	if len(batch) == 0 {
+		return nil, nil
+	}
+	var refusal error
+	err := im.backend.Do(ctx, func(s *server.Server) {
+		begun := cases.KinOf(im.learn(s.Snapshot().Named()))
+		for _, p := range batch {
+			if len(begun.Kin(p.entity())) > 0 {
+				again = append(again, p)
+			} else if refusal == nil {
+				refusal = im.submit(s, p)
+			}
+		}
+	})
+	return again, errors.Join(err, refusal)
+}
+
+// learn takes the server's entities, and gives those that are new. The list only grows, until the ledger is opened again.
+func (im *importer) learn(named []event.Entity) (added []event.Entity) {
+	added = named
+	if known := len(im.named); len(named) >= known && slices.Equal(named[:known], im.named) {
+		added = named[known:]
+	}
+	for _, entity := range added {
+		im.kin.Add(entity)
+	}
+	im.named = named
+	return added
+}
+
+// compare decides what becomes of some rows, by their charts and those charts' standings at one moment.
+func (im *importer) compare(ctx context.Context, batch []*Patient) error {
+	var view cases.View
+	standings := map[*Patient][]func() (server.Chart, error){}
+	err := im.backend.Do(ctx, func(s *server.Server) {
+		view = cases.ViewOf(s)
+		im.learn(view.Named())
+		if !view.Standing().Unsettled() {
+			return
+		}
+		for _, p := range batch {
+			for _, entity := range append(im.kin.Kin(p.entity()), p.entity()) {
+				standings[p] = append(standings[p], s.ThinChart(entity, func(entries []event.Entry) []event.Entry { return entries[:0] }))
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	site := view.Site(&im.kin)
+	for _, p := range batch {
+		c, err := chartOf(site, view.Charts, p, standings[p])
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		for _, c := range family {
-			if c.Wears(p.Wristband) {
-				im.compareWith(p, c)
+		ids := p.ids()
+		for _, r := range c.Timeline {
+			if slices.Contains(ids, r.ID) {
+				im.unsafe = im.unsafe.Union(event.Spans{r.Position.Span()})
 			}
 		}
-		if ward := p.Fields["ward"]; p.State == New && ward != "" && len(view.Wards()) > 0 && !site.Staffed(ward) {
-			strange[ward] = true
+		p.compareWith(c, ids)
+		if p.State == Known && im.resent[p] {
+			p.State = Imported
 		}
-	}
-	if len(strange) > 0 {
-		list.Notes = append(list.Notes, fmt.Sprintf("No phone belongs to these wards, so no ward's own board will show their patients: %s.",
-			strings.Join(slices.Sorted(maps.Keys(strange)), ", ")))
+		if ward := p.Fields["ward"]; p.State == New && ward != "" && len(view.Wards()) > 0 && !site.Staffed(ward) {
+			im.strangeWards[ward] = true
+		}
 	}
 	return nil
 }
 
-func (im *importer) compareWith(p *Patient, c clinic.Case) {
-	writes := p.writes()
-	registered := false
-	for _, r := range c.Timeline {
-		own := r.ID.Phone == 0 && slices.ContainsFunc(writes, func(w event.Write) bool { return bytes.Equal(w.Body, r.Body) })
-		if own {
-			im.unsafe = im.unsafe.Union(event.Spans{r.Position.Span()})
+// chartOf reads a row's chart. Release 0.5.0 took a wristband such as ="00417" just as it stood, so it may be under that.
+func chartOf(site clinic.Site, read event.ChartReader, p *Patient, standings []func() (server.Chart, error)) (c chart, _ error) {
+	for _, load := range standings {
+		own, err := load()
+		if err != nil {
+			return c, err
 		}
-		switch {
-		case r.Kind != clinic.KindRegister:
-		case own: // whatever staff have changed or struck since is newer than the list
-			p.State = Known
-		case r.Missing || !r.Struck:
-			registered = true
-		}
+		c.doubtful = c.doubtful || own.Standing.Unsettled()
 	}
-	if p.State == Known || !registered {
-		return
-	}
-	p.State = Known
-	if differences := p.differences(c); len(differences) > 0 {
-		p.refuse("This wristband is registered already, and its chart does not have: %s. Check who wears it, and use the app.",
-			strings.Join(differences, ", "))
-	}
-}
-
-// differences lists what a row says of a person and their chart does not. Place and triage move on, and do not count.
-func (p *Patient) differences(c clinic.Case) (found []string) {
-	check := func(meaning string, same bool) {
-		if value := p.Fields[meaning]; value != "" && !same {
-			found = append(found, strings.ReplaceAll(meaning, "_", " ")+" "+value)
+	for _, key := range slices.Compact([]string{p.Wristband, p.cell}) {
+		within, allowance := site.Within(read, clinic.Need{Kinds: clinic.CaseKinds})
+		family, _, err := within.Cases(key)
+		if i := slices.IndexFunc(family, func(c clinic.Case) bool { return c.Wears(key) }); i >= 0 {
+			c.Case = family[i]
+			c.abridged = allowance.Omitted(clinic.PatientType) > 0
+			return c, nil
+		} else if err != nil {
+			return c, err
 		}
 	}
-	check(name, clinic.Fold(p.Fields[name]) == clinic.Fold(c.Name))
-	check(sex, clinic.SexOf(p.Fields[sex]) == clinic.SexOf(c.Sex))
-	check(age, clinic.Fold(p.Fields[age]) == clinic.Fold(c.Age))
-	check(born, p.Fields[born] == c.Born)
-	check(bloodGroup, clinic.SameBloodGroup(p.Fields[bloodGroup], c.BloodGroup))
-	registration := clinic.NewRecord(&event.Entry{Event: event.Event{Kind: clinic.KindRegister, Body: p.writes()[0].Body}})
-	for _, listed := range registration.Allergies() {
-		if !slices.ContainsFunc(c.Allergies, func(a clinic.Allergy) bool { return clinic.Fold(a.Substance) == clinic.Fold(listed.Substance) }) {
-			found = append(found, "allergy to "+listed.Substance)
-		}
-	}
-	return found
-}
-
-// writes gives a row's registration, and then its triage if it has one. The same row always gives the same bytes.
-func (p *Patient) writes() []event.Write {
-	registration := map[string]any{"admit": true}
-	category := map[string]any{}
-	for meaning, value := range p.Fields {
-		switch meaning {
-		case triage:
-			category["category"] = value
-		case arrived:
-			registration["at"] = value
-		case allergies:
-			registration[allergies] = strings.Split(strings.ReplaceAll(value, "; ", ";"), ";")
-		default:
-			registration[meaning] = value
-		}
-	}
-	writes := []event.Write{p.write(clinic.KindRegister, registration)}
-	if len(category) > 0 {
-		writes = append(writes, p.write(clinic.KindTriage, category))
-	}
-	return writes
-}
-
-func (p *Patient) write(kind string, fields map[string]any) event.Write {
-	body, _ := json.Marshal(fields) // which has only text, and sorts it
-	return event.Write{Entities: []event.Entity{{Type: clinic.PatientType, Key: p.Wristband}}, Kind: kind, Body: body}
-}
-
-// stamp writes the new patients of a batch.
-func (im *importer) stamp(ctx context.Context, batch []Patient) error {
-	if !slices.ContainsFunc(batch, func(p Patient) bool { return p.State == New }) {
-		return nil
-	}
-	var refusal error
-	err := im.backend.Do(ctx, func(s *server.Server) {
-		for i := 0; i < len(batch) && refusal == nil; i++ {
-			if batch[i].State == New {
-				refusal = im.submit(s, &batch[i])
-			}
-		}
-	})
-	return errors.Join(err, refusal)
+	return c, nil
 }
 
 func (im *importer) submit(s *server.Server, p *Patient) error {
-	writes := p.writes()
-	for _, w := range writes {
-		key := sha256.Sum256(fmt.Appendf(nil, "patient list %q %s %s", p.Wristband, writes[0].Body, w.Body))
-		id, err := s.Submit(fmt.Sprintf("%x", key), w)
-		if err != nil {
+	for _, w := range p.keyedWrites() {
+		if p.written && !s.Has(w.id) {
+			continue
+		}
+		if _, err := s.Submit(w.key, w.Write); err != nil {
 			return err
 		}
-		_, at, _ := s.WriteState(id)
-		im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
+		if state, at, _ := s.WriteState(w.id); state != "" {
+			im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
+		}
 	}
 	p.State = Imported
 	return nil

@@ -51,6 +51,10 @@ type Patient struct {
 	Fields  map[string]string `json:"fields"`
 	State   State             `json:"state"`
 	Problem string            `json:"problem,omitempty"` // why it is refused
+
+	cell    string   // its wristband, as the list has it
+	twin    *Patient // the earlier row that it repeats
+	written bool     // an earlier import stamped all that it may, though the history may lack the bodies
 }
 
 func (p *Patient) refuse(format string, args ...any) {
@@ -66,6 +70,15 @@ func (l List) Count(state State) (n int) {
 		}
 	}
 	return n
+}
+
+func (l List) inState(state State) (rows []*Patient) {
+	for i := range l.Patients {
+		if l.Patients[i].State == state {
+			rows = append(rows, &l.Patients[i])
+		}
+	}
+	return rows
 }
 
 func lineError(line int, text string) error { return fmt.Errorf("line %d: %s", line, text) }
@@ -91,9 +104,8 @@ func Read(data []byte, order DateOrder, now time.Time) (List, error) {
 	case len(t.rows) > MostPatients:
 		return List{}, fmt.Errorf("a list may have at most %d patients, and this has %d; split it", MostPatients, len(t.rows))
 	}
-	shown := orderShown(t.cellsOf(born, arrived))
-	sexes := t.cellsOf(sex)
-	reader := rowReader{table: t, order: cmp.Or(order, shown), now: now, woman: womanLetter(sexes), forAMan: lettersForAMan(sexes)}
+	shown := t.orderShown(now)
+	reader := rowReader{table: t, order: cmp.Or(order, shown), now: now, sexes: countSexes(t.cellsOf(sex))}
 	list := List{HeadingLine: t.heading.Line, Columns: t.columns, Notes: t.notes()}
 	if order == "" && shown != "" {
 		list.Notes = append(list.Notes, fmt.Sprintf("Dates are read %s, as some of them can only be.", shown))
@@ -107,13 +119,17 @@ func Read(data []byte, order DateOrder, now time.Time) (List, error) {
 	return list, nil
 }
 
+// proves reports whether some cells are enough to settle how others are read. One odd cell, which may be a slip,
+// does not decide for several.
+func proves(witnesses, doubtful int) bool { return witnesses > 1 || witnesses == 1 && doubtful <= 1 }
+
 func (t table) notes() []string {
 	notes := []string{}
 	if t.titled {
 		notes = append(notes, fmt.Sprintf("What comes before the headings on line %d is left out.", t.heading.Line))
 	}
 	for i, column := range t.columns {
-		used := slices.ContainsFunc(t.rows, func(r sheet.Row) bool { return r.Cell(i) != "" })
+		used := slices.ContainsFunc(t.rows, func(r sheet.Row) bool { return r.Cell(i) != "" && t.foreign[r.Line] == 0 })
 		if column.Meaning == "" && (used || column.Heading != "") {
 			notes = append(notes, fmt.Sprintf("Line %d: column %d, %q, is not known. It is kept as text, in each patient's note.",
 				t.heading.Line, i+1, column.Heading))
@@ -132,16 +148,27 @@ func (l *List) refuseRepeats() {
 		}
 	}
 	for _, rows := range rowsOf {
-		other := slices.IndexFunc(rows, func(p *Patient) bool { return !p.sameAs(rows[0]) })
+		first := *rows[0]
+		other := slices.IndexFunc(rows, func(p *Patient) bool { return !p.sameAs(&first) })
 		for i, p := range rows {
 			switch {
 			case other < 0 && i > 0 && p.State == New:
 				p.State = Known
-			case other >= 0 && p.sameAs(rows[0]):
+				p.twin = rows[0]
+			case other >= 0 && p.sameAs(&first):
 				p.refuse("Line %d has this wristband too, with other details.", rows[other].Line)
 			case other >= 0:
 				p.refuse("Line %d has this wristband too, with other details.", rows[0].Line)
 			}
+		}
+	}
+}
+
+// refuseTwinsOfRefused keeps a repeated row from being called known, when its first has been left out.
+func (l *List) refuseTwinsOfRefused() {
+	for _, p := range l.inState(Known) {
+		if p.twin != nil && p.twin.State == Refused {
+			p.refuse("%s", p.twin.Problem)
 		}
 	}
 }

@@ -20,9 +20,12 @@ import (
 const longestCell = 2000
 
 var (
-	// spoilt is what a spreadsheet leaves of a long number, or of a formula that failed.
-	spoilt = regexp.MustCompile(`(?i)^(\d[.,]\d+e\+\d+|\de\+\d+|#+|#[a-z/0]+[!?]|#n/a)$`)
-	total  = regexp.MustCompile(`(?i)^(grand |sub)?totals?\b`)
+	// spoilt is what a spreadsheet leaves of a wristband that is a long number, or a formula that failed.
+	spoilt = regexp.MustCompile(`(?i)^(\d[.,]\d+e\+\d+|\de\+\d+|#+|#[a-z/0]+[!?])$`)
+	// failed is what it leaves of any formula. It must be exact, since "#NOF?" asks about a broken hip.
+	failed    = regexp.MustCompile(`(?i)^(###+|err:\d+|#n/[adv]|#nv|#[¡¿]?(ref|name|value|div/0|num|null|spill|calc|error|nom|nombre|valeur|valor|nul|nulo|wert|bezug)[!?])$`)
+	wardTitle = regexp.MustCompile(`(?i)^(ward|salle|sala) `)
+	total     = regexp.MustCompile(`(?i)^(grand |sub)?totals?\b`)
 )
 
 // notKnown has the ways of leaving a cell blank, as clinic.Fold gives them.
@@ -37,47 +40,19 @@ var triageCategories = map[string]string{
 // A rowReader reads the rows of one table.
 type rowReader struct {
 	table
-	order   DateOrder
-	now     time.Time
-	woman   string // see womanLetter
-	forAMan sexLetters
+	order DateOrder
+	now   time.Time
+	sexes sexWords
 }
-
-// womanLetter is the letter that stands for a woman in a Spanish column, where it would stand for a man in others: M
-// (mujer) beside H (hombre) or V (varón), or H (hembra) beside V. It is empty if the column is not one of those.
-func womanLetter(sexes []string) string {
-	has := func(letter string) bool {
-		return slices.ContainsFunc(sexes, func(cell string) bool { return strings.EqualFold(sexWord(cell), letter) })
-	}
-	switch {
-	case has("F"):
-		return ""
-	case has("V") && !has("M"):
-		return "H"
-	case has("V") || has("H"):
-		return "M"
-	}
-	return ""
-}
-
-// sexLetters says which of M and H a list's other cells prove to stand for a man.
-type sexLetters struct{ m, h bool }
-
-// lettersForAMan goes by how the list writes a woman. In a Spanish column, M or H alone could be either sex.
-func lettersForAMan(sexes []string) sexLetters {
-	has := func(words ...string) bool {
-		return slices.ContainsFunc(sexes, func(cell string) bool { return slices.Contains(words, sexWord(cell)) })
-	}
-	feminine := has("f", "femenino", "feminino", "female")
-	return sexLetters{m: feminine, h: feminine || has("m", "mujer")}
-}
-
-func sexWord(cell string) string { return strings.Trim(clinic.Fold(cell), " .") }
 
 // read also reports whether the row has a date that could be read in two ways.
 func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
-	p = Patient{Line: row.Line, Wristband: cellText(row, r.columnsOf(wristband)[0]), Fields: map[string]string{}, State: New}
-	if problem := r.rowProblem(row, p.Wristband); problem != "" {
+	p = Patient{Line: row.Line, Fields: map[string]string{}, State: New}
+	if r.foreign[row.Line] == 0 {
+		p.Wristband = cellText(row, r.columnsOf(wristband)[0])
+		p.cell = strings.TrimPrefix(row.Cell(r.columnsOf(wristband)[0]), "'")
+	}
+	if problem := r.rowProblem(row); problem != "" {
 		p.refuse("%s", problem)
 		return p, false
 	}
@@ -97,21 +72,28 @@ func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
 	return p, ambiguous
 }
 
-func (r rowReader) rowProblem(row sheet.Row, band string) string {
+// rowProblem says why a row cannot be read by the table's headings, if it cannot.
+func (t table) rowProblem(row sheet.Row) string {
+	band := cellText(row, t.columnsOf(wristband)[0])
 	filled := slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" })
 	switch {
-	case len(row.Cells) > len(r.columns):
+	case t.foreign[row.Line] != 0:
+		return fmt.Sprintf("It is under the headings on line %d, which differ from those on line %d. Put each table in a file of its own.",
+			t.foreign[row.Line], t.heading.Line)
+	case len(row.Cells) > len(t.columns) || t.separator != '\t' && row.Width > t.heading.Width: // a stray one shifts the cells after it
 		return "It has more cells than there are headings. Head every column, and put a cell that has a comma in quotation marks."
 	case slices.Contains(notKnown, strings.ToLower(clinic.KeyOf(band))):
 		return "It has no wristband."
 	case len(band) > event.MaxName:
 		return "Its wristband is too long."
-	case spoilt.MatchString(band):
+	case spoilt.MatchString(band) || failed.MatchString(band):
 		return fmt.Sprintf("The spreadsheet has changed its wristband to %s. Format that column as text, and type it again.", band)
 	case total.MatchString(filled[0]):
 		return "It is a total, not a patient."
-	case len(filled) == 1 && len(r.columns) > 1:
+	case len(filled) == 1 && len(t.columns) > 1:
 		return "It has only one cell."
+	case wardTitle.MatchString(band):
+		return "It is a ward's title, not a patient."
 	}
 	return ""
 }
@@ -122,11 +104,15 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 	switch {
 	case len(cell) > longestCell:
 		return meaning, "", fmt.Errorf("it is longer than %d bytes", longestCell)
+	case meaning == "" && statusHeading.MatchString(clinic.Fold(column.Heading)) && hasLeft.MatchString(clinic.Fold(cell)) && !strings.Contains(cell, " "):
+		return meaning, "", checkInCare(cell)
 	case meaning == "" && column.Heading != "":
 		return note, column.Heading + ": " + cell, nil
 	case meaning == "":
 		return note, cell, nil
-	case meaning != name && meaning != "bed" && meaning != "ward" && slices.Contains(notKnown, clinic.Fold(cell)):
+	case failed.MatchString(cell):
+		return meaning, "", fmt.Errorf("%q is what is left of a formula that failed", cell)
+	case isBlank(meaning, cell):
 		return meaning, "", nil
 	}
 	order := cmp.Or(column.order, r.order)
@@ -136,7 +122,9 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 	case arrived:
 		value, err = readArrival(cell, order, r.now)
 	case sex:
-		value, err = r.readSex(column, cell)
+		value, err = r.sexes.read(column.Heading, cell)
+	case allergies:
+		meaning, value = readAllergy(column.Heading, cell)
 	case age:
 		value, err = readAge(cell)
 	case ageMonths:
@@ -154,24 +142,20 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 	return meaning, value, err
 }
 
-func (r rowReader) readSex(column Column, cell string) (string, error) {
-	word := sexWord(cell)
-	spanish := strings.Contains(clinic.Fold(column.Heading), "sexo")
-	switch known := clinic.SexOf(cell); {
-	case r.woman != "" && strings.EqualFold(word, r.woman):
-		return clinic.Female, nil
-	case word == "v" && r.woman != "":
-		return clinic.Male, nil
-	case word == "m" && spanish && !r.forAMan.m:
-		return "", fmt.Errorf("%q could be masculino or mujer; write the word in full", cell)
-	case word == "h" && spanish && !r.forAMan.h:
-		return "", fmt.Errorf("%q could be hombre or hembra; write the word in full", cell)
-	case known != "":
-		return known, nil
-	case slices.Contains([]string{"x", "other", "intersex"}, clinic.Fold(cell)):
-		return cell, nil
+// isBlank reports whether a cell only stands in for an empty one.
+func isBlank(meaning, cell string) bool {
+	word := clinic.Fold(cell)
+	switch {
+	case meaning == name:
+		return false
+	case meaning == "ward" && (word == "u" || word == "na"), meaning == "bed" && word == "u": // they may be lettered
+		return false
+	case meaning == "ward" || meaning == "bed":
+		if slices.Contains([]string{"none", "nil", "no", "no bed", "n.a.", "tbc", "tbd", "aucun", "ninguna"}, word) {
+			return true
+		}
 	}
-	return "", fmt.Errorf("%q is not female, male or other", cell)
+	return slices.Contains(notKnown, word) || strings.Trim(word, "-–—_.?/ ") == ""
 }
 
 // readAge keeps a word such as "adult". It refuses numbers that are no age, which are usually another column's.
@@ -197,12 +181,26 @@ func readTriage(cell string) (string, error) {
 	return category, nil
 }
 
+// What a column may say of whether a patient is still here, as clinic.Fold gives it.
+var (
+	inCare = []string{"no", "n", "non", "false", "0", "alive", "admitted", "in care", "inpatient", "in-patient", "in patient", "on ward",
+		"in ward", "in hospital", "hospitalised", "hospitalized", "hospitalise", "hospitalisee", "hospitalizado", "hospitalizada",
+		"ingresado", "ingresada", "still admitted", "ongoing", "pending"}
+	hasLeft = regexp.MustCompile(`^(died|dead|death|deceased|expired|dece|fallecid|muert|discharged|home|left|transferred|referred|` +
+		`absconded|sorti|alta$)`)
+	// statusHeading is of a column that may say anything, and so may say that.
+	statusHeading = regexp.MustCompile(`\b(status|statut|estado|etat|condition)\b`)
+)
+
 // checkInCare keeps someone who has left from being put on a ward's board.
 func checkInCare(cell string) error {
-	if slices.Contains([]string{"no", "n", "false", "admitted", "in care"}, clinic.Fold(cell)) {
+	switch said := clinic.Fold(cell); {
+	case slices.Contains(inCare, said):
 		return nil
+	case hasLeft.MatchString(said) || slices.Contains(yesWords, said) || strings.ContainsFunc(said, unicode.IsDigit):
+		return fmt.Errorf("%q says that this patient has left, and only patients in care are brought in", cell)
 	}
-	return fmt.Errorf("%q says that this patient has left, and only patients in care are brought in", cell)
+	return fmt.Errorf("%q is not understood; leave it empty for a patient who is in care", cell)
 }
 
 // add joins a value to what earlier columns have given the same meaning.
@@ -230,4 +228,6 @@ func wholeAge(a, b string) string {
 	return a
 }
 
-func (p *Patient) sameAs(other *Patient) bool { return maps.Equal(p.Fields, other.Fields) }
+func (p *Patient) sameAs(other *Patient) bool {
+	return maps.Equal(p.Fields, other.Fields) && p.Problem == other.Problem
+}

@@ -23,10 +23,12 @@ const Separators = "\t;|,"
 type Row struct {
 	Line  int
 	Cells []string
+	Width int // how many cells it had, with the empty ones at its end
 }
 
 var (
-	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	// lineEnds also drops the byte-order mark that is left inside when files are joined end to end.
+	lineEnds = strings.NewReplacer("\r\n\ufeff", "\n", "\n\ufeff", "\n", "\r\n", "\n", "\r", "\n")
 	// wordy tells a row from a blank line or a ruled one.
 	wordy = regexp.MustCompile(`[\pL\pN]`)
 	// sepLine is how some exports tell Excel their separator.
@@ -76,7 +78,7 @@ func Rows(text string, separator rune) (rows []Row, _ error) {
 		}
 		if wordy.MatchString(strings.Join(cells, "")) {
 			line, _ := reader.FieldPos(0)
-			rows = append(rows, Row{line, tidy(cells)})
+			rows = append(rows, Row{Line: line, Cells: tidy(cells), Width: len(cells)})
 		}
 	}
 }

@@ -1,0 +1,80 @@
+package patientlist
+
+import (
+	"slices"
+	"strings"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// A chart is what the site has under a row's wristband.
+type chart struct {
+	clinic.Case
+	// abridged is set if it has more records than its Timeline.
+	abridged bool
+	// doubtful is set if the server cannot vouch for it: phones that are away may have records that it lacks.
+	doubtful bool
+}
+
+// compareWith decides what becomes of a row, whose writes have some ids. It stays New only if it may be written.
+func (p *Patient) compareWith(c chart, ids []event.ID) {
+	var own, others []*clinic.Record
+	for _, r := range c.Timeline {
+		if slices.Contains(ids, r.ID) {
+			own = append(own, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	begun := slices.ContainsFunc(own, func(r *clinic.Record) bool { return r.ID == ids[0] })
+	triaged := slices.ContainsFunc(others, func(r *clinic.Record) bool { return r.Kind == clinic.KindTriage })
+	registered := slices.ContainsFunc(others, func(r *clinic.Record) bool { return r.Kind == clinic.KindRegister && !r.Struck })
+	switch {
+	// A row that gives its arrival is of the stay that it began. Any other may be of a return.
+	case c.Discharged != "" && (!begun || p.Fields[arrived] == ""):
+		p.refuse("The chart of this wristband says that the patient has left (%s). If they are back, readmit them in the app.", c.Discharged)
+	case begun && (len(own) == len(ids) || triaged || c.Discharged != ""): // what staff have changed or struck since is newer
+		if !slices.ContainsFunc(own, func(r *clinic.Record) bool { return r.Missing }) {
+			p.State = Known
+		}
+		p.written = true
+	case c.doubtful:
+		p.refuse("The server cannot tell yet what this wristband's chart has, since records are missing. " +
+			"Bring back the phones that have them, or write them off.")
+	case begun || len(others) == 0 && !c.abridged:
+	case !registered:
+		p.refuse("This wristband has records already, and no registration. Check who wears it, and use the app.")
+	default:
+		p.State = Known
+		if differences := p.differences(c.Case); len(differences) > 0 {
+			p.refuse("This wristband is registered already, and its chart does not have: %s. Check who wears it, and use the app.",
+				strings.Join(differences, ", "))
+		}
+	}
+}
+
+// differences lists what a row says of a person and their chart does not. Place and triage move on, and do not count.
+func (p *Patient) differences(c clinic.Case) (found []string) {
+	check := func(meaning string, same bool) {
+		if value := p.Fields[meaning]; value != "" && !same {
+			found = append(found, strings.ReplaceAll(meaning, "_", " ")+" "+value)
+		}
+	}
+	check(name, clinic.Fold(p.Fields[name]) == clinic.Fold(c.Name))
+	check(sex, clinic.SexOf(p.Fields[sex]) == clinic.SexOf(c.Sex))
+	check(age, clinic.Fold(p.Fields[age]) == clinic.Fold(c.Age))
+	check(born, p.Fields[born] == c.Born)
+	check(bloodGroup, clinic.SameBloodGroup(p.Fields[bloodGroup], c.BloodGroup))
+	for _, listed := range p.allergies() {
+		if !slices.ContainsFunc(c.Allergies, func(a clinic.Allergy) bool { return clinic.Fold(a.Substance) == clinic.Fold(listed.Substance) }) {
+			found = append(found, "allergy to "+listed.Substance)
+		}
+	}
+	return found
+}
+
+// allergies are a row's, as its chart would have them.
+func (p *Patient) allergies() []clinic.Allergy {
+	return clinic.NewRecord(&event.Entry{Event: event.Event{Kind: clinic.KindRegister, Body: p.writes()[0].Body}}).Allergies()
+}

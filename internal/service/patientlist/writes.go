@@ -1,0 +1,67 @@
+package patientlist
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/model/event"
+)
+
+// A keyedWrite is one record of a row. Its key must never change, or a row would be a new event to the next release.
+type keyedWrite struct {
+	event.Write
+	key string
+	id  event.ID
+}
+
+func (p *Patient) keyedWrites() (keyed []keyedWrite) {
+	writes := p.writes()
+	for _, w := range writes {
+		key := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "patient list %q %s %s", p.Wristband, writes[0].Body, w.Body)))
+		keyed = append(keyed, keyedWrite{Write: w, key: key, id: sequencer.KeyedEvent(key, w).ID})
+	}
+	return keyed
+}
+
+func (p *Patient) entity() event.Entity {
+	return event.Entity{Type: clinic.PatientType, Key: p.Wristband}
+}
+
+func (p *Patient) ids() (ids []event.ID) {
+	for _, w := range p.keyedWrites() {
+		ids = append(ids, w.id)
+	}
+	return ids
+}
+
+// writes gives a row's registration, and then its triage if it has one. The same row always gives the same bytes.
+func (p *Patient) writes() []event.Write {
+	registration := map[string]any{"admit": true}
+	category := map[string]any{}
+	for meaning, value := range p.Fields {
+		switch meaning {
+		case triage:
+			category["category"] = value
+		case arrived:
+			registration["at"] = value
+		case allergies:
+			registration[allergies] = strings.Split(strings.ReplaceAll(value, "; ", ";"), ";")
+		default:
+			registration[meaning] = value
+		}
+	}
+	writes := []event.Write{p.write(clinic.KindRegister, registration)}
+	if len(category) > 0 {
+		writes = append(writes, p.write(clinic.KindTriage, category))
+	}
+	return writes
+}
+
+func (p *Patient) write(kind string, fields map[string]any) event.Write {
+	body, _ := json.Marshal(fields) // which has only text, and sorts it
+	return event.Write{Entities: []event.Entity{p.entity()}, Kind: kind, Body: body}
+}
