@@ -24,6 +24,7 @@ const (
 	AlertUntimed  = "untimed"
 	AlertMismatch = "mismatch"
 	AlertTooLarge = "too_large"
+	AlertReceipt  = "receipt"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.
@@ -46,6 +47,7 @@ var remedies = map[string]string{
 	AlertHolder: "Record where the unit is to settle it.",
 	AlertOrder:  "Take the vitals again to settle it.",
 
+	AlertReceipt:  "Read its label, and receive it again to settle it.",
 	AlertIdentity: "Split the chart, or say that it is one person, to settle it.",
 }
 

@@ -50,7 +50,7 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 				return basis, err
 			}
 			h := d.holding(entity.Key).chains.together()
-			records = slices.Concat(records, groupReceipts(h), knowledge{}.unreplaced(h.of(custodyKinds...)))
+			records = slices.Concat(records, standingReceipts(h), knowledge{}.unreplaced(h.of(custodyKinds...)))
 		}
 	}
 	for _, r := range slices.Backward(records) {

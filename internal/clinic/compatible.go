@@ -88,24 +88,32 @@ func productOf(r *Record) string {
 
 // mismatch says why the unit's group may not suit the patient's, or nothing if it does.
 func (u *Unit) mismatch(patientGroup string) string {
-	unit, unitKnown := parseGroup(u.Group)
-	_, patientKnown := parseGroup(patientGroup)
-	cells, plasma := u.carries()
 	switch {
-	case !unitKnown:
+	case isUnknown(u.Group):
 		return "This unit's group is not recorded. Check its label."
-	case !patientKnown && (cells && unit != group{negative: true} || plasma && unit.antigens != antigenA|antigenB):
+	case isUnknown(patientGroup) && IsBloodGroup(u.Group) && !u.suitsEveryone():
 		return "The patient's group is not known. Only O negative red cells and AB plasma suit everyone."
 	}
 	return u.clash(patientGroup)
 }
 
-// clash says why the unit's group does not suit the patient's. It says nothing unless both are known.
+func (u *Unit) suitsEveryone() bool {
+	unit, known := parseGroup(u.Group)
+	cells, plasma := u.carries()
+	return known && (!cells || unit == group{negative: true}) && (!plasma || unit.antigens == antigenA|antigenB)
+}
+
+// clash says why the unit's group does not suit the patient's, or that one of them cannot be read. Of a group that was
+// never given it says nothing.
 func (u *Unit) clash(patientGroup string) string {
 	unit, unitKnown := parseGroup(u.Group)
 	patient, patientKnown := parseGroup(patientGroup)
 	cells, plasma := u.carries()
 	switch {
+	case unreadGroup(u.Group):
+		return "This unit's group (" + u.Group + ") was not understood, so it may not suit the patient."
+	case unitKnown && unreadGroup(patientGroup) && !u.suitsEveryone():
+		return "The patient's group (" + patientGroup + ") was not understood, so this unit may not suit them."
 	case !unitKnown || !patientKnown:
 		return ""
 	case cells && unit.antigens&^patient.antigens != 0, plasma && patient.antigens&^unit.antigens != 0:

@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 )
@@ -78,17 +79,48 @@ func (r *Record) mayFollow(backdated *Record) bool {
 		stamped > backdated.careTime() && !backdated.slowToArrive()
 }
 
-// inCareOrder gives records in the order in which the care was given.
+// reach is how many of its neighbours each of so many records is weighed against. On a chart of ordinary length that
+// is all of them. On a longer one it keeps the work in proportion to the length.
+func reach(records int) int {
+	const least, weighings = 64, 1 << 22
+	return max(least, weighings/max(records, 1))
+}
+
+// inCareOrder gives records in the order in which the care was given. One that comes before all that are within reach
+// goes by its time alone.
 func (k knowledge) inCareOrder(h history) history {
 	ordered := make(history, 0, len(h))
+	var far history
+	most := reach(len(h))
 	for _, r := range h {
 		at := len(ordered)
-		for at > 0 && k.precedes(r, ordered[at-1]) {
+		for at > 0 && len(ordered)-at <= most && k.precedes(r, ordered[at-1]) {
 			at--
 		}
-		ordered = slices.Insert(ordered, at, r)
+		if len(ordered)-at > most {
+			far = append(far, r)
+		} else {
+			ordered = slices.Insert(ordered, at, r)
+		}
 	}
-	return ordered
+	return ordered.withByTime(far)
+}
+
+// withByTime puts each of some records before the first of a history's that is later.
+func (h history) withByTime(others history) history {
+	if len(others) == 0 {
+		return h
+	}
+	slices.SortStableFunc(others, byTime)
+	all := make(history, 0, len(h)+len(others))
+	for _, r := range h {
+		for len(others) > 0 && byTime(others[0], r) < 0 {
+			all = append(all, others[0])
+			others = others[1:]
+		}
+		all = append(all, r)
+	}
+	return append(all, others...)
 }
 
 // precedes reports whether a record's care came before that of one which is listed before it.
@@ -100,12 +132,23 @@ func (k knowledge) precedes(r, listed *Record) bool {
 		return true
 	case !r.doneEarlier() && !listed.doneEarlier() && listed.stampedBefore(r):
 		return false // however fast the other's clock was
-	case r.careTime() != listed.careTime():
-		return r.careTime() < listed.careTime()
-	case r.doneEarlier() && listed.doneEarlier():
-		return bytes.Compare(r.Body, listed.Body) < 0 // arbitrary, but the same in any order of typing
 	}
-	return r.doneEarlier()
+	return byTime(r, listed) < 0
+}
+
+// byTime compares times of care. Of two that are equal, one that is marked as done earlier comes first.
+func byTime(a, b *Record) int {
+	switch order := cmp.Compare(a.careTime(), b.careTime()); {
+	case order != 0:
+		return order
+	case a.doneEarlier() && b.doneEarlier():
+		return bytes.Compare(a.Body, b.Body) // arbitrary, but the same in any order of typing
+	case a.doneEarlier():
+		return -1
+	case b.doneEarlier():
+		return 1
+	}
+	return 0
 }
 
 // follows is saw, for records that may no longer be in history order.

@@ -67,3 +67,12 @@ func IsBloodGroup(written string) bool {
 
 // SameBloodGroup compares groups by their meaning or, where one cannot be read, as they are written.
 func SameBloodGroup(a, b string) bool { return sameGroup(a, b) }
+
+// unknownWords are the ways of saying that a detail is not known, as Fold gives them.
+var unknownWords = []string{"", "-", "?", "??", "n/a", "nk", "n/k", "unk", "not known", "pending", "inconnu", "inconnue", "desconocido", "مجهول"}
+
+// isUnknown reports whether a detail is blank, or only says that it is not known, as "Unknown man" does.
+func isUnknown(written string) bool {
+	plain := strings.TrimSpace(Fold(written))
+	return slices.Contains(unknownWords, plain) || strings.HasPrefix(plain, "unknown")
+}

@@ -48,25 +48,45 @@ func UnitKey(donation, productCode string) string {
 	return joined("-", donation, strings.TrimPrefix(compact(productCode), "=<"))
 }
 
-// UnitKeyOf gives the key that something typed or scanned names. That is a donation number, which needs no check
-// character if known says that it has records, or a key as Lifeboat shows it. For blood that was collected on site it is
-// the site's own label, such as WBB-014.
+// UnitKeyOf gives the key that something typed or scanned names. That is a donation number, or a key as Lifeboat shows
+// it. Either may do without its check character if known says that it has records, but never has a wrong one. For blood
+// that was collected on site it is the site's own label, such as WBB-014.
 func UnitKeyOf(number, productCode string, known func(key string) bool) (string, error) {
-	donation, err := ParseDonation(number)
-	if err == nil {
-		return UnitKey(donation, productCode), nil
+	typed, code := partCode(number)
+	code = cmp.Or(productCode, code)
+	donation, err := ParseDonation(typed)
+	switch {
+	case err == nil:
+		return UnitKey(donation, code), nil
+	case hasShape(typed, donationShape) && known(typed):
+		return UnitKey(typed, code), nil
+	case hasShape(labelOf(typed).donation, donationShape):
+		return "", err // its donation may well be known, since a slip can land on another bag
+	case known(typed) || isOwnLabel(typed):
+		return typed, nil // such a bag is its donation's only product
 	}
-	written := compact(number)
-	if shown := labelOf(written); written == UnitKey(shown.donation, shown.code) && hasShape(shown.donation, donationShape) {
-		if !known(written) {
-			return "", err
-		}
-		return UnitKey(shown.donation, cmp.Or(productCode, shown.code)), nil
+	return "", err
+}
+
+// partCode takes the product code off a donation number. One character after the dash is the check character.
+func partCode(input string) (number, code string) {
+	written := compact(input)
+	number, code, _ = strings.Cut(written, "-")
+	switch {
+	case !hasShape(labelOf(number).donation, donationShape):
+		return written, ""
+	case len(code) == 1 && len(number) == donationLength:
+		return number + code, ""
 	}
-	if !known(written) && !isOwnLabel(written) {
-		return "", err
+	return number, code
+}
+
+// Unchecked warns of a donation number that came without its check character, and is empty for any other label.
+func Unchecked(input string) []string {
+	if number, _ := partCode(input); hasShape(number, donationShape) {
+		return []string{"The boxed character was left out, so a slip in the number would name another bag. Add it, or scan the label."}
 	}
-	return written, nil // such a bag is its donation's only product
+	return nil
 }
 
 // isOwnLabel is false of a scan of an ISBT 128 bar code, and of a donation number that was typed wrongly.

@@ -1,6 +1,9 @@
 package clinic
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // mismatches raises each transfusion of a unit that does not suit the patient, as the records now stand. Whoever gave it
 // may have had no warning, if the unit's receipt or the patient's group reached them only afterwards.
@@ -9,11 +12,12 @@ func (in *inbox) mismatches(k knowledge, p person) error {
 	if len(transfusions) == 0 {
 		return nil
 	}
-	groupings := k.current(p.groupings()) // all of them, since a group that is disputed may be the true one
-	bags := map[string]*bag{}             // by label, so that each donation is read once
+	groups := k.current(p.groupings()).values(writtenGroup) // all of them, since one that is disputed may be the true one
+	bags := map[string]*bag{}                               // by label, so that each donation is read once
+	reasons := map[*bag]string{}
 	for _, r := range transfusions {
 		key := r.Key(UnitType)
-		if key == "" || len(groupings) == 0 {
+		if key == "" || len(groups) == 0 {
 			continue
 		}
 		if bags[key] == nil {
@@ -28,22 +32,23 @@ func (in *inbox) mismatches(k knowledge, p person) error {
 			}
 		}
 		b := bags[key]
-		for _, contents := range slices.Concat([]*bag{b}, b.candidates) {
-			if why := contents.unsuitable(groupings); why != "" {
-				in.raise(AlertMismatch, why+" Check the patient for a reaction", history{r}, (*Record).Describe)
-				break
+		if _, judged := reasons[b]; !judged {
+			for _, contents := range slices.Concat([]*bag{b}, b.candidates) {
+				reasons[b] = cmp.Or(reasons[b], contents.unsuitable(groups))
 			}
+		}
+		if reasons[b] != "" {
+			in.raise(AlertMismatch, reasons[b]+" Check the patient for a reaction", history{r}, (*Record).Describe)
 		}
 	}
 	return nil
 }
 
 // unsuitable says why a bag, as any of its receipts gives it, does not suit one of a patient's groups.
-func (b *bag) unsuitable(groupings history) string {
-	for _, receipt := range b.receipts() {
-		unit := Unit{Group: receipt.Field("group"), Product: b.contents.Product}
-		for _, grouping := range groupings {
-			if why := unit.clash(writtenGroup(grouping)); why != "" {
+func (b *bag) unsuitable(groups []string) string {
+	for _, unit := range b.readings() {
+		for _, group := range groups {
+			if why := unit.clash(group); why != "" {
 				return why
 			}
 		}
@@ -51,18 +56,22 @@ func (b *bag) unsuitable(groupings history) string {
 	return ""
 }
 
-// receipts gives the bag's groupReceipts, under all of its labels.
-func (b *bag) receipts() history {
+// readings gives what the bag may hold, by the receipts under all of its labels.
+func (b *bag) readings() (units []Unit) {
 	all := b.own
 	for _, slip := range b.slips {
 		if slip.received() {
 			all = weave(all, slip.own)
 		}
 	}
-	return groupReceipts(all)
-}
-
-// groupReceipts gives the receipts with a group that nobody has knowingly replaced. More than one must agree.
-func groupReceipts(h history) history {
-	return knowledge{}.current(slices.DeleteFunc(h.of(KindBloodReceive), func(r *Record) bool { return r.Field("group") == "" }))
+	products := []string{b.contents.Product}
+	if disputed := receiptsGiving(all, productOf).values(productOf); len(disputed) > 1 {
+		products = disputed
+	}
+	for _, group := range receiptsGiving(all, groupOf).values(groupOf) {
+		for _, product := range products {
+			units = append(units, Unit{Group: group, Product: product})
+		}
+	}
+	return units
 }

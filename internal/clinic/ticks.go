@@ -24,29 +24,34 @@ func (r *Record) Ticks() []Tick { return r.ticksIn("report_items") }
 func (r *Record) unticks() []Tick { return r.ticksIn("report_items_clear") }
 
 func (r *Record) ticksIn(field string) (ticks []Tick) {
+	met := map[string]bool{}
 	for _, item := range r.get(field).Array() {
-		if tick := (Tick{Text: text(item), Record: r}); tick.Text != "" && !slices.ContainsFunc(ticks, tick.sameItem) {
+		if tick := (Tick{Text: text(item), Record: r}); tick.Text != "" && !met[tick.Code()] {
+			met[tick.Code()] = true
 			ticks = append(ticks, tick)
 		}
 	}
 	return ticks
 }
 
-func (t Tick) sameItem(other Tick) bool { return t.Code() == other.Code() }
-
 // Ticked gives what the stay's registrations have ticked and not taken back, each item as it was first ticked.
 func (stay Stay) Ticked() (ticked []Tick) {
+	index := map[string]int{} // by code
 	for _, r := range history(stay.Records).of(KindRegister) {
 		for _, gone := range r.unticks() {
-			ticked = slices.DeleteFunc(ticked, gone.sameItem)
+			if i, stands := index[gone.Code()]; stands {
+				ticked[i] = Tick{}
+				delete(index, gone.Code())
+			}
 		}
 		for _, tick := range r.Ticks() {
-			if !slices.ContainsFunc(ticked, tick.sameItem) {
+			if _, stands := index[tick.Code()]; !stands {
+				index[tick.Code()] = len(ticked)
 				ticked = append(ticked, tick)
 			}
 		}
 	}
-	return ticked
+	return slices.DeleteFunc(ticked, func(t Tick) bool { return t.Record == nil })
 }
 
 // reportItems gives what is ticked for the latest stay.

@@ -104,11 +104,7 @@ func (s Site) unit(b *bag) *Unit {
 	} else if current := claims(custody); current.differ(whoseBand) {
 		in.raise(AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
 	}
-	groupOf := func(r *Record) string { return r.Field("group") }
-	if receipts := groupReceipts(h); slices.ContainsFunc(receipts, func(r *Record) bool { return !sameGroup(groupOf(r), groupOf(receipts[0])) }) {
-		in.raise(AlertGroup, "Receipts disagree on the group of unit "+b.key, receipts, groupOf).Remedy = "Read its label, and receive it again to settle it."
-		u.Group = ""
-	}
+	in.disputedReceipts(u, h)
 	in.doubtfulLabels(b)
 	in.tooLarge()
 	u.Alerts, _ = in.worded()
@@ -157,10 +153,10 @@ func (u *Unit) Apply(r *Record) {
 }
 
 func (u *Unit) takeExpiry(v gjson.Result) {
-	if day, err := time.Parse(time.DateOnly, v.Str); err == nil {
-		u.Expires = StartOfDay(day.AddDate(0, 0, 1), u.zone).UnixMilli() - 1 // a date alone lasts to the end of that day
-		u.UnreadExpires = ""
-	} else if expires, ok := expiry(v); ok {
+	if expires, ok := expiry(v); ok {
+		if day, err := time.Parse(time.DateOnly, v.Str); err == nil {
+			expires = StartOfDay(day.AddDate(0, 0, 1), u.zone).UnixMilli() - 1 // a date alone lasts to the end of that day
+		}
 		u.Expires = expires
 		u.UnreadExpires = ""
 	} else if written := asWritten(v); written != "" {
@@ -169,9 +165,10 @@ func (u *Unit) takeExpiry(v gjson.Result) {
 	}
 }
 
+// expiry refuses a year such as 0027, which a date field makes of two digits.
 func expiry(v gjson.Result) (ms int64, ok bool) {
 	ms, _ = moment(v, time.UTC)
-	return ms, ms != 0
+	return ms, ms > 0
 }
 
 // custodyAfter says where one record leaves a unit.

@@ -21,7 +21,8 @@ var (
 		KindDose:         {{"given", isFlag}, {"order", gives(ref)}},
 		KindSurgery:      {{"start", isMoment}, {"end", isMoment}},
 		KindTransfusion:  {{"emergency", isFlag}},
-		KindBloodReceive: {{"expires", gives(expiry)}},
+		KindRegister:     {{"blood_group", isGroup}},
+		KindBloodReceive: {{"group", isGroup}, {"expires", gives(expiry)}},
 		KindCorrection:   {{"target", gives(ref)}},
 	}
 	atForm = form{"at", isMoment}
@@ -29,12 +30,11 @@ var (
 
 // crucialTexts has each kind's text fields that must not pass unseen if they come as an object or a list.
 var crucialTexts = map[string][]string{
-	KindRegister:     {"blood_group"},
 	KindTriage:       {"category"},
 	KindVitals:       {"pulse", "systolic", "diastolic", "resp", "spo2", "temp", "gcs", "pain"},
 	KindOrder:        {"dose"},
 	KindDose:         {"dose"},
-	KindBloodReceive: {"group", "product"},
+	KindBloodReceive: {"product"},
 }
 
 func isText(v gjson.Result) bool { return text(v) != "" }

@@ -182,6 +182,8 @@ export interface Label {
   receiving?: boolean;
   product?: string;
   moving?: "out" | "back";
+  /** When that was done, if it is being written up afterwards. */
+  at?: number;
 }
 
 export interface Match {

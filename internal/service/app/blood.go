@@ -1,6 +1,10 @@
 package app
 
-import "lifeboat/internal/clinic"
+import (
+	"cmp"
+
+	"lifeboat/internal/clinic"
+)
 
 // A Label is what was typed or scanned from a blood unit, and what is about to be done with it.
 type Label struct {
@@ -12,22 +16,32 @@ type Label struct {
 	Product   string `json:"product"`
 	// Moving says that the unit whose key is Number is about to go "out" of the cold store, or "back" to it.
 	Moving string `json:"moving"`
+	// At is when that was done, in Unix milliseconds, if it is being written up afterwards.
+	At int64 `json:"at"`
 }
 
-func (a *App) checkUnit(label Label) (clinic.Check, error) {
+func (a *App) checkUnit(label Label) (check clinic.Check, err error) {
 	site := a.site()
+	at := min(cmp.Or(label.At, a.siteNow()), a.siteNow())
 	if label.Moving != "" {
-		return checkMovement(site, label, a.siteNow())
+		return checkMovement(site, label, at)
 	}
 	key, err := site.UnitKey(label.Number, label.Code)
 	if err != nil {
-		return clinic.Check{}, err
+		return check, err
 	}
-	if !label.Receiving {
+	if label.Receiving {
+		check, err = a.checkReceipt(site, key, label.Product)
+	} else {
 		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
-		return site.CheckTransfusion(key, who.BloodGroup, a.siteNow(), clinic.DefaultLimits)
+		check, err = site.CheckTransfusion(key, who.BloodGroup, at, clinic.DefaultLimits)
 	}
-	check, err := site.CheckReceipt(key, label.Product)
+	check.Warnings = append(check.Warnings, clinic.Unchecked(label.Number)...)
+	return check, err
+}
+
+func (a *App) checkReceipt(site clinic.Site, key, product string) (clinic.Check, error) {
+	check, err := site.CheckReceipt(key, product)
 	if len(check.Warnings) == 0 && a.files().Card(unit(key)).Owed {
 		check.Warnings = []string{key + " has older records, and may have been received already. " +
 			"For another product of the same donation, give its product code."}

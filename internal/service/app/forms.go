@@ -31,9 +31,13 @@ func (a *App) readTime(typed string) ([]int64, error) { return momentsOf(typed, 
 // momentsOf gives one moment in Unix milliseconds or, for a time in the hour that repeats when the clocks go back, two.
 func momentsOf(typed string, zone *time.Location) (moments []int64, err error) {
 	const layout = "2006-01-02T15:04"
+	const firstYear = 2002 // the fold reads no earlier time
 	face, err := time.Parse(layout, typed)
 	if err != nil {
 		return nil, fmt.Errorf("“%s” is not a date and a time", typed)
+	}
+	if face.Year() < firstYear {
+		return nil, fmt.Errorf("the year is given as %d; write all four of its digits", face.Year())
 	}
 	for _, side := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := face.Add(side).In(zone).Zone()

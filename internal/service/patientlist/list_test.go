@@ -97,7 +97,7 @@ func TestWhatCannotBeUsedIsNamed(t *testing.T) {
 		"ID,Name\nP-1,Zoé\np1,Li":                                                      "line 2: Line 3 has this wristband too, with other details.\nline 3: Line 2 has",
 		"ID,Name\nP-1,Zoé\np1,Zoé":                                                     "P-1 name=Zoé\nagain",
 		"ID,Sex,Age\n1,34,2 Apr":                                                       `line 2: Sex: "34" is not female, male or other. Age: "2 Apr" is not an age`,
-		"ID,Blood group,Triage\n1,0+,P1":                                               `"0+" is not a blood group such as O+ or AB-. Triage: "P1" is not red`,
+		"ID,Blood group,Triage\n1,Q+,P1":                                               `"Q+" is not a blood group such as O+ or AB-. Triage: "P1" is not red`,
 		"ID,Name,Outcome\n1,Zoé,died":                                                  `line 2: Outcome: "died" says that this patient has left`,
 		"ID,Allergy (drug),Allergy (food)\n1,sulfa,egg":                                "1 allergies=sulfa; egg",
 		"ID,Village,,Notes\n1,Kisa,x,thin":                                             "1 note=Village: Kisa; x; thin",

@@ -22,7 +22,8 @@ const labelFields = () => [
  * @param {{ patient?: string, receiving?: boolean, product?: string }} [use] What to warn of: giving it to a patient, or receiving it.
  */
 async function checkLabel({ number, code = "", ...body }, use) {
-  return { body, ...(await call("checkUnit", { number: String(number), code: String(code), ...use })) };
+  const label = { number: String(number), code: String(code), at: Number(body.at ?? 0), ...use };
+  return { body, ...(await call("checkUnit", label)) };
 }
 
 export function receiveForm() {
@@ -36,7 +37,7 @@ export function receiveForm() {
     labelFields(),
     choice("group", "Group", groups, { required: true }),
     choice("product", "Product", ["red_cells", "whole_blood", "plasma", "platelets"], { required: true }),
-    text("last_day", "Expiry date", { type: "date" }),
+    text("last_day", "Expiry date", { type: "date", min: "2002-01-01" }),
     moment("expires", "Or its date and time, if the label gives both"),
     text("holder", "Kept in"),
   ];
@@ -75,13 +76,13 @@ function unitForm({ key: label, same_as, group, product }, form) {
 }
 
 /**
- * Warns of a unit that should not leave the cold store, or go back to it, as things stand when Record is pressed.
+ * Warns of a unit that should not leave the cold store, or go back to it, when that was done.
  * @param {Unit} unit
  * @param {"out" | "back"} moving
  * @returns {Form["prepare"]}
  */
 const checkMovement = (unit, moving) => async (body) => {
-  const { warnings } = await call("checkUnit", { number: unit.key, code: "", moving });
+  const { warnings } = await call("checkUnit", { number: unit.key, code: "", moving, at: Number(body.at ?? 0) });
   return { body, warnings };
 };
 

@@ -1,0 +1,33 @@
+package clinic_test
+
+import (
+	"testing"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
+	const fresh = `{"group":"O-","product":"red_cells","expires":"2026-04-01"}`
+	for other, caution := range map[string]string{
+		`{"group":"O-","product":"red_cells","expires":"2026-02-01"}`: "has expired",
+		`{"group":"O-","product":"plasma","expires":"2026-04-01"}`:    "Check its label",
+	} {
+		for _, bodies := range [][2]string{{fresh, other}, {other, fresh}} {
+			s := clinictest.New()
+			s.Offline(2)
+			s.Write(1, "G1", "blood_receive", bodies[0])
+			s.Write(2, "G1", "blood_receive", bodies[1])
+			equal(t, other, openKinds(unit(t, s).Alerts), []string{clinic.AlertReceipt})
+			mentions(t, other, unit(t, s).Warnings("O-", s.Now.UnixMilli(), clinic.DefaultLimits), caution)
+			s.Write(3, "G1", "blood_receive", fresh)
+			equal(t, "settled", []any{len(unit(t, s).Alerts), unit(t, s).Available(s.Now.UnixMilli(), clinic.DefaultLimits)}, []any{0, true})
+		}
+	}
+}
+
+func TestAnExpiryInTheYear27IsNotUnderstood(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "G1", "blood_receive", `{"expires":"0027-03-01"}`)
+	equal(t, "expiry", []any{unit(t, s).Expires, unit(t, s).UnreadExpires}, []any{int64(0), "0027-03-01"})
+}
