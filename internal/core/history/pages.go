@@ -56,6 +56,6 @@ func (h *History) StampedAt(page event.Span) (seconds int64, ok bool) {
 	return items[len(items)-1].Time, true
 }
 
-// MaxPageBytes bounds the bodies of one page, which is worked on whole in memory. Pages have fixed bounds within
+// MaxPageBytes bounds the bodies and names of one page, which is worked on whole in memory. Pages have fixed bounds within
 // a term, so the way to end one early is to open the next term.
 const MaxPageBytes = 24 << 20

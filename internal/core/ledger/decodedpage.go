@@ -29,7 +29,8 @@ type decodedPage struct {
 	entries    []event.Entry
 	refused    bool // the file cache would not take it
 	// For each entry that this server stamped, its chart's number or severalCharts. It is quicker to search than the entries.
-	stampedOn []chartNumber
+	stampedOn    []chartNumber
+	stampedBytes int // of those entries' bodies and names
 }
 
 // A base is a file with every known entry of a page, grouped by entity, and the bodies that were held at the time.
@@ -41,6 +42,7 @@ type base struct {
 	groups      []group    // in order of chart number
 	authors     []event.ID // the first in the page of each boot
 	kinds       []string
+	borrowed    []uint32 // by place, the bytes of the rows that a group points to; nil if none does
 }
 
 // A group is a chart, and its place among the groups of a decoded page's files.
@@ -97,6 +99,9 @@ func (s *summary) baseDraft(name string, page event.Span, items []runstore.Item,
 	b := &base{
 		file: s.file(name), term: page.Term, source: s.Source, fingerprint: s.Fingerprint, kinds: s.Kinds,
 		groups: make([]group, len(s.Entities)), authors: make([]event.ID, len(s.Authors)),
+	}
+	if borrowed := s.Lengths[len(s.Entities):]; len(borrowed) > 0 {
+		b.borrowed = slices.Clone(borrowed)
 	}
 	for i, entity := range s.Entities {
 		b.groups[i] = group{chart: charts.give(entity, page), place: uint32(i), length: s.Lengths[i]}
@@ -172,6 +177,9 @@ func (s *decodedPage) bytesOf(chart chartNumber) int64 {
 		return 0
 	}
 	size := savedByRow * int64(g.length)
+	if s.base.borrowed != nil {
+		size += int64(s.base.borrowed[g.place])
+	}
 	for _, f := range s.files() {
 		from, to := f.bounds(g.place)
 		size += int64(to - from)

@@ -55,7 +55,7 @@ func (f *files) reopen(page event.Span, items []runstore.Item, sizes map[string]
 	}
 	s, err := read(name)
 	// A decoded page that knows more than its items can prove was made before one of them was lost.
-	if err != nil || len(s.Known.Minus(runstore.Sum(items).Index)) > 0 {
+	if err != nil || s.bloated() || errSupplement == nil && supplement.bloated() || len(s.Known.Minus(runstore.Sum(items).Index)) > 0 {
 		return nil, store.ErrDamaged
 	}
 	if errSupplement != nil {
@@ -112,6 +112,10 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 			flags, seq := r.head()
 			if seq < hull.From || seq > hull.To {
 				return store.ErrDamaged
+			}
+			if flags&isPointer != 0 {
+				r.uvarint()
+				continue
 			}
 			e := &page.entries[seq-hull.From]
 			r.entry(e, flags, s.base)
@@ -171,10 +175,15 @@ func (f *files) readChart(to []event.Entry, s *decodedPage, entity event.Entity,
 	}
 	next := len(to)
 	var r rowReader
+	shared := pointers{}
 	for r.start(rows, []event.Entity{entity}); r.more(); {
-		flags, _ := r.head()
 		to = append(to, event.Entry{})
-		r.entry(&to[len(to)-1], flags, s.base)
+		if place, elsewhere := r.next(&to[len(to)-1], s.base); elsewhere {
+			shared[place] = append(shared[place], len(to)-1)
+		}
+	}
+	if err := shared.follow(f.fileCache, s.base, to); err != nil {
+		return nil, err
 	}
 	if s.supplement == nil {
 		return to, r.err()

@@ -19,6 +19,8 @@ const (
 	// Only a block of one group is larger than this. Reading a chart inflates one for each of its pages.
 	blockSize   = 8 << 10
 	trailerSize = 8
+	// A file that inflates to more than this has heavy entries repeated, as 0.5.0 wrote them. It is made again.
+	mostInflated = 128 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -38,7 +40,7 @@ type summary struct {
 	// Only a base has these.
 	Source   uint64 // the seal of the run that all its entries came from, if they came from one
 	Entities []event.Entity
-	Lengths  []uint32 // of each group, in entries
+	Lengths  []uint32 // of each group, in entries; then, if any row is shared, the bytes that each group points to
 	Kinds    []string
 	Authors  []author
 
@@ -112,9 +114,12 @@ func (s *summary) describes(blockBytes int) bool {
 		}
 		offset = end
 	}
-	named := s.Base != "" || len(s.Entities) == len(s.Ends) && len(s.Lengths) == len(s.Ends)
+	groups := len(s.Ends)
+	named := s.Base != "" || len(s.Entities) == groups && (len(s.Lengths) == groups || len(s.Lengths) == 2*groups)
 	return named && int(last.End) == blockBytes && offset == last.InflatedEnd
 }
+
+func (s *summary) bloated() bool { return len(s.Ends) > 0 && s.Ends[len(s.Ends)-1] > mostInflated }
 
 // CheckDecodedPage checks every byte of one file from a ledger's file cache.
 func CheckDecodedPage(data []byte) error {

@@ -20,10 +20,11 @@ func (v *View) HolesByChart(visit HoleVisitor) error {
 			continue
 		}
 		var err error
-		if s.base != nil {
+		byRows := s.base != nil && s.base.borrowed == nil
+		if byRows {
 			rows, err = s.base.readAll(v.files.fileCache, rows)
 		}
-		if s.base == nil || err != nil {
+		if !byRows || err != nil {
 			err = v.holesOfEntries(s, visit)
 		} else {
 			held = s.markHeld(held)

@@ -34,6 +34,7 @@ type list struct {
 	rowState
 	first, last, length uint32
 	size                int
+	borrowed            uint32 // the bytes of the rows that it points to
 }
 
 // layBase readies a file of all of some entries.
@@ -43,13 +44,22 @@ func (y *layout) layBase(entries []*event.Entry, source uint64) {
 	for _, e := range entries {
 		key := y.keyOf(e)
 		y.scratch = appendSeen(y.scratch[:0], e.Seen)
-		for _, entity := range e.Entities {
-			l := y.listOf(entity)
-			y.addMember(l, l.appendRow(y.rows, e, key, y.scratch), e.Body)
+		shared := isShared(e)
+		for i, entity := range e.Entities {
+			if l := y.listOf(entity); shared && i > 0 {
+				y.addPointer(l, e, y.byEntity[e.Entities[0]])
+			} else {
+				y.addMember(l, l.appendRow(y.rows, e, key, y.scratch), e.Body)
+			}
 		}
 	}
 	for _, l := range y.lists {
 		y.Lengths = append(y.Lengths, l.length)
+	}
+	if anyShared(entries) {
+		for _, l := range y.lists {
+			y.Lengths = append(y.Lengths, l.borrowed)
+		}
 	}
 }
 
@@ -130,9 +140,12 @@ func (y *layout) listOf(entity event.Entity) *list {
 	return &y.lists[i]
 }
 
-// addMember takes the layout's rows with one more appended, which is the list's next.
+// addMember takes the layout's rows with one more appended, but for its body. That is the list's next.
 func (y *layout) addMember(l *list, rows, body []byte) {
-	rows = binary.AppendUvarint(rows, uint64(len(body)))
+	y.link(l, binary.AppendUvarint(rows, uint64(len(body))), body)
+}
+
+func (y *layout) link(l *list, rows, body []byte) {
 	n := uint32(len(y.members))
 	y.members = append(y.members, member{from: uint32(len(y.rows)), to: uint32(len(rows)), body: body})
 	l.size += len(rows) - len(y.rows) + len(body)

@@ -50,7 +50,11 @@ func (f *files) supplement(w *workspace, old *decodedPage, it runstore.Item, ite
 	if err := r.OpenBodies(&w.scratch, w.loaded.entries); err != nil {
 		return nil, err
 	}
-	w.laySupplement(event.Pointers(w.loaded.entries), old.base, w.loaded.inBase)
+	entries := event.Pointers(w.loaded.entries)
+	if anyShared(entries) {
+		return nil, errShared
+	}
+	w.laySupplement(entries, old.base, w.loaded.inBase)
 	if err := f.fileCache.Put(supplementName(old.page, items), w.write); err != nil {
 		return nil, err
 	}

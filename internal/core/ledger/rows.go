@@ -19,6 +19,7 @@ const (
 	isEssential = 1 << iota
 	hasSeveral  // entities
 	hasAfter
+	isPointer // to a shared row (shared.go)
 )
 
 // A rowState is what a group's next row is counted from.
@@ -163,7 +164,18 @@ func (r *rowReader) head() (flags uint64, seq uint32) {
 	return flags, r.seq
 }
 
-// entry reads the rest of that row.
+// next reads a whole row of a base. Of a pointer it gives only the sequence number, and the place of the group that has the rest.
+func (r *rowReader) next(e *event.Entry, b *base) (place uint32, elsewhere bool) {
+	flags, seq := r.head()
+	if flags&isPointer != 0 {
+		e.Position.Seq = seq
+		return uint32(r.uvarint()), true
+	}
+	r.entry(e, flags, b)
+	return 0, false
+}
+
+// entry reads the rest of a row that is no pointer.
 func (r *rowReader) entry(e *event.Entry, flags uint64, b *base) {
 	r.stamped += r.varint()
 	author := r.uvarint()

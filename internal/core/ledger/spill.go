@@ -2,13 +2,19 @@ package ledger
 
 import "slices"
 
-// Spill frees memory: it has finished pages written to the file cache, apart from the newest so many entries.
-// It leaves those that the disk has refused.
+// mostUnfiled is how many bytes of finished pages stay in memory, while they wait to be made into pages. A page that has
+// only large bodies is never made into one.
+const mostUnfiled = 32 << 20
+
+// Spill frees memory: it has finished pages written to the file cache, apart from the newest so many entries, and the
+// newest mostUnfiled bytes. It leaves those that the disk has refused.
 func (l *Ledger) Spill(keep int) {
 	filling, _ := l.Filling()
+	room := mostUnfiled
 	for _, s := range slices.Backward(l.inOrder()) {
 		keep -= len(s.entries)
-		if keep < 0 && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {
+		room -= s.stampedBytes
+		if (keep < 0 || room < 0) && s.base == nil && !s.refused && s.page != filling && !l.Absorbing(s.page) {
 			l.schedule(s.page)
 		}
 	}

@@ -15,7 +15,7 @@ const severalCharts chartNumber = math.MaxUint32 - 1
 type openTerm struct {
 	last    event.Position
 	counts  map[chartNumber]uint32
-	bytes   int       // of bodies in the page that is being filled
+	bytes   int       // of bodies and names in the page that is being filled
 	hash    hash.Hash // of that page
 	scratch []byte
 }
@@ -28,7 +28,7 @@ func (l *Ledger) OpenTerm(term event.Term) {
 	}
 }
 
-// Filling is the page that the next stamp goes in, and the bytes of bodies that it has so far.
+// Filling is the page that the next stamp goes in, and the bytes of bodies and names that it has so far.
 func (l *Ledger) Filling() (page event.Span, bytes int) {
 	if l.open == nil {
 		return page, 0
@@ -36,7 +36,8 @@ func (l *Ledger) Filling() (page event.Span, bytes int) {
 	return event.Position{Term: l.open.last.Term, Seq: l.open.last.Seq + 1}.Page(), l.open.bytes
 }
 
-// Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed.
+// Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed,
+// or it is spilled.
 func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Position {
 	t := l.open
 	t.last.Seq++
@@ -55,6 +56,7 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	}
 	s := l.decodedPages[page]
 	if s == nil {
+		l.Spill(math.MaxInt)
 		s = &decodedPage{page: page, entries: make([]event.Entry, 0, page.Len())}
 		t.hash = sha256.New()
 		t.hash.Write([]byte{event.PagePrefix})
@@ -70,7 +72,8 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	s.held = s.known
 	s.essential = s.known
 	s.heldCount = len(s.entries)
-	t.bytes += len(e.Body)
+	t.bytes += weightOf(&e)
+	s.stampedBytes = t.bytes
 	if t.last.Seq == page.To {
 		t.bytes = 0
 	}

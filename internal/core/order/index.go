@@ -10,6 +10,7 @@ import (
 // An Index knows every stamp of every event.
 type Index struct {
 	boots    map[event.ID]*boot
+	lones    map[uint64]lone // by boot
 	byPhone  map[event.PhoneID][]*boot
 	later    map[event.ID][]event.Position // second stamps
 	found    map[event.PhoneID]exceptions
@@ -23,7 +24,7 @@ type Index struct {
 // NewIndex makes an empty index.
 func NewIndex() *Index {
 	return &Index{
-		boots: map[event.ID]*boot{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
+		boots: map[event.ID]*boot{}, lones: map[uint64]lone{}, byPhone: map[event.PhoneID][]*boot{}, later: map[event.ID][]event.Position{},
 		found: map[event.PhoneID]exceptions{}, dirty: map[event.PhoneID]bool{}, keys: map[event.ID]bool{},
 	}
 }
@@ -43,6 +44,12 @@ func (x *Index) boot(id event.ID) *boot {
 
 // Add notes a stamp, in any order and any number of times.
 func (x *Index) Add(id event.ID, at event.Position) {
+	if !x.addLone(id, at) {
+		x.addToBoot(id, at)
+	}
+}
+
+func (x *Index) addToBoot(id event.ID, at event.Position) {
 	b := x.boot(id)
 	switch first := b.first(id.Counter); {
 	case first == at:
@@ -76,6 +83,9 @@ func (x *Index) addLater(id event.ID, at event.Position) {
 
 // Link notes that the boot of an event began after another event of the same phone.
 func (x *Index) Link(id, after event.ID) {
+	if id.Phone == 0 {
+		return
+	}
 	if b := x.boot(id); after.Counter != 0 && after.Phone == id.Phone && b.after != after {
 		b.after = after
 		x.touch(id.Phone)
@@ -92,12 +102,17 @@ func (x *Index) touch(phone event.PhoneID) {
 func (x *Index) First(id event.ID) (at event.Position, ok bool) {
 	if b := x.boots[id.OfBoot()]; b != nil {
 		at = b.first(id.Counter)
+	} else if l, ok := x.loneOf(id); ok && l.counter == id.Counter {
+		at = l.position()
 	}
 	return at, at.Seq != 0
 }
 
 // HasBoot reports whether any event of an id's boot is stamped.
-func (x *Index) HasBoot(id event.ID) bool { return x.boots[id.OfBoot()] != nil }
+func (x *Index) HasBoot(id event.ID) bool {
+	_, isLone := x.loneOf(id)
+	return isLone || x.boots[id.OfBoot()] != nil
+}
 
 // Stamps is every stamp of an event, the earliest first.
 func (x *Index) Stamps(id event.ID) []event.Position {

@@ -11,6 +11,9 @@ import (
 // OfBoot is the ids of the stamped events that have the same boot as an id, by counter.
 // The boot of an outside write stands for its idempotency key.
 func (x *Index) OfBoot(id event.ID) (ids []event.ID) {
+	if l, ok := x.loneOf(id); ok {
+		return []event.ID{{Boot: id.Boot, Counter: l.counter}}
+	}
 	b := x.boots[id.OfBoot()]
 	if b == nil {
 		return nil
