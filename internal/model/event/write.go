@@ -43,6 +43,9 @@ type Basis struct {
 	Shown *Spans
 }
 
+// ErrTooDeep comes with the write that it refuses, for a reader of what an earlier release stored.
+var ErrTooDeep = fmt.Errorf("the body is nested too deeply; the limit is %d levels", MaxDepth)
+
 // ParseWrite reads one line of JSON as a write. Unknown fields are ignored.
 func ParseWrite(line []byte) (Write, error) {
 	var in struct {
@@ -71,15 +74,15 @@ func ParseWrite(line []byte) (Write, error) {
 	if w.mangled(line) {
 		return Write{}, errors.New(`a type, key, kind or form has half of a \u surrogate pair, which is not text`)
 	}
-	// Check does not ask this, since it also judges events that an earlier release took.
-	if TooDeep(w.Body) {
-		return Write{}, fmt.Errorf("the body is nested too deeply; the limit is %d levels", MaxDepth)
-	}
 	// In valid JSON a line break can only be white space, and exports keep one event to a line.
 	for i, c := range w.Body {
 		if c == '\n' || c == '\r' {
 			w.Body[i] = ' '
 		}
+	}
+	// Check does not ask this, since it also judges events that an earlier release took.
+	if TooDeep(w.Body) {
+		return w, ErrTooDeep
 	}
 	return w, w.Check()
 }

@@ -100,8 +100,12 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 
 // place returns the lines that the server did not take.
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
+	own := func(term event.Term) bool { return isOwnTerm(s, term) }
 	for i, line := range batch {
-		line.Seen = event.Seen{All: im.places.translate(line.seen.All), Essential: im.places.translate(line.seen.Essential)}
+		if !s.Has(line.ID) {
+			line.Seen.All = im.places.restate(line, line.seen.All, own)
+			line.Seen.Essential = im.places.restate(line, line.seen.Essential, own)
+		}
 		if line.ForReview {
 			if err := s.ImportForReview(line.Event); err != nil {
 				return batch[i:], err
@@ -112,7 +116,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 		if err != nil {
 			return batch[i:], err
 		}
-		im.places.note(line.Position, at)
+		im.places.follow(line, at)
 		im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
 		im.events++
 	}

@@ -23,15 +23,28 @@ type Survey struct {
 	Events    int
 	ForReview int // of those
 	Authors   []event.PhoneID
-	// Patients has the first event of each wristband.
-	Patients map[string]event.ID
+	// Wristbands are by clinic.KeyOf.
+	Wristbands map[string]*Wristband
 	// SamePatients is the operator's word that a wristband which both sites use is one person's.
 	SamePatients bool
 }
 
+// A Wristband is what an export has under one, in any spelling.
+type Wristband struct {
+	Key     string // as it is first written
+	First   event.ID
+	Origins []Origin
+}
+
+// An Origin is a phone that wrote a line, and the term that the export has it in. Either can show which site it is of.
+type Origin struct {
+	Phone event.PhoneID
+	Term  event.Term
+}
+
 // SurveyOf checks every line of an export.
 func SurveyOf(export io.Reader) (Survey, error) {
-	survey := Survey{Patients: map[string]event.ID{}}
+	survey := Survey{Wristbands: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
 	for line, err := range Lines(export) {
 		if err != nil {
@@ -46,38 +59,52 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			survey.Authors = append(survey.Authors, line.ID.Phone)
 		}
 		for _, entity := range line.Entities {
-			if _, listed := survey.Patients[entity.Key]; !listed && clinic.TypeOf(entity) == clinic.PatientType {
-				survey.Patients[entity.Key] = line.ID
+			if clinic.TypeOf(entity) == clinic.PatientType {
+				survey.add(entity.Key, line)
 			}
 		}
 	}
 	return survey, nil
 }
 
-func (s Survey) hasAuthorIn(phones map[event.PhoneID]bool) bool {
-	return slices.ContainsFunc(s.Authors, func(phone event.PhoneID) bool { return phones[phone] })
+func (s *Survey) add(key string, line Line) {
+	band := s.Wristbands[clinic.KeyOf(key)]
+	if band == nil {
+		band = &Wristband{Key: key, First: line.ID}
+		s.Wristbands[clinic.KeyOf(key)] = band
+	}
+	if origin := (Origin{Phone: line.ID.Phone, Term: line.Position.Term}); !slices.Contains(band.Origins, origin) {
+		band.Origins = append(band.Origins, origin)
+	}
 }
 
-// checkPatients refuses an export that would make two people one. Every site numbers its own wristbands, so the same
-// one means the same person only if the export is of this site, or of the site that this one was moved from.
+// checkPatients refuses an export that would make two people one. Every site numbers its own wristbands, and an export
+// may have the records of several. So the same wristband means the same person only if its chart began with a record
+// that is here, or if each of its lines is of this site, or of the site that this one was moved from.
 func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	if survey.SamePatients {
 		return nil
 	}
-	var shared []string
+	var foreign []*Wristband
 	var snapshot *server.Snapshot
 	var founded int64
 	own := map[event.PhoneID]bool{}
+	here := map[string]bool{}
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
 		err := im.site.Do(ctx, func(s *server.Server) {
-			shared = sharedPatients(s, survey)
 			snapshot = s.Snapshot()
 			founded = s.Founded()
 			for _, m := range s.Roster().Members() {
 				own[m.Phone] = true
 			}
+			for entity := range s.Entities() {
+				if clinic.TypeOf(entity) == clinic.PatientType {
+					here[clinic.KeyOf(entity.Key)] = true
+				}
+			}
+			foreign = foreignBands(s, survey, own)
 		})
-		if err != nil || survey.hasAuthorIn(own) {
+		if err != nil || len(foreign) == 0 {
 			return err
 		}
 		if snapshot.Standing().State != server.Rebuilding {
@@ -87,33 +114,54 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 			return errors.New("nothing was imported: wait for the rebuild to end, so that this site's own patients are known")
 		}
 	}
-	if len(shared) == 0 {
-		return nil
-	}
 	former, err := formerPhones(snapshot, own, founded)
-	if err != nil || survey.hasAuthorIn(former) {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("nothing was imported: the export is of another site, and %d of its wristbands are in use here, "+
-		"perhaps for other people: %s. Change them in the file; or, if this site has taken over that one and its patients, give --same-patients",
-		len(shared), listOf(shared))
+	// A write through the API has no phone, so it is of the former site only if all of the export is.
+	former[0] = len(survey.Authors) > 0 && !slices.ContainsFunc(survey.Authors, func(phone event.PhoneID) bool { return !former[phone] })
+	foreign = slices.DeleteFunc(foreign, func(band *Wristband) bool {
+		return !slices.ContainsFunc(band.Origins, func(o Origin) bool { return !former[o.Phone] })
+	})
+	return refuseShared(foreign, here, snapshot.Standing())
 }
 
-// sharedPatients is the export's wristbands that have a chart here, unless an earlier import of theirs began it.
-func sharedPatients(s *server.Server, survey Survey) (shared []string) {
-	here := map[string]bool{}
-	for entity := range s.Entities() {
-		if clinic.TypeOf(entity) == clinic.PatientType {
-			here[clinic.KeyOf(entity.Key)] = true
+// foreignBands is the export's wristbands that have a line of another site, unless an earlier import began their charts.
+func foreignBands(s *server.Server, survey Survey, own map[event.PhoneID]bool) (foreign []*Wristband) {
+	isForeign := func(o Origin) bool { return !own[o.Phone] && !isOwnTerm(s, o.Term) }
+	for _, band := range survey.Wristbands {
+		if !s.Has(band.First) && slices.ContainsFunc(band.Origins, isForeign) {
+			foreign = append(foreign, band)
 		}
 	}
-	for key, first := range survey.Patients {
-		if here[clinic.KeyOf(key)] && !s.Has(first) {
-			shared = append(shared, key)
+	return foreign
+}
+
+// isOwnTerm reports whether a server of this site opened a term. Each has a random part, so no other site has it.
+func isOwnTerm(s *server.Server, term event.Term) bool {
+	_, opened := s.Roster().ServerOf(term)
+	return opened
+}
+
+// refuseShared refuses another site's wristbands if any is in use here, or may be.
+func refuseShared(foreign []*Wristband, here map[string]bool, standing server.Standing) error {
+	var shared []string
+	for _, band := range foreign {
+		if here[clinic.KeyOf(band.Key)] {
+			shared = append(shared, band.Key)
 		}
 	}
 	slices.Sort(shared)
-	return shared
+	switch {
+	case len(shared) > 0:
+		return fmt.Errorf("nothing was imported: the export is of another site, and %d of its wristbands are in use here, "+
+			"perhaps for other people: %s. Change them in the file; or, if this site has taken over that one and its patients, give --same-patients",
+			len(shared), listOf(shared))
+	case len(foreign) > 0 && standing.Unsettled():
+		return errors.New("nothing was imported: the export is of another site, and records are missing here, so nobody can tell " +
+			"which wristbands are in use. Bring back the phones that have them, or write them off")
+	}
+	return nil
 }
 
 var errOwnRecord = errors.New("the site's own records begin here")

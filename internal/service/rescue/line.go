@@ -69,7 +69,7 @@ func Lines(r io.Reader) iter.Seq2[Line, error] {
 
 func parseLine(raw lines.Line) (Line, error) {
 	w, err := raw.Write()
-	if err != nil {
+	if err != nil && !errors.Is(err, event.ErrTooDeep) { // which an earlier release stored
 		return Line{}, err
 	}
 	var in struct {
