@@ -30,6 +30,9 @@ type abridger struct {
 	omitted      int
 	omittedHoles int
 	cut          bool
+	// omittedCare counts those that say something of a patient. A few are named, since corrections may strike them all.
+	omittedCare  int
+	firstOmitted []event.ID
 
 	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
 	clocks  clockCheck
@@ -99,6 +102,12 @@ func (a *abridger) omit(e *event.Entry) {
 	a.omitted++
 	if e.Body == nil {
 		a.omittedHoles++
+	}
+	if KindOf(e.Kind) != KindAcknowledge {
+		a.omittedCare++
+		if len(a.firstOmitted) < leastReach {
+			a.firstOmitted = append(a.firstOmitted, e.ID)
+		}
 	}
 }
 

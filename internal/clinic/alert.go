@@ -25,6 +25,10 @@ const (
 	AlertMismatch = "mismatch"
 	AlertTooLarge = "too_large"
 	AlertReceipt  = "receipt"
+
+	AlertDeath     = "death"
+	AlertAllergy   = "allergy"
+	AlertDuplicate = "duplicate"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.
@@ -59,6 +63,8 @@ type inbox struct {
 	alerts []Alert // without their texts
 	// texts puts each in words, which costs more than finding it. A long stay can have thousands that are never shown.
 	texts []func() string
+	// cutShort says that the chart has too much for some check to be made in full.
+	cutShort bool
 }
 
 func (s Site) inbox(entity event.Entity, h history) *inbox {
@@ -132,7 +138,7 @@ func foremost(alerts []Alert, ofAKind int) []bool {
 	return picked
 }
 
-// attribution gives words such as "by phone 41 at 02:56".
+// attribution gives words such as "by phone 41 at 02:56 on 1 Mar".
 func (s Site) attribution(r *Record) string {
 	when := "at " + s.clock(r.At())
 	if who := cmp.Or(r.Field("by"), s.author(r.ID)); who != "" {

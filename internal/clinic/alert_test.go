@@ -19,7 +19,7 @@ func TestAlerts(t *testing.T) {
 			s.Offline(2)
 			s.Write(1, "P", "triage", `{"category":"red"}`)
 			s.Write(2, "P", "triage", `{"category":"green"}`)
-		}, []string{"Triages disagree: red by phone 1 at 02:00; green by phone 2 at 02:01."}},
+		}, []string{"Triages disagree: red by phone 1 at 02:00 on 1 Mar; green by phone 2 at 02:01 on 1 Mar."}},
 		"concurrent triages that agree": {func(s *clinictest.Story) {
 			s.Offline(2)
 			s.Write(1, "P", "triage", `{"category":"red"}`)
@@ -42,7 +42,7 @@ func TestAlerts(t *testing.T) {
 			s.Write(1, "Q", "triage", `{"category":"red"}`)
 			s.Write(2, "P", "triage", `{"category":"green"}`)
 			s.Write(3, "Q P", "merge", `{"into":"P"}`)
-		}, []string{"Triages disagree: red by phone 1 at 02:00; green by phone 2 at 02:01."}},
+		}, []string{"Triages disagree: red by phone 1 at 02:00 on 1 Mar; green by phone 2 at 02:01 on 1 Mar."}},
 		"a triage after the merge settles it": {func(s *clinictest.Story) {
 			s.Write(1, "Q", "triage", `{"category":"red"}`)
 			s.Write(3, "Q P", "merge", `{"into":"P"}`)
@@ -52,7 +52,7 @@ func TestAlerts(t *testing.T) {
 			s.Offline(2)
 			s.Write(1, "P", "drug_dose", dose)
 			s.Write(2, "P", "drug_dose", `{"drug":"morphine","order":"o","due":"1","by":"Nurse Li"}`)
-		}, []string{"One dose was given twice: morphine by phone 1 at 02:00; morphine by Nurse Li at 02:01."}},
+		}, []string{"One dose was given twice: morphine by phone 1 at 02:00 on 1 Mar; morphine by Nurse Li at 02:01 on 1 Mar."}},
 		"a knowing top-up, and a withheld dose": {func(s *clinictest.Story) {
 			s.Offline(3)
 			s.Write(1, "P", "drug_dose", dose)
@@ -62,23 +62,26 @@ func TestAlerts(t *testing.T) {
 		"one unit in two patients": {func(s *clinictest.Story) {
 			s.Write(1, "P G1", "transfusion", `{}`)
 			s.Write(2, "G1 Q", "transfusion", `{}`)
-		}, []string{"Unit G1 is recorded as given to more than one patient: P by phone 1 at 02:00; Q by phone 2 at 02:01."}},
+		}, []string{"Unit G1 is recorded as given to more than one patient: P by phone 1 at 02:00 on 1 Mar; Q by phone 2 at 02:01 on 1 Mar."}},
 		"a discharge that did not know of a move": {func(s *clinictest.Story) {
 			s.Offline(2)
 			s.Write(1, "P", "move", `{"ward":"theatre"}`)
 			s.Write(2, "P", "discharge", `{"outcome":"home"}`)
-		}, []string{"Records disagree on where this patient is: moved to ward theatre by phone 1 at 02:00; discharged (home) by phone 2 at 02:01."}},
+		}, []string{"Records disagree on where this patient is: moved to ward theatre by phone 1 at 02:00 on 1 Mar; discharged (home) by phone 2 at 02:01 on 1 Mar."}},
 		"a dose from a long outage": {func(s *clinictest.Story) {
 			s.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
 			s.Entries[0].Stamped += int64(20 * time.Minute / time.Second)
-		}, []string{"Arrived late: Given: morphine by phone 1 at 02:00."}},
+		}, []string{"Arrived late: Given: morphine by phone 1 at 02:00 on 1 Mar."}},
 		"an allergy in a dead server's tail": {func(s *clinictest.Story) {
 			s.Write(1, "P", "allergy", `{"substance":"latex"}`)
 			s.Offline(2)
 			s.Write(1, "P", "allergy", `{"substance":"penicillin"}`)
 			s.NewTerm()
 			s.Write(2, "P", "drug_order", `{"drug":"amoxicillin"}`)
-		}, []string{"Arrived late: Allergy: penicillin by phone 1 at 02:01."}},
+		}, []string{
+			"Arrived late: Allergy: penicillin by phone 1 at 02:01 on 1 Mar.",
+			"An open order matches an allergy. Have it reviewed: Allergy: penicillin by phone 1 at 02:01 on 1 Mar; Ordered: amoxicillin by phone 2 at 02:02 on 1 Mar.",
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := clinictest.New()
@@ -115,17 +118,17 @@ func TestLacks(t *testing.T) {
 		{nil, clinic.Doubt{}, "Nothing is missing from this chart."},
 		{nil, clinic.Doubt{Unheard: -1}, "Some phones have not been heard from, and may hold more."},
 		{nil, clinic.Doubt{Unheard: 2}, "2 phones have not been heard from, and may hold more."},
-		{nil, clinic.Doubt{Offline: true, AsOf: 178 * 60_000}, "No server: this chart is as of 02:58, and may lack anything written since."},
-		{[]string{"drug_dose"}, clinic.Doubt{}, "Allergies complete. One dose by phone 41 at 02:00 is missing."},
+		{nil, clinic.Doubt{Offline: true, AsOf: 178 * 60_000}, "No server: this chart is as of 02:58 on 1 Jan, and may lack anything written since."},
+		{[]string{"drug_dose"}, clinic.Doubt{}, "Allergies complete. One dose by phone 41 at 02:00 on 1 Mar is missing."},
 		{
 			[]string{"vitals", "allergy", "vitals", "x"},
 			clinic.Doubt{},
-			"Allergies may be incomplete. 1 allergy, 2 sets of vitals and 1 record are missing, the latest from 02:03.",
+			"Allergies may be incomplete. 1 allergy, 2 sets of vitals and 1 record are missing, the latest from 02:03 on 1 Mar.",
 		},
 		{
 			[]string{"note"},
 			clinic.Doubt{Gaps: true},
-			"Allergies may be incomplete. One note by phone 41 at 02:00 is missing. Some records have not been found, and they may belong to this chart.",
+			"Allergies may be incomplete. One note by phone 41 at 02:00 on 1 Mar is missing. Some records have not been found, and they may belong to this chart.",
 		},
 	} {
 		s := clinictest.New()

@@ -125,7 +125,7 @@ func (a *Allowance) countOmitted(p person, sum *Summary) {
 
 // tooLarge raises a chart that could not be folded in full. Acknowledging it would not make the chart right.
 func (in *inbox) tooLarge() {
-	if in.site.allowance.Cut() {
+	if in.cutShort || in.site.allowance.Cut() {
 		alert := Alert{ID: AlertTooLarge, Kind: AlertTooLarge, Entity: in.entity, Events: []event.ID{}, Remedy: "Read it in an export."}
 		in.add(alert, func() string {
 			return "This chart is too large to sum up in full. Anything shown of it may be wrong or incomplete."

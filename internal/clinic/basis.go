@@ -22,13 +22,18 @@ var weighedAgainst = map[string]func(knowledge, person) history{
 	KindRegister:    func(k knowledge, p person) history { return append(p.of(KindRegister), places(k, p)...) },
 	KindSplit:       func(_ knowledge, p person) history { return p.history },
 	KindOrder:       drugs,
+	KindAllergy:     drugs,
 	KindDose:        drugs,
 	KindAcknowledge: func(k knowledge, p person) history { return k.late(p.history).of(KindDose) },
 }
 
-func places(k knowledge, p person) history { return k.unreplaced(p.changesOfPlace()) }
+func places(k knowledge, p person) history {
+	return append(k.unreplaced(p.passage().changes), p.passage().doubtful...)
+}
 
-func drugs(_ knowledge, p person) history { return append(p.of(KindDose), p.of(KindAllergy)...) }
+func drugs(_ knowledge, p person) history {
+	return slices.Concat(p.of(KindDose), p.drugChart().open(), p.of(KindAllergy))
+}
 
 // Basis gives the records that a new write replaces or is weighed against. Whoever shows a chart to staff puts it in
 // their writes, so that those settle a dispute of any age, and none that was not shown.

@@ -17,16 +17,6 @@ type Case struct {
 	Timeline []*Record
 }
 
-// A Stay is the time from one arrival to its discharge.
-type Stay struct {
-	// Arrival is the first of the records.
-	Arrival *Record
-	// Discharge is the last of the stay's discharges, and nil while the stay lasts.
-	Discharge *Record
-	// Records are the registrations, moves, operations and discharges that stand, in order of care.
-	Records []*Record
-}
-
 // Cases folds a key's patient, and everyone whose chart must be read with theirs. It also gives the chains that it read.
 func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 	f, err := s.family(key)
@@ -43,7 +33,7 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 
 func (s Site) caseOf(p person) Case {
 	sum, in := s.stayOf(p)
-	k := p.knowledge()
+	k := p.passage().knowledge
 	sum.Allergies = p.allergies()
 	sum.Triage = in.triage(k, p.triages())
 	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(k, p.groupings())
@@ -57,35 +47,4 @@ func (s Site) caseOf(p person) Case {
 // Wears reports whether a wristband, in any spelling, is one of the patient's.
 func (c Case) Wears(key string) bool {
 	return slices.ContainsFunc(c.Keys, func(own string) bool { return KeyOf(own) == KeyOf(key) })
-}
-
-// stays cuts a chart at each return after a discharge.
-func (p person) stays() (stays []Stay) {
-	changes := map[*Record]bool{}
-	for _, r := range p.changesOfPlace() {
-		changes[r] = true
-	}
-	for _, r := range p.knowledge().inCareOrder(p.of(KindRegister, KindMove, KindSurgery, KindDischarge)) {
-		if len(stays) == 0 || changes[r] && stays[len(stays)-1].isFollowedBy(r) {
-			stays = append(stays, Stay{Arrival: r})
-		}
-		stays[len(stays)-1].add(r)
-	}
-	return stays
-}
-
-// isFollowedBy reports whether a change of place begins another stay. A move by someone who had not heard of the
-// discharge is a dispute about this one.
-func (stay *Stay) isFollowedBy(change *Record) bool {
-	if stay.Discharge == nil || change.Kind == KindDischarge {
-		return false
-	}
-	return change.Kind == KindRegister || change.byOutsider() || change.knew(stay.Discharge)
-}
-
-func (stay *Stay) add(r *Record) {
-	stay.Records = append(stay.Records, r)
-	if r.Kind == KindDischarge {
-		stay.Discharge = r
-	}
 }

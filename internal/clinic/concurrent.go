@@ -27,6 +27,23 @@ func (k knowledge) saw(later, earlier *Record) bool {
 	return links.Survivor(later.band()) == links.Survivor(earlier.band())
 }
 
+// wroteAfter is saw, for two records in either order.
+func (k knowledge) wroteAfter(r, other *Record) bool {
+	if r.before(other) {
+		return k.sawAhead(r, other)
+	}
+	return r != other && k.follows(r, other)
+}
+
+// isAbout reports whether a record's author took a wristband for that record's patient's.
+func (k knowledge) isAbout(r *Record, band string) bool {
+	if r.band() == band || len(k.merges) == 0 || r.byOutsider() && k.merges.last().before(r) {
+		return true
+	}
+	links := k.linksOf(r)
+	return links.Survivor(r.band()) == links.Survivor(band)
+}
+
 func (k knowledge) linksOf(r *Record) *Links {
 	const mostLinks = 1 << 18 // in all, which is some megabytes
 	if k.opened[r] == nil {

@@ -16,6 +16,8 @@ const (
 	atTheTime = time.Minute
 	// closeCare is how near in time two findings must be to be in doubt, if neither author knew of the other.
 	closeCare = 15 * time.Minute
+	// leastReach is how many of its neighbours a record is weighed against, however long its chart is.
+	leastReach = 64
 )
 
 // current gives the records that nothing has replaced, in order of care. More than one is a doubt.
@@ -82,8 +84,8 @@ func (r *Record) mayFollow(backdated *Record) bool {
 // reach is how many of its neighbours each of so many records is weighed against. On a chart of ordinary length that
 // is all of them. On a longer one it keeps the work in proportion to the length.
 func reach(records int) int {
-	const least, weighings = 64, 1 << 22
-	return max(least, weighings/max(records, 1))
+	const weighings = 1 << 22
+	return max(leastReach, weighings/max(records, 1))
 }
 
 // inCareOrder gives records in the order in which the care was given. One that comes before all that are within reach
@@ -189,7 +191,7 @@ func (r *Record) doneEarlier() bool {
 // careTime is At, except that a time in the future, which must be a slip, outranks nothing.
 func (r *Record) careTime() int64 {
 	if r.doneEarlier() {
-		return r.At()
+		return max(r.At(), r.notBefore)
 	}
 	return r.Written()
 }

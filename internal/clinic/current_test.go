@@ -236,6 +236,10 @@ func TestTheOrderOfTypingNeverChangesWhatIsCurrent(t *testing.T) {
 		want := currentState(t, typeUp(r, shift, nil))
 		for range 6 {
 			paper := r.Perm(len(shift))[:1+r.IntN(len(shift))]
+			// Only what is written after a discharge can readmit, so one that a move follows is written at the time.
+			paper = slices.DeleteFunc(paper, func(i int) bool {
+				return shift[i].kind == "discharge" && slices.ContainsFunc(shift[i:], func(c care) bool { return c.kind == "move" })
+			})
 			equal(t, fmt.Sprintf("seed %d, with %v from paper", seed, paper), currentState(t, typeUp(r, shift, paper)), want)
 		}
 	}

@@ -15,6 +15,8 @@ type drugChart struct {
 	doses   []Dose
 	byTime  []*Dose
 	byID    map[event.ID]*Order
+	ordered map[event.ID]string // the drug of every order, struck ones too
+	records history             // of the orders
 	byDrug  map[string][]*Order // by key, without most of those that are spent
 	keys    drugKeys
 	amounts amounts
@@ -26,10 +28,19 @@ type Due struct {
 	At   int64  `json:"at"`
 }
 
-func (h history) drugChart() *drugChart {
-	c := &drugChart{orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, byDrug: map[string][]*Order{}, keys: drugKeys{}, amounts: amounts{}}
-	c.readOrders(h.of(KindOrder))
-	for _, r := range h.of(KindDose) {
+func (p person) drugChart() *drugChart {
+	c := &drugChart{
+		orders: []Order{}, doses: []Dose{}, byID: map[event.ID]*Order{}, ordered: map[event.ID]string{},
+		byDrug: map[string][]*Order{}, keys: drugKeys{}, amounts: amounts{},
+	}
+	for _, r := range p.history {
+		if r.Kind == KindOrder && !r.Missing {
+			c.ordered[r.ID] = r.Drug()
+		}
+	}
+	c.readOrders(p.of(KindOrder))
+	c.lapse(p.passage())
+	for _, r := range p.of(KindDose) {
 		if !r.EnteredInError() {
 			c.doses = append(c.doses, r.dose())
 		}
@@ -41,12 +52,39 @@ func (h history) drugChart() *drugChart {
 	for _, d := range c.byTime {
 		c.count(d)
 	}
+	c.spreadDoses()
 	for i := range c.orders {
-		if o := &c.orders[i]; o.Stopped || o.OnHold {
+		o := &c.orders[i]
+		if o.Stopped || o.OnHold {
 			o.DueAt = 0
+		}
+		if o.Lapsed && o.spent { // it was carried out before the stay ended
+			o.Lapsed = false
+			o.Stopped = false
 		}
 	}
 	return c
+}
+
+// lapse stops the orders of a patient who has died, and those of a stay that another has followed.
+func (c *drugChart) lapse(w *passage) {
+	for i, r := range c.records {
+		if o, end := &c.orders[i], cmp.Or(w.endOf(r), w.death); end != nil && !o.Stopped {
+			o.Stopped = true
+			o.Lapsed = true
+			o.stoppedAt = end.careTime()
+		}
+	}
+}
+
+// open gives the records of the orders that are open.
+func (c *drugChart) open() (open history) {
+	for i, r := range c.records {
+		if c.orders[i].Open() {
+			open = append(open, r)
+		}
+	}
+	return open
 }
 
 func (c *drugChart) readOrders(events history) {
@@ -56,6 +94,7 @@ func (c *drugChart) readOrders(events history) {
 			stops = append(stops, r)
 		} else {
 			c.orders = append(c.orders, r.Order())
+			c.records = append(c.records, r)
 		}
 	}
 	for i := range c.orders {
@@ -92,7 +131,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 	}
 	var best *Order
 	bestFit := 0
-	route := d.record.Field("route")
+	route := d.route()
 	key := c.keys.of(d.Drug)
 	c.byDrug[key] = slices.DeleteFunc(c.byDrug[key], (*Order).Spent)
 	for _, o := range c.byDrug[key] {
@@ -108,7 +147,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 func (c *drugChart) fit(o *Order, d *Dose, route string) int {
 	begun := o.Time < d.At+atTheTime.Milliseconds()
 	switch {
-	case route != "" && o.Route != "" && !strings.EqualFold(route, o.Route):
+	case !sameRoute(route, o.Route):
 		return 0
 	case o.Stopped && o.stoppedAt <= d.At:
 		return 0
@@ -192,9 +231,4 @@ func dueOf(orders []Order) (all []Due) {
 }
 
 // drugOf is a dose's drug, which one that names its order may leave out.
-func (c *drugChart) drugOf(d *Dose) string {
-	if o := c.byID[d.Order]; o != nil {
-		return cmp.Or(d.Drug, o.Drug)
-	}
-	return d.Drug
-}
+func (c *drugChart) drugOf(d *Dose) string { return cmp.Or(d.Drug, c.ordered[d.Order]) }

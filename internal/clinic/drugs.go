@@ -20,9 +20,11 @@ type Order struct {
 	EveryH  float64  `json:"every_h,omitempty"`
 	Time    int64    `json:"time"`
 	Stopped bool     `json:"stopped,omitempty"`
+	// Lapsed is an order that nobody stopped. It ended with a death, or with a stay that another has followed.
+	Lapsed bool `json:"lapsed,omitempty"`
 	// OnHold is an order that stands, but is not to be given for now.
 	OnHold   bool  `json:"on_hold,omitempty"`
-	LastDose int64 `json:"last_dose,omitempty"` // when it was last given
+	LastDose int64 `json:"last_dose,omitempty"` // when its drug was last given, under any order or none
 	// Withheld is the latest dose, if that was not given. An order for one dose stays open until it is given or stopped.
 	Withheld *Dose `json:"withheld,omitempty"`
 	// Due names the next dose: one more than the last that is recorded. Two nurses who each give it write the same number.
@@ -35,7 +37,8 @@ type Order struct {
 	UnreadEvery string `json:"unread_every,omitempty"`
 
 	stoppedAt int64
-	spent     bool // it was for one dose, which has been given
+	ownDose   int64 // the last that was given against this order
+	spent     bool  // it was for one dose, which has been given
 }
 
 // Repeats reports whether the order is, or may be, for more than one dose.

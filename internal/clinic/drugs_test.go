@@ -71,7 +71,7 @@ func TestADoseWarnsOfWhatHappenedWhileItsFormWasOpen(t *testing.T) {
 		kind, body, want string
 	}{
 		"nothing":        {"note", `{"about":%q}`, ""},
-		"given":          {"drug_dose", `{"order":%q,"due":1,"dose":"5 mg","by":"Li"}`, "This dose is early. Morphine 5 mg was given by Li at 02:01, 1 min before."},
+		"given":          {"drug_dose", `{"order":%q,"due":1,"dose":"5 mg","by":"Li"}`, "This dose is early. Morphine 5 mg was given by Li at 02:01 on 1 Mar, 1 min before."},
 		"given unnamed":  {"drug_dose", `{"drug":"Morphine","about":%q}`, "This dose is early."},
 		"withheld":       {"drug_dose", `{"order":%q,"due":1,"given":false,"reason":"drowsy"}`, "recorded as not given: drowsy."},
 		"stopped":        {"drug_order", `{"stop":%q}`, "The order for morphine has been stopped."},
@@ -111,9 +111,9 @@ func TestADoseThatNamesNoOrderCountsAgainstTheOneThatFits(t *testing.T) {
 		"a course":        {`{"drug":"morphine","every_h":4}`, `{"drug":"Morphine sulfate"}`, true, true, 4 * time.Hour},
 		"one dose":        {`{"drug":"ketamine","dose":"20 mg"}`, `{"drug":"ketamine","dose":"20mg"}`, true, false, 0},
 		"a part of it":    {`{"drug":"ketamine","dose":"20 mg"}`, `{"drug":"ketamine","dose":"5 mg"}`, true, true, -time.Minute},
-		"another route":   {`{"drug":"ketamine","route":"IV"}`, `{"drug":"ketamine","route":"IM"}`, false, true, -time.Minute},
+		"another route":   {`{"drug":"ketamine","route":"IV"}`, `{"drug":"ketamine","route":"IM"}`, true, true, -time.Minute},
 		"another salt":    {`{"drug":"potassium chloride"}`, `{"drug":"sodium chloride"}`, false, true, -time.Minute},
-		"an earlier dose": {`{"drug":"ketamine"}`, `{"drug":"ketamine","at":"2026-03-01T01:30:00Z"}`, false, true, -time.Minute},
+		"an earlier dose": {`{"drug":"ketamine"}`, `{"drug":"ketamine","at":"2026-03-01T01:30:00Z"}`, true, true, -time.Minute},
 		"withheld":        {`{"drug":"ketamine"}`, `{"drug":"ketamine","given":false}`, false, true, 0},
 	} {
 		s := clinictest.New()

@@ -4,14 +4,22 @@ package clinic
 // here. An order that shows no dose since then would otherwise look overdue, and be given twice.
 func (p *Patient) KnownSince(since int64) {
 	p.Due = nil
+	orderedBefore := map[string]bool{} // by drug, whose doses under any order bear on the next
+	for _, r := range p.Timeline {
+		if r.Kind == KindOrder && r.At() < since {
+			orderedBefore[drugKey(r.Drug())] = true
+		}
+	}
 	for i := range p.Orders {
 		o := &p.Orders[i]
-		if o.Time >= since {
+		if o.Time >= since && (o.LastDose >= since || !orderedBefore[drugKey(o.Drug)]) {
 			continue
 		}
 		o.Due = 0 // it counts every dose of the order
 		if o.LastDose < since {
 			o.LastDose = 0
+		}
+		if o.ownDose < since {
 			o.DueAt = 0
 			o.Withheld = nil
 			o.DosesUnknown = true

@@ -14,6 +14,7 @@ type person struct {
 	keys     []string // as they were written, sorted
 	survivor string   // the key that stands for them all
 	family   *family
+	way      *passage
 }
 
 // A family is the patients whose chains must be read together, since a merge or a split has named them together.
@@ -92,7 +93,7 @@ func (f *family) gather(read chains) {
 	for _, entity := range f.chains {
 		p := f.wearer(entity.Key)
 		if p == nil {
-			p = &person{family: f, survivor: entity.Key}
+			p = &person{family: f, survivor: entity.Key, way: &passage{}}
 			f.byBand[f.links.Survivor(KeyOf(entity.Key))] = p
 			f.people = append(f.people, p)
 		}

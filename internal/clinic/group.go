@@ -88,8 +88,15 @@ func sameGroup(a, b string) bool {
 func writtenGroup(r *Record) string { return r.Field("blood_group") }
 
 // groupings gives the registrations that give a blood group, or clear it.
-func (h history) groupings() history {
-	return slices.DeleteFunc(h.of(KindRegister), func(r *Record) bool { return writtenGroup(r) == "" && !r.clears("blood_group") })
+// One that says "unknown" counts only as a change of a group that its author had seen.
+func (h history) groupings() (found history) {
+	for _, r := range h.of(KindRegister) {
+		changes := len(found) > 0 && !r.admits() && r.band() == found.last().band() && r.knew(found.last())
+		if group := writtenGroup(r); !isUnknown(group) || r.clears("blood_group") || group != "" && changes {
+			found = append(found, r)
+		}
+	}
+	return found
 }
 
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.

@@ -121,17 +121,3 @@ func (f *family) namings() map[string]Naming {
 	}
 	return namings
 }
-
-// registrations gives the register events in order of care, with the survivor's last, so that a duplicate's only fill blanks.
-func (p person) registrations() history {
-	var others, own history
-	band := KeyOf(p.survivor)
-	for _, r := range p.knowledge().inCareOrder(p.of(KindRegister)) {
-		if r.band() == band {
-			own = append(own, r)
-		} else {
-			others = append(others, r)
-		}
-	}
-	return append(others, own...)
-}

@@ -120,7 +120,7 @@ func openOrders(p *Patient) []Order {
 func finishedDrugs(p *Patient) map[event.ID]bool {
 	finished := map[event.ID]bool{}
 	for _, o := range p.Orders {
-		finished[o.ID] = !o.Open()
+		finished[o.ID] = !o.Open() && !o.Lapsed // correcting a discharge opens those again
 	}
 	for _, r := range history(p.Timeline).of(KindOrder) {
 		if finished[r.Ref("stop")] {

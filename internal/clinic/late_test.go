@@ -35,9 +35,9 @@ func TestManyLateDosesShareAnAlert(t *testing.T) {
 	writeLate(s, "drug_dose", `{"drug":"morphine","given":false}`)
 	writeLate(s, "drug_dose", slices.Repeat([]string{morphine}, 500)...)
 	equal(t, "alerts", openTexts(site(s)), []string{
-		"503 doses arrived late: Given: morphine 9 mg (the last of 501) by phone 1 at 01:00; " +
-			"Not given: morphine by phone 1 at 02:03; Given: gentamicin by phone 1 at 02:01.",
-		"Arrived late: Allergy: latex by phone 1 at 02:02.",
+		"503 doses arrived late: Given: morphine 9 mg (the last of 501) by phone 1 at 01:00 on 2 Mar; " +
+			"Not given: morphine by phone 1 at 02:03 on 1 Mar; Given: gentamicin by phone 1 at 02:01 on 1 Mar.",
+		"Arrived late: Allergy: latex by phone 1 at 02:02 on 1 Mar.",
 	})
 	each := site(s)
 	each.EachLateDose = true
@@ -45,7 +45,7 @@ func TestManyLateDosesShareAnAlert(t *testing.T) {
 
 	s.Write(2, "P", "acknowledge", `{"alert":%q}`, patient(t, s, "P").Alerts[0].ID)
 	for _, site := range []clinic.Site{site(s), each} {
-		equal(t, "afterwards", openTexts(site), []string{"Arrived late: Allergy: latex by phone 1 at 02:02."})
+		equal(t, "afterwards", openTexts(site), []string{"Arrived late: Allergy: latex by phone 1 at 02:02 on 1 Mar."})
 	}
 }
 
@@ -56,12 +56,12 @@ func TestAnAcknowledgementCoversNoDoseThatItsAuthorLacked(t *testing.T) {
 	shown := patient(t, s, "P").Alerts[0].ID
 	writeLate(s, "drug_dose", `{"drug":"morphine","at":"2026-03-01T01:30:00Z"}`)
 	s.Write(2, "P", "acknowledge", `{"alert":%q}`, shown)
-	equal(t, "alerts", openTexts(site(s)), []string{"Arrived late: Given: morphine by phone 1 at 01:30."})
+	equal(t, "alerts", openTexts(site(s)), []string{"Arrived late: Given: morphine by phone 1 at 01:30 on 1 Mar."})
 }
 
 func TestAcknowledgingOneDoseCoversNoOther(t *testing.T) {
 	s := clinictest.New()
 	writeLate(s, "drug_dose", morphine, morphine)
 	s.Write(2, "P", "acknowledge", `{"alert":"late:%s"}`, s.Entries[1].ID)
-	equal(t, "alerts", openTexts(site(s)), []string{"Arrived late: Given: morphine by phone 1 at 02:00."})
+	equal(t, "alerts", openTexts(site(s)), []string{"Arrived late: Given: morphine by phone 1 at 02:00 on 1 Mar."})
 }

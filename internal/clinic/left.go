@@ -30,11 +30,10 @@ func (s Site) inCare(p *person) bool {
 // stayOf folds only as much of a summary as rests on whereaboutsKinds. Its alerts have no texts.
 func (s Site) stayOf(p person) (Summary, *inbox) {
 	sum := Summary{Key: p.survivor, Keys: p.keys, Chains: p.family.chains, Records: len(p.history)}
-	for _, r := range p.registrations() {
-		sum.Update(r)
-	}
+	sum.Identity = p.identity()
+	sum.Withdrawn = s.withdrawn(p)
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	k := p.knowledge()
+	k := p.passage().knowledge
 	sum.Rivals = in.rivals(k, p)
 	if len(sum.Rivals) > 0 {
 		sum.Identity = eitherOf(sum.Rivals)

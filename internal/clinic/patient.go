@@ -1,6 +1,11 @@
 package clinic
 
-import "maps"
+import (
+	"maps"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
 
 // A Patient is a whole chart. Its lists are in history order and leave out what is struck; Timeline leaves out nothing.
 type Patient struct {
@@ -14,6 +19,8 @@ type Patient struct {
 	Timeline     []*Record `json:"timeline,omitzero"`
 	// ReportItems is what the latest stay's registrations have ticked for the daily report.
 	ReportItems []string `json:"report_items,omitempty"`
+	// Courses are the doses that were given, by drug.
+	Courses []Course `json:"-"`
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -31,17 +38,29 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Summary:      summary,
 		Orders:       drugs.orders,
 		Doses:        drugs.doses,
-		Surgeries:    s.Describe(who.of(KindSurgery)),
+		Courses:      drugs.courses(),
+		Surgeries:    s.Describe(who.operations()),
 		Transfusions: s.Describe(who.of(KindTransfusion)),
 		Timeline:     who.history,
 		ReportItems:  who.reportItems(),
 	}
-	vitals := who.knowledge().inCareOrder(who.of(KindVitals))
+	vitals := who.passage().inCareOrder(who.ofThisStay(who.of(KindVitals)))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]
 	}
 	return p, s.addUnitAlerts(p)
+}
+
+// operations gives the surgery notes that stand, without the addenda to any that does not.
+func (h history) operations() history {
+	gone := map[event.ID]bool{}
+	for _, r := range h {
+		if r.Kind == KindSurgery && (r.Struck || gone[r.Ref("addendum_to")]) {
+			gone[r.ID] = true
+		}
+	}
+	return slices.DeleteFunc(h.of(KindSurgery), func(r *Record) bool { return gone[r.ID] || gone[r.Ref("addendum_to")] })
 }
 
 // addUnitAlerts tells a patient's carers when a unit that they gave is recorded in someone else too.

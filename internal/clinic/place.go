@@ -76,29 +76,18 @@ func (s Site) ward(id event.ID) string {
 	return s.Ward(id)
 }
 
-// changesOfPlace gives the moves and discharges, and each return of a patient who had left. That is a registration
-// that admits them, names a ward, or is under a new wristband. Any other only changes their details.
-func (p person) changesOfPlace() (changes history) {
-	known := map[string]bool{}
-	for _, r := range p.knowledge().inCareOrder(p.of(KindRegister, KindMove, KindDischarge)) {
-		left := len(changes) > 0 && changes.last().Kind == KindDischarge
-		if r.Kind != KindRegister || left && (r.admits() || r.Field("ward") != "" || !known[r.band()]) {
-			changes = append(changes, r)
-		}
-		known[r.band()] = true
-	}
-	return changes
-}
-
 // whereabouts gives the records that each say where the patient is now. A merge by itself moves and discharges nobody,
 // so a wristband's registration is one of them if it disagrees with the rest, and nothing has been written knowing both.
 func (p person) whereabouts(k knowledge) history {
-	changes := p.changesOfPlace()
+	changes := p.passage().changes
 	current := k.current(changes)
 	returned := current.of(KindRegister).last()
 	current = slices.DeleteFunc(current, func(r *Record) bool {
 		return r.Kind == KindDischarge && returned != nil && returned.knew(r)
 	})
+	if len(current.of(KindDischarge)) < len(current) {
+		current = weave(current, p.passage().unsettled())
+	}
 	if len(k.merges) == 0 {
 		return current
 	}
@@ -140,9 +129,10 @@ func (p person) untouchedStays(k knowledge, changes history) (stays history) {
 }
 
 // place follows moves and discharges. A patient is discharged only when no move is left that the discharge did not know of.
+// A death stands whatever else is written.
 func (in *inbox) place(k knowledge, p person, sum *Summary) {
 	j := in.site.firstPlace(p)
-	changes := p.changesOfPlace()
+	changes := p.passage().changes
 	for i, r := range changes {
 		if r.Kind == KindDischarge {
 			continue
@@ -153,7 +143,10 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 		}
 		j.to(r.Place())
 	}
-	current := p.whereabouts(k)
+	current := history{p.passage().death}
+	if current[0] == nil {
+		current = p.whereabouts(k)
+	}
 	if len(changes) > 0 && changes.last().Kind == KindDischarge && len(current) > len(current.of(KindDischarge)) {
 		for _, r := range current.of(KindMove, KindRegister) { // the stay that has not ended
 			j.to(r.Place())
@@ -170,7 +163,7 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 		}
 	}
 	if len(current) > 0 && len(current.of(KindDischarge)) == len(current) {
-		sum.Discharged = cmp.Or(current.last().Field("outcome"), "discharged")
+		sum.Discharged = current.last().Outcome()
 	}
 }
 

@@ -33,6 +33,7 @@ type Record struct {
 	refiled    string      // the patient that a split gave it to
 	keyed      string      // its band, once worked out
 	tied       [2]string   // the bands of a merge, once worked out
+	notBefore  int64       // the earliest that a backdated discharge takes effect
 	atRead     bool
 	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
 }

@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"errors"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -27,6 +28,8 @@ type Summary struct {
 	GroupWithheld bool `json:"group_withheld,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
 	Discharged string `json:"discharged,omitempty"`
+	// Withdrawn says that every record of care on the chart is struck, so that it stands for nobody.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 	// MergedInto is the key that stands for this patient, if it is not Key. Keys lists all of the patient's.
 	MergedInto string   `json:"merged_into,omitempty"`
 	Keys       []string `json:"keys"`
@@ -112,7 +115,7 @@ func (sum Summary) Wards() []string {
 // discharge, which may be only one's, until somebody has looked.
 func (sum Summary) InCare() bool {
 	open := func(a Alert) bool { return a.Kind == AlertIdentity && !a.Acknowledged }
-	return sum.Records > 0 && (sum.Discharged == "" || slices.ContainsFunc(sum.Alerts, open))
+	return sum.Records > 0 && !sum.Withdrawn && (sum.Discharged == "" || slices.ContainsFunc(sum.Alerts, open))
 }
 
 func (s Site) summarise(key string, p person) (Summary, error) {
@@ -127,11 +130,10 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		}
 	}
 	s.allowance.countOmitted(p, &sum)
-	for _, r := range p.registrations() {
-		sum.Update(r)
-	}
+	sum.Identity = p.identity()
+	sum.Withdrawn = s.withdrawn(p)
 	in := s.inbox(event.Entity{Type: PatientType, Key: p.survivor}, p.history)
-	k := p.knowledge()
+	k := p.passage().knowledge
 	sum.BloodGroup, sum.GroupWithheld = in.bloodGroup(k, p.groupings())
 	sum.Rivals = in.rivals(k, p)
 	if len(sum.Rivals) > 0 {
@@ -141,14 +143,16 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.unsorted(p, &sum)
 	sum.Triage = in.triage(k, p.triages())
 	in.place(k, p, &sum)
-	in.vitalsInDoubt(k, p.of(KindVitals))
+	in.afterDeath(p, &sum)
+	in.vitalsInDoubt(k, p.ofThisStay(p.of(KindVitals)))
 	if sum.Discharged == "" {
 		sum.Due = drugs.due()
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))
 	in.lateArrivals(k, p.history)
-	err := in.mismatches(k, p)
+	in.secondOrders(k, drugs.open())
+	err := errors.Join(in.againstAllergies(p, drugs), in.mismatches(k, p))
 	in.tooLarge()
 	sum.Alerts, sum.MoreAlerts = in.worded()
 	return sum.under(key), err

@@ -37,9 +37,9 @@ func urgency(category string) int {
 	return 4
 }
 
-// triages gives those that have a category.
+// triages gives those of this stay that have a category.
 func (p person) triages() history {
-	return slices.DeleteFunc(p.of(KindTriage), func(r *Record) bool { return category(r) == "" })
+	return slices.DeleteFunc(p.ofThisStay(p.of(KindTriage)), func(r *Record) bool { return category(r) == "" })
 }
 
 // triage gives the most urgent of the triages that nobody has knowingly replaced.

@@ -12,13 +12,16 @@ import (
 // onTime is how early a dose may be without a warning, or a quarter of its interval if that is less.
 const onTime = 30 * time.Minute
 
+// weighedKinds are those that can draw a warning from the chart though they are written at the time.
+var weighedKinds = []string{KindOrder, KindDose, KindAllergy, KindMove}
+
 // Warnings lists the reasons to think again before making a write, by its patient's chart as it stands now, which is a
 // time in Unix milliseconds. They are advice: a record of care is always kept.
 func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 	draft := NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	draft.zone = s.Zone
 	var warnings []string
-	if key := draft.Key(PatientType); key != "" && slices.Contains([]string{KindOrder, KindDose, KindAllergy}, draft.Kind) {
+	if key := draft.Key(PatientType); key != "" && (draft.doneEarlier() || slices.Contains(weighedKinds, draft.Kind)) {
 		who, err := s.person(key)
 		if err != nil {
 			return nil, err
@@ -27,6 +30,7 @@ func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
+		warnings = append(warnings, s.readmission(who, draft), s.beforeArrival(who, draft))
 	}
 	for _, doubt := range draft.doubts() {
 		warnings = append(warnings, "Check: "+doubt+".")
@@ -35,6 +39,52 @@ func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 		warnings = append(warnings, s.date(draft.At())+" is in the future.")
 	}
 	return append([]string{}, slices.DeleteFunc(warnings, func(text string) bool { return text == "" })...), nil
+}
+
+// ending gives the discharge or the death that had ended the patient's stay by the time of a draft, or nil.
+func (p person) ending(draft *Record) *Record {
+	end := p.passage().death
+	if end == nil {
+		if current := p.whereabouts(p.passage().knowledge); len(current.of(KindDischarge)) == len(current) {
+			end = current.last()
+		}
+	}
+	if end == nil || draft.doneEarlier() && draft.At() < end.At() {
+		return nil
+	}
+	return end
+}
+
+// readmission warns of a move that would begin a stay, since it may only be meant to undo a discharge.
+func (s Site) readmission(who person, draft *Record) string {
+	if draft.Kind != KindMove {
+		return ""
+	}
+	end := who.ending(draft)
+	switch {
+	case end == nil || end.Died() && !s.suggestsLife(draft):
+		return ""
+	case end.Died():
+		return s.ended(end) + " A move does not undo that. If it is wrong, correct it."
+	}
+	return s.ended(end) + " A move begins a new stay, without the last one's triage and orders. If they never left, correct the discharge."
+}
+
+func (s Site) ended(end *Record) string {
+	if end.Died() {
+		return "This patient is recorded as having died, at " + s.date(end.At()) + "."
+	}
+	return "This patient was " + whereabouts(end) + " at " + s.date(end.At()) + "."
+}
+
+// beforeArrival warns of care that is dated so long before the patient first came that its month or year may be a slip.
+func (s Site) beforeArrival(who person, draft *Record) string {
+	const margin = 7 * 24 * time.Hour
+	registrations := who.passage().ordered.of(KindRegister)
+	if draft.Kind == KindRegister || draft.Kind == KindAllergy || len(registrations) == 0 || draft.At() > registrations[0].At()-margin.Milliseconds() {
+		return ""
+	}
+	return s.date(draft.At()) + " is long before this patient was registered, at " + s.date(registrations[0].At()) + "."
 }
 
 // A drugCheck weighs one draft against a patient's drugs and allergies. Its methods give a warning, or nothing.
@@ -87,15 +137,10 @@ func (c drugCheck) ordersAgainst(a Allergy) (warnings []string) {
 
 // gone warns of a patient whose stay had ended by the time of the draft.
 func (c drugCheck) gone() string {
-	changes := c.who.whereabouts(c.who.knowledge())
-	end := changes.last()
-	if end == nil || len(changes.of(KindDischarge)) < len(changes) || c.draft.doneEarlier() && c.draft.At() < end.At() {
-		return ""
+	if end := c.who.ending(c.draft); end != nil {
+		return c.site.ended(end)
 	}
-	if end.Field("outcome") == "died" {
-		return "This patient is recorded as having died, at " + c.site.date(end.At()) + "."
-	}
-	return "This patient was " + whereabouts(end) + " at " + c.site.date(end.At()) + "."
+	return ""
 }
 
 func (c drugCheck) alreadyOrdered() string {
@@ -111,12 +156,13 @@ func (c drugCheck) alreadyOrdered() string {
 func (c drugCheck) notToBeGiven(drug string, o *Order) string {
 	if o == nil {
 		o = c.lastOrderOf(drug)
-		if o == nil || !o.Stopped {
+		if o == nil || !o.Stopped || o.Lapsed {
 			return ""
 		}
 	}
 	due, err := strconv.Atoi(c.draft.Field("due"))
 	switch {
+	case o.Lapsed && c.gone() != "":
 	case o.Stopped && (!c.draft.doneEarlier() || o.stoppedAt <= c.draft.At()):
 		return "The order for " + o.Drug + " has been stopped."
 	case o.OnHold:

@@ -10,8 +10,8 @@ func inZone(ms int64, zone *time.Location) time.Time {
 	return time.UnixMilli(ms).In(cmp.Or(zone, time.UTC))
 }
 
-// clock gives a time of day at the site, such as 02:56.
-func (s Site) clock(ms int64) string { return inZone(ms, s.Zone).Format("15:04") }
+// clock gives a time at the site, such as "02:56 on 1 Mar". A sentence may be read days later, so it always has its day.
+func (s Site) clock(ms int64) string { return inZone(ms, s.Zone).Format("15:04 on 2 Jan") }
 
 // date gives a date and a time at the site.
 func (s Site) date(ms int64) string { return inZone(ms, s.Zone).Format("2 Jan 2006 15:04") }

@@ -85,7 +85,7 @@ export interface Summary {
   rivals?: Rival[];
   unsorted?: Unsorted[];
   group_withheld?: boolean;
-  allergies: { substance: string; reaction?: string }[];
+  allergies: { substance: string; reaction?: string; severity?: string }[];
   due?: { drug: string; at: number }[];
   discharged?: string;
   merged_into?: string;

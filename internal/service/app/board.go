@@ -88,7 +88,7 @@ func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 }
 
 func restsOnObservations(a clinic.Alert) bool {
-	return a.Kind == clinic.AlertOrder || a.Kind == clinic.AlertUnsorted
+	return a.Kind == clinic.AlertOrder || a.Kind == clinic.AlertUnsorted || a.Kind == clinic.AlertDeath
 }
 
 // ripen makes stale the lines that have waited long enough.

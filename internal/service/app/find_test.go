@@ -53,7 +53,7 @@ func TestASplitPutsBothPatientsOnTheBoardAndInFind(t *testing.T) {
 	a.write("P-1", "split", fmt.Sprintf(`"also":[{"type":"patient","key":"P-2"}],"body":{"records":["%s"]}`, second))
 	a.finds("P-", Match{Key: "P-1", Name: "Imani"}, Match{Key: "P-2", Name: "Bashir"})
 	a.write("P-1", "correction", fmt.Sprintf(`"body":{"target":"%s"}`, second))
-	if board := ask[[]clinic.Summary](a, "board", "null"); len(board) != 2 || board[1].Name != "" {
+	if board := ask[[]clinic.Summary](a, "board", "null"); len(board) != 1 || board[0].Name != "Imani" {
 		t.Errorf("a correction on the old key left the board as %+v", board)
 	}
 }

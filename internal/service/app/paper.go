@@ -61,12 +61,11 @@ func (a *App) paper(key string) Paper {
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = dated(notes[paper.EarlierNotes:]...)
 	paper.Courses = []Course{}
-	drugs := drugsGiven(patient)
-	for _, doses := range dosesByDrug(patient, drugs) {
-		last := doses[len(doses)-1]
-		course := Course{Doses: len(doses), First: doses[0].At(), Last: dated(last)[0]}
-		if last.Drug() == "" && drugs[last.ID] != "" {
-			course.Last.Text += " (" + drugs[last.ID] + ")"
+	for _, given := range patient.Courses {
+		last := given.Doses[len(given.Doses)-1]
+		course := Course{Doses: len(given.Doses), First: given.Doses[0].At(), Last: dated(last)[0]}
+		if last.Drug() == "" && given.Drug != "" {
+			course.Last.Text += " (" + given.Drug + ")"
 		}
 		paper.Courses = append(paper.Courses, course)
 	}
@@ -95,37 +94,4 @@ func standing(timeline []*clinic.Record, kind string) []*clinic.Record {
 
 func inOrderOfCare(records []*clinic.Record) []*clinic.Record {
 	return slices.SortedStableFunc(slices.Values(records), func(a, b *clinic.Record) int { return cmp.Compare(a.At(), b.At()) })
-}
-
-// drugsGiven has the drug of each dose that was given. A dose that names only its order is of that order's drug.
-func drugsGiven(patient *clinic.Patient) map[event.ID]string {
-	ordered := map[event.ID]string{}
-	for _, order := range patient.Orders {
-		ordered[order.ID] = order.Drug
-	}
-	drugs := map[event.ID]string{}
-	for _, dose := range patient.Doses {
-		if dose.Given {
-			drugs[dose.ID] = cmp.Or(dose.Drug, ordered[dose.Order])
-		}
-	}
-	return drugs
-}
-
-// dosesByDrug groups the doses that were given, each drug's in order of care. One whose drug is not known stands alone.
-func dosesByDrug(patient *clinic.Patient, drugs map[event.ID]string) (groups [][]*clinic.Record) {
-	groupOf := map[string]int{}
-	for _, r := range inOrderOfCare(standing(patient.Timeline, clinic.KindDose)) {
-		name, given := drugs[r.ID]
-		if !given {
-			continue
-		}
-		drug := clinic.KeyOf(name)
-		if _, met := groupOf[drug]; !met || drug == "" {
-			groupOf[drug] = len(groups)
-			groups = append(groups, nil)
-		}
-		groups[groupOf[drug]] = append(groups[groupOf[drug]], r)
-	}
-	return groups
 }

@@ -71,7 +71,7 @@ func patient(p clinic.Summary, replaces []string) object {
 		}},
 		{"gender", cmp.Or(clinic.SexOf(p.Sex), otherGenders[clinic.Fold(p.Sex)])},
 		{"birthDate", when(isDate(p.Born), p.Born)},
-		{"deceasedBoolean", when(clinic.Fold(p.Discharged) == "died", true)},
+		{"deceasedBoolean", when(p.Discharged == clinic.OutcomeDied, true)},
 		{"link", links},
 	})
 }
@@ -95,7 +95,7 @@ func encounters(p clinic.Summary, stays []clinic.Stay) (all []object) {
 		}
 		then := p
 		if i < len(stays)-1 {
-			then = clinic.Summary{Key: p.Key, Discharged: cmp.Or(stay.Discharge.Field("outcome"), "discharged")}
+			then = clinic.Summary{Key: p.Key, Discharged: stay.Discharge.Outcome()}
 			then.Complaint = stay.Arrival.Field("complaint")
 		}
 		all = append(all, encounter(id, then, stayPeriod(stay, then.Discharged != "")))
@@ -117,6 +117,8 @@ func encounter(id string, p clinic.Summary, period object) object {
 	switch {
 	case p.MergedInto != "":
 		status = "entered-in-error" // the stay is the surviving patient's, and must count once
+	case p.Withdrawn:
+		status = "entered-in-error"
 	case p.Discharged != "":
 		status = "finished"
 	}

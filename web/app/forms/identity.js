@@ -43,7 +43,11 @@ async function wardWarnings({ ward }) {
 async function takenWarning(key) {
   const chart = await call("chart", { key, lines: 0 });
   const who = dotted(nameOf(chart), chart.sex, chart.age && `age ${chart.age}`);
-  const effect = chart.discharged ? `(discharged: ${chart.discharged}). This admits them again` : "and is in use";
+  const returns =
+    chart.discharged === "died"
+      ? "This does not admit them: if they are alive, correct the death"
+      : "This admits them again";
+  const effect = chart.discharged ? `(discharged: ${chart.discharged}). ${returns}` : "and is in use";
   return `${key} already belongs to ${who} ${effect}. For anyone else, use another wristband.`;
 }
 

@@ -65,7 +65,10 @@ function standing(paper) {
 function identity(paper) {
   const { keys, key, sex, age, born, blood_group, group_withheld, allergies, triage } = paper;
   const group = group_withheld ? "blood group in doubt" : blood_group && `blood group ${blood_group}`;
-  const listed = allergies.map(({ substance, reaction }) => (reaction ? `${substance} (${reaction})` : substance));
+  const listed = allergies.map(({ substance, reaction, severity }) => {
+    const effect = [reaction, severity].filter(Boolean).join(", ");
+    return effect ? `${substance} (${effect})` : substance;
+  });
   return h(
     "div",
     { class: "heading" },

@@ -1,0 +1,77 @@
+package clinic
+
+// Paperwork follows care, so a discharge is often dated before the registration that it ends was typed. Only what was
+// written after a discharge can bring the patient back.
+
+// holdBackDischarges puts each backdated discharge after the arrivals that were written before it. It reports whether
+// it moved any.
+func (w *passage) holdBackDischarges() (moved bool) {
+	firstOfBand := map[*Record]bool{}
+	known := map[string]bool{}
+	for _, r := range w.ordered {
+		firstOfBand[r] = !known[r.band()]
+		known[r.band()] = true
+	}
+	registered := false
+	for i, discharge := range w.ordered {
+		registered = registered || discharge.Kind == KindRegister
+		if discharge.Kind != KindDischarge || !discharge.doneEarlier() {
+			continue
+		}
+		passed, ended := w.writtenBefore(discharge, w.ordered[i+1:min(i+1+reach(len(w.ordered)), len(w.ordered))], firstOfBand)
+		switch {
+		case len(passed) == 0:
+		case registered && ended && !discharge.Died(): // an earlier stay, copied from paper
+		case registered && !discharge.Died() && mayEndEarlierStay(discharge, w.ordered[i-1], passed):
+			w.doubtful = append(w.doubtful, discharge)
+		default:
+			for _, r := range passed {
+				discharge.notBefore = max(discharge.notBefore, r.careTime()+1)
+			}
+			moved = true
+		}
+	}
+	return moved
+}
+
+// writtenBefore gives the arrivals that are dated after a discharge and were written before it. It stops at another
+// discharge that had ended them by then, and says so.
+func (w *passage) writtenBefore(discharge *Record, later history, firstOfBand map[*Record]bool) (passed history, ended bool) {
+	for _, r := range later {
+		unaware := r.band() == discharge.band() && !w.wroteAfter(r, discharge) && r.Written() <= discharge.Written()
+		switch {
+		case !unaware && !w.wroteAfter(discharge, r):
+		case r.arrives(firstOfBand[r]):
+			passed = append(passed, r)
+		case r.Kind == KindDischarge && len(passed) > 0:
+			return passed, true
+		}
+	}
+	return passed, false
+}
+
+// mayEndEarlierStay reports whether a discharge is dated between two registrations that each say that the patient came.
+// It could then end either stay, unless the first had ended already and is the further off.
+func mayEndEarlierStay(discharge, previous *Record, passed history) bool {
+	for _, r := range passed.of(KindRegister) {
+		if r.admits() || r.band() != previous.band() {
+			return previous.Kind != KindDischarge || discharge.At()-previous.careTime() < r.careTime()-discharge.At()
+		}
+	}
+	return false
+}
+
+// unsettled gives the doubtful discharges that no later change of place has been written knowing.
+func (w *passage) unsettled() (open history) {
+	recent := w.changes[max(len(w.changes)-leastReach, 0):]
+	for _, discharge := range w.doubtful {
+		settled := false
+		for _, r := range recent {
+			settled = settled || r.careTime() > discharge.careTime() && w.wroteAfter(r, discharge)
+		}
+		if !settled {
+			open = append(open, discharge)
+		}
+	}
+	return open
+}

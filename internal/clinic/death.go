@@ -1,0 +1,95 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// OutcomeDied is what a Summary's Discharged says of any death, however its record puts that.
+const OutcomeDied = "died"
+
+// The words for a death, and for where the dead are taken, as Fold gives them.
+var (
+	deathWords    = []string{OutcomeDied, "dead", "death", "deceased", "expired", "decede", "decedee", "deces", "fallecido", "fallecida", "muerto", "muerta"}
+	mortuaryWords = []string{"mortuar", "morgue", "مشرح"}
+)
+
+// Died reports whether the record is of a death. Only correcting it undoes that.
+func (r *Record) Died() bool {
+	return r.Kind == KindDischarge && slices.Contains(deathWords, Fold(r.Field("outcome")))
+}
+
+// Outcome is how a discharge says that a stay ended.
+func (r *Record) Outcome() string {
+	if r.Died() {
+		return OutcomeDied
+	}
+	return cmp.Or(r.Field("outcome"), "discharged")
+}
+
+// afterDeath raises the last record that suggests that a dead patient is alive. Each ward that one names is told.
+func (in *inbox) afterDeath(p person, sum *Summary) {
+	w := p.passage()
+	if w.death == nil {
+		return
+	}
+	signs := w.openElsewhere()
+	for _, r := range p.history {
+		if r.stands() && in.site.suggestsLife(r) && w.followsDeath(r) {
+			signs = append(signs, r)
+		}
+	}
+	if len(signs) == 0 {
+		return
+	}
+	in.raise(AlertDeath, "This patient is recorded as dead, and another record suggests that they are alive. If they are, correct the death",
+		history{w.death, signs.last()}, (*Record).Describe)
+	wards := signs.of(KindRegister, KindMove).values(func(r *Record) string { return r.Field("ward") })
+	sum.Claimed = slices.DeleteFunc(wards, func(ward string) bool { return ward == "" })
+}
+
+// followsDeath is false of what the death's author had seen, which is often typed after the time that the death gives.
+func (w *passage) followsDeath(r *Record) bool {
+	return !r.doneEarlier() && w.wroteAfter(r, w.death) || r.careTime() > w.death.At() && !w.wroteAfter(w.death, r)
+}
+
+// openElsewhere gives the last change of each wristband that was merged with a dead patient's while its own stay lasted.
+func (w *passage) openElsewhere() (open history) {
+	met := map[string]bool{}
+	for _, r := range slices.Backward(w.ordered) {
+		if !met[r.band()] && r.Kind != KindDischarge && !toMortuary(r) && !w.isAbout(w.death, r.band()) {
+			open = append(open, r)
+		}
+		met[r.band()] = true
+	}
+	return open
+}
+
+func (s Site) suggestsLife(r *Record) bool {
+	switch r.Kind {
+	case KindRegister:
+		return r.arrives(false) && !toMortuary(r)
+	case KindMove:
+		return !toMortuary(r) && (s.Staffed == nil || r.Field("ward") == "" || s.Staffed(r.Field("ward")))
+	case KindDischarge:
+		return !r.Died()
+	case KindTriage:
+		return category(r) != "black"
+	case KindVitals:
+		return slices.ContainsFunc([]string{"pulse", "systolic", "resp"}, func(sign string) bool {
+			n, _ := r.Number(sign)
+			return n > 0
+		})
+	case KindOrder:
+		return r.Field("stop") == ""
+	case KindDose:
+		return r.Given()
+	}
+	return r.Kind == KindTransfusion || r.Kind == KindSurgery && r.Field("addendum_to") == ""
+}
+
+func toMortuary(r *Record) bool {
+	place := Fold(r.Field("ward") + " " + r.Field("bed"))
+	return slices.ContainsFunc(mortuaryWords, func(word string) bool { return strings.Contains(place, word) })
+}

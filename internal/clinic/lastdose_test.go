@@ -1,0 +1,79 @@
+package clinic_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestANewOrderKnowsTheLastDoseOfItsDrug(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind, body, route string
+		waits             bool
+	}{
+		"corrected":              {"correction", `{"target":%q}`, "IV", true},
+		"stopped":                {"drug_order", `{"stop":%q}`, "IV", true},
+		"left open":              {"note", `{"about":%q}`, "IV", true},
+		"switched":               {"drug_order", `{"stop":%q}`, "IM", true},
+		"another route, besides": {"note", `{"about":%q}`, "eye", false},
+	} {
+		s := clinictest.New()
+		first := s.Write(1, "P", "drug_order", `{"drug":"Gentamycin sulfate","dose":"400 mg","route":"IV","every_h":24}`)
+		given := s.Now
+		s.Write(1, "P", "drug_dose", `{"order":%q,"due":1}`, first)
+		s.Write(1, "P", c.kind, c.body, first)
+		due := s.Now
+		if c.waits {
+			due = given.Add(day)
+		}
+		s.Write(1, "P", "drug_order", `{"drug":"gentamicin","dose":"320 mg","route":%q,"every_h":24}`, c.route)
+		p := patient(t, s, "P")
+		o := p.Orders[len(p.Orders)-1]
+		equal(t, name, []int64{o.LastDose, o.DueAt}, []int64{given.UnixMilli(), due.UnixMilli()})
+		mentions(t, name, []string{warnings(t, s, "drug_dose", `{"order":%q}`, o.ID)}, "This dose is early")
+
+		p.KnownSince(o.Time)
+		equal(t, name+", while the dose may be missing", p.Orders[len(p.Orders)-1].DosesUnknown, true)
+	}
+}
+
+func TestTwoCoursesSideBySideDoNotPutEachOtherOff(t *testing.T) {
+	s := clinictest.New()
+	morning := s.Write(1, "P", "drug_order", `{"drug":"insulin","dose":"10 U","every_h":24}`)
+	evening := s.Write(1, "P", "drug_order", `{"drug":"insulin","dose":"6 U","every_h":24}`)
+	due := s.Now.Add(day).UnixMilli()
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, evening)
+	s.Now = s.Now.Add(12 * time.Hour)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, morning)
+	equal(t, "the evening's", patient(t, s, "P").Orders[1].DueAt, due)
+}
+
+func TestAMergeRaisesWhatWouldHaveBeenWarnedOf(t *testing.T) {
+	const morphine = `{"drug":"morphine","dose":"5 mg","every_h":4}`
+	s := clinictest.New()
+	first := s.Write(1, "P", "drug_order", morphine)
+	s.Write(1, "P", "allergy", `{"substance":"penicillin"}`)
+	second := s.Write(1, "U", "drug_order", morphine)
+	amoxicillin := s.Write(1, "U", "drug_order", `{"drug":"amoxicillin","every_h":8}`)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, first)
+	s.Write(1, "U P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	equal(t, "alerts", alertKinds(p), []string{"duplicate", "allergy"})
+	equal(t, "the two orders", []int64{p.Orders[1].LastDose, p.Orders[1].DueAt}, []int64{p.Orders[0].LastDose, p.Orders[0].DueAt})
+
+	s.Write(2, "P", "drug_order", `{"stop":%q}`, second)
+	s.Write(2, "P", "drug_order", `{"stop":%q}`, amoxicillin)
+	s.Write(2, "P", "drug_order", morphine)
+	s.Write(2, "P", "drug_order", `{"drug":"ampicillin"}`)
+	equal(t, "after orders that were warned of", alertKinds(patient(t, s, "P")), nil)
+}
+
+func TestADoseThatAnUnseenAllergyForbadeIsRaised(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Write(1, "P", "allergy", `{"substance":"penicillin"}`)
+	s.Write(2, "P", "drug_dose", `{"drug":"amoxicillin"}`)
+	equal(t, "raised", slices.Contains(alertKinds(patient(t, s, "P")), "allergy"), true)
+}

@@ -1,0 +1,165 @@
+package clinic
+
+import (
+	"slices"
+	"time"
+)
+
+// beforeArrival is how long before a patient's return is written their care can be part of the new stay.
+const beforeArrival = 6 * time.Hour
+
+// A Stay is the time from one arrival to its discharge.
+type Stay struct {
+	// Arrival is the first of the records.
+	Arrival *Record
+	// Discharge is the last of the stay's discharges or, before any other, its death. It is nil while the stay lasts.
+	Discharge *Record
+	// Records are the registrations, moves, operations and discharges that stand, in order of care.
+	Records []*Record
+}
+
+// A passage is a patient's way through the hospital. It rests on whereaboutsKinds alone.
+type passage struct {
+	knowledge
+	// ordered has the registrations, moves and discharges, in order of care.
+	ordered history
+	// changes are the moves and discharges, and each return of a patient who had left. That is a registration that
+	// admits them, names a ward, or is under a new wristband. Any other only changes their details.
+	changes history
+	death   *Record
+	returns []comeback
+	// resumed are the moves that settled a dispute over a discharge, and so begin no stay.
+	resumed map[*Record]bool
+	// doubtful are the discharges that may be of an earlier stay than the one that their authors saw.
+	doubtful history
+	lastFor  map[string]*comeback // by band, once worked out
+}
+
+// A comeback is the end of one stay and the start of the next.
+type comeback struct{ discharge, arrival *Record }
+
+// passage is worked out once for each patient.
+func (p person) passage() *passage {
+	if p.way.resumed == nil {
+		*p.way = passage{knowledge: p.knowledge(), resumed: map[*Record]bool{}, lastFor: map[string]*comeback{}}
+		p.way.follow(p.of(KindRegister, KindMove, KindDischarge))
+	}
+	return p.way
+}
+
+func (w *passage) follow(records history) {
+	w.ordered = w.inCareOrder(records)
+	if w.holdBackDischarges() {
+		w.ordered = w.inCareOrder(records)
+	}
+	known := map[string]bool{}
+	var ending *Record // the discharge of the stay in hand
+	first := 0         // of its changes
+	for _, r := range w.ordered {
+		arrives := r.arrives(!known[r.band()])
+		known[r.band()] = true
+		left := len(w.changes) > 0 && w.changes.last().Kind == KindDischarge
+		if r.Kind == KindRegister && (!left || !arrives || w.death != nil) {
+			continue
+		}
+		switch {
+		case r.Died():
+			w.death = r
+		case r.Kind == KindDischarge:
+			ending = r
+		case w.death != nil || ending == nil || !r.comesAfter(ending):
+		case r.Kind == KindMove && w.inDispute(w.changes[first:]):
+			w.resumed[r] = true
+			ending = nil
+		default:
+			w.returns = append(w.returns, comeback{discharge: ending, arrival: r})
+			ending = nil
+			first = len(w.changes)
+		}
+		w.changes = append(w.changes, r)
+	}
+}
+
+// arrives reports whether a record would bring back a patient who had left.
+func (r *Record) arrives(newBand bool) bool {
+	return r.Kind == KindMove || r.Kind == KindRegister && (r.admits() || r.Field("ward") != "" || newBand)
+}
+
+// comesAfter is false of a move by someone who had not heard of a discharge, which is a dispute about that stay.
+func (r *Record) comesAfter(discharge *Record) bool {
+	return r.Kind == KindRegister || r.byOutsider() || r.knew(discharge)
+}
+
+// inDispute reports whether a stay's changes leave a move that its discharge did not replace.
+func (w *passage) inDispute(changes history) bool {
+	current := w.current(changes[max(len(changes)-leastReach, 0):])
+	return len(current.of(KindMove)) > 0
+}
+
+// stays cuts a chart at each return after a discharge.
+func (p person) stays() (stays []Stay) {
+	w := p.passage()
+	arrivals := map[*Record]bool{}
+	for _, back := range w.returns {
+		arrivals[back.arrival] = true
+	}
+	for _, r := range w.inCareOrder(weave(p.of(KindRegister, KindMove, KindDischarge), p.operations())) {
+		if len(stays) == 0 || arrivals[r] {
+			stays = append(stays, Stay{Arrival: r})
+		}
+		stay := &stays[len(stays)-1]
+		stay.Records = append(stay.Records, r)
+		switch {
+		case w.resumed[r]:
+			stay.Discharge = nil
+		case r.Kind == KindDischarge:
+			stay.Discharge = r
+		}
+	}
+	if w.death != nil {
+		stays[len(stays)-1].Discharge = w.death
+	}
+	return stays
+}
+
+// ofThisStay leaves out the records of stays that another has followed.
+func (p person) ofThisStay(h history) history {
+	w := p.passage()
+	if len(w.returns) == 0 {
+		return h
+	}
+	return slices.DeleteFunc(h, func(r *Record) bool { return w.endOf(r) != nil })
+}
+
+// endOf gives the discharge that a record's stay ended with, if the patient has come back since.
+func (w *passage) endOf(r *Record) *Record {
+	back := w.lastReturn(r.band())
+	if back == nil || r == back.arrival || !r.doneEarlier() && w.wroteAfter(r, back.arrival) {
+		return nil
+	}
+	arrived := back.arrival.careTime()
+	earlier := r.careTime() <= back.discharge.careTime() || r.careTime() < arrived-beforeArrival.Milliseconds()
+	if w.wroteAfter(back.discharge, r) {
+		earlier = r.careTime() < arrived || !r.doneEarlier() && !back.discharge.doneEarlier()
+	}
+	if !earlier {
+		return nil
+	}
+	return back.discharge
+}
+
+// lastReturn is the last whose discharge was of a wristband. Discharging a duplicate ends nothing on the chart that
+// it is merged with afterwards.
+func (w *passage) lastReturn(band string) *comeback {
+	back, done := w.lastFor[band]
+	if done {
+		return back
+	}
+	for i := len(w.returns) - 1; i >= max(len(w.returns)-leastReach, 0) && back == nil; i-- {
+		if w.isAbout(w.returns[i].discharge, band) {
+			back = &w.returns[i]
+		}
+	}
+	w.lastFor[band] = back
+	return back
+}

@@ -1,0 +1,87 @@
+package clinic
+
+import (
+	"cmp"
+	"slices"
+)
+
+// The app warns only of what a chart has when Record is pressed. This file raises what two people wrote unknown to
+// each other, as they do with no server, or on two wristbands that are merged afterwards.
+
+// unaware reports whether neither record's author had seen the other.
+func (k knowledge) unaware(a, b *Record) bool { return !k.wroteAfter(a, b) && !k.wroteAfter(b, a) }
+
+// secondOrders raises each open order of a drug that had one already.
+func (in *inbox) secondOrders(k knowledge, open history) {
+	keys := drugKeys{}
+	earlier := map[string]history{}
+	for _, r := range open {
+		key := keys.of(r.Drug())
+		others := earlier[key][max(len(earlier[key])-leastReach, 0):]
+		if i := slices.IndexFunc(others, func(other *Record) bool { return k.unaware(other, r) }); i >= 0 && key != "" {
+			in.raise(AlertDuplicate, "One drug has two open orders. Stop one, unless both are meant", history{others[i], r}, (*Record).Describe)
+		}
+		earlier[key] = append(earlier[key], r)
+	}
+}
+
+// againstAllergies raises each open order that matches an allergy, and the last dose of any other drug that does.
+func (in *inbox) againstAllergies(p person, drugs *drugChart) error {
+	const mostComparisons = 20_000
+	check := allergyCheck{knowledge: p.passage().knowledge, in: in, left: mostComparisons, raised: map[string]bool{}}
+	for _, r := range p.of(KindAllergy, KindRegister) {
+		for _, a := range r.Allergies() {
+			check.allergies = append(check.allergies, statedAllergy{a.Substance, r})
+		}
+	}
+	if len(check.allergies) == 0 {
+		return nil
+	}
+	for _, r := range drugs.open() {
+		check.weigh(r, r.Drug(), "An open order matches an allergy. Have it reviewed")
+	}
+	for _, course := range drugs.courses() {
+		if !check.raised[drugKey(course.Drug)] {
+			check.weigh(history(course.Doses).last(), course.Drug, "A drug that was given matches an allergy. Check the patient for a reaction")
+		}
+	}
+	return check.err
+}
+
+type statedAllergy struct {
+	substance string
+	record    *Record
+}
+
+type allergyCheck struct {
+	knowledge
+	in        *inbox
+	allergies []statedAllergy
+	classes   DrugClasses // read only if needed, which it seldom is
+	err       error
+	left      int             // comparisons, after which the chart is too large to check
+	raised    map[string]bool // by drug
+}
+
+func (c *allergyCheck) weigh(r *Record, drug, headline string) {
+	for _, a := range c.allergies {
+		c.left--
+		if c.left < 0 {
+			c.in.cutShort = true
+			return
+		}
+		if c.unaware(a.record, r) && c.clashes(drug, a.substance) {
+			c.raised[drugKey(drug)] = true
+			c.in.raise(AlertAllergy, headline, history{a.record, r}, (*Record).Describe)
+			return
+		}
+	}
+}
+
+func (c *allergyCheck) clashes(drug, substance string) bool {
+	if c.classes == nil && c.err == nil {
+		c.classes, c.err = ParseDrugClasses(cmp.Or(c.in.site.DrugClasses, DefaultDrugClasses))
+	}
+	_, clashes := c.classes.clash(drug, substance)
+	return clashes
+}
