@@ -154,17 +154,26 @@ func (c *chooser) symbolsFor(w *want, coming []Piece, streaming bool) (piece Pie
 	}
 	taken, fresh := c.symbolsOf(h, need, layer)
 	fresh = min(fresh, lacking)
-	return Piece{Holder: h, Spans: need, Layer: layer, Count: taken + fresh, fresh: fresh}, true
+	return Piece{Holder: h, Spans: need, Layer: layer, Count: min(taken+fresh, share.Half), fresh: fresh}, true
 }
 
-// symbolsOf is how many of a holder's symbols have come, and how many more it has.
+// symbolsOf is the most of a holder's symbols that have come for any needed block, and the most that it has yet to give
+// of any. A page can have many blocks, and an answer may have left one out.
 func (p *Planner) symbolsOf(h *Holder, need event.Spans, layer share.Layer) (taken, fresh int) {
-	count := h.symbols(need, layer)
-	if count == 0 {
+	if !h.Ready {
 		return 0, 0
 	}
-	taken = p.library.Taken(need[0].Page(), layer, h.Number)
-	return taken, max(count-taken, 0)
+	for _, holding := range h.Shares {
+		if holding.Layer != layer || !slices.ContainsFunc(need, holding.Spans.Overlaps) {
+			continue
+		}
+		if its := need.Intersect(holding.Spans.Within(need[0].Page())).Minus(h.failedCoded[layer]); len(its) > 0 {
+			least, most := p.library.Taken(its, layer, h.Number)
+			taken = max(taken, most)
+			fresh = max(fresh, min(holding.Count, share.Half)-least)
+		}
+	}
+	return taken, fresh
 }
 
 // best is the holder whose bytes cost the channel least, then the one with the most to give, then the readiest.

@@ -13,9 +13,9 @@ type counting struct {
 	asked int
 }
 
-func (l *counting) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
+func (l *counting) Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int) {
 	l.asked++
-	return l.fakeLibrary.Taken(page, layer, phone)
+	return l.fakeLibrary.Taken(of, layer, phone)
 }
 
 func crowdOf(n int, each func(i int) *Holder) (holders []*Holder) {

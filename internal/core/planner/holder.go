@@ -40,6 +40,11 @@ func (h *Holder) Retry(slicesToo bool) {
 	}
 }
 
+// RetrySymbols forgets that the holder had nothing new of a block.
+func (h *Holder) RetrySymbols(block share.Block) {
+	h.failedCoded[block.Layer] = h.failedCoded[block.Layer].Minus(event.Spans{block.Span})
+}
+
 // Slow reports whether the holder is to be used only for what no other has.
 func (h *Holder) Slow() bool { return h.Slowness > 1 }
 
@@ -65,14 +70,6 @@ func (h *Holder) offer(need event.Spans, level run.Parts) event.Spans {
 		offer = offer.Minus(h.drained)
 	}
 	return offer
-}
-
-// symbols is how many the holder can be asked for, of a layer of some positions in one page.
-func (h *Holder) symbols(need event.Spans, layer share.Layer) int {
-	if !h.Ready || h.failedCoded[layer].Overlaps(need[0]) {
-		return 0
-	}
-	return h.Shares.Count(need, layer)
 }
 
 func (h *Holder) finished(piece Piece, outcome Outcome) {

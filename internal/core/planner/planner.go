@@ -43,8 +43,8 @@ type Library interface {
 	// Symbols is which layer must be decoded next to give a page a level, for which positions, and how many more
 	// symbols that takes. With no positions there is nothing to decode.
 	Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int)
-	// Taken is how many of a phone's symbols have come.
-	Taken(page event.Span, layer share.Layer, phone event.PhoneID) int
+	// Taken is the fewest and the most of a phone's symbols that have come, for any of some positions of one page.
+	Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int)
 }
 
 // Links is how the holders' links stand at this moment.
@@ -110,6 +110,7 @@ type Planner struct {
 	turn       int         // spreads requests among holders that are equally good
 	shortfalls []shortfall // the worst first
 	slicing    int         // how many of the pieces that are on their way are slices
+	stale      bool        // since the last survey, a want has been dropped before it was met
 }
 
 // New makes a planner with nothing to do.
@@ -206,8 +207,18 @@ func (p *Planner) Done(piece Piece, outcome Outcome) {
 
 // Review drops those of a page's wants for which no ready holder has anything more.
 func (p *Planner) Review(page event.Span) {
-	p.queue = slices.DeleteFunc(p.queue, func(w *want) bool { return w.page == page && p.spent(w) })
+	p.queue = slices.DeleteFunc(p.queue, func(w *want) bool {
+		spent := w.page == page && p.spent(w)
+		if spent && w.stage != Spare && len(p.need(page, w.levels[0])) > 0 {
+			p.stale = true
+		}
+		return spent
+	})
 }
+
+// Stale reports whether a want has run out before it was met. Each goes by one form, plain or coded, so only a survey
+// can tell whether the rest is to be had in the other.
+func (p *Planner) Stale() bool { return p.stale }
 
 // Stage is that of the most urgent want. With none, it is Spare.
 func (p *Planner) Stage() Stage {

@@ -61,8 +61,9 @@ func (l *fakeLibrary) Symbols(page event.Span, level run.Parts) (layer share.Lay
 	return layer, event.Spans{page}.Minus(l.Has(page, level)), lacking
 }
 
-func (l *fakeLibrary) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
-	return l.taken[taking{page, layer, phone}]
+func (l *fakeLibrary) Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int) {
+	taken := l.taken[taking{of[0].Page(), layer, phone}]
+	return taken, taken
 }
 
 func (l *fakeLibrary) take(piece Piece) {

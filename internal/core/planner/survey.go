@@ -110,6 +110,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.Wired })
 	p.queue = nil
 	p.shortfalls = nil
+	p.stale = false
 	pieces := slices.Collect(extent.ByPage())
 	lacking := func(piece event.Span) bool { return !p.library.Has(piece.Page(), run.Whole).Covers(piece) }
 	lackingLarge := func(piece event.Span) bool { return len(p.need(piece.Page(), LargeLevel)) > 0 }
@@ -214,7 +215,10 @@ func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 		short = lacking - all
 	}
 	if !w.coded && short > 0 && !plain {
-		p.shortfalls = append(p.shortfalls, shortfall{page: w.page, level: level, phones: phonesFor(short, coded, layer, holders)})
+		// If no phone has shown a share of this layer, what is missing may be large bodies, which are counted apart.
+		if phones := phonesFor(short, coded, layer, holders); phones > 0 {
+			p.shortfalls = append(p.shortfalls, shortfall{page: w.page, level: level, phones: phones})
+		}
 		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
 			p.queue = append(p.queue, spare)
 		}

@@ -72,7 +72,7 @@ func NewFetcher(cfg Config) *Fetcher {
 func (f *Fetcher) Resurvey() { f.surveyDue = true }
 
 // Stale reports whether that has been noted since the last survey.
-func (f *Fetcher) Stale() bool { return f.surveyDue }
+func (f *Fetcher) Stale() bool { return f.surveyDue || f.Planner.Stale() }
 
 // SurveyedAt is when the last survey was made.
 func (f *Fetcher) SurveyedAt() time.Duration { return f.surveyedAt }
@@ -80,11 +80,11 @@ func (f *Fetcher) SurveyedAt() time.Duration { return f.surveyedAt }
 // TimeToSurvey reports whether the caller should call Survey. An idle planner is told of a change at once.
 func (f *Fetcher) TimeToSurvey(now time.Duration) bool {
 	if !f.Planner.Busy() {
-		return f.surveyDue
+		return f.Stale()
 	}
 	pages := f.History.Extent.Len() / f.PageSize
 	pause := SurveyEvery * time.Duration(1+len(f.Clients.All)/holdersPerPause+pages/pagesPerPause)
-	if !f.surveyDue {
+	if !f.Stale() {
 		pause *= quietSurveys
 	}
 	return now-f.surveyedAt >= pause
@@ -109,7 +109,7 @@ func (f *Fetcher) Survey(now time.Duration) {
 // Busy reports whether any history that is within reach has still to be fetched or decoded.
 func (f *Fetcher) Busy() bool { return f.Planner.Busy() || f.decoding > 0 || f.History.Ledger.Behind() }
 
-// NoteShares takes a phone's report of its shares. Only those show that a missing position is of a large body.
+// NoteShares takes a phone's shares, as its report or its file shows them. Only those show that a missing position is of a large body.
 func (f *Fetcher) NoteShares(shares share.Holdings) {
 	if coded := shares.Layer(share.Large); len(coded) > 0 {
 		f.codedLarge = f.codedLarge.Union(coded)
@@ -148,6 +148,6 @@ func (f *Fetcher) Keep(r run.Run) (Kept, error) {
 	if added && (it.Parts.Has(run.Whole|run.Apart) || len(f.stranded(page)) > 0) {
 		f.Resurvey()
 	}
-	f.dropNeedlessSymbols(it)
+	f.Pile.Drop(page, f.needless)
 	return kept, nil
 }

@@ -28,8 +28,8 @@ func (l library) Shortage(page event.Span) *run.Shortage { return l.History.Ledg
 
 func (l library) Stamped(page event.Span) (int64, bool) { return l.History.StampedAt(page) }
 
-func (l library) Taken(page event.Span, layer share.Layer, phone event.PhoneID) int {
-	return l.Pile.Taken(page, layer, phone)
+func (l library) Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int) {
+	return l.Pile.Taken(of, layer, phone)
 }
 
 // Has is the positions of a page that need not be fetched at a level. The bodies that a page holds apart are left to a

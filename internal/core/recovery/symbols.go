@@ -15,8 +15,8 @@ import (
 // mostBlocks is how many one page has, if it is all large bodies and has been sealed twice.
 const mostBlocks = 2 * history.MaxPageBytes / run.LargeBody
 
-// symbolSpans is what a phone is asked for, to get a piece. A page that was sealed in parts has several blocks, and a
-// phone's symbols of a page are taken only once, so all of them come together. Large bodies come only as they are needed.
+// symbolSpans is what a phone is asked for, to get a piece. A page that was sealed in parts has several blocks, and
+// all of them come together. Large bodies come only as they are needed.
 func symbolSpans(piece planner.Piece) event.Spans {
 	if piece.Layer == share.Large {
 		return piece.Spans
@@ -46,7 +46,7 @@ func (f *Fetcher) TakeSymbols(now time.Duration, from event.PhoneID, piece plann
 	}
 	for _, sh := range shares[:min(len(shares), mostBlocks)] {
 		asked := sh.Block.Layer == piece.Layer && symbolSpans(piece).Overlaps(sh.Block.Span)
-		if asked && !f.History.Void.Overlaps(sh.Block.Span) && f.Pile.Add(now, from, sh, f.History.Roster) {
+		if asked && !f.History.Void.Overlaps(sh.Block.Span) && !f.needless(sh.Block) && f.Pile.Add(now, from, sh, f.History.Roster) {
 			added = true
 		}
 	}
@@ -73,15 +73,12 @@ func (f *Fetcher) stranded(page event.Span) []share.Block {
 	})
 }
 
-// dropNeedlessSymbols follows the storing of a run.
-func (f *Fetcher) dropNeedlessSymbols(it runstore.Item) {
-	page := it.Span.Page()
-	if it.Parts.Has(run.Whole) && len(f.History.Extent.Within(page).Minus(event.Spans{it.Span})) == 0 {
-		f.Pile.Clear(page)
-	}
-	if it.IsLarge() && len(f.codedLarge.Within(page).Minus(runstore.Sum(f.History.Runs.InPage(page)).Whole)) == 0 {
-		f.Pile.ClearLarge(page)
-	}
+// needless reports whether one stored run has all that a block would decode to.
+func (f *Fetcher) needless(block share.Block) bool {
+	return slices.ContainsFunc(f.History.Runs.InPage(block.Span.Page()), func(it runstore.Item) bool {
+		leftOut := block.Layer == share.Large && it.Omitted().Overlaps(block.Span)
+		return it.Parts.Has(run.Whole) && it.Span.Covers(block.Span) && !leftOut
+	})
 }
 
 // Decoded is what a block's symbols came to. Its run is not to be believed until FinishDecoding says so.
@@ -95,6 +92,7 @@ type Decoded struct {
 // symbols that are waiting for more phones. The caller passes each job's result to FinishDecoding.
 func (f *Fetcher) Decode(now time.Duration) (jobs []func() Decoded) {
 	f.Pile.Park(now)
+	f.Pile.Unshelve(now)
 	for _, block := range f.Pile.Full() {
 		if f.decoding >= f.Workers {
 			break
@@ -118,19 +116,28 @@ type Verdict int
 
 // The verdicts.
 const (
-	Genuine  Verdict = iota // the caller should keep it
+	Genuine  Verdict = iota // it was given to be kept
 	Excluded                // a server of the site sealed it, and has been revoked
 	Spoiled                 // some symbols were wrong, so more will be asked for, with proofs
 )
 
-// FinishDecoding judges a decoded run. The seal is the proof, as it is for a plain copy.
-func (f *Fetcher) FinishDecoding(result Decoded) Verdict {
+// FinishDecoding judges a decoded run, and has it kept if it is genuine. The seal is the proof, as it is for a plain copy.
+// Other bodies cannot be stored while the disk fails to read their essentials, and their symbols then stay.
+func (f *Fetcher) FinishDecoding(result Decoded, keep func(run.Run) (added bool, err error)) Verdict {
 	f.decoding--
+	f.Resurvey()
 	if result.err == nil && f.History.Genuine(result.Run) {
+		if _, err := keep(result.Run); err != nil {
+			f.Pile.Decoded(result.Block, share.ErrUnstored)
+			return Genuine
+		}
 		f.Pile.Decoded(result.Block, nil)
+		f.Pile.Drop(result.Block.Span.Page(), f.needless)
 		return Genuine
 	}
-	f.Resurvey()
+	for _, h := range f.Clients.All { // the pile may now want what it had no use for
+		h.RetrySymbols(result.Block)
+	}
 	if result.err != nil {
 		f.Pile.Decoded(result.Block, result.err)
 		return Spoiled

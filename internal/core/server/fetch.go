@@ -124,10 +124,7 @@ func (s *Server) decodeSymbols() {
 }
 
 func (s *Server) onDecoded(result recovery.Decoded) {
-	switch s.rebuild.fetcher.FinishDecoding(result) {
-	case recovery.Genuine:
-		_, _ = s.keep(result.Run) // if its index has gone meanwhile, the page is fetched again
-	case recovery.Excluded:
+	if s.rebuild.fetcher.FinishDecoding(result, s.keep) == recovery.Excluded {
 		s.rebuild.salvager.NoteSealedLate(result.Block.Span)
 	}
 	s.rebuild.planner.Review(result.Block.Span.Page())

@@ -21,16 +21,18 @@ const (
 	parkAfter = 2 * time.Second
 )
 
-// errUnread is returned when symbols that were waiting on the disk cannot be read back.
-var errUnread = errors.New("symbols that were put aside cannot be read")
+// ErrUnstored is given to Decoded for a block that has decoded, and whose run could not be stored.
+var ErrUnstored = errors.New("the decoded run could not be stored")
 
 // A Pile is the symbols that a server has fetched and not yet decoded. They wait on its disk, across restarts, for as
 // long as it takes the other phones to come.
 type Pile struct {
-	store store.Store
-	pages map[pageLayer]*gathered
-	fresh []arrival // the shares that are only in memory, the oldest first
-	full  []*heap   // those that may have enough to decode
+	store        store.Store
+	pages        map[pageLayer]*gathered
+	fresh        []arrival // the shares that are only in memory, the oldest first
+	full         []*heap   // those that may have enough to decode
+	shelf        []*heap   // those with shares that the disk has failed to read
+	shelfEmptyAt time.Duration
 }
 
 type pageLayer struct {
@@ -41,8 +43,10 @@ type pageLayer struct {
 // gathered is what has come of one layer of one page.
 type gathered struct {
 	heaps []*heap
-	taken map[event.PhoneID]int // how many symbols each phone has given; they are not asked for again
-	width int                   // of the symbols that came last, or zero
+	// taken is how many symbols of each block each phone has given. They are not asked for again. That holds even once
+	// they are gone, or a block that decodes to nothing of use would be fetched for ever.
+	taken map[event.PhoneID]map[Block]int
+	width int // of the symbols that came last, or zero
 	// suspect is set once symbols have failed to decode. From then on only shares with a good proof count.
 	suspect bool
 }
@@ -51,6 +55,7 @@ type gathered struct {
 type heap struct {
 	block    Block
 	shares   map[event.PhoneID]*piled
+	shelved  map[event.PhoneID]int // the length of each share that is on the shelf
 	needed   int
 	decoding bool
 	unproved bool // it has taken a share with no proof
@@ -143,12 +148,14 @@ func (g *gathered) heapOf(block Block) *heap {
 func (p *Pile) heapFor(block Block) (*gathered, *heap) {
 	g := p.of(block)
 	if g == nil {
-		g = &gathered{taken: map[event.PhoneID]int{}}
+		g = &gathered{taken: map[event.PhoneID]map[Block]int{}}
 		p.pages[pageLayer{block.Span.Page(), block.Layer}] = g
 	}
 	h := g.heapOf(block)
 	if h == nil {
-		h = &heap{block: block, shares: map[event.PhoneID]*piled{}, doubted: map[event.PhoneID]int{}, needed: K}
+		h = &heap{block: block, shares: map[event.PhoneID]*piled{}, needed: K}
+		h.doubted = map[event.PhoneID]int{}
+		h.shelved = map[event.PhoneID]int{}
 		g.heaps = append(g.heaps, h)
 	}
 	return g, h
@@ -158,9 +165,15 @@ func (p *Pile) heapFor(block Block) (*gathered, *heap) {
 func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
 	g, h := p.heapFor(block)
 	p.drop(h, phone)
+	if h.shelved[phone] <= s.count {
+		p.dropShelved(h, phone)
+	}
 	h.shares[phone] = s
 	h.unproved = h.unproved || !g.suspect
-	g.taken[phone] = max(g.taken[phone], s.count)
+	if g.taken[phone] == nil {
+		g.taken[phone] = map[Block]int{}
+	}
+	g.taken[phone][block] = s.count
 	p.grown(h)
 	return h
 }
@@ -242,12 +255,28 @@ func (p *Pile) Width(page event.Span, layer Layer) int {
 	return 0
 }
 
-// Taken is how many of a phone's symbols have come for a page.
-func (p *Pile) Taken(page event.Span, layer Layer, phone event.PhoneID) int {
-	if g := p.pages[pageLayer{page, layer}]; g != nil {
-		return g.taken[phone]
+// Taken is the fewest and the most of a phone's symbols that have come, for any of some positions of one page.
+func (p *Pile) Taken(of event.Spans, layer Layer, phone event.PhoneID) (least, most int) {
+	g := p.pages[pageLayer{of[0].Page(), layer}]
+	if g == nil || len(g.taken[phone]) == 0 {
+		return 0, 0
 	}
-	return 0
+	taken := g.taken[phone]
+	left := of
+	for _, block := range slices.SortedFunc(maps.Keys(taken), func(a, b Block) int { return taken[b] - taken[a] }) {
+		if !of.Overlaps(block.Span) {
+			continue
+		}
+		most = max(most, taken[block])
+		if len(left) > 0 || taken[block] == 0 { // one that is to be asked for again may be a second seal of the same positions
+			least = taken[block]
+		}
+		left = left.Minus(event.Spans{block.Span})
+	}
+	if len(left) > 0 {
+		return 0, most
+	}
+	return least, most
 }
 
 // Lacks is how many more symbols it would take to decode all of some positions of one page. Where a page has been
@@ -305,25 +334,27 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 			parked[i] = h.key(phone)
 		}
 	}
-	counted := len(held)
+	var doubted []Held
+	doubtedKeys := map[int]string{}
 	if h.guessing {
-		for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
-			parked[len(held)] = h.doubtedKey(phone)
-			held = append(held, Held{Phone: phone})
+		for i, phone := range slices.Sorted(maps.Keys(h.doubted)) {
+			doubtedKeys[i] = h.doubtedKey(phone)
+			doubted = append(doubted, Held{Phone: phone})
 		}
 	}
 	return func() (run.Run, error) {
-		for i, key := range parked {
-			if pack.Load(p.store, key, &held[i].Share) == nil && held[i].Share.Valid() {
-				continue
-			}
-			if i < counted {
-				return run.Run{}, errUnread
-			}
-			held[i].Share = Share{}
+		var g Gathering
+		var unread unreadError
+		g.Proved, unread.counted = p.readBack(held, parked)
+		if len(unread.counted) > 0 {
+			return run.Run{}, unread
 		}
-		doubted := slices.DeleteFunc(held[counted:], func(h Held) bool { return !h.Share.Valid() })
-		return Gathering{Proved: held[:counted], Doubted: doubted}.Decode()
+		g.Doubted, unread.doubted = p.readBack(doubted, doubtedKeys)
+		r, err := g.Decode()
+		if err != nil && len(unread.doubted) > 0 {
+			return run.Run{}, unread
+		}
+		return r, err
 	}
 }
 
@@ -333,9 +364,12 @@ func (p *Pile) Decoded(block Block, err error) {
 	h := g.heapOf(block)
 	h.decoding = false
 	failedGuess := h.guessing && err != nil
+	unread, someUnread := errors.AsType[unreadError](err)
 	switch {
-	case errors.Is(err, errUnread):
-		p.askAgain(g, h)
+	case errors.Is(err, ErrUnstored): // the symbols were right, and their phones may not come again
+		h.untried = true
+	case someUnread:
+		p.shelve(g, h, unread)
 	case h.unproved && (failedGuess || errors.Is(err, ErrSpoiled)):
 		g.suspect = true
 		p.askAgain(g, h)
@@ -355,8 +389,9 @@ func (p *Pile) Decoded(block Block, err error) {
 func (p *Pile) askAgain(g *gathered, h *heap) {
 	for _, phone := range slices.Sorted(maps.Keys(h.shares)) {
 		p.drop(h, phone)
-		delete(g.taken, phone)
+		g.taken[phone][h.block] = 0
 	}
+	p.clearShelf(h)
 	h.needed = K
 	h.unproved = false
 	h.untried = true
@@ -369,26 +404,29 @@ func (p *Pile) discard(g *gathered, h *heap) {
 	for _, phone := range slices.Sorted(maps.Keys(h.doubted)) {
 		p.dropDoubted(h, phone)
 	}
+	p.clearShelf(h)
 	g.heaps = slices.DeleteFunc(g.heaps, func(other *heap) bool { return other == h })
 }
 
-// Clear drops the symbols of a page that has come whole.
-func (p *Pile) Clear(page event.Span) { p.clear(page, Layers[:]...) }
-
-// ClearLarge drops those of its large bodies, once they have all come.
-func (p *Pile) ClearLarge(page event.Span) { p.clear(page, Large) }
-
-func (p *Pile) clear(page event.Span, layers ...Layer) {
-	for _, layer := range layers {
+// Drop forgets those of a page's blocks that pass a test, but for any that is being decoded.
+func (p *Pile) Drop(page event.Span, needless func(Block) bool) {
+	for layer := range LayerCount {
 		g := p.pages[pageLayer{page, layer}]
-		if g == nil || slices.ContainsFunc(g.heaps, func(h *heap) bool { return h.decoding }) {
+		if g == nil {
 			continue
 		}
-		cleared := slices.Clone(g.heaps)
-		for _, h := range cleared {
-			p.discard(g, h)
+		for _, h := range slices.Clone(g.heaps) {
+			if !h.decoding && needless(h.block) {
+				p.discard(g, h)
+				p.full = slices.DeleteFunc(p.full, func(other *heap) bool { return other == h })
+			}
 		}
-		p.full = slices.DeleteFunc(p.full, func(h *heap) bool { return slices.Contains(cleared, h) })
-		delete(p.pages, pageLayer{page, layer})
+		maps.DeleteFunc(g.taken, func(_ event.PhoneID, taken map[Block]int) bool {
+			maps.DeleteFunc(taken, func(block Block, _ int) bool { return needless(block) })
+			return len(taken) == 0
+		})
+		if len(g.heaps)+len(g.taken) == 0 {
+			delete(p.pages, pageLayer{page, layer})
+		}
 	}
 }

@@ -15,13 +15,18 @@ func decodeFull(p *Pile) error {
 	return err
 }
 
+func mostTaken(p *Pile, span event.Span, phone event.PhoneID) int {
+	_, most := p.Taken(event.Spans{span}, Rest, phone)
+	return most
+}
+
 func TestSymbolsWaitOnDiskAcrossARestartUntilTheRestCome(t *testing.T) {
 	disk, held := memstore.New(), sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half)
 	span, p := held[0].Share.Block.Span, OpenPile(disk)
 	p.Add(0, held[0].Phone, held[0].Share, nil)
 	p.Park(parkAfter)
 	p = OpenPile(disk)
-	if lacks := p.Lacks(event.Spans{span}, Rest); lacks != K-Half || p.Taken(span, Rest, held[0].Phone) != Half {
+	if lacks := p.Lacks(event.Spans{span}, Rest); lacks != K-Half || mostTaken(p, span, held[0].Phone) != Half {
 		t.Fatalf("after a restart, %d symbols are lacking", lacks)
 	}
 	p.Add(0, held[1].Phone, held[1].Share, nil)
@@ -37,7 +42,7 @@ func TestAfterASpoiledBlockOnlyProvedSharesAreTaken(t *testing.T) {
 	for _, h := range held[:2] {
 		p.Add(0, h.Phone, h.Share, keys)
 	}
-	if err := decodeFull(p); !errors.Is(err, ErrSpoiled) || !p.Suspect(span, Rest) || p.Taken(span, Rest, held[1].Phone) != 0 {
+	if err := decodeFull(p); !errors.Is(err, ErrSpoiled) || !p.Suspect(span, Rest) || mostTaken(p, span, held[1].Phone) != 0 {
 		t.Fatalf("decoding gave %v, and the good phone is not asked again", err)
 	}
 	for i, h := range held {
@@ -62,7 +67,7 @@ func TestEachSpoiledSealOfAPageIsAskedForAgain(t *testing.T) {
 	errFirst := decodeFull(p)
 	p.Add(0, first[1].Phone, first[1].Share, keys)
 	errSecond := decodeFull(p)
-	if taken := p.Taken(resealed.Seal.Span(), Rest, first[1].Phone); errFirst == nil || errSecond == nil || taken != 0 {
+	if taken, _ := p.Taken(event.Spans{resealed.Seal.Span()}, Rest, first[1].Phone); errFirst == nil || errSecond == nil || taken != 0 {
 		t.Errorf("after %v and %v, the honest phone's share of the second seal is not asked for again", errFirst, errSecond)
 	}
 }
@@ -99,7 +104,7 @@ func TestSymbolsThatCannotBeReadBackAreAskedForAgain(t *testing.T) {
 			p.Add(0, h.Phone, h.Share, oneKey{signerOf(1).Secret.Key()})
 		}
 		p.Park(parkAfter)
-		if err := decodeFull(p); err == nil || p.Taken(span, Rest, held[0].Phone) != 0 {
+		if err := decodeFull(p); err == nil || mostTaken(p, span, held[0].Phone) != 0 {
 			t.Fatalf("try %d gave %v, and the phones are not asked again", try, err)
 		}
 	}

@@ -100,7 +100,7 @@ var mutants = []struct {
 		{"core/custody/tally.go", "min(claimed[share.Essentials], claimed[share.Rest]) >= twice", "claimed != counts{}"},
 		{"core/custody/symbols.go", "held < level[layer] &&", "held < level[layer] && p.copiesLeft(page) > 0 &&"},
 	}},
-	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/server/fetch.go", "_, _ = s.keep(result.Run)", "_ = result"}}},
+	{"shares: what they decode to is not kept", check.ErrLost, []edit{{"core/recovery/symbols.go", "_, err := keep(result.Run); err != nil", "keep == nil"}}},
 	{"shares: a forged one is never named", check.ErrLost, []edit{{"format/share/pile.go", "&& !s.Proved(phone, keys)", "&& keys == nil"}}},
 	{"shares: one that fails its proof is never tried", check.ErrLost, []edit{{"format/share/gathering.go", "return g.guess()", "return run.Run{}, ErrTooFew"}}},
 	{"shares: they do not show that their positions exist", check.ErrHidden, []edit{{"core/server/client.go", ".Union(shares.Spans())", ".Union(shares[:0].Spans())"}}},

@@ -1,0 +1,15 @@
+# A2. A decoded page was thrown away
+
+**Found by** the simulator, seed 38951874.
+
+**It showed** as a safe write that stayed missing after a server's reads had failed for a while.
+
+**Cause.** Other bodies are stored joined to their essentials. When the read of those failed, the error was ignored. The symbols were gone and still counted as taken, so nobody was asked again.
+
+**Fix.** Symbols stay until their run is stored. A piled share that cannot be read back is shelved and tried each second, where all the block's shares used to be deleted, those from files too. Every decode makes a survey due.
+
+**What failed.** With the first mend alone the seed still failed. A doubted share whose read failed was left out of the guess in silence, and the guess was never made again.
+
+**Test.** `TestADecodedPageOutlivesAnyOneFailedRead`, `TestTheSharesOfAFileOutliveFailedReads`, and the story `decoded-under-failing-reads`.
+
+**Cost.** One more survey for each decode, within the usual pause between surveys.
