@@ -74,7 +74,7 @@ func (p *Page) shareBytes(layer share.Layer, count int) int64 {
 	return int64(count*share.WidthOf(size) + proofBytes)
 }
 
-// Pages is a server's pages, in order. They do not nest.
+// Pages is a server's pages, in order. Neighbours may overlap, but none is covered by the others.
 type Pages []Page
 
 // covered yields the bounds of each stretch of pages that a set covers.

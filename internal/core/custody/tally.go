@@ -60,13 +60,15 @@ func (t *Tally) Proves(all share.Holdings) bool {
 	var listed [len(share.Layers)]event.Spans
 	for _, h := range all {
 		var sum uint64
+		var places event.Spans // in the list of pages, since two parts of a page may have positions in common
 		for from, to := range t.pages.covered(h.Spans) {
 			sum += t.seals[to] - t.seals[from]
+			places = places.Extend(event.Span{From: uint32(from) + 1, To: uint32(to)})
 		}
-		if !h.Valid() || sum != h.Seals || len(listed[h.Layer].Intersect(h.Spans)) > 0 {
+		if !h.Valid() || sum != h.Seals || len(listed[h.Layer].Intersect(places)) > 0 {
 			return false
 		}
-		listed[h.Layer] = listed[h.Layer].Union(h.Spans)
+		listed[h.Layer] = listed[h.Layer].Union(places)
 	}
 	return true
 }

@@ -1,6 +1,8 @@
 package keeping
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/run"
@@ -19,16 +21,30 @@ func (a *Accounts) Catalogue() (pages custody.Pages, loose event.Spans) {
 			loose = append(loose, h.Ledger.HeldIn(page)...)
 			continue
 		}
-		for _, it := range h.Runs.InPage(page) {
-			if history.IsPage(it) && (len(pages) == 0 || !pages[len(pages)-1].Span.Covers(it.Span)) {
-				pages = append(pages, custody.Page{Item: it, EssentialBytes: a.essentialBytes[it.Seal], Settled: settled(it)})
-			}
+		for _, it := range neededParts(h.Runs.InPage(page)) {
+			pages = append(pages, custody.Page{Item: it, EssentialBytes: a.essentialBytes[it.Seal], Settled: settled(it)})
 		}
 		if a.compactor.IsPending(page) {
 			loose = append(loose, h.Loose(page)...)
 		}
 	}
 	return pages, event.SpansOf(loose...)
+}
+
+// neededParts is those of one page's items that are whole parts of it, less any that the others cover between them, the
+// shortest first. A scrap that was sealed before the parts around it came would seem to be in every phone's shares.
+func neededParts(items []runstore.Item) []runstore.Item {
+	parts := slices.DeleteFunc(slices.Clone(items), func(it runstore.Item) bool { return !history.IsPage(it) })
+	if len(parts) < 2 {
+		return parts
+	}
+	for _, it := range slices.SortedStableFunc(slices.Values(parts), func(a, b runstore.Item) int { return a.Span.Len() - b.Span.Len() }) {
+		others := slices.DeleteFunc(slices.Clone(parts), func(other runstore.Item) bool { return other == it })
+		if runstore.Sum(others).Index.Covers(it.Span) {
+			parts = others
+		}
+	}
+	return parts
 }
 
 // settledTest says whether a page may be coded. A dead term's last page grows if a late phone brings more of it, and
