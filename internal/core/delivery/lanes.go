@@ -3,6 +3,7 @@ package delivery
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
@@ -57,7 +58,8 @@ type Lanes struct {
 
 type lane struct {
 	messages []Message
-	busy     bool // one more is being built or sent
+	busy     bool          // one more is being built or sent
+	sentAt   time.Duration // when the last one went
 }
 
 func (l *lane) idle() bool { return !l.busy && len(l.messages) == 0 }
@@ -100,6 +102,14 @@ func (d *Lanes) Undelivered(c *clients.Session, which Lane) int {
 // Idle reports whether all that was put in a session's lane has gone.
 func (d *Lanes) Idle(c *clients.Session, which Lane) bool { return d.lane(c, which).idle() }
 
+// IdleFor is how long ago that was, or zero if the lane is not idle. What goes in other lanes makes no difference.
+func (d *Lanes) IdleFor(c *clients.Session, which Lane) time.Duration {
+	if l := d.lane(c, which); l.idle() {
+		return d.clock.Now.Mono - l.sentAt
+	}
+	return 0
+}
+
 // Waiting is the sessions whose lane was not idle at the last Start, or has had a message since.
 func (d *Lanes) Waiting(which Lane) []*clients.Session { return d.waiting[which] }
 
@@ -110,7 +120,11 @@ func (d *Lanes) Cancel(c *clients.Session, which Lane) { d.lane(c, which).messag
 func (d *Lanes) Reset(c *clients.Session) { d.lanes.Reset(c) }
 
 // Downloaded frees a lane whose paced message has been sent to its end.
-func (d *Lanes) Downloaded(c *clients.Session, which Lane) { d.lane(c, which).busy = false }
+func (d *Lanes) Downloaded(c *clients.Session, which Lane) {
+	l := d.lane(c, which)
+	l.busy = false
+	l.sentAt = d.clock.Now.Mono
+}
 
 // A Job builds one message, on any goroutine. Its result must be given to Finish.
 type Job = func() Built
@@ -196,6 +210,7 @@ func (d *Lanes) send(b Built) {
 	}
 	d.host.Prepare(c)
 	c.Awaited = d.clock.Now.Mono
+	d.lane(c, b.lane).sentAt = d.clock.Now.Mono
 	if len(b.data) <= unpacedBytes[b.lane] {
 		d.host.Send(c, b.data)
 		return

@@ -90,7 +90,7 @@ func (l *Large) mayYetConfirm(c *clients.Session, held *largeHeld) bool {
 	if c == nil || c != held.over || l.replicator.Resting(c) {
 		return false
 	}
-	return !l.lanes.Idle(c, delivery.Bulk) || l.accounts.clock.Now.Mono-c.Awaited <= replication.RecopyPatience
+	return l.lanes.IdleFor(c, delivery.Bulk) <= replication.RecopyPatience
 }
 
 // noteCrowded finds the new bodies that would not fit, even if every counted phone were in reach.

@@ -38,6 +38,7 @@ func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *custod
 	h.Unconfirmed = h.Unconfirmed.Union(plan.Keep)
 	h.Space.Free = plan.Free
 	h.Space.Owed = plan.Owed
+	phone.large.coming = phone.large.coming.Minus(plan.Release) // no count of copies may have seen them kept
 	phone.trims = append(phone.trims, plan.Trims...)
 	c.Released = c.Released.Union(plan.Release)
 	tally.Set(h.Member.Line, a.Keeper(h, tally.Tally))

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -34,19 +35,22 @@ func loadPurging(st store.Store) (p purging) {
 }
 
 // forget deletes the readable copies of pages that their shares keep safe. An index stays only while it is a receipt,
-// or all that the phone has to show how far a term went.
+// or all that the phone has to show how far a term went, or all that joins the records on either side of a large body.
 func (p *Phone) forget(set event.Spans) {
 	if len(set) == 0 {
 		return
 	}
 	stamped := p.outbox.stamped()
 	known := p.runStore.Holdings().Index
+	paged := p.runStore.Holdings().Paged
 	coded := p.shares.Holdings().Spans()
+	codedPages := p.shares.Holdings().Layer(share.Essentials)
 	for _, it := range p.runStore.Items() {
 		if !set.Covers(it.Span) || p.onDuty(it) {
 			continue
 		}
-		if stamped.Overlaps(it.Span) || endsItsTerm(it, known.Union(coded)) && !coded.Covers(it.Span) {
+		joins := it.IsLarge() && !paged.Covers(it.Span) && !codedPages.Covers(it.Span)
+		if joins || stamped.Overlaps(it.Span) || endsItsTerm(it, known.Union(coded)) && !coded.Covers(it.Span) {
 			p.shrink(it, run.Index)
 		} else {
 			p.runStore.Remove(it)

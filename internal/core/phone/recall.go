@@ -33,7 +33,7 @@ func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	if group < 0 {
 		return nil
 	}
-	named := mainStretches(p.runStore.Holdings().Whole)
+	named := p.mainStretches(p.runStore.Holdings().Whole)
 	for _, it := range p.runStore.Items() {
 		if !p.recall.searched[it.Key] && it.Parts.Has(run.Essential) && behind(named, it.Span) {
 			p.search(it)

@@ -3,6 +3,8 @@ package phone
 import (
 	"slices"
 
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -32,7 +34,7 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		}
 		all = one
 	}
-	named := mainStretches(all)
+	named := p.mainStretches(all)
 	if len(unseen) > 0 {
 		all = all.Minus(unseen)
 		named = named.Minus(unseen)
@@ -41,7 +43,7 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 	for _, at := range slices.Concat(w.Basis.Entries, p.recalled(w)) {
 		named = naming(named, stretchAt(all, at))
 	}
-	essential := slices.DeleteFunc(mainStretches(held.Essential), named.Covers)
+	essential := slices.DeleteFunc(p.mainStretches(held.Essential), named.Covers)
 	if len(essential) == 0 {
 		essential = nil
 	}
@@ -92,14 +94,33 @@ func from(set event.Spans, p event.Position) (out event.Spans) {
 	return out
 }
 
-// mainStretches picks, in each of the newest terms, the last span that starts where a page does. Syncs make those;
-// the others are scraps of the tail.
-func mainStretches(set event.Spans) (out event.Spans) {
-	for _, s := range slices.Backward(set) {
-		if len(out) < mainTerms && s.From == s.Page().From && (len(out) == 0 || out[len(out)-1].Term != s.Term) {
+// mainStretches picks, in each of the newest terms, the last span that syncs have made. The others are scraps of the tail.
+func (p *Phone) mainStretches(set event.Spans) (out event.Spans) {
+	for len(set) > 0 && len(out) < mainTerms {
+		ofTerm := set.OfTerm(set[len(set)-1].Term)
+		set = set[:len(set)-len(ofTerm)]
+		if s, ok := p.mainStretch(ofTerm); ok {
 			out = append(out, s)
 		}
 	}
 	slices.Reverse(out)
 	return out
+}
+
+// mainStretch is the last of a term's spans that starts where a page does, or has a part of one that was sealed in
+// parts. With none such, it is the longest that follows entries whose bodies the phone has dropped.
+func (p *Phone) mainStretch(ofTerm event.Spans) (longest event.Span, ok bool) {
+	index := p.runStore.Holdings().Index
+	for _, s := range slices.Backward(ofTerm) {
+		page := s.First().Page()
+		hasPart := func(it runstore.Item) bool { return it.Parts.Has(run.Paged) && s.Covers(it.Span) }
+		if s.From == page.From || slices.ContainsFunc(p.runStore.InPage(page), hasPart) {
+			return s, true
+		}
+		if index.Covers(event.Span{Term: s.Term, From: page.From, To: s.From}) && (!ok || s.Len() > longest.Len()) {
+			longest = s
+			ok = true
+		}
+	}
+	return longest, ok
 }

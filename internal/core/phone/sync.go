@@ -166,7 +166,7 @@ func (p *Phone) onRuns(m *wire.Runs) error {
 		if held.Parts != 0 {
 			ack.Runs = append(ack.Runs, held)
 		}
-		ack.Declined = ack.Declined || m.Keep && !held.Kept
+		ack.Declined = ack.Declined || m.Keep && !held.Kept && r.Parts().Has(run.Whole) // an index may go ahead of a copy
 	}
 	for _, r := range runs {
 		if err := p.takeReceipt(r, m.Receipt); err != nil {

@@ -131,7 +131,7 @@ func (m *Recopier) countComing(copies custody.Layers) {
 	r := m.replicator
 	for c := range r.clients.Online {
 		k := r.keepers.Of(c)
-		overdue := r.lanes.Idle(c, delivery.Bulk) && r.now()-c.Awaited > RecopyPatience
+		overdue := r.lanes.IdleFor(c, delivery.Bulk) > RecopyPatience
 		// A phone that has begun to retire still answers, but what it was sent will never count.
 		if overdue || r.Resting(c) || !c.Client.Keeps() {
 			k.recopies = nil

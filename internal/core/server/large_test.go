@@ -46,8 +46,13 @@ func TestALargePageIsSharedAmongKeepers(t *testing.T) {
 func TestATailThatDoesNotFitIsSentOnce(t *testing.T) {
 	s := photographed(t)
 	s.syncAll()
+	s.expectAllSafe()
+	s.syncAll() // the last of the shares, which take more than one sync
 	s.bytes = 0
-	if s.syncAll(); s.bytes > 10_000 {
-		t.Fatalf("a sync with nothing new took %d bytes", s.bytes)
+	for range 5 {
+		s.syncAll()
+	}
+	if s.bytes > 10_000 {
+		t.Fatalf("five syncs with nothing new took %d bytes", s.bytes)
 	}
 }

@@ -66,6 +66,9 @@ func (s *Syncer) finish(r *round, c *clients.Session, plan custody.Plan, window 
 		s.tailCopied = s.Clock.Wall()
 		asked.hadTail = r.loose
 	}
+	if !lean {
+		wanted = append(s.refillPages(h, asked.appetite, pages, wanted), wanted...)
+	}
 	s.sendRuns(r, c, wanted, tail)
 	s.Shares.Send(c, plan.Gifts)
 	s.Shares.AskSample(c, pages)

@@ -1,6 +1,6 @@
 // Package syncs answers the routine syncs by which each phone gets its copy of what is new. It decides whose turn it is
 // (this file), which pages a phone is sent to read (sync.go, pages.go), and how much of the unfinished last page goes
-// with them (tail.go, lean.go). What a phone must keep is decided by package keeping.
+// with them (tail.go, lean.go, refill.go). What a phone must keep is decided by package keeping.
 //
 // Syncs are most of a site's airtime, and none of them is urgent. So the rules here are mostly ways of not sending
 // something twice: once as loose entries, and again as the page that they become.
@@ -80,11 +80,12 @@ type Syncer struct {
 // phone is what is remembered of a client from one connection to the next.
 type phone struct {
 	synced Record // the last whose end it has reported
-	// noRoomFor is what it was sent of the page that is being filled, and did not keep. It is not sent that again.
-	noRoomFor event.Spans
-	timed     timedSync
-	leanAt    time.Duration   // when its last sync was planned, if that was lean and left nothing more to do
-	given     map[string]bool // the items of partial pages that a mirror has been sent
+	// noRoomFor is what it was sent of the page that is being filled, and did not keep. Only a refill sends that again.
+	noRoomFor                event.Spans
+	tailRefills, pageRefills backoff
+	timed                    timedSync
+	leanAt                   time.Duration   // when its last sync was planned, if that was lean and left nothing more to do
+	given                    map[string]bool // the items of partial pages that a mirror has been sent
 }
 
 // session is what is remembered of a connection in the open term.
@@ -107,8 +108,12 @@ func (s *Syncer) Forget(h *clients.Client) { s.phones.Reset(h) }
 func (s *Syncer) Ask(c *clients.Session, appetite *wire.Appetite) {
 	h := c.Client
 	if appetite.Room > h.Space.Room+h.Space.Room/4 {
-		s.phones.Of(h).noRoomFor = nil
+		p := s.phones.Of(h)
+		p.noRoomFor = nil
+		p.tailRefills = backoff{}
+		p.pageRefills = backoff{}
 	}
+	s.refillTail(c, appetite)
 	s.sessions.Of(c).appetite = appetite
 	s.Accounts.NoteAppetite(h, appetite)
 	if h.Wired {
