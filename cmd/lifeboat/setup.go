@@ -40,5 +40,9 @@ func firstRun(cmd *cobra.Command, cfg *serverhost.Config) error {
 	first.URL = url
 	first.AtBoot = func() error { return boot.Ensure(boot.Server{Dir: cfg.Dir, Listen: cfg.Listen, Copy: cfg.Copy}) }
 	tell(cmd, setupAdvice, url+console.Path, first.Code)
-	return first.Serve(cmd.Context(), listener)
+	if err := first.Serve(cmd.Context(), listener); err != nil || cmd.Context().Err() != nil {
+		return err
+	}
+	cfg.Kit = first.Kit // it opens other servers' private copies on the stick
+	return nil
 }

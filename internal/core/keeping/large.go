@@ -26,6 +26,8 @@ type Large struct {
 	positions event.Spans
 	// given is those that a phone has been seen to keep. Such a one may have been called safe, so it is always repaired.
 	given event.Spans
+	// own is those that this server has stamped since it started. Of the others it does not know who has kept them.
+	own event.Spans
 	// crowdedOut is those that no phone keeps, and that too few have room for.
 	crowdedOut   event.Spans
 	crowdedBytes int64
@@ -61,9 +63,14 @@ func (l *Large) Positions() event.Spans {
 	for _, it := range items {
 		l.positions = l.positions.Extend(it.Span)
 	}
+	l.own = l.own.Union(l.positions.OfTerm(l.accounts.history.Term()))
 	l.busy = true
 	return l.positions
 }
+
+// NeverKept is those of the crowded out that are known never to have been safe. One from before the server's start may be
+// safe on phones that are away.
+func (l *Large) NeverKept() event.Spans { return l.crowdedOut.Intersect(l.own) }
 
 // CrowdedOut is the large bodies that no phone keeps, and that too few have room for.
 func (l *Large) CrowdedOut() event.Spans { return l.crowdedOut }

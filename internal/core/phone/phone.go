@@ -94,6 +94,7 @@ type Phone struct {
 	pruning    pruning
 	purging    purging
 	faults     faults
+	reads      readPace
 
 	foreign     foreign
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
@@ -184,6 +185,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 
 // Drain ends a batch of inputs.
 func (p *Phone) Drain(now clock.Now) Output {
+	p.reads.judge(now)
 	p.reread(now)
 	p.keepToBudget(now)
 	p.purge(now)

@@ -13,7 +13,7 @@ import (
 func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 	var answer wire.Runs
 	given := map[string]bool{}
-	for need, size := m.Spans, 0; size < wire.MaxTransfer/2; {
+	for need, size := m.Spans, 0; size < wire.MaxTransfer/2 && p.reads.allows(len(answer.Runs)); {
 		it, ok := p.bestFor(need, m.Level, given)
 		if !ok {
 			break
@@ -29,6 +29,7 @@ func (p *Phone) onAsk(now clock.Now, m *wire.Ask) {
 			need = need.Minus(event.Spans{it.Span}) // the large bodies that a page leaves out are asked for last
 		}
 	}
+	p.reads.note(now, len(answer.Runs))
 	p.answer(now, m.Read, &answer)
 }
 

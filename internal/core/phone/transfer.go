@@ -31,6 +31,7 @@ type answer struct {
 	transfer uint32
 	data     []byte
 	read     time.Duration
+	dated    bool // a tick has come since it was made, which may have taken long
 }
 
 type download struct {
@@ -43,6 +44,12 @@ func (t *transfers) busy() bool { return len(t.answers)+len(t.downloads) > 0 || 
 
 // forgetAnswers drops those that the server has stopped reading.
 func (t *transfers) forgetAnswers(now clock.Now) {
+	for _, a := range t.answers {
+		if !a.dated {
+			a.dated = true
+			a.read = now.Mono
+		}
+	}
 	t.answers = slices.DeleteFunc(t.answers, func(a *answer) bool { return now.Mono-a.read > keepAnswerFor })
 }
 

@@ -17,7 +17,7 @@ type Rehearsal struct {
 // are still being copied. Those would come from their authors' outboxes, which a rehearsal leaves alone.
 func (s *Server) Saved() (saved event.Spans, notYet int) {
 	held := s.ledger.Held(s.history.Extent)
-	saved = held.Minus(s.writes.replicator.Unsafe()).Minus(s.upkeep.large.CrowdedOut())
+	saved = held.Minus(s.writes.replicator.Unsafe()).Minus(s.upkeep.large.NeverKept())
 	return saved, held.Len() - saved.Len()
 }
 

@@ -3,6 +3,7 @@ package serverhost
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -58,6 +59,9 @@ func (g safeguards) judge() Protection {
 		p.warn(wire.StickOut, "The USB copy is not being kept: the stick is failing. Change it.")
 	case usb.State == usbcopy.Absent || usb.SameDisk:
 		p.warn(wire.StickOut, "The USB copy is not being kept: the stick is out. Plug it in.")
+	}
+	if g.usb != nil && len(g.usb.Unread) > 0 {
+		p.warn(0, "This server does not yet have all that is on the USB stick, so delete nothing there: %s.", strings.Join(g.usb.Unread, "; "))
 	}
 	if g.spare || g.rebuilding {
 		return p

@@ -25,21 +25,19 @@ func (h *Host) newKeeper() *usbcopy.Keeper {
 	}
 	return usbcopy.NewKeeper(usbcopy.Config{
 		Dir: h.cfg.Copy, ServerDir: h.Dir(), Identity: h.folder.Identity, Attach: h.Attach, Clock: h.cfg.Clock, Log: h.cfg.Log,
-		ServerRevoked: h.serverRevoked.Load, Card: h.cfg.Card,
+		ServerRevoked: h.serverRevoked.Load, Card: h.cfg.Card, Do: h.Do, Peek: h.Peek,
 	})
 }
 
 // startCopy fills a blank server from the copy, and from then on keeps the copy current. A server that has
-// history already starts at once, and is offered the copy's as it is any holder's.
+// history already starts at once. The keeper gives it whatever it still lacks of the stick.
 func (h *Host) startCopy(ctx context.Context) (stop func()) {
 	root := h.root
 	h.root = nil
 	if h.usb == nil {
 		return func() {}
 	}
-	// Other servers' private copies open only with the kit, so a start with it is the one chance to read them.
-	revoked := roster.Load(h.store, h.Identity().Site).AnyServerRevoked()
-	if !h.folder.New() && runstore.Open(h.store).Len() == 0 || revoked && root != nil {
+	if !h.folder.New() && runstore.Open(h.store).Len() == 0 {
 		h.restore(ctx, root)
 	}
 	h.serverRevoked.Store(roster.Load(h.store, h.Identity().Site).AnyServerRevoked())
@@ -47,7 +45,7 @@ func (h *Host) startCopy(ctx context.Context) (stop func()) {
 	running, stopped := context.WithCancel(context.Background())
 	go func() {
 		defer stopped()
-		h.usb.Run(ctx)
+		h.usb.Run(ctx, root)
 	}()
 	return func() {
 		cancel()
@@ -63,7 +61,7 @@ func (h *Host) restore(ctx context.Context, root trust.Secret) {
 		h.cfg.Log.Warn("the copy is damaged; the phones will be asked for what it lacks", "first", done.Damage[0], "faults", len(done.Damage))
 	}
 	if err != nil {
-		h.cfg.Log.Warn("cannot read all of the copy; rebuilding from the phones", "entries", done.Entries, "reason", err)
+		h.cfg.Log.Warn("cannot read all of the copy yet; rebuilding from the phones meanwhile", "entries", done.Entries, "reason", err)
 		return
 	}
 	h.cfg.Log.Info("read the copy", "dir", h.cfg.Copy, "entries", done.Entries)

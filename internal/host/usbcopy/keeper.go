@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/diskstore"
 )
@@ -47,6 +49,8 @@ type Status struct {
 	AsOf    time.Time `json:"as_of,omitzero"` // it had all that the server had then
 	Error   string    `json:"error,omitempty"`
 	Damage  []string  `json:"damage,omitempty"` // found since it was plugged in, and fetched again
+	// Unread says of each of the stick's folders that may have records which the server lacks, why it does.
+	Unread []string `json:"unread,omitempty"`
 	// SameDisk is set if the copy would die with the server's disk, as in the mount point of a stick that is out.
 	SameDisk bool `json:"same_disk,omitempty"`
 }
@@ -58,6 +62,8 @@ type Config struct {
 	Identity  *kit.Identity
 	// Attach hands the server its end of a link.
 	Attach func(ctx context.Context, link transport.Link) error
+	// Do and Peek call a function with the server to itself, as the host's do.
+	Do, Peek func(ctx context.Context, f func(*server.Server)) error
 	// ServerRevoked reports whether any server of the site is known to be revoked. Once true, it stays true.
 	ServerRevoked func() bool
 	// Card, if set, goes on the stick with the program, once the copy is current.
@@ -73,6 +79,9 @@ type Keeper struct {
 	mu     sync.Mutex
 	status Status
 	synced time.Time // when AsOf last moved, by this machine's monotonic clock
+	opened time.Time // when the present stick was
+	unread []string
+	looked time.Time // when the last look at the stick's other folders began; zero while one is being read
 }
 
 // NewKeeper returns a keeper that does nothing until Run.
@@ -85,14 +94,27 @@ func (k *Keeper) Status() Status {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	status := k.status
-	if status.State == Current && time.Since(k.synced) > staleAfter {
+	status.Unread = k.unread
+	if status.State == Current && (time.Since(k.synced) > staleAfter || k.looked.Before(k.opened)) {
 		status.State = Behind
 	}
 	return status
 }
 
-// Run copies whenever the folder is there, until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
+func (k *Keeper) noteUnread(unread []string, looked time.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.unread = unread
+	k.looked = looked
+}
+
+// Run copies whenever the folder is there, and gives the server what it lacks of the stick, until ctx ends.
+// The kit's root secret, if given, opens other servers' private copies.
+func (k *Keeper) Run(ctx context.Context, root trust.Secret) {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	others := &reader{Keeper: k, root: root}
+	reading.Go(func() { others.run(ctx) })
 	for {
 		err := k.copy(ctx)
 		if ctx.Err() != nil {
@@ -138,7 +160,10 @@ func (k *Keeper) copy(ctx context.Context) error {
 		Dir: k.cfg.Dir, State: Behind, Entries: engine.RunStore().Holdings().Whole.Len(), Bytes: engine.Status().Bytes,
 		SameDisk: sameDisk(k.cfg.Dir, k.cfg.ServerDir),
 	}
-	k.update(func(s *Status) { *s = found })
+	k.update(func(s *Status) {
+		*s = found
+		k.opened = time.Now()
+	})
 	mirror := phonehost.Start(engine, phonehost.Config{
 		Store: paced, Clock: k.cfg.Clock, Dial: k.dialer(ctx),
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
@@ -163,7 +188,7 @@ func (k *Keeper) copy(ctx context.Context) error {
 
 // target is the copy to write now, and a test of whether its key has since been found in the wrong hands.
 func (k *Keeper) target() (site Site, exposed func() bool, err error) {
-	if !k.cfg.ServerRevoked() {
+	if !k.cfg.ServerRevoked() && !hasPrivate(k.cfg.Dir, k.cfg.Identity) {
 		return SiteOf(k.cfg.Identity), k.cfg.ServerRevoked, nil
 	}
 	site, err = privateOf(k.cfg.Identity)

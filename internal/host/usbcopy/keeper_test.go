@@ -26,7 +26,7 @@ func TestAFreshStickDoesNotShowTheLastOnesFigures(t *testing.T) {
 	keeper.status.Entries, keeper.status.AsOf = 10_000, time.Now()
 	ended, end := context.WithCancel(t.Context())
 	end() // as when its first write fails
-	keeper.Run(ended)
+	keeper.Run(ended, nil)
 	if got := keeper.Status(); got.Entries != 0 || !got.AsOf.IsZero() {
 		t.Errorf("got %+v", got)
 	}

@@ -34,6 +34,9 @@ type Setup struct {
 	// AtBoot, if set, has the machine start the server at every boot.
 	AtBoot func() error
 
+	// Kit is the one that the server was made with, once Serve has returned.
+	Kit *kit.Kit
+
 	dir  string
 	done chan struct{}
 
@@ -179,6 +182,7 @@ func (s *Setup) standby(w http.ResponseWriter, in request) error {
 // finish signs the browser in to the server that has just been made, and ends the first run.
 func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error {
 	defer close(s.done)
+	s.Kit = k
 	id, errID := folder.LoadIdentity(s.dir)
 	secret, errToken := token.In(s.dir).SignIn(0)
 	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now())); err != nil {
