@@ -9,7 +9,8 @@ import (
 )
 
 // AmendingKinds are the records that change what else counts on a chart, or that say which key stands for it.
-var AmendingKinds = append([]string{KindCorrection, KindMerge, KindSplit, KindRegister}, custodyKinds...)
+// Stops and acknowledgements are among them, since a split takes a correction only where its target goes.
+var AmendingKinds = append([]string{KindCorrection, KindMerge, KindSplit, KindRegister, KindOrder, KindAcknowledge}, custodyKinds...)
 
 // Amendments says what counts on the charts that are folded together: a family, a donation, or one chart of any other
 // type. It is for a reader of the whole history, who has each record and cannot keep the charts.
@@ -138,7 +139,7 @@ func (a *Amendments) Record(e *event.Entry) *Record {
 	case r.movable():
 		r.refileTo(a.moved[r.ID])
 	default:
-		r.refileTo(cmp.Or(a.followed[r.ID], a.moved[r.subject()]))
+		r.refileTo(a.followed[r.ID])
 	}
 	on := Meant(Home(e))
 	on.Key = cmp.Or(r.refiled, on.Key)

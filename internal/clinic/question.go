@@ -9,13 +9,15 @@ import (
 // NamesDrug reports whether a drug's name has every word of one that is asked for, alone or as part of a longer word,
 // in any usual spelling. So morphine finds Morphine sulphate, and penicillin finds benzylpenicillin.
 func NamesDrug(name, asked string) bool {
-	words := spellings(name)
-	for wanted := range strings.FieldsSeq(drugKey(asked)) {
-		if !slices.ContainsFunc(words, func(word string) bool { return strings.Contains(word, wanted) }) {
+	spelt := strings.Join(spellings(name), " ")
+	for _, wanted := range strings.FieldsFunc(asked, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
+		// Part of a word may be spelt otherwise than in the whole, as morp is in morphine, so it is also looked for as it stands.
+		lacking := slices.ContainsFunc(spellings(wanted), func(word string) bool { return !strings.Contains(spelt, word) })
+		if lacking && !strings.Contains(Fold(name), Fold(wanted)) {
 			return false
 		}
 	}
-	return len(words) > 0
+	return spelt != ""
 }
 
 // NamesPerson reports whether a text has every word of a name, in any order, as Fold compares them.

@@ -16,6 +16,7 @@ const (
 	noSex         = "Arrived, with no sex that can be counted"
 	noDiagnosis   = "Arrived, with no health event ticked"
 	noProcedure   = "An operation with no procedure ticked"
+	strayAddendum = "An addendum whose operation is not on this chart"
 	unregistered  = "Has records, and no registration"
 	sharedBand    = "Two people may share this wristband"
 	disputed      = "Records disagree on whether or how they left"
@@ -62,6 +63,7 @@ func Digest(c clinic.Case, cut bool) Patient {
 	for _, stay := range c.Stays {
 		p.addStay(c, stay)
 	}
+	p.addOperations(c)
 	for _, r := range c.Timeline {
 		if r.Missing && !r.Struck && slices.Contains(countedKinds, r.Kind) {
 			p.doubt(r, notArrived)
@@ -91,12 +93,6 @@ func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 	p.addTicks(ticks)
 	for _, r := range stay.Records {
 		p.checkDate(r)
-		if r.Kind == clinic.KindSurgery {
-			p.addTicks(r.Ticks())
-			if len(r.Ticks()) == 0 && r.Field("addendum_to") == "" {
-				p.doubt(r, noProcedure)
-			}
-		}
 	}
 	left := p.addDischarge(c, stay.Discharge)
 	if i := slices.IndexFunc(stay.Records, func(r *clinic.Record) bool { return r.Place().Bed != "" }); i >= 0 {
@@ -136,13 +132,23 @@ func (p *Patient) addTicks(ticks []clinic.Tick) {
 
 // add dates a fact by its record. One that may be of any day is counted on none.
 func (p *Patient) add(r *clinic.Record, f fact) {
-	if _, understood := r.Moment("at"); !understood && r.Field("at") != "" {
+	if !dated(r) {
 		p.doubt(r, oddTime)
 		return
 	}
 	f.record = r.ID
 	f.at = timeOf(r)
 	p.facts = append(p.facts, f)
+}
+
+// dated is false of a record whose time of care is given, and not understood.
+func dated(r *clinic.Record) bool {
+	field := "at"
+	if r.Kind == clinic.KindSurgery && r.Field("start") != "" {
+		field = "start"
+	}
+	_, understood := r.Moment(field)
+	return understood || r.Field(field) == ""
 }
 
 // checkDate lists a record whose month or year may be mistyped on the day that it was written. It counts on the day

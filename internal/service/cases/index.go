@@ -14,7 +14,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,16 +40,22 @@ func foldsAtOnce() int { return min(max(runtime.GOMAXPROCS(0)-2, 2), 4) }
 
 // A family is what is kept of the charts that are folded together. It never changes.
 type family struct {
-	key         string         // of its first chain
 	chains      []event.Entity // all that were read
 	first, last int64          // the times of care of its records lie between these
 	patients    []daily.Patient
 }
 
+// A band is a name that bandOf gives, and the family that it is in.
+type band struct {
+	name string
+	*family
+}
+
 // A reading is every family at one moment.
 type reading struct {
 	View
-	families []*family // by key
+	families []*family // in the order of their first bands
+	bands    []band    // in order
 	finished time.Time
 
 	siteName, reportItems string
@@ -81,7 +86,7 @@ type Index struct {
 	versions server.Versions
 	kin      *clinic.Index
 	byBand   map[string]*family
-	queue    []string // the keys to fold, in the order that the ledger met them, so that neighbours share files
+	queue    []event.Entity // those to fold, in the order that the ledger met them, so that neighbours share files
 }
 
 // A refresh outlives the request that began it, so that asking again finds it further on.
@@ -191,8 +196,15 @@ func (x *Index) refresh(ctx context.Context) (*reading, error) {
 	if err := x.foldQueue(ctx, made.View); err != nil {
 		return nil, err
 	}
-	made.families = slices.SortedFunc(maps.Values(x.byBand), func(a, b *family) int { return strings.Compare(a.key, b.key) })
-	made.families = slices.Compact(made.families)
+	listed := map[*family]bool{}
+	for _, name := range slices.Sorted(maps.Keys(x.byBand)) {
+		f := x.byBand[name]
+		made.bands = append(made.bands, band{name, f})
+		if !listed[f] {
+			listed[f] = true
+			made.families = append(made.families, f)
+		}
+	}
 	made.finished = time.Now()
 	return made, nil
 }
@@ -210,18 +222,18 @@ func (x *Index) noteChanges(term event.Term, zone *time.Location, versions serve
 	x.zone = zone
 	x.versions = versions
 	for entity := range changed {
-		if clinic.TypeOf(entity) != clinic.PatientType {
+		if !clinic.Folded(entity) {
 			continue
 		}
 		x.kin.Add(entity)
-		stale := x.byBand[clinic.KeyOf(entity.Key)]
+		stale := x.byBand[bandOf(entity)]
 		if stale == nil {
-			x.queue = append(x.queue, entity.Key)
+			x.queue = append(x.queue, entity)
 			continue
 		}
 		for _, chain := range stale.chains {
-			delete(x.byBand, clinic.KeyOf(chain.Key))
-			x.queue = append(x.queue, chain.Key)
+			delete(x.byBand, bandOf(chain))
+			x.queue = append(x.queue, chain)
 		}
 	}
 }
@@ -235,22 +247,22 @@ func (x *Index) foldQueue(ctx context.Context, view View) error {
 	x.due.Store(int64(len(x.queue)))
 	site := view.Site(x.kin)
 	var keeping sync.Mutex
-	err := wake.Each(ctx, x.queue, foldsAtOnce(), func(ctx context.Context, key string) error {
+	err := wake.Each(ctx, x.queue, foldsAtOnce(), func(ctx context.Context, entity event.Entity) error {
 		defer x.read.Add(1)
 		keeping.Lock()
-		done := x.byBand[clinic.KeyOf(key)] != nil // with a key that it is merged with, or before a failure
+		done := x.byBand[bandOf(entity)] != nil // with a key that it is merged with, or before a failure
 		keeping.Unlock()
 		if done || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		f, err := foldFamily(site, view.Charts, key)
+		f, err := foldFamily(site, view.Charts, entity)
 		if err != nil {
 			return err
 		}
 		keeping.Lock()
 		defer keeping.Unlock()
 		for _, chain := range f.chains {
-			x.byBand[clinic.KeyOf(chain.Key)] = f
+			x.byBand[bandOf(chain)] = f
 		}
 		return nil
 	})
@@ -260,21 +272,23 @@ func (x *Index) foldQueue(ctx context.Context, view View) error {
 	return err
 }
 
-func foldFamily(site clinic.Site, read event.ChartReader, key string) (*family, error) {
+func foldFamily(site clinic.Site, read event.ChartReader, entity event.Entity) (*family, error) {
 	site, allowance := site.Within(read, clinic.Need{})
-	people, chains, err := site.Cases(key)
+	people, chains, err := chartsOf(site, entity)
 	if err != nil {
 		return nil, err
 	}
-	f := &family{key: chains[0].Key, chains: chains, first: math.MaxInt64, last: math.MinInt64}
+	f := &family{chains: chains, first: math.MaxInt64, last: math.MinInt64}
 	for _, c := range people {
-		f.patients = append(f.patients, daily.Digest(c, allowance.Cut()))
+		if clinic.TypeOf(entity) == clinic.PatientType {
+			f.patients = append(f.patients, daily.Digest(c, allowance.Cut()))
+		}
 		for _, r := range c.Timeline {
 			f.first = min(f.first, r.At())
 			f.last = max(f.last, r.At())
 		}
 	}
-	if allowance.Omitted(clinic.PatientType) > 0 { // what was left out may be of any time
+	if allowance.Omitted(clinic.TypeOf(entity)) > 0 { // what was left out may be of any time
 		f.first = math.MinInt64
 		f.last = math.MaxInt64
 	}

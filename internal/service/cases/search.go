@@ -27,7 +27,8 @@ const (
 	searchBytes = 96 << 20
 )
 
-// An Answer is a part of what a question found. The parts go through the patients by wristband, and each is in order of care.
+// An Answer is a part of what a question found. The parts go through the donations and the wristbands that
+// records were written on, which no merge or split between two parts can change. Each is in order of care.
 type Answer struct {
 	Standing server.Standing `json:"standing"`
 	Zone     string          `json:"zone"`
@@ -87,11 +88,11 @@ func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Ti
 		return Answer{}, err
 	}
 	answer := newAnswer(r.View)
-	var left []*family
-	for _, one := range r.families {
+	var left []band
+	for _, one := range r.bands {
 		if one.last >= f.from && one.first < f.to {
 			answer.Progress.Of++
-			if one.key > q.After {
+			if one.name > q.After {
 				left = append(left, one)
 			}
 		}
@@ -103,7 +104,7 @@ func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Ti
 			return answer, err
 		}
 		if len(left) > 0 && (len(answer.Records) >= recordsInAPart || time.Now().After(deadline)) {
-			answer.Next = some[len(some)-1].key
+			answer.Next = some[len(some)-1].name
 			break
 		}
 	}
@@ -111,28 +112,51 @@ func (x *Index) searchPatients(ctx context.Context, q Question, deadline time.Ti
 	return answer, nil
 }
 
-func (a *Answer) addAll(ctx context.Context, view View, f filter, families []*family) error {
+// addAll adds the records that were written on some bands.
+func (a *Answer) addAll(ctx context.Context, view View, f filter, bands []band) error {
+	var families []*family
+	wanted := map[string]bool{}
+	for _, b := range bands {
+		wanted[b.name] = true
+		if !slices.Contains(families, b.family) {
+			families = append(families, b.family)
+		}
+	}
 	var adding sync.Mutex
-	base := view.Site(nil)
 	return wake.Each(ctx, families, foldsAtOnce(), func(ctx context.Context, one *family) error {
-		site := base
-		site.Kin = KinOf(one.chains).Kin
-		site, allowance := site.Within(view.Charts, clinic.Need{})
-		people, _, err := site.Cases(one.key)
+		first := one.chains[0]
+		site, allowance := view.Site(KinOf(one.chains)).Within(view.Charts, clinic.Need{})
+		charts, _, err := chartsOf(site, first)
+		inPart := map[event.Entity]bool{}
+		for _, chain := range one.chains {
+			inPart[chain] = wanted[bandOf(chain)]
+		}
 		var found []Found
-		for _, c := range people {
+		for _, c := range charts {
 			for _, r := range f.matches(site, c.Timeline) {
-				found = append(found, foundOf(site, r, c))
+				if writtenOn(r, inPart) {
+					found = append(found, foundOf(site, r, c))
+				}
 			}
 		}
 		adding.Lock()
 		defer adding.Unlock()
 		a.Records = append(a.Records, found...)
-		if allowance.Cut() || f.Drug == "" && allowance.Omitted(clinic.PatientType) > 0 {
-			a.TooLong = append(a.TooLong, one.key)
+		if allowance.Cut() || f.Drug == "" && allowance.Omitted(clinic.TypeOf(first)) > 0 {
+			a.TooLong = append(a.TooLong, first.Key)
 		}
 		return cmp.Or(err, ctx.Err())
 	})
+}
+
+// writtenOn gives the mark of the first of a family's chains that a record is on.
+func writtenOn(r *clinic.Record, marks map[event.Entity]bool) bool {
+	for _, entity := range r.Entities {
+		if mark, own := marks[entity]; own {
+			return mark
+		}
+	}
+	return false
 }
 
 // searchDonation gives the records of every bag of a donation. It needs no index, so a recall never waits for one.

@@ -1,0 +1,32 @@
+package cases
+
+import (
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+)
+
+// bandOf names a wristband in all its spellings, or a donation with all its bags. Unlike a family, it never changes.
+func bandOf(entity event.Entity) string {
+	shared := clinic.Care{}.Kinship(entity)
+	return shared.Type + "/" + shared.Key
+}
+
+// chartsOf folds the charts that must be read with an entity's, and gives their chains. A donation is one chart, with
+// only the records that are on no patient's.
+func chartsOf(site clinic.Site, entity event.Entity) ([]clinic.Case, []event.Entity, error) {
+	if clinic.TypeOf(entity) == clinic.PatientType {
+		return site.Cases(entity.Key)
+	}
+	units, err := site.Donation(entity.Key)
+	var donation clinic.Case
+	listed := map[event.ID]bool{} // a bag is given under each of its labels
+	for _, unit := range units {
+		for _, r := range unit.Timeline {
+			if !listed[r.ID] && r.Key(clinic.PatientType) == "" {
+				listed[r.ID] = true
+				donation.Timeline = append(donation.Timeline, r)
+			}
+		}
+	}
+	return []clinic.Case{donation}, append(site.Kin(entity), entity), err
+}

@@ -1,0 +1,17 @@
+package export_test
+
+import (
+	"testing"
+
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestACorrectedStopFollowsItsOrderThroughASplit(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{}`)
+	order := s.Write(1, "P", "drug_order", `{"drug":"ceftriaxone","every_h":12}`)
+	s.Write(1, "P", "correction", `{"target":%q}`, s.Write(1, "P", "drug_order", `{"stop":%q}`, order))
+	s.Write(1, "P Q", "split", `{"records":[%q]}`, order)
+	inCSV(t, s, "struck", "false", "false", "true", "false", "false")
+	inCSV(t, s, "patient", "P", "Q", "Q", "Q", "P")
+}
