@@ -96,7 +96,7 @@ func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, t
 	for _, index := range s.Replicator.IndexRuns(made, s.Replicator.UnnamedBefore(c, shown)) {
 		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, index))
 	}
-	if c.Client.Mirror != nil && !r.rebuilding {
+	if c.Client.Mirror != nil { // in a rebuild too, since the sync's end tells it that it has all that the server has
 		pages = append(pages, s.takePartialPages(c.Client)...)
 	}
 	s.Lanes.Add(c, delivery.Routine, s.Sealer.StoredMessages(pages)...)
