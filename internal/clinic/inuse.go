@@ -20,6 +20,12 @@ func (Care) Kinship(entity event.Entity) event.Entity {
 	return shared
 }
 
+// HasSpellings implements census.Care.
+func (Care) HasSpellings(entity event.Entity) bool {
+	_, folded := kinship(entity)
+	return folded
+}
+
 // Routine implements census.Care.
 func (Care) Routine(kind string) bool {
 	return slices.Contains([]string{KindVitals, KindNote, KindDose, KindOrder, KindTriage, KindSurgery, KindAllergy}, KindOf(kind))

@@ -1,13 +1,14 @@
 // Package charts reads one entity's history, and decides how far that chart can be relied on when the site cannot.
 //
-// In a rebuild most charts are complete long before the site is. Each entry carries a count of its entity's earlier
-// entries, and the directory says which pages each chart is in. From those a chart can often show that none of the
+// In a rebuild most charts are complete long before the site is. The directory says which pages each chart is in, and
+// each entry carries a count of its entity's earlier entries. From those a chart can often show that none of the
 // site's gaps is its own, and so get a better standing than the site's. The package also cuts a chart down to what a
 // phone needs and lacks (answer.go, longchart.go).
 //
 // Its invariants:
 //  1. A chart's state is never better than the roll call allows, because an unheard phone may have written on any chart.
-//  2. A chart that could own a missing entry says so, whether an index names that entry or not.
+//  2. A chart that could own a missing entry says so, whether an index names that entry or not, and however its
+//     key was spelt.
 //  3. While the site is rebuilding, an entry whose place in the order is not known is held back. Otherwise a reader
 //     could see two records in one order now, and in the other later.
 //  4. An answer's tally claims only what the phone has or was sent, so the phone asks again for the rest.
@@ -68,10 +69,7 @@ type Source struct {
 func (s Source) Reader(entity event.Entity, thin event.Thinner) func() (Chart, error) {
 	h := s.History
 	read := h.Ledger.Chart(entity, h.Extent, thin)
-	j := judge{
-		site: s.Site, heardEnough: s.HeardEnough, guide: s.Guide, entity: entity, tag: TagOf(s.Care, entity),
-		extent: h.Extent, known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(),
-	}
+	j := s.judge(entity, s.spans())
 	return func() (Chart, error) {
 		held, err := read()
 		return j.chartOf(held), err
@@ -93,8 +91,22 @@ type judge struct {
 	guide       directory.Guide
 	entity      event.Entity
 	tag         directory.Tag
+	spelt       bool // the chart may have entries under other keys
+	siteSpans
+}
 
-	extent, known, writtenOff event.Spans
+type siteSpans struct{ extent, known, writtenOff event.Spans }
+
+func (s Source) spans() siteSpans {
+	h := s.History
+	return siteSpans{extent: h.Extent, known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff()}
+}
+
+func (s Source) judge(entity event.Entity, site siteSpans) judge {
+	return judge{
+		site: s.Site, heardEnough: s.HeardEnough, guide: s.Guide, siteSpans: site,
+		entity: entity, tag: TagOf(s.Care, entity), spelt: s.Care != nil && s.Care.HasSpellings(entity),
+	}
 }
 
 func (j judge) chartOf(held ledger.Chart) Chart {
@@ -102,7 +114,12 @@ func (j judge) chartOf(held ledger.Chart) Chart {
 		Entries: held.Entries, Standing: j.site, Fingerprint: held.Fingerprint, seconds: held.Seconds,
 		Unplaced: len(held.Unplaced) > 0,
 	}
-	chart.Unnamed, chart.Absent = j.guide.Narrow(j.entity, j.tag, held.Doubtful, j.extent.Minus(j.known))
+	unnamed := j.extent.Minus(j.known)
+	if j.spelt {
+		// The counts on its entries speak for this key alone. Only the directory speaks for every spelling.
+		held.Doubtful = unnamed
+	}
+	chart.Unnamed, chart.Absent = j.guide.Narrow(j.entity, j.tag, held.Doubtful, unnamed)
 	chart.MayLack = len(chart.Unnamed) > 0 || chart.Unplaced
 	holes := held.Holes
 	doubtful := chart.Unnamed

@@ -31,7 +31,23 @@ func (l *Ledger) Chart(entity event.Entity, extent event.Spans, thin event.Thinn
 	v := l.viewOf(l.files.charts.within(l.inOrder(), number))
 	return func() (Chart, error) {
 		r := chartReader{chain: chain{view: v, entity: entity, number: number, decodedPages: v.decodedPages}, unnamed: extent.Minus(v.known)}
-		return r.read(thin)
+		hasher := v.files.hashed.resume(r.chain)
+		chart, err := r.read(thin, func(entries []event.Entry, decodedPage int) { hasher.add(decodedPage, entries) })
+		if err == nil {
+			chart.Fingerprint = hasher.Sum()
+		}
+		return chart, err
+	}
+}
+
+// Surveys says what any entity's chart lacks. It gives no entries and no fingerprint.
+func (v *View) Surveys(extent event.Spans) func(event.Entity) (Chart, error) {
+	chainOf := v.chains()
+	unnamed := extent.Minus(v.known)
+	keepNone := func(entries []event.Entry) []event.Entry { return entries[:0] }
+	return func(entity event.Entity) (Chart, error) {
+		r := chartReader{chain: chainOf(entity), unnamed: unnamed}
+		return r.read(keepNone, func([]event.Entry, int) {})
 	}
 }
 
@@ -46,17 +62,15 @@ type chartReader struct {
 	count   uint32 // the last entry's
 }
 
-func (r *chartReader) read(thin event.Thinner) (_ Chart, err error) {
-	hasher := r.view.files.hashed.resume(r.chain)
+func (r *chartReader) read(thin event.Thinner, watch watcher) (_ Chart, err error) {
 	r.chart.Entries, r.chart.Unplaced, err = r.history(thin, func(entries []event.Entry, decodedPage int) {
-		hasher.add(decodedPage, entries)
+		watch(entries, decodedPage)
 		r.clear(entries)
 		r.noteExceptions(entries)
 	})
 	if err != nil {
 		return Chart{}, err
 	}
-	r.chart.Fingerprint = hasher.Sum()
 	r.chart.Doubtful = r.unnamed.Minus(r.cleared)
 	return r.chart, nil
 }

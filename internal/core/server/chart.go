@@ -13,6 +13,9 @@ func (s *Server) ThinChart(entity event.Entity, thin event.Thinner) func() (Char
 	return s.chartSource(s.standing()).Reader(entity, thin)
 }
 
+// Standings judges every chart as it is now, for a caller who takes Charts in the same turn.
+func (s *Server) Standings() charts.Standings { return s.chartSource(s.standing()).Standings() }
+
 func (s *Server) chartSource(site Standing) charts.Source {
 	return charts.Source{History: s.history, Site: site, Guide: s.guide(), Care: s.cfg.Care, HeardEnough: s.heardEnough()}
 }

@@ -14,6 +14,8 @@ type Care interface {
 	NewJudge() Judge
 	// Kinship is the same for entities that must be read together, such as the spellings of one wristband.
 	Kinship(event.Entity) event.Entity
+	// HasSpellings reports whether other entities can have the same kinship, even if none is known to.
+	HasSpellings(event.Entity) bool
 	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
 	Routine(kind string) bool
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.

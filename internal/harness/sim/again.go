@@ -85,11 +85,13 @@ func (l *leader) answer() (a check.Answer, err error) {
 		a.Positions = a.Positions.Union(page.Known)
 	}
 	for n := range l.world.entities {
-		chart, err := l.committed().Chart(entity(n))()
-		if err = errors.Join(err, check.ChartOf(a.History, entity(n), chart.Entries)); err != nil {
-			return a, err
+		for _, spelling := range l.world.spellingsOf(entity(n)) {
+			chart, err := l.committed().Chart(spelling)()
+			if err = errors.Join(err, check.ChartOf(a.History, spelling, chart.Entries)); err != nil {
+				return a, err
+			}
+			a.Fingerprints = append(a.Fingerprints, chart.Fingerprint)
 		}
-		a.Fingerprints = append(a.Fingerprints, chart.Fingerprint)
 	}
 	return a, nil
 }

@@ -134,24 +134,45 @@ func (l *leader) checkCurrent(standing server.Standing, history []event.Entry) e
 }
 
 // checkChart checks that a chart is in order, and either lists all that it lacks or says that it cannot.
-func (l *leader) checkChart(entity event.Entity) error {
-	chart, err := l.committed().Chart(entity)()
+func (l *leader) checkChart(patient event.Entity) error {
+	charts, err := l.chartsOf(patient, l.committed().Chart)
 	if err != nil {
 		return unlessStale(err)
 	}
 	record := l.world.record
-	state := chart.Standing.State
-	record.Fail(l.checkVersion(entity, chart.Entries))
-	if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || state == server.Rebuilding {
-		return err
+	record.Fail(l.checkVersion(patient, charts[0].Entries))
+	record.Fail(l.checkRow(patient, charts[0]))
+	var entries []event.Entry
+	vouched := true
+	for _, chart := range charts {
+		state := chart.Standing.State
+		if err := record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil {
+			return err
+		}
+		if state != server.Rebuilding {
+			record.Fail(check.Marked(chart.Entries, chart.Standing.Missing-chart.Absent, state == server.Gaps || len(chart.Standing.Except) > 0))
+		}
+		vouched = vouched && state != server.Rebuilding && !chart.MayLack
+		entries = append(entries, chart.Entries...)
 	}
-	if err := check.Marked(chart.Entries, chart.Standing.Missing-chart.Absent, state == server.Gaps || len(chart.Standing.Except) > 0); err != nil || chart.MayLack {
-		return err
+	if !vouched {
+		return nil
 	}
-	claim := l.claim(chart.Standing)
-	claim.Entity = &entity
-	if err := record.Includes(chart.Entries, claim); err != nil {
-		return fmt.Errorf("%w: %s says that the chart of %s is %s: %w", check.ErrHidden, l.machine.name, entity.Key, state, err)
+	standing := charts[0].Standing
+	if err := l.world.includesPatient(entries, l.claim(standing), patient); err != nil {
+		return fmt.Errorf("%w: %s says that the chart of %s is %s: %w", check.ErrHidden, l.machine.name, patient.Key, standing.State, err)
+	}
+	return nil
+}
+
+// checkRow checks that the standing which the API's lists would give a patient's row is that of the chart.
+func (l *leader) checkRow(patient event.Entity, chart server.Chart) error {
+	row, err := l.core.Standings().Of(patient)
+	if err != nil {
+		return unlessStale(err)
+	}
+	if row.Standing.State != chart.Standing.State || row.Standing.Missing != chart.Standing.Missing || row.MayLack != chart.MayLack {
+		return fmt.Errorf("%w: the row of %s is %+v, and its chart %+v", check.ErrDiffers, patient.Key, row.Standing, chart.Standing)
 	}
 	return nil
 }

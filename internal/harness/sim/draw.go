@@ -63,9 +63,9 @@ func (a *author) say(format string, args ...any) { fmt.Fprintf(&a.story, format+
 func (a *author) site(seed uint64) {
 	a.phones = 3 + a.IntN(1+a.IntN(10))
 	a.losses = a.phones - 2
-	a.say("site seed=%d phones=%d wards=%d patients=%d page=%d custody=%s sync=%s latency=%s fsync=%s work=%s",
+	a.say("site seed=%d phones=%d wards=%d patients=%d page=%d custody=%s sync=%s latency=%s fsync=%s work=%s spellings=%d",
 		seed, a.phones, 1+a.IntN(3), 1+a.IntN(8), pick(a, 4, 8, 16), pick(a, "on", "on", "off"), pick(a, "3s", "8s", "20s", "1m"),
-		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"))
+		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"), spellingsOfSeed(seed))
 	for range a.IntN(3) {
 		a.say("retention %s budget=%d scope=%s max_age=%s",
 			a.some(), pick(a, 0, 0, 6000, 12000, 24000), a.scope(), pick(a, "0s", "0s", "5s"))

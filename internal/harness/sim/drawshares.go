@@ -33,9 +33,9 @@ func (a *author) codedSite(seed uint64) {
 	}
 	a.losses = a.phones - 2
 	a.sync = time.Duration(pick(a, 3, 3, 8, 20)) * time.Second
-	a.say("site seed=%d phones=%d wards=%d patients=%d page=%d sync=%s latency=%s fsync=%s work=%s",
+	a.say("site seed=%d phones=%d wards=%d patients=%d page=%d sync=%s latency=%s fsync=%s work=%s spellings=%d",
 		seed, a.phones, 1+a.IntN(3), 1+a.IntN(8), pick(a, 4, 8, 8), a.sync,
-		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"))
+		pick(a, "2ms", "20ms", "200ms"), pick(a, "1ms", "10ms", "300ms"), pick(a, "0s", "10ms", "200ms"), spellingsOfSeed(seed))
 	a.say("retention all budget=%d", a.budget())
 	for range a.IntN(3) {
 		a.say("retention %s budget=%d scope=%s max_age=%s", a.some(), a.budget(), pick(a, "site", "site", a.scope()), pick(a, "0s", "0s", "5s"))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
@@ -14,10 +15,9 @@ import (
 const recent = time.Second
 
 // care takes two patients in three to be in use, and cuts down no chart for a phone.
-type care struct{}
+type care struct{ spellings int }
 
 func (care) NewJudge() census.Judge                   { return care{} }
-func (care) Kinship(entity event.Entity) event.Entity { return entity }
 func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
 func (care) Lapses(event.Entity, string) bool         { return false }
@@ -37,31 +37,47 @@ func (care) Keep(_ event.Entity, history []event.Entry, _ int) []bool {
 
 // checkEarly opens a chart as the API does. One that is served early must be in order, and have every essential event
 // and every one stamped since its stated time, of all that a complete chart would owe.
-func (l *leader) checkEarly(entity event.Entity) error {
-	chart, err := l.committed().EarlyChart(entity, nil)()
+func (l *leader) checkEarly(patient event.Entity) error {
+	charts, err := l.chartsOf(patient, func(e event.Entity) func() (server.Chart, error) { return l.committed().EarlyChart(e, nil) })
 	if err != nil {
 		return unlessStale(err)
 	}
 	w := l.world
-	if chart.Early == nil {
-		l.core.Hurry(entity, w.writes%2 == 0)
+	early := slices.IndexFunc(charts, func(c server.Chart) bool { return c.Early != nil })
+	if early < 0 || slices.ContainsFunc(charts, func(c server.Chart) bool { return c.Early == nil && c.Standing.Unsettled() }) {
+		for _, spelling := range w.spellingsOf(patient) {
+			l.core.Hurry(spelling, w.writes%2 == 0)
+		}
 		return nil
 	}
 	w.served.Early++
-	w.served.FromSnapshot += min(chart.Early.FromSnapshot, 1)
-	if err := w.record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || chart.Early.WrittenOff {
-		return err
+	w.served.FromSnapshot += min(charts[early].Early.FromSnapshot, 1)
+	var since time.Time
+	var held []event.Entry
+	for _, chart := range charts {
+		if err := w.record.InOrder(chart.Entries, l.doubt(chart.Standing)); err != nil || mayLackWrittenOff(chart) {
+			return err
+		}
+		if chart.Early != nil && chart.Early.Since.After(since) {
+			since = chart.Early.Since
+		}
+		held = append(held, slices.DeleteFunc(chart.Entries, func(e event.Entry) bool { return e.Body == nil })...)
 	}
-	claim := l.claim(chart.Standing)
-	claim.Entity = &entity
+	claim := l.claim(charts[early].Standing)
 	claim.Excused = func(kind string, stamped int64) bool {
-		return kind != essentialKind && !chart.Early.Since.IsZero() && stamped < chart.Early.Since.Unix()
+		return kind != essentialKind && !since.IsZero() && stamped < since.Unix()
 	}
-	held := slices.DeleteFunc(chart.Entries, func(e event.Entry) bool { return e.Body == nil })
-	if err := w.record.Includes(held, claim); err != nil {
-		return fmt.Errorf("%w: %s serves the chart of %s early: %w", check.ErrHidden, l.machine.name, entity.Key, err)
+	if err := w.includesPatient(held, claim, patient); err != nil {
+		return fmt.Errorf("%w: %s serves the chart of %s early: %w", check.ErrHidden, l.machine.name, patient.Key, err)
 	}
 	return nil
+}
+
+func mayLackWrittenOff(chart server.Chart) bool {
+	if chart.Early != nil {
+		return chart.Early.WrittenOff
+	}
+	return chart.MayLack || chart.Standing.Missing > 0
 }
 
 // Served counts the charts that were found served early, and those of them that rested on a snapshot.

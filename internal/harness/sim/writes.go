@@ -23,6 +23,9 @@ func (w *World) compose(bytes int) event.Write {
 	if also := w.anyEntity(); w.dice.IntN(5) == 0 && also != content.Entities[0] {
 		content.Entities = append(content.Entities, also)
 	}
+	if w.spellings > 1 && w.writes%slipEvery == 0 {
+		content.Entities[0] = respelt(content.Entities[0])
+	}
 	if w.dice.IntN(4) == 0 {
 		content.Kind = essentialKind
 	}

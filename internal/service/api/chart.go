@@ -82,7 +82,7 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 	return c.send(w)
 }
 
-// foldChart abridges a long chart, and reads it whole if that turns out not to be enough.
+// foldChart reads a chart under all its spellings, and judges it.
 func (a *api) foldChart(ctx context.Context, c *chart) error {
 	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
 		return err
@@ -92,6 +92,17 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	c.again = map[event.Entity]func(event.Thinner) error{}
 	site := a.siteOf(c.names)
 	site.EachLateDose = true
+	spellings := a.kin.watch()
+	site.Kin = spellings.of
+	if err := a.foldIn(ctx, c, site); err != nil || !spellings.grown() {
+		return err
+	}
+	// A spelling came after the fold had asked for them. The chart's standing would vouch for records that it has not read.
+	return a.foldChart(ctx, c)
+}
+
+// foldIn abridges a long chart, and reads it whole if that turns out not to be enough.
+func (a *api) foldIn(ctx context.Context, c *chart, site clinic.Site) error {
 	if done, err := a.foldAbridged(ctx, c, site); done || err != nil {
 		return err
 	}
@@ -168,11 +179,13 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 			return nil, err
 		}
 		var load func() (server.Chart, error)
+		var named []event.Entity
 		through := func(entries []event.Entry) []event.Entry { return thin(entries) } // which again replaces
 		if thin == nil {
 			through = nil
 		}
 		err := a.peek(ctx, func(s *server.Server) {
+			named = s.Named()
 			if clinic.Folded(c.Entity) && !c.complete {
 				load = s.EarlyChart(e, through)
 			} else {
@@ -180,6 +193,7 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 			}
 		})
 		if err = cmp.Or(err, ctx.Err()); err == nil {
+			a.kin.update(named)
 			read[e], err = load()
 		}
 		c.again[e] = func(other event.Thinner) error {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -85,7 +86,7 @@ type folded struct {
 	row      *row
 	read     []kinship // of the chains that it came from
 	chains   []event.Entity
-	judgedBy standingBasis
+	judgedBy event.Hash // the basis of the row's standing
 }
 
 // A kinship is a hash that is the same for all the spellings of a key, so a row is out of date once a new one has a record.
@@ -123,11 +124,13 @@ func (f *folds) all(ctx context.Context, a *api) ([]*row, server.Standing, error
 func (f *folds) refresh(ctx context.Context, a *api) error {
 	var snap *server.Snapshot
 	var read event.ChartReader
+	var standings charts.Standings
 	var versions server.Versions
 	var basis foldBasis
 	err := a.peek(ctx, func(s *server.Server) {
 		snap = s.Snapshot()
 		read = s.Charts()
+		standings = s.Standings()
 		versions = s.Versions()
 		basis.term = s.Term()
 	})
@@ -146,7 +149,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	if err := f.foldDue(ctx, a.siteOf(snap), read); err != nil {
 		return err
 	}
-	if err := f.judgeRows(ctx, a, snap.Standing()); err != nil {
+	if err := f.judgeRows(ctx, snap.Standing(), standings); err != nil {
 		return err
 	}
 	f.standing = snap.Standing()

@@ -37,3 +37,29 @@ func (k *kin) of(entity event.Entity) []event.Entity {
 	defer k.mu.Unlock()
 	return k.index.Kin(entity)
 }
+
+// A kinWatch notes the spellings that one fold was given.
+type kinWatch struct {
+	kin   *kin
+	given map[event.Entity]int // how many, when it first asked
+}
+
+func (k *kin) watch() kinWatch { return kinWatch{kin: k, given: map[event.Entity]int{}} }
+
+func (w kinWatch) of(entity event.Entity) []event.Entity {
+	spellings := w.kin.of(entity)
+	if _, asked := w.given[entity]; !asked {
+		w.given[entity] = len(spellings)
+	}
+	return spellings
+}
+
+// grown reports whether any of those entities has gained a spelling since.
+func (w kinWatch) grown() bool {
+	for entity, given := range w.given {
+		if len(w.kin.of(entity)) > given {
+			return true
+		}
+	}
+	return false
+}

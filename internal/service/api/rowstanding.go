@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -16,16 +17,10 @@ type rowStanding struct {
 	MayLack bool         `json:"may_lack"` // others could be
 }
 
-// A standingBasis is what a row's standing depends on, apart from its own chains.
-type standingBasis struct {
-	state, best     server.State
-	missing, except int
-}
-
-// judgeRows gives each row its standing. That takes a read of its chart only while the site lacks something, and then
-// only when the row or what the site lacks has changed.
-func (f *folds) judgeRows(ctx context.Context, a *api, site server.Standing) error {
-	basis := standingBasis{site.State, site.Best, site.Missing, len(site.Except)}
+// judgeRows gives each row the standing that its chart had when the row was read. That takes a second read only while
+// the site lacks something, and then only when the row or what the site lacks has changed.
+func (f *folds) judgeRows(ctx context.Context, site server.Standing, standings charts.Standings) error {
+	basis := standings.Basis()
 	var due []*folded
 	for _, one := range f.byKey {
 		if one.judgedBy != basis {
@@ -35,10 +30,10 @@ func (f *folds) judgeRows(ctx context.Context, a *api, site server.Standing) err
 	if len(due) > 0 {
 		f.rows = nil
 	}
-	return wake.Each(ctx, due, foldsAtOnce(), func(ctx context.Context, one *folded) (err error) {
+	return wake.Each(ctx, due, foldsAtOnce(), func(_ context.Context, one *folded) (err error) {
 		standing := rowStanding{State: site.State}
 		if site.Unsettled() || site.Missing > 0 || len(site.Except) > 0 {
-			standing, err = a.standingOf(ctx, one.chains)
+			standing, err = standingOf(standings, one.chains)
 		}
 		if err == nil {
 			judged := *one.row // callers may still be sending the old one
@@ -51,20 +46,10 @@ func (f *folds) judgeRows(ctx context.Context, a *api, site server.Standing) err
 }
 
 // standingOf is the worst of the standings of a chart's chains.
-func (a *api) standingOf(ctx context.Context, chains []event.Entity) (rowStanding, error) {
-	keepNone := func(entries []event.Entry) []event.Entry { return entries[:0] }
-	var loads []func() (server.Chart, error)
-	err := a.peek(ctx, func(s *server.Server) {
-		for _, chain := range chains {
-			loads = append(loads, s.ThinChart(chain, keepNone))
-		}
-	})
-	if err != nil {
-		return rowStanding{}, err
-	}
+func standingOf(standings charts.Standings, chains []event.Entity) (_ rowStanding, err error) {
 	read := reading{}
-	for i, load := range loads {
-		read[chains[i]], err = load()
+	for _, chain := range chains {
+		read[chain], err = standings.Of(chain)
 		if err != nil {
 			return rowStanding{}, err
 		}

@@ -1,0 +1,38 @@
+package charts
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/model/event"
+)
+
+// Standings judges any chart, on any goroutine, as it was at one moment. It is for a reader of many charts, who must
+// take it in the same turn as their entries: a later standing would vouch for entries that the reader does not have.
+type Standings struct {
+	source Source // without its history, which moves on
+	site   siteSpans
+	survey func(event.Entity) (ledger.Chart, error)
+}
+
+// Standings is cheap to take.
+func (s Source) Standings() Standings {
+	st := Standings{source: s, site: s.spans(), survey: s.History.Ledger.View().Surveys(s.History.Extent)}
+	st.source.History = nil
+	return st
+}
+
+// Of gives a chart with no entries and no fingerprint.
+func (st Standings) Of(entity event.Entity) (Chart, error) {
+	held, err := st.survey(entity)
+	return st.source.judge(entity, st.site).chartOf(held), err
+}
+
+// Basis changes whenever the standing of a chart may, other than by a change to its own entries.
+func (st Standings) Basis() event.Hash {
+	s := st.source
+	unnamed := st.site.extent.Minus(st.site.known)
+	return sha256.Sum256(fmt.Appendln(nil,
+		s.Site.State, s.Site.Best, s.HeardEnough, unnamed, st.site.writtenOff, s.Guide.Covered(), s.Guide.Counted()))
+}

@@ -1,0 +1,64 @@
+package api
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
+	s.write(0, line("P-1", "allergy", `{"substance":"latex"}`))
+	s.write(1, line("P-1", "register", `{"name":"Amina"}`))
+	s.stop()
+	s.phones[0].SetAwake(false)
+	s.replace()
+	s.await(v1+"status", fields{"state": "gaps"})
+
+	allergyComes := sync.OnceFunc(func() {
+		s.phones[0].SetAwake(true)
+		s.await(v1+"status", fields{"state": "whole"})
+	})
+	s.api.patients.fold = func(site clinic.Site, read event.ChartReader, key string, listed bool) ([]*row, []event.Entity, error) {
+		defer allergyComes()
+		return foldFamily(site, read, key, listed)
+	}
+	board := request{path: v1 + "board?partial"}
+	s.expect(board, 200, fields{"patients.0.allergies.#": "0", "patients.0.standing.state": "gaps", "patients.0.standing.missing": "1"})
+	s.expect(board, 200, fields{"patients.0.allergies.#": "1", "patients.0.standing.state": "whole", "patients.0.standing.missing": "0"})
+}
+
+func TestAChartHasASpellingThatCameWhileItWasBeingRead(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-104", "register", `{"name":"Omar"}`))
+
+	// The read is held between its look at the site's keys and its reading of the chart.
+	s.api.kin.mu.Lock()
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		heldRead(s, request{path: v1 + "charts/patient/P-104"}, fields{"lacks": "Nothing is missing", "patient.allergies.#": "1"})
+	})
+	s.eventually(func() string {
+		stacks := make([]byte, 8<<20)
+		for stack := range bytes.SplitSeq(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")) {
+			if bytes.Contains(stack, []byte("api.heldRead")) && bytes.Contains(stack, []byte("(*kin).update")) {
+				return ""
+			}
+		}
+		return "the read has not looked at the keys"
+	})
+	s.write(0, line("p104", "allergy", `{"substance":"latex"}`))
+	s.api.kin.mu.Unlock()
+	reading.Wait()
+}
+
+// heldRead has a name by which its goroutine can be found.
+func heldRead(s *site, in request, want fields) { s.expect(in, 200, want) }
