@@ -63,6 +63,9 @@ func printMissing(w io.Writer, m server.Missing) error {
 	if len(m.Unnamed) > 0 {
 		t.row("\nNo index of these has come. Nothing says whose %d of them are:", m.Uncounted)
 	}
+	if m.Unproved > 0 {
+		t.row("Whose %d of them are rests on the word of a server that has since been revoked.", m.Unproved)
+	}
 	for _, r := range m.Unnamed {
 		t.row("  %s-%d\t%d entries%s", r.First, r.Last.Seq, r.Entries, writtenOff(r.WrittenOff))
 	}

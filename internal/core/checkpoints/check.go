@@ -38,7 +38,7 @@ type Comparison struct {
 
 // Checks is a job for each earlier checkpoint whose entries have all come.
 func (k *Keeper) Checks(now time.Duration) (jobs []func() Comparison) {
-	for _, e := range k.earlier {
+	for _, e := range k.all() {
 		if e.checking || now < e.retryAt || k.verdictOn(e) != checkpoint.Checking {
 			continue
 		}
@@ -59,6 +59,7 @@ func (k *Keeper) Checked(result Comparison, now time.Duration) {
 	e.checking = false
 	if result.verdict == checkpoint.Matches || result.verdict == checkpoint.Differs {
 		e.verdict = result.verdict
+		k.dropThiefs()
 	} else {
 		e.retryAt = now + readRest
 	}
@@ -70,15 +71,24 @@ func (k *Keeper) verdictOn(e *earlier) checkpoint.Verdict {
 		return e.verdict
 	case k.lacks(e.Covers) == 0:
 		return checkpoint.Checking
-	case k.lacks(e.Covers.Minus(k.history.Roster.WrittenOff()).Minus(k.history.Void)) == 0:
+	case k.lacks(k.awaited(e)) == 0:
 		return checkpoint.Excepted
 	}
 	return checkpoint.Incomplete
 }
 
+// awaited is the positions of a checkpoint that nobody has given up.
+func (k *Keeper) awaited(e *earlier) event.Spans {
+	awaited := e.Covers.Minus(k.history.Roster.WrittenOff()).Minus(k.history.Void)
+	if k.revoked(e) {
+		return awaited.Intersect(k.history.Extent) // the rest may have been made up
+	}
+	return awaited
+}
+
 // Busy reports whether a verdict is about to be reached. A rebuild is not over until then.
 func (k *Keeper) Busy() bool {
-	return k.seeking || slices.ContainsFunc(k.earlier, func(e *earlier) bool {
+	return k.seeking || slices.ContainsFunc(k.all(), func(e *earlier) bool {
 		return e.retryAt == 0 && k.verdictOn(e) == checkpoint.Checking
 	})
 }
@@ -105,43 +115,11 @@ func (k *Keeper) Exceptions() (lines []string, doubted bool) {
 	return lines, doubted
 }
 
-// A Standing is how the history stands against the newest checkpoint from before this server started.
-type Standing struct {
-	Events   int                `json:"events"`
-	Time     time.Time          `json:"time"`
-	Matches  bool               `json:"matches"`
-	Verdict  checkpoint.Verdict `json:"verdict"`
-	Code     string             `json:"code"`
-	Lacking  int                `json:"lacking"`  // entries that it covers, and that are not here
-	Later    int                `json:"later"`    // entries that are here, and that it does not cover
-	Vouched  int                `json:"vouched"`  // how many phones have said that they hold this very checkpoint
-	Vouchers []string           `json:"vouchers"` // their names
-}
-
-// Earlier is the checkpoint that Standing speaks of. The verdict is empty if there is none.
+// Earlier is the newest checkpoint from before this server started that can be believed. The verdict is empty if there is none.
 func (k *Keeper) Earlier() (checkpoint.Checkpoint, checkpoint.Verdict) {
 	if len(k.earlier) == 0 {
 		return checkpoint.Checkpoint{}, ""
 	}
 	e := k.earlier[len(k.earlier)-1]
 	return e.Checkpoint, k.verdictOn(e)
-}
-
-// Standing is nil if there is no such checkpoint.
-func (k *Keeper) Standing() *Standing {
-	if len(k.earlier) == 0 {
-		return nil
-	}
-	e := k.earlier[len(k.earlier)-1]
-	st := &Standing{Events: e.Events, Time: labelTime(e.Time), Verdict: k.verdictOn(e), Code: e.Code(), Vouchers: []string{}}
-	st.Matches = st.Verdict == checkpoint.Matches
-	st.Lacking = k.lacks(e.Covers)
-	st.Later = k.history.Ledger.CountHeld(k.history.Ledger.Known().Minus(e.Covers))
-	for _, line := range k.vouchers[e.Name] {
-		member, _ := k.history.Roster.Member(line)
-		st.Vouchers = append(st.Vouchers, member.Label)
-	}
-	slices.Sort(st.Vouchers)
-	st.Vouched = len(st.Vouchers)
-	return st
 }

@@ -9,6 +9,7 @@
 //     given while an earlier one of this server's own key is still to be fetched, or is not borne out.
 //  5. A checkpoint is signed together with the directory's counts of all that it covers, and a phone is sent those first.
 //  6. Hashing is a job. Its result comes back through Checked or Signed.
+//  7. How a rebuild came out is not changed by a restart, by this server's own checkpoints, or by a revocation.
 package checkpoints
 
 import (
@@ -29,6 +30,7 @@ type Keeper struct {
 	store    *checkpoint.Store
 
 	earlier []*earlier // one for each key, the oldest first
+	past    past
 	offers
 	ownCheckpoints
 }
@@ -36,16 +38,21 @@ type Keeper struct {
 // earlier is a checkpoint that this run of the server did not sign.
 type earlier struct {
 	checkpoint.Checkpoint
+	issue    checkpoint.Issue
 	contacts checkpoint.Contacts
 	verdict  checkpoint.Verdict // Matches or Differs, once it has been compared
 	checking bool
 	retryAt  time.Duration // set if the history could not be read for it
 }
 
+func newEarlier(issue checkpoint.Issue) *earlier {
+	return &earlier{Checkpoint: issue.Checkpoint, issue: issue, contacts: issue.LastContacts()}
+}
+
 // Open reads the checkpoints in a server's store. A new one is due at least once in each sync period.
 // Call Attach next.
 func Open(st store.Store, identity trust.Server, syncPeriod time.Duration) *Keeper {
-	k := &Keeper{identity: identity, store: checkpoint.Open(st)}
+	k := &Keeper{identity: identity, store: checkpoint.Open(st), past: openPast(st)}
 	k.vouchers = map[checkpoint.Name][]event.PhoneID{}
 	k.period = syncPeriod
 	for _, issue := range k.store.Read(k.store.Names()) {
@@ -57,11 +64,11 @@ func Open(st store.Store, identity trust.Server, syncPeriod time.Duration) *Keep
 // Attach gives the keeper a history that has just been read afresh. It forgets every verdict and job.
 func (k *Keeper) Attach(h *history.History) {
 	k.history = h
-	for _, e := range k.earlier {
-		*e = earlier{Checkpoint: e.Checkpoint, contacts: e.contacts}
+	for _, e := range k.all() {
+		*e = earlier{Checkpoint: e.Checkpoint, issue: e.issue, contacts: e.contacts}
 	}
 	k.DropRevoked()
-	for _, e := range k.earlier {
+	for _, e := range k.all() {
 		h.ExtendOnWordOf(e.Name.Term, e.Covers)
 	}
 	k.offers = offers{vouchers: k.vouchers}
@@ -69,16 +76,24 @@ func (k *Keeper) Attach(h *history.History) {
 	k.own = nil
 }
 
-// DropRevoked forgets what revoked servers signed.
+// DropRevoked stops believing what revoked servers signed.
 func (k *Keeper) DropRevoked() {
+	for _, e := range k.earlier {
+		if k.revoked(e) {
+			k.past.keep(e)
+		}
+	}
+	k.earlier = slices.DeleteFunc(k.earlier, k.revoked)
 	k.store.DropRevoked(k.history.Roster)
-	k.earlier = slices.DeleteFunc(k.earlier, func(e *earlier) bool { return k.history.Roster.ServerRevoked(e.Server.Key) })
+	k.dropThiefs()
 }
+
+func (k *Keeper) revoked(e *earlier) bool { return k.history.Roster.ServerRevoked(e.Server.Key) }
 
 func (k *Keeper) inherit(issue checkpoint.Issue) {
 	c := issue.Checkpoint
 	k.earlier = slices.DeleteFunc(k.earlier, func(e *earlier) bool { return e.Server.Key == c.Server.Key })
-	k.earlier = append(k.earlier, &earlier{Checkpoint: c, contacts: issue.LastContacts()})
+	k.earlier = append(k.earlier, newEarlier(issue))
 	slices.SortFunc(k.earlier, func(a, b *earlier) int { return a.Name.Compare(b.Name) })
 }
 
@@ -105,7 +120,7 @@ func (k *Keeper) Newest() (checkpoint.Checkpoint, bool) { return k.store.Newest(
 // LastContact is when an earlier server last heard a line, and the pages that it held then, going by the newest
 // checkpoint that says. Both are zero if none does.
 func (k *Keeper) LastContact(line event.PhoneID) (time.Time, event.Spans) {
-	for _, e := range slices.Backward(k.earlier) {
+	for _, e := range slices.Backward(k.all()) {
 		if contact, heard := e.contacts[line]; heard {
 			return labelTime(contact.Time), contact.Pages
 		}

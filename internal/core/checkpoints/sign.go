@@ -168,8 +168,12 @@ func (k *Keeper) Signed(result Signing, now time.Duration) {
 	if issue == nil || !k.mayReplace() || k.own != nil && k.own.Checkpoint.Name.Compare(issue.Checkpoint.Name) > 0 {
 		return
 	}
-	if e := k.ofKey(k.identity.Cert.Key); e != nil && e.verdict == checkpoint.Matches && len(e.Covers.Minus(issue.Checkpoint.Covers)) > 0 {
+	e := k.ofKey(k.identity.Cert.Key)
+	if e != nil && e.verdict == checkpoint.Matches && len(e.Covers.Minus(issue.Checkpoint.Covers)) > 0 {
 		return // a fuller one came from a phone while this was being signed
+	}
+	if e != nil && e.verdict != checkpoint.Matches {
+		k.past.keep(e)
 	}
 	k.own = issue
 	k.tally = result.tally

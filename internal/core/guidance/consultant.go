@@ -21,6 +21,11 @@ var ErrSnapshotDiffers = errors.New("a snapshot that charts were served from doe
 type Consultant struct {
 	history *history.History
 	offers  *Offers
+	relics  Relics
+	// first is the first snapshot that was taken. It is kept for as long as anything is missing, whoever signed it, since
+	// a later one has none of the lost registrations.
+	first      []directory.Part
+	firstGuide directory.Guide
 	consulted
 }
 
@@ -39,9 +44,14 @@ type Survey struct {
 }
 
 // NewConsultant has taken nothing yet.
-func NewConsultant(h *history.History, offers *Offers) *Consultant {
-	return &Consultant{history: h, offers: offers}
+func NewConsultant(h *history.History, offers *Offers, relics Relics) *Consultant {
+	c := &Consultant{history: h, offers: offers, relics: relics, first: relics.read(directory.OfSnapshot)}
+	c.firstGuide = directory.Guide{}.With(c.first)
+	return c
 }
+
+// FirstSnapshot is only for naming the patients who lack entries. It covers nothing if none has been taken.
+func (c *Consultant) FirstSnapshot() *directory.Snapshot { return c.firstGuide.Snapshot() }
 
 // Guide is what has come. If a revoked server signed any of it, the consultant starts afresh.
 func (c *Consultant) Guide() directory.Guide {
@@ -122,7 +132,15 @@ func pagesUpTo(set event.Spans, last event.Span) int {
 // Take keeps the genuine parts of an answer.
 func (c *Consultant) Take(from *clients.Client, parts []directory.Part) {
 	c.offers.notes.Of(from).gaveGuide = true
-	c.guide = c.Guide().With(slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(c.history.Roster) }))
+	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(c.history.Roster) })
+	c.guide = c.Guide().With(parts)
+	for _, p := range parts {
+		if p.Name.Kind == directory.OfSnapshot && len(c.first) == 0 {
+			c.relics.keep(p)
+			c.first = []directory.Part{p}
+			c.firstGuide = c.guide
+		}
+	}
 }
 
 // Compared is the result of Conclude's job.
@@ -134,6 +152,9 @@ type Compared struct {
 // Conclude is for when nothing is missing. Once the rebuild is over, it returns a job that compares the snapshot with the history.
 func (c *Consultant) Conclude(rebuilding func() bool) func() Compared {
 	c.asking = false
+	if len(c.first) > 0 && !rebuilding() {
+		c.dropFirst()
+	}
 	snapshot := c.Guide().Snapshot()
 	if c.checked || len(snapshot.Covers) == 0 || rebuilding() {
 		return nil
@@ -148,6 +169,14 @@ func (c *Consultant) Conclude(rebuilding func() bool) func() Compared {
 		})
 		return Compared{Span: snapshot.Covers[0], Differs: differs}
 	}
+}
+
+func (c *Consultant) dropFirst() {
+	for _, p := range c.first {
+		c.relics.drop(p)
+	}
+	c.first = nil
+	c.firstGuide = directory.Guide{}
 }
 
 // Finish lets the directory go, once that job has ended.

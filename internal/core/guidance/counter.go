@@ -17,6 +17,7 @@ const countRest = 5 * time.Second
 type Counter struct {
 	history *history.History
 	offers  *Offers
+	relics  Relics
 	tagOf   func(event.Entity) directory.Tag
 
 	counted   []*counted // they do not overlap
@@ -31,9 +32,15 @@ type counted struct {
 	shortfall *directory.Shortfall
 }
 
-// NewCounter has no counts yet.
-func NewCounter(h *history.History, offers *Offers, tagOf func(event.Entity) directory.Tag) *Counter {
-	return &Counter{history: h, offers: offers, tagOf: tagOf}
+// NewCounter starts with the counts that were taken before a restart.
+func NewCounter(h *history.History, offers *Offers, relics Relics, tagOf func(event.Entity) directory.Tag) *Counter {
+	k := &Counter{history: h, offers: offers, relics: relics, tagOf: tagOf}
+	for _, p := range relics.read(directory.OfCounts) {
+		if k.add(p) {
+			h.ExtendOnWordOf(p.Name.Signer, p.Name.Span)
+		}
+	}
+	return k
 }
 
 func (k *Counter) unnamed() event.Spans { return k.history.Extent.Minus(k.history.Ledger.Known()) }
@@ -41,20 +48,34 @@ func (k *Counter) unnamed() event.Spans { return k.history.Extent.Minus(k.histor
 // prune drops the parts that are no longer of use, and returns the unnamed positions.
 func (k *Counter) prune() event.Spans {
 	unnamed := k.unnamed()
-	k.counted = slices.DeleteFunc(k.counted, func(c *counted) bool { return !k.ofUse(c, unnamed) })
+	k.drop(func(c *counted) bool { return !k.ofUse(c, unnamed) })
 	return unnamed
 }
 
+func (k *Counter) drop(test func(*counted) bool) {
+	k.counted = slices.DeleteFunc(k.counted, func(c *counted) bool {
+		if !test(c) {
+			return false
+		}
+		k.relics.drop(c.part)
+		return true
+	})
+}
+
+func (k *Counter) proved(c *counted) bool { return !c.part.Revoked(k.history.Roster) }
+
 // ofUse is false of a part that reaches outside the extent, as into void positions: nobody should look for those entries.
 func (k *Counter) ofUse(c *counted, unnamed event.Spans) bool {
-	return unnamed.Overlaps(c.span) && k.history.Extent.Covers(c.span) && !c.part.Revoked(k.history.Roster)
+	return unnamed.Overlaps(c.span) && k.history.Extent.Covers(c.span)
 }
 
 // Seek is the client that has the counts of most unnamed positions, and those positions. It is nil if none has any.
 func (k *Counter) Seek(among []*clients.Client) (best *clients.Client, wanted event.Spans) {
 	uncounted := k.prune()
 	for _, c := range k.counted {
-		uncounted = uncounted.Minus(event.Spans{c.span})
+		if k.proved(c) {
+			uncounted = uncounted.Minus(event.Spans{c.span})
+		}
 	}
 	if len(uncounted) == 0 {
 		return nil, nil
@@ -73,23 +94,31 @@ func (k *Counter) Seek(among []*clients.Client) (best *clients.Client, wanted ev
 	return best, wanted
 }
 
-// Take keeps the genuine counts of an answer. Of two that overlap it keeps the longer. They prove that their positions exist.
+// Take keeps the genuine counts of an answer. They prove that their positions exist.
 func (k *Counter) Take(from *clients.Client, parts []directory.Part) {
 	k.offers.notes.Of(from).gaveCounts = true
 	for _, p := range parts {
-		if p.Name.Kind != directory.OfCounts || !p.Genuine(k.history.Roster) {
+		if p.Name.Kind != directory.OfCounts || !p.Genuine(k.history.Roster) || !k.add(p) {
 			continue
 		}
-		span := p.Name.Span[0]
-		overlaps := func(c *counted) bool { return event.Spans{c.span}.Overlaps(span) }
-		if !directory.Bounds(span.First()).Covers(span) || slices.ContainsFunc(k.counted, func(c *counted) bool { return overlaps(c) && c.span.Len() >= span.Len() }) {
-			continue
-		}
-		k.counted = append(slices.DeleteFunc(k.counted, overlaps), &counted{part: p, span: span})
-		if k.history.Extent.Overlaps(span) {
+		k.relics.keep(p)
+		if k.history.Extent.Overlaps(p.Name.Span[0]) {
 			k.history.ExtendOnWordOf(p.Name.Signer, p.Name.Span)
 		}
 	}
+}
+
+// add reports whether it has taken a part. Of two that overlap it keeps the longer, unless that is a revoked server's.
+func (k *Counter) add(p directory.Part) bool {
+	span := p.Name.Span[0]
+	overlaps := func(c *counted) bool { return event.Spans{c.span}.Overlaps(span) }
+	better := func(c *counted) bool { return overlaps(c) && c.span.Len() >= span.Len() && k.proved(c) }
+	if !directory.Bounds(span.First()).Covers(span) || slices.ContainsFunc(k.counted, better) {
+		return false
+	}
+	k.drop(overlaps)
+	k.counted = append(k.counted, &counted{part: p, span: span})
+	return true
 }
 
 func (c *counted) isCurrent(unnamed event.Spans) bool {
@@ -104,7 +133,9 @@ func (k *Counter) Shortfalls() (current []*directory.Shortfall) {
 	unnamed := k.prune()
 	for _, c := range k.counted {
 		if c.isCurrent(unnamed) {
-			current = append(current, c.shortfall)
+			shortfall := *c.shortfall
+			shortfall.Unproved = !k.proved(c)
+			current = append(current, &shortfall)
 		}
 	}
 	return current
@@ -161,7 +192,7 @@ func (k *Counter) Finish(result Counted, now time.Duration) {
 	for i, c := range result.of {
 		c.shortfall = result.shortfalls[i]
 		if c.shortfall == nil {
-			k.counted = slices.DeleteFunc(k.counted, func(other *counted) bool { return other == c })
+			k.drop(func(other *counted) bool { return other == c })
 		}
 	}
 }

@@ -4,7 +4,8 @@
 //
 // Its invariants:
 //  1. Nothing here fills a position or counts as a copy. Losing all of it costs time and detail, and never an answer.
-//  2. Nothing that a revoked server signed is used.
+//  2. Nothing that a revoked server signed clears a chart, or is served as its records. What had been taken before the
+//     revocation still says who lacks entries.
 //  3. A phone that has answered is not asked again until it next says what it holds, so one bad part cannot hold up a rebuild.
 //  4. Counts are fetched only once nothing else is, so they cost a rebuild that finds every page no airtime.
 //  5. A shortfall is used only while the known entries of its span are those that it was worked out from.

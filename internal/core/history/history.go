@@ -71,7 +71,7 @@ func (h *History) ExtendOnWordOf(signer event.Term, claimed event.Spans) {
 	for _, span := range claimed {
 		if stamper, _ := h.Roster.ServerOf(span.Term); stamper == key {
 			h.Extend(event.Spans{span})
-		} else {
+		} else if !h.Roster.ServerRevoked(key) {
 			h.hearsay[key] = h.hearsay[key].Union(h.extend(event.Spans{span}))
 		}
 	}

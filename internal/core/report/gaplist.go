@@ -150,6 +150,7 @@ func (s *Snapshot) ListGaps(l Listing) (*GapList, error) {
 	unnamed := s.extent.Minus(s.known)
 	list.Head = Missing{Standing: s.standing, Unnamed: s.ranges(unnamed), Find: search.leads(unnamed), Next: chosen.next}
 	list.Head.Uncounted = unnamed.Minus(s.Counted()).Len()
+	list.Head.Unproved = s.guide.Unproved().Len()
 	return list, err
 }
 

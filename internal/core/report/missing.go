@@ -12,9 +12,11 @@ type Missing struct {
 	// Unnamed is the missing positions that no surviving index describes.
 	Unnamed []Range `json:"unnamed"`
 	// Uncounted is how many of those are in no chart's count either. If it is not zero, any chart may lack more.
-	Uncounted int          `json:"uncounted"`
-	Entities  []EntityGaps `json:"entities"`
-	Find      []Lead       `json:"find"` // the most promising first
+	Uncounted int `json:"uncounted"`
+	// Unproved is how many are counted only on the word of a server that has since been revoked. Any chart may lack those too.
+	Unproved int          `json:"unproved"`
+	Entities []EntityGaps `json:"entities"`
+	Find     []Lead       `json:"find"` // the most promising first
 	// Next is set if there are too many holes for one answer. A listing from there gives the next part.
 	Next event.Position `json:"next,omitzero"`
 }

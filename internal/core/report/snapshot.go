@@ -28,6 +28,7 @@ type Snapshot struct {
 	absent     []Absentee
 	zone       string
 	guide      directory.Guide
+	lenders    []*directory.Snapshot
 	signer     trust.Server
 	intruded   []event.ID // in the order of event.ID.Compare
 }
@@ -65,19 +66,23 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 func (s *Snapshot) Standing() Standing { return s.standing }
 
 // GuideBy gives the snapshot the directory, by whose counts it names the charts of pages that are absent.
-func (s *Snapshot) GuideBy(guide directory.Guide) { s.guide = guide }
+// The first snapshot that the server took may know patients whom the guide's does not.
+func (s *Snapshot) GuideBy(guide directory.Guide, first *directory.Snapshot) {
+	s.guide = guide
+	s.lenders = []*directory.Snapshot{first, guide.Snapshot()}
+}
 
 // FullestCharts is Charts with the entries that only the directory's snapshot has, so that a patient whose registration
 // is in an absent page still has a name and a bed.
 func (s *Snapshot) FullestCharts() event.ChartReader {
 	read := s.Charts()
-	lender := s.guide.Snapshot()
 	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
-		if len(lender.Charts[entity]) == 0 {
+		lender := slices.IndexFunc(s.lenders, func(l *directory.Snapshot) bool { return len(l.Charts[entity]) > 0 })
+		if lender < 0 {
 			return read(entity, thin)
 		}
 		entries, err := read(entity, nil)
-		if merged, _, ok := lender.Lend(entity, entries, s.known, s.extent); ok {
+		if merged, _, ok := s.lenders[lender].Lend(entity, entries, s.known, s.extent); ok {
 			entries = merged
 		}
 		if thin != nil && err == nil {

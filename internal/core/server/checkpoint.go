@@ -84,7 +84,7 @@ func (s *Server) KeepCheckpoint(signed checkpoints.Signing) {
 // Checkpoint is the newest that the server has, whoever signed it.
 func (s *Server) Checkpoint() (checkpoint.Checkpoint, bool) { return s.checkpoints.Newest() }
 
-// EarlierCheckpoint is the newest from before the server started, of which its status speaks.
+// EarlierCheckpoint is the newest from before the server started, unless its signer is revoked.
 // The verdict is empty if there is none.
 func (s *Server) EarlierCheckpoint() (checkpoint.Checkpoint, checkpoint.Verdict) {
 	return s.checkpoints.Earlier()

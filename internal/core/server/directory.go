@@ -34,8 +34,9 @@ func (s *Server) newDirectoryParts() directoryParts {
 	care := s.cfg.Care
 	d := directoryParts{offers: &guidance.Offers{}}
 	d.publisher = guidance.NewPublisher(s.history, d.offers, care, s.cfg.Identity.Secret)
-	d.consultant = guidance.NewConsultant(s.history, d.offers)
-	d.counter = guidance.NewCounter(s.history, d.offers, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
+	relics := guidance.RelicsIn(s.store)
+	d.consultant = guidance.NewConsultant(s.history, d.offers, relics)
+	d.counter = guidance.NewCounter(s.history, d.offers, relics, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
 	d.opened = guidance.NewOpened(s.history, d.consultant, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
 	return d
 }

@@ -11,7 +11,7 @@ import (
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
 	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), review.Intruded(s.history))
-	snapshot.GuideBy(s.guide())
+	snapshot.GuideBy(s.guide(), s.directory.consultant.FirstSnapshot())
 	snapshot.SignAs(s.cfg.Identity)
 	return snapshot
 }

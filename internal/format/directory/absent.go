@@ -12,6 +12,8 @@ import (
 type Shortfall struct {
 	Span    event.Span
 	Unnamed event.Spans // the positions that it speaks of
+	// Unproved is set if the signer has been revoked. Its counts still name charts that lack entries, but clear none.
+	Unproved bool
 
 	lacks map[event.Entity]lack
 	byTag map[Tag]int // the same, added up over the spellings of each chart
@@ -50,7 +52,7 @@ func (g Guide) Narrow(entity event.Entity, tag Tag, doubtful, unnamed event.Span
 		own := s.lacks[entity].entries
 		absent += own
 		switch kin := s.byTag[tag]; {
-		case kin == 0:
+		case kin == 0 && !s.Unproved:
 			cleared = append(cleared, s.Span)
 		case kin > own:
 			ofKin = append(ofKin, s.Unnamed.Minus(g.covered)...)
@@ -93,6 +95,11 @@ func (g Guide) Counted() event.Spans {
 		counted = append(counted, s.Unnamed...)
 	}
 	return event.SpansOf(counted...)
+}
+
+// Unproved is those of the counted positions that rest on a revoked server's word.
+func (g Guide) Unproved() event.Spans {
+	return g.Counting(slices.DeleteFunc(slices.Clone(g.shortfalls), func(s *Shortfall) bool { return !s.Unproved })).Counted()
 }
 
 // CountAbsences is how many Absences gives.

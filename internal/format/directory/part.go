@@ -11,7 +11,7 @@
 //     but never wrong, whatever was written, found or written off later.
 //  2. A volume may list a chart in a page that it is not in, which costs a fetch. It never leaves one out.
 //  3. A part is derived. It is no copy and fills no position, and losing one costs only time.
-//  4. A part that a revoked key signed is ignored.
+//  4. A part that a revoked key signed vouches for nothing.
 package directory
 
 import (

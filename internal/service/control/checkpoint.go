@@ -56,6 +56,17 @@ func CheckpointOf(ctx context.Context, backend Backend) (newest checkpoint.Check
 
 // DescribeCheckpoint says in a few words how the history stands against a checkpoint.
 func DescribeCheckpoint(c *checkpoints.Standing) string {
+	text := describeVerdict(c)
+	if c.LeftOut > 0 {
+		text += fmt.Sprintf("; it leaves out %s written off", english.Plural(c.LeftOut, "earlier entry that is", "earlier entries that are"))
+	}
+	if c.Revoked {
+		text += "; its server has since been revoked"
+	}
+	return text
+}
+
+func describeVerdict(c *checkpoints.Standing) string {
 	switch c.Verdict {
 	case checkpoint.Matches:
 		return fmt.Sprintf("the history matches it, and %s for it", english.Plural(c.Vouched, "phone vouches", "phones vouch"))

@@ -18,13 +18,23 @@ func (l List) WriteCharts(w io.Writer) error {
 		if hole := c.Latest; hole != nil {
 			latest = []string{hole.Kind, hole.Author, timeText(hole.Time)}
 		}
-		row := []string{c.Key, c.Type, strconv.FormatBool(c.InCare), c.Name, c.Ward, c.Bed, strconv.Itoa(c.Missing)}
+		row := []string{c.Key, c.Type, c.inCareText(), c.Name, c.Ward, c.Bed, strconv.Itoa(c.Missing)}
 		rows = append(rows, append(row, latest...))
 	}
 	if l.Uncounted > 0 {
 		rows = append(rows, []string{"", "any chart may lack these", "", "", "", "", strconv.Itoa(l.Uncounted), "", "", ""})
 	}
+	if l.Unproved > 0 {
+		rows = append(rows, []string{"", "counted above on a revoked server's word; any chart may lack these", "", "", "", "", strconv.Itoa(l.Unproved), "", "", ""})
+	}
 	return export.WriteTable(w, columns, rows)
+}
+
+func (c Chart) inCareText() string {
+	if c.CareUnknown {
+		return "not known"
+	}
+	return strconv.FormatBool(c.InCare)
 }
 
 // WritePhones gives the phones to find as a spreadsheet.

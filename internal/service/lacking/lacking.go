@@ -27,15 +27,18 @@ type List struct {
 	Charts    []Chart         `json:"charts"`    // patients in care first, by ward and bed
 	Phones    []Phone         `json:"phones"`    // the most promising first
 	Uncounted int             `json:"uncounted"` // missing entries that are in no chart's count
+	Unproved  int             `json:"unproved"`  // those that are counted on a revoked server's word
 }
 
 // A Chart lacks something. Who and where its patient is goes by the records that are here, and by the
-// directory's snapshot.
+// directory's snapshot. A patient has one, whatever keys the missing records were written under.
 type Chart struct {
 	event.Entity
-	Missing int    `json:"missing"`
-	InCare  bool   `json:"in_care"`
-	Name    string `json:"name"`
+	Missing int  `json:"missing"`
+	InCare  bool `json:"in_care"`
+	// CareUnknown is set if so little of a patient's chart is here that nothing says whether they are in care.
+	CareUnknown bool   `json:"care_unknown"`
+	Name        string `json:"name"`
 	clinic.Place
 	Latest *report.Hole `json:"latest,omitempty"` // the newest of what it lacks that an index names
 }
@@ -56,7 +59,7 @@ func Of(ctx context.Context, snapshot *report.Snapshot, site clinic.Site) (List,
 	if err != nil {
 		return List{}, err
 	}
-	list := List{Standing: gaps.Head.Standing, Uncounted: gaps.Head.Uncounted}
+	list := List{Standing: gaps.Head.Standing, Uncounted: gaps.Head.Uncounted, Unproved: gaps.Head.Unproved}
 	list.Charts, err = chartsOf(ctx, gaps, site, snapshot.FullestCharts())
 	if err != nil {
 		return List{}, err
@@ -82,26 +85,55 @@ func chartsOf(ctx context.Context, gaps *report.GapList, site clinic.Site, read 
 		brief, _ := site.Within(read, clinic.Whereabouts)
 		patient, err := brief.Find(chart.Key)
 		chart.Name = cmp.Or(patient.Name, patient.Alias)
+		chart.Key = cmp.Or(patient.Key, chart.Key)
 		chart.InCare = patient.InCare()
+		chart.CareUnknown = patient.Records == 0
 		if chart.InCare {
 			chart.Place = patient.Place
 		}
 		return err
 	})
+	charts = byPatient(charts)
 	slices.SortStableFunc(charts, walkingOrder)
 	return charts, err
 }
 
-// walkingOrder is that of a ward round, and then the patients who have left, and then everything else.
+// byPatient adds up the charts of each patient, which have the key that stands for them, in some spelling.
+func byPatient(charts []Chart) []Chart {
+	joined := charts[:0]
+	places := map[string]int{}
+	for _, c := range charts {
+		if clinic.TypeOf(c.Entity) != clinic.PatientType {
+			joined = append(joined, c)
+			continue
+		}
+		place, met := places[clinic.KeyOf(c.Key)]
+		if !met {
+			places[clinic.KeyOf(c.Key)] = len(joined)
+			joined = append(joined, c)
+			continue
+		}
+		first := &joined[place]
+		first.Missing += c.Missing
+		if first.Latest == nil || c.Latest != nil && first.Latest.Position.Before(c.Latest.Position) {
+			first.Latest = c.Latest
+		}
+	}
+	return joined
+}
+
+// walkingOrder is that of a ward round, and then the patients who may be in care, those who have left, and everything else.
 func walkingOrder(a, b Chart) int {
 	rank := func(c Chart) int {
 		switch {
 		case c.InCare:
 			return 0
-		case clinic.TypeOf(c.Entity) == clinic.PatientType:
+		case c.CareUnknown:
 			return 1
+		case clinic.TypeOf(c.Entity) == clinic.PatientType:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	byNumber := cmp.Or(len(a.Bed)-len(b.Bed), cmp.Compare(a.Bed, b.Bed)) // so bed 9 is before bed 10
 	return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Ward, b.Ward), byNumber)

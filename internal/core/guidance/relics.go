@@ -1,0 +1,45 @@
+package guidance
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
+
+const relicPrefix = "sd"
+
+// Relics is the parts that say whose the lost entries are, in the server's own store. Phones replace theirs with those
+// of the new server, which knows nothing of those entries, and drop them once their signer is revoked.
+type Relics struct{ store store.Store }
+
+// RelicsIn keeps them in a store.
+func RelicsIn(st store.Store) Relics { return Relics{store: st} }
+
+func relicsOf(kind directory.Kind) string { return relicPrefix + string([]byte{byte(kind)}) }
+
+func relicKey(p directory.Part) string {
+	key, _ := binary.Append([]byte(relicsOf(p.Name.Kind)), binary.BigEndian, p.Name.Span[0]) // it is of a fixed size
+	return string(key)
+}
+
+func (r Relics) keep(p directory.Part) { r.store.Put(relicKey(p), pack.Record(p)) }
+
+func (r Relics) drop(p directory.Part) { r.store.Delete(relicKey(p)) }
+
+// read leaves out any that cannot be read. The list of what is missing then says that it has less.
+func (r Relics) read(kind directory.Kind) (parts []directory.Part) {
+	keys := r.store.List()
+	maps.DeleteFunc(keys, func(key string, _ int) bool { return !strings.HasPrefix(key, relicsOf(kind)) })
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		var p directory.Part
+		if pack.Load(r.store, key, &p) == nil {
+			parts = append(parts, p)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,24 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/server"
+)
+
+func TestTheListOfWhatIsMissingHasEachPatientOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
+	s.write(0, line("P-1", "note", `{}`), line("p1", "drug_dose", `{}`), line("P-2", "note", `{}`), line("T-9", "note", `{}`))
+	s.write(1, line("P-1", "register", `{"name":"Amina","bed":"1"}`), line("P-2", "register", `{"name":"Omar","bed":"2"}`),
+		`{"type":"patient","key":"T-9","also":[{"type":"patient","key":"P-2"}],"kind":"merge","body":{"into":"P-2"}}`)
+	s.stop()
+	s.phones[0].Close()
+	s.replace()
+	s.await(v1+"status", fields{"state": "gaps"})
+	s.expect(request{path: v1 + "missing"}, 200, fields{
+		"charts.#.key": `["P-1","P-2"]`, "charts.#.missing": "[2,2]", "charts.0.latest.kind": "drug_dose",
+		"charts.#.in_care": "[true,true]",
+	})
+}
