@@ -107,6 +107,15 @@ func printPromise(t table, x *server.Exposure) {
 	if x.PhonesNeeded > 0 {
 		t.row("rebuild\tAny %d of these %d phones can rebuild everything, up to the last sync of the freshest.", x.PhonesNeeded, x.PhonesCounted)
 	}
+	if !x.SyncedBy.IsZero() {
+		t.row("\tThe one that synced longest ago did so at %s.", localTime(x.SyncedBy))
+	}
+	if len(x.NeverFreshest) > 0 {
+		t.row("\tThese lack the newest records, so one must be another: %s.", english.WordSeries(x.NeverFreshest, "and"))
+	}
+	if !x.PromisedUntil.IsZero() {
+		t.row("\tRecords from after %s may need more phones.", localTime(x.PromisedUntil))
+	}
 	if x.PhonesNeeded > 0 && x.Large != (server.LargeRoom{}) {
 		t.row("\tPhotos and other large records are apart from that, and need more phones.")
 	}

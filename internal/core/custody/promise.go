@@ -38,8 +38,8 @@ func (t *Tally) Promise(phones []Candidate, oldBefore int64, openedAt func(event
 	thick := t.Thick()
 	due := t.pages.Where(func(i int) bool { return t.thick(i) && t.pages[i].Time < oldBefore })
 	counted := t.counted(phones, thick, due)
-	if len(counted) == 0 {
-		return Promise{}
+	if !slices.ContainsFunc(counted, func(c Candidate) bool { return !c.NeverFreshest }) {
+		return Promise{} // there is no sync for it to reach up to
 	}
 	owed := t.owed(counted)
 	firsts := t.stretches(counted, thick, due, owed)
@@ -106,13 +106,17 @@ func (t *Tally) counted(phones []Candidate, thick, due event.Spans) (counted []C
 	return counted
 }
 
-// owed is the pages for which the promise rests on other phones: some phone that could be the freshest has synced
-// past them, and has no plain copy.
+// owed is the pages for which the promise rests on other phones: some phone has synced past them, and has no
+// plain copy. A set may have none but phones that are never the freshest, so each of those is taken to have synced past
+// every page before the newest that it knows.
 func (t *Tally) owed(phones []Candidate) event.Spans {
 	var lacked event.Spans
 	for _, c := range phones {
 		if !c.NeverFreshest {
 			lacked = lacked.Union(c.Synced.Minus(c.Whole))
+		} else if known := c.Synced.Union(c.Whole); len(known) > 0 {
+			newest := known[len(known)-1].Last()
+			lacked = lacked.Union(t.pages.Where(func(i int) bool { return !newest.Before(t.pages[i].Span.Last()) }).Minus(c.Whole))
 		}
 	}
 	return t.pages.Where(func(i int) bool { return lacked.Overlaps(t.pages[i].Span) })

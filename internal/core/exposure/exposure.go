@@ -32,10 +32,11 @@ type Facts struct {
 	Unsafe event.Spans // new writes that are on their way to three phones
 	Large  keeping.LargeUse
 
-	Phones        []Phone // those that are relied on
-	Expected      int     // how many phones the roster has, apart from those revoked or written off
-	Unheard       int     // how many of those may yet turn up
-	AbsentBefore  int64   // a phone counts only if it has been heard since this time, in Unix milliseconds
+	Phones        []Phone  // those that are relied on
+	Expected      int      // how many phones the roster has, apart from those revoked or written off
+	WrittenOff    []string // the connected phones that are left out only because they were written off
+	Unheard       int      // how many of those may yet turn up
+	AbsentBefore  int64    // a phone counts only if it has been heard since this time, in Unix milliseconds
 	SmallestShift int
 	PhonesFull    bool // what room is left is kept for repairs
 	NoCustody     bool
@@ -71,7 +72,7 @@ type Exposure struct {
 	// Large is absent until there is a large body.
 	Large LargeRoom `json:"large_bodies,omitzero"`
 	Promise
-	Warnings []string `json:"warnings"` // about the promise, and about large bodies
+	Warnings []string `json:"warnings"` // about the promise, large bodies, and phones that could count
 }
 
 // Of counts the copies and the symbols on the phones.
@@ -102,6 +103,7 @@ func Of(f Facts) Exposure {
 	}
 	x.RoomUntil = f.roomUntil(x.Room)
 	x.Warnings = append(x.warnings(f.now()), x.Large.warnings()...)
+	x.Warnings = append(x.Warnings, f.writtenOffWarnings()...)
 	x.Ward, x.WorstWard = f.worstWard(ofWard, copies[0], x.Server)
 	return x
 }

@@ -3,6 +3,7 @@ package exposure
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/core/custody"
@@ -18,6 +19,8 @@ type Promise struct {
 	// NeverFreshest is those of the counted phones that are sent less, keep only some charts, had no room for the
 	// newest records, last synced before a gap was filled, or have yet to report the end of a sync.
 	NeverFreshest []string `json:"never_freshest"`
+	// SyncedBy is the oldest last sync among the others. Whichever is the freshest of a set, it has all from before then.
+	SyncedBy time.Time `json:"synced_by,omitzero"`
 	// PromisedUntil is set where phones have no room for all that closed while others were away. Later records need
 	// more phones, or the right ones.
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
@@ -33,10 +36,12 @@ func (f Facts) promise(tally *custody.Tally) Promise {
 	}
 	var candidates []custody.Candidate
 	heldEarlier := h.HeldEarlier()
+	synced := map[string]time.Time{}
 	for _, phone := range f.Phones {
 		c := custody.Candidate{Keeper: phone.Keeper, Name: phone.Name, Synced: h.OverApart(phone.LastSync.Covered)}
 		c.NeverFreshest = !phone.LastSync.Complete(h, phone.Whole, heldEarlier)
 		candidates = append(candidates, c)
+		synced[phone.Name] = time.UnixMilli(phone.LastSync.AsOf).Truncate(time.Second).UTC()
 	}
 	made := tally.Promise(candidates, f.AbsentBefore/1000, h.Roster.OpenedAt)
 	p.PhonesNeeded = made.Needed
@@ -46,6 +51,8 @@ func (f Facts) promise(tally *custody.Tally) Promise {
 		p.CountedPhones = append(p.CountedPhones, c.Name)
 		if c.NeverFreshest {
 			p.NeverFreshest = append(p.NeverFreshest, c.Name)
+		} else if p.SyncedBy.IsZero() || synced[c.Name].Before(p.SyncedBy) {
+			p.SyncedBy = synced[c.Name]
 		}
 	}
 	slices.Sort(p.CountedPhones)
@@ -75,4 +82,12 @@ func (p Promise) warnings(now time.Time) []string {
 			"The last %.0f hours may need more than %d phones, or those that have synced since.", behind.Hours(), p.PhonesNeeded))
 	}
 	return warnings
+}
+
+func (f Facts) writtenOffWarnings() []string {
+	if len(f.WrittenOff) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("These phones are connected, but were written off, so their copies do not count: %s. "+
+		"Undo that under Phones, or with `lifeboat write-off phone --undo`.", strings.Join(slices.Sorted(slices.Values(f.WrittenOff)), ", "))}
 }

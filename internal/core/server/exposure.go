@@ -22,6 +22,9 @@ func (s *Server) Exposure() Exposure {
 	facts.Large = s.upkeep.large.Use(facts.Pages)
 	seals := custody.NewTally(facts.Pages)
 	for _, h := range s.clients.All {
+		if m := h.Member; h.Session != nil && m.WrittenOff && !m.Revoked && !m.Retiring && m.Line == m.Phone {
+			facts.WrittenOff = append(facts.WrittenOff, m.Label)
+		}
 		if !s.upkeep.accounts.ReliedOn(h) {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 // the record of each phone would take 40 MB while six weeks have only their essentials.
 type Record struct {
 	Covered event.Spans
+	AsOf    int64 // the time that the phone was told it is up to, in Unix milliseconds
 
 	term    event.Term  // between two terms, the phone may have synced with a server that had more
 	held    event.Spans // all that the server had at the time
@@ -25,6 +26,13 @@ func newRecord(h *history.History, full bool) *Record {
 
 // LastSync is the last of a phone's syncs whose end it has reported.
 func (s *Syncer) LastSync(h *clients.Client) Record { return s.phones.Of(h).synced }
+
+// Ending notes the time that a sync's last message states.
+func (s *Syncer) Ending(c *clients.Session, asOf int64) {
+	if syncing := s.sessions.Of(c).syncing; syncing != nil {
+		syncing.AsOf = asOf
+	}
+}
 
 // Ended takes a client's report that a sync has ended. Its holdings must have been brought up to date first.
 func (s *Syncer) Ended(c *clients.Session) {
