@@ -96,6 +96,9 @@
  * @property {number} phones_needed_for_essentials
  * @property {number} phones_counted
  * @property {string[]} counted_phones
+ * @property {string[]} never_freshest
+ * @property {string} [promised_until]
+ * @property {string} [synced_by]
  * @property {string[]} warnings
  * @property {string} [room_until]
  * @property {{kept_bytes: number, left_bytes: number, bytes_per_day: number, waiting: number, add_bytes: number}} [large_bodies]
@@ -121,6 +124,8 @@
  * @property {number} events
  * @property {number} lacking
  * @property {number} later
+ * @property {number} left_out
+ * @property {boolean} revoked
  * @property {number} vouched
  * @property {string[]} vouchers
  */
@@ -128,9 +133,10 @@
 /**
  * @typedef {object} Lacking
  * @property {Pick<Status, "state" | "missing" | "unheard" | "except">} standing
- * @property {(Entity & {missing: number, in_care: boolean, name: string, ward: string, bed?: string, latest?: Hole})[]} charts
+ * @property {(Entity & {missing: number, in_care: boolean, care_unknown: boolean, name: string, ward: string, bed?: string, latest?: Hole})[]} charts
  * @property {(Gaps["find"][number] & {last_carer: string, last_record?: string})[]} phones
  * @property {number} uncounted
+ * @property {number} unproved
  */
 
 /** @typedef {{type: string, key: string}} Entity */

@@ -26,7 +26,7 @@ test("a day's paperwork", async (t) => {
     await screenshot(page, "list");
     assert.equal(site.run("export"), "");
     await press(page, "Bring in 1 patient");
-    await page.getByText("would be lost if the server died now").waitFor();
+    await page.getByText("are not safe yet").waitFor();
     assert.equal(site.events()[0].body.born, "1990-04-03");
   });
 

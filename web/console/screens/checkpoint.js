@@ -8,10 +8,24 @@ import { count, moment, number } from "../words.js";
  * @param {Checkpoint} checkpoint
  * @returns {[tone: string, text: string]}
  */
-export function checkpointVerdict({ verdict, time, events, lacking }) {
+export function checkpointVerdict(checkpoint) {
+  const [tone, text] = comparison(checkpoint);
+  return [tone, checkpoint.revoked ? `${text} That server has since been revoked.` : text];
+}
+
+/**
+ * @param {Checkpoint} checkpoint
+ * @returns {[tone: string, text: string]}
+ */
+function comparison({ verdict, time, events, lacking, left_out: leftOut }) {
   const saved = `${count(events, "record")} that the server had saved by ${moment(time)}`;
   switch (verdict) {
     case "matches":
+      if (leftOut > 0)
+        return [
+          "warn",
+          `The ${saved} are here, unchanged. Not among them: ${count(leftOut, "earlier record")} written off.`,
+        ];
       return [
         "good",
         `It is the same history up to ${moment(time)}: all that the server had saved by then is here, unchanged.`,

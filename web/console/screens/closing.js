@@ -40,7 +40,11 @@ function gatherCard(status) {
   );
 }
 
-const saveCard = () =>
+/**
+ * The server refuses an export while records are awaited, and a link would save that refusal as a file.
+ * @param {Status} status
+ */
+const saveCard = (status) =>
   card(
     "2. Save the files",
     h(
@@ -48,9 +52,23 @@ const saveCard = () =>
       {},
       "Put them on the disk that will be handed over, and on a second one. They name patients, and are not encrypted.",
     ),
-    Object.entries(files).map(([format, [label, use]]) =>
-      h("p", {}, h("a", { class: "button", download: true, href: `/api/v1/export?format=${format}` }, label), " ", use),
-    ),
+    incomplete(status)
+      ? h(
+          "p",
+          { class: "problem" },
+          "Not until the missing records are back, or ",
+          h("a", { href: "#missing" }, "written off"),
+          ".",
+        )
+      : Object.entries(files).map(([format, [label, use]]) =>
+          h(
+            "p",
+            {},
+            h("a", { class: "button", download: true, href: `/api/v1/export?format=${format}` }, label),
+            " ",
+            use,
+          ),
+        ),
   );
 
 /** @param {HTMLElement} verdict */
@@ -169,7 +187,7 @@ export function closeMission() {
     shown = JSON.stringify(closing);
     lock.disabled = !closing.checked || closing.unarchived > 0 || incomplete(status);
     refresh(phones, h("div", {}, status.closed && phonesCard(status, closing)));
-    return h("div", {}, gatherCard(status));
+    return h("div", {}, gatherCard(status), saveCard(status));
   }
-  return { live, after: [saveCard(), checkCard(verdict), eraseCard(lock), phones] };
+  return { live, after: [checkCard(verdict), eraseCard(lock), phones] };
 }

@@ -93,7 +93,7 @@ function patientTable(rows) {
 
 /** @param {List} list */
 function outcome(list) {
-  const unsafe = `${count(list.unsafe, "record")} of this list would be lost if the server died now. Keep the list, and have three phones open the app.`;
+  const unsafe = `${count(list.unsafe, "record")} of this list are on fewer than three phones, and so are not safe yet. Keep the list, and have three phones open the app.`;
   const text = `Brought in ${count(rowsThatAre(list, "imported").length, "patient")}.`;
   return [
     h("h2", { class: "good", role: "status" }, text),

@@ -60,10 +60,14 @@ export const phonesTable = (phones) =>
 const save = (label, format) =>
   h("a", { class: "button", download: true, href: `/api/v1/missing?format=${format}` }, label);
 
+/** @param {number} unproved */
+export const unprovedWords = (unproved) =>
+  `Whose ${number(unproved)} of the records are rests on the word of a server that has since been revoked, so any chart may lack those.`;
+
 /** @param {Lacking} list */
 function writeOffCard({ standing: { state, missing, except } }) {
   const question = `Stop waiting for the ${count(missing, "record")} that are missing now? They stay listed, and are fetched if they turn up.`;
-  const writtenOff = except.some((exception) => exception.includes("missing"));
+  const writtenOff = except.some((exception) => /^\d+ missing entries, written off$/.test(exception));
   return (
     (state === "gaps" || writtenOff) &&
     card(
@@ -82,11 +86,18 @@ function writeOffCard({ standing: { state, missing, except } }) {
 export function missingScreen() {
   const fetchList = missingList();
   let shown = rowsAtATime;
+  /** @param {Lacking["charts"]} charts */
+  const firstOf = (charts) => [
+    othersTable(charts.slice(0, shown)),
+    charts.length > shown &&
+      h("button", { onclick: () => (shown *= 4) }, `Show more (${number(charts.length - shown)} left)`),
+  ];
   /** @param {Status} status */
   async function live(status) {
     const list = await fetchList(status);
     const inCare = list.charts.filter((chart) => chart.in_care);
-    const others = list.charts.filter((chart) => !chart.in_care);
+    const unknown = list.charts.filter((chart) => chart.care_unknown);
+    const others = list.charts.filter((chart) => !chart.in_care && !chart.care_unknown);
     const { missing, state } = list.standing;
     return h(
       "div",
@@ -100,17 +111,22 @@ export function missingScreen() {
             { class: "problem" },
             `Nothing says whose ${number(list.uncounted)} of them are. Any chart may lack those, listed here or not.`,
           ),
+        list.unproved > 0 && h("p", { class: "warn" }, unprovedWords(list.unproved)),
         h("p", {}, save("Save the charts", "charts"), " ", save("Save the phones", "phones")),
       ),
       inCare.length > 0 && card(`Patients in care: ${number(inCare.length)}`, inCareTable(inCare)),
+      unknown.length > 0 &&
+        card(
+          `Patients who may be in care: ${number(unknown.length)}`,
+          h("p", { class: "quiet" }, "Too little is back to tell. Look for these wristbands on the wards."),
+          firstOf(unknown),
+        ),
       list.phones.length > 0 && card("Phones to go and find", phonesTable(list.phones)),
       others.length > 0 &&
         card(
           `Other charts: ${number(others.length)}`,
-          h("p", { class: "quiet" }, "Patients who have left, patients of whom too little is back to tell, and blood."),
-          othersTable(others.slice(0, shown)),
-          others.length > shown &&
-            h("button", { onclick: () => (shown *= 4) }, `Show more (${number(others.length - shown)} left)`),
+          h("p", { class: "quiet" }, "Patients who have left, going by the records that are here, and blood."),
+          firstOf(others),
         ),
       writeOffCard(list),
     );

@@ -28,10 +28,7 @@ export function overview(addresses) {
   const [gaps, exposure] = [sparingly("gaps?limit=10"), sparingly("exposure")];
   /** @param {Status} status */
   async function live(status) {
-    if (status.closed) {
-      const link = h("a", { href: "#close" }, "See which have");
-      return h("div", {}, card("The mission is closed", h("p", {}, "Its phones erase themselves. ", link)));
-    }
+    if (status.closed) return closed(status);
     const rebuilding = status.state === "rebuilding";
     const lacking = status.missing > 0 || status.unheard.length > 0;
     const listable = status.missing < (rebuilding ? mostToList : mostToListAfterwards);
@@ -56,6 +53,37 @@ export function overview(addresses) {
 }
 
 /**
+ * The phones no longer keep anything, so only what is amiss at the server is still worth saying.
+ * @param {Status} status
+ */
+async function closed(status) {
+  const { unarchived } = /** @type {{unarchived: number}} */ (await call("GET", "closing"));
+  return h(
+    "div",
+    {},
+    card(
+      "The mission is closed",
+      h("p", {}, "Its phones erase themselves. ", h("a", { href: "#close" }, "See which have")),
+      unarchived > 0 &&
+        h("p", { class: "problem" }, `In no archive: ${count(unarchived, "record")}. Save and check the files again.`),
+      status.missing > 0 &&
+        h("p", { class: "warn" }, h("a", { href: "#missing" }, `${count(status.missing, "record")} missing`), "."),
+      exceptions(status),
+      problems(status),
+    ),
+  );
+}
+
+/**
+ * Asking for more phones helps only while records are awaited, and there is a phone left to ask.
+ * @param {Status} status
+ */
+const waitsForPhones = ({ waiting_for_phones: waiting, state, phones }) =>
+  waiting > 0 &&
+  (state === "rebuilding" || state === "gaps") &&
+  phones.some((phone) => !phone.online && !phone.revoked && !phone.written_off);
+
+/**
  * Phones in pockets make a claim stale on an ordinary day. It is news only when too few are left to save a write.
  * @param {Status} status
  */
@@ -67,7 +95,7 @@ const outOfTouch = (status) => status.stale && status.phones.filter((phone) => p
  */
 export function verdict(status) {
   const unheard = `${count(status.unheard.length, "phone")} not heard from yet: ${some(status.unheard)}.`;
-  if (status.waiting_for_phones > 0) {
+  if (waitsForPhones(status)) {
     return [
       `${headings.openTheApp} ${count(status.waiting_for_phones, "more phone")}`,
       "Any of the site's phones will do. Keep it open on those that are connected. Staff can read and write already.",
@@ -103,11 +131,11 @@ export function verdict(status) {
 }
 
 /** @param {Status} status */
-function standing(status) {
-  const [title, text] = verdict(status);
-  const [tone, proved] = status.checkpoint ? checkpointVerdict(status.checkpoint) : [];
-  const online = status.phones.filter((phone) => phone.online).length;
-  const problems = [
+const exceptions = (status) => status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`));
+
+/** @param {Status} status */
+function problems(status) {
+  const all = [
     ...newServerNotices(status),
     status.thin?.warning,
     ...(status.role.warnings ?? []),
@@ -118,22 +146,30 @@ function standing(status) {
       h("a", { href: "#review" }, "Review them"),
     ],
   ];
+  return all.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null));
+}
+
+/** @param {Status} status */
+function standing(status) {
+  const [title, text] = verdict(status);
+  const [tone, proved] = status.checkpoint ? checkpointVerdict(status.checkpoint) : [];
+  const online = status.phones.filter((phone) => phone.online).length;
   return h(
     "section",
     { class: "standing", "data-state": outOfTouch(status) && status.state === "whole" ? "stale" : status.state },
     h("h1", { role: "status" }, title),
     h("p", {}, text),
     status.checkpoint && h("p", { class: tone }, proved),
-    status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`)),
+    exceptions(status),
     status.except.some((exception) => exception.includes("confirm-roster")) &&
       careful(
         "The list of phones is complete",
         "Does Phones list every phone that was ever enrolled at this site?",
         () => call("POST", "roster-confirmations", {}),
       ),
-    problems.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null)),
+    problems(status),
     h("p", { class: "quiet" }, `${count(status.events, "record")} held. ${count(online, "phone")} connected.`),
-    (status.checkpoint || status.state !== "whole") &&
+    (status.checkpoint || status.state !== "whole" || status.missing > 0) &&
       h("a", { class: "button", href: "#proof" }, "The rebuild's report"),
   );
 }

@@ -2,7 +2,7 @@
 import { h } from "../../common/dom.js";
 import { count, moment, number, some } from "../words.js";
 import { checkpointVerdict } from "./checkpoint.js";
-import { inCareTable, missingList, phonesTable } from "./missing.js";
+import { inCareTable, missingList, phonesTable, unprovedWords } from "./missing.js";
 import { verdict } from "./overview.js";
 
 /** @import { Lacking, Screen, Status } from "../types.js" */
@@ -31,7 +31,13 @@ function proof({ checkpoint, events }) {
       h("strong", { class: "address" }, checkpoint.code),
       `, of ${moment(checkpoint.time)}, covers ${count(checkpoint.events, "record")}.`,
     ),
-    h("p", {}, `${count(checkpoint.vouched, "phone")} vouched for it${vouchers}. Each shows its code under More.`),
+    h(
+      "p",
+      {},
+      checkpoint.revoked
+        ? "Phones drop a revoked server's checkpoint, so they no longer show this code."
+        : `${count(checkpoint.vouched, "phone")} vouched for it${vouchers}. Each shows its code under More.`,
+    ),
     h("h2", {}, "What came after it"),
     h(
       "p",
@@ -50,23 +56,36 @@ const rest = (all, most, noun) =>
   all > most && h("p", {}, `And ${count(all - most, `more ${noun}`)}, in the full list that goes with this page.`);
 
 /** @param {Lacking} list */
-function missing({ standing, charts, uncounted }) {
-  if (standing.missing === 0) return h("p", {}, "Nothing is known to be missing.");
+function missing({ standing, charts, uncounted, unproved }) {
+  const unfinished = standing.state === "rebuilding" && "The rebuild is not over, so this may change. ";
+  if (standing.missing === 0) return h("p", {}, unfinished, "Nothing is known to be missing.");
   const inCare = charts.filter((chart) => chart.in_care);
+  const unknown = charts.filter((chart) => chart.care_unknown).length;
+  const exact = uncounted === 0 && unproved === 0;
+  const atLeast = inCare.length > 0 ? `not known; at least ${number(inCare.length)}` : "not known";
   return [
     h(
       "p",
       {},
-      `${count(standing.missing, "record")}, in ${count(charts.length, "chart")}. Patients in care among those: ${number(inCare.length)}. `,
-      uncounted > 0 && `Nothing says whose ${number(uncounted)} of the records are, so any chart may lack those.`,
+      unfinished,
+      count(standing.missing, "record"),
+      charts.length > 0 && `, in ${uncounted > 0 ? "at least " : ""}${count(charts.length, "chart")}`,
+      `. Patients in care who lack records: ${exact && unknown === 0 ? number(inCare.length) : atLeast}. `,
+      unknown > 0 && `Of ${count(unknown, "patient")}, too little is back to tell whether they are in care. `,
+      uncounted > 0 && `Nothing says whose ${number(uncounted)} of the records are, so any chart may lack those. `,
+      unproved > 0 && unprovedWords(unproved),
     ),
     inCare.length > 0 && inCareTable(inCare.slice(0, mostPatients)),
     rest(inCare.length, mostPatients, "patient"),
   ];
 }
 
-/** @param {Lacking} list */
-function unheard({ standing, phones }) {
+/**
+ * @param {Lacking} list
+ * @param {Status} status
+ */
+function unheard({ standing, phones }, status) {
+  if (status.phones.length === 0) return h("p", {}, "Not known: no phone has brought the list of phones yet.");
   const n = standing.unheard.length;
   return [
     h(
@@ -76,7 +95,7 @@ function unheard({ standing, phones }) {
     ),
     phones.length > 0 && phonesTable(phones.slice(0, mostPhones)),
     rest(phones.length, mostPhones, "phone"),
-    standing.except.length > 0 && h("p", { class: "warn" }, `Except: ${some(standing.except, 4)}.`),
+    standing.except.length > 0 && h("p", { class: "warn" }, `Except: ${standing.except.join("; ")}.`),
   ];
 }
 
@@ -104,7 +123,7 @@ export function proofScreen() {
         h("h2", {}, "What is missing"),
         missing(list),
         h("h2", {}, "Who is unheard"),
-        unheard(list),
+        unheard(list, status),
         h("p", { class: "signature" }, "Checked by ______________________ on ______________"),
       ),
     );

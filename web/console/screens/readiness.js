@@ -1,7 +1,7 @@
 // An ordinary day: what a death of the server would cost now.
 import { h } from "../../common/dom.js";
 import { card, table } from "../ui.js";
-import { count, day, duration, moment, number } from "../words.js";
+import { count, day, duration, moment, number, some } from "../words.js";
 
 /** @import { Exposure, Status, UsbCopy } from "../types.js" */
 
@@ -55,7 +55,9 @@ const loss = (exposure) =>
   );
 
 /** @param {Exposure} exposure */
-function promise({ phones_needed: needed, phones_needed_for_essentials: essentials, counted_phones, warnings }) {
+function promise(exposure) {
+  const { phones_needed: needed, phones_needed_for_essentials: essentials, counted_phones, warnings } = exposure;
+  const { never_freshest: neverFreshest, promised_until: until, synced_by: syncedBy } = exposure;
   const any = `Any ${number(needed)} of these ${count(counted_phones.length, "phone")}`;
   return card(
     "Phones for a rebuild",
@@ -65,6 +67,9 @@ function promise({ phones_needed: needed, phones_needed_for_essentials: essentia
         "p",
         { class: "quiet" },
         "That is up to the last sync of the freshest among them.",
+        syncedBy && ` The one that synced longest ago did so at ${moment(syncedBy)}.`,
+        neverFreshest.length > 0 && ` These lack the newest records, so one must be another: ${some(neverFreshest)}.`,
+        until && ` Records from after ${moment(until)} may need more phones.`,
         essentials < needed && ` Any ${number(essentials)} bring back allergies, orders and blood.`,
       ),
       h("details", {}, h("summary", {}, "Which phones"), h("p", {}, counted_phones.join(", "))),

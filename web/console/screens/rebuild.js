@@ -33,10 +33,10 @@ export function rebuildCard() {
     const all = status.pages.reduce((sum, page) => sum + page.length, 0);
     const held = all - status.missing;
     const seconds = estimate(held, status.missing);
-    const moving = status.state === "rebuilding" && status.missing > 0 && seconds !== undefined;
     const senders = status.phones
       .filter((phone) => phone.sending)
       .map((phone) => phone.name + (phone.slow ? " (slow)" : ""));
+    const moving = status.state === "rebuilding" && status.missing > 0 && senders.length > 0 && seconds !== undefined;
     return card(
       "The history, oldest first",
       h("progress", { max: all, value: held, "aria-label": "Records held" }),

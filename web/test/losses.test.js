@@ -1,0 +1,152 @@
+// A rebuild that loses records for good. The operator follows the card to its last line, and then closes the mission.
+// The report is read after each step, and the steps follow on from each other.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { join } from "node:path";
+import { test } from "node:test";
+import { openConsole, press } from "./operator.js";
+import { binary, eventually, Site } from "./site.js";
+import { commandLinePhone, load } from "./ward.js";
+
+const batches = 4;
+const patientsInBatch = 10;
+const notesEach = 50;
+const total = batches * patientsInBatch * (notesEach + 1);
+
+/** @param {string} key */
+const stay = (key) =>
+  [
+    { kind: "register", body: { name: `Name of ${key}`, admit: true } },
+    ...Array.from({ length: notesEach }, () => ({ kind: "note", body: { text: randomBytes(750).toString("base64") } })),
+  ].map((record) => JSON.stringify({ type: "patient", key, ...record }));
+
+process.setMaxListeners(0); // each phone and each start of the server adds one
+
+test("a rebuild with records lost", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const status = () => JSON.parse(site.run("status", "--json"));
+  /** @param {string} name */
+  async function enrol(name) {
+    const phone = await commandLinePhone(site, name, "3MB");
+    t.after(() => phone.kill());
+    return phone;
+  }
+  /** @param {string[]} args */
+  const command = (...args) => execFileSync(binary, args, { encoding: "utf8", stdio: "pipe", maxBuffer: 1 << 30 });
+  /** @param {string} name */
+  const checkpointOn = (name) => command("checkpoint", "--data", join(site.folder, name));
+  async function restart() {
+    await site.stop();
+    await site.serve();
+    await eventually(() => assert.equal(status().state, "whole"));
+  }
+
+  // The history outgrows what one phone keeps readable, so that its old pages are only in shares.
+  const gone = ["gone-1", "gone-2", "gone-3", "gone-4", "gone-5"];
+  const lostPhones = [];
+  for (const name of gone) lostPhones.push(await enrol(name));
+  await enrol("survivor");
+  for (let batch = 0; batch < batches; batch++) {
+    const keys = Array.from({ length: patientsInBatch }, (_, n) => `P-${batch}${n}`);
+    await load(site, lostPhones[0]?.stdin ?? assert.fail(), keys.flatMap(stay));
+    await eventually(() => assert.equal(status().unsafe, 0));
+    await restart(); // each start closes a page
+  }
+  await eventually(() => assert.match(checkpointOn("survivor"), new RegExp(`^events ${total}$`, "m")));
+  await eventually(() => assert.throws(() => command("phone", "export", join(site.folder, "survivor")), /has gaps/));
+  for (const phone of lostPhones) phone.kill("SIGKILL");
+  await site.destroy();
+
+  await site.serve("--kit", site.kit);
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  page.on("dialog", (dialog) => void dialog.accept());
+  /** @param {string | RegExp} text */
+  const sees = (text) => page.getByText(text).first().waitFor();
+
+  await t.test("the lost phones are written off", async () => {
+    await press(page, "Phones");
+    for (const name of gone) {
+      const row = page.getByRole("row", { name });
+      await row.getByRole("button", { name: "Write off" }).click();
+      await row.getByText("Written off").waitFor();
+    }
+    await press(page, "Overview");
+    await page.locator(".standing h1", { hasText: "Some records are missing" }).waitFor();
+  });
+
+  const { missing, checkpoint } = status();
+  const lost = missing.toLocaleString("en");
+  const patients = missing / (notesEach + 1);
+  assert.ok(patients >= patientsInBatch, `only ${missing} records were lost`);
+
+  /** @param {string} verdict How the report's sentence about the checkpoint ends. */
+  async function readReport(verdict) {
+    await press(page, "Overview");
+    await press(page, "The rebuild's report");
+    await sees(new RegExp(`^Not proved.* of the ${total.toLocaleString("en")} records .*, ${lost} ${verdict}`));
+    await sees(checkpoint.code);
+    await sees(`${lost} records, in ${patients} charts. Patients in care who lack records: not known.`);
+    await sees(`Of ${patients} patients, too little is back to tell`);
+    assert.equal(await page.locator(".proof .good").count(), 0);
+    await press(page, "The full list");
+    await sees(`Patients who may be in care: ${patients}`);
+  }
+
+  await t.test("the report says what is not proved, and what is not known", () => readReport("have not come back"));
+
+  await t.test("no archive is offered while records are awaited", async () => {
+    await page.goto(`${site.url}/console/#close`);
+    await sees("Not until the missing records are back");
+    assert.equal(await page.getByRole("link", { name: "Signed archive" }).count(), 0);
+  });
+
+  await t.test("once the records are written off, nobody is asked for another phone", async () => {
+    await page.goto(`${site.url}/console/#missing`);
+    await press(page, "Write them off");
+    await page.getByRole("button", { name: "Undo the write-off" }).waitFor();
+    await readReport("are written off");
+    await press(page, "Overview");
+    await sees(`Except: ${missing} missing entries, written off`);
+    assert.doesNotMatch(await page.locator(".standing h1").innerText(), /Open the app/);
+  });
+
+  await t.test("nor does the replacement's own checkpoint prove anything after a restart", async () => {
+    await enrol("new-1");
+    await enrol("new-2");
+    await eventually(() => assert.match(checkpointOn("new-2"), new RegExp(`^events ${total - missing}$`, "m")));
+    await restart();
+    await page.reload();
+    await readReport("are written off");
+  });
+
+  await t.test("the report and the list outlive the old server's revocation, and another restart", async () => {
+    await page.goto(`${site.url}/console/#servers`);
+    await page.getByRole("row", { name: "Has been the main server" }).getByRole("button").click();
+    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await press(page, "Revoke for good");
+    await page.getByRole("row", { name: "Revoked" }).waitFor();
+    await readReport("are written off or void. That server has since been revoked");
+    await restart();
+    await page.reload();
+    await readReport("are written off or void. That server has since been revoked");
+    await sees("rests on the word of a server that has since been revoked");
+  });
+
+  await t.test("after the close, the overview still says what is amiss", async () => {
+    await page.goto(`${site.url}/console/#close`);
+    const [archive] = await Promise.all([page.waitForEvent("download"), press(page, "Signed archive")]);
+    await page.getByLabel("Archive file").setInputFiles(await archive.path());
+    await press(page, "Check the archive");
+    await sees("The archive has every record");
+    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await press(page, "Erase the phones");
+    await eventually(() => assert.ok(status().closed));
+    await press(page, "Overview");
+    await sees("The mission is closed");
+    await sees(`${lost} records missing`);
+    await sees("Except: phone gone-1, written off");
+  });
+});
