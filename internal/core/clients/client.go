@@ -6,8 +6,9 @@
 // Its invariants:
 //  1. A Client outlives its connections and has at most one Session, so nothing is counted twice when a phone dials again.
 //  2. A copy counts only once its phone has reported under this server's fence. Until then another server may have
-//     released it.
+//     released it. It stops counting once the phone has been silent for long, since that may have left the site.
 //  3. Copies count once for each enrolment. A clone has the same disk contents as its original, and may be the same device.
+//     So one of them counts at a time (devices.go).
 //  4. Clients are visited in order of first contact, never in a map's order, so a simulated run replays exactly.
 package clients
 
@@ -42,6 +43,7 @@ type Client struct {
 	Duty        event.Spans // the positions that it is to keep until it is released
 	Unconfirmed event.Spans // those of its duty that it has not yet said it took on
 	Space       Space
+	swapped     bool // it is a clone that counts for its enrolment, or an original that does not
 	notes       []note
 }
 
@@ -53,7 +55,7 @@ func Expected(m roster.Member) bool { return !m.Revoked && !m.WrittenOff }
 
 // Keeps reports whether the client's copies count.
 func (h *Client) Keeps() bool {
-	return h.Counted && h.Mirror == nil && h.Member.Line == h.Member.Phone && Expected(h.Member) && !h.Member.Retiring
+	return h.Counted && h.Mirror == nil && h.counts() && Expected(h.Member) && !h.Member.Retiring
 }
 
 // Space is what the server knows of a phone's room for more copies, in bytes. Without it a full site would send every

@@ -14,9 +14,12 @@ type Table struct {
 	Mirrors []*Client // those of them that are not phones
 	// NoCustody is set at a site whose phones have no duties, where whatever a phone holds counts as kept.
 	NoCustody bool
+	// AbsentBefore is the time, in Unix milliseconds, since which a phone must have been heard for its copies to count.
+	AbsentBefore int64
 
 	roster *roster.Roster
 	byLine map[event.PhoneID]*Client
+	twins  []*Client // those of the enrolments that have a clone
 }
 
 // NewTable makes an empty table for the phones of a roster.
@@ -35,6 +38,7 @@ func (t *Table) Phone(m roster.Member) *Client {
 		h.Number = m.Phone
 		t.byLine[m.Line] = h
 		t.All = append(t.All, h)
+		t.noteTwins(h)
 	}
 	return t.byLine[m.Line]
 }
@@ -112,7 +116,7 @@ func (t *Table) Uncounted() int {
 
 // Kept is those of some positions that a phone can be relied on to keep.
 func (t *Table) Kept(h *Client, of event.Spans) event.Spans {
-	if !h.Keeps() {
+	if !h.Keeps() || h.Contact < t.AbsentBefore {
 		return nil
 	}
 	if !t.NoCustody {

@@ -55,6 +55,7 @@ type Accounts struct {
 
 	// As of the last census.
 	thick      event.Spans
+	leaving    event.Spans // what retiring phones hold, if they have waited long for its shares
 	phonesFull bool
 	shifts     custody.Shifts
 }
@@ -69,6 +70,8 @@ type account struct {
 	// As of its last sync.
 	shareBytes int64
 	keepsAll   bool
+
+	leavingSince time.Duration // when it was first seen to be retiring
 
 	syncs  int
 	doubts int // how many samples it must get right before its shares count again
@@ -137,11 +140,15 @@ func (a *Accounts) onShift(h *clients.Client) bool {
 func (a *Accounts) Site() (site custody.Site) {
 	absentAfter := a.absentAfter()
 	for _, m := range a.history.Roster.Members() {
-		if !clients.Expected(m) || m.Line != m.Phone {
+		if m.Line != m.Phone {
+			continue
+		}
+		h := a.clients.Device(m.Phone)
+		if !clients.Expected(m) && (h == nil || !h.Keeps()) {
 			continue
 		}
 		silent := a.listener.Listened()
-		if h := a.clients.Line(m.Line); h != nil && h.Counted {
+		if h != nil && h.Counted {
 			silent = time.Duration(a.clock.Present()-h.Contact) * time.Millisecond
 		} else if silent <= absentAfter {
 			site.Unheard++

@@ -25,10 +25,11 @@ func (l *Large) shortOfCopies(coded event.Spans) []shortBody {
 	album := l.accounts.album()
 	copies := l.countCopies(album)
 	l.given = l.given.Union(coded)
+	awaited := l.replicator.Unsafe().Union(l.accounts.Leaving())
 	var repairs, fresh []shortBody
 	for i, it := range l.items {
-		// A new write is safe only once its shares are thick, so until then it needs its copies.
-		if copies[i] >= event.SafeCopies || album.IsSound(i) && !l.replicator.Unsafe().Covers(it.Span) {
+		// A new write is safe only once its shares are thick, so until then it needs its copies. So does what a leaver holds.
+		if copies[i] >= event.SafeCopies || album.IsSound(i) && !awaited.Covers(it.Span) {
 			continue
 		}
 		if !h.Opened(it.Span.Term) || !h.Ledger.Holds(it.Span.First()) {

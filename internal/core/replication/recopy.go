@@ -21,6 +21,8 @@ const (
 	warnAfter = 10 * time.Second
 	// ReserveShare says what part of each room is left for new writes while phones that may have copies are unheard.
 	ReserveShare = 4
+	// Copies that only a retirement needs leave this part of each room, so that one which cannot end stops no new write.
+	retirementReserve = 16
 	// A page that is held in more stretches than this is copied only where it came in whole runs.
 	maxRecopySpans = 256
 )
@@ -98,6 +100,7 @@ func (m *Recopier) Count(census Census) (copies custody.Layers, send bool) {
 // A Mending is what a round of new copies needs to know of the shares, and of the phones' room.
 type Mending struct {
 	Decodable  event.Spans                 // entries that could still be decoded from their shares
+	Sound      event.Spans                 // those of them that need copies only so that a phone can retire
 	Large      event.Spans                 // the large bodies, whose copies are made by another part
 	ShareBytes func(*clients.Client) int64 // how much of a phone's room its shares take
 	Expecting  bool                        // phones with more shares may be on their way
@@ -115,7 +118,7 @@ func (m *Recopier) Send(copies custody.Layers, mending Mending) {
 		}
 		return (h.Space.Room - mending.ShareBytes(h)) / ReserveShare
 	})
-	m.offer(m.thin.Intersect(mending.Decodable), copies, mending, func(h *clients.Client) int64 {
+	spare := func(h *clients.Client) int64 {
 		switch {
 		case h.Space.Room == 0: // it has not synced, so it is not known how much its shares will take
 			return h.Space.Free
@@ -123,6 +126,10 @@ func (m *Recopier) Send(copies custody.Layers, mending Mending) {
 			return h.Space.Room / ReserveShare
 		}
 		return 0
+	}
+	m.offer(m.thin.Intersect(mending.Decodable).Minus(mending.Sound), copies, mending, spare)
+	m.offer(m.thin.Intersect(mending.Decodable).Intersect(mending.Sound), copies, mending, func(h *clients.Client) int64 {
+		return max(spare(h), h.Space.Room/retirementReserve)
 	})
 }
 

@@ -8,6 +8,14 @@ import (
 
 // This file tells package replication what it needs to know of the other parts.
 
+// reviewKeepers brings up to date whose copies count.
+func (s *Server) reviewKeepers() {
+	s.clients.AbsentBefore = s.upkeep.accounts.AbsentBefore()
+	for _, h := range s.clients.ChooseDevices() {
+		s.writes.replicator.Reported(h)
+	}
+}
+
 // countCopies tells authors which of their writes have become safe.
 func (s *Server) countCopies() {
 	s.writes.receipts.NoteSafe(s.writes.replicator.Count(s.upkeep.accounts.SafeInShares))
@@ -42,8 +50,10 @@ func (s *Server) recopy() {
 		return
 	}
 	shares := s.tendShares()
+	s.upkeep.accounts.NoteLeavers(2 * s.cfg.SyncPeriod)
+	sound := s.history.LessApart(shares.Tally.Sound()).Union(shares.Album.Sound())
 	copies, send := s.writes.recopier.Count(replication.Census{
-		Excused:  s.history.LessApart(shares.Tally.Sound()).Union(shares.Album.Sound()).Union(s.upkeep.large.CrowdedOut()),
+		Excused:  sound.Minus(s.upkeep.accounts.Leaving()).Union(s.upkeep.large.CrowdedOut()),
 		ReliedOn: s.upkeep.accounts.ReliedOn,
 		Early:    s.awaitingReports(),
 	})
@@ -52,6 +62,7 @@ func (s *Server) recopy() {
 	}
 	s.writes.recopier.Send(copies, replication.Mending{
 		Decodable:  s.history.LessApart(shares.Tally.Outlives(0)),
+		Sound:      sound,
 		Large:      s.upkeep.large.Positions(),
 		ShareBytes: s.upkeep.accounts.ShareBytes,
 		Expecting:  s.upkeep.accounts.Site().Unheard > 0,

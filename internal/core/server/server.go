@@ -131,6 +131,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.survey() // again, in case opening a term has made one due
 	s.Commit()
 	if s.terms.Open() != 0 {
+		s.reviewKeepers()
 		s.tendRoster()
 		s.fill()
 		s.salvage()
