@@ -22,6 +22,18 @@ type library struct {
 	Hints
 }
 
+// Has does not count the essentials of a page while its other bodies are stranded, since a phone may have a plain copy
+// of the essentials that go with those.
+func (l library) Has(page event.Span, level run.Parts) event.Spans {
+	has := l.Fetcher.Has(page, level)
+	if level == share.Essentials.Parts() {
+		for _, block := range l.stranded(page) {
+			has = has.Minus(event.Spans{block.Span})
+		}
+	}
+	return has
+}
+
 func (l library) Absorbing(page event.Span) bool { return l.History.Ledger.Decoding(page) }
 
 func (l library) Shortage(page event.Span) *run.Shortage { return l.History.Ledger.Shortage(page) }
@@ -78,7 +90,7 @@ func (f *Fetcher) stored(page event.Span, level run.Parts) event.Spans {
 // Symbols allows for a page that has been sealed twice. Its other bodies can be read only with the index of their own
 // seal, so a block of them may be stranded. Both ways out are then tried: its essentials, and the other seal's bodies.
 func (l library) Symbols(page event.Span, level run.Parts) (share.Layer, event.Spans, int) {
-	need := event.Spans{page}.Minus(l.Has(page, level))
+	need := event.Spans{page}.Minus(l.Fetcher.Has(page, level))
 	if level == planner.LargeLevel {
 		need = need.Intersect(l.codedLarge)
 		if len(need) == 0 {
