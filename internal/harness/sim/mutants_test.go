@@ -84,7 +84,7 @@ var mutants = []struct {
 	{"duty gives way to the phone's other records", check.ErrLost, []edit{
 		{"core/phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
 	}},
-	{"a clone's copy counts", check.ErrLost, []edit{{"core/clients/client.go", "&& h.Member.Line == h.Member.Phone", ""}}},
+	{"a clone's copy counts", check.ErrLost, []edit{{"core/clients/client.go", "&& h.counts()", ""}}},
 	{"a receipt does not wait for the disk", check.ErrHidden, []edit{
 		{"core/server/server.go", "	out := s.out\n", "	out := Output{Urgent: append(s.out.Urgent, s.out.Durable...), Jobs: s.out.Jobs}\n"},
 	}},
