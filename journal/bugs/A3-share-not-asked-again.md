@@ -8,7 +8,7 @@
 
 **Fix.** It is counted for each block, and so is what a phone has failed to give.
 
-**What failed.** Counting by position alone hid a second seal of the same page, which an older test caught.
+**What failed.** Counting by position alone hid a second seal of the same page, which an older test caught. The first version also crashed if a block proved needless during a decode that then failed (seed 3160).
 
 **Test.** `TestAShareThatAnAnswerLeftOutIsAskedForAgain`.
 

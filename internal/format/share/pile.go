@@ -144,6 +144,13 @@ func (g *gathered) heapOf(block Block) *heap {
 	return nil
 }
 
+func (g *gathered) setTaken(phone event.PhoneID, block Block, count int) {
+	if g.taken[phone] == nil {
+		g.taken[phone] = map[Block]int{}
+	}
+	g.taken[phone][block] = count
+}
+
 // heapFor finds a block's heap, or starts one.
 func (p *Pile) heapFor(block Block) (*gathered, *heap) {
 	g := p.of(block)
@@ -170,10 +177,7 @@ func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
 	}
 	h.shares[phone] = s
 	h.unproved = h.unproved || !g.suspect
-	if g.taken[phone] == nil {
-		g.taken[phone] = map[Block]int{}
-	}
-	g.taken[phone][block] = s.count
+	g.setTaken(phone, block, s.count)
 	p.grown(h)
 	return h
 }
@@ -389,7 +393,7 @@ func (p *Pile) Decoded(block Block, err error) {
 func (p *Pile) askAgain(g *gathered, h *heap) {
 	for _, phone := range slices.Sorted(maps.Keys(h.shares)) {
 		p.drop(h, phone)
-		g.taken[phone][h.block] = 0
+		g.setTaken(phone, h.block, 0)
 	}
 	p.clearShelf(h)
 	h.needed = K

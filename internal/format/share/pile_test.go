@@ -55,6 +55,21 @@ func TestAfterASpoiledBlockOnlyProvedSharesAreTaken(t *testing.T) {
 	}
 }
 
+func TestABlockMayProveNeedlessWhileItIsDecoded(t *testing.T) {
+	keys, p := oneKey{signerOf(1).Secret.Key()}, OpenPile(memstore.New())
+	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half)
+	for _, h := range held {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	block := held[0].Share.Block
+	p.Decoder(block)
+	p.Drop(block.Span.Page(), func(Block) bool { return true })
+	p.Decoded(block, ErrSpoiled)
+	if full := p.Full(); len(full) > 0 {
+		t.Errorf("%v is still to be tried", full)
+	}
+}
+
 func TestEachSpoiledSealOfAPageIsAskedForAgain(t *testing.T) {
 	resealed, keys, p := pageOf(1, 5000), oneKey{signerOf(1).Secret.Key()}, OpenPile(memstore.New())
 	resealed.Seal.Signature[0]++

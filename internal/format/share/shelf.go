@@ -55,7 +55,7 @@ func (p *Pile) shelve(g *gathered, h *heap, unread unreadError) {
 			delete(h.shares, phone)
 		}
 		p.drop(h, phone)
-		g.taken[phone][h.block] = 0
+		g.setTaken(phone, h.block, 0)
 	}
 	for _, phone := range slices.Sorted(maps.Keys(unread.doubted)) {
 		if !errors.Is(unread.doubted[phone], store.ErrUnreadable) {
