@@ -25,6 +25,7 @@ func (p *Phone) mergeRoster(pieces []roster.Piece) error {
 
 // withholdExcluded follows every change of the roster. A run that a revocation excludes cannot be served as history,
 // so it must not count as a copy. It may be all that is left of safe writes, so it is kept until they are reviewed.
+// The duty to keep it stays too, since another revocation of the same server may allow the run after all.
 func (p *Phone) withholdExcluded() {
 	if !p.roster.AnyServerRevoked() {
 		return
@@ -37,9 +38,6 @@ func (p *Phone) withholdExcluded() {
 	}
 	if !p.runStore.Withhold(func(it runstore.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
 		return
-	}
-	if duty := p.state.Duty.Minus(p.roster.Void()); !slices.Equal(duty, p.state.Duty) {
-		p.setDuty(duty)
 	}
 	p.reportSoon()
 	p.schedule.after = 0 // for a good copy of whatever was valid in those runs

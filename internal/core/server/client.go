@@ -96,7 +96,7 @@ func (s *Server) takeInventory(c *session, inventory *wire.Inventory, stamped ev
 		return errors.New("an impossible report")
 	}
 	h.Holdings = inventory.Holdings
-	h.Duty = inventory.Duty.Minus(c.Released)
+	h.Duty = inventory.Duty.Minus(c.Released).Minus(s.history.Void)
 	s.upkeep.shares.NoteInventory(c, inventory)
 	s.rebuild.fetcher.NoteShares(h.Shares)
 	h.Unconfirmed = nil
