@@ -11,7 +11,7 @@ import (
 
 func newReviewCommand() *cobra.Command {
 	return group("review", "See what revoked phones and servers wrote, and accept what is true",
-		newReviewListCommand(), newReviewAcceptCommand())
+		newReviewListCommand(), newReviewAcceptCommand(), newReviewActsCommand(), newReviewDismissCommand())
 }
 
 func newReviewListCommand() *cobra.Command {
@@ -22,11 +22,7 @@ func newReviewListCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				held, err := c.ForReview(ctx)
-				for i := 0; i < len(held) && err == nil; i++ {
-					err = printJSON(cmd.OutOrStdout(), held[i])
-				}
-				return err
+				return printEach(ctx, cmd, c.ForReview)
 			})
 		},
 	}
@@ -41,11 +37,9 @@ func newReviewAcceptCommand() *cobra.Command {
 		Short: "Put held events into the history, under their own authors",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			ids := make([]event.ID, len(args))
-			for i, arg := range args {
-				if err := ids[i].UnmarshalText([]byte(arg)); err != nil {
-					return err
-				}
+			ids, err := parseEach(args, (*event.ID).UnmarshalText)
+			if err != nil {
+				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				return confirmAct(cmd, c, c.Accept(ctx, ids), "Accepted %d.", len(ids))
@@ -54,4 +48,60 @@ func newReviewAcceptCommand() *cobra.Command {
 	}
 	serverDataFlag(cmd, &dir)
 	return cmd
+}
+
+func newReviewActsCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "acts --data DIR",
+		Short: "Print the acts that a revoked server recorded unseen, one line of JSON each",
+		Long: "Print the acts that a revoked server recorded unseen, one line of JSON each. Make again those that were the site's own, " +
+			"with their usual commands, and dismiss the rest. Until then none is in force, but a phone that one revokes is shut out.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				return printEach(ctx, cmd, c.HeldActs)
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	return cmd
+}
+
+func newReviewDismissCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "dismiss --data DIR ID...",
+		Short: "Drop held acts, and let back in any phone that they shut out",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ids, err := parseEach(args, (*event.Position).UnmarshalText)
+			if err != nil {
+				return err
+			}
+			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
+				return confirmAct(cmd, c, c.Dismiss(ctx, ids), "Dismissed %d.", len(ids))
+			})
+		},
+	}
+	serverDataFlag(cmd, &dir)
+	return cmd
+}
+
+func printEach[T any](ctx context.Context, cmd *cobra.Command, list func(context.Context) ([]T, error)) error {
+	items, err := list(ctx)
+	for i := 0; i < len(items) && err == nil; i++ {
+		err = printJSON(cmd.OutOrStdout(), items[i])
+	}
+	return err
+}
+
+func parseEach[T any](args []string, parse func(*T, []byte) error) ([]T, error) {
+	parsed := make([]T, len(args))
+	for i, arg := range args {
+		if err := parse(&parsed[i], []byte(arg)); err != nil {
+			return nil, err
+		}
+	}
+	return parsed, nil
 }

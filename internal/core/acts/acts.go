@@ -7,8 +7,8 @@
 //  1. An act is in force at once, but is reported as done only when three phones hold it. Until then it would be undone
 //     if the server were lost.
 //  2. Asking for what is already so changes nothing, so an operator may repeat any act. The change is then nil.
-//  3. A revocation that says what is valid is made only when the rebuild is over, or it would void sound records that
-//     had yet to come.
+//  3. A server's revocation says what is valid, so it is made only when the rebuild is over, or it would void sound records
+//     that had yet to come.
 //  4. A retiring phone is released only when all that it holds is safe without it.
 package acts
 
@@ -54,19 +54,20 @@ func (d *Desk) Named(name string) (roster.Member, error) {
 
 // TakeNews reports whether the roster has gained any act since the last call, such as one from another server.
 func (d *Desk) TakeNews() bool {
-	count := len(d.history.Roster.Acts())
+	count := d.history.Roster.CountActs()
 	news := count != d.shared
 	d.shared = count
 	return news
 }
 
-// Revocation shuts a phone out. Unless the site is rebuilding, it also lists the positions that are stamped so far.
-func (d *Desk) Revocation(phone event.PhoneID, rebuilding bool) roster.Change {
-	change := roster.Change{Revoke: phone}
-	if extent := d.history.Extent; !rebuilding && d.terms.HasRoom(len(extent.Append(nil))) {
-		change.Stamped = extent
+// Revocation shuts a phone out, and lists the positions that are known to be stamped so far. Its events at any others are
+// flagged. If a held revocation has shut it out already, what that one flags stays flagged.
+func (d *Desk) Revocation(phone event.PhoneID) roster.Change {
+	stamped := d.history.Extent
+	if m, _ := d.history.Roster.Member(phone); m.Held {
+		stamped = stamped.Minus(m.Untrusted(stamped))
 	}
-	return change
+	return roster.Change{Revoke: phone, Stamped: stamped, Bounded: true}
 }
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.

@@ -52,7 +52,7 @@ func (d *Desk) describe(c roster.Change) string {
 		return "the retirement of phone " + label(c.Retire)
 	case c.Close != nil:
 		return "the closing of the mission"
-	case c.Erased:
+	case c.Revoke != 0 && c.Erased:
 		return "the end of the retirement of phone " + label(c.Revoke)
 	case c.Revoke != 0:
 		return "the revocation of phone " + label(c.Revoke)
@@ -70,6 +70,8 @@ func (d *Desk) describe(c roster.Change) string {
 		return "the cancellation of a slip for " + c.Cancel.Name
 	case c.Review != nil:
 		return fmt.Sprintf("the acceptance of %d reviewed events", len(c.Review.Events))
+	case len(c.Dismiss) > 0:
+		return fmt.Sprintf("the dismissal of %d acts of a revoked server", c.Dismiss.Len())
 	case c.Founding != nil:
 		return "the confirmation of the roster"
 	}

@@ -6,34 +6,27 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
 // Intruded is the events, in order, that a revoked phone got into the history through a server that had not heard of the
-// revocation, and that no operator has accepted.
+// revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
 func Intruded(h *history.History) (ids []event.ID) {
 	for _, m := range h.Roster.Members() {
 		if m.Revoked && m.Line == m.Phone {
-			ids = append(ids, h.Ledger.FirstStampedIn(m.Phone, behindRevocation(h.Extent, m))...)
+			ids = append(ids, h.Ledger.FirstStampedIn(m.Phone, m.Untrusted(h.Extent))...)
 		}
 	}
-	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return h.Roster.Reviewed()[id] })
+	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return h.Roster.Reviewed()[id] || !h.HasEvent(id) })
 	slices.SortFunc(ids, event.ID.Compare)
 	return ids
-}
-
-// behindRevocation is the positions that other servers stamped without the knowledge of the one that revoked a phone.
-func behindRevocation(extent event.Spans, m roster.Member) event.Spans {
-	return slices.DeleteFunc(slices.Clone(extent.Minus(m.Trusted)), func(span event.Span) bool {
-		return span.Term == m.RevokedIn || span.Term < m.RevokedIn && m.Trusted == nil
-	})
 }
 
 // ReadIntruded reads those events.
 func ReadIntruded(h *history.History) (events []event.Event, err error) {
 	for _, id := range Intruded(h) {
-		read, _ := h.Ledger.Reader(h.Ledger.Stamps(id)[0].Span())
+		stamps := h.Ledger.Stamps(id)
+		read, _ := h.Ledger.Reader(stamps[slices.IndexFunc(stamps, h.Ledger.Holds)].Span())
 		entries, err := read()
 		if err != nil {
 			return nil, err
@@ -78,10 +71,10 @@ func (q *Queue) fromRetired() (n int) {
 	return n
 }
 
-// listedAndLacked counts the events that the roster names for review, and that this server has in no form.
+// listedAndLacked counts the events that the roster names for review, and whose bodies this server lacks.
 func (q *Queue) listedAndLacked() (n int) {
 	for id := range q.history.Roster.Reviewed() {
-		if _, held := q.sizes[keyOf(id)]; !held && q.history.Ledger.Stamps(id) == nil {
+		if _, held := q.sizes[keyOf(id)]; !held && !q.history.HasEvent(id) {
 			n++
 		}
 	}

@@ -73,11 +73,12 @@ func (q *Queue) Hold(e *event.Event) {
 	q.bytes += len(record)
 }
 
-// HoldWrites holds those of a revoked phone's writes that are well formed, its own, and not yet stamped.
+// HoldWrites holds those of a revoked phone's writes that are well formed, its own, and not in the history. A stamp is
+// not enough, since the body may have gone with its server.
 func (q *Queue) HoldWrites(phone event.PhoneID, events []event.Event) {
 	for i := range events {
 		e := &events[i]
-		if e.Check() == nil && e.ID.Phone == phone && q.history.Ledger.Stamps(e.ID) == nil {
+		if e.Check() == nil && e.ID.Phone == phone && !q.history.HasEvent(e.ID) {
 			q.Hold(e)
 		}
 	}
@@ -115,11 +116,11 @@ func (q *Queue) DeleteDamaged() (deleted bool) {
 	return deleted
 }
 
-// IDs is the held events that have no stamp, in each author's order.
+// IDs is the held events that are not in the history, in each author's order.
 func (q *Queue) IDs() (ids []event.ID) {
 	for key := range q.sizes {
 		var id event.ID
-		if id.UnmarshalText([]byte(key[len(keyPrefix):])) == nil && q.history.Ledger.Stamps(id) == nil {
+		if id.UnmarshalText([]byte(key[len(keyPrefix):])) == nil && !q.history.HasEvent(id) {
 			ids = append(ids, id)
 		}
 	}

@@ -19,7 +19,7 @@ func (s *Server) Revoke(name string) error {
 	if err != nil && cancelled > 0 {
 		return nil // no phone had joined yet
 	}
-	if err != nil || m.Revoked {
+	if err != nil || m.Revoked && !m.Held {
 		return err
 	}
 	return s.announce(s.revocationOf(m.Phone))
@@ -27,7 +27,16 @@ func (s *Server) Revoke(name string) error {
 
 func (s *Server) revocationOf(phone event.PhoneID) roster.Change {
 	s.Commit() // so that the revocation lists all that is stamped
-	return s.members.desk.Revocation(phone, s.rebuilding())
+	change := s.members.desk.Revocation(phone)
+	s.makeRoom(len(change.Stamped.Append(nil)))
+	return change
+}
+
+// makeRoom goes on in a new term, if the open one's log cannot take so many more bytes.
+func (s *Server) makeRoom(bytes int) {
+	if s.terms.Open() != 0 && !s.terms.HasRoom(bytes) {
+		s.openTerm()
+	}
 }
 
 // act announces the change that the desk has made of a request, if there is one.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"lifeboat/internal/core/acts"
+	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
@@ -15,6 +17,25 @@ func (s *Server) ForReview() []event.Event { return s.rebuild.review.Events() }
 
 // Intruded is the events that are in the history and await review, since their phone had been revoked.
 func (s *Server) Intruded() ([]event.Event, error) { return review.ReadIntruded(s.history) }
+
+// A HeldAct is an operator's act, or a thief's, that a server's revocation does not cover.
+type HeldAct = acts.HeldAct
+
+// HeldActs is those that an operator has yet to make again or dismiss.
+func (s *Server) HeldActs() []HeldAct { return s.members.desk.Held() }
+
+// DismissActs is the operator's word that some held acts are not wanted.
+func (s *Server) DismissActs(ids []event.Position) error {
+	s.makeRoom(0)
+	return s.act(s.members.desk.Dismissal(ids))
+}
+
+// pollRevoked asks a revoked phone for its new writes. It is in no term, and so sends none unasked.
+func (s *Server) pollRevoked(c *session) {
+	if c.Client.Member.Revoked && c.Client.Mirror == nil && c.Reported && s.writes.outboxes.HandedOver(c) {
+		s.writes.outboxes.Want(c, true)
+	}
+}
 
 // listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.
 func (s *Server) listReview() {
@@ -41,6 +62,10 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if len(events) != len(ids) {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}
+	events, err := s.fillHoles(events)
+	if err != nil {
+		return err
+	}
 	for _, e := range events {
 		if s.writes.sequencer.PageFull() {
 			s.openTerm()
@@ -49,6 +74,28 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	}
 	s.Commit()
 	return nil
+}
+
+// fillHoles puts back the bodies of those events that have positions already, and returns the others. If any of them
+// differs from what was stamped, it changes nothing.
+func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err error) {
+	copies := map[event.Position]event.Event{}
+	var holes []event.Span
+	for _, e := range events {
+		if stamps := s.history.Provable(e.ID); len(stamps) > 0 {
+			copies[stamps[0]] = e
+			holes = append(holes, stamps[0].Span())
+		} else {
+			unstamped = append(unstamped, e)
+		}
+	}
+	runs, err := recovery.FillNow(s.history, copies, s.air.sealer.Signer())
+	if err != nil {
+		return nil, err
+	}
+	s.keepOwn(runs)
+	s.writes.replicator.Await(event.SpansOf(holes...))
+	return unstamped, nil
 }
 
 // AcceptEvents is the operator's word that some events under review are true. Those that are held go into the
@@ -60,9 +107,7 @@ func (s *Server) AcceptEvents(ids []event.ID) error {
 		return err
 	}
 	for some := range slices.Chunk(ids, review.MaxListed) {
-		if !s.terms.HasRoom(0) {
-			s.openTerm()
-		}
+		s.makeRoom(0)
 		if err := s.announce(roster.Change{Review: &roster.Review{Events: some, Accepted: true}}); err != nil {
 			return err
 		}

@@ -88,6 +88,7 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Ping:
 		s.pong(c)
+		s.pollRevoked(c)
 	case *wire.Report:
 		return s.onReport(c, m)
 	case *wire.Submit:

@@ -59,7 +59,7 @@ func (s *Server) standing() Standing {
 		Roll:      s.rollCall(),
 		Shortfall: s.shortfall(),
 		Voided:    s.rebuild.salvager.Voided().Len(),
-		Review:    s.rebuild.review.Exceptions(s.clients),
+		Review:    append(s.rebuild.review.Exceptions(s.clients), s.members.desk.Exceptions()...),
 		HeldBack:  s.holdingBack(),
 	})
 }

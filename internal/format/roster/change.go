@@ -32,6 +32,10 @@ type Change struct {
 	Standby  *Standby      `cbor:"27,keyasint,omitempty"`
 	Close    *Closing      `cbor:"50,keyasint,omitempty"`
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
+	// Dismiss names void acts that the operator does not want.
+	Dismiss Vector `cbor:"72,keyasint,omitempty"`
+	// Salvaged is void positions whose events are all in the history at other positions, and safe.
+	Salvaged event.Spans `cbor:"73,keyasint,omitempty"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
@@ -40,8 +44,11 @@ type Change struct {
 	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
 	// Its line starts as written off.
 	Superseded bool `cbor:"32,keyasint,omitempty"`
-	// Stamped goes with a Revoke: every position that the server knew of, unless it was still rebuilding.
+	// Stamped goes with a Revoke: every position that the server knew of.
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
+	// Bounded goes with a Revoke: no position beyond Stamped is trusted. Without it, as before 0.6.0, the record's own term
+	// is too, and an empty Stamped stands for all of the earlier terms.
+	Bounded bool `cbor:"70,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
 	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.
@@ -136,6 +143,7 @@ type Member struct {
 	Label      string // what an operator calls it: the name, marked if a later line has taken that
 	Key        trust.Key
 	Revoked    bool
+	Held       bool // its revocation is void, and holds only until an operator decides
 	Retiring   bool // it is to erase itself, once all that it holds is safe without it
 	Retired    bool // it has done so, and is revoked
 	WrittenOff bool
@@ -144,7 +152,8 @@ type Member struct {
 	Override   bool           // it joined on the operator's word, with no witnesses
 	Record     event.Position // the record that added the line, counting from 1 in its term's log
 	RevokedIn  event.Term
-	Trusted    event.Spans // the positions that were known when it was revoked; nil stands for all in earlier terms
+	Trusted    event.Spans // the positions that were known when it was revoked
+	Bounded    bool        // as in its revocation
 	// ErasedBoots is those of the device that retired. Servers up to 0.5.0 did not record them.
 	ErasedBoots []uint64
 }

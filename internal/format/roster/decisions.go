@@ -82,7 +82,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 
 func (c Change) byOperator() bool {
 	return c.Revoke != 0 || c.Retire != 0 || c.Close != nil || c.WriteOff != nil || c.RevokeServer != nil || c.Token != nil || c.Cancel != nil || c.Assign != nil ||
-		c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
+		len(c.Dismiss) > 0 || c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
 }
 
 // Acts is the operators' records, in order. It is the roster's own list, to be read and not kept.

@@ -12,7 +12,8 @@
 //  3. A piece from outside is taken only under the signature of its term's server, whose certificate the kit signed.
 //     Phones carry the roster, and must not be able to add to it.
 //  4. A server's revocation is signed by the kit, and applies before all else. It voids whatever that server wrote
-//     beyond what the revocation lists, since a thief could have written that.
+//     beyond what the revocation lists, since a thief could have written that. A void act gives nobody a right,
+//     and gives none back (void.go).
 //  5. A term's opening names the records that its server held (lineage.go). A roster that has lost part of its past
 //     therefore knows it, and a roll call from it cannot end in "whole". docs/whole.md has the argument.
 //  6. A record that this release cannot read changes nothing, and is kept and passed on, as the signature covers it.

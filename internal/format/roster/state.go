@@ -21,10 +21,12 @@ type state struct {
 	writtenOff event.Spans
 	closed     bool
 	archived   event.Spans
+	salvaged   event.Spans
 	revoked    map[trust.Key]Revocation
 	opened     int64
 	lineage
 	decisions
+	voidActs
 }
 
 // refold starts from nothing. Revocations of servers go first, since they void other records.
@@ -46,6 +48,7 @@ func (r *Roster) refold() {
 			r.apply(event.Position{Term: term, Seq: uint32(i + 1)}, c)
 		}
 	}
+	r.holdPhones()
 }
 
 // foldNewest takes in the last n records of a term.
@@ -53,18 +56,21 @@ func (r *Roster) foldNewest(term event.Term, n int) {
 	records := r.logs[term].records
 	for i := len(records) - n; i < len(records); i++ {
 		c := decode(records[i])
-		if term != r.Highest() || c.RevokeServer != nil {
+		if term != r.Highest() || c.RevokeServer != nil || r.holding {
 			r.refold()
 			return
 		}
 		r.apply(event.Position{Term: term, Seq: uint32(i + 1)}, c)
 	}
+	r.holdPhones()
 }
 
 func (r *Roster) apply(at event.Position, c Change) {
-	if v, revoked := r.revoked[r.logs[at.Term].server]; revoked && !v.Roster.Has(at) {
+	if r.isVoid(at) {
+		r.applyVoid(at, c)
 		return
 	}
+	r.replaceHeld(c)
 	r.lineage.apply(at, c)
 	r.decisions.apply(at, c)
 	r.noteServer(c)
@@ -89,15 +95,11 @@ func (r *Roster) apply(at event.Position, c Change) {
 			r.clones = append(r.clones, *c.Clone)
 		}
 	case c.Revoke != 0:
-		for i := range r.members {
-			if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
-				m.Revoked = true
-				m.RevokedIn = at.Term
-				m.Trusted = c.Stamped
-				m.Retired = c.Erased && m.Line == m.Phone
-				m.ErasedBoots = c.ErasedBoots
-			}
-		}
+		r.revoke(at, c, false)
+	case len(c.Dismiss) > 0:
+		r.dismissed = r.dismissed.Union(c.Dismiss)
+	case len(c.Salvaged) > 0:
+		r.salvaged = r.salvaged.Union(c.Salvaged)
 	case c.Retire != 0:
 		if i, ok := r.byLine[c.Retire]; ok {
 			r.members[i].Retiring = true
@@ -129,6 +131,23 @@ func (r *Roster) admit(m Member) {
 		r.byName[m.Name] = len(r.members)
 		r.members = append(r.members, m)
 	}
+}
+
+// revoke shuts out every line of a phone, and reports whether any was not so already.
+func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
+	for i := range r.members {
+		if m := &r.members[i]; m.Phone == c.Revoke && !m.Revoked {
+			m.Revoked = true
+			m.Held = held
+			m.RevokedIn = at.Term
+			m.Trusted = c.Stamped
+			m.Bounded = c.Bounded
+			m.Retired = c.Erased && m.Line == m.Phone
+			m.ErasedBoots = c.ErasedBoots
+			changed = true
+		}
+	}
+	return changed
 }
 
 func (r *Roster) close(c Closing) {
@@ -218,6 +237,9 @@ func (r *Roster) Void() event.Spans {
 	}
 	return void
 }
+
+// Salvaged is the void positions whose events have been made safe in the history, at other positions.
+func (r *Roster) Salvaged() event.Spans { return r.salvaged }
 
 // Sealer is the key that may seal a span on behalf of term by, if any may.
 func (r *Roster) Sealer(by event.Term, s event.Span) (trust.Key, bool) {

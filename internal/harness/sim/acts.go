@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,10 +12,11 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A doneAct is an operator's act that a server has stopped calling pending.
+// A doneAct is an operator's act that a server has stopped calling pending, or has dismissed.
 type doneAct struct {
-	record event.Position // in the roster
-	at     time.Duration
+	roster.Act
+	at        time.Duration
+	dismissed bool // it was void, and an operator did not want it
 }
 
 // checkActs notes each act once a server stops calling it pending, and demands it of every later server that says
@@ -23,24 +25,36 @@ func (l *leader) checkActs(standing server.Standing) error {
 	w := l.world
 	acts := l.core.Roster().Acts()
 	for _, act := range acts {
-		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.record == act.Record })
+		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.Record == act.Record })
 		if !noted && len(l.core.Pending()) == 0 {
-			w.doneActs = append(w.doneActs, doneAct{record: act.Record, at: w.now})
+			w.doneActs = append(w.doneActs, doneAct{Act: act, at: w.now})
 		}
 	}
-	if standing.State != server.Whole || l.core.Term() == 0 || w.onWord || len(w.stolen) > 0 || len(w.forgetful) >= event.SafeCopies {
-		return nil // the last three are limits in docs/whole.md
+	if standing.State != server.Whole || l.core.Term() == 0 || w.onWord || l.lostWitnesses() >= event.SafeCopies {
+		return nil // the last two are limits in docs/whole.md
 	}
 	for _, done := range w.doneActs {
-		if l.opened <= done.at {
+		if l.opened <= done.at || done.dismissed {
 			continue
 		}
 		w.reach(ActOutlived)
-		if !slices.ContainsFunc(acts, func(act roster.Act) bool { return act.Record == done.record }) {
-			return fmt.Errorf("%w: the act at %s was called done at %s, and %s is whole without it", check.ErrStranger, done.record, done.at, l.machine.name)
+		if !slices.ContainsFunc(acts, func(act roster.Act) bool { return act.Record == done.Record }) && !l.answersForVoid(done.Act, standing) {
+			return fmt.Errorf("%w: the act at %s was called done at %s, and %s is whole without it", check.ErrStranger, done.Record, done.at, l.machine.name)
 		}
 	}
 	return nil
+}
+
+// lostWitnesses counts the phones that may have forgotten an act, and those that a revoked server enrolled unseen.
+func (l *leader) lostWitnesses() int {
+	w := l.world
+	lost := maps.Clone(w.forgetful)
+	for _, d := range w.phones {
+		if _, listed := l.core.Roster().Member(d.id); !listed && d.joined != 0 && len(w.stolen) > 0 {
+			lost[d.id] = true
+		}
+	}
+	return len(lost)
 }
 
 // recordToken makes or revokes the API token that the line names.

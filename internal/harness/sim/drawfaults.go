@@ -52,6 +52,7 @@ var faults = []func(*author){
 	(*author).actInTheDark,
 	(*author).foundersApart,
 	(*author).revokeTooSoon,
+	(*author).actsOfAnotherShift,
 	(*author).headquarters,
 	(*author).standby,
 	(*author).retirement,

@@ -47,6 +47,7 @@ var siteSteps = map[scenario.Action]func(*World, line){
 	"operator_cancels_slip":    (*World).cancelSlip,
 	"operator_sets":            (*World).set,
 	"operator_accepts_review":  (*World).acceptReview,
+	"operator_dismisses_acts":  (*World).dismissActs,
 	"operator_confirms_roster": (*World).confirmRoster,
 	scenario.ForeignPhones:     (*World).addStrangers,
 	"operator_writes_off_gaps": (*World).writeOffGaps,

@@ -114,6 +114,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	route("POST /write-offs", token.Operator, a.writeOff)
 	route("GET /reviews", token.Operator, a.lanes.gaps.Guard(a.forReview))
 	route("POST /acceptances", token.Operator, a.accept)
+	route("POST /dismissals", token.Operator, a.dismiss)
 	route("POST /rehearsals", token.Operator, a.rehearse)
 	route("POST /kit-checks", token.Operator, a.checkKit)
 	v1.Handle("POST /handovers", a.require(token.Operator, a.receive)) // a large file may take longer than other work

@@ -631,7 +631,7 @@ paths:
   /reviews:
     get:
       operationId: listForReview
-      summary: The first 500 events that are held for review, and the total
+      summary: The first 500 events that are held for review, their total, and the first 500 held acts
       x-role: operator
       responses:
         "200":
@@ -643,6 +643,23 @@ paths:
     post:
       operationId: acceptReviewed
       summary: Put held events into the history
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { $ref: "#/components/schemas/Texts" } } }
+      responses:
+        "202":
+          description: It is in force, and pending
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        "204": { description: It is safe }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /dismissals:
+    post:
+      operationId: dismissActs
+      summary: Drop held acts of a revoked server, and let back in any phone that they shut out
       x-role: operator
       requestBody:
         required: true

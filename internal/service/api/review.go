@@ -16,7 +16,7 @@ const (
 	longestReviewed = 4 << 10
 )
 
-// forReview lists the first of the events that are held for review, and counts them all.
+// forReview lists the first of the events that are held for review, and counts them all. It lists the first held acts too.
 func (a *api) forReview(w http.ResponseWriter, r *http.Request) error {
 	held, err := control.ForReview(r.Context(), a.host)
 	if err != nil {
@@ -28,7 +28,11 @@ func (a *api) forReview(w http.ResponseWriter, r *http.Request) error {
 			shown[i].Body, _ = json.Marshal(map[string]int{"bytes_not_shown": len(body)}) // a map of numbers always encodes
 		}
 	}
-	return reply.JSON(w, http.StatusOK, map[string]any{"events": shown, "total": len(held)})
+	acts, err := control.HeldActs(r.Context(), a.host)
+	if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
+	return reply.JSON(w, http.StatusOK, map[string]any{"events": shown, "total": len(held), "acts": acts[:min(len(acts), mostForReview)]})
 }
 
 func (a *api) accept(w http.ResponseWriter, r *http.Request) error {
@@ -40,4 +44,15 @@ func (a *api) accept(w http.ResponseWriter, r *http.Request) error {
 		return reply.Errorf(http.StatusBadRequest, `give the "ids" of the events to accept`)
 	}
 	return a.act(w, r, func(s *server.Server) error { return s.AcceptEvents(in.IDs) })
+}
+
+func (a *api) dismiss(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ IDs []event.Position }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	if len(in.IDs) == 0 {
+		return reply.Errorf(http.StatusBadRequest, `give the "ids" of the acts to dismiss`)
+	}
+	return a.act(w, r, func(s *server.Server) error { return s.DismissActs(in.IDs) })
 }

@@ -60,6 +60,8 @@ func routes(dir string, backend Backend) *http.ServeMux {
 	rehearseCommand.handle(mux, h.rehearse)
 	forReviewCommand.handle(mux, h.forReview)
 	acceptCommand.handle(mux, h.accept)
+	heldActsCommand.handle(mux, h.heldActs)
+	dismissCommand.handle(mux, h.dismiss)
 	patientListCommand.handle(mux, h.importPatients)
 	mux.HandleFunc("POST "+reportPath, h.report)
 	mux.HandleFunc("POST "+missingPath, h.missing)

@@ -1,0 +1,79 @@
+package acts
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+)
+
+// A thief can make any number of acts, with names of any length. A standing gives so many, in so many characters each.
+const (
+	mostNamed    = 5
+	longestNamed = 120
+)
+
+// A HeldAct is one that a revoked server recorded, and that its revocation does not cover.
+type HeldAct struct {
+	ID  event.Position `json:"id"` // its place in the roster
+	Act string         `json:"act"`
+	// ShutOut names a phone that is treated as revoked meanwhile. No other held act is in force.
+	ShutOut string `json:"shut_out,omitempty"`
+}
+
+// Held is the acts that an operator has yet to make again or dismiss.
+func (d *Desk) Held() []HeldAct {
+	held := []HeldAct{}
+	for _, act := range d.history.Roster.HeldActs() {
+		shutOut, _ := d.history.Roster.Member(act.Change.Revoke)
+		held = append(held, HeldAct{ID: act.Record, Act: d.describeVoid(act.Change), ShutOut: shutOut.Label})
+	}
+	return held
+}
+
+func (d *Desk) describeVoid(c roster.Change) string {
+	plain := strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, d.describe(c))
+	return fmt.Sprintf("%.*s", longestNamed, plain)
+}
+
+// Exceptions is what a standing must say of the held acts.
+func (d *Desk) Exceptions() []string {
+	held := d.history.Roster.HeldActs()
+	if len(held) == 0 {
+		return nil
+	}
+	var names []string
+	for _, act := range held[:min(len(held), mostNamed)] {
+		names = append(names, d.describeVoid(act.Change))
+	}
+	if more := len(held) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return []string{fmt.Sprintf("%d acts of a revoked server, to be made again or dismissed (%s); see `lifeboat review acts`", len(held), strings.Join(names, ", "))}
+}
+
+// Dismissal is the operator's word that some held acts are not wanted. A phone that one has shut out is let back in.
+func (d *Desk) Dismissal(ids []event.Position) (*roster.Change, error) {
+	r := d.history.Roster
+	held := r.HeldActs()
+	var records []event.Span
+	for _, id := range ids {
+		if slices.ContainsFunc(held, func(act roster.Act) bool { return act.Record == id }) {
+			records = append(records, id.Span())
+		} else if !r.Dismissed(id) {
+			return nil, fmt.Errorf("no act is held as %s", id)
+		}
+	}
+	if len(records) == 0 {
+		return nil, nil
+	}
+	return &roster.Change{Dismiss: event.SpansOf(records...)}, nil
+}

@@ -1,0 +1,159 @@
+package roster
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// A record is void if a revoked server wrote it beyond what its revocation lists. A thief may have made it, and so may an
+// operator, on a shift that the revoking server had not heard from. Nobody can tell which, so a void act must neither
+// give a right nor give one back:
+//
+//   - The end of a token or of a slip stands, since another is easily made.
+//   - The revocation of a phone is held. The phone is shut out meanwhile, but not for good, or a thief could end them all.
+//   - Any other act is held, and is not in force.
+//
+// An act is held until an operator makes it again, or dismisses it.
+
+// voidActs is what a roster has of them.
+type voidActs struct {
+	held      []Act  // those that no later, valid act has replaced
+	voided    int    // how many have been folded into held
+	dismissed Vector // by operators
+	holding   bool   // some phone is shut out by one
+}
+
+func (r *Roster) isVoid(at event.Position) bool {
+	v, revoked := r.revoked[r.logs[at.Term].server]
+	return revoked && !v.Roster.Has(at)
+}
+
+// applyVoid folds a void record. It may have any fields at all, so only those that may stand are passed on.
+func (r *Roster) applyVoid(at event.Position, c Change) {
+	switch {
+	case c.RevokeServer != nil:
+		if v := c.RevokeServer; r.site.Signed(trust.ForRevocation, v.message(), v.Signature) { // it is the kit's word
+			r.decisions.apply(at, Change{RevokeServer: v})
+			r.noteServer(Change{RevokeServer: v})
+		}
+	case c.Token != nil && c.Token.Revoked:
+		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut})
+	case c.Cancel != nil:
+		r.decisions.apply(at, Change{Cancel: c.Cancel})
+	case c.byOperator():
+		if c.Standby != nil { // it has a record for each try
+			r.replaceHeld(c)
+		}
+		r.held = append(r.held, Act{Record: at, Change: c})
+		r.voided++
+	}
+}
+
+// replaceHeld drops the held acts that a later one would have overruled anyway.
+func (r *Roster) replaceHeld(later Change) {
+	r.held = slices.DeleteFunc(r.held, func(act Act) bool {
+		switch c := act.Change; {
+		case c.Revoke != 0:
+			return false
+		case c.Set != nil && later.Set != nil:
+			return c.Set.Name == later.Set.Name && !later.Set.Default
+		case c.Assign != nil && later.Assign != nil:
+			return c.Assign.Line == later.Assign.Line
+		case c.WriteOff != nil && later.WriteOff != nil:
+			return c.WriteOff.Line == later.WriteOff.Line && len(c.WriteOff.Gap.Minus(later.WriteOff.Gap)) == 0
+		case c.Standby != nil && later.Standby != nil:
+			return c.Standby.Key == later.Standby.Key || c.Standby.URL == later.Standby.URL
+		default:
+			return c.Close != nil && later.Close != nil
+		}
+	})
+}
+
+// undismissed is the held acts that no operator has dismissed. To dismiss the revocation of a phone is to dismiss every
+// one that its server makes of that phone, or a thief could shut the phone out again and again.
+func (r *Roster) undismissed() []Act {
+	type target struct {
+		server trust.Key
+		phone  event.PhoneID
+	}
+	targetOf := func(act Act) target { return target{r.logs[act.Record.Term].server, act.Change.Revoke} }
+	letBack := map[target]bool{}
+	for _, act := range r.held {
+		if act.Change.Revoke != 0 && r.dismissed.Has(act.Record) {
+			letBack[targetOf(act)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(r.held), func(act Act) bool {
+		return r.dismissed.Has(act.Record) || letBack[targetOf(act)]
+	})
+}
+
+// holdPhones shuts out the phones whose revocations are held. It follows the valid records, whichever terms they are in.
+func (r *Roster) holdPhones() {
+	for _, act := range r.undismissed() {
+		if c := act.Change; c.Revoke != 0 && r.revoke(act.Record, Change{Revoke: c.Revoke, Stamped: c.Stamped, Bounded: c.Bounded}, true) {
+			r.holding = true
+		}
+	}
+}
+
+// HeldActs is the void acts that await an operator, in order. It leaves out those that would change nothing.
+func (r *Roster) HeldActs() []Act {
+	if len(r.held) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(r.undismissed(), func(act Act) bool { return !r.wouldChange(act.Change) })
+}
+
+func (r *Roster) wouldChange(c Change) bool {
+	line := func(line event.PhoneID, test func(Member) bool) bool {
+		m, listed := r.Member(line)
+		return listed && (m.Held || !m.Revoked) && test(m)
+	}
+	switch {
+	case c.Revoke != 0:
+		return line(c.Revoke, func(m Member) bool { return m.Held })
+	case c.Retire != 0:
+		return line(c.Retire, func(m Member) bool { return !m.Retiring })
+	case c.Assign != nil:
+		return line(c.Assign.Line, func(m Member) bool { return m.Ward != c.Assign.Ward })
+	case c.WriteOff != nil && c.WriteOff.Line != 0:
+		return line(c.WriteOff.Line, func(m Member) bool { return m.WrittenOff == c.WriteOff.Undo })
+	case c.WriteOff != nil && c.WriteOff.Undo:
+		return len(c.WriteOff.Gap.Intersect(r.writtenOff)) > 0
+	case c.WriteOff != nil:
+		return len(c.WriteOff.Gap.Minus(r.writtenOff)) > 0
+	case c.Set != nil:
+		return r.Setting(c.Set.Name) != c.Set.Value
+	case c.Standby != nil:
+		same := func(s Standby) bool { return s.Key == c.Standby.Key && s.URL == c.Standby.URL }
+		return !r.ServerRevoked(c.Standby.Key) && !slices.ContainsFunc(r.standbys, same)
+	case c.Token != nil:
+		_, known := r.tokens[c.Token.Hash]
+		return !known
+	case c.Review != nil:
+		return slices.ContainsFunc(c.Review.Events, func(id event.ID) bool { return !r.reviewed[id] })
+	case c.Founding != nil:
+		awaited, _ := r.Lacking()
+		return !r.founded || len(awaited) > 0
+	case c.Close != nil:
+		return !r.closed
+	}
+	return len(c.Dismiss.Minus(r.dismissed)) > 0
+}
+
+// Dismissed reports whether an operator has dismissed a void act.
+func (r *Roster) Dismissed(record event.Position) bool { return r.dismissed.Has(record) }
+
+// CountActs is how many acts the roster has, void or not. It never falls.
+func (r *Roster) CountActs() int { return len(r.acts) + r.voided }
+
+// Untrusted is those of some positions at which an event of a revoked phone may have been stamped after its revocation,
+// by a server that had not heard of that.
+func (m Member) Untrusted(of event.Spans) event.Spans {
+	return slices.DeleteFunc(slices.Clone(of.Minus(m.Trusted)), func(span event.Span) bool {
+		return !m.Bounded && (span.Term == m.RevokedIn || span.Term < m.RevokedIn && m.Trusted == nil)
+	})
+}
