@@ -51,6 +51,7 @@ func Full(seed uint64) []Act {
 		{"orders are amended with no server, and arrive last", (*site).ordersAreAmended},
 		{"two stays outlast a dozen restarts", (*site).staysAreLong},
 		{"the server is stolen, revoked, and brought back", (*site).serverIsStolen},
+		{"a list's import is cut by the server's death", (*site).listIsCut},
 		{"the kit is lost", (*site).kitIsLost},
 		{"the server is replaced from its encrypted copy", (*site).serverKeepsACopy},
 		{"the server's files are corrupted", (*site).serverIsCorrupted},

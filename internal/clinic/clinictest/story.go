@@ -2,7 +2,9 @@
 package clinictest
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +18,8 @@ type Story struct {
 	Entries  []event.Entry
 	Now      time.Time // each write moves it on by a minute
 	SiteZone string
+	// PhoneWards has the ward of each phone that has one.
+	PhoneWards map[event.PhoneID]string
 
 	term    event.Term
 	seq     uint32
@@ -179,4 +183,10 @@ func Merged(keys int) *Story {
 }
 
 // Zone names the site's time zone.
-func (s *Story) Zone() string { return s.SiteZone }
+func (s *Story) Zone() string { return cmp.Or(s.SiteZone, "UTC") }
+
+// Ward is that of the phone that wrote an event.
+func (s *Story) Ward(id event.ID) string { return s.PhoneWards[id.Phone] }
+
+// Wards are those that have a phone.
+func (s *Story) Wards() []string { return slices.Compact(slices.Sorted(maps.Values(s.PhoneWards))) }

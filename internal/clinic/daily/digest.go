@@ -107,7 +107,7 @@ func (p *Patient) addDischarge(c clinic.Case, r *clinic.Record) (left int64) {
 		return math.MaxInt64
 	}
 	inDispute := func(a clinic.Alert) bool { return a.Kind == clinic.AlertPlace && slices.Contains(a.Events, r.ID) }
-	outcome := slices.Index(outcomes, Source(strings.ToLower(r.Field("outcome"))))
+	outcome := slices.Index(outcomes, Source(strings.ToLower(r.Outcome())))
 	switch {
 	case slices.ContainsFunc(c.Alerts, inDispute):
 		p.doubt(r, disputed)

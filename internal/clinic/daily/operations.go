@@ -21,15 +21,15 @@ func (p *Patient) addOperations(c clinic.Case) {
 		if notes[r.ID] == nil || r.Struck || r.NotDone() {
 			continue
 		}
-		switch operation := operationOf(r, notes); {
-		case operation == nil:
+		operation := operationOf(r, notes)
+		if operation == nil {
 			p.doubt(r, strayAddendum)
-		case operation == r:
-			operations = append(operations, r)
-			fallthrough
-		default:
-			ticked[operation] = append(ticked[operation], codesOf(r.Ticks())...)
+			continue
 		}
+		if operation == r {
+			operations = append(operations, r)
+		}
+		ticked[operation] = append(ticked[operation], codesOf(r.Ticks())...)
 	}
 	for _, operation := range operations {
 		codes := slices.Compact(slices.Sorted(slices.Values(ticked[operation])))

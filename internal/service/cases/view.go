@@ -38,10 +38,24 @@ func ViewOf(s *server.Server) View {
 	return view
 }
 
-// Site gives what a fold needs, but for its reader.
-func (v View) Site(kin *clinic.Index) clinic.Site {
-	return clinic.Site{Kin: kin.Kin, Staffed: clinic.Among(v.Wards()), Author: v.Author, Ward: v.Ward, Zone: v.Now.Location()}
+// A Roster is what a fold must know of a site besides its history.
+type Roster interface {
+	// Author names the phone that wrote an event, and Ward gives that phone's ward.
+	Author(event.ID) string
+	Ward(event.ID) string
+	// Wards are those that have a phone.
+	Wards() []string
+	// Zone names the site's time zone, or is empty if it has none.
+	Zone() string
 }
+
+// SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
+func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
+	return clinic.Site{Kin: kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site)}
+}
+
+// Site is SiteOf the view.
+func (v View) Site(kin *clinic.Index) clinic.Site { return SiteOf(v, kin.Kin) }
 
 // KinOf indexes some entities.
 func KinOf(entities []event.Entity) *clinic.Index {
@@ -56,7 +70,7 @@ func KinOf(entities []event.Entity) *clinic.Index {
 var zones sync.Map
 
 // ZoneOf is the site's time zone or, until it has one, the server's.
-func ZoneOf(site *server.Snapshot) *time.Location {
+func ZoneOf(site Roster) *time.Location {
 	if zone, loaded := zones.Load(site.Zone()); loaded {
 		return zone.(*time.Location)
 	}

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/bound"
+	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/export/jsontext"
 )
 
@@ -143,13 +144,7 @@ type careFinder struct {
 }
 
 func newCareFinder(snapshot *server.Snapshot) *careFinder {
-	index := &clinic.Index{}
-	for _, entity := range snapshot.Named() {
-		if clinic.TypeOf(entity) == clinic.PatientType {
-			index.Add(entity)
-		}
-	}
-	return &careFinder{site: clinic.Site{Kin: index.Kin, Ward: snapshot.Ward}, read: snapshot.FullestCharts()}
+	return &careFinder{site: cases.SiteOf(snapshot, cases.KinOf(snapshot.Named()).Kin), read: snapshot.FullestCharts()}
 }
 
 func (f *careFinder) inCare(key string) (bool, error) {

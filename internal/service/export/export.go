@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
 // A Source is a history that does not change while it is read.
@@ -18,10 +19,7 @@ type Source interface {
 	HeldCharts() event.ChartReader
 	// Named is every entity that has a chart, and perhaps others.
 	Named() []event.Entity
-	// Author names the phone that wrote an event.
-	Author(event.ID) string
-	// Zone names the site's time zone, in which a day of expiry ends. Empty is UTC.
-	Zone() string
+	cases.Roster
 }
 
 // A Standing says how complete an export is.

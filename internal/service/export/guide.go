@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/model/event"
@@ -35,9 +34,7 @@ type notes struct {
 // is folded when the export first comes to it, and remembered while there is room. That way an export starts at once,
 // and its memory does not grow with the history.
 type guide struct {
-	site     clinic.Site
-	read     event.ChartReader
-	need     clinic.Need
+	charts   folder
 	fold     func(clinic.Site, event.Entity) (*notes, error)
 	byEntity map[event.Entity]*notes
 	size     int
@@ -47,15 +44,8 @@ type guide struct {
 
 // newGuide is given a fold, and the kinds of record that it looks at.
 func newGuide(src Source, kinds []string, fold func(clinic.Site, event.Entity) (*notes, error)) *guide {
-	index := &clinic.Index{}
-	for _, entity := range src.Named() {
-		index.Add(entity)
-	}
-	g := &guide{read: src.HeldCharts(), fold: fold, room: mostRemembered, byEntity: map[event.Entity]*notes{}}
-	g.need = clinic.Need{Weight: chartWeight, Kinds: kinds, EveryClock: true}
-	g.site.Kin = index.Kin
-	g.site.Zone = zoneOf(src)
-	return g
+	charts := newFolder(src, clinic.Need{Weight: chartWeight, Kinds: kinds, EveryClock: true})
+	return &guide{charts: charts, fold: fold, room: mostRemembered, byEntity: map[event.Entity]*notes{}}
 }
 
 // prepare readies the notes of the next stretch. Until it is called again, the other methods are safe on any goroutine.
@@ -84,7 +74,7 @@ func (g *guide) learn(entity event.Entity) (*notes, error) {
 	if n := g.byEntity[entity]; n != nil {
 		return n, nil
 	}
-	site, allowance := g.site.Within(g.read, g.need)
+	site, allowance := g.charts.site.Within(g.charts.read, g.charts.need)
 	n, err := g.fold(site, entity)
 	if err != nil {
 		return nil, err
@@ -134,10 +124,4 @@ func (g *guide) unitOf(r *clinic.Record) string {
 		}
 	}
 	return ""
-}
-
-// zoneOf is the site's zone. It is nil, which stands for UTC, for a name that this build does not know.
-func zoneOf(src Source) *time.Location {
-	zone, _ := time.LoadLocation(src.Zone())
-	return zone
 }

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"strconv"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/model/event"
 )
 
 var patientColumns = []string{
@@ -31,19 +29,16 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 	if _, err := w.Write(appendRow([]byte(byteOrderMark), patientColumns...)); err != nil {
 		return err
 	}
-	index := &clinic.Index{}
 	var keys []string
 	for _, entity := range src.Named() {
 		if clinic.TypeOf(entity) == clinic.PatientType {
-			index.Add(entity)
 			keys = append(keys, entity.Key)
 		}
 	}
-	site := clinic.Site{Kin: index.Kin, Zone: zoneOf(src)}
-	read := src.HeldCharts()
+	charts := newFolder(src, clinic.Need{Kinds: clinic.CaseKinds})
 	var jobs []func() ([]patientRow, error)
 	for some := range slices.Chunk(keys, patientsInAJob) {
-		jobs = append(jobs, func() ([]patientRow, error) { return patientRows(site, read, some, standing) })
+		jobs = append(jobs, func() ([]patientRow, error) { return patientRows(charts, some, standing) })
 	}
 	written := map[string]bool{}
 	return inOrder(jobs, func(rows []patientRow) error {
@@ -59,29 +54,30 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 	})
 }
 
-func patientRows(site clinic.Site, read event.ChartReader, keys []string, standing Standing) (rows []patientRow, _ error) {
+func patientRows(charts folder, keys []string, standing Standing) (rows []patientRow, _ error) {
 	for _, key := range keys {
-		within, allowance := site.Within(read, clinic.Need{Kinds: clinic.CaseKinds})
-		cases, _, err := within.Cases(key)
+		var family []clinic.Case
+		cut, err := charts.within(func(site clinic.Site) (err error) {
+			family, _, err = site.Cases(key)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
-		if allowance.Cut() {
-			return nil, fmt.Errorf("the chart of patient %q is too large for this format; jsonl has all of it", key)
+		label := standing.label()
+		if cut { // which must not keep the other patients from being listed
+			label += "; the chart is too large to sum up, so this row may be wrong"
 		}
-		for _, c := range cases {
-			if slices.ContainsFunc(c.Timeline, isCare) || len(cases) == 1 && allowance.Omitted(clinic.PatientType) > 0 {
-				rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, standing)...)})
+		for _, c := range family {
+			if !c.Withdrawn {
+				rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, label)...)})
 			}
 		}
 	}
 	return rows, nil
 }
 
-// isCare is false of all that is left on a wristband that was written on by mistake, and then corrected.
-func isCare(r *clinic.Record) bool { return !r.Struck && r.Kind != clinic.KindCorrection }
-
-func patientCells(c clinic.Case, standing Standing) []string {
+func patientCells(c clinic.Case, standing string) []string {
 	var arrived, discharged, to string
 	var allergies, operations []string
 	for _, allergy := range c.Allergies {
@@ -89,7 +85,7 @@ func patientCells(c clinic.Case, standing Standing) []string {
 	}
 	for _, stay := range c.Stays {
 		for _, r := range stay.Records {
-			if r.Kind == clinic.KindSurgery && r.Field("procedure") != "" {
+			if isOperation(r) && !r.NotDone() && r.Field("procedure") != "" {
 				operations = append(operations, r.Field("procedure"))
 			}
 		}
@@ -106,7 +102,7 @@ func patientCells(c clinic.Case, standing Standing) []string {
 		identifier(c.Key), identifiers(others), identifier(c.Name), identifier(c.Alias), identifier(c.Sex), identifier(c.Age),
 		birthDate(c.Born), identifier(c.BloodGroup), identifiers(allergies), identifier(c.Complaint), identifier(c.Triage.Category),
 		identifier(c.Place.Ward), identifier(c.Place.Bed), arrived, strconv.Itoa(len(c.Stays)),
-		discharged, identifier(c.Discharged), identifier(to), identifiers(operations), standing.label(),
+		discharged, identifier(c.Discharged), identifier(to), identifiers(operations), standing,
 	}
 }
 

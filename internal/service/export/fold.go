@@ -1,0 +1,67 @@
+package export
+
+import (
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/export/jsontext"
+)
+
+// longestField is far more than a person types. A longer one is a scan or the like, which no fold reads.
+const longestField = 4 << 10
+
+// A folder folds charts just as the server does for its readers, within a bound on memory.
+type folder struct {
+	site clinic.Site
+	read event.ChartReader
+	need clinic.Need
+}
+
+func newFolder(src Source, need clinic.Need) folder {
+	return folder{site: cases.SiteOf(src, cases.KinOf(src.Named()).Kin), read: src.HeldCharts(), need: need}
+}
+
+// within calls fold and, if records had to be left out, calls it again without their attachments. It reports whether
+// some were left out even so.
+func (f folder) within(fold func(clinic.Site) error) (cut bool, _ error) {
+	for _, read := range []event.ChartReader{f.read, f.readLightly} {
+		site, allowance := f.site.Within(read, f.need)
+		if err := fold(site); err != nil || !allowance.Cut() {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (f folder) readLightly(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+	return f.read(entity, func(entries []event.Entry) []event.Entry {
+		for i := range entries {
+			if len(entries[i].Body) > longestField && clinic.KindOf(entries[i].Kind) != clinic.KindSplit { // whose list may be long
+				entries[i].Body = lightened(entries[i].Body)
+			}
+		}
+		return thin(entries)
+	})
+}
+
+// lightened copies a body with only the start of each long field, as text.
+func lightened(body []byte) (light []byte) {
+	const kept = 200
+	gjson.ParseBytes(body).ForEach(func(name, value gjson.Result) bool {
+		light = append(append(append(light, ','), name.Raw...), ':')
+		if text := value.String(); len(text) > longestField {
+			light = jsontext.AppendString(light, strings.ToValidUTF8(text[:kept], "")+"…")
+		} else {
+			light = append(light, value.Raw...)
+		}
+		return true
+	})
+	if light == nil {
+		return []byte("{}")
+	}
+	return enclose(light, 0, "{}")
+}

@@ -1,0 +1,62 @@
+package export_test
+
+import (
+	"encoding/csv"
+	"slices"
+	"strings"
+	"testing"
+
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
+)
+
+func inList(t *testing.T, s *clinictest.Story, column string, want ...string) {
+	t.Helper()
+	rows, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(exportOf(t, s, "patients"), "\ufeff"))).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, row := range rows[1:] {
+		got = append(got, row[slices.Index(rows[0], column)])
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("column %s is %.200q, want %q", column, got, want)
+	}
+}
+
+func TestThePatientListKeepsABedThroughTheatre(t *testing.T) {
+	s := clinictest.New()
+	s.PhoneWards = map[event.PhoneID]string{1: "A"}
+	s.Write(1, "P-1", "register", `{"ward":"A","bed":"4"}`)
+	s.Write(1, "P-1", "move", `{"ward":"Theatre"}`)
+	s.Write(1, "P-1", "move", `{"ward":"A"}`)
+	inList(t, s, "bed", "4")
+}
+
+func TestThePatientListLeavesOutAWristbandWhoseEveryRecordIsStruck(t *testing.T) {
+	s := clinictest.New()
+	for _, slip := range []event.ID{s.Write(1, "P-1", "register", `{}`), s.Write(1, "P-1", "vitals", `{"pulse":80}`), s.Write(1, "P-2", "register", `{}`)} {
+		s.Write(1, s.Entries[slip.Boot].Entities[0].Key, "correction", `{"target":%q}`, slip)
+	}
+	s.Write(1, "P-2", "vitals", `{"pulse":80}`)
+	inList(t, s, "wristband", "P-2")
+}
+
+func TestNoChartIsTooLargeForThePatientList(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P-1", "register", `{"name":"Scanned"}`)
+	for range 9 {
+		s.Write(1, "P-1", "surgery", `{"scan":%q,"procedure":"washout"}`, strings.Repeat("x", 2_000_000))
+	}
+	s.Write(1, "P-2", "register", `{"name":"Wordy"}`)
+	wordy := "{" + strings.Repeat(`"a":"`+strings.Repeat("x", 1000)+`",`, 1900) + `"b":1}`
+	for range 10 {
+		s.Write(1, "P-2", "surgery", "%s", wordy)
+	}
+	s.Write(1, "P-3", "register", `{"name":"Plain"}`)
+	inList(t, s, "name", "Scanned", "Wordy", "Plain")
+	inList(t, s, "operations", strings.Repeat("washout; ", 8)+"washout", "", "")
+	const label = "gaps (may be incomplete)"
+	inList(t, s, "standing", label, label+"; the chart is too large to sum up, so this row may be wrong", label)
+}
