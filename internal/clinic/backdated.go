@@ -18,7 +18,7 @@ func (w *passage) holdBackDischarges() (moved bool) {
 		if discharge.Kind != KindDischarge || !discharge.doneEarlier() {
 			continue
 		}
-		passed, ended := w.writtenBefore(discharge, w.ordered[i+1:min(i+1+reach(len(w.ordered)), len(w.ordered))], firstOfBand)
+		passed, ended := w.writtenBefore(discharge, head(w.ordered[i+1:], reach(len(w.ordered))), firstOfBand)
 		switch {
 		case len(passed) == 0:
 		case registered && ended && !discharge.Died(): // an earlier stay, copied from paper
@@ -63,7 +63,7 @@ func mayEndEarlierStay(discharge, previous *Record, passed history) bool {
 
 // unsettled gives the doubtful discharges that no later change of place has been written knowing.
 func (w *passage) unsettled() (open history) {
-	recent := w.changes[max(len(w.changes)-leastReach, 0):]
+	recent := tail(w.changes, leastReach)
 	for _, discharge := range w.doubtful {
 		settled := false
 		for _, r := range recent {

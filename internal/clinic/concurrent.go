@@ -10,10 +10,20 @@ import (
 type knowledge struct {
 	merges history
 	opened map[*Record]*Links // the merges that some records' authors held, since each is weighed against many
+	joined map[string]*Record // the first merge of each band, if there are very many
 }
 
 func (p person) knowledge() knowledge {
-	return knowledge{merges: p.of(KindMerge), opened: map[*Record]*Links{}}
+	k := knowledge{merges: p.of(KindMerge), opened: map[*Record]*Links{}}
+	if len(k.merges) > leastReach {
+		k.joined = map[string]*Record{}
+		for _, merge := range slices.Backward(k.merges) {
+			from, into := merge.Merged()
+			k.joined[KeyOf(from)] = merge
+			k.joined[KeyOf(into)] = merge
+		}
+	}
+	return k
 }
 
 // saw reports whether the author of later held earlier, which comes before it in history.
@@ -23,8 +33,7 @@ func (k knowledge) saw(later, earlier *Record) bool {
 		return held
 	}
 	// An event only says what was held of its own entities. Whoever held a merge opened both charts as one.
-	links := k.linksOf(later)
-	return links.Survivor(later.band()) == links.Survivor(earlier.band())
+	return k.openedWith(later, earlier.band())
 }
 
 // wroteAfter is saw, for two records in either order.
@@ -39,6 +48,16 @@ func (k knowledge) wroteAfter(r, other *Record) bool {
 func (k knowledge) isAbout(r *Record, band string) bool {
 	if r.band() == band || len(k.merges) == 0 || r.byOutsider() && k.merges.last().before(r) {
 		return true
+	}
+	return k.openedWith(r, band)
+}
+
+// openedWith reports whether a record's author held merges that join its band to another. Among very many, it is
+// enough to have held the one that brought each in.
+func (k knowledge) openedWith(r *Record, band string) bool {
+	if k.joined != nil {
+		knew := func(band string) bool { return k.joined[band] != nil && r.knew(k.joined[band]) }
+		return r.band() == band || knew(r.band()) && knew(band)
 	}
 	links := k.linksOf(r)
 	return links.Survivor(r.band()) == links.Survivor(band)

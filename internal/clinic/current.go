@@ -16,17 +16,17 @@ const (
 	atTheTime = time.Minute
 	// closeCare is how near in time two findings must be to be in doubt, if neither author knew of the other.
 	closeCare = 15 * time.Minute
-	// leastReach is how many of its neighbours a record is weighed against, however long its chart is.
-	leastReach = 64
 )
 
 // current gives the records that nothing has replaced, in order of care. More than one is a doubt.
 func (k knowledge) current(h history) history {
 	candidates := k.inCareOrder(k.unreplaced(h))
 	var kept history
+	most := reach(len(candidates))
 	for i, r := range candidates {
-		outdated := slices.ContainsFunc(candidates[i+1:], func(later *Record) bool { return k.outdates(later, r) })
-		if !outdated {
+		outdates := func(later *Record) bool { return k.outdates(later, r) }
+		later := candidates[i+1:]
+		if !slices.ContainsFunc(tail(later, most), outdates) && (len(later) <= most || !slices.ContainsFunc(head(later, most), outdates)) {
 			kept = append(kept, r)
 		}
 	}
@@ -36,14 +36,15 @@ func (k knowledge) current(h history) history {
 // unreplaced leaves out each record that was seen by the author of one that was written at the time.
 func (k knowledge) unreplaced(h history) history {
 	var prompt, backdated history
+	most := reach(len(h))
 	for _, r := range h {
 		if !r.doneEarlier() {
 			seen := func(old *Record) bool { return k.saw(r, old) }
-			prompt = slices.DeleteFunc(prompt, seen)
-			backdated = slices.DeleteFunc(backdated, seen)
+			prompt = prompt.without(seen, most)
+			backdated = backdated.without(seen, most)
 		}
 		switch {
-		case slices.ContainsFunc(prompt, func(old *Record) bool { return k.sawAhead(old, r) }):
+		case slices.ContainsFunc(tail(prompt, most), func(old *Record) bool { return k.sawAhead(old, r) }):
 		case r.doneEarlier():
 			backdated = append(backdated, r)
 		default:
@@ -79,13 +80,6 @@ func (r *Record) mayFollow(backdated *Record) bool {
 	stamped := r.entry.Stamped * 1000
 	return !r.doneEarlier() && stamped-r.careTime() > day.Milliseconds() &&
 		stamped > backdated.careTime() && !backdated.slowToArrive()
-}
-
-// reach is how many of its neighbours each of so many records is weighed against. On a chart of ordinary length that
-// is all of them. On a longer one it keeps the work in proportion to the length.
-func reach(records int) int {
-	const weighings = 1 << 22
-	return max(leastReach, weighings/max(records, 1))
 }
 
 // inCareOrder gives records in the order in which the care was given. One that comes before all that are within reach

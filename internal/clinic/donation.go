@@ -87,7 +87,7 @@ func (b *bag) likelihood() (rank int) {
 
 // place adds a label to the bag that it must be, or else as a bag of its own.
 func (d donation) place(next *bag) donation {
-	candidates := slices.DeleteFunc(slices.Clone(d), func(b *bag) bool { return !next.couldBe(b) })
+	candidates := slices.DeleteFunc(slices.Clone(head(d, leastReach)), func(b *bag) bool { return !next.couldBe(b) })
 	nearest := slices.DeleteFunc(slices.Clone(candidates), func(b *bag) bool { return !next.near(b.label) })
 	if len(nearest) > 0 {
 		candidates = nearest

@@ -17,7 +17,7 @@ type drugChart struct {
 	byID    map[event.ID]*Order
 	ordered map[event.ID]string // the drug of every order, struck ones too
 	records history             // of the orders
-	byDrug  map[string][]*Order // by key, without most of those that are spent
+	byDrug  map[string][]*Order // by key, in order of time
 	keys    drugKeys
 	amounts amounts
 }
@@ -103,6 +103,9 @@ func (c *drugChart) readOrders(events history) {
 		c.byID[o.ID] = o
 		c.byDrug[key] = append(c.byDrug[key], o)
 	}
+	for _, orders := range c.byDrug {
+		slices.SortStableFunc(orders, func(a, b *Order) int { return cmp.Compare(a.Time, b.Time) })
+	}
 	for _, stop := range stops {
 		if o := c.byID[stop.Ref("stop")]; o != nil {
 			o.Stopped = true
@@ -132,9 +135,7 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 	var best *Order
 	bestFit := 0
 	route := d.route()
-	key := c.keys.of(d.Drug)
-	c.byDrug[key] = slices.DeleteFunc(c.byDrug[key], (*Order).Spent)
-	for _, o := range c.byDrug[key] {
+	for _, o := range c.ordersNear(d) {
 		if fit := c.fit(o, d, route); fit > bestFit {
 			best = o
 			bestFit = fit
@@ -143,11 +144,22 @@ func (c *drugChart) orderOf(d *Dose) *Order {
 	return best
 }
 
+// ordersNear gives the orders of a dose's drug or, if there are very many, those that were written nearest to it.
+func (c *drugChart) ordersNear(d *Dose) []*Order {
+	orders := c.byDrug[c.keys.of(d.Drug)]
+	most := reach(len(c.doses))
+	if len(orders) <= most {
+		return orders
+	}
+	next, _ := slices.BinarySearchFunc(orders, d.At, func(o *Order, at int64) int { return cmp.Compare(o.Time, at) })
+	return orders[max(next-most, 0):min(next+most, len(orders))]
+}
+
 // fit says how well a dose of the order's drug suits it, from zero for not at all.
 func (c *drugChart) fit(o *Order, d *Dose, route string) int {
 	begun := o.Time < d.At+atTheTime.Milliseconds()
 	switch {
-	case !sameRoute(route, o.Route):
+	case o.spent || !sameRoute(route, o.Route):
 		return 0
 	case o.Stopped && o.stoppedAt <= d.At:
 		return 0

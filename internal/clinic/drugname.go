@@ -78,10 +78,10 @@ func mentions(words []string, word string) bool {
 	})
 }
 
-// alike reports whether two names may be of one substance.
-func alike(a, b string) bool {
-	first := drugWords(a)
-	second := drugWords(b)
+// alike reports whether a drug's name and some other words may be of one substance.
+func alike(drug, other string) bool {
+	first := head(drugWords(drug), leastReach)
+	second := drugWords(other)
 	return slices.ContainsFunc(first, func(word string) bool { return mentions(second, word) }) ||
 		slices.ContainsFunc(second, func(word string) bool { return mentions(first, word) })
 }

@@ -27,6 +27,7 @@ type family struct {
 	people   []*person
 	byBand   map[string]*person // by the band that survives
 	unsorted map[*person][]doubt
+	cutShort bool // not every doubt was looked for
 }
 
 // A band is a wristband, as KeyOf gives it. band is the one that a record counts for.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
 )
 
 // heavyCharts each write about n things, in a shape that tempts a fold to weigh each against every other.
@@ -19,6 +20,92 @@ var heavyCharts = map[string]func(s *clinictest.Story, n int){
 	"one registration's ticks": func(s *clinictest.Story, n int) {
 		s.Write(1, "P", "register", `{"report_items":["%s"]}`, numbered(n, `","`))
 	},
+	"two long names": func(s *clinictest.Story, n int) {
+		s.Write(1, "P", "register", `{"name":%q}`, numbered(n, " "))
+		s.Write(1, "P", "register", `{"name":%q,"admit":true}`, numbered(n, " "))
+	},
+	"a long drug and a long allergy": func(s *clinictest.Story, n int) {
+		s.Offline(2)
+		s.Write(1, "P", "allergy", `{"substance":"x%s"}`, strings.ReplaceAll(numbered(n, " "), "w", "x"))
+		s.Write(2, "P", "drug_order", `{"drug":%q}`, numbered(n, " "))
+	},
+	"two backlogs of readings": func(s *clinictest.Story, n int) {
+		start := s.Now
+		s.Offline(2)
+		repeat(s, n/2, 1, "P", "vitals", `{"pulse":%d}`)
+		s.Now = start
+		repeat(s, n/2, 2, "P", "vitals", `{"pulse":%d}`)
+	},
+	"triages from paper, all at one time": each("P", "triage", `{"category":"red","at":1700000000,"n":%d}`),
+	"triages from paper, and as many unseen": func(s *clinictest.Story, n int) {
+		s.Offline(2)
+		repeat(s, n/2, 1, "P", "triage", `{"category":"red","at":17000%05d}`)
+		repeat(s, n/2, 2, "P", "triage", `{"category":"red","n":%d}`)
+	},
+	"arrivals":              each("P", "register", `{"name":"Omar","admit":true,"blood_group":"A+","n":%d}`),
+	"different people":      each("P", "register", `{"name":"N%d","admit":true}`),
+	"discharges from paper": each("P", "discharge", `{"at":17000%05d}`),
+	"stays": func(s *clinictest.Story, n int) {
+		for range n / 2 {
+			s.Write(1, "P", "move", `{"ward":"1"}`)
+			s.Write(1, "P", "discharge", `{}`)
+		}
+	},
+	"two people with many registrations": func(s *clinictest.Story, n int) {
+		s.Offline(1)
+		s.Offline(2)
+		repeat(s, n/2, 1, "P", "register", `{"name":"Omar","admit":true,"n":%d}`)
+		repeat(s, n/2, 2, "P", "register", `{"name":"Imani","admit":true,"n":%d}`)
+	},
+	"orders, and doses that name none": func(s *clinictest.Story, n int) {
+		repeat(s, n/2, 1, "P", "drug_order", `{"drug":"morphine","every_h":4,"n":%d}`)
+		repeat(s, n/2, 1, "P", "drug_dose", `{"drug":"morphine","n":%d}`)
+	},
+	"allergies and orders": func(s *clinictest.Story, n int) {
+		s.Offline(2)
+		repeat(s, n/2, 1, "P", "allergy", `{"substance":"a%dz"}`)
+		repeat(s, n/2, 2, "P", "drug_order", `{"drug":"d%dy"}`)
+	},
+	"late doses, each acknowledged unseen": func(s *clinictest.Story, n int) {
+		s.Offline(2)
+		for range n / 2 {
+			dose := s.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
+			s.Entries[len(s.Entries)-1].Stamped += 3600
+			s.Write(2, "P", "acknowledge", `{"alert":"late:%s+earlier"}`, dose)
+		}
+	},
+	"transfusions of one unit": each("P G1", "transfusion", `{"n":%d}`),
+	"labels of one donation": func(s *clinictest.Story, n int) {
+		for i := range n / 4 {
+			s.Write(1, fmt.Sprintf("%s-E%04dV%02d", donation, i/100, i%100), "blood_receive", `{}`)
+		}
+		s.Write(1, "P "+redCells, "transfusion", `{}`)
+	},
+	"merged wristbands": func(s *clinictest.Story, n int) {
+		for i := range n / 8 {
+			s.Write(event.PhoneID(1+i%100), fmt.Sprint("Q", i), "register", `{"ward":"1"}`)
+			s.Write(event.PhoneID(1+i%100), fmt.Sprint("Q", i), "triage", `{"category":"red"}`)
+			s.Write(1, fmt.Sprint("Q", i, " P"), "merge", `{"into":"P"}`)
+			s.Write(2, "P", "move", `{"ward":"1"}`)
+		}
+	},
+	"splits, and records that knew of none": func(s *clinictest.Story, n int) {
+		s.Offline(2)
+		for range n / 4 {
+			s.Write(1, "P Q", "split", `{"records":[%q]}`, s.Write(1, "P", "note", `{}`))
+			s.Write(2, "P", "note", `{}`)
+		}
+	},
+}
+
+func repeat(s *clinictest.Story, n int, phone event.PhoneID, keys, kind, body string) {
+	for i := range n {
+		s.Write(phone, keys, kind, body, i)
+	}
+}
+
+func each(keys, kind, body string) func(*clinictest.Story, int) {
+	return func(s *clinictest.Story, n int) { repeat(s, n, 1, keys, kind, body) }
 }
 
 func numbered(n int, between string) string {
@@ -33,7 +120,15 @@ func numbered(n int, between string) string {
 func foldTime(t *testing.T, tell func(*clinictest.Story, int), n, tries int) time.Duration {
 	s := clinictest.New()
 	tell(s, n)
+	chains := map[event.Entity][]event.Entry{}
+	for _, e := range s.Entries {
+		for _, entity := range e.Entities {
+			chains[entity] = append(chains[entity], e)
+		}
+	}
 	held := site(s)
+	held.Read = func(entity event.Entity) ([]event.Entry, error) { return chains[entity], nil }
+	held.AlertsOfAKind = 10
 	least := time.Duration(1 << 62)
 	for range tries {
 		start := time.Now()

@@ -15,6 +15,8 @@ const capitals = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 const (
 	donationShape = "Axx9999999999"
 	codeShape     = "Ax999xxx"
+	// localCodeShape is that of the national and local codes, which start with A to D and may have letters anywhere.
+	localCodeShape = "Axxxxxxx"
 )
 
 // hasShape reports whether text has a capital for each A of a shape, a digit for each 9, and either for each x.
@@ -47,7 +49,9 @@ func labelOf(key string) label {
 }
 
 // whole reports whether the label could be a bag's own, where any other must be short for one, or a slip.
-func (l label) whole() bool { return hasShape(l.code, codeShape) }
+func (l label) whole() bool {
+	return hasShape(l.code, codeShape) || hasShape(l.code, localCodeShape) && l.code[0] <= 'D'
+}
 
 // shortFor reports whether the label's code is left out of, or is the start of, another's.
 func (l label) shortFor(other label) bool { return strings.HasPrefix(other.code, l.code) }

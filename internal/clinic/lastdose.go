@@ -29,7 +29,7 @@ func (c *drugChart) spreadDoses() {
 		if o.EveryH == 0 || o.Stopped {
 			continue
 		}
-		for _, d := range slices.Backward(doses[max(len(doses)-leastReach, 0):]) {
+		for _, d := range slices.Backward(tail(doses, leastReach)) {
 			if c.putsOff(d, o) {
 				o.DueAt = max(o.DueAt, d.At+o.every())
 				break

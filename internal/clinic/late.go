@@ -107,7 +107,7 @@ func (in *inbox) openCourses(k knowledge, doses, acknowledgements history) (open
 		var covering, left history
 		for _, r := range course {
 			id := r.ID.String()
-			covering = append(covering, naming[id]...)
+			covering = head(append(covering, naming[id]...), reach(len(doses)))
 			held := slices.ContainsFunc(covering, func(ack *Record) bool { return k.saw(ack, r) })
 			if !held && naming[id] == nil && !in.acked[AlertLate+":"+id] {
 				left = append(left, r)

@@ -108,7 +108,7 @@ func (p person) untouchedStays(k knowledge, changes history) (stays history) {
 	}
 	for _, merge := range k.merges {
 		knew := func(r *Record) bool { return r.knew(merge) || r.byOutsider() && merge.before(r) }
-		if slices.ContainsFunc(changes, knew) {
+		if slices.ContainsFunc(tail(changes, reach(len(k.merges))), knew) {
 			from, into := merge.Merged()
 			touched[KeyOf(from)] = true
 			touched[KeyOf(into)] = true

@@ -31,3 +31,22 @@ func TestAnExpiryInTheYear27IsNotUnderstood(t *testing.T) {
 	s.Write(1, "G1", "blood_receive", `{"expires":"0027-03-01"}`)
 	equal(t, "expiry", []any{unit(t, s).Expires, unit(t, s).UnreadExpires}, []any{int64(0), "0027-03-01"})
 }
+
+func TestLocalProductCodesAreWhole(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, donation+"-AXY12VA0", "blood_receive", `{"product":"plasma"}`)
+	s.Write(1, donation+"-AXY12VB0", "blood_receive", `{"product":"plasma"}`)
+	bags, _ := site(s).Bags(donation)
+	equal(t, "bags", len(bags), 2)
+}
+
+func TestAUnitOnBothWristbandsOfOnePatientWentToOne(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Write(1, "P G1", "transfusion", `{}`)
+	s.Write(2, "U G1", "transfusion", `{}`)
+	merge := s.Write(1, "U P", "merge", `{"into":"P"}`)
+	equal(t, "merged", []any{unit(t, s).Patients, len(unit(t, s).Alerts), len(patient(t, s, "P").Alerts)}, []any{[]string{"P"}, 0, 0})
+	s.Write(1, "U P", "correction", `{"target":%q}`, merge)
+	equal(t, "apart again", openKinds(unit(t, s).Alerts), []string{clinic.AlertUnit})
+}

@@ -49,7 +49,11 @@ func sameName(a, b string) bool {
 		return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
 	}
 	within := func(part, whole []string) bool {
-		return !slices.ContainsFunc(part, func(word string) bool { return !slices.Contains(whole, word) })
+		slices.Sort(whole)
+		return !slices.ContainsFunc(part, func(word string) bool {
+			_, has := slices.BinarySearch(whole, word)
+			return !has
+		})
 	}
 	return within(words(a), words(b)) || within(words(b), words(a))
 }
@@ -85,6 +89,10 @@ func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
 		found := in.site.rivalsIn(k, byBand[band])
 		if len(found) < 2 {
 			continue
+		}
+		if len(rivals) >= leastReach {
+			in.cutShort = true
+			break
 		}
 		var disputed history
 		for i := range found {
@@ -137,13 +145,15 @@ func (k knowledge) claims(registrations history) map[*Record]*Identity {
 			if *t.of(&claim) == "" && !r.clears(t.field) {
 				continue
 			}
-			standing[t.field] = slices.DeleteFunc(standing[t.field], func(old *Record) bool {
-				replaced := !arrival && k.saw(r, old)
-				if replaced {
-					*t.of(claims[old]) = ""
-				}
-				return replaced
-			})
+			if !arrival {
+				standing[t.field] = standing[t.field].without(func(old *Record) bool {
+					replaced := k.saw(r, old)
+					if replaced {
+						*t.of(claims[old]) = ""
+					}
+					return replaced
+				}, reach(len(registrations)))
+			}
 			standing[t.field] = append(standing[t.field], r)
 		}
 	}
@@ -157,20 +167,27 @@ func (k knowledge) claims(registrations history) map[*Record]*Identity {
 
 // attribute gives each rival their registrations, and the records whose authors had heard of that rival alone.
 func (p person) attribute(k knowledge, rivals []Rival) {
+	registers := map[*Record]int{}
+	for i, rival := range rivals {
+		for _, r := range rival.registrations {
+			registers[r] = i
+		}
+	}
 	for _, r := range p.history {
-		if i := owner(k, r, rivals); i >= 0 && r.movable() {
+		i, own := registers[r]
+		if !own {
+			i = owner(k, r, rivals)
+		}
+		if i >= 0 && r.movable() {
 			rivals[i].Records = append(rivals[i].Records, r.ID)
 		}
 	}
 }
 
-// owner gives the index of the rival whom a record must be about, or -1.
+// owner gives the index of the only rival whom a record's author had heard of, or -1.
 func owner(k knowledge, r *Record, rivals []Rival) int {
-	if i := slices.IndexFunc(rivals, func(rival Rival) bool { return slices.Contains(rival.registrations, r) }); i >= 0 {
-		return i
-	}
 	heardOf := func(rival Rival) bool {
-		return slices.ContainsFunc(rival.registrations, func(first *Record) bool { return first.before(r) && k.saw(r, first) })
+		return slices.ContainsFunc(head(rival.registrations, leastReach), func(first *Record) bool { return first.before(r) && k.saw(r, first) })
 	}
 	i := slices.IndexFunc(rivals, heardOf)
 	if slices.ContainsFunc(rivals[i+1:], heardOf) {

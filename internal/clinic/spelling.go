@@ -136,6 +136,8 @@ type Index struct {
 	kin map[event.Entity][]event.Entity // by kinship
 	// plain is the entities that are their own kinship and have no kin so far. Nearly all are, and need no list.
 	plain map[event.Entity]struct{}
+	// listed is the others.
+	listed map[event.Entity]bool
 }
 
 // kinship is the same for entities that must be read together, and is false for a type that is never folded.
@@ -165,18 +167,21 @@ func AreKin(a, b event.Entity) bool {
 // Add takes an entity, any number of times.
 func (x *Index) Add(entity event.Entity) {
 	shared, folded := kinship(entity)
-	if !folded || slices.Contains(x.kin[shared], entity) {
+	if !folded || x.listed[entity] {
 		return
 	}
 	if x.kin == nil {
 		x.kin = map[event.Entity][]event.Entity{}
 		x.plain = map[event.Entity]struct{}{}
+		x.listed = map[event.Entity]bool{}
 	}
 	if entity == shared && x.kin[shared] == nil {
 		x.plain[entity] = struct{}{}
 		return
 	}
 	x.kin[shared] = append(x.of(shared), entity)
+	x.listed[x.kin[shared][0]] = true
+	x.listed[entity] = true
 	delete(x.plain, shared)
 }
 

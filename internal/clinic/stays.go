@@ -92,7 +92,7 @@ func (r *Record) comesAfter(discharge *Record) bool {
 
 // inDispute reports whether a stay's changes leave a move that its discharge did not replace.
 func (w *passage) inDispute(changes history) bool {
-	current := w.current(changes[max(len(changes)-leastReach, 0):])
+	current := w.current(tail(changes, leastReach))
 	return len(current.of(KindMove)) > 0
 }
 

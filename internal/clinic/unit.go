@@ -50,8 +50,9 @@ type Unit struct {
 	// Chains are the entities that the fold read. The chart is whole only if all of them are.
 	Chains []event.Entity `json:"-" cbor:"chains"`
 
-	zone    *time.Location // in which an expiry date ends; nil for UTC
-	untimed bool           // the time of a handover or a return was not understood
+	zone    *time.Location  // in which an expiry date ends; nil for UTC
+	bands   map[string]bool // of its Patients
+	untimed bool            // the time of a handover or a return was not understood
 }
 
 // Unit folds the chart of the bag that a label is taken for.
@@ -97,11 +98,12 @@ func (s Site) unit(b *bag) *Unit {
 	for _, r := range (knowledge{}).inCareOrder(custody) {
 		u.Apply(r)
 	}
+	recipient := s.joinRecipients(u)
 	in := s.inbox(event.Entity{Type: UnitType, Key: b.key}, h)
 	if len(u.Patients) > 1 {
 		in.raise(AlertUnit, "Unit "+b.key+" is recorded as given to more than one patient", h.of(KindTransfusion),
 			func(r *Record) string { return r.Key(PatientType) })
-	} else if current := claims(custody); current.differ(whoseBand) {
+	} else if current := claims(custody); current.differ(func(r *Record) string { return whoseBand(r, recipient) }) {
 		in.raise(AlertHolder, "Records disagree on who has unit "+b.key, current, whose)
 	}
 	in.disputedReceipts(u, h)
@@ -142,14 +144,24 @@ func (u *Unit) Apply(r *Record) {
 			u.OutSince = 0
 		}
 	case KindTransfusion:
-		if holder != "" && !slices.ContainsFunc(u.Patients, func(key string) bool { return KeyOf(key) == r.band() }) {
-			u.Patients = append(u.Patients, holder)
-		}
+		u.addPatient(r)
 	}
 	if fate == FateTransfused || fate != "" && u.Fate != FateTransfused && u.Fate != FateDiscarded {
 		u.Fate = fate
 		u.Holder = holder
 	}
+}
+
+func (u *Unit) addPatient(transfusion *Record) {
+	key := transfusion.Key(PatientType)
+	if key == "" || u.bands[transfusion.band()] {
+		return
+	}
+	if u.bands == nil {
+		u.bands = map[string]bool{}
+	}
+	u.bands[transfusion.band()] = true
+	u.Patients = append(u.Patients, key)
 }
 
 func (u *Unit) takeExpiry(v gjson.Result) {
@@ -191,5 +203,25 @@ func whose(r *Record) string {
 	return joined(" ", spaced(fate), bracketed(holder))
 }
 
-// whoseBand is the same for records that differ only in how they spell a holder.
-func whoseBand(r *Record) string { return KeyOf(whose(r)) }
+// whoseBand is the same for records that differ only in how they spell a holder, or in which of a patient's wristbands they name.
+func whoseBand(r *Record, recipient string) string {
+	if r.Kind == KindTransfusion && recipient != "" {
+		return recipient
+	}
+	return KeyOf(whose(r))
+}
+
+// joinRecipients leaves a unit one patient if all of its patients' wristbands are merged, and then gives their key.
+// If their charts cannot be read they stay apart, which raises an alert.
+func (s Site) joinRecipients(u *Unit) string {
+	if len(u.Patients) < 2 {
+		return ""
+	}
+	f, err := s.family(u.Patients[0])
+	if err != nil || slices.ContainsFunc(u.Patients, func(key string) bool { return f.wearer(key) != f.wearer(u.Patients[0]) }) {
+		return ""
+	}
+	u.Holder = f.wearer(u.Patients[0]).survivor
+	u.Patients = []string{u.Holder}
+	return u.Holder
+}

@@ -20,6 +20,9 @@ type doubt struct {
 	why           string
 }
 
+// mostTies is how many splits and undone merges of one family are looked into. More make its charts too large.
+const mostTies = 64
+
 // doubts finds the records that were written while a merge stood that is now undone, and those written without knowing
 // of a split. Both patients are given each doubt.
 func (f *family) doubts() map[*person][]doubt {
@@ -43,10 +46,11 @@ func (f *family) doubts() map[*person][]doubt {
 	for _, r := range f.all.of(KindCorrection) {
 		undoing[r.Ref("target")] = r
 	}
-	for _, tie := range f.all {
-		if tie.Missing || tie.Kind != KindMerge && tie.Kind != KindSplit {
-			continue
-		}
+	ties := slices.DeleteFunc(slices.Clone(f.all), func(tie *Record) bool {
+		return tie.Missing || (tie.Kind != KindMerge || undoing[tie.ID] == nil) && tie.Kind != KindSplit
+	})
+	f.cutShort = len(ties) > mostTies
+	for _, tie := range tail(ties, mostTies) {
 		fromKey, intoKey := tie.Merged()
 		from := f.wearer(fromKey)
 		into := f.wearer(intoKey)
@@ -73,7 +77,7 @@ func (r *Record) byOutsider() bool { return r.ID.Phone == 0 }
 
 // unsorted leaves out the records that the author of a split between the two patients had seen, or has moved.
 func (d doubt) unsorted() history {
-	splits := slices.DeleteFunc(d.holder.of(KindSplit), func(split *Record) bool {
+	splits := slices.DeleteFunc(tail(d.holder.of(KindSplit), mostTies), func(split *Record) bool {
 		from, into := split.Merged()
 		return d.holder.family.wearer(from) != d.holder || d.holder.family.wearer(into) != d.other
 	})
@@ -97,6 +101,7 @@ func (p person) doubts() []doubt { return p.family.unsorted[p.family.wearer(p.su
 
 // unsorted raises each doubt on both charts. Until a split ends it, a blood group in it shows on neither.
 func (in *inbox) unsorted(p person, sum *Summary) {
+	in.cutShort = in.cutShort || p.family.cutShort
 	for _, d := range p.doubts() {
 		const mostNamed = 3
 		named := d.records[max(len(d.records)-mostNamed, 0):]

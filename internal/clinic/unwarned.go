@@ -17,7 +17,7 @@ func (in *inbox) secondOrders(k knowledge, open history) {
 	earlier := map[string]history{}
 	for _, r := range open {
 		key := keys.of(r.Drug())
-		others := earlier[key][max(len(earlier[key])-leastReach, 0):]
+		others := tail(earlier[key], leastReach)
 		if i := slices.IndexFunc(others, func(other *Record) bool { return k.unaware(other, r) }); i >= 0 && key != "" {
 			in.raise(AlertDuplicate, "One drug has two open orders. Stop one, unless both are meant", history{others[i], r}, (*Record).Describe)
 		}
@@ -65,7 +65,8 @@ type allergyCheck struct {
 
 func (c *allergyCheck) weigh(r *Record, drug, headline string) {
 	for _, a := range c.allergies {
-		c.left--
+		const bytesInOne = 256
+		c.left -= 1 + (len(drug)+len(a.substance))/bytesInOne
 		if c.left < 0 {
 			c.in.cutShort = true
 			return

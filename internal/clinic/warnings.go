@@ -12,7 +12,7 @@ import (
 // onTime is how early a dose may be without a warning, or a quarter of its interval if that is less.
 const onTime = 30 * time.Minute
 
-// weighedKinds are those that can draw a warning from the chart though they are written at the time.
+// weighedKinds are those that can draw a warning from the chart.
 var weighedKinds = []string{KindOrder, KindDose, KindAllergy, KindMove}
 
 // Warnings lists the reasons to think again before making a write, by its patient's chart as it stands now, which is a
@@ -21,7 +21,7 @@ func (s Site) Warnings(w event.Write, now int64) ([]string, error) {
 	draft := NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	draft.zone = s.Zone
 	var warnings []string
-	if key := draft.Key(PatientType); key != "" && (draft.doneEarlier() || slices.Contains(weighedKinds, draft.Kind)) {
+	if key := draft.Key(PatientType); key != "" && slices.Contains(weighedKinds, draft.Kind) {
 		who, err := s.person(key)
 		if err != nil {
 			return nil, err
@@ -77,11 +77,11 @@ func (s Site) ended(end *Record) string {
 	return "This patient was " + whereabouts(end) + " at " + s.date(end.At()) + "."
 }
 
-// beforeArrival warns of care that is dated so long before the patient first came that its month or year may be a slip.
+// beforeArrival warns of a dose that is dated so long before the patient first came that its month or year may be a slip.
 func (s Site) beforeArrival(who person, draft *Record) string {
 	const margin = 7 * 24 * time.Hour
 	registrations := who.passage().ordered.of(KindRegister)
-	if draft.Kind == KindRegister || draft.Kind == KindAllergy || len(registrations) == 0 || draft.At() > registrations[0].At()-margin.Milliseconds() {
+	if draft.Kind != KindDose || len(registrations) == 0 || draft.At() > registrations[0].At()-margin.Milliseconds() {
 		return ""
 	}
 	return s.date(draft.At()) + " is long before this patient was registered, at " + s.date(registrations[0].At()) + "."

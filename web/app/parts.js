@@ -45,10 +45,11 @@ export function triageTag({ triage }) {
 /**
  * A patient's bed on a ward's board, and where they are if that is elsewhere.
  * @param {Summary} patient
+ * @param {string} boardsWard Empty on a board of all wards, where a bed alone could be in any.
  */
-export function bedOf({ place, home }) {
-  const { bed } = home ?? place;
-  return dotted(bed && `Bed ${bed}`, home && `Now in ${wardName(place.ward)}`);
+export function bedOf({ place, home }, boardsWard) {
+  const { ward, bed } = home ?? place;
+  return dotted(!boardsWard && wardName(ward), bed && `Bed ${bed}`, home && `Now in ${wardName(place.ward)}`);
 }
 
 /** @param {Summary} patient */

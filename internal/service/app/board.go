@@ -127,8 +127,21 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 		for _, s := range family {
 			b.putPatient(s, ward)
 			if s.MergedInto == "" {
-				files.Relabel(s.Place.Ward, namings(s, family))
+				files.Relabel(s, namings(s, family))
+				b.recheckUnits(s)
 			}
+		}
+	}
+}
+
+// recheckUnits has each unit folded again whose several recipients have turned out to be one patient.
+func (b *board) recheckUnits(s clinic.Summary) {
+	if len(s.Keys) < 2 {
+		return
+	}
+	for entity, l := range b.Lines {
+		if l.Unit != nil && len(l.Unit.Patients) > 1 && !slices.ContainsFunc(l.Unit.Patients, func(key string) bool { return !slices.Contains(s.Keys, key) }) {
+			b.stale[entity] = true
 		}
 	}
 }

@@ -54,6 +54,7 @@ export function doseForm(chart, order) {
   const prepare = ({ outcome, ...body }) => {
     const given = outcome === "given";
     if (!given && !body.reason) throw new Error("Say why it was not given");
+    if (given && !body.dose) throw new Error("Say how much was given");
     if (given && body.reason) throw new Error("There is a reason for not giving it, but it is marked as given");
     return { body: { ...against, ...body, given } };
   };

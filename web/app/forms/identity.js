@@ -1,7 +1,7 @@
 // Forms for who a patient is, and where.
 import { h } from "../../common/dom.js";
 import { call } from "../engine.js";
-import { open } from "../navigation.js";
+import { current, open } from "../navigation.js";
 import { chartScreen } from "../screens/chart.js";
 import { dotted, nameOf } from "../words.js";
 import { choice, groups, pair, read, required, text } from "./fields.js";
@@ -78,7 +78,9 @@ export function registerForm(ward, wristband) {
  * @param {string} ward
  */
 export async function registerUnknown(ward) {
+  const board = current();
   const { key, alias } = await call("unknown");
+  if (current() !== board) return; // the first press of a double one has opened its form
   const heading = h(
     "div",
     { class: "heading" },

@@ -68,13 +68,18 @@ function lookUpScreen() {
     if (units.length === 0) await call("checkUnit", { number: input.value, code: "" }); // which says what is wrong with it
     fill(results, units.map(unitRow), units.length === 0 && empty("This phone knows no unit with that number."));
   }
+  const lookUp = () => search().catch((error) => fill(results, h("p", { class: "problem" }, reason(error))));
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    return search().catch((error) => fill(results, h("p", { class: "problem" }, reason(error))));
+    return lookUp();
   };
   const form = h("form", { onsubmit }, field, h("button", { class: "primary wide" }, "Find"));
-  return { title: "Find a unit", draw: () => [form, results] };
+  const draw = async () => {
+    if (input.value) await lookUp(); // what was found before may have been used since
+    return [form, results];
+  };
+  return { title: "Find a unit", draw };
 }
 
 /** @returns {Screen} */

@@ -24,8 +24,11 @@ function dueLine({ due = [] }) {
   return due.length > 0 && h("small", {}, `Next: ${doses}`);
 }
 
-/** @param {Row} patient */
-function row(patient) {
+/**
+ * @param {Row} patient
+ * @param {string} ward
+ */
+function row(patient, ward) {
   return h(
     "button",
     { class: "row", onclick: () => open(chartScreen(patient.key)) },
@@ -34,7 +37,7 @@ function row(patient) {
       "span",
       {},
       h("strong", {}, nameOf(patient)),
-      h("small", {}, dotted(bedOf(patient), patient.key, patient.complaint)),
+      h("small", {}, dotted(bedOf(patient, ward), patient.key, patient.complaint)),
       patient.allergies.length > 0 && h("small", { class: "danger" }, `Allergic to ${substances(patient)}`),
       dueLine(patient),
       patient.missing > 0 && h("small", { class: "caution" }, `${count(patient.missing, "record")} missing`),
@@ -65,7 +68,7 @@ export function boardScreen(ward) {
       ),
       h("h2", {}, count(patients.length, "patient")),
       notice,
-      ...patients.slice(0, shown).map(row),
+      ...patients.slice(0, shown).map((patient) => row(patient, ward)),
       patients.length === 0 && nothing("Nobody is on this board."),
       patients.length > shown && button(`Show more (${patients.length - shown} left)`, showMore, "wide"),
     ];

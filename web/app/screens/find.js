@@ -61,7 +61,8 @@ export function findScreen(ward) {
     if (found?.exact && found.matches[0]) await open(chartScreen(found.matches[0].key));
   }
 
-  const draw = () => {
+  const draw = async () => {
+    await search(); // what was found before may have changed since
     setTimeout(() => input.select());
     return [h("form", { onsubmit }, h("label", {}, "Wristband or name", input)), results];
   };

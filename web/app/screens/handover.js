@@ -22,8 +22,11 @@ import {
 /** @param {string | undefined} text */
 const line = (text) => text && h("p", {}, text);
 
-/** @param {Chart} chart */
-function row(chart) {
+/**
+ * @param {Chart} chart
+ * @param {string} ward
+ */
+function row(chart, ward) {
   const { key, sex, age, blood_group, orders, surgeries } = chart;
   const alerts = standingAlerts(chart.alerts);
   return h(
@@ -33,7 +36,7 @@ function row(chart) {
       "th",
       { scope: "row" },
       h("div", { class: "split" }, h("span", {}, nameOf(chart)), triageTag(chart)),
-      h("small", {}, dotted(bedOf(chart), key, sex, age && `age ${age}`, blood_group)),
+      h("small", {}, dotted(bedOf(chart, ward), key, sex, age && `age ${age}`, blood_group)),
       chart.allergies.length > 0 && h("p", { class: "danger" }, `Allergic to ${substances(chart)}`),
     ),
     h(
@@ -67,13 +70,14 @@ export function handoverScreen({ ward, name }) {
     const charts = await call("handover");
     const made = inFull(siteNow());
     const columns = ["Patient", "Condition", "Drugs", "To check"].map((title) => h("th", { scope: "col" }, title));
+    const rows = charts.map((chart) => row(chart, ward));
     return [
       button("Print", printAfresh, "primary wide"),
       h("h2", {}, dotted(wardName(ward) || "All wards", count(charts.length, "patient"), made, name)),
       notice,
       charts.length === 0
         ? nothing("Nobody is on this board.")
-        : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, charts.map(row))),
+        : h("table", {}, h("thead", {}, h("tr", {}, columns)), h("tbody", {}, rows)),
     ];
   };
   return { title: "Handover", live: true, restMs: 10_000, draw };

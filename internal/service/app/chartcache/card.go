@@ -24,7 +24,7 @@ type Card struct {
 	_           struct{} `cbor:",toarray"`
 	Entity      event.Entity
 	Name, Alias string
-	Ward        string
+	Ward        string         // empty once the patient has left
 	Placed      event.Position // of the record that Ward is from
 	Used        int64          // Unix milliseconds
 	Met         bool           // it is known to have entries
@@ -63,7 +63,7 @@ func (c *Cache) card(entity event.Entity, now int64) *Card {
 // note takes a name and a ward from an entry.
 func (card *Card) note(e *event.Entry) {
 	kind := clinic.KindOf(e.Kind)
-	if e.Body == nil || kind != clinic.KindRegister && kind != clinic.KindMove {
+	if e.Body == nil || kind != clinic.KindRegister && kind != clinic.KindMove && kind != clinic.KindDischarge {
 		return
 	}
 	r := clinic.NewRecord(e)
@@ -73,20 +73,27 @@ func (card *Card) note(e *event.Entry) {
 		card.Name = id.Name
 		card.Alias = id.Alias
 	}
-	if ward := r.Place().Ward; ward != "" && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
+	left := kind == clinic.KindDischarge
+	if ward := r.Place().Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
 		card.Ward = ward
+		if left {
+			card.Ward = ""
+		}
 		card.Placed = cmp.Or(e.Position, card.Placed)
 	}
 }
 
 // Relabel puts a patient's cards right from the folded chart, since note knows of no corrections, and takes names in the
 // order that they arrive. Each of a merged patient's cards keeps its own name, as the merge may be undone.
-func (c *Cache) Relabel(ward string, namings map[string]clinic.Naming) {
+func (c *Cache) Relabel(patient clinic.Summary, namings map[string]clinic.Naming) {
+	ward := patient.Place.Ward
+	left := patient.Discharged != "" && !patient.InCare()
 	var cards []*Card
 	for key, n := range namings {
 		card := c.cards[event.Entity{Type: clinic.PatientType, Key: key}]
 		if card == nil || card.Owed {
 			ward = "" // it may lack the last move
+			left = false
 			continue
 		}
 		card.Name = cmp.Or(n.Name, unless(n.Struck, card.Name))
@@ -95,6 +102,9 @@ func (c *Cache) Relabel(ward string, namings map[string]clinic.Naming) {
 	}
 	for _, card := range cards {
 		card.Ward = cmp.Or(ward, card.Ward)
+		if left {
+			card.Ward = ""
+		}
 	}
 }
 
