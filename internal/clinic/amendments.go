@@ -75,8 +75,8 @@ func (a *Amendments) addFamily(f *family) {
 	for _, p := range f.people {
 		charts[p] = &amended{key: p.survivor, struck: p.struck()}
 		for _, r := range p.history {
-			if r.Struck { // a merge can have been undone from the other side
-				charts[p].struck[r.ID] = true
+			if r.Kind == KindMerge || r.Kind == KindSplit { // either side can undo these, and undo that
+				charts[p].struck[r.ID] = r.Struck
 			}
 		}
 	}

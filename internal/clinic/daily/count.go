@@ -80,11 +80,13 @@ type tally struct {
 	start, end int64
 	rows       []Row // one for each item
 	uncounted  map[string]*Row
+	diagnoses  map[string]bool // the codes that were ticked on the day, for the patient in hand
 }
 
 // Count makes one day's report.
 func Count(items []Item, day Day, patients iter.Seq[*Patient]) Report {
 	t := tally{items: items, day: day, start: day.Start().UnixMilli(), end: day.End().UnixMilli(), uncounted: map[string]*Row{}}
+	t.diagnoses = map[string]bool{}
 	for _, item := range items {
 		t.rows = append(t.rows, newRow(item.Code, item.Group, item.Label))
 	}
@@ -128,6 +130,12 @@ func (t *tally) has(f fact) bool {
 }
 
 func (t *tally) addPatient(p *Patient) {
+	clear(t.diagnoses)
+	for _, f := range p.facts {
+		if f.source == tick && t.has(f) && t.sourceOf(f.text) == Diagnosis {
+			t.diagnoses[f.text] = true
+		}
+	}
 	first := true
 	for _, f := range p.facts {
 		if !t.has(f) {
@@ -191,10 +199,8 @@ func (t *tally) addArrival(p *Patient, f fact, c Counted) {
 		t.leaveOut(c, noSex)
 	}
 	// One that was ticked on a later day is in that day's report, and this one still lacks it.
-	diagnosed := func(other fact) bool {
-		return other.source == tick && t.has(other) && slices.Contains(f.with, other.text) && t.sourceOf(other.text) == Diagnosis
-	}
-	if !slices.ContainsFunc(p.facts, diagnosed) && slices.ContainsFunc(t.items, func(item Item) bool { return item.Source == Diagnosis }) {
+	diagnosed := slices.ContainsFunc(f.with, func(code string) bool { return t.diagnoses[code] })
+	if !diagnosed && slices.ContainsFunc(t.items, func(item Item) bool { return item.Source == Diagnosis }) {
 		t.leaveOut(c, noDiagnosis)
 	}
 }

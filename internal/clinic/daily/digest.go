@@ -39,6 +39,12 @@ type Patient struct {
 	Key, Name      string
 	sex, age, born string
 	facts          []fact
+	doubted        map[doubtOf]bool // only while it is digested
+}
+
+type doubtOf struct {
+	record event.ID
+	reason string
 }
 
 // A fact is one thing to count.
@@ -58,7 +64,7 @@ var countedKinds = []string{clinic.KindRegister, clinic.KindMove, clinic.KindSur
 func Digest(c clinic.Case, cut bool) Patient {
 	p := Patient{
 		Key: strings.Clone(c.Key), Name: strings.Clone(cmp.Or(c.Name, c.Alias)),
-		sex: clinic.SexOf(c.Sex), age: strings.Clone(c.Age), born: strings.Clone(c.Born),
+		sex: clinic.SexOf(c.Sex), age: strings.Clone(c.Age), born: strings.Clone(c.Born), doubted: map[doubtOf]bool{},
 	}
 	for _, stay := range c.Stays {
 		p.addStay(c, stay)
@@ -78,6 +84,7 @@ func Digest(c clinic.Case, cut bool) Patient {
 		p.facts = append(p.facts, fact{source: doubt, at: math.MinInt64, until: math.MaxInt64, text: chartTooLarge})
 	}
 	p.facts = slices.Clone(p.facts) // with no room to spare
+	p.doubted = nil
 	return p
 }
 
@@ -161,7 +168,8 @@ func (p *Patient) checkDate(r *clinic.Record) {
 }
 
 func (p *Patient) doubt(r *clinic.Record, reason string) {
-	if !slices.ContainsFunc(p.facts, func(f fact) bool { return f.record == r.ID && f.text == reason }) {
+	if key := (doubtOf{r.ID, reason}); !p.doubted[key] {
+		p.doubted[key] = true
 		p.facts = append(p.facts, fact{source: doubt, at: timeOf(r), record: r.ID, text: reason})
 	}
 }

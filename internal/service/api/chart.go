@@ -22,7 +22,7 @@ type reading map[event.Entity]server.Chart
 
 // siteOf gives the fold all that it needs but Read.
 func (a *api) siteOf(names *server.Snapshot) clinic.Site {
-	return clinic.Site{Kin: a.kin.of, Staffed: clinic.Among(names.Wards()), Author: names.Author, Ward: names.Ward, Zone: cases.ZoneOf(names)}
+	return cases.SiteOf(names, a.kin.of)
 }
 
 type chart struct {

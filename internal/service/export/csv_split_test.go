@@ -15,3 +15,10 @@ func TestACorrectedStopFollowsItsOrderThroughASplit(t *testing.T) {
 	inCSV(t, s, "struck", "false", "false", "true", "false", "false")
 	inCSV(t, s, "patient", "P", "Q", "Q", "Q", "P")
 }
+
+func TestASplitThatIsRestoredFromTheOtherSideIsNotStruck(t *testing.T) {
+	s := clinictest.New()
+	undo := s.Write(1, "P", "correction", `{"target":%q}`, s.Write(1, "P Q", "split", `{"into":"Q"}`))
+	s.Write(1, "Q", "correction", `{"target":%q}`, undo)
+	inCSV(t, s, "struck", "false", "false", "false")
+}

@@ -25,16 +25,22 @@ func newFolder(src Source, need clinic.Need) folder {
 	return folder{site: cases.SiteOf(src, cases.KinOf(src.Named()).Kin), read: src.HeldCharts(), need: need}
 }
 
-// within calls fold and, if records had to be left out, calls it again without their attachments. It reports whether
-// some were left out even so.
-func (f folder) within(fold func(clinic.Site) error) (cut bool, _ error) {
-	for _, read := range []event.ChartReader{f.read, f.readLightly} {
-		site, allowance := f.site.Within(read, f.need)
-		if err := fold(site); err != nil || !allowance.Cut() {
-			return false, err
-		}
+// family folds a key's patient, and those whose charts must be read with theirs. It reports whether records that they
+// rest on were left out, which it first tries to avoid by leaving out attachments.
+func (f folder) family(key string) (family []clinic.Case, cut bool, err error) {
+	fold := func(read event.ChartReader, need clinic.Need) {
+		site, allowance := f.site.Within(read, need)
+		family, _, err = site.Cases(key)
+		cut = allowance.Cut()
 	}
-	return true, nil
+	fold(f.read, f.need)
+	if len(family) > 1 { // whose each record is, and so who is a patient at all, can then turn on a record of any kind
+		fold(f.read, clinic.Need{})
+	}
+	if cut {
+		fold(f.readLightly, f.need)
+	}
+	return family, cut, err
 }
 
 func (f folder) readLightly(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {

@@ -56,11 +56,7 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 
 func patientRows(charts folder, keys []string, standing Standing) (rows []patientRow, _ error) {
 	for _, key := range keys {
-		var family []clinic.Case
-		cut, err := charts.within(func(site clinic.Site) (err error) {
-			family, _, err = site.Cases(key)
-			return err
-		})
+		family, cut, err := charts.family(key)
 		if err != nil {
 			return nil, err
 		}

@@ -60,3 +60,11 @@ func TestNoChartIsTooLargeForThePatientList(t *testing.T) {
 	const label = "gaps (may be incomplete)"
 	inList(t, s, "standing", label, label+"; the chart is too large to sum up, so this row may be wrong", label)
 }
+
+func TestThePatientListLeavesOutAWristbandWhoseRecordsWereAllMoved(t *testing.T) {
+	s := clinictest.New()
+	order := s.Write(1, "P-1", "drug_order", `{"drug":"morphine"}`)
+	s.Write(1, "P-1", "drug_order", `{"stop":%q}`, order)
+	s.Write(1, "P-1 P-2", "split", `{"into":"P-2","records":[%q]}`, order)
+	inList(t, s, "wristband", "P-2")
+}

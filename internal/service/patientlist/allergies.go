@@ -23,8 +23,9 @@ var (
 	// aboutAllergies are the words of a heading that asks something else than what a patient is allergic to.
 	aboutAllergies = strings.Fields("checked asked verified reviewed confirmed recorded documented tested test band bracelet alert status " +
 		"reaction reactions severity severe")
-	yesWords = strings.Fields("y yes x true 1 + pos positive allergic oui o vrai si s sim verdadero نعم ✓ ✔ √ ☑")
-	noWords  = strings.Fields("n no false 0 neg negative denied denies non faux aucune ninguna niega nao falso لا")
+	yesWords = strings.Fields("y yes x true 1 1.0 + pos positive allergic oui o vrai si s sim verdadero نعم ✓ ✔ √ ☑")
+	noWords  = append(strings.Fields("n no false 0 0.0 neg negative denied denies non faux aucune ninguna niega nao falso لا"),
+		"not allergic", "no allergy", "no allergies", "no known", "no known allergy", "no known drug allergies", "nil known")
 )
 
 // readAllergy keeps what a heading adds to its cell, as "Penicillin allergy" does to "Yes".

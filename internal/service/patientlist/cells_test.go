@@ -65,6 +65,7 @@ func TestASpreadsheetsOwnCellsAreNotTakenAtFaceValue(t *testing.T) {
 	readAs(t, map[string]string{
 		"ID,Bed\n=\"00417\",=\"01\"":                   "00417 bed=01",
 		"ID,Name,Allergies\n1,#N/A,\n2,Li,#REF!":       `line 2: Name: "#N/A" is what is left of a formula…` + "\nline 3: Allergies…",
+		"ID,Name\n417.0,Li":                            "line 2: The spreadsheet has changed its wristband…",
 		"ID,Complaint\n1,#NOF?":                        "1 complaint=#NOF?",
 		"ID,Patient #,Name\n1,5521,Cy":                 "1 name=Cy note=Patient #: 5521",
 		"Patient #,Name\n5521,Cy":                      "5521 name=Cy",

@@ -20,8 +20,8 @@ import (
 const longestCell = 2000
 
 var (
-	// spoilt is what a spreadsheet leaves of a wristband that is a long number, or a formula that failed.
-	spoilt = regexp.MustCompile(`(?i)^(\d[.,]\d+e\+\d+|\de\+\d+|#+|#[a-z/0]+[!?])$`)
+	// spoilt is what a spreadsheet leaves of a wristband that is a number, or a formula that failed.
+	spoilt = regexp.MustCompile(`(?i)^(\d[.,]\d+e\+\d+|\de\+\d+|\d+\.0|#+|#[a-z/0]+[!?])$`)
 	// failed is what it leaves of any formula. It must be exact, since "#NOF?" asks about a broken hip.
 	failed    = regexp.MustCompile(`(?i)^(###+|err:\d+|#n/[adv]|#nv|#[¡¿]?(ref|name|value|div/0|num|null|spill|calc|error|nom|nombre|valeur|valor|nul|nulo|wert|bezug)[!?])$`)
 	wardTitle = regexp.MustCompile(`(?i)^(ward|salle|sala) `)
