@@ -138,14 +138,20 @@ func (f *family) shareOut() {
 	}
 }
 
-// spelling gives a band as it was first registered or, failing that, as it was first written.
+// spelling gives a band as it was first registered or, failing that, as it was first written, even on a record that a
+// split has taken away. Every fold has each chain's first record, so all give the same.
 func (p person) spelling(band string) string {
-	for _, records := range []history{p.of(KindRegister), p.history} {
-		for _, r := range records {
-			for _, key := range r.patientKeys() {
-				if KeyOf(key) == band {
-					return key
-				}
+	for _, r := range p.of(KindRegister) {
+		for _, key := range r.patientKeys() {
+			if KeyOf(key) == band {
+				return key
+			}
+		}
+	}
+	for _, r := range p.family.all {
+		for _, e := range r.Entities {
+			if TypeOf(e) == PatientType && KeyOf(e.Key) == band {
+				return e.Key
 			}
 		}
 	}

@@ -22,3 +22,11 @@ func TestASplitThatIsRestoredFromTheOtherSideIsNotStruck(t *testing.T) {
 	s.Write(1, "Q", "correction", `{"target":%q}`, undo)
 	inCSV(t, s, "struck", "false", "false", "false")
 }
+
+func TestAWristbandKeepsItsSpellingWhenASplitTakesItsFirstRecord(t *testing.T) {
+	s := clinictest.New()
+	first := s.Write(1, "P-1", "note", `{}`)
+	s.Write(1, "P-1", "note", `{}`)
+	s.Write(1, "p1 Q", "split", `{"into":"Q","records":[%q]}`, first)
+	inCSV(t, s, "patient", "Q", "P-1", "P-1")
+}

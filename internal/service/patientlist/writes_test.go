@@ -1,0 +1,19 @@
+package patientlist
+
+import (
+	"fmt"
+	"testing"
+)
+
+// These are the ids that release 0.5.0 gave. With others, an import that it began could not fill its gaps.
+func TestARowKeepsItsIdsFromOneReleaseToTheNext(t *testing.T) {
+	list, err := Read([]byte("Wristband,Name,Sex,Age,Ward,Bed,Allergies,Triage,Village\n"+
+		"P-1,Zoé,F,34,A,4,latex; egg,red,Kisa\nP-2,Li,M,6 months,A,,NKDA,,\n"), "", now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const want = "[00000000-59c28fdd47eb-2063531941 00000000-f0ca3dfd75aa-1697128398] [00000000-1731d1d8e388-2110804712]"
+	if got := fmt.Sprint(list.Patients[0].ids(), list.Patients[1].ids()); got != want {
+		t.Errorf("got %s", got)
+	}
+}
