@@ -23,8 +23,9 @@ type Survey struct {
 	Events    int
 	ForReview int // of those
 	Authors   []event.PhoneID
-	// Wristbands are by clinic.KeyOf.
-	Wristbands map[string]*Wristband
+	// Wristbands are by clinic.KeyOf. They go under the name that 0.5.0 has for another form, so that a server or a
+	// command of that release refuses the survey, where it would otherwise see no patients to check.
+	Wristbands map[string]*Wristband `json:"Patients"`
 	// SamePatients is the operator's word that a wristband which both sites use is one person's.
 	SamePatients bool
 }
