@@ -108,7 +108,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	case s.writes.sequencer.PageFull():
 		s.openTerm()
 	}
-	e.Time = s.clock.Wall()
+	e.Time = s.clock.Believed()
 	at := s.place(e)
 	s.Commit()
 	s.writes.replicator.NoteOutside(at, e.Body)

@@ -59,9 +59,18 @@ func (c *Clock) Earliest() int64 { return c.floor.Wall + (c.Now.Mono - c.floor.M
 func (c *Clock) Present() int64 {
 	own := c.Own()
 	if own < c.founded {
-		return c.Wall()
+		return c.Believed()
 	}
 	return min(own, c.Now.Wall)
+}
+
+// Believed is the time to give to what happens now and has no clock of its own. Where two clocks agree it is theirs, since
+// the floor may have been set by a fast one, and so may the kit's date.
+func (c *Clock) Believed() int64 {
+	if c.Poll.agreed {
+		return c.Now.Wall
+	}
+	return c.Wall()
 }
 
 // Reached notes a time that some server of the site has stamped.

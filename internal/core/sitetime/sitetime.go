@@ -23,8 +23,8 @@ const (
 	agree = int64(2 * time.Minute / time.Millisecond)
 	// moved is the least change that is worth acting on.
 	moved = agree / 4
-	// unset is the start of 2025. Clocks that are earlier have lost their date, and mean nothing by agreeing.
-	unset = 1_735_689_600_000
+	// Unset is the start of 2025. Clocks that are earlier have lost their date, and mean nothing by agreeing.
+	Unset = 1_735_689_600_000
 	day   = int64(24 * time.Hour / time.Millisecond)
 )
 
@@ -61,7 +61,7 @@ func (p *Poll) Correction() time.Duration { return time.Duration(p.correction) *
 func (p *Poll) Phones(mono time.Duration) int64 {
 	var walls []int64
 	for _, v := range p.votes {
-		if wall := v.origin + mono.Milliseconds(); wall >= unset {
+		if wall := v.origin + mono.Milliseconds(); wall >= Unset {
 			walls = append(walls, wall)
 		}
 	}
@@ -97,7 +97,7 @@ func (p *Poll) count(mono time.Duration) {
 	for _, v := range p.votes {
 		origins = append(origins, v.origin)
 	}
-	origins = slices.DeleteFunc(origins, func(origin int64) bool { return origin+mono.Milliseconds() < unset })
+	origins = slices.DeleteFunc(origins, func(origin int64) bool { return origin+mono.Milliseconds() < Unset })
 	slices.Sort(origins)
 	best := p.own
 	support := agreeing(origins, best)

@@ -34,7 +34,7 @@ var (
 // clockNumber is above the number of any term that a server with a sound clock opened earlier, heard of or not.
 func (t *Terms) clockNumber() uint32 {
 	return termClock{
-		founded: t.clock.Founded(),
+		founded: epochOf(t.clock.Founded()),
 		own:     t.clock.Own(),
 		voted:   t.clock.Now.Wall,
 		phones:  t.clock.Poll.Phones(t.now()),

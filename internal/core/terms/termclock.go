@@ -30,6 +30,16 @@ type termClock struct {
 	highest uint32 // the number of the highest term in the roster
 }
 
+// epochOf is the time from which a site's age is counted: its kit's, unless that was made on a machine with no date.
+// The age of such a site would never be plausible.
+func epochOf(founded int64) int64 {
+	const start2010 = 1_262_304_000_000
+	if founded < start2010 {
+		return sitetime.Unset
+	}
+	return founded
+}
+
 // number is the site's age, in units of termEvery. It is zero if no clock is plausible.
 func (c termClock) number() uint32 {
 	age := (c.now() - c.founded) / termEvery.Milliseconds()

@@ -55,7 +55,7 @@ func (c *committer) failure() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.began.IsZero() && time.Since(c.began) > hungAfter {
-		return fmt.Errorf("%w: it has not answered for %v", ErrDiskFull, time.Since(c.began).Round(time.Second))
+		return errHung(c.began)
 	}
 	return c.failed
 }

@@ -17,7 +17,6 @@ import (
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/storage/store"
 )
 
 const (
@@ -78,12 +77,11 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 	h.cfg.Log.Info("this server is a spare", "following", leader)
 	var heard pulse
 	heard.beat()
-	disk := &watchedStore{Store: h.store}
 	mirror := phonehost.Start(engine, phonehost.Config{
-		Store: disk, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
+		Store: h.store, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
 		Addresses: []string{leader}, Skip: func(url string) bool { return url != leader },
 	})
-	spare := role{mirror: mirror, disk: disk, following: leader, callers: &callers{}}
+	spare := role{mirror: mirror, following: leader, callers: &callers{}}
 	h.setRole(spare)
 	defer mirror.Close()
 	defer h.setRole(role{})
@@ -122,25 +120,6 @@ func copyOf(mirror *phonehost.Host) *Copy {
 		c.Bodies = p.RunStore().Holdings().Whole.Union(p.RunStore().Holdings().Sliced)
 	})
 	return &c
-}
-
-// A watchedStore remembers how its last sync went.
-type watchedStore struct {
-	store.Store
-	failed atomic.Pointer[error]
-}
-
-func (s *watchedStore) Sync() error {
-	err := s.Store.Sync()
-	s.failed.Store(&err)
-	return err
-}
-
-func (s *watchedStore) failure() error {
-	if err := s.failed.Load(); err != nil && *err != nil {
-		return fmt.Errorf("%w: %w", ErrDiskFull, *err)
-	}
-	return nil
 }
 
 // A pulse notes when the leader last sent its spare anything. On a crowded channel the questions to a peer may

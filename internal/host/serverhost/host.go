@@ -90,7 +90,7 @@ func (c Config) withDefaults() Config {
 type Host struct {
 	cfg        Config
 	folder     *folder.Server
-	store      store.Store
+	store      *watchedStore
 	web        *web
 	urls       atomic.Pointer[[]string] // given to phones
 	peers      *peer.Watcher
@@ -113,20 +113,9 @@ type Host struct {
 type role struct {
 	core      *core
 	mirror    *phonehost.Host
-	disk      *watchedStore // the mirror's
 	following string
 	callers   *callers // the mirror's or the standby's
 	standby   *standby
-}
-
-func (r role) diskFailure() error {
-	switch {
-	case r.core != nil:
-		return r.core.commits.failure()
-	case r.mirror != nil:
-		return r.disk.failure()
-	}
-	return nil
 }
 
 // Open takes the folder and the port. Phones that come before Run has read the store are kept waiting.
@@ -141,9 +130,9 @@ func Open(cfg Config) (*Host, error) {
 		h.root = cfg.Kit.Root()
 	}
 	h.cfg.Kit = nil
-	h.store = h.folder.Store
+	h.store = &watchedStore{Store: h.folder.Store}
 	if cfg.WrapStore != nil {
-		h.store = cfg.WrapStore(h.store)
+		h.store.Store = cfg.WrapStore(h.folder.Store)
 	}
 	h.openRehearsals()
 	h.usb = h.newKeeper()

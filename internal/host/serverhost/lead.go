@@ -110,7 +110,7 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 		}
 	}
 	if current.core == nil || current.core.do(ctx, answer) != nil {
-		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: current.diskFailure() != nil}
+		return peer.Standing{Mirror: h.cfg.Mirror, Standby: h.waiting.Load(), DiskFailed: h.store.failure() != nil}
 	}
 	return standing
 }

@@ -99,6 +99,9 @@ func (h *Host) awaitRole(ctx context.Context, wanted func(role) bool) (role, err
 		if wanted(current) {
 			return current, nil
 		}
+		if err := h.store.failure(); err != nil && current == (role{}) {
+			return role{}, err // it will take no role until the disk works
+		}
 		select {
 		case <-changed:
 		case <-time.After(reviewEvery):
@@ -176,7 +179,7 @@ type Copy struct {
 func (h *Host) Role() Role {
 	current, _ := h.currentRole()
 	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus()}
-	if err := current.diskFailure(); err != nil {
+	if err := h.store.failure(); err != nil {
 		r.DiskError = err.Error()
 	}
 	if current.standby != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -34,8 +35,9 @@ func (h handlers) importEvents(w http.ResponseWriter, r *http.Request) {
 	wait, err := time.ParseDuration(r.URL.Query().Get("wait"))
 	var survey rescue.Survey
 	head := json.NewDecoder(r.Body)
-	if err == nil {
-		err = head.Decode(&survey)
+	head.DisallowUnknownFields() // or an event would pass for the survey, and be lost
+	if err == nil && head.Decode(&survey) != nil {
+		err = errors.New("nothing was imported: this command is of another release than the server; use the server's program")
 	}
 	if err == nil {
 		events, err = rescue.Import(r.Context(), h.backend, survey, io.MultiReader(head.Buffered(), r.Body), wait)

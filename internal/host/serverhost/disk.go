@@ -1,0 +1,40 @@
+package serverhost
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"lifeboat/internal/storage/store"
+)
+
+// A watchedStore knows whether its disk works. It outlasts every role, since a server whose disk has hung cannot finish
+// leaving the one that it was in.
+type watchedStore struct {
+	store.Store
+	began  atomic.Pointer[time.Time] // of the sync under way, if there is one
+	failed atomic.Pointer[error]
+}
+
+func (s *watchedStore) Sync() error {
+	s.began.Store(new(time.Now()))
+	err := s.Store.Sync()
+	s.failed.Store(&err)
+	s.began.Store(nil)
+	return err
+}
+
+// failure is an ErrDiskFull while the last sync failed, or the present one has hung.
+func (s *watchedStore) failure() error {
+	if began := s.began.Load(); began != nil && time.Since(*began) > hungAfter {
+		return errHung(*began)
+	}
+	if err := s.failed.Load(); err != nil && *err != nil {
+		return fmt.Errorf("%w: %w", ErrDiskFull, *err)
+	}
+	return nil
+}
+
+func errHung(since time.Time) error {
+	return fmt.Errorf("%w: it has not answered for %v", ErrDiskFull, time.Since(since).Round(time.Second))
+}
