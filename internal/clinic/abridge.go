@@ -30,9 +30,8 @@ type abridger struct {
 	omitted      int
 	omittedHoles int
 	cut          bool
-	// omittedCare counts those that say something of a patient. A few are named, since corrections may strike them all.
-	omittedCare  int
-	firstOmitted []event.ID
+	// omittedCare is the first of them that say something of a patient, since corrections may strike them all.
+	omittedCare []event.ID
 
 	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
 	clocks  clockCheck
@@ -103,11 +102,8 @@ func (a *abridger) omit(e *event.Entry) {
 	if e.Body == nil {
 		a.omittedHoles++
 	}
-	if KindOf(e.Kind) != KindAcknowledge {
-		a.omittedCare++
-		if len(a.firstOmitted) < leastReach {
-			a.firstOmitted = append(a.firstOmitted, e.ID)
-		}
+	if len(a.omittedCare) <= mostNamedCare && NewRecord(e).movable() {
+		a.omittedCare = append(a.omittedCare, e.ID)
 	}
 }
 

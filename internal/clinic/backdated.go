@@ -37,8 +37,13 @@ func (w *passage) holdBackDischarges() (moved bool) {
 // writtenBefore gives the arrivals that are dated after a discharge and were written before it. It stops at another
 // discharge that had ended them by then, and says so.
 func (w *passage) writtenBefore(discharge *Record, later history, firstOfBand map[*Record]bool) (passed history, ended bool) {
+	returned := false
 	for _, r := range later {
-		unaware := r.band() == discharge.band() && !w.wroteAfter(r, discharge) && r.Written() <= discharge.Written()
+		knew := w.wroteAfter(r, discharge)
+		returned = returned || knew && r.arrives(false)
+		// A move that knew nothing of the discharge is a dispute about it, whenever it was written.
+		rival := r.Kind == KindMove && !r.byOutsider() && !returned
+		unaware := r.band() == discharge.band() && !knew && (rival || r.Written() <= discharge.Written())
 		switch {
 		case !unaware && !w.wroteAfter(discharge, r):
 		case r.arrives(firstOfBand[r]):

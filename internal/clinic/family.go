@@ -103,8 +103,9 @@ func (f *family) gather(read chains) {
 		}
 	}
 	f.shareOut()
+	written := f.firstSpellings()
 	for band, p := range f.byBand {
-		p.survivor = cmp.Or(p.spelling(band), p.survivor)
+		p.survivor = cmp.Or(p.registeredAs(band), written[band].Key, p.survivor)
 		if len(p.keys) == 0 {
 			p.keys = []string{p.survivor}
 		}
@@ -138,9 +139,8 @@ func (f *family) shareOut() {
 	}
 }
 
-// spelling gives a band as it was first registered or, failing that, as it was first written, even on a record that a
-// split has taken away. Every fold has each chain's first record, so all give the same.
-func (p person) spelling(band string) string {
+// registeredAs gives a band as it was first registered, if it has been.
+func (p person) registeredAs(band string) string {
 	for _, r := range p.of(KindRegister) {
 		for _, key := range r.patientKeys() {
 			if KeyOf(key) == band {
@@ -148,12 +148,17 @@ func (p person) spelling(band string) string {
 			}
 		}
 	}
-	for _, r := range p.family.all {
-		for _, e := range r.Entities {
-			if TypeOf(e) == PatientType && KeyOf(e.Key) == band {
-				return e.Key
-			}
+	return ""
+}
+
+// firstSpellings gives each band as it was first written. It rests on each chain's first record, which every fold reads.
+func (f *family) firstSpellings() map[string]event.Entity {
+	first := map[string]event.Entity{}
+	for _, entity := range f.chains {
+		other, met := first[KeyOf(entity.Key)]
+		if h := f.read[entity]; len(h) > 0 && (!met || h[0].before(f.read[other][0])) {
+			first[KeyOf(entity.Key)] = entity
 		}
 	}
-	return ""
+	return first
 }

@@ -16,6 +16,7 @@ func (s Site) read(entity event.Entity) (history, error) {
 	for i := range entries {
 		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
+		records[i].first = i == 0
 		h[i] = &records[i]
 	}
 	h.strike()

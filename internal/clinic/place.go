@@ -60,8 +60,10 @@ func (j *journey) to(next Place) {
 // firstPlace is where the patient was registered or, failing that, the ward of whoever wrote first.
 func (s Site) firstPlace(p person) journey {
 	j := journey{staffed: s.Staffed}
-	if len(p.history) > 0 {
-		j.to(Place{Ward: s.ward(p.history[0].ID)})
+	// After a split that need not be the chart's first record, which a fold of a few kinds may lack.
+	alwaysRead := func(r *Record) bool { return r.first || r.Kind != KindCorrection && slices.Contains(whereaboutsKinds, r.Kind) }
+	if i := slices.IndexFunc(p.history, alwaysRead); i >= 0 {
+		j.to(Place{Ward: s.ward(p.history[i].ID)})
 	}
 	for _, r := range p.registrations() {
 		j.to(r.Place())

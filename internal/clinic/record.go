@@ -27,6 +27,7 @@ type Record struct {
 	entry      *event.Entry
 	zone       *time.Location // of the times in its line; nil is UTC
 	wrongClock bool           // its author's clock was plainly wrong
+	first      bool           // of its chain
 	odd        oddFields      // once searched
 	searched   bool
 	index      *fieldIndex // while it is read Closely

@@ -67,7 +67,7 @@ func (w *passage) follow(records history) {
 			w.death = r
 		case r.Kind == KindDischarge:
 			ending = r
-		case w.death != nil || ending == nil || !r.comesAfter(ending):
+		case w.death != nil || ending == nil || !r.comesAfter(ending) && !w.outdates(r, ending):
 		case r.Kind == KindMove && w.inDispute(w.changes[first:]):
 			w.resumed[r] = true
 			ending = nil

@@ -70,6 +70,13 @@ func TestABackdatedDischargeIsNotUndoneByAMoveThatKnewNothingOfIt(t *testing.T) 
 	s.Write(2, "P", "move", `{"ward":"2"}`)
 	s.Write(3, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
 	equal(t, "alerts", alertKinds(patient(t, s, "P")), []string{"place"})
+
+	s = admitted()
+	s.Offline(2)
+	s.Now = s.Now.Add(2 * time.Hour)
+	s.Write(3, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
+	s.Write(2, "P", "move", `{"ward":"2"}`)
+	equal(t, "if the move was written second", alertKinds(patient(t, s, "P")), []string{"place"})
 }
 
 func TestADischargeBetweenTwoArrivalsIsRaisedUntilSettled(t *testing.T) {

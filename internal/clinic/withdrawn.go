@@ -6,12 +6,13 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// mostNamedCare is how many omitted records of a chain may all be struck. Of more, some are taken to stand.
+const mostNamedCare = 64
+
 // withdrawn reports whether a chart has records, and none that stands says anything of a patient. That is what is left
 // of a wristband that was written on by mistake, and then corrected.
 func (s Site) withdrawn(p person) bool {
-	isCare := func(r *Record) bool {
-		return !r.Struck && !slices.Contains([]string{KindCorrection, KindAcknowledge, KindMerge, KindSplit}, r.Kind)
-	}
+	isCare := func(r *Record) bool { return !r.Struck && r.movable() }
 	return len(p.history) > 0 && !slices.ContainsFunc(p.history, isCare) && !s.allowance.omittedCare(p)
 }
 
@@ -33,7 +34,7 @@ func (a *Allowance) omittedCare(p person) bool {
 			key, refiled := moved[id]
 			return !struck[id] && (refiled && own(key) || !refiled && own(entity.Key))
 		}
-		if chain.omittedCare > len(chain.firstOmitted) || slices.ContainsFunc(chain.firstOmitted, stands) {
+		if len(chain.omittedCare) > mostNamedCare || slices.ContainsFunc(chain.omittedCare, stands) {
 			return true
 		}
 	}

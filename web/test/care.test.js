@@ -149,7 +149,7 @@ test("a shift on the ward", async (t) => {
     await a.press("Blood");
     await a.sees("MAY HAVE EXPIRED: “01/02/2020” was not understood");
     await a.openChart("P-7");
-    await a.record("Give", {});
+    await a.record("Give", { [amount]: "2 g" });
     await a.sees(/Last given .* may repeat: “q8h” was not understood/);
     await a.record("Discharge", { Home: true });
   });

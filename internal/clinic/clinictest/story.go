@@ -190,3 +190,6 @@ func (s *Story) Ward(id event.ID) string { return s.PhoneWards[id.Phone] }
 
 // Wards are those that have a phone.
 func (s *Story) Wards() []string { return slices.Compact(slices.Sorted(maps.Values(s.PhoneWards))) }
+
+// DrugClasses is empty, which stands for the default table.
+func (s *Story) DrugClasses() string { return "" }

@@ -118,7 +118,7 @@ func (p *Patient) addDischarge(c clinic.Case, r *clinic.Record) (left int64) {
 	switch {
 	case slices.ContainsFunc(c.Alerts, inDispute):
 		p.doubt(r, disputed)
-		if c.Discharged == "" {
+		if c.Discharged == "" && r == c.Stays[len(c.Stays)-1].Discharge {
 			return math.MaxInt64
 		}
 	case outcome < 0:

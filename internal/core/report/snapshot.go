@@ -27,6 +27,7 @@ type Snapshot struct {
 	members    map[event.PhoneID]roster.Member
 	absent     []Absentee
 	zone       string
+	classes    string
 	guide      directory.Guide
 	lenders    []*directory.Snapshot
 	signer     trust.Server
@@ -52,6 +53,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		writtenOff: h.Roster.WrittenOff(),
 		members:    map[event.PhoneID]roster.Member{},
 		absent:     absent,
+		classes:    h.Roster.Setting(roster.SettingDrugClasses),
 		zone:       h.Roster.Setting(roster.SettingZone),
 		intruded:   intruded,
 	}
@@ -97,6 +99,9 @@ func (s *Snapshot) Counted() event.Spans { return s.guide.Counted() }
 
 // Zone is the name of the site's time zone, or empty if it has none.
 func (s *Snapshot) Zone() string { return s.zone }
+
+// DrugClasses is the site's table for warnings of allergy, or empty if it has set none.
+func (s *Snapshot) DrugClasses() string { return s.classes }
 
 // Author is the name of the phone that wrote an event, flagged if the event came in after that phone was revoked.
 func (s *Snapshot) Author(id event.ID) string {

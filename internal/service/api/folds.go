@@ -77,9 +77,10 @@ type folds struct {
 
 // A foldBasis is what every row depends on.
 type foldBasis struct {
-	term  event.Term // versions are only comparable within one
-	wards string     // that have phones
-	zone  string     // of the times in the rows
+	term    event.Term // versions are only comparable within one
+	wards   string     // that have phones
+	zone    string     // of the times in the rows
+	classes string     // of drugs, by which allergies are raised
 }
 
 type folded struct {
@@ -143,6 +144,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	}
 	basis.wards = strings.Join(snap.Wards(), "\n")
 	basis.zone = snap.Zone()
+	basis.classes = snap.DrugClasses()
 	a.kin.update(snap.Named())
 	f.noteChanges(basis, versions)
 	f.restTill = time.Time{} // until it is complete again

@@ -47,11 +47,15 @@ type Roster interface {
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
 	Zone() string
+	// DrugClasses is the site's table for warnings of allergy, or empty for the default.
+	DrugClasses() string
 }
 
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
 func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
-	return clinic.Site{Kin: kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site)}
+	return clinic.Site{
+		Kin: kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
+	}
 }
 
 // Site is SiteOf the view.

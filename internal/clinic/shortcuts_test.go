@@ -1,0 +1,102 @@
+package clinic_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
+)
+
+// eachDrawnChart visits the full chart under each wristband of many drawn histories.
+func eachDrawnChart(t *testing.T, visit func(what string, s *clinictest.Story, at clinic.Site, p *clinic.Patient)) {
+	for seed := range uint64(1500) {
+		s, ward := clinictest.Draw(seed)
+		at := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: clinic.Among(s.Wards())}
+		for _, key := range ward.Keys {
+			p, err := at.Patient(key)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if p.Records > 0 {
+				visit(fmt.Sprint("seed ", seed, ", ", key), s, at, p)
+			}
+			if t.Failed() {
+				return
+			}
+		}
+	}
+}
+
+func whoAndWhere(sum clinic.Summary) []any {
+	return []any{sum.Name, sum.Sex, sum.Age, sum.Complaint, sum.Place, sum.Home, sum.Discharged, sum.Withdrawn, sum.InCare()}
+}
+
+func TestEveryShortcutFoldsAsTheFullChartDoes(t *testing.T) {
+	eachDrawnChart(t, func(what string, s *clinictest.Story, at clinic.Site, p *clinic.Patient) {
+		family, _ := at.Family(p.Key)
+		line := family[p.Key]
+		equal(t, what+": the board's line", []any{whoAndWhere(line), line.Triage, line.Due, line.Allergies}, []any{whoAndWhere(p.Summary), p.Triage, p.Due, p.Allergies})
+
+		brief, _ := at.Within(s.Thin, clinic.Whereabouts)
+		found, _ := brief.Find(p.Key)
+		equal(t, what+": whereabouts", whoAndWhere(found), whoAndWhere(p.Summary))
+
+		listed, _ := at.Within(s.Thin, clinic.Need{Kinds: clinic.CaseKinds})
+		cases, _, _ := listed.Cases(p.Key)
+		i := slices.IndexFunc(cases, func(c clinic.Case) bool { return c.Wears(p.Key) })
+		if i < 0 {
+			t.Fatalf("%s has no case", what)
+		}
+		c := cases[i]
+		equal(t, what+": its case", []any{whoAndWhere(c.Summary), c.Triage, c.Allergies, c.BloodGroup}, []any{whoAndWhere(p.Summary), p.Triage, p.Allergies, p.BloodGroup})
+
+		for _, recent := range []int{0, 1} { // another ward's phone, and the patient's own ward's
+			phone := at
+			phone.Read = func(entity event.Entity) (kept []event.Entry, _ error) {
+				whole, _ := s.Read(entity)
+				for i, keep := range (clinic.Care{}).Keep(entity, whole, recent) {
+					if keep {
+						kept = append(kept, whole[i])
+					}
+				}
+				return kept, nil
+			}
+			held, _ := phone.Patient(p.Key)
+			equal(t, fmt.Sprint(what, ": on a phone that keeps ", recent), []any{held.Discharged, held.Place, held.Triage, held.Due}, []any{p.Discharged, p.Place, p.Triage, p.Due})
+		}
+	})
+}
+
+func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
+	dead, returned := 0, 0
+	eachDrawnChart(t, func(what string, _ *clinictest.Story, at clinic.Site, p *clinic.Patient) {
+		died := slices.ContainsFunc(p.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Died() })
+		equal(t, what+": dead", p.Discharged == clinic.OutcomeDied, died)
+		equal(t, what+": due after leaving", p.Discharged != "" && len(p.Due) > 0, false)
+		for _, o := range p.Orders {
+			equal(t, what+": open after death", died && o.Open(), false)
+			for _, d := range p.Doses {
+				same := clinic.NamesDrug(d.Drug, o.Drug) && clinic.NamesDrug(o.Drug, d.Drug)
+				equal(t, what+": a dose after the last", same && d.Given && d.At > o.LastDose, false)
+			}
+		}
+		cases, _, _ := at.Cases(p.Key)
+		stays := cases[slices.IndexFunc(cases, func(c clinic.Case) bool { return c.Wears(p.Key) })].Stays
+		for i, stay := range stays {
+			disputed := slices.Contains(alertKinds(p), clinic.AlertPlace)
+			if i < len(stays)-1 || !disputed {
+				equal(t, fmt.Sprint(what, ": stay ", i, " is over"), stay.Discharge != nil, i < len(stays)-1 || p.Discharged != "")
+			}
+		}
+		if died {
+			dead++
+		}
+		returned += max(len(stays)-1, 0)
+	})
+	if !t.Failed() && (dead < 100 || returned < 100) {
+		t.Errorf("only %d deaths and %d returns were drawn", dead, returned)
+	}
+}

@@ -1,0 +1,71 @@
+package app
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
+)
+
+func (a offline) writeDrawn(keys, kind, body string) event.ID {
+	var named []string
+	for key := range strings.FieldsSeq(keys) {
+		entity := clinictest.Entity(key)
+		named = append(named, fmt.Sprintf(`"type":%q,"key":%q`, entity.Type, entity.Key))
+	}
+	also := ""
+	if len(named) > 1 {
+		also = `"also":[{` + named[1] + `}],`
+	}
+	id := ask[event.ID](a, "write", fmt.Sprintf(`{%s,%s"kind":%q,"body":%s}`, named[0], also, kind, body))
+	a.settle()
+	return id
+}
+
+// stateOf is what a line of the board shows.
+func stateOf(s clinic.Summary) []any {
+	return []any{s.Identity, s.Triage, s.Place, s.Allergies, s.Due, s.Discharged}
+}
+
+func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
+	for seed := uint64(0); seed < 60 && !t.Failed(); seed++ {
+		a, ward := newOffline(t), clinictest.NewWard(seed)
+		same := func(what string, got, want any) {
+			t.Helper()
+			if !reflect.DeepEqual(got, want) {
+				t.Errorf("seed %d: %s: got %+v, and the chart has %+v", seed, what, got, want)
+			}
+		}
+		chartOf := func(key string) Chart { return ask[Chart](a, "chart", fmt.Sprintf(`{"key":%q}`, key)) }
+		for range 3 {
+			for range 8 {
+				ward.Step(time.Now(), a.writeDrawn)
+			}
+			var before []Chart
+			for _, key := range ward.Keys {
+				before = append(before, chartOf(key))
+			}
+			a.Close()
+			a = openOffline(t, a.records, a.cache)
+			a.settle()
+			board := ask[[]clinic.Summary](a, "board", "null")
+			for i, key := range ward.Keys {
+				chart := chartOf(key)
+				same(key+" before the restart", stateOf(before[i].Summary), stateOf(chart.Summary))
+				paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))
+				same(key+"'s paper", []any{paper.Orders, paper.Discharge != nil}, []any{chart.Orders, chart.Discharged != ""})
+				row := slices.IndexFunc(board, func(s clinic.Summary) bool { return slices.Contains(s.Keys, chart.Keys[0]) })
+				same(key+" is on the board", row >= 0, chart.InCare())
+				if row >= 0 {
+					same(key+"'s line", stateOf(board[row]), stateOf(chart.Summary))
+				}
+			}
+		}
+	}
+}
