@@ -11,7 +11,7 @@ const sameDose = 30 * time.Minute
 // doubleDoses raises each dose that was given by someone who did not know that it had been.
 func (in *inbox) doubleDoses(k knowledge, c *drugChart) {
 	raised := map[[2]*Record]bool{}
-	raise := func(a, b *Dose) {
+	raiseAs := func(headline string, a, b *Dose) {
 		pair := [2]*Record{a.record, b.record}
 		if b.record.before(a.record) {
 			slices.Reverse(pair[:])
@@ -19,11 +19,24 @@ func (in *inbox) doubleDoses(k knowledge, c *drugChart) {
 		unknowing := !k.saw(pair[1], pair[0]) && !k.sawAhead(pair[0], pair[1])
 		if unknowing && !raised[pair] {
 			raised[pair] = true
-			in.raise(AlertDose, "One dose was given twice", pair[:], (*Record).Dose)
+			in.raise(AlertDose, headline, pair[:], (*Record).Dose)
 		}
 	}
-	c.eachRepeatedSlot(raise)
-	c.eachClosePair(raise)
+	twice := func(a, b *Dose) { raiseAs("One dose was given twice", a, b) }
+	c.eachRepeatedSlot(twice)
+	c.eachNeighbours(func(previous, d *Dose) {
+		o := c.byID[d.Order]
+		near := sameDose.Milliseconds()
+		if o != nil && o.EveryH > 0 {
+			near = o.every() / 2
+		}
+		switch apart := d.At - previous.At; {
+		case apart <= near:
+			twice(previous, d)
+		case apart < leastApart(o) && d.record.band() != previous.record.band():
+			raiseAs("One drug was given again too soon, under another wristband", previous, d)
+		}
+	})
 }
 
 // eachRepeatedSlot visits the doses that were written as the same due dose of one order. A later top-up does not undo a
@@ -52,16 +65,12 @@ func (c *drugChart) apartOnPaper(a, b *Dose) bool {
 	return fromPaper && o != nil && o.EveryH > 0 && max(a.At-b.At, b.At-a.At) > o.every()/2
 }
 
-// eachClosePair visits the doses of one drug that follow each other too closely, whichever orders they name.
-func (c *drugChart) eachClosePair(visit func(a, b *Dose)) {
+// eachNeighbours visits the doses of one drug that follow each other, whichever orders they name.
+func (c *drugChart) eachNeighbours(visit func(previous, d *Dose)) {
 	last := map[string]*Dose{}
 	for _, d := range slices.DeleteFunc(slices.Clone(c.byTime), func(d *Dose) bool { return !d.Given }) {
 		key := c.keys.of(c.drugOf(d))
-		near := sameDose.Milliseconds()
-		if o := c.byID[d.Order]; o != nil && o.EveryH > 0 {
-			near = o.every() / 2
-		}
-		if previous := last[key]; previous != nil && key != "" && d.At-previous.At <= near {
+		if previous := last[key]; previous != nil && key != "" {
 			visit(previous, d)
 		}
 		last[key] = d

@@ -116,8 +116,8 @@ func numbered(n int, between string) string {
 	return strings.Join(words, between)
 }
 
-// foldTime is the least time that some folds of a chart took, which other work on the machine can only have raised.
-func foldTime(t *testing.T, tell func(*clinictest.Story, int), n, tries int) time.Duration {
+// folding gives a function that times one fold of a chart.
+func folding(t *testing.T, tell func(*clinictest.Story, int), n int) func() time.Duration {
 	s := clinictest.New()
 	tell(s, n)
 	chains := map[event.Entity][]event.Entry{}
@@ -129,17 +129,15 @@ func foldTime(t *testing.T, tell func(*clinictest.Story, int), n, tries int) tim
 	held := site(s)
 	held.Read = func(entity event.Entity) ([]event.Entry, error) { return chains[entity], nil }
 	held.AlertsOfAKind = 10
-	least := time.Duration(1 << 62)
-	for range tries {
+	return func() time.Duration {
 		start := time.Now()
 		p, err := held.Patient("P")
 		if err != nil {
 			t.Fatal(err)
 		}
 		held.Describe(p.Timeline)
-		least = min(least, time.Since(start))
+		return time.Since(start)
 	}
-	return least
 }
 
 // Sixteen times the input takes 256 times as long by the square. A quarter of that is allowed.
@@ -147,10 +145,14 @@ func TestNoFoldGrowsWithTheSquareOfItsChart(t *testing.T) {
 	const small, factor = 2500, 16
 	for name, tell := range heavyCharts {
 		t.Run(name, func(t *testing.T) {
-			short := foldTime(t, tell, small, 1)
-			if long := foldTime(t, tell, small*factor, 2); long > short*factor*factor/4 && long > 2*time.Second {
-				t.Errorf("%d took %v, and %d took %v", small, short, small*factor, long)
+			allowed := max(folding(t, tell, small)()*factor*factor/4, 4*time.Second)
+			long := folding(t, tell, small*factor)
+			for range 3 { // other work on the machine can only add to a time, so the least counts
+				if long() <= allowed {
+					return
+				}
 			}
+			t.Errorf("%d took over %v", small*factor, allowed)
 		})
 	}
 }

@@ -77,3 +77,14 @@ func TestADoseThatAnUnseenAllergyForbadeIsRaised(t *testing.T) {
 	s.Write(2, "P", "drug_dose", `{"drug":"amoxicillin"}`)
 	equal(t, "raised", slices.Contains(alertKinds(patient(t, s, "P")), "allergy"), true)
 }
+
+func TestAMergeRaisesADoseThatCameTooSoon(t *testing.T) {
+	for apart, want := range map[time.Duration][]string{2 * time.Hour: {"dose"}, 5 * time.Hour: nil} {
+		s := clinictest.New()
+		s.Write(1, "P", "drug_dose", `{"drug":"morphine"}`)
+		s.Now = s.Now.Add(apart)
+		s.Write(1, "U", "drug_dose", `{"drug":"morphine"}`)
+		s.Write(1, "U P", "merge", `{"into":"P"}`)
+		equal(t, apart.String(), alertKinds(patient(t, s, "P")), want)
+	}
+}

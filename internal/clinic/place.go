@@ -61,7 +61,9 @@ func (j *journey) to(next Place) {
 func (s Site) firstPlace(p person) journey {
 	j := journey{staffed: s.Staffed}
 	// After a split that need not be the chart's first record, which a fold of a few kinds may lack.
-	alwaysRead := func(r *Record) bool { return r.first || r.Kind != KindCorrection && slices.Contains(whereaboutsKinds, r.Kind) }
+	alwaysRead := func(r *Record) bool {
+		return r.first || r.Kind != KindCorrection && slices.Contains(whereaboutsKinds, r.Kind)
+	}
 	if i := slices.IndexFunc(p.history, alwaysRead); i >= 0 {
 		j.to(Place{Ward: s.ward(p.history[i].ID)})
 	}

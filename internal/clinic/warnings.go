@@ -186,12 +186,17 @@ func (c drugCheck) lastOrderOf(drug string) *Order {
 	return nil
 }
 
+// leastApart is how soon, in milliseconds, a dose of an order or of none may follow another without a warning.
+func leastApart(o *Order) int64 {
+	if o != nil && o.EveryH > 0 {
+		return o.every() - min(onTime.Milliseconds(), o.every()/4)
+	}
+	return doseMatters.Milliseconds()
+}
+
 // tooSoon warns of the nearest dose of the same drug, under any order or none. For a dose from paper that may be a later one.
 func (c drugCheck) tooSoon(drug string, o *Order) string {
-	least := doseMatters.Milliseconds()
-	if o != nil && o.EveryH > 0 {
-		least = o.every() - min(onTime.Milliseconds(), o.every()/4)
-	}
+	least := leastApart(o)
 	at := c.draft.At()
 	var nearest *Dose
 	for _, d := range c.chart.byTime {
