@@ -33,9 +33,9 @@ type Change struct {
 	Close    *Closing      `cbor:"50,keyasint,omitempty"`
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
 	// Dismiss names void acts that the operator does not want.
-	Dismiss Vector `cbor:"72,keyasint,omitempty"`
+	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.
-	Salvaged event.Spans `cbor:"73,keyasint,omitempty"`
+	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
