@@ -3,6 +3,8 @@ package server
 import (
 	"slices"
 	"time"
+
+	"lifeboat/internal/core/clients"
 )
 
 // inTouchFor is twice the longest that a connected phone stays silent.
@@ -16,6 +18,22 @@ func (s *Server) PhonesInTouch() (n int) {
 		}
 	}
 	return n
+}
+
+// MayLackRevocations reports whether the site has phones from before this server's term, and none of them has brought its
+// roster. Only they could tell it of what another server has revoked.
+func (s *Server) MayLackRevocations() bool {
+	waiting := false
+	for _, m := range s.roster.Members() {
+		if !clients.Expected(m) || m.Line != m.Phone || m.Record.Term == s.terms.Last() {
+			continue
+		}
+		if s.clients.Line(m.Line) != nil {
+			return false
+		}
+		waiting = true
+	}
+	return waiting && !s.roster.Closed()
 }
 
 // Revoked reports whether the server knows that it has been revoked. It then never stamps again.

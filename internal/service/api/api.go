@@ -40,6 +40,8 @@ type api struct {
 	lanes    lanes
 	routes   *router
 	checked  atomic.Pointer[checkedArchive]
+	began    time.Time
+	metPhone atomic.Bool // the server has been seen to have had a phone's roster
 	kin      kin
 	patients *folds
 	units    *folds
@@ -65,7 +67,7 @@ func Charts(host *serverhost.Host, log *slog.Logger) http.Handler {
 
 func newAPI(host *serverhost.Host, log *slog.Logger) *api {
 	return &api{
-		host: host, tokens: token.In(host.Dir()), log: log,
+		host: host, tokens: token.In(host.Dir()), log: log, began: time.Now(),
 		waits:    waits{server: 10 * time.Second, whole: 2 * time.Second, safe: 5 * time.Second},
 		lanes:    newLanes(),
 		patients: newFolds(clinic.PatientType, foldFamily),

@@ -17,6 +17,9 @@ import (
 func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		who, err := a.authorise(w, r, token.Presented(r), role)
+		if err == nil {
+			err = a.awaitRevocations(r, role)
+		}
 		if err != nil {
 			return err
 		}

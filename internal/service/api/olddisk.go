@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/storage/token"
+)
+
+// A server that has just started cannot tell how old its disk is. Another may have led meanwhile, and revoked a token.
+
+var errNoPhoneYet = errors.New("no phone has reached this server since it started, so it cannot tell whether that token has been revoked; " +
+	"open the app on a phone, or use a new token, or sign in again with the kit")
+
+// beforeAnyPhone is the routes that need not wait: they show no record and grant nothing, or care cannot wait for them.
+var beforeAnyPhone = map[string]bool{
+	"GET /status": true, "GET /exposure": true, "GET /addresses": true, "GET /invitations": true, "GET /closing": true,
+	"GET /report-items": true, "POST /kit-checks": true, "POST /writes": true,
+}
+
+// awaitRevocations holds a request for a moment, and then refuses it, if its token is older than this run of the server
+// and no phone has brought its roster since.
+func (a *api) awaitRevocations(r *http.Request, role token.Role) error {
+	if role == token.Monitor || beforeAnyPhone[r.Pattern] || a.metPhone.Load() {
+		return nil
+	}
+	if file, err := a.tokens.Check(token.Presented(r)); err == nil && file.Made.After(a.began) && !file.Made.After(time.Now()) {
+		return nil
+	}
+	return a.awaitPhone(r.Context())
+}
+
+func (a *api) awaitPhone(ctx context.Context) error {
+	var behind bool
+	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {
+		err := a.peek(ctx, func(s *server.Server) { behind = s.MayLackRevocations() })
+		return err == nil && !behind, err
+	})
+	switch {
+	case err != nil:
+		return err
+	case behind:
+		return reply.With(http.StatusServiceUnavailable, errNoPhoneYet)
+	}
+	a.metPhone.Store(true)
+	return nil
+}

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/storage/token"
+)
+
+func TestAnOldDiskServesNoRecordToAnOlderTokenUntilAPhoneHasCome(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "note", `{"text":"private"}`))
+	old := s.secrets
+	s.stop()
+	oldDisk := s.cfg
+
+	s.replace()
+	s.await("/api/v1/status", fields{"state": "whole"})
+	leaked := roster.Token{Hash: token.HashOf(old[token.Read]), Name: "read", Revoked: true}
+	check(s.api.do(t.Context(), func(core *server.Server) { check(core.RecordToken(leaked)) }))
+	s.await("/api/v1/status", fields{"pending.#": "0"})
+	s.stop()
+
+	s.cfg = oldDisk
+	s.cfg.Listen = "127.0.0.1:0" // where no phone looks
+	s.serve()
+	chart := request{path: "/api/v1/charts/patient/P-1?partial", role: token.Read}
+	s.expect(chart, http.StatusOK, nil) // a token that this run has made cannot have been revoked elsewhere
+	s.secrets = old
+	s.expect(chart, http.StatusServiceUnavailable, nil)
+	s.expect(request{path: "/api/v1/export?partial", role: token.Read}, http.StatusServiceUnavailable, nil)
+	s.expect(request{path: "/api/v1/invitations", body: `{"name":"thief","override":true}`}, http.StatusServiceUnavailable, nil)
+	s.expect(request{path: "/api/v1/status"}, http.StatusOK, nil)
+	s.stop()
+
+	s.cfg = oldDisk
+	s.serve()
+	s.secrets = old
+	s.await("/api/v1/status", fields{"state": "whole"})
+	s.expect(chart, http.StatusUnauthorized, nil)
+	chart.role = token.Operator
+	s.expect(chart, http.StatusOK, nil)
+}
