@@ -38,7 +38,8 @@ type History struct {
 	Void   event.Spans // the positions that revocations keep out of the history
 	Only   event.Spans // if set, as in a rehearsal, the extent takes in no other positions
 
-	shown   event.Spans               // the positions that Extend has been given
+	shown   event.Spans               // the positions that Extend has been given, and this server's own
+	claimed event.Spans               // those that ExtendOnClaim has been given
 	hearsay map[trust.Key]event.Spans // those that each server has signed for in other servers' terms
 }
 
@@ -63,6 +64,20 @@ func (h *History) Filling() event.Span {
 // Extend notes that some positions of other terms exist, and so all the earlier ones in those terms.
 // Those of a term whose opening has been lost cannot be checked, and so stay listed as missing.
 func (h *History) Extend(claimed event.Spans) { h.shown = h.shown.Union(h.extend(claimed)) }
+
+// ExtendOnClaim is Extend for positions that a client says exist, and has yet to show.
+func (h *History) ExtendOnClaim(claimed event.Spans) { h.claimed = h.claimed.Union(h.extend(claimed)) }
+
+// Signed is the positions that a seal or a signature shows to exist. It leaves out one server's word on the terms of others.
+func (h *History) Signed(doubted trust.Key) event.Spans {
+	signed := h.shown
+	for key, claimed := range h.hearsay {
+		if key != doubted {
+			signed = signed.Union(claimed)
+		}
+	}
+	return signed
+}
 
 // ExtendOnWordOf is Extend for positions that a term's server has signed for, with no entries to show.
 // Those of other servers' terms leave the extent if it is revoked, unless something else bears them out.
@@ -104,11 +119,14 @@ func (h *History) dropHearsay() {
 	for _, claimed := range h.hearsay {
 		doubted = doubted.Minus(claimed)
 	}
-	h.Extent = h.Extent.Minus(doubted.Minus(h.shown))
+	h.Extent = h.Extent.Minus(doubted.Minus(h.shown).Minus(h.claimed))
 }
 
 // Committed notes positions that this server has stamped and stored.
-func (h *History) Committed(stamped event.Spans) { h.Extent = h.Extent.Union(stamped) }
+func (h *History) Committed(stamped event.Spans) {
+	h.Extent = h.Extent.Union(stamped)
+	h.shown = h.shown.Union(stamped)
+}
 
 // ApplyRevocations makes the extent follow the roster's revocations, and reports whether the void positions have changed.
 func (h *History) ApplyRevocations() (changed bool) {

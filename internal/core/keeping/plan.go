@@ -84,11 +84,12 @@ func (s *Shares) Unsafe(set event.Spans) event.Spans {
 func (s *Shares) ReleaseRevoked(c *clients.Session) *wire.Erase {
 	h := c.Client
 	history := s.accounts.history
-	held := h.Holdings.Index.Union(h.Shares.Spans()).Intersect(history.Extent)
-	if len(history.Void.Intersect(h.Holdings.Index)) > 0 || len(held.Minus(c.Released)) == 0 {
+	salvaged := history.Roster.Salvaged()
+	held := h.Holdings.Index.Union(h.Shares.Spans()).Intersect(history.Extent.Union(salvaged))
+	if len(history.Void.Intersect(h.Holdings.Index).Minus(salvaged)) > 0 || len(held.Minus(c.Released)) == 0 {
 		return nil
 	}
-	safe := held.Minus(s.Unsafe(held.Minus(history.Roster.Archived()).Minus(s.accounts.OnlyNames(h))))
+	safe := held.Minus(s.Unsafe(held.Minus(history.Roster.Archived()).Minus(salvaged).Minus(s.accounts.OnlyNames(h))))
 	if len(safe.Minus(c.Released)) == 0 {
 		return nil
 	}

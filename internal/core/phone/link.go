@@ -37,8 +37,9 @@ type link struct {
 	ponged   bool          // the server has answered a ping, so it has read what went before
 	news     wire.Ping     // the server's last, which says how the site stands
 
-	waiting    bool // it has too many writes to send unasked, and waits for an AskOutbox
-	unanswered int  // how many writes have been sent and have no receipt yet
+	waiting    bool   // it has too many writes to send unasked, and waits for an AskOutbox
+	unanswered int    // how many writes have been sent and have no receipt yet
+	heldSent   string // on a mirror, the key of the last held event that has been sent
 	transfers
 
 	ack       *wire.Ack // of the runs that have come since the last

@@ -63,6 +63,10 @@ func (p *Phone) hurry() {
 // onAskOutbox sends the oldest writes that the server lacks: those with no receipt, and those stamped by a server
 // that died before they were copied.
 func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
+	if p.mirror != nil {
+		p.answerWithBatch(now, m.Read, p.nextHeld())
+		return
+	}
 	due := p.outbox.writes.due(m.Held, wire.MaxBatch+1) // one more than a batch holds shows whether any are left
 	p.answerWithBatch(now, m.Read, p.batch(due, p.outbox.nextBatch(due)))
 }

@@ -81,6 +81,25 @@ func (t *Receipts) Declare(c *clients.Session, stamped event.Spans) {
 	t.replicator.Await(stamped)
 }
 
+// HandedOver notes that a session has sent again all that it declared. A write whose position the server knows nothing of,
+// or is void, has been given another. Nobody waits any more for the first, which may never be safe.
+func (t *Receipts) HandedOver(c *clients.Session) {
+	r := t.replicator
+	a := t.authors.Of(c)
+	left := a.pending.Minus(r.history.Ledger.Known())
+	if len(left) == 0 {
+		return
+	}
+	a.pending = a.pending.Minus(left)
+	for _, h := range r.clients.All { // a clone may have the same write, and yet be answered at its first position
+		if h.Session != nil && h.Member.Phone == c.Client.Member.Phone {
+			left = left.Minus(t.Pending(h.Session))
+		}
+	}
+	r.unsafe = r.unsafe.Minus(left)
+	r.backlog = r.backlog.Minus(left)
+}
+
 // Pending is a session's writes that have receipts and are not yet safe. They stay in its outbox until they are.
 func (t *Receipts) Pending(c *clients.Session) event.Spans { return t.authors.Of(c).pending }
 

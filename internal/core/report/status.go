@@ -26,6 +26,7 @@ type Status struct {
 	Unsafe    int      `json:"unsafe"` // waiting for their first copies, or for lost ones to be made again
 	Thin      Thin     `json:"thin"`
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
+	HeldActs  int      `json:"held_acts"`  // acts of revoked servers, to be made again or dismissed
 	Damage    []string `json:"damage"`
 	Closed    bool     `json:"closed"` // the mission is, and its phones erase themselves
 	// Checkpoint is the newest from before this server started, or nil.

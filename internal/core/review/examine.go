@@ -121,6 +121,7 @@ func (s *Salvager) Examine(r OpenRun) {
 	for i := range r.entries {
 		e := &r.entries[i]
 		ids[i] = e.ID
+		s.noteUnsalvaged(e)
 		if e.Body != nil && !valid.Has(e.Position) && !s.history.HasEvent(e.ID) {
 			s.queue.Hold(&e.Event)
 		}

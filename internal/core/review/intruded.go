@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/held"
 	"lifeboat/internal/model/event"
 )
 
@@ -74,7 +75,7 @@ func (q *Queue) fromRetired() (n int) {
 // listedAndLacked counts the events that the roster names for review, and whose bodies this server lacks.
 func (q *Queue) listedAndLacked() (n int) {
 	for id := range q.history.Roster.Reviewed() {
-		if _, held := q.sizes[keyOf(id)]; !held && !q.history.HasEvent(id) {
+		if _, has := q.sizes[held.Key(id)]; !has && !q.history.HasEvent(id) {
 			n++
 		}
 	}

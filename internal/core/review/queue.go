@@ -17,22 +17,18 @@ package review
 
 import (
 	"errors"
-	"maps"
 	"slices"
-	"strings"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/held"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store"
 )
 
-const (
-	keyPrefix    = "sh"
-	recordFormat = 1
-	maxBytes     = 256 << 20
-)
+const maxBytes = 256 << 20
 
-// MaxListed bounds the held events that the roster names.
+// MaxListed bounds the held events that the roster names as waiting.
 const MaxListed = 2048
 
 // A Queue is the events that are kept out of the history, each in a record of the store.
@@ -42,43 +38,57 @@ type Queue struct {
 
 	sizes   map[string]int // of each record, by its key
 	bytes   int
-	listed  int      // how many records there were when they were last put on the roster
+	listed  listing  // as it was when records were last put on the roster
 	damaged []string // the keys of records that could not be read
+
+	asked clients.Notes[*clients.Session, bool] // whether a mirror has been asked for its held events
 }
+
+// A listing counts what can give the roster more to name: newly held events, and acts, since an acceptance makes room.
+type listing struct{ held, acts int }
 
 // OpenQueue lists the held events of a store. It reads none of them.
 func OpenQueue(h *history.History, st store.Store) *Queue {
-	q := &Queue{history: h, store: st, sizes: st.List()}
-	maps.DeleteFunc(q.sizes, func(key string, _ int) bool { return !strings.HasPrefix(key, keyPrefix) })
+	q := &Queue{history: h, store: st, sizes: held.List(st)}
 	for _, size := range q.sizes {
 		q.bytes += size
 	}
 	return q
 }
 
-func keyOf(id event.ID) string { return keyPrefix + id.String() }
-
 // Full reports whether no more events can be held.
 func (q *Queue) Full() bool { return q.bytes >= maxBytes }
 
 // Hold stores an event, unless it is held already or the queue is full.
 func (q *Queue) Hold(e *event.Event) {
-	key := keyOf(e.ID)
-	if _, held := q.sizes[key]; held || q.Full() {
+	key := held.Key(e.ID)
+	if _, has := q.sizes[key]; has || q.Full() {
 		return
 	}
-	record := e.Append([]byte{recordFormat})
-	q.store.Put(key, record)
-	q.sizes[key] = len(record)
-	q.bytes += len(record)
+	q.sizes[key] = held.Put(q.store, e)
+	q.bytes += q.sizes[key]
 }
 
-// HoldWrites holds those of a revoked phone's writes that are well formed, its own, and not in the history. A stamp is
-// not enough, since the body may have gone with its server.
+// HoldWrites is HoldAll for those of a revoked phone's writes that are its own.
 func (q *Queue) HoldWrites(phone event.PhoneID, events []event.Event) {
+	q.HoldAll(slices.DeleteFunc(slices.Clone(events), func(e event.Event) bool { return e.ID.Phone != phone }))
+}
+
+// WantsOf reports, once for each connection, whether a mirror should be asked for the events that it held while it led.
+func (q *Queue) WantsOf(mirror *clients.Session) bool {
+	asked := q.asked.Of(mirror)
+	if *asked || q.listedAndLacked() == 0 {
+		return false
+	}
+	*asked = true
+	return true
+}
+
+// HoldAll holds those of some events that are well formed, and not in the history. A stamp is not enough, since the body
+// may have gone with its server.
+func (q *Queue) HoldAll(events []event.Event) {
 	for i := range events {
-		e := &events[i]
-		if e.Check() == nil && e.ID.Phone == phone && !q.history.HasEvent(e.ID) {
+		if e := &events[i]; e.Check() == nil && !q.history.HasEvent(e.ID) {
 			q.Hold(e)
 		}
 	}
@@ -88,16 +98,11 @@ func (q *Queue) HoldWrites(phone event.PhoneID, events []event.Event) {
 // the store, and is no longer listed.
 func (q *Queue) Events() (events []event.Event) {
 	for key := range q.sizes {
-		record, err := store.Insist(q.store, key)
+		e, err := held.Read(q.store, key)
 		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) {
 			q.damaged = append(q.damaged, key)
 		}
-		if err != nil || len(record) == 0 || record[0] != recordFormat {
-			continue
-		}
-		r := event.NewReader(record[1:])
-		e := r.Event()
-		if r.Close() == nil && !q.history.HasEvent(e.ID) {
+		if err == nil && !q.history.HasEvent(e.ID) {
 			events = append(events, e)
 		}
 	}
@@ -119,8 +124,7 @@ func (q *Queue) DeleteDamaged() (deleted bool) {
 // IDs is the held events that are not in the history, in each author's order.
 func (q *Queue) IDs() (ids []event.ID) {
 	for key := range q.sizes {
-		var id event.ID
-		if id.UnmarshalText([]byte(key[len(keyPrefix):])) == nil && !q.history.HasEvent(id) {
+		if id, err := held.ID(key); err == nil && !q.history.HasEvent(id) {
 			ids = append(ids, id)
 		}
 	}
@@ -130,13 +134,20 @@ func (q *Queue) IDs() (ids []event.ID) {
 
 // TakeUnlisted is the newly held events that the caller should put on the roster, so that a replacement knows what it lacks.
 func (q *Queue) TakeUnlisted() (fresh []event.ID) {
-	if len(q.sizes) == q.listed {
+	onRoster := q.history.Roster.Reviewed()
+	now := listing{held: len(q.sizes), acts: q.history.Roster.CountActs()}
+	if now == q.listed {
 		return nil
 	}
-	q.listed = len(q.sizes)
-	onRoster := q.history.Roster.Reviewed()
+	q.listed = now
+	room := MaxListed
+	for _, accepted := range onRoster {
+		if !accepted {
+			room--
+		}
+	}
 	for _, id := range q.IDs() {
-		if _, known := onRoster[id]; !known && len(onRoster)+len(fresh) < MaxListed {
+		if _, known := onRoster[id]; !known && len(fresh) < room {
 			fresh = append(fresh, id)
 		}
 	}

@@ -28,6 +28,7 @@ type Salvager struct {
 
 	held       clients.Notes[*clients.Client, exclusions]
 	examined   map[runstore.Mark][]event.ID // the events of each run that has been fetched
+	unsalvaged map[event.Position]event.ID  // those of them at void positions, until they are salvaged
 	examining  bool                         // a job is under way
 	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
 	coded      excludedShares
@@ -68,7 +69,7 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 
 // NewSalvager returns a Salvager that puts what is not valid in a queue.
 func NewSalvager(h *history.History, table *clients.Table, queue *Queue) *Salvager {
-	return &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}}
+	return &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}, unsalvaged: map[event.Position]event.ID{}}
 }
 
 // Quarantine takes this server's excluded runs out of the history, and holds their events. The runs stay in the store,
@@ -106,18 +107,6 @@ func (s *Salvager) Forget(h *clients.Client) { s.held.Reset(h) }
 // NoteSealedLate notes a block that has decoded to a run which was sealed after its server's revocation.
 func (s *Salvager) NoteSealedLate(span event.Span) {
 	s.coded.sealedLate = s.coded.sealedLate.Union(event.Spans{span})
-}
-
-// Voided is the positions that clients have and that a revocation keeps out of the history.
-func (s *Salvager) Voided() (set event.Spans) {
-	if len(s.history.Void) == 0 {
-		return nil
-	}
-	for _, h := range s.clients.All {
-		has := h.Holdings.Index.Union(s.Reported(h)).Union(h.Shares.Spans())
-		set = set.Union(has.Intersect(s.history.Void))
-	}
-	return set
 }
 
 // Examining reports whether a job is under way, so that nothing more should be started.
@@ -202,13 +191,18 @@ type Release struct {
 	Marks []runstore.Mark
 }
 
-// Releases is, at most once a second, the excluded runs that nothing depends on any more. The function that it is given
-// says which of some positions are not yet safe.
-func (s *Salvager) Releases(now time.Duration, unsafe func(event.Spans) event.Spans) (releases []Release) {
+// Due reports whether it is time to look again for what can be released or is salvaged, and if so notes that.
+func (s *Salvager) Due(now time.Duration) bool {
 	if now-s.releasedAt < releaseEvery {
-		return nil
+		return false
 	}
 	s.releasedAt = now
+	return true
+}
+
+// Releases is the excluded runs that nothing depends on any more. The function that it is given says which of some
+// positions are not yet safe.
+func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans) (releases []Release) {
 	needless := map[runstore.Mark]bool{}
 	for _, c := range s.clients.Seated() {
 		release := Release{To: c}
@@ -246,7 +240,7 @@ func (s *Salvager) stampsOf(mark runstore.Mark) (_ event.Spans, all bool) {
 // run there may reach past the last valid one, and then serves for none. Its next report says what is left.
 func (s *Salvager) VoidChanged() {
 	for _, h := range s.clients.All {
-		s.history.Extend(h.Holdings.Index.Union(s.Reported(h)))
+		s.history.ExtendOnClaim(h.Holdings.Index.Union(s.Reported(h)))
 		pages := event.SpansOf(h.Holdings.Index.Intersect(s.history.Void).Pages()...)
 		h.Holdings.Whole = h.Holdings.Whole.Minus(pages)
 	}

@@ -30,11 +30,8 @@ func (t carrier) Send(p *transfer.Peer, m wire.Message, durable bool) {
 }
 
 func (t carrier) Start(m *transfer.Medium, kind transfer.Kind) time.Duration {
-	switch {
-	case kind == transfer.Tail, kind == transfer.History:
+	if kind == transfer.Tail || kind == transfer.History {
 		return t.s.askHistory(m, kind)
-	case m.Wired:
-		return 0
 	}
 	return t.s.askOutbox(m, kind)
 }

@@ -81,6 +81,9 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	if !c.Fenced {
 		s.onFenced(c, m)
 	}
+	if h.Mirror != nil && s.rebuild.review.WantsOf(c) {
+		s.writes.outboxes.Want(c, true)
+	}
 	if m.Sync != nil {
 		s.upkeep.syncer.Ask(c, m.Sync)
 	}
@@ -103,7 +106,7 @@ func (s *Server) takeInventory(c *session, inventory *wire.Inventory, stamped ev
 	s.rebuild.salvager.NoteReport(h, inventory.Excluded)
 	s.directory.offers.Heard(h, inventory.Directory)
 	s.checkpoints.Heard(h, inventory.Directory.Checkpoints)
-	s.history.Extend(claimed)
+	s.history.ExtendOnClaim(claimed)
 	if !h.Member.Revoked && s.terms.HearOf(claimed) {
 		s.closeTerm()
 	}
@@ -136,7 +139,7 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 		stamped = m.Stamped
 	}
 	h.Outbox = stamped
-	s.history.Extend(stamped)
+	s.history.ExtendOnClaim(stamped)
 	s.writes.receipts.Declare(c, stamped)
 	s.writes.replicator.NoteBacklog(stamped, s.working)
 	if s.writes.outboxes.Declare(c, m, stamped, s.afterRebuild()) {

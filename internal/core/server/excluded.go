@@ -3,6 +3,7 @@ package server
 import (
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 )
 
@@ -11,8 +12,8 @@ func (s *Server) salvage() {
 	if !s.roster.AnyServerRevoked() {
 		return
 	}
-	for _, release := range s.rebuild.salvager.Releases(s.now.Mono, s.upkeep.shares.Unsafe) {
-		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
+	if s.rebuild.salvager.Due(s.now.Mono) {
+		s.settleSalvaged()
 	}
 	if s.rebuild.salvager.Examining() || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.Stalled }) {
 		return
@@ -22,6 +23,17 @@ func (s *Server) salvage() {
 	} else if c, ask := s.rebuild.salvager.Next(); ask != nil {
 		first, _ := s.startUpload(&upload{session: c, excluded: ask}, transfer.Outboxes)
 		s.sendNow(c, ask.Message(first))
+	}
+}
+
+// settleSalvaged ends the wait for the excluded entries whose events are safe in the history.
+func (s *Server) settleSalvaged() {
+	if salvaged := s.rebuild.salvager.TakeSalvaged(s.Unsafe); len(salvaged) > 0 {
+		s.makeRoom(len(salvaged.Append(nil)))
+		_ = s.announce(roster.Change{Salvaged: salvaged}) // the term is open, so it cannot fail
+	}
+	for _, release := range s.rebuild.salvager.Releases(s.Unsafe) {
+		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
 	}
 }
 

@@ -15,8 +15,11 @@ import (
 // What a phone sends in a file goes the same ways as what it sends over a link. But the file is no report: the phone
 // may have written since, and has not been fenced. So it is not heard, and nothing that it holds counts as a copy.
 
-// ErrNotSealed is returned for a run or a share that no server of the site vouches for, or only a revoked one.
+// ErrNotSealed is returned for a run or a share that no server of the site vouches for.
 var ErrNotSealed = errors.New("it is not under a valid seal")
+
+// ErrExcluded is returned for one that a server's revocation excludes. Its events go to review.
+var ErrExcluded = errors.New("a server's revocation excludes it")
 
 // publishHandoverKey is for the start of a term, so that the key reaches phones with their welcome.
 func (s *Server) publishHandoverKey() {
@@ -68,6 +71,9 @@ func (s *Server) lacked(span event.Span) event.Spans {
 
 // ReceiveRun keeps a run under its seal, and returns the positions that it may fill.
 func (s *Server) ReceiveRun(r run.Run) (event.Spans, error) {
+	if s.rebuild.salvager.ReceiveRun(r) {
+		return nil, ErrExcluded
+	}
 	if !s.history.Genuine(r) {
 		return nil, ErrNotSealed
 	}
@@ -93,6 +99,9 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 		return nil, nil
 	}
 	if s.history.Void.Overlaps(sh.Block.Span) || !sh.Proved(phone, s.roster) {
+		if s.rebuild.salvager.ReceiveShare(phone, sh) {
+			return nil, ErrExcluded
+		}
 		return nil, ErrNotSealed
 	}
 	s.history.Extend(event.Spans{sh.Block.Span})

@@ -5,7 +5,6 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/trust"
 )
 
 // Revoke shuts a phone out for good. It may still hand over sealed history, and its writes are held for review.
@@ -61,22 +60,6 @@ func (s *Server) WriteOffPhone(name string, off bool) error {
 // and are still fetched if a holder turns up.
 func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
 	return s.act(s.members.desk.WriteOffGap(gap, off))
-}
-
-// RevokeServer shuts out a stolen server. What this server knows of now stays valid, and nothing later is.
-func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
-	s.Commit() // so that all that is stamped stays valid
-	switch {
-	case root.Key() != s.cfg.Identity.Site:
-		return errors.New("that kit belongs to another site")
-	case key == s.cfg.Identity.Cert.Key:
-		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
-	case s.rebuilding():
-		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
-	}
-	revocation := &roster.Revocation{Key: key, Positions: s.history.Extent, Roster: s.roster.Vector()}
-	revocation.Sign(root)
-	return s.announce(roster.Change{RevokeServer: revocation})
 }
 
 // ConfirmRoster is the operator's word that the roster has every phone of the site, where the phones cannot prove it.

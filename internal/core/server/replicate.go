@@ -91,7 +91,7 @@ func (s *Server) Thin() Thin {
 
 // waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
 func (s *Server) waitingForCopies() int {
-	waiting := s.writes.replicator.Unsafe()
+	waiting := s.writes.replicator.Unsafe().Minus(s.history.Void) // no copy is ever made of those
 	if len(s.upkeep.large.CrowdedOut()) > 0 {
 		waiting = waiting.Union(s.upkeep.large.CrowdedOut())
 	}

@@ -12,7 +12,7 @@ func (s *Server) releaseLeavers() {
 	if !s.members.retirements.Due(s.now.Mono) {
 		return
 	}
-	archived := s.roster.Archived() // these need no other phone
+	archived := s.roster.Archived().Union(s.roster.Salvaged()) // these need no other phone
 	for c := range s.clients.Online {
 		h := c.Client
 		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(archived)) > 0 || s.working() {

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/recovery"
 	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -35,6 +36,17 @@ func (s *Server) pollRevoked(c *session) {
 	if c.Client.Member.Revoked && c.Client.Mirror == nil && c.Reported && s.writes.outboxes.HandedOver(c) {
 		s.writes.outboxes.Want(c, true)
 	}
+}
+
+// takeHeld takes a batch of the events that a spare held for review while it led.
+func (s *Server) takeHeld(c *session, batch *wire.Submit) error {
+	events, err := batch.Events()
+	if err != nil {
+		return err
+	}
+	s.rebuild.review.HoldAll(events)
+	s.writes.outboxes.Took(c, len(events), batch.More)
+	return nil
 }
 
 // listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.

@@ -44,6 +44,7 @@ func (s *Server) takeBatches(c *session) {
 		}
 		if ago, complete := s.writes.outboxes.Took(c, len(b.Events), b.More); complete {
 			s.roll.NoteCurrent(c.Client, ago)
+			s.writes.receipts.HandedOver(c)
 		}
 	}
 }

@@ -19,6 +19,7 @@ func (s *Server) Status() Status {
 		Unsafe:           s.waitingForCopies(),
 		Thin:             s.Thin(),
 		ForReview:        len(s.rebuild.review.IDs()) + len(review.Intruded(s.history)),
+		HeldActs:         len(s.roster.HeldActs()),
 		Damage:           append([]string{}, s.Damage()...),
 		Closed:           s.roster.Closed(),
 		Phones:           s.phoneStatuses(),

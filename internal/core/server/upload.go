@@ -86,6 +86,9 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 			return errors.New("an outbox that is not a batch of writes")
 		}
 		s.writes.outboxes.Arrived(c, s.air.transfers.Airtime(&u.Upload))
+		if c.Client.Mirror != nil {
+			return s.takeHeld(c, batch)
+		}
 		return s.onSubmit(c, batch, true)
 	}
 	return nil

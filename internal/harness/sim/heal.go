@@ -36,6 +36,9 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience+w.scrubRound(), w.replenished); err != nil {
 		return err
 	}
+	if err := w.waitFor(patience, w.nothingLeftOver); err != nil {
+		return err
+	}
 	return w.rebuildAgain()
 }
 

@@ -155,6 +155,9 @@ func (r *receiver) note(mayFill event.Spans, err error) bool {
 	if errors.Is(err, server.ErrNotSealed) {
 		r.result.Unsealed++
 	}
+	if errors.Is(err, server.ErrExcluded) {
+		r.result.Excluded++
+	}
 	r.mayFill = r.mayFill.Union(mayFill)
 	return len(mayFill) > 0
 }

@@ -17,6 +17,7 @@ type Received struct {
 	Shares     int                   `json:"shares"`    // that the server had a use for
 	Writes     server.ReceivedWrites `json:"writes"`
 	Unsealed   int                   `json:"unsealed"`   // runs and shares that were left out
+	Excluded   int                   `json:"excluded"`   // those that a server's revocation sends to review
 	Unreadable int                   `json:"unreadable"` // what the phone could not read from its own disk
 	State      server.State          `json:"state"`      // the site's, afterwards
 	Missing    int                   `json:"missing"`
@@ -36,13 +37,14 @@ func (r *Received) conclude(site server.Status) {
 	r.Missing = site.Missing
 	w := r.Writes
 	r.say(true, "This is the file of phone %s, saved at %s UTC.", r.Phone, r.Saved.Format("2006-01-02 15:04"))
-	r.say(r.Recovered+r.Shares+w.New+w.ForReview == 0, "It has nothing that this server lacks.")
+	r.say(r.Recovered+r.Shares+w.New+w.ForReview+r.Excluded == 0, "It has nothing that this server lacks.")
 	r.say(r.Recovered > 0, "Missing records that it brought back: %d.", r.Recovered)
 	r.say(r.Shares > 0, "Shares of older records that it added: %d.", r.Shares)
 	r.say(w.New > 0, "Its own records that are new here: %d. They count once when the phone returns.", w.New)
 	r.say(r.Revoked, "That phone is revoked. Its own records that are held for review: %d.", w.ForReview)
 	r.say(w.Refused > 0, "Its own records that are malformed, and were left out: %d.", w.Refused)
-	r.say(r.Unsealed > 0, "Parts that were left out, since their seal is wrong or a revoked server's: %d. The phone must connect for those.", r.Unsealed)
+	r.say(r.Unsealed > 0, "Parts that were left out, since their seal is wrong: %d. The phone must connect for those.", r.Unsealed)
+	r.say(r.Excluded > 0, "Parts that a revoked server sealed, whose records are held for review once they can be read: %d.", r.Excluded)
 	r.say(r.Unreadable > 0, "Parts that the phone could not read from its own disk: %d.", r.Unreadable)
 	r.say(r.Missing > 0, "Records that are still missing: %d.", r.Missing)
 	r.say(site.WaitingForPhones > 0, "More phones that are needed, or their files: about %d.", site.WaitingForPhones)

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"errors"
+
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+)
+
+// RevokeServer shuts out a stolen server. What is known to have been stamped by now stays valid, and nothing later is.
+func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
+	s.Commit() // so that all that is stamped stays valid
+	switch {
+	case root.Key() != s.cfg.Identity.Site:
+		return errors.New("that kit belongs to another site")
+	case key == s.cfg.Identity.Cert.Key:
+		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
+	case s.rebuilding():
+		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
+	}
+	revocation := &roster.Revocation{Key: key, Positions: s.borneOut(key), Roster: s.roster.Vector()}
+	revocation.Sign(root)
+	return s.announce(roster.Change{RevokeServer: revocation})
+}
+
+// borneOut is the extent, less what rests on one phone's word, or on a server's about the terms of others. That server
+// could stamp such positions after its revocation, and be believed. If they are real, their events come to review.
+func (s *Server) borneOut(server trust.Key) event.Spans {
+	var claims []event.Spans
+	for _, h := range s.clients.All {
+		if !h.Member.Revoked && h.Mirror == nil && h.Member.Line == h.Member.Phone {
+			claims = append(claims, h.Holdings.Index.Union(h.Shares.Spans()).Union(h.Outbox).FromStart())
+		}
+	}
+	return s.history.Signed(server).Union(custody.LayersOf(claims, 2).Top()).Intersect(s.history.Extent)
+}

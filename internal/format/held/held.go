@@ -1,0 +1,56 @@
+// Package held is how a server's store keeps the events that are held for review. A server reads them while it leads,
+// and hands them over while it is a spare.
+package held
+
+import (
+	"errors"
+	"maps"
+	"strings"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
+)
+
+const (
+	keyPrefix    = "sh"
+	recordFormat = 1
+)
+
+var errFormat = errors.New("a held event is in an unknown format")
+
+// Key is where an event is stored.
+func Key(id event.ID) string { return keyPrefix + id.String() }
+
+// ID is the event that a key is for.
+func ID(key string) (id event.ID, err error) {
+	err = id.UnmarshalText([]byte(strings.TrimPrefix(key, keyPrefix)))
+	return id, err
+}
+
+// List gives the size of each record, by its key. It reads none of them.
+func List(st store.Store) map[string]int {
+	sizes := st.List()
+	maps.DeleteFunc(sizes, func(key string, _ int) bool { return !strings.HasPrefix(key, keyPrefix) })
+	return sizes
+}
+
+// Put stores an event, and returns the size of its record.
+func Put(st store.Store, e *event.Event) int {
+	record := e.Append([]byte{recordFormat})
+	st.Put(Key(e.ID), record)
+	return len(record)
+}
+
+// Read gives the event under a key.
+func Read(st store.Store, key string) (event.Event, error) {
+	record, err := store.Insist(st, key)
+	if err != nil {
+		return event.Event{}, err
+	}
+	if len(record) == 0 || record[0] != recordFormat {
+		return event.Event{}, errFormat
+	}
+	r := event.NewReader(record[1:])
+	e := r.Event()
+	return e, r.Close()
+}
