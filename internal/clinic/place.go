@@ -87,7 +87,8 @@ func (p person) whereabouts(k knowledge) history {
 	current := k.current(changes)
 	returned := current.of(KindRegister).last()
 	current = slices.DeleteFunc(current, func(r *Record) bool {
-		return r.Kind == KindDischarge && returned != nil && returned.knew(r)
+		return r.Kind == KindDischarge && returned != nil && returned.knew(r) &&
+			(!returned.doneEarlier() || r.careTime() <= returned.careTime())
 	})
 	if len(current.of(KindDischarge)) < len(current) {
 		current = weave(current, p.passage().unsettled())

@@ -12,7 +12,11 @@ import (
 
 // eachDrawnChart visits the full chart under each wristband of many drawn histories.
 func eachDrawnChart(t *testing.T, visit func(what string, s *clinictest.Story, at clinic.Site, p *clinic.Patient)) {
+	seeds := []uint64{3606, 8014} // which once failed
 	for seed := range uint64(1500) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		s, ward := clinictest.Draw(seed)
 		at := clinic.Site{Read: s.Read, Kin: s.Kin(), Ward: s.Ward, Staffed: clinic.Among(s.Wards())}
 		for _, key := range ward.Keys {

@@ -22,7 +22,7 @@ func (a *Allowance) omittedCare(p person) bool {
 		return false
 	}
 	f := p.family
-	struck := f.all.struck()
+	struck := p.struck()
 	moved := f.all.moves()
 	for _, entity := range f.chains {
 		chain := a.abridged[entity]

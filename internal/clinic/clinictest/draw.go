@@ -88,10 +88,11 @@ func (w *Ward) draw() (keys, kind, fields string) {
 	last, anyWritten := w.earlier("")
 	switch n := w.random.IntN(20); {
 	case n < 2 && anyWritten:
-		return last.keys, clinic.KindCorrection, fmt.Sprintf(`"target":%q`, last.id)
+		return w.pick(last.keys, last.keys, last.keys, key), clinic.KindCorrection, fmt.Sprintf(`"target":%q`, last.id)
 	case n == 2:
 		return key + " " + other, clinic.KindMerge, fmt.Sprintf(`"into":%q`, other)
 	case n == 3 && anyWritten && slices.Contains(w.Keys, last.keys) && last.keys != other:
+		other = w.pick(other, other, strings.ToLower(other))
 		return last.keys + " " + other, clinic.KindSplit, fmt.Sprintf(`"into":%q,"records":[%q]`, other, last.id)
 	case n == 4:
 		return w.pick(w.units...), clinic.KindBloodReceive, fmt.Sprintf(`"group":%q`, w.pick("O-", "A RhD positive"))
