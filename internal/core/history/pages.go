@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"lifeboat/internal/core/custody"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
@@ -24,8 +25,25 @@ func (h *History) Loose(page event.Span) event.Spans {
 	final := slices.DeleteFunc(slices.Clone(items), func(it runstore.Item) bool { return !IsPage(it) && !it.IsLarge() })
 	paged := runstore.Sum(final).Whole
 	return slices.DeleteFunc(slices.Clone(held), func(stretch event.Span) bool {
-		return paged.Covers(stretch) || len(held) > FewSpans && !whole.Overlaps(stretch)
+		return paged.Covers(stretch) && !inFragments(items, stretch) || len(held) > FewSpans && !whole.Overlaps(stretch)
 	})
+}
+
+// inFragments reports whether a stretch was sealed while it lacked a large body, and that left a part too small to be
+// coded. Sealing leaves no such gap between two parts, unless that is as long as one part may leave out.
+func inFragments(items []runstore.Item, stretch event.Span) bool {
+	var last runstore.Item
+	for _, it := range items {
+		if !IsPage(it) || !stretch.Covers(it.Span) || it.Span.To <= last.Span.To {
+			continue
+		}
+		gap := int(it.Span.From) - int(last.Span.To) - 1
+		if last.Key != "" && gap > 0 && gap < run.MaxApart && min(it.Size, last.Size) < custody.LeastCoded {
+			return true
+		}
+		last = it
+	}
+	return false
 }
 
 // Scattered is the pages that are held in more than so many stretches.
