@@ -8,6 +8,8 @@
 
 **Fix.** The index stays until the page comes. A stretch may begin at a part of a page, or after bodies that were dropped. A hole in the tail is sent again (A7).
 
+**What failed.** The first version looked for a part only in the page where a stretch begins. The simulator's new demand on `seen` caught that: a scrap or a photo just before a page hid all the later ones (story `stretch-that-begins-mid-page`).
+
 **Test.** `TestAPhotosKeeperStillSeesWhatFollowsIt`, `TestAPhoneWithAnAgeLimitSeesTheRestOfThePage`, `TestAPhoneThatHasForgottenOnePartOfAPageSeesTheOther`.
 
 **Cost.** A few hundred bytes for each photo of the open page. Writes that are stored already keep the `seen` that they have.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -107,14 +106,13 @@ func (p *Phone) mainStretches(set event.Spans) (out event.Spans) {
 	return out
 }
 
-// mainStretch is the last of a term's spans that starts where a page does, or has a part of one that was sealed in
-// parts. With none such, it is the longest that follows entries whose bodies the phone has dropped.
+// mainStretch is the last of a term's spans that starts where a page does, or has any page or part of one in
+// it. With none such, it is the longest that follows entries whose bodies the phone has dropped.
 func (p *Phone) mainStretch(ofTerm event.Spans) (longest event.Span, ok bool) {
 	index := p.runStore.Holdings().Index
 	for _, s := range slices.Backward(ofTerm) {
 		page := s.First().Page()
-		hasPart := func(it runstore.Item) bool { return it.Parts.Has(run.Paged) && s.Covers(it.Span) }
-		if s.From == page.From || slices.ContainsFunc(p.runStore.InPage(page), hasPart) {
+		if s.From == page.From || p.hasPageIn(s) {
 			return s, true
 		}
 		if index.Covers(event.Span{Term: s.Term, From: page.From, To: s.From}) && (!ok || s.Len() > longest.Len()) {
@@ -123,4 +121,15 @@ func (p *Phone) mainStretch(ofTerm event.Spans) (longest event.Span, ok bool) {
 		}
 	}
 	return longest, ok
+}
+
+func (p *Phone) hasPageIn(s event.Span) bool {
+	for piece := range (event.Spans{s}).ByPage() {
+		for _, it := range p.runStore.InPage(piece.Page()) {
+			if it.Parts.Has(run.Paged) && s.Covers(it.Span) {
+				return true
+			}
+		}
+	}
+	return false
 }
