@@ -24,6 +24,7 @@ type Session struct {
 	RosterSent roster.Vector // the records that it has been sent, or came with
 	RosterHeld roster.Vector // those that it has said it holds
 	Reported   bool          // it has said what it holds
+	NoRoom     bool          // its phone cannot write to its disk, and so will not be fenced
 	Stalled    bool          // it has gone quiet in mid-transfer
 
 	// These start afresh in each term.
@@ -33,6 +34,9 @@ type Session struct {
 
 	notes []note
 }
+
+// MaySubmit reports whether the session's writes are taken. Only a fenced one's get receipts.
+func (c *Session) MaySubmit() bool { return c.Fenced || c.NoRoom || c.Client.Member.Revoked }
 
 // LeaveTerm forgets what was true only of the last term.
 func (c *Session) LeaveTerm() {

@@ -93,7 +93,7 @@ func (b *Outboxes) Declare(c *clients.Session, m *wire.Report, stamped event.Spa
 
 // Want notes that a phone has writes to be asked for.
 func (b *Outboxes) Want(c *clients.Session, late bool) {
-	if !c.Fenced && !c.Client.Member.Revoked {
+	if !c.MaySubmit() {
 		return
 	}
 	b.outboxes.Of(c).want()

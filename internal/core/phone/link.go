@@ -142,11 +142,11 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	}
 	l.server = &m.Cert.Key
 	l.lag = now.Mono - l.began
-	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.state.Boots, Roster: p.roster.Vector(), Mirror: p.mirror}
+	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
 	if p.id.Token != nil {
 		proof.Join = &wire.Join{Key: p.id.Secret.Key(), Token: *p.id.Token}
 	}
-	if m.Term == 0 {
+	if m.Term == 0 && !p.durability.noRoom {
 		proof.Report = p.nextReport(now, false)
 	}
 	proof.Signature = p.id.Secret.Sign(trust.ForClientProof, proof.Message(transcript))
@@ -159,7 +159,12 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	if err := p.mergeRoster(m.Pieces); err != nil {
 		return err
 	}
-	p.noteWelcomed()
+	if p.durability.noRoom {
+		m.Term = 0
+		p.send(&wire.NoRoom{})
+	} else {
+		p.noteWelcomed()
+	}
 	l := p.link
 	if opener, _ := p.roster.ServerOf(m.Term); m.Term != 0 && (m.Term != p.roster.Highest() || opener != *l.server) {
 		return errors.New("the server's term is not the highest")

@@ -95,6 +95,7 @@ type Phone struct {
 	purging    purging
 	faults     faults
 	reads      readPace
+	durability durability
 
 	foreign     foreign
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
@@ -186,6 +187,7 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 // Drain ends a batch of inputs.
 func (p *Phone) Drain(now clock.Now) Output {
 	p.reads.judge(now)
+	p.noteDrain()
 	p.reread(now)
 	p.keepToBudget(now)
 	p.purge(now)

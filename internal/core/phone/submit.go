@@ -67,7 +67,7 @@ func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 		p.answerWithBatch(now, m.Read, p.nextHeld())
 		return
 	}
-	due := p.outbox.writes.due(m.Held, wire.MaxBatch+1) // one more than a batch holds shows whether any are left
+	due := p.storedOf(p.outbox.writes.due(m.Held, wire.MaxBatch+1)) // one more than a batch holds shows whether any are left
 	p.answerWithBatch(now, m.Read, p.batch(due, p.outbox.nextBatch(due)))
 }
 

@@ -57,7 +57,7 @@ type Intake struct {
 
 // Add takes a session's writes, and unpacks them at once if they are few.
 func (in *Intake) Add(c *clients.Session, m *wire.Submit, asked bool) error {
-	if !c.Fenced && !c.Client.Member.Revoked || c.Client.Mirror != nil {
+	if !c.MaySubmit() || c.Client.Mirror != nil {
 		return nil // it was sent in an earlier term, and will come again
 	}
 	batches := in.batches.Of(c)

@@ -70,7 +70,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	c.Reported = true
 	s.setReady(h, true)
-	if h.Member.Revoked && m.Local+len(m.Stamped) > 0 && !s.writes.outboxes.Sending(c) {
+	if (h.Member.Revoked || c.NoRoom) && m.Local+len(m.Stamped) > 0 && !s.writes.outboxes.Sending(c) {
 		s.writes.outboxes.Want(c, s.afterRebuild())
 	}
 	s.countVote(c, m.Clock)

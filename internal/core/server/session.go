@@ -103,6 +103,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onGot(now, c, m)
 	case *wire.Sample:
 		start(s, s.upkeep.shares.CheckSample(c, m))
+	case *wire.NoRoom:
+		s.onNoRoom(c)
 	case *wire.Erased:
 		s.onErased(c)
 	case *wire.AskChart:

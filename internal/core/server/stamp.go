@@ -36,13 +36,15 @@ func (s *Server) takeBatches(c *session) {
 			return
 		case c.Client.Member.Revoked:
 			s.rebuild.review.HoldWrites(c.Client.Member.Phone, b.Events)
+		case c.NoRoom: // with no term open it fails, and the phone is asked again in the next
+			_ = s.ReceiveWrites(c.Client.Member.Key, b.Events, &ReceivedWrites{})
 		case !s.stampBatch(b):
 			return
 		}
 		if !b.Asked {
 			continue
 		}
-		if ago, complete := s.writes.outboxes.Took(c, len(b.Events), b.More); complete {
+		if ago, complete := s.writes.outboxes.Took(c, len(b.Events), b.More); complete && !c.NoRoom {
 			s.roll.NoteCurrent(c.Client, ago)
 			s.writes.receipts.HandedOver(c)
 		}

@@ -56,6 +56,7 @@ type Host struct {
 	session  *session // nil without a link
 	asleep   bool
 	flushers []chan struct{}
+	settlers []chan struct{} // like flushers, but they do not wait for a disk that takes nothing
 	trouble  error
 }
 
@@ -117,9 +118,12 @@ func (h *Host) SetAwake(awake bool) {
 }
 
 // Flush waits until all that the engine has been given is durable and reported.
-func (h *Host) Flush(ctx context.Context) error {
+func (h *Host) Flush(ctx context.Context) error { return h.await(ctx, &h.flushers) }
+
+// await joins a list that the pump's next step takes.
+func (h *Host) await(ctx context.Context, list *[]chan struct{}) error {
 	done := make(chan struct{})
-	h.Do(func(*phone.Phone, clock.Now) { h.flushers = append(h.flushers, done) })
+	h.Do(func(*phone.Phone, clock.Now) { *list = append(*list, done) })
 	select {
 	case <-done:
 		return nil

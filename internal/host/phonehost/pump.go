@@ -2,6 +2,7 @@ package phonehost
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -11,6 +12,8 @@ import (
 const (
 	tickEvery      = 250 * time.Millisecond
 	retrySyncEvery = 500 * time.Millisecond
+	// After so many syncs have failed, the phone goes on without its disk.
+	mostFailedSyncs = 4
 )
 
 // pump turns the engine's output into action. Input goes on arriving while it waits for the disk, so one sync
@@ -36,6 +39,7 @@ type step struct {
 	doze     bool
 	doubtful bool
 	flushers []chan struct{}
+	settlers []chan struct{}
 }
 
 func (h *Host) drain(tick bool) step {
@@ -45,9 +49,10 @@ func (h *Host) drain(tick bool) step {
 	if tick {
 		h.phone.Tick(now)
 	}
-	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers}
+	s := step{Output: h.phone.Drain(now), session: h.session, flushers: h.flushers, settlers: h.settlers}
 	s.doubtful = s.session != nil && h.phone.Doubtful(now)
 	h.flushers = nil
+	h.settlers = nil
 	if s.Hangup != nil {
 		h.trouble = s.Hangup
 	}
@@ -68,9 +73,16 @@ func (h *Host) drain(tick bool) step {
 
 // commit acts on a step once the disk has it.
 func (h *Host) commit(ctx context.Context, s step) {
-	if !h.syncStore(ctx) {
-		return
+	synced := h.syncStore(ctx)
+	if !synced && ctx.Err() == nil {
+		s, synced = h.pumpWithNoRoom(ctx, s)
 	}
+	if synced {
+		h.carryOut(ctx, s)
+	}
+}
+
+func (h *Host) carryOut(ctx context.Context, s step) {
 	for _, warning := range s.Warnings {
 		h.cfg.Log.Warn(warning)
 	}
@@ -86,20 +98,23 @@ func (h *Host) commit(ctx context.Context, s step) {
 	if h.cfg.Report != nil && (len(s.Notices) > 0 || len(s.Charts) > 0 || s.Hangup != nil) {
 		h.cfg.Report(s.Output)
 	}
-	for _, done := range s.flushers {
+	for _, done := range slices.Concat(s.flushers, s.settlers) {
 		close(done)
 	}
 }
 
-// syncStore tries until the store syncs. It is false if the host was stopped first.
+// syncStore tries until the store syncs. It is false if the host was stopped first, or the engine goes on without.
 func (h *Host) syncStore(ctx context.Context) bool {
-	for failed := false; ctx.Err() == nil; failed = true {
+	for failures := 1; ctx.Err() == nil; failures++ {
 		err := h.cfg.Store.Sync()
 		if err == nil {
 			return true
 		}
-		if !failed {
+		if failures == 1 {
 			h.cfg.Log.Error("cannot write to the disk; nothing is confirmed until that works again", "error", err)
+		}
+		if failures == mostFailedSyncs && h.outOfRoom() {
+			return false
 		}
 		wake.After(ctx, retrySyncEvery)
 	}

@@ -58,7 +58,7 @@ func (h *Host) converse(ctx context.Context, s *session) (trusted bool) {
 		h.Do(func(p *phone.Phone, now clock.Now) { p.Receive(now, message) })
 	}
 	// A server's last message may say why it hung up. The engine must report that before it forgets the link.
-	_ = h.Flush(ctx) // fails only when the host is stopping
+	_ = h.await(ctx, &h.settlers) // fails only when the host is stopping
 	h.Do(func(p *phone.Phone, now clock.Now) {
 		h.session = nil
 		trusted = s.trusted
