@@ -1,40 +1,72 @@
 package review
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/held"
 	"lifeboat/internal/model/event"
 )
 
 // Intruded is the events, in order, that a revoked phone got into the history through a server that had not heard of the
 // revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
-func Intruded(h *history.History) (ids []event.ID) {
+func (q *Queue) Intruded() (ids []event.ID) {
+	h := q.history
 	for _, m := range h.Roster.Members() {
-		if m.Revoked && m.Line == m.Phone {
-			ids = append(ids, h.Ledger.FirstStampedIn(m.Phone, m.Untrusted(h.Extent))...)
+		if !m.Revoked || m.Line != m.Phone {
+			continue
+		}
+		untrusted := m.Untrusted(h.Extent)
+		for _, id := range h.Ledger.FirstStampedIn(m.Phone, untrusted) {
+			if !h.Roster.Reviewed()[id] && h.HasEvent(id) && !q.knownBefore(id, untrusted) {
+				ids = append(ids, id)
+			}
 		}
 	}
-	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return h.Roster.Reviewed()[id] || !h.HasEvent(id) })
 	slices.SortFunc(ids, event.ID.Compare)
 	return ids
 }
 
+// knownBefore reports whether an event has a later stamp that its phone's revocation trusts. The two are compared, since a
+// thief could give an old id to something new.
+func (q *Queue) knownBefore(id event.ID, untrusted event.Spans) bool {
+	stamps := slices.DeleteFunc(q.history.Ledger.Stamps(id), func(at event.Position) bool { return !q.history.Ledger.Holds(at) })
+	i := slices.IndexFunc(stamps, func(at event.Position) bool { return !untrusted.Has(at) })
+	if i <= 0 {
+		return i == 0
+	}
+	pair := [2]event.Position{stamps[0], stamps[i]}
+	if _, compared := q.alike[pair]; !compared {
+		first, errFirst := q.eventAt(pair[0])
+		trusted, errTrusted := q.eventAt(pair[1])
+		if errFirst != nil || errTrusted != nil {
+			return false
+		}
+		q.alike[pair] = bytes.Equal(first.Append(nil), trusted.Append(nil))
+	}
+	return q.alike[pair]
+}
+
+func (q *Queue) eventAt(at event.Position) (event.Event, error) {
+	read, _ := q.history.Ledger.Reader(at.Span())
+	entries, err := read()
+	if err != nil {
+		return event.Event{}, err
+	}
+	return entries[0].Event, nil
+}
+
 // ReadIntruded reads those events.
-func ReadIntruded(h *history.History) (events []event.Event, err error) {
-	for _, id := range Intruded(h) {
-		stamps := h.Ledger.Stamps(id)
-		read, _ := h.Ledger.Reader(stamps[slices.IndexFunc(stamps, h.Ledger.Holds)].Span())
-		entries, err := read()
+func (q *Queue) ReadIntruded() (events []event.Event, err error) {
+	for _, id := range q.Intruded() {
+		stamps := q.history.Ledger.Stamps(id)
+		e, err := q.eventAt(stamps[slices.IndexFunc(stamps, q.history.Ledger.Holds)])
 		if err != nil {
 			return nil, err
 		}
-		for i := range entries {
-			events = append(events, entries[i].Event)
-		}
+		events = append(events, e)
 	}
 	return events, nil
 }
@@ -47,7 +79,7 @@ func (q *Queue) Exceptions(table *clients.Table) (except []string) {
 			except = append(except, fmt.Sprintf("%d %s", n, what))
 		}
 	}
-	count(len(Intruded(q.history)), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
+	count(len(q.Intruded()), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
 	for _, h := range table.All {
 		if h.Mirror != nil || !h.Member.Revoked {
 			continue

@@ -41,6 +41,7 @@ type Queue struct {
 	listed  listing  // as it was when records were last put on the roster
 	damaged []string // the keys of records that could not be read
 
+	alike map[[2]event.Position]bool            // whether two stamps are of the same bytes
 	asked clients.Notes[*clients.Session, bool] // whether a mirror has been asked for its held events
 }
 
@@ -49,7 +50,7 @@ type listing struct{ held, acts int }
 
 // OpenQueue lists the held events of a store. It reads none of them.
 func OpenQueue(h *history.History, st store.Store) *Queue {
-	q := &Queue{history: h, store: st, sizes: held.List(st)}
+	q := &Queue{history: h, store: st, sizes: held.List(st), alike: map[[2]event.Position]bool{}}
 	for _, size := range q.sizes {
 		q.bytes += size
 	}

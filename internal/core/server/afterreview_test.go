@@ -73,3 +73,14 @@ func TestAcceptedEventsMakeRoomOnTheRosterForMoreThatAreHeld(t *testing.T) {
 	s.wake(phones[:3]...)
 	s.expectException("10 events that an earlier server held for review")
 }
+
+func TestPhonesEraseThemselvesOnceWhatWasAcceptedAfterTheCloseIsArchived(t *testing.T) {
+	s, night, _, last := shifts(t, func(s *site) { s.writeOn(s.phones[:1], 5) })
+	s.wake(append(night, last)...)
+	s.closeMission(s.archive())
+	s.run(5 * time.Second)
+	check(t, s.server.AcceptEvents(s.expectReview(5)))
+	s.run(5 * time.Second)
+	s.closeMission(s.archive())
+	s.expectErased(s.phones[:3]...)
+}

@@ -5,6 +5,7 @@ import (
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // salvage goes on with the runs that a server's revocation excludes. It has one transfer under way at a time.
@@ -26,13 +27,15 @@ func (s *Server) salvage() {
 	}
 }
 
-// settleSalvaged ends the wait for the excluded entries whose events are safe in the history.
+// settleSalvaged ends the wait for the excluded entries whose events are safe in the history. After a close nothing
+// becomes safe, and the archive stands in.
 func (s *Server) settleSalvaged() {
-	if salvaged := s.rebuild.salvager.TakeSalvaged(s.Unsafe); len(salvaged) > 0 {
+	unsafe := func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.roster.Archived())) }
+	if salvaged := s.rebuild.salvager.TakeSalvaged(unsafe); len(salvaged) > 0 {
 		s.makeRoom(len(salvaged.Append(nil)))
 		_ = s.announce(roster.Change{Salvaged: salvaged}) // the term is open, so it cannot fail
 	}
-	for _, release := range s.rebuild.salvager.Releases(s.Unsafe) {
+	for _, release := range s.rebuild.salvager.Releases(unsafe) {
 		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
 	}
 }

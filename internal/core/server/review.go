@@ -17,7 +17,7 @@ import (
 func (s *Server) ForReview() []event.Event { return s.rebuild.review.Events() }
 
 // Intruded is the events that are in the history and await review, since their phone had been revoked.
-func (s *Server) Intruded() ([]event.Event, error) { return review.ReadIntruded(s.history) }
+func (s *Server) Intruded() ([]event.Event, error) { return s.rebuild.review.ReadIntruded() }
 
 // A HeldAct is an operator's act, or a thief's, that a server's revocation does not cover.
 type HeldAct = acts.HeldAct
@@ -113,7 +113,7 @@ func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err e
 // AcceptEvents is the operator's word that some events under review are true. Those that are held go into the
 // history, and those that are there already lose their flag.
 func (s *Server) AcceptEvents(ids []event.ID) error {
-	intruded := review.Intruded(s.history)
+	intruded := s.rebuild.review.Intruded()
 	held := slices.DeleteFunc(slices.Clone(ids), func(id event.ID) bool { return slices.Contains(intruded, id) })
 	if err := s.AcceptReviewed(held); err != nil {
 		return err

@@ -4,13 +4,12 @@ import (
 	"time"
 
 	"lifeboat/internal/core/report"
-	"lifeboat/internal/core/review"
 )
 
 // Snapshot is cheap to take.
 func (s *Server) Snapshot() *Snapshot {
 	standing := s.standing()
-	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), review.Intruded(s.history))
+	snapshot := report.NewSnapshot(s.history, standing, s.absentees(), s.rebuild.review.Intruded())
 	snapshot.GuideBy(s.guide(), s.directory.consultant.FirstSnapshot())
 	snapshot.SignAs(s.cfg.Identity)
 	return snapshot

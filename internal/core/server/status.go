@@ -2,7 +2,6 @@ package server
 
 import (
 	"lifeboat/internal/core/report"
-	"lifeboat/internal/core/review"
 )
 
 // Status is quick enough to call many times a second.
@@ -18,7 +17,7 @@ func (s *Server) Status() Status {
 		Positions:        s.history.Extent.Len(),
 		Unsafe:           s.waitingForCopies(),
 		Thin:             s.Thin(),
-		ForReview:        len(s.rebuild.review.IDs()) + len(review.Intruded(s.history)),
+		ForReview:        len(s.rebuild.review.IDs()) + len(s.rebuild.review.Intruded()),
 		HeldActs:         len(s.roster.HeldActs()),
 		Damage:           append([]string{}, s.Damage()...),
 		Closed:           s.roster.Closed(),
