@@ -48,7 +48,7 @@ test("the console, from first run to rebuild", async (t) => {
     await page.getByLabel("Kit file").setInputFiles(site.kit);
     await page.getByLabel("Site code on the printed page").fill("0123abcd");
     await press(page, "Start the site");
-    await sees("a copy of another kit");
+    await sees("not this kit's site code");
     const paper = readFileSync(await (await download("Save the page")).path(), "utf8");
     await page.getByLabel("Site code on the printed page").fill(/Site code (\w+)/.exec(paper)?.[1] ?? "");
     await press(page, "Start the site");

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lifeboat/internal/host/link"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
@@ -41,7 +42,7 @@ type Setup struct {
 	done chan struct{}
 
 	mu    sync.Mutex
-	drawn []*kit.Kit // the kits made here; only the last may found a site
+	drawn *kit.Kit // the last that this run made; the folder has the public keys of all
 }
 
 // New prepares the first run of a folder, and draws its code.
@@ -106,7 +107,7 @@ func plain(code string) []byte {
 	return []byte(strings.NewReplacer("-", "", " ", "", "0", "O", "1", "I", "8", "B").Replace(strings.ToUpper(code)))
 }
 
-// drawKit makes a kit and stores nothing. The site only begins when the kit comes back, which proves it was saved.
+// drawKit makes a kit and stores only its public key. The site only begins when the kit comes back, which proves it was saved.
 // Asked again for the same site, as after a reload, it gives the same kit, so copies made before and after agree.
 func (s *Setup) drawKit(w http.ResponseWriter, in request) error {
 	if in.Practice {
@@ -116,34 +117,42 @@ func (s *Setup) drawKit(w http.ResponseWriter, in request) error {
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}
-	if last := len(s.drawn) - 1; last >= 0 && s.drawn[last].Name == k.Name {
-		k = s.drawn[last]
-	} else {
-		s.drawn = append(s.drawn, k)
+	if s.drawn != nil && s.drawn.Name == k.Name {
+		k = s.drawn
+	} else if err := folder.NoteKitMade(s.dir, k.Site()); err != nil {
+		return err
 	}
+	s.drawn = k
 	return reply.JSON(w, http.StatusOK, map[string]string{"kit": string(k.Marshal()), "printable": string(k.Printable())})
 }
 
 // found starts a new site, if the file and the page are both copies of the last kit that was made.
-func (s *Setup) found(k *kit.Kit, paper string) error {
-	if s.drawn[len(s.drawn)-1].Seed != k.Seed {
+func (s *Setup) found(k *kit.Kit, paper string, made []trust.Key) error {
+	onPaper := func(site trust.Key) bool { return bytes.Equal(plain(paper), plain(kit.Code(site))) }
+	switch {
+	case made[len(made)-1] != k.Site():
 		return reply.Errorf(http.StatusBadRequest, "that kit was made before the last one, and is of no use; destroy it, and choose the newer file")
-	}
-	if paper != "" && !bytes.Equal(plain(paper), plain(kit.Code(k.Site()))) {
+	case paper == "" || onPaper(k.Site()):
+		return folder.Init(s.dir, k)
+	case slices.ContainsFunc(made, onPaper):
 		return reply.Errorf(http.StatusBadRequest, "the page with that site code is a copy of another kit; destroy it, then save and print the page again")
 	}
-	return folder.Init(s.dir, k)
+	return reply.Errorf(http.StatusBadRequest, "that is not this kit's site code; check what you typed, and if it is as printed, print the page again")
 }
 
 func (s *Setup) start(w http.ResponseWriter, in request) error {
+	made, err := folder.KitsMade(s.dir)
+	if err != nil {
+		return err
+	}
 	k, err := kit.Parse([]byte(in.Kit))
 	switch {
 	case err != nil:
 		return reply.With(http.StatusBadRequest, err)
-	case slices.ContainsFunc(s.drawn, func(drawn *kit.Kit) bool { return drawn.Seed == k.Seed }):
-		err = s.found(k, in.Paper)
+	case slices.Contains(made, k.Site()):
+		err = s.found(k, in.Paper, made)
 	case in.New:
-		return reply.Errorf(http.StatusBadRequest, `that is not the kit that was just made; to use the kit of %q, choose "Replace a dead server"`, k.Name)
+		return reply.Errorf(http.StatusBadRequest, `that is not the kit that was just made; only if phones have records of %q, choose "Replace a dead server"`, k.Name)
 	default:
 		err = replace(s.dir, k)
 	}
@@ -185,7 +194,7 @@ func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error 
 	s.Kit = k
 	id, errID := folder.LoadIdentity(s.dir)
 	secret, errToken := token.In(s.dir).SignIn(0)
-	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now())); err != nil {
+	if err := errors.Join(errID, errToken, folder.NoteKitChecked(s.dir, time.Now()), folder.ForgetKitsMade(s.dir)); err != nil {
 		return err
 	}
 	token.Remember(w, secret)
