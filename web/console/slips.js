@@ -8,7 +8,9 @@ import { qr } from "./ui.js";
  * @typedef {object} Slip
  * @property {string} name
  * @property {string} ward
+ * @property {string} [id] The server's name for it.
  * @property {Link} [join] Absent once it no longer works.
+ * @property {"unused" | "joining" | "joined"} [state] Absent if it came to nothing.
  */
 
 const key = "lifeboat-console-slips-1";
@@ -22,9 +24,20 @@ const save = (slips) => sessionStorage.setItem(key, JSON.stringify(slips));
 /** @param {Slip} slip It replaces any earlier one in the name, as it does on the server. */
 export const remember = (slip) => save([...madeHere().filter(({ name }) => name !== slip.name), slip]);
 
-/** @param {Set<string | undefined>} dead The links that no longer work. */
-export const forgetLinks = (dead) =>
-  save(madeHere().map((slip) => (dead.has(slip.join?.url) ? { ...slip, join: undefined } : slip)));
+/**
+ * Takes the server's word on some slips. A phone that has joined stays so, though a restarted server has yet to hear it.
+ * @param {Slip[]} asked Those that had been made when the server was asked.
+ * @param {Record<string, Slip["state"]>} states
+ */
+export const noteStates = (asked, states) =>
+  save(
+    madeHere().map((slip) => {
+      if (!asked.some(({ id }) => id === slip.id)) return slip;
+      const said = states[slip.id ?? ""];
+      const state = said && slip.state === "joined" ? slip.state : said;
+      return { ...slip, state, join: state === "unused" || state === "joining" ? slip.join : undefined };
+    }),
+  );
 
 /** Forgets every slip, so that none is left for the next person at this browser. */
 export const forgetSlips = () => sessionStorage.removeItem(key);

@@ -40,6 +40,11 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 // Slips lists this server's unused invitations, by name.
 func (s *Server) Slips() ([]Slip, error) { return s.members.slips.Unused() }
 
+// SlipStates says how far the phone of each of this server's invitations has come.
+func (s *Server) SlipStates() (map[string]admission.SlipState, error) {
+	return s.members.slips.States(s.clients)
+}
+
 // CancelSlip kills the unused invitation in a name.
 func (s *Server) CancelSlip(name string) error {
 	cancelled, err := s.cancelSlips(name)

@@ -308,6 +308,10 @@ paths:
                 required: [slips]
                 properties:
                   slips: { type: array, nullable: true, items: { $ref: "#/components/schemas/Invitee" } }
+                  states:
+                    type: object
+                    description: How far each link's phone has come, by the link's id. A dead link is absent.
+                    additionalProperties: { type: string, enum: [unused, joining, joined] }
         default: { $ref: "#/components/responses/Refusal" }
     post:
       operationId: invite
@@ -1069,6 +1073,7 @@ components:
       properties:
         url: { type: string }
         qr_png: { type: string, format: byte }
+        id: { type: string, description: Only of a join link. }
 
     Invitee:
       type: object

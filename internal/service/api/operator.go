@@ -7,6 +7,7 @@ import (
 
 	"github.com/skip2/go-qrcode"
 
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/service/api/reply"
@@ -88,7 +89,10 @@ func (a *api) invite(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply.JSON(w, http.StatusCreated, join)
+	return reply.JSON(w, http.StatusCreated, struct {
+		link
+		ID string `json:"id"`
+	}{join, admission.SlipName(invitation.Token)})
 }
 
 func (a *api) revoke(w http.ResponseWriter, r *http.Request) error {
@@ -121,15 +125,19 @@ func (a *api) retire(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) slips(w http.ResponseWriter, r *http.Request) error {
-	var slips []server.Slip
-	var errSlips error
-	if err := a.do(r.Context(), func(s *server.Server) { slips, errSlips = s.Slips() }); err != nil {
+	var out struct {
+		Slips  []server.Slip                  `json:"slips"`
+		States map[string]admission.SlipState `json:"states"`
+	}
+	var errSlips, errStates error
+	err := a.do(r.Context(), func(s *server.Server) {
+		out.Slips, errSlips = s.Slips()
+		out.States, errStates = s.SlipStates()
+	})
+	if err := cmp.Or(err, reply.With(http.StatusServiceUnavailable, cmp.Or(errSlips, errStates))); err != nil {
 		return err
 	}
-	if errSlips != nil {
-		return reply.With(http.StatusServiceUnavailable, errSlips)
-	}
-	return reply.JSON(w, http.StatusOK, map[string][]server.Slip{"slips": slips})
+	return reply.JSON(w, http.StatusOK, out)
 }
 
 func (a *api) cancelSlip(w http.ResponseWriter, r *http.Request) error {

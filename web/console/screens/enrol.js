@@ -1,14 +1,15 @@
 // Enrolling phones: the list, what was understood of it, the slips, and which phones are ready.
 import { fill, h } from "../../common/dom.js";
 import { call, Refusal } from "../api.js";
-import { drawSlip, forgetLinks, madeHere, remember } from "../slips.js";
+import { drawSlip, madeHere, noteStates, remember } from "../slips.js";
 import { card, careful, field, form, table } from "../ui.js";
 import { count, some } from "../words.js";
 
 /** @import { Slip } from "../slips.js" */
 /** @import { Addresses, Link, ListedPhone, Screen, Status } from "../types.js" */
 
-const unusedSlips = async () => /** @type {{slips: Slip[]}} */ (await call("GET", "invitations")).slips;
+const invitations = async () =>
+  /** @type {{slips: Slip[], states: Record<string, Slip["state"]>}} */ (await call("GET", "invitations"));
 
 /**
  * Makes a slip for each phone that has no problem, and gives the others, with any that the server refused.
@@ -21,8 +22,10 @@ async function makeSlips(phones) {
     const { name, ward } = phone;
     let problem = phone.problem ?? silence;
     try {
-      if (!problem)
-        remember({ name, ward, join: /** @type {Link} */ (await call("POST", "invitations", { name, ward })) });
+      if (!problem) {
+        const { id, ...join } = /** @type {Link & {id: string}} */ (await call("POST", "invitations", { name, ward }));
+        remember({ name, ward, id, join, state: "unused" });
+      }
     } catch (error) {
       if (!(error instanceof Refusal)) throw error;
       problem = error.message;
@@ -58,7 +61,7 @@ function listCard() {
     fill(understood);
     const answer = await call("POST", "enrolment-lists", file.files?.[0] ?? new Blob([typed.value]));
     const { phones, notes } = /** @type {{phones: ListedPhone[], notes: string[]}} */ (answer);
-    const unused = new Set((await unusedSlips()).map(({ name }) => name));
+    const unused = new Set((await invitations()).slips.map(({ name }) => name));
     const again = phones.filter(({ name }) => unused.has(name)).map(({ name }) => name);
     if (again.length > 0) notes.push(`The earlier slips of these will stop working: ${some(again)}.`);
     const sound = phones.filter((phone) => !phone.problem).length;
@@ -90,14 +93,21 @@ function listCard() {
   );
 }
 
-/** @param {Status} status */
-function readyCard(status) {
-  const enrolled = new Set(status.phones.filter((p) => !p.revoked && !p.written_off).map((p) => p.name));
-  const made = madeHere();
-  const ready = made.filter(({ name }) => enrolled.has(name)).map(({ name }) => name);
-  const waiting = made.filter(({ name, join }) => join && !enrolled.has(name));
-  const all = ready.length + waiting.length;
-  return all > 0 && card(`${ready.length} of ${all} ready`, h("p", {}, ready.join(", ")));
+function readyCard() {
+  const made = madeHere().filter(({ state }) => state);
+  /** @param {Slip["state"]} wanted */
+  const named = (wanted) => made.filter(({ state }) => state === wanted).map(({ name }) => name);
+  const [ready, joining] = [named("joined"), named("joining")];
+  const advice =
+    "Have three enrolled phones open the app, and press Join again. Failing that, write it off and make a new slip.";
+  return (
+    made.length > 0 &&
+    card(
+      `${ready.length} of ${made.length} ready`,
+      h("p", {}, ready.join(", ")),
+      joining.length > 0 && h("p", { class: "warn" }, `Not let in yet: ${joining.join(", ")}. ${advice}`),
+    )
+  );
 }
 
 /** @param {Slip[]} unused */
@@ -133,13 +143,12 @@ export function enrol(addresses) {
   /** @param {Status} status */
   async function live(status) {
     const made = madeHere(); // before asking, so that a slip made meanwhile is not taken for a dead one
-    const unused = await unusedSlips();
-    const names = new Set(unused.map(({ name }) => name));
-    forgetLinks(new Set(made.filter(({ name }) => !names.has(name)).map(({ join }) => join?.url)));
+    const { slips: unused, states } = await invitations();
+    noteStates(made, states);
     return h(
       "div",
       {},
-      h("div", { class: "screen-only" }, readyCard(status), unusedCard(unused)),
+      h("div", { class: "screen-only" }, readyCard(), unusedCard(unused)),
       h(
         "div",
         {},
