@@ -14,7 +14,7 @@ import (
 // writers is how many API writes are under way at once.
 const writers = 4
 
-// Watch is an outside system at work until ctx ends. It writes, and reads each server's status, charts and history.
+// Watch is an outside system at work until ctx ends. It writes, and reads each server's status, board, charts and history.
 // Servers come and go, so a call that fails is only a call that was not answered.
 func Watch(ctx context.Context, servers []*API, seed uint64) {
 	var group sync.WaitGroup
@@ -25,6 +25,7 @@ func Watch(ctx context.Context, servers []*API, seed uint64) {
 	}
 	for _, server := range servers {
 		repeat(4, func() { _, _ = server.Status(ctx) })
+		repeat(4, func() { _ = server.ReadBoard(ctx) })
 		for _, plain := range []bool{true, false} {
 			load := NewLoad(seed)
 			repeat(4, func() { _ = server.ReadChart(ctx, load.Patient(), plain) })

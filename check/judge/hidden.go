@@ -43,21 +43,26 @@ func judgeStandings(h *history, v *Verdict) {
 }
 
 // judgeWhole needs the view's time. One that has yet to come is from a wrong clock, and proves nothing.
-// An exception for a phone excuses only that phone's writes, and only those that were not yet safe.
 func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	if s.AsOf > s.at+clockSlack {
 		v.Counts["whole views whose time is from a wrong clock"]++
 		return
 	}
 	for _, w := range h.about(s) {
-		at := h.promisedAt(w)
-		if h.cloned[w.who] || slices.Contains(s.Excepted, w.Author) {
-			at = w.reached(record.Safe)
-		}
-		if at != 0 && at < s.AsOf-clockSlack {
+		if h.owes(s, w) {
 			v.hold(wholeAsOf, lines[w.id()] != nil, "%v is not in %v, as of %d", w, &s, s.AsOf)
 		}
 	}
+}
+
+// owes reports whether a whole view must have a write. An exception for a phone excuses only that phone's writes, and only
+// those that were not yet safe.
+func (h *history) owes(s view, w *write) bool {
+	at := h.promisedAt(w)
+	if h.cloned[w.who] || slices.Contains(s.Excepted, w.Author) {
+		at = w.reached(record.Safe)
+	}
+	return at != 0 && at < s.AsOf-clockSlack
 }
 
 // judgeGaps needs no clock: positions are dense, so a server that shows one knows of all before it in that term.

@@ -105,6 +105,10 @@ func TestEachClaimCatchesItsFault(t *testing.T) {
 		gapsTrue: func(d *day) {
 			d.export.Holes = []record.Hole{{ID: "a-boot-0", Entity: "patient/2", Author: "a", Kind: "note"}}
 		},
+		rowIsWhole: func(d *day) {
+			rows := []record.Row{{Entity: "patient/1", State: record.Whole, Records: 2}}
+			d.extra = append(d.extra, record.Record{At: 6000, View: &record.View{Source: record.Board, State: record.Rebuilding, AsOf: 5000, Rows: rows}})
+		},
 		noGapsShown: func(d *day) { d.chart.Holes = []record.Hole{{ID: "c-boot-1"}} },
 		plainIsFull: func(d *day) { d.chart.State = record.Rebuilding },
 		earlyIsFull: func(d *day) { drop(d.chart, 1); d.chart.State = record.Rebuilding; d.chart.Early = record.Unlimited },

@@ -7,6 +7,7 @@ type Source string
 const (
 	Export     Source = "export"      // the site's history, from a running server
 	Chart      Source = "chart"       // one entity's
+	Board      Source = "board"       // a count of each patient's
 	ServerDisk Source = "server-disk" // a stopped server's folder
 	PhoneDisk  Source = "phone-disk"  // a stopped phone's folder
 	// AllButTwo is what a round's phones give together, without two of them. Their shares can be read only so.
@@ -49,6 +50,8 @@ type View struct {
 	Holes   []Hole  `json:"holes,omitempty"`
 	Unnamed []Range `json:"unnamed,omitempty"`
 
+	Rows []Row `json:"rows,omitempty"` // of a board
+
 	Shared int     `json:"shared,omitempty"` // in a file, how many lines are as in its last export, and left out
 	Lines  []*Line `json:"lines"`
 }
@@ -59,6 +62,13 @@ type Line struct {
 	Position Position `json:"position,omitzero"`
 	Author   string   `json:"author,omitempty"`
 	Digest   string   `json:"digest,omitempty"` // empty in a chart, which does not give bodies byte for byte
+}
+
+// A Row is a patient on the board, of whose chart nothing is said to be missing.
+type Row struct {
+	Entity  string `json:"entity"`
+	State   string `json:"state"`
+	Records int    `json:"records"`
 }
 
 // A Hole is an entry that is said to be missing from one entity.

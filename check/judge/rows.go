@@ -1,0 +1,28 @@
+package judge
+
+import (
+	"lifeboat/check/record"
+)
+
+var rowIsWhole = Claim{4, "a row of the board that says whole has as many records as were local before its time"}
+
+// judgeRows goes by each row's own standing, whatever the site's is. A row names no events, so they are counted.
+func judgeRows(h *history, v *Verdict) {
+	for _, s := range h.from(record.Board) {
+		if s.Except || s.AsOf > s.at+clockSlack {
+			continue
+		}
+		for _, row := range s.Rows {
+			if row.State != record.Whole {
+				continue
+			}
+			owed := 0
+			for _, w := range h.byEntity[row.Entity] {
+				if h.owes(s, w) {
+					owed++
+				}
+			}
+			v.hold(rowIsWhole, row.Records >= owed, "%s has %d records of %d in %v", row.Entity, row.Records, owed, &s)
+		}
+	}
+}
