@@ -19,7 +19,7 @@ func newCheckpointCommand() *cobra.Command {
 		Use:   "checkpoint --data DIR",
 		Short: "Print a server's or a phone's newest checkpoint",
 		Long: "Print a server's or a phone's newest checkpoint: a few signed lines that say what the history was, and hold no record.\n" +
-			"A running server first signs for all that is safe now. Keep the text, and `lifeboat verify --checkpoint` can\n" +
+			"A leading server first signs for all that is safe now. Keep the text, and `lifeboat verify --checkpoint` can\n" +
 			"show later that a folder or an archive has exactly that history.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,6 +47,7 @@ func newestCheckpoint(cmd *cobra.Command, dir string) (checkpoint.Checkpoint, er
 		return checkpoint.Checkpoint{}, err
 	}
 	if role, err := client.Role(cmd.Context()); err == nil && (role.Spare || role.DiskError != "") {
+		tell(cmd, "This server is a spare, or cannot write, and signs nothing. This is the newest that it was given; see its time.")
 		return verify.NewestCheckpoint(dir)
 	}
 	return client.Checkpoint(cmd.Context())

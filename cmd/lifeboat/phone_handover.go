@@ -2,7 +2,10 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +25,9 @@ func newPhoneHandoverCommand() *cobra.Command {
 			"It needs no server, works whether or not the phone is running, and changes nothing on it.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkReplaceable(out); err != nil {
+				return err
+			}
 			file, err := handoverOf(dir)
 			if err != nil {
 				return err
@@ -33,6 +39,21 @@ func newPhoneHandoverCommand() *cobra.Command {
 	phoneDataFlag(cmd, &dir)
 	requiredFlag(cmd, &out, "out", "the `FILE` to write")
 	return cmd
+}
+
+// checkReplaceable lets a handover file take the place of an earlier one, and of nothing else, such as a kit.
+func checkReplaceable(path string) error {
+	existing, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer existing.Close()
+	if info, err := existing.Stat(); err == nil && info.Mode().IsRegular() && (info.Size() == 0 || handover.Begins(existing)) {
+		return nil
+	}
+	return fmt.Errorf("%s exists and is not a handover file; nothing was overwritten", path)
 }
 
 func handoverOf(dir string) ([]byte, error) {

@@ -17,11 +17,16 @@ func execute(ctx context.Context, root *cobra.Command) error {
 		understood = err == nil
 		return err
 	}
+	out := &notingWriter{to: root.OutOrStdout()}
+	root.SetOut(out)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err != nil && !understood && cmd != root {
 		return fmt.Errorf("%w\nUsage: %s\nFor more, add --help", err, strings.Join(forms(cmd), "\n       "))
 	}
-	return err
+	if cmd.Name() == "serve" {
+		return err // its output is no result, and a service may have nowhere to print
+	}
+	return cmp.Or(err, out.failure())
 }
 
 // forms is how a command is written, or else each command of a group.

@@ -60,6 +60,7 @@ test("a rebuild with records lost", async (t) => {
   await site.destroy();
 
   await site.serve("--kit", site.kit);
+  await eventually(() => assert.ok(status().stamping)); // until then it takes no write-off
   const page = await openConsole(site);
   t.after(() => page.context().close());
   page.on("dialog", (dialog) => void dialog.accept());

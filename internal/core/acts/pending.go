@@ -75,7 +75,8 @@ func (d *Desk) describe(c roster.Change) string {
 	case c.Founding != nil:
 		return "the confirmation of the roster"
 	}
-	text := fmt.Sprintf("the write-off of %d missing entries", c.WriteOff.Gap.Intersect(d.history.Extent).Len())
+	gap := c.WriteOff.Gap.Intersect(d.history.Extent)
+	text := fmt.Sprintf("the write-off of %d missing entries", gap.Len()-d.history.Ledger.CountHeld(gap))
 	if c.WriteOff.Line != 0 {
 		text = "the write-off of phone " + label(c.WriteOff.Line)
 	}

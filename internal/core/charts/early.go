@@ -1,6 +1,7 @@
 package charts
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/format/census"
@@ -32,17 +33,17 @@ func (s Source) stampedBefore(since int64) event.Spans {
 	snapshot := s.Guide.Snapshot()
 	var old event.Spans
 	for i, span := range snapshot.Covers {
-		if snapshot.Ends[i] < since {
+		if end := snapshot.Ends[i]; end < since && !s.History.Backdated(span.Term, end) {
 			old = old.Extend(span)
 		}
 	}
 	var runs event.Spans
-	for _, it := range s.History.Runs.Items() {
-		if it.Time < since {
-			runs = runs.Extend(it.Span)
+	for _, it := range slices.Backward(s.History.Runs.Items()) { // the last old run of a term speaks for all before it
+		if it.Time < since && !runs.Has(it.Span.Last()) && !s.History.Backdated(it.Span.Term, it.Time) {
+			runs = runs.Union(event.Spans{it.Span}.FromStart())
 		}
 	}
-	return old.Union(runs.FromStart())
+	return old.Union(runs)
 }
 
 // An earlyJudge is the site as it was when an early chart was asked for.

@@ -32,11 +32,11 @@ type Facts struct {
 	Unsafe event.Spans // new writes that are on their way to three phones
 	Large  keeping.LargeUse
 
-	Phones        []Phone  // those that are relied on
-	Expected      int      // how many phones the roster has, apart from those revoked or written off
-	WrittenOff    []string // the connected phones that are left out only because they were written off
-	Unheard       int      // how many of those may yet turn up
-	AbsentBefore  int64    // a phone counts only if it has been heard since this time, in Unix milliseconds
+	Phones        []Phone // those that are relied on
+	Expected      int     // how many phones the roster has, apart from those revoked or written off
+	WrittenOff    int     // how many connected phones are left out only because they were written off
+	Unheard       int     // how many of those may yet turn up
+	AbsentBefore  int64   // a phone counts only if it has been heard since this time, in Unix milliseconds
 	SmallestShift int
 	PhonesFull    bool // what room is left is kept for repairs
 	NoCustody     bool

@@ -3,7 +3,6 @@ package exposure
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"lifeboat/internal/core/custody"
@@ -84,10 +83,11 @@ func (p Promise) warnings(now time.Time) []string {
 	return warnings
 }
 
+// writtenOffWarnings names no phone, since warnings go to headquarters.
 func (f Facts) writtenOffWarnings() []string {
-	if len(f.WrittenOff) == 0 {
+	if f.WrittenOff == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("These phones are connected, but were written off, so their copies do not count: %s. "+
-		"Undo that under Phones, or with `lifeboat write-off phone --undo`.", strings.Join(slices.Sorted(slices.Values(f.WrittenOff)), ", "))}
+	return []string{fmt.Sprintf("Phones that are connected but written off, so that their copies do not count: %d. "+
+		"Undo that under Phones, or with `lifeboat write-off phone --undo`.", f.WrittenOff)}
 }

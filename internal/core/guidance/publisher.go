@@ -2,6 +2,7 @@ package guidance
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -103,12 +104,18 @@ func (p *Publisher) Finish(result Pressed, now time.Duration) {
 	}
 }
 
-// stampedBy is the latest time of the runs that have any of a span.
+// stampedBy is the latest time of the runs that have any of a span. If an import ends the span, no run's time shows how
+// recent the writes before that are, and the span is never to be taken for old.
 func (p *Publisher) stampedBy(span event.Span) (latest int64) {
+	var last int64
 	for _, page := range (event.Spans{span}).Pages() {
 		for _, it := range p.history.Runs.InPage(page) {
 			latest = max(latest, it.Time)
+			last = it.Time
 		}
+	}
+	if last != 0 && p.history.Backdated(span.Term, last) {
+		return math.MaxInt64
 	}
 	return latest
 }

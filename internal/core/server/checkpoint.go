@@ -52,8 +52,14 @@ func (s *Server) maySign() bool {
 func (s *Server) siteToSign() checkpoints.Site {
 	const msInSecond = 1000
 	return checkpoints.Site{
-		Time:   s.clock.Present() / msInSecond,
-		Unsafe: func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.upkeep.large.Positions())) },
+		Time: s.clock.Present() / msInSecond,
+		Unsafe: func(set event.Spans) event.Spans {
+			// A large body can wait long for room, and must not hold back all that follows it. With too few phones, it will never be safe.
+			if s.clients.ExpectedLines() >= event.SafeCopies {
+				set = set.Minus(s.upkeep.large.Positions())
+			}
+			return s.Unsafe(set)
+		},
 		Contacts: func() checkpoint.Contacts {
 			contacts := checkpoint.Contacts{}
 			for _, h := range s.clients.All {

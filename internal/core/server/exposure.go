@@ -23,7 +23,7 @@ func (s *Server) Exposure() Exposure {
 	seals := custody.NewTally(facts.Pages)
 	for _, h := range s.clients.All {
 		if m := h.Member; h.Session != nil && m.WrittenOff && !m.Revoked && !m.Retiring && m.Line == m.Phone {
-			facts.WrittenOff = append(facts.WrittenOff, m.Label)
+			facts.WrittenOff++
 		}
 		if !s.upkeep.accounts.ReliedOn(h) {
 			continue

@@ -11,7 +11,7 @@ func TestAWrittenOffPhoneThatIsConnectedIsPointedOut(t *testing.T) {
 	for _, off := range []bool{true, false} {
 		check(t, s.server.WriteOffPhone("d", off))
 		s.run(time.Second)
-		if warnings := strings.Join(s.server.Exposure().Warnings, " "); strings.Contains(warnings, "do not count: d. Undo") != off {
+		if warnings := strings.Join(s.server.Exposure().Warnings, " "); strings.Contains(warnings, "do not count: 1. Undo") != off {
 			t.Errorf("with d written off: %v, it warns %q", off, warnings)
 		}
 	}

@@ -115,6 +115,7 @@ var mutants = []struct {
 	{"checkpoints: a second stamp counts as an event", check.ErrHidden, []edit{{"core/ledger/prefix.go", "max(0, stamps-1)", "min(0, stamps)"}}},
 	{"checkpoints: a rebuild ends before the verdict", check.ErrHidden, []edit{{"core/checkpoints/check.go", "return e.retryAt == 0 &&", "return false &&"}}},
 	{"checkpoints: a revoked server's is believed", check.ErrStranger, []edit{{"core/checkpoints/keeper.go", "return k.history.Roster.ServerRevoked(e.Server.Key)", "return false"}}},
+	{"a key's counts clear its other spellings", check.ErrHidden, []edit{{"core/charts/chart.go", "if j.spelt {", "if false {"}}},
 	{"counts: entries that have come are still counted", check.ErrHidden, []edit{{"format/directory/absent.go", "count - known[entity]", "count"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
 	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.upkeep.accounts.OnlyNames(h)))) == 0", "s.upkeep.accounts.OnlyNames(h)))) >= 0"}}},

@@ -72,7 +72,7 @@ func (g gauges) set(name, help string, value int, label ...string) {
 
 func (g gauges) site(st server.Status) {
 	for _, state := range worstFirst {
-		g.set("state", "1 for the site's standing.", count(st.State == state), "state", string(state))
+		g.set("state", "1 for the site's standing.", count(st.Now() == state), "state", string(state))
 	}
 	online := 0
 	for _, p := range st.Phones {

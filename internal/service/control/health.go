@@ -31,7 +31,7 @@ func HealthOf(st Status, x server.Exposure, release string) Health {
 	online := slices.DeleteFunc(slices.Clone(st.Phones), func(p server.PhoneStatus) bool { return !p.Online })
 	h := Health{
 		Site: st.Site, Made: time.Now().UTC().Truncate(time.Second), System: runtime.GOOS + "-" + runtime.GOARCH, Release: release,
-		State: st.State, RoomUntil: x.RoomUntil, Spares: st.Role.Spares, Standbys: st.Standbys,
+		State: st.Now(), RoomUntil: x.RoomUntil, Spares: st.Role.Spares, Standbys: st.Standbys,
 		Counts: map[string]int64{
 			"events": int64(st.Events), "missing": int64(st.Missing), "unsafe": int64(st.Unsafe), "thin": int64(st.Thin.Entries),
 			"for_review": int64(st.ForReview), "exceptions": int64(len(st.Except)), "pending": int64(len(st.Pending)), "damage": int64(len(st.Damage)),

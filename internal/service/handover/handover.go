@@ -8,6 +8,7 @@ package handover
 
 import (
 	"encoding/binary"
+	"io"
 
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
@@ -19,6 +20,13 @@ import (
 )
 
 const magic = "lifeboat handover 1\n"
+
+// Begins reports whether something begins as a handover file does.
+func Begins(in io.Reader) bool {
+	start := make([]byte, len(magic))
+	_, err := io.ReadFull(in, start)
+	return err == nil && string(start) == magic
+}
 
 // A Head is a file's first record.
 type Head struct {

@@ -1,0 +1,45 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+func TestAnImportsOldStampsDoNotMakeARecentDoseLookOld(t *testing.T) {
+	s := &burntSite{site: newSite(t, server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}, slices.Repeat([]phone.Config{{}}, 3)...)}
+	write := func(kind string) {
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: kind, Body: []byte(`{}`)}))
+		s.run(time.Second)
+	}
+	write("allergy")
+	write("drug_dose")
+	lastYear := s.now.Wall/1000 - 365*24*3600
+	for n := range uint32(longPages * shortPage) {
+		former := event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: n + 1}, Entities: []event.Entity{shortStay}, Kind: "note", Body: []byte(`{}`)}
+		must(s.server.Import(former, lastYear))
+	}
+	write("note")
+	s.resume(3)
+	s.replace()
+	s.lose(func(page int) bool { return page == 0 })
+	s.resume(3)
+	if chart := must(s.server.EarlyChart(longStay, nil)()); chart.Early != nil {
+		t.Errorf("without a dose of a minute ago, the chart claims %+v", chart.Early)
+	}
+}
+
+func TestASiteOfTwoPhonesSignsNoCheckpointOfAPhoto(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 2)...)
+	s.photograph(1)
+	s.run(time.Minute)
+	s.syncAll()
+	if c, signed := s.server.Checkpoint(); signed || s.server.Status().Events != 1 {
+		t.Errorf("with %d events it has signed for %v", s.server.Status().Events, c.Covers)
+	}
+}
