@@ -84,9 +84,6 @@ func (a *Amendments) addFamily(f *family) {
 		a.charts[Meant(entity)] = charts[f.wearer(entity.Key)]
 	}
 	a.moved = f.all.moves()
-	if len(a.moved) == 0 {
-		return
-	}
 	a.followed = map[event.ID]string{}
 	for _, r := range f.all {
 		if r.refiled != "" {
@@ -135,7 +132,7 @@ func (a *Amendments) Record(e *event.Entry) *Record {
 	r.zone = a.zone
 	r.wrongClock = a.wrong[e.ID]
 	switch {
-	case len(a.moved) == 0:
+	case len(a.moved)+len(a.followed) == 0:
 	case r.movable():
 		r.refileTo(a.moved[r.ID])
 	default:

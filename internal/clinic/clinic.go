@@ -57,6 +57,8 @@ type Site struct {
 	Author func(event.ID) string
 	// Ward gives the ward of the phone that wrote an event.
 	Ward func(event.ID) string
+	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
+	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.
 	Zone *time.Location
 	// DrugClasses is the site's table for warnings of allergy. The default is DefaultDrugClasses.

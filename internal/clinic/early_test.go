@@ -2,6 +2,7 @@ package clinic_test
 
 import (
 	"testing"
+	"time"
 
 	"lifeboat/internal/clinic/clinictest"
 )
@@ -12,6 +13,8 @@ func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
 	s.Write(0, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
 	s.Write(0, "P", "drug_dose", `{"drug":"morphine"}`)
 	s.Write(0, "P", "drug_dose", `{"drug":"cefazolin"}`)
+	s.Write(0, "P", "drug_order", `{"drug":"gentamicin","every_h":24}`) // whose first dose may have come just before
+	s.Now = s.Now.Add(8 * time.Hour)
 	s.Write(0, "P", "drug_order", `{"drug":"ketamine","every_h":8}`)
 	p := patient(t, s, "P")
 	p.KnownSince(p.Orders[1].LastDose)
@@ -19,8 +22,9 @@ func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
 	for _, d := range p.Due {
 		due = append(due, d.Drug)
 	}
-	equal(t, "what is due", due, []string{"ketamine", "cefazolin"})
-	if old := p.Orders[0]; !old.DosesUnknown || old.LastDose != 0 || old.DueAt != 0 || p.Orders[1].DosesUnknown || p.Orders[2].Due != 1 {
+	equal(t, "what is due", due, []string{"cefazolin", "ketamine"})
+	equal(t, "a course that began within its interval", p.Orders[2].DosesUnknown, true)
+	if old := p.Orders[0]; !old.DosesUnknown || old.LastDose != 0 || old.DueAt != 0 || p.Orders[1].DosesUnknown || p.Orders[3].Due != 1 {
 		t.Errorf("the orders are %+v", p.Orders)
 	}
 }

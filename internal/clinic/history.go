@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -17,6 +18,9 @@ func (s Site) read(entity event.Entity) (history, error) {
 		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
 		records[i].first = i == 0
+		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
+			records[i].boot = s.BootOrder(entries[i].ID.Boot)
+		}
 		h[i] = &records[i]
 	}
 	h.strike()
@@ -89,8 +93,10 @@ func (r *Record) before(other *Record) bool {
 	switch {
 	case stamped && otherStamped:
 		return r.Position.Before(other.Position)
+	case !stamped && !otherStamped && r.ID.Boot == other.ID.Boot:
+		return r.ID.Counter < other.ID.Counter
 	case !stamped && !otherStamped:
-		return r.ID.Boot == other.ID.Boot && r.ID.Counter < other.ID.Counter
+		return cmp.Or(cmp.Compare(r.boot, other.boot), cmp.Compare(r.Time, other.Time)) < 0
 	}
 	return stamped
 }

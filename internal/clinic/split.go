@@ -36,10 +36,11 @@ func (h history) moves() map[event.ID]string {
 }
 
 // refile gives each record that a split moved its new key. A correction goes where its target went, and so does the
-// stopping of an order.
+// stopping of an order. Those that were written on the new key go back with it if the split is undone.
 func (h history) refile() {
 	moved := h.moves()
-	if len(moved) == 0 {
+	undone := slices.DeleteFunc(slices.Clone(h), func(r *Record) bool { return r.Kind != KindSplit || !r.Struck || r.Missing })
+	if len(moved)+len(undone) == 0 {
 		return
 	}
 	followers := map[event.ID]history{}
@@ -51,10 +52,21 @@ func (h history) refile() {
 			followers[r.subject()] = append(followers[r.subject()], r)
 		}
 	}
+	follow := func(queue history, key string) {
+		for ; len(queue) > 0; queue = queue[1:] {
+			if queue[0].refiled == "" {
+				queue[0].refileTo(key)
+				queue = append(queue, followers[queue[0].ID]...)
+			}
+		}
+	}
 	for id, key := range moved { // which need not be in this history
-		for queue := slices.Clone(followers[id]); len(queue) > 0; queue = queue[1:] {
-			queue[0].refileTo(key)
-			queue = append(queue, followers[queue[0].ID]...)
+		follow(slices.Clone(followers[id]), key)
+	}
+	for _, split := range tail(undone, mostTies) {
+		from, into := split.Merged()
+		for _, id := range split.moved() {
+			follow(slices.DeleteFunc(slices.Clone(followers[id]), func(r *Record) bool { return r.band() != KeyOf(into) }), from)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type doubt struct {
 // mostTies is how many splits and undone merges of one family are looked into. More make its charts too large.
 const mostTies = 64
 
-// doubts finds the records that were written while a merge stood that is now undone, and those written without knowing
+// doubts finds the records that were written while a merge or a split stood that is now undone, and those written without knowing
 // of a split. Both patients are given each doubt.
 func (f *family) doubts() map[*person][]doubt {
 	if len(f.people) == 1 {
@@ -62,11 +62,42 @@ func (f *family) doubts() map[*person][]doubt {
 			add(doubt{holder: from, other: into, why: why}, whileMerged)
 			add(doubt{holder: into, other: from, why: why}, whileMerged)
 		case tie.Kind == KindSplit && !tie.Struck && len(tie.moved()) > 0:
-			unaware := func(r *Record) bool { return tie.before(r) && !r.knew(tie) && !r.byOutsider() }
-			add(doubt{holder: from, other: into, why: "Written without knowing that they are two patients"}, unaware)
+			add(doubt{holder: from, other: into, why: "Written without knowing that they are two patients"}, from.unawareOf(tie))
+		case tie.Kind == KindSplit && tie.Struck && undo != nil && len(tie.moved()) > 0:
+			whileSplit := func(r *Record) bool { return r.knew(tie) && !r.knew(undo) }
+			add(doubt{holder: into, other: from, why: "Written while a split stood that is now undone"}, whileSplit)
 		}
 	}
 	return found
+}
+
+// unawareOf tells the records that a split may have missed: those written at the same time as it, whichever was stamped
+// first, and all of a wristband that was merged in by someone who had not heard of it.
+func (p person) unawareOf(split *Record) func(*Record) bool {
+	var seen, aware Links // by the merges that the split's author knew of, and by those too that knew of the split
+	for _, merge := range p.of(KindMerge) {
+		if split.knew(merge) {
+			seen.Add(merge)
+		}
+		if split.knew(merge) || merge.knew(split) || merge.byOutsider() || split.byOutsider() && merge.before(split) {
+			aware.Add(merge)
+		}
+	}
+	from, _ := split.Merged()
+	joins := func(links *Links, r *Record) bool { return links.Survivor(r.band()) == links.Survivor(KeyOf(from)) }
+	return func(r *Record) bool {
+		switch {
+		case !joins(&aware, r):
+			return true
+		case r.byOutsider():
+			return false
+		case split.before(r):
+			return !r.knew(split)
+		}
+		// An outside system names nothing that it had seen, and a phone lets old observations go.
+		letGo := Observation(r.Kind) && r.Position.Term != split.Position.Term
+		return joins(&seen, r) && !split.byOutsider() && !letGo && !split.knew(r)
+	}
 }
 
 // knew reports whether a record was written by someone who held another.
@@ -81,8 +112,9 @@ func (d doubt) unsorted() history {
 		from, into := split.Merged()
 		return d.holder.family.wearer(from) != d.holder || d.holder.family.wearer(into) != d.other
 	})
+	k := d.holder.passage().knowledge
 	return slices.DeleteFunc(d.records, func(r *Record) bool {
-		return r.refiled != "" || slices.ContainsFunc(splits, func(split *Record) bool { return split.knew(r) })
+		return r.refiled != "" || slices.ContainsFunc(splits, func(split *Record) bool { return r.before(split) && k.saw(split, r) })
 	})
 }
 

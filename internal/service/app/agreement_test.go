@@ -33,9 +33,15 @@ func stateOf(s clinic.Summary) []any {
 	return []any{s.Identity, s.Triage, s.Place, s.Allergies, s.Due, s.Discharged}
 }
 
+// factsOf has no id or time, in which two histories of the same writes differ.
+func factsOf(s clinic.Summary) []any {
+	return []any{s.Identity, s.Triage.Category, s.Place, len(s.Allergies), len(s.Due), s.Discharged}
+}
+
 func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
 	for seed := uint64(0); seed < 60 && !t.Failed(); seed++ {
 		a, ward := newOffline(t), clinictest.NewWard(seed)
+		stamped, twin := clinictest.New(), clinictest.NewWard(seed) // the same writes, as a server would have them
 		same := func(what string, got, want any) {
 			t.Helper()
 			if !reflect.DeepEqual(got, want) {
@@ -45,7 +51,9 @@ func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
 		chartOf := func(key string) Chart { return ask[Chart](a, "chart", fmt.Sprintf(`{"key":%q}`, key)) }
 		for range 3 {
 			for range 8 {
-				ward.Step(time.Now(), a.writeDrawn)
+				stamped.Now = time.Now()
+				ward.Step(stamped.Now, a.writeDrawn)
+				twin.Step(stamped.Now, func(keys, kind, body string) event.ID { return stamped.Write(1, keys, kind, "%s", body) })
 			}
 			var before []Chart
 			for _, key := range ward.Keys {
@@ -58,6 +66,8 @@ func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
 			for i, key := range ward.Keys {
 				chart := chartOf(key)
 				same(key+" before the restart", stateOf(before[i].Summary), stateOf(chart.Summary))
+				whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.Kin()}.Summary(key)
+				same(key+" with no server", factsOf(chart.Summary), factsOf(whole))
 				paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))
 				same(key+"'s paper", []any{paper.Orders, paper.Discharge != nil}, []any{chart.Orders, chart.Discharged != ""})
 				row := slices.IndexFunc(board, func(s clinic.Summary) bool { return slices.Contains(s.Keys, chart.Keys[0]) })

@@ -195,9 +195,23 @@ func (a *App) site() clinic.Site {
 		Staffed:     clinic.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
+		BootOrder:   a.bootOrder(),
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),
 	}
+}
+
+// bootOrder goes by the outbox, since boots are numbered at random and the clock may have been put back between two.
+// A boot whose writes have all left it came before the rest.
+func (a *App) bootOrder() func(boot uint64) int {
+	ranks := sync.OnceValue(func() map[uint64]int {
+		ranks := map[uint64]int{}
+		for i, w := range a.outbox() {
+			ranks[w.Event.ID.Boot] = i + 1
+		}
+		return ranks
+	})
+	return func(boot uint64) int { return ranks()[boot] }
 }
 
 func now() int64 { return time.Now().UnixMilli() }
