@@ -10,6 +10,8 @@
 
 **A wrong first design** went by that count alone. A blank replacement knows of none, so the operator would have been signed out in the middle of a rebuild. A sign-out that is news now spares a sign-in that is younger than it. Ages are compared, and not times, since a replacement's clock is often wrong.
 
+**What it broke.** A new site's first server has no roster until its first term, so it refused to invite before then. `TestSharesOverLoopback` showed that. Such a server now knows that it is the only one.
+
 **Tests.** `TestASlipAndASignInThatAnotherServerEndedStayDead`, `TestASignInToABlankServerOutlastsNewsOfOlderSignOuts`.
 
 **Cost.** One roster record for each slip at a site that has had two servers. `invite` there needs an open term, so a blank server that no phone has reached refuses it.

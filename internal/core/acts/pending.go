@@ -12,7 +12,7 @@ import (
 // Pending describes the acts that are not yet known to be safe. It is told which entries are waiting for copies.
 func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans) []string {
 	if d.history.Roster.Closed() {
-		return []string{} // no phone will be left to hold them
+		return d.pendingClose(witnesses) // no phone will be left to hold the others
 	}
 	acts := d.history.Roster.Acts()
 	records := make([]event.Span, len(acts))

@@ -46,6 +46,7 @@ type Ledger struct {
 	stamps       *order.Index
 	versions     []uint64 // of each chart, by number; zero while it has no entries
 	open         *openTerm
+	unfiled      int // the bytes of stamped entries that are only in memory
 
 	undecoded      map[event.Span]*work
 	queue          []event.Span // pages with work that has not started
@@ -101,6 +102,9 @@ func (l *Ledger) install(d *draft) {
 	old := l.decodedPages[s.page]
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		d.eachStamp(l.stamps)
+	}
+	if old != nil {
+		l.unfiled -= old.stampedBytes
 	}
 	for _, f := range old.files() {
 		l.retired = append(l.retired, retiredFile{f.name, l.now})

@@ -118,3 +118,16 @@ func TestAPagesNamesCountTowardsItsBytes(t *testing.T) {
 		t.Errorf("the page has %d bytes", bytes)
 	}
 }
+
+func TestALedgerIsOverfullUntilItsPagesAreFiled(t *testing.T) {
+	f := newFixture(t, 0)
+	body := []byte(`"` + strings.Repeat("A", 20<<20) + `"`)
+	for n := range uint32(8) {
+		f.OpenTerm(event.NewTerm(1+n, 0).WithPageSize(smallPage))
+		f.Stamp(event.Event{ID: event.ID{Phone: 1, Boot: 1, Counter: 1 + n}, Kind: "scan", Entities: []event.Entity{patient(0)}, Body: body}, 0, false)
+	}
+	before := f.Overfull()
+	if f.work(); !before || f.Overfull() {
+		t.Errorf("overfull before its jobs: %v; after: %v", before, f.Overfull())
+	}
+}

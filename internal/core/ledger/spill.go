@@ -6,6 +6,9 @@ import "slices"
 // only large bodies is never made into one.
 const mostUnfiled = 32 << 20
 
+// Overfull reports whether stamping has run far ahead of the spilling of its pages.
+func (l *Ledger) Overfull() bool { return l.unfiled > 4*mostUnfiled }
+
 // Spill frees memory: it has finished pages written to the file cache, apart from the newest so many entries, and the
 // newest mostUnfiled bytes. It leaves those that the disk has refused.
 func (l *Ledger) Spill(keep int) {

@@ -73,6 +73,7 @@ func (l *Ledger) Stamp(e event.Event, seconds int64, essential bool) event.Posit
 	s.essential = s.known
 	s.heldCount = len(s.entries)
 	t.bytes += weightOf(&e)
+	l.unfiled += weightOf(&e)
 	s.stampedBytes = t.bytes
 	if t.last.Seq == page.To {
 		t.bytes = 0

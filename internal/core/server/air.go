@@ -65,12 +65,17 @@ func (s *Server) pump() {
 	for lane := range delivery.LaneCount {
 		s.startDeliveries(lane)
 	}
-	if s.cfg.Rehearsal != nil && s.cfg.Rehearsal.Yields() {
+	if s.cfg.Rehearsal != nil && s.cfg.Rehearsal.Yields() || s.ahead() {
 		return
 	}
 	// Periodic copies wait for a rebuild to end, and for its backlog to be safe.
 	hold := s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && s.air.transfers.Downloads(transfer.Bulk) > 0
 	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: historyWeights[s.rebuild.planner.Stage()], HoldRoutine: hold})
+}
+
+// ahead reports whether the air has outrun the disk. What comes in waits in memory, so no more is asked for.
+func (s *Server) ahead() bool {
+	return s.cfg.DiskBehind != nil && s.cfg.DiskBehind() || s.ledger.Overfull()
 }
 
 // noteSent tells the transfers of messages that are about to take airtime.

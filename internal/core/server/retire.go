@@ -18,8 +18,8 @@ func (s *Server) releaseLeavers() {
 		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(archived)) > 0 || s.working() {
 			continue
 		}
-		// The phone holds the roster too.
-		if pending, _ := s.Unsettled(); len(pending) > 0 {
+		// The phone holds the roster too, which only matters while others are to stay.
+		if pending, _ := s.Unsettled(); len(pending) > 0 && !s.roster.Closed() {
 			return
 		}
 		bodies := h.Holdings.Whole.Union(h.Holdings.Sliced).Union(h.Shares.Spans())

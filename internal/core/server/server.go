@@ -47,6 +47,8 @@ type Config struct {
 	// HandoverKey goes on a roster that has none, so that phones can save files for the site's servers.
 	HandoverKey string
 	Rehearsal   *Rehearsal // set only for the blank server of one
+	// DiskBehind, if set, reports whether too much has been put in the store that is not yet synced.
+	DiskBehind func() bool
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
 }

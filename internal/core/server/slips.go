@@ -28,7 +28,7 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 		return wire.Invitation{}, err
 	}
 	// Only the server that made a slip knows of it, so another's can be ended only by its name.
-	if !s.roster.OnlyServer(s.cfg.Identity.Cert.Key) {
+	if !s.cfg.New && !s.roster.OnlyServer(s.cfg.Identity.Cert.Key) {
 		if err := s.announce(roster.Change{Cancel: &roster.Cancellation{Name: name}}); err != nil {
 			return wire.Invitation{}, err
 		}

@@ -14,11 +14,26 @@ type watchedStore struct {
 	store.Store
 	began  atomic.Pointer[time.Time] // of the sync under way, if there is one
 	failed atomic.Pointer[error]
+	queued atomic.Int64 // the bytes that have been put and not synced
 }
+
+// mostQueued is how many bytes may wait in memory for the disk before the server stops asking phones for more.
+const mostQueued = 48 << 20
+
+func (s *watchedStore) Put(key string, value []byte) {
+	s.Store.Put(key, value)
+	s.queued.Add(int64(len(value)))
+}
+
+func (s *watchedStore) behind() bool { return s.queued.Load() > mostQueued }
 
 func (s *watchedStore) Sync() error {
 	s.began.Store(new(time.Now()))
+	queued := s.queued.Load()
 	err := s.Store.Sync()
+	if err == nil {
+		s.queued.Add(-queued)
+	}
 	s.failed.Store(&err)
 	s.began.Store(nil)
 	return err

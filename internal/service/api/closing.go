@@ -100,11 +100,7 @@ func (a *api) closeMission(w http.ResponseWriter, r *http.Request) error {
 	if checked == nil {
 		return reply.Errorf(http.StatusConflict, "no archive has been read back and checked; do that first")
 	}
-	if err := a.change(r, func(s *server.Server) error { return s.CloseMission(checked.positions) }); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	return a.act(w, r, func(s *server.Server) error { return s.CloseMission(checked.positions) })
 }
 
 // A steadyReader takes a body of any length, and cuts off only a sender who has stalled.

@@ -613,6 +613,7 @@ paths:
       requestBody: { $ref: "#/components/requestBodies/Kit" }
       responses:
         "204": { description: The status lists each phone as retired once it has }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
   /write-offs:

@@ -85,7 +85,7 @@ func (p *post) found(k *kit.Kit) error {
 		return err
 	}
 	var tokens bytes.Buffer
-	cfg := server.Config{Identity: f.Identity.Server, Addresses: []string{history.URL(0)}, Random: &tokens}
+	cfg := server.Config{Identity: f.Identity.Server, New: f.New(), Addresses: []string{history.URL(0)}, Random: &tokens}
 	s, err := server.Open(f.Store, f.FileCache, cfg, clock.System()())
 	for n := 0; n < p.site.Phones.Count && err == nil; n++ {
 		token := p.site.Invitation(k.Site(), n).Token
