@@ -139,7 +139,7 @@ func (p *Phone) learn(entries []event.Entry) {
 	adopted := map[event.Entity]bool{}
 	for i := range entries {
 		e := &entries[i]
-		author, _ := p.roster.Member(e.ID.Phone)
+		author := p.roster.Author(e.ID.Phone)
 		for j, entity := range e.Entities {
 			if adopted[entity] || !p.cfg.Scope(e, j, author, self) {
 				continue

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,7 @@ type Snapshot struct {
 	known      event.Spans
 	writtenOff event.Spans
 	members    map[event.PhoneID]roster.Member
+	former     map[event.PhoneID]string
 	absent     []Absentee
 	zone       string
 	classes    string
@@ -52,6 +54,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		known:      h.Ledger.Known(),
 		writtenOff: h.Roster.WrittenOff(),
 		members:    map[event.PhoneID]roster.Member{},
+		former:     h.Roster.FormerWards(),
 		absent:     absent,
 		classes:    h.Roster.Setting(roster.SettingDrugClasses),
 		zone:       h.Roster.Setting(roster.SettingZone),
@@ -103,11 +106,14 @@ func (s *Snapshot) Zone() string { return s.zone }
 // DrugClasses is the site's table for warnings of allergy, or empty if it has set none.
 func (s *Snapshot) DrugClasses() string { return s.classes }
 
+// AfterRevocation ends the name of an event's author, if the event came in after that phone was revoked.
+const AfterRevocation = " (after it was revoked)"
+
 // Author is the name of the phone that wrote an event, flagged if the event came in after that phone was revoked.
 func (s *Snapshot) Author(id event.ID) string {
 	name := nameOf(s.members[id.Phone], id.Phone)
 	if _, flagged := slices.BinarySearchFunc(s.intruded, id, event.ID.Compare); flagged {
-		return name + " (after it was revoked)"
+		return name + AfterRevocation
 	}
 	return name
 }
@@ -123,7 +129,9 @@ func nameOf(m roster.Member, phone event.PhoneID) string {
 }
 
 // Ward is the ward of the phone that wrote an event.
-func (s *Snapshot) Ward(id event.ID) string { return s.members[id.Phone].FirstWard }
+func (s *Snapshot) Ward(id event.ID) string {
+	return cmp.Or(s.members[id.Phone].FirstWard, s.former[id.Phone])
+}
 
 // Wards are those that have a phone, each once and in order.
 func (s *Snapshot) Wards() []string { return roster.Wards(maps.Values(s.members)) }

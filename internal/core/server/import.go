@@ -2,8 +2,12 @@ package server
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 // Import stamps an event of a former site under its own id, and has it copied to phones. An event that is
@@ -27,6 +31,31 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	s.writes.replicator.Await(placed)
 	s.writes.replicator.Defer(placed)
 	return at, nil
+}
+
+// ImportInNewTerm has the next imported events stamped in another term. It returns ErrNotStamping until the clock has
+// reached that term's number.
+func (s *Server) ImportInNewTerm() error {
+	if s.terms.Open() == 0 || s.terms.JustOpened() {
+		return ErrNotStamping
+	}
+	s.openTerm()
+	return nil
+}
+
+// ImportWards records the wards of a former site's phones, since a patient whose records name none is in their author's.
+func (s *Server) ImportWards(wards []roster.Assignment) error {
+	wards = slices.DeleteFunc(slices.Clone(wards), func(a roster.Assignment) bool {
+		author := s.roster.Author(a.Line)
+		return author.Line != 0 || author.FirstWard != ""
+	})
+	switch {
+	case len(wards) == 0:
+		return nil
+	case !s.terms.HasRoom(len(pack.Record(wards))):
+		return fmt.Errorf("the roster has no room for the wards of %d more phones", len(wards))
+	}
+	return s.announce(roster.Change{Former: wards})
 }
 
 // ImportForReview holds for review an event that a former site had kept out of its history.

@@ -88,6 +88,9 @@ func (t *Terms) Last() event.Term { return t.last }
 // Age is how long ago the last term was opened.
 func (t *Terms) Age() time.Duration { return t.now() - t.openedAt }
 
+// JustOpened reports whether another term, if opened now, could be numbered ahead of the clock.
+func (t *Terms) JustOpened() bool { return t.Age() < termEvery }
+
 // SinceRoster is how long the server has had a roster.
 func (t *Terms) SinceRoster() time.Duration { return t.now() - t.listening }
 

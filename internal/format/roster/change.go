@@ -32,6 +32,8 @@ type Change struct {
 	Standby  *Standby      `cbor:"27,keyasint,omitempty"`
 	Close    *Closing      `cbor:"50,keyasint,omitempty"`
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
+	// Former gives the first wards of another site's phones, whose events have been imported.
+	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.

@@ -14,6 +14,7 @@ type state struct {
 	byLine     map[event.PhoneID]int
 	byName     map[string]int
 	clones     []Clone
+	former     map[event.PhoneID]string // the wards of imported events' authors
 	addresses  []string
 	standbys   []Standby
 	servers    []Sighting
@@ -100,6 +101,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.dismissed = r.dismissed.Union(c.Dismiss)
 	case len(c.Salvaged) > 0:
 		r.salvaged = r.salvaged.Union(c.Salvaged)
+	case len(c.Former) > 0:
+		r.noteFormer(c.Former)
 	case c.Retire != 0:
 		if i, ok := r.byLine[c.Retire]; ok {
 			r.members[i].Retiring = true

@@ -846,6 +846,7 @@ components:
             position: { type: string }
             time: { type: integer, format: int64, description: The author's clock. }
             stamped: { type: integer, format: int64, description: The server's clock. }
+            author_ward: { type: string, description: The ward in which its phone was enrolled. }
             seen: { $ref: "#/components/schemas/Object" }
 
     Record:

@@ -184,7 +184,7 @@ func (a *App) site() clinic.Site {
 	member := func(id event.ID) roster.Member {
 		m, ok := members[id.Phone]
 		if !ok {
-			a.host.Do(func(p *phone.Phone, _ clock.Now) { m, _ = p.Roster().Member(id.Phone) })
+			a.host.Do(func(p *phone.Phone, _ clock.Now) { m = p.Roster().Author(id.Phone) })
 			members[id.Phone] = m
 		}
 		return m

@@ -10,12 +10,12 @@ import (
 
 // writeLines builds each line by hand, because encoding/json would strip the white space from a body.
 func writeLines(w io.Writer, src Source, _ Standing) error {
-	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID)) }
+	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID), src.Ward(e.ID)) }
 	return writeAll(w, src, func([]*event.Entry) (encoder, error) { return encode, nil })
 }
 
 // AppendLine adds one line of a JSON Lines export, which can be read back as a write.
-func AppendLine(b []byte, e *event.Entry, author string) []byte {
+func AppendLine(b []byte, e *event.Entry, author, ward string) []byte {
 	b = jsontext.AppendEntity(append(b, '{'), e.Entities[0])
 	if also := e.Entities[1:]; len(also) > 0 {
 		b = jsontext.AppendEntities(append(b, `,"also":`...), also)
@@ -28,6 +28,9 @@ func AppendLine(b []byte, e *event.Entry, author string) []byte {
 	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
 	b = appendSeen(append(b, `,"seen":`...), e.Seen)
 	b = strconv.AppendInt(append(b, `,"stamped":`...), e.Stamped*1000, 10)
+	if ward != "" {
+		b = jsontext.AppendString(append(b, `,"author_ward":`...), ward)
+	}
 	return append(b, "}\n"...)
 }
 

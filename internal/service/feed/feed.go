@@ -22,6 +22,7 @@ const batchBytes = 4 << 20
 type Source interface {
 	HeldExcept(skip event.Spans) iter.Seq2[*event.Entry, error]
 	Author(event.ID) string
+	Ward(event.ID) string
 }
 
 // A Batch is the next events for one reader.
@@ -47,7 +48,7 @@ func Next(src Source, given event.Spans, limit int) (Batch, error) {
 			batch.More = true
 			break
 		}
-		line := bytes.TrimSpace(export.AppendLine(nil, e, src.Author(e.ID)))
+		line := bytes.TrimSpace(export.AppendLine(nil, e, src.Author(e.ID), src.Ward(e.ID)))
 		batch.Changes = append(batch.Changes, line)
 		size += len(line)
 		added = added.Extend(e.Position.Span())

@@ -18,6 +18,7 @@ import (
 type held []*event.Entry
 
 func (held) Author(event.ID) string { return "phone" }
+func (held) Ward(event.ID) string   { return "phone" }
 
 func (h held) HeldExcept(skip event.Spans) iter.Seq2[*event.Entry, error] {
 	return func(yield func(*event.Entry, error) bool) {

@@ -39,3 +39,24 @@ func TestARevokedServersRunsAreExportedForReviewAndNotCalledForged(t *testing.T)
 		t.Errorf("%+v, and lines for review: %v", history.Report, forReview)
 	}
 }
+
+func TestWhatAPhoneWroteAfterItsRevocationIsFlaggedInTheExport(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal")
+	before, after := site.Write(0, "before"), site.Write(0, "after")
+	page := site.Stamp(before, after)
+	site.Change(roster.Change{Revoke: before.ID.Phone, Bounded: true, Stamped: event.Spans{page.Seal.Span().First().Span()}})
+
+	var pool Pool
+	must(t, pool.Add(phoneOf(site, 0, nil, page)))
+	history, err := pool.Merge()
+	var out bytes.Buffer
+	must(t, errors.Join(err, history.WriteLines(&out)))
+	var flagged []bool
+	for line, err := range Lines(&out) {
+		must(t, err)
+		flagged = append(flagged, line.Flagged)
+	}
+	if !slices.Equal(flagged, []bool{false, true}) {
+		t.Errorf("lines that are flagged: %v", flagged)
+	}
+}

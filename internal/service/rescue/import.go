@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 )
@@ -29,7 +30,7 @@ type Site interface {
 // Import stamps the events of an export in order, and returns how many there were once every one is safe.
 // It gives up when none has become safe for as long as its patience. Running it again imports nothing twice.
 func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
-	im := importer{site: site, patience: patience}
+	im := importer{site: site, patience: patience, wards: survey.Wards}
 	if err := im.checkPhones(ctx); err != nil {
 		return 0, err
 	}
@@ -60,6 +61,8 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 type importer struct {
 	site     Site
 	patience time.Duration
+	wards    []roster.Assignment // until the roster has them
+	term     event.Term          // of the last line, in the old site
 	places   places
 	events   int
 	unsafe   event.Spans
@@ -101,17 +104,29 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 // place returns the lines that the server did not take.
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	own := func(term event.Term) bool { return isOwnTerm(s, term) }
+	if err := s.ImportWards(im.wards); err != nil {
+		return batch, err
+	}
+	im.wards = nil
 	for i, line := range batch {
-		if !s.Has(line.ID) {
+		isNew := !s.Has(line.ID)
+		if isNew {
 			line.Seen.All = im.places.restate(line, line.seen.All, own)
 			line.Seen.Essential = im.places.restate(line, line.seen.Essential, own)
 		}
-		if line.ForReview {
+		if line.ForReview || line.Flagged && isNew {
 			if err := s.ImportForReview(line.Event); err != nil {
 				return batch[i:], err
 			}
 			continue
 		}
+		// A chart tells by their terms which records were written without those of an earlier server.
+		if term := line.Position.Term; isNew && im.term != 0 && term != im.term && !own(term) && !line.seenAll {
+			if err := s.ImportInNewTerm(); err != nil {
+				return batch[i:], err
+			}
+		}
+		im.term = line.Position.Term
 		at, err := s.Import(line.Event, line.Stamped)
 		if err != nil {
 			return batch[i:], err

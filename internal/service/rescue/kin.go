@@ -11,6 +11,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 )
@@ -23,6 +24,7 @@ type Survey struct {
 	Events    int
 	ForReview int // of those
 	Authors   []event.PhoneID
+	Wards     []roster.Assignment // of those that had one
 	// Wristbands are by clinic.KeyOf. They go under the name that 0.5.0 has for another form, so that a server or a
 	// command of that release refuses the survey, where it would otherwise see no patients to check.
 	Wristbands map[string]*Wristband `json:"Patients"`
@@ -52,12 +54,15 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			return Survey{}, err
 		}
 		survey.Events++
-		if line.ForReview {
+		if line.ForReview || line.Flagged {
 			survey.ForReview++
 		}
 		if !authors[line.ID.Phone] {
 			authors[line.ID.Phone] = true
 			survey.Authors = append(survey.Authors, line.ID.Phone)
+			if line.Ward != "" {
+				survey.Wards = append(survey.Wards, roster.Assignment{Line: line.ID.Phone, Ward: line.Ward})
+			}
 		}
 		for _, entity := range line.Entities {
 			if clinic.TypeOf(entity) == clinic.PatientType {

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
@@ -26,8 +28,11 @@ func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
 	write := func(e *event.Entry, end string) error {
-		author, _ := h.roster.Member(e.ID.Phone)
-		line = export.AppendLine(line[:0], e, author.Name)
+		author := h.roster.Author(e.ID.Phone)
+		if author.Revoked && !h.roster.Reviewed()[e.ID] && len(author.Untrusted(event.Spans{e.Position.Span()})) > 0 {
+			author.Name += report.AfterRevocation
+		}
+		line = export.AppendLine(line[:0], e, author.Name, author.FirstWard)
 		line = append(bytes.TrimSuffix(line, []byte("}\n")), end...)
 		_, err := out.Write(line)
 		return err
@@ -46,7 +51,11 @@ type Line struct {
 	Stamped  int64 // in Unix seconds; zero if no server stamped it, or the export does not say
 	// ForReview is set if a revoked server stamped it. The new site keeps it out of the history too.
 	ForReview bool
-	seen      seen
+	// Flagged is set if its phone had been revoked, and no operator has accepted it.
+	Flagged bool
+	Ward    string // its author's first
+	seen    seen
+	seenAll bool // the export does not say what was seen
 }
 
 // Lines reads an export in JSON Lines. It ends with an error that names the first line that is not from one.
@@ -79,6 +88,8 @@ func parseLine(raw lines.Line) (Line, error) {
 		Stamped   int64
 		Seen      *seen
 		ForReview bool `json:"for_review"`
+		Author    string
+		Ward      string `json:"author_ward"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(raw.Text, []byte("\ufeff")), &in); err != nil {
 		return Line{}, err
@@ -89,6 +100,9 @@ func parseLine(raw lines.Line) (Line, error) {
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
 	line.Stamped = in.Stamped / 1000
 	line.ForReview = in.ForReview
+	line.Flagged = strings.HasSuffix(in.Author, report.AfterRevocation)
+	line.Ward = in.Ward
 	line.seen = *cmp.Or(in.Seen, &seen{All: everything})
+	line.seenAll = in.Seen == nil
 	return line, line.Check()
 }

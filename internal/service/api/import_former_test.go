@@ -1,0 +1,56 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/rescue"
+)
+
+// formerLine is a line of another site's export. Its author had seen nothing.
+func formerLine(phone, term, seq int, kind, body, more string) string {
+	now := time.Now().Unix() * 1000
+	return fmt.Sprintf(`{"type":"patient","key":"P-1","kind":%q,"body":%s,"id":"%08x-000000000001-%d","position":"%d.c66939bd:%d","time":%d,"stamped":%[7]d,"seen":{}%s}`+"\n",
+		kind, body, phone, seq, term, seq, now, more)
+}
+
+func (s *site) importLines(lines ...string) {
+	export := strings.Join(lines, "")
+	survey := must(rescue.SurveyOf(strings.NewReader(export)))
+	must(rescue.Import(s.t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute))
+}
+
+func TestAnImportedPatientStaysInTheWardOfWhoeverRegisteredThem(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(formerLine(7, 1, 1, "register", `{"name":"Amal"}`, `,"author_ward":"North"`))
+	s.stop()
+	s.replace()
+	s.await(v1+"charts/patient/P-1", fields{"patient.place.ward": "North"})
+	if export := s.do(request{path: v1 + "export"}).Body.String(); !strings.Contains(export, `"author_ward":"North"`) {
+		t.Errorf("the next export is %s", export)
+	}
+}
+
+func TestWhatARevokedPhoneHandedInStillAwaitsReviewAfterAnImport(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(
+		formerLine(7, 1, 1, "register", `{"name":"Amal"}`, `,"author":"bea"`),
+		formerLine(8, 1, 2, "discharge", `{}`, `,"author":"chen (after it was revoked)"`),
+	)
+	s.await(v1+"status", fields{"events": "1", "for_review": "1"})
+}
+
+func TestAnAllergyThatAnotherServersDoseMissedIsStillLateAfterAnImport(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(
+		formerLine(7, 1, 1, "allergy", `{"substance":"latex"}`, ""),
+		formerLine(8, 9, 1, "drug_dose", `{"drug":"morphine"}`, ""),
+	)
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"patient.alerts.0.kind": "late"})
+}
