@@ -17,6 +17,8 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 		return errors.New("that kit belongs to another site")
 	case key == s.cfg.Identity.Cert.Key:
 		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
+	case s.roster.ServerRevoked(key):
+		return nil // revocations are united, so another would make valid whatever a thief has got onto the roster since
 	case s.rebuilding():
 		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
 	}

@@ -162,3 +162,17 @@ func TestAPhoneThatIsRevokedDuringARebuildGetsNoLaterWriteInUnflagged(t *testing
 		t.Errorf("under review: %v", listed)
 	}
 }
+
+func TestRevokingAServerAgainLetsNoneOfItsVoidActsIn(t *testing.T) {
+	var thief trust.Key
+	s, night, _, last := shifts(t, func(s *site) {
+		thief = s.cfg.Identity.Cert.Key
+		check(t, s.server.RecordToken(roster.Token{Hash: event.Hash{2}, Name: "thief"}))
+	})
+	s.wake(append(night, last)...)
+	check(t, s.server.RevokeServer(s.root, thief))
+	s.expectHeldActs("the token thief")
+	if _, honoured := s.server.Roster().Token(event.Hash{2}); honoured {
+		t.Error("the thief's token is honoured")
+	}
+}
