@@ -46,6 +46,8 @@ type Sources map[Key]Source
 type Sealer struct {
 	// Hasty leaves fresh runs uncompressed.
 	Hasty bool
+	// PartBytes is as in run.Signer.
+	PartBytes int
 
 	history *history.History
 	clients *clients.Table
@@ -60,7 +62,7 @@ func NewSealer(h *history.History, table *clients.Table, secret trust.Secret) *S
 // Signer seals in the open term. It leaves large bodies in their pages where there is no custody, since only syncs
 // then make copies.
 func (s *Sealer) Signer() run.Signer {
-	return run.Signer{Term: s.history.Term(), Secret: s.secret, HoldsApart: !s.clients.NoCustody}
+	return run.Signer{Term: s.history.Term(), Secret: s.secret, HoldsApart: !s.clients.NoCustody, PartBytes: s.PartBytes}
 }
 
 // Sealed is a source of fresh runs over a span of known entries within one page.

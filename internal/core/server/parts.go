@@ -170,6 +170,7 @@ func (s *Server) loadAir() {
 	a.transfers = transfer.New(carrier{s})
 	a.lanes = delivery.NewLanes(courier{s}, s.clock, a.transfers, s.history, s.cfg.Workers)
 	a.sealer = delivery.NewSealer(s.history, s.clients, s.cfg.Identity.Secret)
+	a.sealer.PartBytes = s.cfg.PartBytes
 }
 
 func (s *Server) loadWrites() {

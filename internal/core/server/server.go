@@ -37,6 +37,7 @@ type Config struct {
 	New        bool // the site has just been made, so the first term needs no roster
 	Addresses  []string
 	PageSize   int // rounded down to a power of two
+	PartBytes  int // of bodies, at which a page is sealed in parts; by default 8 MiB
 	NoCustody  bool
 	Essential  []string      // the kinds whose bodies a rebuild fetches first
 	Care       census.Care   // which charts are in use; without it, phones get no list of them

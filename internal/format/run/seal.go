@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/format/codec"
@@ -21,6 +22,8 @@ type Signer struct {
 	Secret trust.Secret
 	// HoldsApart has SealAll make a run of each large body, and leave those out of pages.
 	HoldsApart bool
+	// PartBytes is how many bytes of bodies end a part of a page. Zero is half of MaxBodies.
+	PartBytes int
 }
 
 // Seal makes a run of consecutive entries of one page, with the given parts sealed.
@@ -86,7 +89,7 @@ func (s Signer) SealAll(entries []event.Entry, parts Parts, effort codec.Effort)
 
 // nextRun is how many of some entries the next run is of, and how many of their bodies are held apart.
 func (s Signer) nextRun(entries []event.Entry, parts Parts) (n, large int) {
-	most := MaxBodies / 2
+	most := cmp.Or(s.PartBytes, MaxBodies/2)
 	if parts == Whole {
 		most = looseBodies
 	}

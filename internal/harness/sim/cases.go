@@ -21,6 +21,8 @@ const (
 	LargeCoded      Case = "a large body was coded"
 	CrowdedOut      Case = "a large body had no room"
 	StaffReplaced   Case = "the whole staff was replaced"
+	FileReceived    Case = "a server took in a handover file"
+	AllKept         Case = "a phone that keeps everything was held to that"
 	ActOutlived     Case = "an operator's act was demanded of a later server"
 
 	CheckpointMatched  Case = "a history matched an earlier checkpoint"
@@ -31,7 +33,7 @@ const (
 // Cases lists them.
 var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
-	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, ActOutlived,
+	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	CheckpointMatched, CheckpointExcepted, AbsencesCounted,
 }
 

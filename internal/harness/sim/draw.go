@@ -43,7 +43,7 @@ func Draw(seed uint64) string {
 		}
 		a.pause()
 	}
-	return a.story.String()
+	return vary(a.story.String(), seed)
 }
 
 // deal takes one in so many of some faults, each up to three times.

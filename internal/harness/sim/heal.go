@@ -39,7 +39,13 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.nothingLeftOver); err != nil {
 		return err
 	}
-	return w.rebuildAgain()
+	if err := w.atRest(); err != nil {
+		return err
+	}
+	if err := w.rebuildAgain(); err != nil || !w.reached[PageCoded] {
+		return err
+	}
+	return w.rebuildFromFiles()
 }
 
 func (w *World) endFaults() {
@@ -74,7 +80,7 @@ func (w *World) operate() (*leader, error) {
 		return nil, fmt.Errorf("%w: no server is stamping", check.ErrWaited)
 	}
 	lines := map[event.PhoneID]bool{}
-	keepers := 0
+	enrolments := map[event.PhoneID]bool{} // that can keep copies, on whichever line
 	for _, d := range w.living() {
 		line := d.app.engine.Status().Self.Line
 		member, listed := chief.core.Roster().Member(d.id)
@@ -86,13 +92,13 @@ func (w *World) operate() (*leader, error) {
 		if line == 0 {
 			line = d.id
 		}
-		if !lines[line] && line == d.id && !member.Revoked && !member.Retiring {
-			keepers++
+		if !member.Revoked && !member.Retiring {
+			enrolments[d.id] = true
 		}
 		lines[line] = true
 	}
 	w.confirmIfAsked(chief)
-	for ; keepers < event.SafeCopies; keepers++ {
+	for keepers := len(enrolments); keepers < event.SafeCopies; keepers++ {
 		w.join(len(w.phones)).override = true
 		w.onWord = true
 	}

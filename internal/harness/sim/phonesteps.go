@@ -41,6 +41,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	scenario.PhoneRestored:       (*device).restore,
 	scenario.PhoneCorrupted:      func(d *device, l line) { d.harm(); d.disk.corrupt(l) },
 	"phone_roster_rots":          func(d *device, _ line) { d.harm(); d.disk.rotRoster(); d.cutPower() },
+	"phone_sends_file":           (*device).sendFileToChief,
 	"phone_reads_fail":           func(d *device, l line) { d.disk.failReads(l) },
 	"phone_budget_cut":           (*device).cutBudget,
 	"phone_forges":               (*device).forge,

@@ -55,6 +55,7 @@ type settings struct {
 	founders, wards      int
 	entities, pageSize   int
 	spellings            int // of each patient
+	partBytes            int
 	noCustody            bool
 	syncPeriod           time.Duration
 	latency, fsync, work time.Duration // the longest that a message, a sync and a job take
@@ -66,7 +67,7 @@ func settingsOf(l line) settings {
 		entities: l.number("patients", 6), pageSize: l.number("page", 8), noCustody: l.options["custody"] == "off",
 		spellings:  l.number("spellings", 1),
 		syncPeriod: l.duration("sync", 10*time.Second), latency: l.duration("latency", 10*time.Millisecond),
-		fsync: l.duration("fsync", 5*time.Millisecond), work: l.duration("work", 5*time.Millisecond),
+		fsync: l.duration("fsync", 5*time.Millisecond), work: l.duration("work", 5*time.Millisecond), partBytes: l.number("part", 0),
 	}
 }
 

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+)
+
+// This file has what a site must come to with no fault, room for everything, and nobody prompting it.
+
+// atRest demands that retirements end, that phones which keep all have all, and that writes name what their authors hold.
+func (w *World) atRest() error {
+	limit := patience + w.scrubRound()
+	if err := w.waitFor(limit, w.retired); err != nil {
+		return err
+	}
+	if err := w.waitFor(limit, w.keptAll); err != nil {
+		return err
+	}
+	return w.probeSeen()
+}
+
+// retired checks that no phone is still retiring. One that names missing entries rightly waits until the operator has
+// written those off, and one with shares of them for ever, since a late phone could make those enough.
+func (w *World) retired() error {
+	chief, err := w.operate()
+	if err != nil || w.noCustody && w.choosy || w.hasForgottenTerm(chief) {
+		return err // nothing makes such phones keep a copy, and none would take those entries
+	}
+	for _, d := range w.members(chief) {
+		coded := d.app.engine.Shares().Holdings().Spans()
+		if m, _ := chief.core.Roster().Member(d.id); !m.Retiring || chief.core.CountHeld(coded) < coded.Len() {
+			continue
+		}
+		if chief.committed().Status().State == server.Gaps {
+			w.writeOffGaps(line{})
+		}
+		return fmt.Errorf("%w: %s is still retiring", check.ErrWaited, d.name)
+	}
+	return nil
+}
+
+// keptAll checks that each phone which is to keep everything could rebuild the site alone.
+func (w *World) keptAll() error {
+	chief, err := w.operate()
+	if err != nil {
+		return err
+	}
+	history, err := historyOf(chief.committed().Snapshot())
+	if err != nil {
+		return err
+	}
+	history = slices.DeleteFunc(history, func(e event.Entry) bool { return w.forgotten(e.Position.Term) })
+	for _, d := range w.members(chief) {
+		if d.cfg.KeepAll && d.cfg.MaxAge == 0 && d.cfg.Scope == nil && !d.disk.truth.Forges {
+			w.reach(AllKept)
+			err = errors.Join(err, d.disk.truth.HasAll(history))
+		}
+	}
+	return err
+}
+
+// probeSeen has each phone sync, and then write. The write must name all that the phone holds of its chart in this term.
+// A keeper may hold scraps that its next sync has yet to join to the rest, so one that falls short has two more tries.
+func (w *World) probeSeen() (err error) {
+	chief := w.chief()
+	probed := slices.DeleteFunc(w.members(chief), func(d *device) bool { return d.cfg.Scope != nil })
+	for try := 0; try < 3 && len(probed) > 0; try++ {
+		for _, d := range w.living() {
+			d.app.engine.Sync(w.clock(d.offset))
+		}
+		w.wait(2*w.syncPeriod + w.fsync)
+		err = nil
+		probed = slices.DeleteFunc(probed, func(d *device) bool {
+			before := d.written
+			d.write(w.compose(20))
+			if d.written == before || len(d.disk.touched) > 0 { // the record has yet to hear what it has just dropped
+				return true
+			}
+			short := d.disk.truth.NamesWhatItHolds(chief.term)
+			err = errors.Join(err, short)
+			return short == nil
+		})
+	}
+	w.wait(w.work + w.fsync + tickEvery)
+	return errors.Join(err, w.waitFor(patience, w.quiet))
+}
