@@ -14,6 +14,7 @@ type recall struct {
 	searched   map[string]bool // by the item's key
 	found      map[subject][]event.Position
 	namedLarge map[string][]namedLarge // by the item's key
+	synced     event.Spans             // the positions that the phone had in an index when its last sync ended
 }
 
 // A subject is one entity's entries of one of the groups of kinds in Config.Recalls.
@@ -26,8 +27,8 @@ func (p *Phone) groupOf(kind string) int {
 	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
 }
 
-// recalled gives the entries of a write's subjects that lie before the stretches which every write names, the newest
-// first. They are of older terms, or on the far side of a page that the phone lacks.
+// recalled gives the entries of a write's subjects that lie outside the stretches which every write names, the newest
+// first. They are of older terms, or on the far side of something that the phone lacks and a sync has not brought.
 func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	group := p.groupOf(w.Kind)
 	if group < 0 {
@@ -35,7 +36,10 @@ func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 	}
 	named := p.mainStretches(p.runStore.Holdings().Whole)
 	for _, it := range p.runStore.Items() {
-		if !p.recall.searched[it.Key] && it.Parts.Has(run.Essential) && behind(named, it.Span) {
+		if p.recall.searched[it.Key] || it.Parts&(run.Essential|run.Sliced) == 0 || named.Covers(it.Span) {
+			continue
+		}
+		if behind(named, it.Span) || p.recall.synced.Covers(it.Span) {
 			p.search(it)
 		}
 	}
@@ -47,7 +51,7 @@ func (p *Phone) recalled(w event.Write) (positions []event.Position) {
 }
 
 // behind reports whether a span comes before the stretch of its own term, or its term has none and a later one has.
-// What follows a term's stretch is scraps of the tail, which the next sync joins to it.
+// What follows a term's stretch is mostly scraps of the tail, which the next sync joins to it.
 func behind(stretches event.Spans, s event.Span) bool {
 	for _, stretch := range stretches {
 		if stretch.Term >= s.Term {
@@ -62,12 +66,16 @@ func (p *Phone) search(it runstore.Item) {
 	if err != nil {
 		return
 	}
-	entries, _ := new(r.Only(run.Index)).Open() // what cannot be read is not named
+	if r.Slice == nil { // only a slice must be opened to tell which bodies it has
+		r = r.Only(run.Index)
+	}
+	entries, _ := r.Open() // what cannot be read is not named
 	omitted := it.Omitted()
 	p.recall.searched[it.Key] = true
 	for i := range entries {
 		e := &entries[i]
-		if group := p.groupOf(e.Kind); group >= 0 && (e.Essential || it.Parts.Has(run.Whole)) && !omitted.Has(e.Position) {
+		held := e.Body != nil || e.Essential && it.Parts.Has(run.Essential) || it.Parts.Has(run.Whole)
+		if group := p.groupOf(e.Kind); group >= 0 && held && !omitted.Has(e.Position) {
 			for _, entity := range e.Entities {
 				p.recall.found[subject{entity, group}] = append(p.recall.found[subject{entity, group}], e.Position)
 			}

@@ -123,6 +123,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	// Either clock may be far ahead, so age is judged by the earlier.
 	p.applyRetention(min(now.Wall, m.AsOf) / 1000)
 	p.scrub()
+	p.recall.synced = p.runStore.Holdings().Index
 	p.schedule.runs = p.runStore.Len()
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,7 +26,8 @@ func (w *World) atRest() error {
 }
 
 // retired checks that no phone is still retiring. One that names missing entries rightly waits until the operator has
-// written those off, and one with shares of them for ever, since a late phone could make those enough.
+// written those off, and one with shares of them for ever, since a late phone could make those enough. One with runs that
+// a revocation excludes waits until the operator has accepted their events.
 func (w *World) retired() error {
 	chief, err := w.operate()
 	if err != nil || w.noCustody && w.choosy || w.hasForgottenTerm(chief) {
@@ -33,11 +35,15 @@ func (w *World) retired() error {
 	}
 	for _, d := range w.members(chief) {
 		coded := d.app.engine.Shares().Holdings().Spans()
-		if m, _ := chief.core.Roster().Member(d.id); !m.Retiring || chief.core.CountHeld(coded) < coded.Len() {
+		own := cmp.Or(d.app.engine.Status().Self.Line, d.id) // a copy does not retire with its original
+		if m, _ := chief.core.Roster().Member(own); !m.Retiring || chief.core.CountHeld(coded) < coded.Len() {
 			continue
 		}
 		if chief.committed().Status().State == server.Gaps {
 			w.writeOffGaps(line{})
+		}
+		if len(d.app.engine.RunStore().Withheld()) > 0 {
+			w.acceptReview(line{})
 		}
 		return fmt.Errorf("%w: %s is still retiring", check.ErrWaited, d.name)
 	}
