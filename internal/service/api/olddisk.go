@@ -22,18 +22,17 @@ var beforeAnyPhone = map[string]bool{
 	"GET /report-items": true, "POST /kit-checks": true, "POST /writes": true,
 }
 
-// awaitRevocations holds a request for a moment, and then refuses it, if its token is older than this run of the server
-// and no phone has brought its roster since.
-func (a *api) awaitRevocations(r *http.Request, role token.Role) error {
-	if role == token.Monitor || beforeAnyPhone[r.Pattern] || a.metPhone.Load() {
-		return nil
+// mustAwaitPhone reports whether a request's token is older than this run of the server, and no phone is known to have
+// brought its roster since.
+func (a *api) mustAwaitPhone(r *http.Request, role token.Role, metPhone bool) bool {
+	if role == token.Monitor || beforeAnyPhone[r.Pattern] || metPhone {
+		return false
 	}
-	if file, err := a.tokens.Check(token.Presented(r)); err == nil && file.Made.After(a.began) && !file.Made.After(time.Now()) {
-		return nil
-	}
-	return a.awaitPhone(r.Context())
+	file, err := a.tokens.Check(token.Presented(r))
+	return err != nil || !file.Made.After(a.began) || file.Made.After(time.Now())
 }
 
+// awaitPhone holds a request for a moment, and refuses it if no phone has come by then.
 func (a *api) awaitPhone(ctx context.Context) error {
 	var behind bool
 	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -38,8 +39,9 @@ func TestAnOldDiskServesNoRecordToAnOlderTokenUntilAPhoneHasCome(t *testing.T) {
 	s.cfg = oldDisk
 	s.serve()
 	s.secrets = old
-	s.await("/api/v1/status", fields{"state": "whole"})
+	s.api.waits.whole = time.Minute // so the request is being held when the revocation comes
 	s.expect(chart, http.StatusUnauthorized, nil)
+	s.await("/api/v1/status", fields{"state": "whole"})
 	chart.role = token.Operator
 	s.expect(chart, http.StatusOK, nil)
 }

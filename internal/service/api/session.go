@@ -16,9 +16,12 @@ import (
 // require lets through only requests whose token has a role. It logs what operators change.
 func (a *api) require(role token.Role, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		metPhone := a.metPhone.Load() // first, or a phone could come between the two
 		who, err := a.authorise(w, r, token.Presented(r), role)
-		if err == nil {
-			err = a.awaitRevocations(r, role)
+		if err == nil && a.mustAwaitPhone(r, role, metPhone) {
+			if err = a.awaitPhone(r.Context()); err == nil { // which may have brought this token's revocation
+				who, err = a.authorise(w, r, token.Presented(r), role)
+			}
 		}
 		if err != nil {
 			return err
