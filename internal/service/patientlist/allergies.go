@@ -11,14 +11,14 @@ import (
 
 var (
 	allergyHeading   = regexp.MustCompile(`all?erg|حساسيه`)
-	noAllergyHeading = regexp.MustCompile(`^(no[nt]?|sans|sin|sem)(known|drug|all?erg)|all?erg[a-z]*free`)
+	noAllergyHeading = regexp.MustCompile(`^(no[nt]?|sans|sin|sem)(known|all?erg)|^nodrug|all?erg[a-z]*free(yn|yesno)?$`)
 )
 
 // Words of headings and cells, as clinic.Fold gives them.
 var (
 	// anyAllergy are the words of a heading that name no substance.
 	anyAllergy = strings.Fields("y n o s yes no oui non si any known other drug drugs medication medications medicine medicines food " +
-		"to of or and if has is the list specify please details detail type history patient pt s " +
+		"to of or and if has is the free text list specify please details detail type history patient pt s " +
 		"a aux la de connue connues medicamenteuse medicamenteuses alimentaire alimentaires conocida conocidas medicamentos alimentos")
 	// aboutAllergies are the words of a heading that asks something else than what a patient is allergic to.
 	aboutAllergies = strings.Fields("checked asked verified reviewed confirmed recorded documented tested test band bracelet alert status " +

@@ -24,12 +24,13 @@ func readAs(t *testing.T, lists map[string]string) {
 
 func TestAnAllergysHeadingKeepsItsMeaning(t *testing.T) {
 	readAs(t, map[string]string{
-		"ID,Penicillin allergy,Allergic to latex?\n1,Yes,No\n2,n,x": "1 allergies=Penicillin note=Allergic to latex?: No\n2 allergies=latex note=Penicillin allergy: n",
-		"ID,Allergy (Y/N)\n1,N\n2,Y\n3,No":                          "1 allergies=none\n2 allergies=not named (Allergy (Y/N): Y)\n3 allergies=No",
-		"ID;Allergie à la pénicilline\n1;oui":                       "1 allergies=pénicilline",
-		"ID,Penicillin allergy\n1,rash\n2,NKDA":                     "1 allergies=Penicillin allergy: rash\n2 note=Penicillin allergy: NKDA",
-		"ID,Allergies,Allergy reaction\n1,sulfa,rash":               "1 allergies=sulfa; Allergy reaction: rash",
-		"ID,Allergy-free,Non-allergic\n1,yes,yes":                   "1 note=Allergy-free: yes; Non-allergic: yes",
+		"ID,Penicillin allergy,Allergic to latex?\n1,Yes,No\n2,n,x":  "1 allergies=Penicillin note=Allergic to latex?: No\n2 allergies=latex note=Penicillin allergy: n",
+		"ID,Allergy (Y/N)\n1,N\n2,Y\n3,No":                           "1 allergies=none\n2 allergies=not named (Allergy (Y/N): Y)\n3 allergies=No",
+		"ID;Allergie à la pénicilline\n1;oui":                        "1 allergies=pénicilline",
+		"ID,Penicillin allergy\n1,rash\n2,NKDA":                      "1 allergies=Penicillin allergy: rash\n2 note=Penicillin allergy: NKDA",
+		"ID,Allergies,Allergy reaction\n1,sulfa,rash":                "1 allergies=sulfa; Allergy reaction: rash",
+		"ID,Allergies (free text),Non-drug allergies\n1,sulfa,latex": "1 allergies=sulfa; latex",
+		"ID,Allergy-free,Non-allergic\n1,yes,yes":                    "1 note=Allergy-free: yes; Non-allergic: yes",
 	})
 }
 
@@ -55,6 +56,8 @@ func TestARowIsReadOnlyByItsOwnHeadings(t *testing.T) {
 		first + ",,\nID,Complaint,Allergies\n2,burns,penicillin":  cut + "line 5: It is under the headings on line 4…",
 		first + "No.,Complaint,Allergies\n2,burns,penicillin":     cut + "line 4: It is under the headings on line 3…",
 		first + "\ufeff\"id\",allergies,complaint\n2,egg,burns":   cut + "2 allergies=egg complaint=burns",
+		first + ",Egg allergy,Allergic reaction\n3,egg,":          cut + "line 3: It has no wristband…\n3 allergies=egg",
+		first + ",Egg allergy,Admitted":                           cut + "line 3: It reads as the headings of another table…",
 		"ID,Name\n2,Bo\n" + first:                                 "line 2: It is under the headings on line 1…\n" + strings.TrimSpace(cut),
 		"Ward: 3,ID: 17\n" + first + "2,allergic to egg,admitted": cut + "2 allergies=allergic to egg complaint=admitted",
 		"ID,Name,Allergies\n1,Park, Zoé,\n2,Li,":                  "line 2: It has more cells than there are headings…\n2 name=Li",

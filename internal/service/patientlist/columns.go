@@ -122,11 +122,15 @@ func (t *table) sortOutRows() {
 	t.rows = nil
 	t.foreign = map[int]int{}
 	under := 0 // the line of the headings that are in force
-	for _, row := range all {
+	for i, row := range all {
 		switch {
 		case slices.EqualFunc(row.Cells, t.heading.Cells, strings.EqualFold):
 			under = t.heading.Line
 		case t.isHeadings(row, under != 0):
+			if under == t.heading.Line && i == len(all)-1 { // with nothing under it, it may be a patient
+				t.rows = append(t.rows, row)
+				t.foreign[row.Line] = row.Line
+			}
 			under = row.Line
 		case under == 0:
 			t.titled = true
@@ -145,7 +149,9 @@ func (t table) isHeadings(row sheet.Row, begun bool) bool {
 	// A title may say "ID: 17", and a patient's row that they were "admitted" with an "allergy".
 	numbered := func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsDigit) }
 	banded := slices.ContainsFunc(columns, func(c Column) bool { return c.Meaning == wristband && !numbered(c.Heading) })
-	return countKnown(columns) > 1 && (banded || begun) && (!numbered(row.Cell(t.columnsOf(wristband)[0])) || banded && !begun)
+	others := slices.DeleteFunc(slices.Clone(columns), func(c Column) bool { return c.Meaning == allergies })
+	known := min(countKnown(columns), countKnown(others)+1) // any cell that speaks of an allergy passes for that heading
+	return known > 1 && (banded || begun) && (!numbered(row.Cell(t.columnsOf(wristband)[0])) || banded && !begun)
 }
 
 func columnsUnder(row sheet.Row) []Column {

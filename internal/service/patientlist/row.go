@@ -77,6 +77,8 @@ func (t table) rowProblem(row sheet.Row) string {
 	band := cellText(row, t.columnsOf(wristband)[0])
 	filled := slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" })
 	switch {
+	case t.foreign[row.Line] == row.Line:
+		return "It reads as the headings of another table. If it is a patient, give them a wristband with a digit in it."
 	case t.foreign[row.Line] != 0:
 		return fmt.Sprintf("It is under the headings on line %d, which differ from those on line %d. Put each table in a file of its own.",
 			t.foreign[row.Line], t.heading.Line)
