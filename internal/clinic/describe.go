@@ -119,7 +119,11 @@ func describeTransfusion(r *Record) string {
 	if r.Field("emergency") == "true" {
 		emergency = "emergency release"
 	}
-	return joined(", ", joined(" ", "Transfused", labelled("unit", r.Key(UnitType)), labelled("into", r.Key(PatientType))),
+	verb := "Transfused"
+	if r.NotDone() {
+		verb = "Not transfused:"
+	}
+	return joined(", ", joined(" ", verb, labelled("unit", r.Key(UnitType)), labelled("into", r.Key(PatientType)), bracketed(unfinished(r))),
 		around("", r.Field("volume_ml"), " ml"), emergency, labelled("reaction:", r.Field("reaction")))
 }
 

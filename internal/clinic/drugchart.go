@@ -39,7 +39,7 @@ func (p person) drugChart() *drugChart {
 		}
 	}
 	c.readOrders(p.of(KindOrder))
-	c.lapse(p.passage())
+	c.lapse(p)
 	for _, r := range p.of(KindDose) {
 		if !r.EnteredInError() {
 			c.doses = append(c.doses, r.dose())
@@ -67,9 +67,14 @@ func (p person) drugChart() *drugChart {
 }
 
 // lapse stops the orders of a patient who has died, and those of a stay that another has followed.
-func (c *drugChart) lapse(w *passage) {
+func (c *drugChart) lapse(p person) {
+	w := p.passage()
+	death := w.death
+	if death != nil && p.mayBeSeveral() {
+		death = nil
+	}
 	for i, r := range c.records {
-		if o, end := &c.orders[i], cmp.Or(w.endOf(r), w.death); end != nil && !o.Stopped {
+		if o, end := &c.orders[i], cmp.Or(w.endOf(r), death); end != nil && !o.Stopped {
 			o.Stopped = true
 			o.Lapsed = true
 			o.stoppedAt = end.careTime()

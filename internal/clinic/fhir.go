@@ -195,3 +195,8 @@ func (r *Record) Intent() string {
 
 // NotDone reports whether the body is a FHIR resource that says that its care was never given.
 func (r *Record) NotDone() bool { return r.Field("status") == "not-done" || r.EnteredInError() }
+
+// procedureNotDone is NotDone for an operation or a transfusion, which then counts for nothing.
+func (r *Record) procedureNotDone() bool {
+	return (r.Kind == KindSurgery || r.Kind == KindTransfusion) && r.NotDone()
+}

@@ -112,7 +112,7 @@ func (p person) untouchedStays(k knowledge, changes history) (stays history) {
 		touched[r.band()] = true
 	}
 	for _, merge := range k.merges {
-		knew := func(r *Record) bool { return r.knew(merge) || r.byOutsider() && merge.before(r) }
+		knew := func(r *Record) bool { return r.goesBy(merge) }
 		if slices.ContainsFunc(tail(changes, reach(len(k.merges))), knew) {
 			from, into := merge.Merged()
 			touched[KeyOf(from)] = true

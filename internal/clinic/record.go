@@ -138,4 +138,4 @@ func (r *Record) writtenKey(entityType string) string {
 }
 
 // stands reports whether the record counts towards state.
-func (r *Record) stands() bool { return !r.Struck && !r.Missing }
+func (r *Record) stands() bool { return !r.Struck && !r.Missing && !r.procedureNotDone() }

@@ -105,6 +105,13 @@ func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
 	return rivals
 }
 
+// mayBeSeveral reports whether such an alert is open. A discharge or a death may then be only one person's.
+func (p person) mayBeSeveral() bool {
+	in := Site{}.inbox(event.Entity{}, p.history)
+	in.rivals(p.passage().knowledge, p)
+	return slices.ContainsFunc(in.alerts, func(a Alert) bool { return !a.Acknowledged })
+}
+
 // rivalsIn sorts one wristband's registrations into as few people as can be.
 func (s Site) rivalsIn(k knowledge, registrations history) (rivals []Rival) {
 	claims := k.claims(registrations)

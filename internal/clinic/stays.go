@@ -10,7 +10,7 @@ const beforeArrival = 6 * time.Hour
 
 // A Stay is the time from one arrival to its discharge.
 type Stay struct {
-	// Arrival is the first of the records.
+	// Arrival is the first of the records, but for operations that are dated before it.
 	Arrival *Record
 	// Discharge is the last of the stay's discharges or, before any other, its death. It is nil while the stay lasts.
 	Discharge *Record
@@ -35,7 +35,7 @@ type passage struct {
 	lastFor  map[string]*comeback // by band, once worked out
 }
 
-// A comeback is the end of one stay and the start of the next.
+// A comeback is the end of one stay and the start of the next. A stay has several if its wristbands were each discharged.
 type comeback struct{ discharge, arrival *Record }
 
 // passage is worked out once for each patient.
@@ -52,31 +52,58 @@ func (w *passage) follow(records history) {
 	if w.holdBackDischarges() {
 		w.ordered = w.inCareOrder(records)
 	}
-	known := map[string]bool{}
-	var ending *Record // the discharge of the stay in hand
-	first := 0         // of its changes
+	bands := wristbands{inCare: map[string]bool{}}
+	var endings history // the discharges of the stay in hand
+	first := 0          // of its changes
 	for _, r := range w.ordered {
-		arrives := r.arrives(!known[r.band()])
-		known[r.band()] = true
-		left := len(w.changes) > 0 && w.changes.last().Kind == KindDischarge
+		inCare, known := bands.inCare[r.band()]
+		arrives := r.arrives(!known)
+		othersOpen := len(bands.open) > 0
+		bands.follow(w.knowledge, r, arrives)
+		last := w.changes.last()
+		// A wristband that was discharged comes back by itself, whatever has happened on one that its author did not know of.
+		left := last != nil && (last.Kind == KindDischarge || known && !inCare && !w.isAbout(r, last.band()))
 		if r.Kind == KindRegister && (!left || !arrives || w.death != nil) {
 			continue
 		}
+		ending := endings.last()
 		switch {
 		case r.Died():
 			w.death = r
 		case r.Kind == KindDischarge:
-			ending = r
+			endings = append(endings, r)
 		case w.death != nil || ending == nil || !r.comesAfter(ending) && !w.outdates(r, ending):
-		case r.Kind == KindMove && w.inDispute(w.changes[first:]):
+		case r.Kind == KindMove && (othersOpen || w.inDispute(w.changes[first:])):
 			w.resumed[r] = true
-			ending = nil
+			endings = nil
 		default:
-			w.returns = append(w.returns, comeback{discharge: ending, arrival: r})
-			ending = nil
+			for _, discharge := range endings {
+				w.returns = append(w.returns, comeback{discharge: discharge, arrival: r})
+			}
+			endings = nil
 			first = len(w.changes)
 		}
 		w.changes = append(w.changes, r)
+	}
+}
+
+// wristbands tells which of a patient's have not been discharged.
+type wristbands struct {
+	inCare map[string]bool // it has every band that has been met
+	open   history         // the arrival of each that is in care
+}
+
+func (b *wristbands) follow(k knowledge, r *Record, arrives bool) {
+	wasInCare := b.inCare[r.band()]
+	b.inCare[r.band()] = wasInCare || arrives
+	switch {
+	case arrives && !wasInCare:
+		b.open = append(b.open, r)
+	case r.Kind == KindDischarge:
+		b.open = b.open.without(func(arrival *Record) bool {
+			b.inCare[arrival.band()] = !k.isAbout(r, arrival.band())
+			return !b.inCare[arrival.band()]
+		}, leastReach)
 	}
 }
 
@@ -90,10 +117,10 @@ func (r *Record) comesAfter(discharge *Record) bool {
 	return r.Kind == KindRegister || r.byOutsider() || r.knew(discharge)
 }
 
-// inDispute reports whether a stay's changes leave a move that its discharge did not replace.
+// inDispute reports whether a stay's changes leave a move or a return that its discharge did not replace.
 func (w *passage) inDispute(changes history) bool {
 	current := w.current(tail(changes, leastReach))
-	return len(current.of(KindMove)) > 0
+	return len(current.of(KindMove, KindRegister)) > 0
 }
 
 // stays cuts a chart at each return after a discharge.
@@ -109,6 +136,9 @@ func (p person) stays() (stays []Stay) {
 		}
 		stay := &stays[len(stays)-1]
 		stay.Records = append(stay.Records, r)
+		if stay.Arrival.Kind == KindSurgery && r.Kind == KindRegister {
+			stay.Arrival = r
+		}
 		switch {
 		case w.resumed[r]:
 			stay.Discharge = nil

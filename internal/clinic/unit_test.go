@@ -104,3 +104,17 @@ func TestUnknownPatientsGetAnAliasAndANumber(t *testing.T) {
 	key, alias, err := clinic.Unknown(strings.NewReader("\x00\x01\x1f\xff\x0a\x0b\x0c\x0d\xff\xff"))
 	equal(t, "drawn", []any{key, alias, err}, []any{"U-01YY-ABCD", "Willow Window", nil})
 }
+
+func TestAProcedureThatWasNotDoneUsesNoUnit(t *testing.T) {
+	for _, status := range []string{"not-done", "entered-in-error"} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"blood_group":"O-"}`)
+		s.Write(1, "G1", "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		s.Write(0, "P G1", "transfusion", `{"resourceType":"Procedure","status":%q}`, status)
+		s.Write(0, "P", "surgery", `{"resourceType":"Procedure","status":%q}`, status)
+		u, err := site(s).Unit("G1")
+		p := patient(t, s, "P")
+		equal(t, status, []any{err, u.Fate, len(p.Alerts), len(p.Transfusions), len(p.Surgeries)}, []any{nil, "in_stock", 0, 0, 0})
+		mentions(t, "its line", []string{p.Timeline[1].Describe()}, "Not transfused")
+	}
+}

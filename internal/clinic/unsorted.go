@@ -103,6 +103,11 @@ func (p person) unawareOf(split *Record) func(*Record) bool {
 // knew reports whether a record was written by someone who held another.
 func (r *Record) knew(other *Record) bool { return other.before(r) && r.held(other) }
 
+// goesBy is knew, for a merge. An outside system is taken to go by those that came before its write.
+func (r *Record) goesBy(merge *Record) bool {
+	return r.knew(merge) || r.byOutsider() && merge.before(r)
+}
+
 // byOutsider reports whether an outside system wrote the record. Those are shown no chart, and choose a key for themselves.
 func (r *Record) byOutsider() bool { return r.ID.Phone == 0 }
 

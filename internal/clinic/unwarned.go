@@ -71,7 +71,9 @@ func (c *allergyCheck) weigh(r *Record, drug, headline string) {
 			c.in.cutShort = true
 			return
 		}
-		if c.unaware(a.record, r) && c.clashes(drug, a.substance) {
+		// Outside systems are shown no warning, and pass for one author.
+		unwarned := a.record.byOutsider() && r.byOutsider() || c.unaware(a.record, r)
+		if unwarned && c.clashes(drug, a.substance) {
 			c.raised[drugKey(drug)] = true
 			c.in.raise(AlertAllergy, headline, history{a.record, r}, (*Record).Describe)
 			return

@@ -36,7 +36,8 @@ func eventResources(r *clinic.Record, chart *notes, unit string) []object {
 
 // status gives a resource's status, unless its record is struck.
 func status(r *clinic.Record, standing string) member {
-	if r.Struck || (r.Kind == clinic.KindOrder || r.Kind == clinic.KindDose || r.Kind == clinic.KindSurgery) && r.EnteredInError() {
+	withdraws := []string{clinic.KindOrder, clinic.KindDose, clinic.KindSurgery, clinic.KindTransfusion}
+	if r.Struck || slices.Contains(withdraws, r.Kind) && r.EnteredInError() {
 		return member{"status", "entered-in-error"}
 	}
 	return member{"status", standing}
