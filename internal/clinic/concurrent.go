@@ -81,10 +81,14 @@ func (k knowledge) linksOf(r *Record) *Links {
 
 // held goes by position alone. What the author did not name is taken as unseen, however old it is.
 func (r *Record) held(earlier *Record) bool {
-	// One author's earlier boots are in no Seen set. Outside systems are all one author, whose writes to two servers
-	// at once have no order.
-	sameAuthor := r.ID.Phone == earlier.ID.Phone && !overlap(earlier, r)
-	return sameAuthor || r.entry.Saw(earlier.entry)
+	switch {
+	case r.ID.Phone != earlier.ID.Phone:
+	case r.byOutsider(): // outside systems are all one author
+		return r.followsOutsider(earlier) || r.entry.Saw(earlier.entry)
+	case !overlap(earlier, r): // a phone's earlier boots are in no Seen set
+		return true
+	}
+	return r.entry.Saw(earlier.entry)
 }
 
 func shareEntity(a, b *Record) bool {

@@ -151,24 +151,15 @@ func byTime(a, b *Record) int {
 func (k knowledge) follows(r, listed *Record) bool { return k.saw(r, listed) && !k.sawAhead(listed, r) }
 
 // sawAhead reports whether a record's author held one that history lists after it. That happens when a server stamps
-// in a term that sorts below one already used.
+// in a term that sorts below one already used, or the other was seen under a later stamp.
 func (k knowledge) sawAhead(r, listedLater *Record) bool {
-	return r.Position.Seq != 0 && r.Position.Term < listedLater.Position.Term &&
+	return r.Position.Seq != 0 && r.Position.Before(listedLater.Position) &&
 		r.entry.Saw(listedLater.entry) && k.saw(r, listedLater)
 }
 
 // stampedBefore reports whether a server had stamped this record by the time that another was written.
 func (r *Record) stampedBefore(other *Record) bool {
 	return r.Position.Seq != 0 && (r.entry.Stamped+1)*1000 <= other.Time
-}
-
-// overlap reports whether two records are of different terms, and the one in the lower term was both written and
-// stamped later. Their order in history then says nothing.
-func overlap(a, b *Record) bool {
-	if b.Position.Term < a.Position.Term {
-		return overlap(b, a)
-	}
-	return a.Position.Seq != 0 && a.Position.Term < b.Position.Term && a.Time > b.Time && a.entry.Stamped >= b.entry.Stamped
 }
 
 // doneEarlier reports whether the record gives a time of care that is before its writing.

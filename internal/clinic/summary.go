@@ -145,6 +145,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.place(k, p, &sum)
 	in.afterDeath(p, &sum)
 	in.vitalsInDoubt(k, p.ofThisStay(p.of(KindVitals)))
+	in.detailsInDoubt(k, p)
 	if sum.Discharged == "" {
 		sum.Due = drugs.due()
 	}

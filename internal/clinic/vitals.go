@@ -54,6 +54,14 @@ func (m measure) unlikelyIn(r *Record) bool {
 	return outside || len(m.fields) > 1 && r.pressureDoubt() != ""
 }
 
+// quicklyIn is in, for a search through a long chart.
+func (m measure) quicklyIn(r *Record) string {
+	if !m.mayBeIn(r) {
+		return ""
+	}
+	return m.in(r)
+}
+
 // mayBeIn is a quick test, for a sign that a long chart has never had.
 func (m measure) mayBeIn(r *Record) bool {
 	return slices.ContainsFunc(m.fields, func(field string) bool { return bytes.Contains(r.Body, []byte(field)) })
@@ -64,8 +72,8 @@ func signs(vitals history) []Sign {
 	found := []Sign{}
 	for _, m := range measures {
 		for _, r := range slices.Backward(vitals) {
-			if m.mayBeIn(r) && m.in(r) != "" {
-				found = append(found, Sign{Name: m.name, Value: m.in(r), At: r.At(), Record: r.ID, Unlikely: m.unlikelyIn(r)})
+			if value := m.quicklyIn(r); value != "" {
+				found = append(found, Sign{Name: m.name, Value: value, At: r.At(), Record: r.ID, Unlikely: m.unlikelyIn(r)})
 				break
 			}
 		}
@@ -79,19 +87,4 @@ func describeVitals(r *Record) string {
 		readings = append(readings, labelled(m.name, m.in(r)))
 	}
 	return joined(": ", "Vitals", joined(", ", readings...))
-}
-
-// vitalsInDoubt raises the latest vitals if only the clocks of two servers say that they are the latest.
-func (in *inbox) vitalsInDoubt(k knowledge, vitals history) {
-	if len(vitals) == 0 || vitals[0].Position.Term == vitals.last().Position.Term {
-		return
-	}
-	ordered := k.inCareOrder(vitals)
-	pair := ordered[len(ordered)-2:]
-	earlier := pair[0]
-	later := pair[1]
-	settled := later.doneEarlier() || earlier.doneEarlier() || k.saw(later, earlier)
-	if overlap(earlier, later) && !settled && pair.differ(describeVitals) {
-		in.raise(AlertOrder, "Two servers took these, so it is not certain which is the later", pair, describeVitals)
-	}
 }

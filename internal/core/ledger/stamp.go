@@ -33,7 +33,12 @@ func (l *Ledger) Filling() (page event.Span, bytes int) {
 	if l.open == nil {
 		return page, 0
 	}
-	return event.Position{Term: l.open.last.Term, Seq: l.open.last.Seq + 1}.Page(), l.open.bytes
+	return l.Next().Page(), l.open.bytes
+}
+
+// Next is the position that the next stamp gets. A term must be open.
+func (l *Ledger) Next() event.Position {
+	return event.Position{Term: l.open.last.Term, Seq: l.open.last.Seq + 1}
 }
 
 // Stamp gives an event the next position. Its decoded page stays in memory until a page that covers it is absorbed,

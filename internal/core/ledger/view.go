@@ -114,6 +114,10 @@ func (v *View) stretch(s *decodedPage, moved []event.Entry) ([]*event.Entry, err
 		before, moved = v.placedBy(e.Position, moved)
 		history = append(history, event.Pointers(before)...)
 		if _, away := v.order.Moves[e.Position]; !away && e.Body != nil && !v.order.Seconds[e.Position] {
+			if again := v.order.Again[e.Position]; again != nil {
+				e = new(*e) // the decoded page's own is shared
+				e.Again = again
+			}
 			history = append(history, e)
 		}
 	}

@@ -139,10 +139,12 @@ func (x *Index) Order() *Order {
 	if x.frozen == nil {
 		x.frozen = &Order{
 			Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
-			roots: map[event.ID]uint64{},
+			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{},
 		}
-		for _, stamps := range x.later {
-			for _, at := range stamps {
+		for id := range x.later {
+			stamps := x.Stamps(id)
+			x.frozen.Again[stamps[0]] = stamps[1:]
+			for _, at := range stamps[1:] {
 				x.frozen.Seconds[at] = true
 			}
 		}

@@ -23,6 +23,8 @@ func (p Place) Compare(q Place) int {
 type Order struct {
 	Seconds map[event.Position]bool  // these apply nothing
 	Moves   map[event.Position]Place // these go before a later event of their phone that was stamped earlier
+	// Again has the later stamps of each event that has any, in order, by its first.
+	Again map[event.Position][]event.Position
 	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
 	// Up to the given position, their events are listed before others that they may follow.
 	Unplaced map[event.ID]event.Position
@@ -73,6 +75,9 @@ func (o *Order) Doubts(history []event.Entry) event.Spans {
 func (o *Order) Arrange(entries []event.Entry) []event.Entry {
 	if len(o.Seconds) > 0 {
 		entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return o.Seconds[e.Position] })
+		for i := range entries {
+			entries[i].Again = o.Again[entries[i].Position]
+		}
 	}
 	if len(o.Moves) > 0 {
 		slices.SortFunc(entries, func(a, b event.Entry) int { return o.Place(a.Position).Compare(o.Place(b.Position)) })

@@ -7,9 +7,6 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// mainTerms is how many terms every write names: the newest that the phone holds anything of.
-const mainTerms = 8
-
 // seenOf is what the phone holds of a write's entities. To keep indexes small it names one stretch for each of the
 // newest terms, and besides those only the ones that are known to have entries of the entities.
 func (p *Phone) seenOf(w event.Write) event.Seen {
@@ -54,7 +51,7 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 func seenOnScreen(basis event.Basis) event.Seen {
 	var named event.Spans
 	for _, s := range slices.Backward(*basis.Shown) {
-		if len(named) < mainTerms && len(named.OfTerm(s.Term)) == 0 {
+		if len(named) < event.SeenTerms && len(named.OfTerm(s.Term)) == 0 {
 			named = naming(named, s)
 		}
 	}
@@ -95,7 +92,7 @@ func from(set event.Spans, p event.Position) (out event.Spans) {
 
 // mainStretches picks, in each of the newest terms, the last span that syncs have made. The others are scraps of the tail.
 func (p *Phone) mainStretches(set event.Spans) (out event.Spans) {
-	for len(set) > 0 && len(out) < mainTerms {
+	for len(set) > 0 && len(out) < event.SeenTerms {
 		ofTerm := set.OfTerm(set[len(set)-1].Term)
 		set = set[:len(set)-len(ofTerm)]
 		if s, ok := p.mainStretch(ofTerm); ok {

@@ -38,6 +38,7 @@ type Sequencer struct {
 	history     *history.History
 	essential   map[string]bool // the plain names of the kinds whose bodies a rebuild fetches first
 	uncommitted event.Spans
+	vouched     event.Spans // what callers have said was stamped
 }
 
 // New makes a sequencer. It takes an essential kind however it is spelt, so that a rebuild fetches an "Allergy" as early

@@ -177,3 +177,30 @@ func TestAMergeDoesNotVouchForAChartThatThePhoneLacks(t *testing.T) {
 		t.Fatalf("got %+v", got)
 	}
 }
+
+func TestAFirstStampThatComesLateUndoesNothingThatFollowedItsSecond(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 5)...)
+	away, present := s.phones[0], s.phones[1:]
+	admit := func(phones ...*phone.Phone) {
+		s.connect(phones...)
+		s.run(2 * time.Second)
+		must(s.server.Submit("t", clinical("triage", `{"category":"red"}`, inpatient)))
+		must(s.server.Submit("m", clinical("move", `{"ward":"3"}`, inpatient)))
+		s.syncAll()
+	}
+	s.restartDated()
+	admit(away)
+	s.replace()
+	s.restartDated()
+	admit(present...) // the caller was never told that they were safe
+	s.expectDischarge(present[0], s.treatFromChart)
+
+	s.connect(away)
+	s.syncAll()
+	if st := s.expect(server.Whole, 4); st.Positions != 6 {
+		t.Fatalf("%d positions", st.Positions)
+	}
+	if got := s.summary(); got.Triage.Category != "green" || got.Discharged != "home" || len(got.Alerts) > 0 {
+		t.Fatalf("got %+v", got)
+	}
+}

@@ -112,6 +112,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 		s.openTerm()
 	}
 	e.Time = s.clock.Believed()
+	e.Seen = s.writes.sequencer.Reached()
 	at := s.place(e)
 	s.Commit()
 	s.writes.replicator.NoteOutside(at, e.Body)

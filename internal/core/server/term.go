@@ -83,10 +83,14 @@ func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
 // It returns terms.ErrPositionAhead or terms.ErrForeignPosition if the site has not come so far.
 func (s *Server) StampAfter(at event.Position) error {
 	mustReplace, err := s.terms.Outrank(at.Term)
+	if err != nil {
+		return err
+	}
 	if mustReplace {
 		s.replaceTerm()
 	}
-	return err
+	s.writes.sequencer.NoteCallersPosition(at)
+	return nil
 }
 
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things

@@ -70,13 +70,6 @@ type Entity struct {
 	Key  string `json:"key"`
 }
 
-// Seen is what an author held of an event's entities when it wrote. It may claim too little, never too much.
-// An author's own earlier events are always taken as seen.
-type Seen struct {
-	All       Spans // it held every entry of those entities at these positions
-	Essential Spans // and, at these further positions, every entry of an essential kind
-}
-
 // An Event is one immutable write.
 type Event struct {
 	ID       ID
@@ -95,6 +88,8 @@ type Entry struct {
 	Stamped   int64    // the server's clock, in Unix seconds
 	Counts    []uint32 // for each entity, this entry's number in its chain for the term, from 1
 	Essential bool     // the kind was an essential one when the entry was stamped
+	// Again is the event's later stamps, in order. It is not stored: an entry gets it when it is put in history order.
+	Again []Position
 }
 
 // Pointers points to each of some entries.
@@ -104,14 +99,6 @@ func Pointers(entries []Entry) []*Entry {
 		out[i] = &entries[i]
 	}
 	return out
-}
-
-// Saw reports whether the author of e held other when it wrote e. They must share an entity.
-func (e *Event) Saw(other *Entry) bool {
-	if e.ID.Phone == other.ID.Phone && e.ID.Boot == other.ID.Boot {
-		return other.ID.Counter < e.ID.Counter
-	}
-	return e.Seen.All.Has(other.Position) || other.Essential && e.Seen.Essential.Has(other.Position)
 }
 
 // A State is how far a write has got.

@@ -8,7 +8,7 @@ type Thinner func([]Entry) []Entry
 type ChartReader func(Entity, Thinner) ([]Entry, error)
 
 // EntryWeight is about the memory that an entry takes while its chart is folded, apart from its body.
-const EntryWeight = 416
+const EntryWeight = 440
 
 // Weight is about the memory that the entry takes while its chart is folded.
 func (e *Entry) Weight() int {

@@ -1,0 +1,105 @@
+package clinic
+
+import "slices"
+
+// History is in the order of terms. That is not the order of writing where two servers led at once, or one's clock was
+// wrong. This file says what is known of the order of two records in different terms.
+
+// overlap reports whether two records are of different terms, and the one in the lower term was both written and
+// stamped later. Their order in history then says nothing.
+func overlap(a, b *Record) bool {
+	if b.Position.Term < a.Position.Term {
+		return overlap(b, a)
+	}
+	return a.Position.Seq != 0 && a.Position.Term < b.Position.Term && a.Time > b.Time && a.entry.Stamped >= b.entry.Stamped
+}
+
+// dated reports whether the record is an outside system's, and says how far its server knew the history to have come.
+// Those of releases up to 0.5.0 do not.
+func (r *Record) dated() bool { return r.byOutsider() && len(r.entry.Seen.Essential) > 0 }
+
+// followsOutsider reports whether an outside system's record is known to have been sent after another's.
+func (r *Record) followsOutsider(other *Record) bool {
+	if !r.dated() {
+		return !overlap(other, r)
+	}
+	// An import puts many terms in one, and what was too old to be named then comes before all that is.
+	imported := other.Position.Term == r.Position.Term && other.Position.Before(r.entry.Seen.Essential[0].First())
+	return r.entry.Postdates(other.entry) || (imported || r.entry.Seen.Outdistances(other.Position.Term)) && !overlap(other, r)
+}
+
+// mayPrecede reports whether a record that is taken to be later than one of another term could be the earlier.
+func (k knowledge) mayPrecede(r, other *Record) bool {
+	term := other.Position.Term
+	switch {
+	case term == r.Position.Term || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
+		return false
+	case k.saw(r, other) || r.doneEarlier() || other.doneEarlier():
+		return false
+	case overlap(other, r) || other.Written() > r.Written():
+		return true
+	case r.entry.Seen.Outdistances(term) || r.byOutsider() && !r.dated():
+		return false
+	}
+	// The clocks agree on the order. An outside write has only its server's, and a phone goes by its server's.
+	return r.dated() || other.dated() || !r.entry.Seen.Names(term)
+}
+
+// inDoubt gives each record that has the last word on some fact, and the nearest that says otherwise and could be later.
+// The records are in order of care. A fact is read by one of some functions, and is empty if it is not given.
+func (k knowledge) inDoubt(ordered history, facts ...func(*Record) string) history {
+	const weighed = readingsKept / 2 // so that an abridged chain has them, even if some are struck
+	doubted := map[*Record]bool{}
+	for _, fact := range facts {
+		var latest history
+		for i := len(ordered) - 1; i >= 0 && len(latest) < weighed; i-- {
+			if fact(ordered[i]) != "" {
+				latest = append(latest, ordered[i])
+			}
+		}
+		rival := func(r *Record) bool { return k.mayPrecede(latest[0], r) && fact(r) != fact(latest[0]) }
+		if i := slices.IndexFunc(latest, rival); i >= 0 {
+			doubted[latest[0]] = true
+			doubted[latest[i]] = true
+		}
+	}
+	return slices.DeleteFunc(ordered, func(r *Record) bool { return !doubted[r] })
+}
+
+func (h history) inOneTerm() bool {
+	return !slices.ContainsFunc(h, func(r *Record) bool { return r.Position.Term != h[0].Position.Term })
+}
+
+const twoServers = "Two servers took these, so it is not certain which is the later"
+
+// vitalsInDoubt raises the latest reading of each sign, if another term has one that could be later.
+func (in *inbox) vitalsInDoubt(k knowledge, vitals history) {
+	if vitals.inOneTerm() {
+		return
+	}
+	var facts []func(*Record) string
+	for _, m := range measures {
+		facts = append(facts, m.quicklyIn)
+	}
+	if doubted := k.inDoubt(k.inCareOrder(vitals), facts...); len(doubted) > 0 {
+		in.raise(AlertOrder, twoServers, doubted, describeVitals)
+	}
+}
+
+// detailsInDoubt does the same for what registrations give, where no other alert would.
+func (in *inbox) detailsInDoubt(k knowledge, p person) {
+	registrations := p.ofThisStay(p.registrations())
+	if registrations.inOneTerm() {
+		return
+	}
+	band := registrations.last().band()
+	registrations = slices.DeleteFunc(registrations, func(r *Record) bool { return r.band() != band })
+	field := func(name string) func(*Record) string { return func(r *Record) string { return r.Field(name) } }
+	facts := []func(*Record) string{complaintOf, field("alias")}
+	if len(p.passage().changes) == 0 {
+		facts = append(facts, func(r *Record) string { return wardName(r.Field("ward")) }, field("bed"))
+	}
+	if doubted := k.inDoubt(registrations, facts...); len(doubted) > 0 {
+		in.raise(AlertOrder, twoServers, doubted, (*Record).Describe).Remedy = "Record the right details again to settle it."
+	}
+}

@@ -1,0 +1,54 @@
+package event
+
+import "slices"
+
+// SeenTerms is how many terms every write names, if its author knows so many: the newest.
+const SeenTerms = 8
+
+// Seen is what an author held of an event's entities when it wrote. It may claim too little, never too much.
+// An author's own earlier events are always taken as seen.
+//
+// An outside system is shown nothing. In its event, Essential is how far its server knew each term to have come.
+type Seen struct {
+	All       Spans // it held every entry of those entities at these positions
+	Essential Spans // and, at these further positions, every entry of an essential kind
+}
+
+// Names reports whether any position of a term is among them.
+func (s Seen) Names(term Term) bool { return s.reaches(Position{Term: term, Seq: 1}) }
+
+// reaches reports whether a position, or a later one of its term, is among them.
+func (s Seen) reaches(at Position) bool {
+	onward := Span{Term: at.Term, From: at.Seq, To: MaxSeq}
+	return s.All.Overlaps(onward) || s.Essential.Overlaps(onward)
+}
+
+// Outdistances reports whether a term is too old for its absence to mean that the author had not heard of it.
+func (s Seen) Outdistances(term Term) bool {
+	newer := func(set Spans) (terms int) {
+		for i, span := range set {
+			if span.Term > term && (i == 0 || span.Term != set[i-1].Term) {
+				terms++
+			}
+		}
+		return terms
+	}
+	return max(newer(s.All), newer(s.Essential)) >= SeenTerms
+}
+
+// Saw reports whether the author of e held other, under any of its stamps, when it wrote e. They must share an entity.
+func (e *Event) Saw(other *Entry) bool {
+	if e.ID.Phone == other.ID.Phone && e.ID.Boot == other.ID.Boot {
+		return other.ID.Counter < e.ID.Counter
+	}
+	return other.hasStamp(func(at Position) bool {
+		return e.Seen.All.Has(at) || other.Essential && e.ID.Phone != 0 && e.Seen.Essential.Has(at)
+	})
+}
+
+// Postdates reports whether other is known, with no clock, to have been stamped before e was written.
+func (e *Event) Postdates(other *Entry) bool { return other.hasStamp(e.Seen.reaches) }
+
+func (e *Entry) hasStamp(such func(Position) bool) bool {
+	return such(e.Position) || slices.ContainsFunc(e.Again, such)
+}
