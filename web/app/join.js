@@ -5,9 +5,8 @@ import { call } from "./engine.js";
 import { button } from "./parts.js";
 import { scanner } from "./scanner.js";
 import { showSite } from "./site-bar.js";
-import { moveTo, noteSite, otherSites, siteOfSlip } from "./sites.js";
+import { joinAnother, moveTo, noteSite, otherSites, siteOfSlip, takePress } from "./sites.js";
 import { reason } from "./words.js";
-/** @import { Status } from "./types.js" */
 
 // An iPhone's home-screen app has storage of its own, so an invitation used in Safari would be wasted.
 const inSafariTab = "standalone" in navigator && navigator.standalone === false && navigator.maxTouchPoints > 0;
@@ -16,10 +15,9 @@ const safariAdvice = "On an iPhone or iPad: tap Share, then Add to Home Screen, 
 /**
  * @param {string} link
  * @param {string} problem
- * @param {Status} status
  * @returns {Promise<string>}
  */
-function askForLink(link, problem, status) {
+function askForLink(link, problem) {
   return new Promise((given) => {
     const input = h("input", { type: "url", required: true, value: link, placeholder: "https://…/#join=…" });
     /** @param {Event} event */
@@ -40,7 +38,7 @@ function askForLink(link, problem, status) {
       needsSlip && scanner(input, () => given(input.value)),
       h("form", { onsubmit }, h("label", {}, "Invitation link", input), h("button", { class: "primary" }, "Join")),
       otherSites().map(([store, { name }]) =>
-        button(`Go back to ${name || "the earlier site"}`, () => moveTo(store, status), "wide"),
+        button(`Go back to ${name || "the earlier site"}`, async () => moveTo(store, await call("status")), "wide"),
       ),
     );
   });
@@ -48,28 +46,35 @@ function askForLink(link, problem, status) {
 
 /**
  * Puts the name of an invitation's site on the screen. A phone never joins without it, as it marks a practice site.
+ * A store that has asked to join one site is never used for another, since a join that seemed to fail may go through.
  * @param {string} link
+ * @param {boolean} pressed Whether Join has been.
  */
-async function nameSite(link) {
-  noteSite(await siteOfSlip(link));
+async function nameSite(link, pressed) {
+  const statement = await siteOfSlip(link);
+  const status = await call("status");
+  if (status.site !== "" && status.site !== statement.key) {
+    joinAnother(link, status, pressed);
+    await new Promise(() => {}); // the page is going
+  }
+  noteSite(statement);
   showSite();
 }
 
 /**
  * Resolves once the phone is enrolled.
  * @param {string} link An invitation, or nothing.
- * @param {Status} status
  */
-export async function join(link, status) {
+export async function join(link) {
   const reload = () => location.reload();
   addEventListener("hashchange", reload); // a slip was scanned while this page was open
-  const named = link === "" ? undefined : nameSite(link).catch(() => {}); // pressing Join tries again, and says why it fails
-  for (let problem = ""; ;) {
-    link = await askForLink(link, problem, status);
+  const named = link === "" ? undefined : nameSite(link, false).catch(() => {}); // Join tries again, and says why it fails
+  for (let problem = "", pressed = takePress(); ; pressed = false) {
+    if (!pressed) link = await askForLink(link, problem);
     cover("Joining…");
     try {
       await named;
-      await nameSite(link);
+      await nameSite(link, true);
       await call("join", link);
       return removeEventListener("hashchange", reload);
     } catch (error) {

@@ -9,9 +9,10 @@ import { join } from "./join.js";
 import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
+import { recording } from "./record.js";
 import { rest } from "./rest.js";
 import { showSite } from "./site-bar.js";
-import { eraseSite, takeSlip } from "./sites.js";
+import { checkName, eraseSite, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
 import { followSite } from "./time.js";
@@ -80,7 +81,7 @@ async function keepUp() {
     if (status.erased) return halt("The browser has cleared this phone", erasedAdvice);
     if (status.retired) return retire();
     for (const watch of [showSite, showStanding, showBadge, watchLock, watchServer]) watch(status);
-    if (updateNeeded() && !formOpen()) return location.reload();
+    if (updateNeeded() && !formOpen() && !recording()) return location.reload();
     if (status.ward !== ward && !formOpen()) {
       ward = status.ward;
       await showTabs(() => status);
@@ -107,8 +108,10 @@ async function main() {
   void engineFailure.then(fail);
   cover("Opening…");
   status = await call("status");
+  checkName(status);
+  showSite();
   if (!status.enrolled) {
-    await join(takeSlip(), status);
+    await join(takeSlip());
     history.replaceState(null, "", "/");
     status = await call("status");
   }

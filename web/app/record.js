@@ -16,6 +16,14 @@ const stuck = h(
     "space. It will then be recorded, so do not enter it again.",
 );
 
+let underWay = 0;
+let steadiedAt = -Infinity;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let settling;
+
+/** Whether a write is waiting for the disk, and would be lost by a restart. */
+export const recording = () => underWay > 0;
+
 /**
  * Resolves once the write is on this phone's disk. The engine keeps one write for each `form`, however often it is sent.
  * @param {Write} write
@@ -26,19 +34,29 @@ export async function record(write, first) {
   const { by } = write.body;
   const body = { ...write.body, ...(by && by !== recorder ? { recorder } : { by: recorder }) };
   const patience = setTimeout(() => part("banners").after(stuck), stuckMs);
+  underWay++;
   try {
     await first?.();
     await call("write", { ...write, body });
   } finally {
     clearTimeout(patience);
+    if (--underWay === 0) stuck.remove();
   }
-  stuck.remove();
   showReceipt();
   steady();
 }
 
 /** Ignores touches for a moment, since the second half of a double tap would land on whatever is drawn next. */
 export function steady() {
+  steadiedAt = performance.now();
   part("app").classList.add("settling");
-  setTimeout(() => part("app").classList.remove("settling"), doubleTapMs);
+  clearTimeout(settling);
+  settling = setTimeout(() => part("app").classList.remove("settling"), doubleTapMs);
 }
+
+/**
+ * Whether a press was made after that moment. One from a keyboard is not stopped by it, and a busy phone may hand one
+ * over long after it was made.
+ * @param {Event} press
+ */
+export const deliberate = (press) => press.timeStamp >= steadiedAt + doubleTapMs;

@@ -7,7 +7,10 @@ import { count } from "./words.js";
 
 function warnings() {
   const unsent = otherSites().filter(([, site]) => site.unsaved > 0 && !site.practice);
+  const mistakenFor = currentSite()?.mistakenFor;
   return [
+    mistakenFor &&
+      `This phone is NOT in ${mistakenFor}, and nothing written here goes there. Take it to the operator for a new slip.`,
     ...unsent.map(
       ([, site]) =>
         `${count(site.unsaved, "record")} for ${site.name || "another site"} not saved yet. See More, Sites.`,

@@ -8,6 +8,8 @@ import { change, settings } from "./settings.js";
 const patienceMs = 15_000;
 /** Carries an invitation over the restart into a new store. */
 const slipKey = "lifeboat-slip";
+/** Is set beside it if Join has been pressed already. */
+const pressKey = "lifeboat-slip-pressed";
 
 /** The store that this page's engine has open. */
 const { store } = settings();
@@ -28,7 +30,17 @@ function note(facts) {
  * @param {Statement} statement From a server of the current site.
  * @param {string} [address] That server's.
  */
-export const noteSite = ({ site, key, practice }, address) => note({ name: site, key, practice, address });
+export const noteSite = ({ site, key, practice }, address) =>
+  note({ name: site, key, practice, address, mistakenFor: undefined });
+
+/**
+ * Takes the name off a store that belongs to another site than it is labelled with, as 0.5.0 could leave one.
+ * @param {Status} status
+ */
+export function checkName({ site }) {
+  const { key, name } = currentSite() ?? {};
+  if (key && site && key !== site) note({ name: "", key: site, practice: false, mistakenFor: name });
+}
 
 /**
  * Asks some addresses about their site, and gives the first answer that the right site has signed.
@@ -67,13 +79,20 @@ export function takeSlip() {
   return opened ?? carried ?? "";
 }
 
+/** Whether Join was pressed for that invitation, before the restart. */
+export function takePress() {
+  const pressed = sessionStorage.getItem(pressKey) !== null;
+  sessionStorage.removeItem(pressKey);
+  return pressed;
+}
+
 /**
  * Restarts the app in another store.
  * @param {string} next
  * @param {Status} status Of the site that is being left.
  */
 export function moveTo(next, status) {
-  if (status.enrolled) {
+  if (status.site !== "") {
     note({ unsaved: status.local + status.sending });
   } else {
     change({ sites: Object.fromEntries(otherSites()) });
@@ -99,11 +118,13 @@ export async function eraseSite() {
  * Restarts the app in a new store, ready to join.
  * @param {string} link An invitation, or nothing.
  * @param {Status} status
+ * @param {boolean} [pressed] Join has been pressed for it.
  */
-export function joinAnother(link, status) {
+export function joinAnother(link, status, pressed = false) {
   const taken = new Set([store, ...Object.keys(settings().sites)]);
   let number = 2;
   while (taken.has(`lifeboat-site-${number}`)) number++;
   sessionStorage.setItem(slipKey, link);
+  if (pressed) sessionStorage.setItem(pressKey, "");
   moveTo(`lifeboat-site-${number}`, status);
 }

@@ -6,6 +6,8 @@ export type Body = Record<string, string | string[] | number | boolean | undefin
 export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
 
 export interface Status {
+  /** The key of the site that it has joined, or has asked to. */
+  site: string;
   enrolled: boolean;
   name: string;
   ward: string;

@@ -1,38 +1,21 @@
 // What a browser may do to a phone's storage, and a server that moves. The steps follow on from each other.
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { openProfile, phoneScreen } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
+import { Storage } from "./storage.js";
 
 /** @param {{qr_png: string}} link */
 const picture = (link) => `data:image/png;base64,${link.qr_png}`;
 
-/** Chromium goes by the room that it last saw, until a write seems not to fit. */
-const askForTooMuch = () =>
-  new Promise((refused) => {
-    const opening = indexedDB.open("ballast");
-    opening.onupgradeneeded = () => opening.result.createObjectStore("ballast");
-    opening.onerror = refused;
-    opening.onsuccess = () => {
-      const table = opening.result.transaction("ballast", "readwrite").objectStore("ballast");
-      table.put(new Blob([new Uint8Array(30e6)]), 0);
-      table.transaction.onabort = refused;
-    };
-  });
-
 test("a phone's mishaps", async (t) => {
   const site = await Site.found();
   t.after(() => site.destroy());
-  const home = join(site.folder, "phone");
-  const browser = await openProfile(home, site.authority, phoneScreen);
-  t.after(() => browser.close());
-  const phone = new Phone(home, await browser.newPage());
-  const devtools = await browser.newCDPSession(phone.page);
+  const phone = await Phone.blank(site, "phone");
+  t.after(() => phone.close());
   const origin = site.url;
   const notes = () => site.events().flatMap(({ body }) => body.text ?? []);
-  await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 20e6 });
+  const storage = await Storage.limit(phone, origin);
 
   await t.test("a slip is scanned from inside the app", async () => {
     await phone.page.goto(origin);
@@ -60,7 +43,7 @@ test("a phone's mishaps", async (t) => {
   });
 
   await t.test("storage that the browser closes is opened again", async () => {
-    const internals = await browser.newPage();
+    const internals = await phone.page.context().newPage();
     await internals.goto("chrome://indexeddb-internals");
     await internals.getByText("Force close").click();
     await internals.close();
@@ -69,8 +52,7 @@ test("a phone's mishaps", async (t) => {
   });
 
   await t.test("with no room a write is not called recorded, and counts once when there is", async () => {
-    await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
-    await phone.page.evaluate(askForTooMuch);
+    await storage.fill();
     await phone.press("Note");
     await phone.fill({ Note: "with no room" });
     await phone.press("Record");
@@ -80,7 +62,7 @@ test("a phone's mishaps", async (t) => {
     assert.equal(await phone.page.locator("textarea").inputValue(), "with no room");
     await phone.press("Record");
     assert.equal(notes().length, 1);
-    await devtools.send("Storage.overrideQuotaForOrigin", { origin });
+    await storage.free();
     await phone.page.getByText("NOT recorded yet").waitFor({ state: "detached" });
     await eventually(() => assert.deepEqual(notes(), ["after the close", "with no room"]));
   });
@@ -96,7 +78,7 @@ test("a phone's mishaps", async (t) => {
   });
 
   await t.test("a phone whose storage is erased says so, and takes no more", async () => {
-    await devtools.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+    await storage.devtools.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
     await phone.sees("The browser has cleared this phone");
   });
 

@@ -31,14 +31,23 @@ export class Phone {
   }
 
   /**
+   * Makes a new profile that trusts a site, and has not opened the app.
+   * @param {Site} site
+   * @param {string} name
+   */
+  static async blank(site, name) {
+    const home = join(site.folder, name);
+    const browser = await openProfile(home, site.authority, phoneScreen);
+    return new Phone(home, await browser.newPage());
+  }
+
+  /**
    * Enrols a new profile in a ward, and signs its carer in.
    * @param {Site} site
    * @param {{ name: string, carer: string, ward?: string }} who
    */
   static async enrol(site, { name, carer, ward = "A" }) {
-    const home = join(site.folder, name);
-    const browser = await openProfile(home, site.authority, phoneScreen);
-    const phone = new Phone(home, await browser.newPage());
+    const phone = await Phone.blank(site, name);
     await phone.join(site.run("invite", "--name", name, "--ward", ward), carer);
     return phone;
   }

@@ -19,6 +19,8 @@ export const binary = process.env.LIFEBOAT ?? join(root, "bin", "lifeboat");
 /** How long a test waits for anything. It is long, so that a busy machine fails nothing. */
 export const patienceMs = Number(process.env.PATIENCE_MS ?? 90_000);
 
+process.setMaxListeners(0); // each folder and each process has one for the exit
+
 /** Makes a folder that is removed when the tests end. */
 export function scratchFolder() {
   const folder = mkdtempSync(join(tmpdir(), "lifeboat-"));

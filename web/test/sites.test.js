@@ -1,5 +1,6 @@
 // A phone that was trained on a practice site goes to work at a real one, at the same address. The steps follow on.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
 import { screenshot, trust } from "./browser.js";
 import { Phone } from "./phone.js";
@@ -92,5 +93,44 @@ test("from a practice site to a real one", async (t) => {
     await phone.enterPin();
     await phone.sees("Casualty");
     assert.deepEqual(phone.errors, []);
+  });
+});
+
+test("a join that seemed to fail does not keep the phone from another site's slip", async (t) => {
+  const practice = await Site.found("--practice");
+  const real = await Site.found("--name", "Vale");
+  t.after(() => Promise.all([practice.destroy(), real.destroy()]));
+  trust(join(practice.folder, "red"), real.authority);
+  const phone = await Phone.blank(practice, "red");
+  t.after(() => phone.close());
+  await phone.page.goto(practice.run("invite", "--name", "red"));
+  await phone.sees("This invitation works once");
+  // The engine's join goes through, and the page hears that it failed, as after a timeout.
+  await phone.page.evaluate(
+    `import("/app/engine.js").then(({ call }) => call("join", document.querySelector("input").value))`,
+  );
+  await practice.stop();
+
+  await phone.page.getByLabel("Invitation link").fill(real.run("invite", "--name", "red", "--ward", "A"));
+  await phone.press("Join");
+  await phone.settleIn("Amina");
+  assert.equal(await phone.page.innerText("#site"), "Vale");
+  assert.equal(
+    await phone.page.evaluate(`import("/app/engine.js").then(async ({ call }) => (await call("status")).ward)`),
+    "A",
+  );
+  await phone.record("Register", { Wristband: "P-1", Name: "Casualty" });
+  await eventually(() => assert.equal(real.events()[0].key, "P-1"));
+
+  await t.test("a store that has another site's name loses it, and says so", async () => {
+    await phone.page.evaluate(`import("/app/settings.js").then(({ change, settings }) => {
+      const { store, sites } = settings();
+      change({ store: "lifeboat", sites: { lifeboat: sites[store] } });
+    })`);
+    await phone.reload();
+    await phone.sees("This phone is NOT in Vale");
+    await practice.serve();
+    await phone.reload();
+    await phone.sees("Not for real patients");
   });
 });

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"encoding/hex"
 	"errors"
 	"time"
 
@@ -14,6 +15,7 @@ const farBehind = 10_000
 
 // Status is what the frame around every screen shows.
 type Status struct {
+	Site       string      `json:"site"` // the key of the site that the phone has joined, or has asked to
 	Enrolled   bool        `json:"enrolled"`
 	Name       string      `json:"name"`
 	Ward       string      `json:"ward"`
@@ -54,6 +56,7 @@ func (a *App) status() Status {
 		Local:   engine.Local + engine.SetAside, Sending: engine.Stamped, Last: a.last.State,
 		Reading: a.pace.unread > farBehind, Version: a.version,
 	}
+	s.Site = hex.EncodeToString(engine.Site[:])
 	needs := a.host.Needs()
 	s.WaitingFor = needs.WaitingFor
 	s.Troubles = int(needs.Troubles)

@@ -3,7 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { call } from "../engine.js";
 import { current, leave } from "../navigation.js";
 import { patientHeading } from "../parts.js";
-import { record, steady } from "../record.js";
+import { deliberate, record, steady } from "../record.js";
 import { siteNow } from "../time.js";
 import { reason } from "../words.js";
 import { moment, text } from "./fields.js";
@@ -58,6 +58,9 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
   const token = crypto.randomUUID();
   const [news, messages] = [h("div", { role: "alert" }), h("div", { role: "alert" })];
   const submit = h("button", { class: "primary wide" }, "Record");
+  submit.addEventListener("click", (press) => deliberate(press) || press.preventDefault());
+  submit.addEventListener("keydown", (press) => press.repeat && press.preventDefault());
+  /** The warnings that are on the screen. */
   let warned = "";
   let firstPressed = 0;
 
@@ -84,16 +87,30 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
       say(warnings, "Record anyway");
       return steady();
     }
-    answers.inert = true; // the engine keeps the first body that it is sent, so a later change would be lost
-    await record(write, first).finally(() => (answers.inert = false));
+    // Whoever has gone back meanwhile has been told that it is not recorded, and may have thrown it away.
+    if (current() !== screen) throw new Error("this is not recorded yet");
+    screen.unrecorded = undefined; // the engine cannot take a write back
+    await record(write, first).catch((error) => {
+      if (current() !== screen) window.alert(`${title} was NOT recorded. ${reason(error)}`);
+      throw error;
+    });
     form.inert = true;
     if (current() === screen) await leave(next);
   }
 
-  /** @param {Event} event */
-  const onsubmit = (event) => {
+  /** @param {Event} event One attempt is made at a time, on answers that cannot change under it. */
+  const onsubmit = async (event) => {
     event.preventDefault();
-    return attempt().catch((error) => say([reason(error)], "Record"));
+    if (answers.inert) return;
+    answers.inert = true;
+    const { unrecorded } = screen;
+    screen.unrecorded ??= "This is not recorded yet.";
+    await attempt().catch((error) => {
+      warned = "";
+      say([reason(error)], "Record");
+    });
+    screen.unrecorded = unrecorded;
+    answers.inert = false;
   };
   const oninput = () => {
     warned = "";

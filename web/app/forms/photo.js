@@ -44,15 +44,15 @@ export function photoForm(chart) {
     const file = camera.files?.[0];
     if (!file) return;
     const shrinking = shrink(file);
-    taken = shrinking.then((url) => ({ key: crypto.randomUUID(), jpeg: url.slice(url.indexOf(",") + 1) }));
+    const picture = shrinking.then((url) => ({ key: crypto.randomUUID(), jpeg: url.slice(url.indexOf(",") + 1) }));
+    taken = picture;
     camera.value = ""; // the file's name is no part of the record
     fill(preview, "Shrinking…");
-    try {
-      await taken;
-      fill(preview, h("img", { src: await shrinking, alt: "The photo" }));
-    } catch (error) {
-      fill(preview, h("p", { class: "problem" }, reason(error)));
-    }
+    const shown = await picture.then(
+      async () => h("img", { src: await shrinking, alt: "The photo" }),
+      (error) => h("p", { class: "problem" }, reason(error)),
+    );
+    if (taken === picture) fill(preview, shown); // a later one may have been quicker
   };
 
   /** @param {Body} body */

@@ -1,0 +1,147 @@
+// Presses that come faster than the app answers. The steps follow on from each other.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Phone } from "./phone.js";
+import { eventually, Site } from "./site.js";
+import { Storage } from "./storage.js";
+
+/** Keeps the page's calls of one method from the engine, until `release()`. @param {string} method */
+const holdBack = (method) => `{
+  const { postMessage } = Worker.prototype;
+  const held = [];
+  Worker.prototype.postMessage = function (call) {
+    const send = () => postMessage.call(this, call);
+    call.method === "${method}" ? held.push(send) : send();
+  };
+  self.release = () => {
+    Worker.prototype.postMessage = postMessage;
+    for (const send of held) send();
+  };
+}`;
+
+test("hurried presses", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await Phone.blank(site, "red");
+  t.after(() => phone.close());
+  const { page } = phone;
+  const storage = await Storage.limit(phone, site.url);
+  await phone.join(site.run("invite", "--name", "red", "--ward", "A"), "Amina");
+  await phone.record("Register", { Wristband: "P-1", Name: "Omar Said" });
+  await phone.record("Allergy", { "Allergic to": "penicillin" });
+
+  let before = 0;
+  t.beforeEach(async () => {
+    await phone.reload();
+    await phone.openChart("P-1");
+    before = site.events().length;
+  });
+
+  /** The drugs given in this step, once all that was written has reached the server. */
+  async function given() {
+    const text = crypto.randomUUID();
+    await phone.record("Note", { Note: text });
+    await eventually(() => assert.ok(site.events().some(({ body }) => body.text === text)));
+    return site
+      .events()
+      .slice(before)
+      .flatMap(({ body }) => body.drug ?? []);
+  }
+  /** @param {string} drug */
+  async function fillDose(drug) {
+    await phone.press("Dose");
+    await phone.fill({ Drug: drug, "Amount, with its unit": "500 mg" });
+  }
+  async function throwAway() {
+    await phone.press("Back");
+    await phone.press("Throw it away");
+  }
+  /** Resolves once the engine has answered all that it was asked, and the page has acted on that. */
+  const answered = () =>
+    page.evaluate(
+      `import("/app/engine.js").then(async ({ call }) => { for (let i = 0; i < 3; i++) await call("status") })`,
+    );
+
+  await t.test("a second press before the warning is shown does not pass it", async () => {
+    await fillDose("amoxicillin");
+    await page.evaluate(holdBack("warnings"));
+    await phone.press("Record");
+    await phone.press("Record");
+    await page.evaluate("release()");
+    await answered();
+    await throwAway();
+    assert.deepEqual(await given(), []);
+  });
+
+  await t.test("nor does one that was made before it, and is handed over later", async () => {
+    await fillDose("amoxicillin");
+    await page.evaluate("self.early = new MouseEvent('click', { cancelable: true })");
+    await phone.press("Record");
+    await phone.sees("Record anyway");
+    await page.evaluate("document.querySelector('footer button').dispatchEvent(early)");
+    await answered();
+    await throwAway();
+    assert.deepEqual(await given(), []);
+  });
+
+  await t.test("nor does a key that is held down", async () => {
+    await fillDose("amoxicillin");
+    await phone.button("Record").focus();
+    await page.keyboard.down("Enter");
+    await phone.button("Record anyway").click({ trial: true });
+    await page.keyboard.down("Enter");
+    await page.keyboard.up("Enter");
+    await answered();
+    await throwAway();
+    assert.deepEqual(await given(), []);
+  });
+
+  await t.test("a form that is thrown away while it is being checked is not recorded", async () => {
+    await fillDose("paracetamol");
+    await page.evaluate(holdBack("warnings"));
+    await phone.press("Record");
+    await throwAway();
+    await page.evaluate("release()");
+    await answered();
+    assert.deepEqual(await given(), []);
+  });
+
+  await t.test("one that waits for room cannot be thrown away, and says that it will be recorded", async () => {
+    await storage.fill();
+    await fillDose("morphine");
+    await phone.press("Record");
+    await phone.sees("NOT recorded yet");
+    await phone.press("Back");
+    await page.locator("#screen form").waitFor({ state: "detached" });
+    assert.doesNotMatch(await page.innerText("#screen"), /Throw it away/);
+    await phone.sees("It will then be recorded");
+    await storage.free();
+    await page.getByText("NOT recorded yet").waitFor({ state: "detached" });
+    assert.deepEqual(await given(), ["morphine"]);
+  });
+
+  await t.test("of two pictures, the preview is of the one that is recorded", async () => {
+    await phone.press("Photo");
+    await page.evaluate(`{
+      const decode = createImageBitmap;
+      const slow = new Promise((finish) => (self.finish = finish));
+      self.createImageBitmap = (file) => (file.name === "slow" ? (self.slow = slow.then(() => decode(file))) : decode(file));
+    }`);
+    for (const [name, width] of /** @type {const} */ ([
+      ["slow", 200],
+      ["quick", 100],
+    ])) {
+      const buffer = await page.screenshot({ clip: { x: 0, y: 0, width, height: 50 } });
+      await page.getByLabel("Take a photo").setInputFiles({ name, mimeType: "image/png", buffer });
+    }
+    const preview = () => page.getByAltText("The photo").getAttribute("src");
+    const quick = await preview();
+    await page.evaluate("finish(); slow");
+    await answered();
+    assert.equal(await preview(), quick);
+    await phone.press("Record");
+    await eventually(() => assert.ok(site.events().some(({ body }) => quick?.endsWith(`,${body.jpeg}`))));
+  });
+
+  assert.deepEqual(phone.errors, []);
+});
