@@ -28,7 +28,7 @@ func TestTheUnitKeepsACopyWhereTheRuleMountsTheStick(t *testing.T) {
 		t.Error("the rule is not installed, or runs before udev has read the stick's name")
 	}
 	copyDir := setting(t, unit, `^Environment=COPY=(\S+)`)
-	mount := setting(t, rule, `\$devnode (\S+)"`)
+	mount := setting(t, rule, `\$devnode ([^\s;]+)`)
 	if filepath.Dir(copyDir) != mount || setting(t, rule, `--owner=(\S+)`) != setting(t, unit, `^User=(\S+)`) {
 		t.Errorf("the copy goes to %s, which is not on the stick at %s, or not the service's to write", copyDir, mount)
 	}

@@ -4,13 +4,34 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"testing"
 	"time"
 
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/storage/kit"
+	"lifeboat/internal/storage/store/diskstore"
 )
+
+func TestAPulledStickIsAbsentThoughItsFilesStillShow(t *testing.T) {
+	dir := t.TempDir()
+	v, err := open(dir, Site{}, diskstore.Options{})
+	if err != nil || !v.present() {
+		t.Fatal("the copy did not open:", err)
+	}
+	pulled = func(fs.FileInfo) bool { return true }
+	t.Cleanup(func() { pulled = deviceGone })
+	if v.present() {
+		t.Error("it is still present")
+	}
+	if err := v.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := open(dir, Site{}, diskstore.Options{}); !errors.Is(err, ErrAbsent) {
+		t.Errorf("opening it again gave %v", err)
+	}
+}
 
 func TestAFreshStickDoesNotShowTheLastOnesFigures(t *testing.T) {
 	k, errKit := kit.New("Test", nil, time.Now(), rand.Reader)

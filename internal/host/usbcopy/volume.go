@@ -26,6 +26,9 @@ var (
 	ErrForeign = errors.New("it holds a copy of another site, under this site's name; rename it or move it away")
 )
 
+// pulled is replaced by tests, which have no disk to pull.
+var pulled = deviceGone
+
 // A Site is what it takes to find and open a copy. The kit gives it, and so does a server's identity.
 type Site struct {
 	Key    trust.Key
@@ -68,7 +71,7 @@ func Read(dir string, site Site) (*Volume, error) {
 
 // open never makes dir itself. While a stick is out, that would put the copy on the server's own disk.
 func open(dir string, site Site, options diskstore.Options) (*Volume, error) {
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+	if info, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) || err == nil && pulled(info) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrAbsent)
 	}
 	path := site.path(dir)
@@ -106,7 +109,7 @@ func (v *Volume) foreign() (foreign bool) {
 // present reports whether the folder is still the one that was opened, and not gone or another stick's.
 func (v *Volume) present() bool {
 	now, err := os.Stat(v.lock)
-	return err == nil && v.mine != nil && os.SameFile(v.mine, now)
+	return err == nil && v.mine != nil && os.SameFile(v.mine, now) && !pulled(now)
 }
 
 // Close frees the folder. It writes nothing, since what is at that path now may be something else.
