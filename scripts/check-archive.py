@@ -7,6 +7,7 @@ It exits with 0 if they match, 1 if they do not, and 2 if either cannot be read.
 
 import hashlib
 import json
+import re
 import sys
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -114,21 +115,24 @@ def spans(pairs: list[list[str]]) -> bytes:
 def canonical(e: dict[str, Any], body: bytes) -> bytes:
     term, seq = position(e["position"])
     entities = e["entities"]
-    out = b"E" + term.to_bytes(8, "big") + uv(seq) + sv(e["stamped"]) + uv(len(entities) * 2 + (e["essential"] is True))
+    out = b"E" + term.to_bytes(8, "big") + uv(seq) + sv(e["stamped"]) + uv(len(entities) * 2 + e["essential"])
     out += b"".join(uv(entity["count"]) for entity in entities)
     out += event_id(e["id"]) + event_id(e.get("after")) + sv(e["time"]) + sized(e["kind"].encode()) + uv(len(entities))
     out += b"".join(sized(entity["type"].encode()) + sized(entity["key"].encode()) for entity in entities)
     return out + spans(e["seen_all"]) + spans(e["seen_essential"]) + sized(body)
 
 
-MEMBERS = set("position stamped essential id after time kind entities type key count seen_all seen_essential".split())
-
-
-def only_hashed(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-    members = dict(pairs)
-    if len(members) < len(pairs) or not MEMBERS.issuperset(members):
-        raise ValueError("a member that no fingerprint covers")
-    return members
+# An entry's line, up to its body. Anything else there could show a reader what no fingerprint covers.
+NUMBER = r"(?:0|[1-9]\d*)"
+STRING = r'"(?:[^"\\]|\\.)*"'
+POSITION = rf'"{NUMBER}\.[0-9a-f]{{8}}:{NUMBER}"'
+ID = rf'"[0-9a-f]{{8}}-[0-9a-f]{{12}}-{NUMBER}"'
+ENTITY = rf'\{{"type":{STRING},"key":{STRING},"count":{NUMBER}\}}'
+SPANS = rf"\[(?:\[{POSITION},{POSITION}\],?)*\]"
+HEAD = re.compile(
+    rf'\{{"position":{POSITION},"stamped":-?{NUMBER},"essential":(?:true|false),"id":{ID}(?:,"after":{ID})?,"time":-?{NUMBER},'
+    rf'"kind":{STRING},"entities":\[(?:{ENTITY},?)+\],"seen_all":{SPANS},"seen_essential":{SPANS}'.encode()
+)
 
 
 def chain(hashes: Iterable[bytes], head: bytes = ZERO) -> bytes:
@@ -182,7 +186,9 @@ def check(lines: Iterable[bytes], checkpoint: dict[str, str], covers: list[tuple
             head, body = line.split(b',"body":', 1)
             if not body.endswith(b"}"):
                 raise ValueError("it has no end")
-            entry = json.loads(head + b"}", object_pairs_hook=only_hashed)
+            if not HEAD.fullmatch(head):
+                raise ValueError("it is not an entry as a server writes them")
+            entry = json.loads(head + b"}")
             data = canonical(entry, b"" if body == b"null}" else body[:-1])
         except (ValueError, KeyError, TypeError, AttributeError, IndexError, OverflowError) as error:
             faults.append(f"line {number} cannot be read: {error}")

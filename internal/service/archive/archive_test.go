@@ -139,7 +139,11 @@ func tamperings(s source, lines []string, entry int) map[string][]string {
 		return changed
 	}
 	all := map[string][]string{"removed": with(map[int]string{at: ""}), "doubled": with(map[int]string{at: lines[at] + lines[at]})}
-	for old, edited := range map[string]string{`"mg": 1`: `"mg": 9`, `"P-`: `"Q-`, `"stamped":1`: `"stamped":2`, `"kind":`: `"kind":"x","kind":`} {
+	for old, edited := range map[string]string{
+		`"mg": 1`: `"mg": 9`, `"P-`: `"Q-`, `"stamped":1`: `"stamped":2`, `"kind":`: `"kind":"x","kind":`,
+		// These leave the fingerprint as it is.
+		`"time":`: `"key":"Q-1","time":`, `"count":`: `"kind":"x","count":`, `"id":"`: `"id":"0x`,
+	} {
 		all["edited to "+edited] = with(map[int]string{at: strings.Replace(lines[at], old, edited, 1)})
 	}
 	for other := at + 1; other <= len(s.entries); other++ {
