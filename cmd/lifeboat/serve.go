@@ -62,16 +62,10 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 		},
 	}
 	serverDataFlag(cmd, &cfg.Dir)
+	launchFlags(cmd, cfg, &options)
 	flags := cmd.Flags()
-	flags.Var((*nonEmpty)(&cfg.Listen), "listen", "the `HOST:PORT` to listen on; :7443 is every interface (required, but for a standby)")
 	flags.StringVar(&options.kitPath, "kit", "", "the site's kit `FILE`, to make a replacement or a spare of an empty folder")
 	flags.BoolVar(&options.setup, "setup", false, "on an empty folder, have someone start a site or give the kit in a browser")
-	flags.Var((*urlList)(&cfg.URLs), "url", "the address that phones are given, as https://HOST:PORT (default: from --listen)")
-	flags.Var((*urlList)(&cfg.Peers), "peer", "the address of another server of the site; may be repeated")
-	flags.BoolVar(&cfg.Mirror, "mirror", false, "only copy the leader, and never take over; for a place that phones cannot reach")
-	flags.StringVar(&cfg.Copy, "copy", "", "keep an encrypted copy in `DIR`, a folder on a USB stick; a replacement reads it first")
-	flags.BoolVar(&options.noMDNS, "no-mdns", false, "do not announce the server on the local network")
-	flags.BoolVar(&options.logJSON, "log-json", false, "log as JSON lines")
 	return cmd
 }
 
@@ -102,6 +96,9 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 		return fmt.Errorf("%w: give --kit FILE to replace a lost server, or run `lifeboat init` to make a new site", err)
 	} else if err != nil {
 		return err
+	}
+	if err := folder.SaveLaunch(cfg.Dir, launchOf(cmd, &cfg)); err != nil {
+		cfg.Log.Warn("`boot install` will not know this server's flags, and must be given them", "error", err)
 	}
 	endpoint, err := control.Listen(cfg.Dir, host)
 	if err != nil {

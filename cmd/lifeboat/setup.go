@@ -38,7 +38,7 @@ func firstRun(cmd *cobra.Command, cfg *serverhost.Config) error {
 	}
 	first := setup.New(cfg.Dir)
 	first.URL = url
-	first.AtBoot = func() error { return boot.Ensure(boot.Server{Dir: cfg.Dir, Listen: cfg.Listen, Copy: cfg.Copy}) }
+	first.AtBoot = func() error { return boot.Ensure(boot.Server{Dir: cfg.Dir, Flags: argumentsOf(launchOf(cmd, cfg))}) }
 	tell(cmd, setupAdvice, url+console.Path, first.Code)
 	if err := first.Serve(cmd.Context(), listener); err != nil || cmd.Context().Err() != nil {
 		return err

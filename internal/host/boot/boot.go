@@ -36,7 +36,10 @@ WantedBy=multi-user.target
 `
 
 // A Server is what is to be started. A standby needs only its folder.
-type Server struct{ Dir, Listen, Copy string }
+type Server struct {
+	Dir   string
+	Flags []string // the rest of its command line, with whole paths
+}
 
 // Install has the system start a server at every boot. It does not start it now.
 func Install(s Server) error { return explain(install(s, programPath())) }
@@ -75,17 +78,7 @@ func config(s Server, program string) (*service.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	arguments := []string{"serve", "--data", dir}
-	if s.Listen != "" {
-		arguments = append(arguments, "--listen", s.Listen)
-	}
-	if s.Copy != "" {
-		stick, err := filepath.Abs(s.Copy)
-		if err != nil {
-			return nil, err
-		}
-		arguments = append(arguments, "--copy", stick)
-	}
+	arguments := append([]string{"serve", "--data", dir}, s.Flags...)
 	owner, err := ownerOf(dir)
 	return &service.Config{
 		Name: name, DisplayName: "Lifeboat", Description: "Lifeboat clinic records server",

@@ -53,10 +53,10 @@ func TestTheServiceHasItsOwnCopyOfTheProgramAndWholePaths(t *testing.T) {
 	dir := t.TempDir()
 	t.Chdir(dir)
 	program := filepath.Join(dir, "lib", "lifeboat")
-	if err := install(Server{Dir: ".", Copy: "stick"}, program); err != nil {
+	if err := install(Server{Dir: ".", Flags: []string{"--mirror"}}, program); err != nil {
 		t.Fatal(err)
 	}
-	want := []string{"serve", "--data", dir, "--copy", filepath.Join(dir, "stick")}
+	want := []string{"serve", "--data", dir, "--mirror"}
 	if !m.installed || m.cfg.Executable != program || !slices.Equal(m.cfg.Arguments, want) {
 		t.Errorf("installed: %v, as %+v", m.installed, m.cfg)
 	}
