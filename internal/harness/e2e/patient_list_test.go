@@ -52,6 +52,7 @@ func TestTheDailyReportHasTheSitesDayAndItemsAndItsStanding(t *testing.T) {
 	t.Parallel()
 	site, first := newSite(t)
 	site.enrol(first, "amal", "bea", "chen")
+	refused(t, "not a time zone", "setting", "zone", "--data", first.dir, "Pacific//Auckland")
 	run(t, "setting", "zone", "--data", first.dir, "Pacific/Auckland")
 	run(t, "setting", "report-items", "--data", first.dir, site.save("items.txt", "Seen:\r\nC | Arrivals | arrival\r\n"))
 	day := time.Now().AddDate(0, 0, -3).Format(time.DateOnly)

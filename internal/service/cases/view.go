@@ -1,14 +1,15 @@
 package cases
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
-	_ "time/tzdata" // Windows and small images have no time zones of their own
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/zones"
 )
 
 // A Backend is a server, running or read from its folder.
@@ -70,18 +71,15 @@ func KinOf(entities []event.Entity) *clinic.Index {
 	return kin
 }
 
-// zones has each zone that the site has had, by name, since loading one reads a file.
-var zones sync.Map
+// loadedZones has each zone that the site has had, by name, since loading one reads a file.
+var loadedZones sync.Map
 
 // ZoneOf is the site's time zone or, until it has one, the server's.
 func ZoneOf(site Roster) *time.Location {
-	if zone, loaded := zones.Load(site.Zone()); loaded {
+	if zone, loaded := loadedZones.Load(site.Zone()); loaded {
 		return zone.(*time.Location)
 	}
-	zone, err := time.LoadLocation(site.Zone())
-	if err != nil || site.Zone() == "" {
-		zone = time.Local
-	}
-	zones.Store(site.Zone(), zone)
+	zone := cmp.Or(zones.Load(site.Zone()), time.Local)
+	loadedZones.Store(site.Zone(), zone)
 	return zone
 }

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"time"
-	_ "time/tzdata" // Windows and small images have no time zones of their own
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/zones"
 )
 
 const (
@@ -29,7 +29,7 @@ func (h handlers) setting(ctx context.Context, name string) (string, error) {
 
 // SetZone gives the site a time zone, by its name in the IANA database.
 func (c *Client) SetZone(ctx context.Context, name string) error {
-	if _, err := time.LoadLocation(name); err != nil || name == "" || name == "Local" {
+	if name == "" || zones.Name(name) != name {
 		return fmt.Errorf("%q is not a time zone; use a name such as Africa/Nairobi, or UTC", name)
 	}
 	_, err := setCommand.call(ctx, c, roster.Setting{Name: roster.SettingZone, Value: name})
