@@ -56,7 +56,7 @@ func (k knowledge) isAbout(r *Record, band string) bool {
 // enough to have held the one that brought each in.
 func (k knowledge) openedWith(r *Record, band string) bool {
 	if k.joined != nil {
-		knew := func(band string) bool { return k.joined[band] != nil && r.knew(k.joined[band]) }
+		knew := func(band string) bool { return k.joined[band] != nil && r.goesBy(k.joined[band]) }
 		return r.band() == band || knew(r.band()) && knew(band)
 	}
 	links := k.linksOf(r)
@@ -71,7 +71,7 @@ func (k knowledge) linksOf(r *Record) *Links {
 		}
 		k.opened[r] = &Links{}
 		for _, merge := range k.merges {
-			if r.knew(merge) {
+			if r.goesBy(merge) {
 				k.opened[r].Add(merge)
 			}
 		}

@@ -146,7 +146,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.afterDeath(p, &sum)
 	in.vitalsInDoubt(k, p.ofThisStay(p.of(KindVitals)))
 	in.detailsInDoubt(k, p)
-	if sum.Discharged == "" {
+	if sum.Discharged == "" || len(sum.Rivals) > 0 && p.mayBeSeveral() {
 		sum.Due = drugs.due()
 	}
 	in.doubleDoses(k, drugs)

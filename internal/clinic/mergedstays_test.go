@@ -1,0 +1,85 @@
+package clinic_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestMergingADischargedDuplicateLeavesAReturnedPatientInCare(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "U", "register", `{"ward":"1","admit":true}`)
+	s.Write(1, "P", "register", `{"ward":"1","admit":true}`)
+	s.Write(1, "P", "drug_order", `{"drug":"morphine","every_h":4}`)
+	s.Write(1, "U", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "U P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	equal(t, "merged", []any{p.InCare(), len(p.Due), alertKinds(p)}, []any{true, 1, []string{"place"}})
+	s.Write(1, "P", "move", `{"ward":"1"}`)
+	p = patient(t, s, "P")
+	equal(t, "settled", []any{len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{1, 0, 2})
+}
+
+func TestSettlingADisputeKeepsTheCareOnTheDischargedWristband(t *testing.T) {
+	s := admitted()
+	s.Write(1, "U", "register", `{"ward":"1","admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"left"}`)
+	s.Write(1, "P U", "merge", `{"into":"U"}`)
+	s.Write(1, "U", "move", `{"ward":"1"}`)
+	equal(t, "care", careNow(patient(t, s, "U")), firstStaysCare)
+	equal(t, "stays", len(staysOf(t, s, "U")), 1)
+}
+
+func TestAReturnEndsTheLastStayOnEveryWristband(t *testing.T) {
+	for name, leaveAndReturn := range map[string]func(*clinictest.Story){
+		"each discharged": func(s *clinictest.Story) {
+			s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+			s.Write(1, "U", "discharge", `{"outcome":"home"}`)
+			s.Write(1, "P U", "merge", `{"into":"U"}`)
+			s.Write(1, "U", "register", `{"admit":true}`)
+		},
+		"by an outside system, before another merge": func(s *clinictest.Story) {
+			s.Write(1, "P U", "merge", `{"into":"U"}`)
+			s.Write(0, "U", "discharge", `{"outcome":"home"}`)
+			s.Write(1, "V", "register", `{"admit":true}`)
+			s.Write(1, "V U", "merge", `{"into":"U"}`)
+		},
+	} {
+		s := admitted()
+		s.Offline(0)
+		s.Write(1, "U", "register", `{"ward":"1","admit":true}`)
+		leaveAndReturn(s)
+		equal(t, name, careNow(patient(t, s, "U")), noCareYet)
+	}
+}
+
+func TestOneDeathOnASharedWristbandStopsNobodysDrugs(t *testing.T) {
+	s := admitted()
+	s.Write(2, "P", "register", `{"name":"Amina","sex":"female","admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"died"}`)
+	p := patient(t, s, "P")
+	equal(t, "while it may be either", []any{p.InCare(), len(p.Due), p.Orders[0].Open()}, []any{true, 1, true})
+	for _, a := range p.Alerts {
+		if a.Kind == clinic.AlertIdentity {
+			s.Write(1, "P", "acknowledge", `{"alert":%q}`, a.ID)
+		}
+	}
+	p = patient(t, s, "P")
+	equal(t, "once they are said to be one", []any{p.InCare(), len(p.Due), p.Orders[0].Open()}, []any{false, 0, false})
+}
+
+func TestAnEarlierOperationIsNoArrival(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "surgery", `{"procedure":"laparotomy","at":%d}`, ago(s, 72*time.Hour))
+	equal(t, "the arrival", staysOf(t, s, "P")[0].Arrival.Kind, clinic.KindRegister)
+}
+
+func TestAnOutsideOrderIsWeighedAgainstAnOutsideAllergy(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P", "register", `{"allergies":"penicillin"}`)
+	s.Write(0, "P", "drug_order", `{"drug":"amoxicillin","every_h":8}`)
+	equal(t, "alerts", alertKinds(patient(t, s, "P")), []string{"allergy"})
+}
