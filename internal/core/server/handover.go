@@ -107,7 +107,7 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 	s.history.Extend(event.Spans{sh.Block.Span})
 	s.rebuild.fetcher.NoteShares(share.Sum([]share.Item{{Block: sh.Block, Count: sh.Count()}}))
 	s.rebuild.fetcher.Resurvey()
-	if !s.rebuild.fetcher.Pile.Add(s.now.Mono, phone, sh, s.roster) {
+	if !s.rebuild.fetcher.Pile.AddFromFile(s.now.Mono, phone, sh, s.roster) {
 		return nil, nil
 	}
 	return lacked, nil

@@ -46,7 +46,9 @@ type gathered struct {
 	// taken is how many symbols of each block each phone has given. They are not asked for again. That holds even once
 	// they are gone, or a block that decodes to nothing of use would be fetched for ever.
 	taken map[event.PhoneID]map[Block]int
-	width int // of the symbols that came last, or zero
+	// unasked is the phones whose symbols came in a file, or before this start. Each may hold other blocks by now.
+	unasked map[event.PhoneID]bool
+	width   int // of the symbols that came last, or zero
 	// suspect is set once symbols have failed to decode. From then on only shares with a good proof count.
 	suspect bool
 }
@@ -127,7 +129,9 @@ func OpenPile(st store.Store) *Pile {
 		if len(key) > len(pilePrefix)+binary.Size(f) {
 			st.Delete(key) // it was doubted, and its phone will be asked again
 		} else if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err == nil && f.Span.Valid() {
-			p.put(Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}, f.Phone, &piled{count: int(f.Count)})
+			block := Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}
+			p.put(block, f.Phone, &piled{count: int(f.Count)})
+			p.of(block).unasked[f.Phone] = true
 		}
 	}
 	return p
@@ -155,7 +159,7 @@ func (g *gathered) setTaken(phone event.PhoneID, block Block, count int) {
 func (p *Pile) heapFor(block Block) (*gathered, *heap) {
 	g := p.of(block)
 	if g == nil {
-		g = &gathered{taken: map[event.PhoneID]map[Block]int{}}
+		g = &gathered{taken: map[event.PhoneID]map[Block]int{}, unasked: map[event.PhoneID]bool{}}
 		p.pages[pageLayer{block.Span.Page(), block.Layer}] = g
 	}
 	h := g.heapOf(block)
@@ -215,16 +219,32 @@ func (p *Pile) drop(h *heap, phone event.PhoneID) {
 	delete(h.shares, phone)
 }
 
-// Add takes a share from a phone, and reports whether it brought anything that counts.
+// Add takes a share that a phone was asked for, and reports whether it brought anything that counts.
 func (p *Pile) Add(now time.Duration, phone event.PhoneID, s Share, keys run.Sealers) bool {
 	if !s.Valid() {
 		return false
 	}
+	if g := p.of(s.Block); g != nil && g.unasked[phone] {
+		delete(g.unasked, phone)
+		delete(g.taken, phone)
+	}
+	return p.add(now, phone, s, keys)
+}
+
+// AddFromFile is Add for a valid share in a phone's file. The phone is still asked for what it holds.
+func (p *Pile) AddFromFile(now time.Duration, phone event.PhoneID, s Share, keys run.Sealers) bool {
+	added := p.add(now, phone, s, keys)
+	p.of(s.Block).unasked[phone] = true
+	return added
+}
+
+func (p *Pile) add(now time.Duration, phone event.PhoneID, s Share, keys run.Sealers) bool {
 	if p.Suspect(s.Block.Span.Page(), s.Block.Layer) && !s.Proved(phone, keys) {
 		p.doubt(phone, s)
 		return false
 	}
 	if h := p.of(s.Block).heapOf(s.Block); h != nil && h.shares[phone] != nil && h.shares[phone].count >= s.Count() {
+		p.of(s.Block).setTaken(phone, s.Block, h.shares[phone].count)
 		return false
 	}
 	h := p.put(s.Block, phone, &piled{count: s.Count(), share: &s})
@@ -277,7 +297,7 @@ func (p *Pile) Taken(of event.Spans, layer Layer, phone event.PhoneID) (least, m
 		}
 		left = left.Minus(event.Spans{block.Span})
 	}
-	if len(left) > 0 {
+	if len(left) > 0 || g.unasked[phone] {
 		return 0, most
 	}
 	return least, most

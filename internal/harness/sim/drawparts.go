@@ -28,5 +28,12 @@ func vary(story string, seed uint64) string {
 	if a.IntN(6) == 0 {
 		insert(pick(a, "retention %d keep_all=yes", "retention %d keep_all=yes budget=20000"))
 	}
+	if a.IntN(6) == 0 { // files that have grown old by the time they are sent
+		saved := 1 + a.IntN(len(lines))
+		lines = slices.Insert(lines, saved, "phone_saves_file all\n")
+		for range 1 + a.IntN(3) {
+			lines = slices.Insert(lines, saved+1+a.IntN(len(lines)-saved), fmt.Sprintf("phone_sends_file %d\n", a.IntN(phones)))
+		}
+	}
 	return strings.Join(lines, "")
 }

@@ -3,33 +3,68 @@ package sim
 import (
 	"slices"
 
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/trust"
 )
 
-// sendFile gives a server the history that a phone's handover file would have. It reports whether the server took it.
-func (d *device) sendFile(to *leader) bool {
+// A handoverFile is the history that a phone had when it saved one.
+type handoverFile struct {
+	key    trust.Key
+	roster []roster.Piece
+	runs   []run.Run
+	shares []share.Share
+}
+
+func (d *device) makeFile() *handoverFile {
 	p := d.app.engine
-	if _, err := to.core.ReceiveRoster(p.Key(), p.Roster().Beyond(nil)); err != nil {
-		return false
-	}
+	f := &handoverFile{key: p.Key(), roster: p.Roster().Beyond(nil)}
 	for _, it := range p.RunStore().Items() {
 		if r, err := p.RunStore().Read(it); err == nil {
-			_, _ = to.core.ReceiveRun(r) // what it refuses shows in what it lacks
+			f.runs = append(f.runs, r)
 		}
 	}
 	for _, it := range p.Shares().Items() {
 		if s, err := p.Shares().Read(it); err == nil {
-			_, _ = to.core.ReceiveShare(d.id, s)
+			f.shares = append(f.shares, s)
 		}
+	}
+	return f
+}
+
+// sendTo reports whether a server took the file.
+func (f *handoverFile) sendTo(to *leader) bool {
+	if _, err := to.core.ReceiveRoster(f.key, f.roster); err != nil {
+		return false
+	}
+	for _, r := range f.runs {
+		_, _ = to.core.ReceiveRun(r) // what it refuses shows in what it lacks
+	}
+	for _, s := range f.shares {
+		_, _ = to.core.ReceiveShare(roster.IDOf(f.key), s)
 	}
 	to.core.ParkSymbols()
 	to.fed()
 	return true
 }
 
-// sendFileToChief is a story's step. A file is made from the disk, so it waits for nothing that is only in memory.
-func (d *device) sendFileToChief(line) {
-	if chief := d.world.chief(); chief != nil && d.joined != 0 && !d.disk.Dirty() && d.sendFile(chief) {
+// saveFile is a story's step. A file is made from the disk, so it has nothing that is only in memory.
+func (d *device) saveFile(line) {
+	if d.joined != 0 && !d.disk.Dirty() {
+		d.file = d.makeFile()
+	}
+}
+
+// sendFile gives the chief the file that the phone last saved, or else a new one.
+func (d *device) sendFile(l line) {
+	if d.file == nil {
+		d.saveFile(l)
+	}
+	f := d.file
+	d.file = nil
+	if chief := d.world.chief(); chief != nil && f != nil && f.sendTo(chief) {
 		d.world.reach(FileReceived)
 	}
 }
@@ -57,7 +92,7 @@ func (w *World) rebuildFromFiles() error {
 	}
 	w.dice.Shuffle(len(senders), func(i, j int) { senders[i], senders[j] = senders[j], senders[i] })
 	for _, d := range senders {
-		if d.app != nil && d.sendFile(blank) {
+		if d.app != nil && d.makeFile().sendTo(blank) {
 			claim.Disks = append(claim.Disks, d.disk.truth)
 		}
 		w.wait(w.upTo(4 * tickEvery))
