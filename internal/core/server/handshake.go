@@ -77,6 +77,9 @@ func (s *Server) identify(c *session) (*client, error) {
 	if s.members.gate.GivenUp(c, h) {
 		return nil, admission.ErrHangUp
 	}
+	if s.mustStay(member, proof.Boots) {
+		return nil, admission.ErrNotYet
+	}
 	return h, s.checkBoots(h, proof.Boots)
 }
 

@@ -1,7 +1,11 @@
 package server
 
 import (
+	"slices"
+
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // Retire begins the retirement of a phone whose user is leaving.
@@ -33,6 +37,17 @@ func (s *Server) releaseLeavers() {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
 	}
+}
+
+// mustStay reports whether a device has erased itself, and too few phones know of that. It deletes its key once it is
+// welcomed, and a replacement that had not heard would then wait for it for ever. A closed site has no phones to tell.
+func (s *Server) mustStay(m roster.Member, boots []uint64) bool {
+	if !m.Retired || s.roster.Closed() || len(m.ErasedBoots) == 0 || !slices.Contains(boots, m.ErasedBoots[len(m.ErasedBoots)-1]) {
+		return false
+	}
+	return slices.ContainsFunc(s.roster.Acts(), func(act roster.Act) bool {
+		return act.Change.Revoke == m.Phone && len(s.witnesses().Safe(event.Spans{act.Record.Span()})) == 0
+	})
 }
 
 // onErased ends a retirement.

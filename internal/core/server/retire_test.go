@@ -102,3 +102,56 @@ func TestTheLastThreePhonesCannotRetire(t *testing.T) {
 		t.Error("two phones would be left")
 	}
 }
+
+func TestAPhoneDeletesItsStoreOnlyOnceOthersKnowThatItHasRetired(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.writePages(1)
+	leaver, staying := s.phones[0], s.phones[1:]
+	s.passes = func(m wire.Message) bool {
+		if _, erased := m.(*wire.Erased); erased {
+			for _, p := range staying {
+				s.unplug(p)
+			}
+		}
+		return true
+	}
+	s.beginRetiring("phone-0")
+	for range 10 {
+		s.syncAll()
+		if !leaver.Status().Online {
+			s.unplug(leaver)
+			s.connect(leaver)
+		}
+	}
+	if heldBy(leaver) > 0 || leaver.Needs().Retired {
+		t.Fatalf("with the others away it holds %d bytes, and says %+v", heldBy(leaver), leaver.Needs())
+	}
+	s.passes = nil
+	s.rebuildFrom(s.phones...)
+	s.awaitRetired(leaver)
+	s.rebuildFrom(staying...)
+	s.expect(server.Whole, sharesPage)
+}
+
+func TestARetirementDoesNotWaitForPhonesThatAreAway(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		s := sharingSite(t, 8, 0)
+		s.writePages(2)
+		s.photograph(2)
+		s.write(5)
+		s.settle()
+		present := s.phones[:5]
+		for _, p := range s.phones[len(present):] {
+			s.unplug(p)
+		}
+		if restart {
+			s.restart()
+			s.connect(present...)
+			s.run(time.Second)
+		}
+		s.beginRetiring("phone-0")
+		s.syncAll()
+		s.pass(10 * time.Minute) // two sync periods
+		s.awaitRetired(present[0])
+	}
+}
