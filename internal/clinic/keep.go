@@ -10,6 +10,9 @@ import (
 // Observation reports whether a kind is one of those that make up most of a chart and that soon stop mattering.
 func Observation(kind string) bool { return KindOf(kind) == KindVitals || KindOf(kind) == KindNote }
 
+// Amends reports whether a kind is one of those that take earlier records off a chart.
+func Amends(kind string) bool { return KindOf(kind) == KindCorrection || KindOf(kind) == KindSplit }
+
 // Keep implements census.Care. A ward's own chart loses only old observations, so that it folds to the same state as
 // the whole one. Another ward's loses them all, and the drugs that are finished with.
 func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool {

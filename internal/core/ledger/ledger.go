@@ -206,6 +206,9 @@ func (l *Ledger) HasBoot(id event.ID) bool { return l.stamps.HasBoot(id) }
 // StampedTwice is the events with more than one position, in no order.
 func (l *Ledger) StampedTwice() []event.ID { return l.stamps.Twice() }
 
+// Met is every entity that the ledger has met, in that order. The caller must not change it.
+func (l *Ledger) Met() []event.Entity { return l.files.charts.all() }
+
 // Entities is every entity with a chart, and a version that changes when the chart's entries do.
 func (l *Ledger) Entities() map[event.Entity]uint64 {
 	versions := make(map[event.Entity]uint64, len(l.versions))

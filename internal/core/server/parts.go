@@ -111,6 +111,7 @@ type readParts struct {
 	lister        *lists.Lister
 	chartGates    charts.Gates
 	chartRequests charts.Requests
+	spellings     charts.Spellings
 }
 
 // load starts the memory afresh. A reload gives it the same roster and run store again: they mirror the store, and a

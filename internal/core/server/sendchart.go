@@ -13,17 +13,26 @@ const (
 	catchingUp = delivery.Bulk
 )
 
-// onAskChart ignores a request whose answer is already on its way.
+// onAskChart first sends the charts under the key's other spellings, so that the phone has them when it has its answer.
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.Fenced || !s.reads.chartRequests.HasRoom(c, s.air.lanes.Undelivered(c, delivery.Reading)) {
 		return
 	}
 	s.Commit()
+	whole := len(m.Have.Held) == 0 // a phone has something of every chart in use
+	for _, other := range s.reads.spellings.Others(s.ledger, s.cfg.Care, m.Entity) {
+		s.sendChart(c, wire.AskChart{Entity: other, Recent: m.Recent}, whole)
+	}
+	s.sendChart(c, *m, whole)
+}
+
+// sendChart ignores a request whose answer is already on its way.
+func (s *Server) sendChart(c *session, m wire.AskChart, whole bool) {
 	if !s.reads.chartRequests.Add(c, m.Entity, s.stateNow()) {
 		return
 	}
-	s.Hurry(m.Entity, len(m.Have.Held) == 0) // a phone has something of every chart in use
-	answer := s.chartSource(s.standing()).Answer(*m)
+	s.Hurry(m.Entity, whole)
+	answer := s.chartSource(s.standing()).Answer(m)
 	s.air.lanes.Add(c, delivery.Reading, delivery.Message{Large: s.ChartWeight(m.Entity) > largeChart, Build: func() (wire.Message, error) { return answer() }})
 }
 

@@ -2,10 +2,12 @@ package app
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -39,42 +41,51 @@ func factsOf(s clinic.Summary) []any {
 }
 
 func TestTheBoardAndThePaperAgreeWithTheFullChartThroughRestarts(t *testing.T) {
-	for seed := uint64(0); seed < 60 && !t.Failed(); seed++ {
-		a, ward := newOffline(t), clinictest.NewWard(seed)
-		stamped, twin := clinictest.New(), clinictest.NewWard(seed) // the same writes, as a server would have them
-		same := func(what string, got, want any) {
-			t.Helper()
-			if !reflect.DeepEqual(got, want) {
-				t.Errorf("seed %d: %s: got %+v, and the chart has %+v", seed, what, got, want)
-			}
+	for seed := uint64(0); seed < uint64(4**seeds) && !t.Failed(); seed++ {
+		synctest.Test(t, func(t *testing.T) { agreeWithNoServer(t, seed) })
+	}
+}
+
+// agreeWithNoServer draws writes, restarts of the app, and days that pass while it is open or closed.
+func agreeWithNoServer(t *testing.T, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 5))
+	a, ward := newOffline(t), clinictest.NewWard(seed)
+	stamped, twin := clinictest.New(), clinictest.NewWard(seed) // the same writes, as a server would have them
+	same := func(what string, got, want any) {
+		t.Helper()
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("seed %d: %s: got %+v, and the chart has %+v", seed, what, got, want)
 		}
-		chartOf := func(key string) Chart { return ask[Chart](a, "chart", fmt.Sprintf(`{"key":%q}`, key)) }
-		for range 3 {
-			for range 8 {
-				stamped.Now = time.Now()
-				ward.Step(stamped.Now, a.writeDrawn)
-				twin.Step(stamped.Now, func(keys, kind, body string) event.ID { return stamped.Write(1, keys, kind, "%s", body) })
-			}
-			var before []Chart
-			for _, key := range ward.Keys {
-				before = append(before, chartOf(key))
-			}
-			a.Close()
-			a = openOffline(t, a.records, a.cache)
-			a.settle()
-			board := ask[[]clinic.Summary](a, "board", "null")
-			for i, key := range ward.Keys {
-				chart := chartOf(key)
-				same(key+" before the restart", stateOf(before[i].Summary), stateOf(chart.Summary))
-				whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.Kin()}.Summary(key)
-				same(key+" with no server", factsOf(chart.Summary), factsOf(whole))
-				paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))
-				same(key+"'s paper", []any{paper.Orders, paper.Discharge != nil}, []any{chart.Orders, chart.Discharged != ""})
-				row := slices.IndexFunc(board, func(s clinic.Summary) bool { return slices.Contains(s.Keys, chart.Keys[0]) })
-				same(key+" is on the board", row >= 0, chart.InCare())
-				if row >= 0 {
-					same(key+"'s line", stateOf(board[row]), stateOf(chart.Summary))
-				}
+	}
+	aWhile := func() time.Duration { return pick(r, 0, 0, time.Hour, 26*time.Hour, 40*24*time.Hour) }
+	for range 5 {
+		for range 6 {
+			time.Sleep(time.Second)
+			stamped.Now = time.Now()
+			ward.Step(stamped.Now, a.writeDrawn)
+			twin.Step(stamped.Now, func(keys, kind, body string) event.ID { return stamped.Write(1, keys, kind, "%s", body) })
+		}
+		var before []Chart
+		for _, key := range ward.Keys {
+			before = append(before, a.chartOf(key))
+		}
+		if r.IntN(2) == 0 {
+			a = a.idle(aWhile())
+		}
+		a.tidyAfter(aWhile())
+		board := ask[[]clinic.Summary](a, "board", "null")
+		for i, key := range ward.Keys {
+			chart := a.chartOf(key)
+			same(key+" before the break", stateOf(before[i].Summary), stateOf(chart.Summary))
+			whole, _ := clinic.Site{Read: stamped.Read, Kin: stamped.Kin()}.Patient(key)
+			same(key+" with no server", factsOf(chart.Summary), factsOf(whole.Summary))
+			same(key+"'s records", kindsOf(chart), kindsOf(Chart{Patient: *whole}))
+			paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key))
+			same(key+"'s paper", []any{paper.Orders, paper.Discharge != nil}, []any{chart.Orders, chart.Discharged != ""})
+			row := slices.IndexFunc(board, func(s clinic.Summary) bool { return slices.Contains(s.Keys, chart.Keys[0]) })
+			same(key+" is on the board", row >= 0, chart.InCare())
+			if row >= 0 {
+				same(key+"'s line", stateOf(board[row]), stateOf(chart.Summary))
 			}
 		}
 	}

@@ -52,6 +52,7 @@ type App struct {
 	host       *phonehost.Host   // nil until the phone has an identity
 	chartCache *chartcache.Cache // see files
 	unfiled    []phone.Pending   // the outbox at the start, which the chart cache may not have saved
+	void       event.Spans       // the positions that servers' revocations keep out of the history
 	board      *board
 	answers    map[event.Entity]*answer // the server's word on the charts that were asked for
 	open       opened
@@ -85,6 +86,7 @@ func (a *App) start() error {
 	}
 	a.pace.asOf = p.Status().AsOf
 	a.unfiled = p.Outbox()
+	a.void = p.Roster().Void()
 	a.host = phonehost.Start(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
 	})
@@ -97,6 +99,7 @@ func (a *App) budget() int64 { return cmp.Or(a.cfg.Budget, phone.DefaultBudget) 
 func (a *App) files() *chartcache.Cache {
 	if a.chartCache == nil {
 		a.chartCache = chartcache.Open(a.cfg.Cache, int(a.budget()/cacheShare), a.touch)
+		a.chartCache.Exclude(a.void)
 		for _, e := range a.unfiled {
 			a.chartCache.FileWrite(e.Event, now())
 		}
@@ -167,8 +170,11 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	if a.open.touch(entity, e) || entity.Type == pictureType {
 		a.version++
 	}
-	if a.board.shows(entity) || a.chartCache.Card(entity).Depth == chartcache.Full {
+	switch {
+	case a.board.follows(entity, a.chartCache):
 		a.board.touch(entity, e, a.routine(e))
+	case clinic.TypeOf(entity) == clinic.PatientType && (e == nil || clinic.Amends(e.Kind)):
+		a.board.stale[entity] = true // for the names on its card
 	}
 }
 
@@ -189,13 +195,16 @@ func (a *App) site() clinic.Site {
 		}
 		return m
 	}
+	bootOrder := a.bootOrder()
 	return clinic.Site{
-		Read:        func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil },
+		Read: func(entity event.Entity) ([]event.Entry, error) {
+			return asWritten(a.files().History(entity), bootOrder), nil
+		},
 		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
 		Staffed:     clinic.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
-		BootOrder:   a.bootOrder(),
+		BootOrder:   bootOrder,
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),
 	}

@@ -109,7 +109,7 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 		last, asked := a.behind.asked[entity]
 		again := asked && last >= recent || slices.ContainsFunc(requests, func(r wire.AskChart) bool { return r.Entity == entity })
 		if !again && len(requests) < wire.MaxChartsAsked {
-			requests = append(requests, wire.AskChart{Entity: entity, Have: files.Filed(entity), Recent: recent})
+			requests = append(requests, wire.AskChart{Entity: entity, Have: files.Have(entity), Recent: recent})
 		}
 	}
 	for _, entity := range slices.SortedFunc(maps.Keys(a.lagging()), func(a, b event.Entity) int { return cmp.Compare(a.Key, b.Key) }) {
@@ -159,5 +159,6 @@ func (a *App) takeChart(chart phone.Chart) {
 	if asked := a.answers[chart.Entity]; asked != nil && chart.Recent > 0 {
 		asked.standing = chart.Standing
 		asked.mayLack = chart.MayLack
+		asked.heard = time.Now()
 	}
 }

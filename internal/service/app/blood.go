@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"strings"
 
 	"lifeboat/internal/clinic"
 )
@@ -20,33 +21,55 @@ type Label struct {
 	At int64 `json:"at"`
 }
 
-func (a *App) checkUnit(label Label) (check clinic.Check, err error) {
-	site := a.site()
-	at := min(cmp.Or(label.At, a.siteNow()), a.siteNow())
+// label gives the key that a label names, and the reasons not to go ahead.
+func (c *check) label(label Label) (found clinic.Check, err error) {
+	at := min(cmp.Or(label.At, c.siteNow()), c.siteNow())
 	if label.Moving != "" {
-		return checkMovement(site, label, at)
-	}
-	key, err := site.UnitKey(label.Number, label.Code)
-	if err != nil {
-		return check, err
-	}
-	if label.Receiving {
-		check, err = a.checkReceipt(site, key, label.Product)
+		found, err = checkMovement(c.site(), label, at)
 	} else {
-		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
-		check, err = site.CheckTransfusion(key, who.BloodGroup, at, clinic.DefaultLimits)
+		found, err = c.typedLabel(label, at)
 	}
-	check.Warnings = append(check.Warnings, clinic.Unchecked(label.Number)...)
-	return check, err
+	if err == nil {
+		found.Warnings = append(append(found.Warnings, c.doubtsOfUnit(found.Key)...), c.doubtsOfUnread()...)
+	}
+	return found, err
 }
 
-func (a *App) checkReceipt(site clinic.Site, key, product string) (clinic.Check, error) {
-	check, err := site.CheckReceipt(key, product)
-	if len(check.Warnings) == 0 && a.files().Card(unit(key)).Owed {
-		check.Warnings = []string{key + " has older records, and may have been received already. " +
-			"For another product of the same donation, give its product code."}
+func (c *check) typedLabel(label Label, at int64) (found clinic.Check, err error) {
+	site := c.site()
+	key, err := site.UnitKey(label.Number, label.Code)
+	if err != nil {
+		return found, err
 	}
-	return check, err
+	if label.Receiving {
+		found, err = site.CheckReceipt(key, label.Product)
+	} else {
+		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
+		found, err = site.CheckTransfusion(key, who.BloodGroup, at, clinic.DefaultLimits)
+		found.Warnings = append(found.Warnings, c.doubtsOfPatient(who)...)
+	}
+	found.Warnings = append(found.Warnings, clinic.Unchecked(label.Number)...)
+	return found, err
+}
+
+// A Donation is what a donation number finds.
+type Donation struct {
+	Units []Bag  `json:"units"`
+	Lacks string `json:"lacks"` // empty if the phone can tell that there is nothing else
+}
+
+// number looks a donation up, with the server if need be.
+func (c *check) number(number string) (Donation, error) {
+	key, err := c.site().UnitKey(number, "")
+	if err != nil {
+		return Donation{}, err
+	}
+	units, err := c.donation(number)
+	var doubts []string
+	if c.lacksUnit(key, len(units) > 0) {
+		doubts = append(doubts, partOfUnit)
+	}
+	return Donation{Units: units, Lacks: strings.Join(append(doubts, c.doubtsOfUnread()...), " ")}, err
 }
 
 func checkMovement(site clinic.Site, label Label, now int64) (clinic.Check, error) {

@@ -57,7 +57,12 @@ func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
 	for range a.files().Tidy(now()+(4*24*time.Hour).Milliseconds(), func(event.Entity) chartcache.Need { return chartcache.Spare }) {
 		continue
 	}
-	a.checks("", `"receiving":true`, donation, "may have been received already")
+	a.checks("", `"receiving":true`, donation, "was received already")
+	a.files().Reserve(int(a.budget()) / cacheShare / 10 * 9)
+	for range a.files().Tidy(now(), spare) {
+		continue
+	}
+	a.checks("", `"receiving":true`, donation, partOfUnit)
 }
 
 func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {

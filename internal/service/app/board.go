@@ -19,12 +19,16 @@ const boardKey = "board"
 // opens without folding anything.
 type board struct {
 	Lines     map[event.Entity]line
-	Dismissed map[event.ID]bool          // refused writes that someone has acknowledged
-	Ward      string                     // the phone's, when the lines were folded
-	stale     map[event.Entity]bool      // their charts have changed
-	later     map[event.Entity]time.Time // and so have these, which are folded at those times
-	inherited []event.Entity             // folded before this start, perhaps by a release that folded differently
-	wards     []string                   // that have phones
+	Dismissed map[event.ID]bool // refused writes that someone has acknowledged
+	Ward      string            // the phone's, when the lines were folded
+	Basis     event.Hash        // of all that a fold goes by but the charts; see noticeBasis
+
+	stale     map[event.Entity]bool           // their charts have changed
+	later     map[event.Entity]time.Duration  // and so have these, which are folded so long after it was loaded
+	loaded    time.Time                       // what has passed since does not change when the phone's clock is set
+	inherited []event.Entity                  // folded before this start, perhaps by a release that folded differently
+	observed  map[event.Entity]event.Term     // of the last vital signs that came for a line
+	tied      map[event.Entity][]event.Entity // the chains of each chart of several that has been folded, on the board or not
 }
 
 // A line is a patient's or a unit's state, with only the alerts that are still open.
@@ -39,7 +43,10 @@ func loadBoard(st store.Store) *board {
 	if pack.Load(st, boardKey, b) != nil {
 		b = &board{Lines: map[event.Entity]line{}, Dismissed: map[event.ID]bool{}}
 	}
-	b.later = map[event.Entity]time.Time{}
+	b.later = map[event.Entity]time.Duration{}
+	b.loaded = time.Now()
+	b.observed = map[event.Entity]event.Term{}
+	b.tied = map[event.Entity][]event.Entity{}
 	b.stale = map[event.Entity]bool{}
 	b.inherited = slices.Collect(maps.Keys(b.Lines))
 	return b
@@ -69,32 +76,40 @@ const (
 )
 
 // touch has a line folded again. If the entry is part of the day's routine, that may be put off, or not be needed:
-// no line shows observations, which are most of what is written.
+// few lines rest on observations, which are most of what is written.
 func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
 	l := b.Lines[entity]
 	if !routine || l.Patient == nil {
 		b.stale[entity] = true
 		return
 	}
-	switch kind := clinic.KindOf(e.Kind); {
-	case clinic.Observation(kind) && l.Patient.Missing == 0 && !slices.ContainsFunc(l.Alerts, restsOnObservations):
+	kind := clinic.KindOf(e.Kind)
+	firstOfTerm := kind == clinic.KindVitals && b.observed[entity] != e.Position.Term // two servers' may be in no known order
+	if firstOfTerm {
+		b.observed[entity] = e.Position.Term
+	}
+	switch {
+	case clinic.Observation(kind) && !firstOfTerm && !l.restsOnObservations():
 	case clinic.Observation(kind) || kind == clinic.KindDose || kind == clinic.KindOrder || kind == clinic.KindSurgery:
 		if _, waiting := b.later[entity]; !waiting {
-			b.later[entity] = time.Now().Add(min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
+			b.later[entity] = (time.Since(b.loaded) + min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
 		}
 	default:
 		b.stale[entity] = true
 	}
 }
 
-func restsOnObservations(a clinic.Alert) bool {
-	return a.Kind == clinic.AlertOrder || a.Kind == clinic.AlertUnsorted || a.Kind == clinic.AlertDeath
+// restsOnObservations reports whether one more of them could raise an alert on a patient's line, or settle one. It may
+// be another wristband's, or follow a death.
+func (l line) restsOnObservations() bool {
+	return l.Patient.Missing > 0 || len(l.Patient.Chains) > 1 || l.Patient.Discharged != "" ||
+		slices.ContainsFunc(l.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertOrder })
 }
 
 // ripen makes stale the lines that have waited long enough.
 func (b *board) ripen() {
 	for entity, due := range b.later {
-		if !time.Now().Before(due) {
+		if time.Since(b.loaded) >= due {
 			b.stale[entity] = true
 			delete(b.later, entity)
 		}
@@ -104,6 +119,11 @@ func (b *board) ripen() {
 func (b *board) shows(entity event.Entity) bool {
 	_, ok := b.Lines[entity]
 	return ok
+}
+
+// follows reports whether a chart is folded for the board. A summary is not, since it lacks what would settle its alerts.
+func (b *board) follows(entity event.Entity, files *chartcache.Cache) bool {
+	return b.shows(entity) || files.Card(entity).Depth == chartcache.Full
 }
 
 func (l line) chains() []event.Entity {
@@ -120,17 +140,28 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 	case clinic.UnitType:
 		units, _ := site.Donation(entity.Key)
 		for _, u := range units {
+			b.tie(entity, u.Chains)
 			b.putUnit(u, files)
 		}
 	case clinic.PatientType:
+		followed := b.follows(entity, files)
 		family, _ := site.Family(entity.Key)
 		for _, s := range family {
-			b.putPatient(s, ward)
+			b.tie(entity, s.Chains)
+			if followed {
+				b.putPatient(s, ward)
+			}
 			if s.MergedInto == "" {
 				files.Relabel(s, namings(s, family))
 				b.recheckUnits(s)
 			}
 		}
+	}
+}
+
+func (b *board) tie(entity event.Entity, chains []event.Entity) {
+	if len(chains) > 1 {
+		b.tied[entity] = chains
 	}
 }
 
@@ -190,14 +221,6 @@ func namings(s clinic.Summary, family map[string]clinic.Summary) map[string]clin
 		all[key] = naming
 	}
 	return all
-}
-
-// noteWards has every line folded again once a ward gains its first phone or loses its last.
-func (b *board) noteWards(wards []string) {
-	if !slices.Equal(wards, b.wards) {
-		b.wards = wards
-		b.inherited = slices.Collect(maps.Keys(b.Lines))
-	}
 }
 
 // concerns reports whether a ward has the patient, has alerts left about them, or may be one of two that claim them.

@@ -22,6 +22,12 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, slipAddress)
 	case "scan":
 		return call(argument, scan)
+	case "warnings":
+		return call(argument, checked(a, (*check).draft))
+	case "checkUnit":
+		return call(argument, checked(a, (*check).label))
+	case "donation":
+		return call(argument, checked(a, (*check).number))
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -64,14 +70,10 @@ func (a *App) query(method string, argument []byte) ([]byte, error) {
 		return call(argument, sure(a.unitChart))
 	case "dismiss":
 		return call(argument, sure(a.dismiss))
-	case "checkUnit":
-		return call(argument, a.checkUnit)
 	case "checkWard":
 		return call(argument, sure(a.checkWard))
 	case "reportItems":
 		return call(argument, a.reportItems)
-	case "warnings":
-		return call(argument, a.warnings)
 	case "readNumber":
 		return call(argument, clinic.ParseNumber)
 	case "readTime":

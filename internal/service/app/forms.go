@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,13 +17,18 @@ type Draft struct {
 	Now int64 `json:"now"`
 }
 
-// warnings weighs a draft against the chart as it is now, which may have changed since its form was opened.
-func (a *App) warnings(d Draft) ([]string, error) {
+// draft weighs a draft against the chart as it is now, which may have changed since its form was opened.
+func (c *check) draft(d Draft) ([]string, error) {
 	w, err := event.ParseWrite(d.Write)
 	if err != nil {
 		return nil, err
 	}
-	return a.site().Warnings(w, d.Now)
+	warnings, err := c.site().Warnings(w, d.Now)
+	if kind := clinic.KindOf(w.Kind); kind == clinic.KindDose || kind == clinic.KindOrder {
+		who, _ := c.site().Summary(w.Entities[0].Key) // reading the chart cache cannot fail
+		warnings = slices.Concat(warnings, c.doubtsOfPatient(who), c.doubtsOfUnread())
+	}
+	return append([]string{}, warnings...), err
 }
 
 // readTime gives the moments that a date and time, as a browser's field has them, can mean at the site.

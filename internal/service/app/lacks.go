@@ -33,6 +33,7 @@ type answer struct {
 	term     event.Term
 	site     string // its standing when the chart was asked for
 	asked    time.Time
+	heard    time.Time
 	standing string // the chart's own; empty until it has come
 	mayLack  bool
 }
@@ -44,15 +45,15 @@ func (a *App) fetch(entities []event.Entity) {
 	for _, entity := range entities {
 		a.files().Follow(entity, now())
 		if serving(engine) {
-			a.ask(entity, engine)
+			a.ask(entity, engine, askAgain)
 		} else {
 			a.files().Reread(entity)
 		}
 	}
 }
 
-// ask asks the server for a chart, unless its last answer still holds.
-func (a *App) ask(entity event.Entity, engine phone.Status) {
+// ask asks the server for a chart, unless it was asked within a period or its last answer still holds, which it reports.
+func (a *App) ask(entity event.Entity, engine phone.Status, period time.Duration) (final bool) {
 	last := a.answers[entity]
 	if last == nil || last.term != engine.Term || last.site != engine.Standing {
 		if len(a.answers) >= maxAnswers {
@@ -61,12 +62,14 @@ func (a *App) ask(entity event.Entity, engine phone.Status) {
 		last = &answer{term: engine.Term, site: engine.Standing}
 		a.answers[entity] = last
 	}
-	final := last.standing != "" && last.standing != rebuilding && a.listed.fresh() && !a.files().Card(entity).Owed
-	if !final && time.Since(last.asked) >= askAgain {
+	final = last.standing != "" && last.standing != rebuilding && a.listed.fresh() &&
+		!a.files().Card(entity).Owed && !a.files().Behind(entity)
+	if !final && time.Since(last.asked) >= period {
 		last.asked = time.Now()
-		request := &wire.AskChart{Entity: entity, Have: a.files().Filed(entity), Recent: a.files().Recent()}
+		request := &wire.AskChart{Entity: entity, Have: a.files().Have(entity), Recent: a.files().Recent()}
 		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(request) })
 	}
+	return final
 }
 
 // judge gives the standing of one chart, and whether the server has vouched that every entry of it is named here.
@@ -76,7 +79,7 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 	case serving(engine) && !a.listed.fresh() && !a.rebuilding(engine):
 		return checking, false
 	case said != nil && said.standing != "" && said.term == engine.Term && said.site == engine.Standing &&
-		(a.listed.fresh() || since(said.asked) < 2*askAgain):
+		(a.listed.fresh() || since(said.heard) < 2*askAgain):
 		return said.standing, !said.mayLack
 	case serving(engine) && a.rebuilding(engine):
 		return rebuilding, false
@@ -88,13 +91,17 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentence string, complete bool) {
 	engine := a.host.Status()
 	doubt := clinic.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine)}
-	var brief, unchecked bool
+	var brief, unchecked, past bool
 	leftOut := 0
 	for _, entity := range entities {
 		standing, named := a.judge(entity, engine)
 		if a.partial(entity, named) || !named && !begun(timeline) {
-			return "This phone has only part of this chart, and may lack allergies.", false
+			if clinic.TypeOf(entity) == clinic.UnitType {
+				return "This phone has only part of this chart.", false
+			}
+			return partOfChart, false
 		}
+		past = past || !named && a.mayHavePast(entity, engine)
 		n := a.files().LeftOut(entity)
 		leftOut += n
 		brief = brief || n > 0 && a.files().Card(entity).Owed
@@ -105,12 +112,14 @@ func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentenc
 			doubt.Unheard = uncounted
 		}
 	}
-	unchecked = unchecked || a.bloodIsBehind(entities, timeline)
+	unchecked = unchecked || a.bloodIsBehind(entities, timeline) || past && !doubt.Rebuilding
 	sentence = a.site().Lacks(timeline, doubt)
 	complete = sentence == clinic.Site{}.Lacks(nil, clinic.Doubt{})
 	switch {
 	case unchecked && !doubt.Offline:
 		return "This phone is checking this chart with the server. It may lack anything recent.", false
+	case past && doubt.Offline:
+		return sentence + " It may lack an earlier stay too, with its allergies.", false
 	case brief && complete:
 		return onlyBrief, false
 	case brief:
@@ -123,7 +132,15 @@ func (a *App) lacks(entities []event.Entity, timeline []*clinic.Record) (sentenc
 	return sentence, complete
 }
 
-const onlyBrief = "This phone has only a summary of this chart, with its allergies, open orders and last doses."
+const (
+	partOfChart = "This phone has only part of this chart, and may lack allergies."
+	onlyBrief   = "This phone has only a summary of this chart, with its allergies, open orders and last doses."
+)
+
+// mayHavePast reports whether a patient may have been here before, without this phone's knowing.
+func (a *App) mayHavePast(entity event.Entity, engine phone.Status) bool {
+	return engine.Enrolled && clinic.TypeOf(entity) == clinic.PatientType && a.files().MayHavePast(entity)
+}
 
 // bloodIsBehind reports whether the phone is behind on a unit that could give a chart an alert.
 func (a *App) bloodIsBehind(entities []event.Entity, timeline []*clinic.Record) bool {

@@ -83,7 +83,6 @@ func (a *App) takeList() {
 
 // readList gives nil for changes that do not lead to a signed list, and has the whole list asked for next.
 func (a *App) readList(p *phone.Phone, answer *wire.List) *heardList {
-	a.files().Exclude(p.Roster().Void())
 	heard := &heardList{List: a.newestList(), asOf: answer.AsOf, asked: a.listed.asked}
 	if len(answer.Packed) == 0 {
 		return heard

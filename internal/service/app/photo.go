@@ -49,7 +49,7 @@ type Image struct {
 func (a *App) picture(q PictureQuery) Image {
 	entity := event.Entity{Type: pictureType, Key: q.Key}
 	a.files().Follow(entity, now())
-	for _, e := range a.files().History(entity) {
+	for _, e := range append(a.files().History(entity), a.unsent(entity)...) {
 		if jpeg := clinic.NewRecord(&e).Field("jpeg"); jpeg != "" {
 			return Image{JPEG: jpeg}
 		}
@@ -67,7 +67,7 @@ func (a *App) picture(q PictureQuery) Image {
 	if answered && since(last.asked) >= askAgain {
 		last.standing = ""
 	}
-	a.ask(entity, engine)
+	a.ask(entity, engine, askAgain)
 	if answered {
 		return Image{Lacks: "This photo has not reached the server."}
 	}

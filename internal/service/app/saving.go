@@ -2,6 +2,7 @@ package app
 
 import (
 	"iter"
+	"maps"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -92,6 +93,7 @@ func (a *App) save(engine phone.Status, visible bool, until time.Time) (sync boo
 // need says how much each chart matters. It allows for those that are opened while the chart cache is tidied.
 func (a *App) need() func(event.Entity) chartcache.Need {
 	needed := a.needed()
+	maps.Copy(needed, a.unsentCharts())
 	alerted := map[event.Entity]bool{}
 	for _, l := range a.board.Lines {
 		for _, chain := range l.chains() {

@@ -15,12 +15,14 @@ import (
 func TestADoseThatWasNeverShownIsNotClaimedAsSeen(t *testing.T) {
 	const underForm = `{"visible":true,"focus":{"type":"patient","key":"P"}}`
 	for name, c := range map[string]struct {
-		notes, orders int // written just after the first dose
+		notes, orders int  // written just after the first dose
+		pressedAtOnce bool // so that only the form's check has filed it
 		alert         bool
 	}{
-		"the form tells of it":                    {},
-		"its run is too long to file under forms": {notes: 1200, alert: true},
-		"later news crowds it off the form":       {orders: mostNews, alert: true},
+		"the form tells of it":                   {},
+		"the form tells of it from a long run":   {notes: 1200},
+		"the form has had no time to tell of it": {notes: 1200, pressedAtOnce: true, alert: true},
+		"later news crowds it off the form":      {orders: mostNews, alert: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newTestSite(t, 1024)
@@ -41,7 +43,12 @@ func TestADoseThatWasNeverShownIsNotClaimedAsSeen(t *testing.T) {
 					must(srv.Submit(fmt.Sprint("order ", i), event.Write{Entities: []event.Entity{patient("P")}, Kind: "drug_order", Body: []byte(`{}`)}))
 				}
 			})
-			a.use(10*time.Second, underForm)
+			if c.pressedAtOnce {
+				a.receive()
+				a.doseWarnings("P", "morphine")
+			} else {
+				a.use(10*time.Second, underForm)
+			}
 			ask[event.ID](a, "write", `{"type":"patient","key":"P","kind":"drug_dose","body":`+dose+`}`)
 			a.use(5*time.Second, onScreen)
 

@@ -28,6 +28,8 @@ import (
 type testSite struct {
 	t         *testing.T
 	clock     clock.Source
+	root      trust.Secret
+	budget    int64 // of the phones that are enrolled from now on
 	cfg       server.Config
 	store     *memstore.Store
 	fileCache *memstore.FileCache
@@ -57,8 +59,9 @@ func must[T any](v T, err error) T {
 }
 
 func newTestSite(t *testing.T, pageSize int) *testSite {
-	identity := must(trust.NewServer(must(trust.NewSecret(rand.Reader)), "test", 0, rand.Reader))
-	s := &testSite{t: t, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}}
+	root := must(trust.NewSecret(rand.Reader))
+	identity := must(trust.NewServer(root, "test", 0, rand.Reader))
+	s := &testSite{t: t, root: root, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}}
 	s.cfg = server.Config{
 		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: clinic.EssentialKinds,
 		Care: clinic.Care{},
@@ -93,6 +96,15 @@ func (s *testSite) stop() {
 		link.Close()
 	}
 	s.server = nil
+}
+
+// replace destroys the server, and starts a blank one.
+func (s *testSite) replace() {
+	s.stop()
+	s.store = memstore.New()
+	s.fileCache = memstore.NewFileCache()
+	s.cfg.Identity = must(trust.NewServer(s.root, "test", 0, rand.Reader))
+	s.start()
 }
 
 // do calls f with the server, if there is one, and then acts on the server's output.
@@ -166,7 +178,7 @@ func (s *testSite) enrol(name, ward string) offline {
 			s.t.Fatal(err)
 		}
 	})
-	a := s.open(Config{Store: records, Cache: memstore.New()})
+	a := s.open(Config{Store: records, Cache: memstore.New(), Budget: s.budget})
 	a.use(5*time.Second, onScreen)
 	return a
 }
@@ -187,6 +199,16 @@ func (s *testSite) write(entity event.Entity, kind, body string, also ...event.E
 		id = must(srv.Submit(fmt.Sprint(s.writes), w))
 	})
 	return id
+}
+
+// writeAll is write for a backlog, which comes at once.
+func (s *testSite) writeAll(count int, nth func(int) event.Write) {
+	s.do(func(srv *server.Server) {
+		for n := range count {
+			s.writes++
+			must(srv.Submit(fmt.Sprint(s.writes), nth(n)))
+		}
+	})
 }
 
 // truth folds the server's own history.

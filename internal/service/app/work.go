@@ -5,16 +5,18 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 const (
 	syncEvery = 4 * time.Second // while the app is on the screen
 	// stint is how long Work goes on starting new things. A browser runs one thing at a time, so a tap waits for it.
 	stint = 20 * time.Millisecond
-	// smallItem is the most entries in an item that is quick enough to read while a form is open.
+	// smallItem is the most entries in an item that is quick enough to read at any time.
 	smallItem = 256
 )
 
@@ -39,7 +41,7 @@ type Occasion struct {
 }
 
 // Work does a moment's worth of syncing, filing and folding. The screens call it over and over, and rest between
-// calls unless it says that it is busy. While a form is open it starts nothing that could keep the write waiting.
+// calls unless it says that it is busy. While a form is open it does only what bears on that form.
 func (a *App) Work(on Occasion) (Status, error) {
 	if a.cfg.Erased != nil && a.cfg.Erased() {
 		return Status{Erased: true}, nil
@@ -66,17 +68,21 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.chartsErased = false
 	a.notice(engine)
 	a.noticeWard(engine.Self.Ward)
+	a.noticeBasis()
 	a.keepInTouch(on, engine)
-	a.file(until, smallItem)
+	a.file(until, func(it runstore.Item) bool { return it.Span.Len() <= smallItem })
 	if on.Focus != nil {
+		a.fetch(a.open.entities)
+		unread := a.fileFor(until, a.open.entities)
 		status = a.status()
+		status.Busy = unread
 		status.News = a.news(*on.Focus)
 		return status, false, nil
 	}
 	// A page takes long to read, and the server's charts put the board right sooner.
 	waiting := a.behind.fetching || serving(engine) && a.listed.adopted.IsZero() && since(a.listed.asked) < syncEvery
 	if !waiting && len(a.board.stale) == 0 && a.saving.step == nil {
-		a.file(until, event.MaxPageSize)
+		a.file(until, func(runstore.Item) bool { return true })
 	}
 	a.fold(until)
 	a.catchUp(engine)
@@ -92,7 +98,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	return status, save, nil
 }
 
-// noticeWard makes the board afresh when the phone has been given to another ward.
+// noticeWard follows the charts of another ward once the phone has been given to it.
 func (a *App) noticeWard(ward string) {
 	if ward == a.board.Ward {
 		return
@@ -100,9 +106,24 @@ func (a *App) noticeWard(ward string) {
 	a.board.Ward = ward
 	list, asOf := a.files().List()
 	a.files().Adopt(list, asOf, ward, now())
-	a.files().Reconsider()
 	a.behind.listChanged()
+}
+
+// noticeBasis makes the board afresh when anything but the charts that it was folded from has changed, or it was lost.
+func (a *App) noticeBasis() {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.void = p.Roster().Void() })
+	a.files().Exclude(a.void)
+	basis := event.Digest(pack.Encode([]any{a.board.Ward, a.wards(), a.void, a.zone().String(), a.setting(roster.SettingDrugClasses)}))
+	if basis == a.board.Basis {
+		return
+	}
+	a.board.Basis = basis
+	for entity := range a.board.Lines {
+		a.board.stale[entity] = true
+	}
+	a.files().Reconsider()
 	a.behind.folding = true
+	a.saving.unsaved = true
 }
 
 // keepInTouch asks for what is new, and for the list of charts in use. The two requests share a turn on the air.
@@ -125,8 +146,16 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 	}
 }
 
+// fileFor is file for the items that could have something of some charts. The list speaks for those that it covers.
+func (a *App) fileFor(until time.Time, charts []event.Entity) (unread bool) {
+	list, _ := a.files().List()
+	behind := !serving(a.host.Status()) && slices.ContainsFunc(charts, a.files().Behind)
+	return a.file(until, func(it runstore.Item) bool { return behind || !list.Header.Held.Covers(it.Span) })
+}
+
 // file reads items that are new to the chart cache, oldest first, so that a patient's ward is known before their doses.
-func (a *App) file(until time.Time, largest int) {
+// It reports whether it had no time for some that were wanted.
+func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread bool) {
 	self := a.host.Status().Self
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
 		ours := func(e *event.Entry, entity int) bool {
@@ -135,13 +164,15 @@ func (a *App) file(until time.Time, largest int) {
 		}
 		a.pace.unread = 0
 		for _, it := range a.files().Unread(p.RunStore().Items()) {
-			if it.Span.Len() > largest || time.Now().After(until) {
+			if !wanted(it) || time.Now().After(until) {
 				a.pace.unread += it.Span.Len()
+				unread = unread || wanted(it)
 			} else {
 				a.fileItem(p, it, ours)
 			}
 		}
 	})
+	return unread
 }
 
 func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry, int) bool) {
@@ -159,7 +190,6 @@ func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry,
 func (a *App) fold(until time.Time) {
 	site := a.site()
 	ward := a.host.Status().Self.Ward
-	a.board.noteWards(a.wards())
 	a.board.ripen()
 	a.board.recheck()
 	for entity := range a.board.stale {

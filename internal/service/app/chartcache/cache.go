@@ -43,6 +43,9 @@ type Cache struct {
 type progress struct {
 	Held   runstore.Holdings
 	Slices map[string]event.Span // by key in hexadecimal, since two slices of a page may hold different charts
+
+	// The positions whose every patient, and whose every unit of blood, still has a card.
+	Patients, Units event.Spans
 }
 
 func noProgress() progress { return progress{Slices: map[string]event.Span{}} }

@@ -91,7 +91,7 @@ func (c *Cache) Relabel(patient clinic.Summary, namings map[string]clinic.Naming
 	var cards []*Card
 	for key, n := range namings {
 		card := c.cards[event.Entity{Type: clinic.PatientType, Key: key}]
-		if card == nil || card.Owed {
+		if card == nil || card.Owed && (c.asOf == 0 || c.Behind(card.Entity)) {
 			ward = "" // it may lack the last move
 			left = false
 			continue

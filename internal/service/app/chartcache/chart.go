@@ -164,6 +164,14 @@ func (c *Cache) Filed(entity event.Entity) census.Tally {
 	return census.TallyOf(entity, c.stamps(entity))
 }
 
+// Have is the entries that the server need not send. A unit's that are owed may be bare.
+func (c *Cache) Have(entity event.Entity) census.Tally {
+	if isUnit(entity) && c.Card(entity).Owed {
+		return census.Tally{}
+	}
+	return c.Filed(entity)
+}
+
 // LeftOut is how many of an entity's entries were not kept, as care did not need them.
 func (c *Cache) LeftOut(entity event.Entity) int {
 	return c.Filed(entity).Lacks(c.Card(entity).Tally)

@@ -72,7 +72,7 @@ func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, our
 	for i := range entries {
 		e := &entries[i]
 		for j, entity := range e.Entities {
-			if first && charted(entity) {
+			if first && clinic.Folded(entity) {
 				c.meet(c.card(entity, now), e, func() bool { return ours(e, j) })
 			}
 			if c.again.entities[entity] && c.cards[entity] != nil && e.Body != nil {
@@ -80,15 +80,17 @@ func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, our
 			}
 		}
 	}
+	if first {
+		c.read.Patients = c.read.Patients.Union(event.Spans{it.Span})
+		c.read.Units = c.read.Units.Union(event.Spans{it.Span})
+	}
 	c.read.add(it)
 	if c.again.read != nil {
 		c.again.read.add(it)
 	}
 }
 
-func charted(entity event.Entity) bool {
-	return clinic.TypeOf(entity) == clinic.PatientType || clinic.TypeOf(entity) == clinic.UnitType
-}
+func isUnit(entity event.Entity) bool { return clinic.TypeOf(entity) == clinic.UnitType }
 
 // meet takes an entry from the engine. The list has already said what to follow of those that it covers, but every
 // unit is followed, since a bag that was used long ago must still draw a warning.
@@ -99,7 +101,7 @@ func (c *Cache) meet(card *Card, e *event.Entry, ours func() bool) {
 	}
 	switch {
 	case card.Depth == Full:
-	case clinic.TypeOf(card.Entity) == clinic.UnitType || news && ours():
+	case isUnit(card.Entity) || news && ours():
 		card.deepen(Full)
 	case news && !c.Crowded():
 		card.deepen(Brief)
@@ -113,7 +115,16 @@ func (c *Cache) meet(card *Card, e *event.Entry, ours func() bool) {
 		card.count(e)
 		card.Owed = true
 	default:
+		card.noteAmendment(e.Kind)
 		c.file(card, e)
+	}
+}
+
+// noteAmendment has a patient's summary fetched again, since what was left out of it may now be needed: the dose before
+// one that is struck, or an order that is no longer stopped.
+func (card *Card) noteAmendment(kind string) {
+	if card.Owed && clinic.Amends(kind) && !isUnit(card.Entity) {
+		card.doubt()
 	}
 }
 
@@ -128,7 +139,7 @@ func (c *Cache) noteBeginning(card *Card, kind string) {
 // FileChart files the server's answer about one entity.
 func (c *Cache) FileChart(chart phone.Chart, now int64) {
 	card := c.card(chart.Entity, now)
-	if chart.Recent > 0 {
+	if chart.Recent > 0 || isUnit(chart.Entity) { // nothing of a unit's is left out
 		card.Depth = Full
 		card.Owed = false
 	} else {
@@ -149,6 +160,7 @@ func (c *Cache) FileWrite(e event.Event, now int64) {
 	for _, entity := range e.Entities {
 		c.Follow(entity, now)
 		c.noteBeginning(c.cards[entity], e.Kind)
+		c.cards[entity].noteAmendment(e.Kind)
 		c.file(c.cards[entity], &event.Entry{Event: e, Counts: make([]uint32, len(e.Entities))})
 	}
 }

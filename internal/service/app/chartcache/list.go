@@ -29,7 +29,7 @@ func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
 		}
 		switch {
 		case card.Depth == Full:
-		case Needs(ward, line):
+		case Needs(ward, line) || isUnit(line.Entity):
 			card.deepen(Full)
 			c.changed(line.Entity, nil)
 		case !c.Crowded():
@@ -77,6 +77,26 @@ func (c *Cache) Behind(entity event.Entity) bool {
 	return len(after(c.list.Header.Held, card.Vouched).Minus(c.read.Held.Whole)) > 0
 }
 
+// MayHaveMissed reports whether the server may have had a patient, or a unit, of which the cache has no card.
+func (c *Cache) MayHaveMissed(like event.Entity) bool {
+	return c.asOf == 0 || len(c.list.Header.Held.Minus(*c.read.carded(like))) > 0
+}
+
+func (p *progress) carded(like event.Entity) *event.Spans {
+	if isUnit(like) {
+		return &p.Units
+	}
+	return &p.Patients
+}
+
+// MayHavePast reports whether a chart is only taken to start where it does, as that of a patient who comes back would be.
+func (c *Cache) MayHavePast(entity event.Entity) bool {
+	_, listed := c.list.Find(entity)
+	vouched := c.Card(entity).Vouched
+	checked := func(e event.Entry) bool { return e.Position.Seq != 0 && !vouched.Before(e.Position) }
+	return !listed && c.MayHaveMissed(entity) && !slices.ContainsFunc(c.stamps(entity), checked)
+}
+
 // Finished reports whether the server, knowing all that the cache has of an entity, left it off the list.
 func (c *Cache) Finished(entity event.Entity) bool {
 	_, listed := c.list.Find(entity)
@@ -84,19 +104,13 @@ func (c *Cache) Finished(entity event.Entity) bool {
 	return !listed && !slices.ContainsFunc(c.stamps(entity), news)
 }
 
-// Exclude keeps some positions out of every chart.
-func (c *Cache) Exclude(void event.Spans) {
-	if slices.Equal(void, c.void) {
-		return
-	}
-	c.void = void
-	c.Reconsider()
-}
+// Exclude keeps some positions out of every chart. They are not stored, and no chart is reported as changed.
+func (c *Cache) Exclude(void event.Spans) { c.void = void }
 
-// Reconsider reports every full chart as changed.
+// Reconsider reports every chart as changed.
 func (c *Cache) Reconsider() {
 	for entity, card := range c.cards {
-		if card.Depth == Full {
+		if card.Depth != Unfollowed {
 			c.changed(entity, nil)
 		}
 	}

@@ -15,7 +15,8 @@ import (
 
 // How long after its last use a chart that is not in use is kept, and then its card. The patient's name goes with the
 // chart, so that a lost phone tells nothing of those who left two days ago but their wristbands.
-// A record counts as a use when it is filed, which can be a day after it was written.
+// A record counts as a use when it is filed, which can be a day after it was written. A unit of blood's chart is not
+// dropped but made bare, since its bag may turn up at any time.
 const (
 	keepChart = 24 * time.Hour
 	keepCard  = 30 * 24 * time.Hour
@@ -101,10 +102,13 @@ func (c *Cache) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{}]
 		if !each(func(card *Card) { c.tidy(card, now, need(card.Entity) > Spare) }) {
 			return
 		}
-		c.shed(func(card *Card) bool {
-			return card.Depth != Unfollowed && need(card.Entity) == Spare && !c.listed(card)
-		}, c.unfollow)
-		c.shed(func(card *Card) bool { return card.Depth == Unfollowed && !c.listed(card) }, c.forget)
+		for _, units := range []bool{false, true} {
+			idle := func(card *Card) bool { return isUnit(card.Entity) == units && !c.listed(card) }
+			c.shed(c.space.room/10*8, func(card *Card) bool { // so that these alone never leave the cache crowded
+				return card.Depth != Unfollowed && need(card.Entity) == Spare && idle(card)
+			}, c.unfollow)
+			c.shed(c.space.room, func(card *Card) bool { return card.Depth == Unfollowed && idle(card) }, c.forget)
+		}
 		for c.Bytes() > c.space.room && c.space.recent > leastRecent {
 			c.space.recent /= recentStep
 			if !each(c.compact) {
@@ -112,7 +116,7 @@ func (c *Cache) Tidy(now int64, need func(event.Entity) Need) iter.Seq[struct{}]
 			}
 		}
 		for _, most := range []Need{Spare, Wanted} {
-			c.shed(func(card *Card) bool { return card.Depth != Unfollowed && need(card.Entity) <= most }, c.unfollow)
+			c.shed(c.space.room, func(card *Card) bool { return card.Depth != Unfollowed && need(card.Entity) <= most }, c.unfollow)
 		}
 		c.relax(need)
 	}
@@ -142,6 +146,8 @@ func (c *Cache) tidy(card *Card, now int64, needed bool) {
 	idle := time.Duration(now-card.Used) * time.Millisecond
 	listed := c.listed(card)
 	switch {
+	case !needed && !listed && idle >= keepChart && isUnit(card.Entity) && card.Met:
+		c.makeBare(card)
 	case !needed && !listed && idle >= keepCard:
 		c.unfollow(card)
 		c.forget(card)
@@ -186,14 +192,32 @@ func (c *Cache) compact(card *Card) {
 	c.decoded.drop(card.Entity)
 }
 
-// shed drops something of the cards that can spare it, the least recently used first, until the cache has room.
-func (c *Cache) shed(spare func(*Card) bool, drop func(*Card)) {
-	if c.Bytes() <= c.space.room {
+// makeBare leaves of a unit's chart only what the unit was, and what became of it.
+func (c *Cache) makeBare(card *Card) {
+	if card.Depth != Full {
+		return
+	}
+	var canonical []byte
+	for _, e := range c.stamps(card.Entity) {
+		e.Body = clinic.Bare(&e)
+		canonical = e.Append(canonical)
+	}
+	if _, readable := c.decoded.charts[card.Entity]; readable {
+		card.Depth = Brief
+		card.Owed = true
+		c.put(card, [][]byte{pack.Deflate(canonical)})
+		c.decoded.drop(card.Entity)
+	}
+}
+
+// shed drops something of the cards that can spare it, the least recently used first, until the cache is down to a size.
+func (c *Cache) shed(size int, spare func(*Card) bool, drop func(*Card)) {
+	if c.Bytes() <= size {
 		return
 	}
 	cards := slices.DeleteFunc(slices.Collect(maps.Values(c.cards)), func(card *Card) bool { return !spare(card) })
 	slices.SortFunc(cards, func(a, b *Card) int { return cmp.Compare(a.Used, b.Used) })
-	for ; len(cards) > 0 && c.Bytes() > c.space.room; cards = cards[1:] {
+	for ; len(cards) > 0 && c.Bytes() > size; cards = cards[1:] {
 		drop(cards[0])
 	}
 }
@@ -214,6 +238,9 @@ func (c *Cache) unfollow(card *Card) {
 }
 
 func (c *Cache) forget(card *Card) {
+	if card.Met && clinic.Folded(card.Entity) {
+		*c.read.carded(card.Entity) = nil
+	}
 	delete(c.cards, card.Entity)
 	c.space.contents = max(0, c.space.contents-bytesInCard)
 }

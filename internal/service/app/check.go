@@ -1,0 +1,149 @@
+package app
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/app/chartcache"
+)
+
+const (
+	// patience is how long a check waits for what it lacks, before it says that it lacks it.
+	patience  = 3 * time.Second
+	lookAgain = 50 * time.Millisecond
+)
+
+const (
+	partOfUnit  = "This phone may lack records of this unit, such as that it was given or discarded."
+	notAllRead  = "This phone is still reading records that it has received, and they have not been checked."
+	notYetHeard = "This phone has not been able to check this chart with the server. It may lack anything recent."
+)
+
+// A check weighs what staff are about to do. It first reads what the phone has received, and asks the server for
+// charts that are in doubt.
+type check struct {
+	*App
+	began   time.Time
+	charts  []event.Entity // those that are in doubt
+	unread  bool           // there was no time to read all that could bear on them
+	waiting bool           // its next try may know more
+}
+
+// checked tries a check until it lacks nothing that is on its way, or its patience is gone.
+func checked[In, Out any](a *App, try func(*check, In) (Out, error)) func(In) (Out, error) {
+	return func(in In) (out Out, err error) {
+		c := &check{App: a, began: time.Now()}
+		for {
+			err = c.once(func() (err error) {
+				out, err = try(c, in)
+				return err
+			})
+			if err != nil || !c.waiting || time.Since(c.began) >= patience {
+				return out, err
+			}
+			if c.unread {
+				time.Sleep(time.Millisecond) // for the engine
+			} else {
+				time.Sleep(lookAgain)
+			}
+		}
+	}
+}
+
+func (c *check) once(try func() error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.host == nil {
+		return errNotJoined
+	}
+	c.unread = c.fileFor(time.Now().Add(stint), slices.Concat(c.open.entities, c.charts))
+	c.waiting = false
+	return try()
+}
+
+// consult asks the server for a chart that is in doubt, and reports whether it has answered.
+func (c *check) consult(entity event.Entity) (answered bool) {
+	engine := c.host.Status()
+	if !slices.Contains(c.charts, entity) {
+		c.charts = append(c.charts, entity)
+		c.waiting = c.waiting || c.pace.unread > 0
+	}
+	if !serving(engine) {
+		return false
+	}
+	said := c.answers[entity]
+	answered = said != nil && !said.heard.Before(c.began) || c.ask(entity, engine, time.Since(c.began)+time.Millisecond)
+	c.waiting = c.waiting || !answered
+	return answered
+}
+
+func (c *check) doubtsOfUnread() []string {
+	if !c.unread {
+		return nil
+	}
+	c.waiting = true
+	return []string{notAllRead}
+}
+
+// doubtsOfPatient says so if the chart that a form is checked against may lack what the server has.
+func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []string) {
+	engine := c.host.Status()
+	var partial, unheard bool
+	for _, entity := range who.Chains {
+		if entity.Key == "" {
+			continue
+		}
+		standing, named := c.judge(entity, engine)
+		lacks := c.partial(entity, named) || slices.ContainsFunc(c.files().History(entity), isMissingAllergy)
+		if lacks || standing == checking || !named && c.mayHavePast(entity, engine) {
+			answered := c.consult(entity)
+			partial = partial || lacks
+			unheard = unheard || standing == checking && !answered
+		}
+	}
+	switch {
+	case partial:
+		return []string{partOfChart}
+	case unheard:
+		return []string{notYetHeard}
+	}
+	return nil
+}
+
+func isMissingAllergy(e event.Entry) bool {
+	return e.Body == nil && clinic.KindOf(e.Kind) == clinic.KindAllergy
+}
+
+// doubtsOfUnit says so if the phone cannot tell whether a unit has been used.
+func (c *check) doubtsOfUnit(key string) []string {
+	u, _ := c.site().Unit(key) // reading the chart cache cannot fail
+	used := u.Fate == clinic.FateTransfused || u.Fate == clinic.FateDiscarded
+	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {
+		return []string{partOfUnit}
+	}
+	return nil
+}
+
+// lacksUnit reports whether the server may have records of a donation that the phone has not. Unless the bag has been
+// met, that goes for any label.
+func (c *check) lacksUnit(key string, met bool) bool {
+	engine := c.host.Status()
+	files := c.files()
+	list, _ := files.List()
+	standing, named := c.judge(unit(key), engine)
+	var lacks, listed bool
+	for _, label := range files.Kin(unit(key)) {
+		_, onList := list.Find(label)
+		listed = listed || onList
+		lacks = lacks || files.Card(label).Depth == chartcache.Unfollowed || files.Behind(label) ||
+			slices.ContainsFunc(files.History(label), func(e event.Entry) bool { return e.Body == nil })
+	}
+	unknown := !met && !listed && engine.Enrolled && files.MayHaveMissed(unit(key))
+	if !lacks && standing != checking && (named || !unknown) {
+		return false
+	}
+	answered := c.consult(unit(key))
+	return lacks || !answered || unknown && c.answers[unit(key)].mayLack
+}

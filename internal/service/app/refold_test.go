@@ -1,0 +1,91 @@
+package app
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server"
+)
+
+func (a offline) hasAlert(kind string) bool {
+	return slices.ContainsFunc(ask[[]Notice](a, "inbox", "null"), func(n Notice) bool { return n.Alert != nil && n.Alert.Kind == kind })
+}
+
+func TestAPatientComesBackToTheBoardWhenTheirNewWardLosesItsLastPhone(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newTestSite(t, 64)
+			s.enrol("other", "B")
+			a := s.enrol("nurse", "A")
+			a.write("P-1", "register", `"body":{"ward":"A"}`)
+			a.write("P-1", "move", `"body":{"ward":"B"}`)
+			a.chartOf("P-1")
+			a.use(3*saveEvery, onScreen)
+			if closed {
+				a.Close()
+			}
+			s.do(func(srv *server.Server) { must(0, srv.ChangeWard("other", "C")) })
+			if closed {
+				a = s.open(Config{Store: a.records, Cache: a.cache})
+			}
+			a.use(listHolds, onScreen)
+			if len(a.boardKeys()) != 1 {
+				t.Errorf("closed meanwhile: %v; the board is %q", closed, a.boardKeys())
+			}
+		})
+	}
+}
+
+func TestVitalSignsThatRaiseAnAlertReachTheInbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		s.write(patient("P-1"), "register", `{"ward":"A"}`)
+		note := s.write(patient("P-1"), "note", `{}`)
+		away, a := s.enrol("away", "A"), s.enrol("nurse", "A")
+		away.Close()
+		away = openOffline(t, away.records, away.cache)
+		away.write("P-1", "vitals", `"body":{"pulse":150}`)
+		away.Close()
+		s.write(patient("P-1"), "split", fmt.Sprintf(`{"into":"P-2","records":["%s"]}`, note), patient("P-2"))
+		a.use(listHolds, onScreen)
+		s.open(Config{Store: away.records, Cache: away.cache})
+		a.use(listHolds, onScreen)
+		if !a.hasAlert(clinic.AlertUnsorted) {
+			t.Error("vital signs that were written without knowing of a split raise nothing")
+		}
+	})
+}
+
+func TestAPulseAfterADeathReachesAnInboxThatHasThePatientAlready(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		a := s.enrol("nurse", "A")
+		s.write(patient("P-1"), "register", `{"ward":"A","blood_group":"O-"}`)
+		s.write(unit(donation), "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		s.write(patient("P-1"), "transfusion", `{}`, unit(donation))
+		s.write(patient("P-1"), "discharge", `{"outcome":"died"}`)
+		a.use(listHolds, onScreen)
+		s.write(patient("P-1"), "vitals", `{"pulse":80}`)
+		a.use(listHolds, onScreen)
+		if !a.hasAlert(clinic.AlertMismatch) || !a.hasAlert(clinic.AlertDeath) {
+			t.Errorf("the inbox is %s", asJSON(ask[[]Notice](a, "inbox", "null")))
+		}
+	})
+}
+
+func TestAnUnreadableBoardIsFoldedAgainOnAPhoneOfNoWard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		s.write(patient("P-1"), "register", `{"ward":"A"}`)
+		a := s.enrol("nurse", "")
+		a.use(3*saveEvery, onScreen)
+		a.Close()
+		a.cache.Put(boardKey, []byte("rubbish"))
+		if a = a.idle(0); len(a.boardKeys()) != 1 {
+			t.Errorf("the board is %q", a.boardKeys())
+		}
+	})
+}
