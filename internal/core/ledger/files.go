@@ -22,6 +22,7 @@ type files struct {
 
 	mutex   sync.Mutex
 	damaged []event.Span
+	latest  map[event.Span]*decodedPage // of each page that has been replaced
 }
 
 // writeBase puts a decoded page in the file cache. If the disk refuses it, the decoded page stays in memory.
@@ -76,6 +77,10 @@ func (f *files) entries(s *decodedPage) ([]event.Entry, error) {
 	}
 	var page loaded
 	if f.load(s, &page) != nil {
+		if latest := f.successor(s); latest != nil {
+			entries, err := f.entries(latest)
+			return s.appendAsItWas(nil, entries), err
+		}
 		return f.recompute(s)
 	}
 	if len(s.known) == 1 {
@@ -156,6 +161,10 @@ func (f *files) chart(to []event.Entry, s *decodedPage, entity event.Entity, num
 		}
 		if longer, err := f.readChart(to, s, entity, g.place); err == nil {
 			return longer, nil
+		}
+		if latest := f.successor(s); latest != nil {
+			entries, err := f.chart(nil, latest, entity, number)
+			return s.appendAsItWas(to, entries), err
 		}
 	}
 	entries, err := f.entries(s)

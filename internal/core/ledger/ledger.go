@@ -105,6 +105,7 @@ func (l *Ledger) install(d *draft) {
 	}
 	if old != nil {
 		l.unfiled -= old.stampedBytes
+		l.files.noteReplacement(s)
 	}
 	for _, f := range old.files() {
 		l.retired = append(l.retired, retiredFile{f.name, l.now})
