@@ -25,6 +25,9 @@ func main() {
 	}
 }
 
+// outliveReaders keeps a command running when whatever reads its output or its log has gone.
+func outliveReaders() { signal.Ignore(syscall.SIGPIPE) }
+
 func newRootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	cobra.MousetrapHelpText = ""

@@ -76,6 +76,7 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 }
 
 func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
+	outliveReaders()
 	cfg, err := o.config()
 	if err != nil {
 		return err

@@ -49,6 +49,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 			return cmp.Or(cobra.NoArgs(cmd, args), cmd.ValidateRequiredFlags(), err)
 		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveReaders()
 			if err := options.apply(cmd, cfg); err != nil {
 				return err
 			}
