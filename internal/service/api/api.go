@@ -126,7 +126,7 @@ func (a *api) mount(mux *http.ServeMux) {
 	v1.Handle("GET /openapi.yaml", http.HandlerFunc(describe))
 	v1.mux.Handle(anyPath, unrouted(v1.mux))
 
-	mux.Handle(prefix+"/", bound.Readers(longestStall, sameOrigin(http.StripPrefix(prefix, v1.mux))))
+	mux.Handle(prefix+"/", bound.Readers(longestPause, sameOrigin(http.StripPrefix(prefix, v1.mux))))
 	mux.Handle("GET "+console.Path, console.Handler())
 	mux.Handle("GET /metrics", a.require(token.Monitor, a.metrics()))
 	mux.Handle("GET /healthz", reply.Handler(a.healthy))

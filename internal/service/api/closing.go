@@ -71,11 +71,11 @@ func (a *api) readBack(r *http.Request, body io.Reader) (*checkedArchive, error)
 	if snap.Standing().Unsettled() {
 		return nil, reply.With(http.StatusConflict, server.ErrIncomplete)
 	}
-	claim, err := control.RoomForExport(r.Context())
+	release, err := control.RoomForExport(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	defer claim.Release()
+	defer release()
 	positions, err := archive.ReadBack(body, snap.View, a.host.Identity().Site)
 	if err != nil {
 		return nil, reply.With(http.StatusUnprocessableEntity, err)

@@ -36,7 +36,9 @@ const (
 	largestChart = 288 << 20
 
 	longestWork  = time.Minute
-	longestStall = 30 * time.Second
+	longestStall = bound.Stall
+	// longestPause is for a caller whose room nobody needs. At the slowest pace, it empties the system's buffers.
+	longestPause = 30 * time.Minute
 )
 
 // lanes is the room that requests share.

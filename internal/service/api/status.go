@@ -69,11 +69,11 @@ func (a *api) export(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	claim, err := control.RoomForExport(r.Context())
+	release, err := control.RoomForExport(r.Context())
 	if err != nil {
 		return err
 	}
-	defer claim.Release()
+	defer release()
 	name := "lifeboat-" + string(snap.Standing().State)
 	if markOf(snap.Standing()).Partial {
 		name += "-partial"

@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"lifeboat/internal/service/api/bound"
 )
 
 const (
@@ -49,7 +51,7 @@ func Listen(dir string, backend Backend) (*Endpoint, error) {
 	}
 	e := &Endpoint{dir: dir, ticket: ticket{Version: 1, Address: listener.Addr().String(), Ask: rand.Text(), Answer: rand.Text()}}
 	e.routes = routes(dir, backend)
-	e.server = &http.Server{Handler: e.guard(e.routes), ReadHeaderTimeout: 10 * time.Second}
+	e.server = &http.Server{Handler: e.guard(bound.Readers(0, e.routes)), ReadHeaderTimeout: 10 * time.Second}
 	go e.server.Serve(listener) //nolint:errcheck // it ends only when it is closed
 	return e, nil
 }

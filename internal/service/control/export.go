@@ -48,23 +48,36 @@ func (h handlers) export(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
-	claim, err := RoomForExport(r.Context())
+	release, err := RoomForExport(r.Context())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
-	defer claim.Release()
+	defer release()
 	w.Header().Set("Trailer", errorTrailer)
 	if err := SendExport(w, format, snapshot); err != nil {
 		w.Header().Set(errorTrailer, err.Error())
 	}
 }
 
+// exports last as long as their readers like, so they may not take all of bound.Bulk.
+var exports = bound.NewLane("exports", 3)
+
 // RoomForExport claims the memory that one export needs, or fails if the server is busy.
-func RoomForExport(ctx context.Context) (*bound.Claim, error) {
+func RoomForExport(ctx context.Context) (release func(), err error) {
 	const exportBytes = 96 << 20
-	claim := bound.Bulk.Claim()
-	return claim, claim.Raise(ctx, exportBytes)
+	turn, memory := exports.Claim(), bound.Bulk.Claim()
+	release = func() {
+		memory.Release()
+		turn.Release()
+	}
+	if err = turn.Raise(ctx, 1); err == nil {
+		err = memory.Raise(ctx, exportBytes)
+	}
+	if err != nil {
+		release()
+	}
+	return release, err
 }
 
 // SendExport answers a request with a snapshot's history, and with its standing in a header.

@@ -51,6 +51,55 @@ func TestACallerThatStopsReadingIsCutOff(t *testing.T) {
 	}
 }
 
+// A stalledCaller takes nothing, until its deadline has passed.
+type stalledCaller struct {
+	http.ResponseWriter
+	cut chan struct{}
+}
+
+func (c stalledCaller) Write([]byte) (int, error) {
+	<-c.cut
+	return 0, os.ErrDeadlineExceeded
+}
+
+func (c stalledCaller) SetWriteDeadline(at time.Time) error {
+	if at.Before(time.Now()) {
+		close(c.cut)
+	}
+	return nil
+}
+
+func TestAStalledCallerKeepsItsRoomOnlyUntilAnotherNeedsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := bound.NewLane("exports", 2)
+		export := bound.Readers(0, lane.Guard(func(w http.ResponseWriter, _ *http.Request) error {
+			_, _ = w.Write([]byte("records"))
+			return nil
+		}))
+		ended := make(chan bool, 2)
+		for range 2 {
+			go func() {
+				export.ServeHTTP(stalledCaller{httptest.NewRecorder(), make(chan struct{})}, httptest.NewRequest(http.MethodGet, "/", nil))
+				ended <- true
+			}()
+		}
+		synctest.Wait()
+		if lane.Claim().Raise(t.Context(), 1) == nil {
+			t.Error("a caller was cut off at once")
+		}
+		time.Sleep(time.Hour)
+		for cut := range 2 {
+			synctest.Wait()
+			if len(ended) != cut {
+				t.Errorf("%d are cut off, to make room for %d", len(ended), cut)
+			}
+			if err := lane.Claim().Raise(t.Context(), 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
 func TestWorkThatTakesTooLongIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := httptest.NewRecorder()

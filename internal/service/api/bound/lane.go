@@ -7,6 +7,7 @@ package bound
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,14 @@ type Lane struct {
 	room *semaphore.Weighted
 	// frugal has the process be Frugal while any of the room is held.
 	frugal bool
+
+	mu      sync.Mutex
+	holders map[*Claim]holder // those that have a caller
+}
+
+type holder struct {
+	caller *reader
+	room   int64
 }
 
 // NewLane makes a lane. What names its work in a refusal, in the plural.
@@ -61,18 +70,48 @@ func (c *Claim) Raise(ctx context.Context, total int64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if c.lane.room.Acquire(ctx, more) != nil {
-		return reply.Errorf(http.StatusServiceUnavailable, "the server is busy with other %s; try again shortly", c.lane.what)
+	if !c.lane.room.TryAcquire(more) {
+		c.lane.cutStalled(more)
+		if c.lane.room.Acquire(ctx, more) != nil {
+			return reply.Errorf(http.StatusServiceUnavailable, "the server is busy with other %s; try again shortly", c.lane.what)
+		}
 	}
 	c.held += more
+	if caller, ok := ctx.Value(readerKey{}).(*reader); ok {
+		c.lane.note(c, caller)
+	}
 	if c.lane.frugal && c.done == nil {
 		c.done = Frugal()
 	}
 	return nil
 }
 
+func (l *Lane) note(c *Claim, caller *reader) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.holders == nil {
+		l.holders = map[*Claim]holder{}
+	}
+	l.holders[c] = holder{caller, c.held}
+}
+
+// cutStalled cuts off callers that have stalled, until they have so much room to give back.
+func (l *Lane) cutStalled(room int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c, h := range l.holders {
+		if room > 0 && h.caller.cutIfStalled() {
+			room -= h.room
+			delete(l.holders, c)
+		}
+	}
+}
+
 // Release gives the room back.
 func (c *Claim) Release() {
+	c.lane.mu.Lock()
+	delete(c.lane.holders, c)
+	c.lane.mu.Unlock()
 	c.lane.room.Release(c.held)
 	c.held = 0
 	if c.done != nil {
