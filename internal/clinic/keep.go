@@ -74,7 +74,7 @@ func alone(entity event.Entity, history []event.Entry) *Patient {
 	return p
 }
 
-// keepLatestSigns marks the readings that the chart shows, however old. It also marks those that it would show if they
+// keepLatestSigns marks the readings that the chart shows or doubts, however old. It also marks those that it would show if they
 // were struck.
 func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool) {
 	shown := map[event.ID]bool{}
@@ -86,6 +86,11 @@ func keepLatestSigns(entity event.Entity, history []event.Entry, keep []bool) {
 		}
 		if p.Vitals != nil {
 			shown[p.Vitals.ID] = true
+		}
+		for _, alert := range p.Alerts {
+			for _, id := range alert.Events {
+				shown[id] = true
+			}
 		}
 		others = slices.DeleteFunc(others, func(e event.Entry) bool { return shown[e.ID] })
 	}

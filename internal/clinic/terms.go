@@ -23,9 +23,7 @@ func (r *Record) followsOutsider(other *Record) bool {
 	if !r.dated() {
 		return !overlap(other, r)
 	}
-	// An import puts many terms in one, and what was too old to be named then comes before all that is.
-	imported := other.Position.Term == r.Position.Term && other.Position.Before(r.entry.Seen.Essential[0].First())
-	return r.entry.Postdates(other.entry) || (imported || r.entry.Seen.Outdistances(other.Position.Term)) && !overlap(other, r)
+	return r.entry.Postdates(other.entry) || r.entry.Seen.Outdistances(other.Position.Term) && !overlap(other, r)
 }
 
 // mayPrecede reports whether a record that is taken to be later than one of another term could be the earlier.

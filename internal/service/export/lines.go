@@ -28,6 +28,13 @@ func AppendLine(b []byte, e *event.Entry, author, ward string) []byte {
 	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
 	b = appendSeen(append(b, `,"seen":`...), e.Seen)
 	b = strconv.AppendInt(append(b, `,"stamped":`...), e.Stamped*1000, 10)
+	if len(e.Again) > 0 {
+		b = append(b, `,"stamped_again_at":[`...)
+		for _, at := range e.Again {
+			b = append(jsontext.AppendPosition(b, at), ',')
+		}
+		b[len(b)-1] = ']'
+	}
 	if ward != "" {
 		b = jsontext.AppendString(append(b, `,"author_ward":`...), ward)
 	}

@@ -55,7 +55,8 @@ type Line struct {
 	Flagged bool
 	Ward    string // its author's first
 	seen    seen
-	seenAll bool // the export does not say what was seen
+	again   []event.Position // its later stamps
+	seenAll bool             // the export does not say what was seen
 }
 
 // Lines reads an export in JSON Lines. It ends with an error that names the first line that is not from one.
@@ -87,7 +88,8 @@ func parseLine(raw lines.Line) (Line, error) {
 		Time      int64
 		Stamped   int64
 		Seen      *seen
-		ForReview bool `json:"for_review"`
+		Again     []event.Position `json:"stamped_again_at"`
+		ForReview bool             `json:"for_review"`
 		Author    string
 		Ward      string `json:"author_ward"`
 	}
@@ -99,6 +101,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	}
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
 	line.Stamped = in.Stamped / 1000
+	line.again = in.Again
 	line.ForReview = in.ForReview
 	line.Flagged = strings.HasSuffix(in.Author, report.AfterRevocation)
 	line.Ward = in.Ward

@@ -12,6 +12,7 @@ import (
 type places struct {
 	stretches []stretch
 	trails    trails
+	anyTwice  bool // some line's event had a second stamp
 }
 
 // A stretch is ascending old positions that were given consecutive new ones.
@@ -26,7 +27,8 @@ var everything = [][2]event.Position{{{}, {Term: 1<<64 - 1, Seq: event.MaxSeq}}}
 // follow records where a line has been put.
 func (p *places) follow(line Line, now event.Position) {
 	p.note(line.Position, now)
-	p.trailOf(line).add(clinic.KindOf(line.Kind), mark{now: now, stretch: len(p.stretches) - 1})
+	p.trailOf(line).add(clinic.KindOf(line.Kind), mark{now: now, stretch: len(p.stretches) - 1, again: line.again})
+	p.anyTwice = p.anyTwice || len(line.again) > 0
 }
 
 func (p *places) trailOf(line Line) *trail {
@@ -62,6 +64,13 @@ func (p *places) restate(line Line, ranges [][2]event.Position, own func(event.T
 	for _, r := range ranges {
 		if span := (event.Span{Term: r[0].Term, From: r[0].Seq, To: r[1].Seq}); r[0].Term == r[1].Term && span.Valid() && own(span.Term) {
 			keep(span)
+		}
+	}
+	if p.anyTwice {
+		for _, m := range p.trailOf(line).latestFirst() {
+			if m.seenAgainIn(ranges) {
+				keep(m.now.Span())
+			}
 		}
 	}
 	newest := p.translate(ranges)

@@ -1,12 +1,14 @@
 package rescue
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export"
 )
 
 func lineOn(key, kind string, at event.Position) Line {
@@ -55,5 +57,26 @@ func TestABodyThatAnEarlierReleaseStoredIsTakenHoweverDeep(t *testing.T) {
 	export := fmt.Sprintf(`{"type":"patient","key":"P","kind":"note","body":%s,"id":"00000001-00000000000e-1","position":"1.00000000:1"}`, body)
 	if survey, err := SurveyOf(strings.NewReader(export)); err != nil || survey.Events != 1 {
 		t.Errorf("%d events, %v", survey.Events, err)
+	}
+}
+
+func TestWhatWasSeenUnderASecondStampIsSeenAfterAnImport(t *testing.T) {
+	first, second := event.Position{Term: event.NewTerm(1, 0), Seq: 4}, event.Position{Term: event.NewTerm(2, 0), Seq: 9}
+	triage := event.Entry{Event: lineOn("P-1", "triage", first).Event, Position: first, Again: []event.Position{second}}
+	triage.ID = event.ID{Phone: 1, Boot: 1, Counter: 1}
+	triage.Body = []byte(`{}`)
+	var p places
+	now := event.Position{Term: event.NewTerm(5, 0), Seq: 1}
+	for line, err := range Lines(bytes.NewReader(export.AppendLine(nil, &triage, "", ""))) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.follow(line, now)
+	}
+	for seen, want := range map[event.Position]bool{second: true, {Term: second.Term, Seq: 8}: false} {
+		got := p.restate(lineOn("P-1", "triage", event.Position{}), [][2]event.Position{{seen, seen}}, func(event.Term) bool { return false })
+		if got.Has(now) != want {
+			t.Errorf("%s is restated as %v", seen, got)
+		}
 	}
 }

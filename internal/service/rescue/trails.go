@@ -11,7 +11,15 @@ import (
 // A mark is where an import has put one record.
 type mark struct {
 	now     event.Position
-	stretch int // its place in places.stretches
+	stretch int              // its place in places.stretches
+	again   []event.Position // its later stamps in the old site
+}
+
+// seenAgainIn reports whether some ranges of old positions have the record under a later stamp.
+func (m mark) seenAgainIn(ranges [][2]event.Position) bool {
+	return slices.ContainsFunc(m.again, func(at event.Position) bool {
+		return slices.ContainsFunc(ranges, func(r [2]event.Position) bool { return !at.Before(r[0]) && !r[1].Before(at) })
+	})
 }
 
 // A trail has a chart's latest records of each kind, oldest first. Those are what a later record replaces.
