@@ -25,6 +25,7 @@ type Founding struct {
 	slips   *Slips
 
 	founder bool          // this is that disk, undamaged and not a copy, and the list is still open
+	resumed bool          // it was so before this start, and a snapshot of it would say the same
 	apart   time.Duration // when some phone was last not connected; zero until there are three
 }
 
@@ -43,12 +44,22 @@ func LoadFounding(st store.Store, r *roster.Roster, table *clients.Table, slips 
 		f.resign()
 	default:
 		f.founder = original == disk
+		f.resumed = f.founder
 	}
 	return f
 }
 
 // Founder reports whether this disk knows all of the site's first phones, and may add to them.
 func (f *Founding) Founder() bool { return f.founder }
+
+// Exceptions says what a founder with no phone cannot vouch for, unless the site began with this very start. Nothing else
+// would show that another copy of its disk has had phones and records. It is told whether a new site's folder is a copy.
+func (f *Founding) Exceptions(copied bool) []string {
+	if !f.founder || !f.resumed && !copied || f.roster.Size() > 0 {
+		return nil
+	}
+	return []string{"any phone that joined another copy of this server, if there is one; none has joined this"}
+}
 
 func (f *Founding) resign() {
 	f.founder = false

@@ -49,8 +49,13 @@ func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCach
 	runs.Withhold(h.Excludes)
 	h.Ledger = ledger.Open(runs, fileCache)
 	h.Extend(runs.Holdings().Index)
+	h.NoteArchived()
 	return h
 }
+
+// NoteArchived has the extent take in what a closed mission's archive has. Once the phones have erased themselves,
+// nothing else tells a replacement that there was any history.
+func (h *History) NoteArchived() { h.ExtendOnClaim(h.Roster.Archived()) }
 
 // Term is the term that the server is stamping in, or zero.
 func (h *History) Term() event.Term { return h.Ledger.Term() }

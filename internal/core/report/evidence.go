@@ -57,6 +57,10 @@ func StandingOf(h *history.History, e Evidence) Standing {
 	if writtenOff > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
 	}
+	archived := h.Roster.Archived().Intersect(h.Extent)
+	if erased := archived.Len() - h.Ledger.CountHeld(archived); erased > 0 {
+		st.Except = append(st.Except, fmt.Sprintf("%d missing entries that are in the mission's archive; the phones were told to erase them", erased))
+	}
 	if e.Voided > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d entries that a revoked server stamped after the last that was known of it", e.Voided))
 	}

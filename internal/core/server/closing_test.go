@@ -217,3 +217,23 @@ func TestAPhoneWithWhatWasWrittenOffKeepsIt(t *testing.T) {
 		t.Errorf("%d entries are archived", n)
 	}
 }
+
+func TestAClosedSitesReplacementSaysThatItLacksWhatWasErased(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.writePages(1)
+	s.closeMission(s.archive())
+	s.expectErased(s.phones...)
+	s.replace()
+	s.connect(s.phones...)
+	s.run(5 * time.Second)
+	s.pass(time.Hour)
+	for range 2 {
+		st := s.expect(server.Gaps, 0)
+		if st.Missing != sharesPage || !strings.Contains(strings.Join(st.Except, ";"), "in the mission's archive") {
+			t.Fatalf("it says %+v", st.Standing)
+		}
+		s.restart()
+		s.run(5 * time.Second)
+		s.pass(time.Hour)
+	}
+}

@@ -35,6 +35,7 @@ var ErrNotStamping = terms.ErrNotStamping
 type Config struct {
 	Identity   trust.Server
 	New        bool // the site has just been made, so the first term needs no roster
+	Copy       bool // the new site's folder is not the one that was made for it, so the original may have been served
 	Addresses  []string
 	PageSize   int // rounded down to a power of two
 	PartBytes  int // of bodies, at which a page is sealed in parts; by default 8 MiB

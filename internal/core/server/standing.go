@@ -31,6 +31,7 @@ func (s *Server) rollCall() rollcall.Result {
 	roll := s.roll.Call(s.members.founding.Founder(), s.members.clones.Revenant)
 	unmatched, doubted := s.checkpoints.Exceptions()
 	roll.Except = append(roll.Except, unmatched...)
+	roll.Except = append(roll.Except, s.members.founding.Exceptions(s.cfg.Copy)...)
 	roll.Doubted = roll.Doubted || doubted
 	return roll
 }

@@ -375,3 +375,26 @@ func TestASlipDiesWhenItIsReprintedOrItsNameIsRevoked(t *testing.T) {
 		t.Fatal("an old disk revived a slip")
 	}
 }
+
+func TestAFounderWithNoPhoneSaysThatItMayBeACopy(t *testing.T) {
+	for _, copyOf := range []string{"a folder that was never served", "the whole disk"} {
+		s := newSite(t, server.Config{})
+		if st := s.expect(server.Whole, 0); len(st.Except) > 0 {
+			t.Fatalf("the original has the exceptions %q", st.Except)
+		}
+		if copyOf == "the whole disk" {
+			s.restart()
+		} else {
+			s.cfg.New, s.cfg.Copy = true, true
+			s.replace()
+		}
+		s.run(2 * time.Second)
+		if st := s.expect(server.Whole, 0); len(st.Except) != 1 || !strings.Contains(st.Except[0], "another copy") {
+			t.Errorf("a copy of %s has the exceptions %q", copyOf, st.Except)
+		}
+		s.join("a", "b", "c")
+		if st := s.expect(server.Whole, 0); len(st.Except) > 0 {
+			t.Errorf("once its own site has begun, a copy of %s has the exceptions %q", copyOf, st.Except)
+		}
+	}
+}

@@ -19,6 +19,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
 	cfg.Identity = h.Identity()
 	cfg.New = h.folder.New()
+	cfg.Copy = cfg.New && !h.folder.MadeHere()
 	cfg.DiskBehind = h.store.behind
 	cfg.Addresses = *h.urls.Load()
 	cfg.Disk, _ = h.folder.Mark() // with none, the folder is taken for a copy

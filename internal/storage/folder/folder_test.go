@@ -98,3 +98,28 @@ func TestReadingAFolderLeavesItsOwnersDraftsAlone(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACopyOfANewSitesFolderIsToldFromTheOriginal(t *testing.T) {
+	dir, _ := newSite(t)
+	original := must(OpenServer(dir, nil, diskstore.Options{}))
+	defer original.Close()
+	if !original.MadeHere() {
+		t.Error("the original is taken for a copy")
+	}
+	if copied := (&Server{Dir: copyOf(t, dir)}); !copied.New() || copied.MadeHere() {
+		t.Error("a copy passes for the original")
+	}
+}
+
+// copyOf copies a folder, once the file system's clock has moved on.
+func copyOf(t *testing.T, dir string) string {
+	for {
+		copied := t.TempDir()
+		if err := os.CopyFS(copied, os.DirFS(dir)); err != nil {
+			t.Fatal(err)
+		}
+		if must(markOf(copied)) != must(markOf(dir)) {
+			return copied
+		}
+	}
+}

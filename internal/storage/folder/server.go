@@ -56,10 +56,14 @@ func Init(dir string, k *kit.Kit) error {
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(filepath.Join(dir, newSiteFile), []byte("This site has not been served yet.\n")); err != nil {
+	mark, err := markOf(dir)
+	if err != nil {
 		return err
 	}
-	_, err := newIdentity(dir, k)
+	if err := durable.WriteFile(filepath.Join(dir, newSiteFile), []byte(notServedYet+mark)); err != nil {
+		return err
+	}
+	_, err = newIdentity(dir, k)
 	return err
 }
 
