@@ -76,6 +76,11 @@ func (r *RollCall) NoteCurrent(h *clients.Client, ago time.Duration) {
 	}
 }
 
+// vouchedAt is currentAt, less the time that any message may spend on the phone's path. That is no silence.
+func (r *RollCall) vouchedAt(h *clients.Client) int64 {
+	return r.currentAt(h) - h.Link.Trip().Milliseconds()
+}
+
 // currentAt is when a phone last had none, by whichever clock puts it earlier. The wall clock may have been set back since,
 // and the monotonic one stands still while a machine sleeps.
 func (r *RollCall) currentAt(h *clients.Client) int64 {

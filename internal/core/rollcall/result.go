@@ -69,7 +69,7 @@ func (r *RollCall) callLines(roll *Result, revenant func(roster.Member) bool) {
 		case m.Revoked:
 			roll.excuse("phone %s, revoked", m.Label)
 		case m.WrittenOff && reported && h.Ready && r.age(h) < silentAfter:
-			roll.AsOf = min(roll.AsOf, r.currentAt(h))
+			roll.AsOf = min(roll.AsOf, r.vouchedAt(h))
 		case m.Superseded:
 			roll.excuse("phone %s, whose place a copy or a backup of it has taken", m.Label)
 		case m.WrittenOff:
@@ -77,7 +77,7 @@ func (r *RollCall) callLines(roll *Result, revenant func(roster.Member) bool) {
 		case !reported:
 			roll.Unheard = append(roll.Unheard, m.Label)
 		default:
-			roll.AsOf = min(roll.AsOf, r.currentAt(h))
+			roll.AsOf = min(roll.AsOf, r.vouchedAt(h))
 			heard++
 			if r.age(h) > silentAfter {
 				silent++

@@ -39,6 +39,10 @@ type Sequencer struct {
 	essential   map[string]bool // the plain names of the kinds whose bodies a rebuild fetches first
 	uncommitted event.Spans
 	vouched     event.Spans // what callers have said was stamped
+	timed       struct {    // the last stamp that went by the clock
+		term    event.Term
+		seconds int64
+	}
 }
 
 // New makes a sequencer. It takes an essential kind however it is spelt, so that a rebuild fetches an "Allergy" as early
@@ -51,7 +55,13 @@ func New(clock *sitetime.Clock, h *history.History, essential []string) *Sequenc
 	return q
 }
 
-// PageFull reports whether the next term must be opened before anything more is stamped.
+// NeedsNewTerm reports whether the next term must be opened before an event is stamped: the page is full, or the clock has
+// been set back. Times then never go back within a term, so a run that is old shows that all before it are.
+func (q *Sequencer) NeedsNewTerm(e *event.Event) bool {
+	return q.PageFull() || q.history.Term() == q.timed.term && q.clock.StampSeconds(e.Time, q.history.LatestPage()) < q.timed.seconds
+}
+
+// PageFull reports whether the open term can take no more.
 func (q *Sequencer) PageFull() bool {
 	page, bytes := q.history.Ledger.Filling()
 	return bytes > history.MaxPageBytes || page.To == event.MaxSeq
@@ -63,7 +73,9 @@ func (q *Sequencer) Place(e event.Event) (at event.Position, fillsHole bool) {
 	if stamps := q.history.Provable(e.ID); len(stamps) > 0 {
 		return stamps[0], !q.history.Ledger.Holds(stamps[0])
 	}
-	return q.Stamp(e, q.clock.StampSeconds(e.Time, q.history.LatestPage())), false
+	q.timed.term = q.history.Term()
+	q.timed.seconds = q.clock.StampSeconds(e.Time, q.history.LatestPage())
+	return q.Stamp(e, q.timed.seconds), false
 }
 
 // Stamp gives an event the next position, at a time in Unix seconds.
@@ -80,7 +92,7 @@ type Stamped struct {
 	Waited  event.Spans // those of them that were not written just now, and that staff are not waiting on
 	Refused []*wire.SetAside
 	Fills   []event.Entry // events whose positions were holes
-	// Cut is set if the page filled up before the end. The next term must then be opened, and the phone sends the batch again.
+	// Cut is set if the next term must be opened before the end. The phone then sends the batch again.
 	Cut bool
 }
 
@@ -94,7 +106,7 @@ func (q *Sequencer) StampBatch(b *Batch, uptime time.Duration) (result Stamped) 
 			result.Refused = append(result.Refused, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: err.Error()})
 			continue
 		}
-		if q.PageFull() {
+		if q.NeedsNewTerm(e) {
 			result.Cut = true
 			return result
 		}

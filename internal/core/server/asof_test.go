@@ -53,3 +53,44 @@ func TestAsOfIsNotBeforeABlankServersFirstReports(t *testing.T) {
 	s.run(3 * time.Second)
 	s.expect(server.Whole, 30)
 }
+
+func TestAsOfDoesNotPassAWriteThatIsOnASlowPath(t *testing.T) {
+	const delay = 700 * time.Millisecond // from the phone to the server
+	s := newSite(t, server.Config{}, phone.Config{})
+	p := s.phones[0]
+	type crossing struct {
+		due  time.Duration
+		data []byte
+	}
+	var onTheWay []crossing
+	s.restart()
+	s.server.Accept(s.now, 99, nil)
+	p.Connected(s.now, nil)
+	var written []time.Time
+	for tick := range 1500 {
+		s.run(20 * time.Millisecond)
+		if tick > 500 && tick%7 == 0 {
+			s.write(1)
+			written = append(written, time.UnixMilli(s.now.Wall))
+		}
+		for _, data := range p.Drain(s.now).Send {
+			onTheWay = append(onTheWay, crossing{s.now.Mono + delay, data})
+		}
+		for ; len(onTheWay) > 0 && onTheWay[0].due <= s.now.Mono; onTheWay = onTheWay[1:] {
+			s.server.Receive(s.now, 99, onTheWay[0].data)
+		}
+		out := s.server.Drain(s.now)
+		for _, send := range append(out.Urgent, out.Durable...) {
+			p.Receive(s.now, send.Data)
+		}
+		for _, job := range out.Jobs {
+			job()()
+		}
+		if st := s.server.Status(); st.Events < len(written) && st.AsOf.After(written[st.Events]) {
+			t.Fatalf("a write of %v is absent, as of %v", written[st.Events], st.AsOf)
+		}
+	}
+	if st := s.server.Status(); st.Events < len(written)/2 || st.State != server.Whole || st.Stale {
+		t.Fatalf("of %d writes it has %+v", len(written), st)
+	}
+}

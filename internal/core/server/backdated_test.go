@@ -43,3 +43,28 @@ func TestASiteOfTwoPhonesSignsNoCheckpointOfAPhoto(t *testing.T) {
 		t.Errorf("with %d events it has signed for %v", s.server.Status().Events, c.Covers)
 	}
 }
+
+func TestAClockThatIsSetBackDoesNotMakeARecentDoseLookOld(t *testing.T) {
+	s := &burntSite{site: newSite(t, server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}, slices.Repeat([]phone.Config{{}}, 3)...)}
+	write := func(patient event.Entity, kind string, n int) {
+		for range n {
+			must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{patient}, Kind: kind, Body: []byte(`{}`)}))
+		}
+		s.run(time.Second)
+	}
+	setClocks := func(by time.Duration) { s.now.Wall += by.Milliseconds() }
+	write(longStay, "allergy", shortPage)
+	setClocks(24 * time.Hour)
+	write(longStay, "drug_dose", shortPage)
+	setClocks(-12 * time.Hour)
+	write(shortStay, "note", longPages*shortPage)
+	setClocks(12 * time.Hour)
+	write(longStay, "note", 1)
+	s.resume(3)
+	s.replace()
+	s.lose(func(page int) bool { return page == 1 })
+	s.resume(3)
+	if chart := must(s.server.EarlyChart(longStay, nil)()); chart.Early != nil {
+		t.Errorf("without the doses of a minute ago, the chart claims %+v", chart.Early)
+	}
+}

@@ -20,8 +20,8 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 	if s.terms.Open() == 0 {
 		return event.Position{}, ErrNotStamping
 	}
-	if s.writes.sequencer.PageFull() {
-		s.openTerm()
+	if s.writes.sequencer.NeedsNewTerm(&e) {
+		s.renewTerm()
 	}
 	if stamped > 0 && !s.Has(e.ID) {
 		s.writes.sequencer.Stamp(e, min(stamped, s.clock.Wall()/1000))

@@ -79,8 +79,8 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 		return err
 	}
 	for _, e := range events {
-		if s.writes.sequencer.PageFull() {
-			s.openTerm()
+		if s.writes.sequencer.NeedsNewTerm(&e) {
+			s.renewTerm()
 		}
 		s.place(e)
 	}

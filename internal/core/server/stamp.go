@@ -61,7 +61,7 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 		s.rebuild.filler.Offer(stamped.Fills[i].Position, b.From, stamped.Fills[i].Event)
 	}
 	if stamped.Cut {
-		s.openTerm()
+		s.renewTerm()
 		return false
 	}
 	s.writes.replicator.NoteBacklog(stamped.Waited, s.working)
@@ -105,13 +105,13 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	if err := s.writes.sequencer.CheckKey(e.ID); err != nil {
 		return e.ID, err
 	}
+	e.Time = s.clock.Believed()
 	switch {
 	case s.terms.MayBeReplaced():
 		s.replaceTerm()
-	case s.writes.sequencer.PageFull():
-		s.openTerm()
+	case s.writes.sequencer.NeedsNewTerm(&e):
+		s.renewTerm()
 	}
-	e.Time = s.clock.Believed()
 	e.Seen = s.writes.sequencer.Reached()
 	at := s.place(e)
 	s.Commit()

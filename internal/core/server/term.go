@@ -70,6 +70,16 @@ func (s *Server) replaceTerm() {
 	s.openTerm()
 }
 
+// renewTerm is for when the sequencer needs a new term. Once the clock has been set back, so has the time at which each
+// phone was heard, and the roll is called again.
+func (s *Server) renewTerm() {
+	if s.writes.sequencer.PageFull() {
+		s.openTerm()
+	} else {
+		s.replaceTerm()
+	}
+}
+
 // Interrupted tells the server that it has been frozen, or silent, for long enough that another may have taken over.
 // It stamps no more in its term. It opens the next after the wait, in which the host can find that other server.
 func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
@@ -127,6 +137,7 @@ func (s *Server) rosterChanged() {
 	if s.history.ApplyRevocations() {
 		s.rebuild.salvager.VoidChanged()
 	}
+	s.history.NoteArchived()
 	s.checkpoints.DropRevoked()
 	if s.roster.AnyServerRevoked() && s.history.Runs.Withhold(s.history.Excludes) {
 		s.mustReload = true

@@ -106,7 +106,7 @@ func (l *leader) act() {
 		w.logf("%s opens %s", l.machine.name, term)
 		l.term = term
 		l.opened = w.now
-		w.openings[term] = opening{at: w.now, by: l, offset: l.machine.offset}
+		l.noteOpening(term)
 	}
 	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
 	l.checkDown(out)

@@ -17,9 +17,10 @@ const (
 
 // An opening is when a term was opened, and by whom.
 type opening struct {
-	at     time.Duration
-	by     *leader
-	offset time.Duration // of its clock
+	at time.Duration
+	by *leader
+	// least and most bound the site's age that it was numbered by.
+	least, most time.Duration
 }
 
 // woke does what a host does when its process has been frozen.
@@ -30,8 +31,35 @@ func (l *leader) woke(frozenFor time.Duration) {
 	}
 }
 
-// overlap excuses a lower term only if its server's clock was behind the time that the higher one was numbered by,
-// or if it was already open when the higher one began. Either way, its server must not have been frozen since.
+// noteOpening works out, from the clocks alone, how far from the true time a term's number may be.
+func (l *leader) noteOpening(term event.Term) {
+	const overADay, termEvery = 26 * time.Hour, time.Second / 4
+	w := l.world
+	own := l.machine.offset
+	o := opening{at: w.now, by: l, least: w.now + own, most: w.now + own}
+	if own-w.slowestPhone > overADay { // it may go by its phones
+		o.least = w.now + w.slowestPhone
+	}
+	for _, earlier := range w.openings { // it is numbered above any that its server has heard of
+		o.most = max(o.most, earlier.most+termEvery)
+	}
+	if behind := o.most - (w.now + own); own < 0 || behind > time.Minute { // so it may go by its phones, or by earlier stamps
+		o.most = max(o.most, w.now+w.fastestClock)
+	}
+	w.openings[term] = o
+}
+
+// noteClock is told the offset of each clock that is set, and returns it.
+func (w *World) noteClock(offset time.Duration, phone bool) time.Duration {
+	w.fastestClock = max(w.fastestClock, offset)
+	if phone {
+		w.slowestPhone = min(w.slowestPhone, offset)
+	}
+	return offset
+}
+
+// overlap excuses a lower term only if it was already open when the higher one began, or the time that it was numbered
+// by could be behind the higher one's. Either way, its server must not have been frozen since.
 func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 	low, known := w.openings[lower]
 	high, knownToo := w.openings[higher]
@@ -39,24 +67,7 @@ func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 		return true
 	}
 	woke := slices.ContainsFunc(low.by.wakings, func(t time.Duration) bool { return max(low.at, high.at) < t && t <= at })
-	return !woke && (w.behindAnEarlierClock(low) || w.aheadOfTime(higher, low.at) || low.at < high.at+closeOpenings)
-}
-
-// behindAnEarlierClock reports whether a term was opened by a slow clock, after one that was less so.
-func (w *World) behindAnEarlierClock(o opening) bool {
-	for _, other := range w.openings {
-		if other.at <= o.at && o.offset < min(other.offset, 0) {
-			return true
-		}
-	}
-	return false
-}
-
-// aheadOfTime reports whether a term's number was still ahead of the site's true age at some time. A server with a
-// wrong clock can bring that about, by going by it, or by its phones' wrong ones in its place.
-func (w *World) aheadOfTime(term event.Term, at time.Duration) bool {
-	const termEvery = time.Second / 4
-	return w.skewed && time.Duration(term.Number())*termEvery > at
+	return !woke && (low.at < high.at+closeOpenings || low.least < high.most+closeOpenings)
 }
 
 // termCount is the place of a term among all that any server has opened, from 1.

@@ -33,7 +33,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	"phone_disk_slow":            func(d *device, l line) { d.disk.slow(l) },
 	scenario.PhoneChangesSide:    func(d *device, l line) { d.side = l.number("side", 0) },
 	scenario.PhoneRoams:          func(d *device, l line) { d.slowBy = l.duration("latency", 0); d.hangUp() },
-	scenario.PhoneClock:          func(d *device, l line) { d.offset = l.duration("offset", 0) },
+	scenario.PhoneClock:          func(d *device, l line) { d.offset = d.world.noteClock(l.duration("offset", 0), true) },
 	scenario.PhonePowerCut:       func(d *device, _ line) { d.cutPower() },
 	scenario.PhoneLost:           func(d *device, _ line) { d.world.harmed = true; d.lose() },
 	scenario.PhoneWiped:          (*device).wipe,

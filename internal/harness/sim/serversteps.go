@@ -67,7 +67,7 @@ func (m *machine) startStep(l line) {
 	case name != "own" || m.disk == nil:
 		m.format(w.root)
 	}
-	m.offset = l.duration("clock_offset", 0)
+	m.offset = w.noteClock(l.duration("clock_offset", 0), false)
 	w.skewed = w.skewed || m.offset != 0
 	m.start()
 }

@@ -48,6 +48,8 @@ type World struct {
 	copied   map[event.PhoneID]bool // enrolments that have been on more than one disk
 	stolen   map[trust.Key]bool
 	openings map[event.Term]opening
+	// fastestClock and slowestPhone are the offsets furthest from the true time that any has had.
+	fastestClock, slowestPhone time.Duration
 
 	reached map[Case]bool
 

@@ -116,7 +116,6 @@ type Claim struct {
 	// Remnants is what is right of the disks' spoiled shares.
 	Remnants []Remnant
 	// Excused, if set, leaves out events by their kind and the time of any of their stamps, in Unix seconds.
-	// Where a term's clock was set back, a stamp counts as no later than those that follow it.
 	Excused func(kind string, stamped int64) bool
 }
 
@@ -135,7 +134,7 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 		if present[w.ID] || c.Entity != nil && !names(&w.Event, *c.Entity) {
 			continue
 		}
-		if c.Excused != nil && slices.ContainsFunc(w.stamps, func(at event.Position) bool { return c.Excused(w.Kind, r.leastTimeFrom(at)) }) {
+		if c.Excused != nil && slices.ContainsFunc(w.stamps, func(at event.Position) bool { return c.Excused(w.Kind, r.times[at]) }) {
 			continue
 		}
 		void := slices.ContainsFunc(w.stamps, c.Void.Has)
@@ -152,17 +151,6 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 		}
 	}
 	return nil
-}
-
-// leastTimeFrom is the earliest time on a stamp at a position, or on a later one of its term.
-func (r *Record) leastTimeFrom(at event.Position) int64 {
-	least := r.times[at]
-	for other, stamped := range r.times {
-		if other.Term == at.Term && other.Seq > at.Seq {
-			least = min(least, stamped)
-		}
-	}
-	return least
 }
 
 // Gaps is what a server lists as missing.
