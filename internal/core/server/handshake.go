@@ -107,6 +107,9 @@ func (s *Server) seat(c *session, h *client) {
 	c.Peer = s.air.transfers.Join(s.now.Mono, c, &h.Link, h.Wired, s.members.gate.Trip(c))
 	h.Retry(s.upkeep.repairer.FoundForgery())
 	report := s.members.gate.Proof(c).Report
+	if report != nil { // its clock has gone on while it waited in the lobby, and a term may be numbered by that
+		report.Clock.Wall += (s.members.gate.Waited(c) - s.members.gate.Trip(c)).Milliseconds()
+	}
 	if report != nil && (report.Term != 0 || s.onReport(c, report) != nil) {
 		s.drop(c)
 		return
