@@ -8,7 +8,7 @@
 
 **Fix.** The search also takes in slices, and whatever the phone had when its last sync ended.
 
-**Test.** The stories `seen-beyond-dropped-bodies` and `seen-in-an-old-slice`.
+**Test.** The stories `seen-beyond-dropped-bodies`, `seen-in-an-old-slice` and `seen-before-a-page-with-a-photo`. In the last, the search and the write disagreed on which stretch was named.
 
 **What was not done.** To search every scrap would be simpler. But a keeper's dose would then claim to know of one that had arrived a moment before, and raise no alert.
 

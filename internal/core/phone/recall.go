@@ -27,14 +27,13 @@ func (p *Phone) groupOf(kind string) int {
 	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
 }
 
-// recalled gives the entries of a write's subjects that lie outside the stretches which every write names, the newest
+// recalled gives the entries of a write's subjects that lie outside the stretches which it names anyway, the newest
 // first. They are of older terms, or on the far side of something that the phone lacks and a sync has not brought.
-func (p *Phone) recalled(w event.Write) (positions []event.Position) {
+func (p *Phone) recalled(w event.Write, named event.Spans) (positions []event.Position) {
 	group := p.groupOf(w.Kind)
 	if group < 0 {
 		return nil
 	}
-	named := p.mainStretches(p.runStore.Holdings().Whole)
 	for _, it := range p.runStore.Items() {
 		if p.recall.searched[it.Key] || it.Parts&(run.Essential|run.Sliced) == 0 || named.Covers(it.Span) {
 			continue

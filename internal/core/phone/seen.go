@@ -31,12 +31,13 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		all = one
 	}
 	named := p.mainStretches(all)
+	recalled := p.recalled(w, named)
 	if len(unseen) > 0 {
 		all = all.Minus(unseen)
 		named = named.Minus(unseen)
 		named = named[max(0, len(named)-event.MaxSeenSpans):]
 	}
-	for _, at := range slices.Concat(w.Basis.Entries, p.recalled(w)) {
+	for _, at := range slices.Concat(w.Basis.Entries, recalled) {
 		named = naming(named, stretchAt(all, at))
 	}
 	essential := slices.DeleteFunc(p.mainStretches(held.Essential), named.Covers)
