@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
@@ -33,21 +34,47 @@ func (s *Shares) AskSample(c *clients.Session, pages custody.Pages) {
 	phone := s.accounts.phones.Of(c.Client)
 	phone.syncs++
 	due := phone.doubts > 0 || phone.syncs%sampleEvery == 0
-	if !due || !c.Client.Keeps() || len(pages) == 0 || len(phone.shares) == 0 {
+	if !due || !c.Client.Keeps() || len(phone.shares)+len(phone.large.shares) == 0 {
 		return
 	}
 	var dice [6]byte
-	if _, err := io.ReadFull(s.random, dice[:]); err != nil || !custody.NewTally(pages).Proves(phone.shares) {
+	if _, err := io.ReadFull(s.random, dice[:]); err != nil {
 		return
 	}
-	asked := sampleAsked{page: pages[binary.BigEndian.Uint32(dice[:])%uint32(len(pages))], layer: share.Layers[dice[4]%2]}
-	asked.count = phone.shares.After(phone.trims).Count(event.Spans{asked.page.Span}, asked.layer)
+	which := binary.BigEndian.Uint32(dice[:])
+	var asked sampleAsked
+	if len(phone.shares) == 0 || len(phone.large.shares) > 0 && dice[4]&2 != 0 {
+		asked = s.largeSample(phone, which)
+	} else {
+		asked = pageSample(phone, pages, which, share.Layers[dice[4]%2])
+	}
 	if asked.count == 0 {
 		return
 	}
 	asked.number = int(dice[5]) % asked.count
 	s.sessions.Of(c).sample = &asked
 	s.lanes.Add(c, delivery.Routine, delivery.Ready(&wire.AskSample{Block: asked.page.Block(asked.layer), Number: asked.number}))
+}
+
+// pageSample picks a phone's share of a page. Its count is zero if there is none that is known to be of this server's seal.
+func pageSample(phone *account, pages custody.Pages, which uint32, layer share.Layer) sampleAsked {
+	if len(pages) == 0 || !custody.NewTally(pages).Proves(phone.shares) {
+		return sampleAsked{}
+	}
+	page := pages[which%uint32(len(pages))]
+	return sampleAsked{page: page, layer: layer, count: phone.shares.After(phone.trims).Count(event.Spans{page.Span}, layer)}
+}
+
+// largeSample is the same for a large body.
+func (s *Shares) largeSample(phone *account, which uint32) sampleAsked {
+	bodies := s.accounts.history.Runs.Large()
+	album := custody.NewAlbum(bodies)
+	held := slices.Collect(album.Within(phone.large.shares.Spans()))
+	if len(held) == 0 || !album.Proves(phone.large.shares) {
+		return sampleAsked{}
+	}
+	body := bodies[held[which%uint32(len(held))]]
+	return sampleAsked{page: custody.Page{Item: body}, layer: share.Large, count: phone.large.shares.Count(event.Spans{body.Span}, share.Large)}
 }
 
 // Sampled is the result of comparing a phone's symbol with the page.
@@ -92,7 +119,11 @@ func (s *Shares) FinishSample(result Sampled) {
 	phone.doubts = samplesToClear
 	if !c.Closed && c.Fenced {
 		gift := custody.Gift{Page: result.asked.page}
-		gift.Counts[result.asked.layer] = result.asked.count
+		if result.asked.layer == share.Large {
+			gift.Large = result.asked.count
+		} else {
+			gift.Counts[result.asked.layer] = result.asked.count
+		}
 		s.Send(c, []custody.Gift{gift})
 	}
 }

@@ -97,6 +97,7 @@ type Phone struct {
 	reads      readPace
 	durability durability
 
+	sweep       sweep
 	foreign     foreign
 	disproved   map[share.Block]bool // shares that have failed their proofs since this boot
 	sharesMoved bool                 // this sync has changed the shares, so another may do more
@@ -155,6 +156,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.checkpoints = checkpoint.Open(st)
 	p.runStore.Salvage(p.roster)
 	p.shares.Settle(p.isSound)
+	p.sweep = newSweep(p.shares)
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
 	p.startBoot(next.Boot)
@@ -189,6 +191,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 	p.reads.judge(now)
 	p.noteDrain()
 	p.reread(now)
+	p.sweepShares(now)
 	p.keepToBudget(now)
 	p.purge(now)
 	p.watchClock(now)

@@ -76,10 +76,9 @@ func (w *World) probeSeen() (err error) {
 	chief := w.chief()
 	probed := slices.DeleteFunc(w.members(chief), func(d *device) bool { return d.cfg.Scope != nil })
 	for try := 0; try < 3 && len(probed) > 0; try++ {
-		for _, d := range w.living() {
-			d.app.engine.Sync(w.clock(d.offset))
+		if err := w.awaitSyncs(probed); err != nil {
+			return err
 		}
-		w.wait(2*w.syncPeriod + w.fsync)
 		err = nil
 		probed = slices.DeleteFunc(probed, func(d *device) bool {
 			before := d.written
@@ -94,4 +93,19 @@ func (w *World) probeSeen() (err error) {
 	}
 	w.wait(w.work + w.fsync + tickEvery)
 	return errors.Join(err, w.waitFor(patience, w.quiet))
+}
+
+// awaitSyncs has some phones sync, and demands that each comes to an end.
+func (w *World) awaitSyncs(phones []*device) error {
+	asked := w.now
+	for _, d := range phones {
+		d.app.engine.Sync(w.clock(d.offset))
+	}
+	w.wait(2*w.syncPeriod + w.fsync)
+	return w.waitFor(patience, func() error {
+		if i := slices.IndexFunc(phones, func(d *device) bool { return d.app != nil && d.app.syncEnded <= asked }); i >= 0 {
+			return fmt.Errorf("%w: %s does not finish a sync", check.ErrWaited, phones[i].name)
+		}
+		return nil
+	})
 }

@@ -53,17 +53,19 @@ func isHistory(key string) bool {
 // A disk is a store that tells the record what it holds.
 type disk struct {
 	*memstore.Store
-	world    *World
-	truth    *check.Disk
-	touched  map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
-	held     map[string]int  // the size of each run
-	peak     int             // the most that runs have come to at the end of a batch, since the last sync
-	rotten   map[string]bool
-	spoiled  map[string]bool // shares that cannot be read, or whose symbols are not what their keys say
-	standing standing
-	reported standing                // as it was at the last report that a server had
-	cramped  func(runBytes int) bool // whether a phone's budget may be too small for its runs
-	full     int
+	world   *World
+	truth   *check.Disk
+	touched map[string]bool // runs put or deleted since the last sync; true if one was there at the end of a batch
+	held    map[string]int  // the size of each run
+	peak    int             // the most that runs have come to at the end of a batch, since the last sync
+	rotten  map[string]bool
+	spoiled map[string]bool // shares that cannot be read, or whose symbols are not what their keys say
+	// cutFromForgery is the shares that are right, and may have the proof of one that was not.
+	cutFromForgery map[string]bool
+	standing       standing
+	reported       standing                // as it was at the last report that a server had
+	cramped        func(runBytes int) bool // whether a phone's budget may be too small for its runs
+	full           int
 	readFaults
 	slowBy time.Duration // the least that a sync takes
 }
@@ -72,6 +74,7 @@ func (w *World) newDisk(name string, enrolment event.PhoneID, st *memstore.Store
 	return &disk{
 		Store: st, world: w, truth: w.record.NewDisk(name, enrolment),
 		touched: map[string]bool{}, held: map[string]int{}, rotten: map[string]bool{}, spoiled: map[string]bool{},
+		cutFromForgery: map[string]bool{},
 	}
 }
 
@@ -192,7 +195,9 @@ func (d *disk) account(keys []string) {
 	for _, key := range gone {
 		delete(d.held, key)
 		if d.outlivedByRemnant(key) {
-			d.truth.Rot(key)
+			d.truth.Spoil(key)
+		} else if d.gaveWayToResent(key) {
+			d.truth.Replaced(key)
 		}
 		d.truth.Drop(key)
 	}

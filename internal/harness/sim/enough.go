@@ -15,6 +15,9 @@ import (
 // promiseCheckedEvery is in addition to the check after each step of a story.
 const promiseCheckedEvery = 2 * time.Second
 
+// sweepWithin is how long after its start a phone may still report a spoiled share as sound.
+const sweepWithin = 10 * time.Second
+
 var (
 	reportKind     = wire.Encode(&wire.Report{})[0]
 	syncedKind     = wire.Encode(&wire.Synced{})[0]
@@ -28,6 +31,7 @@ type standing struct {
 	lastSync  check.Sync
 	deletions int     // of runs and shares, ever
 	obeyed    *leader // the last server that welcomed it
+	sweeping  bool    // it has spoiled shares, and may not have found them yet
 }
 
 // syncedIn is the Synced that a message from the server is or completes, or nil. With a checkpoint it comes in chunks.
@@ -54,6 +58,9 @@ func (k *link) syncedIn(data []byte) *wire.Synced {
 // noteSynced notes the end of a phone's sync. One that was lean does not count as its last.
 func (c *client) noteSynced(k *link, data []byte) {
 	m := k.syncedIn(data)
+	if m != nil {
+		c.syncEnded = c.world.now
+	}
 	if m == nil || m.Lean {
 		return
 	}
@@ -73,6 +80,7 @@ func (c *client) noteSynced(k *link, data []byte) {
 // noteReports keeps the disk's standing as it is when the phone makes each report. A phone that prunes just after it
 // has made one sends another in the same batch, so only the last is taken to tell of that batch's deletions.
 func (c *client) noteReports(messages [][]byte) {
+	c.disk.standing.sweeping = len(c.disk.spoiled) > 0 && (c.world.now-c.started < sweepWithin || c.hindered)
 	earlier := c.disk.standing
 	earlier.deletions, c.deletions = c.deletions, earlier.deletions
 	reported := false
@@ -152,5 +160,5 @@ func (l *leader) checkPromise() error {
 func (l *leader) knowsAllOf(d *device) bool {
 	now := d.disk.standing
 	reported := d.disk.reported
-	return !d.disk.truth.Harmed() && !l.world.copied[d.id] && now.obeyed == l && reported.obeyed == l && now.deletions == reported.deletions
+	return !d.disk.truth.Harmed() && !reported.sweeping && !l.world.copied[d.id] && now.obeyed == l && reported.obeyed == l && now.deletions == reported.deletions
 }

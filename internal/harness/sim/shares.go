@@ -32,10 +32,7 @@ func (d *disk) examineShare(key string) {
 	if coder := lib.coder(s.Block); coder != nil && sound(s, coder, d.truth.Enrolment, forged) {
 		delete(d.spoiled, key)
 		lib.shares[key] = share.Item{Block: s.Block, Count: s.Count()}
-		if forged && s.Proof != nil && s.Proof.Dropped == (event.Hash{}) {
-			// A server has sent it anew. It may replace a longer one that was cut from the forgery, even if that was all right.
-			d.truth.ReleasedSymbols(event.Spans{s.Block.Span})
-		}
+		d.cutFromForgery[key] = forged && (s.Proof == nil || s.Proof.Dropped != event.Hash{})
 	} else if !forged {
 		d.world.record.Fail(fmt.Errorf("%w: %s keeps symbols of %v that are not its own of that page", check.ErrStranger, d.truth.Name, s.Block))
 	}
@@ -63,6 +60,18 @@ func (d *disk) remnants() (remnants []check.Remnant) {
 func (d *disk) outlivedByRemnant(key string) bool {
 	gone, isShare := d.world.library.shares[key]
 	return isShare && slices.ContainsFunc(d.remnants(), func(r check.Remnant) bool { return r.Block == gone.Block && r.Count >= gone.Count })
+}
+
+// gaveWayToResent reports whether a share that was cut from a forgery, and so fails its proof though it is right, has
+// made way for one that a server has sent anew.
+func (d *disk) gaveWayToResent(key string) bool {
+	shares := d.world.library.shares
+	for other := range d.held {
+		if d.cutFromForgery[key] && shares[other].Block == shares[key].Block && !d.cutFromForgery[other] && !d.spoiled[other] {
+			return true
+		}
+	}
+	return false
 }
 
 // sound looks at a share's last symbol, and at all the others if it is in doubt.
@@ -122,7 +131,8 @@ func (d *device) spoilShares(l line) {
 			continue
 		}
 		d.harm()
-		d.disk.rot(key)
+		d.disk.truth.Spoil(key)
+		d.disk.standing.deletions++
 		value := []byte("rot")
 		if l.verb == "phone_forges_symbols" {
 			for n := w.dice.IntN(s.Count()); n < s.Count(); n++ {

@@ -29,6 +29,7 @@ type Disk struct {
 	shown     map[*write]bool          // every body that it has ever been given
 	had       map[*write]time.Duration // on a server, when each body was first durable
 	damaged   bool
+	spoiled   bool // some of its shares have been
 	latest    *write
 	durable   *write // the last write that has been in its synced outbox, confirmed to staff or not
 }
@@ -64,16 +65,16 @@ func (r *Record) Enrolments() (phones []event.PhoneID) {
 
 // A Past is what a disk's image remembers besides its contents.
 type Past struct {
-	shown           map[*write]bool
-	named           event.Spans
-	trimmable       event.Spans
-	durable         *write
-	damaged, forges bool
+	shown                    map[*write]bool
+	named                    event.Spans
+	trimmable                event.Spans
+	durable                  *write
+	damaged, spoiled, forges bool
 }
 
 // Past is for an image of the disk as it is now.
 func (d *Disk) Past() Past {
-	return Past{shown: maps.Clone(d.shown), named: d.named, trimmable: d.trimmable, durable: d.durable, damaged: d.damaged, forges: d.Forges}
+	return Past{shown: maps.Clone(d.shown), named: d.named, trimmable: d.trimmable, durable: d.durable, damaged: d.damaged, spoiled: d.spoiled, forges: d.Forges}
 }
 
 // Inherit marks the disk as made from an image.
@@ -83,6 +84,7 @@ func (d *Disk) Inherit(p Past) {
 	d.latest = p.durable
 	d.durable = p.durable
 	d.damaged = p.damaged
+	d.spoiled = p.spoiled
 	d.Forges = p.forges
 	if p.forges { // it reports the positions of its forgery, which the record does not keep
 		d.named = p.named
@@ -138,16 +140,25 @@ func (d *Disk) Keep(key string, entries []event.Entry) {
 
 // Drop notes that the disk's owner has deleted a run or a share.
 func (d *Disk) Drop(key string) {
-	d.removeShare(key, d.Prunes)
+	d.removeShare(key, d.Prunes, false)
 	d.remove(key, func(at event.Position) bool { return d.Prunes && !d.released.Has(at) })
 }
 
 // Rot notes that a fault has destroyed a record, which may be a run or a share.
 func (d *Disk) Rot(key string) {
 	d.damaged = true
-	d.removeShare(key, true)
+	d.removeShare(key, true, false)
 	d.remove(key, func(event.Position) bool { return true })
 }
+
+// Spoil notes that a fault has altered a share, which its phone will find when it next starts.
+func (d *Disk) Spoil(key string) {
+	d.spoiled = true
+	d.removeShare(key, true, false)
+}
+
+// Replaced notes that a share has given way to one that a server sent in its place. That is a release of this share alone.
+func (d *Disk) Replaced(key string) { d.removeShare(key, d.Prunes, true) }
 
 func (d *Disk) remove(key string, excused func(event.Position) bool) {
 	entries := d.runs[key]

@@ -47,7 +47,7 @@ func (h *heldShare) longer(other *heldShare) *heldShare {
 func (d *Disk) ReleasedSymbols(of event.Spans) { d.trimmable = d.trimmable.Union(of) }
 
 // removeShare notes that symbols are gone. Unless that is excused, they must have been released, and what is left must be as safe as ever.
-func (d *Disk) removeShare(key string, excused bool) {
+func (d *Disk) removeShare(key string, excused, replaced bool) {
 	gone := d.shares[key]
 	if gone == nil {
 		return
@@ -62,7 +62,7 @@ func (d *Disk) removeShare(key string, excused bool) {
 	if left := d.longest[gone.block]; left != nil && left.count >= gone.count {
 		return
 	}
-	if !excused && !d.trimmable.Covers(gone.block.Span) {
+	if !excused && !replaced && !d.trimmable.Covers(gone.block.Span) {
 		d.record.Fail(finding(ErrLost, "%s has dropped symbols of %v with no release", d.Name, gone.block.Span))
 	}
 	if !excused && tallyOf(gone.block, d.record.disks, forever).without(nil, event.SafeCopies-1) >= 2*share.K {
@@ -166,7 +166,7 @@ func (r *Record) salvages(w *write, c Claim) bool {
 		return false
 	}
 	honest := c.honest()
-	undamaged := slices.DeleteFunc(slices.Clone(honest), (*Disk).Harmed)
+	undamaged := slices.DeleteFunc(slices.Clone(honest), func(d *Disk) bool { return d.Harmed() || d.spoiled })
 	fails := func(block share.Block) bool {
 		sound := tallyOf(block, undamaged, forever)
 		most := 0

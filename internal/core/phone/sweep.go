@@ -1,0 +1,53 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/clock"
+)
+
+const (
+	firstSweepStep   = 4 // shares
+	longestSweepStep = 64
+	// The sweep rests so many times as long as its last step may have taken, so a slow disk is mostly free for other work.
+	sweepRest        = 3
+	longestSweepRest = time.Minute
+)
+
+// A sweep holds every share to its proof after a start. A report lists shares by their keys, and anything may have
+// happened to a disk while the app was off. It goes in steps, so that neither care nor a rebuild waits for it.
+type sweep struct {
+	left    []share.Item
+	pace    readPace
+	resting time.Duration // until when
+}
+
+func newSweep(shares *share.Store) sweep {
+	return sweep{left: slices.Clone(shares.Items()), pace: readPace{most: firstSweepStep}}
+}
+
+// sweepShares takes the next step, if one is due. A share that the disk fails to read is left to the scrub.
+func (p *Phone) sweepShares(now clock.Now) {
+	s := &p.sweep
+	if s.pace.runs > 0 {
+		s.resting = now.Mono + min(sweepRest*(now.Mono-s.pace.since), longestSweepRest)
+		s.pace.judge(now)
+		return
+	}
+	if len(s.left) == 0 || now.Mono < s.resting {
+		return
+	}
+	step := s.left[:min(len(s.left), s.pace.most, longestSweepStep)]
+	s.left = s.left[len(step):]
+	s.pace.note(now, len(step))
+	for _, listed := range step {
+		if it, held := p.shares.Find(listed.Block); held {
+			p.checkShare(it)
+		}
+	}
+	if len(s.left) == 0 && len(p.disproved) > 0 {
+		p.Sync(now) // for sound ones in their place
+	}
+}

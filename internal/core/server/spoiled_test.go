@@ -1,0 +1,74 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/share"
+	"lifeboat/internal/format/wire"
+)
+
+// spoil alters every symbol of a phone's last share, and leaves its record readable.
+func spoil(p *phone.Phone) {
+	items := p.Shares().Items()
+	s := must(p.Shares().Read(items[len(items)-1]))
+	s.Symbols = make([]byte, len(s.Symbols))
+	p.Shares().Put(s)
+}
+
+func TestSharesThatWereSpoiledWhileAPhoneWasOffDoNotCount(t *testing.T) {
+	s := sharingSite(t, 0, 0)
+	disks := s.enrolOnDisks(6, onRequest)
+	s.writePages(8)
+	s.settle()
+	want := s.server.Status().Events
+	if needed := s.server.Exposure().PhonesNeeded; needed != 2 {
+		t.Fatalf("with every share sound, %d phones are needed", needed)
+	}
+	s.passes = func(m wire.Message) bool { // so that nothing is mended
+		_, paced := m.(*wire.Chunk)
+		_, shares := m.(*wire.Shares)
+		return !paced && !shares
+	}
+	for n, disk := range disks[:2] {
+		s.unplug(s.phones[n])
+		spoil(s.phones[n])
+		s.phones[n] = must(phone.Open(disk, phone.Config{SyncPeriod: onRequest.SyncPeriod, Random: s.random}))
+		s.connect(s.phones[n])
+	}
+	s.run(3 * time.Second)
+	said := s.server.Exposure()
+	s.passes = nil
+	var enough []*phone.Phone
+	for _, p := range s.phones {
+		if len(enough) < said.PhonesNeeded && slices.Contains(said.CountedPhones, p.Status().Self.Name) {
+			enough = append(enough, p)
+		}
+	}
+	if got := s.rebuildFrom(enough...).Events; got != want {
+		t.Fatalf("any %d of %v were to be enough, and give %d of %d events", said.PhonesNeeded, said.CountedPhones, got, want)
+	}
+}
+
+func TestSharesOfPhotosAreSampled(t *testing.T) {
+	s := sharingSite(t, 6, 0)
+	s.photograph(1)
+	s.settle()
+	sampled := false
+	s.passes = func(m wire.Message) bool {
+		ask, ok := m.(*wire.AskSample)
+		sampled = sampled || ok && ask.Block.Layer == share.Large
+		return true
+	}
+	for range 16 {
+		s.syncAll()
+		if counted := s.server.Exposure().PhonesCounted; counted != 6 {
+			t.Fatalf("with every share sound, %d phones are counted", counted)
+		}
+	}
+	if !sampled {
+		t.Fatal("no phone was asked for a symbol")
+	}
+}
