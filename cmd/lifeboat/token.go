@@ -75,7 +75,7 @@ func revokeTokens(cmd *cobra.Command, dir, name string) error {
 	if err := cmp.Or(err, known.Role.Refusal()); err != nil {
 		return err
 	}
-	if err := storeRevocations(token.In(dir), known.Live, name); err != nil {
+	if err := storeRevocations(token.In(dir), known, name); err != nil {
 		return err
 	}
 	pending, err := spreadTokens(cmd.Context(), dir)
@@ -90,17 +90,20 @@ func revokeTokens(cmd *cobra.Command, dir, name string) error {
 }
 
 // storeRevocations leaves in the folder the revocation of every token of a name.
-func storeRevocations(files token.Store, live []roster.Token, name string) error {
-	named := slices.DeleteFunc(live, func(t roster.Token) bool { return t.Name != name })
+func storeRevocations(files token.Store, known control.Tokens, name string) error {
+	named := slices.DeleteFunc(known.Live, func(t roster.Token) bool { return t.Name != name })
 	for _, t := range named {
 		if err := files.Put(token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: true}); err != nil {
 			return err
 		}
 	}
-	switch {
-	case name == token.KitSession: // other servers have sign-ins of their own
-		return files.SignOutAll()
-	case len(named) == 0:
+	// Other servers have sign-ins of their own, and may have tokens that wait to be recorded.
+	if name == token.KitSession || known.Servers > 1 {
+		if err := files.SignOutAll(name); err != nil {
+			return err
+		}
+	}
+	if len(named) == 0 && name != token.KitSession {
 		return fmt.Errorf("no token is named %q", name)
 	}
 	return nil

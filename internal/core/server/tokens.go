@@ -12,7 +12,7 @@ func (s *Server) RecordToken(token roster.Token) error {
 	return s.recordToken(roster.Change{Token: &token})
 }
 
-// RecordSignOut is RecordToken for a revocation that ends every console's sign-in, and was asked for some time ago.
+// RecordSignOut is RecordToken for a revocation that ends all of its name that the roster lacks, and was asked for some time ago.
 func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
 }

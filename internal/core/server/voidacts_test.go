@@ -57,8 +57,8 @@ func TestRevokingAServerGivesNoRightBack(t *testing.T) {
 	s.replace() // the day's phones have been given the acts too
 	s.wake(day...)
 	known := s.server.Roster()
-	if token, _ := known.Token(event.Hash{1}); !token.Revoked || len(known.SignOuts()) != 1 {
-		t.Errorf("the token is %+v, with %d sign-outs", token, len(known.SignOuts()))
+	if token, _ := known.Token(event.Hash{1}); !token.Revoked || len(known.SignOuts("lab")) != 1 {
+		t.Errorf("the token is %+v, with %d sign-outs", token, len(known.SignOuts("lab")))
 	}
 	if !slices.ContainsFunc(known.Acts(), func(act roster.Act) bool { return act.Change.Cancel != nil && known.Cancelled(act.Change.Cancel.Slip) }) {
 		t.Error("the slip is not cancelled")

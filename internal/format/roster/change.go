@@ -55,7 +55,7 @@ type Change struct {
 	Erased bool `cbor:"36,keyasint,omitempty"`
 	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.
 	ErasedBoots []uint64 `cbor:"71,keyasint,omitempty"`
-	// SignedOut goes with a Token's revocation that ends every console's sign-in, whichever server made it. It is when
+	// SignedOut goes with a Token's revocation that ends all of its name that are not on the roster, such as sign-ins. It is when
 	// that was asked for, in Unix milliseconds.
 	SignedOut int64 `cbor:"60,keyasint,omitempty"`
 }

@@ -48,7 +48,7 @@ type decisions struct {
 	reviewed  map[event.ID]bool // true once accepted
 	cancelled map[SlipID]bool
 	renewals  map[string]int // by name
-	signOuts  []int64
+	signOuts  map[string][]int64
 }
 
 func (d *decisions) apply(at event.Position, c Change) {
@@ -57,6 +57,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.reviewed = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
 		d.renewals = map[string]int{}
+		d.signOuts = map[string][]int64{}
 	}
 	if c.byOperator() {
 		d.acts = append(d.acts, Act{Record: at, Change: c})
@@ -66,7 +67,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.tokens[c.Token.Hash] = *c.Token
 	}
 	if c.Token != nil && c.SignedOut != 0 {
-		d.signOuts = append(d.signOuts, c.SignedOut)
+		d.signOuts[c.Token.Name] = append(d.signOuts[c.Token.Name], c.SignedOut)
 	}
 	if c.Cancel != nil && c.Cancel.Slip == (SlipID{}) {
 		d.renewals[c.Cancel.Name]++
@@ -100,8 +101,8 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 
-// SignOuts is the times at which every console was signed out. It is to be read and not kept.
-func (r *Roster) SignOuts() []int64 { return slices.Clip(r.signOuts) }
+// SignOuts is the times at which a name's tokens were ended, in whichever folders they were. It is to be read and not kept.
+func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[name]) }
 
 // Renewals is how often every invitation in a name has been cancelled, to make a new one.
 func (r *Roster) Renewals(name string) int { return r.renewals[name] }

@@ -291,3 +291,21 @@ func TestAStandbyThatIsBeingPreparedRefusesTheAPI(t *testing.T) {
 		return true
 	})
 }
+
+func TestRevokingANameEndsATokenThatWaitsInASparesFolder(t *testing.T) {
+	t.Parallel()
+	s, first, second, _ := withSpare(t)
+	second.kill()
+	waiting := second.issue("lab")
+	second = s.serve("second", second.address())
+	second.awaitCopy(3)
+	first.issue("lab")
+	run(t, "token", "--data", first.dir, "--revoke", "lab")
+	fresh := first.issue("lab")
+	first.kill()
+	second.await("whole", 3)
+	second.awaitAnswer("the token that was made since works", fresh, http.StatusOK)
+	if code := second.answer(waiting); code != http.StatusUnauthorized {
+		t.Errorf("the token that waited gets %d", code)
+	}
+}

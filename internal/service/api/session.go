@@ -83,7 +83,7 @@ func (a *api) tokenForKit(ctx context.Context, text string) (string, error) {
 		return "", err
 	}
 	var signOuts int
-	if err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { signOuts = len(r.SignOuts()) }); err != nil {
+	if err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { signOuts = len(r.SignOuts(token.KitSession)) }); err != nil {
 		return "", err
 	}
 	return a.tokens.SignIn(signOuts)

@@ -75,15 +75,12 @@ func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time)
 
 // FileStands reports whether a token that only the folder has may be used, at the given time of the site's.
 func FileStands(file token.Token, r *roster.Roster, now time.Time) bool {
-	if file.Revoked || file.Lapsed() {
+	if file.Revoked || file.Lapsed() || !file.SignIn && r.TokenVoid(file.Hash) {
 		return false
 	}
-	if !file.SignIn {
-		return !r.TokenVoid(file.Hash)
-	}
-	// A sign-out that is news ends a sign-in, unless it is the older of the two, as all are to a blank replacement.
+	// A sign-out that is news ends a file, unless it is the older of the two, as all are to a blank replacement.
 	// Ages are compared, so that a machine's clock may be wrong.
-	signOuts := r.SignOuts()
+	signOuts := r.SignOuts(file.Name)
 	return len(signOuts) <= file.SignOuts || now.Sub(time.UnixMilli(slices.Max(signOuts))) > time.Since(file.Made)
 }
 
@@ -114,9 +111,9 @@ func ShareTokens(ctx context.Context, backend Backend, files token.Store) error 
 		for _, file := range local {
 			switch {
 			case errRecord != nil:
-			case file.EverySignIn:
+			case file.WholeName:
 				errRecord = s.RecordSignOut(recordOf(file), time.Since(file.Made))
-			case file.Revoked || !file.SignIn:
+			case file.Revoked || !file.SignIn && FileStands(file, s.Roster(), s.Time()):
 				errRecord = s.RecordToken(recordOf(file))
 			}
 		}

@@ -21,9 +21,9 @@ func (s Store) SignIn(signOuts int) (secret string, err error) {
 	return s.issue(Token{Name: KitSession, Role: Operator, SignIn: true, SignOuts: signOuts})
 }
 
-// SignOutAll stores the request that every sign-in so far should end.
-func (s Store) SignOutAll() error {
-	_, err := s.issue(Token{Name: KitSession, Role: Operator, Revoked: true, EverySignIn: true})
+// SignOutAll stores the request that every sign-in or token of a name should end, though only another folder may have it.
+func (s Store) SignOutAll(name string) error {
+	_, err := s.issue(Token{Name: name, Role: Operator, Revoked: true, WholeName: true})
 	return err
 }
 

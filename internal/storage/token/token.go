@@ -63,8 +63,8 @@ type Token struct {
 	SignIn bool `json:"sign_in,omitempty"`
 	// SignOuts is how many times every console had been signed out, as far as the server knew at a sign-in.
 	SignOuts int `json:"sign_outs,omitempty"`
-	// EverySignIn is set in a revocation that stands for all the sign-ins made before it, on any server.
-	EverySignIn bool `json:"every_sign_in,omitempty"`
+	// WholeName is set in a revocation that stands for every earlier file of its name, on any server.
+	WholeName bool `json:"whole_name,omitempty"`
 	// These two are in the file's name.
 	Hash    Hash `json:"-"`
 	Revoked bool `json:"-"`
