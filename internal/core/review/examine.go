@@ -122,6 +122,7 @@ func (s *Salvager) Examine(r OpenRun) {
 		e := &r.entries[i]
 		ids[i] = e.ID
 		s.noteUnsalvaged(e)
+		s.queue.noteVoid(e)
 		if e.Body != nil && !valid.Has(e.Position) && !s.history.HasEvent(e.ID) {
 			s.queue.Hold(&e.Event)
 		}

@@ -86,6 +86,7 @@ func (s *Salvager) Quarantine(damage *repair.Log) {
 		}
 		entries, _ := r.Open() // what cannot be decoded has nothing to review
 		for i := range entries {
+			s.queue.noteVoid(&entries[i])
 			if entries[i].Body != nil {
 				s.queue.Hold(&entries[i].Event)
 			}

@@ -153,3 +153,40 @@ func TestPhonesWhoseEnrolmentARevocationUndoesHandOverForReview(t *testing.T) {
 	s.run(3 * time.Second)
 	s.expectReview(20)
 }
+
+func TestAcceptedRecordsHaveStillSeenEachOther(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	away, present := s.phones[:3], s.phones[3:]
+	s.writeOn(present, 1)
+	s.syncAll()
+	for _, p := range present {
+		s.unplug(p)
+	}
+	var ids []event.ID
+	for _, p := range away {
+		ids = append(ids, must(p.Write(s.now, pressure(0))))
+		s.run(time.Second)
+		s.syncAll()
+	}
+	s.replaceAndRevoke(present)
+	s.connect(away...)
+	s.run(3 * time.Second)
+	check(t, s.server.AcceptEvents(ids[:1]))
+	s.restart()
+	s.connect(s.phones...)
+	s.run(3 * time.Second)
+	check(t, s.server.AcceptEvents(ids[1:]))
+	s.run(3 * time.Second)
+	entries := map[event.ID]event.Entry{}
+	check(t, s.server.Snapshot().History(func(e *event.Entry) error {
+		entries[e.ID] = *e
+		return nil
+	}))
+	for i, later := range ids {
+		for j, other := range ids {
+			if e, o := entries[later], entries[other]; i != j && e.Saw(&o) != (j < i) {
+				t.Errorf("write %d saw write %d: %v", i, j, e.Saw(&o))
+			}
+		}
+	}
+}

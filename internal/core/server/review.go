@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -69,8 +68,6 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 		chosen[id] = true
 	}
 	events := slices.DeleteFunc(s.ForReview(), func(e event.Event) bool { return !chosen[e.ID] })
-	// Authors are interleaved by their clocks. History puts one author's events in order whatever its clock did.
-	slices.SortStableFunc(events, func(a, b event.Event) int { return cmp.Compare(a.Time, b.Time) })
 	if len(events) != len(ids) {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}
@@ -78,14 +75,14 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if err != nil {
 		return err
 	}
-	for _, e := range events {
+	err = s.rebuild.review.Accept(events, func(e event.Event) event.Position {
 		if s.writes.sequencer.NeedsNewTerm(&e) {
 			s.renewTerm()
 		}
-		s.place(e)
-	}
+		return s.place(e)
+	})
 	s.Commit()
-	return nil
+	return err
 }
 
 // fillHoles puts back the bodies of those events that have positions already, and returns the others. If any of them

@@ -1,4 +1,4 @@
-package rescue
+package moved
 
 import (
 	"math/rand/v2"
@@ -13,7 +13,7 @@ func TestTranslateAgreesWithANaiveTwin(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		draw := func() event.Position { return event.Position{Term: event.Term(1 + r.IntN(2)), Seq: 1 + r.Uint32N(40)} }
-		var p places
+		var p Stretches
 		var want event.Spans
 		ends := []event.Position{draw(), draw()}
 		slices.SortFunc(ends, event.Position.Compare)
@@ -23,15 +23,15 @@ func TestTranslateAgreesWithANaiveTwin(t *testing.T) {
 				old = draw()
 			}
 			now.Seq += 1 + r.Uint32N(8)/7 // now and then, a live write comes between
-			p.note(old, now)
+			p.Note(old, now)
 			if !old.Before(ends[0]) && !ends[1].Before(old) {
 				want = want.Union(event.Spans{now.Span()})
 			}
 		}
-		if got := p.translate([][2]event.Position{{ends[0], ends[1]}}); !slices.Equal(got, want) {
+		if got := p.Translate([][2]event.Position{{ends[0], ends[1]}}); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
 		}
-		if got := p.translate(everything); got.Len() != 30 {
+		if got := p.Translate([]Range{{{}, {Term: 3}}}); got.Len() != 30 {
 			t.Fatalf("seed %d: everything is %v", seed, got)
 		}
 	}

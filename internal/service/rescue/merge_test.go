@@ -103,8 +103,8 @@ func TestAnExportCarriesWhatWasSeen(t *testing.T) {
 	var got []event.Spans
 	for line, err := range Lines(strings.NewReader(export)) {
 		must(t, err)
-		got = append(got, p.translate(line.seen.All))
-		p.note(line.Position, event.Position{Term: 7, Seq: uint32(10 + len(got))})
+		got = append(got, p.stretches.Translate(line.seen.All))
+		p.stretches.Note(line.Position, event.Position{Term: 7, Seq: uint32(10 + len(got))})
 	}
 	if want := []event.Spans{nil, nil, {{Term: 7, From: 11, To: 11}}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)

@@ -1,0 +1,13 @@
+# N43. Accepted records forgot what their authors had seen
+
+**Found by** an independent tester (a model).
+
+**It showed** after the card's own steps. A night's records came to review and were accepted, and a discharged patient was back on the board, with an old triage current.
+
+**Cause.** Acceptance gives new positions, and each record's `seen` still named the void ones. It is E5's mistake in another place.
+
+**Fix.** The server stores which event was at each void position. It accepts in that order, and adds the new positions to `seen`, by the code that `import` uses.
+
+**Test.** `TestAcceptedRecordsHaveStillSeenEachOther`.
+
+**Cost.** A small stored record for each void position. A record that was in the history before the one that it saw was accepted still raises a dispute with it, so accept a shift's records together.
