@@ -121,8 +121,9 @@ func withoutFinishedDrugs(entity event.Entity, history []event.Entry, keep []boo
 	return thinned
 }
 
+// openOrders has those that lapsed too, since another chain or a correction may open them.
 func openOrders(p *Patient) []Order {
-	return slices.DeleteFunc(slices.Clone(p.Orders), func(o Order) bool { return !o.Open() })
+	return slices.DeleteFunc(slices.Clone(p.Orders), func(o Order) bool { return !o.Open() && !o.Lapsed })
 }
 
 func finishedDrugs(p *Patient) map[event.ID]bool {
