@@ -58,7 +58,10 @@ func (g Gathering) Decode() (run.Run, error) {
 			return r, err
 		}
 	}
-	return g.guess()
+	if r, err := g.guess(); err == nil {
+		return r, nil
+	}
+	return g.locate()
 }
 
 // guess tries all the doubted shares, then all but each one, then all but each two, and so on.

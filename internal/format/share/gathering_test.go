@@ -2,7 +2,10 @@ package share
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
+
+	"lifeboat/internal/harness/knownbug"
 )
 
 // spoil makes one of a share's symbols wrong.
@@ -48,4 +51,44 @@ func TestTheStartOfAWrongShareCompletesRightOnesWithNoProofs(t *testing.T) {
 			t.Errorf("with share %d wrong: %v", wrong, err)
 		}
 	}
+}
+
+// spoiledFrom gives whole shares of a block, each of which has one wrong bit in every symbol from some number on.
+func spoiledFrom(coder *Coder, dice *rand.Rand, starts ...int) (g Gathering) {
+	for i, start := range starts {
+		h := sharesOf(coder, 1+i, Half)[0]
+		for number := start; number < Half; number++ {
+			h.Share.Symbol(number)[dice.IntN(coder.Width())] ^= 1 << dice.IntN(8)
+		}
+		g.Doubted = append(g.Doubted, h)
+	}
+	return g
+}
+
+func TestUnequalStartsOfSeveralSharesAreFound(t *testing.T) {
+	coder := NewCoder(pageOf(1, 400_000), Rest)
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, starts := range [][]int{{120, 100, 40}, {10, 125, 125}, {5, 110, 15, 60, 20, 25, 25}} {
+		if _, err := spoiledFrom(coder, dice, starts...).Decode(); err != nil {
+			t.Errorf("with the first %v right: %v", starts, err)
+		}
+	}
+	if _, err := spoiledFrom(coder, dice, 120, 100, 30).Decode(); !errors.Is(err, ErrTooFew) {
+		t.Errorf("with too few right: %v", err)
+	}
+}
+
+func TestOneWrongByteCostsAShareOneSymbol(t *testing.T) {
+	g := Gathering{Doubted: sharesOf(NewCoder(pageOf(1, 2000), Rest), 1, 90, 90, 90)}
+	for i := range g.Doubted {
+		g.Doubted[i].Share.Symbol(20 * i)[i] ^= 0x55
+	}
+	if _, err := g.Decode(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUnequalStartsAreFoundInASmallBlock(t *testing.T) {
+	_, err := spoiledFrom(NewCoder(pageOf(1, 5000), Rest), rand.New(rand.NewPCG(1, 2)), 120, 100, 40).Decode()
+	knownbug.Expect(t, "K2", err == nil, "260 symbols are right, and decoding gives: %v", err)
 }
