@@ -31,6 +31,9 @@ func (Care) Routine(kind string) bool {
 	return slices.Contains([]string{KindVitals, KindNote, KindDose, KindOrder, KindTriage, KindSurgery, KindAllergy}, KindOf(kind))
 }
 
+// Essential implements census.Care.
+func (Care) Essential(kind string) bool { return slices.Contains(EssentialKinds, KindOf(kind)) }
+
 // Attachment implements census.Care.
 func (Care) Attachment(kind string) bool {
 	_, known := knownKinds[KindOf(kind)]

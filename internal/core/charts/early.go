@@ -75,7 +75,7 @@ func (j earlyJudge) early(chart Chart) Chart {
 	}
 	for i := range entries {
 		switch e := &entries[i]; {
-		case e.Body != nil || !e.Essential && e.Stamped < j.since:
+		case e.Body != nil || !census.Essential(j.care, e) && e.Stamped < j.since:
 		case !e.Essential && j.apart.Has(e.Position) && j.care.Attachment(e.Kind):
 			early.LargeMissing++
 		default:

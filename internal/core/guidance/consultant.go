@@ -26,6 +26,7 @@ type Consultant struct {
 	// a later one has none of the lost registrations.
 	first      []directory.Part
 	firstGuide directory.Guide
+	snapshots  int // how many have been taken
 	consulted
 }
 
@@ -135,7 +136,11 @@ func (c *Consultant) Take(from *clients.Client, parts []directory.Part) {
 	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(c.history.Roster) })
 	c.guide = c.Guide().With(parts)
 	for _, p := range parts {
-		if p.Name.Kind == directory.OfSnapshot && len(c.first) == 0 {
+		if p.Name.Kind != directory.OfSnapshot {
+			continue
+		}
+		c.snapshots++
+		if len(c.first) == 0 {
 			c.relics.keep(p)
 			c.first = []directory.Part{p}
 			c.firstGuide = c.guide

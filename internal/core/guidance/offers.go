@@ -3,7 +3,8 @@
 // (Counter), and which pages go first because someone has opened a chart (Opened).
 //
 // Its invariants:
-//  1. Nothing here fills a position or counts as a copy. Losing all of it costs time and detail, and never an answer.
+//  1. Nothing here counts as a copy, or fills a position that has not been written off (Gleaner). Losing all of it costs
+//     time and detail, and never an answer.
 //  2. Nothing that a revoked server signed clears a chart, or is served as its records. What had been taken before the
 //     revocation still says who lacks entries.
 //  3. A phone that has answered is not asked again until it next says what it holds, so one bad part cannot hold up a rebuild.

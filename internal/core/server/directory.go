@@ -28,6 +28,7 @@ type directoryParts struct {
 	consultant *guidance.Consultant
 	counter    *guidance.Counter
 	opened     *guidance.Opened
+	gleaner    *guidance.Gleaner
 }
 
 func (s *Server) newDirectoryParts() directoryParts {
@@ -36,6 +37,7 @@ func (s *Server) newDirectoryParts() directoryParts {
 	d.publisher = guidance.NewPublisher(s.history, d.offers, care, s.cfg.Identity.Secret)
 	relics := guidance.RelicsIn(s.store)
 	d.consultant = guidance.NewConsultant(s.history, d.offers, relics)
+	d.gleaner = guidance.NewGleaner(s.history, d.offers, d.consultant)
 	d.counter = guidance.NewCounter(s.history, d.offers, relics, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
 	d.opened = guidance.NewOpened(s.history, d.consultant, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
 	return d
@@ -48,6 +50,7 @@ const (
 	forGuide directoryAsk = iota + 1
 	forCounts
 	forCheckpoints
+	forGleaning
 )
 
 // stillAsking reports whether such a transfer is under way, once any from a phone that has stalled is given up.
@@ -76,6 +79,8 @@ func (s *Server) takeDirectory(from *client, what directoryAsk, answer wire.Mess
 		s.directory.counter.Take(from, m.Parts)
 	case forCheckpoints:
 		s.takeCheckpoints(from, m.Checkpoints)
+	case forGleaning:
+		s.keepGleaned(s.directory.gleaner.Take(from, m.Parts))
 	}
 	s.rebuild.fetcher.Resurvey()
 }
@@ -88,6 +93,9 @@ func (s *Server) guide() directory.Guide {
 // consult takes the directory back from the phones. It waits for the term, by when most have said what they hold.
 func (s *Server) consult() {
 	s.countAbsent()
+	if !s.wasWorking && !s.ledger.Behind() {
+		s.keepGleaned(s.directory.gleaner.Own())
+	}
 	consultant := s.directory.consultant
 	if s.cfg.Care == nil || !consultant.Due(guidance.Survey{At: s.rebuild.fetcher.SurveyedAt(), Fetching: s.rebuild.planner.Busy()}) {
 		return

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -26,8 +27,14 @@ var (
 // longMission has a page for each hour. One patient has an allergy and a note in every page, and another is only in
 // the third and fourth. Its server has been replaced by a blank one, to which no phone has connected.
 func longMission(t *testing.T) *site {
-	cfg := server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}
-	s := newSite(t, cfg, slices.Repeat([]phone.Config{{}}, 3)...)
+	s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
+	s.workLong()
+	return s
+}
+
+var shortPaged = server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}
+
+func (s *site) workLong() {
 	for page := range longPages {
 		for i := range shortPage {
 			w := event.Write{Entities: []event.Entity{longStay}, Kind: "note", Body: fmt.Appendf(nil, `{"text":"%d"}`, i)}
@@ -43,7 +50,6 @@ func longMission(t *testing.T) *site {
 	}
 	s.syncAll()
 	s.replace()
-	return s
 }
 
 // rebuildUntil connects the phones, and returns how many pages were back when a test first passed.
@@ -138,5 +144,41 @@ func TestAChartDoesNotWaitForPhonesThatAreAsleep(t *testing.T) {
 	chart := must(s.server.EarlyChart(longStay, nil)())
 	if chart.Early == nil || !chart.Early.Since.IsZero() || len(chart.Standing.Unheard) != 2 || chart.Standing.State != server.Rebuilding {
 		t.Errorf("with one phone of three, the chart rests on %+v, and stands as %+v", chart.Early, chart.Standing)
+	}
+}
+
+// Up to 0.3.0 a kind was marked as essential only if it was spelt exactly so.
+func TestAnEarlyChartHasAnAllergyThatWasNotMarkedAsEssential(t *testing.T) {
+	for _, fromSnapshot := range []bool{false, true} {
+		s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
+		s.cfg.Essential = nil
+		s.restart()
+		s.connect(s.phones...)
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "Allergy", Body: []byte(`{"substance":"latex"}`)}))
+		s.syncAll()
+		unmarked := s.server.Term()
+		s.cfg.Essential = clinic.EssentialKinds
+		s.restart()
+		s.connect(s.phones...)
+		s.run(2 * time.Second)
+		s.workLong()
+		for _, p := range s.phones {
+			for _, it := range p.RunStore().Items() {
+				if r := must(p.RunStore().Read(it)); it.Span.Term == unmarked {
+					p.RunStore().Remove(it)
+					if !fromSnapshot {
+						_, _, err := p.RunStore().Add(r.Only(run.Index))
+						check(t, err)
+					}
+				}
+			}
+		}
+		s.connect(s.phones...)
+		s.run(10 * time.Second)
+		chart := must(s.server.EarlyChart(longStay, nil)())
+		has := slices.ContainsFunc(chart.Entries, func(e event.Entry) bool { return e.Kind == "Allergy" && e.Body != nil })
+		if chart.Early != nil && !has || fromSnapshot && chart.Early == nil {
+			t.Errorf("from a snapshot=%v: it has the allergy=%v, and claims %+v", fromSnapshot, has, chart.Early)
+		}
 	}
 }

@@ -26,6 +26,9 @@ func (s *Server) releaseLeavers() {
 		if pending, _ := s.Unsettled(); len(pending) > 0 && !s.roster.Closed() {
 			return
 		}
+		if s.roster.Closed() && s.awaitsSnapshot(h) {
+			continue
+		}
 		bodies := h.Holdings.Whole.Union(h.Holdings.Sliced).Union(h.Shares.Spans())
 		held := h.Holdings.Index.Union(bodies)
 		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.

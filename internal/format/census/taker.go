@@ -16,6 +16,8 @@ type Care interface {
 	Kinship(event.Entity) event.Entity
 	// HasSpellings reports whether other entities can have the same kinship, even if none is known to.
 	HasSpellings(event.Entity) bool
+	// Essential reports whether care needs the entries of a kind first.
+	Essential(kind string) bool
 	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
 	Routine(kind string) bool
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
@@ -28,6 +30,9 @@ type Care interface {
 	// Abridger cuts a history that is too long for memory down to what Keep is likeliest to mark, or is nil.
 	Abridger(entity event.Entity, recent int) event.Thinner
 }
+
+// Essential reports whether an entry is marked as that, or should have been: early releases went by a kind's exact spelling.
+func Essential(care Care, e *event.Entry) bool { return e.Essential || care.Essential(e.Kind) }
 
 // A Judge says which charts are in use.
 type Judge interface {

@@ -33,6 +33,7 @@ func (k keys) ServerRevoked(trust.Key) bool             { return k.revoked }
 type care struct{}
 
 func (care) NewJudge() census.Judge { return care{} }
+func (care) Essential(string) bool  { return false }
 func (care) Attachment(string) bool { return false }
 
 func (care) Routine(kind string) bool { return kind == "note" }
@@ -169,6 +170,10 @@ func TestASnapshotIsRefusedWhereItCouldMislead(t *testing.T) {
 			chart[0].Time = old.Time - 1
 			return chart
 		},
+		"the same, from a phone whose clock was then fast": func(chart history, _ *event.Spans) history {
+			chart[0].ID.Boot = 9
+			return chart
+		},
 		"the page has another body": func(chart history, known *event.Spans) history {
 			*known = known.Union(event.Spans{old.Position.Span()})
 			other := old
@@ -185,6 +190,20 @@ func TestASnapshotIsRefusedWhereItCouldMislead(t *testing.T) {
 		if _, _, ok := snapshot.Lend(patient(0), chart, known, h.spans()); ok {
 			t.Errorf("%s: the snapshot was used", name)
 		}
+	}
+}
+
+func TestASnapshotIsLentAcrossARestartThatIsKnownToComeAfterIt(t *testing.T) {
+	h := drawn(1)
+	snapshot := h.guide(t).Snapshot()
+	back := h.outside(snapshot.Covers)
+	chart := back.of(patient(0))
+	for i := range chart {
+		chart[i].ID.Boot = 9
+		chart[i].Seen.All = snapshot.Covers
+	}
+	if _, lent, ok := snapshot.Lend(patient(0), chart, back.spans(), h.spans()); !ok || lent == 0 {
+		t.Errorf("%d entries were lent (%t)", lent, ok)
 	}
 }
 

@@ -69,6 +69,16 @@ func (s *Snapshot) Entities() []event.Entity {
 	})
 }
 
+// Within is the entries at some positions, once each and in order.
+func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
+	for _, chart := range s.Charts {
+		entries = append(entries, chart...)
+	}
+	entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return !set.Has(e.Position) })
+	slices.SortFunc(entries, byPosition)
+	return slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
+}
+
 // Lend adds to a chart's history the snapshot's entries that it lacks, among the positions that exist, and says how
 // many. The result is in order of position. The history is from the known positions.
 //
@@ -93,7 +103,7 @@ func (s *Snapshot) Lend(entity event.Entity, history []event.Entry, known, exist
 		lent++
 	}
 	slices.SortFunc(merged, byPosition)
-	return merged, lent, len(merged) == len(history) || inAuthorsOrder(merged, known)
+	return merged, lent, len(merged) == len(history) || s.inAuthorsOrder(merged, known)
 }
 
 // Agrees reports whether a chart's stamps, which are in order of position and from the known positions, bear out the
@@ -139,8 +149,8 @@ func same(held, lent event.Entry) bool {
 
 // inAuthorsOrder reports whether no entry from outside the known positions is followed by the same event, or by one
 // that its phone wrote earlier. The links between a phone's boots are in pages that have not come, so across boots
-// it goes by the phone's clock.
-func inAuthorsOrder(entries []event.Entry, known event.Spans) bool {
+// it needs a proof of the order, and the phone's clock must not gainsay it.
+func (s *Snapshot) inAuthorsOrder(entries []event.Entry, known event.Spans) bool {
 	seen := map[event.ID]bool{}
 	earlier := map[event.PhoneID][]*event.Entry{} // the last of each boot
 	for _, e := range event.Pointers(entries) {
@@ -154,7 +164,7 @@ func inAuthorsOrder(entries []event.Entry, known event.Spans) bool {
 		for _, before := range earlier[e.ID.Phone] {
 			sameBoot := before.ID.Boot == e.ID.Boot
 			lent := !known.Has(before.Position) || !known.Has(e.Position)
-			if sameBoot && before.ID.Counter > e.ID.Counter || !sameBoot && lent && before.Time > e.Time {
+			if sameBoot && before.ID.Counter > e.ID.Counter || !sameBoot && lent && (before.Time > e.Time || !s.follows(e, before)) {
 				return false
 			}
 		}
@@ -162,4 +172,11 @@ func inAuthorsOrder(entries []event.Entry, known event.Spans) bool {
 		earlier[e.ID.Phone] = append(others, e)
 	}
 	return true
+}
+
+// follows reports whether an entry is known to have been written after one of its phone's that has an earlier position.
+// Only a write whose first stamp was lost can fail to be, and a snapshot leaves out the charts that have such a one.
+func (s *Snapshot) follows(e, before *event.Entry) bool {
+	sawSince := func(seen event.Spans) bool { return len(seen) > 0 && !seen[len(seen)-1].Last().Before(before.Position) }
+	return s.Covers.Has(e.Position) || sawSince(e.Seen.All) || sawSince(e.Seen.Essential)
 }

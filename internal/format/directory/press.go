@@ -234,11 +234,11 @@ func needed(entity event.Entity, covers event.Spans, from Source) (entries []eve
 		for _, e := range history {
 			ok = ok && !e.Position.Before(last) && fitsChartShare(len(entries), bodies)
 			last = e.Position
-			switch {
+			switch essential := census.Essential(from.Care, &e); {
 			case !ok || !covers.Has(e.Position):
-			case e.Essential && e.Body == nil:
+			case essential && e.Body == nil:
 				ok = false
-			case e.Essential, !from.Care.Routine(e.Kind) && e.Body != nil:
+			case essential, !from.Care.Routine(e.Kind) && e.Body != nil:
 				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 				entries = append(entries, e)
 				bodies += len(e.Body)

@@ -18,6 +18,7 @@ const recent = time.Second
 type care struct{ spellings int }
 
 func (care) NewJudge() census.Judge                   { return care{} }
+func (care) Essential(kind string) bool               { return kind == essentialKind }
 func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
 func (care) Lapses(event.Entity, string) bool         { return false }
