@@ -75,8 +75,8 @@ func (s Site) CheckReceipt(key, product string) (Check, error) {
 		switch {
 		case !b.received():
 		case own == b.label || sameProduct && (!own.whole() || !b.whole()):
-			check.Warnings = append(check.Warnings, b.inWords()+" was received already, and this would change that unit. "+
-				"For another product of the same donation, give its whole product code.")
+			check.Warnings = append(check.Warnings, joined(" ", b.inWords()+" was received already, and this would change that unit.",
+				s.unit(b).used(), "For another product of the same donation, give its whole product code."))
 		case product != "" && product == b.contents.Product:
 			check.Warnings = append(check.Warnings, b.inWords()+" is of the same donation and product. Be sure that this is another bag.")
 		}

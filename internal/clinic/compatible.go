@@ -40,8 +40,7 @@ func (u *Unit) Cautions(now int64, limits Limits) []string {
 			warnings = append(warnings, text)
 		}
 	}
-	warn(u.Fate == FateTransfused, "This unit is already recorded as given"+around(" to ", strings.Join(u.Patients, " and "), "")+".")
-	warn(u.Fate == FateDiscarded, "This unit was discarded.")
+	warn(u.used() != "", u.used())
 	warn(len(u.MaybeUsed) > 0, "This may be the unit that was "+strings.Join(u.MaybeUsed, ", or ")+".")
 	warn(u.Expires != 0 && now > u.Expires, "This unit has expired.")
 	warn(u.UnreadExpires != "", "This unit's expiry ("+u.UnreadExpires+") was not understood, so it may have expired. Check its label.")
@@ -50,6 +49,17 @@ func (u *Unit) Cautions(now int64, limits Limits) []string {
 		"This unit was out for over "+minutes(limits.Return)+" before it went back to stock.")
 	warn(u.Fate == FateOut && u.outFor(now) > limits.Transfuse, "This unit has been out of the cold store for over "+minutes(limits.Transfuse)+".")
 	return warnings
+}
+
+// used says that the unit was given or discarded, and is empty otherwise.
+func (u *Unit) used() string {
+	switch u.Fate {
+	case FateTransfused:
+		return "This unit is already recorded as given" + around(" to ", strings.Join(u.Patients, " and "), "") + "."
+	case FateDiscarded:
+		return "This unit was discarded."
+	}
+	return ""
 }
 
 // ReturnWarnings lists the reasons not to put the unit back in stock.

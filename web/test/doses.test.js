@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { openProfile, phoneScreen } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
+import { commandLinePhone, load, phonesWard, serversWard } from "./ward.js";
 
 const amount = "Amount, with its unit";
 const every = "Every how many hours (empty for once)";
@@ -259,6 +260,35 @@ test("doses, numbers and times", async (t) => {
   });
 
   assert.deepEqual([...a.errors, ...b.errors, ...c.errors], []);
+});
+
+test("a dose reaches the board though the clock is set back while its line waits to be folded", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const writer = await commandLinePhone(site, "writer");
+  t.after(() => writer.kill());
+  /** @type {(kind: string, body: object) => string} */
+  const line = (kind, body) => JSON.stringify({ type: "patient", key: "P-1", kind, body });
+  await load(site, writer.stdin, [
+    line("register", { ward: "A" }),
+    line("drug_order", { drug: "morphine", every_h: 4 }),
+    ...Array.from({ length: 1200 }, () => line("note", {})), // a long chart's line waits longest
+  ]);
+  const phone = await Phone.enrol(site, { name: "browser", carer: "Amina" });
+  t.after(() => phone.close());
+  const agrees = async () =>
+    assert.deepEqual(await phonesWard(phone), { ...(await serversWard(site, "A")), lacks: "" });
+  await eventually(agrees);
+
+  const lastKind = () =>
+    phone.page.evaluate(`import("/app/engine.js").then(async ({ call }) =>
+      (await call("chart", { key: "P-1", lines: 1 })).timeline[0].kind)`);
+  await lastKind();
+  await eventually(agrees);
+  await load(site, writer.stdin, [line("drug_dose", { drug: "morphine" })]);
+  await eventually(async () => assert.equal(await lastKind(), "drug_dose"));
+  await setClock(phone, -hourMs);
+  await eventually(agrees);
 });
 
 /**

@@ -141,7 +141,13 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 		units, _ := site.Donation(entity.Key)
 		for _, u := range units {
 			b.tie(entity, u.Chains)
-			b.putUnit(u, files)
+			delete(b.stale, unit(u.Key))
+			b.putUnit(u)
+			for _, key := range u.Patients { // whether it suited them may have changed
+				if files.Card(patient(key)).Depth == chartcache.Full {
+					b.stale[patient(key)] = true
+				}
+			}
 		}
 	case clinic.PatientType:
 		followed := b.follows(entity, files)
@@ -153,9 +159,9 @@ func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files
 			}
 			if s.MergedInto == "" {
 				files.Relabel(s, namings(s, family))
-				b.recheckUnits(s)
 			}
 		}
+		b.recheckUnits(site, b.tied[entity], files)
 	}
 }
 
@@ -165,21 +171,26 @@ func (b *board) tie(entity event.Entity, chains []event.Entity) {
 	}
 }
 
-// recheckUnits has each unit folded again whose several recipients have turned out to be one patient.
-func (b *board) recheckUnits(s clinic.Summary) {
-	if len(s.Keys) < 2 {
-		return
-	}
-	for entity, l := range b.Lines {
-		if l.Unit != nil && len(l.Unit.Patients) > 1 && !slices.ContainsFunc(l.Unit.Patients, func(key string) bool { return !slices.Contains(s.Keys, key) }) {
-			b.stale[entity] = true
+// recheckUnits folds again the units that were given on some tied wristbands, which may be one patient's or several.
+// It makes nothing stale, or the units and the patients would have each other folded for ever.
+func (b *board) recheckUnits(site clinic.Site, chains []event.Entity, files *chartcache.Cache) {
+	for _, chain := range chains {
+		for _, e := range files.History(chain) {
+			if clinic.KindOf(e.Kind) != clinic.KindTransfusion {
+				continue
+			}
+			for _, given := range unitsGiven([]*clinic.Record{clinic.NewRecord(&e)}) {
+				units, _ := site.Donation(given.Key)
+				for _, u := range units {
+					b.putUnit(u)
+				}
+			}
 		}
 	}
 }
 
-func (b *board) putUnit(u *clinic.Unit, files *chartcache.Cache) {
+func (b *board) putUnit(u *clinic.Unit) {
 	entity := unit(u.Key)
-	delete(b.stale, entity)
 	delete(b.Lines, entity)
 	if u.SameAs != "" {
 		return
@@ -188,11 +199,6 @@ func (b *board) putUnit(u *clinic.Unit, files *chartcache.Cache) {
 	u.Alerts = openAlerts(u.Alerts)
 	if u.InStock() || len(u.Alerts) > 0 {
 		b.Lines[entity] = line{Unit: u, Alerts: u.Alerts}
-	}
-	for _, key := range u.Patients { // whether it suited them may have changed
-		if files.Card(patient(key)).Depth == chartcache.Full {
-			b.stale[patient(key)] = true
-		}
 	}
 }
 

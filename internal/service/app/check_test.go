@@ -116,7 +116,7 @@ func TestAUsedUnitIsKnownForTheWholeMissionWithNoServer(t *testing.T) {
 		if got := a.unitWarnings(`"patient":"P-2"`); !strings.Contains(got, "already recorded as given to P-1") {
 			t.Errorf("giving it draws %q", got)
 		}
-		if got := a.unitWarnings(receiving); !strings.Contains(got, "(A+ red cells) was received already") {
+		if got := a.unitWarnings(receiving); !strings.Contains(got, "(A+ red cells) was received already") || !strings.Contains(got, "given to P-1") {
 			t.Errorf("receiving it draws %q", got)
 		}
 		s.start()

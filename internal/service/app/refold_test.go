@@ -7,7 +7,11 @@ import (
 	"testing/synctest"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 func (a offline) hasAlert(kind string) bool {
@@ -88,4 +92,37 @@ func TestAnUnreadableBoardIsFoldedAgainOnAPhoneOfNoWard(t *testing.T) {
 			t.Errorf("the board is %q", a.boardKeys())
 		}
 	})
+}
+
+// oneUnitOnTwoWristbands writes that, and then merges them.
+func oneUnitOnTwoWristbands(write func(keys, kind, body string) event.ID) (merge event.ID) {
+	write(redCells, "blood_receive", `{"group":"O-"}`)
+	write("P-1 "+redCells, "transfusion", `{}`)
+	write("P-2 "+redCells, "transfusion", `{}`)
+	return write("P-1 P-2", "merge", `{"into":"P-2"}`)
+}
+
+func TestAUnitsAlertFollowsTheMergeOfItsPatientsAndItsUndoing(t *testing.T) {
+	a := newOffline(t)
+	merge := oneUnitOnTwoWristbands(a.writeDrawn)
+	if a.hasAlert(clinic.AlertUnit) {
+		t.Error("a merged patient is taken for two")
+	}
+	if a.writeDrawn("P-1 P-2", "correction", fmt.Sprintf(`{"target":"%s"}`, merge)); !a.hasAlert(clinic.AlertUnit) {
+		t.Error("the unit went to two patients, and nothing says so")
+	}
+}
+
+func TestFoldingEndsThoughOnlyOneWristbandHasItsMerge(t *testing.T) {
+	a, others := newOffline(t), clinictest.New()
+	oneUnitOnTwoWristbands(func(keys, kind, body string) event.ID { return others.Write(1, keys, kind, "%s", body) })
+	for entity, have := range map[event.Entity]int{unit(redCells): 3, patient("P-1"): 1, patient("P-2"): 2} {
+		entries := must(others.Read(entity))[:have]
+		a.report(phone.Output{Charts: []phone.Chart{{Chart: wire.Chart{Entity: entity, Recent: 1}, Entries: entries}}})
+	}
+	for turn := 0; ask[Status](a, "work", `{}`).Busy; turn++ {
+		if turn == 100 {
+			t.Fatal("the app is busy for ever, and so fetches nothing")
+		}
+	}
 }

@@ -46,21 +46,11 @@ func (a *App) zone() *time.Location {
 			return a.lastZone
 		}
 		if knownZone(name) != "" {
-			a.changeZone(name)
+			a.lastZone, _ = time.LoadLocation(name) // it is known
 			return a.lastZone
 		}
 	}
 	return time.Local
-}
-
-// changeZone has the board folded again, since its alerts have times in their words.
-func (a *App) changeZone(name string) {
-	if a.lastZone != nil {
-		for entity := range a.board.Lines {
-			a.board.stale[entity] = true
-		}
-	}
-	a.lastZone, _ = time.LoadLocation(name) // it is known
 }
 
 // knownZone gives a zone's name back, unless there is no such zone.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lifeboat/internal/model/event"
 )
 
 func TestFindDropsTheStruckNameOfAnotherWardsPatient(t *testing.T) {
@@ -66,4 +68,23 @@ func TestASummaryWhoseLastDoseIsStruckHasTheOneBeforeOrSaysThatItMayNot(t *testi
 			}
 		})
 	}
+}
+
+func TestFindDropsTheStruckNameOfAPatientWhoCameAndLeftWhileTheAppWasClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 1024)
+		a := s.enrol("nurse", "A")
+		a.Close()
+		wrong := s.write(patient("P-1"), "register", `{"name":"Bruno Okello","ward":"B"}`)
+		s.write(patient("P-1"), "correction", fmt.Sprintf(`{"target":"%s"}`, wrong))
+		s.write(patient("P-1"), "discharge", `{"outcome":"home"}`)
+		s.writeAll(2*smallItem, func(int) event.Write { // so that the list comes before these are read
+			return event.Write{Entities: []event.Entity{patient("B-1")}, Kind: "vitals", Body: []byte(`{}`)}
+		})
+		a = s.open(Config{Store: a.records, Cache: a.cache})
+		a.use(listHolds, onScreen)
+		if found := ask[Found](a, "find", `"P-1"`).Matches; len(found) != 1 || found[0].Name != "" {
+			t.Errorf("the wristband finds %v", found)
+		}
+	})
 }

@@ -46,6 +46,8 @@ type progress struct {
 
 	// The positions whose every patient, and whose every unit of blood, still has a card.
 	Patients, Units event.Spans
+	// Namers is the record that each card's name is from, so that a card with no chart loses a name that is struck.
+	Namers map[event.Entity]event.ID
 }
 
 func noProgress() progress { return progress{Slices: map[string]event.Span{}} }

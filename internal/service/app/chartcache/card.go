@@ -61,19 +61,46 @@ func (c *Cache) card(entity event.Entity, now int64) *Card {
 }
 
 // note takes a name and a ward from an entry.
-func (card *Card) note(e *event.Entry) {
-	kind := clinic.KindOf(e.Kind)
-	if e.Body == nil || kind != clinic.KindRegister && kind != clinic.KindMove && kind != clinic.KindDischarge {
+func (c *Cache) note(card *Card, e *event.Entry) {
+	if e.Body == nil {
 		return
 	}
-	r := clinic.NewRecord(e)
-	if kind == clinic.KindRegister {
-		id := clinic.Identity{Name: card.Name, Alias: card.Alias}
-		id.Update(r)
-		card.Name = id.Name
-		card.Alias = id.Alias
+	switch clinic.KindOf(e.Kind) {
+	case clinic.KindRegister:
+		c.noteName(card, e)
+		card.notePlace(e)
+	case clinic.KindMove, clinic.KindDischarge:
+		card.notePlace(e)
+	case clinic.KindCorrection:
+		if namer, named := c.read.Namers[card.Entity]; named && namer == clinic.NewRecord(e).Ref("target") {
+			c.unname(card)
+		}
 	}
-	left := kind == clinic.KindDischarge
+}
+
+func (c *Cache) noteName(card *Card, e *event.Entry) {
+	id := clinic.Identity{Name: card.Name, Alias: card.Alias}
+	id.Update(clinic.NewRecord(e))
+	if id.Name == card.Name && id.Alias == card.Alias {
+		return
+	}
+	card.Name = id.Name
+	card.Alias = id.Alias
+	if c.read.Namers == nil {
+		c.read.Namers = map[event.Entity]event.ID{}
+	}
+	c.read.Namers[card.Entity] = e.ID
+}
+
+func (c *Cache) unname(card *Card) {
+	card.Name = ""
+	card.Alias = ""
+	delete(c.read.Namers, card.Entity)
+}
+
+func (card *Card) notePlace(e *event.Entry) {
+	r := clinic.NewRecord(e)
+	left := r.Kind == clinic.KindDischarge
 	if ward := r.Place().Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
 		card.Ward = ward
 		if left {
@@ -83,8 +110,8 @@ func (card *Card) note(e *event.Entry) {
 	}
 }
 
-// Relabel puts a patient's cards right from the folded chart, since note knows of no corrections, and takes names in the
-// order that they arrive. Each of a merged patient's cards keeps its own name, as the merge may be undone.
+// Relabel puts a patient's cards right from the folded chart, since note takes names in the order that they arrive, and
+// cannot go back to an earlier one. Each of a merged patient's cards keeps its own name, as the merge may be undone.
 func (c *Cache) Relabel(patient clinic.Summary, namings map[string]clinic.Naming) {
 	ward := patient.Place.Ward
 	left := patient.Discharged != "" && !patient.InCare()
@@ -92,9 +119,13 @@ func (c *Cache) Relabel(patient clinic.Summary, namings map[string]clinic.Naming
 	for key, n := range namings {
 		card := c.cards[event.Entity{Type: clinic.PatientType, Key: key}]
 		if card == nil || card.Owed && (c.asOf == 0 || c.Behind(card.Entity)) {
-			ward = "" // it may lack the last move
+			ward = "" // it may lack the last move, or the last name
 			left = false
-			continue
+			if card == nil {
+				continue
+			}
+			n.Name = cmp.Or(unless(n.Struck, card.Name), n.Name)
+			n.Alias = cmp.Or(unless(n.Struck, card.Alias), n.Alias)
 		}
 		card.Name = cmp.Or(n.Name, unless(n.Struck, card.Name))
 		card.Alias = cmp.Or(n.Alias, unless(n.Struck, card.Alias))

@@ -108,7 +108,7 @@ func (c *Cache) meet(card *Card, e *event.Entry, ours func() bool) {
 	}
 	switch {
 	case card.Depth == Unfollowed:
-		card.note(e)
+		c.note(card, e)
 		card.Met = true
 	case card.Tally.Has(e, card.Entity):
 	case card.Depth == Brief && clinic.Observation(e.Kind):
@@ -167,7 +167,7 @@ func (c *Cache) FileWrite(e event.Event, now int64) {
 
 func (c *Cache) file(card *Card, e *event.Entry) {
 	if e.Position.Seq == 0 || !card.Tally.Has(e, card.Entity) {
-		card.note(e)
+		c.note(card, e)
 	}
 	card.count(e)
 	tray := c.trays[card.Entity]

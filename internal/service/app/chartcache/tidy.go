@@ -153,8 +153,7 @@ func (c *Cache) tidy(card *Card, now int64, needed bool) {
 		c.forget(card)
 	case !needed && !listed && idle >= keepChart:
 		c.unfollow(card)
-		card.Name = ""
-		card.Alias = ""
+		c.unname(card)
 	case !needed && card.Depth == Full && clinic.TypeOf(card.Entity) == clinic.PatientType && listed:
 		card.Depth = Brief
 		c.compact(card)
@@ -241,6 +240,7 @@ func (c *Cache) forget(card *Card) {
 	if card.Met && clinic.Folded(card.Entity) {
 		*c.read.carded(card.Entity) = nil
 	}
+	c.unname(card)
 	delete(c.cards, card.Entity)
 	c.space.contents = max(0, c.space.contents-bytesInCard)
 }
