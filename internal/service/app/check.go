@@ -58,7 +58,7 @@ func (c *check) once(try func() error) error {
 	if c.host == nil {
 		return errNotJoined
 	}
-	c.unread = c.fileFor(time.Now().Add(stint), slices.Concat(c.open.entities, c.charts))
+	c.unread = !c.chartsErased && c.fileFor(time.Now().Add(stint), slices.Concat(c.open.entities, c.charts))
 	c.waiting = false
 	return try()
 }

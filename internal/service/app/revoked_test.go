@@ -25,6 +25,7 @@ func TestARevokedAppErasesItsCharts(t *testing.T) {
 			}
 		})
 		a.use(time.Minute, onScreen)
+		a.doseWarnings("P-1", "morphine")
 		if found := a.files().Find("Amina"); len(a.board.Lines)+len(a.cfg.Cache.List())+len(found) > 0 {
 			t.Fatalf("the board has %d lines, the cache %v, and Find %v", len(a.board.Lines), a.cfg.Cache.List(), found)
 		}

@@ -104,3 +104,15 @@ func TestPhotosLeaveRoomForAChartWithUnsentWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatIsMadeWhileTheChartsAreTidiedStays(t *testing.T) {
+	a := newOffline(t)
+	a.cfg.Budget = cacheShare // no room for anything that can be spared
+	ask[event.ID](a, "write", `{"type":"patient","key":"P-1","kind":"register","body":{}}`)
+	a.fold(time.Now().Add(time.Minute))
+	a.save(a.host.Status(), true, time.Time{}) // which has time for one step
+	a.write("P-2", "discharge", `"body":{}`)
+	if kinds := kindsOf(a.chartOf("P-2")); len(kinds) != 1 {
+		t.Errorf("the chart has %q", kinds)
+	}
+}

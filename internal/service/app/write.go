@@ -28,6 +28,7 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if written.Entities != nil {
+		a.saving.abandon() // it began without knowing that these charts are needed
 		a.files().FileWrite(written, now())
 		a.saving.written = append(a.saving.written, written.Entities...)
 	}
