@@ -2,17 +2,22 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/service/control"
+	"lifeboat/internal/service/handover"
+	"lifeboat/internal/storage/kit"
 )
 
 func newReceiveCommand() *cobra.Command {
-	var dir string
+	var dir, kitPath string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "receive --data DIR FILE",
@@ -29,8 +34,12 @@ func newReceiveCommand() *cobra.Command {
 			if info, err := file.Stat(); err == nil && info.IsDir() {
 				return fmt.Errorf("%s is a folder; make a file of a phone's with `lifeboat phone handover`", args[0])
 			}
+			key, err := fileKey(file, kitPath)
+			if err != nil {
+				return err
+			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				received, err := c.Receive(ctx, file)
+				received, err := c.Receive(ctx, file, key)
 				if err == nil && asJSON {
 					return printJSON(cmd.OutOrStdout(), received)
 				}
@@ -40,5 +49,26 @@ func newReceiveCommand() *cobra.Command {
 	}
 	serverDataFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	cmd.Flags().StringVar(&kitPath, "kit", "", "the site's kit `FILE`; after a server's revocation, it opens the file of a phone that never knew this server")
 	return cmd
+}
+
+// fileKey is the key of a file that may need the kit. The kit's secret stays in this process.
+func fileKey(file io.ReaderAt, kitPath string) ([]byte, error) {
+	if kitPath == "" {
+		return nil, nil
+	}
+	k, err := kit.Load(kitPath)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := handover.ReadLock(io.NewSectionReader(file, 0, math.MaxInt64), k.Site())
+	if err != nil || !lock.Private() {
+		return nil, err
+	}
+	key, err := lock.Unlock(nil, k.Root())
+	if errors.Is(err, handover.ErrNeedsKit) {
+		err = handover.ErrDamaged
+	}
+	return key[:], err
 }

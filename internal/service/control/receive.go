@@ -3,6 +3,7 @@ package control
 import (
 	"bufio"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,10 +28,10 @@ const (
 	fetchPatience = 20 * time.Second
 )
 
-// Receive has the server take in a phone's handover file.
-func (c *Client) Receive(ctx context.Context, file io.Reader) (Received, error) {
+// Receive has the server take in a phone's handover file. The file's own key is given only if it took the kit to find.
+func (c *Client) Receive(ctx context.Context, file io.Reader, key []byte) (Received, error) {
 	var received Received
-	response, err := c.send(ctx, receivePath, file)
+	response, err := c.send(ctx, receivePath+"?key="+hex.EncodeToString(key), file)
 	if err != nil {
 		return received, err
 	}
@@ -40,7 +41,8 @@ func (c *Client) Receive(ctx context.Context, file io.Reader) (Received, error) 
 }
 
 func (h handlers) receive(w http.ResponseWriter, r *http.Request) {
-	received, err := Receive(r.Context(), h.dir, h.backend, r.Body)
+	key, _ := hex.DecodeString(r.URL.Query().Get("key")) // a wrong one opens nothing
+	received, err := Receive(r.Context(), h.dir, h.backend, r.Body, key)
 	if err == nil {
 		err = json.NewEncoder(w).Encode(received)
 	}
@@ -51,7 +53,7 @@ func (h handlers) receive(w http.ResponseWriter, r *http.Request) {
 
 // Receive is Client.Receive for a server in this process. The file is read twice, so that nothing is taken from one
 // that is damaged. In between it lies in the server's folder, still encrypted.
-func Receive(ctx context.Context, dir string, backend Backend, file io.Reader) (Received, error) {
+func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, key []byte) (Received, error) {
 	file = io.LimitReader(file, largestHandover)
 	defer io.Copy(io.Discard, file) //nolint:errcheck // a caller that is still sending would see a broken connection, and not the refusal
 	id, err := folder.LoadIdentity(dir)
@@ -59,7 +61,12 @@ func Receive(ctx context.Context, dir string, backend Backend, file io.Reader) (
 		return Received{}, err
 	}
 	open := func(in io.Reader) (*handover.Reader, error) {
-		return handover.Open(bufio.NewReader(in), id.Server.Site, id.HandoverKey())
+		return handover.Open(bufio.NewReader(in), id.Server.Site, func(lock handover.Lock) (handover.FileKey, error) {
+			if len(key) == len(handover.FileKey{}) {
+				return handover.FileKey(key), nil
+			}
+			return lock.Unlock(id.HandoverKey(), id.Server.Secret)
+		})
 	}
 	spool, err := os.CreateTemp(dir, "receiving-")
 	if err != nil {

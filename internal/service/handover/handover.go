@@ -1,14 +1,12 @@
 // Package handover is the file in which a phone that cannot come sends all that it holds. It builds for a browser.
 //
-// Only the site's servers can read it. They all derive one key pair from the kit, and phones learn its public half from
-// the roster, so a replacement that the phone has never met can read it too. The phone signs it, since its outbox has
+// Only the site's servers can read it (lock.go), even a replacement that the phone has never met. The phone signs it, since its outbox has
 // no seal. It is a stream of records, so that a server needs little memory however much the phone holds.
 // docs/handover.md gives the format.
 package handover
 
 import (
 	"encoding/binary"
-	"io"
 
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
@@ -18,15 +16,6 @@ import (
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
 )
-
-const magic = "lifeboat handover 1\n"
-
-// Begins reports whether something begins as a handover file does.
-func Begins(in io.Reader) bool {
-	start := make([]byte, len(magic))
-	_, err := io.ReadFull(in, start)
-	return err == nil && string(start) == magic
-}
 
 // A Head is a file's first record.
 type Head struct {

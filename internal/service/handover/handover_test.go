@@ -24,7 +24,7 @@ func must[T any](value T, err error) T {
 // fileOf makes a file of two records and the end, and gives where each of the three starts.
 func fileOf(key *ecdh.PrivateKey, named trust.Key, signer trust.Secret) (file []byte, starts []int) {
 	var out bytes.Buffer
-	s, preamble := newSealer(&out, site, [32]byte(key.PublicKey().Bytes()))
+	s, preamble := newSealer(&out, site, audience{keys: [][32]byte{[32]byte(key.PublicKey().Bytes())}})
 	head := Head{Phone: named}
 	head.Signature = signer.Sign(trust.ForHandover, head.message(preamble))
 	s.put(head)
@@ -36,7 +36,7 @@ func fileOf(key *ecdh.PrivateKey, named trust.Key, signer trust.Secret) (file []
 }
 
 func readAll(file []byte, key *ecdh.PrivateKey) error {
-	r, err := Open(bytes.NewReader(file), site, key)
+	r, err := Open(bytes.NewReader(file), site, func(l Lock) (FileKey, error) { return l.Unlock(key, must(trust.NewSecret(rand.Reader))) })
 	if err != nil {
 		return err
 	}

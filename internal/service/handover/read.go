@@ -1,13 +1,10 @@
 package handover
 
 import (
-	"bytes"
-	"crypto/ecdh"
 	"encoding/binary"
 	"errors"
 	"io"
 
-	"golang.org/x/crypto/nacl/box"
 	"golang.org/x/crypto/nacl/secretbox"
 
 	"lifeboat/internal/format/wire"
@@ -23,8 +20,6 @@ var (
 	ErrUnsigned    = errors.New("that file was not signed by the phone that it names")
 )
 
-const sealedKeySize = 32 + box.AnonymousOverhead
-
 // A Reader gives a file's records in order.
 type Reader struct {
 	Head
@@ -34,27 +29,19 @@ type Reader struct {
 }
 
 // Open reads as far as the head, and checks its signature. Whether the signer is enrolled is for the server to say.
-func Open(in io.Reader, site trust.Key, key *ecdh.PrivateKey) (*Reader, error) {
-	preamble := make([]byte, len(magic)+len(site)+sealedKeySize)
-	_, err := io.ReadFull(in, preamble)
-	info := preamble[:len(magic)+len(site)]
-	switch {
-	case !bytes.HasPrefix(preamble, []byte(magic)):
-		return nil, ErrNotHandover
-	case err != nil:
-		return nil, ErrDamaged
-	case !bytes.HasSuffix(info, site[:]):
-		return nil, ErrOtherSite
+func Open(in io.Reader, site trust.Key, unlock func(Lock) (FileKey, error)) (*Reader, error) {
+	lock, err := ReadLock(in, site)
+	if err != nil {
+		return nil, err
 	}
-	fileKey, opened := box.OpenAnonymous(nil, preamble[len(info):], (*[32]byte)(key.PublicKey().Bytes()), (*[32]byte)(key.Bytes()))
-	if !opened {
-		return nil, ErrDamaged
+	r := &Reader{in: in}
+	if r.key, err = unlock(lock); err != nil {
+		return nil, err
 	}
-	r := &Reader{in: in, key: [32]byte(fileKey)}
 	if r.read(&r.Head) != nil {
 		return nil, ErrDamaged
 	}
-	if !r.Phone.Signed(trust.ForHandover, r.message(preamble), r.Signature) {
+	if !r.Phone.Signed(trust.ForHandover, r.message(lock.preamble), r.Signature) {
 		return nil, ErrUnsigned
 	}
 	return r, nil

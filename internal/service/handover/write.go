@@ -3,16 +3,12 @@ package handover
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/hex"
-	"errors"
 	"io"
 	"slices"
 
-	"golang.org/x/crypto/nacl/box"
 	"golang.org/x/crypto/nacl/secretbox"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -23,8 +19,6 @@ import (
 // A server stamps one record's writes at a time, and nothing else meanwhile.
 const writesInRecord = 256
 
-var errNoKey = errors.New("this phone has not met a server of this release, so it has no key to lock the file with; it must connect once")
-
 // A sealer writes records until one fails.
 type sealer struct {
 	out     io.Writer
@@ -34,10 +28,10 @@ type sealer struct {
 }
 
 // newSealer draws the file's key, and writes all that precedes the records.
-func newSealer(out io.Writer, site trust.Key, public [32]byte) (s *sealer, preamble []byte) {
+func newSealer(out io.Writer, site trust.Key, to audience) (s *sealer, preamble []byte) {
 	s = &sealer{out: out}
 	_, _ = rand.Read(s.key[:]) // it never fails
-	preamble, s.err = box.SealAnonymous(slices.Concat([]byte(magic), site[:]), s.key[:], &public, rand.Reader)
+	preamble, s.err = to.preamble(site, s.key)
 	if s.err == nil {
 		_, s.err = out.Write(preamble)
 	}
@@ -54,11 +48,11 @@ func (s *sealer) put(record any) {
 
 // Write makes a phone's file. It changes nothing on the phone, which hands the same over again when it returns.
 func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
-	public, err := hex.DecodeString(p.Roster().Setting(roster.SettingHandoverKey))
-	if err != nil || len(public) != len([32]byte{}) {
-		return errNoKey
+	to, err := audienceOf(p.Status().Site, p.Roster())
+	if err != nil {
+		return err
 	}
-	s, preamble := newSealer(out, p.Status().Site, [32]byte(public))
+	s, preamble := newSealer(out, p.Status().Site, to)
 	head := Head{Phone: p.Key(), Saved: p.SiteTime(now), Roster: p.Roster().Beyond(nil), Checkpoints: p.Checkpoints()}
 	head.Signature = p.SignHandover(head.message(preamble))
 
