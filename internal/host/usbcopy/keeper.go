@@ -169,9 +169,10 @@ func (k *Keeper) copy(ctx context.Context) error {
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
 	})
 	defer mirror.Close()
+	forReview := &heldCopier{Keeper: k, volume: v, paced: paced}
 	packed := k.cfg.Card == nil
 	for wake.After(ctx, lookEvery) && v.present() {
-		idle := k.review(ctx, mirror)
+		idle := k.review(ctx, mirror, forReview)
 		paced.relaxed.Store(idle)
 		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
 			packed = true
@@ -196,13 +197,14 @@ func (k *Keeper) target() (site Site, exposed func() bool, err error) {
 }
 
 // review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle.
-func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool) {
+func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host, forReview *heldCopier) (idle bool) {
 	var seen phone.Status
 	var entries int
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
 		seen = p.Status()
 		entries = p.RunStore().Holdings().Whole.Len()
 	})
+	hasHeld := seen.Online && forReview.catchUp(ctx) == nil
 	if mirror.Flush(ctx) != nil {
 		return false
 	}
@@ -211,11 +213,11 @@ func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool)
 		s.Entries = entries
 		s.Bytes = seen.Bytes
 		s.Damage = seen.Damage
-		if asOf := time.UnixMilli(seen.AsOf).UTC(); seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
+		if asOf := time.UnixMilli(seen.AsOf).UTC(); hasHeld && seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
 			s.AsOf = asOf
 			k.synced = time.Now()
 		}
-		if seen.Online && seen.AsOf != 0 {
+		if hasHeld && seen.AsOf != 0 {
 			s.State = Current
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/diskstore"
@@ -39,6 +40,7 @@ type reader struct {
 type reading struct {
 	files   string          // what the folder held, to tell when it has changed or is another stick's
 	locked  []runstore.Item // the runs that the server lacks, of a copy that it cannot open
+	held    []event.ID      // and the events for review
 	err     error
 	retryAt time.Time
 }
@@ -70,16 +72,23 @@ func (r *reader) look(ctx context.Context) (unread []string) {
 		if files := listing(path); result == nil || result.files != files || result.err != nil && time.Now().After(result.retryAt) {
 			r.noteUnread(append(slices.Clone(unread), name+" is still being read"), time.Time{})
 			result = &reading{files: files}
-			result.locked, result.err = r.read(ctx, found)
+			if found.locked {
+				result.err = result.list(path)
+			} else {
+				result.err = r.read(ctx, found)
+			}
 			result.retryAt = time.Now().Add(restAfterFailure)
 		}
 		if still, _, err := r.lacked(ctx, result.locked); err == nil {
 			result.locked = still
 		}
+		if still, err := r.lackedHeld(ctx, result.held); err == nil {
+			result.held = still
+		}
 		results[name] = result
 		if result.err != nil {
 			unread = append(unread, fmt.Sprintf("%s cannot be read: %v", name, result.err))
-		} else if len(result.locked) > 0 {
+		} else if len(result.locked)+len(result.held) > 0 {
 			unread = append(unread, name+" has records that this server lacks, and opens only with the kit: start the server again with --kit")
 		}
 	}
@@ -87,31 +96,35 @@ func (r *reader) look(ctx context.Context) (unread []string) {
 	return unread
 }
 
-// read hands a copy over. Of one that is locked it returns the runs, since their names are in the clear.
-func (r *reader) read(ctx context.Context, found foundCopy) (locked []runstore.Item, err error) {
-	if found.locked {
-		disk, err := diskstore.Open(found.path(r.cfg.Dir), diskstore.Options{ReadOnly: true})
-		if err != nil {
-			return nil, err
-		}
-		return slices.Clone(runstore.Open(disk).Items()), disk.CutPower()
+// list notes what a locked copy has, since the names are in the clear.
+func (result *reading) list(path string) error {
+	disk, err := diskstore.Open(path, diskstore.Options{ReadOnly: true})
+	if err != nil {
+		return err
 	}
+	result.locked = slices.Clone(runstore.Open(disk).Items())
+	result.held = heldIn(disk)
+	return disk.CutPower()
+}
+
+// read hands a copy over.
+func (r *reader) read(ctx context.Context, found foundCopy) error {
 	v, err := Read(r.cfg.Dir, found.Site)
 	if errors.Is(err, ErrForeign) || errors.Is(err, ErrNoCopy) {
-		return nil, nil // it has nothing of this site's
+		return nil // it has nothing of this site's
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer v.Close()
 	whole, err := store.Preload(v, roster.IsKey)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	pieces := roster.Load(whole, found.Key).Beyond(nil)
 	if err := r.cfg.Do(ctx, func(s *server.Server) { r.noteDamage(s.ReceiveCopyRoster(pieces)) }); err != nil {
-		return nil, err
+		return err
 	}
-	return nil, r.handOver(ctx, runstore.Open(v))
+	return errors.Join(r.handOver(ctx, runstore.Open(v)), r.handOverHeld(ctx, v))
 }
 
 func (r *reader) handOver(ctx context.Context, held *runstore.Store) error {
@@ -160,9 +173,9 @@ func (r *reader) lacked(ctx context.Context, items []runstore.Item) (history, ex
 	return history, excluded, nil
 }
 
-func (r *reader) noteDamage(err error) {
+func (k *Keeper) noteDamage(err error) {
 	if err != nil {
-		r.cfg.Log.Warn("a copy on the stick is damaged; the phones will be asked for what it lacks", "fault", err)
+		k.cfg.Log.Warn("a copy on the stick is damaged; the phones will be asked for what it lacks", "fault", err)
 	}
 }
 
