@@ -13,6 +13,7 @@
  * @property {number} waiting_for_phones
  * @property {{phones: number, among: string[], until: string}} [roll_call]
  * @property {number} for_review
+ * @property {number} held_acts
  * @property {boolean} stamping
  * @property {boolean} closed
  * @property {string[]} unheard
@@ -142,6 +143,8 @@
 /** @typedef {{type: string, key: string}} Entity */
 
 /** @typedef {Entity & {id: string, author: string, time: string, kind: string, body: unknown, also?: Entity[], in_history?: boolean}} Held */
+
+/** @typedef {{id: string, act: string, shut_out?: string}} HeldAct */
 
 /** @typedef {{kind: string, author: string, time: string, written_off?: boolean}} Hole */
 

@@ -10,10 +10,11 @@ import { eventually, patienceMs } from "./site.js";
  * Starts a server on a blank folder, and opens its first run. That has no site yet, and so no certificate that could
  * be trusted: the operator goes past the browser's warning.
  * @param {Site} site
+ * @param {...string} args For the server.
  */
-export async function firstRun(site) {
+export async function firstRun(site, ...args) {
   const logged = site.log.length;
-  const serving = site.serve("--setup");
+  const serving = site.serve("--setup", ...args);
   const advice = () => /Open\s+(\S+)[^]*this code:\s+(\S+)\n/.exec(site.log.slice(logged));
   await Promise.race([serving, eventually(() => assert.ok(advice(), site.log))]);
   const [, address = "", code = ""] = advice() ?? [];
@@ -48,9 +49,10 @@ export async function openConsole(site) {
 /**
  * Replaces the site's dead server, and gives the console, signed in. The caller closes its context.
  * @param {Site} site
+ * @param {...string} args For the server.
  */
-export async function replaceAtConsole(site) {
-  const { page, code, serving } = await firstRun(site);
+export async function replaceAtConsole(site, ...args) {
+  const { page, code, serving } = await firstRun(site, ...args);
   await press(page, "Replace a dead server");
   await page.getByLabel("Code on the server's screen").fill(code);
   await page.getByLabel("Kit file").setInputFiles(site.kit);

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/admission"
 	"lifeboat/internal/format/held"
 	"lifeboat/internal/model/event"
 )
@@ -72,22 +72,19 @@ func (q *Queue) ReadIntruded() (events []event.Event, err error) {
 }
 
 // Exceptions is what a standing must say of the writing of revoked phones and servers.
-func (q *Queue) Exceptions(table *clients.Table) (except []string) {
-	members := q.history.Roster
+func (q *Queue) Exceptions() (except []string) {
 	count := func(n int, what string) {
 		if n > 0 {
 			except = append(except, fmt.Sprintf("%d %s", n, what))
 		}
 	}
 	count(len(q.Intruded()), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
-	for _, h := range table.All {
-		if h.Mirror != nil || !h.Member.Revoked {
-			continue
-		}
-		if _, listed := members.Member(h.Member.Line); !listed {
-			except = append(except, fmt.Sprintf("phone %s, enrolled by a revoked server", h.Member.Label))
-		}
+	const mostNamed = 32
+	disowned := q.history.Roster.AllDisowned()
+	for _, m := range disowned[:min(len(disowned), mostNamed)] {
+		except = append(except, fmt.Sprintf("phone %.*s, enrolled by a revoked server", admission.MaxNameBytes, m.Label))
 	}
+	count(len(disowned)-mostNamed, "more phones that a revoked server enrolled")
 	count(q.fromRetired(), "events from a copy of a retired phone; see `lifeboat review`")
 	count(q.listedAndLacked(), "events that an earlier server held for review, until a phone that has them connects")
 	return except

@@ -20,3 +20,9 @@ func TestAPhoneThatARevokedServerEnrolledIsAnExceptionOnceHeard(t *testing.T) {
 	s.expect(server.Whole, 1)
 	s.expectException("phone late")
 }
+
+func TestAPhoneThatARevokedServerEnrolledIsNamedBeforeItIsHeard(t *testing.T) {
+	s, night, _, last := shifts(t, func(s *site) { s.putAway(s.join("nurse")...) })
+	s.wake(append(night, last)...)
+	s.expectException("phone nurse, enrolled by a revoked server")
+}

@@ -60,7 +60,7 @@ func (s *Server) standing() Standing {
 		Roll:      s.rollCall(),
 		Shortfall: s.shortfall(),
 		Voided:    s.rebuild.salvager.Voided().Len(),
-		Review:    append(s.rebuild.review.Exceptions(s.clients), s.members.desk.Exceptions()...),
+		Review:    append(s.rebuild.review.Exceptions(), s.members.desk.Exceptions()...),
 		HeldBack:  s.holdingBack(),
 	})
 }

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"slices"
+
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -30,15 +32,16 @@ func (r EverSealed) Sealer(by event.Term, _ event.Span) (trust.Key, bool) { retu
 // Disowned finds a phone whose enrolment a server's revocation has undone. It counts as a revoked phone: it gets
 // nothing, and may hand over what it holds, since the enrolment may only have been unknown to the revoking server.
 func (r *Roster) Disowned(phone event.PhoneID) (Member, bool) {
-	for _, term := range r.terms {
-		if !r.ServerRevoked(r.logs[term].server) {
-			continue
-		}
-		for _, record := range r.logs[term].records {
-			if e := decode(record).Enrol; e != nil && IDOf(e.Key) == phone {
-				return Member{Line: phone, Phone: phone, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true}, true
-			}
-		}
+	if i := slices.IndexFunc(r.disowned, func(m Member) bool { return m.Phone == phone }); i >= 0 {
+		return r.disowned[i], true
 	}
 	return Member{}, false
+}
+
+// AllDisowned is every such phone that has no valid enrolment either.
+func (r *Roster) AllDisowned() []Member {
+	return slices.DeleteFunc(slices.Clone(r.disowned), func(m Member) bool {
+		_, listed := r.Member(m.Line)
+		return listed
+	})
 }

@@ -23,6 +23,7 @@ type voidActs struct {
 	voided    int    // how many have been folded into held
 	dismissed Vector // by operators
 	holding   bool   // some phone is shut out by one
+	disowned  []Member
 }
 
 func (r *Roster) isVoid(at event.Position) bool {
@@ -40,6 +41,10 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		}
 	case c.Token != nil && c.Token.Revoked:
 		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut})
+	case c.Enrol != nil:
+		e := c.Enrol
+		id := IDOf(e.Key)
+		r.disowned = append(r.disowned, Member{Line: id, Phone: id, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true})
 	case c.Cancel != nil:
 		r.decisions.apply(at, Change{Cancel: c.Cancel})
 	case c.byOperator():

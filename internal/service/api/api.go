@@ -48,10 +48,14 @@ type api struct {
 	cases    *cases.Index
 }
 
+// processBegan is before the console's first run, whose sign-in is made while there is no API yet.
+var processBegan = time.Now()
+
 // Mount adds /api/, /console/, /metrics, /healthz, /readyz and /ca.crt to a server's routes.
 // The console also needs /common/, which the phone app serves. Work that no request has asked for ends with ctx.
 func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, log *slog.Logger) {
 	a := newAPI(host, log)
+	a.began = processBegan
 	a.mount(mux)
 	go a.shareTokens(ctx)
 	go a.warm(ctx, 2*time.Second)

@@ -1,6 +1,6 @@
 // Where the site stands: during a rebuild, and on an ordinary day.
 import { h } from "../../common/dom.js";
-import { call } from "../api.js";
+import { call, Refusal } from "../api.js";
 import { headings } from "../headings.js";
 import { sparingly } from "../sparingly.js";
 import { card, careful, qr } from "../ui.js";
@@ -32,6 +32,7 @@ export function overview(addresses) {
     const rebuilding = status.state === "rebuilding";
     const lacking = status.missing > 0 || status.unheard.length > 0;
     const listable = status.missing < (rebuilding ? mostToList : mostToListAfterwards);
+    const listed = lacking && listable && /** @type {Gaps | undefined} */ (await gaps(status).catch(unlessWithheld));
     return h(
       "div",
       {},
@@ -41,7 +42,7 @@ export function overview(addresses) {
       h(
         "div",
         { class: "columns" },
-        lacking && (listable ? gapCards(/** @type {Gaps} */ (await gaps(status))) : unheardCard(status)),
+        lacking && (listed ? gapCards(listed) : unheardCard(status)),
         !listable && !rebuilding && tooManyCard(status),
         !rebuilding && readinessCards(status, /** @type {Exposure} */ (await exposure(status))),
         !rebuilding && rehearsalCard(status),
@@ -50,6 +51,14 @@ export function overview(addresses) {
     );
   }
   return { live };
+}
+
+/**
+ * Until a phone has come, the server shows no record to an older sign-in. The rest of the page says how to bring one.
+ * @param {unknown} error
+ */
+function unlessWithheld(error) {
+  if (!(error instanceof Refusal && error.status === 503)) throw error;
 }
 
 /**
@@ -144,6 +153,10 @@ function problems(status) {
     status.for_review > 0 && [
       `${headings.review}: ${count(status.for_review, "record")} from revoked phones or servers. `,
       h("a", { href: "#review" }, "Review them"),
+    ],
+    status.held_acts > 0 && [
+      `${headings.review}: ${count(status.held_acts, "act")} of a revoked server. `,
+      h("a", { href: "#review" }, "Decide on them"),
     ],
   ];
   return all.map((problem) => (problem ? h("p", { class: "problem" }, problem) : null));

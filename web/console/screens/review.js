@@ -2,10 +2,10 @@
 import { fill, h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { headings } from "../headings.js";
-import { card, form, table } from "../ui.js";
+import { card, careful, form, table } from "../ui.js";
 import { count, moment, number } from "../words.js";
 
-/** @import { Held, Screen } from "../types.js" */
+/** @import { Held, HeldAct, Screen } from "../types.js" */
 
 /** @param {unknown} value */
 const text = (value) => (typeof value === "string" ? value : JSON.stringify(value));
@@ -28,12 +28,31 @@ const row = (held) => [
   [content(held), held.in_history && h("p", { class: "warn" }, "It is in the chart already, and flagged there.")],
 ];
 
+/** @param {HeldAct} held */
+const actRow = ({ id, act, shut_out: shutOut }) => [
+  act,
+  shutOut ? `${shutOut} is shut out` : "Not in force",
+  [
+    shutOut && careful("Revoke", `Revoke ${shutOut} for good?`, () => call("POST", "revocations", { phone: shutOut })),
+    careful("Dismiss", `Dismiss ${act}?`, () => call("POST", "dismissals", { ids: [id] })),
+  ],
+];
+
+/** @param {HeldAct[]} acts */
+const actsCard = (acts) =>
+  card(
+    "Acts of a revoked server",
+    h("p", {}, "These may be the site's own, or a thief's. Make again those that you want, and dismiss the others."),
+    table(["Act", "Meanwhile", ""], acts.map(actRow)),
+  );
+
 /** @returns {Screen} */
 export function reviewScreen() {
   // The list is drawn again only when its length changes, so that ticks stay where they are.
   const list = h("div");
   const outcome = h("p", { class: "good", role: "status" });
-  let drawnFor = -1;
+  const heldActs = h("div");
+  let drawnFor = "";
   const boxes = () => [...list.querySelectorAll("input")];
 
   async function accept() {
@@ -47,7 +66,10 @@ export function reviewScreen() {
   }
 
   async function draw() {
-    const { events, total } = /** @type {{events: Held[], total: number}} */ (await call("GET", "reviews"));
+    const { events, total, acts } = /** @type {{events: Held[], total: number, acts: HeldAct[]}} */ (
+      await call("GET", "reviews")
+    );
+    fill(heldActs, acts.length > 0 && actsCard(acts));
     if (total === 0) return fill(list, h("p", {}, "No record is waiting."));
     const tickAll = () => boxes().forEach((box) => (box.checked = true));
     fill(
@@ -70,8 +92,9 @@ export function reviewScreen() {
   const advice =
     "These came from a revoked phone or server, so a thief may have written them. Any that you leave stay here, and out of the charts.";
   return {
-    before: card(headings.review, h("p", {}, advice), outcome, list),
-    async live({ for_review: waiting }) {
+    before: h("div", {}, card(headings.review, h("p", {}, advice), outcome, list), heldActs),
+    async live({ for_review: records, held_acts: acts }) {
+      const waiting = `${records} ${acts}`;
       if (waiting !== drawnFor) await draw();
       drawnFor = waiting;
       return h("div");

@@ -1,0 +1,56 @@
+// The console of a server that no phone has reached, and of one that holds a revoked server's acts.
+import assert from "node:assert/strict";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { openConsole, press, replaceAtConsole } from "./operator.js";
+import { eventually, Site } from "./site.js";
+import { commandLinePhone } from "./ward.js";
+
+test("after a restart with no phone in reach, the overview still says how to bring them", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const phone = await commandLinePhone(site, "ward-1");
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  await page.getByRole("link", { name: "Enrol" }).first().waitFor();
+  phone.kill();
+  await site.stop();
+  await site.serve();
+  await page.reload();
+  await page.getByText("Is the address the one that the phones know?").waitFor();
+});
+
+test("the sign-in of a replacement's first run is not taken for an old one", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  (await commandLinePhone(site, "ward-1")).kill();
+  const stick = join(site.folder, "stick");
+  mkdirSync(stick);
+  await site.stop();
+  await site.serve("--copy", stick); // which gives the replacement a roster, and so phones to wait for
+  await eventually(() => assert.equal(JSON.parse(site.run("status", "--json")).role.usb.state, "current"));
+  await site.destroy();
+  const page = await replaceAtConsole(site, "--copy", stick);
+  t.after(() => page.context().close());
+  await page.getByText("Is the address the one that the phones know?").waitFor();
+  assert.equal(await page.evaluate(async () => (await fetch("/api/v1/reviews")).status), 200);
+});
+
+test("a held act is listed, and can be dismissed", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  const acts = [{ id: "1.c66939bd:7", act: "the revocation of phone amal", shut_out: "amal" }];
+  await page.route("**/api/v1/reviews", (route) => route.fulfill({ json: { events: [], total: 0, acts } }));
+  await page.route("**/api/v1/status", async (route) => {
+    const json = await page.evaluate(async () => (await fetch("/api/v1/status?unrouted")).json());
+    await route.fulfill({ json: { ...json, held_acts: 1 } });
+  });
+  page.on("dialog", (dialog) => dialog.accept());
+  await press(page, "Decide on them");
+  await page.getByRole("row", { name: "the revocation of phone amal amal is shut out" }).waitFor();
+  const [request] = await Promise.all([page.waitForRequest("**/dismissals"), press(page, "Dismiss")]);
+  assert.deepEqual(request.postDataJSON(), { ids: [acts[0]?.id] });
+});
