@@ -8,6 +8,8 @@
 
 **Fix.** The server stores which event was at each void position. It accepts in that order, and adds the new positions to `seen`, by the code that `import` uses.
 
+**What it broke.** The simulator held each entry to the bytes that were written. It now allows one difference: further positions in `seen`, each of an event that the author had named under another stamp. An author's own copy would no longer have filled a hole at the new position, so that comparison leaves `seen` out.
+
 **Test.** `TestAcceptedRecordsHaveStillSeenEachOther`.
 
 **Cost.** A small stored record for each void position. A record that was in the history before the one that it saw was accepted still raises a dispute with it, so accept a shift's records together.

@@ -66,9 +66,9 @@ func giveBodies(entries []event.Entry, offered offers) (refuted map[event.Positi
 		}
 		if copied, err := o.copy(); err == nil {
 			e.Body = copied.Body
-			if o.from == nil { // an export has no link, and an import restates what was seen
+			copied.Seen = e.Seen // which an import or an acceptance restates
+			if o.from == nil {   // an export has no link
 				copied.After = e.After
-				copied.Seen = e.Seen
 			}
 			refuted[e.Position] = !sameHeader(e.Event, copied)
 		}

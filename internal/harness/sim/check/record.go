@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lifeboat/internal/format/share"
@@ -174,7 +175,7 @@ func (r *Record) Stamped(entries []event.Entry) {
 			outside.ID = e.ID
 			w = r.add(outside)
 		}
-		if w == nil || !sameEvent(e.Event, w.Event) {
+		if w == nil || !sameEvent(r.asWritten(e.Event, w.Seen), w.Event) {
 			r.Fail(finding(ErrStranger, "%s holds %s %.14s, which is not what was written", e.Position, e.ID, e.Body))
 			return
 		}
@@ -189,6 +190,23 @@ func (r *Record) Stamped(entries []event.Entry) {
 			r.Fail(finding(ErrReordered, "%s was given to %s, and again to %s", e.Position, r.stamps[e.Position], w))
 		}
 	}
+}
+
+// asWritten takes out of what an entry had seen the positions that only repeat it: each must have an event that its author
+// named under another stamp. An acceptance adds those.
+func (r *Record) asWritten(e event.Event, written event.Seen) event.Event {
+	strip := func(got, named event.Spans) event.Spans {
+		for _, span := range got.Minus(named) {
+			for at := span.First(); at.Seq <= span.To; at.Seq++ {
+				if other := r.stamps[at]; other == nil || !slices.ContainsFunc(other.stamps, named.Has) {
+					return got
+				}
+			}
+		}
+		return got.Intersect(named)
+	}
+	e.Seen = event.Seen{All: strip(e.Seen.All, written.All), Essential: strip(e.Seen.Essential, written.Essential)}
+	return e
 }
 
 // sameEvent compares all but an absent body. A server chooses the time of a write that no phone made.
