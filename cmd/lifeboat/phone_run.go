@@ -98,6 +98,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 			err = errors.Join(err, closed)
 		}
 	}()
+	cfg.CopiedWhileRunning = folder.CopiedWhileRunning(o.dir)
 	engine, err := phonehost.OpenEngine(st, cfg)
 	switch {
 	case errors.Is(err, phone.ErrNotEnrolled) && phone.LostIdentity(st):
@@ -108,6 +109,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	case err != nil:
 		return err
 	}
+	defer folder.NoteRunning(o.dir)()
 	return o.host(cmd, engine, st)
 }
 

@@ -57,6 +57,8 @@ type Site struct {
 	Author func(event.ID) string
 	// Ward gives the ward of the phone that wrote an event.
 	Ward func(event.ID) string
+	// Copied reports whether a phone has been on more than one device. The default is that none has.
+	Copied func(event.PhoneID) bool
 	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.

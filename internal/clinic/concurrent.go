@@ -85,6 +85,10 @@ func (r *Record) held(earlier *Record) bool {
 	case r.ID.Phone != earlier.ID.Phone:
 	case r.byOutsider(): // outside systems are all one author
 		return r.followsOutsider(earlier) || r.entry.Saw(earlier.entry)
+	case r.copied && r.ID.Boot != earlier.ID.Boot:
+		if link := r.entry.After; link.Boot == earlier.ID.Boot && link.Counter >= earlier.ID.Counter {
+			return true
+		}
 	case !overlap(earlier, r): // a phone's earlier boots are in no Seen set
 		return true
 	}

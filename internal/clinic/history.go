@@ -18,6 +18,7 @@ func (s Site) read(entity event.Entity) (history, error) {
 		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
 		records[i].first = i == 0
+		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
 		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
 			records[i].boot = s.BootOrder(entries[i].ID.Boot)
 		}

@@ -28,6 +28,7 @@ type Record struct {
 	zone       *time.Location // of the times in its line; nil is UTC
 	wrongClock bool           // its author's clock was plainly wrong
 	first      bool           // of its chain
+	copied     bool           // its phone's other boots may have been on another device
 	boot       int            // the BootOrder of one that is not stamped
 	odd        oddFields      // once searched
 	searched   bool

@@ -191,5 +191,8 @@ func (s *Story) Ward(id event.ID) string { return s.PhoneWards[id.Phone] }
 // Wards are those that have a phone.
 func (s *Story) Wards() []string { return slices.Compact(slices.Sorted(maps.Values(s.PhoneWards))) }
 
+// CopiedPhones is empty, since each of a story's writes has a boot of its own.
+func (s *Story) CopiedPhones() []event.PhoneID { return nil }
+
 // DrugClasses is empty, which stands for the default table.
 func (s *Story) DrugClasses() string { return "" }

@@ -45,8 +45,10 @@ type Config struct {
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool
-	Zone                  string // the phone's own time zone, which a site that has none takes
-	Random                io.Reader
+	// CopiedWhileRunning says that the store is a copy, and that the boot which made it may be going on elsewhere.
+	CopiedWhileRunning bool
+	Zone               string // the phone's own time zone, which a site that has none takes
+	Random             io.Reader
 }
 
 // Output is what the host must do, once the store has been synced.
@@ -160,6 +162,9 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
 	p.siteClock = loadSiteClock(st)
 	p.startBoot(next.Boot)
+	if cfg.CopiedWhileRunning {
+		p.disownLastBoot()
+	}
 	p.withholdExcluded()
 	return p, nil
 }

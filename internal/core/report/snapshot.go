@@ -128,6 +128,17 @@ func nameOf(m roster.Member, phone event.PhoneID) string {
 	return m.Name
 }
 
+// CopiedPhones are those that have been on more than one device, in order.
+func (s *Snapshot) CopiedPhones() (phones []event.PhoneID) {
+	for line, m := range s.members {
+		if m.Copied && line == m.Phone {
+			phones = append(phones, line)
+		}
+	}
+	slices.Sort(phones)
+	return phones
+}
+
 // Ward is the ward of the phone that wrote an event.
 func (s *Snapshot) Ward(id event.ID) string {
 	return cmp.Or(s.members[id.Phone].FirstWard, s.former[id.Phone])

@@ -150,6 +150,7 @@ type Member struct {
 	Retired    bool // it has done so, and is revoked
 	WrittenOff bool
 	Superseded bool           // it was written off because another copy took its place, and not by the operator
+	Copied     bool           // its phone has been on more than one device, or was restored from a backup
 	Early      bool           // it joined before the Founding
 	Override   bool           // it joined on the operator's word, with no witnesses
 	Record     event.Position // the record that added the line, counting from 1 in its term's log

@@ -86,7 +86,9 @@ func (r *Roster) apply(at event.Position, c Change) {
 			Early: c.Enrol.Early, Override: c.Override, Record: at,
 		})
 	case c.Clone != nil:
-		if m, ok := r.Member(c.Clone.Phone); ok {
+		if i, ok := r.byLine[c.Clone.Phone]; ok {
+			r.members[i].Copied = true
+			m := r.members[i]
 			m.Line = c.Clone.Line()
 			m.Record = at
 			m.WrittenOff = c.Superseded

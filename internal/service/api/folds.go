@@ -81,6 +81,7 @@ type foldBasis struct {
 	wards   string     // that have phones
 	zone    string     // of the times in the rows
 	classes string     // of drugs, by which allergies are raised
+	copied  int        // how many phones have been
 }
 
 type folded struct {
@@ -143,6 +144,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 		return nil
 	}
 	basis.wards = strings.Join(snap.Wards(), "\n")
+	basis.copied = len(snap.CopiedPhones())
 	basis.zone = snap.Zone()
 	basis.classes = snap.DrugClasses()
 	a.kin.update(snap.Named())

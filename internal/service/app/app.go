@@ -204,6 +204,7 @@ func (a *App) site() clinic.Site {
 		Staffed:     clinic.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
+		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },
 		BootOrder:   bootOrder,
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),

@@ -3,6 +3,7 @@ package cases
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type Roster interface {
 	// Author names the phone that wrote an event, and Ward gives that phone's ward.
 	Author(event.ID) string
 	Ward(event.ID) string
+	// CopiedPhones are those that have been on more than one device.
+	CopiedPhones() []event.PhoneID
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -54,8 +57,10 @@ type Roster interface {
 
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
 func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
+	copied := site.CopiedPhones()
 	return clinic.Site{
-		Kin: kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
+		Copied: func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
+		Kin:    kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
 	}
 }
 

@@ -123,3 +123,15 @@ func copyOf(t *testing.T, dir string) string {
 		}
 	}
 }
+
+func TestOnlyACopyOfARunningPhoneIsTakenForOne(t *testing.T) {
+	dir := t.TempDir()
+	stopped := NoteRunning(dir)
+	if CopiedWhileRunning(dir) || !CopiedWhileRunning(copyOf(t, dir)) {
+		t.Error("a phone that was killed is not told from a copy")
+	}
+	stopped()
+	if CopiedWhileRunning(copyOf(t, dir)) {
+		t.Error("a stopped phone cannot be moved")
+	}
+}
