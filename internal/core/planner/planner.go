@@ -43,6 +43,8 @@ type Library interface {
 	// Symbols is which layer must be decoded next to give a page a level, for which positions, and how many more
 	// symbols that takes. With no positions there is nothing to decode.
 	Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int)
+	// Lengths gives the length of each share that has come for any of some positions of one page.
+	Lengths(of event.Spans, layer share.Layer) []int
 	// Taken is the fewest and the most of a phone's symbols that have come, for any of some positions of one page.
 	Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int)
 }

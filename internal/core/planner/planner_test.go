@@ -61,6 +61,8 @@ func (l *fakeLibrary) Symbols(page event.Span, level run.Parts) (layer share.Lay
 	return layer, event.Spans{page}.Minus(l.Has(page, level)), lacking
 }
 
+func (*fakeLibrary) Lengths(event.Spans, share.Layer) []int { return nil }
+
 func (l *fakeLibrary) Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int) {
 	taken := l.taken[taking{of[0].Page(), layer, phone}]
 	return taken, taken

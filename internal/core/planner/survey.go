@@ -216,7 +216,7 @@ func (p *Planner) consider(w *want, offered *supply, holders []*Holder) {
 	}
 	if !w.coded && short > 0 && !plain {
 		// If no phone has shown a share of this layer, what is missing may be large bodies, which are counted apart.
-		if phones := phonesFor(short, coded, layer, holders); phones > 0 {
+		if phones := p.phonesFor(short, coded, layer, holders); phones > 0 {
 			p.shortfalls = append(p.shortfalls, shortfall{page: w.page, level: level, phones: phones})
 		}
 		if spare := (&want{page: w.page, levels: w.levels, stage: Spare, coded: true}); !p.spent(spare) {
@@ -249,12 +249,15 @@ func (p *Planner) symbolsOffered(need event.Spans, layer share.Layer, enough int
 }
 
 // phonesFor is how many phones it takes to make up a lack of symbols, if they have as many as those that have been met.
-func phonesFor(lack int, need event.Spans, layer share.Layer, holders []*Holder) int {
+func (p *Planner) phonesFor(lack int, need event.Spans, layer share.Layer, holders []*Holder) int {
 	var counts []int
 	for _, h := range holders {
 		if count := h.Shares.Count(need, layer); count > 0 {
 			counts = append(counts, count)
 		}
+	}
+	if len(counts) == 0 { // they may have left, or sent files
+		counts = p.library.Lengths(need, layer)
 	}
 	if len(counts) == 0 {
 		return 0

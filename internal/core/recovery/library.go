@@ -40,6 +40,8 @@ func (l library) Shortage(page event.Span) *run.Shortage { return l.History.Ledg
 
 func (l library) Stamped(page event.Span) (int64, bool) { return l.History.StampedAt(page) }
 
+func (l library) Lengths(of event.Spans, layer share.Layer) []int { return l.Pile.Lengths(of, layer) }
+
 func (l library) Taken(of event.Spans, layer share.Layer, phone event.PhoneID) (least, most int) {
 	return l.Pile.Taken(of, layer, phone)
 }

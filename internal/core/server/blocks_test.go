@@ -118,6 +118,18 @@ func TestFilesBringBackEveryPhotoInTheirShares(t *testing.T) {
 	}
 }
 
+func TestThePhonesThatAFilesSharesWaitForAreCounted(t *testing.T) {
+	s := sharingSite(t, 5, 0)
+	s.photograph(6)
+	s.settle()
+	s.replace()
+	s.receiveShares(s.phones[0])
+	s.run(3 * time.Second)
+	if got := s.server.Status(); got.Missing != 6 || got.WaitingForPhones != 1 {
+		t.Fatalf("%d are missing, and wait for %d phones", got.Missing, got.WaitingForPhones)
+	}
+}
+
 func TestThePhonesThatPhotosWaitForAreCounted(t *testing.T) {
 	s := sharingSite(t, 40, 0)
 	s.write(3)

@@ -303,6 +303,18 @@ func (p *Pile) Taken(of event.Spans, layer Layer, phone event.PhoneID) (least, m
 	return least, most
 }
 
+// Lengths gives the length of each share that has come for any of some positions of one page, in no order.
+func (p *Pile) Lengths(of event.Spans, layer Layer) (lengths []int) {
+	if g := p.pages[pageLayer{of[0].Page(), layer}]; g != nil {
+		for phone := range g.taken {
+			if _, most := p.Taken(of, layer, phone); most > 0 {
+				lengths = append(lengths, most)
+			}
+		}
+	}
+	return lengths
+}
+
 // Lacks is how many more symbols it would take to decode all of some positions of one page. Where a page has been
 // sealed twice, the seal that is nearer to decoding counts, unless its block is excepted.
 func (p *Pile) Lacks(need event.Spans, layer Layer, except ...Block) int {
