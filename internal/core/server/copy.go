@@ -24,7 +24,7 @@ func (s *Server) Lacks(items []runstore.Item) (history, excluded []runstore.Item
 			if s.history.Runs.Adds(it) {
 				history = append(history, it)
 			}
-		case !slices.Contains(withheld, it):
+		case !slices.ContainsFunc(withheld, func(own runstore.Item) bool { return own.Key == it.Key }):
 			excluded = append(excluded, it)
 		}
 	}

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	encoding "encoding/binary"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/durable"
 )
 
@@ -20,9 +23,24 @@ func (s *server) unreadOnStick() string {
 	return strings.Join(st.Role.USB.Unread, "; ")
 }
 
-// stickAfterARevocation leaves nothing of a site but a stick in the folder "pocket": 15 records in its shared copy, and
-// all 30 in a private one.
-func stickAfterARevocation(t *testing.T) *site {
+func (s *server) ownKey() string {
+	var st struct {
+		Servers []struct {
+			Key  string
+			This bool
+		}
+	}
+	check(s.t, json.Unmarshal([]byte(run(s.t, "status", "--data", s.dir, "--json")), &st))
+	for _, known := range st.Servers {
+		if known.This {
+			return known.Key
+		}
+	}
+	return ""
+}
+
+// siteWithAPrivateCopy has a stick with 15 records in its shared copy, and all 30 in a private one.
+func siteWithAPrivateCopy(t *testing.T) (*site, *server, []*phone) {
 	site, stolen, phones := newSiteWithStick(t)
 	stolen.destroy()
 	second := site.blank("second", stolen.address(), "--copy", site.path("stick"))
@@ -30,6 +48,12 @@ func stickAfterARevocation(t *testing.T) *site {
 	site.revokeSpare(second)
 	write("safe", 5, phones...)
 	second.awaitStick("current", 30)
+	return site, second, phones
+}
+
+// stickAfterARevocation leaves nothing of such a site but its stick, in the folder "pocket".
+func stickAfterARevocation(t *testing.T) *site {
+	site, second, phones := siteWithAPrivateCopy(t)
 	second.destroy()
 	for _, p := range phones {
 		p.kill()
@@ -93,4 +117,61 @@ func TestALateStickThatCannotBeWrittenIsStillRead(t *testing.T) {
 	check(t, os.Rename(site.path("pocket"), site.path("stick")))
 	second.awaitStick("failing", 0)
 	eventually(t, "the records are back", func() bool { return second.status().Events == 15 })
+}
+
+func TestRevokingALostServerLeavesItsLockedCopyUnread(t *testing.T) {
+	t.Parallel()
+	site, lost, phones := siteWithAPrivateCopy(t)
+	key := lost.ownKey()
+	for _, p := range phones {
+		p.stop()
+		site.copyFolder(p.name, p.name+" before")
+	}
+	site.blank("third", anyPort).stop()
+	for i, p := range phones {
+		phones[i] = site.runPhone(p.name)
+	}
+	write("safe", 1, phones...)
+	lost.awaitStick("current", 33)
+	lost.destroy()
+	for _, p := range phones {
+		p.kill()
+		site.runPhone(p.name + " before")
+	}
+
+	third := site.serve("third", lost.address(), "--copy", site.path("stick"))
+	third.awaitStick("current", 30)
+	run(t, "revoke", "server", "--data", third.dir, "--kit", site.kit, key)
+	third.awaitStickAsOfNow()
+	if unread := third.unreadOnStick(); !strings.Contains(unread, "--kit") {
+		t.Errorf("it has not read %q", unread)
+	}
+}
+
+func TestADamagedPrivateCopyIsReadAgainOncePhonesBringItsRoster(t *testing.T) {
+	t.Parallel()
+	site, lost, phones := siteWithAPrivateCopy(t)
+	phones[0].stop()
+	site.copyFolder("amal", "amal before")
+	amal := site.runPhone("amal")
+	write("safe", 1, amal)
+	lost.awaitStick("current", 31)
+	lost.destroy()
+	for _, p := range append(phones[1:], amal) {
+		p.kill()
+	}
+	var last event.Position
+	check(t, last.UnmarshalText([]byte(amal.told("safe")[1].Position)))
+	opening := append(encoding.BigEndian.AppendUint64([]byte("t"), uint64(last.Term)), 0, 0, 0, 0) // the key of its term's first piece
+	eachFile(t, site.path("stick"), func(path string, data []byte) {
+		if at := bytes.LastIndex(data, opening); at >= 0 && strings.HasSuffix(path, ".v1") {
+			data[at+60] ^= 1
+			check(t, os.WriteFile(path, data, 0o600))
+		}
+	})
+
+	third := site.blank("third", lost.address(), "--copy", site.path("stick"))
+	eventually(t, "it says what it cannot check", func() bool { return strings.Contains(third.unreadOnStick(), "cannot check") })
+	site.runPhone("amal before")
+	eventually(t, "all is back", func() bool { return third.status().Events == 31 && third.unreadOnStick() == "" })
 }

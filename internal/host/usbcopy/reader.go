@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,11 +39,20 @@ type reader struct {
 
 // A reading is how one folder stood when it was last opened.
 type reading struct {
-	files   string          // what the folder held, to tell when it has changed or is another stick's
-	locked  []runstore.Item // the runs that the server lacks, of a copy that it cannot open
-	held    []event.ID      // and the events for review
-	err     error
-	retryAt time.Time
+	files        string // what the folder held, to tell when it has changed or is another stick's
+	rosterLength int    // the server's, since a longer one may vouch for a run that was refused
+	err          error
+	retryAt      time.Time
+	// What the server has yet to get: the runs that it refused, or all that it lacks of a copy that it cannot open.
+	runs   []runstore.Item
+	pieces []string // the keys of the roster's
+	held   []event.ID
+}
+
+// due reports whether the folder must be read again.
+func (result *reading) due(files string, rosterLength int, locked bool) bool {
+	return result == nil || result.files != files || result.err != nil && time.Now().After(result.retryAt) ||
+		!locked && len(result.runs) > 0 && result.rosterLength != rosterLength
 }
 
 func (r *reader) run(ctx context.Context) {
@@ -51,14 +61,16 @@ func (r *reader) run(ctx context.Context) {
 			r.root = nil
 		}
 		// A spare takes in nothing until it leads.
-		if lookedAt := time.Now(); r.cfg.Peek(ctx, func(*server.Server) {}) == nil {
-			r.noteUnread(r.look(ctx), lookedAt)
+		lookedAt := time.Now()
+		var rosterLength int
+		if r.cfg.Peek(ctx, func(s *server.Server) { rosterLength = s.Roster().Length() }) == nil {
+			r.noteUnread(r.look(ctx, rosterLength), lookedAt)
 		}
 	}
 }
 
 // look reads each folder that is new to it, and says what is left.
-func (r *reader) look(ctx context.Context) (unread []string) {
+func (r *reader) look(ctx context.Context, rosterLength int) (unread []string) {
 	own, _, _ := r.target()
 	failing := r.Status().State == Failing
 	results := map[string]*reading{}
@@ -69,31 +81,43 @@ func (r *reader) look(ctx context.Context) (unread []string) {
 		path := found.path(r.cfg.Dir)
 		name := filepath.Base(path)
 		result := r.results[name]
-		if files := listing(path); result == nil || result.files != files || result.err != nil && time.Now().After(result.retryAt) {
+		if files := listing(path); result.due(files, rosterLength, found.locked) {
 			r.noteUnread(append(slices.Clone(unread), name+" is still being read"), time.Time{})
-			result = &reading{files: files}
+			result = &reading{files: files, rosterLength: rosterLength}
 			if found.locked {
 				result.err = result.list(path)
 			} else {
-				result.err = r.read(ctx, found)
+				result.runs, result.err = r.read(ctx, found)
 			}
 			result.retryAt = time.Now().Add(restAfterFailure)
 		}
-		if still, _, err := r.lacked(ctx, result.locked); err == nil {
-			result.locked = still
-		}
-		if still, err := r.lackedHeld(ctx, result.held); err == nil {
-			result.held = still
-		}
+		r.strikeOff(ctx, result)
 		results[name] = result
-		if result.err != nil {
+		switch {
+		case result.err != nil:
 			unread = append(unread, fmt.Sprintf("%s cannot be read: %v", name, result.err))
-		} else if len(result.locked)+len(result.held) > 0 {
+		case len(result.runs)+len(result.pieces)+len(result.held) == 0:
+		case found.locked:
 			unread = append(unread, name+" has records that this server lacks, and opens only with the kit: start the server again with --kit")
+		default:
+			unread = append(unread, name+" has records that this server cannot check, until a phone brings what is damaged there")
 		}
 	}
 	r.results = results
 	return unread
+}
+
+// strikeOff leaves in a reading what the server still lacks. A run that a revocation excludes is lacked until review has it.
+func (r *reader) strikeOff(ctx context.Context, result *reading) {
+	if history, excluded, err := r.lacked(ctx, result.runs); err == nil {
+		result.runs = slices.Concat(history, excluded)
+	}
+	if held, err := r.lackedHeld(ctx, result.held); err == nil {
+		result.held = held
+	}
+	_ = r.cfg.Peek(ctx, func(s *server.Server) { // if it has stopped leading, they stay
+		result.pieces = slices.DeleteFunc(result.pieces, func(key string) bool { return !s.Roster().LacksStored(key) })
+	})
 }
 
 // list notes what a locked copy has, since the names are in the clear.
@@ -102,35 +126,37 @@ func (result *reading) list(path string) error {
 	if err != nil {
 		return err
 	}
-	result.locked = slices.Clone(runstore.Open(disk).Items())
+	result.runs = slices.Clone(runstore.Open(disk).Items())
+	result.pieces = slices.DeleteFunc(slices.Collect(maps.Keys(disk.List())), func(key string) bool { return !roster.IsKey(key) })
 	result.held = heldIn(disk)
 	return disk.CutPower()
 }
 
-// read hands a copy over.
-func (r *reader) read(ctx context.Context, found foundCopy) error {
+// read hands a copy over, and returns the runs that the server refused.
+func (r *reader) read(ctx context.Context, found foundCopy) (refused []runstore.Item, _ error) {
 	v, err := Read(r.cfg.Dir, found.Site)
 	if errors.Is(err, ErrForeign) || errors.Is(err, ErrNoCopy) {
-		return nil // it has nothing of this site's
+		return nil, nil // it has nothing of this site's
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer v.Close()
 	whole, err := store.Preload(v, roster.IsKey)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	pieces := roster.Load(whole, found.Key).Beyond(nil)
 	if err := r.cfg.Do(ctx, func(s *server.Server) { r.noteDamage(s.ReceiveCopyRoster(pieces)) }); err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(r.handOver(ctx, runstore.Open(v)), r.handOverHeld(ctx, v))
+	refused, err = r.handOver(ctx, runstore.Open(v))
+	return refused, errors.Join(err, r.handOverHeld(ctx, v))
 }
 
-func (r *reader) handOver(ctx context.Context, held *runstore.Store) error {
+func (r *reader) handOver(ctx context.Context, held *runstore.Store) (refused []runstore.Item, _ error) {
 	history, excluded, err := r.lacked(ctx, held.Items())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var unreadable error
 	unsynced := 0
@@ -148,11 +174,15 @@ func (r *reader) handOver(ctx context.Context, held *runstore.Store) error {
 			give = r.cfg.Do
 			unsynced = 0
 		}
-		if err := give(ctx, func(s *server.Server) { r.noteDamage(s.ReceiveCopyRun(sealed)) }); err != nil {
-			return err
+		var refusal error
+		if err := give(ctx, func(s *server.Server) { refusal = s.ReceiveCopyRun(sealed) }); err != nil {
+			return nil, err
+		} else if refusal != nil {
+			r.noteDamage(refusal)
+			refused = append(refused, it)
 		}
 	}
-	return errors.Join(unreadable, r.cfg.Do(ctx, func(s *server.Server) {
+	return refused, errors.Join(unreadable, r.cfg.Do(ctx, func(s *server.Server) {
 		if len(excluded) > 0 {
 			s.ReviewCopy()
 		}
