@@ -48,6 +48,7 @@ type Phone struct {
 	Online      bool
 	Room        int64       // zero until it has synced
 	Whole       event.Spans // as it last reported
+	Index       event.Spans // the same
 	Outbox      event.Spans // its own stamped writes, which it keeps until they are safe
 	Keeper      custody.Keeper
 	LargeShares share.Holdings

@@ -36,8 +36,10 @@ func (f Facts) promise(tally *custody.Tally) Promise {
 	var candidates []custody.Candidate
 	heldEarlier := h.HeldEarlier()
 	synced := map[string]time.Time{}
+	unpaged := h.Runs.Apart().Minus(f.Pages.Spans()) // the promise leaves large bodies out, and needs only that they are named
 	for _, phone := range f.Phones {
-		c := custody.Candidate{Keeper: phone.Keeper, Name: phone.Name, Synced: h.OverApart(phone.LastSync.Covered)}
+		owed := h.OverApart(phone.LastSync.Covered).Minus(unpaged.Intersect(phone.Index))
+		c := custody.Candidate{Keeper: phone.Keeper, Name: phone.Name, Synced: owed}
 		c.NeverFreshest = !phone.LastSync.Complete(h, phone.Whole, heldEarlier)
 		candidates = append(candidates, c)
 		synced[phone.Name] = time.UnixMilli(phone.LastSync.AsOf).Truncate(time.Second).UTC()

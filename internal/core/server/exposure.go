@@ -29,7 +29,7 @@ func (s *Server) Exposure() Exposure {
 			continue
 		}
 		phone := exposure.Phone{
-			Name: h.Member.Label, Ward: h.Member.Ward, Online: h.Session != nil, Room: h.Space.Room, Whole: h.Holdings.Whole,
+			Name: h.Member.Label, Ward: h.Member.Ward, Online: h.Session != nil, Room: h.Space.Room, Whole: h.Holdings.Whole, Index: h.Holdings.Index,
 			Keeper: s.upkeep.accounts.Keeper(h, seals), LargeShares: s.upkeep.accounts.LargeShares(h), LastSync: s.upkeep.syncer.LastSync(h),
 		}
 		if phone.Online {

@@ -7,6 +7,9 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
 )
 
 func TestAPageThatLackedItsPhotosIsCodedOnceTheyCome(t *testing.T) {
@@ -27,4 +30,34 @@ func TestAPageThatLackedItsPhotosIsCodedOnceTheyCome(t *testing.T) {
 	s.settle()
 	s.expect(server.Whole, 9*20+8)
 	s.expectNothingReadable()
+}
+
+func TestAPhotoThatIsInNoPageIsStillNamed(t *testing.T) {
+	s := sharingSite(t, 8, 0)
+	s.writePages(1)
+	s.photograph(1) // it is all that its page has
+	s.run(time.Second)
+	s.closePage()
+	s.writePages(1)
+	s.settle()
+	s.enrol(onRequest)
+	s.enrol(onRequest)
+	s.settle()
+	if x := s.server.Exposure(); x.PhonesNeeded != 2 || len(x.NeverFreshest) > 0 {
+		t.Errorf("it says %+v", x.Promise)
+	}
+	for _, p := range s.phones[8:] { // as if the photo had had no room on them
+		for _, it := range slices.Clone(p.Shares().Items()) {
+			if it.Block.Layer == share.Large {
+				p.Shares().Remove(it.Block)
+			}
+		}
+	}
+	s.rebuildFrom(s.phones[8:]...)
+	if missing := must(s.server.Snapshot().Missing()); len(missing.Entities) != 1 || len(missing.Unnamed) > 0 {
+		t.Errorf("two later phones leave it with %+v", missing)
+	}
+	if !slices.ContainsFunc(runstore.Open(s.store).Items(), func(it runstore.Item) bool { return it.Parts.Has(run.Apart) }) {
+		t.Error("nothing says that the missing body is a large one, so its chart is held back")
+	}
 }

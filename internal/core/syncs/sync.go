@@ -70,6 +70,9 @@ func (s *Syncer) finish(r *round, c *clients.Session, plan custody.Plan, window 
 		wanted = append(s.refillPages(h, asked.appetite, pages, wanted), wanted...)
 	}
 	s.sendRuns(r, c, wanted, tail)
+	if !lean {
+		s.nameUnpaged(r, c)
+	}
 	s.Shares.Send(c, plan.Gifts)
 	s.Shares.AskSample(c, pages)
 	s.Host.SendCounts(c, h.Holdings.Index.Union(tail), asked.appetite.CountRoom)
@@ -102,5 +105,26 @@ func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, t
 	s.Lanes.Add(c, delivery.Routine, s.Sealer.StoredMessages(pages)...)
 	for some := range slices.Chunk(sections, sectionsInPart) {
 		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, some...))
+	}
+}
+
+// nameUnpaged queues the indexes of the large bodies that no page names. A rebuild that lacked both could not tell whose
+// chart is short of one.
+func (s *Syncer) nameUnpaged(r *round, c *clients.Session) {
+	asked := s.sessions.Of(c)
+	lacked := r.unpaged.Minus(c.Client.Holdings.Index).Minus(asked.hadNames)
+	asked.hadNames = asked.hadNames.Union(lacked)
+	if len(lacked) == 0 {
+		return
+	}
+	var bodies []delivery.Source // their own seals say that they are large
+	for _, it := range s.History.Runs.Large() {
+		if lacked.Covers(it.Span) && s.History.Opened(it.Span.Term) && s.History.Opened(it.Signer) {
+			bodies = append(bodies, s.Sealer.Stored(it))
+		}
+	}
+	earlier := s.Replicator.IndexRuns(delivery.Sources{}, s.Replicator.UnnamedBefore(c, lacked))
+	for _, index := range append(earlier, namingLarge(bodies)...) {
+		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, index))
 	}
 }

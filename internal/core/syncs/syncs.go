@@ -92,6 +92,7 @@ type phone struct {
 type session struct {
 	appetite *wire.Appetite // set while it waits for a sync
 	hadTail  event.Spans    // the loose entries that it has been sent; what it lacks of these, it had no room for
+	hadNames event.Spans    // the large bodies in no page whose indexes it has been sent
 	syncing  *Record        // the one that was last planned, until its end is reported
 }
 
@@ -130,6 +131,9 @@ type round struct {
 
 	tally *custody.RunningTally
 	loose event.Spans
+	// unpaged is the large bodies that no page names, and that are not loose. Sealing makes no part of such bodies alone,
+	// and a page may have been sealed before one came.
+	unpaged event.Spans
 }
 
 // Serve queues the syncs whose turn has come. It asks whether the server is rebuilding only if anyone is waiting.
@@ -184,6 +188,7 @@ func (s *Syncer) serve(r *round, c *clients.Session) (done bool) {
 			pages, loose := s.Accounts.Catalogue()
 			r.tally = s.Accounts.Tally(pages)
 			r.loose = loose
+			r.unpaged = s.Large.Positions().Minus(pages.Spans()).Minus(loose)
 		}
 		s.plan(r, c)
 	}
