@@ -23,21 +23,27 @@ func (d *Desk) Retire(name string) (*roster.Change, error) {
 		return nil, err
 	case m.Revoked:
 		return nil, fmt.Errorf("%s is revoked already, and erases what is safe without it when it next connects", name)
-	case m.Line != m.Phone:
-		return nil, fmt.Errorf("%s is a copy of another phone, and keeps nothing for the site; write it off", name)
 	case m.Retiring:
 		return nil, nil
 	}
-	staying := 0
-	for _, other := range d.history.Roster.Members() {
-		if clients.Expected(other) && other.Line == other.Phone && !other.Retiring && other.Line != m.Line {
-			staying++
-		}
-	}
-	if staying < event.SafeCopies {
+	if staying := d.stayingWithout(m.Phone); staying < event.SafeCopies {
 		return nil, fmt.Errorf("records are safe only on %d phones, and %d would be left; enrol another first", event.SafeCopies, staying)
 	}
+	if m.Line != m.Phone {
+		return nil, fmt.Errorf("%s is a copy of another phone, and only that can retire; write the copy off, and keep it until `status` shows nothing unsafe", name)
+	}
 	return &roster.Change{Retire: m.Line}, nil
+}
+
+// stayingWithout counts the other enrolments that have a device to keep their copies, be that the original or not.
+func (d *Desk) stayingWithout(leaver event.PhoneID) int {
+	staying := map[event.PhoneID]bool{}
+	for _, m := range d.history.Roster.Members() {
+		if original, _ := d.history.Roster.Member(m.Phone); clients.Expected(m) && !original.Retiring && m.Phone != leaver {
+			staying[m.Phone] = true
+		}
+	}
+	return len(staying)
 }
 
 // Retirements are those that are under way. The zero value is ready to use.

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -153,5 +154,16 @@ func TestARetirementDoesNotWaitForPhonesThatAreAway(t *testing.T) {
 		s.syncAll()
 		s.pass(10 * time.Minute) // two sync periods
 		s.awaitRetired(present[0])
+	}
+}
+
+func TestACopyThatIsOneOfTheLastThreeIsNotSaidToKeepNothing(t *testing.T) {
+	s, phones := working(t, "a", "b", "c")
+	original, duplicate := s.copied(phones[2])
+	s.wake(duplicate)
+	s.wake(original)
+	listed := s.server.Status().Phones
+	if err := s.server.Retire(listed[len(listed)-1].Name); len(listed) != 4 || err == nil || !strings.Contains(err.Error(), "2 would be left") {
+		t.Fatalf("with %d lines, it says %v", len(listed), err)
 	}
 }
