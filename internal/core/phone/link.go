@@ -26,6 +26,8 @@ type link struct {
 	welcomed bool
 	revoked  bool
 	term     event.Term
+	// serversTerm is the last that the server had opened when it sent its challenge.
+	serversTerm event.Term
 
 	began    time.Duration // when the connection was made
 	heard    time.Duration // when the server last sent anything
@@ -141,6 +143,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 		return errors.New("that server is behind the one that was just heard")
 	}
 	l.server = &m.Cert.Key
+	l.serversTerm = m.Term
 	l.lag = now.Mono - l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
 	if p.id.Token != nil {
@@ -178,8 +181,9 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	clear(l.downloads)
 	l.asking = asking{}
 	p.outbox.unsend()
-	l.welcomed = true
 	l.term = m.Term
+	p.resumeUnreceipted(l.welcomed)
+	l.welcomed = true
 	l.revoked = m.Revoked
 	l.spoke = now.Mono
 	if p.id.retired && l.revoked {

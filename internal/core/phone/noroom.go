@@ -19,11 +19,13 @@ type mark struct {
 	counter uint32 // of its next write
 }
 
-// durability is how much of this boot is known to be on the disk.
+// durability is how much of this boot is known to be on the disk, and how much a server has taken with no receipt.
 type durability struct {
 	noRoom  bool
 	drained mark // as of the last Drain
 	stored  mark // as of the last whose output the host has synced for
+
+	unreceipted unreceipted
 }
 
 // noteDrain goes by the host's rule that it syncs after each Drain, or says that it cannot.

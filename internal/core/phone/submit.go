@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"slices"
+
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
@@ -68,7 +70,11 @@ func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 		return
 	}
 	due := p.storedOf(p.outbox.writes.due(m.Held, wire.MaxBatch+1)) // one more than a batch holds shows whether any are left
-	p.answerWithBatch(now, m.Read, p.batch(due, p.outbox.nextBatch(due)))
+	batch := p.batch(due, p.outbox.nextBatch(due))
+	if p.link.term == 0 {
+		p.durability.unreceipted.asked(slices.DeleteFunc(due, func(w *pending) bool { return !w.sent }))
+	}
+	p.answerWithBatch(now, m.Read, batch)
 }
 
 // nextBatch is how many writes may go in a batch that is asked for. One that is sent again takes none that have been
@@ -98,10 +104,14 @@ func (p *Phone) batch(due []*pending, most int) *wire.Submit {
 	}
 	batch := wire.NewSubmit(events, p.shortcuts.effort())
 	batch.More = len(events) < len(due)
-	for o := p.outbox; len(o.queue) > 0 && o.queue[0].sent; o.queue = o.queue[1:] { // local writes go oldest first
+	p.outbox.dequeueSent()
+	return batch
+}
+
+func (o *outbox) dequeueSent() {
+	for ; len(o.queue) > 0 && o.queue[0].sent; o.queue = o.queue[1:] { // local writes go oldest first
 		o.queue[0] = nil
 	}
-	return batch
 }
 
 // unsend puts every write back in line, for a new connection or term.

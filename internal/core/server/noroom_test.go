@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -69,5 +70,40 @@ func TestAPhoneStopsCountingWhileItHasNoRoom(t *testing.T) {
 	s.run(2 * time.Second)
 	if s.told[later] != event.Safe {
 		t.Fatalf("with room again, its write is %s", s.told[later])
+	}
+}
+
+func TestAPhoneThatGetsNoReceiptsGoesOnWhereItWasCut(t *testing.T) {
+	const photos = 12
+	for name, revoked := range map[string]bool{"with no room": false, "revoked": true} {
+		t.Run(name, func(t *testing.T) {
+			s := sharingSite(t, 4, 0)
+			p := s.phones[0]
+			s.unplug(p)
+			for range photos {
+				s.writeLarge(p, 200<<10)
+			}
+			p.Drain(s.now)
+			p.Drain(s.now)
+			if revoked {
+				check(t, s.server.Revoke("phone-0"))
+			} else {
+				p.OutOfRoom()
+			}
+			for range photos {
+				cutAt := s.fetched + 1<<20
+				s.passes = func(m wire.Message) bool {
+					_, chunk := m.(*wire.Chunk)
+					return !chunk || s.fetched < cutAt
+				}
+				p.Disconnected(s.now)
+				s.connect(p)
+				s.run(time.Second)
+				s.unplug(p)
+			}
+			if got := s.server.Status().Events + len(s.server.ForReview()); got != photos {
+				t.Fatalf("%d of %d writes have come", got, photos)
+			}
+		})
 	}
 }
