@@ -131,7 +131,8 @@ func (s *Server) rosterChanged() {
 		if c := h.Session; c != nil && (h.Member.Revoked != wasRevoked || h.Mirror == nil && s.roster.LineOf(h.Member.Phone, s.members.gate.Proof(c).Boots) != h.Member.Line) {
 			s.drop(c)
 		}
-		h.Retry(false) // a seal that could not be checked may pass now
+		h.Heard = h.Heard && (!wasRevoked || h.Member.Revoked) // what it handed over meanwhile went to review
+		h.Retry(false)                                         // a seal that could not be checked may pass now
 		s.rebuild.fetcher.Resurvey()
 	}
 	if s.history.ApplyRevocations() {
