@@ -202,3 +202,12 @@ func TestWhatOnlyARevokedServerClaimedOfAnothersTermIsNoLongerMissing(t *testing
 		t.Errorf("%d are missing, want 2 of the honest checkpoint and 5 that the revocation allows", missing)
 	}
 }
+
+func TestTheNewestIsSoughtThoughAPowerCutHasBroughtAnOldOneBack(t *testing.T) {
+	b := newBench(t)
+	newest := b.signedFor(b.Stamp(5), 1).Checkpoint.Name
+	b.Heard(b.phones[0], append(make([]checkpoint.Name, checkpoint.MostKeys), newest))
+	if _, wanted := b.Seek(b.phones); !slices.Contains(wanted, newest) {
+		t.Fatalf("it asks for %v", wanted)
+	}
+}

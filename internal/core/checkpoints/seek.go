@@ -17,7 +17,7 @@ type offers struct {
 
 // Heard takes the names in a client's report.
 func (k *Keeper) Heard(from *clients.Client, names []checkpoint.Name) {
-	*k.held.Of(from) = names[:min(len(names), checkpoint.MostKeys)]
+	*k.held.Of(from) = names[max(0, len(names)-checkpoint.MostKeys):] // the newest; a power cut can bring an old one back
 	for _, name := range *k.held.Of(from) {
 		if from.Mirror == nil && !from.Member.Revoked && k.isEarlier(name) && !slices.Contains(k.vouchers[name], from.Member.Line) {
 			k.vouchers[name] = append(k.vouchers[name], from.Member.Line)
