@@ -61,6 +61,9 @@ func (l *leader) countsOnlyWhatWaits(inHistory map[event.ID]bool) error {
 		return fmt.Errorf("%w: every write is safe, and the status counts %d that are not", check.ErrWaited, status.Unsafe)
 	}
 	void := l.core.Roster().Void()
+	if slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges && len(d.app.engine.RunStore().Withheld()) > 0 }) {
+		return nil // a forgery may be all that is left to say which event a void position had
+	}
 	for _, entries := range w.library.byValue {
 		if slices.ContainsFunc(entries, func(e event.Entry) bool { return void.Has(e.Position) && !inHistory[e.ID] }) {
 			return nil
