@@ -66,9 +66,9 @@ func endsItsTerm(it runstore.Item, known event.Spans) bool {
 // onErase empties a revoked phone of what is safe without it. A revocation needs no kit, so it must never be a way to
 // destroy history: the outbox stays with its receipts, and so does all that has not been released.
 func (p *Phone) onErase(m *wire.Erase) {
-	if m.Last {
+	if m.Last && !p.hasUnarchivedSlice() {
 		p.retire(m.Release)
-	} else if p.link.revoked {
+	} else if !m.Last && p.link.revoked {
 		p.erase(m.Release)
 	}
 }

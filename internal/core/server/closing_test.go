@@ -208,11 +208,11 @@ func TestAPhoneWithWhatWasWrittenOffKeepsIt(t *testing.T) {
 	}
 	s.run(time.Second)
 	s.closeMission(s.archive())
-	s.expectNotErased(s.phones[0], 342) // for all that the server knows, its slices have some of it
+	s.expectErased(s.phones[0]) // all that its slices have is archived
 	s.connect(s.phones[1])
 	s.expectNotErased(s.phones[1], 341)
 	s.closeMission(s.archive())
-	s.expectErased(s.phones[0], s.phones[1])
+	s.expectErased(s.phones[1])
 	if n := s.server.Roster().Archived().Len(); n != 1024 {
 		t.Errorf("%d entries are archived", n)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -34,12 +35,31 @@ func (s *Server) releaseLeavers() {
 		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.
 		// But a phone with only a page's essentials may have brought some of those entries back.
 		writtenOff := s.roster.WrittenOff()
-		broughtBack := s.ledger.Held(writtenOff.Intersect(h.Holdings.Essential))
+		broughtBack := s.ledger.Held(writtenOff.Intersect(h.Holdings.Essential.Union(bodies)))
+		if s.roster.Closed() { // the phone checks its slices against the archive
+			bodies = h.Holdings.Whole.Union(s.sharesNotTaken(h, writtenOff))
+			s.ParkSymbols()
+		}
 		hopeless := writtenOff.Minus(bodies).Minus(broughtBack)
 		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
 	}
+}
+
+// sharesNotTaken is those of some positions of which a phone has symbols that this server lacks. The server keeps those
+// that it has taken, so a phone that was thought lost can still complete them.
+func (s *Server) sharesNotTaken(h *client, of event.Spans) (left event.Spans) {
+	for _, holding := range h.Shares {
+		wanted := holding.Spans.Intersect(of)
+		for _, page := range wanted.Pages() {
+			its := wanted.Within(page)
+			if least, _ := s.rebuild.fetcher.Pile.Taken(its, holding.Layer, h.Number); least < min(holding.Count, share.Half) {
+				left = left.Union(its)
+			}
+		}
+	}
+	return left
 }
 
 // mustStay reports whether a device has erased itself, and too few phones know of that. It deletes its key once it is
