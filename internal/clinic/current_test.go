@@ -166,6 +166,18 @@ func TestTermNumbersDoNotDecideWhatIsCurrent(t *testing.T) {
 	}
 }
 
+// Both phones knew the older term. Its server went on leading, on a side whose clocks were a little slow.
+func TestClocksAloneDoNotSayWhichOfTwoLeadersVitalsAreLater(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{}`)
+	s.Offline(1)
+	s.Offline(2)
+	s.Write(1, "P", "vitals", `{"systolic":70}`)
+	s.NewTerm()
+	s.Write(2, "P", "vitals", `{"systolic":125}`)
+	equal(t, "alerts", alertKinds(patient(t, s, "P")), []string{"order"})
+}
+
 // care is one thing that was done, some minutes into a shift.
 type care struct {
 	minute            int

@@ -36,11 +36,9 @@ func (k knowledge) mayPrecede(r, other *Record) bool {
 		return false
 	case overlap(other, r) || other.Written() > r.Written():
 		return true
-	case r.entry.Seen.Outdistances(term) || r.byOutsider() && !r.dated():
-		return false
 	}
-	// The clocks agree on the order. An outside write has only its server's, and a phone goes by its server's.
-	return r.dated() || other.dated() || !r.entry.Seen.Names(term)
+	// The clocks agree on the order, and are believed only where the record could not have said that it knew of the other.
+	return !r.entry.Seen.Outdistances(term) && (r.dated() || !r.byOutsider())
 }
 
 // inDoubt gives each record that has the last word on some fact, and the nearest that says otherwise and could be later.

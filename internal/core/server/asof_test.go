@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 )
 
 // A phone says nothing of a write that is made during an upload until that is over, and its receipts have come.
@@ -55,7 +56,18 @@ func TestAsOfIsNotBeforeABlankServersFirstReports(t *testing.T) {
 }
 
 func TestAsOfDoesNotPassAWriteThatIsOnASlowPath(t *testing.T) {
-	const delay = 700 * time.Millisecond // from the phone to the server
+	if late := asOfOnASlowPath(t, 0); late > 0 {
+		t.Errorf("as_of was %v after a write that was absent", late)
+	}
+}
+
+func TestAsOfDoesNotPassAWriteOnAPathThatHasBecomeSlow(t *testing.T) {
+	late := asOfOnASlowPath(t, 5*time.Second)
+	knownbug.Expect(t, "K22", late == 0, "as_of was %v after a write that was absent", late)
+}
+
+// asOfOnASlowPath is how far as_of ever passes an absent write, if a phone's messages are delayed from some time after it calls.
+func asOfOnASlowPath(t *testing.T, after time.Duration) (late time.Duration) {
 	s := newSite(t, server.Config{}, phone.Config{})
 	p := s.phones[0]
 	type crossing struct {
@@ -66,12 +78,17 @@ func TestAsOfDoesNotPassAWriteThatIsOnASlowPath(t *testing.T) {
 	s.restart()
 	s.server.Accept(s.now, 99, nil)
 	p.Connected(s.now, nil)
+	slowFrom := s.now.Mono + after
 	var written []time.Time
 	for tick := range 1500 {
 		s.run(20 * time.Millisecond)
 		if tick > 500 && tick%7 == 0 {
 			s.write(1)
 			written = append(written, time.UnixMilli(s.now.Wall))
+		}
+		var delay time.Duration
+		if s.now.Mono >= slowFrom {
+			delay = 700 * time.Millisecond
 		}
 		for _, data := range p.Drain(s.now).Send {
 			onTheWay = append(onTheWay, crossing{s.now.Mono + delay, data})
@@ -86,11 +103,12 @@ func TestAsOfDoesNotPassAWriteThatIsOnASlowPath(t *testing.T) {
 		for _, job := range out.Jobs {
 			job()()
 		}
-		if st := s.server.Status(); st.Events < len(written) && st.AsOf.After(written[st.Events]) {
-			t.Fatalf("a write of %v is absent, as of %v", written[st.Events], st.AsOf)
+		if st := s.server.Status(); st.Events < len(written) {
+			late = max(late, st.AsOf.Sub(written[st.Events]))
 		}
 	}
 	if st := s.server.Status(); st.Events < len(written)/2 || st.State != server.Whole || st.Stale {
 		t.Fatalf("of %d writes it has %+v", len(written), st)
 	}
+	return late
 }

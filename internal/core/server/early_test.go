@@ -9,8 +9,10 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -149,36 +151,55 @@ func TestAChartDoesNotWaitForPhonesThatAreAsleep(t *testing.T) {
 
 // Up to 0.3.0 a kind was marked as essential only if it was spelt exactly so.
 func TestAnEarlyChartHasAnAllergyThatWasNotMarkedAsEssential(t *testing.T) {
-	for _, fromSnapshot := range []bool{false, true} {
-		s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
-		s.cfg.Essential = nil
-		s.restart()
-		s.connect(s.phones...)
-		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "Allergy", Body: []byte(`{"substance":"latex"}`)}))
-		s.syncAll()
-		unmarked := s.server.Term()
-		s.cfg.Essential = clinic.EssentialKinds
-		s.restart()
-		s.connect(s.phones...)
-		s.run(2 * time.Second)
-		s.workLong()
-		for _, p := range s.phones {
-			for _, it := range p.RunStore().Items() {
-				if r := must(p.RunStore().Read(it)); it.Span.Term == unmarked {
-					p.RunStore().Remove(it)
-					if !fromSnapshot {
-						_, _, err := p.RunStore().Add(r.Only(run.Index))
-						check(t, err)
-					}
+	if early, has := withAnUnmarkedAllergy(t, clinic.Care{}, run.Index); early && !has {
+		t.Error("a chart that names it is served without it")
+	}
+	if early, has := withAnUnmarkedAllergy(t, clinic.Care{}, 0); !early || !has {
+		t.Errorf("from a snapshot, early=%v and has=%v", early, has)
+	}
+}
+
+// earlierCare goes by the marks alone, as releases up to 0.5.0 did.
+type earlierCare struct{ clinic.Care }
+
+func (earlierCare) Essential(string) bool { return false }
+
+func TestAnEarlierReleasesSnapshotHidesNoUnmarkedAllergy(t *testing.T) {
+	early, has := withAnUnmarkedAllergy(t, earlierCare{}, 0)
+	knownbug.Expect(t, "N8", !early || has, "the chart is served without it")
+}
+
+// withAnUnmarkedAllergy rebuilds a site whose snapshot was made with some care, and whose phones have only some parts of
+// the allergy's page. It reports whether the chart is served early, and whether it has the allergy.
+func withAnUnmarkedAllergy(t *testing.T, care census.Care, left run.Parts) (early, has bool) {
+	s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
+	s.cfg.Care = care
+	s.cfg.Essential = nil
+	s.restart()
+	s.connect(s.phones...)
+	must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: "Allergy", Body: []byte(`{"substance":"latex"}`)}))
+	s.syncAll()
+	unmarked := s.server.Term()
+	s.cfg.Essential = clinic.EssentialKinds
+	s.restart()
+	s.connect(s.phones...)
+	s.run(2 * time.Second)
+	s.workLong()
+	s.cfg.Care = clinic.Care{}
+	s.replace()
+	for _, p := range s.phones {
+		for _, it := range p.RunStore().Items() {
+			if r := must(p.RunStore().Read(it)); it.Span.Term == unmarked {
+				p.RunStore().Remove(it)
+				if left != 0 {
+					_, _, err := p.RunStore().Add(r.Only(left))
+					check(t, err)
 				}
 			}
 		}
-		s.connect(s.phones...)
-		s.run(10 * time.Second)
-		chart := must(s.server.EarlyChart(longStay, nil)())
-		has := slices.ContainsFunc(chart.Entries, func(e event.Entry) bool { return e.Kind == "Allergy" && e.Body != nil })
-		if chart.Early != nil && !has || fromSnapshot && chart.Early == nil {
-			t.Errorf("from a snapshot=%v: it has the allergy=%v, and claims %+v", fromSnapshot, has, chart.Early)
-		}
 	}
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	chart := must(s.server.EarlyChart(longStay, nil)())
+	return chart.Early != nil, slices.ContainsFunc(chart.Entries, func(e event.Entry) bool { return e.Kind == "Allergy" && e.Body != nil })
 }

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/core/terms"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -136,4 +137,11 @@ func TestTwoEventsUnderOneKeyAreShown(t *testing.T) {
 			t.Errorf("sending %d again: %v", systolic, err)
 		}
 	}
+}
+
+func TestEqualWritesUnderTwoKeysThatCollideAreNotOneEvent(t *testing.T) {
+	s := datedSite(t)
+	first := must(s.server.Submit("key-28143352", pressure(125)))
+	second, err := s.server.Submit("key-33387200", pressure(125)) // the first 48 bits of their hashes are the same
+	knownbug.Expect(t, "K21", err != nil || second != first, "both were answered as %s", first)
 }

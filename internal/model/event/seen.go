@@ -14,9 +14,6 @@ type Seen struct {
 	Essential Spans // and, at these further positions, every entry of an essential kind
 }
 
-// Names reports whether any position of a term is among them.
-func (s Seen) Names(term Term) bool { return s.reaches(Position{Term: term, Seq: 1}) }
-
 // reaches reports whether a position, or a later one of its term, is among them.
 func (s Seen) reaches(at Position) bool {
 	onward := Span{Term: at.Term, From: at.Seq, To: MaxSeq}

@@ -1,0 +1,23 @@
+# K15 and K55. A later write was listed first, and the earlier stayed current in silence
+
+**Found by** the simulator, and then written into the promises as a limit.
+
+**Ending.** The order of listing cannot be fixed. The silence is fixed.
+
+**Why no order can be right.** Cut a site in two, with a server and three phones on each side. Care must not wait, so each side makes a write safe. Now swap which was sent first, and shift one side's clocks to match. Every node sees exactly what it saw before, so any rule lists the two the same way, and is wrong once.
+
+**It showed** with a replacement an hour slow. An API caller's green triage stood over its later red with no alert, and so did a blood group and vitals. A registration's ward and complaint had no alert whoever wrote them.
+
+**Cause.** Two API writes were one author's unless their servers' clocks said that the terms overlapped, and those clocks are what is wrong. The alert for vitals used the same test, on the last two sets only.
+
+**Fix.** An API write records how far its server knew each of the newest eight terms to have come, or was told by `Lifeboat-After`. It replaces another only if that covers it. The `order` alert goes by the same evidence, for each sign and for a registration's details.
+
+**What went wrong.** My first test passed without the fix: a slow server is pulled up to the last opening that it knows, so the site must be older than that. And a request with no `Lifeboat-After` gave a zero position, which made an entry that no reader would take. An API test caught it, and it has a test of its own.
+
+**What is left.** Clocks still decide for API writes that 0.5.0 or earlier stored, and for a record over eight terms or 32 readings back. An event has room to name only so many terms, and a long chart is folded from its latest readings.
+
+**K55.** The simulator's excuse trusted the product's term number once any clock had been wrong. It now bounds each number from the clocks alone, so two equally fast servers, or a number that is ahead for no reason, are not excused.
+
+**Tests.** `TestAWriteThatIsListedTooEarlyIsNeverPassedOverInSilence` (54 cases), the three after it, and `TestClocksAloneDoNotSayWhichOfTwoLeadersVitalsAreLater`.
+
+**Cost.** Up to eight spans on an API write. One that is stamped before any phone has reported to a blank server can raise a needless dispute. So can the first vitals after a restart, from a phone that lacked the last ones, and stored charts can gain that `order` alert. An app of 0.5.0 takes a new API write to have seen phones' essential records, until it updates.
