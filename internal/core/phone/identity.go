@@ -99,7 +99,7 @@ func loadIdentity(st store.Store) (identity, error) {
 		}
 	}
 	if len(found) == 0 {
-		return identity{}, cmp.Or(unreadable, ErrNotEnrolled)
+		return identity{}, cmp.Or(unreadable, store.Unread(st), ErrNotEnrolled)
 	}
 	id := found[0]
 	marked := pack.Load(st, oldRetiredKey, new(bool)) == nil

@@ -146,6 +146,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p := &Phone{cfg: cfg, store: st, id: id, roster: roster.Load(st, id.Site), runStore: runstore.Open(st), shares: share.Open(st), fenceHeard: -1}
 	next := event.ID{Phone: roster.IDOf(id.Secret.Key()), Boot: binary.BigEndian.Uint64(boot[:]), Counter: 1}
 	p.outbox = openOutbox(st, next)
+	p.outbox.allowForUnread()
 	p.charts = openCharts(st)
 	for _, err := range p.outbox.unread {
 		if !cfg.LeaveUnreadableWrites {

@@ -62,7 +62,7 @@ func (r *RollCall) callLines(roll *Result, revenant func(roster.Member) bool) {
 		h := r.clients.Line(m.Line)
 		reported := h != nil && h.Heard
 		if reported && h.Unreadable > 0 {
-			roll.excuse("%d writes that phone %s cannot read from its disk; restart it", h.Unreadable, m.Label)
+			roll.excuse("any writes that phone %s cannot read from its disk; restart it, and see its log", m.Label)
 		}
 		switch {
 		case m.Retired && !revenant(m): // it left with nothing that others lack

@@ -80,6 +80,7 @@ func open(dir string, site Site, options diskstore.Options) (*Volume, error) {
 			return nil, err
 		}
 	}
+	options.Whole = true // a stick with read errors is failing, and should be changed
 	disk, err := diskstore.Open(path, options)
 	if err != nil {
 		return nil, err

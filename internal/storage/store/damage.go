@@ -25,3 +25,17 @@ func RemainsOf(key string) (string, bool) { return strings.CutPrefix(key, remain
 
 // DamagedRecord is the line of a Damage report for a record whose key is still known.
 func DamagedRecord(key string) string { return fmt.Sprintf("the record with key %x is damaged", key) }
+
+// UnreadPart begins what a Damage report says of a part that gives read errors. Its records are out of sight, but
+// are kept, and are back when the store is next opened with that part readable.
+const UnreadPart = "some of it cannot be read"
+
+// Unread fails with ErrUnreadable if a store has such a part.
+func Unread(st Store) error {
+	for _, line := range st.Damage() {
+		if strings.Contains(line, UnreadPart) {
+			return fmt.Errorf("%w: %s", ErrUnreadable, line)
+		}
+	}
+	return nil
+}

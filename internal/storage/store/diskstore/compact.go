@@ -33,6 +33,10 @@ func (s *Store) compact(short bool) (progress bool, err error) {
 		return s.begin(short)
 	case len(c.rest) > 0:
 		return true, s.move(c)
+	case c.segment.unread:
+		c.segment.emptied = true
+		s.moving = nil
+		return true, nil
 	case c.segment.live > 0:
 		return true, s.bury(c.segment)
 	}
@@ -48,8 +52,12 @@ func (s *Store) begin(short bool) (bool, error) {
 	}
 	c := &compaction{segment: seg, moved: map[string]uint32{}}
 	if s.index.garbage(seg) < seg.size {
-		data, err := s.contents(seg.label, nil)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		read := s.contents
+		if seg.unread {
+			read = s.salvage
+		}
+		data, err := read(seg.label, nil)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !seg.unread {
 			return false, err
 		}
 		c.rest = slices.DeleteFunc(slices.Collect(pieces(data, seg.salt)), func(p piece) bool { return !p.whole })

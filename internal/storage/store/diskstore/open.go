@@ -16,6 +16,7 @@ import (
 // if need be, and fails with durable.ErrLocked if it has an owner already.
 func Open(dir string, options Options) (*Store, error) {
 	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}, index: index{places: map[string]place{}}}
+	s.whole = options.Whole
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)
 	start := s.own

@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,12 +20,13 @@ const fileMissing = "the file is missing"
 func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte, err error) {
 	var buf []byte
 	for i, l := range labels {
-		data, err := s.load(l, buf)
+		seg := &segment{label: l}
+		data, err := s.load(seg, buf)
 		if err != nil {
 			return nil, err
 		}
-		seg := &segment{label: l, size: int64(len(data))}
-		if seg.size < synced[l] {
+		seg.size = int64(len(data))
+		if seg.size < synced[l] && !seg.unread {
 			s.report(seg, fmt.Sprintf("cut short, from %d bytes to %d", synced[l], seg.size))
 		}
 		proven := int64(math.MaxInt64) // a segment is synced before the next is begun
@@ -34,11 +36,17 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 		// With neither a manifest nor a divider, as in a folder of 0.3.0, a flaw may lie far inside what was synced.
 		// A reader of a failing disk cannot tell either.
 		unsure := synced == nil && proven == 0 || s.lock == nil && len(s.damage) > 0
-		s.replaySegment(seg, data, proven, unsure)
-		unproven = data[min(proven, seg.size):seg.size]
+		if seg.unread {
+			s.replayUnread(seg, data)
+			seg.size = cmp.Or(synced[l], seg.size)
+			s.head = nil
+		} else {
+			s.replaySegment(seg, data, proven, unsure)
+			unproven = data[min(proven, seg.size):seg.size]
+			s.head = seg
+		}
 		s.index.segments = append(s.index.segments, seg)
 		s.index.size += seg.size
-		s.head = seg
 		s.number = l.number
 		buf = data
 		delete(synced, l)

@@ -4,41 +4,47 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
 	"lifeboat/internal/storage/durable"
+	"lifeboat/internal/storage/store"
 )
 
 const (
 	// sector is the least that a disk fails to read.
 	sector = 512
-	// An owner waits about five seconds for a segment, in case the fault passes.
+	// An owner waits about five seconds in all, in case the fault passes.
 	openTries = 20
 	openPause = 250 * time.Millisecond
 )
 
-// load reads a segment for replay. An owner must have every byte: without some records it would uncover older values,
-// and write over or compact away what is intact. A reader changes nothing, so it takes what it can get.
-func (s *Store) load(l label, buf []byte) (data []byte, err error) {
-	if s.lock == nil {
-		return s.salvage(l, buf), nil
-	}
-	for range openTries {
-		data, err = s.contents(l, buf)
-		if err == nil {
-			return data, nil
-		}
+// load reads as much of a segment as the disk will give, and reports the rest. An owner first waits for the fault to pass,
+// and then leaves the file as it is for good, since one day it may be read whole.
+func (s *Store) load(seg *segment, buf []byte) (data []byte, err error) {
+	data, err = s.contents(seg.label, buf)
+	for ; err != nil && s.lock != nil && s.tries < openTries; s.tries++ {
 		time.Sleep(openPause)
+		data, err = s.contents(seg.label, buf)
 	}
-	return nil, fmt.Errorf("the folder cannot be read, and has been left as it was: %w", err)
+	if err == nil {
+		return data, nil
+	}
+	if s.lock != nil && (s.whole || errors.Is(err, fs.ErrPermission) || !s.folder.inPlace()) {
+		return nil, fmt.Errorf("the folder cannot be read, and has been left as it was: %w", err)
+	}
+	if data, err = s.salvage(seg.label, buf); err != nil {
+		s.report(seg, store.UnreadPart+": "+err.Error())
+		seg.unread = s.lock != nil
+	}
+	return data, nil
 }
 
-// salvage reads as much of a segment as the disk will give, and reports the rest.
-func (s *Store) salvage(l label, buf []byte) []byte {
-	data, err := s.contents(l, buf)
-	if err == nil {
-		return data
+// salvage reads what it can of a segment, and gives the first failure.
+func (s *Store) salvage(l label, buf []byte) (data []byte, err error) {
+	if data, err = s.contents(l, buf); err == nil {
+		return data, nil
 	}
 	err = s.open(l, func(file *os.File) error {
 		info, err := file.Stat()
@@ -47,10 +53,19 @@ func (s *Store) salvage(l label, buf []byte) []byte {
 		}
 		return err
 	})
-	if err != nil {
-		s.report(&segment{label: l}, "some of it cannot be read: "+err.Error())
+	return data, err
+}
+
+// replayUnread applies the whole records of such a file. One that is not whole may be sound on the disk, so its key is
+// only put out of sight, and not deleted.
+func (s *Store) replayUnread(seg *segment, data []byte) {
+	for p := range pieces(data, seg.salt) {
+		if p.whole {
+			s.index.apply(seg, p.off, p.record)
+		} else if p.kind != 0 {
+			s.index.forget(p.key)
+		}
 	}
-	return data
 }
 
 // readAround reads the rest of a file a sector at a time. Sectors that fail are left as zeros, which replay skips as

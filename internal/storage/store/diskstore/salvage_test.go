@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/storetest"
@@ -44,6 +45,66 @@ func TestAReaderGetsTheOtherFilesWhenOneCannotBeRead(t *testing.T) {
 	must(t, os.Remove(paths[2]))
 	must(t, os.Mkdir(paths[2], 0o700)) // it opens, and every read fails
 	if s := open(t, dir, Options{ReadOnly: true}); survivors(t, s) != 80 || len(s.Damage()) == 0 {
+		t.Fatalf("%d records are left; reported %q", len(s.List()), s.Damage())
+	}
+}
+
+// unreadable has every read of a file fail, until mend is called.
+func unreadable(t *testing.T, path string) (mend func()) {
+	must(t, os.Rename(path, path+".away"))
+	must(t, os.Mkdir(path, 0o700))
+	return func() { must(t, errors.Join(os.Remove(path), os.Rename(path+".away", path))) }
+}
+
+func TestAnOwnerStartsWithoutAFileThatCannotBeReadAndLosesNoneOfIt(t *testing.T) {
+	for file, hidden := range []int{40, 40, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			dir, paths := filled(t, 100, small)
+			mend := unreadable(t, paths[file])
+			if _, err := Open(dir, Options{Whole: true}); err == nil {
+				t.Fatal("it opened for an owner that must have all")
+			}
+			s := open(t, dir, small)
+			if survivors(t, s) != 100-hidden || store.Unread(s) == nil {
+				t.Fatalf("%d records are left; reported %q", len(s.List()), s.Damage())
+			}
+			s.Put("key 0100", value(100))
+			s.Purge()
+			settle(t, s)
+			must(t, s.Close())
+			mend()
+			if s = open(t, dir, small); survivors(t, s) != 101 || len(s.Damage()) > 0 {
+				t.Fatalf("once it can be read, %d records are left; reported %q", len(s.List()), s.Damage())
+			}
+		})
+	}
+}
+
+func TestARecordInABadSectorIsHiddenButNotDeleted(t *testing.T) {
+	dir, paths := filled(t, 10, Options{})
+	image, err := os.ReadFile(paths[0])
+	must(t, err)
+	clear(image[350:560])
+	s := &Store{index: index{places: map[string]place{}}}
+	labels, err := listSegments(dir)
+	must(t, err)
+	s.replayUnread(&segment{label: labels[0]}, image)
+	if len(s.List()) != 7 || len(s.queued()) > 0 {
+		t.Errorf("it lists %v, and has queued %v", s.List(), s.queued())
+	}
+}
+
+func TestWhatCanBeReadIsCopiedOutOfAFileThatIsKept(t *testing.T) {
+	dir, paths := filled(t, 100, small)
+	s := open(t, dir, small)
+	s.writing.Lock()
+	s.index.segments[0].unread = true
+	s.report(s.index.segments[0], store.UnreadPart)
+	s.writing.Unlock()
+	settle(t, s)
+	must(t, s.Close())
+	must(t, os.Remove(paths[0]))
+	if s = open(t, dir, small); survivors(t, s) != 100 {
 		t.Fatalf("%d records are left; reported %q", len(s.List()), s.Damage())
 	}
 }

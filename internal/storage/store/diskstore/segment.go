@@ -48,6 +48,8 @@ type segment struct {
 	live       int64          // bytes of the puts that the index points to
 	tombstones map[span]int64 // bytes of tombstones, by what they overrule
 	damaged    bool           // it takes no more records, and is the next to be compacted
+	unread     bool           // it gave read errors when its owner opened it, so its file is never removed
+	emptied    bool           // what could be read of such a one has been copied out
 	hasDead    bool           // some put in it has been deleted or replaced
 	purging    bool           // it is to be compacted for that reason, however little that frees
 	leaving    bool           // its file is about to be removed
@@ -86,19 +88,26 @@ func (x *index) apply(seg *segment, off int64, r record) {
 	since := seg.number
 	if old, ok := x.places[r.key]; ok {
 		since = old.since
-		old.segment.hasDead = true
-		x.count(old.segment, -recordSize(r.key, int(old.length)))
+		x.forget(r.key)
 	}
 	if r.kind == kindPut {
 		x.places[r.key] = place{seg, uint32(off), uint32(len(r.value)), since}
 		x.count(seg, r.size())
 		return
 	}
-	delete(x.places, r.key)
 	if seg.tombstones == nil {
 		seg.tombstones = map[span]int64{}
 	}
 	seg.tombstones[spanOf(r.value)] += r.size()
+}
+
+// forget takes a key out of the index.
+func (x *index) forget(key string) {
+	if old, ok := x.places[key]; ok {
+		old.segment.hasDead = true
+		x.count(old.segment, -recordSize(key, int(old.length)))
+		delete(x.places, key)
+	}
 }
 
 func (x *index) count(seg *segment, live int64) {

@@ -59,6 +59,9 @@ func (s *Store) crowded() bool {
 func (s *Store) victim(short bool) (best *segment) {
 	bestShare := 1.0 / worthMoving
 	for _, seg := range s.index.segments {
+		if seg.emptied {
+			continue
+		}
 		if seg.damaged || seg.purging {
 			return seg
 		}

@@ -23,6 +23,8 @@ type Options struct {
 	// ReadOnly takes no lock and changes no file. It shows the folder as it was when opened,
 	// even while its owner is writing.
 	ReadOnly bool
+	// Whole has an owner fail if a file gives read errors, where it would otherwise go on without some records.
+	Whole bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
 	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.
@@ -36,6 +38,8 @@ type Store struct {
 	folder  folder
 	lock    io.Closer          // nil when read-only
 	pinned  map[label]*os.File // when read-only: every segment, held open against the owner's compaction
+	whole   bool               // as in Options
+	tries   int                // how often it has waited for a file to become readable
 	budget  atomic.Int64
 	tidying atomic.Bool // a goroutine is waiting to tidy
 
