@@ -128,7 +128,15 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 		return false, err
 	}
 	omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
-	if !allowance.Enough() || omitted > 0 && c.listsRecords() && c.room.total <= largestChart {
+	if !allowance.Enough() && !c.room.fitsWhole() && need.Lines == c.last { // there is no better answer to be had
+		c.Records += omitted
+		err := a.judge(ctx, c, site, read)
+		c.Partial = true
+		c.Early = nil
+		c.Lacks = "This chart is too large to read in full, so it may lack anything, allergies included. An export has all its records."
+		return true, err
+	}
+	if !allowance.Enough() || omitted > 0 && c.listsRecords() && c.room.fitsWhole() {
 		return false, nil
 	}
 	if omitted > 0 && need.Lines < c.last {

@@ -13,12 +13,13 @@ import (
 // A chartRoom is the room that one request has for the chains of its chart.
 type chartRoom struct {
 	large, huge *bound.Claim
+	largest     int64
 	weights     map[event.Entity]int64
 	total       int64 // of the chains, if they were read whole
 }
 
 func (l lanes) newChartRoom() *chartRoom {
-	return &chartRoom{large: l.largeCharts.Claim(), huge: bound.Bulk.Claim(), weights: map[event.Entity]int64{}}
+	return &chartRoom{large: l.largeCharts.Claim(), huge: bound.Bulk.Claim(), largest: l.largestChart, weights: map[event.Entity]int64{}}
 }
 
 // admit finds room for one more entity's chain before it is read.
@@ -32,15 +33,18 @@ func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridg
 	switch {
 	case room.total <= smallChartBytes:
 		return nil
+	case !abridged && !room.fitsWhole():
+		return reply.Errorf(http.StatusInsufficientStorage,
+			"this chart takes over %d MiB, too much for one answer; ask for its end with ?last=10, or use an export", room.largest>>20)
 	case abridged || room.total <= abridgedChartBytes:
 		return room.large.Raise(ctx, min(room.total, abridgedChartBytes))
-	case room.total <= largestChart:
-		room.large.Release()
-		return room.huge.Raise(ctx, room.total)
 	}
-	return reply.Errorf(http.StatusInsufficientStorage,
-		"this chart takes over %d MiB, too much for one answer; ask for its end with ?last=10, or use an export", largestChart>>20)
+	room.large.Release()
+	return room.huge.Raise(ctx, room.total)
 }
+
+// fitsWhole reports whether the chains so far could be read whole.
+func (room *chartRoom) fitsWhole() bool { return room.total <= room.largest }
 
 // admitStream trades the room of an abridged chart for room in which to send all of it, which may take minutes.
 func (room *chartRoom) admitStream(ctx context.Context) error {

@@ -48,6 +48,7 @@ type lanes struct {
 	across                               *bound.Lane // in requests too
 	largeCharts, largeWrites             *bound.Lane // in bytes
 	abridgedWeight                       int         // that the fold of the end of a chart may keep
+	largestChart                         int64       // in bytes, that is read whole
 }
 
 func newLanes() lanes {
@@ -62,6 +63,7 @@ func newLanes() lanes {
 		largeCharts: bound.NewLane("large charts", largeChartBytes),
 		largeWrites: bound.NewLane("large writes", largeWriteBytes),
 
+		largestChart:   largestChart,
 		abridgedWeight: abridgedChartBytes * 2 / 3,
 	}
 }

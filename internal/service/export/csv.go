@@ -19,6 +19,9 @@ import (
 // byteOrderMark begins a CSV file, since spreadsheets take one without it for Latin-1.
 const byteOrderMark = "\ufeff"
 
+// rowInDoubt follows the standing in the rows of a chart whose fold was cut short.
+const rowInDoubt = "; the chart is too large to sum up, so this row may be wrong"
+
 var columns = []string{
 	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
 	"patient", "unit",
@@ -39,10 +42,14 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
 		by := r.Field("by")
+		label := standing.label()
+		if charts.doubts(e) {
+			label += rowInDoubt
+		}
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), standing.label(),
+			inert(r.Describe()), strconv.FormatBool(r.Struck), string(e.Body), label,
 			instant(r.At()), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(clinic.PatientType, r.Key(clinic.PatientType))), identifier(charts.unitOf(r)),
 		)

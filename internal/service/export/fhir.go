@@ -11,14 +11,17 @@ import (
 // writeFHIR writes the standing, and then each event with its provenance. A patient or a blood unit, as it is now,
 // comes before the first event that is on its chart.
 func writeFHIR(w io.Writer, src Source, standing Standing) error {
-	meta := member{"meta", fixed(object{{"tag", list{coding(ownSystem+"standing", standing.State, standing.label())}}})}
-	encode := func(lines []byte, resources ...object) []byte {
+	tag := coding(ownSystem+"standing", standing.State, standing.label())
+	sure := member{"meta", fixed(object{{"tag", list{tag}}})}
+	doubt := coding(ownSystem+"standing", clinic.AlertTooLarge, "the chart is too large to sum up, so this resource's status and subject may be wrong")
+	unsure := member{"meta", fixed(object{{"tag", list{tag, doubt}}})}
+	encode := func(lines []byte, meta member, resources ...object) []byte {
 		for _, resource := range resources {
 			lines = append(appendResource(lines, resource, meta), '\n')
 		}
 		return lines
 	}
-	if _, err := w.Write(encode(nil, outcome(standing))); err != nil {
+	if _, err := w.Write(encode(nil, sure, outcome(standing))); err != nil {
 		return err
 	}
 	entities := entityMapper{now: time.Now().UnixMilli(), written: map[event.Entity]bool{}}
@@ -33,7 +36,11 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 				resources = eventResources(r, chart, charts.unitOf(r))
 				resources = append(resources, provenance(r, resources))
 			})
-			return encode(encode(lines, heads[e]...), resources...)
+			meta := sure
+			if charts.doubts(e) {
+				meta = unsure
+			}
+			return encode(encode(lines, meta, heads[e]...), meta, resources...)
 		}, err
 	})
 }

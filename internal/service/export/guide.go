@@ -1,7 +1,6 @@
 package export
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -25,6 +24,8 @@ type notes struct {
 	countsFor map[event.ID]event.ID // as in clinic.Outcome
 	// heads is the resources of the patients or the units, until they have been written.
 	heads []object
+	// cut is set if the fold had no room for all the records that it rests on.
+	cut bool
 
 	size   int
 	usedIn int // the last stretch that needed them
@@ -79,9 +80,7 @@ func (g *guide) learn(entity event.Entity) (*notes, error) {
 	if err != nil {
 		return nil, err
 	}
-	if allowance.Cut() {
-		return nil, fmt.Errorf("the chart of %s %q is too large for this format; jsonl has all of it", entity.Type, entity.Key)
-	}
+	n.cut = allowance.Cut()
 	n.size = notesSize + n.Size() + len(n.orders) + len(n.countsFor)
 	g.size += n.size
 	g.byEntity[entity] = n
@@ -114,6 +113,11 @@ func (g *guide) forget() {
 func (g *guide) record(e *event.Entry) (*clinic.Record, *notes) {
 	n := g.byEntity[clinic.Home(e)]
 	return n.Record(e), n
+}
+
+// doubts reports whether any of an entry's charts was too large to fold.
+func (g *guide) doubts(e *event.Entry) bool {
+	return slices.ContainsFunc(e.Entities, func(entity event.Entity) bool { return g.byEntity[entity].cut })
 }
 
 // unitOf is the key of the bag that a record names, or empty.

@@ -62,7 +62,7 @@ func patientRows(charts folder, keys []string, standing Standing) (rows []patien
 		}
 		label := standing.label()
 		if cut { // which must not keep the other patients from being listed
-			label += "; the chart is too large to sum up, so this row may be wrong"
+			label += rowInDoubt
 		}
 		for _, c := range family {
 			if !c.Withdrawn {
