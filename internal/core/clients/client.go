@@ -32,7 +32,6 @@ type Client struct {
 	Session        *Session      // nil while it is not connected
 	Link           flow.Link
 	Contact        int64         // when it last sent a message, in Unix milliseconds
-	Joined         int64         // when this server enrolled it, in Unix milliseconds, or zero
 	RosterHeld     roster.Vector // the records of the roster that it last said it has
 
 	Counted    bool      // it has reported under this server's fence, after which no other server can release it

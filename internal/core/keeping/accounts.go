@@ -17,6 +17,7 @@
 package keeping
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/clients"
@@ -41,6 +42,9 @@ type Listener interface{ Listened() time.Duration }
 
 // Accounts are what is known of every phone's room and shares.
 type Accounts struct {
+	// LastContact, if set, is when an earlier server last heard a line, or zero.
+	LastContact func(event.PhoneID) (time.Time, event.Spans)
+
 	clock     *sitetime.Clock
 	history   *history.History
 	clients   *clients.Table
@@ -152,6 +156,9 @@ func (a *Accounts) Site() (site custody.Site) {
 			silent = time.Duration(a.clock.Present()-h.Contact) * time.Millisecond
 		} else if silent <= absentAfter {
 			site.Unheard++
+			if a.lapsed(m.Line) {
+				site.Lapsed++
+			}
 		}
 		if silent <= max(goneAfter, absentAfter) {
 			site.Phones++
@@ -161,22 +168,30 @@ func (a *Accounts) Site() (site custody.Site) {
 	return site
 }
 
-// replacing is how many of the last day's newcomers could each stand for a phone that has been silent since they came.
-func (a *Accounts) replacing() int {
-	absentBefore := a.AbsentBefore()
-	newcomers := 0
-	lastJoined := int64(0)
+// lapsed reports whether a phone that this server has not heard was last heard by another too long ago to count.
+func (a *Accounts) lapsed(line event.PhoneID) bool {
+	if a.LastContact == nil {
+		return false
+	}
+	last, _ := a.LastContact(line)
+	return !last.IsZero() && last.UnixMilli() <= a.AbsentBefore()
+}
+
+// replacing is how many newcomers could each stand for a phone that came a day or more before them. A leaver may work
+// beside their successor for a day, and then counts for as long again.
+func (a *Accounts) replacing() (n int) {
+	var joined []int64
 	for _, h := range a.clients.All {
-		if h.Joined > absentBefore && a.ReliedOn(h) {
-			newcomers++
-			lastJoined = max(lastJoined, h.Joined)
+		if a.ReliedOn(h) {
+			joined = append(joined, h.Member.Joined)
 		}
 	}
-	silent := 0
-	for _, h := range a.clients.All {
-		if h.Joined <= absentBefore && h.Contact < lastJoined && a.ReliedOn(h) {
-			silent++
+	slices.Sort(joined)
+	day := a.absentAfter().Milliseconds()
+	for _, at := range joined {
+		if at > a.AbsentBefore()-day && joined[n] <= at-day {
+			n++
 		}
 	}
-	return min(newcomers, silent)
+	return n
 }

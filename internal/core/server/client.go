@@ -129,9 +129,6 @@ func (s *Server) onFenced(c *session, m *wire.Report) {
 	h := c.Client
 	s.terms.Durable = true
 	c.Fenced = true
-	if !h.Counted && h.Member.Record.Term == s.terms.Open() {
-		h.Joined = s.clock.Present()
-	}
 	h.Counted = true
 	s.noteRosterHeld(c, c.RosterSent)
 	var stamped event.Spans

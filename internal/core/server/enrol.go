@@ -54,7 +54,9 @@ func (s *Server) addMember(join *wire.Join, waited time.Duration) error {
 	if !s.terms.HasRoom(0) {
 		s.openTerm()
 	}
-	return s.terms.Record(s.members.slips.Use(join, early))
+	enrolment := s.members.slips.Use(join, early)
+	enrolment.Joined = s.clock.Present()
+	return s.terms.Record(enrolment)
 }
 
 // awaitWitnesses sends phones an enrolment, and returns nil once it needs no more of them.

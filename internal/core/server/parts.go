@@ -31,6 +31,7 @@ import (
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // memory is all that a reload starts afresh. Each part is described in its own package.
@@ -188,6 +189,7 @@ func (s *Server) loadUpkeep() {
 	u.compactor = compaction.New(s.history, s.cfg.Workers)
 	u.repairer = repair.New(s.now.Mono, s.history, u.compactor, &s.damage)
 	u.accounts = keeping.NewAccounts(s.clock, s.history, s.clients, u.compactor, s.terms)
+	u.accounts.LastContact = func(line event.PhoneID) (time.Time, event.Spans) { return s.checkpoints.LastContact(line) }
 	u.large = keeping.NewLarge(u.accounts, s.writes.replicator, s.air.lanes, s.air.sealer)
 	u.shares = keeping.NewShares(u.large, s.cfg.Random)
 	u.syncer = syncs.New(syncs.Config{

@@ -53,3 +53,39 @@ func TestOldPagesStayThickWhileAFullSiteReplacesItsStaff(t *testing.T) {
 		}
 	}
 }
+
+func TestOldPagesStayThickWhenLeaversOverlapWithNewcomers(t *testing.T) {
+	const staff, budget = 12, 400_000
+	s := sharingSite(t, staff, budget)
+	for s.server.Status().Unsafe < 8*sharesPage {
+		s.writePages(4)
+	}
+	old := s.symbolsOfEachBlock()
+	maps.DeleteFunc(old, func(_ share.Block, symbols int) bool { return symbols < 2*share.Enough })
+	s.pass(25 * time.Hour)
+	for week := range 4 {
+		for range staff / 4 {
+			s.enrol(phone.Config{Budget: budget, SyncPeriod: 1000 * time.Hour})
+			s.run(time.Second)
+		}
+		s.restart()
+		s.connect(s.phones[week*staff/4:]...)
+		s.run(3 * time.Second)
+		s.pass(time.Hour) // they hand over
+		s.writePages(8)
+		for n := range staff / 4 {
+			s.unplug(s.phones[week*staff/4+n])
+		}
+		for range 4 {
+			s.writePages(8)
+			s.pass(13 * time.Hour)
+		}
+	}
+	now, fewest := s.symbolsOfEachBlock(), 2*share.Enough
+	for block := range old {
+		fewest = min(fewest, now[block])
+	}
+	if fewest < 2*share.Enough {
+		t.Errorf("a page is left with %d symbols", fewest)
+	}
+}

@@ -43,6 +43,8 @@ type Change struct {
 	Follows *Link `cbor:"30,keyasint,omitempty"`
 	// Override goes with an Enrolment that the operator let through before other phones held it.
 	Override bool `cbor:"31,keyasint,omitempty"`
+	// Joined goes with an Enrolment: its time, in Unix milliseconds.
+	Joined int64 `cbor:"62,keyasint,omitempty"`
 	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
 	// Its line starts as written off.
 	Superseded bool `cbor:"32,keyasint,omitempty"`
@@ -154,6 +156,7 @@ type Member struct {
 	Early      bool           // it joined before the Founding
 	Override   bool           // it joined on the operator's word, with no witnesses
 	Record     event.Position // the record that added the line, counting from 1 in its term's log
+	Joined     int64          // when it was enrolled, in Unix milliseconds; zero if that was before 0.6.0
 	RevokedIn  event.Term
 	Trusted    event.Spans // the positions that were known when it was revoked
 	Bounded    bool        // as in its revocation

@@ -83,7 +83,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 		id := IDOf(c.Enrol.Key)
 		r.admit(Member{
 			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
-			Early: c.Enrol.Early, Override: c.Override, Record: at,
+			Early: c.Enrol.Early, Override: c.Override, Record: at, Joined: c.Joined,
 		})
 	case c.Clone != nil:
 		if i, ok := r.byLine[c.Clone.Phone]; ok {
