@@ -151,10 +151,9 @@ func byTime(a, b *Record) int {
 func (k knowledge) follows(r, listed *Record) bool { return k.saw(r, listed) && !k.sawAhead(listed, r) }
 
 // sawAhead reports whether a record's author held one that history lists after it. That happens when a server stamps
-// in a term that sorts below one already used, or the other was seen under a later stamp.
+// in a term that sorts below one already used, or the other was seen under a later stamp, or both were accepted from review.
 func (k knowledge) sawAhead(r, listedLater *Record) bool {
-	return r.Position.Seq != 0 && r.Position.Before(listedLater.Position) &&
-		r.entry.Saw(listedLater.entry) && k.saw(r, listedLater)
+	return r.Position.Seq != 0 && r.entry.Saw(listedLater.entry) && k.saw(r, listedLater)
 }
 
 // stampedBefore reports whether a server had stamped this record by the time that another was written.

@@ -14,6 +14,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -233,5 +234,21 @@ func TestSleepingPhoneTakesWritesAndHasNoLink(t *testing.T) {
 		if f.linked() != nil || f.count("home") != 1 {
 			t.Errorf("asleep again: linked to %+v after %d dials", f.linked(), f.count("home"))
 		}
+	})
+}
+
+func TestOneHungHandshakeDoesNotKeepAPhoneFromALiveServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, engine := newFixture(t)
+		f.answer = func(ctx context.Context, _ string) error {
+			if f.count("home") == 1 {
+				wake.After(ctx, 10*time.Second) // as long as a dial may take
+				return context.DeadlineExceeded
+			}
+			return nil
+		}
+		f.start(t, engine, Config{})
+		time.Sleep(5 * time.Second)
+		knownbug.Expect(t, "K35", f.linked() != nil, "after 5 s it has dialled %d times", f.count("home"))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -144,4 +145,10 @@ func TestGoPhonesGetASmallCertificate(t *testing.T) {
 	if len(small) != 1 || len(small[0].Raw) > 200 {
 		t.Errorf("got %d certificates, the first of %d bytes", len(small), len(small[0].Raw))
 	}
+}
+
+func TestSafariTrustsAServerWhoseClockIsFarWrong(t *testing.T) {
+	id := newIdentity(t, newKit(t, 1), 1)
+	err := verify(id, chain(t, id, nil, founded.AddDate(0, 15, 0), "localhost"), "localhost", founded)
+	knownbug.Expect(t, "K51", err == nil, "with the server 15 months fast: %v", err)
 }
