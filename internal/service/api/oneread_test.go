@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -31,7 +33,11 @@ func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
 		return foldFamily(site, read, key, listed)
 	}
 	board := request{path: v1 + "board?partial"}
-	s.expect(board, 200, fields{"patients.0.allergies.#": "0", "patients.0.standing.state": "gaps", "patients.0.standing.missing": "1"})
+	first := s.expect(board, 200, fields{"patients.0.allergies.#": "0", "patients.0.standing.missing": "1"})
+	// A site with gaps says "rebuilding" again for the moment that it takes to look at a phone's report.
+	if state := gjson.Get(first.Body.String(), "patients.0.standing.state").Str; state != "gaps" && state != "rebuilding" {
+		t.Errorf("without its allergy, the row is %s", state)
+	}
 	s.expect(board, 200, fields{"patients.0.allergies.#": "1", "patients.0.standing.state": "whole", "patients.0.standing.missing": "0"})
 }
 
