@@ -43,23 +43,30 @@ func TestAPagesLaterSlicesComeTogetherAndSlowPhonesLast(t *testing.T) {
 }
 
 func TestTheAuthorsOfWhatIsMissingAreAskedFirst(t *testing.T) {
+	if asked := askedForSlices(100); len(asked) != 5 || asked[0] != 3 || asked[1] != 1 || asked[4] != 4 {
+		t.Errorf("for many entries, the phones were asked in the order %v", asked)
+	}
+	if asked := askedForSlices(1); len(asked) != 5 || asked[0] != 3 || asked[1] != 1 || asked[2] != 4 {
+		t.Errorf("for a handful, the phones were asked in the order %v", asked)
+	}
+}
+
+// askedForSlices has five phones, of which three wrote what is missing. The one that wrote most is slow.
+func askedForSlices(scale int) (asked []event.PhoneID) {
 	var holders []*Holder
 	for i := range 5 {
 		holders = append(holders, holding(1, 8, run.Index|run.Sliced|run.Paged))
 		holders[i].Number = event.PhoneID(i)
 	}
 	holders[4].Slowness = 10
-	shortage := &run.Shortage{ByAuthor: map[event.PhoneID]int{1: 200, 3: 700, 4: 900}, Total: 1800}
+	shortage := &run.Shortage{ByAuthor: map[event.PhoneID]int{1: 2 * scale, 3: 7 * scale, 4: 9 * scale}, Total: 18 * scale}
 	p := New(&fakeLibrary{Holdings: runstore.Holdings{}.With(positions(1, 8)[0], run.Index), shortage: shortage})
 	p.Survey(positions(1, 8), holders)
-	var asked []event.PhoneID
 	for piece, ok := p.Next(true, lastSender{}); ok; piece, ok = p.Next(true, lastSender{}) {
 		asked = append(asked, piece.Holder.Number)
 		p.Done(piece, Delivered)
 	}
-	if len(asked) != 5 || asked[0] != 3 || asked[1] != 1 || asked[4] != 4 {
-		t.Errorf("the phones were asked in the order %v", asked)
-	}
+	return asked
 }
 
 // slicing is a planner for one page that so many phones hold slices of, numbered from 0. The last few are slow.

@@ -82,6 +82,9 @@ func (r *Replicator) Unsafe() event.Spans { return r.unsafe }
 // Backlog is the unsafe writes that came in bulk.
 func (r *Replicator) Backlog() event.Spans { return r.backlog }
 
+// Promised is the unsafe entries that are on their way to a keeper.
+func (r *Replicator) Promised(c *clients.Session) event.Spans { return r.keepers.Of(c).promised }
+
 // Unnamed is the entries whose index too few phones have.
 func (r *Replicator) Unnamed() event.Spans { return r.naming.unnamed }
 

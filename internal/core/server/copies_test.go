@@ -19,7 +19,7 @@ func TestTheBacklogsCopiesGoAheadOfSyncs(t *testing.T) {
 	for _, keeper := range c.phones {
 		queued := c.air.lanes.Undelivered(keeper, delivery.Bulk)
 		c.air.lanes.Cancel(keeper, delivery.Bulk) // which leaves only what has been started
-		if keeper.Client.Space.Free == free || c.air.lanes.Undelivered(keeper, delivery.Bulk) != queued {
+		if c.writes.replicator.Promised(keeper).Len() != 100 || keeper.Client.Space.Free == free || c.air.lanes.Undelivered(keeper, delivery.Bulk) != queued {
 			t.Errorf("the backlog is not on its way to phone %d", keeper.Conn)
 		}
 	}

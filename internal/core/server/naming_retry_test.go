@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/storetest"
 )
 
 func TestAnIndexThatCouldNotBeMadeIsMadeAgain(t *testing.T) {
@@ -29,5 +30,16 @@ func TestAnIndexThatCouldNotBeMadeIsMadeAgain(t *testing.T) {
 	c.startDeliveries(delivery.Prompt)
 	if !c.phones[0].Closed || c.phones[1].Closed || kept() {
 		t.Errorf("the failure ends the first connection: %v; and the second: %v; the index is kept: %v", c.phones[0].Closed, c.phones[1].Closed, kept())
+	}
+	var named event.Spans
+	for _, source := range c.writes.replicator.IndexRuns(delivery.Sources{}, c.writes.replicator.Unnamed()) {
+		runs, err := source.Runs()
+		storetest.Must(t, err)
+		for _, r := range runs {
+			named = named.Union(event.Spans{r.Seal.Span()})
+		}
+	}
+	if named.Len() != 2*replication.ManyUnnamed {
+		t.Errorf("the next phone would be sent the index of %v", named)
 	}
 }
