@@ -157,7 +157,7 @@ func TestAChartWithoutItsStartIsCalledPartial(t *testing.T) {
 }
 
 func TestAProductCodeIsNeededOnlyToTellUnitsApart(t *testing.T) {
-	a, label := newOffline(t), `{"number":"G123498654321H"}`
+	a, label := newOffline(t), `{"number":"G123498654321H","patient":"P"}`
 	receive := `{"type":"blood_unit","key":"G123498654321-%s","kind":"blood_receive","body":{}}`
 	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0336V00"))
 	if check := ask[clinic.Check](a, "checkUnit", label); check.Key != "G123498654321-E0336V00" {

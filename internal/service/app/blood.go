@@ -2,12 +2,11 @@ package app
 
 import (
 	"cmp"
-	"strings"
 
 	"lifeboat/internal/clinic"
 )
 
-// A Label is what was typed or scanned from a blood unit, and what is about to be done with it.
+// A Label is what was typed or scanned from a blood unit, and what is about to be done with it. If nothing is, the unit is only looked up.
 type Label struct {
 	Number  string `json:"number"`
 	Code    string `json:"code"`
@@ -23,6 +22,9 @@ type Label struct {
 
 // label gives the key that a label names, and the reasons not to go ahead.
 func (c *check) label(label Label) (found clinic.Check, err error) {
+	if label.Patient == "" && label.Moving == "" && !label.Receiving {
+		return c.lookUp(label.Number)
+	}
 	at := min(cmp.Or(label.At, c.siteNow()), c.siteNow())
 	if label.Moving != "" {
 		found, err = checkMovement(c.site(), label, at)
@@ -52,24 +54,18 @@ func (c *check) typedLabel(label Label, at int64) (found clinic.Check, err error
 	return found, err
 }
 
-// A Donation is what a donation number finds.
-type Donation struct {
-	Units []Bag  `json:"units"`
-	Lacks string `json:"lacks"` // empty if the phone can tell that there is nothing else
-}
-
-// number looks a donation up, with the server if need be.
-func (c *check) number(number string) (Donation, error) {
-	key, err := c.site().UnitKey(number, "")
+// lookUp fetches a donation if need be, and warns only that the phone may lack some of it.
+func (c *check) lookUp(number string) (found clinic.Check, err error) {
+	site := c.site()
+	found.Key, err = site.UnitKey(number, "")
 	if err != nil {
-		return Donation{}, err
+		return found, err
 	}
-	units, err := c.donation(number)
-	var doubts []string
-	if c.lacksUnit(key, len(units) > 0) {
-		doubts = append(doubts, partOfUnit)
+	found.Warnings = append([]string{}, c.doubtsOfUnread()...)
+	if c.lacksUnit(found.Key, len(site.Kin(unit(found.Key))) > 0) {
+		found.Warnings = append(found.Warnings, partOfUnit)
 	}
-	return Donation{Units: units, Lacks: strings.Join(append(doubts, c.doubtsOfUnread()...), " ")}, err
+	return found, nil
 }
 
 func checkMovement(site clinic.Site, label Label, now int64) (clinic.Check, error) {

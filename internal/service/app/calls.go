@@ -26,8 +26,6 @@ func (a *App) Call(method string, argument []byte) ([]byte, error) {
 		return call(argument, checked(a, (*check).draft))
 	case "checkUnit":
 		return call(argument, checked(a, (*check).label))
-	case "donation":
-		return call(argument, checked(a, (*check).number))
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

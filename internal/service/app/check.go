@@ -92,9 +92,6 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []string) {
 	engine := c.host.Status()
 	var partial, unheard bool
 	for _, entity := range who.Chains {
-		if entity.Key == "" {
-			continue
-		}
 		standing, named := c.judge(entity, engine)
 		lacks := c.partial(entity, named) || slices.ContainsFunc(c.files().History(entity), isMissingAllergy)
 		if lacks || standing == checking || !named && c.mayHavePast(entity, engine) {

@@ -146,9 +146,10 @@ func TestAPhoneThatNeverMetAUnitAsksTheServerOrSaysThatItCannotTell(t *testing.T
 			if got := a.unitWarnings(receiving); !strings.Contains(got, want) {
 				t.Errorf("online: %v; receiving it draws %q", online, got)
 			}
-			found := ask[Donation](a, "donation", fmt.Sprintf(`"%sH"`, donation))
-			if online != (len(found.Units) == 1) || online != (found.Lacks == "") {
-				t.Errorf("online: %v; its number finds %+v", online, found)
+			lacks := a.unitWarnings(`"code":""`)
+			found := ask[Found](a, "find", fmt.Sprintf(`"%sH"`, donation)).Units
+			if online != (len(found) == 1) || online != (lacks == "") {
+				t.Errorf("online: %v; its number finds %+v, and %q", online, found, lacks)
 			}
 			other := `{"number":"WBB-014","receiving":true}`
 			if got := ask[clinic.Check](a, "checkUnit", other).Warnings; online != (len(got) == 0) {

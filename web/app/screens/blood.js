@@ -64,9 +64,14 @@ function lookUpScreen() {
   });
   const input = /** @type {HTMLInputElement} */ (field.querySelector("input"));
   async function search() {
+    const { warnings } = await call("checkUnit", { number: input.value, code: "" }); // which asks the server, if need be
     const { units } = await call("find", input.value);
-    if (units.length === 0) await call("checkUnit", { number: input.value, code: "" }); // which says what is wrong with it
-    fill(results, units.map(unitRow), units.length === 0 && empty("This phone knows no unit with that number."));
+    fill(
+      results,
+      warnings.map((warning) => h("p", { class: "lacks caution" }, warning)),
+      units.map(unitRow),
+      units.length === 0 && empty("This phone knows no unit with that number."),
+    );
   }
   const lookUp = () => search().catch((error) => fill(results, h("p", { class: "problem" }, reason(error))));
   /** @param {Event} event */
