@@ -99,7 +99,9 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 		s.directory.opened.Arrived(kept.Item, s.clock.Wall())
 	}
 	s.clock.Reached(kept.Item.Time)
-	s.upkeep.compactor.Consider(kept.Item.Span.Page())
+	if kept.Absorbing { // or a page that sealing cannot improve would be sealed for ever
+		s.upkeep.compactor.Consider(kept.Item.Span.Page())
+	}
 	return kept.Added, nil
 }
 

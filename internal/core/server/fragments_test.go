@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
+	"lifeboat/internal/model/event"
 )
 
 func TestAPageThatLackedItsPhotosIsCodedOnceTheyCome(t *testing.T) {
@@ -60,4 +61,33 @@ func TestAPhotoThatIsInNoPageIsStillNamed(t *testing.T) {
 	if !slices.ContainsFunc(runstore.Open(s.store).Items(), func(it runstore.Item) bool { return it.Parts.Has(run.Apart) }) {
 		t.Error("nothing says that the missing body is a large one, so its chart is held back")
 	}
+}
+
+func TestAPageThatSealingCannotImproveIsLeftAlone(t *testing.T) {
+	s := sharingSite(t, 4, 0)
+	s.cfg.PageSize = 512
+	s.closePage()
+	s.write(1)
+	s.run(time.Second)
+	s.photograph(2*run.MaxApart + 1) // the second 64 are in no part
+	s.write(2)
+	s.run(time.Second)
+	var scrap []event.Entry
+	check(t, s.server.Snapshot().History(func(e *event.Entry) error {
+		if seq := e.Position.Seq; seq > 2*run.MaxApart && seq <= 2*run.MaxApart+3 {
+			scrap = append(scrap, *e)
+		}
+		return nil
+	}))
+	signer := run.Signer{Term: s.server.Term(), Secret: s.cfg.Identity.Secret, HoldsApart: true}
+	s.closePage()
+	_, _, err := runstore.Open(s.store).Add(signer.Seal(scrap, run.Page, 0).Only(run.Whole)) // as an earlier rebuild may have left it
+	check(t, err)
+	jobs := 0
+	s.afterJob = func() {
+		if jobs++; jobs > 100 {
+			t.Fatal("the page is sealed again and again")
+		}
+	}
+	s.closePage()
 }
