@@ -29,6 +29,7 @@ const (
 	AlertDeath     = "death"
 	AlertAllergy   = "allergy"
 	AlertDuplicate = "duplicate"
+	AlertStay      = "stay"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

@@ -3,6 +3,7 @@ package clinic
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/model/event"
 )
@@ -29,7 +30,8 @@ func (r *Record) Allergy() Allergy {
 var allergyFields = []string{"allergies", "allergy"}
 
 // noAllergy has the ways of filling in such a field for a patient who has none, as Fold gives them.
-var noAllergy = []string{"", "-", "no", "none", "nil", "false", "nka", "nkda", "none known", "no known allergies", "unknown", "n/a"}
+var noAllergy = []string{"", "-", "no", "none", "nil", "false", "nka", "nkda", "none known", "no known allergies", "unknown", "n/a",
+	"nk", "no known allergy", "no known drug allergy", "no known drug allergies"}
 
 // Allergies gives those that a record states: an allergy's own, or the ones that a registration lists.
 func (r *Record) Allergies() (found []Allergy) {
@@ -42,7 +44,7 @@ func (r *Record) Allergies() (found []Allergy) {
 		for _, field := range allergyFields {
 			for _, item := range r.get(field).Array() {
 				substance := cmp.Or(text(item), text(item.Get("substance")), asWritten(item))
-				if !slices.Contains(noAllergy, Fold(substance)) {
+				if !slices.Contains(noAllergy, strings.TrimSuffix(Fold(substance), ".")) {
 					found = append(found, Allergy{ID: r.ID, Substance: substance})
 				}
 			}

@@ -11,13 +11,18 @@ const OutcomeDied = "died"
 
 // The words for a death, and for where the dead are taken, as Fold gives them.
 var (
-	deathWords    = []string{OutcomeDied, "dead", "death", "deceased", "expired", "decede", "decedee", "deces", "fallecido", "fallecida", "muerto", "muerta"}
+	deathWords = []string{OutcomeDied, "dead", "death", "deceased", "expired", "decede", "decedee", "deces", "fallecido", "fallecida", "muerto", "muerta",
+		"mort", "morte", "doa", Fold("متوفى"), Fold("متوفاة"), Fold("وفاة")}
 	mortuaryWords = []string{"mortuar", "morgue", "مشرح"}
 )
 
 // Died reports whether the record is of a death. Only correcting it undoes that.
 func (r *Record) Died() bool {
-	return r.Kind == KindDischarge && slices.Contains(deathWords, Fold(r.Field("outcome")))
+	if r.Kind != KindDischarge {
+		return false
+	}
+	first, _, _ := strings.Cut(Fold(r.Field("outcome")), " ")
+	return slices.Contains(deathWords, strings.TrimRight(first, ".,:;"))
 }
 
 // Outcome is how a discharge says that a stay ended.

@@ -97,13 +97,16 @@ func unfinished(r *Record) string {
 	return ""
 }
 
+// Procedure is what an operation was, in the app's field or in FHIR's.
+func (r *Record) Procedure() string { return cmp.Or(r.Field("procedure"), conceptText(r.get("code"))) }
+
 func describeSurgery(r *Record) string {
 	title := "Surgery"
 	if r.Field("addendum_to") != "" {
 		title = "Surgery addendum"
 	}
 	return joined(": ", title, joined("; ",
-		joined(" ", r.Field("procedure"), bracketed(r.Field("side")), bracketed(unfinished(r))),
+		joined(" ", r.Procedure(), bracketed(r.Field("side")), bracketed(unfinished(r))),
 		labelled("for", r.Field("indication")),
 		r.period(),
 		labelled("findings:", r.Field("findings")),

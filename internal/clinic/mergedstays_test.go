@@ -83,3 +83,63 @@ func TestAnOutsideOrderIsWeighedAgainstAnOutsideAllergy(t *testing.T) {
 	s.Write(0, "P", "drug_order", `{"drug":"amoxicillin","every_h":8}`)
 	equal(t, "alerts", alertKinds(patient(t, s, "P")), []string{"allergy"})
 }
+
+func TestRegisteringInADisputeEndsNoOrder(t *testing.T) {
+	s := admitted()
+	s.Offline(2)
+	s.Write(1, "P", "move", `{"ward":"2"}`)
+	s.Write(2, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(3, "P", "register", `{"ward":"2","admit":true}`)
+	equal(t, "care", careNow(patient(t, s, "P")), firstStaysCare)
+}
+
+func TestALaterMergeWithAnOpenChartDoesNotUndoAReturn(t *testing.T) {
+	s := admitted()
+	s.Write(1, "U", "register", `{"name":"Omar"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "move", `{"ward":"1"}`)
+	s.Write(1, "U P", "merge", `{"into":"P"}`)
+	equal(t, "care", careNow(patient(t, s, "P")), noCareYet)
+}
+
+func TestAMoveThatEndedOrdersIsRaised(t *testing.T) {
+	for kind, want := range map[string][]string{"move": {"stay"}, "register": nil} {
+		s := admitted()
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Write(1, "P", kind, `{"ward":"1","admit":true}`)
+		equal(t, kind, alertKinds(patient(t, s, "P")), want)
+	}
+}
+
+func TestAStayThatAMissingMoveMayHaveBegunIsNotKnownEarly(t *testing.T) {
+	for kind, known := range map[string]bool{"move": false, "register": true} {
+		s := admitted()
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(day)
+		since := s.Now.UnixMilli()
+		s.Write(1, "P", kind, `{"ward":"1","admit":true}`)
+		p := patient(t, s, "P")
+		equal(t, kind, []bool{p.StayKnownSince(since), p.StayKnownSince(0)}, []bool{known, true})
+	}
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "triage", `{"category":"red"}`)
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "register", `{"ward":"2"}`)
+	equal(t, "with care in between", patient(t, s, "P").StayKnownSince(s.Now.UnixMilli()), false)
+}
+
+func TestADeathAndALackOfAllergiesAreReadInOtherWords(t *testing.T) {
+	for _, outcome := range []string{"Dead on arrival", "died in theatre", "mort", "متوفى"} {
+		s := admitted()
+		s.Write(0, "P", "discharge", `{"outcome":%q}`, outcome)
+		s.Write(0, "P", "move", `{"ward":"Mortuary"}`)
+		equal(t, outcome, patient(t, s, "P").Discharged, "died")
+	}
+	s := clinictest.New()
+	s.Write(0, "P", "register", `{"allergies":["NKDA.","None.","NK","No known drug allergy"]}`)
+	s.Write(0, "P", "surgery", `{"resourceType":"Procedure","code":{"text":"laparotomy"}}`)
+	p := patient(t, s, "P")
+	equal(t, "allergies", len(p.Allergies), 0)
+	mentions(t, "an operation's code", []string{p.Timeline[1].Describe()}, "laparotomy")
+}

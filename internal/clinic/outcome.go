@@ -3,7 +3,7 @@ package clinic
 import "lifeboat/internal/model/event"
 
 // OutcomeKinds are the records that an Outcome rests on.
-var OutcomeKinds = append([]string{KindMove, KindDischarge, KindOrder, KindDose}, AmendingKinds...)
+var OutcomeKinds = append([]string{KindMove, KindDischarge, KindOrder, KindDose, KindAllergy}, AmendingKinds...)
 
 // An Outcome is what became of the patients, the orders and the blood on the charts that are folded together.
 type Outcome struct {
@@ -11,9 +11,11 @@ type Outcome struct {
 	// Patients has, under each key, only who the patient is, where they are, and whether they have left.
 	Patients map[string]Summary
 	// Stays has each patient's, under the key that they keep.
-	Stays  map[string][]Stay
-	Units  map[string]*Unit
-	Orders []Order // struck ones too, as they were written
+	Stays map[string][]Stay
+	// InDoubt has, under the same key, the allergies that are on another's chart and may be theirs.
+	InDoubt map[string][]Allergy
+	Units   map[string]*Unit
+	Orders  []Order // struck ones too, as they were written
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
 }
@@ -52,10 +54,12 @@ func (o *Outcome) addFamily(s Site, f *family) {
 	}
 	o.Patients = map[string]Summary{}
 	o.Stays = map[string][]Stay{}
+	o.InDoubt = map[string][]Allergy{}
 	for _, entity := range f.chains {
 		o.Patients[entity.Key] = stays[f.wearer(entity.Key)].under(entity.Key)
 		if o.Patients[entity.Key].MergedInto == "" {
 			o.Stays[entity.Key] = f.wearer(entity.Key).stays()
+			o.InDoubt[entity.Key] = f.wearer(entity.Key).allergiesInDoubt()
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Patient struct {
 	ReportItems []string `json:"report_items,omitempty"`
 	// Courses are the doses that were given, by drug.
 	Courses []Course `json:"-"`
+
+	movesMatterFrom int64
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -44,6 +46,7 @@ func (s Site) Patient(key string) (*Patient, error) {
 		Timeline:     who.history,
 		ReportItems:  who.reportItems(),
 	}
+	p.movesMatterFrom = who.movesMatterFrom()
 	vitals := who.passage().inCareOrder(who.ofThisStay(who.of(KindVitals)))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {

@@ -28,7 +28,7 @@ type passage struct {
 	changes history
 	death   *Record
 	returns []comeback
-	// resumed are the moves that settled a dispute over a discharge, and so begin no stay.
+	// resumed are the moves and registrations that settled a dispute over a discharge, and so begin no stay.
 	resumed map[*Record]bool
 	// doubtful are the discharges that may be of an earlier stay than the one that their authors saw.
 	doubtful history
@@ -58,7 +58,7 @@ func (w *passage) follow(records history) {
 	for _, r := range w.ordered {
 		inCare, known := bands.inCare[r.band()]
 		arrives := r.arrives(!known)
-		othersOpen := len(bands.open) > 0
+		stillHere := slices.ContainsFunc(tail(bands.open, leastReach), func(arrival *Record) bool { return w.isAbout(r, arrival.band()) })
 		bands.follow(w.knowledge, r, arrives)
 		last := w.changes.last()
 		// A wristband that was discharged comes back by itself, whatever has happened on one that its author did not know of.
@@ -73,7 +73,7 @@ func (w *passage) follow(records history) {
 		case r.Kind == KindDischarge:
 			endings = append(endings, r)
 		case w.death != nil || ending == nil || !r.comesAfter(ending) && !w.outdates(r, ending):
-		case r.Kind == KindMove && (othersOpen || w.inDispute(w.changes[first:])):
+		case stillHere || w.inDispute(w.changes[first:]):
 			w.resumed[r] = true
 			endings = nil
 		default:
@@ -150,6 +150,17 @@ func (p person) stays() (stays []Stay) {
 		stays[len(stays)-1].Discharge = w.death
 	}
 	return stays
+}
+
+// endedByMove raises the orders that ended when a move began the present stay. It may only have been meant to undo the discharge.
+func (in *inbox) endedByMove(w *passage, drugs *drugChart) {
+	for i, r := range drugs.records {
+		if back := w.lastReturn(r.band()); back != nil && back.arrival.Kind == KindMove && drugs.orders[i].Lapsed {
+			in.raise(AlertStay, "A move after a discharge began a new stay, without the last one's orders. If they never left, correct the discharge",
+				history{back.discharge, back.arrival}, (*Record).Describe)
+			return
+		}
+	}
 }
 
 // ofThisStay leaves out the records of stays that another has followed.

@@ -149,6 +149,9 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	if sum.Discharged == "" || len(sum.Rivals) > 0 && p.mayBeSeveral() {
 		sum.Due = drugs.due()
 	}
+	if sum.Discharged == "" {
+		in.endedByMove(p.passage(), drugs)
+	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))
 	in.lateArrivals(k, p.history)

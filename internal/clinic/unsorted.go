@@ -124,8 +124,9 @@ func (d doubt) unsorted() history {
 }
 
 // allergies has the patient's own, and those on another chart that may be theirs.
-func (p person) allergies() []Allergy {
-	all := p.history.allergies()
+func (p person) allergies() []Allergy { return append(p.history.allergies(), p.allergiesInDoubt()...) }
+
+func (p person) allergiesInDoubt() (all []Allergy) {
 	for _, d := range p.doubts() {
 		if d.holder.survivor != p.survivor {
 			all = append(all, d.records.allergies()...)

@@ -46,8 +46,8 @@ func (s *Server) ImportInNewTerm() error {
 // ImportWards records the wards of a former site's phones, since a patient whose records name none is in their author's.
 func (s *Server) ImportWards(wards []roster.Assignment) error {
 	wards = slices.DeleteFunc(slices.Clone(wards), func(a roster.Assignment) bool {
-		author := s.roster.Author(a.Line)
-		return author.Line != 0 || author.FirstWard != ""
+		ward, imported := s.roster.FormerWards()[a.Line]
+		return s.roster.Author(a.Line).Line != 0 || imported && (ward != "" || a.Ward == "")
 	})
 	switch {
 	case len(wards) == 0:

@@ -15,6 +15,7 @@ type state struct {
 	byName     map[string]int
 	clones     []Clone
 	former     map[event.PhoneID]string // the wards of imported events' authors
+	later      map[event.PhoneID]bool   // those of them that the first import did not have
 	addresses  []string
 	standbys   []Standby
 	servers    []Sighting

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -19,15 +20,24 @@ func Wards(members iter.Seq[Member]) (wards []string) {
 	return wards
 }
 
-// noteFormer makes a new map, since snapshots keep the old one.
+// noteFormer makes new maps, since snapshots keep the old ones.
 func (r *Roster) noteFormer(wards []Assignment) {
 	former := map[event.PhoneID]string{}
-	for _, a := range wards {
-		former[a.Line] = a.Ward
-	}
+	later := map[event.PhoneID]bool{}
 	maps.Copy(former, r.former)
+	maps.Copy(later, r.later)
+	for _, a := range wards {
+		if _, known := r.former[a.Line]; !known && len(r.former) > 0 {
+			later[a.Line] = true
+		}
+		former[a.Line] = cmp.Or(former[a.Line], a.Ward)
+	}
 	r.former = former
+	r.later = later
 }
+
+// ImportedLater is the other sites' phones that the first import did not have. It is not to be changed.
+func (r *Roster) ImportedLater() map[event.PhoneID]bool { return r.later }
 
 // FormerWards gives the wards of other sites' phones, whose events have been imported. It is not to be changed.
 func (r *Roster) FormerWards() map[event.PhoneID]string { return r.former }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
@@ -42,6 +43,11 @@ func (c *chart) inUse() bool {
 	return c.Records > 0 && (c.Patient != nil && c.Patient.Discharged == "" || c.Unit != nil && c.Unit.InStock())
 }
 
+// stayKnownSince is false if moves from before a time could change what is current on a patient's chart.
+func (c *chart) stayKnownSince(since time.Time) bool {
+	return c.Patient == nil || since.IsZero() || c.Patient.StayKnownSince(since.UnixMilli())
+}
+
 // narrow limits an early chart, and the doubt about it, to what it rests on.
 func (c *chart) narrow(doubt clinic.Doubt) clinic.Doubt {
 	doubt.Gaps = c.Early.WrittenOff
@@ -59,7 +65,7 @@ func (c *chart) narrow(doubt clinic.Doubt) clinic.Doubt {
 
 // hurry has the server fetch first what a chart lacks. Its essentials come first, since they say whether it is in use.
 func (a *api) hurry(ctx context.Context, c *chart, read reading) error {
-	whole := c.Records > 0 && !c.inUse()
+	whole := c.Records > 0 && (!c.inUse() || !c.stayKnownSince(time.Now()))
 	return a.peek(ctx, func(s *server.Server) {
 		for entity, part := range read {
 			if part.Standing.Unsettled() && (whole || !part.Spared) && clinic.TypeOf(entity) == clinic.TypeOf(c.Entity) {

@@ -54,3 +54,19 @@ func TestAnAllergyThatAnotherServersDoseMissedIsStillLateAfterAnImport(t *testin
 	)
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"patient.alerts.0.kind": "late"})
 }
+
+func TestASecondSiteThatWasImportedIsNotTakenForTheFirst(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	on := func(key string, phone, seq int) string {
+		return strings.Replace(formerLine(phone, phone, seq, "register", `{}`, ""), "P-1", key, 1)
+	}
+	s.importLines(on("P-2", 7, 1))
+	s.importLines(on("P-1", 8, 1))
+	export := on("P-1", 8, 1) + on("P-2", 8, 2)
+	survey := must(rescue.SurveyOf(strings.NewReader(export)))
+	if _, err := rescue.Import(t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute); err == nil {
+		t.Error("two sites' patients P-2 are now one")
+	}
+	s.importLines(on("P-2", 7, 2)) // a late phone of the first
+}

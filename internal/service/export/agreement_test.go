@@ -134,7 +134,10 @@ func (d drawn) checkFHIR() {
 				allergies = append(allergies, r.ID.String())
 			}
 		}
-		d.same(key+"'s allergies", ids("AllergyIntolerance", "patient.display", key, "clinicalStatus.coding.0.code", "active"), allergies)
+		inDoubt := ids("AllergyIntolerance", "patient.display", key, "verificationStatus.coding.0.code", "unconfirmed")
+		active := ids("AllergyIntolerance", "patient.display", key, "clinicalStatus.coding.0.code", "active")
+		d.same(key+"'s allergies", fmt.Sprint(slices.DeleteFunc(active, func(id string) bool { return slices.Contains(inDoubt, id) })), fmt.Sprint(allergies))
+		d.same(key+"'s allergies, with those in doubt", len(allergies)+len(inDoubt), len(p.Allergies))
 	}
 }
 

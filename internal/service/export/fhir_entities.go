@@ -34,11 +34,26 @@ func (m entityMapper) fold(site clinic.Site, entity event.Entity) (*notes, error
 		if p, ok := folded.Patients[chain.Key]; ok {
 			n.heads = append(n.heads, patient(p, replacedBy(folded, p.Key)))
 			n.heads = append(n.heads, encounters(p, folded.Stays[chain.Key])...)
+			n.heads = append(n.heads, allergiesInDoubt(p.Key, folded.InDoubt[chain.Key])...)
 		} else if unit := folded.Units[chain.Key]; unit.SameAs == "" { // a slip for another label would count the bag twice
 			n.heads = append(n.heads, product(unit, m.now))
 		}
 	}
 	return n, nil
+}
+
+// allergiesInDoubt gives a patient those that are recorded on another's chart, until staff have sorted the two.
+func allergiesInDoubt(key string, allergies []clinic.Allergy) (all []object) {
+	for i, a := range allergies {
+		all = append(all, resource("AllergyIntolerance", keyID(key)+"-"+strconv.Itoa(i+1), object{
+			{"patient", reference("Patient", key)},
+			{"note", list{concept("It is recorded on another patient's chart, as " + a.ID.String() + ", and may be this one's.")}},
+			{"code", concept(a.Substance)},
+			{"clinicalStatus", coded(hl7+"allergyintolerance-clinical", "active")},
+			{"verificationStatus", coded(hl7+"allergyintolerance-verification", "unconfirmed")},
+		}))
+	}
+	return all
 }
 
 // replacedBy gives the other wristbands, and the other spellings, that a key stands for.

@@ -119,7 +119,7 @@ func procedure(r *clinic.Record, chart *notes, unit any) object {
 	}
 	return resource("Procedure", r.ID.String(), object{
 		status(r, statusAmong(r, statusAmong(r, "completed", unfinished...), "preparation", "not-done")), chart.subject(r), note(r), performed,
-		{"code", concept(cmp.Or(r.Field("procedure"), r.Kind))},
+		{"code", concept(cmp.Or(r.Procedure(), r.Kind))},
 		{"reasonCode", list{concept(r.Field("indication"))}},
 		{"bodySite", list{concept(r.Field("side"))}},
 		{"extension", when(unit != nil, list{object{{"url", ownSystem + "blood-product"}, {"valueReference", unit}}})},

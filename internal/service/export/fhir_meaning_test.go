@@ -116,3 +116,13 @@ func TestFHIRHasTheSexAndTheDeathThatTheReportCounts(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"Died"}`)
 	inFHIR(t, s, "Patient", "[gender,deceasedBoolean]", `[["female",true]]`)
 }
+
+func TestFHIRHasAnAllergyInDoubtOnBothPatients(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P-1", "register", `{"name":"Al"}`)
+	s.Write(1, "P-2", "register", `{"name":"Bo"}`)
+	merge := s.Write(1, "P-2 P-1", "merge", `{"into":"P-1"}`)
+	s.Write(1, "P-1", "allergy", `{"substance":"penicillin"}`)
+	s.Write(1, "P-2 P-1", "correction", `{"target":%q}`, merge)
+	inFHIR(t, s, "AllergyIntolerance", "[patient.display,code.text]", `[["P-2","penicillin"],["P-1","penicillin"]]`)
+}

@@ -10,6 +10,8 @@ import (
 )
 
 var (
+	// example ends a heading with a hint of what to write.
+	example          = regexp.MustCompile(`(?i)\b(e\.? ?g\b|for example|such as|p\. ?ex\b|p\. ?ej\b|por ejemplo|par ex).*`)
 	allergyHeading   = regexp.MustCompile(`all?erg|حساسيه`)
 	noAllergyHeading = regexp.MustCompile(`^(no[nt]?|sans|sin|sem)(known|all?erg)|^nodrug|all?erg[a-z]*free(yn|yesno)?$`)
 )
@@ -33,7 +35,7 @@ func readAllergy(heading, cell string) (meaning, value string) {
 	answer := strings.Trim(clinic.Fold(cell), " .")
 	no := slices.Contains(noWords, answer) || !namesAnAllergy(cell)
 	yes := slices.Contains(yesWords, answer)
-	named := slices.DeleteFunc(strings.FieldsFunc(heading, isNoLetter), func(word string) bool {
+	named := slices.DeleteFunc(strings.FieldsFunc(example.ReplaceAllString(heading, ""), isNoLetter), func(word string) bool {
 		return allergyHeading.MatchString(clinic.Fold(word)) || slices.Contains(anyAllergy, clinic.Fold(word))
 	})
 	whole := strings.ReplaceAll(heading, ";", ",") + ": " + cell

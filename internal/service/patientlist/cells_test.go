@@ -24,13 +24,15 @@ func readAs(t *testing.T, lists map[string]string) {
 
 func TestAnAllergysHeadingKeepsItsMeaning(t *testing.T) {
 	readAs(t, map[string]string{
-		"ID,Penicillin allergy,Allergic to latex?\n1,Yes,No\n2,n,x":  "1 allergies=Penicillin note=Allergic to latex?: No\n2 allergies=latex note=Penicillin allergy: n",
-		"ID,Allergy (Y/N)\n1,N\n2,Y\n3,No":                           "1 allergies=none\n2 allergies=not named (Allergy (Y/N): Y)\n3 allergies=No",
-		"ID;Allergie à la pénicilline\n1;oui":                        "1 allergies=pénicilline",
-		"ID,Penicillin allergy\n1,rash\n2,NKDA":                      "1 allergies=Penicillin allergy: rash\n2 note=Penicillin allergy: NKDA",
-		"ID,Allergies,Allergy reaction\n1,sulfa,rash":                "1 allergies=sulfa; Allergy reaction: rash",
-		"ID,Allergies (free text),Non-drug allergies\n1,sulfa,latex": "1 allergies=sulfa; latex",
-		"ID,Allergy-free,Non-allergic\n1,yes,yes":                    "1 note=Allergy-free: yes; Non-allergic: yes",
+		"ID,Penicillin allergy,Allergic to latex?\n1,Yes,No\n2,n,x":          "1 allergies=Penicillin note=Allergic to latex?: No\n2 allergies=latex note=Penicillin allergy: n",
+		"ID,Allergy (Y/N)\n1,N\n2,Y\n3,No":                                   "1 allergies=none\n2 allergies=not named (Allergy (Y/N): Y)\n3 allergies=No",
+		"ID;Allergie à la pénicilline\n1;oui":                                "1 allergies=pénicilline",
+		"ID,Penicillin allergy\n1,rash\n2,NKDA":                              "1 allergies=Penicillin allergy: rash\n2 note=Penicillin allergy: NKDA",
+		"ID,Allergies,Allergy reaction\n1,sulfa,rash":                        "1 allergies=sulfa; Allergy reaction: rash",
+		"ID,Allergies (free text),Non-drug allergies\n1,sulfa,latex":         "1 allergies=sulfa; latex",
+		"ID,Allergies (e.g. penicillin)\n1,latex":                            "1 allergies=latex",
+		"ID,Date discharged,Status\n1,2026-01-05,\n2,,Died 05/01\n3,,in bed": "line 2: …\nline 3: …\n3 note=Status: in bed",
+		"ID,Allergy-free,Non-allergic\n1,yes,yes":                            "1 note=Allergy-free: yes; Non-allergic: yes",
 	})
 }
 

@@ -45,7 +45,7 @@ var meanings = []struct{ meaning, headings string }{
 	{"ward", "ward wardno wardname unit department service salle sala القسم"},
 	{"bed", "bed bedno bednumber lit cama السرير"},
 	{arrived, "arrived arrival arrivaldate dateofarrival admitted admission admissiondate dateofadmission"},
-	{outcome, "outcome discharged dischargedate dateofdischarge disposition died dead deceased death dateofdeath deathdate " +
+	{outcome, "outcome discharged datedischarged datedied dischargedate dateofdischarge disposition died dead deceased death dateofdeath deathdate " +
 		"deces decede fallecido"},
 	{note, "note notes comment comments remarks"},
 }

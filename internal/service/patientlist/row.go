@@ -106,7 +106,7 @@ func (r rowReader) readCell(column Column, cell string) (meaning, value string, 
 	switch {
 	case len(cell) > longestCell:
 		return meaning, "", fmt.Errorf("it is longer than %d bytes", longestCell)
-	case meaning == "" && statusHeading.MatchString(clinic.Fold(column.Heading)) && hasLeft.MatchString(clinic.Fold(cell)) && !strings.Contains(cell, " "):
+	case meaning == "" && statusHeading.MatchString(clinic.Fold(column.Heading)) && plainlyLeft(clinic.Fold(cell)):
 		return meaning, "", checkInCare(cell)
 	case meaning == "" && column.Heading != "":
 		return note, column.Heading + ": " + cell, nil
@@ -203,6 +203,12 @@ func checkInCare(cell string) error {
 		return fmt.Errorf("%q says that this patient has left, and only patients in care are brought in", cell)
 	}
 	return fmt.Errorf("%q is not understood; leave it empty for a patient who is in care", cell)
+}
+
+// plainlyLeft is hasLeft for a column that may say anything, such as "left leg" or "referred by the clinic".
+func plainlyLeft(said string) bool {
+	first, _, more := strings.Cut(said, " ")
+	return hasLeft.MatchString(said) && (!more || slices.Contains([]string{"died", "dead", "deceased", "discharged", "absconded"}, first))
 }
 
 // add joins a value to what earlier columns have given the same meaning.

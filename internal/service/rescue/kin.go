@@ -24,7 +24,7 @@ type Survey struct {
 	Events    int
 	ForReview int // of those
 	Authors   []event.PhoneID
-	Wards     []roster.Assignment // of those that had one
+	Wards     []roster.Assignment // of each, or empty
 	// Wristbands are by clinic.KeyOf. They go under the name that 0.5.0 has for another form, so that a server or a
 	// command of that release refuses the survey, where it would otherwise see no patients to check.
 	Wristbands map[string]*Wristband `json:"Patients"`
@@ -60,9 +60,7 @@ func SurveyOf(export io.Reader) (Survey, error) {
 		if !authors[line.ID.Phone] {
 			authors[line.ID.Phone] = true
 			survey.Authors = append(survey.Authors, line.ID.Phone)
-			if line.Ward != "" {
-				survey.Wards = append(survey.Wards, roster.Assignment{Line: line.ID.Phone, Ward: line.Ward})
-			}
+			survey.Wards = append(survey.Wards, roster.Assignment{Line: line.ID.Phone, Ward: line.Ward})
 		}
 		for _, entity := range line.Entities {
 			if clinic.TypeOf(entity) == clinic.PatientType {
@@ -94,12 +92,14 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	var foreign []*Wristband
 	var snapshot *server.Snapshot
 	var founded int64
+	var later map[event.PhoneID]bool
 	own := map[event.PhoneID]bool{}
 	here := map[string]bool{}
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
 		err := im.site.Do(ctx, func(s *server.Server) {
 			snapshot = s.Snapshot()
 			founded = s.Founded()
+			later = s.Roster().ImportedLater()
 			for _, m := range s.Roster().Members() {
 				own[m.Phone] = true
 			}
@@ -120,7 +120,7 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 			return errors.New("nothing was imported: wait for the rebuild to end, so that this site's own patients are known")
 		}
 	}
-	former, err := formerPhones(snapshot, own, founded)
+	former, err := formerPhones(snapshot, own, later, founded)
 	if err != nil {
 		return err
 	}
@@ -173,11 +173,11 @@ func refuseShared(foreign []*Wristband, here map[string]bool, standing server.St
 var errOwnRecord = errors.New("the site's own records begin here")
 
 // formerPhones is the phones of the site that this one was moved from: the authors of what its history begins with,
-// up to the first record that was made here.
-func formerPhones(snapshot *server.Snapshot, own map[event.PhoneID]bool, founded int64) (map[event.PhoneID]bool, error) {
+// up to the first record that was made here, or that a later import's phone wrote.
+func formerPhones(snapshot *server.Snapshot, own, later map[event.PhoneID]bool, founded int64) (map[event.PhoneID]bool, error) {
 	former := map[event.PhoneID]bool{}
 	err := snapshot.History(func(e *event.Entry) error {
-		if own[e.ID.Phone] || e.ID.Phone == 0 && e.Time >= founded*1000 {
+		if own[e.ID.Phone] || later[e.ID.Phone] || e.ID.Phone == 0 && e.Time >= founded*1000 {
 			return errOwnRecord
 		}
 		former[e.ID.Phone] = true
