@@ -27,7 +27,10 @@ var Common = http.FileServerFS(embedded)
 // The files that are not served as they are.
 const (
 	modulePath        = "/app/built/lifeboat.wasm" // kept compressed, with .br after its name
-	serviceWorkerPath = "/sw.js"                   // at the root, so that it may control the root
+	serviceWorkerPath = "/service-worker.js"       // at the root, so that it may control the root
+	// earlierWorkerPath is where apps up to 0.5.0 look for a new worker. Later ones must not: a browser runs whatever it
+	// finds there, and the worker of 0.3.0 replaces any release with its own.
+	earlierWorkerPath = "/sw.js"
 )
 
 // moduleHashFile has the SHA-256 of the module as a browser gets it, once it is decompressed.
@@ -91,6 +94,7 @@ func readRelease(folder fs.FS, name string) (*release, error) {
 	worker := r.files[serviceWorkerPath]
 	worker.data = fmt.Appendf(nil, "const release = %s;\n%s", list, worker.data)
 	r.files[serviceWorkerPath] = worker
+	r.files[earlierWorkerPath] = worker
 	return r, err
 }
 

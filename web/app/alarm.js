@@ -1,8 +1,10 @@
 // Keeps the screen awake while the server needs this phone. In always-on mode, for a plugged-in device, it is always
 // awake, and an alarm sounds when the server goes silent.
 import { fill, h } from "../common/dom.js";
+import { call } from "./engine.js";
 import { part } from "./parts.js";
 import { settings } from "./settings.js";
+import { askAbout } from "./sites.js";
 /** @import { Status } from "./types.js" */
 
 const patienceMs = 20_000; // longer than a restart, or a spare's takeover
@@ -18,7 +20,9 @@ let askedForWakeLock = 0;
 let heard = performance.now();
 let beeped = 0;
 let silenced = false;
-let diskFull = false;
+let askedWhy = 0;
+/** Why the server has not been heard. @type {keyof typeof notices} */
+let cause = "silent";
 
 // A page may make sound only after a touch, and Safari wants one for the wake lock too. Entering the PIN is one.
 addEventListener("click", () => {
@@ -73,24 +77,31 @@ function warning(status) {
   return lines.length > 0 && h("p", { role: "status" }, `${lines.join(" ")} Tell whoever looks after the server.`);
 }
 
-const notice = () =>
-  h(
-    "div",
-    { role: "alert" },
-    h("strong", {}, diskFull ? "The server's disk is full, or has failed." : "The server has gone silent."),
-    h(
-      "p",
-      {},
-      diskFull ? "" : "Switch on the standby. ",
-      "Tell whoever looks after the server. Staff can keep working.",
-    ),
-    h("button", { onclick: () => (silenced = true) }, "Silence"),
-  );
+const tell = "Tell whoever looks after the server. Staff can keep working.";
+const notices = {
+  silent: ["The server has gone silent.", `Switch on the standby. ${tell}`],
+  diskFull: ["The server's disk is full, or has failed.", tell],
+  refused: ["This device cannot keep watch.", "The server is running, and turns it away. Take it to the operator."],
+};
 
-/** A server that cannot write takes no phones, and so seems dead. It still answers for its health. */
-async function askAfterDisk() {
-  const response = await fetch("/healthz", { signal: AbortSignal.timeout(beepEveryMs) }).catch(() => undefined);
-  diskFull = response?.status === 503;
+function notice() {
+  const [what, advice] = notices[cause];
+  const silence = h("button", { onclick: () => (silenced = true) }, "Silence");
+  return h("div", { role: "alert" }, h("strong", {}, what), h("p", {}, advice), silence);
+}
+
+/**
+ * A server that cannot write takes no phones, and so seems dead. It still answers for its health, wherever it is.
+ * @param {Status} status
+ */
+async function askWhy({ refused }) {
+  const servers = await call("servers");
+  const signal = AbortSignal.timeout(beepEveryMs);
+  const health = await Promise.all(servers.map((at) => fetch(`${at}/healthz`, { signal }).catch(() => undefined)));
+  if (health.some((response) => response?.status === 503)) return "diskFull";
+  const running = servers.filter((_, i) => health[i]?.ok);
+  // Another site's server refuses too.
+  return refused && (await askAbout(running).catch(() => undefined)) ? "refused" : "silent";
 }
 
 /** @param {Status} status */
@@ -98,13 +109,16 @@ export function watchServer(status) {
   const { alwaysOn } = settings();
   const now = performance.now();
   keepAwake(alwaysOn || (status.online && (status.rebuilding || status.waiting_for > 0 || status.retiring)));
-  if (status.online) [heard, silenced] = [now, false];
+  if (status.heard) [heard, silenced, cause] = [now, false, "silent"];
+  if (alwaysOn && !silenced && now - heard > patienceMs / 2 && now - askedWhy > beepEveryMs) {
+    askedWhy = now;
+    void askWhy(status).then((found) => (cause = found));
+  }
   const ringing = alwaysOn && !silenced && now - heard > patienceMs;
   const shown = ringing ? notice() : alwaysOn && warning(status);
   if ((shown ? shown.textContent : "") !== part("alarm").textContent) fill(part("alarm"), shown);
   if (ringing && now - beeped > beepEveryMs) {
     beeped = now;
     beep();
-    void askAfterDisk();
   }
 }

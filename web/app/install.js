@@ -11,6 +11,9 @@ const askEveryMs = { calm: 120_000, troubled: 15_000 };
 /** A worker that has not answered in this time has been ended by the browser. */
 const patienceMs = 330_000;
 
+/** No server of 0.3.0 has a file here. Its worker would replace any release with its own, if the browser found it. */
+const workerPath = "/service-worker.js";
+
 /** The release that this page is. @type {Release | undefined} */
 let running;
 /** @type {Kept | undefined} */
@@ -24,7 +27,7 @@ export class CutShort extends Error {}
 
 /** Resolves once the app can open with no server. It fails if the browser does not trust the site. */
 export async function install() {
-  const registration = await navigator.serviceWorker.register("/sw.js");
+  const registration = await navigator.serviceWorker.register(workerPath);
   const arriving = registration.active ? undefined : (registration.installing ?? registration.waiting);
   while (arriving && arriving.state !== "activated") {
     if (arriving.state === "redundant") throw new CutShort();
@@ -63,6 +66,13 @@ async function look() {
   lookedAt = performance.now();
 }
 
+/** Has the browser stop looking for workers where an earlier release registered its own. */
+async function moveWorker() {
+  const registration = await navigator.serviceWorker.getRegistration();
+  const newest = registration?.installing ?? registration?.waiting ?? registration?.active;
+  if (newest && new URL(newest.scriptURL).pathname !== workerPath) await navigator.serviceWorker.register(workerPath);
+}
+
 /** Learns the site's name from whichever server answers, and has its release fetched. */
 async function askServer() {
   const { statement, from } = await askAbout(await call("servers"));
@@ -93,7 +103,9 @@ export async function keepInstalled(status) {
   for (let asked = -Infinity, spread = 1; ; await rest(lookEveryMs.troubled)) {
     if (mood() === "troubled" || performance.now() - lookedAt >= lookEveryMs.calm) await look();
     if (performance.now() - asked < askEveryMs[mood()] * spread) continue;
-    await askServer().catch(() => {}); // there may be no server
+    await askServer()
+      .then(moveWorker)
+      .catch(() => {}); // there may be no server
     await look();
     asked = performance.now();
     spread = 1 + Math.random();

@@ -9,19 +9,24 @@ import { count } from "./words.js";
 const idleMs = 5 * 60_000;
 const unsaved = h("span");
 const cancelChange = button("Cancel", uncover, "primary");
-let touched = Date.now();
+/** The first can be set to anything, and the second may stand still while the phone sleeps. */
+const clocks = () => ({ wall: Date.now(), running: performance.now() });
+let touched = clocks();
 
-const idle = () => Date.now() - touched > idleMs;
+function idle() {
+  const { wall, running } = clocks();
+  return Math.max(Math.abs(wall - touched.wall), running - touched.running) > idleMs;
+}
 
 for (const name of ["pointerdown", "keydown"]) {
   // A touch that wakes a phone after a long rest does not count.
-  addEventListener(name, () => idle() || (touched = Date.now()), { capture: true });
+  addEventListener(name, () => idle() || (touched = clocks()), { capture: true });
 }
 
 /** Hides the app until the PIN is entered. */
 export async function lock() {
   await demandPin(unsaved);
-  touched = Date.now();
+  touched = clocks();
   uncover();
 }
 

@@ -46,6 +46,7 @@ const fail = (error) => halt("Lifeboat has stopped", `${reason(error)} What was 
 
 async function retire() {
   stopEngine();
+  cover("Erasing…", h("p", {}, "Keep this app open."));
   await eraseSite();
   halt(
     "This phone has retired",

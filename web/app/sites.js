@@ -1,6 +1,7 @@
 // The sites that this phone has joined. It works in one at a time. Each has a store of its own, which stays as it is
 // when the phone leaves, so a record can neither go to the wrong site nor be lost by the move.
 import { call } from "./engine.js";
+import { eraseDatabases } from "./erase.js";
 import { change, settings } from "./settings.js";
 /** @import { Site } from "./settings.js" */
 /** @import { Statement, Status } from "./types.js" */
@@ -108,9 +109,7 @@ export async function eraseSite() {
   const caches = (await indexedDB.databases())
     .map(({ name = "" }) => name)
     .filter((name) => name.startsWith(`${store}-charts`));
-  for (const name of [...caches, store]) {
-    await new Promise((onsuccess, onerror) => Object.assign(indexedDB.deleteDatabase(name), { onsuccess, onerror }));
-  }
+  await eraseDatabases([...caches, store]);
   change({ sites: Object.fromEntries(otherSites()), carer: "", carers: [], alwaysOn: false });
 }
 

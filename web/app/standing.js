@@ -50,6 +50,8 @@ function serverLine(status) {
   const screen = screenMaySleep() ? "Do not let the screen go dark." : "Its screen stays on meanwhile.";
   if (refused && !status.retiring)
     return "The server turns this phone away. Nothing written here reaches anyone. Take it to the operator.";
+  if (status.no_room)
+    return `This phone's storage is full. It can record nothing, and its charts get nothing new${as_of ? ` after ${when(as_of)}` : ""}. Use paper, and free some space.`;
   if (online) return need(status) && `${need(status)} Keep this app open. ${screen}`;
   if (performance.now() < graceMs) return false;
   const unsaved = `${count(local + sending, "record")} ${sending > 0 ? "may be " : ""}only on this phone.`;

@@ -12,6 +12,8 @@ export interface Status {
   name: string;
   ward: string;
   online: boolean;
+  heard: boolean;
+  no_room: boolean;
   refused: boolean;
   erased: boolean;
   rebuilding: boolean;

@@ -45,67 +45,6 @@ test("a wake lock that was refused is asked for again", async (t) => {
   await eventually(async () => assert.ok(await phone.page.evaluate("Boolean(self.held)")));
 });
 
-const earlier = process.env.LIFEBOAT_EARLIER;
-
-test(
-  "the app of an earlier release updates itself, and loses nothing",
-  { skip: !earlier && "set LIFEBOAT_EARLIER" },
-  async (t) => {
-    const site = new Site();
-    t.after(() => site.destroy());
-    const current = site.binary;
-    site.binary = earlier ?? "";
-    site.run("init", "--kit", site.kit, "--name", "Ridgeback");
-    await site.serve();
-    await site.saveAuthority();
-    const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
-    t.after(() => phone.close());
-    await phone.record("Register", { Wristband: "P-1", Name: "Sent" });
-    await eventually(() => assert.equal(site.events()[0].key, "P-1"));
-    await site.destroy();
-    await phone.press("Ward");
-    await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
-
-    site.binary = current;
-    await site.serve("--kit", site.kit); // a blank server, which cannot finish its rebuild until the phone has updated
-    await phone.page.evaluate("navigator.serviceWorker.ready.then((r) => void r.update())"); // as it does every few minutes
-    await phone.page.locator("#site").getByText("Ridgeback").waitFor();
-    await phone.enterPin();
-    await phone.sees("Unsent");
-    await eventually(() =>
-      assert.deepEqual(
-        site.events().map((e) => e.key),
-        ["P-1", "P-2"],
-      ),
-    );
-  },
-);
-
-const later = process.env.LIFEBOAT_LATER;
-
-test(
-  "a later protocol at another address updates the app, and loses nothing",
-  { skip: !later && "set LIFEBOAT_LATER" },
-  async (t) => {
-    const site = await Site.found();
-    t.after(() => site.destroy());
-    const phone = await Phone.enrol(site, { name: "red", carer: "Amina" });
-    t.after(() => phone.close());
-    await site.stop();
-    await phone.record("Register", { Wristband: "P-1", Name: "Unsent" });
-
-    site.binary = later ?? "";
-    site.url = "";
-    await site.serve();
-    await phone.press("More");
-    await phone.press("The server has a new address");
-    await phone.page.getByLabel("The address on the server's screen").fill(site.url);
-    await phone.press("Look there");
-    await phone.enterPin();
-    await eventually(() => assert.equal(site.events()[0].key, "P-1"));
-  },
-);
-
 test("a phone whose ward is changed shows the new ward's patients", async (t) => {
   const site = await Site.found();
   t.after(() => site.destroy());

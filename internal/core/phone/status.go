@@ -17,6 +17,7 @@ type Status struct {
 	Syncing    bool
 	Busy       bool // a transfer or a write is under way
 	Rebuilding bool // so the server last said
+	NoRoom     bool // the disk takes nothing more
 	Term       event.Term
 	// The outbox, by state.
 	Local, Stamped, SetAside int
@@ -33,6 +34,7 @@ func (p *Phone) Status() Status {
 		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
 		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.faults.lines),
 	}
+	s.NoRoom = p.durability.noRoom
 	if l := p.link; l != nil && l.welcomed {
 		s.Online = true
 		s.Syncing = l.syncing

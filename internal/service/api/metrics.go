@@ -99,6 +99,7 @@ func count(is bool) int {
 
 // healthy fails only for a fault of this machine. A spare, or a server that is waiting for phones, is healthy.
 func (a *api) healthy(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Access-Control-Allow-Origin", "*") // for the alarm of an app that was installed from another address
 	if a.host.Role().DiskError != "" {
 		return reply.Errorf(http.StatusServiceUnavailable, "the server cannot write to its disk")
 	}

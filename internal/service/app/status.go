@@ -20,6 +20,8 @@ type Status struct {
 	Name       string      `json:"name"`
 	Ward       string      `json:"ward"`
 	Online     bool        `json:"online"`
+	Heard      bool        `json:"heard"`   // the server is at work, though perhaps not for this phone
+	NoRoom     bool        `json:"no_room"` // the phone's storage takes nothing more
 	Refused    bool        `json:"refused"` // the server will have nothing to do with this phone
 	Erased     bool        `json:"erased"`  // the browser has deleted its records, and no other field is set
 	Rebuilding bool        `json:"rebuilding"`
@@ -57,6 +59,8 @@ func (a *App) status() Status {
 		Reading: a.pace.unread > farBehind, Version: a.version,
 	}
 	s.Site = hex.EncodeToString(engine.Site[:])
+	s.Heard = s.Online || engine.Online && (engine.NoRoom || engine.Self.Revoked)
+	s.NoRoom = engine.NoRoom
 	needs := a.host.Needs()
 	s.WaitingFor = needs.WaitingFor
 	s.Troubles = int(needs.Troubles)

@@ -5,12 +5,15 @@ package browser
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"strings"
 	"syscall/js"
 	"time"
 )
 
 // The layout of a database. Keys are hexadecimal. A small record is in records, and is read at opening with all the
-// others; a large one has only its length there, and is read from large when it is wanted. Owners has one row.
+// others; a large one has only its length there, and is read from large when it is wanted. Owners has one row,
+// which names the latest opening and then its latest commit.
 const (
 	layoutVersion = 1
 	records       = "records"
@@ -25,26 +28,43 @@ var tables = []any{records, large, owners}
 // frozen while it lost its lock cannot wake and overwrite its successor's records.
 type database struct {
 	*connection
-	owner string
-	small int // the most bytes in a small record
+	owner   string
+	small   int // the most bytes in a small record
+	commits int
+	// found is the owner's row as it was read, if there was no room to replace it. The first commit takes the database
+	// over instead, unless another opening has written since.
+	found string
 }
 
 // openDatabase takes the database over, and returns the keys and values of records as two arrays.
-func openDatabase(name string, small int) (d database, keys, values js.Value, err error) {
+func openDatabase(name string, small int) (d *database, keys, values js.Value, err error) {
 	defer catch(&err)
-	d = database{connection: &connection{name: name}, owner: rand.Text(), small: small}
+	d = &database{connection: &connection{name: name}, owner: rand.Text(), small: small}
 	db, err := d.get(true)
 	if err != nil {
 		return d, keys, values, err
 	}
 	tx := db.Call("transaction", tables, "readwrite")
 	tx.Call("objectStore", owners).Call("put", d.owner, ownerKey)
+	if keys, values, err = readAll(tx); err == nil {
+		return d, keys, values, nil
+	}
+	tx = db.Call("transaction", tables)
+	owner := tx.Call("objectStore", owners).Call("get", ownerKey)
+	if keys, values, err = readAll(tx); err == nil {
+		d.found = owner.Get("result").String()
+	}
+	return d, keys, values, err
+}
+
+// readAll ends a transaction with a read of records.
+func readAll(tx js.Value) (keys, values js.Value, err error) {
 	table := tx.Call("objectStore", records)
 	keys, values = table.Call("getAllKeys"), table.Call("getAll")
 	if err := finish(tx); err != nil {
-		return d, keys, values, err
+		return keys, values, err
 	}
-	return d, keys.Get("result"), values.Get("result"), nil
+	return keys.Get("result"), values.Get("result"), nil
 }
 
 // begin asks for strict durability: by default a browser reports a transaction complete before the disk has it.
@@ -59,13 +79,15 @@ type change struct {
 }
 
 // commit makes all of the changes durable, or none.
-func (d database) commit(changes map[string]change) error {
-	return d.use(func(db js.Value) (err error) {
+func (d *database) commit(changes map[string]change) error {
+	d.commits++
+	err := d.use(func(db js.Value) (err error) {
 		defer catch(&err)
 		tx := begin(db)
 		owner, replaced := tx.Call("objectStore", owners).Call("get", ownerKey), false
 		defer on(owner, "success", func(js.Value) {
-			if replaced = owner.Get("result").String() != d.owner; replaced {
+			row := owner.Get("result").String()
+			if replaced = !strings.HasPrefix(row, d.owner) && row != d.found; replaced {
 				tx.Call("abort")
 			}
 		})()
@@ -78,13 +100,19 @@ func (d database) commit(changes map[string]change) error {
 		}
 		return err
 	})
+	if err == nil {
+		d.found = ""
+	}
+	return err
 }
 
 // request adds the changes to a transaction. It must not wait: a transaction ends when its task does.
-func (d database) request(tx js.Value, changes map[string]change) (err error) {
+func (d *database) request(tx js.Value, changes map[string]change) (err error) {
 	defer catch(&err)
 	first, second := tx.Call("objectStore", records), tx.Call("objectStore", large)
+	noted := d.found != "" // a commit that only deletes is not, so that it needs no room
 	for key, c := range changes {
+		noted = noted || !c.record.IsUndefined()
 		switch {
 		case c.record.IsUndefined():
 			first.Call("delete", key)
@@ -99,12 +127,15 @@ func (d database) request(tx js.Value, changes map[string]change) (err error) {
 			second.Call("delete", key)
 		}
 	}
+	if noted {
+		tx.Call("objectStore", owners).Call("put", fmt.Sprint(d.owner, " ", d.commits), ownerKey)
+	}
 	return nil
 }
 
 // readLarge gives a large record, or undefined. While the database cannot be reached it waits, since nothing can be
 // written then either. Any other error says nothing about the record, and the engine asks for it again later.
-func (d database) readLarge(key string) (record js.Value, err error) {
+func (d *database) readLarge(key string) (record js.Value, err error) {
 	const retryEvery = 500 * time.Millisecond
 	for ; ; time.Sleep(retryEvery) {
 		err = d.use(func(db js.Value) (err error) {

@@ -20,7 +20,7 @@ import (
 // A Store is a store.Store in IndexedDB, and keeps all of one sync or none of it. It departs from the contract in one
 // way: the browser has a Get of a large record wait for a transaction that is under way.
 type Store struct {
-	db      database
+	db      *database
 	syncing sync.Mutex
 
 	mu      sync.Mutex

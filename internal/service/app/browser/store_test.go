@@ -54,6 +54,39 @@ func TestOnlyTheLatestOpeningWrites(t *testing.T) {
 	storetest.Want(t, open(t), "key", []byte("second"))
 }
 
+func openWithNoRoom(t *testing.T) *Store {
+	setFull.Invoke(true)
+	defer setFull.Invoke(false)
+	return open(t)
+}
+
+func TestAStoreWithNoRoomOpensAndTakesOverWhenThereIsSome(t *testing.T) {
+	first := open(t)
+	first.Put("large", largeValue)
+	storetest.Must(t, first.Sync())
+	second := openWithNoRoom(t)
+	storetest.Want(t, second, "large", largeValue)
+	second.Put("key", []byte("second"))
+	storetest.Must(t, second.Sync())
+	first.Put("key", []byte("first"))
+	if err := first.Sync(); !errors.Is(err, ErrTakenOver) {
+		t.Errorf("the first opening synced with %v", err)
+	}
+	storetest.Want(t, open(t), "key", []byte("second"))
+}
+
+func TestAnOpeningWithNoRoomOverwritesNothingThatItHasNotRead(t *testing.T) {
+	first := open(t)
+	second := openWithNoRoom(t)
+	first.Put("key", []byte("first"))
+	storetest.Must(t, first.Sync())
+	second.Put("key", []byte("second"))
+	if err := second.Sync(); !errors.Is(err, ErrTakenOver) {
+		t.Errorf("the second opening synced with %v", err)
+	}
+	storetest.Want(t, open(t), "key", []byte("first"))
+}
+
 func TestTransactionsAreStrict(t *testing.T) {
 	if got := begin(open(t).db.db).Get("durability").String(); got != "strict" {
 		t.Errorf("durability is %s", got)
