@@ -25,6 +25,8 @@ type abridger struct {
 	room   int            // the weight that it may keep
 	due    int            // the weight at which it next drops entries
 
+	amended amendedIDs // these readings are all kept, and none counts among the latest
+
 	kept, weight int // of what it last returned
 	unbroken     int // how many of the last of those follow each other with none left out
 	omitted      int
@@ -154,7 +156,7 @@ func (a *abridger) matters(e *event.Entry) bool {
 		return kind == KindCorrection
 	}
 	_, known := knownKinds[kind]
-	return known && !Observation(kind) || onTwoPatients(e)
+	return known && !Observation(kind) || onTwoPatients(e) || a.amended.hasReading(e)
 }
 
 // onTwoPatients is true of the entries that would be counted twice if they were left out of two merged chains.
@@ -220,7 +222,8 @@ func rankOf(e *event.Entry) int {
 	return rankOther
 }
 
-// markReadings marks the first set of vital signs, the latest sets, and the latest readings of each sign.
+// markReadings marks the first set of vital signs, the latest sets, the latest that would put a death in doubt, and
+// the latest readings of each sign.
 func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	var records []Record
 	for i := range entries {
@@ -241,13 +244,14 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	vitals = knowledge{}.inCareOrder(vitals)
 	markLatest := func(has func(*Record) bool) {
 		for i, found := len(vitals)-1, 0; i >= 0 && found < readingsKept; i-- {
-			if has(vitals[i]) {
+			if !a.amended[vitals[i].ID] && has(vitals[i]) {
 				marked[vitals[i].entry] = true
 				found++
 			}
 		}
 	}
 	markLatest(func(*Record) bool { return true })
+	markLatest(Site{}.suggestsLife)
 	for _, m := range measures {
 		markLatest(func(r *Record) bool { return m.mayBeIn(r) && m.in(r) != "" })
 	}

@@ -27,6 +27,7 @@ type Allowance struct {
 	zone     *time.Location
 	spent    int
 	abridged map[event.Entity]*abridger // the chains that lost any entry
+	amended  amendedIDs                 // known only to a second reading
 }
 
 // Within gives a site for one fold, which reads its chains within an allowance.
@@ -42,6 +43,7 @@ func (s Site) Within(read event.ChartReader, need Need) (Site, *Allowance) {
 func (a *Allowance) take(entity event.Entity) ([]event.Entry, error) {
 	chain := newAbridger(entity, a.need, a.spent)
 	chain.zone = a.zone
+	chain.amended = a.amended
 	entries, err := a.read(entity, chain.thin)
 	weight := 0
 	for i := range entries {

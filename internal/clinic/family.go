@@ -60,8 +60,8 @@ func (s Site) person(key string) (person, error) {
 	return *f.wearer(key), nil
 }
 
-// family reads a patient's chains, and every chain that a merge or a split ties to them, even one that was undone.
-func (s Site) family(key string) (*family, error) {
+// readFamily is one reading of a family's chains.
+func (s Site) readFamily(key string) (*family, error) {
 	read := chains{}
 	for queue := []string{key}; len(queue) > 0; queue = queue[1:] {
 		added, err := s.readKin(read, event.Entity{Type: PatientType, Key: queue[0]})
