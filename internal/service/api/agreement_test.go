@@ -45,6 +45,14 @@ func TestTheBoardAndRecordsAgreeWithEachFullChart(t *testing.T) {
 		}
 		s.write(0)
 		board, records := s.got("/board").Get("patients"), s.got("/records?drug=morphine").Get("records")
+		listed := map[string]bool{}
+		for _, r := range s.got("/records?from=2000-01-01").Get("records").Array() {
+			line := r.Get("id").Str + " of " + r.Get("patient").Str
+			if listed[line] {
+				t.Errorf("round %d: records has %s twice", round, line)
+			}
+			listed[line] = true
+		}
 		for _, ward := range wards {
 			for _, key := range ward.Keys {
 				s.agreeWithChart(fmt.Sprint("round ", round, ", ", key), key, board, records)
