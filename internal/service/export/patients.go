@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -35,10 +36,10 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 			keys = append(keys, entity.Key)
 		}
 	}
-	charts := newFolder(src, clinic.Need{Kinds: clinic.CaseKinds})
+	list := &lister{charts: newFolder(src, clinic.Need{Kinds: clinic.CaseKinds}), standing: standing}
 	var jobs []func() ([]patientRow, error)
 	for some := range slices.Chunk(keys, patientsInAJob) {
-		jobs = append(jobs, func() ([]patientRow, error) { return patientRows(charts, some, standing) })
+		jobs = append(jobs, func() ([]patientRow, error) { return list.rows(some) })
 	}
 	written := map[string]bool{}
 	return inOrder(jobs, func(rows []patientRow) error {
@@ -54,20 +55,47 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 	})
 }
 
-func patientRows(charts folder, keys []string, standing Standing) (rows []patientRow, _ error) {
+// A lister makes patients' rows, on any goroutine.
+type lister struct {
+	charts   folder
+	standing Standing
+	// tied has the rows of each family with several wristbands, by each of those, so that it is not folded again for each.
+	tied sync.Map
+}
+
+func (l *lister) rows(keys []string) (rows []patientRow, _ error) {
 	for _, key := range keys {
-		family, cut, err := charts.family(key)
+		family, err := l.familyRows(key)
 		if err != nil {
 			return nil, err
 		}
-		label := standing.label()
-		if cut { // which must not keep the other patients from being listed
-			label += rowInDoubt
+		rows = append(rows, family...)
+	}
+	return rows, nil
+}
+
+func (l *lister) familyRows(key string) (rows []patientRow, _ error) {
+	if known, ok := l.tied.Load(clinic.KeyOf(key)); ok {
+		return known.([]patientRow), nil
+	}
+	family, cut, err := l.charts.family(key)
+	if err != nil {
+		return nil, err
+	}
+	label := l.standing.label()
+	if cut { // which must not keep the other patients from being listed
+		label += rowInDoubt
+	}
+	var wristbands []string
+	for _, c := range family {
+		wristbands = append(wristbands, c.Keys...)
+		if !c.Withdrawn {
+			rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, label)...)})
 		}
-		for _, c := range family {
-			if !c.Withdrawn {
-				rows = append(rows, patientRow{key: c.Key, text: appendRow(nil, patientCells(c, label)...)})
-			}
+	}
+	if len(wristbands) > 1 {
+		for _, wristband := range wristbands {
+			l.tied.Store(clinic.KeyOf(wristband), rows)
 		}
 	}
 	return rows, nil

@@ -1,13 +1,17 @@
 package export_test
 
 import (
+	"bytes"
 	"encoding/csv"
+	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export"
 )
 
 func inList(t *testing.T, s *clinictest.Story, column string, want ...string) {
@@ -59,6 +63,35 @@ func TestNoChartIsTooLargeForThePatientList(t *testing.T) {
 	inList(t, s, "operations", strings.Repeat("washout; ", 8)+"washout", "", "")
 	const label = "gaps (may be incomplete)"
 	inList(t, s, "standing", label, label+"; the chart is too large to sum up, so this row may be wrong", label)
+}
+
+// A counted source counts the reads of its charts.
+type counted struct {
+	*clinictest.Story
+	reads atomic.Int64
+}
+
+func (c *counted) HeldCharts() event.ChartReader {
+	read := c.Story.HeldCharts()
+	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		c.reads.Add(1)
+		return read(entity, thin)
+	}
+}
+
+func TestThePatientListDoesNotFoldAPatientAgainForEachWristband(t *testing.T) {
+	const wristbands = 300
+	src := &counted{Story: clinictest.New()}
+	src.Write(1, "P-0", "register", `{"name":"Amina"}`)
+	for n := 1; n < wristbands; n++ {
+		src.Write(1, fmt.Sprintf("P-%d P-0", n), "merge", `{"into":"P-0"}`)
+	}
+	format, _ := export.ParseFormat("patients")
+	var out bytes.Buffer
+	err := format.Write(&out, src, export.Standing{})
+	if rows := bytes.Count(out.Bytes(), []byte("\n")) - 1; err != nil || rows != 1 || src.reads.Load() > wristbands*wristbands/4 {
+		t.Errorf("%d rows took %d reads: %v", rows, src.reads.Load(), err)
+	}
 }
 
 func TestThePatientListLeavesOutAWristbandWhoseRecordsWereAllMoved(t *testing.T) {
