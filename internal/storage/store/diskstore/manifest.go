@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 )
 
-// The manifest says how much of each segment was synced. It is written after the fact and is itself rarely
-// synced, so it may be stale or unreadable, but never ahead. It decides no value: it only tells a lost
+// The manifest says how much of each segment was synced. It is written after the fact and in place,
+// so after a crash it may be stale or unreadable, but never ahead. It decides no value: it only tells a lost
 // file or a cut tail, which is damage, from a write that never finished, which is not.
 const (
 	manifestName  = "synced"
