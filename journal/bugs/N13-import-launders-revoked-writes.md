@@ -6,8 +6,10 @@
 
 **Cause.** The flag was only in the author's name, which `import` did not read. `phone export` did not write it at all.
 
-**Fix.** `phone export` flags as a server does, its unsent writes too, and `import` holds a flagged line for review.
+**Fix.** `phone export` flags as a server does, its unsent writes too, and `import` names such events on the roster, so that they stay flagged.
+
+**A wrong first fix** held them out of the history, for review. Another tester (a model) showed that this was worse. They had been safe, and died with the new server. And once accepted, they undid the later records that had replaced them.
 
 **Tests.** `TestWhatARevokedPhoneHandedInStillAwaitsReviewAfterAnImport`, `TestWhatAPhoneWroteAfterItsRevocationIsFlaggedInTheExport`.
 
-**Cost.** Such an event was in the old history, and is out of the new one until it is accepted.
+**Cost.** About 20 bytes of roster for each such event, under key 63.

@@ -25,8 +25,13 @@ func (q *Queue) Intruded() (ids []event.ID) {
 			}
 		}
 	}
+	for id := range h.Roster.Flagged() {
+		if !h.Roster.Reviewed()[id] && h.HasEvent(id) {
+			ids = append(ids, id)
+		}
+	}
 	slices.SortFunc(ids, event.ID.Compare)
-	return ids
+	return slices.Compact(ids)
 }
 
 // knownBefore reports whether an event has a later stamp that its phone's revocation trusts. The two are compared, since a

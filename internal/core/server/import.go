@@ -58,6 +58,16 @@ func (s *Server) ImportWards(wards []roster.Assignment) error {
 	return s.announce(roster.Change{Former: wards})
 }
 
+// ImportFlags has some events await review in the history, as they did in their own site. It goes before their import.
+func (s *Server) ImportFlags(ids []event.ID) error {
+	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Flagged()[id] || s.Has(id) })
+	if len(ids) == 0 {
+		return nil
+	}
+	s.makeRoom(len(pack.Record(ids)))
+	return s.announce(roster.Change{Flagged: ids})
+}
+
 // ImportForReview holds for review an event that a former site had kept out of its history.
 func (s *Server) ImportForReview(e event.Event) error {
 	if err := e.Check(); err != nil {

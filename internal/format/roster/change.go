@@ -34,6 +34,8 @@ type Change struct {
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
 	// Former gives the first wards of another site's phones, whose events have been imported.
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
+	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
+	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.

@@ -46,6 +46,7 @@ type decisions struct {
 	acts      []Act
 	tokens    map[event.Hash]Token
 	reviewed  map[event.ID]bool // true once accepted
+	flagged   map[event.ID]bool
 	cancelled map[SlipID]bool
 	renewals  map[string]int // by name
 	signOuts  map[string][]int64
@@ -55,6 +56,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 	if d.tokens == nil {
 		d.tokens = map[event.Hash]Token{}
 		d.reviewed = map[event.ID]bool{}
+		d.flagged = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
 		d.renewals = map[string]int{}
 		d.signOuts = map[string][]int64{}
@@ -73,6 +75,9 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.renewals[c.Cancel.Name]++
 	} else if c.Cancel != nil {
 		d.cancelled[c.Cancel.Slip] = true
+	}
+	for _, id := range c.Flagged {
+		d.flagged[id] = true
 	}
 	if c.Review != nil {
 		for _, id := range c.Review.Events {
@@ -100,6 +105,9 @@ func (r *Roster) Tokens() []Token { return slices.Collect(maps.Values(r.tokens))
 
 // Reviewed is every event that has been held for review, and whether it was accepted. It is to be read and not kept.
 func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
+
+// Flagged is the imported events of other sites' revoked phones, accepted or not. It is to be read and not kept.
+func (r *Roster) Flagged() map[event.ID]bool { return r.flagged }
 
 // SignOuts is the times at which a name's tokens were ended, in whichever folders they were. It is to be read and not kept.
 func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[name]) }

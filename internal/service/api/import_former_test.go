@@ -42,7 +42,12 @@ func TestWhatARevokedPhoneHandedInStillAwaitsReviewAfterAnImport(t *testing.T) {
 		formerLine(7, 1, 1, "register", `{"name":"Amal"}`, `,"author":"bea"`),
 		formerLine(8, 1, 2, "discharge", `{}`, `,"author":"chen (after it was revoked)"`),
 	)
-	s.await(v1+"status", fields{"events": "1", "for_review": "1"})
+	s.stop()
+	s.replace()
+	s.await(v1+"status", fields{"state": "whole", "events": "2", "for_review": "1"})
+	s.expect(request{path: v1 + "export"}, 200, fields{"": "(after it was revoked)"})
+	s.do(request{path: v1 + "acceptances", body: `{"ids":["00000008-000000000001-2"]}`})
+	s.await(v1+"status", fields{"for_review": "0"})
 }
 
 func TestAnAllergyThatAnotherServersDoseMissedIsStillLateAfterAnImport(t *testing.T) {

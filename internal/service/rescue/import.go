@@ -104,7 +104,13 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 // place returns the lines that the server did not take.
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	own := func(term event.Term) bool { return isOwnTerm(s, term) }
-	if err := s.ImportWards(im.wards); err != nil {
+	var flagged []event.ID
+	for _, line := range batch {
+		if line.Flagged {
+			flagged = append(flagged, line.ID)
+		}
+	}
+	if err := errors.Join(s.ImportWards(im.wards), s.ImportFlags(flagged)); err != nil {
 		return batch, err
 	}
 	im.wards = nil
@@ -114,7 +120,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 			line.Seen.All = im.places.restate(line, line.seen.All, own)
 			line.Seen.Essential = im.places.restate(line, line.seen.Essential, own)
 		}
-		if line.ForReview || line.Flagged && isNew {
+		if line.ForReview {
 			if err := s.ImportForReview(line.Event); err != nil {
 				return batch[i:], err
 			}

@@ -54,7 +54,7 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			return Survey{}, err
 		}
 		survey.Events++
-		if line.ForReview || line.Flagged {
+		if line.ForReview {
 			survey.ForReview++
 		}
 		if !authors[line.ID.Phone] {

@@ -29,7 +29,8 @@ func (h *History) WriteLines(w io.Writer) error {
 	var line []byte
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
-		if author.Revoked && !h.roster.Reviewed()[e.ID] && len(author.Untrusted(event.Spans{e.Position.Span()})) > 0 {
+		untrusted := author.Revoked && len(author.Untrusted(event.Spans{e.Position.Span()})) > 0
+		if (untrusted || h.roster.Flagged()[e.ID]) && !h.roster.Reviewed()[e.ID] {
 			author.Name += report.AfterRevocation
 		}
 		line = export.AppendLine(line[:0], e, author.Name, author.FirstWard)
