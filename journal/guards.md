@@ -21,7 +21,7 @@ Names leave out `Test`. The package is `server` unless another is given.
 | --- | --- | --- |
 | A failed read deletes | `TheLastHoldersFailedReadsLoseNothing` (ported) | 48 of 64 back after one error, and 0 after 3 s of them |
 | The same, on a server | `AServersFailedReadsLoseNothing` (ported) | 0 of 64 back |
-| The same, in a browser | `app/browser`: `AFailedReadIsNotDamage` | Does not compile, and its port passes: the store returned the error, and the engine deleted, as two rows above |
+| The same, in a browser | `web/test/reads.test.js` (new) | 0 of 3 back, in the released app. `app/browser`: `AFailedReadIsNotDamage` passes there: the store returned the error, and the engine deleted. |
 | Nothing is salvaged | `ABadBitInTheLastCopyLeavesItsAllergies` (ported) | 0 of 52 allergies back |
 | A full review drops runs | `ExcludedRunsAreKeptWhileTheReviewIsFull` (new) | 0 of 20 for review |
 | Lost copies are not made again | `EntriesOutliveTheWholeStaff` (ported) | 31 of 58 survive, and 0 of 32 in a large page |

@@ -9,6 +9,6 @@
 **Fix.** A store that has asked to join one site is never used for another: that slip is joined in a new store. At each start the label is checked
 against the engine's own site, so a phone that 0.5.0 left like this loses the false name, and says so.
 
-**Test.** The last test of `web/test/sites.test.js`.
+**Tests.** The last of `web/test/sites.test.js`, and `TestAPhoneOfOneSiteHasNotJoinedAnother`.
 
 **Cost.** A site whose join never finished stays in the list under Sites.

@@ -23,10 +23,11 @@ const (
 
 // Pending is one of the phone's own writes that is not yet safe.
 type Pending struct {
-	Event    event.Event
-	State    event.State
-	Position event.Position
-	Reason   string // why it was set aside
+	Event     event.Event
+	State     event.State
+	Position  event.Position
+	Reason    string // why it was set aside
+	Dismissed bool   // see Phone.Dismiss
 }
 
 type pending struct {
@@ -132,6 +133,7 @@ func (o *outbox) load(key string, number uint64) {
 	}
 	if record.Reason != "" {
 		w.State = event.Refused
+		_ = pack.Load(o.store, dismissalKey(w.Event.ID), &w.Dismissed) // without it, the user is asked again
 	} else if len(record.At) > 0 {
 		w.State = event.Stamped
 		w.Position = record.At[0].First()
@@ -234,7 +236,10 @@ func (o *outbox) release(safe event.Spans) (notices []Notice) {
 }
 
 func (o *outbox) forget(w *pending) {
-	if w.form != "" {
+	if w.Dismissed {
+		o.store.Delete(dismissalKey(w.Event.ID))
+	}
+	if w.form != "" && w.State == event.Safe {
 		form := safeForm{formKey(w.form), trace{Number: w.number, ID: w.Event.ID, Position: w.Position}}
 		o.store.Put(form.key, pack.Record(form.trace))
 		i, _ := slices.BinarySearchFunc(o.forms, form, safeForm.compare) // a backlog is safe after the live writes that follow it

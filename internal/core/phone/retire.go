@@ -28,13 +28,13 @@ func eraseAgain(st store.Store) (found bool) {
 	return found
 }
 
-// retire erases the phone's records, if the server has released every one of them and the outbox is empty.
+// retire erases the phone's records, if the server has released every one of them and the outbox has only dismissed writes.
 // At a mission's close, the outbox may have writes that are in the checked archive.
 // Otherwise it does nothing, and the server tries again.
 func (p *Phone) retire(released event.Spans) {
 	held := p.runStore.Holdings().Index.Union(p.shares.Holdings().Spans())
 	archived := p.outbox.stamped().Intersect(p.roster.Archived())
-	unsafe := p.outbox.writes.len() - archived.Len() + len(p.outbox.unread)
+	unsafe := p.outbox.writes.len() - archived.Len() - len(p.outbox.dismissed()) + len(p.outbox.unread)
 	unsafe += len(p.excluded().Marks)
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
 		return
@@ -45,6 +45,7 @@ func (p *Phone) retire(released event.Spans) {
 	p.id.retired = true
 	p.id.save(p.store)
 	p.outbox.release(archived) // with no notices, since they are not on three phones
+	p.outbox.dropDismissed()
 	p.erase(released)
 	p.checkpoints.Clear()
 	p.send(&wire.Erased{})

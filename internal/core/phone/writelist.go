@@ -130,6 +130,11 @@ func (l *writeList) due(held event.Spans, most int) (due []*pending) {
 	return due
 }
 
+func (l *writeList) remove(w *pending) {
+	w.changed()
+	w.section.writes = slices.DeleteFunc(w.section.writes, func(other *pending) bool { return other == w })
+}
+
 // take removes the writes that are stamped at some positions.
 func (l *writeList) take(positions event.Spans) (taken []*pending) {
 	for _, s := range l.sections {

@@ -141,6 +141,9 @@ func (a *App) Join(link string) error {
 	if err != nil {
 		return err
 	}
+	if host.Status().Site != invitation.Site {
+		return errors.New("this phone has joined another site meanwhile")
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
 	if err = host.Enrolled(ctx); errors.Is(err, context.DeadlineExceeded) {

@@ -18,10 +18,9 @@ const boardKey = "board"
 // A board is the folded state of the ward's patients and of the blood that is in use. It is stored, so that the app
 // opens without folding anything.
 type board struct {
-	Lines     map[event.Entity]line
-	Dismissed map[event.ID]bool // refused writes that someone has acknowledged
-	Ward      string            // the phone's, when the lines were folded
-	Basis     event.Hash        // of all that a fold goes by but the charts; see noticeBasis
+	Lines map[event.Entity]line
+	Ward  string     // the phone's, when the lines were folded
+	Basis event.Hash // of all that a fold goes by but the charts; see noticeBasis
 
 	stale     map[event.Entity]bool           // their charts have changed
 	later     map[event.Entity]time.Duration  // and so have these, which are folded so long after it was loaded
@@ -41,7 +40,7 @@ type line struct {
 func loadBoard(st store.Store) *board {
 	b := &board{}
 	if pack.Load(st, boardKey, b) != nil {
-		b = &board{Lines: map[event.Entity]line{}, Dismissed: map[event.ID]bool{}}
+		b = &board{Lines: map[event.Entity]line{}}
 	}
 	b.later = map[event.Entity]time.Duration{}
 	b.loaded = time.Now()

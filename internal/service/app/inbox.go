@@ -43,20 +43,20 @@ func (a *App) inbox() []Notice {
 func (a *App) refusals() []Notice {
 	notices := []Notice{}
 	for _, w := range a.outbox() {
-		if w.State == event.Refused && !a.board.Dismissed[w.Event.ID] {
+		if w.State == event.Refused && !w.Dismissed {
 			what := clinic.NewRecord(&event.Entry{Event: w.Event}).Describe()
 			entity := w.Event.Entities[0]
-			text := "The server did not accept this, so it is only on this phone. " + what + ". Reason: " + w.Reason + "."
+			text := "The server did not accept this, so it is only on this phone. " + what + ". Reason: " + w.Reason +
+				". Record it again if it is needed: once acknowledged, it is erased when this phone retires."
 			notices = append(notices, Notice{Refused: w.Event.ID, About: a.about(entity), Entity: entity, Text: text, Time: w.Event.Time})
 		}
 	}
 	return notices
 }
 
-// dismiss takes a refused write out of the inbox. The write stays on the phone.
+// dismiss takes a refused write out of the inbox. The write stays on the phone until that retires.
 func (a *App) dismiss(id event.ID) any {
-	a.board.Dismissed[id] = true
-	a.saving.unsaved = true
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Dismiss(id) })
 	a.version++
 	return nil
 }
