@@ -16,10 +16,13 @@ func (s *Server) Revoke(name string) error {
 	}
 	m, err := s.members.desk.Named(name)
 	if err != nil && cancelled > 0 {
-		return nil // no phone had joined yet
+		return s.cancelOthersSlips(name) // no phone had joined yet
 	}
-	if err != nil || m.Revoked && !m.Held {
+	if err != nil {
 		return err
+	}
+	if m.Revoked && !m.Held {
+		return s.cancelOthersSlips(name)
 	}
 	return s.announce(s.revocationOf(m.Phone))
 }

@@ -27,11 +27,8 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 	if _, err := s.cancelSlips(name); err != nil {
 		return wire.Invitation{}, err
 	}
-	// Only the server that made a slip knows of it, so another's can be ended only by its name.
-	if !s.cfg.New && !s.roster.OnlyServer(s.cfg.Identity.Cert.Key) {
-		if err := s.announce(roster.Change{Cancel: &roster.Cancellation{Name: name}}); err != nil {
-			return wire.Invitation{}, err
-		}
+	if err := s.cancelOthersSlips(name); err != nil {
+		return wire.Invitation{}, err
 	}
 	token, err := s.members.slips.Make(Slip{Name: name, Ward: ward, Override: override})
 	return wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site, Token: token}, err
@@ -52,6 +49,14 @@ func (s *Server) CancelSlip(name string) error {
 		return fmt.Errorf("no unused slip is in the name %q on this server; making a slip in that name ends any that another server made", name)
 	}
 	return err
+}
+
+// cancelOthersSlips goes by the name, since only the server that made a slip knows of it.
+func (s *Server) cancelOthersSlips(name string) error {
+	if s.cfg.New || s.roster.OnlyServer(s.cfg.Identity.Cert.Key) {
+		return nil
+	}
+	return s.announce(roster.Change{Cancel: &roster.Cancellation{Name: name}})
 }
 
 func (s *Server) cancelSlips(name string) (int, error) {

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -175,4 +176,54 @@ func TestRevokingAServerAgainLetsNoneOfItsVoidActsIn(t *testing.T) {
 	if _, honoured := s.server.Roster().Token(event.Hash{2}); honoured {
 		t.Error("the thief's token is honoured")
 	}
+}
+
+func TestAVoidRevocationThatComesAfterAValidOneStillFlags(t *testing.T) {
+	s, night, _, stolen := shifts(t, func(s *site) { check(t, s.server.Revoke("last")) })
+	s.wake(stolen)
+	id := s.allergy(stolen)
+	check(t, s.server.Revoke("last"))
+	s.wake(night...)
+	if flagged := must(s.server.Intruded()); len(flagged) != 1 || flagged[0].ID != id {
+		t.Errorf("flagged: %v", flagged)
+	}
+}
+
+func TestRevokingANameAgainEndsItsSlipsOnOtherServers(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "d")
+	check(t, s.server.Revoke("d"))
+	s.run(time.Second)
+	s.replace()
+	s.wake(phones[:3]...)
+	s.run(3 * time.Second)
+	check(t, s.server.Revoke("d"))
+	if renewals := s.server.Roster().Renewals("d"); renewals != 1 {
+		t.Errorf("the name's slips have been ended %d times", renewals)
+	}
+}
+
+func TestARetirementThatEndsInARebuildFlagsNoEarlierRecord(t *testing.T) {
+	s, phones := working(t, "n1", "n2", "n3", "d1", "d2", "d3", "d4", "leaver")
+	night, day, leaver := phones[:3:3], phones[3:7:7], phones[7]
+	s.putAway(day...)
+	s.allergy(leaver)
+	s.syncAll()
+	s.passes = func(m wire.Message) bool {
+		_, erased := m.(*wire.Erased)
+		return !erased
+	}
+	check(t, s.server.Retire("leaver"))
+	for range 5 {
+		s.syncAll()
+	}
+	s.passes = nil
+	s.replace()
+	s.run(10 * time.Second)
+	s.wake(append(day, leaver)...)
+	s.run(10 * time.Second)
+	if !s.member("leaver").Retired {
+		t.Fatal("it has not retired")
+	}
+	s.wake(night...)
+	s.expectBareWhole(2)
 }

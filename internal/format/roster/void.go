@@ -98,8 +98,22 @@ func (r *Roster) undismissed() []Act {
 // holdPhones shuts out the phones whose revocations are held. It follows the valid records, whichever terms they are in.
 func (r *Roster) holdPhones() {
 	for _, act := range r.undismissed() {
-		if c := act.Change; c.Revoke != 0 && r.revoke(act.Record, Change{Revoke: c.Revoke, Stamped: c.Stamped, Bounded: c.Bounded}, true) {
+		switch c := act.Change; {
+		case c.Revoke == 0:
+		case r.revoke(act.Record, Change{Revoke: c.Revoke, Stamped: c.Stamped, Bounded: c.Bounded}, true):
 			r.holding = true
+		default:
+			r.trustNoMoreThan(act)
+		}
+	}
+}
+
+// trustNoMoreThan has what a void revocation would flag stay flagged, though the phone has been revoked again since.
+func (r *Roster) trustNoMoreThan(void Act) {
+	first := Member{RevokedIn: void.Record.Term, Trusted: void.Change.Stamped, Bounded: void.Change.Bounded}
+	for i := range r.members {
+		if m := &r.members[i]; m.Phone == void.Change.Revoke && m.Bounded && !m.Retired && !void.Change.Erased {
+			m.Trusted = m.Trusted.Minus(first.Untrusted(m.Trusted))
 		}
 	}
 }
