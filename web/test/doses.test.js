@@ -292,7 +292,7 @@ test("a dose reaches the board though the clock is set back while its line waits
 });
 
 /**
- * Moves a phone's clock, for the page and for the engine's worker.
+ * Moves a phone's clock, for the page and for the engine's worker, and opens the lock that this sets off.
  * @param {Phone} phone
  * @param {number} byMs
  */
@@ -311,4 +311,5 @@ async function setClock(phone, byMs) {
   };
   await phone.page.evaluate(move, byMs);
   await Promise.all(phone.page.workers().map((worker) => worker.evaluate(move, byMs)));
+  await phone.enterPin();
 }
