@@ -114,8 +114,10 @@ func siteInShares(t *testing.T, writes int) (*site, *server, []*phone) {
 	}
 	awaitAll("safe", phones...)
 	eventually(t, "the old pages are in shares alone", func() bool {
+		// The status goes first, since a phone also lacks the pages that it has yet to be sent.
+		coded := strings.Contains(run(t, "status", "--data", s.dir), "Any 2 of these 6 phones")
 		history, _, _ := try("phone", "export", "--partial", site.path("amal"))
-		return strings.Count(history, "\n") < writes && strings.Contains(run(t, "status", "--data", s.dir), "Any 2 of these 6 phones")
+		return coded && strings.Count(history, "\n") < writes
 	})
 	return site, s, phones
 }
