@@ -145,9 +145,9 @@ func TestNoFoldGrowsWithTheSquareOfItsChart(t *testing.T) {
 	const small, factor = 2500, 16
 	for name, tell := range heavyCharts {
 		t.Run(name, func(t *testing.T) {
-			allowed := max(folding(t, tell, small)()*factor*factor/4, 4*time.Second)
+			allowed := max(folding(t, tell, small)()*factor*factor/4, 2*time.Second)
 			long := folding(t, tell, small*factor)
-			for range 3 { // other work on the machine can only add to a time, so the least counts
+			for range 2 { // other work on the machine can only add to a time, so the least counts
 				if long() <= allowed {
 					return
 				}

@@ -79,9 +79,11 @@ func TestTheRulesOfDeathStaysAndDosesHoldOnAnyChart(t *testing.T) {
 	eachDrawnChart(t, func(what string, _ *clinictest.Story, at clinic.Site, p *clinic.Patient) {
 		died := slices.ContainsFunc(p.Timeline, func(r *clinic.Record) bool { return !r.Struck && r.Died() })
 		equal(t, what+": dead", p.Discharged == clinic.OutcomeDied, died)
-		equal(t, what+": due after leaving", p.Discharged != "" && !p.InCare() && len(p.Due) > 0, false)
+		// The wristband may be on someone else too.
+		shared := slices.ContainsFunc(p.Alerts, func(a clinic.Alert) bool { return a.Kind == clinic.AlertIdentity && !a.Acknowledged })
+		equal(t, what+": due after leaving", p.Discharged != "" && !shared && len(p.Due) > 0, false)
 		for _, o := range p.Orders {
-			equal(t, what+": open after death", died && !p.InCare() && o.Open(), false)
+			equal(t, what+": open after death", died && !shared && o.Open(), false)
 			for _, d := range p.Doses {
 				same := clinic.NamesDrug(d.Drug, o.Drug) && clinic.NamesDrug(o.Drug, d.Drug)
 				equal(t, what+": a dose after the last", same && d.Given && d.At > o.LastDose, false)

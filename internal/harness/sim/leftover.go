@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lifeboat/internal/harness/sim/check"
@@ -61,16 +62,28 @@ func (l *leader) countsOnlyWhatWaits(inHistory map[event.ID]bool) error {
 		return fmt.Errorf("%w: every write is safe, and the status counts %d that are not", check.ErrWaited, status.Unsafe)
 	}
 	void := l.core.Roster().Void()
-	if slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.Forges && len(d.app.engine.RunStore().Withheld()) > 0 }) {
-		return nil // a forgery may be all that is left to say which event a void position had
-	}
 	for _, entries := range w.library.byValue {
 		if slices.ContainsFunc(entries, func(e event.Entry) bool { return void.Has(e.Position) && !inHistory[e.ID] }) {
 			return nil
 		}
 	}
-	if i := slices.IndexFunc(status.Except, func(e string) bool { return strings.Contains(e, "that a revoked server stamped") }); i >= 0 {
-		return fmt.Errorf("%w: the history has every void event, and excepts %s", check.ErrWaited, status.Except[i])
+	forged := w.withheldByForgers().Intersect(void).Len() // a forgery may be all that is left to say which events those had
+	for _, exception := range status.Except {
+		if count, _, ok := strings.Cut(exception, " entries that a revoked server stamped"); ok && must(strconv.Atoi(count)) > forged {
+			return fmt.Errorf("%w: the history has every void event, and excepts %s", check.ErrWaited, exception)
+		}
 	}
 	return nil
+}
+
+// withheldByForgers is the positions of the runs that a revocation excludes, on phones that forge.
+func (w *World) withheldByForgers() (set event.Spans) {
+	for _, d := range w.living() {
+		for _, it := range d.app.engine.RunStore().Withheld() {
+			if d.disk.truth.Forges {
+				set = set.Union(event.Spans{it.Span})
+			}
+		}
+	}
+	return set
 }

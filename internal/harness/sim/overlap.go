@@ -13,6 +13,7 @@ const (
 	lookAgain  = 1200 * time.Millisecond
 	// Terms that are opened this close together may get their numbers in either order.
 	closeOpenings = 2 * time.Second
+	termEvery     = time.Second / 4
 )
 
 // An opening is when a term was opened, and by whom.
@@ -33,7 +34,7 @@ func (l *leader) woke(frozenFor time.Duration) {
 
 // noteOpening works out, from the clocks alone, how far from the true time a term's number may be.
 func (l *leader) noteOpening(term event.Term) {
-	const overADay, termEvery = 26 * time.Hour, time.Second / 4
+	const overADay = 26 * time.Hour
 	w := l.world
 	own := l.machine.offset
 	o := opening{at: w.now, by: l, least: w.now + own, most: w.now + own}
@@ -67,7 +68,8 @@ func (w *World) overlap(lower, higher event.Term, at time.Duration) bool {
 		return true
 	}
 	woke := slices.ContainsFunc(low.by.wakings, func(t time.Duration) bool { return max(low.at, high.at) < t && t <= at })
-	return !woke && (low.at < high.at+closeOpenings || low.least < high.most+closeOpenings)
+	numberedBy := min(high.most, time.Duration(higher.Number())*termEvery) // the number can only narrow the excuse
+	return !woke && (low.at < high.at+closeOpenings || low.least < numberedBy+closeOpenings)
 }
 
 // termCount is the place of a term among all that any server has opened, from 1.

@@ -75,7 +75,9 @@ func (r *Record) byAuthor(history []event.Entry, place map[*write]int, admitted 
 func (r *Record) afterWhatWasSeen(history []event.Entry) error {
 	var after event.Spans // the positions of the entries that follow
 	for i, e := range slices.Backward(history) {
-		e.Seen = r.writes[e.ID].Seen // and not what an acceptance added, whose first stamps are void
+		if e.ID.Phone != 0 { // a server says what an outside write had seen, and an acceptance adds nothing to that
+			e.Seen = r.writes[e.ID].Seen // and not what an acceptance added, whose first stamps are void
+		}
 		if len(after.Intersect(e.Seen.All.Union(e.Seen.Essential))) > 0 {
 			for j := i + 1; j < len(history); j++ {
 				if later := &history[j]; shareEntity(&e.Event, &later.Event) && e.Saw(later) {
