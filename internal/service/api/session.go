@@ -82,8 +82,13 @@ func (a *api) tokenForKit(ctx context.Context, text string) (string, error) {
 	if _, err := a.matchKit(text); err != nil {
 		return "", err
 	}
-	var signOuts int
-	if err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { signOuts = len(r.SignOuts(token.KitSession)) }); err != nil {
+	signOuts := token.NoRoster
+	err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) {
+		if r.Highest() != 0 {
+			signOuts = len(r.SignOuts(token.KitSession))
+		}
+	})
+	if err != nil {
 		return "", err
 	}
 	return a.tokens.SignIn(signOuts)

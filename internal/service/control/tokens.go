@@ -78,10 +78,13 @@ func FileStands(file token.Token, r *roster.Roster, now time.Time) bool {
 	if file.Revoked || file.Lapsed() || !file.SignIn && r.TokenVoid(file.Hash) {
 		return false
 	}
-	// A sign-out that is news ends a file, unless it is the older of the two, as all are to a blank replacement.
-	// Ages are compared, so that a machine's clock may be wrong.
 	signOuts := r.SignOuts(file.Name)
-	return len(signOuts) <= file.SignOuts || now.Sub(time.UnixMilli(slices.Max(signOuts))) > time.Since(file.Made)
+	if file.SignIn && file.SignOuts != token.NoRoster {
+		return len(signOuts) <= file.SignOuts
+	}
+	// Whoever made the file did not know which sign-outs there had been, so only a younger one ends it. Ages are compared,
+	// so that a machine's clock may be wrong.
+	return len(signOuts) == 0 || now.Sub(time.UnixMilli(slices.Max(signOuts))) > time.Since(file.Made)
 }
 
 func recordOf(file token.Token) roster.Token {

@@ -16,6 +16,9 @@ const (
 	clockSlack = time.Hour
 )
 
+// NoRoster stands for the number of sign-outs at a blank server, which cannot know it.
+const NoRoster = -1
+
 // SignIn makes the token of a browser that has shown the kit, on a server that knows of so many sign-outs of every console.
 func (s Store) SignIn(signOuts int) (secret string, err error) {
 	return s.issue(Token{Name: KitSession, Role: Operator, SignIn: true, SignOuts: signOuts})
