@@ -118,3 +118,12 @@ func TestAProcedureThatWasNotDoneUsesNoUnit(t *testing.T) {
 		mentions(t, "its line", []string{p.Timeline[1].Describe()}, "Not transfused")
 	}
 }
+
+func TestABareTransfusionThatWasNotDoneStaysSo(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "G1", "blood_receive", `{"group":"A+"}`)
+	s.Write(0, "P G1", "transfusion", `{"status":"not-done"}`)
+	s.Entries[1].Body = clinic.Bare(&s.Entries[1])
+	u, _ := site(s).Unit("G1")
+	equal(t, "fate", u.Fate, "in_stock")
+}

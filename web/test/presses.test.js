@@ -84,6 +84,18 @@ test("hurried presses", async (t) => {
     assert.deepEqual(await given(), []);
   });
 
+  await t.test("a form is not recorded by the second half of the tap that opened it", async () => {
+    await phone.record("Order", { Drug: "heparin", "Amount, with its unit": "5000 units" });
+    await page.evaluate(
+      `addEventListener("click", () => (self.early ??= new MouseEvent("click", { cancelable: true })))`,
+    );
+    await phone.press("Give");
+    await phone.button("Record").waitFor();
+    await page.evaluate("document.querySelector('footer button').dispatchEvent(early)");
+    await answered();
+    assert.equal(await page.evaluate("early.defaultPrevented"), true);
+  });
+
   await t.test("nor does a key that is held down", async () => {
     await fillDose("amoxicillin");
     await phone.button("Record").focus();

@@ -119,6 +119,7 @@ export function formScreen(focus, { title, kind, fields, heading, prepare = (bod
   const footer = h("footer", {}, news, messages, submit);
   const answers = h("div", { onkeydown }, ...fields, fromPaper());
   const form = h("form", { onsubmit, oninput }, answers, footer);
+  if (form.checkValidity()) steady(); // it needs no typing, so the second half of the tap that opened it could record it
   /** @type {Screen} */
   const screen = {
     title,

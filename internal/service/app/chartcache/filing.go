@@ -141,7 +141,7 @@ func (c *Cache) FileChart(chart phone.Chart, now int64) {
 	card := c.card(chart.Entity, now)
 	if chart.Recent > 0 || isUnit(chart.Entity) { // nothing of a unit's is left out
 		card.Depth = Full
-		card.Owed = false
+		card.Owed = card.Owed && isUnit(chart.Entity) && c.leavesBare(chart)
 	} else {
 		card.Depth = max(card.Depth, Brief)
 		card.Owed = true
@@ -196,4 +196,13 @@ func (c *Cache) Reread(entity event.Entity) {
 // Forget drops the record of having read slices that the engine no longer holds.
 func (c *Cache) Forget(held event.Spans) {
 	maps.DeleteFunc(c.read.Slices, func(_ string, span event.Span) bool { return !held.Overlaps(span) })
+}
+
+// leavesBare reports whether an answer lacks a record that may be filed bare, as one from a rebuilding server can.
+func (c *Cache) leavesBare(answer phone.Chart) bool {
+	sent := map[event.ID]bool{}
+	for _, e := range answer.Entries {
+		sent[e.ID] = e.Body != nil
+	}
+	return slices.ContainsFunc(c.History(answer.Entity), func(e event.Entry) bool { return e.Position.Seq != 0 && e.Body != nil && !sent[e.ID] })
 }
