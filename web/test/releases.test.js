@@ -57,10 +57,7 @@ async function staysAheadOfAnOldServer(site, phone) {
   await phone.sees("Send records as a file"); // which 0.3.0 lacks
 }
 
-/** Whether each speaks today's protocol. Such an app is not restarted under its user. */
-const releases = { "0.3.0": false, "0.4.0": false, "0.5.0": true };
-
-for (const [release, admitted] of Object.entries(releases)) {
+for (const release of ["0.3.0", "0.4.0", "0.5.0"]) {
   test(`the app of ${release} updates itself, loses nothing, and does not go back`, async (t) => {
     const { site, phone } = await foundWith(t, program(release));
     await site.destroy();
@@ -69,16 +66,7 @@ for (const [release, admitted] of Object.entries(releases)) {
 
     site.binary = binary;
     await site.serve("--kit", site.kit); // a blank server, which cannot finish its rebuild without this phone
-    if (admitted) {
-      await phone.press("More");
-      await eventually(async () => {
-        await lookForWorker(phone);
-        assert.ok(await phone.button("Restart with the update").isVisible());
-      });
-      await phone.press("Restart with the update");
-    } else {
-      await lookForWorker(phone).catch(() => {}); // the page may restart under the question
-    }
+    await lookForWorker(phone).catch(() => {}); // the page may restart under the question
     await phone.enterPin();
     await phone.sees("Unsent");
     await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
@@ -88,6 +76,25 @@ for (const [release, admitted] of Object.entries(releases)) {
     await staysAheadOfAnOldServer(site, phone);
   });
 }
+
+test("an update of the same protocol waits for its user, and loses nothing", async (t) => {
+  const { site, phone } = await foundWith(t, binary);
+  await site.destroy();
+  await phone.press("Ward");
+  await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+
+  site.binary = program("patched");
+  await site.serve("--kit", site.kit);
+  await phone.press("More");
+  await eventually(async () => {
+    await lookForWorker(phone);
+    assert.ok(await phone.button("Restart with the update").isVisible());
+  });
+  await phone.press("Restart with the update");
+  await phone.enterPin();
+  await phone.sees("Unsent");
+  await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
+});
 
 test("an app that was installed from this release does not go back", async (t) => {
   const { site, phone } = await foundWith(t, binary, program("0.3.0"));
