@@ -11,7 +11,7 @@ import (
 const (
 	firstSweepStep   = 4 // shares
 	longestSweepStep = 64
-	// The sweep rests so many times as long as its last step may have taken, so a slow disk is mostly free for other work.
+	// The sweep rests so many times as long as a step takes, so a slow disk is mostly free for other work.
 	sweepRest        = 3
 	longestSweepRest = time.Minute
 )
@@ -21,6 +21,7 @@ const (
 type sweep struct {
 	left    []share.Item
 	pace    readPace
+	took    time.Duration // at most, for the last step
 	resting time.Duration // until when
 }
 
@@ -32,7 +33,10 @@ func newSweep(shares *share.Store) sweep {
 func (p *Phone) sweepShares(now clock.Now) {
 	s := &p.sweep
 	if s.pace.runs > 0 {
-		s.resting = now.Mono + min(sweepRest*(now.Mono-s.pace.since), longestSweepRest)
+		// One long step may be the app's pause in a pocket, so it takes two to show a slow disk.
+		took := now.Mono - s.pace.since
+		s.resting = now.Mono + min(sweepRest*min(took, s.took), longestSweepRest)
+		s.took = took
 		s.pace.judge(now)
 		return
 	}

@@ -19,6 +19,19 @@ func spoil(p *phone.Phone) {
 }
 
 func TestSharesThatWereSpoiledWhileAPhoneWasOffDoNotCount(t *testing.T) {
+	spoiledSharesDoNotCount(t, func(*site, *phone.Phone) {})
+}
+
+func TestAPauseDoesNotPutOffTheCheckOfShares(t *testing.T) {
+	spoiledSharesDoNotCount(t, func(s *site, started *phone.Phone) {
+		started.Drain(s.now)
+		s.now.Mono += 1900 * time.Millisecond
+		s.now.Wall += 1900
+		started.Drain(s.now)
+	})
+}
+
+func spoiledSharesDoNotCount(t *testing.T, afterStart func(*site, *phone.Phone)) {
 	s := sharingSite(t, 0, 0)
 	disks := s.enrolOnDisks(6, onRequest)
 	s.writePages(8)
@@ -36,9 +49,10 @@ func TestSharesThatWereSpoiledWhileAPhoneWasOffDoNotCount(t *testing.T) {
 		s.unplug(s.phones[n])
 		spoil(s.phones[n])
 		s.phones[n] = must(phone.Open(disk, phone.Config{SyncPeriod: onRequest.SyncPeriod, Random: s.random}))
+		afterStart(s, s.phones[n])
 		s.connect(s.phones[n])
 	}
-	s.run(3 * time.Second)
+	s.run(2 * time.Second)
 	said := s.server.Exposure()
 	s.passes = nil
 	var enough []*phone.Phone

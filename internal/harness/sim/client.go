@@ -24,22 +24,23 @@ type client struct {
 	refused   bool
 	syncAsked time.Duration
 	syncEnded time.Duration
-	impostor  bool // a stranger that gives an enrolled phone's number as its own
-	hangUps   int  // in calms
-	deletions int  // its disk's, as of the last batch
-	started   time.Duration
-	hindered  bool // soon after that, its reads failed or it was held up
+	impostor  bool          // a stranger that gives an enrolled phone's number as its own
+	hangUps   int           // in calms
+	deletions int           // its disk's, as of the last batch
+	ran       time.Duration // since its start, less any pause
+	hindered  bool          // soon after its start, its reads failed or were slow
 }
 
 func (w *World) newClient(name string, engine *phone.Phone, d *disk, r *radio, offset *time.Duration) *client {
-	c := &client{process: process{world: w, disk: d}, name: name, engine: engine, radio: r, offset: offset, started: w.now}
+	c := &client{process: process{world: w, disk: d}, name: name, engine: engine, radio: r, offset: offset}
 	c.drain = c.act
 	c.fed()
 	return c
 }
 
 func (c *client) tick() {
-	c.hindered = c.hindered || c.world.now-c.started < sweepWithin && (c.disk.percent > 0 || c.disk.slowBy > 0 || c.paused > 0)
+	c.ran += tickEvery
+	c.hindered = c.hindered || c.ran < sweepWithin && (c.disk.percent > 0 || c.disk.slowBy > 0)
 	c.engine.Tick(c.world.clock(*c.offset))
 	c.fed()
 }

@@ -15,7 +15,7 @@ import (
 // promiseCheckedEvery is in addition to the check after each step of a story.
 const promiseCheckedEvery = 2 * time.Second
 
-// sweepWithin is how long after its start a phone may still report a spoiled share as sound.
+// sweepWithin is how long a phone may run after its start, and still report a spoiled share as sound.
 const sweepWithin = 10 * time.Second
 
 var (
@@ -80,7 +80,7 @@ func (c *client) noteSynced(k *link, data []byte) {
 // noteReports keeps the disk's standing as it is when the phone makes each report. A phone that prunes just after it
 // has made one sends another in the same batch, so only the last is taken to tell of that batch's deletions.
 func (c *client) noteReports(messages [][]byte) {
-	c.disk.standing.sweeping = len(c.disk.spoiled) > 0 && (c.world.now-c.started < sweepWithin || c.hindered)
+	c.disk.standing.sweeping = len(c.disk.spoiled) > 0 && (c.ran < sweepWithin || c.hindered)
 	earlier := c.disk.standing
 	earlier.deletions, c.deletions = c.deletions, earlier.deletions
 	reported := false

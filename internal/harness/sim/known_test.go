@@ -22,13 +22,3 @@ func TestAWholeSiteOnAnUnevenPathMeetsItsDeadlines(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "K29", err == nil, "%v", err)
 }
-
-// A drawn schedule drifts as timing changes, so this too may pass with the fault still there.
-func TestThePhonesThatAreSaidToBeEnoughGiveEverySyncedWrite(t *testing.T) {
-	t.Parallel()
-	_, err := sim.Play(sim.Draw(62004744), nil)
-	if err != nil && !errors.Is(err, check.ErrHidden) {
-		t.Fatal(err)
-	}
-	knownbug.Sometimes(t, "N84", err == nil, "%v", err)
-}
