@@ -63,7 +63,10 @@ func (d *Desk) TakeNews() bool {
 // Revocation shuts a phone out, and lists the positions that are known to be stamped so far. Its events at any others are
 // flagged. If a held revocation has shut it out already, what that one flags stays flagged.
 func (d *Desk) Revocation(phone event.PhoneID) roster.Change {
-	stamped := d.history.Extent
+	return d.revocation(phone, d.history.Extent)
+}
+
+func (d *Desk) revocation(phone event.PhoneID, stamped event.Spans) roster.Change {
 	if m, _ := d.history.Roster.Member(phone); m.Held {
 		stamped = stamped.Minus(m.Untrusted(stamped))
 	}

@@ -79,15 +79,8 @@ func (s *Server) onErased(c *session) {
 	s.members.clones.Erased(c.Client.Member.Line, boots)
 	s.members.clones.Save()
 	if h := c.Client; c.Fenced && h.Member.Retiring && !h.Member.Revoked {
-		change := s.revocationOf(h.Member.Phone)
-		// It can no longer say where it wrote, and phones that can may be unheard. Until now it had every right to.
-		for _, log := range s.roster.Vector() {
-			if log.Term < s.terms.Open() {
-				change.Stamped = change.Stamped.Union(event.Spans{{Term: log.Term, From: 1, To: event.MaxSeq}})
-			}
-		}
-		change.Erased = true
-		change.ErasedBoots = boots
-		_ = s.announce(change) // the session is fenced, so the term is open
+		s.Commit() // so that the revocation lists all that is stamped
+		s.makeRoom(len(s.history.Extent.Append(nil)))
+		_ = s.announce(s.members.desk.RetirementsEnd(h.Member.Phone, boots)) // the session is fenced, so the term is open
 	}
 }
