@@ -37,7 +37,7 @@ func TestABackupInUseBesideItsPhoneSplitsTheLine(t *testing.T) {
 
 func TestASlipIsGoodForOnePhone(t *testing.T) {
 	slips := NewSlips(memstore.New(), runtest.NewSite(t, 1).Roster, rand.NewChaCha8([32]byte{}))
-	token, err := slips.Make(Slip{Name: "ann"})
+	token, err := slips.Make(Slip{Name: "ann"}, roster.Moment{})
 	storetest.Must(t, err)
 	first := &wire.Join{Key: trust.Key{1}, Token: token}
 	_, err = slips.Check(first)

@@ -22,6 +22,7 @@ import (
 const (
 	invitePrefix     = "si"
 	generationPrefix = "sg"
+	momentPrefix     = "sm"
 	// MaxNameBytes is the most in a phone's name, and in a ward's.
 	MaxNameBytes = 64
 )
@@ -41,6 +42,7 @@ type slip struct {
 	// generation is that of its name when it was made. The slip dies when a phone joins under the name or is revoked,
 	// or a newer slip is made, whichever server saw to that.
 	generation int
+	moment     roster.Moment // zero if an earlier release made it
 }
 
 // A Slip is an invitation that can still be used.
@@ -83,7 +85,8 @@ func (b *Slips) load() error {
 		found := &slip{id: roster.SlipID([]byte(id))}
 		err := pack.Load(b.store, key, &found.invite)
 		errGeneration := pack.Load(b.store, generationPrefix+id, &found.generation) // none is stored for a new name
-		if failed := errors.Join(err, errGeneration); errors.Is(failed, store.ErrUnreadable) {
+		errMoment := pack.Load(b.store, momentPrefix+id, &found.moment)
+		if failed := errors.Join(err, errGeneration, errMoment); errors.Is(failed, store.ErrUnreadable) {
 			return failed
 		}
 		if err == nil {
@@ -100,11 +103,20 @@ func (b *Slips) save(made *slip) {
 	if made.generation > 0 {
 		b.store.Put(generationPrefix+string(made.id[:]), pack.Record(made.generation))
 	}
+	if made.moment.Time != 0 {
+		b.store.Put(momentPrefix+string(made.id[:]), pack.Record(made.moment))
+	}
 }
 
-// generation counts the enrolments, revocations and renewals under a name.
-func (b *Slips) generation(name string) int {
-	n := b.roster.Renewals(name)
+// generation counts the enrolments, revocations and renewals under a slip's name. It leaves out the renewals that came
+// before the slip, however late the news of them.
+func (b *Slips) generation(made *slip) (n int) {
+	name := made.Name
+	for _, renewal := range b.roster.Renewals(name) {
+		if !renewal.SurelyBefore(made.moment) {
+			n++
+		}
+	}
 	for _, m := range b.roster.Members() {
 		if m.Name == name {
 			n++
@@ -117,7 +129,7 @@ func (b *Slips) generation(name string) int {
 }
 
 func (b *Slips) usable(made *slip) bool {
-	return made.UsedBy == 0 && !b.roster.Cancelled(made.id) && b.generation(made.Name) <= made.generation
+	return made.UsedBy == 0 && !b.roster.Cancelled(made.id) && b.generation(made) <= made.generation
 }
 
 // Unused lists this server's unused invitations, by name.
@@ -173,15 +185,16 @@ func CheckNames(name, ward string) error {
 }
 
 // Make stores a new invitation, and returns its token. Any earlier one in the name must have been cancelled.
-func (b *Slips) Make(wanted Slip) (token wire.Token, err error) {
+func (b *Slips) Make(wanted Slip, now roster.Moment) (token wire.Token, err error) {
 	if err := b.load(); err != nil {
 		return token, err
 	}
 	if _, err := io.ReadFull(b.random, token[:]); err != nil {
 		return token, err
 	}
-	made := &slip{id: slipID(token), generation: b.generation(wanted.Name)}
+	made := &slip{id: slipID(token), moment: now}
 	made.invite = invite{Name: wanted.Name, Ward: wanted.Ward, Override: wanted.Override}
+	made.generation = b.generation(made)
 	b.save(made)
 	return token, nil
 }

@@ -30,7 +30,8 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 	if err := s.cancelOthersSlips(name); err != nil {
 		return wire.Invitation{}, err
 	}
-	token, err := s.members.slips.Make(Slip{Name: name, Ward: ward, Override: override})
+	now := roster.Moment{Term: s.terms.Open(), Time: s.clock.Agreed()}
+	token, err := s.members.slips.Make(Slip{Name: name, Ward: ward, Override: override}, now)
 	return wire.Invitation{URL: s.cfg.Addresses[0], Site: s.cfg.Identity.Site, Token: token}, err
 }
 
@@ -56,7 +57,7 @@ func (s *Server) cancelOthersSlips(name string) error {
 	if s.cfg.New || s.roster.OnlyServer(s.cfg.Identity.Cert.Key) {
 		return nil
 	}
-	return s.announce(roster.Change{Cancel: &roster.Cancellation{Name: name}})
+	return s.announce(roster.Change{Cancel: &roster.Cancellation{Name: name}, Renewed: s.clock.Agreed()})
 }
 
 func (s *Server) cancelSlips(name string) (int, error) {

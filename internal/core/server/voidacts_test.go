@@ -197,7 +197,7 @@ func TestRevokingANameAgainEndsItsSlipsOnOtherServers(t *testing.T) {
 	s.wake(phones[:3]...)
 	s.run(3 * time.Second)
 	check(t, s.server.Revoke("d"))
-	if renewals := s.server.Roster().Renewals("d"); renewals != 1 {
+	if renewals := len(s.server.Roster().Renewals("d")); renewals != 1 {
 		t.Errorf("the name's slips have been ended %d times", renewals)
 	}
 }

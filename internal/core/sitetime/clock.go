@@ -73,6 +73,14 @@ func (c *Clock) Believed() int64 {
 	return c.Wall()
 }
 
+// Agreed is the time, if two clocks agree on it, and otherwise zero.
+func (c *Clock) Agreed() int64 {
+	if !c.Poll.agreed {
+		return 0
+	}
+	return c.Now.Wall
+}
+
 // Reached notes a time that some server of the site has stamped.
 func (c *Clock) Reached(seconds int64) {
 	if seconds*1000 > c.Earliest() {

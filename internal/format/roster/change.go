@@ -62,6 +62,8 @@ type Change struct {
 	// SignedOut goes with a Token's revocation that ends all of its name that are not on the roster, such as sign-ins. It is when
 	// that was asked for, in Unix milliseconds.
 	SignedOut int64 `cbor:"60,keyasint,omitempty"`
+	// Renewed goes with a Cancel of every slip in a name: its time, in Unix milliseconds, if two clocks agreed on that.
+	Renewed int64 `cbor:"64,keyasint,omitempty"`
 }
 
 // An Opening names the server whose key signs the term's log and seals.

@@ -25,7 +25,7 @@ type Review struct {
 }
 
 // A Cancellation kills an unused invitation, on an old copy of its server's disk too. With no Slip, it kills every one
-// in the name that was made without knowing of this record, whichever server made it.
+// in the name that was made without knowing of this record, whichever server made it, unless that is shown to be newer.
 type Cancellation struct {
 	_    struct{} `cbor:",toarray"`
 	Slip SlipID
@@ -34,6 +34,19 @@ type Cancellation struct {
 
 // A SlipID names an invitation by a hash of its secret.
 type SlipID [16]byte
+
+// A Moment is when a server did something. Its time is in Unix milliseconds, and is zero unless two clocks agreed on it.
+type Moment struct {
+	_    struct{} `cbor:",toarray"`
+	Term event.Term
+	Time int64
+}
+
+// SurelyBefore goes by both the terms and the times. Terms alone mislead while two servers lead, and times alone
+// once clocks have been set.
+func (m Moment) SurelyBefore(other Moment) bool {
+	return m.Term < other.Term && m.Time != 0 && m.Time < other.Time
+}
 
 // An Act is a record that an operator caused.
 type Act struct {
@@ -48,7 +61,7 @@ type decisions struct {
 	reviewed  map[event.ID]bool // true once accepted
 	flagged   map[event.ID]bool
 	cancelled map[SlipID]bool
-	renewals  map[string]int // by name
+	renewals  map[string][]Moment // by name
 	signOuts  map[string][]int64
 }
 
@@ -58,7 +71,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.reviewed = map[event.ID]bool{}
 		d.flagged = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
-		d.renewals = map[string]int{}
+		d.renewals = map[string][]Moment{}
 		d.signOuts = map[string][]int64{}
 	}
 	if c.byOperator() {
@@ -72,7 +85,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.signOuts[c.Token.Name] = append(d.signOuts[c.Token.Name], c.SignedOut)
 	}
 	if c.Cancel != nil && c.Cancel.Slip == (SlipID{}) {
-		d.renewals[c.Cancel.Name]++
+		d.renewals[c.Cancel.Name] = append(d.renewals[c.Cancel.Name], Moment{Term: at.Term, Time: c.Renewed})
 	} else if c.Cancel != nil {
 		d.cancelled[c.Cancel.Slip] = true
 	}
@@ -112,8 +125,8 @@ func (r *Roster) Flagged() map[event.ID]bool { return r.flagged }
 // SignOuts is the times at which a name's tokens were ended, in whichever folders they were. It is to be read and not kept.
 func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[name]) }
 
-// Renewals is how often every invitation in a name has been cancelled, to make a new one.
-func (r *Roster) Renewals(name string) int { return r.renewals[name] }
+// Renewals is when every invitation in a name has been cancelled, as to make a new one. It is to be read and not kept.
+func (r *Roster) Renewals(name string) []Moment { return slices.Clip(r.renewals[name]) }
 
 // Cancelled reports whether an invitation has been cancelled.
 func (r *Roster) Cancelled(slip SlipID) bool { return r.cancelled[slip] }
