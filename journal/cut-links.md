@@ -45,4 +45,4 @@ I guessed at the rests between dials, and then that a large page used up each li
 It was a run of timeouts, and nothing was stuck. The phone already opened a second link when a ping was overdue, but acted only if the term had changed. Now an answer in the same term also ends the first link.
 In a drill that dropped half the phones' replies in mid-rebuild, that took the p99 from 3.7 to 1.4 s. On the relay the gain is within the noise, since most second links are cut too, and more dials mean more that hang.
 
-The 10 s for a dial stays. Racing a second one would add handshakes just when a storm of them has filled a slow channel, and a real link seldom hangs within its handshake. So on such links a write can still wait most of a minute.
+The 10 s for a dial stays. Racing a second one would add handshakes just when a storm of them has filled a slow channel, and a real link seldom hangs within its handshake. So on such links a write could still wait most of a minute, until [an early dial was given less](bugs/K35-hung-dials.md).

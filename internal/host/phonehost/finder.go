@@ -21,6 +21,11 @@ const (
 	// standbyAfter is how long a phone looks for its servers before it tries the standbys too. They are nearly always off.
 	// So an ordinary wake or restart costs no attempt there, and a browser, which slows down after many failures, has fewer.
 	standbyAfter = 2 * time.Second
+	// A handshake may hang, and a browser makes only one to an address at a time. So a dial that takes hungAfter, beyond
+	// twice the last good one, is begun again. That is done once for each address, and only early in a search: a server
+	// that comes back later meets every phone at once, and their handshakes are slow because they fill the channel.
+	hungAfter   = 2 * time.Second
+	earlySearch = 5 * time.Second
 )
 
 // A finder looks for a server at every address at once, so that one that hangs delays no other.
@@ -30,6 +35,8 @@ type finder struct {
 	favourite  string // the last server that the engine accepted
 	rests      map[string]rest
 	lost       time.Time // since when the phone has been looking for a server that accepts it; zero if it has yet to begin
+
+	usual time.Duration // how long the last good dial took
 }
 
 // A rest keeps the phone away from an address for a while, so that a server that answers quickly but is of no
@@ -44,6 +51,8 @@ type attempt struct {
 	url  string
 	link transport.Link
 	err  error
+	took time.Duration
+	hung bool // it was given up early
 }
 
 func newFinder(h *Host) *finder { return &finder{host: h, rests: map[string]rest{}} }
@@ -79,6 +88,7 @@ func (f *finder) find(ctx context.Context) *session {
 		go f.discover(ctx, discoveries)
 	}
 	dialling := map[string]bool{}
+	hung := map[string]bool{}
 	round := time.NewTimer(0)
 	defer round.Stop()
 	for first := true; ; {
@@ -88,9 +98,11 @@ func (f *finder) find(ctx context.Context) *session {
 		case f.discovered = <-discoveries:
 		case a := <-attempts:
 			if a.err == nil {
+				f.usual = a.took
 				return &session{url: a.url, link: a.link, out: sendqueue.New(a.link)}
 			}
 			delete(dialling, a.url)
+			hung[a.url] = hung[a.url] || a.hung
 			f.host.dialFailed(a.err)
 		case <-round.C:
 			if f.host.isAsleep() {
@@ -100,7 +112,7 @@ func (f *finder) find(ctx context.Context) *session {
 			for _, url := range f.due(first, time.Since(f.lost) >= standbyAfter) {
 				if !dialling[url] {
 					dialling[url] = true
-					go f.dial(ctx, url, attempts)
+					go f.dial(ctx, url, f.patience(ctx, hung[url]), attempts)
 				}
 			}
 			first = false
@@ -127,10 +139,26 @@ func (f *finder) due(first, standbys bool) []string {
 	return slices.DeleteFunc(urls, func(url string) bool { return resting(url) || h.cfg.Skip != nil && h.cfg.Skip(url) })
 }
 
-func (f *finder) dial(ctx context.Context, url string, attempts chan<- attempt) {
-	link, err := f.host.cfg.Dial(ctx, url)
+// patience is how long a dial that begins now may take, or zero if that is left to the dialer.
+func (f *finder) patience(ctx context.Context, hungBefore bool) time.Duration {
+	if hungBefore || time.Since(f.lost) > earlySearch {
+		return 0
+	}
+	return transport.Pace(ctx, hungAfter) + 2*f.usual
+}
+
+func (f *finder) dial(ctx context.Context, url string, patience time.Duration, attempts chan<- attempt) {
+	limited := ctx
+	if patience > 0 {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	began := time.Now()
+	link, err := f.host.cfg.Dial(limited, url)
+	took := time.Since(began)
 	select {
-	case attempts <- attempt{url: url, link: link, err: err}:
+	case attempts <- attempt{url: url, link: link, err: err, took: took, hung: patience > 0 && took >= patience}:
 	case <-ctx.Done():
 		if err == nil {
 			link.Close()

@@ -14,7 +14,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -181,7 +180,7 @@ func TestHungAddressDelaysNoRedial(t *testing.T) {
 		f, engine := newFixture(t)
 		f.start(t, engine, Config{Addresses: []string{"hung"}})
 		time.Sleep(time.Minute)
-		if home, hung := f.count("home"), f.count("hung"); home < 120 || home > 201 || hung != 1 {
+		if home, hung := f.count("home"), f.count("hung"); home < 120 || home > 201 || hung != 2 {
 			t.Errorf("in a minute: %d dials home, %d to the hung address", home, hung)
 		}
 	})
@@ -249,6 +248,31 @@ func TestOneHungHandshakeDoesNotKeepAPhoneFromALiveServer(t *testing.T) {
 		}
 		f.start(t, engine, Config{})
 		time.Sleep(5 * time.Second)
-		knownbug.Expect(t, "K35", f.linked() != nil, "after 5 s it has dialled %d times", f.count("home"))
+		if f.linked() == nil {
+			t.Errorf("after 5 s it has dialled %d times", f.count("home"))
+		}
 	})
+}
+
+func TestASlowHandshakeIsBegunAgainOnlyOnceAndNotAfterAnOutage(t *testing.T) {
+	for outage, want := range map[time.Duration]int32{0: 2, time.Minute: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f, engine := newFixture(t)
+			back := time.Now().Add(outage)
+			var handshakes atomic.Int32
+			f.answer = func(ctx context.Context, _ string) error {
+				if time.Now().Before(back) {
+					return errors.New("connection refused")
+				}
+				handshakes.Add(1)
+				wake.After(ctx, 7*time.Second)
+				return ctx.Err()
+			}
+			f.start(t, engine, Config{})
+			time.Sleep(outage + 10*time.Second)
+			if f.linked() == nil || handshakes.Load() != want {
+				t.Errorf("after an outage of %v, %d handshakes gave the link %v", outage, handshakes.Load(), f.linked())
+			}
+		})
+	}
 }
