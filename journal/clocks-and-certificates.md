@@ -8,7 +8,7 @@ phone at a new site, and a kit made on a fast clock. The other two, a replacemen
 
 | Option | Verdict |
 | --- | --- |
-| A leaf for all time, for everyone | No iPhone would connect. |
+| A leaf for all time, for everyone | We took it that no iPhone would connect, [wrongly](bugs/K51-apple-and-wrong-clocks.md). |
 | Try another window after each failed handshake | Not built. A browser that has yet to install the authority fails too, and its exception is for one certificate. There was no Apple device to try it on. |
 | A long leaf unless the hello looks like Apple's | A Go or curl client on a Mac uses Apple's checks without looking like Safari. |
 | **A long leaf only for hellos with an extension that Chromium or Firefox alone send** | Chosen. A wrong guess gives the old leaf, never a worse one. |

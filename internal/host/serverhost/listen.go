@@ -2,7 +2,6 @@ package serverhost
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/peer"
+	"lifeboat/internal/storage/kit"
 )
 
 const (
@@ -51,7 +51,7 @@ func (h *Host) listen() error {
 	}
 	h.web = &web{listening: listener.Addr().(*net.TCPAddr)}
 	h.useAddress(reachableIP(h.web.listening.IP, h.cfg.Interfaces, nil))
-	secure, err := h.tlsConfig()
+	leaves, err := h.leaves()
 	if err != nil {
 		h.web.stopAnnouncing()
 		listener.Close()
@@ -62,13 +62,14 @@ func (h *Host) listen() error {
 	})
 	h.web.server = &http.Server{
 		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug), ConnState: link.WatchHandshakes(leaves.NoteHandshake),
 	}
+	secure := link.ServerTLS(leaves.GetCertificate)
 	go h.web.server.Serve(link.Secure(sparingFiles(listener), secure)) //nolint:errcheck // it ends only when it is closed
 	return nil
 }
 
-func (h *Host) tlsConfig() (*tls.Config, error) {
+func (h *Host) leaves() (*kit.Leaves, error) {
 	var hosts []string
 	for _, address := range *h.urls.Load() {
 		u, err := url.Parse(address)
@@ -90,7 +91,7 @@ func (h *Host) tlsConfig() (*tls.Config, error) {
 			h.cfg.Log.Warn("browsers will refuse this address, which the kit does not cover; use a private one", "host", host)
 		}
 	}
-	return link.ServerTLS(leaves.GetCertificate), nil
+	return leaves, nil
 }
 
 // believedTime is the wall clock, unless that is before the site was founded. Then it is that of the newest stamp,

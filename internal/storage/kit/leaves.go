@@ -37,6 +37,8 @@ type Leaves struct {
 	minimal *tls.Certificate
 	hosts   []string
 	now     func() time.Time
+
+	refusals refusals
 }
 
 // Leaves prepares to serve. Hosts are the names and addresses that the server is known by; the name that a
@@ -52,20 +54,20 @@ func (id *Identity) Leaves(hosts []string, now func() time.Time) (*Leaves, error
 		return nil, err
 	}
 	minimal, err := minimalCertificate(id.LeafSeed)
-	return &Leaves{id, root, signer{issuer, p256(id.IssuerSeed[:])}, minimal, hosts, now}, err
+	return &Leaves{id: id, root: root, issuer: signer{issuer, p256(id.IssuerSeed[:])}, minimal: minimal, hosts: hosts, now: now}, err
 }
 
 // Covers reports whether browsers that trust the site's authority will accept a host name or address.
 func (l *Leaves) Covers(host string) bool { return covers(l.root, strings.ToLower(host)) }
 
-// GetCertificate is for tls.Config.
+// GetCertificate is for tls.Config. Apple limits the life only of a leaf that begins after June 2019, so its devices
+// should accept the one for all time too. They are shown it only once they have refused the usual kind.
 func (l *Leaves) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if hello.ServerName == PhoneName {
 		return l.minimal, nil
 	}
-	reached, _, _ := net.SplitHostPort(hello.Conn.LocalAddr().String())
-	template := l.template(hello.ServerName, reached)
-	if !acceptsAnyLifetime(hello) {
+	template := l.template(hello.ServerName, hostOf(hello.Conn.LocalAddr()))
+	if !acceptsAnyLifetime(hello) && !l.refusals.refusesDates(hello.Conn.RemoteAddr()) {
 		template.NotBefore = l.start()
 		template.NotAfter = template.NotBefore.Add(lifetime)
 	}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -147,8 +146,19 @@ func TestGoPhonesGetASmallCertificate(t *testing.T) {
 	}
 }
 
-func TestSafariTrustsAServerWhoseClockIsFarWrong(t *testing.T) {
-	id := newIdentity(t, newKit(t, 1), 1)
-	err := verify(id, chain(t, id, nil, founded.AddDate(0, 15, 0), "localhost"), "localhost", founded)
-	knownbug.Expect(t, "K51", err == nil, "with the server 15 months fast: %v", err)
+func TestAClientThatKeepsRefusingIsShownEachKindOfLeafInTurn(t *testing.T) {
+	leaves, _ := newIdentity(t, newKit(t, 1), 1).Leaves(nil, func() time.Time { return founded })
+	conn, _ := net.Pipe()
+	var shown string
+	for _, completed := range "nnnnny" + "nnnnnn" + "ynnnnny" + "nnnnnn" + "y" {
+		cert, err := leaves.GetCertificate(&tls.ClientHelloInfo{Conn: conn})
+		if err != nil {
+			t.Fatal(err)
+		}
+		shown += map[bool]string{false: "d", true: "A"}[cert.Leaf.NotAfter.Year() > 3000]
+		leaves.NoteHandshake(conn.RemoteAddr(), completed == 'y')
+	}
+	if want := "dddddd" + "dddddd" + "AAAAAAA" + "AAAAAA" + "d"; shown != want {
+		t.Errorf("dated leaves, and those for all time: got %s, want %s", shown, want)
+	}
 }
