@@ -97,20 +97,6 @@ func (a *Allowance) Enough() bool {
 	return !a.anyChain(func(c *abridger) bool { return c.cut || c.omittedHoles > 0 || c.unbroken < a.need.Lines })
 }
 
-// Lines gives any entry of an abridged chain as its whole timeline would have it, given the part that was kept.
-// The chart must have no other chain, and the fold must have needed EveryClock.
-func (s Site) Lines(chain event.Entity, kept []*Record) func(*event.Entry) *Record {
-	struck := history(kept).struck()
-	wrong := s.wrongClocks(chain, kept)
-	return func(e *event.Entry) *Record {
-		r := NewRecord(e)
-		r.zone = s.Zone
-		r.Struck = struck[e.ID]
-		r.wrongClock = wrong[e.ID]
-		return r
-	}
-}
-
 // countOmitted adds to a patient's summary the records that were left out of their chains.
 func (a *Allowance) countOmitted(p person, sum *Summary) {
 	if a == nil || len(a.abridged) == 0 {

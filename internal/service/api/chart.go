@@ -39,7 +39,7 @@ type chart struct {
 
 	complete bool // the reader will not take it early
 	timeline []*clinic.Record
-	stream   *stream // set if the timeline has only what the state rests on
+	stream   *clinic.Lines // set if the timeline has only what the state rests on
 	// again shows a thinner one of the chains that were abridged, just as it was then.
 	again map[event.Entity]func(event.Thinner) error
 	names *server.Snapshot
@@ -128,44 +128,70 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 		return false, err
 	}
 	omitted := allowance.Omitted(clinic.TypeOf(c.Entity))
-	if !allowance.Enough() && !c.room.fitsWhole() && need.Lines == c.last { // there is no better answer to be had
-		c.Records += omitted
-		err := a.judge(ctx, c, site, read)
-		c.Partial = true
-		c.Early = nil
-		c.Lacks = "This chart is too large to read in full, so it may lack anything, allergies included. An export has all its records."
-		return true, err
-	}
-	if !allowance.Enough() || omitted > 0 && c.listsRecords() && c.room.fitsWhole() {
+	streamed := omitted > 0 && need.Lines < c.last
+	fits := c.room.fitsWhole()
+	switch {
+	case fits && (!allowance.Enough() || omitted > 0 && c.listsRecords()):
+		return false, nil
+	case streamed && fits && (!read.plain(c.Entity) || c.room.total <= int64(need.Weight)*3/2): // which it has room for
+		return false, nil
+	case streamed && !read.asTheyLie(c.Entity):
 		return false, nil
 	}
-	if omitted > 0 && need.Lines < c.last {
-		chain, ok := read.onlyChain(c.Entity)
-		if !ok || c.room.total <= int64(need.Weight)*3/2 { // which it has room for
-			return false, nil
-		}
-		c.stream = &stream{read: c.again[chain], line: site.Lines(chain, c.timeline)}
-		if err := c.room.admitStream(ctx); err != nil {
+	c.Records += omitted
+	if streamed {
+		if err := c.startStream(ctx, site, read); err != nil {
 			return false, err
 		}
 	}
-	c.Records += omitted
-	return true, a.judge(ctx, c, site, read)
+	err := a.judge(ctx, c, site, read)
+	if !allowance.Enough() { // there is no better answer to be had
+		c.Partial = true
+		c.Early = nil
+		c.Lacks = "This chart is too large to read in full, so it may lack anything, allergies included. An export has all its records."
+		if streamed {
+			c.Lacks = "This chart is too large to sum up in full, so its state may lack anything, allergies included. Its timeline has every record that the server has."
+		}
+	}
+	return true, err
 }
 
-// onlyChain gives the chain that has all of a chart's records, if there is one and it was read just as it lies.
-func (read reading) onlyChain(of event.Entity) (only event.Entity, ok bool) {
-	for entity, c := range read {
-		if clinic.TypeOf(entity) != clinic.TypeOf(of) || len(c.Entries) == 0 {
-			continue
-		}
-		if ok || c.MayLack || c.Spared {
-			return only, false
-		}
-		only = entity
-		ok = true
+// startStream prepares to send a timeline that is too long to keep.
+func (c *chart) startStream(ctx context.Context, site clinic.Site, read reading) (err error) {
+	kept := func(e event.Entity) []event.Entry { return read[e].Entries }
+	c.stream, err = site.Lines(c.Entity, kept, func(e event.Entity, thin event.Thinner) error { return c.again[e](thin) })
+	if err == nil {
+		err = c.room.admitStream(ctx, c.stream.Reread())
 	}
-	return only, ok
+	if err != nil || read.plain(c.Entity) {
+		return err
+	}
+	c.Records = 0 // some that were left out may be in two chains, or another patient's
+	return c.stream.Each(func(*clinic.Record) { c.Records++ })
+}
+
+// plain reports whether one chain has all of a chart's records, and nothing may be missing from it.
+func (read reading) plain(of event.Entity) bool {
+	chains := 0
+	for entity, c := range read {
+		if clinic.TypeOf(entity) == clinic.TypeOf(of) && len(c.Entries) > 0 {
+			if chains++; c.MayLack || c.Spared {
+				return false
+			}
+		}
+	}
+	return chains == 1
+}
+
+// asTheyLie reports whether a chart's chains can be read again: in a rebuild, entries may have been lent or held back.
+func (read reading) asTheyLie(of event.Entity) bool {
+	for entity, c := range read {
+		lent := c.Spared || c.Early != nil && c.Early.FromSnapshot > 0
+		if clinic.TypeOf(entity) == clinic.TypeOf(of) && (lent || c.Unplaced && c.Standing.State == server.Rebuilding) {
+			return false
+		}
+	}
+	return true
 }
 
 // listsRecords reports whether the chart may say whose each of its records is, old notes and all.

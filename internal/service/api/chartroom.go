@@ -10,6 +10,9 @@ import (
 	"lifeboat/internal/service/api/reply"
 )
 
+// mostStreamed is how many long chains there is room to read side by side.
+const mostStreamed = 12
+
 // A chartRoom is the room that one request has for the chains of its chart.
 type chartRoom struct {
 	large, huge *bound.Claim
@@ -34,8 +37,7 @@ func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridg
 	case room.total <= smallChartBytes:
 		return nil
 	case !abridged && !room.fitsWhole():
-		return reply.Errorf(http.StatusInsufficientStorage,
-			"this chart takes over %d MiB, too much for one answer; ask for its end with ?last=10, or use an export", room.largest>>20)
+		return room.tooLarge()
 	case abridged || room.total <= abridgedChartBytes:
 		return room.large.Raise(ctx, min(room.total, abridgedChartBytes))
 	}
@@ -47,10 +49,22 @@ func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridg
 func (room *chartRoom) fitsWhole() bool { return room.total <= room.largest }
 
 // admitStream trades the room of an abridged chart for room in which to send all of it, which may take minutes.
-func (room *chartRoom) admitStream(ctx context.Context) error {
-	const page = 28 << 20 // the most of a chart that is read at once
+func (room *chartRoom) admitStream(ctx context.Context, chains []event.Entity) error {
+	const page = 28 << 20 // the most of a chain that is read at once
+	var pages int64
+	for _, e := range chains {
+		pages += min(room.weights[e], page)
+	}
+	if pages > mostStreamed*page {
+		return room.tooLarge()
+	}
 	defer room.large.Release()
-	return room.huge.Raise(ctx, min(room.total, abridgedChartBytes+page))
+	return room.huge.Raise(ctx, min(room.total, abridgedChartBytes+pages))
+}
+
+func (room *chartRoom) tooLarge() error {
+	return reply.Errorf(http.StatusInsufficientStorage,
+		"this chart takes over %d MiB, too much for one answer; ask for its end with ?last=10, or use an export", room.largest>>20)
 }
 
 func (room *chartRoom) release() {

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // siteOfSmallRooms reads no chart of over 1 MiB whole.
@@ -29,14 +31,66 @@ func TestTheEndOfAnyChartCanBeRead(t *testing.T) {
 	})
 }
 
+// expectSameWhenHuge reads some patients' charts whole, and again once the server has no room for that.
+func (s *site) expectSameWhenHuge(want fields, keys ...string) {
+	s.t.Helper()
+	s.await(v1+"status", fields{"state": "whole"})
+	read := func(key string, want fields) gjson.Result {
+		return gjson.Parse(s.expect(request{path: v1 + "charts/patient/" + key}, http.StatusOK, want).Body.String())
+	}
+	var whole []gjson.Result
+	for _, key := range keys {
+		whole = append(whole, read(key, nil))
+	}
+	s.api.lanes.abridgedWeight = 200_000
+	s.api.lanes.largestChart = 1 << 20
+	for i, key := range keys {
+		huge := read(key, want)
+		for _, field := range []string{"records", "timeline.#.id", "timeline.#.struck", "timeline"} {
+			if got, want := huge.Get(field).Raw, whole[i].Get(field).Raw; got != want {
+				s.t.Errorf("%s's %s is %.600s, and was %.600s", key, field, got, want)
+			}
+		}
+	}
+}
+
 func TestAHugeMergedChartCanBeReadWhole(t *testing.T) {
 	t.Parallel()
-	s := siteOfSmallRooms(t)
+	s := newSite(t, 1, server.Config{PageSize: 8})
+	for range 10 {
+		s.write(0, line("P-1", "note", photo(100_000)), line("P-2", "note", photo(100_000)), line("P-3", "note", photo(100_000)))
+	}
+	s.write(0, `{"type":"patient","key":"P-1","also":[{"type":"patient","key":"P-3"}],"kind":"note","body":{"text":"twins"}}`)
+	for _, key := range []string{"P-1", "P-3"} {
+		s.write(0, `{"type":"patient","key":"`+key+`","also":[{"type":"patient","key":"P-2"}],"kind":"merge","body":{"into":"P-2"}}`)
+	}
+	s.await(v1+"charts/patient/P-2", fields{"records": "33"})
+	old := gjson.Get(s.do(request{path: v1 + "charts/patient/P-2"}).Body.String(), "timeline.4.id").Raw
+	s.write(0, line("P-1", "correction", `{"target":`+old+`}`))
+	s.await(v1+"charts/patient/P-2", fields{"records": "34"})
+	s.expectSameWhenHuge(fields{"partial": "false", "timeline.4.struck": "true"}, "P-1", "P-2")
+}
+
+func TestAHugeChartThatWasSplitHasOnlyItsOwnRecords(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{PageSize: 8})
 	for range 10 {
 		s.write(0, line("P-1", "note", photo(100_000)), line("P-2", "note", photo(100_000)))
 	}
-	s.write(0, `{"type":"patient","key":"P-1","also":[{"type":"patient","key":"P-2"}],"kind":"merge","body":{"into":"P-2"}}`)
-	s.await(v1+"charts/patient/P-2?last=1", fields{"records": "21"})
-	status := s.do(request{path: v1 + "charts/patient/P-2"}).Code
-	knownbug.Expect(t, "K31", status == http.StatusOK, "the status is %d", status)
+	s.await(v1+"charts/patient/P-1", fields{"records": "10"})
+	ids := gjson.Get(s.do(request{path: v1 + "charts/patient/P-1"}).Body.String(), "timeline.#.id").Array()
+	s.write(0, fmt.Sprintf(`{"type":"patient","key":"P-1","also":[{"type":"patient","key":"P-2"}],"kind":"split","body":{"into":"P-2","records":[%s,%s,%s]}}`,
+		ids[1].Raw, ids[2].Raw, ids[5].Raw))
+	s.await(v1+"charts/patient/P-2", fields{"records": "14"})
+	s.expectSameWhenHuge(nil, "P-1", "P-2")
+}
+
+func TestAChartThatIsTooHeavyToSumUpStillHasItsWholeTimeline(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{})
+	for range 20 {
+		s.write(0, line("P", "drug_dose", photo(100_000)))
+	}
+	s.await(v1+"charts/patient/P", fields{"records": "20"})
+	s.expectSameWhenHuge(fields{"partial": "true", "patient.alerts.#.kind": `["too_large"]`}, "P")
 }

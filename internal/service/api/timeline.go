@@ -7,18 +7,11 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export/jsontext"
 )
 
 // sendAt is how much of a timeline is gathered before it is sent.
 const sendAt = 32 << 10
-
-// A stream is a timeline that is too long to keep.
-type stream struct {
-	read func(event.Thinner) error
-	line func(*event.Entry) *clinic.Record
-}
 
 // eachLine visits the lines that are wanted.
 func (c *chart) eachLine(visit func(*clinic.Record)) error {
@@ -29,17 +22,11 @@ func (c *chart) eachLine(visit func(*clinic.Record)) error {
 		return nil
 	}
 	skip := c.Records - c.last
-	return c.stream.read(func(entries []event.Entry) []event.Entry {
-		for i := range entries {
-			if skip > 0 {
-				skip--
-			} else {
-				r := c.stream.line(&entries[i])
-				quoteDeepBody(r)
-				visit(r)
-			}
+	return c.stream.Each(func(r *clinic.Record) {
+		if skip--; skip < 0 {
+			quoteDeepBody(r)
+			visit(r)
 		}
-		return entries[:0]
 	})
 }
 

@@ -1,0 +1,150 @@
+package clinic
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// Lines is the whole timeline of a chart that was abridged. Its chains are read again, side by side, each time that it is visited.
+type Lines struct {
+	site     Site
+	reread   func(event.Entity, event.Thinner) error
+	chains   chains
+	timeline history            // what was kept of the chart
+	owns     func(*Record) bool // says whose a record is that was left out; nil if all are the chart's
+}
+
+// Lines follows a fold that needed EveryClock. It is given what that kept of each chain, and a way to read one again
+// just as it was then.
+func (s Site) Lines(of event.Entity, kept func(event.Entity) []event.Entry, reread func(event.Entity, event.Thinner) error) (*Lines, error) {
+	s.Read = func(e event.Entity) ([]event.Entry, error) { return kept(e), nil }
+	l := &Lines{site: s, reread: reread}
+	switch TypeOf(of) {
+	case PatientType:
+		return l, l.ofPatient(of.Key)
+	case UnitType:
+		return l, l.ofUnit(of.Key)
+	}
+	var err error
+	l.timeline, err = s.read(of)
+	l.chains = chains{of: l.timeline}
+	return l, err
+}
+
+func (l *Lines) ofPatient(key string) error {
+	f, err := l.site.readFamily(key)
+	if err != nil {
+		return err
+	}
+	who := f.wearer(key)
+	l.chains = f.read
+	l.timeline = who.history
+	if len(f.people) > 1 {
+		moved := f.all.moves()
+		l.owns = func(r *Record) bool {
+			if into, named := moved[r.ID]; named && r.movable() {
+				r.refileTo(into)
+			}
+			return slices.ContainsFunc(r.patientKeys(), func(key string) bool { return f.wearer(key) == who })
+		}
+	}
+	return nil
+}
+
+func (l *Lines) ofUnit(key string) error {
+	bags, err := l.site.donation(key)
+	for _, b := range bags {
+		if slices.ContainsFunc(b.chains.entities(), func(e event.Entity) bool { return e.Key == key }) {
+			l.chains = b.chains
+			l.timeline = b.chains.together()
+		}
+	}
+	return err
+}
+
+// Reread is the chains that a visit reads again.
+func (l *Lines) Reread() []event.Entity {
+	return slices.DeleteFunc(l.chains.entities(), func(e event.Entity) bool { return l.site.allowance.chain(e) == nil })
+}
+
+// Each visits the lines in order. A record is good only during its visit.
+func (l *Lines) Each(visit func(*Record)) (err error) {
+	kept := map[event.ID]*Record{} // nil for those that are another patient's
+	var sources []iter.Seq[*Record]
+	for _, entity := range l.chains.entities() {
+		for _, r := range l.chains[entity] {
+			kept[r.ID] = nil
+		}
+		sources = append(sources, l.chain(entity, &err))
+	}
+	for _, r := range l.timeline {
+		kept[r.ID] = r
+	}
+	struck := l.timeline.struck()
+	shown := map[event.ID]bool{} // of those that may be in two chains
+	for r := range weaveStreams(sources) {
+		if shown[r.ID] {
+			continue
+		}
+		if len(sources) > 1 && len(r.Entities) > 1 {
+			shown[r.ID] = true
+		}
+		switch own, wasKept := kept[r.ID]; {
+		case own != nil:
+			visit(new(*own))
+		case !wasKept && (l.owns == nil || l.owns(r)):
+			r.Struck = struck[r.ID]
+			visit(r)
+		}
+	}
+	return err
+}
+
+// chain yields all of one chain's records, and notes a failure to read them.
+func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*Record] {
+	abridged := l.site.allowance.chain(entity)
+	if abridged == nil {
+		return slices.Values(l.chains[entity])
+	}
+	return func(yield func(*Record) bool) {
+		wanted := true
+		err := l.reread(entity, func(entries []event.Entry) []event.Entry {
+			for i := 0; wanted && i < len(entries); i++ {
+				r := NewRecord(&entries[i])
+				r.zone = l.site.Zone
+				r.wrongClock = abridged.wrong[r.ID]
+				wanted = yield(r)
+			}
+			return entries[:0]
+		})
+		*failed = cmp.Or(*failed, err)
+	}
+}
+
+// weaveStreams is weaveAll for histories that are too long to keep, except that a record in two appears twice.
+func weaveStreams(all []iter.Seq[*Record]) iter.Seq[*Record] {
+	if len(all) == 1 {
+		return all[0]
+	}
+	return func(yield func(*Record) bool) {
+		next, stop := iter.Pull(weaveStreams(all[:len(all)/2]))
+		defer stop()
+		a, more := next()
+		for b := range weaveStreams(all[len(all)/2:]) {
+			for ; more && !b.before(a); a, more = next() {
+				if !yield(a) {
+					return
+				}
+			}
+			if !yield(b) {
+				return
+			}
+		}
+		for more && yield(a) {
+			a, more = next()
+		}
+	}
+}
