@@ -97,7 +97,7 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 // ledSince reports whether the server at leader has said since t that it is leading, and may be believed.
 func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (standing peer.Standing, led bool) {
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
-		h.peers.Watch(p.Roster().Addresses()...)
+		h.watchAll(p.Roster())
 		h.heed(p.Roster())
 	})
 	for _, s := range h.peers.Since(t) {

@@ -25,12 +25,17 @@ const (
 	rereadEvery = time.Second
 )
 
+// watchAll asks at every address on a roster from now on. A standby may be leading before any roster here says so.
+func (h *Host) watchAll(known *roster.Roster) {
+	h.peers.Watch(known.Addresses()...)
+	h.peers.Watch(known.StandbyAddresses()...)
+}
+
 // takeRoles leads and follows by turns, until ctx ends.
 func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
 	known := roster.Load(h.store, h.Identity().Site)
 	h.peers.Watch(h.cfg.Peers...)
-	h.peers.Watch(known.Addresses()...)
-	h.peers.Watch(known.StandbyAddresses()...)
+	h.watchAll(known)
 	look, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
 	if !h.waiting.Load() {
