@@ -10,13 +10,18 @@ import (
 	"lifeboat/check/story"
 )
 
-func TestAShortStoryKeepsEveryPromise(t *testing.T) {
+func TestAShortStoryKeepsEveryPromise(t *testing.T) { play(t, story.Short()) }
+
+func TestEveryServerKeepsItsDoorsThroughChangesOfRole(t *testing.T) { play(t, story.Doors()) }
+
+func play(t *testing.T, acts []story.Act) {
+	t.Parallel()
 	dir := t.TempDir()
 	lifeboat, err := build(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	short := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: 1, Acts: story.Short(), Progress: t.Output()}
+	short := story.Story{Lifeboat: lifeboat, Dir: dir, Seed: 1, Acts: acts, Progress: t.Output()}
 	if err := short.Play(t.Context()); err != nil {
 		t.Error(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -45,18 +46,19 @@ type Reply struct {
 
 // Get reads a path under /api/v1/, whatever its status code.
 func (a *API) Get(ctx context.Context, path string) (Reply, error) {
-	return a.call(ctx, http.MethodGet, path, "", "")
+	return a.Ask(ctx, http.MethodGet, path, Bearer(a.Token()), "")
 }
 
-func (a *API) call(ctx context.Context, method, path, key, body string) (Reply, error) {
+// Bearer is the header that presents a token.
+func Bearer(token string) http.Header { return http.Header{"Authorization": {"Bearer " + token}} }
+
+// Ask sends any request with just those headers. The record has nothing of it.
+func (a *API) Ask(ctx context.Context, method, path string, header http.Header, body string) (Reply, error) {
 	request, err := http.NewRequestWithContext(ctx, method, a.URL+"/api/v1/"+path, strings.NewReader(body))
 	if err != nil {
 		return Reply{}, err
 	}
-	request.Header.Set("Authorization", "Bearer "+a.Token())
-	if key != "" {
-		request.Header.Set("Idempotency-Key", key)
-	}
+	maps.Copy(request.Header, header)
 	response, err := a.HTTP.Do(request)
 	if invalid := (*tls.CertificateVerificationError)(nil); errors.As(err, &invalid) {
 		a.add(record.Record{Probe: &record.Probe{Promise: 7, Claim: "every server's certificate is trusted", Failure: err.Error()}})
@@ -85,7 +87,9 @@ func (a *API) read(ctx context.Context, path string, value any) (Reply, error) {
 func (a *API) Post(ctx context.Context, w Write) int {
 	w.Form = false
 	a.add(record.Record{Sent: w.sent("")})
-	reply, err := a.call(ctx, http.MethodPost, "writes", w.Ref, w.line())
+	header := Bearer(a.Token())
+	header.Set("Idempotency-Key", w.Ref)
+	reply, err := a.Ask(ctx, http.MethodPost, "writes", header, w.line())
 	if err != nil {
 		return 0
 	}

@@ -21,7 +21,7 @@ var (
 
 func judgeStandings(h *history, v *Verdict) {
 	for _, s := range h.from(record.Export, record.Chart) {
-		settled := s.State == record.Whole || s.State == record.CaughtUp
+		settled := s.settled()
 		if s.Plain {
 			v.hold(plainIsFull, settled || s.Early != "", "%v", s)
 		}
@@ -67,10 +67,7 @@ func (h *history) owes(s view, w *write) bool {
 
 // judgeGaps needs no clock: positions are dense, so a server that shows one knows of all before it in that term.
 func judgeGaps(h *history, v *Verdict, claim Claim, s view, lines map[string]*record.Line) {
-	highest := map[uint64]uint32{}
-	for _, line := range s.Lines {
-		highest[line.Position.Term] = max(highest[line.Position.Term], line.Position.Seq)
-	}
+	highest := s.highest()
 	for _, w := range h.about(s) {
 		for _, p := range w.positions {
 			if p.Seq < highest[p.Term] {

@@ -60,6 +60,18 @@ func (s view) byID() map[string]*record.Line {
 	return lines
 }
 
+// settled reports whether the view is said to lack nothing that is known of.
+func (s view) settled() bool { return s.State == record.Whole || s.State == record.CaughtUp }
+
+// highest gives the last position that is shown of each term.
+func (s view) highest() map[uint64]uint32 {
+	highest := map[uint64]uint32{}
+	for _, line := range s.Lines {
+		highest[line.Position.Term] = max(highest[line.Position.Term], line.Position.Seq)
+	}
+	return highest
+}
+
 // places gives each event's index among the lines.
 func (s view) places() map[string]int {
 	places := make(map[string]int, len(s.Lines))

@@ -46,7 +46,7 @@ func Judge(records []record.Record) *Verdict {
 	h := gather(records, v)
 	for _, rule := range []func(*history, *Verdict){
 		judgeFinal, judgeServerDisks, judgePhoneDisks, judgeContent, judgeIdentity,
-		judgePositions, judgeOrder, judgeSeen, judgeStandings, judgeRows, judgeAnswers, judgeCalms, judgeFingerprints,
+		judgePositions, judgeFirstStamps, judgeOrder, judgeSeen, judgeStandings, judgeRows, judgeAnswers, judgeCalms, judgeFingerprints,
 	} {
 		rule(h, v)
 	}

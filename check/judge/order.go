@@ -10,6 +10,7 @@ import (
 var (
 	onePerPosition = Claim{3, "a position only ever names one event"}
 	keepsPosition  = Claim{3, "an event ends at the position that its client was told, or at an earlier stamp"}
+	backToFirst    = Claim{3, "an event that was stamped twice is at its first place, wherever that stamp has survived"}
 	positionOrder  = Claim{3, "history is in position order, except to keep a phone's own order"}
 	authorOrder    = Claim{3, "a phone's events are in the order in which it was given them"}
 )
@@ -39,6 +40,7 @@ func judgePositions(h *history, v *Verdict) {
 
 // inPlace reports whether p is the earliest position that a write was told, or a stamp in a term before it.
 // An API write has no receipt on any phone, so its stamps before the safe one may have gone with their servers.
+// judgeFirstStamps holds it to those that have not.
 func inPlace(w *write, p record.Position) bool {
 	if w.Author == "" {
 		return p == w.safeAt || p.Term < w.safeAt.Term
@@ -50,6 +52,24 @@ func inPlace(w *write, p record.Position) bool {
 		}
 	}
 	return p == earliest || p.Term < earliest.Term
+}
+
+// judgeFirstStamps knows that a stamp has survived where a view with no gap shows a later one of the same term.
+func judgeFirstStamps(h *history, v *Verdict) {
+	twice := slices.DeleteFunc(slices.Clone(h.writes), func(w *write) bool { return len(w.positions) < 2 })
+	for _, s := range h.from(record.Export, record.Chart) {
+		if !s.settled() || s.Except {
+			continue
+		}
+		lines, highest := s.byID(), s.highest()
+		for _, w := range twice {
+			for _, p := range w.positions {
+				if line := lines[w.id()]; line != nil && p.Seq < highest[p.Term] {
+					v.hold(backToFirst, !p.Before(line.Position), "%v is at %v", w, &line.Position)
+				}
+			}
+		}
+	}
 }
 
 func judgeOrder(h *history, v *Verdict) {

@@ -21,3 +21,30 @@ func TestOnlyAnAPIWriteMayLoseAStampThatWasNotSafe(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAPIWriteIsHeldToAFirstStampThatHasSurvived(t *testing.T) {
+	first := record.Position{Term: 1 << 32, Seq: 2}
+	safe := record.Position{Term: 2 << 32, Seq: 2}
+	for _, c := range []struct {
+		name   string
+		state  string
+		other  uint32 // the position of another event in the first term
+		ends   record.Position
+		broken bool
+	}{
+		{"back at its first place", record.Whole, 3, first, false},
+		{"passed over", record.Whole, 3, safe, true},
+		{"its term ends before it", record.Whole, 1, safe, false},
+		{"it may be in a gap", record.Gaps, 3, safe, false},
+	} {
+		lines := []*record.Line{{ID: "other", Position: record.Position{Term: first.Term, Seq: c.other}}, {ID: "twice", Position: c.ends}}
+		h := &history{
+			writes: []*write{{ids: []string{"twice"}, positions: []record.Position{first, safe}, safeAt: safe}},
+			views:  []view{{View: &record.View{Source: record.Export, State: c.state, Lines: lines}}},
+		}
+		v := &Verdict{Claims: map[Claim]*Tally{}}
+		if judgeFirstStamps(h, v); (len(v.Broken()) > 0) != c.broken {
+			t.Errorf("%s: %v", c.name, v.Broken())
+		}
+	}
+}

@@ -43,6 +43,8 @@ func inState(state string) func(client.Status) bool {
 	return func(status client.Status) bool { return status.State == state }
 }
 
+func answering(client.Status) bool { return true }
+
 // recovers waits, under load, for a server to be whole.
 func (s *site) recovers(v *server) {
 	s.expect(1, "a server is whole again once every phone is back", s.await(v, inState(record.Whole)))

@@ -17,13 +17,16 @@ import (
 // staysUnheard expects a server to name the absent phones, and to go on doing so after several sync periods.
 func (s *site) staysUnheard(v *server, absent []*phone) {
 	named := func(status client.Status) bool {
-		listed := !slices.ContainsFunc(absent, func(p *phone) bool { return !slices.Contains(status.Unheard, p.name) })
-		return listed && (status.State == record.CaughtUp || status.State == record.Gaps)
+		return namesAll(status, absent) && (status.State == record.CaughtUp || status.State == record.Gaps)
 	}
 	const claim = "an absent phone is named, and no wait makes the site whole"
 	s.expect(4, claim, s.await(v, named))
 	time.Sleep(6 * time.Second)
 	s.expect(4, claim, s.await(v, named))
+}
+
+func namesAll(status client.Status, unheard []*phone) bool {
+	return !slices.ContainsFunc(unheard, func(p *phone) bool { return !slices.Contains(status.Unheard, p.name) })
 }
 
 // excuseGaps has the operator write off whatever a lost phone took with it. The judge still demands every promised write.

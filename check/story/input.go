@@ -76,3 +76,30 @@ func (s *site) keyOutlivesServer() {
 	code := v.api.Post(s.ctx, w)
 	s.expect(2, "a replacement takes a key that was sent before", unless(code == http.StatusCreated || code == http.StatusAccepted, "it gave %d", code))
 }
+
+// firstStampReturns has an API write stamped where no phone hears of it, and again by a replacement. The first server
+// then comes back as a spare. The judge demands the first place.
+func (s *site) firstStampReturns() {
+	first := s.servers[0]
+	second := s.servers[1]
+	w := client.NewWrite(client.Patient("P-twice"), "note", `{"n":1}`)
+	s.recovers(first)
+	killPhones(s.phones...)
+	first.api.Post(s.ctx, w)
+	first.api.Post(s.ctx, client.NewWrite(client.Patient("P-after-twice"), "note", `{"n":2}`))
+	first.kill()
+	copyFolder(first.dir, second.dir)
+	s.destroy(first)
+	s.serve(first)
+	s.work(s.phones...)
+	s.recovers(first)
+	code := first.api.Post(s.ctx, w)
+	s.expect(2, "a replacement takes a key that was sent before", unless(code == http.StatusCreated || code == http.StatusAccepted, "it gave %d", code))
+	s.serve(second, "--peer", first.api.URL)
+	s.expect(1, "an old leader hands over what only it has", s.soonHas("P-after-twice", func() string {
+		return s.run("export", "--partial", "--data", first.dir)
+	}))
+	s.settle(false)
+	s.busy()
+	s.destroy(second)
+}

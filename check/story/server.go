@@ -36,23 +36,23 @@ func (s *site) serve(v *server, flags ...string) {
 	v.token.Store(s.tokenFor(v))
 }
 
-// tokenFor makes a token on a server or, since a spare refuses that, on the one that it follows.
+// tokenFor makes a token on a server or, since a spare refuses that, on the one that it follows. A spare whose leader
+// is gone refuses until it has taken over. No other refusal is tried again.
 func (s *site) tokenFor(v *server) string {
 	name := fmt.Sprint("check-", len(s.started))
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		token, refusal := s.lifeboat.Run("token", "--data", v.dir, "--name", name)
-		if refusal == nil || time.Since(began) > patience {
+		if refusal == nil || !strings.Contains(refusal.Error(), "is a spare") || time.Since(began) > patience {
 			return get(token, refusal)
 		}
 		for _, leader := range s.servers {
-			if leader.cmd == nil || !strings.Contains(refusal.Error(), leader.address) {
+			if leader == v || leader.cmd == nil || !strings.Contains(refusal.Error(), leader.address) {
 				continue
 			}
-			if token, err := s.lifeboat.Run("token", "--data", leader.dir, "--name", name); err == nil {
-				v.token.Store(token)
-				s.expect(7, "a spare learns the leader's tokens", s.await(v, func(client.Status) bool { return true }))
-				return token
-			}
+			token := s.run("token", "--data", leader.dir, "--name", name)
+			v.token.Store(token)
+			s.expect(7, "a spare learns the leader's tokens", s.await(v, answering))
+			return token
 		}
 	}
 }

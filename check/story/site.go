@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -25,7 +24,7 @@ import (
 // patience is how long anything that must happen may take. It is there to end a hang, not to measure speed.
 const patience = time.Minute
 
-// A site is two servers' places, the phones, and the clients of both.
+// A site is its servers' places, the phones, and the clients of both.
 type site struct {
 	ctx      context.Context
 	lifeboat client.Lifeboat
@@ -53,10 +52,12 @@ func get[T any](value T, err error) T {
 	return value
 }
 
-// found makes the site, with one server running and its phones enrolled.
-func (s *site) found(phones int) {
+// found makes the site, with places for some servers and the first of them running.
+func (s *site) found(servers ...string) {
 	s.logs = get(os.Create(s.path("processes.log")))
-	s.servers = []*server{s.newServer("a"), s.newServer("b")}
+	for _, name := range servers {
+		s.servers = append(s.servers, s.newServer(name))
+	}
 	first := s.servers[0]
 	s.run("init", "--data", first.dir, "--kit", s.kit(), "--name", "Check")
 	s.serve(first)
@@ -64,8 +65,12 @@ func (s *site) found(phones int) {
 	for _, server := range s.servers {
 		server.api.HTTP = trusting
 	}
+}
+
+// staff enrols the site's phones, and sets them and the outside system to work.
+func (s *site) staff() {
 	for i := range phones {
-		s.enrol(first, fmt.Sprintf("phone-%c", 'a'+i))
+		s.enrol(s.servers[0], fmt.Sprintf("phone-%c", 'a'+i))
 	}
 	s.watch()
 }
@@ -150,17 +155,6 @@ func (s *site) pause(d time.Duration) {
 func (s *site) fault(f record.Fault) {
 	fmt.Fprintln(s.logs, "#", f.What, f.Lost)
 	s.log.Add(record.Record{Fault: &f})
-}
-
-// freeAddress picks a port below those that systems hand out, so that nothing takes it while its server is down.
-func freeAddress() string {
-	for {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 20000+rand.IntN(12000)))
-		if err == nil {
-			defer listener.Close()
-			return listener.Addr().String()
-		}
-	}
 }
 
 // authority fetches a site's certificate authority, before there is anything to check it against.

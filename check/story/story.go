@@ -32,12 +32,16 @@ var (
 	serverDestroyed = Act{"the server is destroyed, and so is its replacement", (*site).serverIsDestroyedTwice}
 	serverRestored  = Act{"the server is restored from an old backup", (*site).serverIsRestored}
 	phoneRestored   = Act{"a phone is restored from an old backup", (*site).phoneIsRestored}
+	rolesChanged    = Act{"every token, slip and sign-in is tried at every server, as roles change", (*site).rolesChange}
 )
 
 // Short is a story of a few seconds.
 func Short() []Act {
 	return []Act{phonesKilled, allKilled, serverRestored, phoneRestored, serverDestroyed}
 }
+
+// Doors is the act that tries every way in at servers of every role.
+func Doors() []Act { return []Act{rolesChanged} }
 
 // Full is every act. Those that need the site in a known state come first and last, and the rest in an order drawn from seed.
 func Full(seed uint64) []Act {
@@ -65,6 +69,8 @@ func Full(seed uint64) []Act {
 		{"an old disk meets one phone, beside an old stick", (*site).oldDiskMeetsOnePhone},
 		{"a spare is switched off for long, and comes back alone", (*site).staleSpareReturns},
 		{"the server's files cannot be read for a while", (*site).serverReadsFail},
+		{"an API write's first stamp comes back after its second", (*site).firstStampReturns},
+		rolesChanged,
 	}
 	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(middle), func(i, j int) { middle[i], middle[j] = middle[j], middle[i] })
 	first := []Act{
@@ -123,6 +129,9 @@ func (t Story) Play(ctx context.Context) (err error) {
 		if thrown != nil && !isStuck {
 			panic(thrown)
 		}
+		if isStuck { // the verdict can take minutes, or more memory than there is
+			fmt.Fprintln(t.Progress, "The story cannot go on:", failure)
+		}
 		err = errors.Join(failure.error, log.Close())
 	}()
 	acts := append(slices.Clip(t.Acts), Act{"the site rests, and is rebuilt once more", (*site).end})
@@ -130,7 +139,8 @@ func (t Story) Play(ctx context.Context) (err error) {
 		s.lifeboat = t.Earlier
 		acts = slices.Concat(upgradeTo(t.Earlier, t.Lifeboat), acts)
 	}
-	s.found(phones)
+	s.found("a", "b")
+	s.staff()
 	began := time.Now()
 	for _, act := range acts {
 		s.pause(1500 * time.Millisecond)

@@ -76,8 +76,7 @@ func (s *site) serverIsStolen() {
 	v := s.servers[0]
 	stolen := s.path("stolen")
 	s.recovers(v)
-	known := get(v.api.Status(s.ctx)).Servers
-	key := known[slices.IndexFunc(known, func(v client.Server) bool { return v.This })].Key
+	key := thisKey(get(v.api.Status(s.ctx)))
 	s.fault(record.Fault{What: "server stolen"})
 	v.kill()
 	must(os.Rename(v.dir, stolen))
@@ -96,6 +95,10 @@ func (s *site) serverIsStolen() {
 	s.expect(7, "a revoked server gets nothing", unless(!strings.Contains(got, secret), "it has a later record"))
 	s.serve(v)
 	s.busy()
+}
+
+func thisKey(status client.Status) string {
+	return status.Servers[slices.IndexFunc(status.Servers, func(v client.Server) bool { return v.This })].Key
 }
 
 // doorsAreShut tries each way in that needs a credential, without one.

@@ -44,11 +44,26 @@ func (s *site) upgrade(earlier, later client.Lifeboat) {
 			s.expect(5, "a phone of an earlier release is told to upgrade", s.logsSoon("update the older"))
 			s.expect(4, "the operator is told of phones of an earlier release", s.statusSoonSays(v, "older release"))
 		}
+		if i >= serversTurn && i > 0 { // a blank server has no names until a phone of its own release comes
+			s.waitUnheard(v, phones[i:])
+		}
 		killPhones(p)
 		s.lifeboat.Verify(s.log, p.dir)
 		s.work(p)
 	}
 	s.recovers(v)
+}
+
+// waitUnheard expects an upgraded server to name the phones that are not, though they keep calling, for several sync periods.
+func (s *site) waitUnheard(v *server, waiting []*phone) {
+	const claim = "phones that wait for their upgrade are named, and the site is not whole"
+	named := func(status client.Status) bool { return status.State != record.Whole && namesAll(status, waiting) }
+	s.expect(4, claim, s.await(v, named))
+	for range 12 {
+		time.Sleep(500 * time.Millisecond)
+		status, err := v.api.Status(s.ctx)
+		s.expect(4, claim, unless(err == nil && named(status), "%+v, %v", status.Standing, err))
+	}
 }
 
 // logsSoon is a failure unless some process logs some words from now on.
