@@ -84,6 +84,7 @@ func (x *Index) addLater(id event.ID, at event.Position) {
 // Link notes that the boot of an event began after another event of the same phone.
 func (x *Index) Link(id, after event.ID) {
 	if id.Phone == 0 {
+		x.noteKeyCheck(id, after.Boot)
 		return
 	}
 	if b := x.boot(id); after.Counter != 0 && after.Phone == id.Phone && b.after != after {

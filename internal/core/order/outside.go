@@ -7,6 +7,7 @@ import "lifeboat/internal/model/event"
 type lone struct {
 	term         event.Term
 	seq, counter uint32
+	check        uint64 // as in KeyCheck
 }
 
 func (l lone) position() event.Position { return event.Position{Term: l.term, Seq: l.seq} }
@@ -26,11 +27,32 @@ func (x *Index) addLone(id event.ID, at event.Position) bool {
 	}
 	stamp := lone{term: at.Term, seq: at.Seq, counter: id.Counter}
 	first, known := x.lones[id.Boot]
+	stamp.check = first.check
 	if !known || first == stamp {
 		x.lones[id.Boot] = stamp
 		return true
 	}
 	delete(x.lones, id.Boot)
 	x.addToBoot(event.ID{Boot: id.Boot, Counter: first.counter}, first.position())
+	x.noteKeyCheck(id, first.check)
 	return false
+}
+
+// KeyCheck is what the stamped events of an outside write's boot have of their key's hash, beyond that boot. It is zero
+// if they have none. Their After carries it.
+func (x *Index) KeyCheck(id event.ID) uint64 {
+	if b := x.boots[id.OfBoot()]; b != nil {
+		return b.after.Boot
+	}
+	return x.lones[id.Boot].check
+}
+
+// noteKeyCheck follows a stamp. Of two that differ it keeps the higher, in whichever order they come.
+func (x *Index) noteKeyCheck(id event.ID, check uint64) {
+	if l, isLone := x.loneOf(id); isLone {
+		l.check = max(l.check, check)
+		x.lones[id.Boot] = l
+	} else if b := x.boots[id.OfBoot()]; b != nil {
+		b.after.Boot = max(b.after.Boot, check)
+	}
 }

@@ -12,25 +12,31 @@ import (
 // ErrKeyReused is returned for an idempotency key that was first used with a different write.
 var ErrKeyReused = errors.New("that idempotency key has already been used for a different write")
 
+var errKeysCollide = fmt.Errorf("%w, or has the same short hash as one that has; send this write under another key", ErrKeyReused)
+
 // KeyedEvent is the event of a write that no phone authored. The same key and write give the same id on any server: the
-// key makes its boot number, and the write its counter.
+// key makes its boot number, and the write its counter. It follows no other, so its After has more of the key's hash.
 func KeyedEvent(key string, w event.Write) event.Event {
 	e := event.Event{Kind: w.Kind, Entities: w.Entities, Body: w.Body}
 	keySum := sha256.Sum256([]byte("K" + key))
 	writeSum := sha256.Sum256(e.Append([]byte{'W'}))
 	e.ID.Boot = binary.BigEndian.Uint64(keySum[:]) >> (64 - event.BootBits)
 	e.ID.Counter = max(1, binary.BigEndian.Uint32(writeSum[:])>>1)
+	e.After = event.ID{Boot: binary.BigEndian.Uint64(keySum[8:]) >> (64 - event.BootBits), Counter: 1}
 	return e
 }
 
 // CheckKey refuses a keyed event whose key is known to have been used for a different write.
-func (q *Sequencer) CheckKey(id event.ID) error {
+func (q *Sequencer) CheckKey(e *event.Event) error {
+	id := e.ID
 	known := q.history.Ledger
-	switch {
+	switch check := known.KeyCheck(id); {
 	case known.HasBoot(id) && known.Stamps(id) == nil:
 		return ErrKeyReused
 	case len(known.OfKey(id)) > 1:
 		return q.clash(id)
+	case check != 0 && check != e.After.Boot:
+		return errKeysCollide
 	}
 	return nil
 }

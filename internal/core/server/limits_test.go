@@ -126,15 +126,15 @@ func TestStampsReturnToTheClockPastFiveMinutesIfTheAuthorIsWithinOne(t *testing.
 	}
 }
 
-func TestKeysThatCollideGiveAnErrorUnlessTheirWritesAreEqual(t *testing.T) {
+func TestKeysThatCollideGiveAnError(t *testing.T) {
 	const key, twin = "order-1418168", "order-32625709" // their hashes share the first 48 bits
 	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
-	first, other := must(s.server.Submit(key, note(""))), clinical("note", `{}`, inpatient)
-	if _, err := s.server.Submit(twin, other); !errors.Is(err, server.ErrKeyReused) {
+	must(s.server.Submit(key, note("")))
+	if _, err := s.server.Submit(twin, clinical("note", `{}`, inpatient)); !errors.Is(err, server.ErrKeyReused) {
 		t.Errorf("a different write gave %v", err)
 	}
-	if again, err := s.server.Submit(twin, note("")); err != nil || again != first {
-		t.Errorf("an equal write gave %s and %v, after %s", again, err, first)
+	if _, err := s.server.Submit(twin, note("")); !errors.Is(err, server.ErrKeyReused) {
+		t.Errorf("an equal write gave %v", err)
 	}
 	s.expect(server.Whole, 1)
 }

@@ -10,7 +10,6 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/core/terms"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -142,6 +141,17 @@ func TestTwoEventsUnderOneKeyAreShown(t *testing.T) {
 func TestEqualWritesUnderTwoKeysThatCollideAreNotOneEvent(t *testing.T) {
 	s := datedSite(t)
 	first := must(s.server.Submit("key-28143352", pressure(125)))
-	second, err := s.server.Submit("key-33387200", pressure(125)) // the first 48 bits of their hashes are the same
-	knownbug.Expect(t, "K21", err != nil || second != first, "both were answered as %s", first)
+	s.run(time.Second)
+	for _, next := range []func(){s.restartDated, s.replace, func() {}} {
+		// The first 48 bits of their hashes are the same.
+		if second, err := s.server.Submit("key-33387200", pressure(125)); !errors.Is(err, server.ErrKeyReused) {
+			t.Fatalf("it was answered as %s, and the first as %s: %v", second, first, err)
+		}
+		if again := must(s.server.Submit("key-28143352", pressure(125))); again != first {
+			t.Fatalf("the first has become %s", again)
+		}
+		next()
+		s.connect(s.phones...)
+		s.run(3 * time.Second)
+	}
 }

@@ -102,7 +102,7 @@ func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
 	if s.terms.Open() == 0 {
 		return e.ID, ErrNotStamping
 	}
-	if err := s.writes.sequencer.CheckKey(e.ID); err != nil {
+	if err := s.writes.sequencer.CheckKey(&e); err != nil {
 		return e.ID, err
 	}
 	e.Time = s.clock.Believed()
