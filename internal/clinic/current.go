@@ -153,7 +153,8 @@ func (k knowledge) follows(r, listed *Record) bool { return k.saw(r, listed) && 
 // sawAhead reports whether a record's author held one that history lists after it. That happens when a server stamps
 // in a term that sorts below one already used, or the other was seen under a later stamp, or both were accepted from review.
 func (k knowledge) sawAhead(r, listedLater *Record) bool {
-	return r.Position.Seq != 0 && r.entry.Saw(listedLater.entry) && k.saw(r, listedLater)
+	sentAfter := r.byOutsider() && listedLater.byOutsider() && r.entry.Postdates(listedLater.entry)
+	return r.Position.Seq != 0 && (sentAfter || r.entry.Saw(listedLater.entry)) && k.saw(r, listedLater)
 }
 
 // stampedBefore reports whether a server had stamped this record by the time that another was written.

@@ -40,11 +40,14 @@ func (q *Queue) Accept(events []event.Event, place func(event.Event) event.Posit
 		return cmp.Or(cmp.Or(was[a.ID], last).Compare(cmp.Or(was[b.ID], last)), cmp.Compare(a.Time, b.Time))
 	})
 	for _, e := range events {
-		if e.ID.Phone != 0 { // an outside system has seen nothing
+		old, stamped := was[e.ID]
+		switch {
+		case e.ID.Phone != 0:
 			e.Seen = event.Seen{All: q.restate(e.Seen.All, now), Essential: q.restate(e.Seen.Essential, now)}
+		case stamped && len(e.Seen.All) == 0 && len(e.Seen.Essential) > 0:
+			e.Seen.All = event.Spans{old.Span()} // its successors name that, and may be in the history already
 		}
-		at := place(e)
-		if old, stamped := was[e.ID]; stamped {
+		if at := place(e); stamped {
 			now.Note(old, at)
 		}
 	}

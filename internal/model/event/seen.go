@@ -9,6 +9,7 @@ const SeenTerms = 8
 // An author's own earlier events are always taken as seen.
 //
 // An outside system is shown nothing. In its event, Essential is how far its server knew each term to have come.
+// If it was accepted from review, All is the void position that it had had.
 type Seen struct {
 	All       Spans // it held every entry of those entities at these positions
 	Essential Spans // and, at these further positions, every entry of an essential kind
@@ -44,7 +45,19 @@ func (e *Event) Saw(other *Entry) bool {
 }
 
 // Postdates reports whether other is known, with no clock, to have been stamped before e was written.
-func (e *Event) Postdates(other *Entry) bool { return other.hasStamp(e.Seen.reaches) }
+func (e *Event) Postdates(other *Entry) bool {
+	void, had := other.VoidStamp()
+	return other.hasStamp(e.Seen.reaches) || had && e.Seen.reaches(void)
+}
+
+// VoidStamp is where a revoked server had stamped an outside write, if that has been accepted since.
+func (e *Event) VoidStamp() (at Position, had bool) {
+	if e.ID.Phone != 0 || len(e.Seen.All) != 1 || len(e.Seen.Essential) == 0 {
+		return at, false
+	}
+	at = e.Seen.All[0].First()
+	return at, at == e.Seen.Essential[len(e.Seen.Essential)-1].Last()
+}
 
 func (e *Entry) hasStamp(such func(Position) bool) bool {
 	return such(e.Position) || slices.ContainsFunc(e.Again, such)

@@ -1,0 +1,76 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
+)
+
+func triage(category string) event.Write {
+	return event.Write{Entities: pressure(0).Entities, Kind: "triage", Body: []byte(`{"category":"` + category + `"}`)}
+}
+
+// patient is the chart that pressure and triage write on.
+func (s *site) patient() *clinic.Patient {
+	charts := s.server.Snapshot().Charts()
+	read := func(entity event.Entity) ([]event.Entry, error) { return charts(entity, nil) }
+	return must(clinic.Site{Read: read}.Patient("P-1"))
+}
+
+func TestAnAcceptedOutsideWriteGivesWayToThoseThatFollowedIt(t *testing.T) {
+	for name, namesPredecessor := range map[string]bool{"named": true, "not named": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+			away, present := s.phones[:3], s.phones[3:]
+			for _, p := range present {
+				s.unplug(p)
+			}
+			ids := []event.ID{must(s.server.Submit("1", triage("green"))), must(s.server.Submit("2", triage("yellow")))}
+			s.run(time.Second)
+			_, last, _ := s.server.WriteState(ids[1])
+			s.replaceAndRevoke(present)
+			if namesPredecessor {
+				check(t, s.server.StampAfter(last))
+			}
+			must(s.server.Submit("3", triage("red")))
+			s.connect(away...)
+			s.run(3 * time.Second)
+			check(t, s.server.AcceptEvents(ids))
+			s.run(3 * time.Second)
+
+			p := s.patient()
+			if disputed := len(p.Alerts) > 0; disputed == namesPredecessor || namesPredecessor && p.Triage.Category != "red" {
+				t.Errorf("the triage is %s, with alerts %+v", p.Triage.Category, p.Alerts)
+			}
+		})
+	}
+}
+
+func TestAnAcceptedRecordReplacesOneThatItSawAndIsListedBefore(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	away, present := s.phones[:3], s.phones[3:]
+	for _, p := range present {
+		s.unplug(p)
+	}
+	var ids []event.ID
+	for i, category := range []string{"red", "green"} {
+		ids = append(ids, must(away[i].Write(s.now, triage(category))))
+		s.run(time.Second)
+		s.syncAll()
+	}
+	s.replaceAndRevoke(present)
+	s.connect(away...)
+	s.run(3 * time.Second)
+	must(away[1].Write(s.now, pressure(120)))
+	s.run(time.Second)
+	check(t, s.server.AcceptEvents(ids))
+	s.run(3 * time.Second)
+	t.Log(s.history())
+	if p := s.patient(); p.Triage.Category != "green" || len(p.Alerts) > 0 {
+		t.Errorf("the triage is %s, with alerts %+v", p.Triage.Category, p.Alerts)
+	}
+}
