@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/model/event"
 )
 
@@ -29,7 +30,7 @@ func (w *World) followOutsideWrites() {
 func (o *outsideWrite) try(l *leader) (done bool) {
 	record := l.world.record
 	if o.sentTo != l || l.world.now-o.sentAt > outsideTimeout {
-		record.Expect(event.Event{Kind: o.Kind, Entities: o.Entities, Body: o.Body})
+		record.Expect(event.Event{After: sequencer.KeyedEvent(o.Form, o.Write).After, Kind: o.Kind, Entities: o.Entities, Body: o.Body})
 		id, err := l.core.Submit(o.Form, o.Write)
 		record.Fail(err)
 		if o.sentTo != nil && id != o.id {
