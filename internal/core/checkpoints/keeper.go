@@ -18,6 +18,7 @@ import (
 
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store"
@@ -26,6 +27,7 @@ import (
 // A Keeper is the checkpoints of one run of a server.
 type Keeper struct {
 	identity trust.Server
+	key      directory.Key // for the counts
 	history  *history.History
 	store    *checkpoint.Store
 
@@ -51,8 +53,8 @@ func newEarlier(issue checkpoint.Issue) *earlier {
 
 // Open reads the checkpoints in a server's store. A new one is due at least once in each sync period.
 // Call Attach next.
-func Open(st store.Store, identity trust.Server, syncPeriod time.Duration) *Keeper {
-	k := &Keeper{identity: identity, store: checkpoint.Open(st), past: openPast(st)}
+func Open(st store.Store, identity trust.Server, key directory.Key, syncPeriod time.Duration) *Keeper {
+	k := &Keeper{identity: identity, key: key, store: checkpoint.Open(st), past: openPast(st)}
 	k.vouchers = map[checkpoint.Name][]event.PhoneID{}
 	k.period = syncPeriod
 	for _, issue := range k.store.Read(k.store.Names()) {

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/history/historytest"
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
@@ -28,7 +29,7 @@ type bench struct {
 
 func newBench(t *testing.T) *bench {
 	b := &bench{Fixture: historytest.New(t, "amal", "bea", "chen")}
-	b.Keeper = checkpoints.Open(b.Store, b.Site.Identity.Server, period)
+	b.Keeper = checkpoints.Open(b.Store, b.Site.Identity.Server, directory.Key{}, period)
 	b.Attach(b.History)
 	for _, m := range b.Roster.Members() {
 		phone := &clients.Client{Member: m}

@@ -51,6 +51,7 @@ type Draft struct {
 	contacts   checkpoint.Contacts
 	view       *ledger.View
 	identity   trust.Server
+	key        directory.Key
 	tally      directory.Tally // the last
 }
 
@@ -68,7 +69,7 @@ func (d *Draft) Sign() Signing {
 		return Signing{}
 	}
 	c.Fingerprint = fingerprint
-	signer := directory.Signer{Term: c.Name.Term, Secret: d.identity.Secret}
+	signer := directory.Signer{Term: c.Name.Term, Secret: d.identity.Secret, Key: &d.key}
 	tally, err := d.tally.Next(c.Covers, signer, func(span event.Span) (directory.Counts, error) { return d.view.CountsIn(span) })
 	if err != nil {
 		return Signing{}
@@ -147,7 +148,7 @@ func (k *Keeper) draft(site Site, covers event.Spans) *Draft {
 			Name: checkpoint.Name{Term: k.history.Term(), Serial: k.serial}, Time: labelTime(site.Time).Unix(),
 			Covers: covers, Events: k.history.Ledger.EventsIn(covers),
 		},
-		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity, tally: k.tally,
+		contacts: contacts, view: k.history.Ledger.View(), identity: k.identity, key: k.key, tally: k.tally,
 	}
 }
 

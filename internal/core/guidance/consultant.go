@@ -22,6 +22,7 @@ type Consultant struct {
 	history *history.History
 	offers  *Offers
 	relics  Relics
+	key     directory.Key
 	// first is the first snapshot that was taken. It is kept for as long as anything is missing, whoever signed it, since
 	// a later one has none of the lost registrations.
 	first      []directory.Part
@@ -45,9 +46,9 @@ type Survey struct {
 }
 
 // NewConsultant has taken nothing yet.
-func NewConsultant(h *history.History, offers *Offers, relics Relics) *Consultant {
-	c := &Consultant{history: h, offers: offers, relics: relics, first: relics.read(directory.OfSnapshot)}
-	c.firstGuide = directory.Guide{}.With(c.first)
+func NewConsultant(h *history.History, offers *Offers, relics Relics, key directory.Key) *Consultant {
+	c := &Consultant{history: h, offers: offers, relics: relics, key: key, first: relics.read(directory.OfSnapshot)}
+	c.firstGuide = directory.Guide{}.With(key.Unlock(c.first...))
 	return c
 }
 
@@ -134,7 +135,7 @@ func pagesUpTo(set event.Spans, last event.Span) int {
 func (c *Consultant) Take(from *clients.Client, parts []directory.Part) {
 	c.offers.notes.Of(from).gaveGuide = true
 	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(c.history.Roster) })
-	c.guide = c.Guide().With(parts)
+	c.guide = c.Guide().With(c.key.Unlock(parts...))
 	for _, p := range parts {
 		if p.Name.Kind != directory.OfSnapshot {
 			continue

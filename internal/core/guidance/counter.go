@@ -18,6 +18,7 @@ type Counter struct {
 	history *history.History
 	offers  *Offers
 	relics  Relics
+	key     directory.Key
 	tagOf   func(event.Entity) directory.Tag
 
 	counted   []*counted // they do not overlap
@@ -33,8 +34,8 @@ type counted struct {
 }
 
 // NewCounter starts with the counts that were taken before a restart.
-func NewCounter(h *history.History, offers *Offers, relics Relics, tagOf func(event.Entity) directory.Tag) *Counter {
-	k := &Counter{history: h, offers: offers, relics: relics, tagOf: tagOf}
+func NewCounter(h *history.History, offers *Offers, relics Relics, key directory.Key, tagOf func(event.Entity) directory.Tag) *Counter {
+	k := &Counter{history: h, offers: offers, relics: relics, key: key, tagOf: tagOf}
 	for _, p := range relics.read(directory.OfCounts) {
 		if k.add(p) {
 			h.ExtendOnWordOf(p.Name.Signer, p.Name.Span)
@@ -166,7 +167,7 @@ func (k *Counter) Count(now time.Duration) func() Counted {
 	}
 	k.counting = true
 	view := k.history.Ledger.View()
-	tagOf := k.tagOf
+	tagOf, key := k.tagOf, k.key
 	return func() Counted {
 		result := Counted{of: stale, shortfalls: make([]*directory.Shortfall, len(stale))}
 		for i, c := range stale {
@@ -174,7 +175,7 @@ func (k *Counter) Count(now time.Duration) func() Counted {
 			if err != nil {
 				return Counted{failed: true}
 			}
-			if signed, err := directory.OpenCounts(c.part); err == nil {
+			if signed, err := directory.OpenCounts(key.Unlock(c.part)[0]); err == nil {
 				result.shortfalls[i] = directory.NewShortfall(c.span, unnamed.Within(c.span), signed, known, tagOf)
 			}
 		}

@@ -60,7 +60,7 @@ func (g *Gleaner) Take(from *clients.Client, parts []directory.Part) []event.Ent
 		return nil
 	}
 	parts = slices.DeleteFunc(parts, func(p directory.Part) bool { return !p.Genuine(g.history.Roster) })
-	guide := directory.Guide{}.With(parts)
+	guide := directory.Guide{}.With(g.consultant.key.Unlock(parts...))
 	return g.glean(g.phones.Of(from), guide.Snapshot())
 }
 

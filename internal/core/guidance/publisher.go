@@ -23,6 +23,7 @@ type Publisher struct {
 	offers  *Offers
 	care    census.Care
 	secret  trust.Secret
+	key     directory.Key
 
 	press     directory.Press
 	waiting   clients.Queue
@@ -32,8 +33,8 @@ type Publisher struct {
 }
 
 // NewPublisher has made nothing yet. With no care, it never does.
-func NewPublisher(h *history.History, offers *Offers, care census.Care, secret trust.Secret) *Publisher {
-	return &Publisher{history: h, offers: offers, care: care, secret: secret}
+func NewPublisher(h *history.History, offers *Offers, care census.Care, secret trust.Secret, key directory.Key) *Publisher {
+	return &Publisher{history: h, offers: offers, care: care, secret: secret, key: key}
 }
 
 // Offer follows a phone's sync. A slow phone is left out: it would never be asked for these parts, and each byte costs
@@ -85,7 +86,7 @@ func (p *Publisher) make(plan directory.Plan, snapshot bool, charts census.Histo
 	for _, span := range plan.Covers() {
 		from.Ends = append(from.Ends, p.stampedBy(span))
 	}
-	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret}
+	signer := directory.Signer{Term: p.history.Term(), Secret: p.secret, Key: &p.key}
 	press := p.press
 	p.making = true
 	return func() Pressed {

@@ -32,13 +32,13 @@ type directoryParts struct {
 }
 
 func (s *Server) newDirectoryParts() directoryParts {
-	care := s.cfg.Care
+	care, key := s.cfg.Care, s.cfg.DirectoryKey
 	d := directoryParts{offers: &guidance.Offers{}}
-	d.publisher = guidance.NewPublisher(s.history, d.offers, care, s.cfg.Identity.Secret)
+	d.publisher = guidance.NewPublisher(s.history, d.offers, care, s.cfg.Identity.Secret, key)
 	relics := guidance.RelicsIn(s.store)
-	d.consultant = guidance.NewConsultant(s.history, d.offers, relics)
+	d.consultant = guidance.NewConsultant(s.history, d.offers, relics, key)
 	d.gleaner = guidance.NewGleaner(s.history, d.offers, d.consultant)
-	d.counter = guidance.NewCounter(s.history, d.offers, relics, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
+	d.counter = guidance.NewCounter(s.history, d.offers, relics, key, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
 	d.opened = guidance.NewOpened(s.history, d.consultant, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
 	return d
 }

@@ -1,8 +1,8 @@
 package server_test
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,12 +10,11 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/directory"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
 func TestALostPhoneDoesNotNameThoseWhoLeftLongAgo(t *testing.T) {
-	s := newSite(t, server.Config{PageSize: shortPage, Care: clinic.Care{}})
+	s := newSite(t, server.Config{PageSize: shortPage, Care: clinic.Care{}, DirectoryKey: directory.Key{1}})
 	disks := s.enrolOnDisks(6, phone.Config{})
 	left := []event.Entity{{Type: "patient", Key: "GONE-1"}}
 	for i := range shortPage {
@@ -27,11 +26,16 @@ func TestALostPhoneDoesNotNameThoseWhoLeftLongAgo(t *testing.T) {
 	s.pass(time.Hour)
 
 	kept := directory.Open(disks[5])
-	named := false
-	for _, part := range kept.Read(kept.Holding()) {
-		if counts, err := directory.OpenCounts(part); err == nil {
-			named = named || bytes.Contains(fmt.Append(nil, counts), []byte("GONE-1"))
-		}
+	namedWith := func(key directory.Key) bool {
+		return slices.ContainsFunc(key.Unlock(kept.Read(kept.Holding())...), func(part directory.Part) bool {
+			counts, _ := directory.OpenCounts(part)
+			return counts[left[0]] > 0
+		})
 	}
-	knownbug.Expect(t, "K45", !named, "its counts name a patient who left three days ago")
+	if namedWith(directory.Key{}) {
+		t.Error("its counts name a patient who left three days ago")
+	}
+	if !namedWith(s.cfg.DirectoryKey) {
+		t.Error("no server can read its counts")
+	}
 }

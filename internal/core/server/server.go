@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/core/terms"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
@@ -49,6 +50,8 @@ type Config struct {
 	// HandoverKey goes on a roster that has none, so that phones can save files for the site's servers.
 	HandoverKey string
 	Rehearsal   *Rehearsal // set only for the blank server of one
+	// DirectoryKey locks the parts of the directory that name patients.
+	DirectoryKey directory.Key
 	// DiskBehind, if set, reports whether too much has been put in the store that is not yet synced.
 	DiskBehind func() bool
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
@@ -109,7 +112,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	s.now = &s.clock.Now
 	members := roster.Load(st, cfg.Identity.Site)
 	runs := runstore.Open(st)
-	s.checkpoints = checkpoints.Open(st, cfg.Identity, cfg.SyncPeriod)
+	s.checkpoints = checkpoints.Open(st, cfg.Identity, cfg.DirectoryKey, cfg.SyncPeriod)
 	s.load(members, runs)
 	s.considerTerm()
 	return s, nil

@@ -59,9 +59,13 @@ type Signers interface {
 type Signer struct {
 	Term   event.Term
 	Secret trust.Secret
+	Key    *Key // without one, its parts are left open, as up to 0.5.0
 }
 
 func (s Signer) sign(kind Kind, span event.Span, data []byte) Part {
+	if s.Key != nil && kind != OfVolume {
+		data = s.Key.lock(data)
+	}
 	p := Part{Name: Name{Kind: kind, Span: event.Spans{span}, Signer: s.Term}, Data: data}
 	p.Signature = s.Secret.Sign(forPart, p.digest())
 	return p

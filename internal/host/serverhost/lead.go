@@ -18,6 +18,7 @@ import (
 func (h *Host) lead(ctx context.Context, stranded bool) error {
 	cfg := h.cfg.Server
 	cfg.Identity = h.Identity()
+	cfg.DirectoryKey = h.folder.Identity.DirectoryKey()
 	cfg.New = h.folder.New()
 	cfg.Copy = cfg.New && !h.folder.MadeHere()
 	cfg.DiskBehind = h.store.behind

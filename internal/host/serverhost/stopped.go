@@ -29,7 +29,8 @@ func ReadStopped(dir string) (*Stopped, error) {
 		return nil, err
 	}
 	now := clock.System()() // time stands still, so the wait before a new term never ends
-	s, err := server.Open(f.Store, readOnlyFileCache{f.FileCache}, server.Config{Identity: f.Identity.Server}, now)
+	cfg := server.Config{Identity: f.Identity.Server, DirectoryKey: f.Identity.DirectoryKey()}
+	s, err := server.Open(f.Store, readOnlyFileCache{f.FileCache}, cfg, now)
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}

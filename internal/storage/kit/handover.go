@@ -6,6 +6,11 @@ import (
 	"crypto/sha256"
 )
 
+// DirectoryKey locks the counts and the snapshots that phones keep. It is the same on every server of the site.
+func (id *Identity) DirectoryKey() [32]byte {
+	return [32]byte(must(hkdf.Expand(sha256.New, id.CopyKey[:], "lifeboat 1 directory key", 32)))
+}
+
 // HandoverKey opens the files of phones that cannot come. It is the same on every server of the site.
 func (id *Identity) HandoverKey() *ecdh.PrivateKey {
 	seed := must(hkdf.Expand(sha256.New, id.CopyKey[:], "lifeboat 1 handover key", 32))
