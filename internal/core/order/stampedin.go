@@ -4,6 +4,13 @@ import "lifeboat/internal/model/event"
 
 // FirstStampedIn is the events of a phone whose first stamp is among some positions, in no order.
 func (x *Index) FirstStampedIn(phone event.PhoneID, set event.Spans) (ids []event.ID) {
+	if phone == 0 && len(set) > 0 {
+		for boot, l := range x.lones {
+			if set.Has(l.position()) {
+				ids = append(ids, event.ID{Boot: boot, Counter: l.counter})
+			}
+		}
+	}
 	for _, b := range x.byPhone[phone] {
 		if len(set) == 0 || b.latest.Before(set[0].First()) {
 			continue

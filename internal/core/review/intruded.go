@@ -3,6 +3,7 @@ package review
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/core/admission"
@@ -10,7 +11,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Intruded is the events, in order, that a revoked phone got into the history through a server that had not heard of the
+// Intruded is the events, in order, that a revoked phone or token got into the history through a server that had not heard of the
 // revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
 func (q *Queue) Intruded() (ids []event.ID) {
 	h := q.history
@@ -25,13 +26,23 @@ func (q *Queue) Intruded() (ids []event.ID) {
 			}
 		}
 	}
-	for id := range h.Roster.Flagged() {
+	for _, id := range slices.AppendSeq(q.byRevokedTokens(), maps.Keys(h.Roster.Flagged())) {
 		if !h.Roster.Reviewed()[id] && h.HasEvent(id) {
 			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(ids, event.ID.Compare)
 	return slices.Compact(ids)
+}
+
+// byRevokedTokens is the events at the roster's doubted positions. To find them is to look at every outside write, so
+// that is done only when more of them are held.
+func (q *Queue) byRevokedTokens() []event.ID {
+	doubted := q.history.Roster.Doubted()
+	if held := q.history.Ledger.Held(doubted); !slices.Equal(held, q.doubtedHeld) {
+		q.doubted, q.doubtedHeld = q.history.Ledger.FirstStampedIn(0, doubted), held
+	}
+	return slices.Clip(q.doubted)
 }
 
 // knownBefore reports whether an event has a later stamp that its phone's revocation trusts. The two are compared, since a
@@ -83,7 +94,10 @@ func (q *Queue) Exceptions() (except []string) {
 			except = append(except, fmt.Sprintf("%d %s", n, what))
 		}
 	}
-	count(len(q.Intruded()), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
+	intruded := q.Intruded()
+	byPhones := slices.DeleteFunc(slices.Clone(intruded), func(id event.ID) bool { return id.Phone == 0 })
+	count(len(byPhones), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
+	count(len(intruded)-len(byPhones), "events in the history that a token wrote after it was revoked; see `lifeboat review`")
 	const mostNamed = 32
 	disowned := q.history.Roster.AllDisowned()
 	for _, m := range disowned[:min(len(disowned), mostNamed)] {

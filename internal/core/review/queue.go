@@ -41,6 +41,9 @@ type Queue struct {
 	listed  listing  // as it was when records were last put on the roster
 	damaged []string // the keys of records that could not be read
 
+	doubted     []event.ID  // what revoked tokens wrote
+	doubtedHeld event.Spans // the positions that those were found in
+
 	alike map[[2]event.Position]bool            // whether two stamps are of the same bytes
 	asked clients.Notes[*clients.Session, bool] // whether a mirror has been asked for its held events
 }

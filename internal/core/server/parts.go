@@ -95,6 +95,7 @@ type rebuildParts struct {
 	filler   *recovery.Filler
 	review   *review.Queue
 	salvager *review.Salvager
+	writers  *review.Writers
 }
 
 // upkeepParts keep old history sound, on the server's disk and on the phones.
@@ -146,6 +147,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 func (s *Server) loadReview() {
 	r := &s.rebuild
 	r.review = review.OpenQueue(s.history, s.store)
+	r.writers = review.OpenWriters(s.history, s.store)
 	r.salvager = review.NewSalvager(s.history, s.clients, r.review)
 	r.salvager.Quarantine(&s.damage)
 }

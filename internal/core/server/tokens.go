@@ -1,10 +1,16 @@
 package server
 
 import (
+	"slices"
 	"time"
 
+	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/event"
 )
+
+// mostDoubted is how many spans one record of the roster flags.
+const mostDoubted = 8192
 
 // RecordToken puts an API token, or its revocation, on the roster, unless that is no news.
 // One that a revoked server made is never made the site's own.
@@ -17,15 +23,36 @@ func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
 }
 
+// SubmitAs is Submit for the holder of a token. The write is flagged if the token proves to have been revoked.
+func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID, error) {
+	repeated := s.Has(sequencer.KeyedEvent(key, w).ID)
+	id, err := s.Submit(key, w)
+	if err == nil && !repeated {
+		s.rebuild.writers.Note(token, s.history.Provable(id)[0])
+	}
+	return id, err
+}
+
+// doubt flags some writes on the roster, which outlives this server. The term must be open.
+func (s *Server) doubt(writes event.Spans) {
+	for some := range slices.Chunk(writes, mostDoubted) {
+		s.makeRoom(len(some.Append(nil)))
+		_ = s.announce(roster.Change{Doubted: some})
+	}
+}
+
 func (s *Server) recordToken(change roster.Change) error {
 	token := change.Token
 	known, ok := s.roster.Token(token.Hash)
 	if known.Revoked || !token.Revoked && (ok || s.roster.TokenVoid(token.Hash)) {
 		return nil
 	}
-	if s.terms.Open() != 0 && !s.terms.HasRoom(0) {
-		s.openTerm()
+	if token.Revoked {
+		s.Commit() // so that the revocation lists all that is stamped
+		change.Stamped = s.history.Extent
+		change.Bounded = true
 	}
+	s.makeRoom(len(change.Stamped.Append(nil)))
 	if err := s.terms.Record(change); err != nil {
 		return err
 	}

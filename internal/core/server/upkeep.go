@@ -5,6 +5,7 @@ func (s *Server) tendRoster() {
 	s.considerFounding()
 	s.noteMirrors()
 	s.listReview()
+	s.rebuild.writers.Judge(s.doubt)
 	s.shareActs()
 	s.releaseLeavers()
 }

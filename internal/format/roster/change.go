@@ -36,6 +36,8 @@ type Change struct {
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
 	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
+	// Doubted is the positions of outside writes that a server took from a token which another had revoked.
+	Doubted event.Spans `cbor:"65,keyasint,omitzero"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.
@@ -50,9 +52,9 @@ type Change struct {
 	// Superseded goes with a Clone whose device may be gone, since a restore from a backup looks the same.
 	// Its line starts as written off.
 	Superseded bool `cbor:"32,keyasint,omitempty"`
-	// Stamped goes with a Revoke: every position that the server knew of.
+	// Stamped goes with a Revoke, or a Token's revocation: every position that the server knew of.
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
-	// Bounded goes with a Revoke: no position beyond Stamped is trusted. Without it, as before 0.6.0, the record's own term
+	// Bounded goes with Stamped: no position beyond that is trusted. Without it, as before 0.6.0, the record's own term
 	// is too, and an empty Stamped stands for all of the earlier terms.
 	Bounded bool `cbor:"70,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.

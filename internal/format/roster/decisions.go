@@ -60,6 +60,7 @@ type decisions struct {
 	tokens    map[event.Hash]Token
 	reviewed  map[event.ID]bool // true once accepted
 	flagged   map[event.ID]bool
+	doubted   event.Spans
 	cancelled map[SlipID]bool
 	renewals  map[string][]Moment // by name
 	signOuts  map[string][]int64
@@ -92,6 +93,9 @@ func (d *decisions) apply(at event.Position, c Change) {
 	for _, id := range c.Flagged {
 		d.flagged[id] = true
 	}
+	if len(c.Doubted) > 0 {
+		d.doubted = d.doubted.Union(c.Doubted)
+	}
 	if c.Review != nil {
 		for _, id := range c.Review.Events {
 			d.reviewed[id] = d.reviewed[id] || c.Review.Accepted
@@ -121,6 +125,14 @@ func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 
 // Flagged is the imported events of other sites' revoked phones, accepted or not. It is to be read and not kept.
 func (r *Roster) Flagged() map[event.ID]bool { return r.flagged }
+
+// Doubted is the positions of the writes that came from tokens after their revocation, accepted or not.
+func (r *Roster) Doubted() event.Spans { return r.doubted }
+
+// Untrusted is those of some positions that may have been stamped after a revocation, by a server that had not heard of it.
+func (a Act) Untrusted(of event.Spans) event.Spans {
+	return Member{RevokedIn: a.Record.Term, Trusted: a.Change.Stamped, Bounded: a.Change.Bounded}.Untrusted(of)
+}
 
 // SignOuts is the times at which a name's tokens were ended, in whichever folders they were. It is to be read and not kept.
 func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[name]) }

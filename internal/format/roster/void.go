@@ -110,10 +110,9 @@ func (r *Roster) holdPhones() {
 
 // trustNoMoreThan has what a void revocation would flag stay flagged, though the phone has been revoked again since.
 func (r *Roster) trustNoMoreThan(void Act) {
-	first := Member{RevokedIn: void.Record.Term, Trusted: void.Change.Stamped, Bounded: void.Change.Bounded}
 	for i := range r.members {
 		if m := &r.members[i]; m.Phone == void.Change.Revoke && m.Bounded && !m.Retired && !void.Change.Erased {
-			m.Trusted = m.Trusted.Minus(first.Untrusted(m.Trusted))
+			m.Trusted = m.Trusted.Minus(void.Untrusted(m.Trusted))
 		}
 	}
 }

@@ -45,3 +45,39 @@ func TestAnOldDiskServesNoRecordToAnOlderTokenUntilAPhoneHasCome(t *testing.T) {
 	chart.role = token.Operator
 	s.expect(chart, http.StatusOK, nil)
 }
+
+func TestWhatARevokedTokenWritesToAnOldDiskIsFlagged(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	post := func(key string, status int) {
+		s.expect(request{path: "/api/v1/writes", role: token.Write, key: key, body: line("P-1", "note", `{"text":"`+key+`"}`)}, status, nil)
+	}
+	post("honest", http.StatusCreated)
+	old := s.secrets
+	s.stop()
+	oldDisk := s.cfg
+
+	s.replace()
+	s.await("/api/v1/status", fields{"state": "whole"})
+	leaked := roster.Token{Hash: token.HashOf(old[token.Write]), Name: "write", Revoked: true}
+	check(s.api.do(t.Context(), func(core *server.Server) { check(core.RecordToken(leaked)) }))
+	s.await("/api/v1/status", fields{"pending.#": "0"})
+	s.stop()
+
+	s.cfg = oldDisk
+	s.cfg.Listen = "127.0.0.1:0" // where no phone looks
+	s.serve()
+	s.await("/api/v1/status", fields{"stamping": "true"})
+	s.secrets = old
+	s.api.waits.safe = 0
+	post("honest", http.StatusAccepted)
+	post("thief's", http.StatusAccepted)
+	s.stop()
+
+	s.cfg = oldDisk
+	s.serve()
+	s.await("/api/v1/status", fields{"state": "whole", "for_review": "1", "unsafe": "0"})
+	s.stop()
+	s.replace()
+	s.await("/api/v1/status", fields{"state": "whole", "for_review": "1"})
+	s.expect(request{path: "/api/v1/reviews"}, http.StatusOK, fields{"events.0.body.text": "thief's", "events.0.in_history": "true"})
+}

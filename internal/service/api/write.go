@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/terms"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
+	"lifeboat/internal/storage/token"
 )
 
 // A receipt says how far a write has got. Sending the write again with the same key asks again.
@@ -30,7 +31,7 @@ func (a *api) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	id, err := a.submit(r.Context(), key, write, after)
+	id, err := a.submit(r.Context(), token.HashOf(token.Presented(r)), key, write, after)
 	if err != nil {
 		return err
 	}
@@ -74,13 +75,13 @@ func parseAfter(r *http.Request) (after event.Position, err error) {
 }
 
 // submit waits briefly for a server that has not opened its term.
-func (a *api) submit(ctx context.Context, key string, write event.Write, after event.Position) (id event.ID, _ error) {
+func (a *api) submit(ctx context.Context, by token.Hash, key string, write event.Write, after event.Position) (id event.ID, _ error) {
 	var refusal error
 	err := poll(ctx, a.waits.whole, betweenReads, func() (bool, error) {
 		err := a.do(ctx, func(s *server.Server) {
 			refusal = s.StampAfter(after)
 			if refusal == nil {
-				id, refusal = s.Submit(key, write)
+				id, refusal = s.SubmitAs(by, key, write)
 			}
 		})
 		return !errors.Is(refusal, server.ErrNotStamping) && !errors.Is(refusal, terms.ErrPositionAhead), err
