@@ -195,6 +195,9 @@ func (r statusReport) printHolders(t table) {
 		if p.Retiring && !p.WrittenOff {
 			t.row("retiring\t%s has not erased itself yet; keep the app open on it", p.Name)
 		}
+		if p.NoRoom {
+			t.row("warning\t%s cannot write to its storage, so it saves nothing and its copies do not count; free some room on it", p.Name)
+		}
 	}
 	for _, s := range r.Servers {
 		note := ""

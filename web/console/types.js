@@ -49,6 +49,7 @@
  * @property {boolean} heard
  * @property {boolean} sending
  * @property {boolean} slow
+ * @property {boolean} no_room
  * @property {boolean} revoked
  * @property {boolean} retiring
  * @property {boolean} retired

@@ -52,6 +52,7 @@ type PhoneStatus struct {
 	Heard       bool      `json:"heard"`
 	Sending     bool      `json:"sending"`
 	Slow        bool      `json:"slow"`
+	NoRoom      bool      `json:"no_room"` // it is connected, and cannot write to its disk
 	Revoked     bool      `json:"revoked"`
 	Retiring    bool      `json:"retiring"` // it has yet to erase itself
 	Retired     bool      `json:"retired"`  // it has, and is revoked too
@@ -112,6 +113,7 @@ func PhoneOf(m roster.Member, h *clients.Client) PhoneStatus {
 		p.Online = h.Ready
 		p.Heard = h.Heard
 		p.Slow = h.Slow()
+		p.NoRoom = h.Session != nil && h.Session.NoRoom
 		p.LastContact = time.UnixMilli(h.Contact).UTC()
 	}
 	return p

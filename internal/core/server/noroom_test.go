@@ -62,14 +62,25 @@ func TestAPhoneStopsCountingWhileItHasNoRoom(t *testing.T) {
 	if _, _, copies := s.server.WriteState(id); copies != 2 {
 		t.Fatalf("%d copies count", copies)
 	}
+	full := func() (names []string) {
+		for _, p := range s.server.Status().Phones {
+			if p.NoRoom {
+				names = append(names, p.Name)
+			}
+		}
+		return names
+	}
+	if names := full(); len(names) != 1 || names[0] != "phone-1" {
+		t.Errorf("the status says that %v have no room", names)
+	}
 	later := s.writeLarge(s.phones[1], 10)
 	s.run(time.Second)
 	s.phones[1].RoomAgain()
 	s.unplug(s.phones[1])
 	s.connect(s.phones[1])
 	s.run(2 * time.Second)
-	if s.told[later] != event.Safe {
-		t.Fatalf("with room again, its write is %s", s.told[later])
+	if s.told[later] != event.Safe || len(full()) > 0 {
+		t.Fatalf("with room again, its write is %s, and %v are said to have none", s.told[later], full())
 	}
 }
 

@@ -1055,6 +1055,7 @@ components:
               ward: { type: string }
               online: { type: boolean }
               heard: { type: boolean }
+              no_room: { type: boolean }
               revoked: { type: boolean }
               retiring: { type: boolean }
               retired: { type: boolean }

@@ -10,6 +10,7 @@ import { receiveCard } from "./receive.js";
 /** @param {Phone} phone */
 function state(phone) {
   if (phone.retired) return h("span", { class: "quiet" }, "Retired, and erased");
+  if (phone.no_room && !phone.revoked) return h("span", { class: "bad" }, "Its storage is full: free some room on it");
   if (phone.retiring && !phone.written_off)
     return h("span", { class: "warn" }, phone.online ? "Retiring: handing over" : "Retiring: open the app on it");
   if (phone.revoked) return h("span", { class: "bad" }, "Revoked");
