@@ -54,6 +54,11 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			if err != nil {
 				return basis, err
 			}
+			if kind == KindBloodReceive { // the form asks whether this is one of those
+				for _, other := range head(d, leastReach) {
+					records = append(records, head(other.own.of(KindBloodReceive), 1)...)
+				}
+			}
 			h := d.holding(entity.Key).chains.together()
 			records = slices.Concat(records, standingReceipts(h), knowledge{}.unreplaced(h.of(custodyKinds...)))
 		}

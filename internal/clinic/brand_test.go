@@ -5,7 +5,6 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestADoseUnderABrandNameIsItsDrugsLastDose(t *testing.T) {
@@ -23,5 +22,17 @@ func TestADoseUnderABrandNameIsItsDrugsLastDose(t *testing.T) {
 	if want == 0 {
 		t.Fatal("a dose under the order's own name is not its last")
 	}
-	knownbug.Expect(t, "K24", lastDose("Panadol") == want, "after a dose of Panadol, paracetamol has no last dose")
+	for given, counts := range map[string]bool{"Panadol": true, "ACETAMINOPHEN tablets": true, "Panadol Extra": false, "Brufen": false} {
+		equal(t, given, lastDose(given) == want, counts)
+	}
+}
+
+func TestABrandNameDrawsItsDrugsWarnings(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "allergy", `{"substance":"cefazolin"}`)
+	s.Write(1, "P", "drug_dose", `{"drug":"paracetamol"}`)
+	mentions(t, "a second dose", []string{warnings(t, s, "drug_dose", `{"drug":"Panadol Extra"}`)}, "Paracetamol was given")
+	mentions(t, "an allergy", []string{warnings(t, s, "drug_order", `{"drug":"Rocephin 1 g"}`)}, "cephalosporins")
+	equal(t, "found", []bool{clinic.NamesDrug("Panadol", "paracetamol"), clinic.NamesDrug("paracetamol", "Panadol"), clinic.NamesDrug("Brufen", "Panadol")},
+		[]bool{true, true, false})
 }

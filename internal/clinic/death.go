@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // OutcomeDied is what a Summary's Discharged says of any death, however its record puts that.
@@ -16,13 +18,32 @@ var (
 	mortuaryWords = []string{"mortuar", "morgue", "مشرح"}
 )
 
+var (
+	// denials take back the word for a death that they follow.
+	denials = []string{"no", "n", "non", "false", "0", "لا", "unknown", "n/a", "?", "ruled out", "excluded", "not confirmed", "unconfirmed"}
+	// afterDead are the words after which "dead" is still said of the patient.
+	afterDead = strings.Fields("on upon at in before after when from of by due during since and body patient yes true today yesterday")
+)
+
 // Died reports whether the record is of a death. Only correcting it undoes that.
 func (r *Record) Died() bool {
-	if r.Kind != KindDischarge {
+	return r.Kind == KindDischarge && saysDied(Fold(r.Field("outcome")))
+}
+
+// saysDied reports whether an outcome starts with a word for a death, and does not go on as "Deceased: no" or "Dead bowel" do.
+func saysDied(outcome string) bool {
+	first, rest, _ := strings.Cut(outcome, " ")
+	if !slices.Contains(deathWords, strings.TrimRight(first, ".,:;")) {
 		return false
 	}
-	first, _, _ := strings.Cut(Fold(r.Field("outcome")), " ")
-	return slices.Contains(deathWords, strings.TrimRight(first, ".,:;"))
+	next, _, _ := strings.Cut(rest, " ")
+	if initial, _ := utf8.DecodeRuneInString(next); first == "dead" && unicode.IsLetter(initial) && !slices.Contains(afterDead, next) {
+		return false
+	}
+	if end := strings.IndexAny(rest, ",;.("); end >= 0 {
+		rest = rest[:end]
+	}
+	return !slices.Contains(denials, strings.Trim(rest, " :=-"))
 }
 
 // Outcome is how a discharge says that a stay ended.

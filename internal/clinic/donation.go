@@ -19,6 +19,7 @@ type bag struct {
 	slips      []*bag // the labels that are taken for this one
 	candidates []*bag // if this label fits several bags, and so is taken for none, those bags
 	claimants  []*bag // the labels that have this bag among their candidates
+	twins      []twin
 }
 
 func (b *bag) received() bool { return b.contents.Fate == FateInStock }
@@ -37,6 +38,7 @@ func (s Site) donation(key string) (donation, error) {
 	for _, next := range labelsIn(read) {
 		d = d.place(next)
 	}
+	d.pairTwins()
 	return d, nil
 }
 
@@ -166,9 +168,14 @@ func (in *inbox) doubtfulLabels(b *bag) {
 // maybeUsed gives the records that took a bag out of stock under a label that could be this one's.
 func (b *bag) maybeUsed() (words []string) {
 	for _, claimant := range b.claimants {
-		for _, r := range claimant.own.of(KindTransfusion, KindBloodDiscard) {
-			words = append(words, whose(r)+" under the label "+claimant.key)
-		}
+		words = append(words, claimant.usesInWords()...)
+	}
+	return words
+}
+
+func (b *bag) usesInWords() (words []string) {
+	for _, r := range b.own.of(KindTransfusion, KindBloodDiscard) {
+		words = append(words, whose(r)+" under the label "+b.key)
 	}
 	return words
 }

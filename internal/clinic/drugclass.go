@@ -45,7 +45,7 @@ func ParseDrugClasses(table string) (DrugClasses, error) {
 // expand gives the members of the class with a name or, if there is none, the name itself.
 func (classes DrugClasses) expand(name string) [][]string {
 	for _, class := range classes {
-		if drugKey(class.name) == drugKey(name) {
+		if spellingKey(class.name) == spellingKey(name) {
 			return class.members
 		}
 	}
@@ -59,7 +59,7 @@ func (classes DrugClasses) expand(name string) [][]string {
 }
 
 func (c drugClass) has(name string) bool {
-	words := drugWords(name)
+	words := withGenerics(drugWords(name))
 	return slices.ContainsFunc(c.members, func(member []string) bool {
 		return !slices.ContainsFunc(member, func(word string) bool { return !slices.Contains(words, word) && !mentions(words, word) })
 	})

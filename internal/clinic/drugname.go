@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -44,9 +45,15 @@ func drugWords(name string) []string {
 	return own
 }
 
-// drugKey is the same for two names of one drug. Only a salt that follows the name is left out, since potassium
-// chloride is not sodium chloride.
+// drugKey is the same for two names of one drug.
 func drugKey(name string) string {
+	key := spellingKey(name)
+	return cmp.Or(generics()[key], key)
+}
+
+// spellingKey is the same for two spellings of one name. Only a salt that follows the name is left out, since potassium
+// chloride is not sodium chloride.
+func spellingKey(name string) string {
 	words := spellings(name)
 	for len(words) > 1 && slices.Contains(salts, words[len(words)-1]) && !slices.Contains(salts, words[len(words)-2]) {
 		words = words[:len(words)-1]
@@ -80,8 +87,8 @@ func mentions(words []string, word string) bool {
 
 // alike reports whether a drug's name and some other words may be of one substance.
 func alike(drug, other string) bool {
-	first := head(drugWords(drug), leastReach)
-	second := drugWords(other)
+	first := withGenerics(head(drugWords(drug), leastReach))
+	second := withGenerics(drugWords(other))
 	return slices.ContainsFunc(first, func(word string) bool { return mentions(second, word) }) ||
 		slices.ContainsFunc(second, func(word string) bool { return mentions(first, word) })
 }

@@ -143,3 +143,38 @@ func TestADeathAndALackOfAllergiesAreReadInOtherWords(t *testing.T) {
 	equal(t, "allergies", len(p.Allergies), 0)
 	mentions(t, "an operation's code", []string{p.Timeline[1].Describe()}, "laparotomy")
 }
+
+func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {
+	for outcome, died := range map[string]bool{
+		"Deceased: no": false, "Deceased: No, transferred": false, "died - false": false, "Décédé : non": false, "Death ruled out": false,
+		"Dead bowel, transferred": false, "Deceased: unknown": false, "Died?": false,
+		"Deceased: yes": true, "Died: no pulse on arrival": true, "Dead, no relatives": true, "Dead on arrival": true, "Died peacefully": true,
+		"Dead 14:30": true, "Dead (sepsis)": true, "Death due to sepsis": true, "Died at home": true,
+	} {
+		s := admitted()
+		s.Write(0, "P", "discharge", `{"outcome":%q}`, outcome)
+		equal(t, outcome, patient(t, s, "P").Discharged == clinic.OutcomeDied, died)
+	}
+}
+
+func TestADischargeThatIsWrittenUpLateLeavesCareAtTheDoorToTheNewStay(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(5 * day)
+	s.Write(2, "P", "triage", `{"category":"yellow"}`)
+	s.Write(2, "P", "drug_order", `{"drug":"aspirin","every_h":8}`)
+	s.Write(2, "P", "register", `{"admit":true}`)
+	s.Write(3, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 4*day))
+	p := patient(t, s, "P")
+	equal(t, "care", []any{p.Triage.Category, p.Orders[0].Open(), p.Orders[1].Open()}, []any{"yellow", false, true})
+}
+
+func TestMergingAThirdWristbandEndsNoOrderWhileADischargeIsInDispute(t *testing.T) {
+	s := admitted()
+	s.Write(1, "Q", "register", `{"ward":"1","admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"left"}`)
+	s.Write(1, "Q P", "merge", `{"into":"P"}`)
+	equal(t, "in dispute", alertKinds(patient(t, s, "P")), []string{"place"})
+	s.Write(2, "U", "register", `{"ward":"2","admit":true}`)
+	s.Write(2, "U P", "merge", `{"into":"P"}`)
+	equal(t, "care", careNow(patient(t, s, "P")), firstStaysCare)
+}

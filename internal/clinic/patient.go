@@ -52,7 +52,7 @@ func (s Site) Patient(key string) (*Patient, error) {
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]
 	}
-	return p, s.addUnitAlerts(p)
+	return p, nil
 }
 
 // operations gives the surgery notes that stand, without the addenda to any that does not.
@@ -66,28 +66,30 @@ func (h history) operations() history {
 	return slices.DeleteFunc(h.of(KindSurgery), func(r *Record) bool { return gone[r.ID] || gone[r.Ref("addendum_to")] })
 }
 
-// addUnitAlerts tells a patient's carers when a unit that they gave is recorded in someone else too.
-func (s Site) addUnitAlerts(p *Patient) error {
+// sharedUnits tells a patient's carers when a unit that they gave is recorded in someone else too.
+func (in *inbox) sharedUnits(p person) error {
 	units := map[string]*Unit{}
-	told := map[string]bool{}
-	for _, r := range p.Transfusions {
+	byID := map[string]Alert{}
+	for _, r := range p.of(KindTransfusion) {
 		key := r.Key(UnitType)
 		if key == "" {
 			continue
 		}
 		if units[key] == nil {
-			donation, err := s.Donation(key)
+			donation, err := in.site.Donation(key)
 			if err != nil {
 				return err
 			}
 			maps.Copy(units, donation)
 		}
 		for _, a := range units[key].Alerts {
-			if a.Kind == AlertUnit && !told[a.ID] {
-				told[a.ID] = true
-				p.Alerts = append(p.Alerts, a)
+			if a.Kind == AlertUnit {
+				byID[a.ID] = a
 			}
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		in.add(byID[id], func() string { return byID[id].Text })
 	}
 	return nil
 }

@@ -50,3 +50,15 @@ func TestAUnitOnBothWristbandsOfOnePatientWentToOne(t *testing.T) {
 	s.Write(1, "U P", "correction", `{"target":%q}`, merge)
 	equal(t, "apart again", openKinds(unit(t, s).Alerts), []string{clinic.AlertUnit})
 }
+
+func TestABoardsRowHasTheAlertOfAUnitThatWentToTwo(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P G1", "transfusion", `{}`)
+	s.Write(2, "Q G1", "transfusion", `{}`)
+	row, err := site(s).Summary("P")
+	if err != nil {
+		t.Fatal(err)
+	}
+	equal(t, "the row's", openKinds(row.Alerts), []string{clinic.AlertUnit})
+	equal(t, "the chart's", patient(t, s, "P").Alerts, row.Alerts)
+}

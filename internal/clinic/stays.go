@@ -18,6 +18,19 @@ type Stay struct {
 	Records []*Record
 }
 
+// Admission gives the first record that put the living patient in a bed, or nil.
+func (s Stay) Admission() *Record {
+	for _, r := range s.Records {
+		switch {
+		case r.Died():
+			return nil
+		case r.Place().Bed != "" && !toMortuary(r):
+			return r
+		}
+	}
+	return nil
+}
+
 // A passage is a patient's way through the hospital. It rests on whereaboutsKinds alone.
 type passage struct {
 	knowledge
@@ -73,7 +86,7 @@ func (w *passage) follow(records history) {
 		case r.Kind == KindDischarge:
 			endings = append(endings, r)
 		case w.death != nil || ending == nil || !r.comesAfter(ending) && !w.outdates(r, ending):
-		case stillHere || w.inDispute(w.changes[first:]):
+		case stillHere || w.inDispute(w.changes[first:]) || w.disputedByMerge(ending, r, bands.open):
 			w.resumed[r] = true
 			endings = nil
 		default:
@@ -121,6 +134,20 @@ func (r *Record) comesAfter(discharge *Record) bool {
 func (w *passage) inDispute(changes history) bool {
 	current := w.current(tail(changes, leastReach))
 	return len(current.of(KindMove, KindRegister)) > 0
+}
+
+// disputedByMerge reports whether, before some record, a discharged wristband had been merged with another that was
+// in care. The record's author need not have known: it may be on a third, which was merged later.
+func (w *passage) disputedByMerge(discharge, r *Record, open history) bool {
+	var links Links
+	for _, merge := range tail(w.merges, leastReach) {
+		if merge.before(r) {
+			links.Add(merge)
+		}
+	}
+	return slices.ContainsFunc(tail(open, leastReach), func(arrival *Record) bool {
+		return arrival != r && links.Survivor(arrival.band()) == links.Survivor(discharge.band())
+	})
 }
 
 // stays cuts a chart at each return after a discharge.
@@ -180,7 +207,9 @@ func (w *passage) endOf(r *Record) *Record {
 	}
 	arrived := back.arrival.careTime()
 	earlier := r.careTime() <= back.discharge.careTime() || r.careTime() < arrived-beforeArrival.Milliseconds()
-	if w.wroteAfter(back.discharge, r) {
+	// A discharge that was written up after the return has seen the new stay's care too.
+	writtenUpLate := back.discharge.doneEarlier() && back.discharge.Written() > arrived
+	if w.wroteAfter(back.discharge, r) && !writtenUpLate {
 		earlier = r.careTime() < arrived || !r.doneEarlier() && !back.discharge.doneEarlier()
 	}
 	if !earlier {

@@ -156,7 +156,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	in.untimedDoses(p.of(KindDose))
 	in.lateArrivals(k, p.history)
 	in.secondOrders(k, drugs.open())
-	err := errors.Join(in.againstAllergies(p, drugs), in.mismatches(k, p))
+	err := errors.Join(in.againstAllergies(p, drugs), in.mismatches(k, p), in.sharedUnits(p))
 	in.tooLarge()
 	sum.Alerts, sum.MoreAlerts = in.worded()
 	return sum.under(key), err

@@ -91,11 +91,30 @@ func (in *inbox) detailsInDoubt(k knowledge, p person) {
 	band := registrations.last().band()
 	registrations = slices.DeleteFunc(registrations, func(r *Record) bool { return r.band() != band })
 	field := func(name string) func(*Record) string { return func(r *Record) string { return r.Field(name) } }
-	facts := []func(*Record) string{complaintOf, field("alias")}
+	details := k.inDoubt(slices.Clone(registrations), givenOrCleared("complaint"), givenOrCleared("alias"))
+	var places history
 	if len(p.passage().changes) == 0 {
-		facts = append(facts, func(r *Record) string { return wardName(r.Field("ward")) }, field("bed"))
+		places = k.inDoubt(slices.Clone(registrations), func(r *Record) string { return wardName(r.Field("ward")) }, field("bed"))
 	}
-	if doubted := k.inDoubt(registrations, facts...); len(doubted) > 0 {
-		in.raise(AlertOrder, twoServers, doubted, (*Record).Describe).Remedy = "Record the right details again to settle it."
+	doubted := slices.DeleteFunc(registrations, func(r *Record) bool { return !slices.Contains(details, r) && !slices.Contains(places, r) })
+	var remedy []string
+	if len(details) > 0 {
+		remedy = append(remedy, "what is right under Details")
+	}
+	if len(places) > 0 {
+		remedy = append(remedy, "a move to the right ward and bed")
+	}
+	if len(doubted) > 0 {
+		in.raise(AlertOrder, twoServers, doubted, (*Record).Describe).Remedy = "Record " + joined(", and ", remedy...) + " to settle it."
+	}
+}
+
+// givenOrCleared reads a detail as a fact, which taking it away is too.
+func givenOrCleared(name string) func(*Record) string {
+	return func(r *Record) string {
+		if r.Field(name) == "" && r.clears(name) {
+			return " " // which no value is
+		}
+		return r.Field(name)
 	}
 }

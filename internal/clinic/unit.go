@@ -108,6 +108,7 @@ func (s Site) unit(b *bag) *Unit {
 	}
 	in.disputedReceipts(u, h)
 	in.doubtfulLabels(b)
+	in.doubtfulTwins(u, b)
 	in.tooLarge()
 	u.Alerts, _ = in.worded()
 	return u

@@ -1,11 +1,12 @@
-# K24. Brand names are not matched, and some `place` alerts are needless
+# K24. Brand names and a bag's two codes were not matched, and some `place` alerts were needless
 
-**Found by** the project's own records. **Open.** No fix was tried.
+**Found by** the project's own records.
 
-**Brand names.** After a dose of Panadol, an order for paracetamol has no last dose, and is still due. `TestADoseUnderABrandNameIsItsDrugsLastDose` shows it, and is expected to fail.
-The table of classes cannot serve: it would make fentanyl the last dose of morphine. A fix needs a table of names for one drug, which a clinician has reviewed, since one brand can be different drugs in two countries.
+**Brand names. Fixed.** After a dose of Panadol, an order for paracetamol had no last dose and was still due, and Rocephin drew no warning of an allergy to cephalosporins.
+The table of classes could not serve: it would make fentanyl the last dose of morphine. `drug_names.txt` lists other names for one drug. Only a whole name counts against an order, so Panadol Extra does not; for a warning, any word does.
+Tests: `TestADoseUnderABrandNameIsItsDrugsLastDose`, `TestABrandNameDrawsItsDrugsWarnings`.
+No table has every brand, and the manual says so. No clinician has reviewed this one. Stored charts can gain a last dose or an alert.
 
-**A discharge that cannot say that it saw a move.** The app's writes name the records that its chart showed, of any kind and with no page held: see `TestAWriteWithNoServerSettlesWhatItsChartShowed`.
-By reading, a command-line phone that has only a page's essentials does not hold the move, so its discharge is still disputed until one more write settles it. The drill's count of alerts was not taken again.
-
-**One bag under two whole codes** is still two bags, because the parts of a divided unit differ in just that way. The app asks before the second receipt.
+**One bag under two whole codes. The records cannot tell, and the chart now says so.** A double collection gives two bags with one number, one product and two codes. One bag and a slip give the same two receipts.
+The app asked only if it had the first receipt. Where nobody could be asked, the bags now raise `label`, and one that is in stock warns once the other is used.
+Tests: those of `twins_test.go`, in `clinic` and in `app`. Cost: a real pair that two people received unknown to each other needs one acknowledgement, as can a pair in stock at an upgrade.

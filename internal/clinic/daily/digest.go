@@ -102,9 +102,9 @@ func (p *Patient) addStay(c clinic.Case, stay clinic.Stay) {
 		p.checkDate(r)
 	}
 	left := p.addDischarge(c, stay.Discharge)
-	if i := slices.IndexFunc(stay.Records, func(r *clinic.Record) bool { return r.Place().Bed != "" }); i >= 0 {
-		p.add(stay.Records[i], fact{source: Admission})
-		p.add(stay.Records[i], fact{source: Bed, until: left})
+	if r := stay.Admission(); r != nil {
+		p.add(r, fact{source: Admission})
+		p.add(r, fact{source: Bed, until: left})
 	}
 }
 

@@ -209,7 +209,7 @@ func (b *board) putPatient(s clinic.Summary, ward string) {
 	if s.MergedInto != "" {
 		return
 	}
-	s.Alerts = openAlerts(s.Alerts)
+	s.Alerts = slices.DeleteFunc(openAlerts(s.Alerts), ofSharedUnit) // which its unit's line has; see sharedUnits
 	if concerns(s, ward) {
 		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts}
 	}
@@ -240,13 +240,37 @@ func openAlerts(alerts []clinic.Alert) []clinic.Alert {
 	return slices.DeleteFunc(alerts, func(a clinic.Alert) bool { return a.Acknowledged })
 }
 
+func ofSharedUnit(a clinic.Alert) bool { return a.Kind == clinic.AlertUnit }
+
+// sharedUnits gives the alerts of units that went to several patients, by the band of each of those.
+func (b *board) sharedUnits() map[string][]clinic.Alert {
+	alerts := map[string][]clinic.Alert{}
+	for _, l := range b.Lines {
+		if i := slices.IndexFunc(l.Alerts, ofSharedUnit); i >= 0 && l.Unit != nil {
+			for _, key := range l.Unit.Patients {
+				alerts[clinic.KeyOf(key)] = append(alerts[clinic.KeyOf(key)], l.Alerts[i])
+			}
+		}
+	}
+	return alerts
+}
+
 // wardBoard gives the ward's patients, most urgent first.
 func (a *App) wardBoard() []clinic.Summary {
 	var all []clinic.Summary
+	shared := a.board.sharedUnits()
 	for _, l := range a.board.Lines {
-		if l.Patient != nil {
-			all = append(all, *l.Patient)
+		if l.Patient == nil {
+			continue
 		}
+		s := *l.Patient
+		var ofUnits []clinic.Alert
+		for _, key := range s.Keys {
+			ofUnits = append(ofUnits, shared[clinic.KeyOf(key)]...)
+		}
+		slices.SortFunc(ofUnits, func(a, b clinic.Alert) int { return cmp.Compare(a.ID, b.ID) })
+		s.Alerts = append(slices.Clip(s.Alerts), slices.CompactFunc(ofUnits, func(a, b clinic.Alert) bool { return a.ID == b.ID })...)
+		all = append(all, s)
 	}
 	return clinic.Board(all, a.host.Status().Self.Ward)
 }

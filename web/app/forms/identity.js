@@ -103,8 +103,11 @@ const details = /** @type {const} */ (["name", "sex", "age", "complaint", "blood
 
 /** @param {Chart} chart */
 export function detailsForm(chart) {
+  // Two servers took details that differ, and recording the right ones settles that, though they are those that are shown.
+  const inDoubt = chart.alerts.some((alert) => alert.kind === "order" && alert.remedy?.includes("Details"));
   const fields = [
     text("name", "Name", { value: chart.name, autocapitalize: "words" }),
+    inDoubt && chart.alias ? text("alias", "Alias", { ...required, value: chart.alias }) : [],
     personalFields(chart),
     reportTicks("register", chart.report_items),
   ];
@@ -117,8 +120,13 @@ export function detailsForm(chart) {
    * @param {Body} filled
    */
   const prepare = (filled) => {
-    const changes = Object.entries(filled).filter(([field, value]) => value !== shown.get(field));
-    const clear = details.filter((field) => hadValue.has(field) && filled[field] === undefined);
+    const confirmed = inDoubt ? ["complaint", "alias"] : [];
+    const changes = Object.entries(filled).filter(
+      ([field, value]) => value !== shown.get(field) || confirmed.includes(field),
+    );
+    const clear = details.filter(
+      (field) => (hadValue.has(field) || confirmed.includes(field)) && filled[field] === undefined,
+    );
     if (changes.length + clear.length === 0) throw new Error("Nothing has been changed");
     return { body: { ...Object.fromEntries(changes), ...(clear.length > 0 && { clear }) } };
   };

@@ -1,0 +1,70 @@
+package clinic
+
+import "slices"
+
+// Two whole codes of one donation and product can be two bags, as a double collection's are, or one bag and a slip of
+// the finger. The records cannot tell which. The app asks whoever receives the second, if it has the first.
+
+// A twin is a bag that may be another under a second code, and the receipts that leave that in doubt.
+type twin struct {
+	*bag
+	receipts history
+}
+
+// pairTwins finds the bags that may be one.
+func (d donation) pairTwins() {
+	some := head(d, leastReach)
+	for i, a := range some {
+		for _, b := range some[:i] {
+			if receipts := a.unaskedReceipts(b); receipts != nil {
+				a.twins = append(a.twins, twin{b, receipts})
+				b.twins = append(b.twins, twin{a, receipts})
+			}
+		}
+	}
+}
+
+// unaskedReceipts gives the first receipt of each of two bags that could be one, unless someone who received either knew of the other.
+func (b *bag) unaskedReceipts(other *bag) history {
+	if !b.mayBeTwinOf(other) {
+		return nil
+	}
+	ours := head(b.own.of(KindBloodReceive), leastReach)
+	theirs := head(other.own.of(KindBloodReceive), leastReach)
+	for _, r := range ours {
+		if slices.ContainsFunc(theirs, func(their *Record) bool { return !(knowledge{}).unaware(r, their) }) {
+			return nil
+		}
+	}
+	return weave(ours[:1], theirs[:1])
+}
+
+func (b *bag) mayBeTwinOf(other *bag) bool {
+	if !b.received() || !other.received() || !b.whole() || !other.whole() {
+		return false
+	}
+	parts := b.divided() && other.divided() && b.division() != other.division()
+	return !parts && b.contents.Product != "" && b.contents.Product == other.contents.Product
+}
+
+// division is the last two characters of a whole code.
+func (l label) division() string { return l.code[len(l.code)-2:] }
+
+func (l label) divided() bool { return l.division() != "00" }
+
+// doubtfulTwins raises each bag that may be this one, while this one is in stock. Until somebody says that they are two,
+// whatever used that one up may have used this.
+func (in *inbox) doubtfulTwins(u *Unit, b *bag) {
+	if !u.InStock() {
+		return
+	}
+	for _, t := range b.twins {
+		alert := in.raise(AlertLabel, b.inWords()+" and "+t.key+" may be one bag. If so, correct the wrong receipt. If they are two, acknowledge this",
+			t.receipts, (*Record).Describe)
+		onTwin := t.chains.together().of(KindAcknowledge)
+		alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(onTwin, func(r *Record) bool { return r.Field("alert") == alert.ID })
+		if !alert.Acknowledged {
+			u.MaybeUsed = append(u.MaybeUsed, t.usesInWords()...)
+		}
+	}
+}
