@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/core/flow"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -39,8 +40,9 @@ type Client struct {
 	Current    clock.Now // the last time at which it had no writes left to hand over
 	Unreadable int       // how many writes of its outbox it cannot read
 
-	Duty        event.Spans // the positions that it is to keep until it is released
-	Unconfirmed event.Spans // those of its duty that it has not yet said it took on
+	Duty        event.Spans        // the positions that it is to keep until it is released
+	Unconfirmed event.Spans        // those of its duty that it has not yet said it took on
+	Remnants    []runstore.Remnant // the parts of pages that it is to keep too
 	Space       Space
 	swapped     bool // it is a clone that counts for its enrolment, or an original that does not
 	notes       []note

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -21,11 +22,12 @@ type Session struct {
 	// These are set once it is admitted.
 	Client     *Client
 	Peer       *transfer.Peer
-	RosterSent roster.Vector // the records that it has been sent, or came with
-	RosterHeld roster.Vector // those that it has said it holds
-	Reported   bool          // it has said what it holds
-	NoRoom     bool          // its phone cannot write to its disk, and so will not be fenced
-	Stalled    bool          // it has gone quiet in mid-transfer
+	RosterSent roster.Vector      // the records that it has been sent, or came with
+	RosterHeld roster.Vector      // those that it has said it holds
+	Remnants   []runstore.Remnant // its last list, which counts from its next report
+	Reported   bool               // it has said what it holds
+	NoRoom     bool               // its phone cannot write to its disk, and so will not be fenced
+	Stalled    bool               // it has gone quiet in mid-transfer
 
 	// These start afresh in each term.
 	Fenced   bool          // it has reported in the open term

@@ -114,9 +114,12 @@ func (t *Table) Uncounted() int {
 	return of - counted
 }
 
+// Counts reports whether a phone can be relied on to keep what it has undertaken to.
+func (t *Table) Counts(h *Client) bool { return h.Keeps() && h.Contact >= t.AbsentBefore }
+
 // Kept is those of some positions that a phone can be relied on to keep.
 func (t *Table) Kept(h *Client, of event.Spans) event.Spans {
-	if !h.Keeps() || h.Contact < t.AbsentBefore {
+	if !t.Counts(h) {
 		return nil
 	}
 	if !t.NoCustody {

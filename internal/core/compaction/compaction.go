@@ -12,7 +12,8 @@
 //     be checked by nobody.
 //  4. A page takes the place of its small runs only after it has been read back and every chain in it checked.
 //
-// A Compactor stores nothing. It returns jobs, and the caller stores the runs that they make.
+// A Compactor stores nothing. It returns jobs, and the caller stores the runs that they make. Of a page that will not
+// come back whole, it makes one slice of all that have come (join.go).
 package compaction
 
 import (
@@ -109,7 +110,8 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 			return true
 		}
 		stretches := h.Loose(page)
-		if len(stretches) == 0 {
+		sliced := joinable(h, page)
+		if len(stretches)+len(sliced) == 0 {
 			return true
 		}
 		// An earlier term's page leaves a core for the backlog, whose copies have to be compressed too.
@@ -118,7 +120,11 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 			return false
 		}
 		c.running = append(c.running, page)
-		jobs = append(jobs, newJob(h, page, stretches, signer))
+		if len(stretches) > 0 {
+			jobs = append(jobs, newJob(h, page, stretches, signer))
+		} else {
+			jobs = append(jobs, newJoinJob(h.Runs, page, sliced))
+		}
 		return true
 	})
 	return jobs

@@ -19,6 +19,8 @@ type Result struct {
 	Page event.Span
 	Runs []run.Run
 	Err  error
+	// Joined is set if the one run is a slice, and lists those that it was made of.
+	Joined []runstore.Item
 }
 
 func newJob(h *history.History, page event.Span, stretches event.Spans, signer run.Signer) Job {

@@ -16,6 +16,7 @@ package delivery
 import (
 	"slices"
 
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 )
 
@@ -36,15 +37,29 @@ func Runs(like wire.Runs, from ...Source) Message {
 	quick := !slices.ContainsFunc(from, func(src Source) bool { return !src.Quick })
 	return Message{Quick: quick, Build: func() (wire.Message, error) {
 		m := like
-		for _, src := range from {
-			runs, err := src.Runs()
-			if err != nil {
-				return nil, err
-			}
-			m.Runs = append(m.Runs, runs...)
-		}
-		return &m, nil
+		runs, err := runsOf(from)
+		m.Runs = append(m.Runs, runs...)
+		return &m, err
 	}}
+}
+
+// Remnants is a message that asks a phone to keep some stored runs that are not whole.
+func Remnants(from ...Source) Message {
+	return Message{Build: func() (wire.Message, error) {
+		runs, err := runsOf(from)
+		return &wire.KeepRemnants{Runs: runs}, err
+	}}
+}
+
+func runsOf(from []Source) (all []run.Run, err error) {
+	for _, src := range from {
+		runs, err := src.Runs()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, runs...)
+	}
+	return all, nil
 }
 
 func (m Message) encode() ([]byte, error) {

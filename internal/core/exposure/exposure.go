@@ -4,8 +4,8 @@
 // It is one pure function, Of, from the Facts about the phones at one moment. It keeps no state and changes nothing.
 //
 // Its invariant is that it errs on the bad side. It goes by what each phone last reported, and counts no spare, no copy
-// on a stick, no slice, and no phone that has long been silent. An operator who is told that nothing is at risk will act
-// on it.
+// on a stick, no slice that its phone may drop, and no phone that has long been silent. An operator who is told that
+// nothing is at risk will act on it.
 package exposure
 
 import (
@@ -49,6 +49,7 @@ type Phone struct {
 	Room        int64       // zero until it has synced
 	Whole       event.Spans // as it last reported
 	Index       event.Spans // the same
+	InRemnants  event.Spans // where it keeps every one of the scattered bodies that the server holds
 	Outbox      event.Spans // its own stamped writes, which it keeps until they are safe
 	Keeper      custody.Keeper
 	LargeShares share.Holdings
@@ -82,6 +83,9 @@ func Of(f Facts) Exposure {
 	ofWard := map[string][]event.Spans{}
 	for _, p := range f.Phones {
 		has := p.Whole
+		if len(p.InRemnants) > 0 {
+			has = has.Union(p.InRemnants)
+		}
 		if p.Online {
 			has = has.Union(p.Outbox)
 			online = append(online, has)

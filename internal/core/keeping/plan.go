@@ -59,10 +59,14 @@ func (s *Shares) Announce(h *clients.Client, plan custody.Plan, tally *custody.T
 	return m
 }
 
-// othersToDrop is the positions whose shares of other seals a phone need no longer keep.
+// othersToDrop is the positions whose shares of other seals, and whose remnants, a phone need no longer keep.
 func (s *Shares) othersToDrop(h *clients.Client, plan custody.Plan) event.Spans {
 	phone := s.accounts.phones.Of(h)
-	drop := plan.DropOthers.Intersect(phone.otherShares.Spans())
+	others := phone.otherShares.Spans()
+	for _, remnant := range h.Remnants {
+		others = others.Union(event.SpansOf(remnant.Span))
+	}
+	drop := plan.DropOthers.Intersect(others)
 	ofLarge := phone.large.otherShares.Spans()
 	if len(ofLarge) > 0 {
 		drop = drop.Union(ofLarge.Intersect(s.large.Positions()))

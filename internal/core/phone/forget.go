@@ -75,6 +75,7 @@ func (p *Phone) onErase(m *wire.Erase) {
 
 func (p *Phone) erase(released event.Spans) {
 	p.setDuty(p.state.Duty.Minus(released))
+	p.releaseRemnantsIn(released)
 	stamped := p.outbox.stamped()
 	for _, it := range p.runStore.Items() {
 		switch {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -47,7 +48,8 @@ type link struct {
 	ack       *wire.Ack // of the runs that have come since the last
 	ackDue    bool      // the ack must go now, and not wait to share a turn with another message
 	reportDue bool
-	reported  []byte // the encoded inventory of the last report; nil if the next must have one
+	reported  []byte             // the encoded inventory of the last report; nil if the next must have one
+	remnants  []runstore.Remnant // as they were last listed
 	syncing   bool
 	asking    asking
 }
@@ -237,6 +239,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return err
 	case *wire.Runs:
 		return p.onRuns(m)
+	case *wire.KeepRemnants:
+		return p.onKeepRemnants(m)
 	case *wire.Safe:
 		p.onSafe(m)
 	case *wire.SetAside:

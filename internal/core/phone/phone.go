@@ -85,6 +85,7 @@ type Phone struct {
 	checkpoints *checkpoint.Store
 	outbox      *outbox
 	charts      *charts
+	remnants    remnants
 	recall      recall
 	link        *link      // nil while there is no connection
 	rehearsal   *rehearsal // nil unless one is under way on that connection
@@ -148,6 +149,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.outbox = openOutbox(st, next)
 	p.outbox.allowForUnread()
 	p.charts = openCharts(st)
+	p.remnants = openRemnants(st)
 	for _, err := range p.outbox.unread {
 		if !cfg.LeaveUnreadableWrites {
 			return nil, err

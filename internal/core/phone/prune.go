@@ -58,7 +58,7 @@ func (p *Phone) leastRoom() int64 {
 }
 
 func (p *Phone) onDuty(it runstore.Item) bool {
-	return it.Parts.Has(run.Whole) && it.CarriesAny(p.state.Duty)
+	return it.Parts.Has(run.Whole) && it.CarriesAny(p.state.Duty) || p.remnants.need(it)
 }
 
 // promisedBytes is what the phone may not drop unasked: its shares and its duty.

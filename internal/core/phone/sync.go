@@ -41,6 +41,7 @@ func (p *Phone) report(now clock.Now) {
 	if !sync && !l.reportDue && !p.roomHasGrown() {
 		return
 	}
+	p.reportRemnants()
 	p.send(p.nextReport(now, sync))
 	p.reportToRehearsal(now)
 }
@@ -95,6 +96,7 @@ func (p *Phone) onPlan(m *wire.Plan) {
 		p.link.reported = nil // the next report confirms it
 	}
 	p.releaseShares(m)
+	p.releaseRemnantsIn(m.DropOthers)
 	p.forget(m.Forget)
 }
 

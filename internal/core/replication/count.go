@@ -71,7 +71,7 @@ func (r *Replicator) countCopies(list *shortlist, unsafe event.Spans, safeInShar
 	return safe
 }
 
-// ShortOfCopies is those of some positions that the server lacks, or that fewer than three phones keep whole.
+// ShortOfCopies is those of some positions that the server lacks, or that fewer than three phones keep.
 func (r *Replicator) ShortOfCopies(set event.Spans) event.Spans {
 	var sets []event.Spans
 	for _, h := range r.clients.All {
@@ -80,5 +80,5 @@ func (r *Replicator) ShortOfCopies(set event.Spans) event.Spans {
 		}
 	}
 	copies := custody.LayersOf(sets, event.SafeCopies)
-	return set.Minus(r.history.Ledger.Held(copies.Top()))
+	return r.lessRemnants(set.Minus(r.history.Ledger.Held(copies.Top())))
 }

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
@@ -23,8 +24,6 @@ const (
 	ReserveShare = 4
 	// Copies that only a retirement needs leave this part of each room, so that one which cannot end stops no new write.
 	retirementReserve = 16
-	// A page that is held in more stretches than this is copied only where it came in whole runs.
-	maxRecopySpans = 256
 )
 
 // A Recopier brings every entry that the server holds back to its copies, when phones have left or lost theirs.
@@ -34,7 +33,8 @@ type Recopier struct {
 	replicator *Replicator
 
 	thin      event.Spans   // held entries that too few phones keep, as of the last census
-	thinLone  int           // how many more there are, which cannot be copied and are too scattered to list
+	lone      event.Spans   // where there are more, which are too scattered to list
+	thinLone  int           // how many those are
 	thinSince time.Duration // when those last were none, or became fewer
 	censusAt  time.Duration // when the last census was
 	records   int           // how many the roster had then
@@ -90,11 +90,12 @@ func (m *Recopier) Count(census Census) (copies custody.Layers, send bool) {
 	lone := r.loneBodies(short)
 	before := m.Thin()
 	m.thin = r.history.Ledger.Held(short.Minus(lone))
-	m.thinLone = r.history.Ledger.CountHeld(lone)
+	m.lone = lone.Minus(r.inRemnants())
+	m.thinLone = r.history.Ledger.CountHeld(m.lone)
 	if before == 0 || m.Thin() < before || census.Early {
 		m.thinSince = r.now()
 	}
-	return copies, len(m.thin) > 0 && !census.Early
+	return copies, m.Thin() > 0 && !census.Early
 }
 
 // A Mending is what a round of new copies needs to know of the shares, and of the phones' room.
@@ -102,6 +103,7 @@ type Mending struct {
 	Decodable  event.Spans                 // entries that could still be decoded from their shares
 	Sound      event.Spans                 // those of them that need copies only so that a phone can retire
 	Large      event.Spans                 // the large bodies, whose copies are made by another part
+	Compacting []event.Span                // the pages that are about to be made
 	ShareBytes func(*clients.Client) int64 // how much of a phone's room its shares take
 	Expecting  bool                        // phones with more shares may be on their way
 	PhonesFull bool                        // what room is left is kept for repairs
@@ -131,6 +133,7 @@ func (m *Recopier) Send(copies custody.Layers, mending Mending) {
 	m.offer(m.thin.Intersect(mending.Decodable).Intersect(mending.Sound), copies, mending, func(h *clients.Client) int64 {
 		return max(spare(h), h.Space.Room/retirementReserve)
 	})
+	m.offerRemnants(mending)
 }
 
 // countComing adds the copies that are on their way, and gives up on those that will not be confirmed.
@@ -185,10 +188,10 @@ func (r *Replicator) copiable(set event.Spans) (can event.Spans) {
 	return can
 }
 
-// loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. To copy those
-// bodies would take a seal and a line of every report for each.
+// loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. Those bodies are
+// copied in their pages' remnants.
 func (r *Replicator) loneBodies(set event.Spans) (lone event.Spans) {
-	for piece := range set.Intersect(r.history.Scattered(maxRecopySpans)).ByPage() {
+	for piece := range set.Intersect(r.history.Scattered(history.MostStretches)).ByPage() {
 		for _, span := range (event.Spans{piece}).Minus(runstore.Sum(r.history.Runs.InPage(piece.Page())).Whole) {
 			lone = lone.Extend(span)
 		}

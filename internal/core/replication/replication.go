@@ -59,9 +59,10 @@ type Replicator struct {
 
 // A keeper is what one session has been sent in this term, and has not confirmed.
 type keeper struct {
-	named    event.Spans // indexes
-	promised event.Spans // copies of unsafe entries
-	recopies event.Spans // copies that replace lost ones
+	named    event.Spans  // indexes
+	promised event.Spans  // copies of unsafe entries
+	recopies event.Spans  // copies that replace lost ones
+	remnants []event.Span // the pages whose remnants it has been sent
 
 	rest      time.Duration // how long it was left alone when it last declined a copy
 	fullUntil time.Duration // when that ends

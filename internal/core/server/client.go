@@ -59,6 +59,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 			return err
 		}
 	}
+	h.Remnants = c.Remnants
 	h.Space.NoteFree(m.Free, false)
 	h.Unreadable = m.Unreadable
 	if m.Synced {

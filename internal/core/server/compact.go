@@ -30,5 +30,10 @@ func (s *Server) onCompacted(result compaction.Result) {
 	if result.Err != nil {
 		s.damage.Note(result.Page, result.Err)
 	}
-	s.keepOwn(result.Runs)
+	if len(result.Joined) == 0 {
+		s.keepOwn(result.Runs)
+	} else if joined := result.Runs[0]; s.history.Genuine(joined) { // its signer may have been revoked meanwhile
+		s.keepOwn(result.Runs)
+		s.upkeep.compactor.DropJoined(result)
+	}
 }

@@ -64,6 +64,7 @@ func (s *Server) recopy() {
 		Decodable:  s.history.LessApart(shares.Tally.Outlives(0)),
 		Sound:      sound,
 		Large:      s.upkeep.large.Positions(),
+		Compacting: s.upkeep.compactor.Pending(),
 		ShareBytes: s.upkeep.accounts.ShareBytes,
 		Expecting:  s.upkeep.accounts.Site().Unheard > 0,
 		PhonesFull: s.upkeep.accounts.PhonesFull(),

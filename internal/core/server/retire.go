@@ -36,6 +36,8 @@ func (s *Server) releaseLeavers() {
 		// But a phone with only a page's essentials may have brought some of those entries back.
 		writtenOff := s.roster.WrittenOff()
 		broughtBack := s.ledger.Held(writtenOff.Intersect(h.Holdings.Essential.Union(bodies)))
+		// Where it keeps the server's own remnants, a slice is no sign of other bodies.
+		bodies = bodies.Minus(s.history.InRemnants(h.Remnants).Minus(h.Holdings.Whole).Minus(h.Shares.Spans()))
 		if s.roster.Closed() { // the phone checks its slices against the archive
 			bodies = h.Holdings.Whole.Union(s.sharesNotTaken(h, writtenOff))
 			s.ParkSymbols()

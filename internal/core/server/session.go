@@ -91,6 +91,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.pollRevoked(c)
 	case *wire.Report:
 		return s.onReport(c, m)
+	case *wire.Remnants:
+		c.Remnants = m.Kept
 	case *wire.Submit:
 		return s.onSubmit(c, m, false)
 	case *wire.Waiting:

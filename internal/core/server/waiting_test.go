@@ -44,7 +44,7 @@ func TestWaitingForPhonesCostsNoMemoryForEachHole(t *testing.T) {
 	if got, oneList := allocatedBy(s.syncAll), uint64(page*pages/2*stretchBytes); got > 16*oneList {
 		t.Errorf("four syncs allocated %d bytes, and a list of the holes takes %d", got, oneList)
 	}
-	if thin := s.server.Thin(); thin.Entries != page*pages/2 {
-		t.Errorf("four phones' shares are too few, but %+v", thin)
+	if thin := s.server.Thin(); thin.Entries != 0 || len(keepersOf(s.phones)) < event.SafeCopies {
+		t.Errorf("four phones' shares are too few, so they must keep the essentials, but %+v", thin)
 	}
 }

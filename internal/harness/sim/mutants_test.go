@@ -80,7 +80,7 @@ var mutants = []struct {
 		{"core/custody/plain.go", "p.copiesElsewhere(page) >= event.SafeCopies", "true"},
 	}},
 	{"a failed read deletes the run", check.ErrLost, []edit{{"format/runstore/suspend.go", "return s.Suspend(it)", "return s.Remove(it)"}}},
-	{"lost copies are not made again", check.ErrLost, []edit{{"core/replication/recopy.go", "copies, len(m.thin) > 0 &&", "copies, false &&"}}},
+	{"lost copies are not made again", check.ErrLost, []edit{{"core/replication/recopy.go", "copies, m.Thin() > 0 &&", "copies, false &&"}}},
 	{"duty gives way to the phone's other records", check.ErrLost, []edit{
 		{"core/phone/prune.go", "p.dutyBytes(event.Span{}) - p.cfg.Budget", "p.dutyBytes(event.Span{}) - p.capacity()"},
 	}},
