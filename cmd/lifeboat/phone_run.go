@@ -38,6 +38,7 @@ type phoneRunOptions struct {
 	period  time.Duration
 	noMDNS  bool
 	keepAll bool
+	dismiss []string
 }
 
 func newPhoneRunCommand() *cobra.Command {
@@ -57,6 +58,7 @@ func newPhoneRunCommand() *cobra.Command {
 	flags.StringVar(&o.budget, "budget", "64MB", "the `SIZE` that the phone may take on disk; writes that are not yet safe are kept regardless")
 	flags.BoolVar(&o.keepAll, "keep-all", false, "keep the whole history readable, as far as the budget allows, for a phone that is locked away")
 	flags.DurationVar(&o.period, "sync", 5*time.Minute, "how often to copy the site's recent changes")
+	flags.StringArrayVar(&o.dismiss, "dismiss", nil, "the `ID` of a refused write that has been dealt with, and may be erased when the phone retires; may be repeated")
 	flags.BoolVar(&o.noMDNS, "no-mdns", false, "do not look for servers on the local network")
 	return cmd
 }
@@ -107,6 +109,9 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	case errors.Is(err, phone.ErrNotEnrolled) || err == nil && !engine.Status().Enrolled:
 		return notEnrolled
 	case err != nil:
+		return err
+	}
+	if err := settleRefused(engine, o.dismiss, newLog(cmd)); err != nil {
 		return err
 	}
 	defer folder.NoteRunning(o.dir)()

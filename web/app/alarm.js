@@ -80,7 +80,7 @@ function warning(status) {
 const tell = "Tell whoever looks after the server. Staff can keep working.";
 const notices = {
   silent: ["The server has gone silent.", `Switch on the standby. ${tell}`],
-  diskFull: ["The server's disk is full, or has failed.", tell],
+  diskFull: ["No server is at work. A server's disk is full, or has failed.", `Switch on the standby. ${tell}`],
   refused: ["This device cannot keep watch.", "The server is running, and turns it away. Take it to the operator."],
 };
 
@@ -92,6 +92,7 @@ function notice() {
 
 /**
  * A server that cannot write takes no phones, and so seems dead. It still answers for its health, wherever it is.
+ * So does a spare or a mirror, which may be the one that cannot write.
  * @param {Status} status
  */
 async function askWhy({ refused }) {

@@ -98,7 +98,7 @@ test("an always-on device", async (t) => {
     await eventually(() => assert.equal(site.events().at(-1).body.text, "At the new address"));
     site.rig({ DiskFull: true });
     await phone.record("Note", { Note: "With nowhere to go" });
-    await alarmSays(/The server's disk is full/);
+    await alarmSays(/disk is full.*Switch on the standby/);
   });
 
   await t.test("once revoked, asks for the standby when the server goes, and not before", async () => {

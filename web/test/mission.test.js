@@ -1,8 +1,7 @@
 // A short mission, from its first list to its handover, with the server destroyed in the middle.
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
-import { existsSync, readFileSync } from "node:fs";
-import { join } from "node:path";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { screenshot } from "./browser.js";
 import { openConsole, press } from "./operator.js";
@@ -10,17 +9,6 @@ import { printedSummary, shownPhoto, takePhoto } from "./papers.js";
 import { ask, importList, registerWithTicks, reportTotals } from "./paperwork.js";
 import { Phone } from "./phone.js";
 import { Site, eventually } from "./site.js";
-
-/**
- * The files of a phone's databases that have some text in them.
- * @param {RegExp} text
- * @param {Phone} phone
- */
-function filesWith(text, phone) {
-  const folder = join(phone.home, "profile", "Default", "IndexedDB");
-  assert.ok(existsSync(folder));
-  return spawnSync("grep", ["-rlaE", text.source, folder], { encoding: "utf8" }).stdout.split("\n").filter(Boolean);
-}
 
 await test("a mission runs from its first list to its handover", async (t) => {
   const site = await Site.found();
@@ -153,7 +141,7 @@ await test("a mission runs from its first list to its handover", async (t) => {
     await erase();
     await green.sees("This phone has retired");
     await operator.getByText("3 of 3 phones erased").waitFor();
-    for (const phone of phones) assert.deepEqual(filesWith(/Yusuf|while away/, phone), []);
+    for (const phone of phones) assert.deepEqual(phone.filesWith(/Yusuf|while away/), []);
     await screenshot(operator, "closed");
 
     assert.match(readFileSync(archive, "utf8"), /Written while away/);

@@ -1,6 +1,7 @@
 // Uses the phone app as staff do: by what is on the screen.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { existsSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { cameraFile, openProfile, phoneScreen } from "./browser.js";
 import { patienceMs } from "./site.js";
@@ -175,6 +176,16 @@ export class Phone {
   /** The open chart's records, newest first, as their words and who wrote them when. */
   records() {
     return this.page.locator(".records li > div > :is(s, small, span:not(.state))").allTextContents();
+  }
+
+  /**
+   * The files of the profile's databases that have some text in them.
+   * @param {RegExp} text
+   */
+  filesWith(text) {
+    const folder = join(this.home, "profile", "Default", "IndexedDB");
+    assert.ok(existsSync(folder));
+    return spawnSync("grep", ["-rlaE", text.source, folder], { encoding: "utf8" }).stdout.split("\n").filter(Boolean);
   }
 
   /** The states of this phone's own records on the open chart, newest first. */

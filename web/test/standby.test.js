@@ -44,7 +44,7 @@ test("a standby at another address replaces a destroyed server", async (t) => {
     await tablet.sees("Connected");
     site.rig({ DiskFull: true });
     await nurse.record("Note", { Note: "with nowhere to go" });
-    await tablet.sees("The server's disk is full");
+    await tablet.sees("A server's disk is full");
     await screenshot(tablet.page, "disk-full");
     site.rig({ DiskFull: false });
     await tablet.page.getByRole("alert").waitFor({ state: "detached" });

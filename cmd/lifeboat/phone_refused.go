@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/event"
+)
+
+// settleRefused dismisses the refused writes that have the given ids, and logs the others, which keep a phone from
+// retiring. It dismisses none if an id is not of a refused write.
+func settleRefused(engine *phone.Phone, dismiss []string, log *slog.Logger) error {
+	refused := slices.DeleteFunc(engine.Outbox(), func(w phone.Pending) bool { return w.State != event.Refused })
+	for _, id := range dismiss {
+		if !slices.ContainsFunc(refused, func(w phone.Pending) bool { return w.Event.ID.String() == id }) {
+			return fmt.Errorf("--dismiss %q is not the id of a refused write on this phone", id)
+		}
+	}
+	for _, w := range refused {
+		if slices.Contains(dismiss, w.Event.ID.String()) {
+			engine.Dismiss(w.Event.ID)
+		} else if !w.Dismissed {
+			log.Warn("a refused write is only on this phone; record it again, and then run with --dismiss ID", "id", w.Event.ID, "reason", w.Reason)
+		}
+	}
+	return nil
+}
