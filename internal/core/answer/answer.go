@@ -123,6 +123,9 @@ func (a *Answer) Add(sender any, from int, data []byte) {
 // Complete reports whether every byte has come.
 func (a *Answer) Complete() bool { return len(a.missing) == 0 }
 
+// Reopen makes a complete answer lack its last byte, which is then all that a sender who offers it again is asked for.
+func (a *Answer) Reopen() { a.missing = []Range{{a.Size - 1, a.Size}} }
+
 // Senders is those who have sent any of it.
 func (a *Answer) Senders() []any { return a.senders }
 

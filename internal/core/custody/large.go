@@ -44,6 +44,9 @@ type Taker struct {
 	Left int64       // of its room for them; negative if it is over
 	Free int64       // how many more bytes of anything it has room for
 	Slow bool
+
+	CutOff event.Spans // the bodies that it was being sent when a connection ended
+	Begun  int         // how many bytes it has of one
 }
 
 // A Large is one large body that is short of copies.
@@ -77,8 +80,14 @@ func Place(body Large, takers []Taker) (chosen []int) {
 		}
 		return 0
 	}
+	begun := func(t Taker) int {
+		if t.CutOff.Covers(body.Span) {
+			return t.Begun
+		}
+		return 0
+	}
 	slices.SortStableFunc(chosen, func(a, b int) int {
-		return cmp.Or(rank(takers[a])-rank(takers[b]), cmp.Compare(takers[b].Left, takers[a].Left))
+		return cmp.Or(rank(takers[a])-rank(takers[b]), begun(takers[b])-begun(takers[a]), cmp.Compare(takers[b].Left, takers[a].Left))
 	})
 	chosen = chosen[:min(wanted, len(chosen))]
 	for _, i := range chosen {

@@ -194,6 +194,7 @@ func (p *Pacer) Done(now time.Duration, r *Request, spread time.Duration) {
 	p.heard(now, r)
 	p.timeBytes(now, r, spread)
 	p.Cancel(r)
+	r.regrow()
 	p.timeTrip(now, r, took-spread)
 	p.timeWaking(now, r, took-spread)
 	if p.Slow(r.link) {

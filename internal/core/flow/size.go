@@ -43,7 +43,18 @@ func (p *Pacer) Airtime(l *Link, bytes int) time.Duration {
 }
 
 // Size is how many bytes to ask of a link at once.
-func (p *Pacer) Size(l *Link) int {
+func (p *Pacer) Size(l *Link) int { return min(p.sizeForSpeed(l), mostRequest-l.shrunk) }
+
+// Cut notes that a connection has ended in a request. A chunk counts only when all of it has come, so a link whose
+// connections carry less than one request would bring nothing, however fast it is.
+func (r *Request) Cut() {
+	r.link.shrunk = max(r.link.shrunk, mostRequest-max(r.bytes/2, leastRequest))
+}
+
+// regrow lets a link's requests grow again, by a part of one that has crossed.
+func (r *Request) regrow() { r.link.shrunk = max(r.link.shrunk-r.bytes/4, 0) }
+
+func (p *Pacer) sizeForSpeed(l *Link) int {
 	switch {
 	case !l.Measured():
 		return leastRequest

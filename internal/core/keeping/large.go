@@ -42,6 +42,7 @@ type largeHeld struct {
 	plainBytes int64            // the same, without its shares
 	coming     event.Spans      // sent, and not yet confirmed
 	over       *clients.Session // the session that those were sent on
+	cutOff     event.Spans      // those that were coming when a session ended
 
 	shares, otherShares share.Holdings // as for pages
 }

@@ -60,6 +60,9 @@ func (l *Large) countCopies(album *custody.Album) []int {
 		}
 		held := &phone.large
 		kept := a.clients.Kept(h, h.Duty).Intersect(l.positions)
+		if len(held.coming) > 0 && h.Session != held.over {
+			held.cutOff = held.coming
+		}
 		if !l.mayYetConfirm(h.Session, held) {
 			held.coming = nil
 		}
@@ -166,6 +169,8 @@ func (l *Large) taker(h *clients.Client, b budget) custody.Taker {
 	}
 	if h.Session != nil {
 		t.Has = t.Has.Union(h.Session.Released)
+		t.CutOff = phone.large.cutOff
+		t.Begun = h.Session.Peer.Resumable(a.clock.Now.Mono)
 	}
 	if b.site.Unheard > 0 { // what seems to need repair may be on the phones that have yet to come
 		t.Free = min(t.Free, t.Left+room/replication.ReserveShare)

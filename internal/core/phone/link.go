@@ -70,6 +70,9 @@ func (p *Phone) Connected(now clock.Now, binding []byte) {
 func (p *Phone) Disconnected(clock.Now) { p.hangUp(nil) }
 
 func (p *Phone) hangUp(why error) {
+	if p.link != nil {
+		p.begun.keep(p.link.downloads)
+	}
 	p.link = nil
 	p.rehearsal = nil
 	p.out.Send = nil
@@ -185,8 +188,11 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	p.outbox.unsend()
 	l.term = m.Term
 	p.resumeUnreceipted(l.welcomed)
-	l.welcomed = true
 	l.revoked = m.Revoked
+	if !l.welcomed {
+		p.tellBegun(now.Mono)
+	}
+	l.welcomed = true
 	l.spoke = now.Mono
 	if p.id.retired && l.revoked {
 		p.send(&wire.Erased{})

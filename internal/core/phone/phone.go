@@ -89,6 +89,7 @@ type Phone struct {
 	recall      recall
 	link        *link      // nil while there is no connection
 	rehearsal   *rehearsal // nil unless one is under way on that connection
+	begun       begun      // of earlier connections
 	sentTo      string     // where a spare last said that the leader is
 
 	siteClock  siteClock

@@ -31,6 +31,9 @@ func (p *Phone) Tick(now clock.Now) {
 		return
 	}
 	l.forgetAnswers(now)
+	if l.welcomed {
+		p.begun.expire(now.Mono)
+	}
 	p.tickRehearsal(now)
 	switch silence := now.Mono - l.heard; {
 	case !l.welcomed:

@@ -105,7 +105,7 @@ func (p *Phone) serveRead(now clock.Now, r wire.Read, a *answer, sum *wire.Sum) 
 }
 
 func (p *Phone) onChunk(now clock.Now, c *wire.Chunk) error {
-	d, err := p.link.downloadOf(c)
+	d, err := p.link.downloadOf(c, &p.begun)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (p *Phone) onChunk(now clock.Now, c *wire.Chunk) error {
 	return p.dispatch(now, m)
 }
 
-func (t *transfers) downloadOf(c *wire.Chunk) (*download, error) {
+func (t *transfers) downloadOf(c *wire.Chunk, earlier *begun) (*download, error) {
 	if d := t.downloads[c.Transfer]; d != nil {
 		return d, nil
 	}
@@ -143,6 +143,6 @@ func (t *transfers) downloadOf(c *wire.Chunk) (*download, error) {
 	if t.downloads == nil {
 		t.downloads = map[uint32]*download{}
 	}
-	t.downloads[c.Transfer] = &download{}
+	t.downloads[c.Transfer] = &download{Assembly: earlier.take(c)}
 	return t.downloads[c.Transfer], nil
 }

@@ -94,7 +94,7 @@ func (r *Replicator) sendCopies(made delivery.Sources, c *clients.Session, lane 
 	largest := int64(largePage)
 	if like.Keep {
 		var bytes int64
-		set, bytes = r.fitting(c.Client, set, room, phonesFull)
+		set, bytes = r.nextCopies(c.Client, set, room, phonesFull)
 		largest = min(largest, c.Client.Space.Free)
 		c.Client.Space.Free -= bytes
 		from = r.IndexRuns(made, r.indexOwed(c, set))

@@ -47,7 +47,7 @@ func (r *Replicator) spread(want event.Spans, what cargo) {
 	}
 	copies := custody.LayersOf(sets, event.SafeCopies)
 	short := want.Minus(copies.Top())
-	for c := range r.Keepers {
+	for c := range r.keepersFor(short) {
 		if len(short) == 0 || c.Client.Slow() && r.fastKeeperSoon(short, what) {
 			return
 		}

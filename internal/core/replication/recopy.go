@@ -157,7 +157,7 @@ func (m *Recopier) offer(thin event.Spans, copies custody.Layers, mending Mendin
 	r := m.replicator
 	want := r.copiable(thin.Minus(mending.Large))
 	made := delivery.Sources{}
-	for c := range r.Keepers {
+	for c := range r.keepersFor(want) {
 		want = want.Minus(copies.Top())
 		if len(want) == 0 {
 			return

@@ -41,6 +41,7 @@ type Replicator struct {
 	transfers *transfer.Scheduler
 
 	keepers clients.Notes[*clients.Session, keeper]
+	cutOff  clients.Notes[*clients.Client, event.Spans] // copies that an earlier connection left unconfirmed
 	naming  naming
 
 	unsafe     event.Spans // writes that somebody is waiting to hear are safe
@@ -109,7 +110,10 @@ func (r *Replicator) Reported(h *clients.Client) {
 }
 
 // Reset forgets what a session was sent, at the end of its connection or of the term.
-func (r *Replicator) Reset(c *clients.Session) { r.keepers.Reset(c) }
+func (r *Replicator) Reset(c *clients.Session) {
+	r.noteCutOff(c)
+	r.keepers.Reset(c)
+}
 
 // Resting reports whether a session has lately declined a copy, and is to be offered no more just now.
 func (r *Replicator) Resting(c *clients.Session) bool { return r.now() < r.keepers.Of(c).fullUntil }
@@ -154,5 +158,6 @@ func (r *Replicator) noteDeclined(c *clients.Session) {
 	}
 	k.fullUntil = r.now() + k.rest
 	k.promised = nil
+	r.cutOff.Reset(c.Client)
 	r.lanes.Cancel(c, delivery.Express) // they are offered afresh after its rest, and would pile up
 }

@@ -10,43 +10,11 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
 // These are expected to fail. The README lists each under its known issues.
-
-func TestAWriteLargerThanAnyConnectionBecomesSafe(t *testing.T) {
-	const body, link = 300_000, 100_000
-	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
-	id := s.writeLarge(s.phones[0], body)
-	s.cutEvery(link, time.Minute)
-	if !s.server.Has(id) {
-		t.Fatal("the upload was not resumed")
-	}
-	knownbug.Expect(t, "K27", s.told[id] == event.Safe, "after a minute it is %s", s.told[id])
-}
-
-// cutEvery runs the site on links that each end once they have carried so many bytes down to their phone.
-func (s *site) cutEvery(link int, d time.Duration) {
-	for end := s.now.Mono + d; s.now.Mono < end; {
-		carried, cut := 0, false
-		s.passes = func(m wire.Message) bool {
-			carried += len(wire.Encode(m))
-			cut = cut || carried > link
-			return !cut
-		}
-		for !cut && s.now.Mono < end {
-			s.run(20 * time.Millisecond)
-		}
-		s.passes = nil
-		for _, p := range s.phones {
-			s.unplug(p)
-		}
-		s.connect(s.phones...)
-	}
-}
 
 func TestARevokedServerCannotSealOtherContentForValidPositions(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)

@@ -103,6 +103,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.onChunk(now, c, m)
 	case *wire.Got:
 		s.onGot(now, c, m)
+	case *wire.Begun:
+		c.Peer.Begun(s.now.Mono, m)
 	case *wire.Sample:
 		start(s, s.upkeep.shares.CheckSample(c, m))
 	case *wire.NoRoom:

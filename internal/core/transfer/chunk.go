@@ -139,6 +139,9 @@ func (s *Scheduler) complete(now time.Duration, u *Upload) Progress {
 		s.abandon(now, u)
 		return Progress{Timed: true}
 	}
+	if err == nil && u.Private && len(a.Senders()) > 1 {
+		a.Reopen() // it outlasted a connection, so this one too may end before its peer is told that it came
+	}
 	s.end(now, u)
 	return Progress{Timed: true, Upload: u, Complete: true, Answer: m}
 }

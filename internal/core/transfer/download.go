@@ -23,17 +23,53 @@ func (s *Scheduler) Download(p *Peer, lane Kind, data []byte) {
 	s.downloads = append(s.downloads, &download{id: s.nextID(), peer: p, lane: lane, kind: lane, data: data})
 }
 
+// Begun takes a peer's word on what it has of the downloads that earlier connections left unfinished.
+func (p *Peer) Begun(now time.Duration, m *wire.Begun) {
+	p.starts = slices.Clone(m.Starts[:min(len(m.Starts), wire.MaxStarts)])
+	p.told = now
+}
+
+// Resumable is the most bytes that a peer has of a download that could go on.
+func (p *Peer) Resumable(now time.Duration) (bytes int) {
+	if now-p.told > wire.ResumeWithin {
+		return 0
+	}
+	for _, start := range p.starts {
+		bytes = max(bytes, start.Bytes)
+	}
+	return bytes
+}
+
+// resume passes over the first bytes of a download that has yet to begin, if its peer has them. It returns their sum.
+func (d *download) resume(now time.Duration) *wire.Sum {
+	p := d.peer
+	if d.sent > 0 || p.Resumable(now) == 0 {
+		return nil
+	}
+	i := slices.IndexFunc(p.starts, func(start wire.Start) bool { return start.Begins(d.data) })
+	if i < 0 {
+		return nil
+	}
+	start := p.starts[i]
+	p.starts = slices.Delete(p.starts, i, i+1)
+	d.sent = start.Bytes
+	return &start.Sum
+}
+
 // sendMore sends the next bytes of a download, and returns their airtime.
 func (s *Scheduler) sendMore(now time.Duration, d *download) time.Duration {
 	p := d.peer
 	m := s.mediumOf(p)
+	resumed := d.resume(now)
 	left := len(d.data) - d.sent
 	bytes := m.Size(p.link)
 	last := left <= bytes+bytes/4
 	if last {
 		bytes = left
 	}
-	for _, chunk := range wire.Chunks(wire.Read{Transfer: d.id, From: d.sent, Bytes: bytes}, d.data) {
+	chunks := wire.Chunks(wire.Read{Transfer: d.id, From: d.sent, Bytes: bytes}, d.data)
+	chunks[0].Sum = resumed
+	for _, chunk := range chunks {
 		s.host.Send(p, chunk, last)
 	}
 	d.sent += bytes

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/answer"
 	"lifeboat/internal/core/flow"
+	"lifeboat/internal/format/wire"
 )
 
 const (
@@ -28,6 +29,9 @@ type Peer struct {
 	heard    time.Duration // when it last sent anything
 	answered time.Duration // when it last finished a request
 	patience time.Duration // extra, earned by stalling
+
+	starts []wire.Start  // what it has of downloads that were cut
+	told   time.Duration // when it said so
 
 	forgotten int        // answers in a row that it has dropped before they were read
 	alone     bool       // an answer that it had a part in was spoiled, so it shares no more with others
@@ -55,6 +59,9 @@ func (s *Scheduler) Join(now time.Duration, owner any, link *flow.Link, wired bo
 func (s *Scheduler) Leave(now time.Duration, p *Peer) {
 	s.Abandon(now, func(u *Upload) bool { return u.Peer == p })
 	s.EndDownloads(p)
+	if p.Busy() {
+		p.requests[0].Cut()
+	}
 	for _, r := range p.requests {
 		r.medium.Cancel(r.Request)
 	}

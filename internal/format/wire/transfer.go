@@ -78,7 +78,7 @@ type Chunk struct {
 	Transfer uint32
 	From     int
 	Size     int  // of the whole message; zero says that the client no longer has the answer
-	Sum      *Sum // in the first chunk that answers an Ask
+	Sum      *Sum // in the first chunk that answers an Ask; and in the first that goes on from a Start, that one's
 	More     bool // a second chunk follows at once
 	Data     []byte
 }
