@@ -66,6 +66,17 @@ func (f *Fetcher) HasEssentialsOf(block share.Block) bool {
 	})
 }
 
+// HasAllOf reports whether a phone's symbols for some positions of one page could add nothing to what is here.
+func (f *Fetcher) HasAllOf(phone event.PhoneID, holding share.Holding, of event.Spans) bool {
+	count := min(holding.Count, share.Half)
+	taken, _ := f.Pile.Taken(of, holding.Layer, phone)
+	if taken >= count || f.Pile.GaveDoubted(of, holding.Layer, phone, count) {
+		return true
+	}
+	// A page's own symbols have nothing of a large body that it left out.
+	return !slices.ContainsFunc(of, func(span event.Span) bool { return !f.needless(share.Block{Span: span, Layer: holding.Layer}) })
+}
+
 // stranded is a page's blocks of other bodies that have enough symbols, and whose own essentials have not come.
 func (f *Fetcher) stranded(page event.Span) []share.Block {
 	return slices.DeleteFunc(f.Pile.Full(), func(block share.Block) bool {

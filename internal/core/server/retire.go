@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -39,7 +38,7 @@ func (s *Server) releaseLeavers() {
 		// Where it keeps the server's own remnants, a slice is no sign of other bodies.
 		bodies = bodies.Minus(s.history.InRemnants(h.Remnants).Minus(h.Holdings.Whole).Minus(h.Shares.Spans()))
 		if s.roster.Closed() { // the phone checks its slices against the archive
-			bodies = h.Holdings.Whole.Union(s.sharesNotTaken(h, writtenOff))
+			bodies = h.Holdings.Whole.Union(s.awaitScraps(c))
 			s.ParkSymbols()
 		}
 		hopeless := writtenOff.Minus(bodies).Minus(broughtBack)
@@ -47,21 +46,6 @@ func (s *Server) releaseLeavers() {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}
 	}
-}
-
-// sharesNotTaken is those of some positions of which a phone has symbols that this server lacks. The server keeps those
-// that it has taken, so a phone that was thought lost can still complete them.
-func (s *Server) sharesNotTaken(h *client, of event.Spans) (left event.Spans) {
-	for _, holding := range h.Shares {
-		wanted := holding.Spans.Intersect(of)
-		for _, page := range wanted.Pages() {
-			its := wanted.Within(page)
-			if least, _ := s.rebuild.fetcher.Pile.Taken(its, holding.Layer, h.Number); least < min(holding.Count, share.Half) {
-				left = left.Union(its)
-			}
-		}
-	}
-	return left
 }
 
 // mustStay reports whether a device has erased itself, and too few phones know of that. It deletes its key once it is

@@ -22,6 +22,7 @@ type upload struct {
 
 	piece     planner.Piece // with a holder, if it is history
 	proofs    bool          // it is symbols, and their proofs were asked for too
+	scraps    bool          // it is symbols that no rebuild has asked for
 	excluded  *review.Ask   // if it is runs that a revocation excludes
 	directory directoryAsk  // if it is parts of the directory, or checkpoints
 }
@@ -31,7 +32,7 @@ func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 func (u *upload) isHistory() bool { return u.piece.Holder != nil }
 
 func (u *upload) isOutbox() bool {
-	return !u.isHistory() && u.excluded == nil && u.directory == 0
+	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0
 }
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
@@ -72,6 +73,8 @@ func (s *Server) onChunk(now clock.Now, c *session, m *wire.Chunk) error {
 func (s *Server) complete(u *upload, answer wire.Message) error {
 	c := u.session
 	switch {
+	case u.scraps:
+		s.takeScraps(u, answer)
 	case s.askedTooLittle(u):
 		s.rebuild.planner.Done(u.piece, planner.Abandoned)
 	case u.isHistory():

@@ -46,6 +46,8 @@ type gathered struct {
 	// taken is how many symbols of each block each phone has given. They are not asked for again. That holds even once
 	// they are gone, or a block that decodes to nothing of use would be fetched for ever.
 	taken map[event.PhoneID]map[Block]int
+	// failed is the same for the shares that have failed their proofs.
+	failed map[event.PhoneID]map[Block]int
 	// unasked is the phones whose symbols came in a file, or before this start. Each may hold other blocks by now.
 	unasked map[event.PhoneID]bool
 	width   int // of the symbols that came last, or zero
@@ -126,12 +128,23 @@ func OpenPile(st store.Store) *Pile {
 		if len(key) < len(pilePrefix) || key[:len(pilePrefix)] != pilePrefix {
 			continue
 		}
-		if len(key) > len(pilePrefix)+binary.Size(f) {
-			st.Delete(key) // it was doubted, and its phone will be asked again
-		} else if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err == nil && f.Span.Valid() {
-			block := Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}
+		if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err != nil || !f.Span.Valid() {
+			continue
+		}
+		block := Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}
+		if len(key) > len(pilePrefix)+binary.Size(f) { // it was doubted, and its phone may have erased itself since
+			g, h := p.heapFor(block)
+			g.suspect = true
+			h.doubted[f.Phone] = int(f.Count)
+			p.grown(h)
+		} else {
 			p.put(block, f.Phone, &piled{count: int(f.Count)})
 			p.of(block).unasked[f.Phone] = true
+		}
+	}
+	for _, g := range p.pages {
+		for _, h := range g.heaps {
+			h.unproved = len(h.shares) > 0 // the disk does not say
 		}
 	}
 	return p
@@ -159,7 +172,7 @@ func (g *gathered) setTaken(phone event.PhoneID, block Block, count int) {
 func (p *Pile) heapFor(block Block) (*gathered, *heap) {
 	g := p.of(block)
 	if g == nil {
-		g = &gathered{taken: map[event.PhoneID]map[Block]int{}, unasked: map[event.PhoneID]bool{}}
+		g = &gathered{taken: map[event.PhoneID]map[Block]int{}, failed: map[event.PhoneID]map[Block]int{}, unasked: map[event.PhoneID]bool{}}
 		p.pages[pageLayer{block.Span.Page(), block.Layer}] = g
 	}
 	h := g.heapOf(block)
@@ -188,7 +201,11 @@ func (p *Pile) put(block Block, phone event.PhoneID, s *piled) *heap {
 
 // doubt keeps a share that has failed its proof. It does not count as taken, so the other phones are still asked.
 func (p *Pile) doubt(phone event.PhoneID, s Share) {
-	_, h := p.heapFor(s.Block)
+	g, h := p.heapFor(s.Block)
+	if g.failed[phone] == nil {
+		g.failed[phone] = map[Block]int{}
+	}
+	g.failed[phone][s.Block] = max(g.failed[phone][s.Block], s.Count())
 	if h.doubted[phone] >= s.Count() {
 		return
 	}
@@ -301,6 +318,18 @@ func (p *Pile) Taken(of event.Spans, layer Layer, phone event.PhoneID) (least, m
 		return 0, most
 	}
 	return least, most
+}
+
+// GaveDoubted reports whether a phone has given so many symbols for all of some positions of one page, in shares that failed their proofs.
+func (p *Pile) GaveDoubted(of event.Spans, layer Layer, phone event.PhoneID, count int) bool {
+	if g := p.pages[pageLayer{of[0].Page(), layer}]; g != nil {
+		for block, given := range g.failed[phone] {
+			if given >= count {
+				of = of.Minus(event.Spans{block.Span})
+			}
+		}
+	}
+	return len(of) == 0
 }
 
 // Lengths gives the length of each share that has come for any of some positions of one page, in no order.

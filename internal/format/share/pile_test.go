@@ -124,3 +124,26 @@ func TestSymbolsThatCannotBeReadBackAreAskedForAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestADoubtedShareOutlivesARestart(t *testing.T) {
+	held := sharesOf(NewCoder(pageOf(1, 5000), Rest), 1, Half, Half, Half)
+	spoil(&held[0], 0)
+	spoil(&held[2], Half-1)
+	disk, keys := memstore.New(), oneKey{signerOf(1).Secret.Key()}
+	p := OpenPile(disk)
+	for _, h := range held[:2] {
+		p.Add(0, h.Phone, h.Share, keys)
+	}
+	if err := decodeFull(p); err == nil {
+		t.Fatal("a spoiled share has decoded")
+	}
+	p.Add(0, held[2].Phone, held[2].Share, keys)
+	if !p.GaveDoubted(event.Spans{held[2].Share.Block.Span}, Rest, held[2].Phone, Half) {
+		t.Fatal("the share is not known to have come")
+	}
+	p = OpenPile(disk)
+	p.Add(0, held[1].Phone, held[1].Share, keys)
+	if len(p.Full()) == 0 || decodeFull(p) != nil {
+		t.Error("a right share and the start of the doubted one do not decode")
+	}
+}
