@@ -26,7 +26,8 @@ func (l *leader) checkActs(standing server.Standing) error {
 	acts := l.core.Roster().Acts()
 	for _, act := range acts {
 		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.Record == act.Record })
-		if !noted && len(l.core.Pending()) == 0 {
+		lasts := !l.core.Roster().Closed() || act.Change.Close != nil // no phone is left to hold what follows a closing
+		if !noted && lasts && len(l.core.Pending()) == 0 {
 			w.doneActs = append(w.doneActs, doneAct{Act: act, at: w.now})
 		}
 	}

@@ -24,6 +24,9 @@ const (
 	FileReceived    Case = "a server took in a handover file"
 	AllKept         Case = "a phone that keeps everything was held to that"
 	ActOutlived     Case = "an operator's act was demanded of a later server"
+	ListFollowed    Case = "an app followed the list of charts"
+	MissionClosed   Case = "the mission was closed"
+	ErasedAtClose   Case = "a phone erased itself at the close"
 
 	CheckpointMatched  Case = "a history matched an earlier checkpoint"
 	CheckpointExcepted Case = "a checkpoint covered entries that were written off or void"
@@ -34,7 +37,7 @@ const (
 var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
-	CheckpointMatched, CheckpointExcepted, AbsencesCounted,
+	ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
 }
 
 func (w *World) reach(c Case) { w.reached[c] = true }

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
 )
@@ -68,7 +69,11 @@ func (c *client) receive(k *link, data []byte) {
 		c.noteOrders(data)
 		c.noteSynced(k, data)
 		k.welcomed = k.welcomed || data[0] == welcomeKind
+		deletions := c.disk.standing.deletions
 		c.engine.Receive(c.world.clock(*c.offset), data)
+		if data[0] == eraseKind && c.disk.standing.deletions > deletions && must(wire.Decode(data)).(*wire.Erase).Last {
+			c.checkErasure()
+		}
 		c.fed()
 	}
 }

@@ -36,6 +36,7 @@ type device struct {
 	imaged   *client // the boot in which it was last backed up; a copy of that looks like its next boot
 	lastForm event.Write
 	file     *handoverFile // saved, and not yet sent
+	follower *follower     // nil until its app is opened
 	// heardAsImagedBy is the server that has admitted it in that boot, and in no later one.
 	heardAsImagedBy *leader
 
@@ -130,6 +131,9 @@ func (d *device) tick() {
 		d.findServer()
 	}
 	if !c.ended {
+		if d.follower != nil {
+			d.followList()
+		}
 		c.tick()
 	}
 }

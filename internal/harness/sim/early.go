@@ -25,8 +25,10 @@ func (care) Lapses(event.Entity, string) bool         { return false }
 func (care) Abridger(event.Entity, int) event.Thinner { return nil }
 func (care) Meet(event.Entity)                        {}
 
+func inUse(entity event.Entity) bool { return entity.Key[len(entity.Key)-1]%3 != 2 }
+
 func (care) Use(entity event.Entity, _ census.History) (use census.Use, err error) {
-	if entity.Key[len(entity.Key)-1]%3 != 2 {
+	if inUse(entity) {
 		use.Charts = []event.Entity{entity}
 	}
 	return use, nil

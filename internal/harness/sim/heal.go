@@ -39,6 +39,9 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.nothingLeftOver); err != nil {
 		return err
 	}
+	if err := w.waitFor(patience, w.listsAreCurrent); err != nil {
+		return err
+	}
 	if err := w.atRest(); err != nil {
 		return err
 	}

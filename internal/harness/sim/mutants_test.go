@@ -119,6 +119,11 @@ var mutants = []struct {
 	{"counts: entries that have come are still counted", check.ErrHidden, []edit{{"format/directory/absent.go", "count - known[entity]", "count"}}},
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
 	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.upkeep.accounts.OnlyNames(h)))) == 0", "s.upkeep.accounts.OnlyNames(h)))) >= 0"}}},
+	{"closing: what the archive lacks is erased too", check.ErrLost, []edit{
+		{"core/server/retire.go", "hopeless := writtenOff.", "if s.roster.Closed() {\narchived = archived.Union(held)\n}\nhopeless := writtenOff."},
+	}},
+	{"lists: a new entry is not counted", check.ErrHidden, []edit{{"format/census/taker.go", "c.tally = c.tally.With(Tally{Held: event.Spans{Number(e, entity).Span()}})", ""}}},
+	{"lists: an old one passes for fresh", check.ErrHidden, []edit{{"core/lists/lists.go", "if a.version > l.basis.version {", "if false {"}}},
 	{"a leaver's copies count", check.ErrLost, []edit{{"core/clients/client.go", " && !h.Member.Retiring", ""}}},
 	{"a phone deletes what a revocation excludes", check.ErrLost, []edit{{"core/phone/excluded.go", "	p.schedule.after = 0 //", "	p.runStore.DeleteWithheld(p.excluded().Marks)\n	p.schedule.after = 0 //"}}},
 	{"a phone believes any server", check.ErrStranger, []edit{{"core/phone/link.go", "case !m.Cert.From(p.id.Site) || !m.Cert.Key.Signed(", "case false && !m.Cert.Key.Signed("}}},

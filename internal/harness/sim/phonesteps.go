@@ -23,6 +23,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	"double_tap":                 (*device).writeAgain,
 	"sync":                       func(d *device, _ line) { d.app.engine.Sync(d.world.clock(d.offset)) },
 	scenario.ChartReads:          func(d *device, _ line) { d.app.engine.Ask(&wire.AskChart{Entity: d.world.anyEntity()}) },
+	"app_opens":                  (*device).openApp,
 	"retention":                  (*device).retain,
 	scenario.DropReplies:         (*device).dropReplies,
 	scenario.PhoneAsleep:         func(d *device, l line) { d.world.lasting(l, func(by int) { d.asleep += by }) },

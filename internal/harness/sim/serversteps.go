@@ -40,6 +40,10 @@ var siteSteps = map[scenario.Action]func(*World, line){
 	scenario.ChannelDegraded:   (*World).degrade,
 	"partition_heals":          func(w *World, _ line) { w.joinSides() },
 	"faults_end":               func(w *World, _ line) { w.endFaults(); w.record.Fail(w.awaitDelivery()); w.calm = nil },
+	"site_recovers":            (*World).recoverStep,
+	"leader_restarts":          (*World).restartLeader,
+	"operator_saves_archive":   (*World).saveArchive,
+	"operator_closes_mission":  (*World).closeMission,
 	"staff_replaced":           (*World).replaceStaff,
 	scenario.PhoneJoins:        (*World).joinStep,
 	"operator_makes_token":     (*World).recordToken,
@@ -216,5 +220,22 @@ func (w *World) asOperator(command func(*leader) error) {
 	if chief := w.chief(); chief != nil {
 		w.logf("the operator is answered: %v", command(chief))
 		chief.fed()
+	}
+}
+
+// recoverStep makes every demand of a story's end, and lets the story go on.
+func (w *World) recoverStep(line) {
+	w.record.Fail(w.heal())
+	w.calm = nil
+	for _, d := range w.living() {
+		d.offline = 0 // the last of those demands keeps them from the server
+	}
+}
+
+// restartLeader kills whichever server leads, and starts it again.
+func (w *World) restartLeader(l line) {
+	if chief := w.chief(); chief != nil {
+		chief.machine.die(l.options["disk"] == "blank")
+		chief.machine.startStep(l)
 	}
 }

@@ -83,6 +83,9 @@ func Play(story string, log io.Writer) (w *World, err error) {
 	if err != nil {
 		return w, err
 	}
+	if w.ending {
+		return w, w.finishClosing()
+	}
 	return w, w.heal()
 }
 

@@ -15,7 +15,7 @@ func (r *Record) checkCopies(w *write) {
 	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.lostWithClone() || w.author.copies[w] != nil) {
 		return
 	}
-	if len(w.lost) >= event.SafeCopies {
+	if len(w.lost) >= event.SafeCopies || w.archived {
 		return
 	}
 	var unharmed []*Disk
@@ -34,6 +34,16 @@ func (r *Record) checkCopies(w *write) {
 		r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, its symbols are too few, and faults took %d copies", w, w.state, holders, len(w.lost)))
 	case len(w.lost) == 0 && !r.decodes(w, trial{disks: unharmed, before: forever, symbols: 2 * share.K}):
 		r.Fail(finding(ErrLost, "%s is %s, but only phones %08x have it, and its symbols are not twice what decodes", w, w.state, holders))
+	}
+}
+
+// Archived notes the history that a mission was closed with. The archive stands in for the phones' copies of it.
+func (r *Record) Archived(history []event.Entry) {
+	r.Stamped(history)
+	for i := range history {
+		if w := r.writes[history[i].ID]; w != nil {
+			w.archived = true
+		}
 	}
 }
 

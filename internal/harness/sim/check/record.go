@@ -50,6 +50,7 @@ type write struct {
 	stamps     []event.Position
 	served     bool                   // it has been durable on a server
 	queued     bool                   // it has been durable in its author's outbox
+	archived   bool                   // it is in an archive that has closed the mission
 	orphaned   bool                   // its author's copy was destroyed
 	lost       map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
 }

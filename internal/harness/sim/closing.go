@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/sim/check"
+	"lifeboat/internal/model/event"
+)
+
+// An archive is one that a server has read back. Only that run of that server can close the mission with it.
+type archive struct {
+	checkedBy *leader
+	positions event.Spans
+	history   []event.Entry
+}
+
+// heldBy is the positions whose bodies a server has.
+func heldBy(snapshot *server.Snapshot) (held event.Spans) {
+	for _, page := range snapshot.Pages() {
+		held = held.Union(page.Held)
+	}
+	return held
+}
+
+func (w *World) saveArchive(line) {
+	w.ending = true
+	w.asOperator(func(chief *leader) error {
+		snapshot := chief.committed().Snapshot()
+		if snapshot.Standing().Unsettled() {
+			return server.ErrIncomplete
+		}
+		history, err := historyOf(snapshot)
+		if err == nil {
+			w.archive = &archive{checkedBy: chief, positions: heldBy(snapshot), history: history}
+		}
+		return err
+	})
+}
+
+func (w *World) closeMission(line) {
+	w.asOperator(func(chief *leader) error {
+		a := w.archive
+		if a == nil || a.checkedBy != chief {
+			return nil
+		}
+		if err := chief.core.CloseMission(a.positions); err != nil {
+			return err
+		}
+		w.reach(MissionClosed)
+		w.archived = append(w.archived, a.history...)
+		w.record.Archived(a.history)
+		return nil
+	})
+}
+
+// checkErasure follows a phone's erasure at a mission's close. The record has yet to hear of it, since the disk is not synced.
+// Whatever faults the phone's records have been through, the archive must have them all.
+func (c *client) checkErasure() {
+	w := c.world
+	known := c.engine.Roster()
+	if !known.Closed() {
+		return
+	}
+	w.reach(ErasedAtClose)
+	claim := check.Claim{Disks: []*check.Disk{c.disk.truth}, Since: w.now, Void: w.void(known).Union(w.unprovable())}
+	if err := w.record.Includes(w.archived, claim); err != nil {
+		w.record.Fail(fmt.Errorf("%w; that is of the archive, and %s erases itself", err, c.name))
+	}
+}
+
+// finishClosing ends every fault, and has the operator go through the steps again until every phone has erased itself.
+func (w *World) finishClosing() error {
+	w.endFaults()
+	w.calm = nil // no write becomes safe any more
+	return w.waitFor(2*patience, func() error {
+		chief := w.chief()
+		if len(w.living()) == 0 {
+			return nil
+		}
+		if chief == nil {
+			w.replaceServer()
+			return fmt.Errorf("%w: no server is stamping", check.ErrWaited)
+		}
+		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] }) // a copy is not retired with its original
+		if len(left) == 0 {
+			return nil
+		}
+		if chief.committed().Status().State == server.Gaps {
+			w.writeOffGaps(line{})
+		}
+		if slices.ContainsFunc(left, func(d *device) bool { return len(d.app.engine.RunStore().Withheld()) > 0 }) {
+			w.acceptReview(line{})
+		}
+		if known := chief.core.Roster(); !known.Closed() || chief.core.Unarchived(known.Archived()) > 0 {
+			w.saveArchive(line{})
+			w.closeMission(line{})
+		}
+		return fmt.Errorf("%w: the mission is closed, and %s does not erase itself", check.ErrWaited, left[0].name)
+	})
+}
