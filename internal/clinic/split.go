@@ -20,6 +20,19 @@ func (r *Record) moved() (ids []event.ID) {
 	return ids
 }
 
+// Withdraws gives the records that a correction or a split takes off a wristband's chart.
+func (r *Record) Withdraws(key string) []event.ID {
+	switch r.Kind {
+	case KindCorrection:
+		return []event.ID{r.Ref("target")}
+	case KindSplit:
+		if from, into := r.Merged(); from == key && into != key {
+			return r.moved()
+		}
+	}
+	return nil
+}
+
 // moves gives the key that the last split to name each record took it to.
 func (h history) moves() map[event.ID]string {
 	moved := map[event.ID]string{}

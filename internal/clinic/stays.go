@@ -46,6 +46,8 @@ type passage struct {
 	// doubtful are the discharges that may be of an earlier stay than the one that their authors saw.
 	doubtful history
 	lastFor  map[string]*comeback // by band, once worked out
+	// named has the moves whose bodies are missing too, if there are any. Where they led is not known, but when they came is.
+	named *passage
 }
 
 // A comeback is the end of one stay and the start of the next. A stay has several if its wristbands were each discharged.
@@ -54,10 +56,22 @@ type comeback struct{ discharge, arrival *Record }
 // passage is worked out once for each patient.
 func (p person) passage() *passage {
 	if p.way.resumed == nil {
-		*p.way = passage{knowledge: p.knowledge(), resumed: map[*Record]bool{}, lastFor: map[string]*comeback{}}
-		p.way.follow(p.of(KindRegister, KindMove, KindDischarge))
+		records := p.of(KindRegister, KindMove, KindDischarge)
+		*p.way = *newPassage(p.knowledge(), records)
+		if len(p.way.returns) > 0 {
+			missing := slices.DeleteFunc(slices.Clone(p.history), func(r *Record) bool { return r.Kind != KindMove || !r.Missing || r.Struck })
+			if len(missing) > 0 {
+				p.way.named = newPassage(p.way.knowledge, weave(records, missing))
+			}
+		}
 	}
 	return p.way
+}
+
+func newPassage(k knowledge, records history) *passage {
+	w := &passage{knowledge: k, resumed: map[*Record]bool{}, lastFor: map[string]*comeback{}}
+	w.follow(records)
+	return w
 }
 
 func (w *passage) follow(records history) {
@@ -201,6 +215,9 @@ func (p person) ofThisStay(h history) history {
 
 // endOf gives the discharge that a record's stay ended with, if the patient has come back since.
 func (w *passage) endOf(r *Record) *Record {
+	if w.named != nil {
+		return w.named.endOf(r)
+	}
 	back := w.lastReturn(r.band())
 	if back == nil || r == back.arrival || !r.doneEarlier() && w.wroteAfter(r, back.arrival) {
 		return nil

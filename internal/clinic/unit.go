@@ -49,6 +49,8 @@ type Unit struct {
 	Candidates []string `json:"candidates,omitempty"`
 	// Chains are the entities that the fold read. The chart is whole only if all of them are.
 	Chains []event.Entity `json:"-" cbor:"chains"`
+	// PatientChains are those that say whether it went to one patient, if it went to several wristbands.
+	PatientChains []event.Entity `json:"-" cbor:"-"`
 
 	zone    *time.Location  // in which an expiry date ends; nil for UTC
 	bands   map[string]bool // of its Patients
@@ -219,7 +221,11 @@ func (s Site) joinRecipients(u *Unit) string {
 		return ""
 	}
 	f, err := s.family(u.Patients[0])
-	if err != nil || slices.ContainsFunc(u.Patients, func(key string) bool { return f.wearer(key) != f.wearer(u.Patients[0]) }) {
+	if err != nil {
+		return ""
+	}
+	u.PatientChains = f.chains
+	if slices.ContainsFunc(u.Patients, func(key string) bool { return f.wearer(key) != f.wearer(u.Patients[0]) }) {
 		return ""
 	}
 	u.Holder = f.wearer(u.Patients[0]).survivor

@@ -12,4 +12,7 @@
 
 **Test.** `TestAStayThatAMissingMoveMayHaveBegunIsNotKnownEarly`.
 
-**Cost.** Such a patient's plain read waits for their pages. A phone that keeps only a page's essentials can still fold such a chart wrongly, under its notice that records are missing.
+**Cost.** Such a patient's plain read waits for their pages.
+
+**What that left, since fixed.** A phone with only a page's essentials folded such a chart the same way. A page's index still says when a move was written, and what its author had seen,
+and the fold now ends a stay's care by those too. Test: `TestAMoveThatIsOnlyNamedEndsNoCareThatItWouldHaveKept`. Only such a move's ward and `at` stay unknown, and the chart says that it is missing.

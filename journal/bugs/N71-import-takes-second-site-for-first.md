@@ -10,4 +10,8 @@
 
 **Test.** `TestASecondSiteThatWasImportedIsNotTakenForTheFirst`.
 
-**Cost.** A roster record for each import. Two sites that an earlier release imported one after the other still pass for one.
+**Cost.** A roster record for each import.
+
+**What that left, since fixed.** An earlier release put nothing on the roster, so two sites that it had imported still passed for one. Their records tell them apart:
+no record of the second has an author of the first, or had seen one of its records. The history is cut wherever that holds, and only the first stretch's phones count.
+Test: `TestTwoSitesThatAnEarlierReleaseImportedAreNotTakenForOne`. Cost: a former phone that never saw another's records, nor they its own, is taken for a stranger, and its late export needs `--same-patients`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/rescue"
 )
 
@@ -74,4 +75,34 @@ func TestASecondSiteThatWasImportedIsNotTakenForTheFirst(t *testing.T) {
 		t.Error("two sites' patients P-2 are now one")
 	}
 	s.importLines(on("P-2", 7, 2)) // a late phone of the first
+}
+
+func TestTwoSitesThatAnEarlierReleaseImportedAreNotTakenForOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	on := func(key string, phone, seq int) string {
+		return strings.Replace(formerLine(phone, phone, seq, "register", `{}`, ""), "P-1", key, 1)
+	}
+	// Such a release put nothing on the roster. Phone 9 had seen phone 7's record, and phone 8 is another site's.
+	stamp := func(text string, seen event.Spans) (at event.Position) {
+		for line, err := range rescue.Lines(strings.NewReader(text)) {
+			must(0, err)
+			line.Seen.All = seen
+			must(0, s.api.host.Do(t.Context(), func(srv *server.Server) { at = must(srv.Import(line.Event, line.Stamped)) }))
+		}
+		return at
+	}
+	first := stamp(on("P-2", 7, 1), nil)
+	stamp(on("P-3", 9, 1), event.Spans{first.Span()})
+	stamp(on("P-1", 8, 1), nil)
+	s.await(v1+"status", fields{"events": "3"})
+	for range 2 {
+		export := on("P-1", 8, 1) + on("P-2", 8, 2)
+		survey := must(rescue.SurveyOf(strings.NewReader(export)))
+		if _, err := rescue.Import(t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute); err == nil {
+			t.Fatal("two sites' patients P-2 are now one")
+		}
+		s.importLines(on("P-1", 8, 1)) // which puts the second site's phone on the roster first
+	}
+	s.importLines(on("P-2", 9, 2)) // a late phone of the first
 }

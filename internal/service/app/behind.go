@@ -119,7 +119,7 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 			request(entity, 0) // the patient has most likely left this ward, and that is enough to show it
 		}
 	}
-	for _, entity := range slices.Concat(a.open.entities, a.open.units) {
+	for _, entity := range slices.Concat(a.open.entities, a.open.related) {
 		if files.Behind(entity) && !a.lagging()[entity] {
 			request(entity, files.Recent())
 		}
@@ -131,6 +131,11 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 		for _, chain := range l.chains() {
 			if card := files.Card(chain); card.Depth == chartcache.Full && (card.Owed || files.Behind(chain)) {
 				request(chain, files.Recent())
+			}
+		}
+		for _, chain := range l.patientChains() { // a merge there would end a unit's alert
+			if files.Behind(chain) {
+				request(chain, 0)
 			}
 		}
 	}

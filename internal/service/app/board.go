@@ -132,6 +132,13 @@ func (l line) chains() []event.Entity {
 	return l.Patient.Chains
 }
 
+func (l line) patientChains() []event.Entity {
+	if l.Unit == nil {
+		return nil
+	}
+	return l.Unit.PatientChains
+}
+
 // refold folds a chart again, with all that is read with it. It cannot fail, since reading the chart cache cannot.
 func (b *board) refold(site clinic.Site, entity event.Entity, ward string, files *chartcache.Cache) {
 	delete(b.stale, entity)

@@ -65,8 +65,13 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 func (a *App) unitChart(q Query) UnitChart {
 	u, _ := a.site().Unit(q.Key)
 	a.open = opening(u.Chains, u.Timeline)
+	a.open.related = append(a.open.related, u.PatientChains...)
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)
+	if len(u.Patients) > 1 && slices.ContainsFunc(u.PatientChains, a.files().Behind) {
+		page.Lacks = "This phone has not checked whether this unit's wristbands are one patient's. " + page.Lacks
+		page.Complete = false
+	}
 	return UnitChart{Bag: a.bag(u), Page: page}
 }
 

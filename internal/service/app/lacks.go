@@ -41,7 +41,7 @@ type answer struct {
 // fetch completes the charts that staff have open.
 func (a *App) fetch(entities []event.Entity) {
 	engine := a.host.Status()
-	a.behind.settled = a.behind.settled && !slices.ContainsFunc(a.open.units, a.files().Behind)
+	a.behind.settled = a.behind.settled && !slices.ContainsFunc(a.open.related, a.files().Behind)
 	for _, entity := range entities {
 		a.files().Follow(entity, now())
 		if serving(engine) {

@@ -10,7 +10,7 @@ import (
 // opened is the chart that was last shown.
 type opened struct {
 	entities []event.Entity
-	units    []event.Entity // that it says were given
+	related  []event.Entity // the units that a patient was given, or the patients that a unit went to
 	shown    map[event.ID]bool
 	news     []event.Entry   // the last that were filed since, apart from the routine
 	moreNews bool            // there were others before those
@@ -25,7 +25,7 @@ const mostNews = 3
 var routine = []string{clinic.KindVitals, clinic.KindNote, clinic.KindAcknowledge}
 
 func opening(entities []event.Entity, timeline []*clinic.Record) opened {
-	o := opened{entities: entities, units: unitsGiven(timeline), shown: make(map[event.ID]bool, len(timeline))}
+	o := opened{entities: entities, related: unitsGiven(timeline), shown: make(map[event.ID]bool, len(timeline))}
 	for _, r := range timeline {
 		o.shown[r.ID] = !r.Missing
 	}
@@ -33,7 +33,7 @@ func opening(entities []event.Entity, timeline []*clinic.Record) opened {
 }
 
 func (o *opened) has(entity event.Entity) bool {
-	return slices.Contains(o.entities, entity) || slices.Contains(o.units, entity)
+	return slices.Contains(o.entities, entity) || slices.Contains(o.related, entity)
 }
 
 // touch notes an entry, and reports whether the chart may read differently for it.

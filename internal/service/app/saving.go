@@ -3,6 +3,7 @@ package app
 import (
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -96,7 +97,7 @@ func (a *App) need() func(event.Entity) chartcache.Need {
 	maps.Copy(needed, a.unsentCharts())
 	alerted := map[event.Entity]bool{}
 	for _, l := range a.board.Lines {
-		for _, chain := range l.chains() {
+		for _, chain := range slices.Concat(l.chains(), l.patientChains()) {
 			alerted[chain] = true
 		}
 	}

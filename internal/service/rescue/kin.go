@@ -91,24 +91,21 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	}
 	var foreign []*Wristband
 	var snapshot *server.Snapshot
-	var founded int64
-	var later map[event.PhoneID]bool
-	own := map[event.PhoneID]bool{}
+	var known origins
 	here := map[string]bool{}
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
 		err := im.site.Do(ctx, func(s *server.Server) {
 			snapshot = s.Snapshot()
-			founded = s.Founded()
-			later = s.Roster().ImportedLater()
+			known = origins{founded: s.Founded(), own: map[event.PhoneID]bool{}, imported: s.Roster().FormerWards(), later: s.Roster().ImportedLater()}
 			for _, m := range s.Roster().Members() {
-				own[m.Phone] = true
+				known.own[m.Phone] = true
 			}
 			for entity := range s.Entities() {
 				if clinic.TypeOf(entity) == clinic.PatientType {
 					here[clinic.KeyOf(entity.Key)] = true
 				}
 			}
-			foreign = foreignBands(s, survey, own)
+			foreign = foreignBands(s, survey, known.own)
 		})
 		if err != nil || len(foreign) == 0 {
 			return err
@@ -120,7 +117,7 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 			return errors.New("nothing was imported: wait for the rebuild to end, so that this site's own patients are known")
 		}
 	}
-	former, err := formerPhones(snapshot, own, later, founded)
+	former, err := known.formerPhones(snapshot)
 	if err != nil {
 		return err
 	}
@@ -168,25 +165,6 @@ func refuseShared(foreign []*Wristband, here map[string]bool, standing server.St
 			"which wristbands are in use. Bring back the phones that have them, or write them off")
 	}
 	return nil
-}
-
-var errOwnRecord = errors.New("the site's own records begin here")
-
-// formerPhones is the phones of the site that this one was moved from: the authors of what its history begins with,
-// up to the first record that was made here, or that a later import's phone wrote.
-func formerPhones(snapshot *server.Snapshot, own, later map[event.PhoneID]bool, founded int64) (map[event.PhoneID]bool, error) {
-	former := map[event.PhoneID]bool{}
-	err := snapshot.History(func(e *event.Entry) error {
-		if own[e.ID.Phone] || later[e.ID.Phone] || e.ID.Phone == 0 && e.Time >= founded*1000 {
-			return errOwnRecord
-		}
-		former[e.ID.Phone] = true
-		return nil
-	})
-	if errors.Is(err, errOwnRecord) {
-		err = nil
-	}
-	return former, err
 }
 
 func listOf(keys []string) string {

@@ -46,6 +46,10 @@ type progress struct {
 
 	// The positions whose every patient, and whose every unit of blood, still has a card.
 	Patients, Units event.Spans
+	// Counted is the positions that have been read for those. Releases up to 0.5.0 kept no count, so what they had read is read again.
+	Counted event.Spans
+	// Withdrawn is the latest records that were taken off each card with no chart, since those may be read afterwards.
+	Withdrawn map[event.Entity][]event.ID
 	// Namers is the record that each card's name is from, so that a card with no chart loses a name that is struck.
 	Namers map[event.Entity]event.ID
 }

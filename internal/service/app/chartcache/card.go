@@ -71,14 +71,30 @@ func (c *Cache) note(card *Card, e *event.Entry) {
 		card.notePlace(e)
 	case clinic.KindMove, clinic.KindDischarge:
 		card.notePlace(e)
-	case clinic.KindCorrection:
-		if namer, named := c.read.Namers[card.Entity]; named && namer == clinic.NewRecord(e).Ref("target") {
-			c.unname(card)
-		}
+	case clinic.KindCorrection, clinic.KindSplit:
+		c.noteWithdrawn(card, clinic.NewRecord(e).Withdraws(card.Entity.Key))
 	}
 }
 
+func (c *Cache) noteWithdrawn(card *Card, ids []event.ID) {
+	const mostKept = 64
+	kept := slices.Concat(c.read.Withdrawn[card.Entity], ids)
+	if namer, named := c.read.Namers[card.Entity]; named && slices.Contains(ids, namer) {
+		c.unname(card)
+	}
+	if card.Depth != Unfollowed || len(kept) == 0 { // a chart's fold puts its card right
+		return
+	}
+	if c.read.Withdrawn == nil {
+		c.read.Withdrawn = map[event.Entity][]event.ID{}
+	}
+	c.read.Withdrawn[card.Entity] = kept[max(0, len(kept)-mostKept):]
+}
+
 func (c *Cache) noteName(card *Card, e *event.Entry) {
+	if slices.Contains(c.read.Withdrawn[card.Entity], e.ID) {
+		return
+	}
 	id := clinic.Identity{Name: card.Name, Alias: card.Alias}
 	id.Update(clinic.NewRecord(e))
 	if id.Name == card.Name && id.Alias == card.Alias {
@@ -96,6 +112,7 @@ func (c *Cache) unname(card *Card) {
 	card.Name = ""
 	card.Alias = ""
 	delete(c.read.Namers, card.Entity)
+	delete(c.read.Withdrawn, card.Entity)
 }
 
 func (card *Card) notePlace(e *event.Entry) {

@@ -25,7 +25,7 @@ func (c *Cache) Unread(items []runstore.Item) []runstore.Item {
 	var news, others []runstore.Item
 	for _, it := range items {
 		switch {
-		case c.read.covers(it) && (c.again.read == nil || c.again.read.covers(it)):
+		case c.read.covers(it) && c.read.Counted.Covers(it.Span) && (c.again.read == nil || c.again.read.covers(it)):
 		case c.list.Header.Held.Covers(it.Span):
 			others = append(others, it)
 		default:
@@ -69,18 +69,27 @@ func (p *progress) add(it runstore.Item) {
 // FileItem files one item's entries. Where ours is true of an entry and one of its entities, that one is followed in full.
 func (c *Cache) FileItem(it runstore.Item, entries []event.Entry, now int64, ours func(e *event.Entry, entity int) bool) {
 	first := !c.read.covers(it)
+	counting := first || !c.read.Counted.Covers(it.Span)
 	for i := range entries {
 		e := &entries[i]
 		for j, entity := range e.Entities {
-			if first && clinic.Folded(entity) {
+			switch {
+			case !counting || !clinic.Folded(entity):
+			case first:
 				c.meet(c.card(entity, now), e, func() bool { return ours(e, j) })
+			case c.cards[entity] == nil: // it was dropped
+				card := c.card(entity, now)
+				card.Met = true
+				card.doubt()
 			}
-			if c.again.entities[entity] && c.cards[entity] != nil && e.Body != nil {
+			// A move tells which stay care belongs to, even with no body.
+			if c.again.entities[entity] && c.cards[entity] != nil && (e.Body != nil || clinic.KindOf(e.Kind) == clinic.KindMove) {
 				c.file(c.cards[entity], e)
 			}
 		}
 	}
-	if first {
+	if counting {
+		c.read.Counted = c.read.Counted.Union(event.Spans{it.Span})
 		c.read.Patients = c.read.Patients.Union(event.Spans{it.Span})
 		c.read.Units = c.read.Units.Union(event.Spans{it.Span})
 	}

@@ -1,0 +1,31 @@
+package chartcache
+
+import (
+	"testing"
+
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+func TestACacheThatDidNotNoteWhomItHadMetFindsThatOut(t *testing.T) {
+	for held, missed := range map[int]bool{0: false, 1: true} {
+		st := memstore.New()
+		c := open(st)
+		read(c, pages()...)
+		list := &census.List{}
+		list.Header.Held = event.Spans{{Term: term, From: 1, To: 4 * pageSize}}
+		c.Adopt(list, 1, "A", 0)
+		c.unfollow(c.cards[away])
+		c.forget(c.cards[away])
+		c.read = progress{Held: c.read.Held, Slices: c.read.Slices} // all that releases up to 0.5.0 stored
+		c.Save()
+
+		c = open(st)
+		read(c, pages()[held:]...)
+		if c.MayHaveMissed(ours) != missed || !c.Card(away).Met || len(c.Unread(pages()[held:])) > 0 {
+			t.Errorf("with the pages from %d, it may have missed someone: %v; the dropped card is %+v", held, c.MayHaveMissed(ours), c.Card(away))
+		}
+		want(t, c, ours, chartOf(ours))
+	}
+}
