@@ -31,7 +31,7 @@ func newPhoneJoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			st, err := folder.OpenPhone(dir, diskstore.Options{})
+			st, err := folder.OpenPhone(dir, diskstore.Options{Revertible: phone.Revertible})
 			if err != nil {
 				return err
 			}

@@ -87,7 +87,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	if !folder.IsPhone(o.dir) && !folder.IsServer(o.dir) {
 		return notEnrolled
 	}
-	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget})
+	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget, Revertible: phone.Revertible})
 	if err != nil {
 		return err
 	}

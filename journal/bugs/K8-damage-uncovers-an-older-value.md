@@ -1,6 +1,6 @@
 # K8. Damage could take more than its record, or bring back an older value
 
-**Found in** the project's own records. **Ending:** the first is fixed. The second is open, after an attempt.
+**Found in** the project's own records. **Ending:** both are fixed.
 
 ## A bad bit in the last write: fixed
 
@@ -12,14 +12,20 @@
 
 **Cost.** Two syncs for each commit, where there was one, on servers, command-line phones and sticks. A small commit took 0.56 to 1.0 ms against 0.51 to 0.72, in three runs of each on a busy machine. Where the sync is all of the time, as on a slow card, it doubles.
 
-## A destroyed header: open
+## A destroyed header: fixed
 
-A key's name is in its record's header, so once that is gone nothing says which key had a newer value.
+**Cause.** A key's name is in its record's header, so once that was gone nothing said which key had a newer value.
 
-**The attempt** wrote each replacing put twice. Both copies then lie in one sector, and a lost sector takes both: the test still showed the old value. Keeping them apart would cost a block of padding for each commit, on phones whose whole budget can be 100 kB.
+**What failed first.** Writing each replacing put twice. Both copies lie in one sector, and a lost sector takes both.
 
-**Not tried.** Hiding every value that might have been replaced. Most replaced records are outbox writes that have since been stamped, and for those the older value is the better outcome: the write is sent again and counts once, where hiding it would lose it.
+**Fix.** The manifest is another file, and is synced with each write already. It now lists the checksum of the newest value of each key that has had an older one. If the log has a hole, a key whose value does not match is treated as one whose value was damaged: it is reported, and missing.
 
-The damage is reported, and a phone with any damage treats all that it holds as its duty.
+A log that only ends early is left alone. It is the folder as it once was, and a copy of a folder in use often looks so.
 
-**Test.** `TestALostSectorDoesNotUncoverAnOlderValue` is expected to fail.
+**Three of a phone's records still fall back, by choice,** since to hide them would lose more. An outbox write is sent again and counts once. The identity has the phone's only key. The state has the boots by which it is known, and after any damage its duty is taken to be all that it holds.
+
+**Tests.** `TestALostSectorDoesNotUncoverAnOlderValue`, and the others of `lastvalue_test.go`.
+
+**Cost.** 12 bytes in the manifest for each such key, which on a server is about two for each phone. Each value is summed once more when it is stored or opened. Earlier releases ignore the list.
+
+**Not possible.** If the manifest is destroyed too, nothing on the disk knows of the newer value. The damage is reported.

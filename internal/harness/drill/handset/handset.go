@@ -87,7 +87,7 @@ func (h *Handset) Dir() string { return h.cfg.Dir }
 func (h *Handset) Boot(invitation *wire.Invitation) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	st, err := folder.OpenPhone(h.cfg.Dir, diskstore.Options{Budget: h.cfg.Engine.Budget, NoSync: !h.cfg.Durable})
+	st, err := folder.OpenPhone(h.cfg.Dir, diskstore.Options{Budget: h.cfg.Engine.Budget, NoSync: !h.cfg.Durable, Revertible: phone.Revertible})
 	if err != nil {
 		return err
 	}

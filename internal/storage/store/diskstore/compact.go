@@ -135,7 +135,7 @@ func (s *Store) bury(seg *segment) error {
 // finish removes the segment, once the manifest no longer expects it.
 func (s *Store) finish(c *compaction) error {
 	c.segment.leaving = true
-	if err := s.folder.overwrite(manifestName, encodeManifest(s.index.segments), true); err != nil {
+	if err := s.folder.overwrite(manifestName, encodeManifest(&s.index), true); err != nil {
 		return err
 	}
 	if err := s.folder.remove(c.segment.name()); err != nil {

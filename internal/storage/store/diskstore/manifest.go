@@ -7,17 +7,23 @@ import (
 )
 
 // The manifest says how much of each segment was synced. It is written after the fact and in place,
-// so after a crash it may be stale or unreadable, but never ahead. It decides no value: it only tells a lost
-// file or a cut tail, which is damage, from a write that never finished, which is not.
+// so after a crash it may be stale or unreadable, but never ahead. It gives no value. It tells a lost
+// file or a cut tail, which is damage, from a write that never finished, which is not; and see replaced.go.
 const (
 	manifestName  = "synced"
 	manifestHead  = 8
 	manifestEntry = 16
 )
 
-func encodeManifest(segments []*segment) []byte {
-	buf := make([]byte, manifestHead, manifestSize(len(segments)))
-	for _, seg := range segments {
+// A manifest is one that has been read. It is zero if there was none.
+type manifest struct {
+	synced map[label]int64 // the length of each segment
+	newest newest
+}
+
+func encodeManifest(x *index) []byte {
+	buf := make([]byte, manifestHead, manifestSize(len(x.segments))+x.newest.size())
+	for _, seg := range x.segments {
 		if seg.size > 0 && !seg.leaving {
 			buf = append(order.AppendUint32(buf, seg.number), seg.salt[:]...)
 			buf = order.AppendUint32(buf, uint32(seg.size))
@@ -25,24 +31,23 @@ func encodeManifest(segments []*segment) []byte {
 	}
 	order.PutUint32(buf[4:], uint32(len(buf)))
 	order.PutUint32(buf, crc32.Checksum(buf[4:], castagnoli))
-	return buf
+	return x.newest.appendTo(buf)
 }
 
 func manifestSize(segments int) int64 { return int64(manifestHead + segments*manifestEntry) }
 
-// readManifest returns the synced length of each segment, or nothing.
-func readManifest(dir string) map[label]int64 {
+func readManifest(dir string) manifest {
 	buf, err := os.ReadFile(filepath.Join(dir, manifestName))
 	if err != nil || len(buf) < manifestHead {
-		return nil
+		return manifest{}
 	}
 	end := int64(order.Uint32(buf[4:]))
 	if end < manifestHead || end > int64(len(buf)) || order.Uint32(buf) != crc32.Checksum(buf[4:end], castagnoli) {
-		return nil
+		return manifest{}
 	}
 	synced := map[label]int64{}
 	for rest := buf[manifestHead:end]; len(rest) >= manifestEntry; rest = rest[manifestEntry:] {
 		synced[label{order.Uint32(rest), salt(rest[4:])}] = int64(order.Uint32(rest[12:]))
 	}
-	return synced
+	return manifest{synced, newestIn(buf, end)}
 }

@@ -15,7 +15,8 @@ import (
 // Open reads and checks every record in a folder. Unless the store is read-only, it makes the folder
 // if need be, and fails with durable.ErrLocked if it has an owner already.
 func Open(dir string, options Options) (*Store, error) {
-	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}, index: index{places: map[string]place{}}}
+	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}}
+	s.index = index{places: map[string]place{}, newest: newest{}, revertible: options.Revertible}
 	s.whole = options.Whole
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)
@@ -79,9 +80,9 @@ func (s *Store) observe() error {
 		if err := s.pin(before); err != nil {
 			return err
 		}
-		synced := readManifest(s.folder.dir)
+		m := readManifest(s.folder.dir)
 		if after, _ := listSegments(s.folder.dir); slices.Equal(before, after) && len(s.pinned) == len(before) {
-			_, err := s.replay(before, synced)
+			_, err := s.replay(before, m)
 			return err
 		}
 	}

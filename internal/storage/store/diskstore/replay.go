@@ -17,8 +17,11 @@ const fileMissing = "the file is missing"
 
 // replay builds the index from the segments, given how much of each the manifest says was synced.
 // It returns the rest of the last one.
-func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte, err error) {
+func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) {
 	var buf []byte
+	synced := maps.Clone(m.synced)
+	// A log that only ends early, as a copy of a folder in use may, is as it once was. One with a hole is not.
+	holed, unread := false, false
 	for i, l := range labels {
 		seg := &segment{label: l}
 		data, err := s.load(seg, buf)
@@ -28,6 +31,7 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 		seg.size = int64(len(data))
 		if seg.size < synced[l] && !seg.unread {
 			s.report(seg, fmt.Sprintf("cut short, from %d bytes to %d", synced[l], seg.size))
+			holed = holed || i < len(labels)-1
 		}
 		proven := int64(math.MaxInt64) // a segment is synced before the next is begun
 		if i == len(labels)-1 {
@@ -40,8 +44,9 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 			s.replayUnread(seg, data)
 			seg.size = cmp.Or(synced[l], seg.size)
 			s.head = nil
+			unread = true
 		} else {
-			s.replaySegment(seg, data, proven, unsure)
+			holed = s.replaySegment(seg, data, proven, unsure) || holed
 			unproven = data[min(proven, seg.size):seg.size]
 			s.head = seg
 		}
@@ -53,15 +58,20 @@ func (s *Store) replay(labels []label, synced map[label]int64) (unproven []byte,
 	}
 	for _, l := range slices.SortedFunc(maps.Keys(synced), func(a, b label) int { return int(a.number) - int(b.number) }) {
 		s.report(&segment{label: l}, fileMissing)
+		holed = holed || l.number < s.number
 	}
 	s.hideDamaged()
+	if holed || unread {
+		s.hideUncovered(m, unread)
+	}
 	return unproven, nil
 }
 
 // replaySegment applies a segment's records. A flaw before offset proven is damage. A later one is
 // taken for a write that never finished: the segment ends there, since what follows may depend on what is lost.
 // If unsure is set, whole puts beyond it are queued again, in case they had been confirmed.
-func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bool) {
+// It reports whether any header was destroyed.
+func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bool) (holed bool) {
 	for p := range pieces(data, seg.salt) {
 		switch {
 		case p.off >= seg.size:
@@ -74,11 +84,13 @@ func (s *Store) replaySegment(seg *segment, data []byte, proven int64, unsure bo
 			seg.size = p.off
 		case p.kind == 0:
 			s.report(seg, fmt.Sprintf("bytes %d to %d are unreadable", p.off, p.end))
+			holed = true
 		default:
 			s.report(seg, store.DamagedRecord(p.key))
 			s.index.apply(seg, p.off, record{kindPut, p.key, p.value})
 		}
 	}
+	return holed
 }
 
 // hideDamaged deletes each key whose last record is damaged, so that no older value takes its place.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"regexp"
 	"slices"
@@ -70,6 +71,7 @@ type place struct {
 	off     uint32
 	length  uint32 // of the value
 	since   uint32 // no earlier segment holds a put of the key that lacks a tombstone
+	sum     uint32 // the value's checksum
 }
 
 // An index knows the durable state: the segments, and the place of every key.
@@ -78,6 +80,9 @@ type index struct {
 	places   map[string]place
 	size     int64
 	live     int64
+
+	newest     newest
+	revertible func(key string) bool // as in Options
 }
 
 // apply takes note of a record that is durable at offset off of a segment.
@@ -86,15 +91,19 @@ func (x *index) apply(seg *segment, off int64, r record) {
 		return
 	}
 	since := seg.number
-	if old, ok := x.places[r.key]; ok {
+	old, had := x.places[r.key]
+	if had {
 		since = old.since
 		x.forget(r.key)
 	}
 	if r.kind == kindPut {
-		x.places[r.key] = place{seg, uint32(off), uint32(len(r.value)), since}
+		at := place{seg, uint32(off), uint32(len(r.value)), since, crc32.Checksum(r.value, castagnoli)}
+		x.places[r.key] = at
 		x.count(seg, r.size())
+		x.notePut(r.key, at.sum, had && old.sum != at.sum)
 		return
 	}
+	delete(x.newest, hashOf(r.key))
 	if seg.tombstones == nil {
 		seg.tombstones = map[span]int64{}
 	}

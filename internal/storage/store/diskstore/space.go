@@ -22,7 +22,9 @@ func (s *Store) Size() (now, peak int64) {
 	return s.size(), max(s.peak, s.size())
 }
 
-func (s *Store) size() int64 { return s.index.size + manifestSize(len(s.index.segments)) }
+func (s *Store) size() int64 {
+	return s.index.size + manifestSize(len(s.index.segments)) + s.index.newest.size()
+}
 
 func (s *Store) segmentSize() int64 {
 	if budget := s.budget.Load(); budget > 0 {

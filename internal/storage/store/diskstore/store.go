@@ -25,6 +25,8 @@ type Options struct {
 	ReadOnly bool
 	// Whole has an owner fail if a file gives read errors, where it would otherwise go on without some records.
 	Whole bool
+	// Revertible, if it is set, picks the keys whose older value is better than none, should damage destroy the newest.
+	Revertible func(key string) bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
 	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.
