@@ -1,6 +1,6 @@
 # K2. The search for a spoiled share's right symbols was incomplete
 
-**Ending:** fixed where the wrong symbols are fewer than a symbol has bytes. For the rest the attempt failed, and a test is expected to fail.
+**Ending:** fixed, but for many spoiled shares of one small block. For those the attempt failed, and a test is expected to fail.
 
 **Found by** the project's own records.
 
@@ -8,8 +8,10 @@
 
 **Fix.** `share/locate.go` does not guess. It eliminates over whole symbols, coefficients and bytes together. Right symbols then show up in linear relations, and wrong ones do not. That finds unequal starts of any number of shares, and the symbols on both sides of a wrong one. A usual page's symbols have about 1,600 bytes, and at most 1,024 doubted ones are looked at.
 
-**Test.** `TestUnequalStartsOfSeveralSharesAreFound`, `TestOneWrongByteCostsAShareOneSymbol`.
+With more wrong symbols than a symbol has bytes, the errors are themselves related, and every symbol looks right. So in a small block `share/cuts.go` cuts the shares short, at lengths so close together that one choice must leave few enough wrong ones. That covers two shares of any block, three of 5 KB, and four of 20 KB.
 
-**What failed.** With more wrong symbols than a symbol has bytes, the errors are themselves related, and every symbol looks right. So a block of 5 KB with 127 wrong symbols and 260 right ones stays missing, and is listed as missing: `TestUnequalStartsAreFoundInASmallBlock`. To find those is to decode a random linear code, for which no quick way is known. A tag for each symbol would do it, but not for the shares that phones have now. It takes several phones whose shares are wrong in many places, with the sound ones away. Since K6 such shares are replaced soon after their phone starts.
+**Test.** `TestUnequalStartsOfSeveralSharesAreFound`, `TestUnequalStartsAreFoundInASmallBlock`, `TestOneWrongByteCostsAShareOneSymbol`.
 
-**Cost.** One more elimination for each try that the guesses fail, off the server's thread.
+**What failed.** The choices grow as a power of the number of shares, and at most 400 are tried. Seven shares of a block of 5 KB would take billions, so it stays missing, and is listed as missing: `TestUnequalStartsOfManySharesAreFoundInASmallBlock`. Nothing tells a choice that is nearly right from any other, so we know of no shorter search. A tag for each symbol would do it, but not for the shares that phones have now. It takes several phones whose shares are wrong in many places, with the sound ones away. Since K6 such shares are replaced soon after their phone starts.
+
+**Cost.** One more elimination for each try that the guesses fail, and in a small block up to 400 more, which is about a second. All is off the server's thread.

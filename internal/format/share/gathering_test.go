@@ -89,6 +89,28 @@ func TestOneWrongByteCostsAShareOneSymbol(t *testing.T) {
 }
 
 func TestUnequalStartsAreFoundInASmallBlock(t *testing.T) {
-	_, err := spoiledFrom(NewCoder(pageOf(1, 5000), Rest), rand.New(rand.NewPCG(1, 2)), 120, 100, 40).Decode()
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		bytes  int
+		starts []int
+	}{{5000, []int{120, 100, 40}}, {5000, []int{10, 125, 125}}, {5000, []int{128, 1, 128}}, {20_000, []int{110, 15, 95, 40}}} {
+		coder := NewCoder(pageOf(1, c.bytes), Rest)
+		g := spoiledFrom(coder, dice, c.starts...)
+		if _, err := g.Decode(); err != nil {
+			t.Errorf("in %d bytes, with the first %v right: %v", c.bytes, c.starts, err)
+		}
+		for i, h := range g.Doubted { // and with every byte of the others wrong
+			for j := c.starts[i] * coder.Width(); j < len(h.Share.Symbols); j++ {
+				h.Share.Symbols[j] = byte(dice.Uint32())
+			}
+		}
+		if _, err := g.Decode(); err != nil {
+			t.Errorf("in %d bytes, with noise after the first %v: %v", c.bytes, c.starts, err)
+		}
+	}
+}
+
+func TestUnequalStartsOfManySharesAreFoundInASmallBlock(t *testing.T) {
+	_, err := spoiledFrom(NewCoder(pageOf(1, 5000), Rest), rand.New(rand.NewPCG(1, 2)), 5, 110, 15, 60, 20, 25, 25).Decode()
 	knownbug.Expect(t, "K2", err == nil, "260 symbols are right, and decoding gives: %v", err)
 }

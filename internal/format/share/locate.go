@@ -9,7 +9,7 @@ import (
 
 // Any K+1 right symbols are linearly dependent, bytes and all. A wrong one is in no such relation, unless its error is a
 // sum of other errors. So elimination over whole symbols tells the right ones, wherever they are. That needs one right
-// symbol more than decodes, and fewer wrong ones than a symbol has bytes.
+// symbol more than decodes, and fewer wrong ones than a symbol has bytes. Where they may be more, see cuts.go.
 
 // mostDoubted bounds the doubted symbols that are looked at, since the work grows with the square of their number.
 const mostDoubted = 4 * K
@@ -17,6 +17,17 @@ const mostDoubted = 4 * K
 // locate decodes a block from those of its symbols that others bear out.
 func (g Gathering) locate() (run.Run, error) {
 	symbols, of := g.candidates()
+	r, err := g.locateAmong(symbols, of)
+	for cut := range g.cuts(symbols, of.Width) {
+		if err == nil {
+			break
+		}
+		r, err = g.locateAmong(cut, of)
+	}
+	return r, err
+}
+
+func (g Gathering) locateAmong(symbols []symbol, of Share) (run.Run, error) {
 	for len(symbols) > K {
 		related := relatedAmong(symbols, of.Width)
 		right := slices.DeleteFunc(slices.Clone(symbols), func(s symbol) bool { return !related[s.name] })
