@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,15 +15,15 @@ import (
 // This file has what a site must come to with no fault, room for everything, and nobody prompting it.
 
 // atRest demands that retirements end, that phones which keep all have all, and that writes name what their authors hold.
-func (w *World) atRest() error {
+func (w *World) atRest() (kept allKept, err error) {
 	limit := patience + w.scrubRound()
 	if err := w.waitFor(limit, w.retired); err != nil {
-		return err
+		return kept, err
 	}
-	if err := w.waitFor(limit, w.keptAll); err != nil {
-		return err
+	if err := w.waitFor(limit, func() error { return w.keptAll(&kept) }); err != nil {
+		return kept, err
 	}
-	return w.probeSeen()
+	return kept, w.probeSeen()
 }
 
 // retired checks that no phone is still retiring. One that names missing entries rightly waits until the operator has
@@ -50,8 +51,14 @@ func (w *World) retired() error {
 	return nil
 }
 
-// keptAll checks that each phone which is to keep everything could rebuild the site alone.
-func (w *World) keptAll() error {
+// allKept is a history, and the phones that are to keep all of it.
+type allKept struct {
+	history []event.Entry
+	phones  []*device
+}
+
+// keptAll checks that each phone which is to keep everything has it on its disk.
+func (w *World) keptAll(kept *allKept) error {
 	chief, err := w.operate()
 	if err != nil {
 		return err
@@ -61,13 +68,49 @@ func (w *World) keptAll() error {
 		return err
 	}
 	history = slices.DeleteFunc(history, func(e event.Entry) bool { return w.forgotten(e.Position.Term) })
+	*kept = allKept{history: history}
 	for _, d := range w.members(chief) {
 		if d.cfg.KeepAll && d.cfg.MaxAge == 0 && d.cfg.Scope == nil && !d.disk.truth.Forges {
 			w.reach(AllKept)
+			kept.phones = append(kept.phones, d)
 			err = errors.Join(err, d.disk.truth.HasAll(history))
 		}
 	}
 	return err
+}
+
+// rebuildFromEach gives each phone that keeps everything a blank server that no other reaches, and demands the history.
+func (w *World) rebuildFromEach(kept allKept) error {
+	w.calm = nil
+	for _, keeper := range kept.phones {
+		if keeper.app == nil {
+			continue
+		}
+		for _, m := range w.machines {
+			m.stop(false)
+		}
+		for _, d := range w.living() {
+			d.offline = 1
+		}
+		keeper.offline = 0
+		blank := w.startBlank()
+		err := w.waitFor(patience, func() error {
+			rebuilt, err := historyOf(blank.leader.committed().Snapshot())
+			if err != nil {
+				return err
+			}
+			for _, e := range kept.history {
+				if !slices.ContainsFunc(rebuilt, func(r event.Entry) bool { return r.ID == e.ID && bytes.Equal(r.Body, e.Body) }) {
+					return fmt.Errorf("%w: %s is to keep everything, and a rebuild from it lacks %s", check.ErrLost, keeper.name, e.ID)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // probeSeen has each phone sync, and then write. The write must name all that the phone holds of its chart in this term.

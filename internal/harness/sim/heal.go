@@ -42,13 +42,19 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.listsAreCurrent); err != nil {
 		return err
 	}
-	if err := w.atRest(); err != nil {
+	kept, err := w.atRest()
+	if err != nil {
 		return err
 	}
-	if err := w.rebuildAgain(); err != nil || !w.reached[PageCoded] {
+	if err := w.rebuildAgain(); err != nil {
 		return err
 	}
-	return w.rebuildFromFiles()
+	if w.reached[PageCoded] {
+		if err := w.rebuildFromFiles(); err != nil {
+			return err
+		}
+	}
+	return w.rebuildFromEach(kept)
 }
 
 func (w *World) endFaults() {
