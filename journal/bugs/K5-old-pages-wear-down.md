@@ -1,6 +1,6 @@
 # K5. At a full site that changed staff, old pages wore down
 
-**Found by** the project's own records. **Fixed** for a handover of up to a day.
+**Found by** the project's own records. **Fixed** for a handover of up to a day. For a longer one no general fix is possible, and the server warns.
 
 **It showed**, with twelve phones of which three were replaced four times, as a page of 421 symbols where 516 are promised.
 
@@ -16,4 +16,12 @@ After a restart, earlier leavers were unheard, and newcomers' shares were cut sh
 
 **Cost.** A site that really grows plans its shares for the old staff for two days, and at a full one new pages stay plain for that long. Roster key 62.
 
-**Left.** A leaver who stays for over a day, and then goes with no word, cannot be told from a site that grew and then shrank. The drill of twelve weeks was not run again.
+## A longer handover
+
+Take two full sites of twelve phones, each of which gains three. In one they stay. In the other, three old phones go with no word after any number of days. Until then the server sees the same of both. The first must have its waiting writes made safe in the new room, so the second's are too. When its phones go, it has fifteen phones' history and twelve phones' room, and may drop none of it. A longer wait than two days only moves the line, and keeps the first site's writes unsafe for that long.
+
+So pages get thinner, and `status` counts them and warns. With three days' overlap, the thinnest old page went to about 450 symbols. Repeated twelve times, that fell to 396 and stayed there, where 258 decode, so the pages still outlived any two phones. A site that loses more of its room would go lower.
+
+**Test.** `TestOldPagesStayThickWhenLeaversOverlapForDays` demands the warning, and that old pages outlive two phones. Its demand for 516 symbols is expected to fail.
+
+**Not tried.** Essentials have twice the symbols of the other bodies, and could give some of that room up. That would soften a small loss. The drill of twelve weeks was not run again.
