@@ -59,6 +59,8 @@ type Site struct {
 	Ward func(event.ID) string
 	// Copied reports whether a phone has been on more than one device. The default is that none has.
 	Copied func(event.PhoneID) bool
+	// Unheard gives the lower terms that a term's server had not heard of when it opened that. The default is none.
+	Unheard func(event.Term) []event.Term
 	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.

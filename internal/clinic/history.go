@@ -19,6 +19,9 @@ func (s Site) read(entity event.Entity) (history, error) {
 		records[i].zone = s.Zone
 		records[i].first = i == 0
 		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
+		if r := &records[i]; s.Unheard != nil && r.byOutsider() && !r.dated() {
+			r.unheard = s.Unheard(r.Position.Term)
+		}
 		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
 			records[i].boot = s.BootOrder(entries[i].ID.Boot)
 		}

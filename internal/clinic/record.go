@@ -29,6 +29,7 @@ type Record struct {
 	wrongClock bool           // its author's clock was plainly wrong
 	first      bool           // of its chain
 	copied     bool           // its phone's other boots may have been on another device
+	unheard    []event.Term   // those that an undated outside write's server had not heard of
 	boot       int            // the BootOrder of one that is not stamped
 	odd        oddFields      // once searched
 	searched   bool

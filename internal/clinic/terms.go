@@ -18,10 +18,15 @@ func overlap(a, b *Record) bool {
 // Those of releases up to 0.5.0 do not.
 func (r *Record) dated() bool { return r.byOutsider() && len(r.entry.Seen.Essential) > 0 }
 
+// strangerTo reports whether an undated outside write's server had not heard of the term of one that is listed before it.
+func (r *Record) strangerTo(other *Record) bool {
+	return slices.Contains(r.unheard, other.Position.Term)
+}
+
 // followsOutsider reports whether an outside system's record is known to have been sent after another's.
 func (r *Record) followsOutsider(other *Record) bool {
 	if !r.dated() {
-		return !overlap(other, r)
+		return !overlap(other, r) && !r.strangerTo(other)
 	}
 	return r.entry.Postdates(other.entry) || r.entry.Seen.Outdistances(other.Position.Term) && !overlap(other, r)
 }
@@ -38,7 +43,7 @@ func (k knowledge) mayPrecede(r, other *Record) bool {
 		return true
 	}
 	// The clocks agree on the order, and are believed only where the record could not have said that it knew of the other.
-	return !r.entry.Seen.Outdistances(term) && (r.dated() || !r.byOutsider())
+	return !r.entry.Seen.Outdistances(term) && (r.dated() || !r.byOutsider() || r.strangerTo(other))
 }
 
 // inDoubt gives each record that has the last word on some fact, and the nearest that says otherwise and could be later.

@@ -191,6 +191,9 @@ func (s *Story) Ward(id event.ID) string { return s.PhoneWards[id.Phone] }
 // Wards are those that have a phone.
 func (s *Story) Wards() []string { return slices.Compact(slices.Sorted(maps.Values(s.PhoneWards))) }
 
+// Unheard is empty, since a story has no roster.
+func (s *Story) Unheard() map[event.Term][]event.Term { return nil }
+
 // CopiedPhones is empty, since each of a story's writes has a boot of its own.
 func (s *Story) CopiedPhones() []event.PhoneID { return nil }
 

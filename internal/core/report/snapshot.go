@@ -27,6 +27,7 @@ type Snapshot struct {
 	writtenOff event.Spans
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
+	unheard    map[event.Term][]event.Term
 	absent     []Absentee
 	zone       string
 	classes    string
@@ -55,6 +56,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		writtenOff: h.Roster.WrittenOff(),
 		members:    map[event.PhoneID]roster.Member{},
 		former:     h.Roster.FormerWards(),
+		unheard:    h.Roster.Unheard(),
 		absent:     absent,
 		classes:    h.Roster.Setting(roster.SettingDrugClasses),
 		zone:       h.Roster.Setting(roster.SettingZone),
@@ -138,6 +140,9 @@ func (s *Snapshot) CopiedPhones() (phones []event.PhoneID) {
 	slices.Sort(phones)
 	return phones
 }
+
+// Unheard is the roster's.
+func (s *Snapshot) Unheard() map[event.Term][]event.Term { return s.unheard }
 
 // Ward is the ward of the phone that wrote an event.
 func (s *Snapshot) Ward(id event.ID) string {

@@ -16,9 +16,11 @@ func triage(category string) event.Write {
 
 // patient is the chart that pressure and triage write on.
 func (s *site) patient() *clinic.Patient {
-	charts := s.server.Snapshot().Charts()
-	read := func(entity event.Entity) ([]event.Entry, error) { return charts(entity, nil) }
-	return must(clinic.Site{Read: read}.Patient("P-1"))
+	snapshot := s.server.Snapshot()
+	return must(clinic.Site{
+		Read:    func(entity event.Entity) ([]event.Entry, error) { return snapshot.Charts()(entity, nil) },
+		Unheard: func(term event.Term) []event.Term { return snapshot.Unheard()[term] },
+	}.Patient("P-1"))
 }
 
 func TestAnAcceptedOutsideWriteGivesWayToThoseThatFollowedIt(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/knownbug"
@@ -12,8 +13,8 @@ import (
 )
 
 // resentToAnOlderLeader has a caller make two safe writes at one server, and send the second again to another that
-// leads in an older term, with no phones. It gives the history once that server has the phones back.
-func resentToAnOlderLeader(t *testing.T, namesPredecessor bool) []string {
+// leads in an older term, with no phones. It gives the site once that server has the phones back.
+func resentToAnOlderLeader(t *testing.T, namesPredecessor bool) *site {
 	s := datedSite(t)
 	older := s.server
 	s.replace()
@@ -41,16 +42,22 @@ func resentToAnOlderLeader(t *testing.T, namesPredecessor bool) []string {
 	s.connect(s.phones...)
 	s.run(10 * time.Second)
 	s.expect(server.Whole, 2)
-	return s.history()
+	return s
 }
 
 func TestAWriteThatIsSentAgainAfterItsPredecessorStaysThere(t *testing.T) {
-	if history := resentToAnOlderLeader(t, true); !strings.HasSuffix(history[1], ":70}") {
+	if history := resentToAnOlderLeader(t, true).history(); !strings.HasSuffix(history[1], ":70}") {
 		t.Errorf("the history is %q", history)
 	}
 }
 
 func TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace(t *testing.T) {
-	history := resentToAnOlderLeader(t, false)
+	history := resentToAnOlderLeader(t, false).history()
 	knownbug.Expect(t, "K15", strings.HasSuffix(history[1], ":70}"), "it has moved before its predecessor: %q", history)
+}
+
+func TestAWriteThatHasMovedBeforeItsPredecessorRaisesAnAlert(t *testing.T) {
+	if alerts := resentToAnOlderLeader(t, false).patient().Alerts; len(alerts) != 1 || alerts[0].Kind != clinic.AlertOrder {
+		t.Errorf("the alerts are %+v", alerts)
+	}
 }

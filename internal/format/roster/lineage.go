@@ -23,8 +23,9 @@ type Founding struct {
 type lineage struct {
 	founded  bool
 	small    bool
-	cited    Vector      // by links
-	excused  Vector      // by the operator
+	cited    Vector // by links
+	excused  Vector // by the operator
+	unheard  map[event.Term][]event.Term
 	unlinked event.Spans // every position of the terms that were opened before links existed
 }
 

@@ -74,6 +74,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	}
 	r.replaceHeld(c)
 	r.lineage.apply(at, c)
+	r.noteHeard(at.Term, c)
 	r.decisions.apply(at, c)
 	r.noteServer(c)
 	switch {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -82,6 +83,7 @@ type foldBasis struct {
 	zone    string     // of the times in the rows
 	classes string     // of drugs, by which allergies are raised
 	copied  int        // how many phones have been
+	unheard string     // the terms that only clocks put in order
 }
 
 type folded struct {
@@ -145,6 +147,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	}
 	basis.wards = strings.Join(snap.Wards(), "\n")
 	basis.copied = len(snap.CopiedPhones())
+	basis.unheard = fmt.Sprint(snap.Unheard())
 	basis.zone = snap.Zone()
 	basis.classes = snap.DrugClasses()
 	a.kin.update(snap.Named())

@@ -198,6 +198,10 @@ func (a *App) site() clinic.Site {
 		}
 		return m
 	}
+	unheard := sync.OnceValue(func() (terms map[event.Term][]event.Term) {
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { terms = p.Roster().Unheard() })
+		return terms
+	})
 	bootOrder := a.bootOrder()
 	return clinic.Site{
 		Read: func(entity event.Entity) ([]event.Entry, error) {
@@ -208,6 +212,7 @@ func (a *App) site() clinic.Site {
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
 		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },
+		Unheard:     func(term event.Term) []event.Term { return unheard()[term] },
 		BootOrder:   bootOrder,
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),

@@ -47,6 +47,8 @@ type Roster interface {
 	Ward(event.ID) string
 	// CopiedPhones are those that have been on more than one device.
 	CopiedPhones() []event.PhoneID
+	// Unheard is as a roster.Roster gives it.
+	Unheard() map[event.Term][]event.Term
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -57,10 +59,11 @@ type Roster interface {
 
 // SiteOf gives what a fold needs, but for its reader. Every reader on a server folds by it, so that all agree.
 func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
-	copied := site.CopiedPhones()
+	copied, unheard := site.CopiedPhones(), site.Unheard()
 	return clinic.Site{
-		Copied: func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
-		Kin:    kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
+		Unheard: func(term event.Term) []event.Term { return unheard[term] },
+		Copied:  func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
+		Kin:     kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
 	}
 }
 
