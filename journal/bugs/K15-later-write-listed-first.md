@@ -14,7 +14,13 @@
 
 **What went wrong.** My first test passed without the fix: a slow server is pulled up to the last opening that it knows, so the site must be older than that. And a request with no `Lifeboat-After` gave a zero position, which made an entry that no reader would take. An API test caught it, and it has a test of its own.
 
-**What is left.** Clocks still decide for API writes that 0.5.0 or earlier stored, and for a record over eight terms or 32 readings back. An event has room to name only so many terms, and a long chart is folded from its latest readings.
+**API writes that 0.5.0 stored** do not say what their server knew. But each term's opening says which others its server had heard of (`roster/unheard.go`). Two such writes are now in dispute if the higher term had not heard of the lower, so stored charts can gain that alert. An alert at every change of term would have marked every restart. Test: `TestStoredOutsideWritesThatOnlyClocksOrderRaiseAnAlert`.
+
+**A safe write that is sent again to an older leader** counts at its lower stamp, and so moves before its predecessor. Where that leader has three phones this is the case above: swap which server was asked first, and no node sees a difference. The chart has an alert (`TestAWriteThatHasMovedBeforeItsPredecessorRaisesAnAlert`).
+
+Where it has no phones I tried opening a new term before such a write, as a leader that has lost its spare does. `TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace` then passed, and I did not keep it. It fails again if the replacement starts after that term. And a lone server would open a term, and lose its roll call, each time that its phones slept and a monitor wrote, which soon uses up the eight terms that a write can name. That test is still expected to fail.
+
+**What is left.** Clocks still decide for a record over eight terms or 32 readings back. An event has room to name only so many terms, and a long chart is folded from its latest readings. So they do for stored API writes in terms of 0.3.0, or of two leaders of which the newer had heard of the older, since nothing stored says more.
 
 **K55.** The simulator's excuse trusted the product's term number once any clock had been wrong. It now bounds each number from the clocks alone, so two equally fast servers, or a number that is ahead for no reason, are not excused.
 

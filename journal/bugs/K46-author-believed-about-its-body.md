@@ -6,7 +6,11 @@
 
 **Cause.** An index has no hash of each body. The seal has one for each author's batch, which can be checked only when all of that batch is at hand.
 
-**No fix is possible for stored indexes,** since nothing that is left tells the two bodies apart, and to refuse both would lose the only copy of a record. New ones could carry a hash, at several bytes an entry on every phone. That has not been tried.
+**No fix is possible for stored indexes,** since nothing that is left tells the two bodies apart, and to refuse both would lose the only copy of a record.
+
+**The attempt.** I refused a phone's copy wherever no sealed head covers it. Honest writes that had never become safe were then lost: `TestWritesThatNeverBecameSafeAreFetchedOnceAndGetNoSecondReceipt` ended with all 4,096 missing. Nor would heads be enough, since an author can hold back one write of its batch.
+
+**Left to try.** A hash in each entry of the index. It needs 8 bytes that do not compress, where a page's index has 3.6 for each entry and its bodies 17.4. So every phone would hold about 28% less history, and the codec would need a second version. I measured that, and did not build it.
 
 **What the site says.** A checkpoint that covers the entry does not match, and the site is then not `whole`.
 
