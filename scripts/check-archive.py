@@ -226,6 +226,8 @@ def main(archive_path: str, checkpoint_path: str) -> int:
     for fault in faults[:20]:
         print(fault)
     print("The archive", "DOES NOT MATCH" if faults else "matches", "checkpoint", checkpoint["code"], "of site", checkpoint["site"])
+    if not faults:
+        print(f"Server {checkpoint['server'][:8]} signed that checkpoint. These files cannot show whether it has been revoked; ask the site.", file=sys.stderr)
     return 1 if faults else 0
 
 

@@ -68,7 +68,13 @@ func (o verifyOptions) verifyFolder(cmd *cobra.Command) error {
 }
 
 func (o verifyOptions) verifyArchive(cmd *cobra.Command) error {
-	match, err := o.against(o.archive, verify.ArchiveAgainst)
+	match, err := o.against(o.archive, func(path string, c checkpoint.Checkpoint) (verify.Match, error) {
+		match, err := verify.ArchiveAgainst(path, c)
+		if match.Matches {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Server %x signed that checkpoint. These files cannot show whether it has been revoked; ask the site.\n", c.Server.Key[:4])
+		}
+		return match, err
+	})
 	if err != nil {
 		return err
 	}

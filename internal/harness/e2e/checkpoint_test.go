@@ -60,7 +60,9 @@ func TestARebuiltServerAndItsArchiveMatchTheDeadOnesCheckpoint(t *testing.T) {
 
 	archive := run(t, "export", "--data", second.dir, "--format", "archive")
 	second.destroy()
-	run(t, "verify", "--archive", save("archive", archive), "--checkpoint", file)
+	if _, stderr, err := try("verify", "--archive", save("archive", archive), "--checkpoint", file); err != nil || !strings.Contains(stderr, "revoked") {
+		t.Errorf("the archive should match, with a word on what that cannot show; got %v\n%s", err, stderr)
+	}
 	differs(t, `patient "P-0"`, "verify", "--archive", save("forged", strings.Replace(archive, "20 mg", "90 mg", 1)), "--checkpoint", file)
 	refused(t, "not an archive", "verify", "--archive", file, "--checkpoint", file)
 }
