@@ -1,15 +1,21 @@
-# K42. A stolen server keeps some powers after its revocation
+# K42. A stolen server kept some powers after its revocation
 
-**Found by** the project's own records. **Open.**
+**Found by** the project's own records.
 
-**It shows** when a phone carries a run that the thief sealed afresh, for positions that were valid, and is the first to reach a blank server. The history then has the forged body, though three phones have the true one.
+**It showed** when a phone carried a run that the thief had sealed afresh, for positions that were valid, and was the first to reach a blank server. The history then kept the forged body, though three phones had the true one.
 
-**What the site says.** It is not `whole`: `except` names the checkpoint that the history does not match, and says that a key may have been stolen.
+**Cause.** A revocation names positions, and not their content. A server kept the first run that it got.
 
-**Cause.** A revocation names positions, and not their content. A server keeps the first run that it gets.
+**Fix.** After a revocation, a server that has finished its rebuild puts each such page's fingerprint and seals on the roster (`review/voucher.go`). A later server compares each page with that once it has all of it. If they differ it records a forgery. Servers and phones then exclude that page's other seals, the finder's own among them, so the true page is fetched and the carrier is given it.
 
-**What a fix needs.** The revocation would name the seals that it allows, or the server would fetch a second version and choose by the checkpoint. A signed revocation cannot gain a field, and a checkpoint does not say which entry differs. Neither has been tried.
+**A first design failed.** It excluded every seal that was not vouched for, at once. Honest phones that had been away hold other seals: the small runs that a page was made from. Where those were all that was left, safe records went to review and not to the chart. `TestTheValidStartOfAnExcludedPageIsSalvaged` and the simulator's seeds 9101686 and 9102256 showed that. Now nothing changes until there is proof.
+
+**What is left.** A forged part of a page is believed until the rest of that page comes, and the site has gaps meanwhile. Nothing can vouch for what the revoking server lacked, or took in forged. A rescue with no kit heeds a recorded forgery, and does not look for one.
 
 **No fix is possible** for its certificates, short of a new kit: a browser that has installed the site's authority asks nobody about revocations on a network with no internet. The app still refuses a server whose revocation it knows.
 
-**Test.** `TestARevokedServerCannotSealOtherContentForValidPositions`, which is expected to fail.
+**Nor for an archive's checker.** It has two files. A thief who writes both leaves the revocation out, and they are then what that server could have written the day before it was stolen. Both checkers now name the signer, and say that they cannot tell.
+
+**Tests.** `TestARevokedServerCannotSealOtherContentForValidPositions` (five ways to cut the forgery), `TestVouchingTakesNothingFromASiteWithNoForgery`.
+
+**Cost.** About 70 bytes of roster for each page, and 15 for each photo, once. A forgery costs one reload of the server. A seal is named by 64 bits.

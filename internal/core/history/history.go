@@ -174,7 +174,8 @@ func (h *History) Provable(id event.ID) []event.Position {
 
 // Genuine reports whether a run may go into the history.
 func (h *History) Genuine(r run.Run) bool {
-	return !h.Void.Overlaps(r.Seal.Span()) && r.Verify(h.Roster) == nil
+	span := r.Seal.Span()
+	return !h.Void.Overlaps(span) && r.Verify(h.Roster) == nil && len(h.Roster.Disavowed(r.Seal.Signer(), span, r.Seal.ID())) == 0
 }
 
 // EverSealed reports whether one of the site's servers sealed a run, even if a revocation now excludes it.
@@ -183,4 +184,4 @@ func (h *History) EverSealed(r run.Run) bool {
 }
 
 // Excludes reports whether a revocation keeps a stored run out of the history.
-func (h *History) Excludes(it runstore.Item) bool { return h.Roster.Excludes(it.Signer, it.Span) }
+func (h *History) Excludes(it runstore.Item) bool { return h.Roster.Excludes(it.Signer, it.Span, it.Seal) }

@@ -36,7 +36,7 @@ func (p *Phone) withholdExcluded() {
 	if p.directory.DropRevoked(p.roster) {
 		p.reportSoon()
 	}
-	if !p.runStore.Withhold(func(it runstore.Item) bool { return p.roster.Excludes(it.Signer, it.Span) }) {
+	if !p.runStore.Withhold(func(it runstore.Item) bool { return p.roster.Excludes(it.Signer, it.Span, it.Seal) }) {
 		return
 	}
 	p.reportSoon()

@@ -153,8 +153,10 @@ func (s *Salvager) valid(r OpenRun) event.Spans {
 			bodies = bodies.Extend(e.Position.Span())
 		}
 	}
+	seal := &r.run.Seal
+	bodies = bodies.Minus(s.history.Roster.Disavowed(seal.Signer(), seal.Span(), seal.ID()))
 	return slices.DeleteFunc(bodies.Minus(s.history.Void), func(span event.Span) bool {
-		_, sealedInTime := s.history.Roster.Sealer(r.run.Seal.Signer(), span)
+		_, sealedInTime := s.history.Roster.Sealer(seal.Signer(), span)
 		return !sealedInTime || span.Term > s.history.Term()
 	})
 }

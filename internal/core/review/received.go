@@ -13,7 +13,7 @@ import (
 
 // ReceiveRun stores a run from a file if a server of the site sealed it and a revocation excludes it, and reports whether that is so.
 func (s *Salvager) ReceiveRun(r run.Run) bool {
-	if !s.history.Roster.Excludes(r.Seal.Signer(), r.Seal.Span()) || !s.history.EverSealed(r) {
+	if !s.history.Roster.Excludes(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID()) || !s.history.EverSealed(r) {
 		return false
 	}
 	before := len(s.history.Runs.Withheld())

@@ -6,6 +6,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 // salvage goes on with the runs that a server's revocation excludes. It has one transfer under way at a time.
@@ -15,6 +16,8 @@ func (s *Server) salvage() {
 	}
 	if s.rebuild.salvager.Due(s.now.Mono) {
 		s.settleSalvaged()
+		s.refuteForgery()
+		s.vouch()
 	}
 	if s.rebuild.salvager.Examining() || s.uploading(func(u *upload) bool { return u.excluded != nil && !u.session.Stalled }) {
 		return
@@ -37,6 +40,28 @@ func (s *Server) settleSalvaged() {
 	}
 	for _, release := range s.rebuild.salvager.Releases(unsafe) {
 		s.send(release.To, &wire.DropExcluded{Marks: release.Marks})
+	}
+}
+
+// vouch records what is where a revoked server's key may seal, unless the history may be forged already.
+func (s *Server) vouch() {
+	if _, doubted := s.checkpoints.Exceptions(); doubted || s.mustReload || s.rebuilding() {
+		return
+	}
+	if vouchings := s.rebuild.voucher.Vouchings(); len(vouchings) > 0 {
+		s.makeRoom(len(pack.Record(vouchings)))
+		_ = s.announce(roster.Change{Vouch: vouchings}) // the term is open, so it cannot fail
+	}
+}
+
+// refuteForgery records a page that is not what was vouched for. The server then starts afresh without it, and fetches it again.
+func (s *Server) refuteForgery() {
+	if s.terms.Open() == 0 || s.mustReload {
+		return
+	}
+	if at, found := s.rebuild.voucher.Forgery(); found {
+		s.makeRoom(0)
+		_ = s.announce(roster.Change{Forgery: event.Spans{at.Span()}})
 	}
 }
 

@@ -117,6 +117,7 @@ func (s *Server) absorbed() {
 	s.air.transfers.Wake()
 	s.writes.replicator.Recount()
 	s.rebuild.filler.Absorbed(s.rebuild.planner.Busy())
+	s.refuteForgery()
 }
 
 func (s *Server) decodeSymbols() {

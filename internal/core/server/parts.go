@@ -95,6 +95,7 @@ type rebuildParts struct {
 	filler   *recovery.Filler
 	review   *review.Queue
 	salvager *review.Salvager
+	voucher  *review.Voucher
 	writers  *review.Writers
 }
 
@@ -147,6 +148,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 func (s *Server) loadReview() {
 	r := &s.rebuild
 	r.review = review.OpenQueue(s.history, s.store)
+	r.voucher = review.NewVoucher(s.history)
 	r.writers = review.OpenWriters(s.history, s.store)
 	r.salvager = review.NewSalvager(s.history, s.clients, r.review)
 	r.salvager.Quarantine(&s.damage)

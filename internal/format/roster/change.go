@@ -38,6 +38,10 @@ type Change struct {
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.
 	Doubted event.Spans `cbor:"65,keyasint,omitzero"`
+	// Vouch says what is at positions that a revoked server's key may seal.
+	Vouch []Vouching `cbor:"66,keyasint,omitempty"`
+	// Forgery is a position in a page where a server was given something else.
+	Forgery event.Spans `cbor:"67,keyasint,omitzero"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.

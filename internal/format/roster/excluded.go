@@ -11,8 +11,8 @@ import (
 func (r *Roster) AnyServerRevoked() bool { return len(r.revoked) > 0 }
 
 // Excludes reports whether a revocation keeps out of the history a run that was sealed for term by. That is so if
-// a revoked server sealed it too late, or stamped any of it too late.
-func (r *Roster) Excludes(by event.Term, s event.Span) bool {
+// a revoked server sealed it too late, or stamped any of it too late, or if it may be part of a forgery.
+func (r *Roster) Excludes(by event.Term, s event.Span, seal uint64) bool {
 	if !r.AnyServerRevoked() {
 		return false
 	}
@@ -20,7 +20,7 @@ func (r *Roster) Excludes(by event.Term, s event.Span) bool {
 	_, known := r.ServerOf(by)
 	_, valid := r.Sealer(by, s)
 	revocation, revoked := r.revoked[stamper]
-	return known && opened && (!valid || revoked && !revocation.Positions.Covers(s))
+	return known && opened && (!valid || revoked && !revocation.Positions.Covers(s) || len(r.Disavowed(by, s, seal)) > 0)
 }
 
 // EverSealed is a roster that accepts the seals of revoked servers too. It tells an excluded run from a forged one.

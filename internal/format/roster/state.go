@@ -29,6 +29,7 @@ type state struct {
 	lineage
 	decisions
 	voidActs
+	vouched
 }
 
 // refold starts from nothing. Revocations of servers go first, since they void other records.
@@ -105,6 +106,10 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.dismissed = r.dismissed.Union(c.Dismiss)
 	case len(c.Salvaged) > 0:
 		r.salvaged = r.salvaged.Union(c.Salvaged)
+	case len(c.Vouch) > 0:
+		r.vouch(c.Vouch)
+	case len(c.Forgery) > 0:
+		r.noteForgery(c.Forgery[0].First(), at.Term)
 	case len(c.Former) > 0:
 		r.noteFormer(c.Former)
 	case c.Retire != 0:

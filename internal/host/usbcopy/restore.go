@@ -115,7 +115,7 @@ func (r *restorer) take(p piece) error {
 
 // keep lets a run that a revocation excludes take the place of no other. The server lists its events for review.
 func (r *restorer) keep(sealed run.Run) error {
-	if r.roster.Excludes(sealed.Seal.Signer(), sealed.Seal.Span()) {
+	if r.roster.Excludes(sealed.Seal.Signer(), sealed.Seal.Span(), sealed.Seal.ID()) {
 		r.runStore.AddWithheld(sealed)
 		return nil
 	}

@@ -17,11 +17,12 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry) {
 		if err != nil {
 			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))
 		}
+		disavowed := p.roster.Disavowed(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID())
 		for _, e := range entries {
 			_, inTime := p.roster.Sealer(r.Seal.Signer(), e.Position.Span())
 			switch {
 			case e.Body == nil:
-			case inTime && !void.Has(e.Position):
+			case inTime && !void.Has(e.Position) && !disavowed.Has(e.Position):
 				valid = append(valid, e)
 			default:
 				doubtful = append(doubtful, e)

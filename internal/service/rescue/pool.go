@@ -81,7 +81,7 @@ func (p *Pool) applyRoster() {
 	for _, mark := range slices.Sorted(maps.Keys(p.runs)) {
 		r := p.runs[mark]
 		delete(p.runs, mark)
-		if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span()) {
+		if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID()) {
 			p.excluded = append(p.excluded, r)
 		} else if _, _, err := p.runStore.Add(r); err != nil {
 			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))

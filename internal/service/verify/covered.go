@@ -114,7 +114,7 @@ func readPage(held *runstore.Store, known *roster.Roster, page event.Span) pageE
 	read := pageEntries{page: page, entries: make([]event.Entry, page.Len())}
 	for _, it := range held.InPage(page) {
 		r, err := held.Read(it)
-		if err != nil || known.Excludes(it.Signer, it.Span) || r.Verify(known) != nil {
+		if err != nil || known.Excludes(it.Signer, it.Span, it.Seal) || r.Verify(known) != nil {
 			continue
 		}
 		entries, _ := r.Open() // there are none after an error

@@ -1,0 +1,99 @@
+package server_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/model/event"
+)
+
+func TestARevokedServerCannotSealOtherContentForValidPositions(t *testing.T) {
+	for name, c := range map[string]struct {
+		parts run.Parts
+		cuts  []int // where each forged run ends
+	}{
+		"one run":          {run.Whole, []int{3}},
+		"a page":           {run.Page, []int{3}},
+		"two runs":         {run.Whole, []int{1, 3}},
+		"part of the page": {run.Whole, []int{2}},
+		"a page of a part": {run.Page, []int{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+			s.writeOn(s.phones, 3)
+			s.syncAll()
+			want := s.history()
+			thief := run.Signer{Term: s.server.Term(), Secret: s.cfg.Identity.Secret}
+			var forged []event.Entry
+			check(t, s.server.Snapshot().History(func(e *event.Entry) error {
+				forged = append(forged, *e)
+				return nil
+			}))
+			forged[0].Body = []byte(`{"systolic":999}`)
+			s.replaceAndRevoke(s.phones)
+			s.syncAll()
+
+			carrier := s.phones[0].RunStore()
+			for _, it := range slices.Clone(carrier.Items()) {
+				carrier.Remove(it)
+			}
+			from := 0
+			for _, to := range c.cuts {
+				_, _, err := carrier.Add(thief.Seal(forged[from:to], c.parts, codec.Quick))
+				check(t, err)
+				from = to
+			}
+			s.replaceFor(s.phones[0])
+			s.run(5 * time.Second)
+			if history := strings.Join(s.history(), ""); from == len(forged) && strings.Contains(history, "999") {
+				t.Errorf("with the carrier alone, the history is %s", history)
+			}
+			for range 2 { // a server that finds a forgery ends its connections
+				for _, p := range s.phones {
+					s.unplug(p)
+				}
+				s.connect(s.phones...)
+				s.run(5 * time.Second)
+			}
+			s.syncAll()
+			if got := s.history(); !slices.Equal(got, want) {
+				t.Errorf("the history is %q", got)
+			}
+			s.expect(server.Whole, len(want))
+			s.expectReview(0)
+
+			s.replaceFor(s.phones[0]) // which has been given the true page
+			s.run(5 * time.Second)
+			if got := s.history(); !slices.Equal(got, want) {
+				t.Errorf("the carrier gives %q", got)
+			}
+		})
+	}
+}
+
+func TestVouchingTakesNothingFromASiteWithNoForgery(t *testing.T) {
+	s := newSite(t, server.Config{PageSize: shortPage}, make([]phone.Config, 8)...)
+	s.writePages(3)
+	s.writeLarge(s.phones[0], 100_000)
+	s.syncAll()
+	want := s.history()
+	s.replaceAndRevoke(s.phones[2:])
+	s.run(3 * time.Second)
+	if open := s.server.Roster().Unvouched(); len(open) > 0 {
+		t.Fatalf("nobody has vouched for %v", open)
+	}
+	s.replaceFor(s.phones[:3]...)
+	s.run(5 * time.Second)
+	s.connect(s.phones[3:]...)
+	s.run(5 * time.Second)
+	if got := s.history(); !slices.Equal(got, want) || len(s.phones[0].RunStore().Withheld()) > 0 {
+		t.Errorf("%d of %d events are back, and a phone withholds %v", len(got), len(want), s.phones[0].RunStore().Withheld())
+	}
+	s.expectReview(0)
+}

@@ -1,0 +1,79 @@
+package roster
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// A revocation names positions, and not what is at them, so a thief could seal something else there. A sound server therefore
+// vouches for what it holds. That changes nothing until some server finds that it has been given something else, and
+// records a forgery. In that page, only the seals that were vouched for then count, and those that are made later.
+
+// A Vouching says what is at some positions of one page, at which a revoked server's seals are valid.
+type Vouching struct {
+	_           struct{} `cbor:",toarray"`
+	Positions   event.Spans
+	Fingerprint event.Hash
+	Seals       []SealName // of the runs that have them
+}
+
+// A SealName tells one seal from any other in its page.
+type SealName struct {
+	_        struct{} `cbor:",toarray"`
+	From, To uint32
+	ID       uint64
+}
+
+// NameOf names the seal with an id on a span.
+func NameOf(s event.Span, id uint64) SealName { return SealName{From: s.From, To: s.To, ID: id} }
+
+type vouched struct {
+	vouchings []Vouching
+	settled   event.Spans               // their positions
+	forged    map[event.Span]event.Term // by page: the latest term in which a forgery was found there
+}
+
+func (v *vouched) vouch(all []Vouching) {
+	for _, one := range all {
+		if len(one.Positions) > 0 {
+			v.vouchings = append(v.vouchings, one)
+			v.settled = v.settled.Union(one.Positions)
+		}
+	}
+}
+
+func (v *vouched) noteForgery(at event.Position, found event.Term) {
+	if v.forged == nil {
+		v.forged = map[event.Span]event.Term{}
+	}
+	v.forged[at.Page()] = found
+}
+
+// Vouchings is the roster's own list, to be read and not kept.
+func (r *Roster) Vouchings() []Vouching { return slices.Clip(r.vouchings) }
+
+// Unvouched is the positions at which a revoked server's seals are valid, and for which nobody has vouched.
+func (r *Roster) Unvouched() (open event.Spans) {
+	for _, revocation := range r.revoked {
+		open = open.Union(revocation.Positions)
+	}
+	return open.Minus(r.settled)
+}
+
+// Forged reports whether a forgery has been found in a page.
+func (r *Roster) Forged(page event.Span) bool { return r.forged[page] != 0 }
+
+// Disavowed is the positions of a span at which a seal, made for term by, does not count because of a forgery. That takes in
+// the finder's own seals, since it may have sealed the forgery again.
+func (r *Roster) Disavowed(by event.Term, s event.Span, seal uint64) event.Spans {
+	page := s.Page()
+	if by > r.forged[page] {
+		return nil
+	}
+	names := func(v Vouching) bool { return v.Positions.Overlaps(page) && slices.Contains(v.Seals, NameOf(s, seal)) }
+	if slices.ContainsFunc(r.vouchings, names) {
+		return nil
+	}
+	return r.settled.Within(s)
+}
