@@ -184,4 +184,6 @@ func (h *History) EverSealed(r run.Run) bool {
 }
 
 // Excludes reports whether a revocation keeps a stored run out of the history.
-func (h *History) Excludes(it runstore.Item) bool { return h.Roster.Excludes(it.Signer, it.Span, it.Seal) }
+func (h *History) Excludes(it runstore.Item) bool {
+	return h.Roster.Excludes(it.Signer, it.Span, it.Seal)
+}

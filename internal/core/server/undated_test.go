@@ -42,7 +42,7 @@ func TestStoredOutsideWritesThatOnlyClocksOrderRaiseAnAlert(t *testing.T) {
 			s.run(5 * time.Second)
 
 			alerts := s.patient().Alerts
-			if heard && len(alerts) > 0 || !heard && (len(alerts) != 1 || string(alerts[0].Kind) != kind) {
+			if heard && len(alerts) > 0 || !heard && (len(alerts) != 1 || alerts[0].Kind != kind) {
 				t.Errorf("%s, where the replacement had heard of the other's term (%v): %+v", kind, heard, alerts)
 			}
 		}
