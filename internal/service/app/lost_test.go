@@ -19,7 +19,7 @@ import (
 )
 
 // readStore is all that a thief could get from a store's live records: their keys and bytes, whatever inflates from any
-// place in them, and the entries of every run and snapshot. It also counts the records that it decoded, by kind.
+// place in them, and the entries of every run and, as if he had a server's key too, of every snapshot. It also counts the records that it decoded, by kind.
 func readStore(t *testing.T, st *memstore.Store, kinds map[string]int) (found []byte) {
 	show := func(entries []event.Entry) {
 		for _, e := range entries {
@@ -44,7 +44,7 @@ func readStore(t *testing.T, st *memstore.Store, kinds map[string]int) (found []
 			if err := pack.Load(st, key, &part); err != nil {
 				t.Fatal(err)
 			}
-			for _, entries := range (directory.Guide{}).With([]directory.Part{part}).Snapshot().Charts {
+			for _, entries := range (directory.Guide{}).With(directory.Key{}.Unlock(part)).Snapshot().Charts {
 				show(entries)
 				kinds["chart in a snapshot"]++
 			}

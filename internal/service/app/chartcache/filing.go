@@ -179,8 +179,12 @@ func (c *Cache) file(card *Card, e *event.Entry) {
 		c.note(card, e)
 	}
 	card.count(e)
+	kept := *e
+	if e.ID.Phone == 0 {
+		kept.After = event.ID{} // it is a hash that only servers use, and would not deflate
+	}
 	tray := c.trays[card.Entity]
-	c.trays[card.Entity] = e.Append(tray)
+	c.trays[card.Entity] = kept.Append(tray)
 	c.space.trays += len(c.trays[card.Entity]) - len(tray)
 	c.changed(card.Entity, e)
 }
