@@ -80,7 +80,7 @@ func faultCommand(flags *flag.FlagSet) action {
 func calmCommand(flags *flag.FlagSet) action {
 	length := flags.Duration("for", 15*time.Second, "how long the spell lasts")
 	return recording(flags, func(_ context.Context, log *record.Log) error {
-		log.Calm(strings.Join(flags.Args(), " "), func() { time.Sleep(*length) })
+		log.Calm(strings.Join(flags.Args(), " "), func() time.Duration { time.Sleep(*length); return 0 })
 		return nil
 	})
 }

@@ -20,6 +20,9 @@ func judgeCalms(h *history, v *Verdict) {
 			p99 = waits[len(waits)*99/100]
 		}
 		v.Counts["ms from write to safe at p99: "+r.Calm.What] = p99
+		if r.Calm.Stall > 0 {
+			v.Counts["ms of the machine's own longest stall: "+r.Calm.What] = int(r.Calm.Stall)
+		}
 		v.hold(safePromptly, p99 < prompt, "%s: %d ms, of %d writes", r.Calm.What, p99, len(waits))
 	}
 }

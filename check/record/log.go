@@ -51,11 +51,11 @@ func (l *Log) Add(r Record) {
 	l.err = cmp.Or(l.err, json.NewEncoder(l.file).Encode(r))
 }
 
-// Calm runs spell, and records that nothing was wrong with the site meanwhile.
-func (l *Log) Calm(what string, spell func()) {
+// Calm runs spell, and records that nothing was wrong with the site meanwhile. The spell gives its machine's longest stall.
+func (l *Log) Calm(what string, spell func() time.Duration) {
 	began := time.Now()
-	spell()
-	l.Add(Record{Calm: &Calm{What: what, Length: time.Since(began).Milliseconds()}})
+	stall := spell()
+	l.Add(Record{Calm: &Calm{What: what, Length: time.Since(began).Milliseconds(), Stall: stall.Milliseconds()}})
 }
 
 // abridge leaves out the lines with which the last export also began.

@@ -75,5 +75,6 @@ const Upgraded = "site upgraded"
 // A Calm is a spell, just ended, in which the site was whole and nothing was done to it.
 type Calm struct {
 	What   string `json:"what"`
-	Length int64  `json:"length"` // in milliseconds
+	Length int64  `json:"length"`          // in milliseconds
+	Stall  int64  `json:"stall,omitempty"` // the machine's own longest, if that was measured; it excuses nothing
 }

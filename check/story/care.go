@@ -15,8 +15,8 @@ import (
 func (s *site) dayIsCalm() {
 	s.settle(false)
 	s.busy()
-	s.log.Calm("an ordinary day", func() { time.Sleep(10 * time.Second) })
-	s.log.Calm("two phones' first syncs", func() {
+	s.calm("an ordinary day", func() { time.Sleep(10 * time.Second) })
+	s.calm("two phones' first syncs", func() {
 		s.enrol(s.servers[0], "late-a")
 		s.enrol(s.servers[0], "late-b")
 		time.Sleep(10 * time.Second)

@@ -46,6 +46,7 @@ func (s *site) crashPhones(also func()) {
 	s.fault(record.Fault{What: "every phone killed at once"})
 	killPhones(s.phones...)
 	also()
+	fmt.Fprintln(s.progress, "        reading the phones' disks, with no phone running")
 	var dirs []string
 	for _, p := range s.phones {
 		s.lifeboat.Verify(s.log, p.dir)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"lifeboat/check/client"
 	"lifeboat/check/record"
 )
 
@@ -37,7 +38,8 @@ func (s *site) linksAreTooShort() {
 	others := phones[1:]
 	must(others[0].reaches(others[0].write("P-large", s.largeBody(bodyLimit), ""), record.Safe))
 	s.servers[0].kill()
-	must(author.reaches(author.write("P-resumed", s.largeBody(bodyLimit), ""), record.Local))
+	resumed := author.write("P-resumed", s.largeBody(bodyLimit), "")
+	must(author.reaches(resumed, record.Local))
 	s.behindRelay(lifetime{100e3, 1e6}, func(v *server) {
 		for _, p := range others { // the author's next writes wait for the large one's receipt
 			stamped := p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe)
@@ -46,7 +48,17 @@ func (s *site) linksAreTooShort() {
 		const claim = "an upload that is cut goes on where it stopped"
 		s.expect(1, claim, s.await(v, inState(record.Whole)))
 		s.expect(1, claim, s.answers(v.api, "charts/patient/P-resumed", http.StatusOK))
+		s.carries(author, resumed)
+		s.carries(others[1], others[1].write("P-large", s.largeBody(bodyLimit), ""))
 	})
+}
+
+// carries expects a write that is larger than any link, and its phone's next one, to go all the way.
+func (s *site) carries(p *phone, large client.Write) {
+	next := p.write("P-1", `{}`, "")
+	s.expect(5, "a write that is larger than any link gets its receipt", p.reaches(large, record.Stamped, record.Safe))
+	s.expect(5, "a write that is larger than any link does not hold up its phone's next", p.reaches(next, record.Stamped, record.Safe))
+	s.expect(1, "a write that is larger than any link becomes safe", p.reaches(large, record.Safe))
 }
 
 // behindRelay replaces the server with a blank one that phones reach only through a relay. It listens at the second

@@ -34,6 +34,7 @@ type site struct {
 	servers  []*server
 	phones   []*phone // those in use
 	started  []*exec.Cmd
+	progress io.Writer
 	logs     *os.File // every process's standard error
 	hush     func()   // ends the outside system's calls
 }

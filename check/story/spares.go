@@ -18,11 +18,17 @@ func (s *site) spareTakesOver() {
 	must(first.cmd.Process.Signal(syscall.SIGCONT))
 	s.expect(6, "of two leaders, the older steps down", s.await(first, inState("spare")))
 	s.pause(2 * time.Second)
+	s.awaitSteadyMachine()
+	var took time.Duration
+	stall := s.stallDuring(func() {
+		died := time.Now()
+		second.kill()
+		p := s.draw(1)[0]
+		must(p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe))
+		took = time.Since(died)
+	})
+	s.expect(5, "with a spare, writes are stamped again within 10 s", unless(took < takeover, "it took %v, and the machine's own longest stall was %v", took, stall))
 	s.destroy(second)
-	died := time.Now()
-	p := s.draw(1)[0]
-	must(p.reaches(p.write("P-1", `{}`, ""), record.Stamped, record.Safe))
-	s.expect(5, "with a spare, writes are stamped again within 10 s", unless(time.Since(died) < takeover, "it took %v", time.Since(died)))
 	s.recovers(first)
 }
 

@@ -121,7 +121,7 @@ func (t Story) Play(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s := &site{ctx: ctx, lifeboat: t.Lifeboat, dir: t.Dir, log: log, random: rand.New(rand.NewPCG(t.Seed, 2)), hush: func() {}}
+	s := &site{ctx: ctx, lifeboat: t.Lifeboat, dir: t.Dir, log: log, progress: t.Progress, random: rand.New(rand.NewPCG(t.Seed, 2)), hush: func() {}}
 	defer func() {
 		thrown := recover()
 		s.close()
