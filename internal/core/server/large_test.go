@@ -47,7 +47,20 @@ func TestATailThatDoesNotFitIsSentOnce(t *testing.T) {
 	s := photographed(t)
 	s.syncAll()
 	s.expectAllSafe()
+	inShares := func() (bytes int) {
+		for _, p := range s.phones {
+			for _, it := range p.Shares().Items() {
+				bytes += it.Size
+			}
+		}
+		return bytes
+	}
+	before := inShares()
+	s.bytes = 0
 	s.syncAll() // the last of the shares, which take more than one sync
+	if gained := inShares() - before; s.bytes > gained+20_000 {
+		t.Fatalf("a sync that brought %d bytes of shares took %d", gained, s.bytes)
+	}
 	s.bytes = 0
 	for range 5 {
 		s.syncAll()

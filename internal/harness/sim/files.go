@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"lifeboat/internal/format/roster"
@@ -92,7 +93,10 @@ func (w *World) rebuildFromFiles() error {
 	}
 	w.dice.Shuffle(len(senders), func(i, j int) { senders[i], senders[j] = senders[j], senders[i] })
 	for _, d := range senders {
-		if d.app != nil && d.makeFile().sendTo(blank) {
+		if d.app != nil {
+			if !d.makeFile().sendTo(blank) {
+				return fmt.Errorf("%w: a blank server that has the roster refuses the file of %s", check.ErrLost, d.name)
+			}
 			claim.Disks = append(claim.Disks, d.disk.truth)
 		}
 		w.wait(w.upTo(4 * tickEvery))

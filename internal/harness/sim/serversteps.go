@@ -198,6 +198,7 @@ func (w *World) acceptReview(line) {
 		for _, e := range chief.core.ForReview() {
 			ids = append(ids, e.ID)
 		}
+		w.record.Accepted(ids)
 		return chief.core.AcceptEvents(ids)
 	})
 }

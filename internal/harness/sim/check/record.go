@@ -50,6 +50,7 @@ type write struct {
 	stamps     []event.Position
 	served     bool                   // it has been durable on a server
 	queued     bool                   // it has been durable in its author's outbox
+	accepted   bool                   // from the review
 	archived   bool                   // it is in an archive that has closed the mission
 	orphaned   bool                   // its author's copy was destroyed
 	lost       map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
@@ -176,7 +177,7 @@ func (r *Record) Stamped(entries []event.Entry) {
 			outside.ID = e.ID
 			w = r.add(outside)
 		}
-		if w == nil || !sameEvent(r.asWritten(e.Event, w.Seen), w.Event) {
+		if w == nil || !sameEvent(r.asWritten(e.Event, w), w.Event) {
 			r.Fail(finding(ErrStranger, "%s holds %s %.14s, which is not what was written", e.Position, e.ID, e.Body))
 			return
 		}
@@ -193,9 +194,22 @@ func (r *Record) Stamped(entries []event.Entry) {
 	}
 }
 
-// asWritten takes out of what an entry had seen the positions that only repeat it: each must have an event that its author
-// named under another stamp. An acceptance adds those.
-func (r *Record) asWritten(e event.Event, written event.Seen) event.Event {
+// Accepted notes the events that an operator has asked to have in the history.
+func (r *Record) Accepted(ids []event.ID) {
+	for _, id := range ids {
+		if w := r.writes[id]; w != nil {
+			w.accepted = true
+		}
+	}
+}
+
+// asWritten takes out of what an accepted entry had seen the positions that only repeat it: each must have an event that
+// its author named under another stamp. An acceptance adds those.
+func (r *Record) asWritten(e event.Event, w *write) event.Event {
+	if !w.accepted {
+		return e
+	}
+	written := w.Seen
 	strip := func(got, named event.Spans) event.Spans {
 		for _, span := range got.Minus(named) {
 			for at := span.First(); at.Seq <= span.To; at.Seq++ {
