@@ -40,9 +40,6 @@ type Link struct {
 // Measured reports whether anything is known of the link's speed.
 func (l *Link) Measured() bool { return l.cost > 0 }
 
-// Trip is the shortest round trip on its present connection.
-func (l *Link) Trip() time.Duration { return l.trip }
-
 // Awake reports whether the phone's radio is sure to be listening. A dozing one hears nothing until the next beacon.
 func (l *Link) Awake(now time.Duration) bool { return l.heard > 0 && now-l.heard < awakeFor }
 

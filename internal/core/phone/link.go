@@ -52,6 +52,7 @@ type link struct {
 	remnants  []runstore.Remnant // as they were last listed
 	syncing   bool
 	asking    asking
+	echo      echo
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -86,7 +87,7 @@ func (p *Phone) Receive(now clock.Now, data []byte) {
 		return
 	}
 	m, err := wire.Decode(data)
-	if err == nil && p.onRehearsal(now, m) {
+	if err == nil && (p.onRehearsal(now, m) || l.onEcho(now, m)) {
 		return
 	}
 	if err == nil {
@@ -182,6 +183,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		p.id.save(p.store)
 	}
 	l.hushed = m.Hush
+	l.echo = echo{got: now.Mono, returned: now.Mono}
 	l.batch = nil
 	clear(l.downloads)
 	l.asking = asking{}

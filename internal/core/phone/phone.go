@@ -212,6 +212,7 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.submit()
 		if len(p.out.Send) > 0 {
 			p.acknowledge()
+			p.returnEcho(now)
 			l.spoke = now.Mono
 		}
 	}

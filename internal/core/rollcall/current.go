@@ -32,6 +32,7 @@ func (l *lull) age(now time.Duration) time.Duration {
 // messages is what the timing of one session's messages shows.
 type messages struct {
 	lull        lull
+	echoes      echoes
 	handingOver time.Duration // when its writes or their receipts were last seen to be on their way
 }
 
@@ -40,8 +41,13 @@ func (r *RollCall) NoteSilence(c *clients.Session, silence time.Duration) {
 	r.sessions.Of(c).lull.note(r.clock.Now.Mono, silence)
 }
 
-// Reset forgets a session's writes, at the end of the term.
-func (r *RollCall) Reset(c *clients.Session) { r.sessions.Of(c).handingOver = 0 }
+// Reset forgets a session's writes, at the end of the term and just before each welcome.
+func (r *RollCall) Reset(c *clients.Session) {
+	now := r.clock.Now.Mono
+	timing := r.sessions.Of(c)
+	timing.handingOver = 0
+	timing.echoes = echoes{welcomed: now, sent: now}
+}
 
 // A Message is what is known of one from a phone that has reported in the open term, once it has been acted on.
 type Message struct {
@@ -59,6 +65,9 @@ func (r *RollCall) Weigh(c *clients.Session, m Message) {
 	if m.Uploading || m.ReceiptsComing {
 		timing.handingOver = now
 	}
+	if !m.Uploading {
+		r.vouch(c.Client, timing.echoes.emptyAt)
+	}
 	if !m.Uploading && (m.IsUnaskedWrites || now-timing.handingOver > burst) {
 		r.NoteEmpty(c)
 	}
@@ -66,19 +75,16 @@ func (r *RollCall) Weigh(c *clients.Session, m Message) {
 
 // NoteEmpty notes that a phone had no writes left to hand over when it sent the message that has just arrived.
 func (r *RollCall) NoteEmpty(c *clients.Session) {
-	r.NoteCurrent(c.Client, r.sessions.Of(c).lull.age(r.clock.Now.Mono))
+	r.NoteCurrent(c, r.sessions.Of(c).lull.age(r.clock.Now.Mono))
 }
 
-// NoteCurrent notes that a phone had no writes left to hand over so long ago.
-func (r *RollCall) NoteCurrent(h *clients.Client, ago time.Duration) {
+// NoteCurrent notes that a phone had no writes left to hand over so long ago, by its word since it was welcomed.
+func (r *RollCall) NoteCurrent(c *clients.Session, ago time.Duration) {
+	h := c.Client
+	r.vouch(h, r.sessions.Of(c).echoes.welcomed)
 	if r.clock.Now.Mono-ago >= h.Current.Mono {
 		h.Current = clock.Now{Wall: r.clock.Present() - ago.Milliseconds(), Mono: r.clock.Now.Mono - ago}
 	}
-}
-
-// vouchedAt is currentAt, less the time that any message may spend on the phone's path. That is no silence.
-func (r *RollCall) vouchedAt(h *clients.Client) int64 {
-	return r.currentAt(h) - h.Link.Trip().Milliseconds()
 }
 
 // currentAt is when a phone last had none, by whichever clock puts it earlier. The wall clock may have been set back since,

@@ -38,6 +38,7 @@ type RollCall struct {
 	shiftFrom event.Spans // the positions that it was last worked out from
 	reading   bool        // a job is doing that
 	sessions  clients.Notes[*clients.Session, messages]
+	vouched   clients.Notes[*clients.Client, time.Duration] // all that each wrote before then has been stamped
 }
 
 // New starts a roll call that waits for one sync period at most.

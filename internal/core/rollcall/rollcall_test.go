@@ -22,7 +22,9 @@ func TestMostPhonesEndTheWaitAndOnlyAllMakeTheSiteWhole(t *testing.T) {
 	for i, m := range h.Roster.Members() {
 		phone := table.Phone(m)
 		phone.Heard = true
-		r.NoteCurrent(phone, time.Duration(i)*time.Second)
+		session := &clients.Session{Client: phone}
+		r.Reset(session)
+		r.NoteCurrent(session, time.Duration(i)*time.Second)
 		result := r.Call(true, nil)
 		if r.Review() != (i >= 1) || result.Whole() != (i == 2) || result.AsOf != now.Present()-int64(i)*1000 {
 			t.Errorf("with %d heard, the wait is over: %v; and the result is %+v", i+1, r.Over(), result)

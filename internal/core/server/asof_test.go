@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // A phone says nothing of a write that is made during an upload until that is over, and its receipts have come.
@@ -62,8 +61,9 @@ func TestAsOfDoesNotPassAWriteThatIsOnASlowPath(t *testing.T) {
 }
 
 func TestAsOfDoesNotPassAWriteOnAPathThatHasBecomeSlow(t *testing.T) {
-	late := asOfOnASlowPath(t, 5*time.Second)
-	knownbug.Expect(t, "K22", late == 0, "as_of was %v after a write that was absent", late)
+	if late := asOfOnASlowPath(t, 5*time.Second); late > 0 {
+		t.Errorf("as_of was %v after a write that was absent", late)
+	}
 }
 
 // asOfOnASlowPath is how far as_of ever passes an absent write, if a phone's messages are delayed from some time after it calls.
@@ -109,6 +109,9 @@ func asOfOnASlowPath(t *testing.T, after time.Duration) (late time.Duration) {
 	}
 	if st := s.server.Status(); st.Events < len(written)/2 || st.State != server.Whole || st.Stale {
 		t.Fatalf("of %d writes it has %+v", len(written), st)
+	}
+	if early := time.UnixMilli(s.now.Wall).Sub(s.server.Status().AsOf); early > 2*time.Second {
+		t.Errorf("as_of is %v old", early)
 	}
 	return late
 }

@@ -84,6 +84,15 @@ func (s *Server) weighMessage(c *session, m wire.Message) {
 	})
 }
 
+func (s *Server) onEcho(c *session, m *wire.Echo) {
+	if !c.Fenced { // it speaks of an earlier welcome
+		return
+	}
+	if fresh := s.roll.Echoed(c, m); fresh != nil {
+		s.sendNow(c, fresh)
+	}
+}
+
 func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Ping:
@@ -103,6 +112,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.onChunk(now, c, m)
 	case *wire.Got:
 		s.onGot(now, c, m)
+	case *wire.Echo:
+		s.onEcho(c, m)
 	case *wire.Begun:
 		c.Peer.Begun(s.now.Mono, m)
 	case *wire.Sample:

@@ -45,7 +45,7 @@ func (s *Server) takeBatches(c *session) {
 			continue
 		}
 		if ago, complete := s.writes.outboxes.Took(c, len(b.Events), b.More); complete && !c.NoRoom {
-			s.roll.NoteCurrent(c.Client, ago)
+			s.roll.NoteCurrent(c, ago)
 			s.writes.receipts.HandedOver(c)
 		}
 	}
