@@ -11,10 +11,17 @@ type knowledge struct {
 	merges history
 	opened map[*Record]*Links // the merges that some records' authors held, since each is weighed against many
 	joined map[string]*Record // the first merge of each band, if there are very many
+
+	movers   map[event.ID]*Record // the split that moved each record
+	unmerged history
+	// blindArrivals takes it that whoever registers an arrival was shown no chart.
+	blindArrivals bool
 }
 
 func (p person) knowledge() knowledge {
 	k := knowledge{merges: p.of(KindMerge), opened: map[*Record]*Links{}}
+	k.movers = byLastSplit(p.history, func(split *Record, _ string) *Record { return split })
+	k.unmerged = p.unmerged()
 	if len(k.merges) > leastReach {
 		k.joined = map[string]*Record{}
 		for _, merge := range slices.Backward(k.merges) {
@@ -28,12 +35,24 @@ func (p person) knowledge() knowledge {
 
 // saw reports whether the author of later held earlier, which comes before it in history.
 func (k knowledge) saw(later, earlier *Record) bool {
-	held := later.held(earlier)
-	if !held || len(k.merges) == 0 || shareEntity(later, earlier) {
+	held := later.held(earlier) && (!k.blindArrivals || !later.admits())
+	if !held || len(k.merges)+len(k.movers) == 0 || shareEntity(later, earlier) {
 		return held
 	}
 	// An event only says what was held of its own entities. Whoever held a merge opened both charts as one.
-	return k.openedWith(later, earlier.band())
+	return !k.broughtTogether(later, earlier) && (len(k.merges) == 0 || k.openedWith(later, earlier.band()))
+}
+
+// broughtTogether reports whether two records were on different charts when the later was written, until a split moved one.
+func (k knowledge) broughtTogether(later, earlier *Record) bool {
+	mover := k.movers[earlier.ID]
+	switch own := k.movers[later.ID]; {
+	case own == mover, own == nil && later.goesBy(mover):
+		return false
+	case KeyOf(later.writtenKey(PatientType)) == KeyOf(earlier.writtenKey(PatientType)):
+		return false
+	}
+	return !slices.ContainsFunc(k.unmerged, later.goesBy)
 }
 
 // wroteAfter is saw, for two records in either order.

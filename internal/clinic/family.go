@@ -13,6 +13,7 @@ type person struct {
 	history
 	keys     []string // as they were written, sorted
 	survivor string   // the key that stands for them all
+	implied  history  // see impliedArrivals
 	family   *family
 	way      *passage
 }
@@ -81,7 +82,11 @@ func (s Site) readFamily(key string) (*family, error) {
 		f.links.Add(merge)
 	}
 	f.all.refile()
+	f.returnStops()
 	f.gather(read)
+	for _, p := range f.people {
+		p.implied = s.impliedArrivals(p)
+	}
 	f.unsorted = f.doubts()
 	return f, nil
 }

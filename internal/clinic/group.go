@@ -100,7 +100,9 @@ func (h history) groupings() (found history) {
 }
 
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
+// An arrival replaces no group, since it may be somebody else's, and nobody's group changes between two stays.
 func (in *inbox) bloodGroup(k knowledge, groupings history) (group string, withheld bool) {
+	k.blindArrivals = true
 	current := k.current(groupings)
 	if len(current) == 0 {
 		return "", false

@@ -120,7 +120,7 @@ func (p person) untouchedStays(k knowledge, changes history) (stays history) {
 		}
 	}
 	listed := map[string]int{}
-	for _, r := range p.of(KindRegister) {
+	for _, r := range p.comings().of(KindRegister) {
 		switch i, ok := listed[r.band()]; {
 		case touched[r.band()]:
 		case !ok:

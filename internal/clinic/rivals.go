@@ -99,10 +99,19 @@ func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
 			disputed = append(disputed, found[i].registrations...)
 		}
 		p.attribute(k, found)
-		in.raise(AlertIdentity, "Wristband "+disputed[0].Key(PatientType)+" may be on more than one person", disputed, particulars)
+		alert := in.raise(AlertIdentity, "Wristband "+disputed[0].Key(PatientType)+" may be on more than one person", disputed, particulars)
+		alert.Acknowledged = alert.Acknowledged && p.lookedAtSinceDischarge(alert.ID)
 		rivals = append(rivals, found...)
 	}
 	return rivals
+}
+
+// lookedAtSinceDischarge reports whether an alert was acknowledged by someone who had seen the last discharge, if there is one.
+func (p person) lookedAtSinceDischarge(alert string) bool {
+	discharge := p.of(KindDischarge).last()
+	return discharge == nil || slices.ContainsFunc(p.of(KindAcknowledge), func(r *Record) bool {
+		return r.Field("alert") == alert && r.goesBy(discharge)
+	})
 }
 
 // mayBeSeveral reports whether such an alert is open. A discharge or a death may then be only one person's.

@@ -35,14 +35,19 @@ func (r *Record) Withdraws(key string) []event.ID {
 
 // moves gives the key that the last split to name each record took it to.
 func (h history) moves() map[event.ID]string {
-	moved := map[event.ID]string{}
+	return byLastSplit(h, func(_ *Record, into string) string { return into })
+}
+
+// byLastSplit gives, for each record that was moved, something of the last split to name it.
+func byLastSplit[T any](h history, of func(split *Record, into string) T) map[event.ID]T {
+	moved := map[event.ID]T{}
 	for _, split := range h.of(KindSplit) {
 		from, into := split.Merged()
 		if from == into {
 			continue
 		}
 		for _, id := range split.moved() {
-			moved[id] = into
+			moved[id] = of(split, into)
 		}
 	}
 	return moved

@@ -56,7 +56,7 @@ type comeback struct{ discharge, arrival *Record }
 // passage is worked out once for each patient.
 func (p person) passage() *passage {
 	if p.way.resumed == nil {
-		records := p.of(KindRegister, KindMove, KindDischarge)
+		records := p.comings()
 		*p.way = *newPassage(p.knowledge(), records)
 		if len(p.way.returns) > 0 {
 			missing := slices.DeleteFunc(slices.Clone(p.history), func(r *Record) bool { return r.Kind != KindMove || !r.Missing || r.Struck })
@@ -171,7 +171,7 @@ func (p person) stays() (stays []Stay) {
 	for _, back := range w.returns {
 		arrivals[back.arrival] = true
 	}
-	for _, r := range w.inCareOrder(weave(p.of(KindRegister, KindMove, KindDischarge), p.operations())) {
+	for _, r := range w.inCareOrder(weaveAll([]history{p.of(KindRegister, KindMove, KindDischarge), p.impliedReturns(), p.operations()})) {
 		if len(stays) == 0 || arrivals[r] {
 			stays = append(stays, Stay{Arrival: r})
 		}

@@ -18,6 +18,7 @@ type doubt struct {
 	holder, other *person
 	records       history
 	why           string
+	stops         bool // the stopping of an order is in doubt too: it stands, but may have been meant for the other
 }
 
 // mostTies is how many splits and undone merges of one family are looked into. More make its charts too large.
@@ -32,7 +33,7 @@ func (f *family) doubts() map[*person][]doubt {
 	found := map[*person][]doubt{}
 	add := func(d doubt, suspect func(*Record) bool) {
 		for _, r := range d.holder.history {
-			if r.stands() && r.movable() && suspect(r) {
+			if r.stands() && (r.movable() || d.stops && r.Kind == KindOrder) && suspect(r) {
 				d.records = append(d.records, r)
 			}
 		}
@@ -59,8 +60,8 @@ func (f *family) doubts() map[*person][]doubt {
 		case tie.Kind == KindMerge && undo != nil:
 			const why = "Written while the two were merged"
 			whileMerged := func(r *Record) bool { return r.knew(tie) && !r.knew(undo) }
-			add(doubt{holder: from, other: into, why: why}, whileMerged)
-			add(doubt{holder: into, other: from, why: why}, whileMerged)
+			add(doubt{holder: from, other: into, why: why, stops: true}, whileMerged)
+			add(doubt{holder: into, other: from, why: why, stops: true}, whileMerged)
 		case tie.Kind == KindSplit && !tie.Struck && len(tie.moved()) > 0:
 			add(doubt{holder: from, other: into, why: "Written without knowing that they are two patients"}, from.unawareOf(tie))
 		case tie.Kind == KindSplit && tie.Struck && undo != nil && len(tie.moved()) > 0:
@@ -119,7 +120,7 @@ func (d doubt) unsorted() history {
 	})
 	k := d.holder.passage().knowledge
 	return slices.DeleteFunc(d.records, func(r *Record) bool {
-		return r.refiled != "" || slices.ContainsFunc(splits, func(split *Record) bool { return r.before(split) && k.saw(split, r) })
+		return r.refiled != "" && r.movable() || slices.ContainsFunc(splits, func(split *Record) bool { return r.before(split) && k.saw(split, r) })
 	})
 }
 

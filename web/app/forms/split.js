@@ -131,16 +131,23 @@ export async function sortForm(chart, { other, records }) {
 export function onePersonForm(chart, rivals) {
   /** @param {number | string} index */
   const rival = (index) => /** @type {Rival} */ (rivals[Number(index)]);
-  const traits = /** @type {const} */ (["name", "sex", "age", "born"]);
+  const details = /** @type {const} */ (["name", "alias", "sex", "age", "born", "complaint"]);
   /** @param {Body} filled */
   const prepare = ({ rival: index, ...body }) => {
     const right = rival(String(index));
-    const given = Object.fromEntries(traits.filter((trait) => right[trait]).map((trait) => [trait, right[trait]]));
-    const disputed = traits.filter((trait) => !right[trait] && rivals.filter((one) => one[trait]).length > 1);
-    return { body: { ...body, ...given, ...(disputed.length > 0 && { clear: disputed }) } };
+    const given = Object.fromEntries(details.filter((field) => right[field]).map((field) => [field, right[field]]));
+    /** @type {string[]} */
+    const clear = details.filter((field) => !right[field] && rivals.filter((one) => one[field]).length > 1);
+    if (!right.blood_group && rivals.some((one) => one.blood_group)) clear.push("blood_group");
+    const place = !chart.discharged && right.place.ward && right.place; // a ward would admit them again
+    return { body: { ...body, ...given, ...place, ...(clear.length > 0 && { clear }) } };
   };
   const fields = [
-    h("p", {}, "Only if you have seen that one person wears this wristband. Their blood group is then shown again."),
+    h(
+      "p",
+      {},
+      "Only if you have seen that one person wears this wristband. A blood group that is in dispute stays so.",
+    ),
     choice("rival", "Which is right", Object.keys(rivals), { required: true, say: (index) => rivalText(rival(index)) }),
   ];
   return chartForm(chart, { title: "One person", kind: "register", fields, prepare });
