@@ -28,10 +28,49 @@ func (w *passage) holdBackDischarges() (moved bool) {
 			for _, r := range passed {
 				discharge.notBefore = max(discharge.notBefore, r.careTime()+1)
 			}
+			w.holdBackSequel(discharge, head(w.ordered[i+1:], reach(len(w.ordered))))
 			moved = true
 		}
 	}
+	return w.holdBackReturn() || moved
+}
+
+// holdBackSequel keeps behind a discharge that was held back the records that are dated after it, and were written knowing it.
+func (w *passage) holdBackSequel(discharge *Record, later history) {
+	next := discharge.Written() + 1
+	for _, r := range later {
+		if r.doneEarlier() && w.wroteAfter(r, discharge) {
+			r.notBefore = max(r.notBefore, next)
+			next++
+		}
+	}
+}
+
+// holdBackReturn puts a stay's second admission after the discharge that it was written knowing, if that gives no time of
+// its own. Such a discharge had been forgotten until the patient came back. It reports whether it moved any.
+func (w *passage) holdBackReturn() (moved bool) {
+	var admissions history // of the stay in hand
+	for _, r := range w.ordered {
+		switch {
+		case r.Kind == KindRegister && r.arrives(len(admissions) == 0):
+			admissions = append(admissions, r)
+		case r.Kind == KindDischarge:
+			back := admissions.last()
+			if len(admissions) > 1 && !r.doneEarlier() && !r.Died() && back.admits() && back.doneEarlier() && !back.byOutsider() &&
+				back.band() == r.band() && w.wroteAfter(back, r) && w.wroteAfter(r, admissions[0]) {
+				back.notBefore = max(back.notBefore, r.Written()+1)
+				moved = true
+			}
+			admissions = nil
+		}
+	}
 	return moved
+}
+
+// sinceHeldReturn reports whether care is dated after a return that was held back, by a time that can be compared with it.
+// Care that gives no time may be the last stay's, typed from the same paper as its discharge.
+func (back *comeback) sinceHeldReturn(r *Record) bool {
+	return back.arrival.notBefore != 0 && r.careTime() >= back.arrival.At() && (r.doneEarlier() || !back.discharge.doneEarlier())
 }
 
 // writtenBefore gives the arrivals that are dated after a discharge and were written before it. It stops at another

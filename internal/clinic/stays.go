@@ -84,7 +84,8 @@ func (w *passage) follow(records history) {
 	first := 0          // of its changes
 	for _, r := range w.ordered {
 		inCare, known := bands.inCare[r.band()]
-		arrives := r.arrives(!known)
+		// A wristband is not new to someone who had it on one chart with the last that was discharged.
+		arrives := r.arrives(!known && (len(endings) == 0 || !w.mergedFor(r, endings.last())))
 		stillHere := slices.ContainsFunc(tail(bands.open, leastReach), func(arrival *Record) bool { return w.isAbout(r, arrival.band()) })
 		bands.follow(w.knowledge, r, arrives)
 		last := w.changes.last()
@@ -112,6 +113,10 @@ func (w *passage) follow(records history) {
 		}
 		w.changes = append(w.changes, r)
 	}
+}
+
+func (w *passage) mergedFor(r, other *Record) bool {
+	return len(w.merges) > 0 && r.band() != other.band() && w.openedWith(r, other.band())
 }
 
 // wristbands tells which of a patient's have not been discharged.
@@ -204,6 +209,22 @@ func (in *inbox) endedByMove(w *passage, drugs *drugChart) {
 	}
 }
 
+// betweenStays raises the orders that were written during the present stay, and are dated after the last but too long before it.
+func (in *inbox) betweenStays(w *passage, drugs *drugChart) {
+	const mostNamed = 3
+	var lapsed history
+	for i, r := range drugs.records {
+		back := w.lastReturn(r.band())
+		if back != nil && drugs.orders[i].Lapsed && r.At() > back.discharge.At() && r.Written() > back.arrival.Written() {
+			lapsed = append(lapsed, r)
+		}
+	}
+	if len(lapsed) > 0 {
+		in.raise(AlertStay, "An order is dated over "+minutes(beforeArrival)+" before this stay began, so it is not due. If it is wanted, order it again",
+			tail(lapsed, mostNamed), (*Record).Describe)
+	}
+}
+
 // ofThisStay leaves out the records of stays that another has followed.
 func (p person) ofThisStay(h history) history {
 	w := p.passage()
@@ -219,7 +240,7 @@ func (w *passage) endOf(r *Record) *Record {
 		return w.named.endOf(r)
 	}
 	back := w.lastReturn(r.band())
-	if back == nil || r == back.arrival || !r.doneEarlier() && w.wroteAfter(r, back.arrival) {
+	if back == nil || r == back.arrival || !r.doneEarlier() && w.wroteAfter(r, back.arrival) || back.sinceHeldReturn(r) {
 		return nil
 	}
 	arrived := back.arrival.careTime()

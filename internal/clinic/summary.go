@@ -151,11 +151,12 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	}
 	if sum.Discharged == "" {
 		in.endedByMove(p.passage(), drugs)
+		in.betweenStays(p.passage(), drugs)
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))
 	in.lateArrivals(k, p.history)
-	in.secondOrders(k, drugs.open())
+	in.secondOrders(p, drugs.open())
 	err := errors.Join(in.againstAllergies(p, drugs), in.mismatches(k, p), in.sharedUnits(p))
 	in.tooLarge()
 	sum.Alerts, sum.MoreAlerts = in.worded()

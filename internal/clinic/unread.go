@@ -64,8 +64,23 @@ func (r *Record) unread() string {
 			check(form{field, isText})
 		}
 	}
-	check(atForm)
-	return labelled("Not understood:", strings.Join(parts, ", "))
+	return labelled("Not understood:", joined(", ", append(parts, r.unreadTime())...))
+}
+
+// unreadTime gives the field for the time of care, and its value, if that was not understood.
+func (r *Record) unreadTime() string {
+	if written := r.misfit(atForm); written != "" {
+		return atForm.field + " " + written
+	}
+	if _, stated := r.statedTime(); stated || !bytes.Contains(r.Body, []byte(`"resourceType"`)) {
+		return ""
+	}
+	for _, path := range fhirTimes {
+		if v := r.get(path); !isMoment(v) && asWritten(v) != "" {
+			return path + " " + asWritten(v)
+		}
+	}
+	return ""
 }
 
 // misfit gives a field as it was written, if it is not in its form.

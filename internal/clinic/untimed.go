@@ -9,7 +9,7 @@ import (
 // the chart says of the last dose and the next one is wrong.
 func (in *inbox) untimedDoses(doses history) {
 	const mostNamed = 3
-	untimed := slices.DeleteFunc(doses, func(r *Record) bool { return r.misfit(atForm) == "" })
+	untimed := slices.DeleteFunc(doses, func(r *Record) bool { return r.unreadTime() == "" })
 	if len(untimed) == 0 {
 		return
 	}

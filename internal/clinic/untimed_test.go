@@ -15,3 +15,11 @@ func TestADosesTimeIsReadOrRaised(t *testing.T) {
 		equal(t, at+", corrected", openKinds(patient(t, s, "P").Alerts), nil)
 	}
 }
+
+func TestAFHIRDoseWhoseTimeHasNoZoneIsUntimed(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","effectiveDateTime":"2026-02-28T15:00:00"}`)
+	p := patient(t, s, "P")
+	equal(t, "alerts", alertKinds(p), []string{"untimed"})
+	mentions(t, "its line", []string{p.Timeline[0].Describe()}, "Not understood: effectiveDateTime 2026-02-28T15:00:00")
+}

@@ -12,13 +12,14 @@ import (
 func (k knowledge) unaware(a, b *Record) bool { return !k.wroteAfter(a, b) && !k.wroteAfter(b, a) }
 
 // secondOrders raises each open order of a drug that had one already.
-func (in *inbox) secondOrders(k knowledge, open history) {
+func (in *inbox) secondOrders(p person, open history) {
+	k := p.sight()
 	keys := drugKeys{}
 	earlier := map[string]history{}
 	for _, r := range open {
 		key := keys.of(r.Drug())
 		others := tail(earlier[key], leastReach)
-		if i := slices.IndexFunc(others, func(other *Record) bool { return k.unaware(other, r) }); i >= 0 && key != "" {
+		if i := slices.IndexFunc(others, func(other *Record) bool { return k.unwarned(other, r) }); i >= 0 && key != "" {
 			in.raise(AlertDuplicate, "One drug has two open orders. Stop one, unless both are meant", history{others[i], r}, (*Record).Describe)
 		}
 		earlier[key] = append(earlier[key], r)
@@ -28,7 +29,7 @@ func (in *inbox) secondOrders(k knowledge, open history) {
 // againstAllergies raises each open order that matches an allergy, and the last dose of any other drug that does.
 func (in *inbox) againstAllergies(p person, drugs *drugChart) error {
 	const mostComparisons = 20_000
-	check := allergyCheck{knowledge: p.passage().knowledge, in: in, left: mostComparisons, raised: map[string]bool{}}
+	check := allergyCheck{sight: p.sight(), in: in, left: mostComparisons, raised: map[string]bool{}}
 	for _, r := range p.of(KindAllergy, KindRegister) {
 		for _, a := range r.Allergies() {
 			check.allergies = append(check.allergies, statedAllergy{a.Substance, r})
@@ -54,7 +55,7 @@ type statedAllergy struct {
 }
 
 type allergyCheck struct {
-	knowledge
+	sight
 	in        *inbox
 	allergies []statedAllergy
 	classes   DrugClasses // read only if needed, which it seldom is
@@ -72,7 +73,7 @@ func (c *allergyCheck) weigh(r *Record, drug, headline string) {
 			return
 		}
 		// Outside systems are shown no warning, and pass for one author.
-		unwarned := a.record.byOutsider() && r.byOutsider() || c.unaware(a.record, r)
+		unwarned := a.record.byOutsider() && r.byOutsider() || c.unwarned(a.record, r)
 		if unwarned && c.clashes(drug, a.substance) {
 			c.raised[drugKey(drug)] = true
 			c.in.raise(AlertAllergy, headline, history{a.record, r}, (*Record).Describe)

@@ -1,6 +1,7 @@
 // Who is giving care. Phones are shared, so switching takes two taps and leaves an open form as it is.
 import { fill, h } from "../common/dom.js";
 import { change, settings } from "./settings.js";
+import { steady } from "./steady.js";
 
 const remembered = 8;
 
@@ -20,6 +21,7 @@ export function chooseCarer() {
     change({ carer, carers: [...new Set([carer, ...carers])].slice(0, remembered) });
     fill(carerButton, carer);
     dialog.close();
+    steady();
   };
   const dialog = h(
     "dialog",

@@ -1,6 +1,7 @@
 // The cover is what shows in place of the app: the first-run steps, the PIN pad, and notices.
 import { fill, h } from "../common/dom.js";
 import { part } from "./parts.js";
+import { steady } from "./steady.js";
 /** @import { Child } from "../common/dom.js" */
 
 /**
@@ -20,6 +21,7 @@ export function uncover() {
   fill(part("cover"));
   part("cover").hidden = true;
   part("app").hidden = false;
+  steady();
 }
 
 /** Whether the app is hidden. */

@@ -4,9 +4,9 @@ import { carer } from "./carer.js";
 import { call } from "./engine.js";
 import { part } from "./parts.js";
 import { showReceipt } from "./standing.js";
+import { steady } from "./steady.js";
 /** @import { Write } from "./types.js" */
 
-const doubleTapMs = 400;
 const stuckMs = 5_000;
 
 const stuck = h(
@@ -17,9 +17,6 @@ const stuck = h(
 );
 
 let underWay = 0;
-let steadiedAt = -Infinity;
-/** @type {ReturnType<typeof setTimeout> | undefined} */
-let settling;
 
 /** Whether a write is waiting for the disk, and would be lost by a restart. */
 export const recording = () => underWay > 0;
@@ -45,18 +42,3 @@ export async function record(write, first) {
   showReceipt();
   steady();
 }
-
-/** Ignores touches for a moment, since the second half of a double tap would land on whatever is drawn next. */
-export function steady() {
-  steadiedAt = performance.now();
-  part("app").classList.add("settling");
-  clearTimeout(settling);
-  settling = setTimeout(() => part("app").classList.remove("settling"), doubleTapMs);
-}
-
-/**
- * Whether a press was made after that moment. One from a keyboard is not stopped by it, and a busy phone may hand one
- * over long after it was made.
- * @param {Event} press
- */
-export const deliberate = (press) => press.timeStamp >= steadiedAt + doubleTapMs;

@@ -118,6 +118,21 @@ test("hurried presses", async (t) => {
     assert.deepEqual(await given(), []);
   });
 
+  await t.test("the second half of a double tap on a carer's name does not land on the open form", async () => {
+    await fillDose("aspirin");
+    await phone.button("Record").click({ trial: true });
+    await page.locator("button.carer").click();
+    await page.evaluate(`{
+      const record = document.querySelector("#screen form button.primary");
+      document.querySelector("dialog .grid button").click();
+      record.scrollIntoView({ block: "center" });
+      const { x, y, width, height } = record.getBoundingClientRect();
+      self.reached = record.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+    }`);
+    assert.equal(await page.evaluate("reached"), false);
+    await throwAway();
+  });
+
   await t.test("one that waits for room cannot be thrown away, and says that it will be recorded", async () => {
     await storage.fill();
     await fillDose("morphine");

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/model/event"
@@ -48,7 +49,11 @@ func (a *App) basis(w event.Write) event.Basis {
 	}
 	basis, _ := site.Basis(w) // reading the chart cache cannot fail
 	shown := a.files().Shown(w.Entities[0]).Minus(untold)
-	for _, entity := range slices.Concat(w.Entities[1:], basis.Charts) {
+	others := slices.Concat(w.Entities[1:], basis.Charts)
+	if clinic.KindOf(w.Kind) == clinic.KindSplit { // only the chart that it divides is weighed against it, and a new wristband has shown nothing
+		others = basis.Charts
+	}
+	for _, entity := range others {
 		if entity != w.Entities[0] {
 			shown = shown.Intersect(a.files().Shown(entity))
 		}

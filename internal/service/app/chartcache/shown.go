@@ -39,8 +39,8 @@ func (c *Cache) afterTheLast(entity event.Entity, newest map[event.Position]even
 		return nil
 	}
 	empty := c.list.Header.Held
-	if _, listed := c.list.Find(entity); !listed {
-		empty = nil // it may have a past that this phone has never met
+	if c.MayHavePast(entity) {
+		empty = nil
 	}
 	empty = empty.Union(after(c.read.Held.Whole, c.listedThrough()))
 	counted := card.Tally.Held.Union(card.Tally.Holes)

@@ -1,0 +1,87 @@
+package clinic_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func TestAReturnFromPaperAdmitsThoughTheLastStayWasTypedWithNoTime(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, 3*time.Hour))
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
+	equal(t, "back", careNow(patient(t, s, "P")), noCareYet)
+	s.Write(1, "P", "drug_order", `{"drug":"aspirin","every_h":8,"at":%d}`, ago(s, 50*time.Minute))
+	p := patient(t, s, "P")
+	equal(t, "in care", []any{p.InCare(), len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{true, 1, 0, 2})
+	s.Write(1, "P", "discharge", `{"outcome":"left","at":%d}`, ago(s, 30*time.Minute))
+	equal(t, "gone again", []any{patient(t, s, "P").Discharged, len(staysOf(t, s, "P"))}, []any{"left", 2})
+}
+
+func TestAReturnAdmitsThoughItIsDatedBeforeAForgottenDischargeWasTyped(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "triage", `{"category":"yellow"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 30*time.Minute))
+	p := patient(t, s, "P")
+	equal(t, "back", []any{p.InCare(), p.Triage.Category, len(p.Due), len(staysOf(t, s, "P"))}, []any{true, "yellow", 0, 2})
+
+	s = clinictest.New()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 30*time.Minute))
+	equal(t, "a stay's only registration", patient(t, s, "P").Discharged, "home")
+}
+
+func TestAnOrderThatLapsesAsItIsWrittenIsRaised(t *testing.T) {
+	for before, want := range map[time.Duration][]string{5 * time.Hour: nil, 7 * time.Hour: {clinic.AlertStay}, 50 * time.Hour: nil} {
+		s := admitted()
+		s.Now = s.Now.Add(day)
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(2 * day)
+		s.Write(1, "P", "register", `{"admit":true}`)
+		s.Write(1, "P", "drug_order", `{"drug":"aspirin","every_h":8,"at":%d}`, ago(s, before))
+		equal(t, before.String(), alertKinds(patient(t, s, "P")), want)
+	}
+}
+
+func TestDetailsOnAMergedWristbandThatWasNeverRegisteredAdmitNobody(t *testing.T) {
+	s := admitted()
+	s.Write(1, "Q", "triage", `{"category":"red"}`)
+	s.Write(1, "P Q", "merge", `{"into":"Q"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "Q", "register", `{"age":40}`)
+	equal(t, "outcome", patient(t, s, "Q").Discharged, "home")
+}
+
+func TestWhatIsRestoredIsWeighedAgainstWhatWasWrittenMeanwhile(t *testing.T) {
+	const amoxicillin, ceftriaxone = `{"drug":"amoxicillin","every_h":8}`, `{"drug":"ceftriaxone","every_h":24}`
+	for name, c := range map[string]struct{ kind, body, order, alert string }{
+		"an allergy":  {"correction", `{"target":"ALLERGY"}`, amoxicillin, clinic.AlertAllergy},
+		"an order":    {"correction", `{"target":"ORDER"}`, ceftriaxone, clinic.AlertDuplicate},
+		"a stop":      {"drug_order", `{"stop":"ORDER"}`, ceftriaxone, clinic.AlertDuplicate},
+		"a discharge": {"discharge", `{"outcome":"home"}`, ceftriaxone, clinic.AlertDuplicate},
+	} {
+		for _, meanwhile := range []bool{true, false} {
+			s := clinictest.New()
+			s.Write(1, "P", "register", `{"admit":true}`)
+			order := s.Write(1, "P", "drug_order", ceftriaxone)
+			allergy := s.Write(1, "P", "allergy", `{"substance":"amoxicillin"}`)
+			ended := s.Write(1, "P", c.kind, "%s", strings.NewReplacer("ORDER", order.String(), "ALLERGY", allergy.String()).Replace(c.body))
+			s.Write(1, "P", "move", `{"ward":"1"}`)
+			var want []string
+			if meanwhile {
+				s.Write(1, "P", "drug_order", "%s", c.order)
+				want = []string{c.alert}
+			}
+			s.Write(1, "P", "correction", `{"target":%q}`, ended)
+			if !meanwhile {
+				s.Write(1, "P", "drug_order", "%s", c.order)
+			}
+			equal(t, name, alertKinds(patient(t, s, "P")), want)
+		}
+	}
+}
