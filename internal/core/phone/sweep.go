@@ -23,6 +23,9 @@ type sweep struct {
 	pace    readPace
 	took    time.Duration // at most, for the last step
 	resting time.Duration // until when
+	// unjudged is the shares whose signers the roster has lost. They are swept again when it grows.
+	unjudged []share.Item
+	records  int // in the roster, as of the last step
 }
 
 func newSweep(shares *share.Store) sweep {
@@ -40,18 +43,36 @@ func (p *Phone) sweepShares(now clock.Now) {
 		s.pace.judge(now)
 		return
 	}
+	if len(s.unjudged) > 0 && p.roster.Vector().Len() != s.records {
+		s.left = append(s.left, s.unjudged...)
+		s.unjudged = nil
+	}
 	if len(s.left) == 0 || now.Mono < s.resting {
 		return
 	}
 	step := s.left[:min(len(s.left), s.pace.most, longestSweepStep)]
 	s.left = s.left[len(step):]
 	s.pace.note(now, len(step))
+	s.records = p.roster.Vector().Len()
 	for _, listed := range step {
 		if it, held := p.shares.Find(listed.Block); held {
-			p.checkShare(it)
+			p.sweepShare(it)
 		}
 	}
 	if len(s.left) == 0 && len(p.disproved) > 0 {
 		p.Sync(now) // for sound ones in their place
+	}
+}
+
+func (p *Phone) sweepShare(it share.Item) {
+	s, err := p.readShare(it)
+	switch {
+	case err != nil || p.disproved[it.Block]:
+	case !p.isSound(s):
+		p.checkShare(it)
+	default:
+		if _, known := p.roster.ServerOf(s.Proof.By); !known {
+			p.sweep.unjudged = append(p.sweep.unjudged, it)
+		}
 	}
 }
