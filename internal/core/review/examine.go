@@ -61,13 +61,16 @@ func (s *Salvager) GatherOwn() func() Gathered {
 // Gather returns a job that gives the runs which a client's answer has brought, or has completed the symbols of.
 func (s *Salvager) Gather(h *clients.Client, ask *Ask, answer wire.Message) func() Gathered {
 	runs := func() []run.Run { return nil }
+	given := 0
 	switch m := answer.(type) {
 	case *wire.Runs:
+		given = len(m.Runs)
 		runs = func() []run.Run { return m.Runs }
 	case *wire.Symbols:
 		if ask.layer == nil {
 			break
 		}
+		given = len(m.Shares)
 		page := ask.spans[0].Page()
 		for _, sh := range m.Shares {
 			if sh.Valid() && page.Covers(sh.Block.Span) {
@@ -75,6 +78,10 @@ func (s *Salvager) Gather(h *clients.Client, ask *Ask, answer wire.Message) func
 			}
 		}
 		runs = s.coded.decoder(page)
+	}
+	if given == 0 {
+		x := s.held.Of(h)
+		x.unanswered = append(x.unanswered, ask)
 	}
 	s.examining = true
 	return func() Gathered { return Gathered{origin: origin{client: h, ask: ask}, runs: runs()} }

@@ -16,6 +16,7 @@ import (
 
 const (
 	releaseEvery  = time.Second
+	askAgainEvery = 30 * time.Second
 	maxMarksAsked = 1024
 )
 
@@ -33,6 +34,7 @@ type Salvager struct {
 	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
 	coded      excludedShares
 	releasedAt time.Duration
+	retriedAt  time.Duration
 }
 
 // exclusions is what one client has of excluded runs.
@@ -47,6 +49,8 @@ type asked struct {
 	withheld map[runstore.Mark]bool // it did not give these
 	spans    event.Spans            // of a revoked phone, which is not told of revocations and so keeps nothing apart
 	coded    [share.LayerCount]event.Spans
+	// A phone that cannot read something leaves it out of its answer, and may be able to later.
+	unanswered, due []*Ask
 }
 
 // An Ask is what one transfer is to bring: marked runs, or the runs or the symbols of some spans of one page.
@@ -131,7 +135,27 @@ func (s *Salvager) Next() (*clients.Session, *Ask) {
 			return h.Session, ask
 		}
 	}
+	for _, h := range s.clients.All { // these do not make the server busy
+		for x := s.held.Of(h); h.Ready && x.session == h.Session && len(x.due) > 0; {
+			ask := x.due[0]
+			x.due = x.due[1:]
+			if s.stillHas(h, ask) {
+				return h.Session, ask
+			}
+		}
+	}
 	return nil, nil
+}
+
+// stillHas reports whether a client still says that it has something that it was asked for in vain.
+func (s *Salvager) stillHas(h *clients.Client, ask *Ask) bool {
+	if ask.layer != nil {
+		return slices.ContainsFunc(ask.spans, h.Shares.Layer(*ask.layer).Overlaps)
+	}
+	unexamined := func(mark runstore.Mark) bool {
+		return s.examined[mark] == nil && slices.Contains(s.held.Of(h).Marks, mark)
+	}
+	return slices.ContainsFunc(ask.marks, unexamined) || slices.ContainsFunc(ask.spans, h.Holdings.Whole.Overlaps)
 }
 
 // wantedOf is what a client should be asked for next, or nil.
@@ -198,6 +222,14 @@ func (s *Salvager) Due(now time.Duration) bool {
 		return false
 	}
 	s.releasedAt = now
+	if now-s.retriedAt >= askAgainEvery {
+		s.retriedAt = now
+		for _, h := range s.clients.All {
+			x := s.held.Of(h)
+			x.due = append(x.due, x.unanswered...)
+			x.unanswered = nil
+		}
+	}
 	return true
 }
 

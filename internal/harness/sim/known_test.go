@@ -22,3 +22,15 @@ func TestAWholeSiteOnAnUnevenPathMeetsItsDeadlines(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "K29", err == nil, "%v", err)
 }
+
+func TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose(t *testing.T) {
+	t.Parallel()
+	story, err := os.ReadFile("testdata/known/closing-with-too-few-void-shares.txt")
+	if err == nil {
+		_, err = sim.Play(string(story), nil)
+	}
+	if err != nil && !errors.Is(err, check.ErrWaited) {
+		t.Fatal(err)
+	}
+	knownbug.Sometimes(t, "N132", err == nil, "%v", err)
+}
