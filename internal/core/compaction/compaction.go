@@ -23,6 +23,7 @@ import (
 
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -112,6 +113,7 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 		stretches := h.Loose(page)
 		sliced := joinable(h, page)
 		if len(stretches)+len(sliced) == 0 {
+			c.dropOversize(page)
 			return true
 		}
 		// An earlier term's page leaves a core for the backlog, whose copies have to be compressed too.
@@ -128,6 +130,20 @@ func (c *Compactor) Start(now time.Duration, load Load, signer run.Signer) (jobs
 		return true
 	})
 	return jobs
+}
+
+// dropOversize removes a run that is too large to be sent, once others have all that it has.
+func (c *Compactor) dropOversize(page event.Span) {
+	items := slices.Clone(c.history.Runs.InPage(page))
+	if !slices.ContainsFunc(items, runstore.Item.IsOversize) {
+		return
+	}
+	others := runstore.Sum(slices.DeleteFunc(slices.Clone(items), runstore.Item.IsOversize))
+	for _, it := range items {
+		if it.IsOversize() && others.Index.Covers(it.Span) && len(it.Carries().Minus(others.Whole)) == 0 {
+			c.history.Runs.Remove(it)
+		}
+	}
 }
 
 // Finish notes that a job has ended, well or badly.

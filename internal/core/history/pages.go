@@ -14,7 +14,8 @@ import (
 const FewSpans = 16
 
 // IsPage reports whether a stored run is a compacted page with all its bodies, and not a small run or a part of one.
-func IsPage(it runstore.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }
+// One that is too large to be sent is not, and so is sealed again in parts.
+func IsPage(it runstore.Item) bool { return it.Parts.Has(run.Whole|run.Paged) && !it.IsOversize() }
 
 // Loose is the stretches of a page that are held, and not as a page. Where the page is full of holes it leaves out
 // those that came only in slices or as essential bodies, which would make thousands of runs out of one.

@@ -23,13 +23,7 @@ const mostRepeated = 2 << 10
 var errShared = errors.New("an entry is too heavy to repeat")
 
 // weightOf is the bytes of an event that its author chooses: its body and its names.
-func weightOf(e *event.Event) int {
-	weight := len(e.Body) + len(e.Kind)
-	for _, entity := range e.Entities {
-		weight += len(entity.Type) + len(entity.Key)
-	}
-	return weight
-}
+func weightOf(e *event.Event) int { return len(e.Body) + e.NameBytes() }
 
 func isShared(e *event.Entry) bool {
 	return len(e.Entities) > 1 && (len(e.Entities)-1)*weightOf(&e.Event) > mostRepeated

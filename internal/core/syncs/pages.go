@@ -100,7 +100,7 @@ func (s *Syncer) takePartialPages(mirror *clients.Client) (items []runstore.Item
 			continue
 		}
 		for _, it := range s.History.Runs.InPage(page) {
-			if !history.IsPage(it) && !it.IsLarge() && !m.given[it.Key] && !mirror.Holdings.Whole.Covers(it.Span) {
+			if !history.IsPage(it) && !it.IsLarge() && !it.IsOversize() && !m.given[it.Key] && !mirror.Holdings.Whole.Covers(it.Span) {
 				m.given[it.Key] = true
 				items = append(items, it)
 			}

@@ -16,6 +16,9 @@ const MaxBodies = 16 << 20
 // most of its room is taken by pages.
 const looseBodies = 1 << 20
 
+// mostNames is where the names in a run end it. No page has so many but one that an earlier release filled.
+const mostNames = 24 << 20
+
 // A Signer seals runs for one term of one server.
 type Signer struct {
 	Term   event.Term
@@ -93,7 +96,8 @@ func (s Signer) nextRun(entries []event.Entry, parts Parts) (n, large int) {
 	if parts == Whole {
 		most = looseBodies
 	}
-	for size := 0; n < len(entries) && size < most; n++ {
+	for size, names := 0, 0; n < len(entries) && size < most && names <= mostNames; n++ {
+		names += entries[n].NameBytes()
 		switch {
 		case !s.HoldsApart || !parts.Has(Whole) || !IsLarge(entries[n]):
 			size += len(entries[n].Body)

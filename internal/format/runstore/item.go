@@ -65,9 +65,17 @@ func itemOf(key string, size int) (Item, bool) {
 	return Item{Key: key, Span: f.Span, Parts: f.Parts, Time: f.Time, Seal: f.Seal, Signer: f.Signer, Size: len(key) + size + store.Overhead}, true
 }
 
+// mostBytes is somewhat less than one transfer can carry.
+const mostBytes = 44 << 20
+
+// IsOversize reports whether the item is too large to be sent. Earlier releases could make such a page, of long names.
+func (it Item) IsOversize() bool { return it.Size > mostBytes }
+
 // replaces reports whether this item has all that other has, so that other need not be kept.
 func (it Item) replaces(other Item) bool {
 	switch {
+	case it.IsOversize():
+		return it.Key == other.Key
 	case !it.Span.Covers(other.Span):
 		return false
 	case other.IsLarge():

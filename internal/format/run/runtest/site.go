@@ -47,8 +47,11 @@ func NewSite(t testing.TB, seed byte, names ...string) *Site {
 }
 
 // OpenTerm starts the next term, with pages of 256 entries.
-func (s *Site) OpenTerm() {
-	s.term = event.NewTerm(s.term.Number()+1, 0).WithPageSize(256)
+func (s *Site) OpenTerm() { s.OpenTermOf(256) }
+
+// OpenTermOf starts the next term, with pages of so many entries.
+func (s *Site) OpenTermOf(pageSize int) {
+	s.term = event.NewTerm(s.term.Number()+1, 0).WithPageSize(pageSize)
 	s.Entries = nil
 	s.Change(roster.Change{Open: &roster.Opening{Cert: s.Identity.Server.Cert}})
 }
