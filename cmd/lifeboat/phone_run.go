@@ -87,7 +87,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	if !folder.IsPhone(o.dir) && !folder.IsServer(o.dir) {
 		return notEnrolled
 	}
-	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget, Revertible: phone.Revertible})
+	st, err := folder.OpenPhone(o.dir, diskstore.Options{Budget: cfg.Budget, Revertible: phone.Revertible, Vital: phone.Vital})
 	if err != nil {
 		return err
 	}

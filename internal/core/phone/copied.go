@@ -11,5 +11,5 @@ func (p *Phone) disownLastBoot() {
 		return // that one marks its line, and it would take another device's place without it
 	}
 	boots[last] ^= boots[last+1]
-	p.saveState()
+	p.saveBoots()
 }

@@ -143,6 +143,7 @@ func (p *Phone) startBoot(boot uint64) {
 	if p.roster.Torn() { // the lost part may have a revocation, whose runs were being kept for review
 		p.state.Duty = p.state.Duty.Union(p.runStore.Holdings().Whole)
 	}
+	p.recallBoots()
 	line := p.self().Line
 	var heard uint64
 	_ = pack.Load(p.store, heardKey, &heard) // there is none before the first welcome
@@ -153,7 +154,7 @@ func (p *Phone) startBoot(boot uint64) {
 		})
 		p.state.Boots = slices.Delete(p.state.Boots, oldest, oldest+1)
 	}
-	p.saveState()
+	p.saveBoots()
 }
 
 // noteWelcomed records, once in a boot, that a server has heard it.

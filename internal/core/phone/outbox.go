@@ -81,9 +81,10 @@ type outbox struct {
 	forms    []safeForm // of the newest safe writes, oldest first
 	last     trace      // the newest write of this disk
 	link     event.ID   // the newest write before this boot, which this boot's events name as their After
-	released uint64     // the number of the newest that has left the outbox
-	next     event.ID   // of the next write
-	bytes    int64      // on disk
+	latest   latestBoots
+	released uint64   // the number of the newest that has left the outbox
+	next     event.ID // of the next write
+	bytes    int64    // on disk
 	// waiting is the bytes of large bodies that wait for room on other phones, which may take weeks. They are not
 	// set against the phone's room, or they would squeeze out its shares of everything else.
 	waiting      int64
@@ -168,13 +169,17 @@ func (o *outbox) add(e event.Event, form string) Notice {
 		}
 	}
 	e.ID = o.next
-	if e.ID.Counter == 1 || o.mayBeOvertaken() {
+	if e.ID.Counter == 1 || o.mayBeOvertaken() || len(o.unread) > 0 {
 		e.After = o.link
 	}
 	o.next.Counter++
 	w := &pending{Pending: Pending{Event: e, State: event.Local}, number: o.last.Number + 1, form: form}
 	o.track(w)
 	o.save(w)
+	if o.latest.Wrote != e.ID.Boot {
+		o.latest.Wrote = e.ID.Boot
+		o.saveLatest()
+	}
 	return w.notice()
 }
 

@@ -1,6 +1,14 @@
 package phone
 
-import "lifeboat/internal/storage/store"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
+)
 
 // allowForUnread is for a store that has parts which it cannot read, and so cannot list. They may have writes, which a
 // later start will find. Until then the site is told, and no new write may take the key of one.
@@ -10,3 +18,44 @@ func (o *outbox) allowForUnread() {
 		o.last.Number += 1<<32 + o.next.Boot>>16 // by another distance at each such start
 	}
 }
+
+// bootsKey has what a start with such a part would otherwise not know. See Vital.
+const bootsKey = "pb"
+
+// latestBoots is the phone's list of boots, and the last of all its boots to have made a write.
+type latestBoots struct {
+	_     struct{} `cbor:",toarray"`
+	Boots []uint64
+	Wrote uint64
+}
+
+// Vital reports whether a record is one that a store should give even when the part that has it cannot be read.
+func Vital(key string) bool { return key == bootsKey }
+
+// recallBoots makes up for what cannot be read. Without it the phone would pass for a restored copy of itself, and its
+// new writes would not follow those that are out of sight. They are linked to the very end of the last boot that wrote.
+func (p *Phone) recallBoots() {
+	o := p.outbox
+	var latest latestBoots
+	_ = pack.Load(p.store, bootsKey, &latest) // an earlier release made none
+	if len(o.unread) == 0 {
+		o.latest.Wrote = o.last.ID.Boot
+		return
+	}
+	if known := p.state.Boots; len(known) == 0 || slices.Contains(latest.Boots, known[len(known)-1]) {
+		p.state.Boots = latest.Boots
+	}
+	o.latest.Wrote = cmp.Or(latest.Wrote, o.last.ID.Boot)
+	if o.latest.Wrote != 0 {
+		o.link = event.ID{Phone: o.next.Phone, Boot: o.latest.Wrote, Counter: math.MaxUint32}
+	}
+}
+
+// saveBoots follows any change to the list.
+func (p *Phone) saveBoots() {
+	p.saveState()
+	p.outbox.latest.Boots = slices.Clone(p.state.Boots)
+	p.outbox.saveLatest()
+}
+
+func (o *outbox) saveLatest() { o.store.Put(bootsKey, pack.Record(o.latest)) }

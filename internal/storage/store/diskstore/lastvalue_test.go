@@ -120,3 +120,19 @@ func TestABadBitInTheLastWriteCostsOneRecordAfterAPowerCut(t *testing.T) {
 		t.Errorf("it has %v, and reported %q", s.List(), s.Damage())
 	}
 }
+
+func TestAVitalValueOutlivesItsFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := small
+		options.Vital = func(key string) bool { return key == "key 0000" }
+		dir, second := replacedLate(t, options)
+		unreadable(t, second)
+		for i := range 2 {
+			s := open(t, dir, options)
+			if got, err := s.Get("key 0000"); !bytes.Equal(got, value(7)) {
+				t.Fatalf("at start %d it gives %q, %v", i, got, err)
+			}
+			must(t, s.Close())
+		}
+	})
+}

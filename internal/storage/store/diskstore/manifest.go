@@ -19,6 +19,7 @@ const (
 type manifest struct {
 	synced map[label]int64 // the length of each segment
 	newest newest
+	vital  vital
 }
 
 func encodeManifest(x *index) []byte {
@@ -31,7 +32,7 @@ func encodeManifest(x *index) []byte {
 	}
 	order.PutUint32(buf[4:], uint32(len(buf)))
 	order.PutUint32(buf, crc32.Checksum(buf[4:], castagnoli))
-	return x.newest.appendTo(buf)
+	return x.vital.appendTo(x.newest.appendTo(buf))
 }
 
 func manifestSize(segments int) int64 { return int64(manifestHead + segments*manifestEntry) }
@@ -49,5 +50,22 @@ func readManifest(dir string) manifest {
 	for rest := buf[manifestHead:end]; len(rest) >= manifestEntry; rest = rest[manifestEntry:] {
 		synced[label{order.Uint32(rest), salt(rest[4:])}] = int64(order.Uint32(rest[12:]))
 	}
-	return manifest{synced, newestIn(buf, end)}
+	replaced := newestIn(buf, end)
+	return manifest{synced, replaced, vitalIn(buf, end+replaced.size())}
 }
+
+// sectionAt is the items of the section at an offset, which has their count before them and a checksum after. It is nil
+// if there is none that checks.
+func sectionAt(manifest []byte, start, itemSize int64) []byte {
+	if int64(len(manifest)) < start+4 {
+		return nil
+	}
+	end := start + 4 + int64(order.Uint32(manifest[start:]))*itemSize
+	if int64(len(manifest)) < end+4 || order.Uint32(manifest[end:]) != crc32.Checksum(manifest[4:end], castagnoli) {
+		return nil
+	}
+	return manifest[start+4 : end]
+}
+
+// isBefore reports whether a record was written after the manifest.
+func (m manifest) isBefore(at place) bool { return int64(at.off) >= m.synced[at.segment.label] }

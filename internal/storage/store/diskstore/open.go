@@ -16,7 +16,7 @@ import (
 // if need be, and fails with durable.ErrLocked if it has an owner already.
 func Open(dir string, options Options) (*Store, error) {
 	s := &Store{folder: folder{dir: dir, delay: options.SyncDelay, throttle: options.Throttle}}
-	s.index = index{places: map[string]place{}, newest: newest{}, revertible: options.Revertible}
+	s.index = index{places: map[string]place{}, newest: newest{}, revertible: options.Revertible, vital: vital{}, isVital: options.Vital}
 	s.whole = options.Whole
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)

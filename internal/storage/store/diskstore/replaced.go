@@ -23,9 +23,6 @@ func hashOf(key string) uint64 {
 
 // appendTo adds the list to the rest of a manifest. Its checksum continues from that, which an earlier release may rewrite.
 func (n newest) appendTo(manifest []byte) []byte {
-	if len(n) == 0 {
-		return manifest
-	}
 	manifest = order.AppendUint32(manifest, uint32(len(n)))
 	for key, sum := range n {
 		manifest = order.AppendUint32(order.AppendUint64(manifest, key), sum)
@@ -33,24 +30,12 @@ func (n newest) appendTo(manifest []byte) []byte {
 	return order.AppendUint32(manifest, crc32.Checksum(manifest[4:], castagnoli))
 }
 
-func (n newest) size() int64 {
-	if len(n) == 0 {
-		return 0
-	}
-	return int64(8 + len(n)*newestEntry)
-}
+func (n newest) size() int64 { return int64(8 + len(n)*newestEntry) }
 
 // newestIn reads the list that starts at an offset of a manifest, if there is one and it checks.
 func newestIn(manifest []byte, start int64) newest {
-	if int64(len(manifest)) < start+4 {
-		return nil
-	}
-	end := start + 4 + int64(order.Uint32(manifest[start:]))*newestEntry
-	if int64(len(manifest)) < end+4 || order.Uint32(manifest[end:]) != crc32.Checksum(manifest[4:end], castagnoli) {
-		return nil
-	}
 	n := newest{}
-	for rest := manifest[start+4 : end]; len(rest) > 0; rest = rest[newestEntry:] {
+	for rest := sectionAt(manifest, start, newestEntry); len(rest) > 0; rest = rest[newestEntry:] {
 		n[order.Uint64(rest)] = order.Uint32(rest[8:])
 	}
 	return n
@@ -62,7 +47,7 @@ func (s *Store) hideUncovered(m manifest, unread bool) {
 	for key, at := range s.index.places {
 		sum, listed := m.newest[hashOf(key)]
 		_, queued := s.queue.find(key)
-		if !listed || queued || sum == at.sum || int64(at.off) >= m.synced[at.segment.label] { // the last is newer than the manifest
+		if !listed || queued || sum == at.sum || m.isBefore(at) {
 			continue
 		}
 		s.report(at.segment, store.DamagedRecord(key))

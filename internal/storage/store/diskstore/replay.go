@@ -62,6 +62,7 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 	}
 	s.hideDamaged()
 	if holed || unread {
+		s.restoreVital(m)
 		s.hideUncovered(m, unread)
 	}
 	return unproven, nil

@@ -83,6 +83,8 @@ type index struct {
 
 	newest     newest
 	revertible func(key string) bool // as in Options
+	vital      vital
+	isVital    func(key string) bool // likewise
 }
 
 // apply takes note of a record that is durable at offset off of a segment.
@@ -90,6 +92,7 @@ func (x *index) apply(seg *segment, off int64, r record) {
 	if r.isDivider() {
 		return
 	}
+	x.noteVital(r)
 	since := seg.number
 	old, had := x.places[r.key]
 	if had {

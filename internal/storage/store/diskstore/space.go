@@ -23,7 +23,7 @@ func (s *Store) Size() (now, peak int64) {
 }
 
 func (s *Store) size() int64 {
-	return s.index.size + manifestSize(len(s.index.segments)) + s.index.newest.size()
+	return s.index.size + manifestSize(len(s.index.segments)) + s.index.newest.size() + s.index.vital.size()
 }
 
 func (s *Store) segmentSize() int64 {

@@ -27,6 +27,8 @@ type Options struct {
 	Whole bool
 	// Revertible, if it is set, picks the keys whose older value is better than none, should damage destroy the newest.
 	Revertible func(key string) bool
+	// Vital, if it is set, picks a few keys whose values, of up to 255 bytes, are given even if their part of the log is not.
+	Vital func(key string) bool
 	// SyncDelay is added to each fsync, to stand in for a slow card.
 	SyncDelay time.Duration
 	// Throttle, if it is set, is called before each write with its size, and waits as a slow card would.

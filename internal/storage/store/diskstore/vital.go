@@ -1,0 +1,70 @@
+package diskstore
+
+import (
+	"hash/crc32"
+	"math"
+)
+
+// vital is the newest durable value of each key that Options.Vital picks. The manifest has a copy, so that such a value
+// outlives the part of the log that it is in.
+type vital map[string][]byte
+
+// appendTo adds the values to the rest of a manifest, with a checksum that continues from that.
+func (v vital) appendTo(manifest []byte) []byte {
+	if len(v) == 0 {
+		return manifest
+	}
+	manifest = order.AppendUint32(manifest, uint32(v.size()-8))
+	for key, value := range v {
+		manifest = append(append(append(manifest, byte(len(key)), byte(len(value))), key...), value...)
+	}
+	return order.AppendUint32(manifest, crc32.Checksum(manifest[4:], castagnoli))
+}
+
+func (v vital) size() (bytes int64) {
+	if len(v) == 0 {
+		return 0
+	}
+	for key, value := range v {
+		bytes += int64(2 + len(key) + len(value))
+	}
+	return 8 + bytes
+}
+
+// vitalIn reads the values that start at an offset of a manifest, if there are any and they check.
+func vitalIn(manifest []byte, start int64) vital {
+	v := vital{}
+	for rest := sectionAt(manifest, start, 1); len(rest) >= 2; {
+		keyEnd := 2 + int(rest[0])
+		end := keyEnd + int(rest[1])
+		if end > len(rest) {
+			return nil
+		}
+		v[string(rest[2:keyEnd])] = rest[keyEnd:end]
+		rest = rest[end:]
+	}
+	return v
+}
+
+// noteVital takes a record that has become durable.
+func (x *index) noteVital(r record) {
+	if x.isVital == nil || !x.isVital(r.key) {
+		return
+	}
+	delete(x.vital, r.key)
+	if r.kind == kindPut && len(r.value) <= math.MaxUint8 {
+		x.vital[r.key] = append([]byte(nil), r.value...)
+	}
+}
+
+// restoreVital puts back those of the manifest's values that the log has lost, or cannot give just now.
+func (s *Store) restoreVital(m manifest) {
+	for key, value := range m.vital {
+		at, held := s.index.places[key]
+		if held && (at.sum == crc32.Checksum(value, castagnoli) || m.isBefore(at)) {
+			continue
+		}
+		s.Put(key, value)
+		s.index.noteVital(record{kindPut, key, value})
+	}
+}
