@@ -149,7 +149,11 @@ func (x *Index) Order() *Order {
 				x.frozen.Seconds[at] = true
 			}
 		}
-		for _, found := range x.found {
+		for _, phone := range slices.Sorted(maps.Keys(x.found)) {
+			found := x.found[phone]
+			if found.forked {
+				x.frozen.Forked = append(x.frozen.Forked, phone)
+			}
 			maps.Copy(x.frozen.Moves, found.moves)
 			maps.Copy(x.frozen.Unplaced, found.unplaced)
 			maps.Copy(x.frozen.roots, found.roots)

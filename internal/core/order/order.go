@@ -28,6 +28,8 @@ type Order struct {
 	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
 	// Up to the given position, their events are listed before others that they may follow.
 	Unplaced map[event.ID]event.Position
+	// Forked is the phones, in order, with two boots of which neither follows all of the other.
+	Forked   []event.PhoneID
 	Revision uint64 // rises whenever Moves or Unplaced changes
 
 	// roots has, for each of those boots, the first that it is known to follow from. Boots with one root are in order.

@@ -17,10 +17,11 @@ type exceptions struct {
 	moves    map[event.Position]Place
 	unplaced map[event.ID]event.Position
 	roots    map[event.ID]uint64 // for each unplaced boot, the first of its line
+	forked   bool
 }
 
 func (x exceptions) equal(y exceptions) bool {
-	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots)
+	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots) && x.forked == y.forked
 }
 
 // A line is a boot that is linked to no known one, with all the boots that are linked after it. A phone whose links are
@@ -55,6 +56,7 @@ func exceptionsOf(boots []*boot) exceptions {
 		}
 	}
 	found := exceptions{moves: w.moves, unplaced: unplaced(lines), roots: map[event.ID]uint64{}}
+	found.forked = forks(boots, w.children)
 	for _, l := range lines {
 		for _, b := range l.boots {
 			if _, doubtful := found.unplaced[b.id]; doubtful {
@@ -63,6 +65,20 @@ func exceptionsOf(boots []*boot) exceptions {
 		}
 	}
 	return found
+}
+
+// forks reports whether a phone's events go on from one point in two ways, as they do not on one sound disk.
+func forks(boots []*boot, children map[event.ID][]*boot) bool {
+	beginnings := 0
+	for _, b := range boots {
+		if b.beginsDisk() {
+			beginnings++
+		}
+		if next := children[b.id]; len(next) > 1 || len(next) == 1 && next[0].after.Counter < b.highest {
+			return true
+		}
+	}
+	return beginnings > 1
 }
 
 // unplaced finds the lines whose link is missing. Positions cannot say where such a line belongs, since any stamp may be

@@ -4,6 +4,7 @@ package server
 func (s *Server) tendRoster() {
 	s.considerFounding()
 	s.noteMirrors()
+	s.noteForks()
 	s.listReview()
 	s.rebuild.writers.Judge(s.doubt)
 	s.shareActs()

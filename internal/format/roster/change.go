@@ -42,6 +42,8 @@ type Change struct {
 	Vouch []Vouching `cbor:"66,keyasint,omitempty"`
 	// Forgery is a position in a page where a server was given something else.
 	Forgery event.Spans `cbor:"67,keyasint,omitzero"`
+	// Forked names a phone whose events show that it has been copied or restored, though no second device has connected.
+	Forked event.PhoneID `cbor:"81,keyasint,omitempty"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.

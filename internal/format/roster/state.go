@@ -100,6 +100,10 @@ func (r *Roster) apply(at event.Position, c Change) {
 			r.admit(m)
 			r.clones = append(r.clones, *c.Clone)
 		}
+	case c.Forked != 0:
+		if i, ok := r.byLine[c.Forked]; ok {
+			r.members[i].Copied = true
+		}
 	case c.Revoke != 0:
 		r.revoke(at, c, false)
 	case len(c.Dismiss) > 0:
