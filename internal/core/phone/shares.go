@@ -3,6 +3,7 @@ package phone
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/format/roster"
@@ -22,6 +23,7 @@ var errDisproved = errors.New("it is not as the server signed it")
 type foreign struct {
 	term   event.Term
 	blocks map[share.Block]bool
+	news   bool // they were sorted after the last sync was asked for, which therefore brought no share
 }
 
 // Shares is the symbols that the phone holds.
@@ -51,12 +53,14 @@ func (p *Phone) shareHoldings() (own, others share.Holdings) {
 
 func (p *Phone) onSeals(m *wire.Seals) {
 	slices.Sort(m.Seals)
+	before := p.foreign
 	p.foreign = foreign{term: p.link.term, blocks: map[share.Block]bool{}}
 	for _, it := range p.shares.Items() {
 		if _, listed := slices.BinarySearch(m.Seals, it.Block.Seal); !listed {
 			p.foreign.blocks[it.Block] = true
 		}
 	}
+	p.foreign.news = before.news || len(p.foreign.blocks) > 0 && (before.term != p.link.term || !maps.Equal(before.blocks, p.foreign.blocks))
 	p.link.reportDue = true
 	p.sharesMoved = true
 }

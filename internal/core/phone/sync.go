@@ -77,6 +77,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll, CountRoom: p.directory.RoomForCounts(p.directoryRoom()),
 		}
 		p.sharesMoved = false
+		p.foreign.news = false
 	}
 	l.reportDue = false
 	l.syncing = l.syncing || sync
@@ -111,7 +112,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.link.reportDue = true
 	p.schedule.last = now.Wall
 	p.schedule.after = p.cfg.SyncPeriod + p.jitter()
-	if m.More && p.sharesMoved {
+	if m.More && p.sharesMoved || p.foreign.news {
 		p.schedule.after = 0
 	}
 	p.keepCheckpoint(m.Checkpoint)
