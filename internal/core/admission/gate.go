@@ -213,5 +213,5 @@ func (g *Gate) Seat(c *clients.Session, client *clients.Client) {
 	c.RosterHeld = held
 	client.Session = c
 	client.RosterHeld = held
-	client.Contact = g.clock.Present()
+	client.NoteContact(g.clock.Present(), g.clock.Now.Mono)
 }

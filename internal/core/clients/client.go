@@ -13,6 +13,8 @@
 package clients
 
 import (
+	"time"
+
 	"lifeboat/internal/core/flow"
 	"lifeboat/internal/core/planner"
 	"lifeboat/internal/format/roster"
@@ -44,8 +46,15 @@ type Client struct {
 	Unconfirmed event.Spans        // those of its duty that it has not yet said it took on
 	Remnants    []runstore.Remnant // the parts of pages that it is to keep too
 	Space       Space
-	swapped     bool // it is a clone that counts for its enrolment, or an original that does not
+	contactMono time.Duration // when Contact was, by the monotonic clock
+	swapped     bool          // it is a clone that counts for its enrolment, or an original that does not
 	notes       []note
+}
+
+// NoteContact takes the time of a message, by the site's clock and the monotonic one.
+func (h *Client) NoteContact(present int64, mono time.Duration) {
+	h.Contact = present
+	h.contactMono = mono
 }
 
 // Of is the client that the planner knows as a holder.

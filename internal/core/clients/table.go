@@ -2,6 +2,7 @@ package clients
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
@@ -20,6 +21,7 @@ type Table struct {
 	roster *roster.Roster
 	byLine map[event.PhoneID]*Client
 	twins  []*Client // those of the enrolments that have a clone
+	origin int64     // the latest that the clock has said it was when the monotonic one began
 }
 
 // NewTable makes an empty table for the phones of a roster.
@@ -112,6 +114,21 @@ func (t *Table) Answered(test func(*Client) bool) (n, of int) {
 func (t *Table) Uncounted() int {
 	counted, of := t.Answered(func(h *Client) bool { return h.Counted })
 	return of - counted
+}
+
+// Retime must be told the time often. If the clock has gone back, so do the times of contact, or a phone that has left
+// would count for that much longer.
+func (t *Table) Retime(present int64, mono time.Duration) {
+	const leastStep = 30_000
+	origin := present - mono.Milliseconds()
+	if origin > t.origin-leastStep {
+		t.origin = max(t.origin, origin)
+		return
+	}
+	t.origin = origin
+	for _, h := range t.All {
+		h.Contact = min(h.Contact, origin+h.contactMono.Milliseconds())
+	}
 }
 
 // Counts reports whether a phone can be relied on to keep what it has undertaken to.

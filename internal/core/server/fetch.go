@@ -98,7 +98,7 @@ func (s *Server) keep(r run.Run) (added bool, err error) {
 	if kept.Absorbing {
 		s.directory.opened.Arrived(kept.Item, s.clock.Wall())
 	}
-	s.clock.Reached(kept.Item.Time)
+	s.noteStamped(kept.Item.Span.Last(), kept.Item.Time)
 	if kept.Absorbing { // or a page that sealing cannot improve would be sealed for ever
 		s.upkeep.compactor.Consider(kept.Item.Span.Page())
 	}

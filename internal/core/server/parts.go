@@ -165,9 +165,10 @@ func (s *Server) loadMembers() {
 
 // loadTime keeps new stamps from being earlier than anything that is stored.
 func (s *Server) loadTime() {
-	s.clock.Reached(max(s.cfg.Identity.Founded, s.roster.Opened()))
+	s.clock.Reached(s.cfg.Identity.Founded)
+	s.noteOpened()
 	for _, it := range s.history.Runs.Items() {
-		s.clock.Reached(it.Time)
+		s.noteStamped(it.Span.Last(), it.Time)
 	}
 }
 

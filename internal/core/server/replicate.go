@@ -10,6 +10,7 @@ import (
 
 // reviewKeepers brings up to date whose copies count.
 func (s *Server) reviewKeepers() {
+	s.clients.Retime(s.clock.Present(), s.clock.Now.Mono)
 	s.clients.AbsentBefore = s.upkeep.accounts.AbsentBefore()
 	for _, h := range s.clients.ChooseDevices() {
 		s.writes.replicator.Reported(h)

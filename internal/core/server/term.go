@@ -111,7 +111,7 @@ func (s *Server) mergeRoster(pieces []roster.Piece) error {
 	if len(s.roster.Vector()) > len(before) {
 		s.upkeep.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
 	}
-	s.clock.Reached(s.roster.Opened())
+	s.noteOpened()
 	if s.terms.Merged(before) {
 		s.closeTerm()
 	}

@@ -11,8 +11,8 @@ const (
 	// ClocksAgree is how close two clocks must be to agree on a stamp's time or a term's number. The vote on the
 	// site's time has a looser bound of its own, which is agree.
 	ClocksAgree = time.Minute
-	// Stamps that have run ahead by less than this are not worth setting back.
-	farAhead = 5 * time.Minute
+	// FarAhead is how far stamps must have run ahead to be worth setting back.
+	FarAhead = 5 * time.Minute
 )
 
 // A Clock is a server's time: the host's readings, corrected by the phones' vote, and a floor that stamps do not go
@@ -105,7 +105,7 @@ func (c *Clock) StampSeconds(authored int64, latest event.Span) int64 {
 	present := c.Present()
 	near := ClocksAgree.Milliseconds()
 	authorAgrees := present-near < authored && authored < present+near
-	if c.Earliest()-present > farAhead.Milliseconds() && authorAgrees {
+	if c.Earliest()-present > FarAhead.Milliseconds() && authorAgrees {
 		c.resetFloor(present, latest)
 	}
 	seconds := c.Wall() / 1000

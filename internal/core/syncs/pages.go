@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/custody"
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/sitetime"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 )
@@ -28,15 +29,23 @@ func (s *Syncer) windowOf(h *clients.Client, a *wire.Appetite, pages custody.Pag
 		age = int64(readableFor / time.Second)
 		room /= custody.WindowPart
 	}
-	// A stamp's time can be wrong, so the window ends at the oldest page that is new enough, not the newest that is not.
+	// A stamp's time can be wrong either way, so the window reaches as far back as new pages most outnumber old ones.
 	first = len(pages)
+	now := s.Clock.Wall() / 1000
+	lead, best := 0, 0
 	for i, page := range slices.Backward(pages) {
 		room -= int64(page.Size)
 		if room < 0 && !ownRule {
 			break
 		}
-		if page.Time >= s.Clock.Wall()/1000-age {
-			first = i
+		switch {
+		case page.Time > now+sitetime.FarAhead.Milliseconds()/1000 && lead < best: // its time is wrong, and it is before an old one
+		case page.Time >= now-age:
+			if lead++; lead > best {
+				first, best = i, lead
+			}
+		case !s.History.Backdated(page.Span.Term, page.Time):
+			lead--
 		}
 	}
 	return first
