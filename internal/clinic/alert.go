@@ -30,6 +30,7 @@ const (
 	AlertAllergy   = "allergy"
 	AlertDuplicate = "duplicate"
 	AlertStay      = "stay"
+	AlertLost      = "lost"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

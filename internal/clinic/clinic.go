@@ -61,6 +61,8 @@ type Site struct {
 	Copied func(event.PhoneID) bool
 	// Unheard gives the lower terms that a term's server had not heard of when it opened that. The default is none.
 	Unheard func(event.Term) []event.Term
+	// WrittenOff is the positions that were given up for lost, though some of their entries may be here.
+	WrittenOff event.Spans
 	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.

@@ -63,6 +63,7 @@ func (p person) drugChart() *drugChart {
 			o.Stopped = false
 		}
 	}
+	c.doubtLostDoses(p.family.writtenOff)
 	return c
 }
 

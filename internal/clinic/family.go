@@ -29,6 +29,8 @@ type family struct {
 	byBand   map[string]*person // by the band that survives
 	unsorted map[*person][]doubt
 	cutShort bool // not every doubt was looked for
+
+	writtenOff event.Spans
 }
 
 // A band is a wristband, as KeyOf gives it. band is the one that a record counts for.
@@ -77,7 +79,7 @@ func (s Site) readFamily(key string) (*family, error) {
 			}
 		}
 	}
-	f := &family{chains: read.entities(), read: read, all: read.together(), byBand: map[string]*person{}}
+	f := &family{chains: read.entities(), read: read, all: read.together(), byBand: map[string]*person{}, writtenOff: s.WrittenOff}
 	for _, merge := range f.all.of(KindMerge) {
 		f.links.Add(merge)
 	}

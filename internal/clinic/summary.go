@@ -151,6 +151,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 	}
 	if sum.Discharged == "" {
 		in.endedByMove(p.passage(), drugs)
+		in.lostDoses(drugs)
 		in.betweenStays(p.passage(), drugs)
 	}
 	in.doubleDoses(k, drugs)

@@ -114,6 +114,7 @@ export interface Order {
   route?: string;
   every_h?: number;
   unread_every?: string;
+  doses_unknown?: boolean;
   stopped?: boolean;
   on_hold?: boolean;
   last_dose?: number;

@@ -39,10 +39,11 @@ export const orderText = ({ drug, dose, route, every_h }) =>
   [drug, dose, route, every_h && `every\u00a0${every_h}\u00a0h`].filter(Boolean).join(" ");
 
 /** @param {Order} order */
-export const orderTimes = ({ last_dose, withheld, on_hold, due_at, unread_every }) =>
+export const orderTimes = ({ last_dose, withheld, on_hold, due_at, unread_every, doses_unknown }) =>
   dotted(
     on_hold && "On hold",
-    last_dose ? `Last given ${when(last_dose)}` : "Not given yet",
+    last_dose ? `Last given ${when(last_dose)}` : !doses_unknown && "Not given yet",
+    doses_unknown && "Its doses may have been lost",
     withheld && `withheld ${when(withheld.at)}${withheld.reason ? ` (${withheld.reason})` : ""}`,
     due_at && `due ${when(due_at)}`,
     unread_every && `may repeat: “${unread_every}” was not understood, so no later dose will show as due`,

@@ -197,5 +197,8 @@ func (s *Story) Unheard() map[event.Term][]event.Term { return nil }
 // CopiedPhones is empty, since each of a story's writes has a boot of its own.
 func (s *Story) CopiedPhones() []event.PhoneID { return nil }
 
+// WrittenOff is empty.
+func (s *Story) WrittenOff() event.Spans { return nil }
+
 // DrugClasses is empty, which stands for the default table.
 func (s *Story) DrugClasses() string { return "" }

@@ -22,7 +22,7 @@ func IsPage(it runstore.Item) bool { return it.Parts.Has(run.Whole|run.Paged) &&
 func (h *History) Loose(page event.Span) event.Spans {
 	held := h.Ledger.HeldIn(page)
 	items := h.Runs.InPage(page)
-	whole := runstore.Sum(items).Whole
+	whole := runstore.Sum(items).Whole.Minus(h.Gleanings(page))
 	final := slices.DeleteFunc(slices.Clone(items), func(it runstore.Item) bool { return !IsPage(it) && !it.IsLarge() })
 	paged := runstore.Sum(final).Whole
 	return slices.DeleteFunc(slices.Clone(held), func(stretch event.Span) bool {

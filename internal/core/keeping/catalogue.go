@@ -38,13 +38,25 @@ func neededParts(items []runstore.Item) []runstore.Item {
 	if len(parts) < 2 {
 		return parts
 	}
-	for _, it := range slices.SortedStableFunc(slices.Values(parts), func(a, b runstore.Item) int { return a.Span.Len() - b.Span.Len() }) {
-		others := slices.DeleteFunc(slices.Clone(parts), func(other runstore.Item) bool { return other == it })
-		if runstore.Sum(others).Index.Covers(it.Span) {
-			parts = others
+	page := parts[0].Span.Page()
+	depths := make([]int32, page.Len()) // how many parts have each position
+	over := func(it runstore.Item) []int32 { return depths[it.Span.From-page.From:][:it.Span.Len()] }
+	add := func(it runstore.Item, n int32) {
+		for i := range over(it) {
+			over(it)[i] += n
 		}
 	}
-	return parts
+	for _, it := range parts {
+		add(it, 1)
+	}
+	covered := map[runstore.Item]bool{}
+	for _, it := range slices.SortedStableFunc(slices.Values(parts), func(a, b runstore.Item) int { return a.Span.Len() - b.Span.Len() }) {
+		if slices.Min(over(it)) > 1 {
+			covered[it] = true
+			add(it, -1)
+		}
+	}
+	return slices.DeleteFunc(parts, func(it runstore.Item) bool { return covered[it] })
 }
 
 // settledTest says whether a page may be coded. A dead term's last page grows if a late phone brings more of it, and
@@ -53,12 +65,16 @@ func (a *Accounts) settledTest() func(runstore.Item) bool {
 	h := a.history
 	allHeard := a.Site().Unheard == 0
 	old := a.AbsentBefore() / 1000
+	var judged event.Span
+	var holes event.Spans // of that page, which may have thousands of parts
 	return func(it runstore.Item) bool {
 		page := it.Span.Page()
 		if it.Span == page {
 			return true
 		}
-		holes := h.Extent.Within(page).Minus(h.Ledger.HeldIn(page)).Minus(h.Roster.WrittenOff())
+		if page != judged {
+			judged, holes = page, h.Extent.Within(page).Minus(h.Ledger.HeldIn(page)).Minus(h.Roster.WrittenOff())
+		}
 		return len(holes) == 0 && (allHeard || it.Time < old || h.Extent.Covers(page))
 	}
 }

@@ -189,14 +189,18 @@ func (r *Replicator) copiable(set event.Spans) (can event.Spans) {
 }
 
 // loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. Those bodies are
-// copied in their pages' remnants.
+// copied in their pages' remnants. It has the gleanings too, which are not copied.
 func (r *Replicator) loneBodies(set event.Spans) (lone event.Spans) {
 	for piece := range set.Intersect(r.history.Scattered(history.MostStretches)).ByPage() {
 		for _, span := range (event.Spans{piece}).Minus(runstore.Sum(r.history.Runs.InPage(piece.Page())).Whole) {
 			lone = lone.Extend(span)
 		}
 	}
-	return lone
+	var gleanings []event.Span
+	for _, page := range set.Intersect(r.history.Roster.WrittenOff()).Pages() {
+		gleanings = append(gleanings, r.history.Gleanings(page)...)
+	}
+	return lone.Union(set.Intersect(event.SpansOf(gleanings...)))
 }
 
 // thinnest is the part of a set that has the fewest copies.

@@ -102,6 +102,9 @@ func (s *Snapshot) FullestCharts() event.ChartReader {
 // Counted is the positions that no index names, and whose entities the list of gaps counts all the same.
 func (s *Snapshot) Counted() event.Spans { return s.guide.Counted() }
 
+// WrittenOff is the positions that were given up for lost.
+func (s *Snapshot) WrittenOff() event.Spans { return s.writtenOff }
+
 // Zone is the name of the site's time zone, or empty if it has none.
 func (s *Snapshot) Zone() string { return s.zone }
 

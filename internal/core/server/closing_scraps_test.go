@@ -59,3 +59,30 @@ func TestAPhoneErasesItsSlicesOnceTheyAreArchived(t *testing.T) {
 	s.closeMission(s.archive())
 	s.expectErased(late)
 }
+
+func TestOnlyTheServerThatClosedAMissionTakesOverSharesOfWrittenOffPages(t *testing.T) {
+	s := sharingSite(t, 5, 0)
+	s.writePages(2)
+	s.settle()
+	all, events := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}, s.server.Status().Events
+	s.rebuildFrom(s.phones[0])
+	s.writeOffAndClose(all)
+	s.expectErased(s.phones[0])
+	closing := s.server.Roster().Beyond(nil)
+
+	closer, store, files := s.cfg.Identity, s.store, s.fileCache
+	late := s.phones[1]
+	s.replace() // as a spare is, which has the roster and none of the symbols
+	check(t, s.server.Roster().Merge(closing))
+	s.restart()
+	s.connect(late)
+	s.expectNotErased(late, 0)
+
+	s.cfg.Identity, s.store, s.fileCache = closer, store, files
+	s.restart()
+	s.connect(late)
+	s.run(10 * time.Second)
+	if got := s.server.Status().Events; got != events {
+		t.Errorf("%d of %d are back", got, events)
+	}
+}

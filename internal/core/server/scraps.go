@@ -11,19 +11,31 @@ import (
 // Scraps are a phone's symbols of written-off positions that this server lacks. A rebuild fetches only those that it could use
 // now. At a mission's close the server takes the rest, so that a phone which was thought lost can still complete them.
 
-// awaitScraps gives the positions of a phone's scraps, and asks for the next unless some are on their way.
+// keepsScraps reports whether phones may leave theirs with this server. Symbols pass to no other, and decode only
+// together, so that is one server: the first to have closed the mission, of those that are not revoked.
+func (s *Server) keepsScraps() bool {
+	for _, act := range s.roster.Acts() {
+		if closer, _ := s.roster.ServerOf(act.Record.Term); act.Change.Close != nil && !s.roster.ServerRevoked(closer) {
+			return closer == s.Key()
+		}
+	}
+	return false
+}
+
+// awaitScraps gives the positions whose symbols a phone must keep, and asks for the next unless some are on their way.
 func (s *Server) awaitScraps(c *session) (left event.Spans) {
 	asked := s.uploading(func(u *upload) bool { return u.scraps && u.session == c })
+	keeps := s.keepsScraps()
 	for _, holding := range c.Client.Shares {
 		wanted := holding.Spans.Intersect(s.roster.WrittenOff())
 		for _, page := range wanted.Pages() {
 			its := wanted.Within(page)
 			its = its.Minus(s.ledger.Held(its))
-			if len(its) == 0 || s.rebuild.fetcher.HasAllOf(c.Client.Number, holding, its) {
-				continue
+			taken := len(its) == 0 || s.rebuild.fetcher.HasAllOf(c.Client.Number, holding, its)
+			if !taken || !keeps {
+				left = left.Union(its)
 			}
-			left = left.Union(its)
-			if !asked {
+			if !taken && !asked {
 				asked = true
 				s.askScraps(c, planner.Piece{Spans: its, Layer: holding.Layer, Count: share.Half})
 			}

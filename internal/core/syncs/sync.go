@@ -92,11 +92,11 @@ func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, t
 	if !s.Accounts.ReadsLarge(c.Client) && len(s.History.Runs.Large()) > 0 {
 		sections = namingLarge(sections)
 	}
-	shown := tail
+	shown := slices.Clone(tail)
 	for _, it := range pages {
-		shown = shown.Union(event.Spans{it.Span})
+		shown = append(shown, it.Span)
 	}
-	for _, index := range s.Replicator.IndexRuns(made, s.Replicator.UnnamedBefore(c, shown)) {
+	for _, index := range s.Replicator.IndexRuns(made, s.Replicator.UnnamedBefore(c, event.SpansOf(shown...))) {
 		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, index))
 	}
 	if c.Client.Mirror != nil { // in a rebuild too, since the sync's end tells it that it has all that the server has

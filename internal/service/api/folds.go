@@ -83,6 +83,7 @@ type foldBasis struct {
 	zone    string     // of the times in the rows
 	classes string     // of drugs, by which allergies are raised
 	copied  int        // how many phones have been
+	lost    string     // the positions that are written off
 	unheard string     // the terms that only clocks put in order
 }
 
@@ -148,6 +149,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	basis.wards = strings.Join(snap.Wards(), "\n")
 	basis.copied = len(snap.CopiedPhones())
 	basis.unheard = fmt.Sprint(snap.Unheard())
+	basis.lost = string(snap.WrittenOff().Append(nil))
 	basis.zone = snap.Zone()
 	basis.classes = snap.DrugClasses()
 	a.kin.update(snap.Named())

@@ -213,10 +213,16 @@ func (a *App) site() clinic.Site {
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
 		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },
 		Unheard:     func(term event.Term) []event.Term { return unheard()[term] },
+		WrittenOff:  a.writtenOff(),
 		BootOrder:   bootOrder,
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),
 	}
+}
+
+func (a *App) writtenOff() (lost event.Spans) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { lost = p.Roster().WrittenOff() })
+	return lost
 }
 
 // bootOrder goes by the outbox, since boots are numbered at random and the clock may have been put back between two.

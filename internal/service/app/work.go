@@ -113,7 +113,7 @@ func (a *App) noticeWard(ward string) {
 func (a *App) noticeBasis() {
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.void = p.Roster().Void() })
 	a.files().Exclude(a.void)
-	basis := event.Digest(pack.Encode([]any{a.board.Ward, a.wards(), a.void, a.zone().String(), a.setting(roster.SettingDrugClasses)}))
+	basis := event.Digest(pack.Encode([]any{a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses)}))
 	if basis == a.board.Basis {
 		return
 	}

@@ -49,6 +49,8 @@ type Roster interface {
 	CopiedPhones() []event.PhoneID
 	// Unheard is as a roster.Roster gives it.
 	Unheard() map[event.Term][]event.Term
+	// WrittenOff is the positions that were given up for lost.
+	WrittenOff() event.Spans
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -61,9 +63,10 @@ type Roster interface {
 func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 	copied, unheard := site.CopiedPhones(), site.Unheard()
 	return clinic.Site{
-		Unheard: func(term event.Term) []event.Term { return unheard[term] },
-		Copied:  func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
-		Kin:     kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
+		WrittenOff: site.WrittenOff(),
+		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
+		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
+		Kin:        kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
 	}
 }
 

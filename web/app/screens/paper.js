@@ -30,10 +30,11 @@ const courseEntry = ({ doses, first, last }) =>
 
 /** @param {Order} order */
 function orderEntry(order) {
-  const { on_hold, last_dose, withheld, due_at, unread_every } = order;
+  const { on_hold, last_dose, withheld, due_at, unread_every, doses_unknown } = order;
   const times = dotted(
     on_hold && "On hold",
-    last_dose ? `Last given ${dated(last_dose)}` : "Not given yet",
+    last_dose ? `Last given ${dated(last_dose)}` : !doses_unknown && "Not given yet",
+    doses_unknown && "Its doses may have been lost",
     withheld && dotted(`withheld ${dated(withheld.at)}`, withheld.reason),
     due_at && `next due ${dated(due_at)}`,
     unread_every && `to repeat “${unread_every}”`,
