@@ -1,6 +1,6 @@
 # N161. One start with read errors turned a red triage back to green
 
-**Found by** an independent tester (a model). It came with the fix of K36. **Fixed.**
+**Found by** an independent tester (a model). It came with the fix of K36. **Fixed,** but for a form that is sent again.
 
 **It showed** when a phone started without its newest file, which had an unsent green, and triaged red. The next start read the file, and green was listed last, with no alert.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Two small records for each boot, and about 100 bytes of the manifest.
 
-**Left.** If the unread part has the trace of a form that is safe, and that same form is sent again during that start, it counts twice. The site lists the phone under `except` meanwhile.
+**Left.** If the unread part has the trace of a form that is safe, and that same form is sent again during that start, it counts twice. The site lists the phone under `except` meanwhile. The server never learns of forms, and to refuse them all would stop care. `TestAFormWhoseTraceCannotBeReadCountsOnce` is expected to fail.
