@@ -10,7 +10,7 @@
 
 **A first design failed.** It excluded every seal that was not vouched for, at once. Honest phones that had been away hold other seals: the small runs that a page was made from. Where those were all that was left, safe records went to review and not to the chart. `TestTheValidStartOfAnExcludedPageIsSalvaged` and the simulator's seeds 9101686 and 9102256 showed that. Now nothing changes until there is proof.
 
-**What is left.** A forged part of a page is believed until the rest of that page comes, and the site has gaps meanwhile. Nothing can vouch for what the revoking server lacked, or took in forged. A rescue with no kit heeds a recorded forgery, and does not look for one.
+**What is left.** A forged part of a page is believed until the rest of that page comes, and the site has gaps meanwhile. Nothing can vouch for what the revoking server lacked, or took in forged. A rescue with no kit heeds a recorded forgery, and does not look for one. `TestAForgedPartOfAPageIsNotShownWhileTheRestIsMissing` is expected to fail.
 
 **No fix is possible** for its certificates, short of a new kit: a browser that has installed the site's authority asks nobody about revocations on a network with no internet. The app still refuses a server whose revocation it knows.
 

@@ -12,7 +12,7 @@
 
 **No fix can refuse them, or a revoked phone that comes first.** Take a server that restarts on its newest disk, with one night nurse's phone in reach, or a lab's program. It must serve them: promise 5. Now let another server have revoked that phone or token meanwhile, known only to phones that are away. This server's disk and messages are the same in both, so it does the same. It says that it has not heard the other phones, and is not `whole`.
 
-**Left.** Only the server that took the writes knows their token. If it dies, or becomes a spare, before it hears of the revocation, they are not flagged. Nor are those of a console's sign-in that was ended by name.
+**Left.** Only the server that took the writes knows their token. If it dies, or becomes a spare, before it hears of the revocation, they are not flagged. Nor are those of a console's sign-in that was ended by name. `TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst` is expected to fail.
 
 **Tests.** `TestAnOldDiskServesNoRecordToAnOlderTokenUntilAPhoneHasCome`, `TestWhatARevokedTokenWritesToAnOldDiskIsFlagged`, `TestOnlyWhatATokenWroteUnknownToItsRevokerIsFlagged`, `TestAnOldDiskThatServesARevokedPhoneIsNotWholeAndFlagsItLater`.
 

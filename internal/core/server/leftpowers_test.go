@@ -1,0 +1,69 @@
+package server_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/codec"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/run"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
+)
+
+func TestAForgedPartOfAPageIsNotShownWhileTheRestIsMissing(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+	s.writeOn(s.phones, 3)
+	s.syncAll()
+	thief := run.Signer{Term: s.server.Term(), Secret: s.cfg.Identity.Secret}
+	var forged []event.Entry
+	check(t, s.server.Snapshot().History(func(e *event.Entry) error {
+		forged = append(forged, *e)
+		return nil
+	}))
+	forged[0].Body = []byte(`{"systolic":999}`)
+	s.replaceAndRevoke(s.phones)
+	s.syncAll()
+
+	carrier := s.phones[0].RunStore()
+	for _, it := range slices.Clone(carrier.Items()) {
+		carrier.Remove(it)
+	}
+	_, _, err := carrier.Add(thief.Seal(forged[:2], run.Whole, codec.Quick))
+	check(t, err)
+	s.replaceFor(s.phones[0])
+	s.run(5 * time.Second)
+	history := strings.Join(s.history(), "")
+	knownbug.Expect(t, "K42", !strings.Contains(history, "999"), "the history is %s", history)
+}
+
+func TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst(t *testing.T) {
+	s, phones := working(t, "n1", "n2", "n3", "d1", "d2", "d3", "d4")
+	night, day := phones[:3:3], phones[3:]
+	leaked := event.Hash{1}
+	s.putAway(phones...)
+	older := s.server
+	s.replace()
+	s.wake(day...)
+	s.run(3 * time.Second)
+	check(t, s.server.RecordToken(roster.Token{Hash: leaked, Revoked: true}))
+	s.run(time.Second)
+	s.putAway(day...)
+
+	s.server = older // it has gone on leading
+	s.wake(night...)
+	stolen := must(older.SubmitAs(leaked, "after", pressure(999)))
+	s.run(3 * time.Second)
+	s.putAway(night...)
+	s.replace()
+	s.wake(phones...)
+	s.run(10 * time.Second)
+	if !s.server.Has(stolen) {
+		t.Fatal("the write was not rebuilt")
+	}
+	knownbug.Expect(t, "K44", len(must(s.server.Intruded())) == 1, "it is in the history with no flag")
+}
