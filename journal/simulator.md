@@ -329,7 +329,7 @@ About 55,000 more on bc0109a, and 1,500 on 49cd425, gave these. The last column'
 | 36,000,992 | A phone kept the longer of two lengths that both failed their proofs. It began with all of the shorter. | The checker, unreviewed | `two-lengths-of-a-forgery` |
 | 32,463,022 | As 35,001,833 | | |
 
-### Still open: a whole site on an uneven path
+### A whole site on an uneven path
 
 In seed 32,413,862 all ten phones have roamed, so each message takes up to 700 ms, and six have outboxes of photos. The site moves about 64 KB a second
 without a stall, and a write behind a 220 KB outbox misses the 30 s for its stamp. The pacer reads the gap between a request's two chunks as airtime.
@@ -346,7 +346,7 @@ The story was played on the new pacer with 96 other seeds:
 | The last two together | 0 |
 
 With 96 fresh seeds and a deadline of 22 s, the last gave 8 against 15. So it helps, and is not the cure; it was not tried in a drill, and is not kept.
-My first guess was priority, and the second row shows that it is the total rate. The deadline is as it was.
+My first guess was priority, and the second row shows that it is the total rate. The deadline is as it was. [The cure](bugs/K29-whole-site-on-an-uneven-path.md) came later.
 
 ### 100,000 on e1f529d
 

@@ -12,6 +12,7 @@
 //	speeds.go    what a byte costs on each phone, and which phones are slow
 //	channels.go  how many access points are carrying bytes, from how many bytes arrive
 //	paths.go     how much of a round trip is distance, and how much is queue
+//	jitter.go    how much of the time between two chunks is the path's, and not the radio's
 //	doze.go      whether a silent phone is waiting for a beacon, so that its request takes no room
 //	yield.go     which phones share an access point with a transfer that cannot move, and should make way
 //

@@ -27,6 +27,8 @@ type Link struct {
 	trip time.Duration // the shortest round trip on its present connection
 	wait time.Duration // how long its answers take to begin, beyond what is explained; a running mean
 
+	spreads spreads
+
 	shrunk int // how many bytes less than mostRequest its requests may have, since connections have ended in them
 
 	heard    time.Duration // when it last sent anything

@@ -48,6 +48,7 @@ func (n *Network) IsFar(l *Link) bool {
 func (n *Network) Greeted(now time.Duration, l *Link, took time.Duration) {
 	l.trip = 0
 	l.wait = 0
+	l.spreads = spreads{}
 	n.paths.greeted = now
 	n.paths.roundTrip(l, took)
 	if took > farTrip && !n.paths.misled {

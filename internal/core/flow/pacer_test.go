@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -159,6 +160,31 @@ func TestOneLuckyTimingMakesNoPhoneSlowAndTwoFastPhonesDo(t *testing.T) {
 		timed(ms)
 		if p.Slow(weak) != slow {
 			t.Errorf("with %d phones that seem fast, slow is %v", fast+1, !slow)
+		}
+	}
+}
+
+// Each message takes up to 700 ms, and the phone waits its turn between requests, so it is never sure to be awake.
+func TestJitterIsNotTakenForASlowRadio(t *testing.T) {
+	for seed := range uint64(20) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		delay := func() time.Duration { return time.Duration(dice.IntN(700)) * ms }
+		p, l, now := NewNetwork().Near, &Link{}, time.Second
+		p.Greeted(0, &Link{}, 5*ms)
+		p.Greeted(0, l, 700*ms)
+		trips := 0
+		for sent := 0; sent < 1_000_000; trips++ {
+			size := p.Size(l)
+			r := p.Ask(now, l, Order{Bytes: size})
+			first := delay()
+			spread := max(delay()-first, 0) + time.Duration(size)*400
+			now += 100*ms + delay() + first + spread
+			p.Done(now, r, spread)
+			now += 100 * ms
+			sent += size
+		}
+		if trips > 25 {
+			t.Errorf("with seed %d, 1 MB took %d trips", seed, trips)
 		}
 	}
 }

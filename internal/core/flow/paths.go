@@ -46,6 +46,7 @@ func (p *Pacer) timeTrip(now time.Duration, r *Request, wait time.Duration) {
 	repeats := even(wait, l.trip)
 	p.paths.roundTrip(l, wait)
 	if r.unready && !repeats {
+		p.timeJitteryWait(now, r, wait)
 		return // it may have waited for its phone
 	}
 	crossed := p.carried - r.crossed

@@ -40,7 +40,8 @@ type speeds struct {
 // ahead of the request does not lengthen that time, and neither does a phone that is slow to answer.
 // The floor is a cost that longer timings rule out going below.
 func (s *speeds) measure(l *Link, bytes int, spread time.Duration, senders int, floor float64) {
-	cost := s.costOf(l, bytes, spread, float64(senders))
+	l.spreads.note(bytes, spread)
+	cost := s.costOf(l, bytes, max(spread-l.jitter(), 0), float64(senders))
 	if !l.Measured() {
 		l.cost = cost
 		s.timed++
@@ -51,6 +52,9 @@ func (s *speeds) measure(l *Link, bytes int, spread time.Duration, senders int, 
 		s.typical += (cost - s.typical) / 8
 	}
 	weight := min(max(float64(bytes)/remembered, 0.3), 1)
+	if l.jitter() > 0 && cost < l.cost {
+		weight = max(weight, goodTimingWeight)
+	}
 	l.cost += weight * (cost - l.cost)
 	if s.someAreQuick() {
 		floor = 0 // their longer timings include the waits behind slow phones

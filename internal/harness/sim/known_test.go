@@ -10,19 +10,6 @@ import (
 	"lifeboat/internal/harness/sim/check"
 )
 
-// The story misses its deadline with about one seed in 96, so any change of timing may hide that.
-func TestAWholeSiteOnAnUnevenPathMeetsItsDeadlines(t *testing.T) {
-	t.Parallel()
-	story, err := os.ReadFile("testdata/known/whole-site-on-an-uneven-path.txt")
-	if err == nil {
-		_, err = sim.Play(string(story), nil)
-	}
-	if err != nil && !errors.Is(err, check.ErrWaited) {
-		t.Fatal(err)
-	}
-	knownbug.Sometimes(t, "K29", err == nil, "%v", err)
-}
-
 func TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose(t *testing.T) {
 	t.Parallel()
 	story, err := os.ReadFile("testdata/known/closing-with-too-few-void-shares.txt")
