@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
 )
@@ -70,6 +71,10 @@ func (c *client) checkErasure() {
 	}
 }
 
+func (d *device) withholdsForgery() bool {
+	return slices.ContainsFunc(d.app.engine.RunStore().Withheld(), func(it runstore.Item) bool { return d.world.library.forged[it.Seal] })
+}
+
 // finishClosing ends every fault, and has the operator go through the steps again until every phone has erased itself.
 func (w *World) finishClosing() error {
 	w.endFaults()
@@ -83,7 +88,8 @@ func (w *World) finishClosing() error {
 			w.replaceServer()
 			return fmt.Errorf("%w: no server is stamping", check.ErrWaited)
 		}
-		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] }) // a copy is not retired with its original
+		// A copy is not retired with its original. Nothing can show that a forger's excluded run has no record that the archive lacks.
+		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] || d.withholdsForgery() })
 		if len(left) == 0 {
 			return nil
 		}
