@@ -41,7 +41,7 @@ const (
 var EssentialKinds = []string{
 	KindRegister, KindTriage, KindAllergy, KindOrder, KindTransfusion,
 	KindBloodReceive, KindBloodHandover, KindBloodReturn, KindBloodDiscard,
-	KindMerge, KindSplit, KindDischarge, KindCorrection,
+	KindMerge, KindSplit, KindMove, KindDischarge, KindCorrection,
 }
 
 // A Site is what the fold needs from whoever holds the history. Only Read is required.

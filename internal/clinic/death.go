@@ -32,7 +32,7 @@ func (r *Record) Died() bool {
 
 // saysDied reports whether an outcome starts with a word for a death, and does not go on as "Deceased: no" or "Dead bowel" do.
 func saysDied(outcome string) bool {
-	first, rest, _ := strings.Cut(outcome, " ")
+	first, rest, _ := strings.Cut(strings.TrimPrefix(outcome, "patient "), " ")
 	if !slices.Contains(deathWords, strings.TrimRight(first, ".,:;")) {
 		return false
 	}

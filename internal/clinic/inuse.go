@@ -31,8 +31,13 @@ func (Care) Routine(kind string) bool {
 	return slices.Contains([]string{KindVitals, KindNote, KindDose, KindOrder, KindTriage, KindSurgery, KindAllergy}, KindOf(kind))
 }
 
-// Essential implements census.Care.
-func (Care) Essential(kind string) bool { return slices.Contains(EssentialKinds, KindOf(kind)) }
+// Essential implements census.Care. Releases up to 0.5.0 marked no move, and an early chart does not wait for the pages of theirs.
+func (Care) Essential(kind string) bool {
+	return slices.Contains(EssentialKinds, KindOf(kind)) && KindOf(kind) != KindMove
+}
+
+// Edition implements census.Care. Releases up to 0.5.0 went by each entry's mark alone.
+func (Care) Edition() int { return 1 }
 
 // Attachment implements census.Care.
 func (Care) Attachment(kind string) bool {

@@ -149,7 +149,7 @@ func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {
 		"Deceased: no": false, "Deceased: No, transferred": false, "died - false": false, "Décédé : non": false, "Death ruled out": false,
 		"Dead bowel, transferred": false, "Deceased: unknown": false, "Died?": false,
 		"Deceased: yes": true, "Died: no pulse on arrival": true, "Dead, no relatives": true, "Dead on arrival": true, "Died peacefully": true,
-		"Dead 14:30": true, "Dead (sepsis)": true, "Death due to sepsis": true, "Died at home": true,
+		"Dead 14:30": true, "Dead (sepsis)": true, "Death due to sepsis": true, "Died at home": true, "Patient died": true, "Patient deceased: no": false,
 	} {
 		s := admitted()
 		s.Write(0, "P", "discharge", `{"outcome":%q}`, outcome)

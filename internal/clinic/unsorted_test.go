@@ -61,3 +61,17 @@ func TestUndoingASplitLosesNoStopAndNoAllergy(t *testing.T) {
 	equal(t, "doubts", inDoubt(t, s, "P"), allergyInDoubt)
 	equal(t, "stopped", patient(t, s, "P").Orders[0].Stopped, true)
 }
+
+func TestASplitDoesNotDoubtTheOldReadingsThatItsPhoneHadLetGo(t *testing.T) {
+	for seenFrom, want := range map[uint32][]string{4: nil, 5: {"unsorted"}} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"name":"Omar"}`)
+		lina := s.Write(1, "P", "register", `{"name":"Lina"}`)
+		s.Write(1, "P", "vitals", `{"pulse":80}`)
+		s.Write(1, "P", "vitals", `{"pulse":90}`)
+		s.Write(2, "P Q", "split", `{"into":"Q","records":[%q]}`, lina)
+		term := s.Entries[0].Position.Term
+		s.Entries[4].Seen.All = event.Spans{{Term: term, From: 1, To: 2}, {Term: term, From: seenFrom, To: 5}}
+		equal(t, "alerts", alertKinds(patient(t, s, "Q")), want)
+	}
+}

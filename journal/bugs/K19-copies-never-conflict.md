@@ -14,4 +14,7 @@
 
 **Test.** `TestTwoDevicesWithOnePhonesKeyConflict`.
 
-**Cost.** Such a phone can raise a needless alert against itself, across two restarts with no server. Stored charts can gain one. An import does not carry the mark, so the dispute is lost there.
+**Cost.** Such a phone can raise a needless alert against itself, across two restarts with no server. Stored charts can gain one.
+
+**What that left, since fixed.** An import lost the dispute, since an export did not say that the phone had been copied. A line now has `author_copied`, and the import puts that on the roster.
+Test: `TestTwoCopiesOfOnePhoneStillConflictAfterAnImport`. An export that an earlier release made does not say, and nothing in it tells a copy from a restart.

@@ -4,7 +4,7 @@
 
 | Id | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
-| N110 | "Deceased: no" and "Dead bowel, transferred" were deaths. | The fix of N74 went by the first word alone. | A denial takes it back, and "dead" must be said of the patient. | `TestAnOutcomeThatOnlyStartsLikeADeathIsNone` |
+| N110 | "Deceased: no" and "Dead bowel, transferred" were deaths. "Patient died" was none. | The fix of N74 went by the first word alone. | A denial takes it back, and "dead" must be said of the patient. | `TestAnOutcomeThatOnlyStartsLikeADeathIsNone` |
 | N111 | A place in the mortuary was an admission in the daily report. | Any bed counted. | Only one before a death, and outside a mortuary. | `TestAPlaceForTheDeadIsNoAdmission` |
 | N112 | The last stay's discharge, written up after the return, ended the triage and orders that were given at the door. | All that a discharge's author had seen was taken for the old stay's. | That holds only if it was written before the return. | `TestADischargeThatIsWrittenUpLateLeavesCareAtTheDoorToTheNewStay` |
 | N112 | While a merge had a discharge in dispute, merging a third wristband ended the orders. | Only disputes that the third's author could know of were looked for. | A dispute that stood when it was registered counts. | `TestMergingAThirdWristbandEndsNoOrderWhileADischargeIsInDispute` |

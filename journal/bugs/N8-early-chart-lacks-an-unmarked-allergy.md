@@ -6,7 +6,7 @@
 
 **Fix.** Both go by the kind as well. A snapshot has the record, and an early chart that names it waits for its body.
 
-**What is left.** A snapshot that an earlier release made lacks it, and does not say who made it. Until phones have replaced theirs, within 63 pages, an early chart can lack the record before that page's index is back. Refusing every snapshot would mend that, at the price of early charts for all sites; a part's form has no room for a mark. Test, expected to fail: `TestAnEarlierReleasesSnapshotHidesNoUnmarkedAllergy`.
+**What that left, since fixed.** A snapshot that an earlier release made lacks it, and did not say who made it. We had thought that a part's form has no room for a mark, but old readers pass over what follows the last step. New snapshots put an edition there. An older one makes no chart early, though it still lends its records where its pages are lost. Test: `TestAnEarlierReleasesSnapshotHidesNoUnmarkedAllergy`. Cost: for up to 63 pages after an upgrade, a rebuild gives each chart in use from its pages, which is slower.
 
 **Test.** `TestAnEarlyChartHasAnAllergyThatWasNotMarkedAsEssential`.
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
@@ -64,7 +65,10 @@ func (j earlyJudge) early(chart Chart) Chart {
 	early := Early{Since: time.Unix(j.since, 0).UTC()}
 	entries := chart.Entries
 	unnamed := chart.Unnamed
-	if merged, lent, ok := j.snapshot.Lend(j.entity, entries, j.known, j.extent); ok {
+	// An earlier release's snapshot may lack an essential entry. It lends only once its pages are lost, and makes no chart early.
+	suits := j.snapshot.Suits(j.care)
+	usable := suits || chart.Standing.State != report.Rebuilding
+	if merged, lent, ok := j.snapshot.Lend(j.entity, entries, j.known, j.extent); ok && usable {
 		entries = merged
 		chart.Spared = true
 		early.FromSnapshot = lent
@@ -89,6 +93,8 @@ func (j earlyJudge) early(chart Chart) Chart {
 	chart.Absent = max(0, chart.Absent-(len(entries)-len(chart.Entries))) // the snapshot has given some
 	chart.Entries = entries
 	chart.Standing.Missing = HolesOf(entries).Len() + chart.Absent
-	chart.Early = &early
+	if suits || len(chart.Unnamed.Minus(j.writtenOff)) == 0 {
+		chart.Early = &early
+	}
 	return chart
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/history"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
@@ -24,6 +25,7 @@ const (
 type Opened struct {
 	history    *history.History
 	consultant *Consultant
+	care       census.Care
 	now        *clock.Now
 	recent     time.Duration
 	pages      map[event.Span]awaited
@@ -35,8 +37,8 @@ type awaited struct {
 }
 
 // NewOpened is told how far back a chart in use needs every record.
-func NewOpened(h *history.History, consultant *Consultant, now *clock.Now, recent time.Duration) *Opened {
-	return &Opened{history: h, consultant: consultant, now: now, recent: recent, pages: map[event.Span]awaited{}}
+func NewOpened(h *history.History, consultant *Consultant, care census.Care, now *clock.Now, recent time.Duration) *Opened {
+	return &Opened{history: h, consultant: consultant, care: care, now: now, recent: recent, pages: map[event.Span]awaited{}}
 }
 
 // Await puts first the newest of a chart's pages that are not here at some level, and reports whether that is news to
@@ -79,7 +81,12 @@ func (o *Opened) Awaited(page event.Span) run.Parts {
 }
 
 // Spared is the positions that the snapshot stands in for.
-func (o *Opened) Spared() event.Spans { return o.consultant.Guide().Snapshot().Covers }
+func (o *Opened) Spared() event.Spans {
+	if snapshot := o.consultant.Guide().Snapshot(); snapshot.Suits(o.care) {
+		return snapshot.Covers
+	}
+	return nil
+}
 
 // Recent is how many seconds back a chart in use needs every record.
 func (o *Opened) Recent() int64 { return int64(o.recent / time.Second) }

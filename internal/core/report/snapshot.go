@@ -27,6 +27,7 @@ type Snapshot struct {
 	writtenOff event.Spans
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
+	copied     []event.PhoneID // of the former phones
 	unheard    map[event.Term][]event.Term
 	absent     []Absentee
 	zone       string
@@ -56,6 +57,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		writtenOff: h.Roster.WrittenOff(),
 		members:    map[event.PhoneID]roster.Member{},
 		former:     h.Roster.FormerWards(),
+		copied:     h.Roster.FormerCopied(),
 		unheard:    h.Roster.Unheard(),
 		absent:     absent,
 		classes:    h.Roster.Setting(roster.SettingDrugClasses),
@@ -134,7 +136,8 @@ func nameOf(m roster.Member, phone event.PhoneID) string {
 }
 
 // CopiedPhones are those that have been on more than one device, in order.
-func (s *Snapshot) CopiedPhones() (phones []event.PhoneID) {
+func (s *Snapshot) CopiedPhones() []event.PhoneID {
+	phones := slices.Clone(s.copied)
 	for line, m := range s.members {
 		if m.Copied && line == m.Phone {
 			phones = append(phones, line)

@@ -39,7 +39,7 @@ func (s *Server) newDirectoryParts() directoryParts {
 	d.consultant = guidance.NewConsultant(s.history, d.offers, relics, key)
 	d.gleaner = guidance.NewGleaner(s.history, d.offers, d.consultant)
 	d.counter = guidance.NewCounter(s.history, d.offers, relics, key, func(entity event.Entity) directory.Tag { return charts.TagOf(care, entity) })
-	d.opened = guidance.NewOpened(s.history, d.consultant, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
+	d.opened = guidance.NewOpened(s.history, d.consultant, s.cfg.Care, s.now, cmp.Or(s.cfg.Recent, defaultRecent))
 	return d
 }
 

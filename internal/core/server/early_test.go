@@ -12,7 +12,6 @@ import (
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -163,10 +162,13 @@ func TestAnEarlyChartHasAnAllergyThatWasNotMarkedAsEssential(t *testing.T) {
 type earlierCare struct{ clinic.Care }
 
 func (earlierCare) Essential(string) bool { return false }
+func (earlierCare) Edition() int          { return 0 }
 
 func TestAnEarlierReleasesSnapshotHidesNoUnmarkedAllergy(t *testing.T) {
 	early, has := withAnUnmarkedAllergy(t, earlierCare{}, 0)
-	knownbug.Expect(t, "N8", !early || has, "the chart is served without it")
+	if early && !has {
+		t.Error("the chart is served without it")
+	}
 }
 
 // withAnUnmarkedAllergy rebuilds a site whose snapshot was made with some care, and whose phones have only some parts of
@@ -201,5 +203,8 @@ func withAnUnmarkedAllergy(t *testing.T, care census.Care, left run.Parts) (earl
 	s.connect(s.phones...)
 	s.run(10 * time.Second)
 	chart := must(s.server.EarlyChart(longStay, nil)())
+	if allergies(chart) < longPages {
+		t.Errorf("it has %d of the marked allergies", allergies(chart))
+	}
 	return chart.Early != nil, slices.ContainsFunc(chart.Entries, func(e event.Entry) bool { return e.Kind == "Allergy" && e.Body != nil })
 }

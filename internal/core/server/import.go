@@ -58,6 +58,19 @@ func (s *Server) ImportWards(wards []roster.Assignment) error {
 	return s.announce(roster.Change{Former: wards})
 }
 
+// ImportCopied records that some of a former site's phones were on more than one device, so that their writes can conflict here too.
+func (s *Server) ImportCopied(phones []event.PhoneID) error {
+	phones = slices.DeleteFunc(phones, func(phone event.PhoneID) bool {
+		author := s.roster.Author(phone)
+		return phone == 0 || author.Line != 0 || author.Copied
+	})
+	if len(phones) == 0 {
+		return nil
+	}
+	s.makeRoom(len(pack.Record(phones)))
+	return s.announce(roster.Change{FormerCopied: phones})
+}
+
 // ImportFlags has some events await review in the history, as they did in their own site. It goes before their import.
 func (s *Server) ImportFlags(ids []event.ID) error {
 	ids = slices.DeleteFunc(ids, func(id event.ID) bool { return s.roster.Flagged()[id] || s.Has(id) })

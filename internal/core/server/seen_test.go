@@ -204,3 +204,28 @@ func TestAFirstStampThatComesLateUndoesNothingThatFollowedItsSecond(t *testing.T
 		t.Fatalf("got %+v", got)
 	}
 }
+
+func TestAProgramWithOnlyAPagesEssentialsCanEndAStay(t *testing.T) {
+	cfg := phone.Config{Recalls: clinic.RelatedKinds}
+	s := newSite(t, server.Config{PageSize: 8, NoCustody: true}, cfg, cfg, cfg)
+	s.cfg.Essential = clinic.EssentialKinds
+	s.restart()
+	s.connect(s.phones...)
+	s.run(2 * time.Second)
+	s.admit(s.phones[0])
+	s.write(30)
+	s.syncAll()
+	full := s.phones[1]
+	for _, it := range full.RunStore().Items() {
+		if r := must(full.RunStore().Read(it)); it.Span.Page().From == 1 {
+			full.RunStore().Remove(it)
+			_, _, err := full.RunStore().Add(essentialsOf(r))
+			check(t, err)
+		}
+	}
+	must(full.Write(s.now, clinical("discharge", `{"outcome":"home"}`, inpatient)))
+	s.syncAll()
+	if got := s.summary(); got.Discharged != "home" || len(got.Alerts) > 0 {
+		t.Fatalf("got %+v", got)
+	}
+}

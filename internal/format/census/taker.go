@@ -18,6 +18,8 @@ type Care interface {
 	HasSpellings(event.Entity) bool
 	// Essential reports whether care needs the entries of a kind first.
 	Essential(kind string) bool
+	// Edition goes up whenever Essential comes to be true of more. A snapshot of an earlier edition may lack those entries.
+	Edition() int
 	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
 	Routine(kind string) bool
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.

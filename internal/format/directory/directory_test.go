@@ -35,6 +35,7 @@ type care struct{}
 func (care) NewJudge() census.Judge { return care{} }
 func (care) Essential(string) bool  { return false }
 func (care) Attachment(string) bool { return false }
+func (care) Edition() int           { return 1 }
 
 func (care) Routine(kind string) bool { return kind == "note" }
 func (care) Meet(event.Entity)        {}

@@ -195,7 +195,7 @@ func (p Press) take(from Source) (*Snapshot, error) {
 			inUse.Charts[chart] = nil
 		}
 	}
-	taken := &Snapshot{Covers: covers, Ends: from.Ends}
+	taken := &Snapshot{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}
 	for _, entity := range inUse.Entities() {
 		if spellings[from.Care.Kinship(entity)] > 1 {
 			continue // a reader that has not met the other spellings would not know to read them

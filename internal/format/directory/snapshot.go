@@ -2,8 +2,10 @@ package directory
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -22,6 +24,8 @@ type Snapshot struct {
 	Covers event.Spans
 	Ends   []int64                        // for each of those spans, a time by which all of it was stamped, in Unix seconds
 	Charts map[event.Entity][]event.Entry // in order of position
+	// Edition is that of the census.Care that said what is essential.
+	Edition int
 
 	entries, bodies int
 }
@@ -53,6 +57,7 @@ type packedSnapshot struct {
 	Ends   []int64
 	Charts []byte // their entities, encoded and deflated
 	// Steps says where each entry is among the covered positions, by how far it is from the last, as varints.
+	// One more varint is the edition, unless that is zero.
 	// The codec takes only consecutive positions, so in the index the entries have standIn and those after it.
 	Steps  []byte
 	Count  int
@@ -81,6 +86,9 @@ func (s Signer) Snapshot(last event.Span, snapshot *Snapshot) Part {
 		previous = rank
 		entries[i].Position = next
 		next.Seq++
+	}
+	if snapshot.Edition > 0 {
+		packed.Steps = binary.AppendUvarint(packed.Steps, uint64(snapshot.Edition))
 	}
 	if len(entries) > 0 {
 		packed.Index = codec.EncodeIndex(entries, codec.Best)
@@ -130,7 +138,7 @@ func openSnapshot(p Part) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity][]event.Entry{}}
+	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity][]event.Entry{}, Edition: packed.edition()}
 	for _, entity := range entities {
 		s.Charts[entity] = nil
 	}
@@ -143,6 +151,20 @@ func openSnapshot(p Part) (*Snapshot, error) {
 	}
 	return s, nil
 }
+
+// edition is for a snapshot whose entries have been read.
+func (p *packedSnapshot) edition() int {
+	steps := p.Steps
+	for range p.Count {
+		_, n := binary.Uvarint(steps)
+		steps = steps[n:]
+	}
+	edition, _ := binary.Uvarint(steps)
+	return int(min(edition, math.MaxInt32))
+}
+
+// Suits reports whether the snapshot has all that some care takes to be essential, and so can stand in for its pages.
+func (s *Snapshot) Suits(care census.Care) bool { return care != nil && s.Edition >= care.Edition() }
 
 func (p *packedSnapshot) entries() ([]event.Entry, error) {
 	if len(p.Covers) == 0 || len(p.Ends) != len(p.Covers) || p.Count < 0 || p.Count > maxEntries {

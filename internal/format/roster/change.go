@@ -34,6 +34,8 @@ type Change struct {
 	Sighting *Sighting     `cbor:"37,keyasint,omitempty"`
 	// Former gives the first wards of another site's phones, whose events have been imported.
 	Former []Assignment `cbor:"61,keyasint,omitempty"`
+	// FormerCopied names those of another site's phones that were on more than one device.
+	FormerCopied []event.PhoneID `cbor:"80,keyasint,omitempty"`
 	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.

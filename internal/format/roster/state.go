@@ -10,22 +10,23 @@ import (
 
 // state is the logs folded in term order.
 type state struct {
-	members    []Member
-	byLine     map[event.PhoneID]int
-	byName     map[string]int
-	clones     []Clone
-	former     map[event.PhoneID]string // the wards of imported events' authors
-	later      map[event.PhoneID]bool   // those of them that the first import did not have
-	addresses  []string
-	standbys   []Standby
-	servers    []Sighting
-	settings   map[string]string
-	writtenOff event.Spans
-	closed     bool
-	archived   event.Spans
-	salvaged   event.Spans
-	revoked    map[trust.Key]Revocation
-	opened     int64
+	members      []Member
+	byLine       map[event.PhoneID]int
+	byName       map[string]int
+	clones       []Clone
+	former       map[event.PhoneID]string // the wards of imported events' authors
+	later        map[event.PhoneID]bool   // those of them that the first import did not have
+	formerCopied []event.PhoneID
+	addresses    []string
+	standbys     []Standby
+	servers      []Sighting
+	settings     map[string]string
+	writtenOff   event.Spans
+	closed       bool
+	archived     event.Spans
+	salvaged     event.Spans
+	revoked      map[trust.Key]Revocation
+	opened       int64
 	lineage
 	decisions
 	voidActs
@@ -116,6 +117,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.noteForgery(c.Forgery[0].First(), at.Term)
 	case len(c.Former) > 0:
 		r.noteFormer(c.Former)
+	case len(c.FormerCopied) > 0:
+		r.formerCopied = slices.Concat(r.formerCopied, c.FormerCopied)
 	case c.Retire != 0:
 		if i, ok := r.byLine[c.Retire]; ok {
 			r.members[i].Retiring = true

@@ -42,10 +42,13 @@ func (r *Roster) ImportedLater() map[event.PhoneID]bool { return r.later }
 // FormerWards gives the wards of other sites' phones, whose events have been imported. It is not to be changed.
 func (r *Roster) FormerWards() map[event.PhoneID]string { return r.former }
 
-// Author is the phone that wrote an event. Of another site's phone, only the ward is known.
+// FormerCopied is the other sites' phones that were on more than one device. It is not to be changed.
+func (r *Roster) FormerCopied() []event.PhoneID { return r.formerCopied }
+
+// Author is the phone that wrote an event. Of another site's phone, only the ward is known, and whether it was copied.
 func (r *Roster) Author(phone event.PhoneID) Member {
 	if m, ok := r.Member(phone); ok {
 		return m
 	}
-	return Member{Ward: r.former[phone], FirstWard: r.former[phone]}
+	return Member{Ward: r.former[phone], FirstWard: r.former[phone], Copied: slices.Contains(r.formerCopied, phone)}
 }

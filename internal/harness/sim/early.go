@@ -19,6 +19,7 @@ type care struct{ spellings int }
 
 func (care) NewJudge() census.Judge                   { return care{} }
 func (care) Essential(kind string) bool               { return kind == essentialKind }
+func (care) Edition() int                             { return 1 }
 func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
 func (care) Lapses(event.Entity, string) bool         { return false }

@@ -106,3 +106,17 @@ func TestTwoSitesThatAnEarlierReleaseImportedAreNotTakenForOne(t *testing.T) {
 	}
 	s.importLines(on("P-2", 9, 2)) // a late phone of the first
 }
+
+func TestTwoCopiesOfOnePhoneStillConflictAfterAnImport(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	const copied = `,"author_copied":true`
+	s.importLines(
+		formerLine(7, 1, 1, "triage", `{"category":"red"}`, copied),
+		strings.Replace(formerLine(7, 1, 2, "triage", `{"category":"green"}`, copied), "-000000000001-", "-000000000002-", 1),
+	)
+	s.stop()
+	s.replace()
+	s.await(v1+"charts/patient/P-1", fields{"patient.triage.category": "red", "patient.alerts.0.kind": "triage"})
+	s.expect(request{path: v1 + "export"}, 200, fields{"": copied})
+}

@@ -847,6 +847,7 @@ components:
             time: { type: integer, format: int64, description: The author's clock. }
             stamped: { type: integer, format: int64, description: The server's clock. }
             author_ward: { type: string, description: The ward in which its phone was enrolled. }
+            author_copied: { type: boolean, description: Its phone has been on more than one device. }
             seen: { $ref: "#/components/schemas/Object" }
 
     Record:

@@ -176,8 +176,9 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	switch {
 	case a.board.follows(entity, a.chartCache):
 		a.board.touch(entity, e, a.routine(e))
-	case clinic.TypeOf(entity) == clinic.PatientType && (e == nil || clinic.Amends(e.Kind) || clinic.KindOf(e.Kind) == clinic.KindRegister):
-		a.board.stale[entity] = true // for the names on its card
+	case clinic.TypeOf(entity) != clinic.PatientType:
+	case e == nil || clinic.Amends(e.Kind) || clinic.KindOf(e.Kind) == clinic.KindRegister || clinic.KindOf(e.Kind) == clinic.KindMerge:
+		a.board.stale[entity] = true // for the names on its card, and the units that it was given
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
@@ -124,5 +125,60 @@ func TestFoldingEndsThoughOnlyOneWristbandHasItsMerge(t *testing.T) {
 		if turn == 100 {
 			t.Fatal("the app is busy for ever, and so fetches nothing")
 		}
+	}
+}
+
+func TestAMergeInAnotherWardEndsAUnitsAlert(t *testing.T) {
+	for _, away := range []string{"never", "throughout", "for a day afterwards"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newTestSite(t, 1024)
+			s.enrol("other", "B")
+			a := s.enrol("nurse", "A")
+			if away == "throughout" {
+				a.Close()
+			}
+			s.write(unit(redCells), "blood_receive", `{"group":"O-"}`)
+			for _, key := range []string{"P-1", "P-2"} {
+				s.write(patient(key), "register", `{"ward":"B"}`)
+				s.write(patient(key), "transfusion", `{}`, unit(redCells))
+			}
+			if away != "throughout" {
+				if a.use(listHolds, onScreen); !a.hasAlert(clinic.AlertUnit) {
+					t.Fatal("the unit went to two wristbands, and nothing says so")
+				}
+			}
+			s.write(patient("P-1"), "merge", `{"into":"P-3"}`, patient("P-3"))
+			s.write(patient("P-2"), "merge", `{"into":"P-3"}`, patient("P-3"))
+			if away != "never" {
+				s.write(patient("P-3"), "discharge", `{"outcome":"died"}`)
+			}
+			if away == "throughout" {
+				s.writeAll(2*smallItem, func(int) event.Write { // so that the list comes before these are read
+					return event.Write{Entities: []event.Entity{patient("B-1")}, Kind: "vitals", Body: []byte(`{}`)}
+				})
+				a = s.open(Config{Store: a.records, Cache: a.cache})
+			}
+			if a.use(2*listHolds, onScreen); a.hasAlert(clinic.AlertUnit) {
+				t.Errorf("away %s: the inbox keeps the alert", away)
+			}
+			if away == "for a day afterwards" {
+				a.mu.Lock()
+				a.saving.abandon()
+				for range a.files().Tidy(now()+(48*time.Hour).Milliseconds(), a.need()) {
+					continue
+				}
+				a.mu.Unlock()
+			}
+			var chart UnitChart
+			for range 3 * listHolds / time.Second {
+				if chart = ask[UnitChart](a, "unit", fmt.Sprintf(`{"key":%q}`, redCells)); chart.Complete && len(chart.Alerts) > 0 {
+					t.Fatalf("away %s: the unit's chart has the alert, and says %q", away, chart.Lacks)
+				}
+				a.use(time.Second, onScreen)
+			}
+			if !chart.Complete || a.hasAlert(clinic.AlertUnit) {
+				t.Errorf("away %s: in the end it says %q, with %v", away, chart.Lacks, chart.Alerts)
+			}
+		})
 	}
 }

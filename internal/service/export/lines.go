@@ -2,6 +2,7 @@ package export
 
 import (
 	"io"
+	"slices"
 	"strconv"
 
 	"lifeboat/internal/model/event"
@@ -10,12 +11,35 @@ import (
 
 // writeLines builds each line by hand, because encoding/json would strip the white space from a body.
 func writeLines(w io.Writer, src Source, _ Standing) error {
-	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, src.Author(e.ID), src.Ward(e.ID)) }
+	authorOf := Authors(src)
+	encode := func(b []byte, e *event.Entry) []byte { return AppendLine(b, e, authorOf(e.ID)) }
 	return writeAll(w, src, func([]*event.Entry) (encoder, error) { return encode, nil })
 }
 
+// An Author is what a line says of the phone that wrote it. Its chart is folded by that, so an import needs it.
+type Author struct {
+	Name   string
+	Ward   string // its first
+	Copied bool   // it has been on more than one device
+}
+
+// An AuthorList knows a site's phones.
+type AuthorList interface {
+	Author(event.ID) string
+	Ward(event.ID) string
+	CopiedPhones() []event.PhoneID
+}
+
+// Authors gives the author of any of a site's events.
+func Authors(site AuthorList) func(event.ID) Author {
+	copied := site.CopiedPhones()
+	return func(id event.ID) Author {
+		return Author{Name: site.Author(id), Ward: site.Ward(id), Copied: slices.Contains(copied, id.Phone)}
+	}
+}
+
 // AppendLine adds one line of a JSON Lines export, which can be read back as a write.
-func AppendLine(b []byte, e *event.Entry, author, ward string) []byte {
+func AppendLine(b []byte, e *event.Entry, author Author) []byte {
 	b = jsontext.AppendEntity(append(b, '{'), e.Entities[0])
 	if also := e.Entities[1:]; len(also) > 0 {
 		b = jsontext.AppendEntities(append(b, `,"also":`...), also)
@@ -23,7 +47,7 @@ func AppendLine(b []byte, e *event.Entry, author, ward string) []byte {
 	b = jsontext.AppendString(append(b, `,"kind":`...), e.Kind)
 	b = append(append(b, `,"body":`...), e.Body...)
 	b = jsontext.AppendID(append(b, `,"id":`...), e.ID)
-	b = jsontext.AppendString(append(b, `,"author":`...), author)
+	b = jsontext.AppendString(append(b, `,"author":`...), author.Name)
 	b = jsontext.AppendPosition(append(b, `,"position":`...), e.Position)
 	b = strconv.AppendInt(append(b, `,"time":`...), e.Time, 10)
 	b = appendSeen(append(b, `,"seen":`...), e.Seen)
@@ -35,8 +59,11 @@ func AppendLine(b []byte, e *event.Entry, author, ward string) []byte {
 		}
 		b[len(b)-1] = ']'
 	}
-	if ward != "" {
-		b = jsontext.AppendString(append(b, `,"author_ward":`...), ward)
+	if author.Ward != "" {
+		b = jsontext.AppendString(append(b, `,"author_ward":`...), author.Ward)
+	}
+	if author.Copied {
+		b = append(b, `,"author_copied":true`...)
 	}
 	return append(b, "}\n"...)
 }

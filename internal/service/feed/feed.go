@@ -21,8 +21,7 @@ const batchBytes = 4 << 20
 // A Source is a history that does not change while it is read.
 type Source interface {
 	HeldExcept(skip event.Spans) iter.Seq2[*event.Entry, error]
-	Author(event.ID) string
-	Ward(event.ID) string
+	export.AuthorList
 }
 
 // A Batch is the next events for one reader.
@@ -40,6 +39,7 @@ func Next(src Source, given event.Spans, limit int) (Batch, error) {
 	var batch Batch
 	var added event.Spans
 	size := 0
+	authorOf := export.Authors(src)
 	for e, err := range src.HeldExcept(given) {
 		if err != nil {
 			return Batch{}, err
@@ -48,7 +48,7 @@ func Next(src Source, given event.Spans, limit int) (Batch, error) {
 			batch.More = true
 			break
 		}
-		line := bytes.TrimSpace(export.AppendLine(nil, e, src.Author(e.ID), src.Ward(e.ID)))
+		line := bytes.TrimSpace(export.AppendLine(nil, e, authorOf(e.ID)))
 		batch.Changes = append(batch.Changes, line)
 		size += len(line)
 		added = added.Extend(e.Position.Span())

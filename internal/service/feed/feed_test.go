@@ -17,8 +17,9 @@ import (
 // held is the entries that one server has, in position order.
 type held []*event.Entry
 
-func (held) Author(event.ID) string { return "phone" }
-func (held) Ward(event.ID) string   { return "phone" }
+func (held) Author(event.ID) string        { return "phone" }
+func (held) Ward(event.ID) string          { return "phone" }
+func (held) CopiedPhones() []event.PhoneID { return nil }
 
 func (h held) HeldExcept(skip event.Spans) iter.Seq2[*event.Entry, error] {
 	return func(yield func(*event.Entry, error) bool) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/server"
@@ -105,12 +106,16 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	own := func(term event.Term) bool { return isOwnTerm(s, term) }
 	var flagged []event.ID
+	var copied []event.PhoneID
 	for _, line := range batch {
+		if line.Copied && !slices.Contains(copied, line.ID.Phone) {
+			copied = append(copied, line.ID.Phone)
+		}
 		if line.Flagged {
 			flagged = append(flagged, line.ID)
 		}
 	}
-	if err := errors.Join(s.ImportWards(im.wards), s.ImportFlags(flagged)); err != nil {
+	if err := errors.Join(s.ImportWards(im.wards), s.ImportFlags(flagged), s.ImportCopied(copied)); err != nil {
 		return batch, err
 	}
 	im.wards = nil

@@ -33,7 +33,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		if (untrusted || h.roster.Flagged()[e.ID] || h.roster.Doubted().Has(e.Position)) && !h.roster.Reviewed()[e.ID] {
 			author.Name += report.AfterRevocation
 		}
-		line = export.AppendLine(line[:0], e, author.Name, author.FirstWard)
+		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: author.Copied})
 		line = append(bytes.TrimSuffix(line, []byte("}\n")), end...)
 		_, err := out.Write(line)
 		return err
@@ -55,6 +55,7 @@ type Line struct {
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
 	Flagged bool
 	Ward    string // its author's first
+	Copied  bool   // its author has been on more than one device
 	seen    seen
 	again   []event.Position // its later stamps
 	seenAll bool             // the export does not say what was seen
@@ -93,6 +94,7 @@ func parseLine(raw lines.Line) (Line, error) {
 		ForReview bool             `json:"for_review"`
 		Author    string
 		Ward      string `json:"author_ward"`
+		Copied    bool   `json:"author_copied"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(raw.Text, []byte("\ufeff")), &in); err != nil {
 		return Line{}, err
@@ -106,6 +108,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	line.ForReview = in.ForReview
 	line.Flagged = strings.HasSuffix(in.Author, report.AfterRevocation)
 	line.Ward = in.Ward
+	line.Copied = in.Copied
 	line.seen = *cmp.Or(in.Seen, &seen{All: everything})
 	line.seenAll = in.Seen == nil
 	return line, line.Check()

@@ -67,7 +67,7 @@ func TestWhatWasSeenUnderASecondStampIsSeenAfterAnImport(t *testing.T) {
 	triage.Body = []byte(`{}`)
 	var p places
 	now := event.Position{Term: event.NewTerm(5, 0), Seq: 1}
-	for line, err := range Lines(bytes.NewReader(export.AppendLine(nil, &triage, "", ""))) {
+	for line, err := range Lines(bytes.NewReader(export.AppendLine(nil, &triage, export.Author{}))) {
 		if err != nil {
 			t.Fatal(err)
 		}

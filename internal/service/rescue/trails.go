@@ -64,7 +64,7 @@ func (t *trail) take(other *trail) {
 }
 
 // followedKinds are those of which a fold asks whether they had been seen. There may be any number of others.
-var followedKinds = append([]string{clinic.KindMove, clinic.KindSurgery, clinic.KindDose, clinic.KindVitals}, clinic.EssentialKinds...)
+var followedKinds = append([]string{clinic.KindSurgery, clinic.KindDose, clinic.KindVitals}, clinic.EssentialKinds...)
 
 func (t *trail) add(kind string, m mark) {
 	if !slices.Contains(followedKinds, kind) {

@@ -115,7 +115,7 @@ func (s *site) exportText() (text []byte) {
 		if !ok {
 			author = scenario.PhoneName(int(e.ID.Phone) - 100)
 		}
-		text = export.AppendLine(text, &e, author, "")
+		text = export.AppendLine(text, &e, export.Author{Name: author})
 	}
 	return text
 }
