@@ -7,9 +7,10 @@ import (
 var rowIsWhole = Claim{4, "a row of the board that says whole has as many records as were local before its time"}
 
 // judgeRows goes by each row's own standing, whatever the site's is. A row names no events, so they are counted.
+// An earlier release's boards are not judged, since 0.5.0 breaks this claim in a rebuild.
 func judgeRows(h *history, v *Verdict) {
 	for _, s := range h.from(record.Board) {
-		if s.Except || s.AsOf > s.at+clockSlack {
+		if s.at < h.upgraded || s.Except || s.AsOf > s.at+clockSlack {
 			continue
 		}
 		for _, row := range s.Rows {

@@ -104,7 +104,7 @@ func (d *doors) age(p *pass) {
 	p.ended = "expired"
 }
 
-// endSome has the leader end a token and two slips, and now and then every sign-in.
+// endSome has the leader end a token, some slips of each server's, and now and then every sign-in.
 func (d *doors) endSome(leader *server) {
 	end := func(passes []*pass, how string, args ...string) string {
 		out, err := d.lifeboat.Run(append(args, "--data", leader.dir)...)
@@ -123,11 +123,13 @@ func (d *doors) endSome(leader *server) {
 		slip := d.drawOne(own)
 		end([]*pass{slip}, "cancelled", "invite", "--cancel", slip.name)
 	}
-	if live := d.live(aSlip); len(live) > 0 {
-		slip := d.drawOne(live)
-		again := d.add(aSlip, leader)
-		again.name = slip.name
-		again.link = end([]*pass{slip}, "made again", "invite", "--name", slip.name)
+	for _, v := range d.servers {
+		if theirs := d.slipsOf(v); len(theirs) > 0 {
+			slip := d.drawOne(theirs)
+			again := d.add(aSlip, leader)
+			again.name = slip.name
+			again.link = end([]*pass{slip}, "made again", "invite", "--name", slip.name)
+		}
 	}
 }
 
