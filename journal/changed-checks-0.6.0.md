@@ -48,3 +48,29 @@ With these, the stories and the drawn schedules 1 to 1,000 pass. That is too few
 - The edits to `sim/files.go` and `e2e/usb_late_test.go`, both new since 0.5.0, and the helper that `mishaps.test.js` now uses.
 - Changes that were made to an older file and changed again, of which only the sum was read, and whatever came after 972f9c8a.
 - The whole list of mutants with its new seeds, the outside check and the browser tests were not run.
+
+## A second reader
+
+Another model, which wrote none of the changes above, read those that were mended, left or not reached. What it made stricter has had no further reader.
+
+| The change | Verdict |
+| --- | --- |
+| The lost phone's test | It is 0.5.0's file, byte for byte. |
+| `growth_test.go`, `afterWhatWasSeen`, `overlap.go` | Sound. Each only narrows. |
+| `leftover.go` | Sound. It reads its count from the product's sentence, so a rewording would turn it off unseen. The sentence matches today. |
+| `shortcuts_test.go` | Now proved. Planted: death ends no order, and `InCare` is always true. The old test passes that, and the new one fails. |
+| `asWritten` | **Made strict.** Only an event that an operator accepted may have more in what it had seen. |
+| `tokenFor` | **Made strict.** Only a spare's refusal is tried again. |
+| `TestATailThatDoesNotFitIsSentOnce` | **Made strict.** The uncounted sync carries a megabyte. It may now carry only what the phones gain in shares, and 20 kB. |
+| `oneread_test.go` | As strict as its promise. The row says that it lacks a record, in either state. |
+| `sim/files.go` | The edits only add. But **it was loose before them**: a phone whose file was refused left the claim, so a server that refused every file passed. A refusal now fails. |
+| `e2e/usb_late_test.go` | Two tests were added, and none changed. The one that damages a file also demands that the damage is noticed, so it cannot pass idly. |
+| `mishaps.test.js` and its helper | As strict. The room that is given back is 25 MB, and was unlimited. |
+| `rebuild.test.js` | As strict. It waits until the form takes a press, and both taps still come in one tick. |
+| `doses.test.js` | Stricter. Moving the clock must now lock the app. |
+| `releases.test.js` | New, and sound. Its look for a worker takes a failure for "none", but the screen that follows shows which release runs. It compares the records' keys, and not their bodies. |
+| `e2e/handover_test.go` | Stricter. It could take a phone that had yet to be sent the pages for one that had only shares. |
+| `sim/disk.go` | Narrower. A spoiled share no longer counts as damage to the whole phone, and one that gives way is released alone. |
+| `mutant-seeds.json` | No mutant has gone, and the search is as long. A seed there is only where the search starts, so it can loosen nothing. |
+
+The browser tests and the older mutants were read, and not run.

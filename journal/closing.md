@@ -49,4 +49,4 @@ Both runs were driven over HTTPS by a script, not by a browser.
 
 ## Not done
 
-The simulator does not draw closings. They are tested by named cases in `internal/core/server/closing_test.go`, through the API, and in Chromium.
+The simulator did not draw closings [until 0.6.0](bugs/K60-what-the-simulator-did-not-see.md). They are also tested by named cases in `internal/core/server/closing_test.go`, through the API, and in Chromium.
