@@ -3,6 +3,7 @@ package review
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 
 	"lifeboat/internal/core/history"
@@ -26,11 +27,15 @@ type Writers struct {
 	keys   map[event.Hash][]string    // of each token's records
 	latest map[event.Hash]event.Spans // what the last of them has, if this run stored it
 	judged int                        // how many acts the roster had at the last look
+	// weighed has, for each token, the revocations that all its writes have been held to in this run.
+	weighed map[event.Hash][]event.Position
 }
 
 // OpenWriters lists the records of a store. It reads none of them.
 func OpenWriters(h *history.History, st store.Store) *Writers {
-	w := &Writers{history: h, store: st, keys: map[event.Hash][]string{}, latest: map[event.Hash]event.Spans{}}
+	w := &Writers{
+		history: h, store: st, keys: map[event.Hash][]string{}, latest: map[event.Hash]event.Spans{}, weighed: map[event.Hash][]event.Position{},
+	}
 	for key := range st.List() {
 		if rest, ours := strings.CutPrefix(key, writerPrefix); ours && len(rest) > len(event.Hash{}) {
 			token := event.Hash([]byte(rest))
@@ -56,10 +61,12 @@ func (w *Writers) Note(token event.Hash, at event.Position) {
 	w.store.Put(key, pack.Record(w.latest[token]))
 	if known, _ := w.history.Roster.Token(token); known.Revoked {
 		w.judged = 0
+		delete(w.weighed, token)
 	}
 }
 
-// Judge hands flag the writes that a token's revocation did not know of, and then forgets that token.
+// Judge hands flag the writes that a token's revocation did not know of. A token's records stay, since an earlier
+// revocation of it may yet come from another server.
 func (w *Writers) Judge(flag func(event.Spans)) {
 	r := w.history.Roster
 	if w.judged == r.CountActs() {
@@ -68,7 +75,7 @@ func (w *Writers) Judge(flag func(event.Spans)) {
 	w.judged = r.CountActs()
 	for _, act := range r.Acts() {
 		token := act.Change.Token
-		if token == nil || !token.Revoked || len(w.keys[token.Hash]) == 0 {
+		if token == nil || !token.Revoked || len(w.keys[token.Hash]) == 0 || slices.Contains(w.weighed[token.Hash], act.Record) {
 			continue
 		}
 		wrote, whole := w.read(token.Hash)
@@ -76,7 +83,7 @@ func (w *Writers) Judge(flag func(event.Spans)) {
 			flag(doubted)
 		}
 		if whole { // or it is looked at again, after the next act or start
-			w.forget(token.Hash)
+			w.weighed[token.Hash] = append(w.weighed[token.Hash], act.Record)
 		}
 	}
 }
@@ -91,12 +98,4 @@ func (w *Writers) read(token event.Hash) (wrote event.Spans, whole bool) {
 		all = append(all, some...)
 	}
 	return event.SpansOf(all...), whole
-}
-
-func (w *Writers) forget(token event.Hash) {
-	for _, key := range w.keys[token] {
-		w.store.Delete(key)
-	}
-	delete(w.keys, token)
-	delete(w.latest, token)
 }

@@ -11,6 +11,12 @@ import (
 )
 
 func TestOnlyWhatATokenWroteUnknownToItsRevokerIsFlagged(t *testing.T) {
+	for _, revokedAgain := range []bool{false, true} {
+		flagsWhatATokenWrote(t, revokedAgain)
+	}
+}
+
+func flagsWhatATokenWrote(t *testing.T, revokedAgain bool) {
 	s, phones := working(t, "n1", "n2", "n3", "d1", "d2", "d3", "d4")
 	leaked, sound := event.Hash{1}, event.Hash{2}
 	must(s.server.SubmitAs(leaked, "before", pressure(120)))
@@ -27,6 +33,10 @@ func TestOnlyWhatATokenWroteUnknownToItsRevokerIsFlagged(t *testing.T) {
 	s.server = older // it has gone on leading, where no phone was
 	stolen := must(older.SubmitAs(leaked, "after", pressure(999)))
 	must(older.SubmitAs(sound, "other", pressure(80)))
+	if revokedAgain { // by an operator who has seen it work here
+		s.run(time.Second)
+		check(t, older.RecordToken(roster.Token{Hash: leaked, Revoked: true}))
+	}
 	s.run(time.Minute)
 	s.wake(phones...)
 	s.run(10 * time.Second)

@@ -23,11 +23,11 @@ func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
 }
 
-// SubmitAs is Submit for the holder of a token. The write is flagged if the token proves to have been revoked.
+// SubmitAs is Submit for the holder of a token, if one is given. The write is flagged if the token proves to have been revoked.
 func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID, error) {
 	repeated := s.Has(sequencer.KeyedEvent(key, w).ID)
 	id, err := s.Submit(key, w)
-	if err == nil && !repeated {
+	if err == nil && !repeated && token != (event.Hash{}) {
 		s.rebuild.writers.Note(token, s.history.Provable(id)[0])
 	}
 	return id, err

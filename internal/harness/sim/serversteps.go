@@ -184,11 +184,7 @@ func (w *World) joinSides() {
 
 func (w *World) writeOffGaps(l line) {
 	w.asOperator(func(chief *leader) error {
-		var all event.Spans
-		for _, span := range chief.core.Roster().Vector() {
-			all = append(all, event.Span{Term: span.Term, From: 1, To: event.MaxSeq})
-		}
-		return chief.core.WriteOffGap(all, l.options["undo"] == "")
+		return chief.core.WriteOffGap(chief.core.EveryPosition(), l.options["undo"] == "")
 	})
 }
 

@@ -81,3 +81,31 @@ func TestWhatARevokedTokenWritesToAnOldDiskIsFlagged(t *testing.T) {
 	s.await("/api/v1/status", fields{"state": "whole", "for_review": "1"})
 	s.expect(request{path: "/api/v1/reviews"}, http.StatusOK, fields{"events.0.body.text": "thief's", "events.0.in_history": "true"})
 }
+
+func TestAListThatARevokedTokenBringsIsFlagged(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "note", `{"text":"first"}`))
+	s.stop()
+	oldDisk := s.cfg
+	s.cfg.Listen = "127.0.0.1:0" // where no phone looks
+	s.serve()
+	s.await("/api/v1/status", fields{"stamping": "true"})
+	for _, name := range []string{"phone-0", "phone-1", "phone-2"} { // so that it is not rebuilding
+		check(s.api.do(t.Context(), func(core *server.Server) { check(core.WriteOffPhone(name, true)) }))
+	}
+	s.api.waits.safe = 0
+	s.expect(request{path: "/api/v1/patient-lists", role: token.Write, body: "Wristband,Name\nP-9,Omar\n"}, http.StatusAccepted, nil)
+	leaked := roster.Token{Hash: token.HashOf(s.secrets[token.Write]), Name: "write", Revoked: true}
+	s.stop()
+
+	s.cfg = oldDisk
+	s.replace()
+	s.await("/api/v1/status", fields{"state": "whole"})
+	check(s.api.do(t.Context(), func(core *server.Server) { check(core.RecordToken(leaked)) }))
+	s.await("/api/v1/status", fields{"pending.#": "0"})
+	s.stop()
+
+	s.cfg = oldDisk
+	s.serve()
+	s.await("/api/v1/status", fields{"for_review": "1"})
+}

@@ -166,7 +166,7 @@ func (a *api) writeOff(w http.ResponseWriter, r *http.Request) error {
 	}
 	return a.act(w, r, func(s *server.Server) error {
 		if in.Gaps {
-			return s.WriteOffGap(control.EveryPosition(s), !in.Undo)
+			return s.WriteOffGap(s.EveryPosition(), !in.Undo)
 		}
 		return s.WriteOffPhone(in.Phone, !in.Undo)
 	})

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/patientlist"
+	"lifeboat/internal/storage/token"
 )
 
 // importPatients says what it understands of a list of patients and, unless ?dry_run is given, registers the new ones.
@@ -19,7 +20,9 @@ func (a *api) importPatients(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	dates := patientlist.DateOrder(r.URL.Query().Get("dates"))
-	result, err := patientlist.Import(r.Context(), a.host, patientlist.Request{Text: text, Dates: dates, DryRun: dryRun, Patience: a.waits.safe})
+	result, err := patientlist.Import(r.Context(), a.host, patientlist.Request{
+		Text: text, Dates: dates, DryRun: dryRun, Patience: a.waits.safe, By: token.HashOf(token.Presented(r)),
+	})
 	switch {
 	case errors.As(err, new(patientlist.Unreadable)):
 		return reply.With(http.StatusBadRequest, err)

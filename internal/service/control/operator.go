@@ -107,16 +107,8 @@ func (h handlers) writeOff(ctx context.Context, args writeOffArgs) (struct{}, er
 			return s.WriteOffPhone(*args.Phone, args.Off)
 		}
 		if args.Gap == nil {
-			args.Gap = EveryPosition(s)
+			args.Gap = s.EveryPosition()
 		}
 		return s.WriteOffGap(args.Gap, args.Off)
 	})
-}
-
-// EveryPosition is every position of every term that a server knows of.
-func EveryPosition(s *server.Server) (all event.Spans) {
-	for _, log := range s.Roster().Vector() {
-		all = append(all, event.Span{Term: log.Term, From: 1, To: event.MaxSeq})
-	}
-	return all
 }

@@ -34,6 +34,8 @@ type Request struct {
 	Text   []byte
 	Dates  DateOrder
 	DryRun bool
+	// By is the hash of the token that brought the list, or zero for a command at the server.
+	By event.Hash
 	// Patience is how long to wait for one more record to become safe, or for a rebuild to end.
 	Patience time.Duration
 }
@@ -62,7 +64,7 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 		}
 		result.Notes = append(result.Notes, "The server is still rebuilding, so some who seem new may be registered already.")
 	}
-	im := importer{backend: backend, dryRun: request.DryRun, strangeWards: map[string]bool{}, resent: map[*Patient]bool{}}
+	im := importer{backend: backend, by: request.By, dryRun: request.DryRun, strangeWards: map[string]bool{}, resent: map[*Patient]bool{}}
 	rows := result.inState(New)
 	if !request.DryRun {
 		if err := im.fillHoles(ctx, rows, min(request.Patience, longestRebuildWait)); err != nil {
@@ -99,6 +101,7 @@ func lookAfterRebuild(ctx context.Context, backend cases.Backend, patience time.
 
 type importer struct {
 	backend cases.Backend
+	by      event.Hash
 	dryRun  bool
 	kin     clinic.Index
 	named   []event.Entity // those that kin has
@@ -238,7 +241,7 @@ func (im *importer) submit(s *server.Server, p *Patient) error {
 		if p.written && !s.Has(w.id) {
 			continue
 		}
-		if _, err := s.Submit(w.key, w.Write); err != nil {
+		if _, err := s.SubmitAs(im.by, w.key, w.Write); err != nil {
 			return err
 		}
 		if state, at, _ := s.WriteState(w.id); state != "" {
