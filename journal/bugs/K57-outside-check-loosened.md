@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | That an API write goes back to a first stamp that survives | A view with no gap that shows a later position of that term proves that it did. A new act brings one back on an old leader's disk. | A build in which the stamp that arrives first counts: 5 of 98 |
 | That phones which wait for an upgrade stay unheard | They must be named, for 6 s at each step, and the site must not be `whole`. | A build that names nobody: 58 of 65 |
-| The receipt of a large body on short links | It must get its receipt and become safe, and its phone's next write must be stamped, each within a minute. | Not run on a build from before K27's fix |
+| The receipt of a large body on short links | It must get its receipt and become safe, and its phone's next write must be stamped, each within a minute. | 0.5.0, where it never becomes safe. The receipts came in time there. |
 | A token at the first try | Only a spare's refusal is tried again. | Not planted |
 
 The two time limits are as they were; see [K49](K49-slow-writes-on-a-loaded-machine.md). A spare's 10 s now start at the kill. They had started once the dead server's folder was deleted.
@@ -24,3 +24,6 @@ The two time limits are as they were; see [K49](K49-slow-writes-on-a-loaded-mach
 **One claim is narrower.** With `-earlier`, boards from before the upgrade are not judged: 0.5.0 has C2, which failed a run.
 
 **Cost.** About two minutes more in a whole run, and 90 s in `go test ./check`.
+
+**The whole story**, seed 50 on e43fb669, had 140,814 writes and broke four claims. Two were [N136](N136-chart-lacks-a-new-authors-name.md). In the other two a frozen leader woke after 3 s, unasked, so its spare never took over.
+That was the second in which the shell that had started the run ended, and a kernel wakes the stopped processes of a group that is orphaned. Those acts passed when they were played again. No whole run has been made since.

@@ -9,3 +9,5 @@
 **What a fix needs.** N131's fix does not carry over. It lets a phone go once the server has its symbols on its disk, but the symbols of void pages are gathered in memory only. To release these would destroy what a late phone could complete, and those may be saved writes. They need a place on the server's disk first. That has not been tried.
 
 **Test.** `TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose`, which is expected to fail.
+
+**A like case.** A phone that has the only copy of records whose term's opening is lost does not erase itself either. No server can check them, so no archive can have them (seed 26000210).

@@ -84,7 +84,12 @@ func (a *api) chart(w http.ResponseWriter, r *http.Request) error {
 
 // foldChart reads a chart under all its spellings, and judges it.
 func (a *api) foldChart(ctx context.Context, c *chart) error {
-	if err := a.peek(ctx, func(s *server.Server) { c.names = s.Snapshot() }); err != nil {
+	var phones int
+	err := a.peek(ctx, func(s *server.Server) {
+		c.names = s.Snapshot()
+		phones = s.Roster().Size()
+	})
+	if err != nil {
 		return err
 	}
 	a.kin.update(c.names.Named())
@@ -94,10 +99,15 @@ func (a *api) foldChart(ctx context.Context, c *chart) error {
 	site.EachLateDose = true
 	spellings := a.kin.watch()
 	site.Kin = spellings.of
-	if err := a.foldIn(ctx, c, site); err != nil || !spellings.grown() {
+	if err := a.foldIn(ctx, c, site); err != nil {
 		return err
 	}
-	// A spelling came after the fold had asked for them. The chart's standing would vouch for records that it has not read.
+	var joined bool
+	if err := a.peek(ctx, func(s *server.Server) { joined = s.Roster().Size() != phones }); err != nil || !joined && !spellings.grown() {
+		return err
+	}
+	// A spelling came after the fold had asked for them, so the chart's standing would vouch for records that it has not read.
+	// Or a phone did, whose records would have no author and no ward.
 	return a.foldChart(ctx, c)
 }
 

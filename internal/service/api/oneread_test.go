@@ -46,12 +46,25 @@ func TestAChartHasASpellingThatCameWhileItWasBeingRead(t *testing.T) {
 	s := newSite(t, 3, server.Config{})
 	s.write(0, line("P-104", "register", `{"name":"Omar"}`))
 
-	// The read is held between its look at the site's keys and its reading of the chart.
+	s.readAround(func() { s.write(0, line("p104", "allergy", `{"substance":"latex"}`)) },
+		request{path: v1 + "charts/patient/P-104"}, fields{"lacks": "Nothing is missing", "patient.allergies.#": "1"})
+}
+
+// It is not parallel, since only one read at a time can be told from the stacks.
+func TestAChartNamesAPhoneThatJoinedWhileItWasBeingRead(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-104", "register", `{"name":"Omar"}`))
+	s.readAround(func() {
+		s.enrol("late")
+		s.write(3, line("P-104", "allergy", `{"substance":"latex"}`))
+	}, request{path: v1 + "charts/patient/P-104"}, fields{"timeline.1.author": "late"})
+}
+
+// readAround holds a read between its look at the site and its reading of the chart.
+func (s *site) readAround(meanwhile func(), in request, want fields) {
 	s.api.kin.mu.Lock()
 	var reading sync.WaitGroup
-	reading.Go(func() {
-		heldRead(s, request{path: v1 + "charts/patient/P-104"}, fields{"lacks": "Nothing is missing", "patient.allergies.#": "1"})
-	})
+	reading.Go(func() { heldRead(s, in, want) })
 	s.eventually(func() string {
 		stacks := make([]byte, 8<<20)
 		for stack := range bytes.SplitSeq(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")) {
@@ -61,7 +74,7 @@ func TestAChartHasASpellingThatCameWhileItWasBeingRead(t *testing.T) {
 		}
 		return "the read has not looked at the keys"
 	})
-	s.write(0, line("p104", "allergy", `{"substance":"latex"}`))
+	meanwhile()
 	s.api.kin.mu.Unlock()
 	reading.Wait()
 }

@@ -1,0 +1,13 @@
+# N136. A chart called its author a "former phone"
+
+**Found by** the outside check, seed 50: once in 6.7 million lines.
+
+**It showed** in a partial chart during a rebuild. One record and two missing ones were by "(former phone …)", which is how an imported record reads. The phones were on the site.
+
+**Cause.** The API took the roster's names, and then read the chart. A phone's enrolment and its records can both come between the two. That is from reading the code; the run's log does not show the moment.
+
+**Fix.** If the roster has gained a phone meanwhile, the chart is read again.
+
+**Test.** `TestAChartNamesAPhoneThatJoinedWhileItWasBeingRead`.
+
+**Cost.** One more look at the server for each chart. The board and the lists were not examined for the same fault.
