@@ -11,3 +11,7 @@
 **Test.** `TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose`, which is expected to fail.
 
 **A like case.** A phone that has the only copy of records whose term's opening is lost does not erase itself either. No server can check them, so no archive can have them (seed 26000210).
+
+So it is with a phone that has only the index of void records whose bodies are gone (seeds 70003128 and 70003218).
+
+**The simulator excuses these phones alone**, and those with void traces only once the review is empty and the history has all that any phone can give. The expected-to-fail story turns that excuse off.

@@ -25,8 +25,9 @@ func heldBy(snapshot *server.Snapshot) (held event.Spans) {
 	return held
 }
 
-func (w *World) saveArchive(line) {
+func (w *World) saveArchive(l line) {
 	w.ending = true
+	w.excusesNone = w.excusesNone || l.options["excuse"] == "none"
 	w.asOperator(func(chief *leader) error {
 		snapshot := chief.committed().Snapshot()
 		if snapshot.Standing().Unsettled() {
@@ -75,6 +76,27 @@ func (d *device) withholdsForgery() bool {
 	return slices.ContainsFunc(d.app.engine.RunStore().Withheld(), func(it runstore.Item) bool { return d.world.library.forged[it.Seal] })
 }
 
+// hasWhatNoArchiveCan is the limit in docs/closing.md. The phone has records of a term whose opening is lost, or the
+// shares or the index of void ones, when all that the phones can give has been through the review.
+func (d *device) hasWhatNoArchiveCan(chief *leader) bool {
+	w := d.world
+	known := chief.core.Roster()
+	coded := d.app.engine.Shares().Holdings().Spans()
+	held := d.app.engine.RunStore().Holdings().Whole.Union(coded).Minus(known.Archived())
+	if slices.ContainsFunc(held, func(span event.Span) bool { return w.forgotten(span.Term) }) {
+		return true
+	}
+	named := coded
+	for _, it := range d.app.engine.RunStore().Withheld() {
+		named = named.Union(event.Spans{it.Span})
+	}
+	if len(named.Intersect(known.Void()).Minus(known.Salvaged())) == 0 || len(chief.core.ForReview()) > 0 {
+		return false
+	}
+	history, err := historyOf(chief.committed().Snapshot())
+	return err == nil && chief.core.Unarchived(known.Archived()) == 0 && chief.reviewHasTheRest(history) == nil
+}
+
 // finishClosing ends every fault, and has the operator go through the steps again until every phone has erased itself.
 func (w *World) finishClosing() error {
 	w.endFaults()
@@ -90,13 +112,14 @@ func (w *World) finishClosing() error {
 		}
 		// A copy is not retired with its original. Nothing can show that a forger's excluded run has no record that the archive lacks.
 		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] || d.withholdsForgery() })
+		left = slices.DeleteFunc(left, func(d *device) bool { return !w.excusesNone && d.hasWhatNoArchiveCan(chief) })
 		if len(left) == 0 {
 			return nil
 		}
 		if chief.committed().Status().State == server.Gaps {
 			w.writeOffGaps(line{})
 		}
-		if slices.ContainsFunc(left, func(d *device) bool { return len(d.app.engine.RunStore().Withheld()) > 0 }) {
+		if len(chief.core.ForReview()) > 0 {
 			w.acceptReview(line{})
 		}
 		if known := chief.core.Roster(); !known.Closed() || chief.core.Unarchived(known.Archived()) > 0 {
