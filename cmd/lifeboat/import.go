@@ -22,6 +22,7 @@ type importOptions struct {
 	dir          string
 	wait         time.Duration
 	samePatients bool
+	asNew        bool
 	dryRun       bool
 	dates        string
 }
@@ -54,6 +55,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&o.dates, "dates", "", "day-first or month-first, for a list whose dates could be read either way")
 	flags.DurationVar(&o.wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
 	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
+	flags.BoolVar(&o.asNew, "as-new", false, "take this site's own records of lost pages, though later records will no longer replace them")
 	return cmd
 }
 
@@ -74,6 +76,7 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 	}
 	return change(cmd, o.dir, func(ctx context.Context, c *control.Client) error {
 		survey.SamePatients = o.samePatients
+		survey.AsNew = o.asNew
 		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
 		if err == nil && survey.ForReview > 0 {
 			tell(cmd, "%d events of a revoked server are held for review, on this server alone; see `lifeboat review`", survey.ForReview)

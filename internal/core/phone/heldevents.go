@@ -9,6 +9,18 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// sendVoids says where a mirror's held events had been stamped. Without that they would not replace each other.
+func (p *Phone) sendVoids() {
+	void, _ := held.Voids(p.store) // the events matter more, and go all the same
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(void), event.Position.Compare), wire.MaxBatch) {
+		var m wire.Voids
+		for _, at := range some {
+			m.Stamps = append(m.Stamps, wire.VoidStamp{At: at, ID: void[at]})
+		}
+		p.send(&m)
+	}
+}
+
 // nextHeld is a mirror's outbox: the next of the events that it held for review while it led, and has not sent on this link.
 func (p *Phone) nextHeld() *wire.Submit {
 	l := p.link

@@ -66,6 +66,9 @@ func (p *Phone) hurry() {
 // that died before they were copied.
 func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 	if p.mirror != nil {
+		if p.link.heldSent == "" {
+			p.sendVoids()
+		}
 		p.answerWithBatch(now, m.Read, p.nextHeld())
 		return
 	}

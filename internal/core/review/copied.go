@@ -9,8 +9,8 @@ import (
 
 // Held events are in no run, so no sync takes them to a copy. The host carries them there and back.
 
-// Count grows with each event that is held.
-func (q *Queue) Count() int { return len(q.sizes) }
+// Count grows with each event that is held, and each void position that is noted.
+func (q *Queue) Count() int { return len(q.sizes) + q.voidsNoted }
 
 // Read gives one held event.
 func (q *Queue) Read(id event.ID) (event.Event, error) { return held.Read(q.store, held.Key(id)) }

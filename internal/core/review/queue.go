@@ -41,6 +41,8 @@ type Queue struct {
 	listed  listing  // as it was when records were last put on the roster
 	damaged []string // the keys of records that could not be read
 
+	voidsNoted int // since it was opened
+
 	doubted     []event.ID  // what revoked tokens wrote
 	doubtedHeld event.Spans // the positions that those were found in
 

@@ -15,35 +15,69 @@ import (
 
 // noteVoid stores where a revoked server had stamped an event.
 func (q *Queue) noteVoid(e *event.Entry) {
-	if q.history.Void.Has(e.Position) && !q.Full() {
-		held.PutVoid(q.store, e.Position, e.ID)
+	if q.history.Void.Has(e.Position) {
+		q.NoteVoid(e.Position, e.ID)
 	}
 }
 
-// Accept has some held events stamped by place, each after those that it may have seen, and naming their new positions too.
-func (q *Queue) Accept(events []event.Event, place func(event.Event) event.Position) error {
-	void, err := held.Voids(q.store)
-	if err != nil {
-		return err
+// NoteVoid is for a void position that comes with a held event from elsewhere: a copy, a spare, or another site's export.
+func (q *Queue) NoteVoid(at event.Position, id event.ID) {
+	if !q.Full() && !held.HasVoid(q.store, at, id) {
+		held.PutVoid(q.store, at, id)
+		q.voidsNoted++
 	}
-	var now moved.Stretches
+}
+
+// Voids gives the event at each void position that is known.
+func (q *Queue) Voids() (map[event.Position]event.ID, error) { return held.Voids(q.store) }
+
+// InOrder is Events, each after those that it may have seen. So any first part of them can be accepted before the rest.
+func (q *Queue) InOrder() ([]event.Event, error) {
+	void, err := q.Voids()
+	events := q.Events()
+	sortAsStamped(events, firstVoids(void))
+	return events, err
+}
+
+func firstVoids(void map[event.Position]event.ID) map[event.ID]event.Position {
 	was := map[event.ID]event.Position{}
-	for _, at := range slices.SortedFunc(maps.Keys(void), event.Position.Compare) {
-		if stamps := q.history.Provable(void[at]); len(stamps) > 0 {
-			now.Note(at, stamps[0])
+	for at, id := range void {
+		if first, met := was[id]; !met || at.Before(first) {
+			was[id] = at
 		}
-		was[void[at]] = cmp.Or(was[void[at]], at)
 	}
-	// Those that no server stamped come last, by their clocks. History puts one author's in order whatever its clock did.
+	return was
+}
+
+// sortAsStamped puts those that no server stamped last, by their clocks. History puts one author's in order whatever its clock did.
+func sortAsStamped(events []event.Event, was map[event.ID]event.Position) {
 	last := event.Position{Term: 1<<64 - 1}
 	slices.SortStableFunc(events, func(a, b event.Event) int {
 		return cmp.Or(cmp.Or(was[a.ID], last).Compare(cmp.Or(was[b.ID], last)), cmp.Compare(a.Time, b.Time))
 	})
+}
+
+// Accept has some held events stamped by place, each after those that it may have seen, and naming their new positions too.
+func (q *Queue) Accept(events []event.Event, place func(event.Event) event.Position) error {
+	void, err := q.Voids()
+	if err != nil {
+		return err
+	}
+	var now moved.Stretches
+	foreign := map[event.Term]bool{} // the terms of another site, whose held events were imported
+	for _, at := range slices.SortedFunc(maps.Keys(void), event.Position.Compare) {
+		if stamps := q.history.Provable(void[at]); len(stamps) > 0 {
+			now.Note(at, stamps[0])
+		}
+		foreign[at.Term] = !q.history.Opened(at.Term)
+	}
+	was := firstVoids(void)
+	sortAsStamped(events, was)
 	for _, e := range events {
 		old, stamped := was[e.ID]
 		switch {
-		case e.ID.Phone != 0:
-			e.Seen = event.Seen{All: q.restate(e.Seen.All, now), Essential: q.restate(e.Seen.Essential, now)}
+		case e.ID.Phone != 0 || foreign[old.Term]:
+			e.Seen = event.Seen{All: restate(e.Seen.All, now, foreign), Essential: restate(e.Seen.Essential, now, foreign)}
 		case stamped && len(e.Seen.All) == 0 && len(e.Seen.Essential) > 0:
 			e.Seen.All = event.Spans{old.Span()} // its successors name that, and may be in the history already
 		}
@@ -54,10 +88,14 @@ func (q *Queue) Accept(events []event.Event, place func(event.Event) event.Posit
 	return nil
 }
 
-func (q *Queue) restate(seen event.Spans, now moved.Stretches) event.Spans {
+// restate adds the new positions of what was seen, and leaves out those that mean nothing in this site.
+func restate(seen event.Spans, now moved.Stretches, foreign map[event.Term]bool) (kept event.Spans) {
 	var ranges []moved.Range
-	for _, span := range seen.Intersect(q.history.Void) {
+	for _, span := range seen {
 		ranges = append(ranges, moved.Range{span.First(), span.Last()})
+		if !foreign[span.Term] {
+			kept = append(kept, span)
+		}
 	}
-	return moved.WithRoom(seen, now.Translate(ranges)...)
+	return moved.WithRoom(kept, now.Translate(ranges)...)
 }

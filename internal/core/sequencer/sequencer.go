@@ -39,10 +39,13 @@ type Sequencer struct {
 	essential   map[string]bool // the plain names of the kinds whose bodies a rebuild fetches first
 	uncommitted event.Spans
 	vouched     event.Spans // what callers have said was stamped
-	timed       struct {    // the last stamp that went by the clock
-		term    event.Term
-		seconds int64
-	}
+	timed       stampTime   // of the last stamp that went by the clock
+	latest      stampTime   // of any stamp, imported ones too
+}
+
+type stampTime struct {
+	term    event.Term
+	seconds int64
 }
 
 // New makes a sequencer. It takes an essential kind however it is spelt, so that a rebuild fetches an "Allergy" as early
@@ -59,6 +62,12 @@ func New(clock *sitetime.Clock, h *history.History, essential []string) *Sequenc
 // been set back. Times then never go back within a term, so a run that is old shows that all before it are.
 func (q *Sequencer) NeedsNewTerm(e *event.Event) bool {
 	return q.PageFull() || q.history.Term() == q.timed.term && q.clock.StampSeconds(e.Time, q.history.LatestPage()) < q.timed.seconds
+}
+
+// WouldGoBack is NeedsNewTerm for an imported stamp. A reader knows one by its being older than its term, and would take
+// any other for the clock's.
+func (q *Sequencer) WouldGoBack(seconds int64) bool {
+	return q.history.Term() == q.latest.term && seconds < q.latest.seconds && !q.history.Backdated(q.latest.term, seconds)
 }
 
 // PageFull reports whether the open term can take no more.
@@ -82,6 +91,9 @@ func (q *Sequencer) Place(e event.Event) (at event.Position, fillsHole bool) {
 func (q *Sequencer) Stamp(e event.Event, seconds int64) event.Position {
 	at := q.history.Ledger.Stamp(e, seconds, q.essential[event.PlainName(e.Kind)])
 	q.uncommitted = q.uncommitted.Extend(at.Span())
+	if at.Term != q.latest.term || seconds > q.latest.seconds {
+		q.latest = stampTime{at.Term, seconds}
+	}
 	return at
 }
 

@@ -12,17 +12,24 @@ import (
 )
 
 func TestAnImportsOldStampsDoNotMakeARecentDoseLookOld(t *testing.T) {
+	t.Run("from before the term", func(t *testing.T) { importBehindADose(t, 0, 365*24*time.Hour) })
+	t.Run("from within the term", func(t *testing.T) { importBehindADose(t, 72*time.Hour, 24*time.Hour) })
+}
+
+func importBehindADose(t *testing.T, termAge, importAge time.Duration) {
 	s := &burntSite{site: newSite(t, server.Config{PageSize: shortPage, Care: clinic.Care{}, NoCustody: true}, slices.Repeat([]phone.Config{{}}, 3)...)}
 	write := func(kind string) {
 		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: kind, Body: []byte(`{}`)}))
 		s.run(time.Second)
 	}
+	s.now.Wall += termAge.Milliseconds()
+	s.run(time.Second)
 	write("allergy")
 	write("drug_dose")
-	lastYear := s.now.Wall/1000 - 365*24*3600
+	stamped := (s.now.Wall - importAge.Milliseconds()) / 1000
 	for n := range uint32(longPages * shortPage) {
 		former := event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: n + 1}, Entities: []event.Entity{shortStay}, Kind: "note", Body: []byte(`{}`)}
-		must(s.server.Import(former, lastYear))
+		must(s.server.Import(former, stamped))
 	}
 	write("note")
 	s.resume(3)

@@ -86,3 +86,15 @@ func TestOnlyTheServerThatClosedAMissionTakesOverSharesOfWrittenOffPages(t *test
 		t.Errorf("%d of %d are back", got, events)
 	}
 }
+
+func TestAWrittenOffPhotoKeepsNoPhoneFromErasingItself(t *testing.T) {
+	s := sharingSite(t, 8, 0)
+	s.writeWithPhotos(1, 1)
+	s.settle()
+	all := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}
+	if st := s.rebuildFrom(s.phones[1:3]...); st.Missing != 1 {
+		t.Fatalf("%d are missing, and only the photo should be", st.Missing)
+	}
+	s.writeOffAndClose(all)
+	s.expectErased(s.phones[1:3]...)
+}

@@ -24,7 +24,11 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 		s.renewTerm()
 	}
 	if stamped > 0 && !s.Has(e.ID) {
-		s.writes.sequencer.Stamp(e, min(stamped, s.clock.Wall()/1000))
+		stamped = min(stamped, s.clock.Wall()/1000)
+		if s.writes.sequencer.WouldGoBack(stamped) {
+			s.openTerm()
+		}
+		s.writes.sequencer.Stamp(e, stamped)
 	}
 	at := s.place(e)
 	placed := event.Spans{at.Span()}
@@ -81,6 +85,16 @@ func (s *Server) ImportFlags(ids []event.ID) error {
 	return s.announce(roster.Change{Flagged: ids})
 }
 
+// ImportAccepted lifts the flag from imported events that a phone wrote before it was revoked, since its revocation knows
+// only their old positions.
+func (s *Server) ImportAccepted(ids []event.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	s.makeRoom(len(pack.Record(ids)))
+	return s.announce(roster.Change{Review: &roster.Review{Events: ids, Accepted: true}})
+}
+
 // ImportForReview holds for review an event that a former site had kept out of its history.
 func (s *Server) ImportForReview(e event.Event) error {
 	if err := e.Check(); err != nil {
@@ -95,6 +109,11 @@ func (s *Server) ImportForReview(e event.Event) error {
 
 // Has reports whether an event has been stamped.
 func (s *Server) Has(id event.ID) bool { return len(s.history.Provable(id)) > 0 }
+
+// Absent is those of some positions that are known to exist, and of which not even the index is here.
+func (s *Server) Absent(set event.Spans) event.Spans {
+	return set.Intersect(s.history.Extent).Minus(s.ledger.Known())
+}
 
 // Founded is when the site's kit was made, in Unix seconds.
 func (s *Server) Founded() int64 { return s.cfg.Identity.Founded }

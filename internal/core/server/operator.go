@@ -65,6 +65,14 @@ func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
 	return s.act(s.members.desk.WriteOffGap(gap, off))
 }
 
+// endWriteOffs records which written-off positions are back, and safe.
+func (s *Server) endWriteOffs() {
+	if found := s.members.found.Take(s.now.Mono, s.history, s.Unsafe); len(found) > 0 {
+		s.makeRoom(len(found.Append(nil)))
+		_ = s.announce(roster.Change{Found: found}) // the term is open, so it cannot fail
+	}
+}
+
 // ConfirmRoster is the operator's word that the roster has every phone of the site, where the phones cannot prove it.
 func (s *Server) ConfirmRoster() error {
 	awaited, _ := s.roster.Lacking()

@@ -67,6 +67,7 @@ type memberParts struct {
 	founding    *admission.Founding
 	desk        *acts.Desk
 	retirements acts.Retirements
+	found       acts.Found
 }
 
 // airParts get messages to and from clients.

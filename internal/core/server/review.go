@@ -37,6 +37,15 @@ func (s *Server) pollRevoked(c *session) {
 	}
 }
 
+// takeVoids learns where those events had been stamped that a spare held for review.
+func (s *Server) takeVoids(c *session, m *wire.Voids) {
+	for _, stamp := range m.Stamps {
+		if c.Client.Mirror != nil && stamp.At.Span().Valid() {
+			s.rebuild.review.NoteVoid(stamp.At, stamp.ID)
+		}
+	}
+}
+
 // takeHeld takes a batch of the events that a spare held for review while it led.
 func (s *Server) takeHeld(c *session, batch *wire.Submit) error {
 	events, err := batch.Events()

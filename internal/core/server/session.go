@@ -104,6 +104,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		c.Remnants = m.Kept
 	case *wire.Submit:
 		return s.onSubmit(c, m, false)
+	case *wire.Voids:
+		s.takeVoids(c, m)
 	case *wire.Waiting:
 		s.onWaiting(c, m)
 	case *wire.Ack:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
 )
 
@@ -26,4 +27,29 @@ func TestALeaderThatBecomesTheSpareHandsOverWhatItHeldForReview(t *testing.T) {
 	s.connect(spare)
 	s.run(10 * time.Second)
 	s.expectReview(written)
+}
+
+func TestRecordsThatASpareHandsOverHaveStillSeenEachOther(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	away, present := s.phones[:3], s.phones[3:]
+	for _, p := range present {
+		s.unplug(p)
+	}
+	for i, category := range []string{"red", "green"} {
+		must(away[i].Write(s.now, triage(category)))
+		s.run(time.Second)
+		s.syncAll()
+	}
+	s.replaceAndRevoke(present)
+	s.connect(away...)
+	s.run(3 * time.Second)
+
+	spare := must(phone.OpenMirror(s.store, s.cfg.Identity, s.random))
+	s.replaceFor(append(present, spare)...)
+	s.run(10 * time.Second)
+	check(t, s.server.AcceptEvents(s.expectReview(2)))
+	s.run(3 * time.Second)
+	if p := s.patient(); p.Triage.Category != "green" || len(p.Alerts) > 0 {
+		t.Errorf("the triage is %s, with alerts %+v", p.Triage.Category, p.Alerts)
+	}
 }

@@ -7,6 +7,7 @@ func (s *Server) tendRoster() {
 	s.noteForks()
 	s.listReview()
 	s.rebuild.writers.Judge(s.doubt)
+	s.endWriteOffs()
 	s.shareActs()
 	s.releaseLeavers()
 }

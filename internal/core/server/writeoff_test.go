@@ -62,3 +62,28 @@ func TestEnrolmentsCannotOutgrowAMessage(t *testing.T) {
 	s.expect(server.Whole, 20)
 	s.expectAllSafe()
 }
+
+func TestAWriteOffEndsOnceItsGapIsBackAndSafe(t *testing.T) {
+	s := sharingSite(t, 5, 0)
+	s.writePages(2)
+	s.settle()
+	all := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}
+	loseAllButOnePhone := func() {
+		t.Helper()
+		s.rebuildFrom(s.phones[0])
+		s.pass(time.Hour)
+		if st := s.server.Status(); st.State != server.Gaps {
+			t.Fatalf("the site is %s, with %d missing", st.State, st.Missing)
+		}
+	}
+	loseAllButOnePhone()
+	check(t, s.server.WriteOffGap(all, true))
+	s.run(10 * time.Second)
+	if st := s.server.Status(); st.State == server.Gaps {
+		t.Fatal("the write-off ended while its gap was open")
+	}
+	s.connect(s.phones[1:]...)
+	s.run(10 * time.Second)
+	s.settle()
+	loseAllButOnePhone()
+}

@@ -16,6 +16,12 @@ func PutVoid(st store.Store, at event.Position, id event.ID) {
 	st.Put(voidPrefix+at.String(), pack.Record(id.String()))
 }
 
+// HasVoid reports whether PutVoid has stored just that, and it can be read.
+func HasVoid(st store.Store, at event.Position, id event.ID) bool {
+	var text string
+	return pack.Load(st, voidPrefix+at.String(), &text) == nil && text == id.String()
+}
+
 // Voids gives all that PutVoid has stored, but for records that are damaged.
 func Voids(st store.Store) (map[event.Position]event.ID, error) {
 	all := map[event.Position]event.ID{}

@@ -46,6 +46,8 @@ type Change struct {
 	Forgery event.Spans `cbor:"67,keyasint,omitzero"`
 	// Forked names a phone whose events show that it has been copied or restored, though no second device has connected.
 	Forked event.PhoneID `cbor:"81,keyasint,omitempty"`
+	// Found is written-off positions that have come back and are safe, and so are written off no longer.
+	Found event.Spans `cbor:"82,keyasint,omitzero"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.

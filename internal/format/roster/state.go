@@ -131,6 +131,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		}
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff)
+	case len(c.Found) > 0:
+		r.writtenOff = r.writtenOff.Minus(c.Found)
 	case c.Standby != nil:
 		r.noteStandby(*c.Standby)
 	case c.Set != nil:

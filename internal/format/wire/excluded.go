@@ -26,10 +26,25 @@ type DropExcluded struct {
 	Marks []runstore.Mark
 }
 
+// Voids goes before a mirror's held events, and says where a revoked server had stamped them.
+type Voids struct {
+	_      struct{} `cbor:",toarray"`
+	Stamps []VoidStamp
+}
+
+// A VoidStamp is one of them.
+type VoidStamp struct {
+	_  struct{} `cbor:",toarray"`
+	At event.Position
+	ID event.ID
+}
+
+func (*Voids) kind() byte        { return 53 }
 func (*AskExcluded) kind() byte  { return 50 }
 func (*DropExcluded) kind() byte { return 51 }
 
 func init() {
 	register[AskExcluded]()
 	register[DropExcluded]()
+	register[Voids]()
 }

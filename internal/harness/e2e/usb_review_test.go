@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,5 +55,30 @@ func TestAStickAloneBringsBackWhatWasHeldForReview(t *testing.T) {
 			second.awaitStick("current", 15)
 			awaitHeld(second)
 		})
+	}
+}
+
+func TestRecordsThatAStickBringsToReviewHaveStillSeenEachOther(t *testing.T) {
+	t.Parallel()
+	site, first, _ := newSiteWithStick(t)
+	const line = `{"type":"patient","key":"Q-1","kind":"triage","body":{},"id":%q,"position":"1.c66939bd:%d","seen":%s,"for_review":true}` + "\n"
+	ids := []string{"00000007-000000000001-1", "00000008-000000000001-1"}
+	lines := fmt.Sprintf(line+line, ids[0], 1, `{}`, ids[1], 2, `{"all":[["1.c66939bd:1","1.c66939bd:1"]]}`)
+	check(t, os.WriteFile(site.path("held.jsonl"), []byte(lines), 0o600))
+	run(t, "import", "--data", first.dir, site.path("held.jsonl"))
+	first.awaitStickAsOfNow()
+	first.destroy()
+
+	second := site.blank("second", first.address(), "--copy", site.path("stick"))
+	second.await("whole", 15)
+	second.awaitStick("current", 15)
+	run(t, "review", "accept", "--data", second.dir, ids[0], ids[1])
+	second.await("whole", 17)
+	accepted := decodeLines[struct {
+		Position string
+		Seen     struct{ All [][2]string }
+	}](t, second.export())[15:]
+	if earlier := accepted[0].Position; !slices.Equal(accepted[1].Seen.All, [][2]string{{earlier, earlier}}) {
+		t.Errorf("they were accepted as %+v", accepted)
 	}
 }

@@ -3,6 +3,7 @@ package usbcopy
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/core/server"
@@ -31,8 +32,27 @@ func (k *Keeper) lackedHeld(ctx context.Context, ids []event.ID) (lacked []event
 	return lacked, nil
 }
 
+// handOverVoids tells the server where a copy's held events had been stamped, by which they replace each other.
+func (k *Keeper) handOverVoids(ctx context.Context, st store.Store) error {
+	void, err := held.Voids(st)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(slices.Collect(maps.Keys(void)), itemsAtOnce) {
+		if err := k.cfg.Do(ctx, func(s *server.Server) {
+			for _, at := range some {
+				s.HeldForReview().NoteVoid(at, void[at])
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // handOverHeld gives the server those of a copy's held events that it lacks.
 func (k *Keeper) handOverHeld(ctx context.Context, st store.Store) error {
+	errVoids := k.handOverVoids(ctx, st) // first, since an event can be accepted as soon as it is held
 	ids, err := k.lackedHeld(ctx, heldIn(st))
 	for _, id := range ids {
 		e, errRead := held.Read(st, held.Key(id))
@@ -44,7 +64,7 @@ func (k *Keeper) handOverHeld(ctx context.Context, st store.Store) error {
 			return err
 		}
 	}
-	return err
+	return errors.Join(err, errVoids)
 }
 
 // A heldCopier keeps the events that wait for review in one open copy.
@@ -65,17 +85,40 @@ func (c *heldCopier) catchUp(ctx context.Context) error {
 		c.handed = true
 	}
 	var ids []event.ID
+	var void map[event.Position]event.ID
+	var errVoids error
 	var count int
 	err := c.cfg.Peek(ctx, func(s *server.Server) {
 		if count = s.HeldForReview().Count(); count != c.count {
 			ids = s.HeldForReview().IDs()
 		}
 	})
+	if err == nil && len(ids) > 0 {
+		err = c.cfg.Do(ctx, func(s *server.Server) { void, errVoids = s.HeldForReview().Voids() })
+		err = errors.Join(err, errVoids, c.copyVoids(void))
+	}
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = c.copyOne(ctx, ids[i])
 	}
 	if err == nil {
 		c.count = count
+	}
+	return err
+}
+
+func (c *heldCopier) copyVoids(void map[event.Position]event.ID) error {
+	for at, id := range void {
+		if !held.HasVoid(c.volume, at, id) {
+			held.PutVoid(c.paced, at, id)
+		}
+	}
+	return c.sync()
+}
+
+func (c *heldCopier) sync() error {
+	err := c.volume.Sync()
+	if err != nil {
+		c.paced.fail(err)
 	}
 	return err
 }
@@ -94,9 +137,5 @@ func (c *heldCopier) copyOne(ctx context.Context, id event.ID) error {
 		return errRead
 	}
 	held.Put(c.paced, &e)
-	err := c.volume.Sync()
-	if err != nil {
-		c.paced.fail(err)
-	}
-	return errors.Join(err, context.Cause(ctx))
+	return errors.Join(c.sync(), context.Cause(ctx))
 }

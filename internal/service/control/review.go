@@ -40,12 +40,13 @@ func (h handlers) forReview(ctx context.Context, _ struct{}) ([]Held, error) {
 
 // ForReview is Client.ForReview for a server in this process.
 func ForReview(ctx context.Context, backend Backend) ([]Held, error) {
-	var errIntruded error
+	var errIntruded, errOrder error
 	held, err := query(ctx, backend, func(s *server.Server) (held []Held) {
-		var intruded []event.Event
+		var intruded, waiting []event.Event
 		intruded, errIntruded = s.Intruded()
+		waiting, errOrder = s.HeldForReview().InOrder()
 		snapshot := s.Snapshot()
-		for i, e := range slices.Concat(intruded, s.ForReview()) {
+		for i, e := range slices.Concat(intruded, waiting) {
 			held = append(held, Held{
 				ID: e.ID, Author: snapshot.Author(e.ID), Time: time.UnixMilli(e.Time).UTC().Format(time.RFC3339),
 				Entity: e.Entities[0], Also: e.Entities[1:], Kind: e.Kind, Body: e.Body, InHistory: i < len(intruded),
@@ -53,7 +54,7 @@ func ForReview(ctx context.Context, backend Backend) ([]Held, error) {
 		}
 		return held
 	})
-	return held, errors.Join(err, errIntruded)
+	return held, errors.Join(err, errIntruded, errOrder)
 }
 
 // Accept puts held events into the history, under their own ids and authors.

@@ -38,6 +38,9 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 	if err := im.checkPatients(ctx, survey); err != nil {
 		return 0, err
 	}
+	if err := im.checkAbsent(ctx, survey); err != nil {
+		return 0, err
+	}
 	var batch []Line
 	bytes := 0
 	for line, err := range Lines(export) {
@@ -65,6 +68,7 @@ type importer struct {
 	wards    []roster.Assignment // until the roster has them
 	term     event.Term          // of the last line, in the old site
 	places   places
+	trusted  []event.ID // just stamped, and from before their phones' revocations
 	events   int
 	unsafe   event.Spans
 }
@@ -84,6 +88,8 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 		var refused error
 		if err := im.site.Do(ctx, func(s *server.Server) {
 			batch, refused = im.place(s, batch)
+			refused = errors.Join(refused, s.ImportAccepted(im.trusted))
+			im.trusted = nil
 			im.unsafe = s.Unsafe(im.unsafe)
 		}); err != nil {
 			return err
@@ -129,6 +135,8 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 			if err := s.ImportForReview(line.Event); err != nil {
 				return batch[i:], err
 			}
+			s.HeldForReview().NoteVoid(line.Position, line.ID)
+			im.places.hold(line)
 			continue
 		}
 		// A chart tells by their terms which records were written without those of an earlier server.
@@ -142,9 +150,18 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 		if err != nil {
 			return batch[i:], err
 		}
+		if isNew && predatesRevocation(s, line) {
+			im.trusted = append(im.trusted, line.ID)
+		}
 		im.places.follow(line, at)
 		im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
 		im.events++
 	}
 	return nil, nil
+}
+
+// predatesRevocation reports whether a line is of a revoked or retired phone of this site, at a position that is trusted.
+func predatesRevocation(s *server.Server, line Line) bool {
+	author := s.Roster().Author(line.ID.Phone)
+	return author.Revoked && !line.Flagged && isOwnTerm(s, line.Position.Term) && len(author.Untrusted(event.Spans{line.Position.Span()})) == 0
 }

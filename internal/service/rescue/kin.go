@@ -30,6 +30,9 @@ type Survey struct {
 	Wristbands map[string]*Wristband `json:"Patients"`
 	// SamePatients is the operator's word that a wristband which both sites use is one person's.
 	SamePatients bool
+	Positions    event.Spans // of the events that are not for review
+	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
+	AsNew bool
 }
 
 // A Wristband is what an export has under one, in any spelling.
@@ -49,6 +52,7 @@ type Origin struct {
 func SurveyOf(export io.Reader) (Survey, error) {
 	survey := Survey{Wristbands: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
+	var positions []event.Span
 	for line, err := range Lines(export) {
 		if err != nil {
 			return Survey{}, err
@@ -56,6 +60,10 @@ func SurveyOf(export io.Reader) (Survey, error) {
 		survey.Events++
 		if line.ForReview {
 			survey.ForReview++
+		} else if n := len(positions) - 1; n >= 0 && positions[n].Term == line.Position.Term && positions[n].To+1 == line.Position.Seq {
+			positions[n].To++
+		} else {
+			positions = append(positions, line.Position.Span())
 		}
 		if !authors[line.ID.Phone] {
 			authors[line.ID.Phone] = true
@@ -68,6 +76,7 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			}
 		}
 	}
+	survey.Positions = event.SpansOf(positions...)
 	return survey, nil
 }
 

@@ -12,6 +12,8 @@ type places struct {
 	stretches moved.Stretches
 	trails    trails
 	anyTwice  bool // some line's event had a second stamp
+	// reviewed is the terms of the lines that are for review. Those have no new positions until they are accepted.
+	reviewed map[event.Term]bool
 }
 
 // everything is what an author is taken to have seen if the export does not say: every line before its own.
@@ -24,6 +26,14 @@ func (p *places) follow(line Line, now event.Position) {
 	p.anyTwice = p.anyTwice || len(line.again) > 0
 }
 
+// hold records that a line has been held for review.
+func (p *places) hold(line Line) {
+	if p.reviewed == nil {
+		p.reviewed = map[event.Term]bool{}
+	}
+	p.reviewed[line.Position.Term] = true
+}
+
 func (p *places) trailOf(line Line) *trail {
 	if p.trails == nil {
 		p.trails = trails{}
@@ -32,13 +42,15 @@ func (p *places) trailOf(line Line) *trail {
 }
 
 // restate gives what a line's author had seen, in this site's positions. A range in one of the site's own terms
-// means here what it meant to the author, whether or not the file has its events.
+// means here what it meant to the author, whether or not the file has its events. A line for review also keeps the ranges
+// that may have others like it, which its acceptance restates.
 //
 // An event has room for only so many spans, and gaps in the file or live writes may cut a range into more. The spans
 // with the latest records of the line's own chart are then kept. To claim too little can only raise a needless conflict.
 func (p *places) restate(line Line, ranges [][2]event.Position, own func(event.Term) bool) (now event.Spans) {
 	for _, r := range ranges {
-		if span := (event.Span{Term: r[0].Term, From: r[0].Seq, To: r[1].Seq}); r[0].Term == r[1].Term && span.Valid() && own(span.Term) {
+		span := event.Span{Term: r[0].Term, From: r[0].Seq, To: r[1].Seq}
+		if r[0].Term == r[1].Term && span.Valid() && (own(span.Term) || line.ForReview && p.reviewed[span.Term]) {
 			now = moved.WithRoom(now, span)
 		}
 	}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/service/rescue"
+)
+
+var settledGreen = fields{"patient.triage.category": "green", "patient.alerts.#": "0"}
+
+// withAnAbsentPage gives a rebuilt site that lacks the first of two pages, which phone-0 wrote, and an export of both.
+func withAnAbsentPage(t *testing.T) (_ *site, export string) {
+	const page = 4
+	s := newSite(t, 4, server.Config{PageSize: page})
+	s.write(0, slices.Repeat([]string{line("P-1", "triage", `{"category":"red"}`)}, page)...)
+	s.syncAll()
+	s.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page)...)
+	s.await(v1+"status", fields{"events": "8", "unsafe": "0"})
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
+	export = s.do(request{path: v1 + "export"}).Body.String()
+	s.stop()
+	for _, host := range s.phones {
+		host.Do(func(p *phone.Phone, _ clock.Now) {
+			for _, it := range slices.Clone(p.RunStore().Items()) {
+				if it.Span.From <= page {
+					p.RunStore().Remove(it)
+				}
+			}
+		})
+	}
+	s.replace()
+	s.await(v1+"status", fields{"state": "gaps", "events": "4", "missing": "4"})
+	return s, export
+}
+
+func (s *site) importOwn(export string, asNew bool) error {
+	survey := must(rescue.SurveyOf(strings.NewReader(export)))
+	survey.AsNew = asNew
+	_, err := rescue.Import(s.t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute)
+	return err
+}
+
+func TestTheSitesOwnExportIsNotImportedOverAbsentPagesUnasked(t *testing.T) {
+	t.Parallel()
+	s, export := withAnAbsentPage(t)
+	if err := s.importOwn(export, false); err == nil || !strings.Contains(err.Error(), "4 of its events") {
+		t.Errorf("the import gave %v", err)
+	}
+	s.expect(request{path: v1 + "status"}, 200, fields{"events": "4"})
+	check(s.importOwn(export, true))
+	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
+}
+
+func TestRecordsThatAreImportedAsNewAreStillReplaced(t *testing.T) {
+	t.Parallel()
+	s, export := withAnAbsentPage(t)
+	check(s.importOwn(export, true))
+	chart := s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, nil)
+	problem := mismatch(chart, 200, settledGreen)
+	knownbug.Expect(t, "N183", problem == "", "%.100s", problem)
+}
+
+func TestImportedRecordsFromBeforeARevocationAreNotFlagged(t *testing.T) {
+	t.Parallel()
+	s, export := withAnAbsentPage(t)
+	s.do(request{path: v1 + "revocations", body: `{"phone":"phone-0"}`})
+	check(s.importOwn(export, true))
+	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8", "for_review": "0"})
+
+	// One that it made afterwards is flagged, whatever the file says.
+	first, _, _ := strings.Cut(export, "\n")
+	late := strings.NewReplacer(`-1",`, `-9",`, `:1",`, `:99",`).Replace(first) + "\n"
+	check(s.importOwn(late, false))
+	s.expect(request{path: v1 + "status"}, 200, fields{"events": "9", "for_review": "1"})
+}

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/core/server"
+)
+
+// withHeldTriages has imported, for review, a red triage and the green one that replaced it. The later has the lower id.
+func withHeldTriages(t *testing.T) *site {
+	s := newSite(t, 3, server.Config{})
+	s.importLines(
+		formerLine(9, 1, 1, "register", `{"name":"Amal"}`, ""),
+		formerLine(8, 1, 2, "triage", `{"category":"red"}`, `,"for_review":true`),
+		strings.Replace(formerLine(7, 1, 3, "triage", `{"category":"green"}`, `,"for_review":true`),
+			`"seen":{}`, `"seen":{"all":[["1.c66939bd:1","1.c66939bd:2"]]}`, 1),
+	)
+	return s
+}
+
+func (s *site) expectOnlyGreen() {
+	s.t.Helper()
+	s.await(v1+"status", fields{"events": "3", "state": "whole"})
+	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
+	if export := s.do(request{path: v1 + "export"}).Body.String(); strings.Contains(export, "1.c66939bd") {
+		s.t.Errorf("the history names another site's positions: %s", export)
+	}
+}
+
+func TestImportedRecordsThatAreAcceptedHaveStillSeenEachOther(t *testing.T) {
+	t.Parallel()
+	s := withHeldTriages(t)
+	s.do(request{path: v1 + "acceptances", body: `{"ids":["00000007-000000000001-3","00000008-000000000001-2"]}`})
+	s.expectOnlyGreen()
+}
+
+func TestHeldRecordsCanBeAcceptedInBatchesAsTheyAreListed(t *testing.T) {
+	t.Parallel()
+	s := withHeldTriages(t)
+	for range 2 {
+		first := gjson.Get(s.do(request{path: v1 + "reviews"}).Body.String(), "events.0.id").Str
+		s.do(request{path: v1 + "acceptances", body: fmt.Sprintf(`{"ids":[%q]}`, first)})
+	}
+	s.expectOnlyGreen()
+}
