@@ -11,7 +11,7 @@ import (
 // operator, on a shift that the revoking server had not heard from. Nobody can tell which, so a void act must neither
 // give a right nor give one back:
 //
-//   - The end of a token or of a slip stands, since another is easily made.
+//   - The end of a token or of a slip stands, since another is easily made. So does a flag on an ended token's writes.
 //   - The revocation of a phone is held. The phone is shut out meanwhile, but not for good, or a thief could end them all.
 //   - Any other act is held, and is not in force.
 //
@@ -40,13 +40,15 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 			r.noteServer(Change{RevokeServer: v})
 		}
 	case c.Token != nil && c.Token.Revoked:
-		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut})
+		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut, Stamped: c.Stamped, Bounded: c.Bounded})
+	case len(c.Doubted) > 0:
+		r.decisions.apply(at, Change{Doubted: c.Doubted})
 	case c.Enrol != nil:
 		e := c.Enrol
 		id := IDOf(e.Key)
 		r.disowned = append(r.disowned, Member{Line: id, Phone: id, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true})
 	case c.Cancel != nil:
-		r.decisions.apply(at, Change{Cancel: c.Cancel})
+		r.decisions.apply(at, Change{Cancel: c.Cancel, Renewed: c.Renewed})
 	case c.byOperator():
 		if c.Standby != nil { // it has a record for each try
 			r.replaceHeld(c)

@@ -30,7 +30,7 @@ func (h *History) WriteLines(w io.Writer) error {
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
 		untrusted := author.Revoked && len(author.Untrusted(event.Spans{e.Position.Span()})) > 0
-		if (untrusted || h.roster.Flagged()[e.ID] || h.roster.Doubted().Has(e.Position)) && !h.roster.Reviewed()[e.ID] {
+		if (untrusted || h.roster.Flagged()[e.ID] || e.ID.Phone == 0 && h.roster.Doubted().Has(e.Position)) && !h.roster.Reviewed()[e.ID] {
 			author.Name += report.AfterRevocation
 		}
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: author.Copied})
