@@ -76,3 +76,34 @@ func TestAnAcceptedRecordReplacesOneThatItSawAndIsListedBefore(t *testing.T) {
 		t.Errorf("the triage is %s, with alerts %+v", p.Triage.Category, p.Alerts)
 	}
 }
+
+func TestAnAcceptedOutsideWriteOfAnEarlierReleaseDoesNotUndoALaterOneInSilence(t *testing.T) {
+	for name, namesPredecessor := range map[string]bool{"named": true, "not named": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+			away, present := s.phones[:3], s.phones[3:]
+			for _, p := range present {
+				s.unplug(p)
+			}
+			w := triage("green")
+			undated := event.Event{ID: event.ID{Boot: 1, Counter: 1}, Time: s.now.Wall, Entities: w.Entities, Kind: w.Kind, Body: w.Body}
+			at := must(s.server.Import(undated, 0))
+			s.run(time.Second)
+			s.syncAll()
+			s.replaceAndRevoke(present)
+			if namesPredecessor {
+				check(t, s.server.StampAfter(at))
+			}
+			must(s.server.Submit("later", triage("red")))
+			s.connect(away...)
+			s.run(3 * time.Second)
+			check(t, s.server.AcceptEvents(s.expectReview(1)))
+			s.run(3 * time.Second)
+
+			p := s.patient()
+			if disputed := len(p.Alerts) > 0; disputed == namesPredecessor || namesPredecessor && p.Triage.Category != "red" {
+				t.Errorf("the triage is %s, with alerts %+v", p.Triage.Category, p.Alerts)
+			}
+		})
+	}
+}
