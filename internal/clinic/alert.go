@@ -79,15 +79,11 @@ func (s Site) inbox(entity event.Entity, h history) *inbox {
 
 // raise adds an alert about some records, each put in words by say. The result is good until the next is raised.
 func (in *inbox) raise(kind, headline string, records history, say func(*Record) string) *Alert {
-	a := Alert{Kind: kind, Entity: in.entity, Remedy: remedies[kind], Events: make([]event.ID, len(records))}
-	ids := make([]string, len(records))
+	a := Alert{ID: alertID(kind, records), Kind: kind, Entity: in.entity, Remedy: remedies[kind], Events: make([]event.ID, len(records))}
 	for i, r := range records {
 		a.Events[i] = r.ID
 		a.Time = max(a.Time, r.Written())
-		ids[i] = r.ID.String()
 	}
-	slices.Sort(ids) // a phone sees its own unstamped write last, and the server may not
-	a.ID = kind + ":" + joined("+", ids...)
 	a.Acknowledged = in.acked[a.ID]
 	records = slices.Clone(records)
 	return in.add(a, func() string {
@@ -97,6 +93,15 @@ func (in *inbox) raise(kind, headline string, records history, say func(*Record)
 		}
 		return headline + ": " + joined("; ", words...) + "."
 	})
+}
+
+func alertID(kind string, records history) string {
+	ids := make([]string, len(records))
+	for i, r := range records {
+		ids[i] = r.ID.String()
+	}
+	slices.Sort(ids) // a phone sees its own unstamped write last, and the server may not
+	return kind + ":" + joined("+", ids...)
 }
 
 func (in *inbox) add(a Alert, text func() string) *Alert {

@@ -50,15 +50,17 @@ func (w *passage) holdBackSequel(discharge *Record, later history) {
 // its own. Such a discharge had been forgotten until the patient came back. It reports whether it moved any.
 func (w *passage) holdBackReturn() (moved bool) {
 	var admissions history // of the stay in hand
-	for _, r := range w.ordered {
+	latest := 0            // where the last of them is
+	for i, r := range w.ordered {
 		switch {
 		case r.Kind == KindRegister && r.arrives(len(admissions) == 0):
 			admissions = append(admissions, r)
+			latest = i
 		case r.Kind == KindDischarge:
 			back := admissions.last()
 			if len(admissions) > 1 && !r.doneEarlier() && !r.Died() && back.admits() && back.doneEarlier() && !back.byOutsider() &&
 				back.band() == r.band() && w.wroteAfter(back, r) && w.wroteAfter(r, admissions[0]) {
-				back.notBefore = max(back.notBefore, r.Written()+1)
+				w.holdBackSequel(r, w.ordered[latest:i])
 				moved = true
 			}
 			admissions = nil
@@ -70,7 +72,11 @@ func (w *passage) holdBackReturn() (moved bool) {
 // sinceHeldReturn reports whether care is dated after a return that was held back, by a time that can be compared with it.
 // Care that gives no time may be the last stay's, typed from the same paper as its discharge.
 func (back *comeback) sinceHeldReturn(r *Record) bool {
-	return back.arrival.notBefore != 0 && r.careTime() >= back.arrival.At() && (r.doneEarlier() || !back.discharge.doneEarlier())
+	since := back.arrival.At()
+	if r.doneEarlier() && !back.discharge.doneEarlier() && r.knew(back.discharge) { // care at the door
+		since -= beforeArrival.Milliseconds()
+	}
+	return back.arrival.notBefore != 0 && r.careTime() >= since && (r.doneEarlier() || !back.discharge.doneEarlier())
 }
 
 // writtenBefore gives the arrivals that are dated after a discharge and were written before it. It stops at another

@@ -16,17 +16,15 @@ var RelatedKinds = [][]string{
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
 var weighedAgainst = map[string]func(knowledge, person) history{
-	KindTriage:    func(k knowledge, p person) history { return k.unreplaced(p.triages()) },
-	KindMove:      places,
-	KindDischarge: places,
-	KindRegister:  func(k knowledge, p person) history { return append(p.of(KindRegister), places(k, p)...) },
-	KindSplit:     divided,
-	KindOrder:     drugs,
-	KindAllergy:   drugs,
-	KindDose:      drugs,
-	KindAcknowledge: func(k knowledge, p person) history {
-		return append(k.late(p.history).of(KindDose), tail(p.of(KindDischarge), 1)...)
-	},
+	KindTriage:      func(k knowledge, p person) history { return k.unreplaced(p.triages()) },
+	KindMove:        places,
+	KindDischarge:   places,
+	KindRegister:    func(k knowledge, p person) history { return append(p.of(KindRegister), places(k, p)...) },
+	KindSplit:       divided,
+	KindOrder:       drugs,
+	KindAllergy:     drugs,
+	KindDose:        drugs,
+	KindAcknowledge: func(k knowledge, p person) history { return k.late(p.history).of(KindDose) },
 }
 
 func places(k knowledge, p person) history {

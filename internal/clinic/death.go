@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
 
 // OutcomeDied is what a Summary's Discharged says of any death, however its record puts that.
@@ -20,9 +18,11 @@ var (
 
 var (
 	// denials take back the word for a death that they follow.
-	denials = []string{"no", "n", "non", "false", "0", "لا", "unknown", "n/a", "?", "ruled out", "excluded", "not confirmed", "unconfirmed"}
-	// afterDead are the words after which "dead" is still said of the patient.
-	afterDead = strings.Fields("on upon at in before after when from of by due during since and body patient yes true today yesterday")
+	denials = []string{"no", "n", "non", "false", "0", "لا", "?", "ruled out", "excluded", "not confirmed", "unconfirmed"}
+	// blanks do so only after a colon, as on a form. Otherwise they may be said of the cause.
+	blanks = []string{"unknown", "n/a"}
+	// deadThings are what "dead" may be said of in a living patient.
+	deadThings = strings.Fields("bowel gut intestine tissue skin muscle bone flap graft limb leg arm foot hand toe toes finger fingers space fetus foetus baby")
 )
 
 // Died reports whether the record is of a death. Only correcting it undoes that.
@@ -37,13 +37,19 @@ func saysDied(outcome string) bool {
 		return false
 	}
 	next, _, _ := strings.Cut(rest, " ")
-	if initial, _ := utf8.DecodeRuneInString(next); first == "dead" && unicode.IsLetter(initial) && !slices.Contains(afterDead, next) {
+	if first == "dead" && slices.Contains(deadThings, strings.TrimRight(next, ".,:;")) {
 		return false
 	}
-	if end := strings.IndexAny(rest, ",;.("); end >= 0 {
+	onForm := strings.HasSuffix(first, ":") || strings.HasPrefix(rest, ":")
+	ends := ",;("
+	if onForm {
+		ends += "."
+	}
+	if end := strings.IndexAny(rest, ends); end >= 0 {
 		rest = rest[:end]
 	}
-	return !slices.Contains(denials, strings.Trim(rest, " :=-"))
+	answer := strings.Trim(rest, " :=-.")
+	return !slices.Contains(denials, answer) && (!onForm || !slices.Contains(blanks, answer))
 }
 
 // Outcome is how a discharge says that a stay ended.

@@ -99,11 +99,17 @@ func (h history) groupings() (found history) {
 	return found
 }
 
-// bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
-// An arrival replaces no group, since it may be somebody else's, and nobody's group changes between two stays.
-func (in *inbox) bloodGroup(k knowledge, groupings history) (group string, withheld bool) {
+// currentGroups is current, for groupings. An arrival replaces no group that is given, since it may be somebody else's,
+// and nobody's group changes between two stays.
+func (k knowledge) currentGroups(groupings history) history {
+	unreplaced := k.current(groupings)
 	k.blindArrivals = true
-	current := k.current(groupings)
+	return slices.DeleteFunc(k.current(groupings), func(r *Record) bool { return isUnknown(writtenGroup(r)) && !slices.Contains(unreplaced, r) })
+}
+
+// bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
+func (in *inbox) bloodGroup(k knowledge, groupings history) (group string, withheld bool) {
+	current := k.currentGroups(groupings)
 	if len(current) == 0 {
 		return "", false
 	}

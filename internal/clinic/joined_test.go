@@ -1,6 +1,7 @@
 package clinic_test
 
 import (
+	"fmt"
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
@@ -46,6 +47,7 @@ func TestAMergeDoesNotDischargeAWristbandThatWasNeverRegistered(t *testing.T) {
 		s.Write(1, "P", "drug_order", `{"drug":"morphine","every_h":4}`)
 		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 		on := map[bool]string{false: "T", true: "X"}[bySplit]
+		s.Write(2, on, "correction", `{"target":%q}`, s.Write(2, on, "triage", `{"category":"green"}`))
 		triage := s.Write(2, on, "triage", `{"category":"red"}`)
 		order := s.Write(2, on, "drug_order", `{"drug":"cefazolin","every_h":8}`)
 		if bySplit {
@@ -53,7 +55,7 @@ func TestAMergeDoesNotDischargeAWristbandThatWasNeverRegistered(t *testing.T) {
 		}
 		s.Write(2, "T P", "merge", `{"into":"P"}`)
 		p := patient(t, s, "P")
-		equal(t, "on the board", []any{p.InCare(), p.Place.Ward, p.Triage.Category, len(p.Due)}, []any{true, map[bool]string{false: "w2", true: "w3"}[bySplit], "red", 1})
+		equal(t, "on the board", []any{p.InCare(), p.Place.Ward, p.Triage.Category, len(p.Due)}, []any{true, "w2", "red", 1})
 		equal(t, "the last stay's order", p.Orders[0].Lapsed, true)
 		s.Write(2, "P", "discharge", `{"outcome":"home"}`)
 		equal(t, "in care once discharged", patient(t, s, "P").InCare(), false)
@@ -66,9 +68,11 @@ func TestADischargeFromASharedWristbandMustBeLookedAtAgain(t *testing.T) {
 		s.Write(2, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
 		acknowledge := func() { s.Write(1, "P", "acknowledge", `{"alert":%q}`, patient(t, s, "P").Alerts[0].ID) }
 		acknowledge()
-		s.Write(1, "P", "discharge", `{"outcome":%q}`, outcome)
+		s.Offline(1) // the alert is enough, whatever else that phone has shown
+		s.Write(2, "P", "discharge", `{"outcome":%q}`, outcome)
 		p := patient(t, s, "P")
 		equal(t, outcome, []any{p.InCare(), len(p.Due), openKinds(p.Alerts)}, []any{true, 1, []string{"identity"}})
+
 		acknowledge()
 		equal(t, "in care once somebody has looked", patient(t, s, "P").InCare(), false)
 	}
@@ -82,4 +86,40 @@ func TestAnArrivalReplacesNoBloodGroup(t *testing.T) {
 	equal(t, "once it is one person", inDoubt(t, s, "P"), []any{[]string(nil), "", []string{"group"}})
 	s.Write(1, "P", "register", `{"blood_group":"O-"}`)
 	equal(t, "once it is given under Details", inDoubt(t, s, "P"), []any{[]string(nil), "O-", []string(nil)})
+}
+
+func TestMergingAMistypedWristbandReadmitsNobody(t *testing.T) {
+	for _, c := range []struct {
+		kind, outcome string
+		afterwards    bool
+	}{{"vitals", "home", false}, {"triage", "home", false}, {"note", "home", true}, {"triage", "died", true}} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"name":"Omar","admit":true}`)
+		stray := func() { s.Write(2, "T", c.kind, `{"pulse":80,"category":"black"}`) }
+		if !c.afterwards {
+			stray()
+		}
+		s.Write(1, "P", "discharge", `{"outcome":%q}`, c.outcome)
+		if c.afterwards {
+			stray()
+		}
+		s.Write(1, "T P", "merge", `{"into":"P"}`)
+		p := patient(t, s, "P")
+		equal(t, fmt.Sprint(c), []any{p.InCare(), openKinds(p.Alerts)}, []any{false, []string(nil)})
+	}
+}
+
+func TestAReturnWithAnotherGroupIsHeldToBothUnlessTheFirstWasCleared(t *testing.T) {
+	for _, cleared := range []bool{false, true} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"blood_group":"O-","admit":true}`)
+		if cleared {
+			s.Write(1, "P", "register", `{"clear":["blood_group"]}`)
+		}
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Write(1, "P", "register", `{"blood_group":"A+","admit":true}`)
+		s.Write(1, "G1", "blood_receive", `{"group":"A+","product":"red cells"}`)
+		s.Write(1, "P G1", "transfusion", `{}`)
+		equal(t, fmt.Sprint("cleared: ", cleared), openKinds(patient(t, s, "P").Alerts), map[bool][]string{false: {"group", "mismatch"}}[cleared])
+	}
 }

@@ -149,6 +149,7 @@ func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {
 		"Deceased: no": false, "Deceased: No, transferred": false, "died - false": false, "Décédé : non": false, "Death ruled out": false,
 		"Dead bowel, transferred": false, "Deceased: unknown": false, "Died?": false,
 		"Deceased: yes": true, "Died: no pulse on arrival": true, "Dead, no relatives": true, "Dead on arrival": true, "Died peacefully": true,
+		"Dead prior to arrival": true, "Dead despite CPR": true, "Dead yesterday, sepsis": true, "Died - unknown": true, "Died. No. 12": true, "Died 0.30": true,
 		"Dead 14:30": true, "Dead (sepsis)": true, "Death due to sepsis": true, "Died at home": true, "Patient died": true, "Patient deceased: no": false,
 	} {
 		s := admitted()

@@ -12,8 +12,8 @@ func (in *inbox) mismatches(k knowledge, p person) error {
 	if len(transfusions) == 0 {
 		return nil
 	}
-	groups := k.current(p.groupings()).values(writtenGroup) // all of them, since one that is disputed may be the true one
-	bags := map[string]*bag{}                               // by label, so that each donation is read once
+	groups := k.currentGroups(p.groupings()).values(writtenGroup) // all of them, since one that is disputed may be the true one
+	bags := map[string]*bag{}                                     // by label, so that each donation is read once
 	reasons := map[*bag]string{}
 	for _, r := range transfusions {
 		key := r.Key(UnitType)

@@ -3,7 +3,7 @@ package clinic
 import "lifeboat/internal/model/event"
 
 // OutcomeKinds are the records that an Outcome rests on.
-var OutcomeKinds = append([]string{KindMove, KindDischarge, KindOrder, KindDose, KindAllergy}, AmendingKinds...)
+var OutcomeKinds = append([]string{KindMove, KindTriage, KindDischarge, KindOrder, KindDose, KindAllergy}, AmendingKinds...)
 
 // An Outcome is what became of the patients, the orders and the blood on the charts that are folded together.
 type Outcome struct {

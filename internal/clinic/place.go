@@ -62,7 +62,7 @@ func (s Site) firstPlace(p person) journey {
 	j := journey{staffed: s.Staffed}
 	// After a split that need not be the chart's first record, which a fold of a few kinds may lack.
 	alwaysRead := func(r *Record) bool {
-		return r.first || r.Kind != KindCorrection && slices.Contains(whereaboutsKinds, r.Kind)
+		return r.first || r.Kind != KindCorrection && r.Kind != KindTriage && slices.Contains(whereaboutsKinds, r.Kind)
 	}
 	if i := slices.IndexFunc(p.history, alwaysRead); i >= 0 {
 		j.to(Place{Ward: s.ward(p.history[i].ID)})
@@ -87,7 +87,7 @@ func (p person) whereabouts(k knowledge) history {
 	current := k.current(changes)
 	returned := current.of(KindRegister).last()
 	current = slices.DeleteFunc(current, func(r *Record) bool {
-		return r.Kind == KindDischarge && returned != nil && returned.knew(r) &&
+		return r.Kind == KindDischarge && returned != nil && (returned.knew(r) || returned.band() != r.band() && r.stampedBefore(returned)) &&
 			(!returned.doneEarlier() || r.careTime() <= returned.careTime())
 	})
 	if len(current.of(KindDischarge)) < len(current) {

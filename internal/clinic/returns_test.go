@@ -85,3 +85,25 @@ func TestWhatIsRestoredIsWeighedAgainstWhatWasWrittenMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsTypedAfterAForgottenDischargeBelongsToTheReturn(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "register", `{"admit":true,"ward":"A","bed":"1","at":%d}`, ago(s, 5*time.Hour))
+	s.Write(1, "P", "triage", `{"category":"red","at":%d}`, ago(s, 5*time.Hour+10*time.Minute))
+	s.Write(1, "P", "drug_order", `{"drug":"aspirin","every_h":8,"at":%d}`, ago(s, 5*time.Hour+10*time.Minute))
+	s.Write(1, "P", "move", `{"ward":"B","bed":"7","at":%d}`, ago(s, time.Hour))
+	p := patient(t, s, "P")
+	equal(t, "back", []any{p.InCare(), p.Place, p.Triage.Category, len(p.Due), len(p.Alerts)}, []any{true, clinic.Place{Ward: "B", Bed: "7"}, "red", 1, 0})
+}
+
+func TestAReturnUnderANewWristbandNeedNotHaveSeenTheDischarge(t *testing.T) {
+	s := admitted()
+	s.Offline(2)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "Q", "register", `{"admit":true,"ward":"A"}`)
+	s.Write(3, "Q P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	equal(t, "back", []any{p.InCare(), len(p.Alerts)}, []any{true, 0})
+}

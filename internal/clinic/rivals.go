@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -99,18 +100,30 @@ func (in *inbox) rivals(k knowledge, p person) (rivals []Rival) {
 			disputed = append(disputed, found[i].registrations...)
 		}
 		p.attribute(k, found)
-		alert := in.raise(AlertIdentity, "Wristband "+disputed[0].Key(PatientType)+" may be on more than one person", disputed, particulars)
-		alert.Acknowledged = alert.Acknowledged && p.lookedAtSinceDischarge(alert.ID)
+		in.sharedWristband(p, disputed)
 		rivals = append(rivals, found...)
 	}
 	return rivals
 }
 
-// lookedAtSinceDischarge reports whether an alert was acknowledged by someone who had seen the last discharge, if there is one.
-func (p person) lookedAtSinceDischarge(alert string) bool {
-	discharge := p.of(KindDischarge).last()
-	return discharge == nil || slices.ContainsFunc(p.of(KindAcknowledge), func(r *Record) bool {
-		return r.Field("alert") == alert && r.goesBy(discharge)
+// sharedWristband raises some rivals' registrations. A discharge or a death makes it another alert, which must be
+// acknowledged afresh. So does an acknowledgement of the first by someone who had seen that.
+func (in *inbox) sharedWristband(p person, disputed history) {
+	headline := "Wristband " + disputed[0].Key(PatientType) + " may be on more than one person"
+	end := cmp.Or(p.passage().death, p.passage().changes.last())
+	if end == nil || end.Kind != KindDischarge {
+		in.raise(AlertIdentity, headline, disputed, particulars)
+		return
+	}
+	first := alertID(AlertIdentity, disputed)
+	alert := in.raise(AlertIdentity, headline+", and only one may have left. Acknowledging this takes them all off the boards", append(disputed, end), func(r *Record) string {
+		if r == end {
+			return r.Describe()
+		}
+		return particulars(r)
+	})
+	alert.Acknowledged = alert.Acknowledged || slices.ContainsFunc(p.of(KindAcknowledge), func(r *Record) bool {
+		return r.Field("alert") == first && r.goesBy(end)
 	})
 }
 

@@ -5,46 +5,46 @@ import (
 	"slices"
 )
 
-// impliedArrivals stands in for the registration of each merged wristband that had care, and no record of place.
-// Its patient was on a board before the merge, so another wristband's discharge must not end their stay.
+// impliedArrivals stands in for the registration of each merged wristband that had none, and was triaged after the patient
+// had left. Any other record on such a wristband may only have been a slip in the number.
 func (s Site) impliedArrivals(p *person) (arrivals history) {
 	merges := tail(p.of(KindMerge), leastReach)
 	if len(merges) == 0 || len(p.of(KindDischarge)) == 0 {
 		return nil
 	}
+	beforeMerges := func(r *Record) bool { return !slices.ContainsFunc(merges, r.goesBy) }
+	comings := p.of(KindRegister, KindMove, KindDischarge)
 	placed := map[string]bool{}
-	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
-		placed[r.band()] = placed[r.band()] || !slices.ContainsFunc(merges, r.goesBy)
+	for _, r := range comings {
+		placed[r.band()] = placed[r.band()] || beforeMerges(r)
 	}
-	for _, r := range p.history {
-		if key := r.beginsCareOf(); key != "" && !placed[KeyOf(key)] && p.family.wearer(key) == p {
-			placed[KeyOf(key)] = true
-			arrivals = append(arrivals, r.asArrival(key, s.ward(r.ID)))
+	for _, r := range p.of(KindTriage) {
+		if !placed[r.band()] && beforeMerges(r) && hadLeft(tail(comings, leastReach), r.careTime()) {
+			placed[r.band()] = true
+			arrivals = append(arrivals, r.asArrival(s.ward(r.ID)))
 		}
 	}
 	return arrivals
 }
 
-// beginsCareOf gives the key whose care may begin with a record. It goes only by records that every fold reads.
-func (r *Record) beginsCareOf() string {
-	switch {
-	case !r.stands():
-	case r.Kind == KindSplit && len(r.moved()) > 0:
-		_, into := r.Merged()
-		return into
-	case r.first && r.movable() && r.refiled == "":
-		return r.Key(PatientType)
+// hadLeft reports whether the last arrival, move or discharge before a time is the discharge of a living patient.
+func hadLeft(comings history, at int64) bool {
+	var last *Record
+	for _, r := range comings {
+		if (r.Kind == KindDischarge || r.arrives(false)) && r.careTime() <= at && (last == nil || r.careTime() >= last.careTime()) {
+			last = r
+		}
 	}
-	return ""
+	return last != nil && last.Kind == KindDischarge && !slices.ContainsFunc(comings, (*Record).Died)
 }
 
-// asArrival gives a registration with a record's author and time.
-func (r *Record) asArrival(key, ward string) *Record {
+// asArrival gives a registration with a record's author and time of care.
+func (r *Record) asArrival(ward string) *Record {
+	r.statedTime() // which the copy remembers
 	arrival := *r
 	arrival.Kind = KindRegister
 	arrival.Body, _ = json.Marshal(Place{Ward: ward}) // it cannot fail
-	arrival.searched, arrival.index, arrival.atRead, arrival.at = false, nil, false, 0
-	arrival.refileTo(key)
+	arrival.searched, arrival.index = false, nil
 	return &arrival
 }
 

@@ -4,10 +4,13 @@
 
 **Cause.** A wristband's stay began only with a registration or a move. So the discharge of an earlier stay, under the other wristband, was the last word.
 
-**Fix.** In a merged chart with a discharge, such a wristband's first record stands in for its arrival. So does the split that made it.
+**Fix.** In a merged chart, a triage on such a wristband stands in for its arrival, if the patient had left by then.
+
+**What failed first.** Taking any first record for the arrival. A second tester showed that a stray reading or result on a mistyped wristband then readmitted a patient who had gone home,
+and that a first record which was corrected left no arrival. `TestMergingAMistypedWristbandReadmitsNobody` guards that. A wristband with orders and no triage is still discharged by the merge.
 
 **Not built.** Raising `place` instead. The last stay's orders would have been due again until someone settled it.
 
 **Test.** `TestAMergeDoesNotDischargeAWristbandThatWasNeverRegistered`.
 
-**Cost.** A stored chart of this kind is back on a board.
+**Cost.** A stored chart of this kind is back on a board. Folds of where patients are read their triages too.

@@ -4,7 +4,10 @@
 
 **Cause.** N41's fix kept such a chart in care until the alert was acknowledged, and took an acknowledgement from before the discharge for that.
 
-**Fix.** It counts only if its author had seen the last discharge. Otherwise the alert is open again.
+**Fix.** A discharge makes it another alert, which names the discharge and says what acknowledging it does.
+
+**What failed first.** Opening the same alert again, unless its acknowledgement had seen the discharge. A second tester showed that the card then read as before, and that the app's
+acknowledgement did nothing while the discharge had not been drawn on the chart.
 
 **Test.** `TestADischargeFromASharedWristbandMustBeLookedAtAgain`.
 

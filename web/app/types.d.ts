@@ -64,9 +64,7 @@ export type Place = { ward: string; bed?: string };
 /** One of the people whom a wristband's registrations describe. */
 export interface Rival {
   name: string;
-  alias?: string;
   blood_group?: string;
-  complaint?: string;
   sex?: string;
   age?: string;
   born?: string;

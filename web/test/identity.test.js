@@ -175,9 +175,8 @@ test("patients and bags are never mixed up", async (t) => {
     await b.press("Ward");
     await b.record("Register", { Wristband: "P-202", Name: "Mann" }, "already belongs to Man");
     await b.sees("group in doubt");
-    await b.record("It is one person", { "Mann · Ward B": true });
-    await eventually(async () => assert.match(await b.page.locator(".heading").innerText(), /^Mann\s/));
-    assert.doesNotMatch(await b.page.locator(".heading").innerText(), /AB\+|in doubt/); // only the other registration gave it
+    await b.record("It is one person", { "Mann · Ward B": true }, "Group AB+ was given for Man");
+    await eventually(async () => assert.match(await b.page.locator(".heading").innerText(), /^Mann\s[^]*group AB\+/));
   });
 
   assert.deepEqual([...a.errors, ...b.errors], []);

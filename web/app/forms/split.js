@@ -10,6 +10,8 @@ import { wearer } from "./identity.js";
 /** These only say something of other records, and go where those go. */
 const unmovable = ["merge", "split", "correction", "acknowledge"];
 
+const notTheirs = "If that was somebody else, go back and correct that registration.";
+
 /** A write names at most 32 charts, two of which are the patients'. */
 const mostUnits = 30;
 
@@ -131,16 +133,17 @@ export async function sortForm(chart, { other, records }) {
 export function onePersonForm(chart, rivals) {
   /** @param {number | string} index */
   const rival = (index) => /** @type {Rival} */ (rivals[Number(index)]);
-  const details = /** @type {const} */ (["name", "alias", "sex", "age", "born", "complaint"]);
+  const traits = /** @type {const} */ (["name", "sex", "age", "born"]);
   /** @param {Body} filled */
   const prepare = ({ rival: index, ...body }) => {
     const right = rival(String(index));
-    const given = Object.fromEntries(details.filter((field) => right[field]).map((field) => [field, right[field]]));
-    /** @type {string[]} */
-    const clear = details.filter((field) => !right[field] && rivals.filter((one) => one[field]).length > 1);
-    if (!right.blood_group && rivals.some((one) => one.blood_group)) clear.push("blood_group");
+    const given = Object.fromEntries(traits.filter((trait) => right[trait]).map((trait) => [trait, right[trait]]));
+    const disputed = traits.filter((trait) => !right[trait] && rivals.filter((one) => one[trait]).length > 1);
     const place = !chart.discharged && right.place.ward && right.place; // a ward would admit them again
-    return { body: { ...body, ...given, ...place, ...(clear.length > 0 && { clear }) } };
+    const warnings = rivals
+      .filter(({ blood_group }) => blood_group && !right.blood_group)
+      .map((other) => `Group ${other.blood_group} was given for ${rivalText(other)}. ${notTheirs}`);
+    return { body: { ...body, ...given, ...place, ...(disputed.length > 0 && { clear: disputed }) }, warnings };
   };
   const fields = [
     h(
