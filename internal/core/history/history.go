@@ -49,13 +49,23 @@ func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCach
 	runs.Withhold(h.Excludes)
 	h.Ledger = ledger.Open(runs, fileCache)
 	h.Extend(runs.Holdings().Index)
-	h.NoteArchived()
+	h.NoteRoster()
 	return h
 }
 
-// NoteArchived has the extent take in what a closed mission's archive has. Once the phones have erased themselves,
-// nothing else tells a replacement that there was any history.
-func (h *History) NoteArchived() { h.ExtendOnClaim(h.Roster.Archived()) }
+// NoteRoster has the extent take in what the roster says is archived or lost. Once the phones that had any of that have
+// gone, nothing else tells a server that it existed.
+func (h *History) NoteRoster() {
+	h.ExtendOnClaim(h.Roster.Archived().Union(h.Roster.WrittenOff()).Union(h.Roster.Reached()))
+}
+
+// LostEnds is the terms whose last known entries are not held, as far as they came, unless the roster says so already.
+// It leaves out what rests only on a server's word for another's term.
+func (h *History) LostEnds() event.Spans {
+	return slices.DeleteFunc(slices.Clone(h.shown.Union(h.claimed).Intersect(h.Extent)), func(span event.Span) bool {
+		return span.Term == h.Term() || h.Ledger.Holds(span.Last()) && !h.Roster.WrittenOff().Has(span.Last()) || h.Roster.Reached().Covers(span)
+	})
+}
 
 // Term is the term that the server is stamping in, or zero.
 func (h *History) Term() event.Term { return h.Ledger.Term() }

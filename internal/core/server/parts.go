@@ -68,6 +68,7 @@ type memberParts struct {
 	desk        *acts.Desk
 	retirements acts.Retirements
 	found       acts.Found
+	endsDue     time.Duration // when lost ends are next looked for
 }
 
 // airParts get messages to and from clients.

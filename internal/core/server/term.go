@@ -138,7 +138,7 @@ func (s *Server) rosterChanged() {
 	if s.history.ApplyRevocations() {
 		s.rebuild.salvager.VoidChanged()
 	}
-	s.history.NoteArchived()
+	s.history.NoteRoster()
 	s.checkpoints.DropRevoked()
 	if s.roster.AnyServerRevoked() && s.history.Runs.Withhold(s.history.Excludes) {
 		s.mustReload = true

@@ -8,6 +8,7 @@ func (s *Server) tendRoster() {
 	s.listReview()
 	s.rebuild.writers.Judge(s.doubt)
 	s.endWriteOffs()
+	s.recordLostEnds()
 	s.shareActs()
 	s.releaseLeavers()
 }

@@ -48,6 +48,8 @@ type Change struct {
 	Forked event.PhoneID `cbor:"81,keyasint,omitempty"`
 	// Found is written-off positions that have come back and are safe, and so are written off no longer.
 	Found event.Spans `cbor:"82,keyasint,omitzero"`
+	// Reached is how far some terms came, whose last entries are missing.
+	Reached event.Spans `cbor:"83,keyasint,omitzero"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.

@@ -25,6 +25,7 @@ type state struct {
 	closed       bool
 	archived     event.Spans
 	salvaged     event.Spans
+	reached      event.Spans
 	revoked      map[trust.Key]Revocation
 	opened       int64
 	lineage
@@ -131,6 +132,8 @@ func (r *Roster) apply(at event.Position, c Change) {
 		}
 	case c.WriteOff != nil:
 		r.writeOff(*c.WriteOff)
+	case len(c.Reached) > 0:
+		r.reached = r.reached.Union(c.Reached)
 	case len(c.Found) > 0:
 		r.writtenOff = r.writtenOff.Minus(c.Found)
 	case c.Standby != nil:
@@ -232,6 +235,9 @@ func (r *Roster) Addresses() []string { return slices.Clone(r.addresses) }
 
 // WrittenOff is the positions that the operator has stopped waiting for.
 func (r *Roster) WrittenOff() event.Spans { return r.writtenOff }
+
+// Reached is the positions that exist in terms whose last entries a server has found missing.
+func (r *Roster) Reached() event.Spans { return r.reached }
 
 // Closed reports whether the mission has been closed, and no phone has been enrolled since.
 func (r *Roster) Closed() bool { return r.closed }
