@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -102,3 +103,27 @@ func TestALongUploadIsNotSentAgainForWantOfItsReceipt(t *testing.T) {
 		t.Errorf("it is %s after %d lost receipts and %d bytes", s.told[id], lost, s.fetched)
 	}
 }
+
+func TestASyncEndsOnShortLinksWhileTheSiteWrites(t *testing.T) {
+	const notes, body, link = 400, 2000, 100_000
+	s := newSite(t, server.Config{}, make([]phone.Config, 6)...)
+	for range notes {
+		s.writeLarge(s.phones[0], body)
+	}
+	s.run(5 * time.Second)
+	reader := slices.MinFunc(s.phones, func(a, b *phone.Phone) int { return cmp.Compare(entriesOn(a), entriesOn(b)) })
+	if entriesOn(reader) > notes/2 {
+		t.Fatalf("every phone has %d entries already", entriesOn(reader))
+	}
+	reader.Sync(s.now)
+	hasAll := func() bool { return entriesOn(reader) >= notes }
+	s.runOnShortLinks(10*time.Second, func() func(wire.Message) bool {
+		s.write(1)
+		return after(link)
+	}, hasAll)
+	if !hasAll() {
+		t.Errorf("the phone has %d of %d entries", entriesOn(reader), notes)
+	}
+}
+
+func entriesOn(p *phone.Phone) int { return p.RunStore().Holdings().Whole.Len() }

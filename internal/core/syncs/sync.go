@@ -103,7 +103,11 @@ func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, t
 		pages = append(pages, s.takePartialPages(c.Client)...)
 	}
 	s.Lanes.Add(c, delivery.Routine, s.Sealer.StoredMessages(pages)...)
-	for some := range slices.Chunk(sections, sectionsInPart) {
+	together := sectionsInPart
+	if c.Peer.Resumable(s.Clock.Now.Mono) > 0 {
+		together = 1 // only a message that is the same again can go on after a cut, and the last section grows with each write
+	}
+	for some := range slices.Chunk(sections, together) {
 		s.Lanes.Add(c, delivery.Routine, delivery.Runs(wire.Runs{}, some...))
 	}
 }

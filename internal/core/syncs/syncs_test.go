@@ -42,7 +42,7 @@ func newSyncer(t *testing.T) (*Syncer, *recorder, *clients.Session) {
 	cfg.Large = keeping.NewLarge(cfg.Accounts, cfg.Replicator, cfg.Lanes, cfg.Sealer)
 	cfg.Shares = keeping.NewShares(cfg.Large, nil)
 	h.Hold(h.Seal(h.Stamp(256), run.Page))
-	c := &clients.Session{Client: table.Phone(h.Roster.Members()[0]), Fenced: true}
+	c := &clients.Session{Client: table.Phone(h.Roster.Members()[0]), Peer: &transfer.Peer{}, Fenced: true}
 	s := New(cfg)
 	s.Ask(c, &wire.Appetite{Room: 1 << 20})
 	return s, host, c
