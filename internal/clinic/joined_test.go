@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 )
 
 func TestWhatASplitBringsIsWeighedAgainstTheChartThatItJoins(t *testing.T) {
@@ -122,4 +123,14 @@ func TestAReturnWithAnotherGroupIsHeldToBothUnlessTheFirstWasCleared(t *testing.
 		s.Write(1, "P G1", "transfusion", `{}`)
 		equal(t, fmt.Sprint("cleared: ", cleared), openKinds(patient(t, s, "P").Alerts), map[bool][]string{false: {"group", "mismatch"}}[cleared])
 	}
+}
+
+func TestAMergeDoesNotDischargeAWristbandThatHasOnlyOrders(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"name":"Omar","admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "T", "drug_order", `{"drug":"cefazolin","every_h":8}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	knownbug.Expect(t, "N237", p.InCare() || len(p.Alerts) > 0, "the patient is discharged, with no alert")
 }

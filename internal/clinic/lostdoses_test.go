@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -22,4 +23,17 @@ func TestAnOrderOfAWrittenOffPageIsNotSaidToBeDue(t *testing.T) {
 	equal(t, "with no dose", read(), []any{true, 1, []string{"lost"}})
 	s.Write(1, "P", "drug_dose", `{"order":%q}`, order)
 	equal(t, "with one", read(), []any{false, 2, []string(nil)})
+}
+
+func TestAnOrderWhoseDoseWasInALostPageIsNotSaidToBeDue(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"name":"Omar"}`)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, s.Write(1, "P", "drug_order", `{"drug":"insulin"}`))
+	lost := event.Spans{s.Entries[2].Position.Span()}
+	s.Entries = s.Entries[:2]
+	at := site(s)
+	at.WrittenOff = lost
+	p, err := at.Patient("P")
+	equal(t, "error", err, nil)
+	knownbug.Expect(t, "N236", len(p.Due) == 0, "%v is due", p.Due)
 }

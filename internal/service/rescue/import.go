@@ -127,6 +127,9 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	im.wards = nil
 	for i, line := range batch {
 		isNew := !s.Has(line.ID)
+		if _, listed := s.Roster().Member(line.ID.Phone); listed { // without its link, it would seem to be from a second device
+			line.After = line.after
+		}
 		if isNew {
 			line.Seen.All = im.places.restate(line, line.seen.All, own)
 			line.Seen.Essential = im.places.restate(line, line.seen.Essential, own)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 
 	"lifeboat/internal/core/report"
@@ -33,8 +34,13 @@ func (h *History) WriteLines(w io.Writer) error {
 		if (untrusted || h.roster.Flagged()[e.ID] || e.ID.Phone == 0 && h.roster.Doubted().Has(e.Position)) && !h.roster.Reviewed()[e.ID] {
 			author.Name += report.AfterRevocation
 		}
-		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: author.Copied})
-		line = append(bytes.TrimSuffix(line, []byte("}\n")), end...)
+		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
+		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
+		line = bytes.TrimSuffix(line, []byte("}\n"))
+		if e.ID.Phone != 0 && e.After != (event.ID{}) {
+			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
+		}
+		line = append(line, end...)
 		_, err := out.Write(line)
 		return err
 	}
@@ -54,8 +60,9 @@ type Line struct {
 	ForReview bool
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
 	Flagged bool
-	Ward    string // its author's first
-	Copied  bool   // its author has been on more than one device
+	Ward    string   // its author's first
+	Copied  bool     // its author has been on more than one device
+	after   event.ID // its link to its phone's earlier starts, if the export gives that
 	seen    seen
 	again   []event.Position // its later stamps
 	seenAll bool             // the export does not say what was seen
@@ -85,7 +92,7 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, err
 	}
 	var in struct {
-		ID        event.ID
+		ID, After event.ID
 		Position  event.Position
 		Time      int64
 		Stamped   int64
@@ -105,6 +112,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
 	line.Stamped = in.Stamped / 1000
 	line.again = in.Again
+	line.after = in.After
 	line.ForReview = in.ForReview
 	line.Flagged = strings.HasSuffix(in.Author, report.AfterRevocation)
 	line.Ward = in.Ward

@@ -21,6 +21,7 @@ import (
 type History struct {
 	Report
 	view   *ledger.View
+	forked []event.PhoneID // whose events show two devices, whether or not a server has seen that
 	roster *roster.Roster
 	review []event.Entry
 }
@@ -52,7 +53,7 @@ func (p *Pool) Merge() (*History, error) {
 			p.report.Unstamped++
 		}
 	}
-	h := &History{Report: p.report, view: l.View(), roster: p.roster}
+	h := &History{Report: p.report, view: l.View(), forked: l.Order().Forked, roster: p.roster}
 	h.Events = h.view.Events()
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)

@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// writeAlone starts a phone that has no server, for one write.
+func (s *site) writeAlone(name, line string) {
+	p := s.runPhone(name)
+	p.input(line)
+	awaitAll("local", p)
+	p.stop()
+}
+
+func TestImportingAPhonesUnsentWritesDoesNotMakeItACopy(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	phones := site.enrol(server, "amal", "bea", "chen", "dara")
+	phones[0].input(triage("red"))
+	awaitAll("safe", phones[0])
+	phones[0].stop()
+	server.stop()
+	site.writeAlone("amal", triage("green"))
+	file := site.path("rescued.jsonl")
+	check(t, os.WriteFile(file, []byte(run(t, "phone", "export", "--partial", site.path("amal"))), 0o600))
+
+	server = site.serve(filepath.Base(server.dir), server.address())
+	run(t, "import", "--data", server.dir, file)
+	write("safe", 1, phones[1])
+	if export := run(t, "export", "--data", server.dir, "--partial"); !strings.Contains(export, "green") || strings.Contains(export, "author_copied") {
+		t.Errorf("the export is %s", export)
+	}
+}
+
+func TestARescueSaysThatTwoHandsetsWereOnePhone(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	phones := site.enrol(server, "amal", "bea", "chen")
+	write("safe", 1, phones[0])
+	phones[0].stop()
+	server.stop()
+	site.copyFolder("amal", "restored")
+	site.writeAlone("amal", triage("green"))
+	site.writeAlone("restored", triage("red"))
+	if export := run(t, "phone", "export", "--partial", site.path("amal"), site.path("restored")); !strings.Contains(export, `"author_copied":true`) {
+		t.Errorf("the export is %s", export)
+	}
+}
