@@ -161,6 +161,9 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 	if j.home != j.now && j.home.Ward != "" {
 		sum.Home = &j.home
 	}
+	if len(sum.Rivals) == 0 && len(current.of(KindDischarge)) == 0 { // each rival is on their own ward's board
+		current = weave(current, p.passage().arrivalElsewhere(j))
+	}
 	if current.differ(destination) {
 		in.raise(AlertPlace, "Records disagree on where this patient is", current, whereabouts)
 		for _, r := range current.of(KindMove, KindRegister) {
@@ -170,6 +173,28 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 	if len(current) > 0 && len(current.of(KindDischarge)) == len(current) {
 		sum.Discharged = current.last().Outcome()
 	}
+}
+
+// arrivalElsewhere gives the registration, if any, that has since the last change of place admitted the patient to another
+// ward. Records cannot tell a transfer from a slip, or from a return whose discharge was forgotten.
+func (w *passage) arrivalElsewhere(j journey) history {
+	last := w.changes.last()
+	if last == nil || last.Kind == KindDischarge {
+		return nil
+	}
+	for _, r := range slices.Backward(w.ordered[slices.Index(w.ordered, last)+1:]) {
+		ward := r.Field("ward")
+		if ward == "" || !w.isAbout(r, last.band()) {
+			continue
+		}
+		if SameWard(ward, j.now.Ward) || SameWard(ward, j.home.Ward) {
+			break
+		}
+		if r.admits() && !w.wroteAfter(last, r) {
+			return history{r}
+		}
+	}
+	return nil
 }
 
 func whereabouts(r *Record) string { return placeInWords(r, r.Field("ward")) }

@@ -107,3 +107,34 @@ func TestAReturnUnderANewWristbandNeedNotHaveSeenTheDischarge(t *testing.T) {
 	p := patient(t, s, "P")
 	equal(t, "back", []any{p.InCare(), len(p.Alerts)}, []any{true, 0})
 }
+
+func TestAnArrivalInAnotherWardIsRaisedOnceThePatientHasMoved(t *testing.T) {
+	for body, want := range map[string][]string{
+		`{"admit":true,"ward":"2"}`:               {clinic.AlertPlace},
+		`{"admit":true,"ward":"Ward 1"}`:          nil,
+		`{"admit":true}`:                          nil,
+		`{"admit":true,"ward":"2","name":"Lina"}`: {clinic.AlertIdentity},
+	} {
+		s := admitted()
+		s.Write(1, "P", "move", `{"ward":"1","bed":"4"}`)
+		s.Write(2, "P", "register", "%s", body)
+		p := patient(t, s, "P")
+		equal(t, body, []any{alertKinds(p), p.InWard("1"), p.InWard("2")}, []any{want, true, want != nil})
+		s.Write(2, "P", "move", `{"ward":"2"}`)
+		equal(t, body+", settled", patient(t, s, "P").Claimed, nil)
+	}
+}
+
+func TestATriageThatLapsesAsItIsWrittenIsRaised(t *testing.T) {
+	for before, want := range map[time.Duration][]string{5 * time.Hour: nil, 7 * time.Hour: {clinic.AlertStay}, 50 * time.Hour: nil} {
+		s := admitted()
+		s.Now = s.Now.Add(day)
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(2 * day)
+		s.Write(1, "P", "register", `{"admit":true}`)
+		s.Write(1, "P", "triage", `{"category":"red","at":%d}`, ago(s, before))
+		equal(t, before.String(), alertKinds(patient(t, s, "P")), want)
+		s.Write(1, "P", "triage", `{"category":"red"}`)
+		equal(t, "triaged again", alertKinds(patient(t, s, "P")), nil)
+	}
+}

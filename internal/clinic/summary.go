@@ -153,6 +153,9 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		in.endedByMove(p.passage(), drugs)
 		in.lostDoses(drugs)
 		in.betweenStays(p.passage(), drugs)
+		if sum.Triage.Category == "" {
+			in.lapsedTriage(p)
+		}
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))

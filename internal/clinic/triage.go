@@ -42,6 +42,19 @@ func (p person) triages() history {
 	return slices.DeleteFunc(p.ofThisStay(p.of(KindTriage)), func(r *Record) bool { return category(r) == "" })
 }
 
+// lapsedTriage raises the last triage that was written during the present stay, and is dated after the last but too long before it.
+func (in *inbox) lapsedTriage(p person) {
+	w := p.passage()
+	for _, r := range slices.Backward(p.of(KindTriage)) {
+		back := w.lastReturn(r.band())
+		if back != nil && category(r) != "" && w.endOf(r) != nil && r.At() > back.discharge.At() && r.Written() > back.arrival.Written() {
+			in.raise(AlertStay, "A triage is dated over "+minutes(beforeArrival)+" before this stay began, so it does not count. Triage again",
+				history{r}, (*Record).Describe)
+			return
+		}
+	}
+}
+
 // triage gives the most urgent of the triages that nobody has knowingly replaced.
 func (in *inbox) triage(k knowledge, triages history) Triage {
 	current := k.current(triages)
