@@ -76,7 +76,16 @@ test("patients and bags are never mixed up", async (t) => {
     await a.record("Register", { Wristband: "P-5", Name: "Imani" });
     await a.record("Discharge", { Home: true });
     await a.press("Ward");
-    await a.record("Register", { Wristband: "p 5", Name: "Imani" }, "This admits them again");
+    await a.press("Register");
+    await a.page.getByText("Done earlier, or by someone else").click();
+    await a.fill({ Wristband: "p 5", Name: "Imani", When: "2020-03-01T02:56" });
+    await a.press("Record");
+    await a.sees("only if it is dated after they left");
+    await a.fill({ When: "" });
+    await a.press("Record");
+    await a.sees("This admits them again.");
+    await a.press("Record anyway");
+    await a.page.locator("#screen form").waitFor({ state: "detached" });
     await a.press("Ward");
     await a.sees("Imani");
   });

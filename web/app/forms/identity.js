@@ -39,14 +39,17 @@ async function wardWarnings({ ward }) {
   ];
 }
 
-/** @param {string} key */
-async function takenWarning(key) {
+/**
+ * @param {string} key
+ * @param {Body} body
+ */
+async function takenWarning(key, { at }) {
   const chart = await call("chart", { key, lines: 0 });
   const who = dotted(nameOf(chart), chart.sex, chart.age && `age ${chart.age}`);
   const returns =
     chart.discharged === "died"
       ? "This does not admit them: if they are alive, correct the death"
-      : "This admits them again";
+      : `This admits them again${at ? " only if it is dated after they left" : ""}`;
   const effect = chart.discharged ? `(discharged: ${chart.discharged}). ${returns}` : "and is in use";
   return `${key} already belongs to ${who} ${effect}. For anyone else, use another wristband.`;
 }
@@ -60,7 +63,7 @@ export function registerForm(ward, wristband) {
   const prepare = async ({ wristband, ...body }) => {
     const taken = await wearer(String(wristband));
     const key = taken?.key ?? String(wristband);
-    const warnings = [...(taken ? [await takenWarning(key)] : []), ...(await wardWarnings(body))];
+    const warnings = [...(taken ? [await takenWarning(key, body)] : []), ...(await wardWarnings(body))];
     return { entity: patient(key), body: { ...body, admit: true }, warnings, next: chartScreen(key) };
   };
   const fields = [

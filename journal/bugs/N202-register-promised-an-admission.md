@@ -1,0 +1,11 @@
+# N202. The Register form promised an admission that would not happen
+
+**Found by** the project's own records, as what the fix of N117 had left.
+
+**It showed** for a return from paper that was dated before the discharge's own time. The form said "This admits them again", and the patient stayed discharged.
+
+**Cause.** The warning did not look at When.
+
+**Fix.** With a When, it says that this admits them only if it is dated after they left. It does not compare the two times itself.
+
+**Test.** "registering a patient who had left admits them", in `web/test/identity.test.js`. It was written with the fix, and not run without it.
