@@ -18,9 +18,7 @@ var (
 
 var (
 	// denials take back the word for a death that they follow.
-	denials = []string{"no", "n", "non", "false", "0", "لا", "?", "ruled out", "excluded", "not confirmed", "unconfirmed"}
-	// blanks do so only after a colon, as on a form. Otherwise they may be said of the cause.
-	blanks = []string{"unknown", "n/a"}
+	denials = []string{"no", "n", "non", "false", "0", "لا", "?", "n/a", "ruled out", "excluded", "not confirmed", "unconfirmed"}
 	// deadThings are what "dead" may be said of in a living patient.
 	deadThings = strings.Fields("bowel gut intestine tissue skin muscle bone flap graft limb leg arm foot hand toe toes finger fingers space fetus foetus baby")
 )
@@ -40,16 +38,16 @@ func saysDied(outcome string) bool {
 	if first == "dead" && slices.Contains(deadThings, strings.TrimRight(next, ".,:;")) {
 		return false
 	}
-	onForm := strings.HasSuffix(first, ":") || strings.HasPrefix(rest, ":")
-	ends := ",;("
-	if onForm {
-		ends += "."
+	if strings.HasSuffix(first, ".") {
+		return true
 	}
-	if end := strings.IndexAny(rest, ends); end >= 0 {
+	onForm := strings.HasSuffix(first, ":") || strings.HasPrefix(rest, ":") // elsewhere "unknown" may be said of the cause
+	rest, _, _ = strings.Cut(rest, ". ")
+	if end := strings.IndexAny(rest, ",;("); end >= 0 {
 		rest = rest[:end]
 	}
 	answer := strings.Trim(rest, " :=-.")
-	return !slices.Contains(denials, answer) && (!onForm || !slices.Contains(blanks, answer))
+	return !slices.Contains(denials, answer) && (!onForm || answer != "unknown")
 }
 
 // Outcome is how a discharge says that a stay ended.

@@ -3,6 +3,7 @@ package clinic_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/harness/knownbug"
@@ -133,4 +134,54 @@ func TestAMergeDoesNotDischargeAWristbandThatHasOnlyOrders(t *testing.T) {
 	s.Write(2, "T P", "merge", `{"into":"P"}`)
 	p := patient(t, s, "P")
 	knownbug.Expect(t, "N237", p.InCare() || len(p.Alerts) > 0, "the patient is discharged, with no alert")
+}
+
+func TestATagThatWasFollowedByARealArrivalOrADischargeAddsNoStay(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "T", "triage", `{"category":"red"}`)
+	s.Write(1, "P", "register", `{"admit":true,"ward":"B"}`)
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	equal(t, "in the stay", []any{p.Place.Ward, openKinds(p.Alerts)}, []any{"B", []string(nil)})
+
+	s = clinictest.New()
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 3*time.Hour))
+	s.Write(2, "T", "triage", `{"category":"red"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	equal(t, "in care after a discharge from paper", patient(t, s, "P").InCare(), false)
+}
+
+func TestAnEarlierMergeDoesNotHideAReturnOnATag(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"admit":true}`)
+	s.Write(1, "D P", "merge", `{"into":"P"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "T", "triage", `{"category":"red"}`)
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	equal(t, "in care", patient(t, s, "P").InCare(), true)
+}
+
+func TestAStayThatBeganOnATagIsStillCountedOnceItHasEnded(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"admit":true}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "T", "triage", `{"category":"red"}`)
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"died"}`)
+	stays := len(staysOf(t, s, "P"))
+	knownbug.Expect(t, "N238", stays == 2, "it has %d stays", stays)
+}
+
+func TestTwoReturnsFromPaperFollowAForgottenDischarge(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 5*time.Hour))
+	s.Write(1, "P", "discharge", `{"outcome":"transferred","at":%d}`, ago(s, 3*time.Hour))
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
+	p := patient(t, s, "P")
+	knownbug.Expect(t, "N239", p.InCare() || len(p.Alerts) > 0, "the patient is discharged (%s), with no alert", p.Discharged)
 }

@@ -86,9 +86,10 @@ func (p person) whereabouts(k knowledge) history {
 	changes := p.passage().changes
 	current := k.current(changes)
 	returned := current.of(KindRegister).last()
+	rebanded := changes.of(KindRegister).last() // if it is under a new wristband, its author was shown no discharge
 	current = slices.DeleteFunc(current, func(r *Record) bool {
-		return r.Kind == KindDischarge && returned != nil && (returned.knew(r) || returned.band() != r.band() && r.stampedBefore(returned)) &&
-			(!returned.doneEarlier() || r.careTime() <= returned.careTime())
+		return r.Kind == KindDischarge && (returned != nil && returned.knew(r) && returned.comesBackFrom(r) ||
+			rebanded != nil && rebanded.band() != r.band() && r.stampedBefore(rebanded) && rebanded.comesBackFrom(r))
 	})
 	if len(current.of(KindDischarge)) < len(current) {
 		current = weave(current, p.passage().unsettled())
@@ -103,6 +104,11 @@ func (p person) whereabouts(k knowledge) history {
 		return all
 	}
 	return current
+}
+
+// comesBackFrom is false of a registration that is dated before a discharge.
+func (r *Record) comesBackFrom(discharge *Record) bool {
+	return !r.doneEarlier() || discharge.careTime() <= r.careTime()
 }
 
 // untouchedStays gives the registration that placed each wristband that has no change of place, either of its own or since its merge.

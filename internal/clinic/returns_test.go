@@ -103,6 +103,7 @@ func TestAReturnUnderANewWristbandNeedNotHaveSeenTheDischarge(t *testing.T) {
 	s.Offline(2)
 	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
 	s.Write(2, "Q", "register", `{"admit":true,"ward":"A"}`)
+	s.Write(2, "Q", "move", `{"bed":"7"}`)
 	s.Write(3, "Q P", "merge", `{"into":"P"}`)
 	p := patient(t, s, "P")
 	equal(t, "back", []any{p.InCare(), len(p.Alerts)}, []any{true, 0})

@@ -1,41 +1,46 @@
 package clinic
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 )
 
-// impliedArrivals stands in for the registration of each merged wristband that had none, and was triaged after the patient
-// had left. Any other record on such a wristband may only have been a slip in the number.
-func (s Site) impliedArrivals(p *person) (arrivals history) {
+// impliedArrivals stands in for the registration of a merged wristband that has none, and was triaged after the patient
+// had left. It does so only until a real arrival, move or discharge says more. Any other record on such a wristband may
+// only have been a slip in the number.
+func (s Site) impliedArrivals(p *person) history {
 	merges := tail(p.of(KindMerge), leastReach)
-	if len(merges) == 0 || len(p.of(KindDischarge)) == 0 {
+	if len(merges) == 0 {
 		return nil
 	}
-	beforeMerges := func(r *Record) bool { return !slices.ContainsFunc(merges, r.goesBy) }
-	comings := p.of(KindRegister, KindMove, KindDischarge)
-	placed := map[string]bool{}
-	for _, r := range comings {
-		placed[r.band()] = placed[r.band()] || beforeMerges(r)
+	comings := slices.DeleteFunc(p.of(KindRegister, KindMove, KindDischarge), func(r *Record) bool { return r.Kind != KindDischarge && !r.arrives(false) })
+	if len(comings) == 0 || slices.ContainsFunc(comings, (*Record).Died) {
+		return nil
 	}
-	for _, r := range p.of(KindTriage) {
-		if !placed[r.band()] && beforeMerges(r) && hadLeft(tail(comings, leastReach), r.careTime()) {
-			placed[r.band()] = true
-			arrivals = append(arrivals, r.asArrival(s.ward(r.ID)))
+	left := slices.MaxFunc(comings, byTime)
+	if left.Kind != KindDischarge {
+		return nil
+	}
+	written := slices.MaxFunc(comings, func(a, b *Record) int { return cmp.Compare(a.Written(), b.Written()) }).Written()
+	for _, r := range tail(p.of(KindTriage), leastReach) {
+		if r.careTime() >= left.careTime() && r.Written() >= written && p.wasUnregistered(r, merges) {
+			return history{r.asArrival(s.ward(r.ID))}
 		}
 	}
-	return arrivals
+	return nil
 }
 
-// hadLeft reports whether the last arrival, move or discharge before a time is the discharge of a living patient.
-func hadLeft(comings history, at int64) bool {
-	var last *Record
-	for _, r := range comings {
-		if (r.Kind == KindDischarge || r.arrives(false)) && r.careTime() <= at && (last == nil || r.careTime() >= last.careTime()) {
-			last = r
-		}
+// wasUnregistered reports whether a record is on a wristband that its author had not seen merged, and that had no record of place.
+func (p person) wasUnregistered(r *Record, merges history) bool {
+	knewMerge := func(by *Record) bool {
+		return slices.ContainsFunc(merges, func(merge *Record) bool {
+			from, into := merge.Merged()
+			return (KeyOf(from) == r.band() || KeyOf(into) == r.band()) && by.goesBy(merge)
+		})
 	}
-	return last != nil && last.Kind == KindDischarge && !slices.ContainsFunc(comings, (*Record).Died)
+	placed := func(other *Record) bool { return other.band() == r.band() && !knewMerge(other) }
+	return !knewMerge(r) && !slices.ContainsFunc(p.of(KindRegister, KindMove, KindDischarge), placed)
 }
 
 // asArrival gives a registration with a record's author and time of care.

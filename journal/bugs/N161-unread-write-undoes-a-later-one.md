@@ -13,3 +13,5 @@
 **Cost.** Two small records for each boot, and about 100 bytes of the manifest.
 
 **Left.** If the unread part has the trace of a form that is safe, and that same form is sent again during that start, it counts twice. The site lists the phone under `except` meanwhile. The server never learns of forms, and to refuse them all would stop care. `TestAFormWhoseTraceCannotBeReadCountsOnce` is expected to fail.
+
+**Later.** A tester showed that the list of starts was passed over if the unreadable file had more than eight of them. It is now taken whenever the state that was read lacks its last start. Only that tester's script shows it.

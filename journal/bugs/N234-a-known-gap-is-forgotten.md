@@ -9,6 +9,8 @@ and a chart that lacked its allergy said "Nothing is missing from this chart".
 
 **Fix.** After a rebuild, the server puts on the roster how far each such term came. Every server takes that into what it knows to exist, and so it does with write-offs, which mends those of earlier releases.
 
+`phone export` had the same fault, and now lists those gaps too. Only a tester's script shows that.
+
 **Test.** `TestAGapOutlivesTheLastPhoneThatKnewOfIt`.
 
 **Cost.** One small record after such a rebuild. A gap that a faulty phone has made up now stays until it is written off, where a restart without that phone had ended it.

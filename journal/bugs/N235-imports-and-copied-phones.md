@@ -10,4 +10,7 @@
 
 **Tests.** `e2e/rescuedboots_test.go`.
 
-**Cost.** Where an earlier release made such an import, the events have no link, and that phone is marked as copied. Its stored charts can gain alerts.
+**What failed first.** That alone. A second tester showed the same mark after importing a server's own export, and on every former phone at a second rescue.
+So two beginnings no longer count as a fork: only two starts that go on from one event do.
+
+**Still open.** A backup from before a phone's first write has no such event. `TestAFileShowsACopyThatWasMadeBeforeThePhonesFirstWrite` is expected to fail. 0.5.0 missed that too.

@@ -68,17 +68,14 @@ func exceptionsOf(boots []*boot) exceptions {
 }
 
 // forks reports whether a phone's events go on from one point in two ways, as they do not on one sound disk.
+// Two beginnings do not show that, since an imported event may have lost its link.
 func forks(boots []*boot, children map[event.ID][]*boot) bool {
-	beginnings := 0
 	for _, b := range boots {
-		if b.beginsDisk() {
-			beginnings++
-		}
 		if next := children[b.id]; len(next) > 1 || len(next) == 1 && next[0].after.Counter < b.highest {
 			return true
 		}
 	}
-	return beginnings > 1
+	return false
 }
 
 // unplaced finds the lines whose link is missing. Positions cannot say where such a line belongs, since any stamp may be

@@ -42,7 +42,7 @@ func (p *Phone) recallBoots() {
 		o.latest.Wrote = o.last.ID.Boot
 		return
 	}
-	if known := p.state.Boots; len(known) == 0 || slices.Contains(latest.Boots, known[len(known)-1]) {
+	if len(latest.Boots) > 0 && !slices.Contains(p.state.Boots, latest.Boots[len(latest.Boots)-1]) { // the state that was read is older
 		p.state.Boots = latest.Boots
 	}
 	o.latest.Wrote = cmp.Or(latest.Wrote, o.last.ID.Boot)

@@ -74,3 +74,14 @@ func TestAFormWhoseTraceCannotBeReadCountsOnce(t *testing.T) {
 	again := must(must(phone.Open(withoutForms{disk}, phone.Config{LeaveUnreadableWrites: true})).Write(s.now, dose))
 	knownbug.Expect(t, "N161", again == first, "the form is recorded as %s, and again as %s", first, again)
 }
+
+func TestAFileShowsACopyThatWasMadeBeforeThePhonesFirstWrite(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "d")
+	original, absent := s.copied(phones[3])
+	s.wake(original)
+	s.allergy(original)
+	s.run(time.Second)
+	check(t, s.server.ReceiveWrites(absent.Key(), []event.Event{absent.Outbox()[0].Event}, &server.ReceivedWrites{}))
+	s.run(time.Second)
+	knownbug.Expect(t, "N235", len(s.server.Snapshot().CopiedPhones()) == 1, "its writes are taken to have seen each other")
+}

@@ -49,3 +49,22 @@ func TestARescueSaysThatTwoHandsetsWereOnePhone(t *testing.T) {
 		t.Errorf("the export is %s", export)
 	}
 }
+
+func TestARescueOfAMovedSiteCallsNoFormerPhoneACopy(t *testing.T) {
+	t.Parallel()
+	former, first := newSite(t)
+	former.enrol(first, "amal")[0].stop()
+	first.stop()
+	former.writeAlone("amal", triage("red"))
+	former.writeAlone("amal", triage("green"))
+	file := former.path("rescued.jsonl")
+	check(t, os.WriteFile(file, []byte(run(t, "phone", "export", "--partial", former.path("amal"))), 0o600))
+
+	site, server := newSite(t)
+	phones := site.enrol(server, "bea", "chen", "dara")
+	run(t, "import", "--data", server.dir, file)
+	phones[0].stop()
+	if export := run(t, "phone", "export", "--partial", site.path("bea")); !strings.Contains(export, "green") || strings.Contains(export, "author_copied") {
+		t.Errorf("the export is %s", export)
+	}
+}

@@ -127,7 +127,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	im.wards = nil
 	for i, line := range batch {
 		isNew := !s.Has(line.ID)
-		if _, listed := s.Roster().Member(line.ID.Phone); listed { // without its link, it would seem to be from a second device
+		if _, listed := s.Roster().Member(line.ID.Phone); listed { // so that it follows that phone's earlier starts
 			line.After = line.after
 		}
 		if isNew {
