@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -21,9 +23,11 @@ func (stop stopper) Write(p []byte) (int, error) {
 func TestAServerStartsAtBootAsItLastRan(t *testing.T) {
 	root := t.TempDir()
 	t.Chdir(root)
+	leader := httptest.NewTLSServer(http.NotFoundHandler())
+	defer leader.Close()
 	for _, args := range [][]string{
 		{"init", "--data", "first", "--kit", "kit", "--name", "Test"},
-		{"serve", "--data", "mirror", "--kit", "kit", "--listen", "127.0.0.1:0", "--peer", "https://127.0.0.1:1", "--mirror", "--copy", "stick", "--no-mdns"},
+		{"serve", "--data", "mirror", "--kit", "kit", "--listen", "127.0.0.1:0", "--peer", leader.URL, "--mirror", "--copy", "stick", "--no-mdns"},
 	} {
 		ctx, stop := context.WithCancel(t.Context())
 		cmd := newRootCommand()
@@ -35,7 +39,7 @@ func TestAServerStartsAtBootAsItLastRan(t *testing.T) {
 		}
 	}
 	server, err := bootServer("mirror", folder.Launch{"listen": {":7443"}})
-	want := []string{"--copy=" + filepath.Join(root, "stick"), "--listen=:7443", "--mirror=true", "--no-mdns=true", "--peer=https://127.0.0.1:1"}
+	want := []string{"--copy=" + filepath.Join(root, "stick"), "--listen=:7443", "--mirror=true", "--no-mdns=true", "--peer=" + leader.URL}
 	if err != nil || !slices.Equal(server.Flags, want) {
 		t.Errorf("got %q, %v", server.Flags, err)
 	}

@@ -35,4 +35,9 @@ func TestABrandNameDrawsItsDrugsWarnings(t *testing.T) {
 	mentions(t, "an allergy", []string{warnings(t, s, "drug_order", `{"drug":"Rocephin 1 g"}`)}, "cephalosporins")
 	equal(t, "found", []bool{clinic.NamesDrug("Panadol", "paracetamol"), clinic.NamesDrug("paracetamol", "Panadol"), clinic.NamesDrug("Brufen", "Panadol")},
 		[]bool{true, true, false})
+	equal(t, "found in a mixture", clinic.NamesDrug("Panadol Extra", "paracetamol"), true)
+
+	s = clinictest.New()
+	s.Write(1, "P", "drug_dose", `{"drug":"Panadol Extra"}`)
+	mentions(t, "after the brand", []string{warnings(t, s, "drug_dose", `{"drug":"paracetamol"}`)}, "Panadol Extra was given")
 }

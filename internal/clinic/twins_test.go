@@ -45,6 +45,14 @@ func TestTwoWholeCodesThatNobodyComparedMayBeOneBag(t *testing.T) {
 	equal(t, "said to be one", bagIn(t, s, "E0336V00").Fate, clinic.FateTransfused)
 }
 
+func TestTwoProductsOfOneDonationAreTwoBags(t *testing.T) {
+	s := clinictest.New()
+	s.Offline(2)
+	s.Write(1, oneDonation+"E0336V00", "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	s.Write(2, oneDonation+"E0701V00", "blood_receive", `{"group":"O-","product":"plasma"}`)
+	equal(t, "alerts", len(bagIn(t, s, "E0336V00").Alerts), 0)
+}
+
 func TestThePartsOfADividedUnitAndBagsThatWereComparedAreTwo(t *testing.T) {
 	for codes, unaware := range map[[2]string]bool{{"E0336VA0", "E0336VB0"}: true, {"E0336V00", "E0363V00"}: false} {
 		s, _ := receivedTwice(codes[0], codes[1], unaware)

@@ -3,10 +3,25 @@ package usbcopy
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
+
+func TestAFileIsJudgedByThisKernelsList(t *testing.T) {
+	if disks, _ := os.ReadDir("/sys/dev/block"); len(disks) == 0 {
+		t.Skip("this machine is shown no disks")
+	}
+	file, err := os.Stat(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.Sys().(*syscall.Stat_t).Dev = 0xfff00 // 4095:0, which no driver has
+	if !deviceGone(file) {
+		t.Error("a disk that the kernel does not list is still there")
+	}
+}
 
 func TestADiskIsGoneOnceTheKernelListsOnlyOthers(t *testing.T) {
 	list := t.TempDir()

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/host/transport"
@@ -31,6 +34,28 @@ func TestAPulledStickIsAbsentThoughItsFilesStillShow(t *testing.T) {
 	if _, err := open(dir, Site{}, diskstore.Options{}); !errors.Is(err, ErrAbsent) {
 		t.Errorf("opening it again gave %v", err)
 	}
+}
+
+func TestAStickWithAFileThatCannotBeReadIsNotUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		v, err := open(dir, Site{}, diskstore.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		v.Put("key", []byte("value"))
+		err = errors.Join(v.Sync(), v.Close())
+		files, _ := filepath.Glob(filepath.Join(Site{}.path(dir), "*.v1"))
+		if err != nil || len(files) != 1 {
+			t.Fatal(files, err)
+		}
+		if err := errors.Join(os.Remove(files[0]), os.Mkdir(files[0], 0o700)); err != nil {
+			t.Fatal(err)
+		}
+		if v, err := open(dir, Site{}, diskstore.Options{}); err == nil {
+			t.Error("it opened, and closing it gave", v.Close())
+		}
+	})
 }
 
 func TestAFreshStickDoesNotShowTheLastOnesFigures(t *testing.T) {

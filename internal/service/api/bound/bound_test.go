@@ -54,18 +54,16 @@ func TestACallerThatStopsReadingIsCutOff(t *testing.T) {
 // A stalledCaller takes nothing, until its deadline has passed.
 type stalledCaller struct {
 	http.ResponseWriter
-	cut chan struct{}
+	deadline *time.Timer
 }
 
 func (c stalledCaller) Write([]byte) (int, error) {
-	<-c.cut
+	<-c.deadline.C
 	return 0, os.ErrDeadlineExceeded
 }
 
 func (c stalledCaller) SetWriteDeadline(at time.Time) error {
-	if at.Before(time.Now()) {
-		close(c.cut)
-	}
+	c.deadline.Reset(time.Until(at))
 	return nil
 }
 
@@ -79,7 +77,7 @@ func TestAStalledCallerKeepsItsRoomOnlyUntilAnotherNeedsIt(t *testing.T) {
 		ended := make(chan bool, 2)
 		for range 2 {
 			go func() {
-				export.ServeHTTP(stalledCaller{httptest.NewRecorder(), make(chan struct{})}, httptest.NewRequest(http.MethodGet, "/", nil))
+				export.ServeHTTP(stalledCaller{httptest.NewRecorder(), time.NewTimer(24 * time.Hour)}, httptest.NewRequest(http.MethodGet, "/", nil))
 				ended <- true
 			}()
 		}

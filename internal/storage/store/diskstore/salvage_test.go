@@ -94,6 +94,23 @@ func TestARecordInABadSectorIsHiddenButNotDeleted(t *testing.T) {
 	}
 }
 
+func TestARecordInABadSectorHidesTheValueThatItReplaced(t *testing.T) {
+	dir, paths := filled(t, 10, Options{})
+	owner := open(t, dir, Options{})
+	owner.Put("key 0000", value(77))
+	must(t, owner.Close())
+	image, err := os.ReadFile(paths[0])
+	must(t, err)
+	image = bytes.Replace(image, value(77), make([]byte, len(value(77))), 1)
+	s := &Store{index: index{places: map[string]place{}}}
+	labels, err := listSegments(dir)
+	must(t, err)
+	s.replayUnread(&segment{label: labels[0]}, image)
+	if _, listed := s.List()["key 0000"]; listed || len(s.List()) != 9 {
+		t.Errorf("it lists %v", s.List())
+	}
+}
+
 func TestWhatCanBeReadIsCopiedOutOfAFileThatIsKept(t *testing.T) {
 	dir, paths := filled(t, 100, small)
 	s := open(t, dir, small)
