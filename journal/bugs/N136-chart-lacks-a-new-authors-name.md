@@ -11,3 +11,7 @@
 **Test.** `TestAChartNamesAPhoneThatJoinedWhileItWasBeingRead`.
 
 **Cost.** One more look at the server for each chart. The board and the lists were not examined for the same fault.
+
+**Still open.** The outside check, seed 7411, showed it once more after that fix: one chart in a rebuild, of 5.5 million lines. So the fix was not the whole cause.
+Probably a phone can bring entries whose author's enrolment it lacks, and any author who is not on the roster is called a former phone. That has not been confirmed.
+`TestAnAuthorWhoseEnrolmentHasNotComeIsNotCalledAFormerPhone` shows the naming, and is expected to fail.
