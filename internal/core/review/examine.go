@@ -153,17 +153,16 @@ func (s *Salvager) Finish(o Opened) {
 }
 
 // valid is the positions of a run that have their bodies, and that its server stamped and sealed before it was revoked.
+// Each is judged alone, since a run may reach past what its sealer's revocation allows, in another server's term too.
 func (s *Salvager) valid(r OpenRun) event.Spans {
-	var bodies event.Spans
+	h := s.history
+	seal := &r.run.Seal
+	var valid event.Spans
 	for i := range r.entries {
-		if e := &r.entries[i]; e.Body != nil {
-			bodies = bodies.Extend(e.Position.Span())
+		e := &r.entries[i]
+		if _, sealedInTime := h.Roster.Sealer(seal.Signer(), e.Position.Span()); sealedInTime && e.Body != nil && e.Position.Term <= h.Term() {
+			valid = valid.Extend(e.Position.Span())
 		}
 	}
-	seal := &r.run.Seal
-	bodies = bodies.Minus(s.history.Roster.Disavowed(seal.Signer(), seal.Span(), seal.ID()))
-	return slices.DeleteFunc(bodies.Minus(s.history.Void), func(span event.Span) bool {
-		_, sealedInTime := s.history.Roster.Sealer(seal.Signer(), span)
-		return !sealedInTime || span.Term > s.history.Term()
-	})
+	return valid.Minus(h.Void).Minus(h.Roster.Disavowed(seal.Signer(), seal.Span(), seal.ID()))
 }

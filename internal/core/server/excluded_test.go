@@ -135,6 +135,29 @@ func TestTheValidStartOfAnExcludedPageIsSalvaged(t *testing.T) {
 	s.expectReview(24)
 }
 
+func TestTheValidStartOfAPageThatARevokedServerSealedForAnotherIsSalvaged(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	keepers, others := s.phones[:3], s.phones[3:]
+	s.writeOn(keepers, 10)
+	s.syncAll()
+	for _, p := range others {
+		s.unplug(p)
+	}
+	s.writeOn(keepers, 5)
+	s.replaceFor(keepers...) // which seals all 15 as a page
+	s.run(time.Minute)
+	s.syncAll()
+	check(t, others[0].Roster().Merge(s.server.Roster().Beyond(nil)))
+	s.replaceAndRevoke(others)
+	check(t, keepers[0].Roster().Merge(s.server.Roster().Beyond(nil)))
+	s.replaceFor(keepers[0])
+	s.run(5 * time.Second)
+	if events := s.server.Status().Events; events != 10 {
+		t.Fatalf("%d events, want the 10 that the revocation allows", events)
+	}
+	s.expectReview(5)
+}
+
 func TestPhonesWhoseEnrolmentARevocationUndoesHandOverForReview(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
 	witnesses, present := s.phones[:3], s.phones[3:]

@@ -21,15 +21,3 @@ func TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose(t *testing.T
 	}
 	knownbug.Sometimes(t, "N132", err == nil, "%v", err)
 }
-
-func TestTwoServersAgreeAfterARevocationWithOnePhoneHeard(t *testing.T) {
-	t.Parallel()
-	story, err := os.ReadFile("testdata/known/two-answers-after-a-revocation.txt")
-	if err == nil {
-		_, err = sim.Play(string(story), nil)
-	}
-	if err != nil && !errors.Is(err, check.ErrDiffers) {
-		t.Fatal(err)
-	}
-	knownbug.Sometimes(t, "N243", err == nil, "%v", err)
-}
