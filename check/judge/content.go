@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 
 	"lifeboat/check/record"
 )
@@ -51,8 +50,7 @@ func judgeLine(h *history, v *Verdict, s view, line *record.Line) {
 	} else if s.Source == record.Chart {
 		return
 	}
-	// A clone's name starts with its original's.
-	byAuthor := func(w *write) bool { return strings.HasPrefix(line.Author, w.Author) }
+	byAuthor := func(w *write) bool { return s.credits(line.Author, line.ID, w) }
 	v.hold(notForged, slices.ContainsFunc(senders, byAuthor), "%s by %s", line.ID, line.Author)
 	if len(senders) > 0 && senders[0].Bar != "" {
 		v.hold(barred[senders[0].Bar], false, "%v is in a history", senders[0])

@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 
 	"lifeboat/check/record"
 )
@@ -85,7 +84,7 @@ func (s view) lists(p record.Position) bool {
 func judgeHoles(h *history, v *Verdict, s view) {
 	for _, hole := range s.Holes {
 		if w := h.byID[hole.ID]; w != nil {
-			same := hole.Kind == w.Kind && slices.Contains(w.Entities, hole.Entity) && strings.HasPrefix(hole.Author, w.Author)
+			same := hole.Kind == w.Kind && slices.Contains(w.Entities, hole.Entity) && s.credits(hole.Author, hole.ID, w)
 			v.hold(gapsTrue, same, "%v is listed as %+v", w, hole)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lifeboat/check/record"
 )
@@ -46,6 +47,15 @@ type view struct {
 	*record.View
 	at   int64
 	term uint64 // the last in which its server was heard to be stamping
+	// mending is set in the rebuild that follows the corruption of a disk.
+	mending bool
+}
+
+// credits reports whether the view gives a write under its author's name. A clone's name starts with its original's.
+// A server that is mending may have lost the name, and must then say so, and give the number of the right phone.
+func (s view) credits(author, id string, w *write) bool {
+	phone, _, _ := strings.Cut(id, "-")
+	return strings.HasPrefix(author, w.Author) || s.mending && id == w.id() && author == "(unknown phone "+phone+")"
 }
 
 func (s view) String() string {
@@ -101,6 +111,7 @@ func gather(records []record.Record, v *Verdict) *history {
 		byEntity: map[string][]*write{}, lost: map[string]bool{}, cloned: map[string]bool{},
 	}
 	terms := map[string]uint64{}
+	mending := false
 	for _, r := range records {
 		switch {
 		case r.Sent != nil:
@@ -110,13 +121,14 @@ func gather(records []record.Record, v *Verdict) *history {
 		case r.Term != nil:
 			terms[r.Term.Server] = r.Term.Term
 		case r.View != nil:
-			h.views = append(h.views, view{r.View, r.At, terms[r.View.Of]})
+			h.views = append(h.views, view{r.View, r.At, terms[r.View.Of], mending && r.View.State == record.Rebuilding})
 			v.Counts[fmt.Sprintf("views: %s %s", r.View.Source, r.View.State)]++
 		case r.Probe != nil:
 			v.hold(Claim{r.Probe.Promise, r.Probe.Claim}, r.Probe.Failure == "", "%s", r.Probe.Failure)
 		case r.Calm != nil:
 			h.calms = append(h.calms, r)
 		case r.Fault != nil:
+			mending = r.Fault.What == record.Mending
 			h.lost[r.Fault.Lost] = true
 			h.cloned[r.Fault.Cloned] = true
 			v.Counts["faults: "+r.Fault.What]++

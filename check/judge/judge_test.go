@@ -161,6 +161,32 @@ func TestAnExceptionExcusesOnlyItsPhonesUnsafeWrites(t *testing.T) {
 	}
 }
 
+func TestAnAuthorMayBeUnknownOnlyInTheRebuildFromACorruptedDisk(t *testing.T) {
+	for _, c := range []struct {
+		faults        []string
+		state, author string
+		allowed       bool
+	}{
+		{[]string{record.Mending}, record.Rebuilding, "(unknown phone a)", true},
+		{[]string{record.Mending}, record.Rebuilding, "(unknown phone b)", false},
+		{[]string{record.Mending}, record.Rebuilding, "(former phone a)", false},
+		{[]string{record.Mending}, record.CaughtUp, "(unknown phone a)", false},
+		{[]string{record.Mending, "server killed"}, record.Rebuilding, "(unknown phone a)", false},
+		{nil, record.Rebuilding, "(unknown phone a)", false},
+	} {
+		d := newDay()
+		for _, what := range c.faults {
+			d.extra = append(d.extra, record.Record{Fault: &record.Fault{What: what}})
+		}
+		d.chart.State, d.chart.Lines[0].Author = c.state, c.author
+		d.chart.Holes = []record.Hole{{ID: "a-boot-1", Entity: "patient/1", Author: c.author, Kind: "note"}}
+		broken := d.judge().Broken()
+		if slices.Contains(broken, notForged) == c.allowed || slices.Contains(broken, gapsTrue) == c.allowed {
+			t.Errorf("%+v broke %v", c, broken)
+		}
+	}
+}
+
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]func(*day){
 		"nothing went wrong": func(*day) {},

@@ -69,6 +69,10 @@ type Fault struct {
 	Cloned string `json:"cloned,omitempty"` // a client that shares its enrolment, so a roll call can miss it
 }
 
+// Mending is the fault after which a server rebuilds from a corrupted disk, its own or a phone's. Such a disk can have
+// records, and lack the enrolment that names their author.
+const Mending = "a corrupted disk is put to use"
+
 // Upgraded is the fault after which the site is on a later release.
 const Upgraded = "site upgraded"
 

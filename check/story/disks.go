@@ -88,6 +88,7 @@ func (s *site) serverIsCorrupted() {
 	s.crash(v)
 	s.fault(record.Fault{What: "server's files corrupted"})
 	s.corrupt(v.dir, "store")
+	s.fault(record.Fault{What: record.Mending})
 	s.serve(v)
 	s.recovers(v)
 }
@@ -100,6 +101,7 @@ func (s *site) phoneIsCorrupted() {
 	s.corrupt(p.dir, "phone")
 	s.destroy(v)
 	s.succeed(p, "+corrupted", func(dir string) { copyFolder(p.dir, dir) })
+	s.fault(record.Fault{What: record.Mending})
 	s.serve(v)
 	s.excuseGaps(v)
 }

@@ -52,7 +52,7 @@ func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }
 // Use takes a patient in care to be in use, and a unit that is in stock or has an open alert. So is every chart that
 // must be read with theirs. The alerts of a patient who has left do not count, or the list would grow for ever.
 func (j *judge) Use(entity event.Entity, history census.History) (census.Use, error) {
-	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: Among(history.Wards)}
+	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
 	switch TypeOf(entity) {
 	case PatientType:
 		site, _ = site.Within(history.Read, Need{Kinds: useKinds})

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/history/historytest"
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 )
@@ -33,6 +34,18 @@ func TestOneListServesUntilTheHistoryChanges(t *testing.T) {
 	h.Hold(h.Seal(h.Stamp(1), run.Whole))
 	if l.Confirm(time.Minute, l.Basis(0, 0)) {
 		t.Error("the list stands, though more has been written")
+	}
+}
+
+func TestAListIsMadeAgainOnceAnAuthorIsKnown(t *testing.T) {
+	h := historytest.New(t, "ann")
+	h.Hold(h.Seal(h.Stamp(3), run.Whole))
+	l := New(h.History, clinic.Care{}, h.Signer().Secret)
+	s := report.NewSnapshot(h.History, report.Standing{}, nil, nil)
+	l.Finish(time.Second, l.Renew(l.Basis(0, 0), census.History{Stamps: s.Stamps(), Read: s.Charts(), Ward: s.Ward})())
+	h.Site.Change(roster.Change{Former: []roster.Assignment{{Line: 7, Ward: "North"}}})
+	if l.Confirm(time.Minute, l.Basis(0, 0)) {
+		t.Error("the list stands, though that author's patients are in another ward")
 	}
 }
 

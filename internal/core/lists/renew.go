@@ -2,6 +2,7 @@ package lists
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type Basis struct {
 	version     uint64
 	shared      charts.SharedVersion
 	wards       []string         // that have phones; a patient who is moved to any other stays on the last one's board
+	authors     int              // how much is known of them, since a patient whose records name no ward is in their author's
+	unheard     string           // the terms that only clocks put in order
 	versions    *charts.Versions // from the last time that they were compared; nil if every chart must be read again
 }
 
@@ -30,7 +33,9 @@ func (l *Lister) Basis(asOf int64, shared charts.SharedVersion) Basis {
 	known := l.history.Ledger.Known()
 	b := Basis{asOf: asOf, known: known, held: l.history.Ledger.Held(known), version: l.version(), shared: shared}
 	b.wards = roster.Wards(slices.Values(l.history.Roster.Members()))
-	if slices.Equal(b.wards, l.basis.wards) {
+	b.authors = l.history.Roster.AuthorFacts()
+	b.unheard = fmt.Sprint(l.history.Roster.Unheard())
+	if slices.Equal(b.wards, l.basis.wards) && b.authors == l.basis.authors && b.unheard == l.basis.unheard {
 		b.versions = l.basis.versions
 	}
 	return b

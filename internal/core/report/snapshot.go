@@ -28,6 +28,7 @@ type Snapshot struct {
 	members    map[event.PhoneID]roster.Member
 	former     map[event.PhoneID]string
 	copied     []event.PhoneID // of the former phones
+	facts      int
 	unheard    map[event.Term][]event.Term
 	absent     []Absentee
 	zone       string
@@ -58,6 +59,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		members:    map[event.PhoneID]roster.Member{},
 		former:     h.Roster.FormerWards(),
 		copied:     h.Roster.FormerCopied(),
+		facts:      h.Roster.AuthorFacts(),
 		unheard:    h.Roster.Unheard(),
 		absent:     absent,
 		classes:    h.Roster.Setting(roster.SettingDrugClasses),
@@ -118,22 +120,29 @@ const AfterRevocation = " (after it was revoked)"
 
 // Author is the name of the phone that wrote an event, flagged if the event came in after that phone was revoked.
 func (s *Snapshot) Author(id event.ID) string {
-	name := nameOf(s.members[id.Phone], id.Phone)
+	_, imported := s.former[id.Phone]
+	// Imports before 0.6.0 left no note of their authors, but a whole site has every enrolment of its own.
+	name := nameOf(s.members[id.Phone], id.Phone, imported || s.standing.State == Whole)
 	if _, flagged := slices.BinarySearchFunc(s.intruded, id, event.ID.Compare); flagged {
 		return name + AfterRevocation
 	}
 	return name
 }
 
-func nameOf(m roster.Member, phone event.PhoneID) string {
+func nameOf(m roster.Member, phone event.PhoneID, imported bool) string {
 	switch {
 	case phone == 0:
 		return OutsideAuthor
-	case m.Line == 0:
-		return fmt.Sprintf("(former phone %08x)", uint32(phone)) // its events were imported
+	case m.Line != 0:
+		return m.Name
+	case imported:
+		return fmt.Sprintf("(former phone %08x)", uint32(phone))
 	}
-	return m.Name
+	return fmt.Sprintf("(unknown phone %08x)", uint32(phone)) // a damaged disk can keep its records and lose its enrolment
 }
+
+// AuthorFacts is the roster's.
+func (s *Snapshot) AuthorFacts() int { return s.facts }
 
 // CopiedPhones are those that have been on more than one device, in order.
 func (s *Snapshot) CopiedPhones() []event.PhoneID {

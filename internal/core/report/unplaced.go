@@ -13,7 +13,8 @@ func unplaced(h *history.History, heldBack bool) (except []string) {
 	names := map[string]bool{}
 	for boot := range h.Ledger.Order().Unplaced {
 		m, _ := h.Roster.Member(boot.Phone)
-		names[nameOf(m, boot.Phone)] = true
+		_, imported := h.Roster.FormerWards()[boot.Phone]
+		names[nameOf(m, boot.Phone, imported)] = true
 	}
 	if heldBack {
 		return []string{fmt.Sprintf("some events of %d phones, held back until their place is known", len(names))}

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // sendLists answers the phones that have asked for the list of charts in use. While a rebuild needs the channel, they wait.
@@ -36,5 +39,10 @@ func (s *Server) answerLists() {
 // historyNow is safe on any goroutine.
 func (s *Server) historyNow() census.History {
 	snapshot := s.Snapshot()
-	return census.History{Stamps: snapshot.Stamps(), Read: snapshot.Charts(), Ward: snapshot.Ward, Wards: snapshot.Wards()}
+	copied, unheard := snapshot.CopiedPhones(), snapshot.Unheard()
+	return census.History{
+		Stamps: snapshot.Stamps(), Read: snapshot.Charts(), Ward: snapshot.Ward, Wards: snapshot.Wards(),
+		Copied:  func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
+		Unheard: func(term event.Term) []event.Term { return unheard[term] },
+	}
 }

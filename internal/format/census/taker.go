@@ -57,6 +57,10 @@ type History struct {
 	Read   event.ChartReader     // in history order
 	Ward   func(event.ID) string // of an event's author
 	Wards  []string              // that have phones
+	// Copied and Unheard say which writes may not have seen each other, though they seem to. A patient whose place is
+	// in dispute is in use in each of the wards.
+	Copied  func(event.PhoneID) bool
+	Unheard func(event.Term) []event.Term
 }
 
 // A Round is what has happened since a Taker last ran.

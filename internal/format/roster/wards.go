@@ -45,6 +45,23 @@ func (r *Roster) FormerWards() map[event.PhoneID]string { return r.former }
 // FormerCopied is the other sites' phones that were on more than one device. It is not to be changed.
 func (r *Roster) FormerCopied() []event.PhoneID { return r.formerCopied }
 
+// AuthorFacts counts what is known of authors that a chart can depend on: who they are, their wards, and which were copied.
+// Whatever was worked out from charts is out of date once it changes, since records can come before their author's enrolment.
+func (r *Roster) AuthorFacts() int {
+	facts := len(r.members) + len(r.former) + len(r.formerCopied)
+	for i := range r.members {
+		if r.members[i].Copied {
+			facts++
+		}
+	}
+	for _, ward := range r.former {
+		if ward != "" {
+			facts++
+		}
+	}
+	return facts
+}
+
 // Author is the phone that wrote an event. Of another site's phone, only the ward is known, and whether it was copied.
 func (r *Roster) Author(phone event.PhoneID) Member {
 	if m, ok := r.Member(phone); ok {

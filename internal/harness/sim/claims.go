@@ -74,7 +74,7 @@ func (l *leader) doubt(standing server.Standing) (d check.Doubt) {
 		return d
 	}
 	for _, phone := range l.world.record.Enrolments() {
-		name := fmt.Sprintf("(former phone %08x)", phone) // as one that the roster has lost is called
+		name := fmt.Sprintf("(unknown phone %08x)", phone) // as one that the roster has lost is called
 		if m, listed := l.core.Roster().Member(phone); listed {
 			name = m.Name
 		}
@@ -113,12 +113,26 @@ func (l *leader) checkStanding() error {
 	if err != nil {
 		return unlessStale(err)
 	}
-	err = l.world.record.InOrder(history, l.doubt(standing))
+	err = cmp.Or(l.checkAuthors(history), l.world.record.InOrder(history, l.doubt(standing)))
 	if err != nil || standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
 		return err
 	}
 	if err := cmp.Or(l.world.record.Includes(history, claim), l.checkCurrent(standing, history)); err != nil {
 		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
+	}
+	return nil
+}
+
+// checkAuthors demands that no record comes before its author's enrolment, unless some disk has been damaged.
+func (l *leader) checkAuthors(history []event.Entry) error {
+	if l.world.harmed || l.world.rotted {
+		return nil
+	}
+	for i := range history {
+		id := history[i].ID
+		if _, listed := l.core.Roster().Member(id.Phone); !listed && id.Phone != 0 {
+			return fmt.Errorf("%s has %s, and does not know its author", l.machine.name, id)
+		}
 	}
 	return nil
 }

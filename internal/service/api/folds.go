@@ -82,7 +82,7 @@ type foldBasis struct {
 	wards   string     // that have phones
 	zone    string     // of the times in the rows
 	classes string     // of drugs, by which allergies are raised
-	copied  int        // how many phones have been
+	authors int        // how much is known of them
 	lost    string     // the positions that are written off
 	unheard string     // the terms that only clocks put in order
 }
@@ -147,7 +147,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 		return nil
 	}
 	basis.wards = strings.Join(snap.Wards(), "\n")
-	basis.copied = len(snap.CopiedPhones())
+	basis.authors = snap.AuthorFacts()
 	basis.unheard = fmt.Sprint(snap.Unheard())
 	basis.lost = string(snap.WrittenOff().Append(nil))
 	basis.zone = snap.Zone()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/rescue"
 )
@@ -34,6 +35,15 @@ func TestAnImportedPatientStaysInTheWardOfWhoeverRegisteredThem(t *testing.T) {
 	if export := s.do(request{path: v1 + "export"}).Body.String(); !strings.Contains(export, `"author_ward":"North"`) {
 		t.Errorf("the next export is %s", export)
 	}
+}
+
+func TestTheBoardPlacesAPatientOnceTheirAuthorsWardIsKnown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(formerLine(7, 1, 1, "register", `{"name":"Amal"}`, ""))
+	s.expect(request{path: v1 + "board"}, 200, fields{"patients.#.key": `["P-1"]`})
+	check(s.api.do(t.Context(), func(srv *server.Server) { check(srv.ImportWards([]roster.Assignment{{Line: 7, Ward: "1"}})) }))
+	s.expect(request{path: v1 + "board?ward=1"}, 200, fields{"patients.#.place.ward": `["1"]`})
 }
 
 func TestWhatARevokedPhoneHandedInStillAwaitsReviewAfterAnImport(t *testing.T) {

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -111,9 +112,17 @@ func (a *App) noticeWard(ward string) {
 
 // noticeBasis makes the board afresh when anything but the charts that it was folded from has changed, or it was lost.
 func (a *App) noticeBasis() {
-	a.host.Do(func(p *phone.Phone, _ clock.Now) { a.void = p.Roster().Void() })
+	var authors int
+	var unheard string
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		a.void = p.Roster().Void()
+		authors = p.Roster().AuthorFacts()
+		unheard = fmt.Sprint(p.Roster().Unheard())
+	})
 	a.files().Exclude(a.void)
-	basis := event.Digest(pack.Encode([]any{a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses)}))
+	basis := event.Digest(pack.Encode([]any{
+		a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses), authors, unheard,
+	}))
 	if basis == a.board.Basis {
 		return
 	}
