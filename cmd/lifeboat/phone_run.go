@@ -73,7 +73,7 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 	}
 	return phone.Config{
 		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Recalls: clinic.RelatedKinds, Random: rand.Reader,
-		KeepAll: o.keepAll,
+		KeepAll: o.keepAll, FormsOutliveBoots: true,
 	}, nil
 }
 

@@ -79,6 +79,7 @@ type outbox struct {
 	byID     map[event.ID]*pending
 	byForm   map[string]*pending
 	forms    []safeForm // of the newest safe writes, oldest first
+	marks    *formMarks // nil without Config.FormsOutliveBoots
 	last     trace      // the newest write of this disk
 	link     event.ID   // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
@@ -157,16 +158,25 @@ func (o *outbox) track(w *pending) {
 	}
 }
 
+// recorded finds a form's write.
+func (o *outbox) recorded(form string) (_ Notice, found bool) {
+	if w := o.byForm[form]; w != nil {
+		return w.notice(), true
+	}
+	key := formKey(form)
+	if i := slices.IndexFunc(o.forms, func(f safeForm) bool { return f.key == key }); i >= 0 {
+		return Notice{ID: o.forms[i].ID, State: event.Safe, Position: o.forms[i].Position}, true
+	}
+	return Notice{}, false
+}
+
 // add records an event, unless its form is already recorded.
 func (o *outbox) add(e event.Event, form string) Notice {
 	if form != "" {
-		if w := o.byForm[form]; w != nil {
-			return w.notice()
+		if notice, found := o.recorded(form); found {
+			return notice
 		}
-		key := formKey(form)
-		if i := slices.IndexFunc(o.forms, func(f safeForm) bool { return f.key == key }); i >= 0 {
-			return Notice{ID: o.forms[i].ID, State: event.Safe, Position: o.forms[i].Position}
-		}
+		o.marks.add(formKey(form))
 	}
 	e.ID = o.next
 	if e.ID.Counter == 1 || o.mayBeOvertaken() || len(o.unread) > 0 {
@@ -178,6 +188,7 @@ func (o *outbox) add(e event.Event, form string) Notice {
 	o.save(w)
 	if o.latest.Wrote != e.ID.Boot {
 		o.latest.Wrote = e.ID.Boot
+		o.latest.Number = w.number
 		o.saveLatest()
 	}
 	return w.notice()
@@ -251,6 +262,7 @@ func (o *outbox) forget(w *pending) {
 		o.forms = slices.Insert(o.forms, i, form)
 		if len(o.forms) > maxForms {
 			o.store.Delete(o.forms[0].key)
+			o.marks.remove(o.forms[0].key)
 			o.forms = o.forms[1:]
 		}
 	}

@@ -45,6 +45,9 @@ type Config struct {
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool
+	// FormsOutliveBoots says that the host may send a form again after a restart. A boot that cannot read all of its
+	// store then refuses those that may be in the rest.
+	FormsOutliveBoots bool
 	// CopiedWhileRunning says that the store is a copy, and that the boot which made it may be going on elsewhere.
 	CopiedWhileRunning bool
 	Zone               string // the phone's own time zone, which a site that has none takes
@@ -157,6 +160,9 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 		}
 		p.noteDamage("a write of the outbox is kept for a later start: " + err.Error())
 	}
+	if cfg.FormsOutliveBoots {
+		p.outbox.marks = openMarks(p.outbox)
+	}
 	p.purging = purging
 	p.directory = directory.Open(st)
 	p.checkpoints = checkpoint.Open(st)
@@ -189,6 +195,9 @@ func (p *Phone) Write(now clock.Now, w event.Write) (event.ID, error) {
 	}
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
+	}
+	if p.outbox.mayHide(w.Form) {
+		return event.ID{}, ErrFormUnread
 	}
 	notice := p.outbox.add(event.Event{Time: p.SiteTime(now), Kind: w.Kind, Entities: w.Entities, Seen: p.seenOf(w), Body: w.Body}, w.Form)
 	p.out.Notices = append(p.out.Notices, notice)

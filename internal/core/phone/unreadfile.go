@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -13,10 +14,22 @@ import (
 // allowForUnread is for a store that has parts which it cannot read, and so cannot list. They may have writes, which a
 // later start will find. Until then the site is told, and no new write may take the key of one.
 func (o *outbox) allowForUnread() {
+	_ = pack.Load(o.store, bootsKey, &o.latest) // an earlier release made none
 	if err := store.Unread(o.store); err != nil {
 		o.unread = append(o.unread, err)
-		o.last.Number += 1<<32 + o.next.Boot>>16 // by another distance at each such start
+		// A sound start links to the highest number, so that must be the last write's. The distance differs at each
+		// start, in case the record of the last is out of sight too.
+		o.last.Number = max(o.last.Number, o.latest.Number) + 1<<32 + o.next.Boot>>16
 	}
+}
+
+// mayHide reports whether a form is out of sight, and may have been recorded.
+func (o *outbox) mayHide(form string) bool {
+	if form == "" || len(o.unread) == 0 {
+		return false
+	}
+	_, found := o.recorded(form)
+	return !found && o.marks.mayHave(formKey(form))
 }
 
 // bootsKey has what a start with such a part would otherwise not know. See Vital.
@@ -24,22 +37,25 @@ const bootsKey = "pb"
 
 // latestBoots is the phone's list of boots, and the last of all its boots to have made a write.
 type latestBoots struct {
-	_     struct{} `cbor:",toarray"`
-	Boots []uint64
-	Wrote uint64
+	_      struct{} `cbor:",toarray"`
+	Boots  []uint64
+	Wrote  uint64
+	Number uint64 // of one of that boot's writes
 }
 
 // Vital reports whether a record is one that a store should give even when the part that has it cannot be read.
-func Vital(key string) bool { return key == bootsKey }
+func Vital(key string) bool {
+	return key == bootsKey || key == lastKey || strings.HasPrefix(key, marksPrefix)
+}
 
 // recallBoots makes up for what cannot be read. Without it the phone would pass for a restored copy of itself, and its
 // new writes would not follow those that are out of sight. They are linked to the very end of the last boot that wrote.
 func (p *Phone) recallBoots() {
 	o := p.outbox
-	var latest latestBoots
-	_ = pack.Load(p.store, bootsKey, &latest) // an earlier release made none
+	latest := o.latest
 	if len(o.unread) == 0 {
 		o.latest.Wrote = o.last.ID.Boot
+		o.latest.Number = o.last.Number
 		return
 	}
 	if len(latest.Boots) > 0 && !slices.Contains(p.state.Boots, latest.Boots[len(latest.Boots)-1]) { // the state that was read is older

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"maps"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/storage/store"
 )
 
 func TestAWriteFollowsOneThatCouldNotBeReadAtItsStart(t *testing.T) {
@@ -29,9 +27,7 @@ func TestAWriteFollowsOneThatCouldNotBeReadAtItsStart(t *testing.T) {
 	s.run(3 * time.Second)
 	s.expect(server.Whole, 3)
 	s.expectLast(`{"category":"red"}`)
-	if copied := s.server.Snapshot().CopiedPhones(); len(copied) > 0 {
-		t.Errorf("%v is taken to have been copied", copied)
-	}
+	s.expectNoCopies()
 }
 
 func TestAFileFromAReplacedHandsetShowsThatItsPhoneWasCopied(t *testing.T) {
@@ -50,29 +46,6 @@ func TestAFileFromAReplacedHandsetShowsThatItsPhoneWasCopied(t *testing.T) {
 	if m, _ := phones[1].Roster().Member(original.Status().Self.Phone); !m.Copied {
 		t.Error("other phones take its writes to have seen each other")
 	}
-}
-
-// withoutForms is a store whose part with the traces of forms cannot be read.
-type withoutForms struct{ store.Store }
-
-func (st withoutForms) List() map[string]int {
-	list := st.Store.List()
-	maps.DeleteFunc(list, func(key string, _ int) bool { return key[0] == 'f' })
-	return list
-}
-
-func (withoutForms) Damage() []string { return []string{store.UnreadPart} }
-
-func TestAFormWhoseTraceCannotBeReadCountsOnce(t *testing.T) {
-	s := newSite(t, server.Config{})
-	disk := s.enrolOnDisks(4, phone.Config{})[0]
-	dose := clinical("drug_dose", `{"drug":"morphine"}`, inpatient)
-	dose.Form = "one"
-	first := must(s.phones[0].Write(s.now, dose))
-	s.syncAll()
-	s.expectAllSafe()
-	again := must(must(phone.Open(withoutForms{disk}, phone.Config{LeaveUnreadableWrites: true})).Write(s.now, dose))
-	knownbug.Expect(t, "N161", again == first, "the form is recorded as %s, and again as %s", first, again)
 }
 
 func TestAFileShowsACopyThatWasMadeBeforeThePhonesFirstWrite(t *testing.T) {

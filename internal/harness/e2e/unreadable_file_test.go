@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,4 +59,30 @@ func TestAPhoneStartsThoughAFileGivesReadErrorsAndLosesNoWriteInIt(t *testing.T)
 	mend()
 	site.runPhone("amal")
 	site.serve("first", first.address()).await("whole", 3)
+}
+
+func TestAFormInAFileThatGivesReadErrorsIsNotRecordedAgain(t *testing.T) {
+	t.Parallel()
+	const dose = `{"type":"patient","key":"P-1","kind":"drug_dose","body":{"drug":"morphine"},"form":"%s"}`
+	site, server := newSite(t)
+	site.enrol(server, "amal", "bea", "chen")[0].stop()
+	amal := site.runPhone("amal", "--budget", "640kB")
+	amal.input(`{"type":"patient","key":"P-1","kind":"note","body":{"text":"` + strings.Repeat("a file of its own ", 1000) + `"}}`)
+	awaitAll("safe", amal)
+	amal.input(fmt.Sprintf(dose, "first"))
+	awaitAll("safe", amal)
+	amal.kill()
+	mend := spoilLastFile(t, site.path("amal/phone"))
+
+	amal = site.runPhone("amal")
+	amal.input(fmt.Sprintf(dose, "first"))
+	awaitAll("refused", amal)
+	amal.stop()
+	amal = site.runPhone("amal")
+	amal.input(fmt.Sprintf(dose, "second"))
+	awaitAll("safe", amal)
+	amal.stop()
+	mend()
+	site.runPhone("amal")
+	server.await("whole", 3)
 }
