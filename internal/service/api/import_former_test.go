@@ -87,6 +87,21 @@ func TestASecondSiteThatWasImportedIsNotTakenForTheFirst(t *testing.T) {
 	s.importLines(on("P-2", 7, 2)) // a late phone of the first
 }
 
+func TestTheFirstSitesLaterPatientIsNotTakenForTheSecondSites(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	on := func(key string, phone, seq int) string {
+		return strings.Replace(formerLine(phone, phone, seq, "register", `{}`, ""), "P-1", key, 1)
+	}
+	s.importLines(on("P-1", 7, 1))
+	s.importLines(on("P-7", 8, 1))
+	export := on("P-1", 7, 1) + on("p 7", 7, 2)
+	survey := must(rescue.SurveyOf(strings.NewReader(export)))
+	if _, err := rescue.Import(t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute); err == nil {
+		t.Error("two sites' patients P-7 are now one")
+	}
+}
+
 func TestTwoSitesThatAnEarlierReleaseImportedAreNotTakenForOne(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})

@@ -44,6 +44,27 @@ func (o origins) formerPhones(snapshot *server.Snapshot) (map[event.PhoneID]bool
 	return former, err
 }
 
+// ofAThirdSite reports whether a wristband's charts have records of a phone that is neither this site's nor the former
+// one's, and none of the former one's.
+func (o origins) ofAThirdSite(snapshot *server.Snapshot, charts []event.Entity, former map[event.PhoneID]bool) (bool, error) {
+	var third, continued bool
+	for _, chart := range charts {
+		_, err := snapshot.Charts()(chart, func(entries []event.Entry) []event.Entry {
+			for i := range entries {
+				if phone := entries[i].ID.Phone; phone != 0 && !o.own[phone] {
+					third = third || !former[phone]
+					continued = continued || former[phone]
+				}
+			}
+			return entries[:0]
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return third && !continued, nil
+}
+
 // A kinship cuts a history into stretches that may be of different sites. Each import is stamped after the last, and no
 // record of one has an author of another, or had seen a record of another.
 type kinship struct {

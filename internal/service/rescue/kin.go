@@ -93,7 +93,8 @@ func (s *Survey) add(key string, line Line) {
 
 // checkPatients refuses an export that would make two people one. Every site numbers its own wristbands, and an export
 // may have the records of several. So the same wristband means the same person only if its chart began with a record
-// that is here, or if each of its lines is of this site, or of the site that this one was moved from.
+// that is here, or if each of its lines is of this site, or of the site that this one was moved from, and the chart here is
+// not a third site's.
 func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	if survey.SamePatients {
 		return nil
@@ -101,7 +102,7 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	var foreign []*Wristband
 	var snapshot *server.Snapshot
 	var known origins
-	here := map[string]bool{}
+	var here map[string][]event.Entity // the spellings of each wristband
 	for began := time.Now(); ; wake.After(ctx, 10*pollEvery) {
 		err := im.site.Do(ctx, func(s *server.Server) {
 			snapshot = s.Snapshot()
@@ -109,9 +110,11 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 			for _, m := range s.Roster().Members() {
 				known.own[m.Phone] = true
 			}
+			here = map[string][]event.Entity{}
 			for entity := range s.Entities() {
 				if clinic.TypeOf(entity) == clinic.PatientType {
-					here[clinic.KeyOf(entity.Key)] = true
+					key := clinic.KeyOf(entity.Key)
+					here[key] = append(here[key], entity)
 				}
 			}
 			foreign = foreignBands(s, survey, known.own)
@@ -132,10 +135,19 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 	}
 	// A write through the API has no phone, so it is of the former site only if all of the export is.
 	former[0] = len(survey.Authors) > 0 && !slices.ContainsFunc(survey.Authors, func(phone event.PhoneID) bool { return !former[phone] })
-	foreign = slices.DeleteFunc(foreign, func(band *Wristband) bool {
-		return !slices.ContainsFunc(band.Origins, func(o Origin) bool { return !former[o.Phone] })
-	})
-	return refuseShared(foreign, here, snapshot.Standing())
+	var doubtful []*Wristband
+	for _, band := range foreign {
+		doubted := slices.ContainsFunc(band.Origins, func(o Origin) bool { return !former[o.Phone] })
+		if !doubted {
+			if doubted, err = known.ofAThirdSite(snapshot, here[clinic.KeyOf(band.Key)], former); err != nil {
+				return err
+			}
+		}
+		if doubted {
+			doubtful = append(doubtful, band)
+		}
+	}
+	return refuseShared(doubtful, here, snapshot.Standing())
 }
 
 // foreignBands is the export's wristbands that have a line of another site, unless an earlier import began their charts.
@@ -156,10 +168,10 @@ func isOwnTerm(s *server.Server, term event.Term) bool {
 }
 
 // refuseShared refuses another site's wristbands if any is in use here, or may be.
-func refuseShared(foreign []*Wristband, here map[string]bool, standing server.Standing) error {
+func refuseShared(foreign []*Wristband, here map[string][]event.Entity, standing server.Standing) error {
 	var shared []string
 	for _, band := range foreign {
-		if here[clinic.KeyOf(band.Key)] {
+		if len(here[clinic.KeyOf(band.Key)]) > 0 {
 			shared = append(shared, band.Key)
 		}
 	}

@@ -49,7 +49,7 @@ async function takenWarning(key, { at }) {
   const returns =
     chart.discharged === "died"
       ? "This does not admit them: if they are alive, correct the death"
-      : `This admits them again${at ? " only if it is dated after they left" : ""}`;
+      : `This admits them again${at ? " if it is dated after they left, and may do so anyway if their discharge has no When" : ""}`;
   const effect = chart.discharged ? `(discharged: ${chart.discharged}). ${returns}` : "and is in use";
   return `${key} already belongs to ${who} ${effect}. For anyone else, use another wristband.`;
 }
