@@ -12,6 +12,8 @@
 
 Such bodies also kept any phone that named them from retiring, and were counted as lost with the server. Both now go by the remnants.
 
+**Later.** `phones_needed` had left remnants out, and now counts them. A site with custody off, which only drills and the simulator can make, had copied no page in over 16 stretches. It now copies those as any other site does, and never releases them.
+
 **Tests.** `lonebodies_test.go`. `TestWaitingForPhonesCostsNoMemoryForEachHole` had demanded that those bodies stay thin, and now demands their copies.
 
 **Cost.** Two messages, and about 30 bytes a page in a keeper's list. Remnants take only spare room: they leave a sixteenth of it, and a quarter while phones are expected. A page that ends in under 256 stretches, and never whole, keeps any remnants that were already sent. The simulator's pages are too small to have any.

@@ -43,7 +43,7 @@ func Runs(like wire.Runs, from ...Source) Message {
 	}}
 }
 
-// Remnants is a message that asks a phone to keep some stored runs that are not whole.
+// Remnants is a message that asks a phone to keep some stored runs of pages that are full of holes.
 func Remnants(from ...Source) Message {
 	return Message{Build: func() (wire.Message, error) {
 		runs, err := runsOf(from)

@@ -25,11 +25,14 @@ type Promise struct {
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
 	// SmallestShift is the fewest phones that were heard in any four hours of the last day, once that is known.
 	SmallestShift int `json:"smallest_shift,omitempty"`
+
+	scattered bool // it is what is left of some lost pages that takes so many phones
 }
 
 func (f Facts) promise(tally *custody.Tally) Promise {
 	h := f.History
-	p := Promise{CountedPhones: []string{}, NeverFreshest: []string{}, SmallestShift: f.SmallestShift}
+	none := Promise{CountedPhones: []string{}, NeverFreshest: []string{}, SmallestShift: f.SmallestShift}
+	p := none
 	if missing, writtenOff := h.Missing(); missing > writtenOff || f.NoCustody {
 		return p
 	}
@@ -58,6 +61,15 @@ func (f Facts) promise(tally *custody.Tally) Promise {
 	}
 	slices.Sort(p.CountedPhones)
 	slices.Sort(p.NeverFreshest)
+	if needed := f.phonesForScattered(p.CountedPhones, tally); needed > p.PhonesCounted {
+		return none
+	} else if needed > p.PhonesNeeded {
+		p.PhonesNeeded = needed
+		p.PhonesNeededForEssentials = needed
+		p.scattered = true
+	} else {
+		p.PhonesNeededForEssentials = max(p.PhonesNeededForEssentials, needed)
+	}
 	if made.Until != 0 {
 		// Until is a stamp's time. Stamps can be ahead of the time that a sync's "as of" is stated in.
 		ahead := f.Clock.Wall() - f.Clock.Present()
@@ -75,8 +87,11 @@ const shortfallWorthSaying = time.Hour
 func (p Promise) warnings(now time.Time) []string {
 	warnings := []string{}
 	if p.SmallestShift > 0 && p.PhonesNeeded > p.SmallestShift {
-		warnings = append(warnings, fmt.Sprintf("A rebuild needs %d phones, and the smallest shift has %d. "+
-			"Give the phones larger budgets, or keep more of them on the site.", p.PhonesNeeded, p.SmallestShift))
+		advice := "Give the phones larger budgets, or keep more of them on the site."
+		if p.scattered {
+			advice = "That is for the records that are left of some written-off pages, which few phones keep. Keep a USB copy too."
+		}
+		warnings = append(warnings, fmt.Sprintf("A rebuild needs %d phones, and the smallest shift has %d. %s", p.PhonesNeeded, p.SmallestShift, advice))
 	}
 	if behind := now.Sub(p.PromisedUntil); !p.PromisedUntil.IsZero() && behind > shortfallWorthSaying {
 		warnings = append(warnings, fmt.Sprintf("The phones have no room to keep readable all that was written while others were away. "+

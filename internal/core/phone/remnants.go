@@ -50,24 +50,35 @@ func (p *Phone) onKeepRemnants(m *wire.KeepRemnants) error {
 		return nil
 	}
 	p.makeRoom(size)
+	var whole []event.Span
 	for _, r := range m.Runs {
-		if err := p.keepRemnant(r); err != nil {
+		if err := p.addIntact(r); err != nil {
 			return err
 		}
+		if it := runstore.ItemOf(r); it.IsRemnant() {
+			p.keepRemnant(r)
+		} else if it.Parts.Has(run.Whole) {
+			whole = append(whole, it.Carries()...)
+		}
+	}
+	if len(whole) > 0 {
+		p.setDuty(p.state.Duty.Union(event.SpansOf(whole...)))
 	}
 	return nil
 }
 
-func (p *Phone) keepRemnant(r run.Run) error {
+// addIntact stores a run, unless the phone can read it already.
+func (p *Phone) addIntact(r run.Run) error {
 	it, added, err := p.runStore.Add(r)
-	if err != nil {
-		return err
-	}
-	if !added {
+	if err == nil && !added {
 		if _, damaged := p.read(it); damaged != nil {
-			return p.keepRemnant(r)
+			return p.addIntact(r)
 		}
 	}
+	return err
+}
+
+func (p *Phone) keepRemnant(r run.Run) {
 	kept := runstore.ItemOf(r).Remnant()
 	page := kept.Span.Page()
 	if !slices.Contains(p.remnants[page], kept) {
@@ -75,7 +86,6 @@ func (p *Phone) keepRemnant(r run.Run) error {
 		p.remnants[page] = append(p.remnants[page], kept)
 	}
 	p.releaseRemnants(page, func(old runstore.Remnant) bool { return old != kept && p.supersedes(r, old) })
-	return nil
 }
 
 // supersedes reports whether a run has every body that the phone has of a remnant.

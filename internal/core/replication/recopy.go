@@ -33,6 +33,7 @@ type Recopier struct {
 	replicator *Replicator
 
 	thin      event.Spans   // held entries that too few phones keep, as of the last census
+	gleaned   event.Spans   // those of them that are gleanings
 	lone      event.Spans   // where there are more, which are too scattered to list
 	thinLone  int           // how many those are
 	thinSince time.Duration // when those last were none, or became fewer
@@ -90,6 +91,7 @@ func (m *Recopier) Count(census Census) (copies custody.Layers, send bool) {
 	lone := r.loneBodies(short)
 	before := m.Thin()
 	m.thin = r.history.Ledger.Held(short.Minus(lone))
+	m.gleaned = r.gleanings(m.thin)
 	m.lone = lone.Minus(r.inRemnants())
 	m.thinLone = r.history.Ledger.CountHeld(m.lone)
 	if before == 0 || m.Thin() < before || census.Early {
@@ -134,6 +136,7 @@ func (m *Recopier) Send(copies custody.Layers, mending Mending) {
 		return max(spare(h), h.Space.Room/retirementReserve)
 	})
 	m.offerRemnants(mending)
+	m.offerGleanings(copies, mending)
 }
 
 // countComing adds the copies that are on their way, and gives up on those that will not be confirmed.
@@ -155,7 +158,7 @@ func (m *Recopier) countComing(copies custody.Layers) {
 // page in fewer bytes.
 func (m *Recopier) offer(thin event.Spans, copies custody.Layers, mending Mending, reserve func(*clients.Client) int64) {
 	r := m.replicator
-	want := r.copiable(thin.Minus(mending.Large))
+	want := r.copiable(thin.Minus(mending.Large).Minus(m.gleaned))
 	made := delivery.Sources{}
 	for c := range r.keepersFor(want) {
 		want = want.Minus(copies.Top())
@@ -189,18 +192,14 @@ func (r *Replicator) copiable(set event.Spans) (can event.Spans) {
 }
 
 // loneBodies is the part of a set that is in pages full of holes, and did not come in whole runs. Those bodies are
-// copied in their pages' remnants. It has the gleanings too, which are not copied.
+// copied in their pages' remnants.
 func (r *Replicator) loneBodies(set event.Spans) (lone event.Spans) {
-	for piece := range set.Intersect(r.history.Scattered(history.MostStretches)).ByPage() {
-		for _, span := range (event.Spans{piece}).Minus(runstore.Sum(r.history.Runs.InPage(piece.Page())).Whole) {
+	for _, page := range set.Intersect(r.history.Scattered(history.MostStretches)).Pages() {
+		for _, span := range set.Within(page).Minus(runstore.Sum(r.history.Runs.InPage(page)).Whole) {
 			lone = lone.Extend(span)
 		}
 	}
-	var gleanings []event.Span
-	for _, page := range set.Intersect(r.history.Roster.WrittenOff()).Pages() {
-		gleanings = append(gleanings, r.history.Gleanings(page)...)
-	}
-	return lone.Union(set.Intersect(event.SpansOf(gleanings...)))
+	return lone
 }
 
 // thinnest is the part of a set that has the fewest copies.

@@ -41,10 +41,6 @@ func (m *Recopier) offerRemnants(mending Mending) {
 		return
 	}
 	keepers := slices.Collect(r.Keepers)
-	part := int64(retirementReserve)
-	if mending.Expecting { // the rest of those pages may be on its way
-		part = ReserveShare
-	}
 	has := map[*clients.Client]event.Spans{}
 	for _, h := range r.clients.All {
 		if r.clients.Counts(h) {
@@ -58,8 +54,8 @@ func (m *Recopier) offerRemnants(mending Mending) {
 			k.remnants = nil
 		}
 		k.remnants = slices.DeleteFunc(k.remnants, has[c.Client].Overlaps)
-		if space := c.Client.Space; len(k.remnants) == 0 && r.lanes.Idle(c, delivery.Bulk) {
-			room[c] = space.Free - space.Owed - max(space.Room, space.Free)/part
+		if len(k.remnants) == 0 && r.lanes.Idle(c, delivery.Bulk) {
+			room[c] = spareRoom(c.Client, mending)
 		}
 	}
 	sent := map[*clients.Session]int64{}
@@ -77,13 +73,24 @@ func (m *Recopier) offerRemnants(mending Mending) {
 			h := c.Client
 			fits := sent[c] < RecopyBytes && sent[c]+size <= room[c] && len(h.Remnants)+len(items) <= wire.MaxRemnants
 			if copies < event.SafeCopies && fits && !counts(h) {
-				r.sendRemnants(c, page, items)
+				r.sendStored(c, items)
+				k := r.keepers.Of(c)
+				k.remnants = append(k.remnants, page)
 				h.Space.Free -= size
 				sent[c] += size
 				copies++
 			}
 		}
 	}
+}
+
+// spareRoom is what a phone has for copies that may never be released.
+func spareRoom(h *clients.Client, mending Mending) int64 {
+	part := int64(retirementReserve)
+	if mending.Expecting { // the rest of those pages may be on its way
+		part = ReserveShare
+	}
+	return h.Space.Free - h.Space.Owed - max(h.Space.Room, h.Space.Free)/part
 }
 
 // checkable reports whether a phone could check some runs, as it cannot if the opening of their term is lost.
@@ -106,12 +113,10 @@ func formerKeepersFirst(keepers []*clients.Session, page event.Span) []*clients.
 	return append(former, others...)
 }
 
-func (r *Replicator) sendRemnants(c *clients.Session, page event.Span, items []runstore.Item) {
+func (r *Replicator) sendStored(c *clients.Session, items []runstore.Item) {
 	var from []delivery.Source
 	for _, it := range items {
 		from = append(from, r.sealer.Stored(it))
 	}
 	r.lanes.Add(c, delivery.Bulk, delivery.Remnants(from...))
-	k := r.keepers.Of(c)
-	k.remnants = append(k.remnants, page)
 }

@@ -30,10 +30,13 @@ func chartsOf(patients ...string) scrap {
 
 // scrapSite is eight phones and one page, of which the first few have some scraps and the others nothing.
 func scrapSite(t *testing.T, scraps ...scrap) (*site, []*memstore.Store) {
-	const pageSize = 2048 // one entry in five is essential
-	s := newSite(t, server.Config{PageSize: pageSize})
+	return scrapSiteOf(t, server.Config{PageSize: 2048}, scraps...) // one entry in five is essential
+}
+
+func scrapSiteOf(t *testing.T, cfg server.Config, scraps ...scrap) (*site, []*memstore.Store) {
+	s := newSite(t, cfg)
 	disks := s.enrolOnDisks(8, onRequest)
-	s.write(pageSize)
+	s.write(cfg.PageSize)
 	s.run(3 * time.Second)
 	s.syncAll()
 	var page run.Run
@@ -170,5 +173,27 @@ func TestAKeeperOfRemnantsCanRetire(t *testing.T) {
 				t.Errorf("%d phones keep them, and the first gives %d of %d", len(keepers), s.server.Status().Events, recovered)
 			}
 		})
+	}
+}
+
+func TestScatteredBodiesGetTheirCopiesWithCustodyOff(t *testing.T) {
+	for _, pageSize := range []int{256, 2048} { // in fewer than MostStretches, and in more
+		s, _ := scrapSiteOf(t, server.Config{PageSize: pageSize, NoCustody: true}, essentialsOf)
+		recovered := s.rebuildFrom(s.phones...).Events
+		s.run(15 * time.Second)
+		if left := s.rebuildFrom(s.phones[1:]...).Events; left != recovered || recovered <= history.FewSpans {
+			t.Errorf("the other phones give %d of %d recovered events", left, recovered)
+		}
+	}
+}
+
+func TestThePhonesNeededBringBackTheRemnantsToo(t *testing.T) {
+	s, _ := scrapSite(t, essentialsOf)
+	s.rebuildFrom(s.phones...)
+	s.expectCopied()
+	check(t, s.server.WriteOffGap(event.Spans{{Term: s.server.Roster().Vector()[0].Term, From: 1, To: event.MaxSeq}}, true))
+	s.syncAll()
+	if x, without := s.server.Exposure(), len(s.phones)-len(keepersOf(s.phones)); x.PhonesNeeded != without+1 {
+		t.Errorf("%d phones have none of them, and it promises %+v", without, x.Promise)
 	}
 }

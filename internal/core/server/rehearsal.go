@@ -1,6 +1,7 @@
 package server
 
 import (
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/transfer"
 	"lifeboat/internal/model/event"
 )
@@ -11,6 +12,20 @@ type Rehearsal struct {
 	Of event.Spans // it fetches no other positions
 	// Yields reports whether the real server needs the air just now.
 	Yields func() bool
+
+	saved event.Spans
+}
+
+// NewRehearsal is of some saved positions. It takes in the holes of a page that is full of them, as a real rebuild does,
+// or each stretch would be planned apart.
+func NewRehearsal(saved event.Spans, yields func() bool) *Rehearsal {
+	r := &Rehearsal{Of: saved, Yields: yields, saved: saved}
+	for _, page := range saved.Pages() {
+		if part := saved.Within(page); len(part) > history.FewSpans {
+			r.Of = r.Of.Union(event.Spans{part.Hull()})
+		}
+	}
+	return r
 }
 
 // Saved is the positions that the phones should be able to bring back: all that are here, but for new writes that
@@ -45,7 +60,7 @@ func (s *Server) Transferring() bool {
 
 // Rehearsed is how far a rehearsal's server has got.
 type Rehearsed struct {
-	Held             event.Spans // of those that it is to fetch
+	Held             event.Spans // of the saved positions
 	Working          bool        // more is within its reach
 	WaitingForPhones int
 }
@@ -54,7 +69,7 @@ type Rehearsed struct {
 func (s *Server) Rehearsed() Rehearsed {
 	s.survey()
 	return Rehearsed{
-		Held:             s.ledger.Held(s.cfg.Rehearsal.Of),
+		Held:             s.ledger.Held(s.cfg.Rehearsal.saved),
 		Working:          s.rebuild.fetcher.Busy(),
 		WaitingForPhones: s.rebuild.planner.Shortfall(),
 	}

@@ -3,7 +3,10 @@ package server
 import (
 	"fmt"
 
+	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/replication"
+	"lifeboat/internal/model/event"
 )
 
 // This file tells package replication what it needs to know of the other parts.
@@ -47,22 +50,24 @@ func (s *Server) recopy() {
 		return
 	}
 	s.eraseRevoked()
-	if s.cfg.NoCustody {
+	if s.cfg.NoCustody { // syncs bring every other page
+		s.mend(s.history.Extent.Minus(s.history.Scattered(history.FewSpans)), nil, custody.NewTally(nil))
 		return
 	}
 	shares := s.tendShares()
 	s.upkeep.accounts.NoteLeavers(2 * s.cfg.SyncPeriod)
 	sound := s.history.LessApart(shares.Tally.Sound()).Union(shares.Album.Sound())
-	copies, send := s.writes.recopier.Count(replication.Census{
-		Excused:  sound.Minus(s.upkeep.accounts.Leaving()).Union(s.upkeep.large.CrowdedOut()),
-		ReliedOn: s.upkeep.accounts.ReliedOn,
-		Early:    s.awaitingReports(),
-	})
+	s.mend(sound.Minus(s.upkeep.accounts.Leaving()).Union(s.upkeep.large.CrowdedOut()), sound, shares.Tally)
+}
+
+// mend counts the copies of all that is not excused, and has more made where they are too few.
+func (s *Server) mend(excused, sound event.Spans, shares *custody.Tally) {
+	copies, send := s.writes.recopier.Count(replication.Census{Excused: excused, ReliedOn: s.upkeep.accounts.ReliedOn, Early: s.awaitingReports()})
 	if !send {
 		return
 	}
 	s.writes.recopier.Send(copies, replication.Mending{
-		Decodable:  s.history.LessApart(shares.Tally.Outlives(0)),
+		Decodable:  s.history.LessApart(shares.Outlives(0)),
 		Sound:      sound,
 		Large:      s.upkeep.large.Positions(),
 		Compacting: s.upkeep.compactor.Pending(),

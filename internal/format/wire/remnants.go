@@ -16,7 +16,8 @@ func init() {
 // MaxRemnants is the most that a phone is asked to keep, so that its list stays far below MaxMessage.
 const MaxRemnants = 8192
 
-// KeepRemnants asks a phone to keep what is left of one page, until a Plan's DropOthers covers it. It answers with a Report.
+// KeepRemnants asks a phone to keep what is left of one page, until a Plan's DropOthers covers it. Or it has whole runs,
+// too many to acknowledge one by one, which become the phone's duty. It answers with a Report.
 type KeepRemnants struct {
 	_    struct{} `cbor:",toarray"`
 	Runs []run.Run

@@ -46,7 +46,7 @@ func (h *Host) rehearsePart(ctx context.Context, live *core, of event.Spans, res
 	cfg.Identity = h.Identity()
 	cfg.DirectoryKey = h.folder.Identity.DirectoryKey()
 	cfg.Workers = max(1, h.cfg.Workers/2)
-	cfg.Rehearsal = &server.Rehearsal{Of: of, Yields: live.transferring.Load}
+	cfg.Rehearsal = server.NewRehearsal(of, live.transferring.Load)
 	s, err := server.Open(disk.Store, disk.FileCache, cfg, h.Now())
 	if err != nil {
 		return err
