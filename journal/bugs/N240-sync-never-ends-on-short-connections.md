@@ -12,6 +12,8 @@
 
 **Test.** `TestASyncEndsOnShortLinksWhileTheSiteWrites`. In the tester's case the backlog is now safe in 31 to 42 s, against 12 s with no sync due, and every phone gets it.
 
-**What is left.** If the growing section is by itself more than a connection carries, it starts again until its 64 entries are full or the writes pause.
+**The rest of it.** A growing section that was by itself more than a connection carries still began again with each write. The server now remembers where each tail ended
+while a phone names cut downloads, and breaks the next one there, so the pieces are the same bytes. `TestASyncEndsThoughItsGrowingSectionIsLargerThanAnyConnection`.
+A first try at that test passed with no fix: the reader became a keeper of the new writes, which ended the section for it.
 
-**Cost.** A few more messages in a sync, only after a cut in mid-download.
+**Cost.** A few more messages in a sync, and one more for each connection that was cut, only after a cut in mid-download.

@@ -127,3 +127,29 @@ func TestASyncEndsOnShortLinksWhileTheSiteWrites(t *testing.T) {
 }
 
 func entriesOn(p *phone.Phone) int { return p.RunStore().Holdings().Whole.Len() }
+
+func TestASyncEndsThoughItsGrowingSectionIsLargerThanAnyConnection(t *testing.T) {
+	const notes, body, link = 40, 15_000, 100_000
+	s := newSite(t, server.Config{}, make([]phone.Config, 30)...)
+	for _, p := range s.phones { // each is known to be fast, so that keepers are taken in turn
+		s.writeLarge(p, 10_000)
+	}
+	s.syncAll()
+	for range notes {
+		s.writeLarge(s.phones[0], body)
+	}
+	s.run(5 * time.Second)
+	reader := s.phones[20] // which has no turn as a keeper, so that all it lacks is in one piece
+	reader.Sync(s.now)
+	first := event.Span{Term: s.server.Term(), From: 1, To: uint32(s.server.Status().Events)}
+	hasAll := func() bool { return reader.RunStore().Holdings().Whole.Covers(first) }
+	asked := s.now.Wall
+	ended := func() bool { return hasAll() && reader.Status().AsOf >= asked }
+	s.runOnShortLinks(10*time.Second, func() func(wire.Message) bool {
+		s.write(1)
+		return after(link)
+	}, ended)
+	if !ended() {
+		t.Errorf("the phone has %v", reader.RunStore().Holdings().Whole)
+	}
+}

@@ -88,7 +88,10 @@ func (s *Syncer) lacked(c *clients.Session, loose event.Spans) event.Spans {
 // sendRuns queues some pages and some of the tail, after any index that must be shown before them.
 func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, tail event.Spans) {
 	made := delivery.Sources{}
-	sections := s.tailSources(made, tail, r.loose)
+	p := s.phones.Of(c.Client)
+	resuming := c.Peer.Resumable(s.Clock.Now.Mono) > 0
+	p.noteTailEnd(tail, resuming)
+	sections := s.tailSources(made, tail, r.loose, p.tailEnds)
 	if !s.Accounts.ReadsLarge(c.Client) && len(s.History.Runs.Large()) > 0 {
 		sections = namingLarge(sections)
 	}
@@ -104,7 +107,7 @@ func (s *Syncer) sendRuns(r *round, c *clients.Session, pages []runstore.Item, t
 	}
 	s.Lanes.Add(c, delivery.Routine, s.Sealer.StoredMessages(pages)...)
 	together := sectionsInPart
-	if c.Peer.Resumable(s.Clock.Now.Mono) > 0 {
+	if resuming {
 		together = 1 // only a message that is the same again can go on after a cut, and the last section grows with each write
 	}
 	for some := range slices.Chunk(sections, together) {

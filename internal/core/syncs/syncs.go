@@ -84,8 +84,9 @@ type phone struct {
 	noRoomFor                event.Spans
 	tailRefills, pageRefills backoff
 	timed                    timedSync
-	leanAt                   time.Duration   // when its last sync was planned, if that was lean and left nothing more to do
-	given                    map[string]bool // the items of partial pages that a mirror has been sent
+	tailEnds                 []event.Position // where the tails of its last syncs ended, while those may have been cut
+	leanAt                   time.Duration    // when its last sync was planned, if that was lean and left nothing more to do
+	given                    map[string]bool  // the items of partial pages that a mirror has been sent
 }
 
 // session is what is remembered of a connection in the open term.

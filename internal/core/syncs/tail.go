@@ -55,8 +55,9 @@ func (s *Syncer) busy(pages custody.Pages) bool {
 	return filledQuickly && justClosed && last.Span.Term == s.History.Term() && last.Span.To+1 == s.History.Filling().From
 }
 
-// tailSources is runs that cover what a phone lacks of the loose entries.
-func (s *Syncer) tailSources(made delivery.Sources, lacking, loose event.Spans) (from []delivery.Source) {
+// tailSources is runs that cover what a phone lacks of the loose entries. Those that are sealed for it alone break after
+// each of some positions, which are in order.
+func (s *Syncer) tailSources(made delivery.Sources, lacking, loose event.Spans, breaks []event.Position) (from []delivery.Source) {
 	term := s.History.Term()
 	maps.DeleteFunc(s.sections, func(key delivery.Key, _ delivery.Source) bool {
 		return key.Span.Term != term || !loose.Covers(key.Span)
@@ -66,8 +67,10 @@ func (s *Syncer) tailSources(made delivery.Sources, lacking, loose event.Spans) 
 		size := uint32(part.Len() / sectionsInPart)
 		wanted := lacking.Within(part)
 		if size < minSection || part.Term != term {
-			for _, span := range delivery.Pieces(wanted, loose.Within) {
-				from = append(from, s.Sealer.Sealed(made, span, run.Whole))
+			for _, set := range brokenAfter(wanted, breaks) {
+				for _, span := range delivery.Pieces(set, loose.Within) {
+					from = append(from, s.Sealer.Sealed(made, span, run.Whole))
+				}
 			}
 			return
 		}
@@ -84,6 +87,30 @@ func (s *Syncer) tailSources(made delivery.Sources, lacking, loose event.Spans) 
 		cover(page)
 	}
 	return from
+}
+
+// brokenAfter splits a set after each of some positions of one term, which are in order.
+func brokenAfter(set event.Spans, breaks []event.Position) (sets []event.Spans) {
+	for _, at := range breaks {
+		if head := set.Within(event.Span{Term: at.Term, From: 1, To: at.Seq}); len(head) > 0 {
+			sets = append(sets, head)
+			set = set.Minus(head)
+		}
+	}
+	return append(sets, set)
+}
+
+// noteTailEnd remembers where a tail that is being sent ends. If the sync is cut, the next one breaks there too, so that
+// its messages are the same bytes and can go on, however much has been written since.
+func (p *phone) noteTailEnd(tail event.Spans, resuming bool) {
+	if len(tail) == 0 {
+		return
+	}
+	end := tail[len(tail)-1].Last()
+	p.tailEnds = slices.DeleteFunc(p.tailEnds, func(at event.Position) bool {
+		return !resuming || at.Term != end.Term || !at.Before(end) || !tail.Overlaps(event.Span{Term: at.Term, From: 1, To: at.Seq})
+	})
+	p.tailEnds = append(p.tailEnds, end)
 }
 
 // namingLarge is some sources with each large body cut down to its index, from which a chart can say that it lacks it.
