@@ -65,7 +65,7 @@ func TestAnyStepMayFailOrLosePower(t *testing.T) {
 	for seed := range uint64(8) {
 		dir, r, m := t.TempDir(), rand.New(rand.NewPCG(seed, 0)), &storetest.Model{Keys: 60, MaxValue: 1500}
 		for life := range uint64(50) {
-			m.Unordered = readManifest(dir).synced == nil
+			m.Unordered = (&Store{folder: folder{dir: dir}}).readManifest().synced == nil
 			s := open(t, dir, Options{Budget: 32 << 10})
 			if err := m.Recover(s); err != nil || len(s.Damage()) > 0 {
 				t.Fatalf("seed %d, life %d: %v, %q", seed, life, err, s.Damage())

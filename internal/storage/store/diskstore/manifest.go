@@ -1,9 +1,10 @@
 package diskstore
 
 import (
+	"errors"
 	"hash/crc32"
+	"io/fs"
 	"os"
-	"path/filepath"
 )
 
 // The manifest says how much of each segment was synced. It is written after the fact and in place,
@@ -37,8 +38,12 @@ func encodeManifest(x *index) []byte {
 
 func manifestSize(segments int) int64 { return int64(manifestHead + segments*manifestEntry) }
 
-func readManifest(dir string) manifest {
-	buf, err := os.ReadFile(filepath.Join(dir, manifestName))
+// readManifest waits for a read error to pass, since an owner soon writes over the manifest.
+func (s *Store) readManifest() manifest {
+	buf, err := os.ReadFile(s.folder.path(manifestName))
+	for err != nil && !errors.Is(err, fs.ErrNotExist) && s.awaitDisk() {
+		buf, err = os.ReadFile(s.folder.path(manifestName))
+	}
 	if err != nil || len(buf) < manifestHead {
 		return manifest{}
 	}

@@ -43,7 +43,7 @@ func (s *Store) own() (err error) {
 	if err != nil {
 		return err
 	}
-	unproven, err := s.replay(labels, readManifest(s.folder.dir))
+	unproven, err := s.replay(labels, s.readManifest())
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (s *Store) observe() error {
 		if err := s.pin(before); err != nil {
 			return err
 		}
-		m := readManifest(s.folder.dir)
+		m := s.readManifest()
 		if after, _ := listSegments(s.folder.dir); slices.Equal(before, after) && len(s.pinned) == len(before) {
 			_, err := s.replay(before, m)
 			return err

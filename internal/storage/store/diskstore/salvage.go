@@ -20,12 +20,21 @@ const (
 	openPause = 250 * time.Millisecond
 )
 
+// awaitDisk pauses after a read error at the start, and reports whether to read again. Only an owner does.
+func (s *Store) awaitDisk() bool {
+	if s.lock == nil || s.tries == openTries {
+		return false
+	}
+	s.tries++
+	time.Sleep(openPause)
+	return true
+}
+
 // load reads as much of a segment as the disk will give, and reports the rest. An owner first waits for the fault to pass,
 // and then leaves the file as it is for good, since one day it may be read whole.
 func (s *Store) load(seg *segment, buf []byte) (data []byte, err error) {
 	data, err = s.contents(seg.label, buf)
-	for ; err != nil && s.lock != nil && s.tries < openTries; s.tries++ {
-		time.Sleep(openPause)
+	for err != nil && s.awaitDisk() {
 		data, err = s.contents(seg.label, buf)
 	}
 	if err == nil {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/storetest"
@@ -144,4 +146,25 @@ func TestAFolderThatIsAwayForAMomentLosesNothing(t *testing.T) {
 	if settle(t, s); survivors(t, s) != 101 {
 		t.Fatalf("%d records are left; reported %q", len(s.List()), s.Damage())
 	}
+}
+
+func TestAManifestThatCannotBeReadForAMomentStillShowsWhatIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, paths := filled(t, 100, small)
+		must(t, os.Remove(paths[2]))
+		time.AfterFunc(time.Second+openPause/2, unreadable(t, filepath.Join(dir, manifestName)))
+		if s := open(t, dir, small); len(s.Damage()) == 0 {
+			t.Errorf("%d records are left, and nothing is reported", len(s.List()))
+		}
+	})
+}
+
+func TestAnOwnerStartsThoughItsManifestIsNeverRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, _ := filled(t, 100, small)
+		unreadable(t, filepath.Join(dir, manifestName))
+		if s := open(t, dir, small); survivors(t, s) != 100 {
+			t.Errorf("%d records are left; reported %q", len(s.List()), s.Damage())
+		}
+	})
 }
