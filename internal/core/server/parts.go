@@ -46,6 +46,8 @@ type memory struct {
 
 	terms *terms.Terms
 	roll  *rollcall.RollCall
+	// inherited is the highest term that was on the disk or that a client has brought.
+	inherited event.Term
 
 	members   memberParts
 	air       airParts
@@ -168,6 +170,7 @@ func (s *Server) loadMembers() {
 // loadTime keeps new stamps from being earlier than anything that is stored.
 func (s *Server) loadTime() {
 	s.clock.Reached(s.cfg.Identity.Founded)
+	s.inherited = s.roster.Highest()
 	s.noteOpened()
 	for _, it := range s.history.Runs.Items() {
 		s.noteStamped(it.Span.Last(), it.Time)

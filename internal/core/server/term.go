@@ -106,10 +106,13 @@ func (s *Server) StampAfter(at event.Position) error {
 // mergeRoster takes in another copy of the roster. A term that is news may have stamped and released things
 // behind this server's back, so if it is higher, stamping stops and the roll call starts again.
 func (s *Server) mergeRoster(pieces []roster.Piece) error {
-	before := s.roster.Vector()
+	before, highest := s.roster.Vector(), s.roster.Highest()
 	err := s.members.founding.Merge(pieces)
 	if len(s.roster.Vector()) > len(before) {
 		s.upkeep.compactor.ConsiderAll() // those of a term that the roster had lost could not be compacted
+	}
+	if s.roster.Highest() > highest {
+		s.inherit()
 	}
 	s.noteOpened()
 	if s.terms.Merged(before) {

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 // stampFast has a server whose clock is 90 days ahead stamp one write, with one phone and so no vote. Then it is put right.
@@ -52,17 +53,48 @@ func TestATimeThatWasGivenUpDoesNotComeBackAtARestart(t *testing.T) {
 			s.write(1)
 			s.syncAll()
 			start(s)
-			s.write(1)
-			s.now.Wall += 120_000
-			s.connect(s.phones...)
-			s.run(5 * time.Second)
-			s.expect(server.Whole, 4)
-			var last event.Entry
-			check(t, s.server.Snapshot().History(func(e *event.Entry) error { last = *e; return nil }))
-			if late := time.Duration(last.Stamped*1000-last.Time) * time.Millisecond; late > 3*time.Minute {
-				t.Errorf("a write that waited two minutes is stamped %s after", late)
-			}
+			s.expectWaitingWriteIsNotLate(4)
 		})
+	}
+}
+
+func TestATimeThatWasGivenUpDoesNotComeBackWithASpareThatMissedIt(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+	s.skew = 90 * 24 * time.Hour
+	s.restart()
+	s.connect(s.phones[0])
+	s.run(10 * time.Second)
+	s.write(1)
+	disk := memstore.New()
+	spare := must(phone.OpenMirror(disk, s.cfg.Identity, s.random))
+	s.run(10 * time.Second)
+	s.connect(spare)
+	s.run(10 * time.Second)
+	if entriesOn(spare) != 1 {
+		t.Fatalf("the spare has %d entries", entriesOn(spare))
+	}
+	s.skew = 0
+	s.closePage()
+	s.write(1)
+	s.syncAll()
+
+	s.store, s.fileCache = disk, memstore.NewFileCache()
+	s.restart()
+	s.expectWaitingWriteIsNotLate(3)
+}
+
+// expectWaitingWriteIsNotLate has a phone make the site's last write two minutes before it reaches a server that has just started.
+func (s *site) expectWaitingWriteIsNotLate(events int) {
+	s.t.Helper()
+	s.write(1)
+	s.now.Wall += 120_000
+	s.connect(s.phones...)
+	s.run(5 * time.Second)
+	s.expect(server.Whole, events)
+	var last event.Entry
+	check(s.t, s.server.Snapshot().History(func(e *event.Entry) error { last = *e; return nil }))
+	if late := time.Duration(last.Stamped*1000-last.Time) * time.Millisecond; late > 3*time.Minute {
+		s.t.Errorf("a write that waited two minutes is stamped %s after", late)
 	}
 }
 

@@ -88,6 +88,18 @@ func (c *Clock) Reached(seconds int64) {
 	}
 }
 
+// IsFarAhead reports whether a stamp's time is far ahead of the clock. None is while the clock is plainly unset.
+func (c *Clock) IsFarAhead(seconds int64) bool {
+	return seconds*1000 > c.Now.Wall+FarAhead.Milliseconds() && c.Now.Wall >= c.founded
+}
+
+// GiveUpIfFarAhead is for news that the site has gone back to the clock's time. The page is the latest of the history.
+func (c *Clock) GiveUpIfFarAhead(latest event.Span) {
+	if c.IsFarAhead(c.Earliest() / 1000) {
+		c.resetFloor(c.Now.Wall, latest)
+	}
+}
+
 // Vote takes the reading of a phone's clock. The page is the latest of the history, or zero if there is none.
 func (c *Clock) Vote(phone event.PhoneID, wall int64, latest event.Span) {
 	before := c.Poll.Correction()
