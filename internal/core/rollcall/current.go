@@ -65,8 +65,9 @@ func (r *RollCall) Weigh(c *clients.Session, m Message) {
 	if m.Uploading || m.ReceiptsComing {
 		timing.handingOver = now
 	}
-	if !m.Uploading {
-		r.vouch(c.Client, timing.echoes.emptyAt)
+	if emptyAt := timing.echoes.emptyAt; !m.Uploading && emptyAt != 0 { // an echo needs no allowance for a silence
+		r.vouch(c.Client, emptyAt)
+		r.NoteCurrent(c, now-emptyAt)
 	}
 	if !m.Uploading && (m.IsUnaskedWrites || now-timing.handingOver > burst) {
 		r.NoteEmpty(c)

@@ -115,3 +115,16 @@ func asOfOnASlowPath(t *testing.T, after time.Duration) (late time.Duration) {
 	}
 	return late
 }
+
+func TestAsOfIsNoOlderThanAnIdlePhonesLastPing(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.write(3)
+	var oldest time.Duration
+	for range 3000 {
+		s.run(20 * time.Millisecond)
+		oldest = max(oldest, time.UnixMilli(s.now.Wall).Sub(s.server.Status().AsOf))
+	}
+	if oldest > 2600*time.Millisecond {
+		t.Errorf("as_of was %v old", oldest)
+	}
+}
