@@ -107,4 +107,7 @@ func (h *Host) reviewProtection(c *core) {
 	})
 }
 
-func isSpare(s peer.Sighting) bool { return !s.Leading && !s.DiskFailed && !s.Mirror && !s.Standby }
+// isSpare reports whether a server can be relied on to have this one's records. One of another release copies nothing.
+func isSpare(s peer.Sighting) bool { return mayTakeOver(s) && s.Protocol == wire.Version }
+
+func mayTakeOver(s peer.Sighting) bool { return !s.Leading && !s.DiskFailed && !s.Mirror && !s.Standby }

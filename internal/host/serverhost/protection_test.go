@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/usbcopy"
 )
 
@@ -32,6 +33,14 @@ func TestEachLossOfProtectionIsNamed(t *testing.T) {
 	} {
 		if got := c.judge(); got.troubles != c.want || (len(got.Warnings) == 0) != (c.want == 0) {
 			t.Errorf("%s: got %b, with %q", name, got.troubles, got.Warnings)
+		}
+	}
+}
+
+func TestAServerOfAnotherReleaseIsNoSpare(t *testing.T) {
+	for _, protocol := range []int{0, wire.Version - 1, wire.Version, wire.Version + 1} {
+		if got := isSpare(peer.Sighting{Claim: peer.Claim{Protocol: protocol}}); got != (protocol == wire.Version) {
+			t.Errorf("with protocol %d, it counts as a spare: %v", protocol, got)
 		}
 	}
 }

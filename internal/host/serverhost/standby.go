@@ -153,7 +153,7 @@ func (h *Host) isNeeded(r role, since time.Time) bool {
 	if _, led := h.leaderSince(silence); r.standby == nil || led || time.Since(since) < sendOnAfter {
 		return false
 	}
-	return !slices.ContainsFunc(h.peers.Since(time.Now().Add(-fresh)), isSpare) || time.Since(*r.standby.lastLed.Load()) > yieldFor
+	return !slices.ContainsFunc(h.peers.Since(time.Now().Add(-fresh)), mayTakeOver) || time.Since(*r.standby.lastLed.Load()) > yieldFor
 }
 
 // answerCall takes over for a phone. A request alone proves nothing, since a phone that has found another server may
