@@ -13,9 +13,9 @@ The browser tests and the outside check were read, and not run.
 | `sim/acts.go` | Looser, and left: phones that erase themselves cannot keep an act. Demanding every act while any phone is left passed schedules 1 to 450, with 124 closings. That asks more than is promised, so it was not kept. |
 | `sim/closing.go`, `check/copies.go` | Each erasure is held to the archive with no excuse for N132. The demand that a phone does erase itself has three excuses beside a restored copy, and only the one for void shares has an expected-to-fail story. **None shows the one for a lost opening, or for a forger's withheld run.** The manual does not name the last. |
 | `check/judge/rows.go` | Sound. It passes over only what an earlier release showed. |
-| Safari's test (K51) | Looser: it may retry. That is the manual's promise, and `leaves_test.go` holds it to six tries. |
+| Safari's test (K51) | Looser: it may retry. That is the manual's promise, and `leaves_test.go` holds it to six tries. `TestSafariFailsSixTimesAndNeverAgain` has since done so with real handshakes. |
 | A revoked server's forgery (K42), unequal starts (K2) | The old cases are ordinary tests now. What is left of each is expected to fail. |
-| `lostphone_test.go` (K45) | As strict for the core. **It sets the key itself, and no test looks at the key that a running server uses.** A try at one passed with the key left out, and was dropped. |
+| `lostphone_test.go` (K45) | As strict for the core. It sets the key itself. `TestARunningServerLocksTheDirectoryWithItsKitsKey` came later, and fails if a leader is not given its key. |
 | `phonehost`, `waiting_test.go`, `limits_test.go` | Each had asserted the fault, and is as exact about the fix. |
 | `releases.test.js` | As strict. An update that waits for its user has a test of its own. |
 | `identity`, `alarm`, `standby` and `mission.test.js` | The first two demand more. The others follow a wording and a moved helper. |
@@ -33,7 +33,8 @@ Each named test fails without the main part of its fix. These parts could be und
 | K36 | A stick with read errors is used | Caught. |
 | K24 | Two products of one donation are doubted; a brand that was given draws no warning; a search misses a mixture | Each is caught. |
 | G9 | A stored zone is read from the machine's files | It had no test, and is caught. |
-| K36 | New writes are numbered as if none were hidden | **Still not caught** by the phone's end-to-end test. |
-| N10 | Commands are not watched for stalled readers | **Still not caught** in `service/control`. |
+| K36 | New writes are numbered as if none were hidden | Caught by `TestANewWriteDoesNotReplaceOneThatCannotBeRead`. |
+| N10 | Commands are not watched for stalled readers | Caught by `TestACommandThatHasStalledGivesUpItsRoomToAnother`. |
+| `phone export` | Gaps that only the roster knows of are not listed | It had no test. Caught by `TestAnExportListsTheGapsThatOnlyTheRosterKnowsOf`. |
 
 G8's test was sound. It named a peer at a port that was not its own, and now starts one.

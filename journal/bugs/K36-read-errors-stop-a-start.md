@@ -8,6 +8,6 @@
 
 It still stops if the folder has gone, if it is not allowed to read, or if both copies of a phone's identity are in the bad part. A USB copy shows `failing`, as before.
 
-**Tests.** `TestAnOwnerStartsWithoutAFileThatCannotBeReadAndLosesNoneOfIt` and two beside it; `TestAServerStartsThoughAFileGivesReadErrors`; `TestAPhoneStartsThoughAFileGivesReadErrorsAndLosesNoWriteInIt`. They put a folder in the file's place. No real bad sector was tried.
+**Tests.** `TestAnOwnerStartsWithoutAFileThatCannotBeReadAndLosesNoneOfIt` and two beside it; `TestAServerStartsThoughAFileGivesReadErrors`; `TestAPhoneStartsThoughAFileGivesReadErrorsAndLosesNoWriteInIt`. They put a folder in the file's place. No real bad sector was tried. `TestANewWriteDoesNotReplaceOneThatCannotBeRead` holds the numbering.
 
 **Cost.** Until the file is moved away, each start takes five seconds more, ten on a phone, and a phone's purge cannot clear it. K8 applies to a hidden record as to a destroyed one.

@@ -10,6 +10,6 @@
 
 **No fix is possible** for what several phones tell together. Any so many phones must rebuild everything, and after the kit's loss they must do so with no key. That rescue never used the directory.
 
-**Test.** `TestALostPhoneDoesNotNameThoseWhoLeftLongAgo`, `TestALockedSnapshotOpensOnlyWithItsKey`.
+**Test.** `TestALostPhoneDoesNotNameThoseWhoLeftLongAgo`, `TestALockedSnapshotOpensOnlyWithItsKey`, `TestARunningServerLocksTheDirectoryWithItsKitsKey`.
 
 **Cost.** 41 bytes a part. A server of 0.5.0 cannot read the new parts. A volume's four-byte tags stay open, so whoever can guess a wristband can tell in which pages it has records.

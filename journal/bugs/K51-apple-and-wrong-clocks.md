@@ -13,6 +13,6 @@ An app dials again by itself, so that takes it a few seconds.
 **What lost.** That leaf for everyone is simpler, but if Apple dropped the exemption no iPhone would connect at any site. Changing after one failure could loop for ever
 in a browser that lacks the authority, whose user makes an exception for the leaf that was shown.
 
-**Tests.** `TestSafariTrustsAServerWhoseClockIsFarWrong`, with a real listener and a client that applies Apple's rule. `TestAClientThatKeepsRefusingIsShownEachKindOfLeafInTurn`.
+**Tests.** `TestSafariTrustsAServerWhoseClockIsFarWrong`, with a real listener and a client that applies Apple's rule. `TestSafariFailsSixTimesAndNeverAgain` allows that client no other failure. `TestAClientThatKeepsRefusingIsShownEachKindOfLeafInTurn`.
 
 **Cost.** With such a clock, a program or a page that does not try again by itself fails six times first, after each start of the server.

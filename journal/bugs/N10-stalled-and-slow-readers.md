@@ -6,6 +6,6 @@
 
 **Fix.** One rule for both (`bound/readers.go`): a caller that has taken nothing for 30 s is cut off when another request needs its room. Exports may hold only three quarters of that memory.
 
-**Tests.** `TestAStalledCallerKeepsItsRoomOnlyUntilAnotherNeedsIt`, `TestExportsLeaveRoomForAQuestion`.
+**Tests.** `TestAStalledCallerKeepsItsRoomOnlyUntilAnotherNeedsIt`, `TestExportsLeaveRoomForAQuestion`, `TestACommandThatHasStalledGivesUpItsRoomToAnother`.
 
 **Cost.** Three exports at once, where there were four. A dead caller's connection lasts up to half an hour.

@@ -5,10 +5,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
+	"log"
+	"net"
 	"net/http"
 	"testing"
 	"time"
 
+	"lifeboat/internal/host/link"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
@@ -23,8 +27,8 @@ func applesRule(state tls.ConnectionState) error {
 	return nil
 }
 
-func TestSafariTrustsAServerWhoseClockIsFarWrong(t *testing.T) {
-	t.Parallel()
+// withWrongClocks runs a server, and a client that applies Apple's rule, for each way in which their clocks may be far apart.
+func withWrongClocks(t *testing.T, try func(name string, s testServer, safari *http.Client)) {
 	const month = 30 * 24 * time.Hour
 	for name, c := range map[string]struct{ server, browser time.Duration }{
 		"15 months fast":        {server: 15 * month},
@@ -41,6 +45,13 @@ func TestSafariTrustsAServerWhoseClockIsFarWrong(t *testing.T) {
 		trust := &tls.Config{RootCAs: x509.NewCertPool(), VerifyConnection: applesRule, Time: func() time.Time { return time.Now().Add(c.browser) }}
 		trust.RootCAs.AppendCertsFromPEM(s.folder.Identity.AuthorityPEM())
 		safari := http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
+		try(name, s, &safari)
+	}
+}
+
+func TestSafariTrustsAServerWhoseClockIsFarWrong(t *testing.T) {
+	t.Parallel()
+	withWrongClocks(t, func(name string, s testServer, safari *http.Client) {
 		inARow := 0
 		eventually(t, "Safari keeps trusting a server that is "+name, func() bool {
 			answer, err := safari.Get(s.URL())
@@ -52,5 +63,33 @@ func TestSafariTrustsAServerWhoseClockIsFarWrong(t *testing.T) {
 			inARow++
 			return inARow == 20
 		})
-	}
+	})
+}
+
+// A server counts a failed handshake after its client has gone. So that each try can wait for that, this serves its leaves itself.
+func TestSafariFailsSixTimesAndNeverAgain(t *testing.T) {
+	t.Parallel()
+	withWrongClocks(t, func(name string, s testServer, safari *http.Client) {
+		leaves, noted := must(s.leaves()), make(chan struct{}, 1)
+		web := &http.Server{
+			Handler: http.NotFoundHandler(), ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
+			ConnState: link.WatchHandshakes(func(client net.Addr, completed bool) {
+				leaves.NoteHandshake(client, completed)
+				noted <- struct{}{}
+			}),
+		}
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		go web.Serve(link.Secure(listener, link.ServerTLS(leaves.GetCertificate))) //nolint:errcheck // it ends only when it is closed
+		defer web.Close()
+		for try := 1; try <= 26; try++ {
+			answer, err := safari.Get("https://" + listener.Addr().String())
+			if err == nil {
+				answer.Body.Close()
+			}
+			if (err == nil) != (try > 6) {
+				t.Fatalf("try %d at a server that is %s gave %v", try, name, err)
+			}
+			<-noted
+		}
+	})
 }
