@@ -90,7 +90,7 @@ func (d *Desk) WriteOffGap(gap event.Spans, off bool) (*roster.Change, error) {
 		}
 		return &roster.Change{WriteOff: &roster.WriteOff{Gap: gap, Undo: true}}, nil
 	}
-	gap = gap.Intersect(d.history.Extent)
+	gap = gap.Intersect(d.history.Stamped())
 	gap = gap.Minus(d.history.Ledger.Held(gap))
 	if len(gap) == 0 {
 		return nil, errors.New("nothing is missing at those positions")

@@ -27,11 +27,18 @@ type HeldAct struct {
 // Held is the acts that an operator has yet to make again or dismiss.
 func (d *Desk) Held() []HeldAct {
 	held := []HeldAct{}
-	for _, act := range d.history.Roster.HeldActs() {
+	for _, act := range d.heldActs() {
 		shutOut, _ := d.history.Roster.Member(act.Change.Revoke)
 		held = append(held, HeldAct{ID: act.Record, Act: d.describeVoid(act.Change), ShutOut: shutOut.Label})
 	}
 	return held
+}
+
+// heldActs leaves out a server's word on lost entries, where this one knows of them all.
+func (d *Desk) heldActs() []roster.Act {
+	return slices.DeleteFunc(d.history.Roster.HeldActs(), func(act roster.Act) bool {
+		return len(act.Change.Reached) > 0 && len(d.history.Unaccounted(act.Change.Reached)) == 0
+	})
 }
 
 func (d *Desk) describeVoid(c roster.Change) string {
@@ -46,7 +53,7 @@ func (d *Desk) describeVoid(c roster.Change) string {
 
 // Exceptions is what a standing must say of the held acts.
 func (d *Desk) Exceptions() []string {
-	held := d.history.Roster.HeldActs()
+	held := d.heldActs()
 	if len(held) == 0 {
 		return nil
 	}

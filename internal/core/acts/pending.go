@@ -74,8 +74,10 @@ func (d *Desk) describe(c roster.Change) string {
 		return fmt.Sprintf("the dismissal of %d acts of a revoked server", c.Dismiss.Len())
 	case c.Founding != nil:
 		return "the confirmation of the roster"
+	case len(c.Reached) > 0:
+		return fmt.Sprintf("the finding that %d entries are lost, up to %s", d.history.Unaccounted(c.Reached).Len(), c.Reached[len(c.Reached)-1].Last())
 	}
-	gap := c.WriteOff.Gap.Intersect(d.history.Extent)
+	gap := c.WriteOff.Gap.Intersect(d.history.Stamped())
 	text := fmt.Sprintf("the write-off of %d missing entries", gap.Len()-d.history.Ledger.CountHeld(gap))
 	if c.WriteOff.Line != 0 {
 		text = "the write-off of phone " + label(c.WriteOff.Line)

@@ -68,7 +68,7 @@ type Source struct {
 // of the entries, and the standing is still that of them all.
 func (s Source) Reader(entity event.Entity, thin event.Thinner) func() (Chart, error) {
 	h := s.History
-	read := h.Ledger.Chart(entity, h.Extent, thin)
+	read := h.Ledger.Chart(entity, h.Stamped(), thin)
 	j := s.judge(entity, s.spans())
 	return func() (Chart, error) {
 		held, err := read()
@@ -99,7 +99,7 @@ type siteSpans struct{ extent, known, writtenOff event.Spans }
 
 func (s Source) spans() siteSpans {
 	h := s.History
-	return siteSpans{extent: h.Extent, known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff()}
+	return siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff()}
 }
 
 func (s Source) judge(entity event.Entity, site siteSpans) judge {

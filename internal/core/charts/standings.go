@@ -18,7 +18,7 @@ type Standings struct {
 
 // Standings is cheap to take.
 func (s Source) Standings() Standings {
-	st := Standings{source: s, site: s.spans(), survey: s.History.Ledger.View().Surveys(s.History.Extent)}
+	st := Standings{source: s, site: s.spans(), survey: s.History.Ledger.View().Surveys(s.History.Stamped())}
 	st.source.History = nil
 	return st
 }

@@ -11,7 +11,8 @@
 //  2. The open term's extent grows only by this server's own commits. Nobody else stamps in that term, so a phone's
 //     claim about it can add nothing true.
 //  3. No void position is in the extent. A position is void if a revoked server stamped it beyond what its revocation
-//     allows. Otherwise a stolen server could keep the site in a state of gaps for ever.
+//     allows. Otherwise a stolen server could keep the site in a state of gaps for ever. Those that a sound server had found
+//     missing still count as missing (voidgaps.go).
 //  4. Nor is a position of another server's term, if nobody but a revoked server has said that it exists.
 package history
 
@@ -41,6 +42,9 @@ type History struct {
 	shown   event.Spans               // the positions that Extend has been given, and this server's own
 	claimed event.Spans               // those that ExtendOnClaim has been given
 	hearsay map[trust.Key]event.Spans // those that each server has signed for in other servers' terms
+
+	inHand    event.Spans  // void positions whose events this server has
+	newInHand []event.Span // more of those, which come one at a time
 }
 
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
@@ -157,8 +161,9 @@ func (h *History) ApplyRevocations() (changed bool) {
 
 // Missing counts the positions that exist and are not held, and how many of them are written off.
 func (h *History) Missing() (all, writtenOff int) {
-	off := h.Roster.WrittenOff().Intersect(h.Extent)
-	return h.Extent.Len() - h.Ledger.CountHeld(h.Extent), off.Len() - h.Ledger.CountHeld(off)
+	stamped := h.Stamped()
+	off := h.Roster.WrittenOff().Intersect(stamped)
+	return stamped.Len() - h.Ledger.CountHeld(stamped), off.Len() - h.Ledger.CountHeld(off)
 }
 
 // HeldEarlier is how many entries are held of other terms than the open one.

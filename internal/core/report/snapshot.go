@@ -53,7 +53,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 	s := &Snapshot{
 		View:       h.Ledger.View(),
 		standing:   standing,
-		extent:     h.Extent,
+		extent:     h.Stamped(),
 		known:      h.Ledger.Known(),
 		writtenOff: h.Roster.WrittenOff(),
 		members:    map[event.PhoneID]roster.Member{},

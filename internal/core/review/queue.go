@@ -41,7 +41,8 @@ type Queue struct {
 	listed  listing  // as it was when records were last put on the roster
 	damaged []string // the keys of records that could not be read
 
-	voidsNoted int // since it was opened
+	voidsNoted int                       // since it was opened
+	lacked     map[event.ID][]event.Span // the void positions of events that have not come
 
 	doubted     []event.ID  // what revoked tokens wrote
 	doubtedHeld event.Spans // the positions that those were found in
@@ -53,11 +54,15 @@ type Queue struct {
 // A listing counts what can give the roster more to name: newly held events, and acts, since an acceptance makes room.
 type listing struct{ held, acts int }
 
-// OpenQueue lists the held events of a store. It reads none of them.
+// OpenQueue lists the held events of a store, and where they had been stamped. It reads none of them.
 func OpenQueue(h *history.History, st store.Store) *Queue {
-	q := &Queue{history: h, store: st, sizes: held.List(st), alike: map[[2]event.Position]bool{}}
+	q := &Queue{history: h, store: st, sizes: held.List(st), lacked: map[event.ID][]event.Span{}, alike: map[[2]event.Position]bool{}}
 	for _, size := range q.sizes {
 		q.bytes += size
+	}
+	void, _ := q.Voids() // a position that cannot be read is listed as missing
+	for at, id := range void {
+		q.noteStampOf(id, at)
 	}
 	return q
 }
@@ -73,6 +78,8 @@ func (q *Queue) Hold(e *event.Event) {
 	}
 	q.sizes[key] = held.Put(q.store, e)
 	q.bytes += q.sizes[key]
+	q.history.NoteInHand(q.lacked[e.ID]...)
+	delete(q.lacked, e.ID)
 }
 
 // HoldWrites is HoldAll for those of a revoked phone's writes that are its own.

@@ -26,6 +26,16 @@ func (q *Queue) NoteVoid(at event.Position, id event.ID) {
 		held.PutVoid(q.store, at, id)
 		q.voidsNoted++
 	}
+	q.noteStampOf(id, at)
+}
+
+// noteStampOf has a void position stop counting as missing, once its event is here.
+func (q *Queue) noteStampOf(id event.ID, at event.Position) {
+	if _, isHeld := q.sizes[held.Key(id)]; isHeld || q.history.HasEvent(id) {
+		q.history.NoteInHand(at.Span())
+	} else if !q.Full() && !slices.Contains(q.lacked[id], at.Span()) {
+		q.lacked[id] = append(q.lacked[id], at.Span())
+	}
 }
 
 // Voids gives the event at each void position that is known.

@@ -13,8 +13,12 @@ func (s *Server) recordLostEnds() {
 		return
 	}
 	s.members.endsDue = s.now.Mono + time.Second
+	s.announceLostEnds()
+}
+
+func (s *Server) announceLostEnds() {
 	if ends := s.history.LostEnds(); len(ends) > 0 {
 		s.makeRoom(len(ends.Append(nil)))
-		_ = s.announce(roster.Change{Reached: ends}) // the term is open, so it cannot fail
+		_ = s.announce(roster.Change{Reached: ends}) // it fails only if no term is open, and is tried again
 	}
 }

@@ -22,6 +22,7 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 	case s.rebuilding():
 		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
 	}
+	s.announceLostEnds() // the revocation may make them void
 	revocation := &roster.Revocation{Key: key, Positions: s.borneOut(key), Roster: s.roster.Vector()}
 	revocation.Sign(root)
 	return s.announce(roster.Change{RevokeServer: revocation})

@@ -29,13 +29,7 @@ func TestARevokedServerCannotSealOtherContentForValidPositions(t *testing.T) {
 			s.writeOn(s.phones, 3)
 			s.syncAll()
 			want := s.history()
-			thief := run.Signer{Term: s.server.Term(), Secret: s.cfg.Identity.Secret}
-			var forged []event.Entry
-			check(t, s.server.Snapshot().History(func(e *event.Entry) error {
-				forged = append(forged, *e)
-				return nil
-			}))
-			forged[0].Body = []byte(`{"systolic":999}`)
+			thief, forged := s.forge()
 			s.replaceAndRevoke(s.phones)
 			s.syncAll()
 
@@ -96,4 +90,85 @@ func TestVouchingTakesNothingFromASiteWithNoForgery(t *testing.T) {
 		t.Errorf("%d of %d events are back, and a phone withholds %v", len(got), len(want), s.phones[0].RunStore().Withheld())
 	}
 	s.expectReview(0)
+}
+
+func TestAForgeryIsFoundAgainIfTheRecordOfItIsVoid(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 6)...)
+	carrier, others := s.phones[0], s.phones[1:]
+	s.writeOn(s.phones, 3)
+	s.syncAll()
+	want := s.history()
+	thief, forged := s.forge()
+	s.replaceAndRevoke(s.phones)
+	s.syncAll()
+	carryOnly(t, carrier, thief.Seal(forged, run.Whole, codec.Quick))
+	s.replaceFor(carrier)
+	s.run(5 * time.Second)
+	page := forged[0].Position.Page()
+	if !s.server.Roster().Forged(page) {
+		t.Fatal("the forgery was not found")
+	}
+	findings := s.server.Roster().Beyond(nil)
+
+	s.replaceAndRevoke(others) // none of which has heard from the finder
+	check(t, s.server.Roster().Merge(findings))
+	check(t, carrier.Roster().Merge(s.server.Roster().Beyond(nil)))
+	if carrier.Roster().Forged(page) {
+		t.Fatal("a revoked server's word excludes seals")
+	}
+	carryOnly(t, carrier, thief.Seal(forged, run.Whole, codec.Quick))
+	s.replaceFor(carrier)
+	s.run(5 * time.Second)
+	s.connect(others...)
+	s.run(5 * time.Second)
+	if got := s.history(); !slices.Equal(got, want) {
+		t.Errorf("the history is %q", got)
+	}
+}
+
+func TestAPageIsVouchedForAgainIfItsVouchingIsVoid(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 6)...)
+	s.writeOn(s.phones, 3)
+	s.syncAll()
+	revokeWith := func(phones []*phone.Phone) {
+		old := s.server.Key()
+		s.replaceFor(phones...)
+		s.run(5 * time.Second)
+		s.pass(time.Hour)
+		check(t, s.server.RevokeServer(s.root, old))
+		s.syncAll()
+	}
+	revokeWith(s.phones[:3])
+	voucher := s.server.Roster().Highest()
+	if len(s.server.Roster().Vouchings()) == 0 {
+		t.Fatal("nothing was vouched for")
+	}
+	revokeWith(s.phones[3:])
+	s.connect(s.phones[:3]...)
+	s.run(10 * time.Second)
+	if known := s.server.Roster(); len(known.Vector().OfTerm(voucher)) == 0 || len(known.Unvouched()) > 0 || len(known.Vouchings()) != 1 {
+		t.Errorf("nobody has vouched for %v, and there are %d vouchings", known.Unvouched(), len(known.Vouchings()))
+	}
+}
+
+// forge gives the server's key, and its history with another first body.
+func (s *site) forge() (thief run.Signer, forged []event.Entry) {
+	check(s.t, s.server.Snapshot().History(func(e *event.Entry) error {
+		forged = append(forged, *e)
+		return nil
+	}))
+	forged[0].Body = []byte(`{"systolic":999}`)
+	return run.Signer{Term: s.server.Term(), Secret: s.cfg.Identity.Secret}, forged
+}
+
+// carryOnly puts some runs on a phone, in place of those that it has.
+func carryOnly(t *testing.T, carrier *phone.Phone, runs ...run.Run) {
+	store := carrier.RunStore()
+	for _, it := range slices.Concat(store.Items(), store.Withheld()) {
+		store.Remove(it)
+	}
+	for _, r := range runs {
+		_, _, err := store.Add(r)
+		check(t, err)
+	}
 }

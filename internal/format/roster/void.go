@@ -13,7 +13,9 @@ import (
 //
 //   - The end of a token or of a slip stands, since another is easily made. So does a flag on an ended token's writes.
 //   - The revocation of a phone is held. The phone is shut out meanwhile, but not for good, or a thief could end them all.
-//   - Any other act is held, and is not in force.
+//   - Any other act is held, and is not in force. So is its word that entries were lost: a thief must not make gaps, and
+//     nothing else may know of that one.
+//   - What it vouched for, or found forged or salvaged, counts for nothing. A sound server finds that out again.
 //
 // An act is held until an operator makes it again, or dismisses it.
 
@@ -49,7 +51,7 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		r.disowned = append(r.disowned, Member{Line: id, Phone: id, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true})
 	case c.Cancel != nil:
 		r.decisions.apply(at, Change{Cancel: c.Cancel, Renewed: c.Renewed})
-	case c.byOperator():
+	case c.byOperator() || len(c.Reached) > 0:
 		if c.Standby != nil { // it has a record for each try
 			r.replaceHeld(c)
 		}
@@ -160,6 +162,8 @@ func (r *Roster) wouldChange(c Change) bool {
 		return !r.founded || len(awaited) > 0
 	case c.Close != nil:
 		return !r.closed
+	case len(c.Reached) > 0:
+		return len(c.Reached.Minus(r.reached)) > 0
 	}
 	return len(c.Dismiss.Minus(r.dismissed)) > 0
 }
