@@ -63,6 +63,8 @@ type Site struct {
 	Unheard func(event.Term) []event.Term
 	// WrittenOff is the positions that were given up for lost, though some of their entries may be here.
 	WrittenOff event.Spans
+	// Cleared gives those of them that can hide no entry of a chain. The default is none.
+	Cleared func(event.Entity) event.Spans
 	// BootOrder ranks the boots that made the writes which are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
 	// Zone is the time zone of the times in sentences. The default is UTC.

@@ -18,6 +18,7 @@ type drugChart struct {
 	ordered map[event.ID]string // the drug of every order, struck ones too
 	records history             // of the orders
 	byDrug  map[string][]*Order // by key, in order of time
+	doubted []history           // each order whose doses may be lost, with the last that is here
 	keys    drugKeys
 	amounts amounts
 }
@@ -63,7 +64,7 @@ func (p person) drugChart() *drugChart {
 			o.Stopped = false
 		}
 	}
-	c.doubtLostDoses(p.family.writtenOff)
+	c.doubtLostDoses(p.family)
 	return c
 }
 

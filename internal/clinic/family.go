@@ -31,6 +31,7 @@ type family struct {
 	cutShort bool // not every doubt was looked for
 
 	writtenOff event.Spans
+	lastLoss   event.Position
 }
 
 // A band is a wristband, as KeyOf gives it. band is the one that a record counts for.
@@ -83,6 +84,7 @@ func (s Site) readFamily(key string) (*family, error) {
 	for _, merge := range f.all.of(KindMerge) {
 		f.links.Add(merge)
 	}
+	f.lastLoss = s.lastLoss(f)
 	f.all.refile()
 	f.returnStops()
 	f.gather(read)

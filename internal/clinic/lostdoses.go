@@ -1,24 +1,65 @@
 package clinic
 
-import "lifeboat/internal/model/event"
+import (
+	"slices"
 
-// An order can outlive its page, among the essentials or in a snapshot. Doses do not, so it may have been carried out.
+	"lifeboat/internal/model/event"
+)
 
-// doubtLostDoses says nothing of when such an order is due, until it has a dose.
-func (c *drugChart) doubtLostDoses(writtenOff event.Spans) {
+// An order can outlive the pages that had its doses, and its own too, among the essentials or in a snapshot.
+// So it may have been carried out since the last dose that is here.
+
+// lastLoss is the latest written-off position that was a dose on one of a family's chains, or may have been.
+func (s Site) lastLoss(f *family) (last event.Position) {
+	if len(s.WrittenOff) == 0 {
+		return last
+	}
+	var lost event.Spans
+	for _, chain := range f.chains {
+		if s.Cleared == nil {
+			lost = s.WrittenOff
+		} else {
+			lost = lost.Union(s.WrittenOff.Minus(s.Cleared(chain)))
+		}
+	}
+	if len(lost) > 0 {
+		last = lost[len(lost)-1].Last()
+	}
+	for _, r := range f.all {
+		if r.Kind == KindDose && r.Missing && !r.Struck && s.WrittenOff.Has(r.Position) && last.Before(r.Position) {
+			last = r.Position
+		}
+	}
+	return last
+}
+
+// doubtLostDoses says nothing of when such an order is due, until it has a dose from after the loss.
+func (c *drugChart) doubtLostDoses(f *family) {
+	if len(f.writtenOff) == 0 {
+		return
+	}
+	lastDose := map[event.ID]*Record{}
+	for _, d := range c.byTime {
+		lastDose[d.Order] = d.record
+	}
+	sinceLoss := func(r *Record) bool { return r.Position.Seq == 0 || !r.Position.Before(f.lastLoss) }
 	for i, r := range c.records {
-		if o := &c.orders[i]; o.Open() && o.ownDose == 0 && o.Withheld == nil && writtenOff.Has(r.Position) {
+		known := history{r}
+		if dose := lastDose[r.ID]; dose != nil {
+			known = append(known, dose)
+		}
+		outlived := len(known) == 1 && f.writtenOff.Has(r.Position)
+		if o := &c.orders[i]; o.Open() && (outlived || !slices.ContainsFunc(known, sinceLoss)) {
 			o.DosesUnknown = true
 			o.DueAt = 0
+			c.doubted = append(c.doubted, known)
 		}
 	}
 }
 
-// lostDoses raises those orders, since no board shows them as due.
+// lostDoses raises those orders, since no board shows them as due. A loss after another dose is another alert.
 func (in *inbox) lostDoses(drugs *drugChart) {
-	for i, r := range drugs.records {
-		if drugs.orders[i].DosesUnknown {
-			in.raise(AlertLost, "Doses of this order may be among the records that were lost. Find out when it was last given", history{r}, (*Record).Describe)
-		}
+	for _, known := range drugs.doubted {
+		in.raise(AlertLost, "Doses of this order may be among the records that were lost. Find out when it was last given", known, (*Record).Describe)
 	}
 }

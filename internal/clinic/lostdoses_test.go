@@ -3,8 +3,8 @@ package clinic_test
 import (
 	"testing"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -35,5 +35,41 @@ func TestAnOrderWhoseDoseWasInALostPageIsNotSaidToBeDue(t *testing.T) {
 	at.WrittenOff = lost
 	p, err := at.Patient("P")
 	equal(t, "error", err, nil)
-	knownbug.Expect(t, "N236", len(p.Due) == 0, "%v is due", p.Due)
+	equal(t, "the order", []any{len(p.Due), p.Orders[0].DosesUnknown, openKinds(p.Alerts)}, []any{0, true, []string{"lost"}})
+}
+
+func TestACourseIsDoubtedOnlyWhileALostEntryMayBeItsLastDose(t *testing.T) {
+	s := clinictest.New()
+	order := s.Write(1, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+	var lost, cleared event.Spans
+	lose := func(key, kind string) {
+		s.Write(1, key, kind, "")
+		lost = lost.Extend(s.Entries[len(s.Entries)-1].Position.Span())
+	}
+	dose := func() { s.Write(1, "P", "drug_dose", `{"order":%q}`, order) }
+	expect := func(what string, due int, alerts ...string) *clinic.Patient {
+		at := site(s)
+		at.WrittenOff = lost
+		at.Cleared = func(event.Entity) event.Spans { return cleared }
+		p, err := at.Patient("P")
+		equal(t, what, []any{err, len(p.Due), openKinds(p.Alerts)}, []any{nil, due, alerts})
+		return p
+	}
+	dose()
+	lose("Q", "drug_dose")
+	p := expect("nothing says whose it was", 0, "lost")
+	s.Write(1, "P", "acknowledge", `{"alert":%q}`, p.Alerts[0].ID)
+	expect("acknowledged", 0)
+	dose()
+	expect("a dose since", 1)
+	lose("P", "note")
+	expect("another loss", 0, "lost")
+	cleared = lost
+	expect("it is named, and was no dose", 1)
+	lose("P", "drug_dose")
+	cleared = lost
+	expect("it is named, and was a dose", 0, "lost")
+	s.Write(1, "P", "drug_order", `{"stop":%q}`, order)
+	s.Write(1, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+	expect("ordered afresh", 1)
 }

@@ -1,10 +1,17 @@
-# N236. An order is still due if its dose was in a later page that is lost
+# N236. An order was still due if its dose was in a later page that is lost
 
-**Found by** a review of N98's fix. **Open.** The chart says that records are missing.
+**Found by** a review of N98's fix.
 
-**Cause.** Only an order whose own position is written off is doubted.
+**Cause.** Only an order whose own position was written off was doubted.
 
-**Why that was not widened.** To doubt every order before any write-off would blank the due times of the whole site for the loss of a few entries of other charts.
-The server knows which lost positions could be a chart's, and phones do not. It would have to tell them with each chart. That has not been tried.
+**Fix.** So is one whose last dose comes before a written-off entry that may be a dose on its chart. By default any may be. A server clears those that an index
+names or that the directory gives to other charts, and says so in each `Chart`. The app asks again for the charts that have `lost`, once after each write-off,
+new term or change of standing, and stores the answer.
 
-**Test.** `TestAnOrderWhoseDoseWasInALostPageIsNotSaidToBeDue`, which is expected to fail.
+**Not chosen.** Doubting every order before any write-off. That blanks the due times of the whole site for the loss of a few entries of other charts.
+The counts on a chart's own entries cannot clear it, since they say nothing of its other spellings or of what followed its last entry.
+
+**Tests.** `TestAnOrderWhoseDoseWasInALostPageIsNotSaidToBeDue`, `TestACourseIsDoubtedOnlyWhileALostEntryMayBeItsLastDose`, `TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad`.
+
+**Cost.** `Chart` has one more field. Where neither an index nor the directory speaks for a lost entry, every order that has had no dose since does lose its due time, and raises `lost`.
+So it is on a phone for the few seconds until the server has answered.

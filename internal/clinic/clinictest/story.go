@@ -200,5 +200,8 @@ func (s *Story) CopiedPhones() []event.PhoneID { return nil }
 // WrittenOff is empty.
 func (s *Story) WrittenOff() event.Spans { return nil }
 
+// Cleared is empty.
+func (s *Story) Cleared(_, _ event.Entity) event.Spans { return nil }
+
 // DrugClasses is empty, which stands for the default table.
 func (s *Story) DrugClasses() string { return "" }

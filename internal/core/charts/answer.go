@@ -27,8 +27,10 @@ func (s Source) Answer(ask wire.AskChart) func() (*wire.Chart, error) {
 	if extent := s.History.Extent; len(extent) > 0 {
 		out.Through = extent[len(extent)-1].Last()
 	}
+	writtenOff := s.History.Roster.WrittenOff()
 	return func() (*wire.Chart, error) {
 		chart, err := read()
+		out.Cleared = writtenOff.Minus(chart.Unnamed)
 		out.Standing = string(chart.Standing.Now())
 		out.MayLack = chart.MayLack
 		abridge(&out, chart, care, ask.Have)

@@ -29,6 +29,7 @@ type Chart struct {
 	Standing string
 	MayLack  bool
 	Through  event.Position // the last that the server knew of
+	Cleared  event.Spans    // the written-off positions that can hide no entry of this chart
 }
 
 // MaxChart bounds a chart's canonical bytes.

@@ -83,7 +83,7 @@ type foldBasis struct {
 	zone    string     // of the times in the rows
 	classes string     // of drugs, by which allergies are raised
 	authors int        // how much is known of them
-	lost    string     // the positions that are written off
+	lost    string     // the positions that are written off, and whose they may be
 	unheard string     // the terms that only clocks put in order
 }
 
@@ -149,7 +149,7 @@ func (f *folds) refresh(ctx context.Context, a *api) error {
 	basis.wards = strings.Join(snap.Wards(), "\n")
 	basis.authors = snap.AuthorFacts()
 	basis.unheard = fmt.Sprint(snap.Unheard())
-	basis.lost = string(snap.WrittenOff().Append(nil))
+	basis.lost = snap.Losses()
 	basis.zone = snap.Zone()
 	basis.classes = snap.DrugClasses()
 	a.kin.update(snap.Named())

@@ -215,6 +215,7 @@ func (a *App) site() clinic.Site {
 		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },
 		Unheard:     func(term event.Term) []event.Term { return unheard()[term] },
 		WrittenOff:  a.writtenOff(),
+		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },
 		BootOrder:   bootOrder,
 		Zone:        a.zone(),
 		DrugClasses: a.setting(roster.SettingDrugClasses),

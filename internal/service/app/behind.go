@@ -23,6 +23,7 @@ type behind struct {
 	requested time.Time            // when the last batch was
 	fetching  bool                 // a batch is on its way
 	settled   bool                 // there is nothing more to ask for under this list
+	losses    losses
 }
 
 func (b *behind) listChanged() {
@@ -81,6 +82,7 @@ func (a *App) catchUp(engine phone.Status) {
 		return
 	}
 	a.noticeLostBatch()
+	a.noticeLosses(engine)
 	if a.behind.settled || a.listed.adopted.IsZero() || a.behind.fetching || len(a.board.stale) > 0 {
 		return
 	}
@@ -124,6 +126,9 @@ func (a *App) nextRequests() (requests []wire.AskChart) {
 			request(entity, files.Recent())
 		}
 	}
+	for _, chain := range a.inDoubtOfLoss() {
+		request(chain, files.Recent())
+	}
 	if len(requests) > 0 {
 		return requests
 	}
@@ -157,6 +162,7 @@ func (a *App) takeChart(chart phone.Chart) {
 		a.behind.asked = map[event.Entity]int{}
 	}
 	a.behind.asked[chart.Entity] = max(a.behind.asked[chart.Entity], chart.Recent)
+	a.behind.losses.noteAnswer(chart.Entity)
 	a.behind.settled = false
 	a.behind.fetching = a.behind.fetching && !chart.Batched
 	a.saving.unsaved = true

@@ -51,6 +51,8 @@ type Roster interface {
 	Unheard() map[event.Term][]event.Term
 	// WrittenOff is the positions that were given up for lost.
 	WrittenOff() event.Spans
+	// Cleared is those of them that can hide no entry of a chart, which has a kinship.
+	Cleared(entity, kinship event.Entity) event.Spans
 	// Wards are those that have a phone.
 	Wards() []string
 	// Zone names the site's time zone, or is empty if it has none.
@@ -64,6 +66,7 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 	copied, unheard := site.CopiedPhones(), site.Unheard()
 	return clinic.Site{
 		WrittenOff: site.WrittenOff(),
+		Cleared:    func(chain event.Entity) event.Spans { return site.Cleared(chain, clinic.Care{}.Kinship(chain)) },
 		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: clinic.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),

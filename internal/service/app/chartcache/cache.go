@@ -52,6 +52,8 @@ type progress struct {
 	Withdrawn map[event.Entity][]event.ID
 	// Namers is the record that each card's name is from, so that a card with no chart loses a name that is struck.
 	Namers map[event.Entity]event.ID
+	// Cleared is the written-off positions that, by the server's last answer, can hide no entry of each chart.
+	Cleared map[event.Entity]event.Spans
 }
 
 func noProgress() progress { return progress{Slices: map[string]event.Span{}} }

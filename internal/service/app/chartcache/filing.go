@@ -161,8 +161,23 @@ func (c *Cache) FileChart(chart phone.Chart, now int64) {
 	card.Tally = card.Tally.With(chart.Tally)
 	card.Vouched = chart.Through
 	card.Order = chart.Order
+	c.noteCleared(chart.Entity, chart.Cleared)
 	c.changed(chart.Entity, nil)
 }
+
+func (c *Cache) noteCleared(entity event.Entity, cleared event.Spans) {
+	if len(cleared) == 0 {
+		delete(c.read.Cleared, entity)
+		return
+	}
+	if c.read.Cleared == nil {
+		c.read.Cleared = map[event.Entity]event.Spans{}
+	}
+	c.read.Cleared[entity] = cleared
+}
+
+// Cleared is the written-off positions that the server has said can hide no entry of a chart.
+func (c *Cache) Cleared(entity event.Entity) event.Spans { return c.read.Cleared[entity] }
 
 // FileWrite files one of the phone's own writes, which need not have been stamped.
 func (c *Cache) FileWrite(e event.Event, now int64) {

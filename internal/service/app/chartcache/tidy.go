@@ -234,6 +234,7 @@ func (c *Cache) unfollow(card *Card) {
 	c.decoded.drop(card.Entity)
 	c.emptyTray(card.Entity)
 	delete(c.again.entities, card.Entity)
+	delete(c.read.Cleared, card.Entity)
 }
 
 func (c *Cache) forget(card *Card) {

@@ -1,0 +1,48 @@
+package app
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/event"
+)
+
+// losses is which charts the server has spoken of since it may have learnt more about what is written off. Only a server
+// knows whose entries those were, so until it has spoken the fold doubts every order from before them.
+type losses struct {
+	since    lossBasis
+	answered map[event.Entity]bool
+}
+
+type lossBasis struct {
+	term     event.Term
+	standing string
+	board    event.Hash // which changes at a write-off
+}
+
+func (l *losses) noteAnswer(entity event.Entity) {
+	if l.answered != nil {
+		l.answered[entity] = true
+	}
+}
+
+func (a *App) noticeLosses(engine phone.Status) {
+	basis := lossBasis{term: engine.Term, standing: engine.Standing, board: a.board.Basis}
+	if basis != a.behind.losses.since {
+		a.behind.losses = losses{since: basis, answered: map[event.Entity]bool{}}
+		if len(a.writtenOff()) > 0 {
+			a.behind.listChanged()
+		}
+	}
+}
+
+// inDoubtOfLoss gives the board's chains whose orders the server's word might make due again.
+func (a *App) inDoubtOfLoss() (chains []event.Entity) {
+	for _, l := range a.board.Lines {
+		if slices.ContainsFunc(l.Alerts, func(alert clinic.Alert) bool { return alert.Kind == clinic.AlertLost }) {
+			chains = append(chains, l.chains()...)
+		}
+	}
+	return slices.DeleteFunc(chains, func(chain event.Entity) bool { return a.behind.losses.answered[chain] })
+}

@@ -1,0 +1,73 @@
+package app
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
+)
+
+func TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &week{testSite: newTestSite(t, weekPage)}
+		for n := range 4 {
+			w.apps = append(w.apps, w.enrol(fmt.Sprint("nurse-", n), "A"))
+		}
+		for _, key := range []string{"P-dosed", "P-spared"} {
+			w.write(patient(key), "register", `{"ward":"A"}`)
+			w.write(patient(key), "drug_order", `{"drug":"insulin","every_h":8}`)
+		}
+		w.shift(1)
+		w.write(patient("P-dosed"), "drug_dose", `{"drug":"insulin"}`)
+		w.shift(40)
+		w.stop()
+		lost := event.Span{From: weekPage + 1, To: 2 * weekPage}
+		for _, a := range w.apps {
+			a.host.Do(func(p *phone.Phone, _ clock.Now) {
+				lost.Term = p.Roster().Vector()[0].Term
+				for _, it := range slices.Clone(p.RunStore().Items()) {
+					if (event.Spans{lost}).Overlaps(it.Span) {
+						p.RunStore().Remove(it)
+					}
+				}
+			})
+		}
+		w.replace()
+		w.useAll(time.Minute)
+		a := w.enrol("newcomer", "A") // the others' charts still have the dose
+		w.apps = append(w.apps, a)
+		w.useAll(20 * time.Second)
+		w.do(func(srv *server.Server) {
+			if err := srv.WriteOffGap(event.Spans{lost}, true); err != nil {
+				t.Fatal(err)
+			}
+		})
+		w.useAll(20 * time.Second)
+
+		var view cases.View
+		w.do(func(srv *server.Server) { view = cases.ViewOf(srv) })
+		onServer, _ := view.Site(cases.KinOf(view.Named())).Within(view.Charts, clinic.Need{})
+		expect := func(where string, lineOf func(key string) clinic.Summary) {
+			for key, due := range map[string]int{"P-dosed": 0, "P-spared": 1} {
+				if line := lineOf(key); len(line.Due) != due || len(line.Alerts) != 1-due {
+					t.Errorf("%s, %s has %v due, and the alerts %v", where, key, line.Due, line.Alerts)
+				}
+			}
+		}
+		expect("on the server", func(key string) clinic.Summary { return must(onServer.Summary(key)) })
+		expect("on the board", func(key string) clinic.Summary { return *a.board.Lines[patient(key)].Patient })
+		w.useAll(2 * saveEvery)
+		a.Close()
+		a = openOffline(t, a.records, a.cache)
+		a.settle()
+		expect("with no server", func(key string) clinic.Summary { return must(a.site().Summary(key)) })
+	})
+}
