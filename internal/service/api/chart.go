@@ -145,7 +145,7 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 		return false, nil
 	case streamed && fits && (!read.plain(c.Entity) || c.room.total <= int64(need.Weight)*3/2): // which it has room for
 		return false, nil
-	case streamed && !read.asTheyLie(c.Entity):
+	case streamed && read.holdsBack(c.Entity):
 		return false, nil
 	}
 	c.Records += omitted
@@ -193,15 +193,14 @@ func (read reading) plain(of event.Entity) bool {
 	return chains == 1
 }
 
-// asTheyLie reports whether a chart's chains can be read again: in a rebuild, entries may have been lent or held back.
-func (read reading) asTheyLie(of event.Entity) bool {
+// holdsBack reports whether a rebuild keeps some of a chart's entries from its readers. A second reading could not tell which.
+func (read reading) holdsBack(of event.Entity) bool {
 	for entity, c := range read {
-		lent := c.Spared || c.Early != nil && c.Early.FromSnapshot > 0
-		if clinic.TypeOf(entity) == clinic.TypeOf(of) && (lent || c.Unplaced && c.Standing.State == server.Rebuilding) {
-			return false
+		if clinic.TypeOf(entity) == clinic.TypeOf(of) && c.Unplaced && c.Standing.State == server.Rebuilding {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // listsRecords reports whether the chart may say whose each of its records is, old notes and all.
@@ -224,7 +223,11 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 		}
 		var load func() (server.Chart, error)
 		var named []event.Entity
-		through := func(entries []event.Entry) []event.Entry { return thin(entries) } // which again replaces
+		var own []event.Entry // what the thinner has kept, before any are lent
+		through := func(entries []event.Entry) []event.Entry {
+			own = thin(entries) // which again replaces
+			return own
+		}
 		if thin == nil {
 			through = nil
 		}
@@ -244,6 +247,9 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 			thin = other
 			_, err := load()
 			return err
+		}
+		if abridged && read[e].Spared {
+			c.again[e] = withLent(c.again[e], lentAmong(read[e].Entries, own))
 		}
 		return read[e].Entries, err
 	}

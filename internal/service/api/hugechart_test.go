@@ -35,6 +35,12 @@ func TestTheEndOfAnyChartCanBeRead(t *testing.T) {
 func (s *site) expectSameWhenHuge(want fields, keys ...string) {
 	s.t.Helper()
 	s.await(v1+"status", fields{"state": "whole"})
+	s.expectSameWhenHugeAs(want, keys...)
+}
+
+// expectSameWhenHugeAs is the same for a site in whatever state it is in.
+func (s *site) expectSameWhenHugeAs(want fields, keys ...string) {
+	s.t.Helper()
 	read := func(key string, want fields) gjson.Result {
 		return gjson.Parse(s.expect(request{path: v1 + "charts/patient/" + key}, http.StatusOK, want).Body.String())
 	}
