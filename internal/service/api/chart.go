@@ -210,42 +210,29 @@ func (c *chart) listsRecords() bool {
 }
 
 // chainReader reads the chains of a chart, off the server's thread and once there is room, and notes them in a reading.
+// A fold may ask for a chain twice. It gets it as it first was, or the chart would be judged by records that it does not show.
 func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged bool) event.ChartReader {
 	var others glancer
-	return func(e event.Entity, thin event.Thinner) ([]event.Entry, error) {
-		if clinic.TypeOf(e) != clinic.TypeOf(c.Entity) {
+	taken := map[event.Entity]chainLoader{}
+	return func(e event.Entity, thin event.Thinner) (_ []event.Entry, err error) {
+		if taken[e] == nil && clinic.TypeOf(e) != clinic.TypeOf(c.Entity) {
 			if entries, ok := others.read(ctx, a, e); ok {
 				return entries, nil
 			}
 		}
-		if err := c.room.admit(ctx, a, e, abridged); err != nil {
-			return nil, err
-		}
-		var load func() (server.Chart, error)
-		var named []event.Entity
-		var own []event.Entry // what the thinner has kept, before any are lent
-		through := func(entries []event.Entry) []event.Entry {
-			own = thin(entries) // which again replaces
-			return own
-		}
-		if thin == nil {
-			through = nil
-		}
-		err := a.peek(ctx, func(s *server.Server) {
-			named = s.Named()
-			if clinic.Folded(c.Entity) && !c.complete {
-				load = s.EarlyChart(e, through)
-			} else {
-				load = s.ThinChart(e, through)
+		if taken[e] == nil {
+			if taken[e], err = a.takeChain(ctx, c, e, abridged); err != nil {
+				return nil, err
 			}
-		})
-		if err = cmp.Or(err, ctx.Err()); err == nil {
-			a.kin.update(named)
-			read[e], err = load()
 		}
+		load := taken[e]
+		var own []event.Entry // what the thinner has kept, before any are lent
+		read[e], err = load(func(entries []event.Entry) []event.Entry {
+			own = thin(entries)
+			return own
+		})
 		c.again[e] = func(other event.Thinner) error {
-			thin = other
-			_, err := load()
+			_, err := load(other)
 			return err
 		}
 		if abridged && read[e].Spared {
@@ -253,6 +240,37 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 		}
 		return read[e].Entries, err
 	}
+}
+
+// A chainLoader reads a chain as it was at one moment. It uses the thinner only if the chain was taken to be abridged.
+type chainLoader func(event.Thinner) (server.Chart, error)
+
+func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged bool) (chainLoader, error) {
+	if err := c.room.admit(ctx, a, e, abridged); err != nil {
+		return nil, err
+	}
+	var thin, through event.Thinner
+	if abridged {
+		through = func(entries []event.Entry) []event.Entry { return thin(entries) }
+	}
+	var load func() (server.Chart, error)
+	var named []event.Entity
+	err := a.peek(ctx, func(s *server.Server) {
+		named = s.Named()
+		if clinic.Folded(c.Entity) && !c.complete {
+			load = s.EarlyChart(e, through)
+		} else {
+			load = s.ThinChart(e, through)
+		}
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	a.kin.update(named)
+	return func(with event.Thinner) (server.Chart, error) {
+		thin = with
+		return load()
+	}, nil
 }
 
 // judge says how far a chart that has been folded can be trusted.
@@ -317,6 +335,20 @@ func (read reading) standing(of event.Entity) (st server.Standing, mayLack bool)
 		if slices.Index(worstFirst, c.Standing.State) < slices.Index(worstFirst, st.State) {
 			st.State = c.Standing.State
 		}
+		if c.Standing.AsOf.Before(st.AsOf) { // each is read at a moment of its own
+			st.AsOf = c.Standing.AsOf
+		}
+		st.Stale = st.Stale || c.Standing.Stale
+		st.Unheard = withOthers(st.Unheard, c.Standing.Unheard)
+		st.Except = withOthers(st.Except, c.Standing.Except)
 	}
 	return st, mayLack
+}
+
+// withOthers adds to a list, which may be shared, those of another that it lacks.
+func withOthers(list, others []string) []string {
+	if slices.Equal(list, others) {
+		return list
+	}
+	return slices.Concat(list, slices.DeleteFunc(slices.Clone(others), func(s string) bool { return slices.Contains(list, s) }))
 }
