@@ -77,6 +77,7 @@ type Site struct {
 	AlertsOfAKind int
 
 	allowance *Allowance // set by Within
+	charted   *family    // that of the patient whose units are being read
 }
 
 func (s Site) author(id event.ID) string {

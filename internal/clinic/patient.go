@@ -70,13 +70,15 @@ func (h history) operations() history {
 func (in *inbox) sharedUnits(p person) error {
 	units := map[string]*Unit{}
 	byID := map[string]Alert{}
+	site := in.site
+	site.charted = p.family
 	for _, r := range p.of(KindTransfusion) {
 		key := r.Key(UnitType)
 		if key == "" {
 			continue
 		}
 		if units[key] == nil {
-			donation, err := in.site.Donation(key)
+			donation, err := site.Donation(key)
 			if err != nil {
 				return err
 			}

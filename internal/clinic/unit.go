@@ -214,13 +214,25 @@ func whoseBand(r *Record, recipient string) string {
 	return KeyOf(whose(r))
 }
 
+// familyOfAny gives a family that has one of some wristbands. It takes nothing from the fold's allowance, whose chart
+// would otherwise be cut and counted by this reading and not by its own.
+func (s Site) familyOfAny(keys []string) (*family, error) {
+	if s.charted != nil && slices.ContainsFunc(keys, func(key string) bool { return s.charted.wearer(key) != nil }) {
+		return s.charted, nil
+	}
+	if a := s.allowance; a != nil {
+		s, _ = s.Within(a.read, Need{Kinds: CaseKinds})
+	}
+	return s.family(keys[0])
+}
+
 // joinRecipients leaves a unit one patient if all of its patients' wristbands are merged, and then gives their key.
 // If their charts cannot be read they stay apart, which raises an alert.
 func (s Site) joinRecipients(u *Unit) string {
 	if len(u.Patients) < 2 {
 		return ""
 	}
-	f, err := s.family(u.Patients[0])
+	f, err := s.familyOfAny(u.Patients)
 	if err != nil {
 		return ""
 	}
