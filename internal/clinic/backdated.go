@@ -32,48 +32,34 @@ func (w *passage) holdBackDischarges() (moved bool) {
 			moved = true
 		}
 	}
-	return w.holdBackReturn() || moved
+	return w.holdBackReturns() || moved
 }
 
 // holdBackSequel keeps behind a discharge that was held back the records that are dated after it, and were written knowing it.
+// An outside system knows of no phone's discharge, so its records follow only a return.
 func (w *passage) holdBackSequel(discharge *Record, later history) {
 	next := discharge.Written() + 1
+	returned := false
 	for _, r := range later {
-		if r.doneEarlier() && w.wroteAfter(r, discharge) {
+		if w.isSequel(r, discharge) && (returned || w.wroteAfter(r, discharge)) {
 			r.notBefore = max(r.notBefore, next)
 			next++
+			returned = returned || r.arrives(false)
 		}
 	}
 }
 
-// holdBackReturn puts a stay's second admission after the discharge that it was written knowing, if that gives no time of
-// its own. Such a discharge had been forgotten until the patient came back. It reports whether it moved any.
-func (w *passage) holdBackReturn() (moved bool) {
-	var admissions history // of the stay in hand
-	latest := 0            // where the last of them is
-	for i, r := range w.ordered {
-		switch {
-		case r.Kind == KindRegister && r.arrives(len(admissions) == 0):
-			admissions = append(admissions, r)
-			latest = i
-		case r.Kind == KindDischarge:
-			back := admissions.last()
-			if len(admissions) > 1 && !r.doneEarlier() && !r.Died() && back.admits() && back.doneEarlier() && !back.byOutsider() &&
-				back.band() == r.band() && w.wroteAfter(back, r) && w.wroteAfter(r, admissions[0]) {
-				w.holdBackSequel(r, w.ordered[latest:i])
-				moved = true
-			}
-			admissions = nil
-		}
-	}
-	return moved
+// isSequel reports whether a record is marked as done earlier, and was written after a discharge.
+func (w *passage) isSequel(r, discharge *Record) bool {
+	return r.doneEarlier() && (w.wroteAfter(r, discharge) || r.byOutsider() && discharge.before(r))
 }
 
 // sinceHeldReturn reports whether care is dated after a return that was held back, by a time that can be compared with it.
 // Care that gives no time may be the last stay's, typed from the same paper as its discharge.
 func (back *comeback) sinceHeldReturn(r *Record) bool {
 	since := back.arrival.At()
-	if r.doneEarlier() && !back.discharge.doneEarlier() && r.knew(back.discharge) { // care at the door
+	afterLeaving := !back.discharge.doneEarlier() || r.At() > back.discharge.At()
+	if r.doneEarlier() && afterLeaving && r.knew(back.discharge) { // care at the door
 		since -= beforeArrival.Milliseconds()
 	}
 	return back.arrival.notBefore != 0 && r.careTime() >= since && (r.doneEarlier() || !back.discharge.doneEarlier())

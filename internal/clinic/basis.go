@@ -28,7 +28,8 @@ var weighedAgainst = map[string]func(knowledge, person) history{
 }
 
 func places(k knowledge, p person) history {
-	return append(k.unreplaced(p.passage().changes), p.passage().doubtful...)
+	w := p.passage()
+	return slices.Concat(w.rearrivals.arrivals(), k.unreplaced(w.changes), w.doubtful)
 }
 
 func drugs(_ knowledge, p person) history {

@@ -69,6 +69,9 @@ func (k knowledge) outdates(later, earlier *Record) bool {
 	case k.saw(later, earlier) || k.saw(earlier, later):
 		return true
 	}
+	if later.notBefore != 0 && earlier.notBefore != 0 { // both were held back, to within a moment of each other
+		apart = later.At() - earlier.At()
+	}
 	// The two were written unknown to each other. One that was written at the time stays until somebody has seen it.
 	return earlier.doneEarlier() && apart > closeCare.Milliseconds()
 }

@@ -81,7 +81,11 @@ func (in *inbox) afterDeath(p person, sum *Summary) {
 
 // followsDeath is false of what the death's author had seen, which is often typed after the time that the death gives.
 func (w *passage) followsDeath(r *Record) bool {
-	return !r.doneEarlier() && w.wroteAfter(r, w.death) || r.careTime() > w.death.At() && !w.wroteAfter(w.death, r)
+	at := r.careTime()
+	if r.notBefore != 0 { // it was held back behind a discharge
+		at = r.At()
+	}
+	return !r.doneEarlier() && w.wroteAfter(r, w.death) || at > w.death.At() && !w.wroteAfter(w.death, r)
 }
 
 // openElsewhere gives the last change of each wristband that was merged with a dead patient's while its own stay lasted.

@@ -103,8 +103,32 @@ func (h history) groupings() (found history) {
 // and nobody's group changes between two stays.
 func (k knowledge) currentGroups(groupings history) history {
 	unreplaced := k.current(groupings)
+	fromPaper := k.newGroupsFromPaper(groupings)
 	k.blindArrivals = true
-	return slices.DeleteFunc(k.current(groupings), func(r *Record) bool { return isUnknown(writtenGroup(r)) && !slices.Contains(unreplaced, r) })
+	return slices.DeleteFunc(weave(k.current(groupings), fromPaper), func(r *Record) bool {
+		return isUnknown(writtenGroup(r)) && (!slices.Contains(unreplaced, r) || len(fromPaper) > 0 && r.before(fromPaper.last()))
+	})
+}
+
+// newGroupsFromPaper gives the backdated arrivals with a group that nobody has yet given, or written knowing. A change that is
+// dated later was not about those, as it may have been about a paper that repeats an earlier record.
+func (k knowledge) newGroupsFromPaper(groupings history) (found history) {
+	groupings = tail(groupings, leastReach)
+	for i, r := range groupings {
+		repeats := func(earlier *Record) bool { return sameGroup(writtenGroup(earlier), writtenGroup(r)) }
+		changes := func(later *Record) bool { return !later.admits() && k.saw(later, r) }
+		if r.admits() && r.doneEarlier() && !isUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// completes reports whether a group is another with its RhD, which that leaves out.
+func completes(full, part string) bool {
+	x, xKnown := parseGroup(full)
+	y, yKnown := parseGroup(part)
+	return xKnown && yKnown && x != y && y == group{antigens: x.antigens}
 }
 
 // bloodGroup gives the patient's group. While records disagree it is not known, so that a transfusion draws a warning.
@@ -114,7 +138,13 @@ func (in *inbox) bloodGroup(k knowledge, groupings history) (group string, withh
 		return "", false
 	}
 	shown := writtenGroup(current.last())
-	if slices.ContainsFunc(current, func(r *Record) bool { return !sameGroup(writtenGroup(r), shown) }) {
+	for _, r := range current {
+		if completes(writtenGroup(r), shown) {
+			shown = writtenGroup(r)
+		}
+	}
+	differs := func(r *Record) bool { return !sameGroup(shown, writtenGroup(r)) && !completes(shown, writtenGroup(r)) }
+	if slices.ContainsFunc(current, differs) {
 		in.raise(AlertGroup, "Records disagree on the blood group", current, func(r *Record) string {
 			return cmp.Or(writtenGroup(r), "removed")
 		})

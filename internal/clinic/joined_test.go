@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestWhatASplitBringsIsWeighedAgainstTheChartThatItJoins(t *testing.T) {
@@ -133,7 +132,9 @@ func TestAMergeDoesNotDischargeAWristbandThatHasOnlyOrders(t *testing.T) {
 	s.Write(2, "T", "drug_order", `{"drug":"cefazolin","every_h":8}`)
 	s.Write(2, "T P", "merge", `{"into":"P"}`)
 	p := patient(t, s, "P")
-	knownbug.Expect(t, "N237", p.InCare() || len(p.Alerts) > 0, "the patient is discharged, with no alert")
+	equal(t, "merged", []any{p.InCare(), len(p.Due), openKinds(p.Alerts)}, []any{true, 1, []string{"stay"}})
+	s.Write(2, "P", "triage", `{"category":"red"}`)
+	equal(t, "once triaged", openKinds(patient(t, s, "P").Alerts), nil)
 }
 
 func TestATagThatWasFollowedByARealArrivalOrADischargeAddsNoStay(t *testing.T) {
@@ -171,8 +172,7 @@ func TestAStayThatBeganOnATagIsStillCountedOnceItHasEnded(t *testing.T) {
 	s.Write(1, "T", "triage", `{"category":"red"}`)
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
 	s.Write(1, "P", "discharge", `{"outcome":"died"}`)
-	stays := len(staysOf(t, s, "P"))
-	knownbug.Expect(t, "N238", stays == 2, "it has %d stays", stays)
+	equal(t, "stays", len(staysOf(t, s, "P")), 2)
 }
 
 func TestTwoReturnsFromPaperFollowAForgottenDischarge(t *testing.T) {
@@ -183,5 +183,5 @@ func TestTwoReturnsFromPaperFollowAForgottenDischarge(t *testing.T) {
 	s.Write(1, "P", "discharge", `{"outcome":"transferred","at":%d}`, ago(s, 3*time.Hour))
 	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
 	p := patient(t, s, "P")
-	knownbug.Expect(t, "N239", p.InCare() || len(p.Alerts) > 0, "the patient is discharged (%s), with no alert", p.Discharged)
+	equal(t, "back", []any{p.InCare(), len(p.Due), len(staysOf(t, s, "P"))}, []any{true, 0, 3})
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.
-var whereaboutsKinds = []string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge, KindTriage}
+// A triage or an order does only on a tag.
+var whereaboutsKinds = []string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge, KindTriage, KindOrder}
 
 // Whereabouts is all that AnyInCare needs.
 var Whereabouts = Need{Kinds: whereaboutsKinds}

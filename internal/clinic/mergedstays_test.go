@@ -180,3 +180,13 @@ func TestMergingAThirdWristbandEndsNoOrderWhileADischargeIsInDispute(t *testing.
 	s.Write(2, "U P", "merge", `{"into":"P"}`)
 	equal(t, "care", careNow(patient(t, s, "P")), firstStaysCare)
 }
+
+func TestMergingADischargedWristbandIsRaisedThoughThePatientWasMergedBefore(t *testing.T) {
+	s := admitted()
+	s.Write(1, "U P", "merge", `{"into":"P"}`)
+	s.Write(1, "T", "register", `{"admit":true}`)
+	s.Write(1, "T", "discharge", `{"outcome":"home"}`)
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	p := patient(t, s, "P")
+	equal(t, "merged", []any{p.InCare(), len(p.Due), alertKinds(p)}, []any{true, 1, []string{"place"}})
+}

@@ -62,7 +62,7 @@ func (s Site) firstPlace(p person) journey {
 	j := journey{staffed: s.Staffed}
 	// After a split that need not be the chart's first record, which a fold of a few kinds may lack.
 	alwaysRead := func(r *Record) bool {
-		return r.first || r.Kind != KindCorrection && r.Kind != KindTriage && slices.Contains(whereaboutsKinds, r.Kind)
+		return r.first || slices.Contains([]string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindAcknowledge}, r.Kind)
 	}
 	if i := slices.IndexFunc(p.history, alwaysRead); i >= 0 {
 		j.to(Place{Ward: s.ward(p.history[i].ID)})
@@ -118,9 +118,9 @@ func (p person) untouchedStays(k knowledge, changes history) (stays history) {
 		touched[r.band()] = true
 	}
 	for _, merge := range k.merges {
-		knew := func(r *Record) bool { return r.goesBy(merge) }
+		from, into := merge.Merged()
+		knew := func(r *Record) bool { return r.goesBy(merge) && k.isAbout(r, KeyOf(from)) }
 		if slices.ContainsFunc(tail(changes, reach(len(k.merges))), knew) {
-			from, into := merge.Merged()
 			touched[KeyOf(from)] = true
 			touched[KeyOf(into)] = true
 		}
@@ -167,8 +167,8 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 	if j.home != j.now && j.home.Ward != "" {
 		sum.Home = &j.home
 	}
-	if len(sum.Rivals) == 0 && len(current.of(KindDischarge)) == 0 { // each rival is on their own ward's board
-		current = weave(current, p.passage().arrivalElsewhere(j))
+	if len(sum.Rivals) == 0 && p.passage().death == nil { // each rival is on their own ward's board
+		current = weave(current, p.passage().arrivalsElsewhere(j))
 	}
 	if current.differ(destination) {
 		in.raise(AlertPlace, "Records disagree on where this patient is", current, whereabouts)
@@ -179,28 +179,6 @@ func (in *inbox) place(k knowledge, p person, sum *Summary) {
 	if len(current) > 0 && len(current.of(KindDischarge)) == len(current) {
 		sum.Discharged = current.last().Outcome()
 	}
-}
-
-// arrivalElsewhere gives the registration, if any, that has since the last change of place admitted the patient to another
-// ward. Records cannot tell a transfer from a slip, or from a return whose discharge was forgotten.
-func (w *passage) arrivalElsewhere(j journey) history {
-	last := w.changes.last()
-	if last == nil || last.Kind == KindDischarge {
-		return nil
-	}
-	for _, r := range slices.Backward(w.ordered[slices.Index(w.ordered, last)+1:]) {
-		ward := r.Field("ward")
-		if ward == "" || !w.isAbout(r, last.band()) {
-			continue
-		}
-		if SameWard(ward, j.now.Ward) || SameWard(ward, j.home.Ward) {
-			break
-		}
-		if r.admits() && !w.wroteAfter(last, r) {
-			return history{r}
-		}
-	}
-	return nil
 }
 
 func whereabouts(r *Record) string { return placeInWords(r, r.Field("ward")) }

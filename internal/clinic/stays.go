@@ -45,7 +45,10 @@ type passage struct {
 	resumed map[*Record]bool
 	// doubtful are the discharges that may be of an earlier stay than the one that their authors saw.
 	doubtful history
-	lastFor  map[string]*comeback // by band, once worked out
+	// guessed are the returns that are dated before a discharge was typed, and may instead be paperwork of the stay that it ended.
+	guessed    []comeback
+	rearrivals rearrivals
+	lastFor    map[string]*comeback // by band, once worked out
 	// named has the moves whose bodies are missing too, if there are any. Where they led is not known, but when they came is.
 	named *passage
 }
@@ -91,7 +94,10 @@ func (w *passage) follow(records history) {
 		last := w.changes.last()
 		// A wristband that was discharged comes back by itself, whatever has happened on one that its author did not know of.
 		left := last != nil && (last.Kind == KindDischarge || known && !inCare && !w.isAbout(r, last.band()))
-		if r.Kind == KindRegister && (!left || !arrives || w.death != nil) {
+		// The registration that a tag stood in for says where the patient is.
+		awaited := last != nil && last.implied && r.arrives(false)
+		if r.Kind == KindRegister && (!left && !awaited || !arrives || w.death != nil) {
+			w.rearrivals.noteRegistration(w.knowledge, r, last)
 			continue
 		}
 		ending := endings.last()
@@ -101,7 +107,7 @@ func (w *passage) follow(records history) {
 		case r.Kind == KindDischarge:
 			endings = append(endings, r)
 		case w.death != nil || ending == nil || !r.comesAfter(ending) && !w.outdates(r, ending):
-		case stillHere || w.inDispute(w.changes[first:]) || w.disputedByMerge(ending, r, bands.open):
+		case stillHere || len(w.rearrivals.open) > 0 || w.inDispute(w.changes[first:]) || w.disputedByMerge(ending, r, bands.open):
 			w.resumed[r] = true
 			endings = nil
 		default:
@@ -111,6 +117,7 @@ func (w *passage) follow(records history) {
 			endings = nil
 			first = len(w.changes)
 		}
+		w.rearrivals.noteChange(w.knowledge, r)
 		w.changes = append(w.changes, r)
 	}
 }

@@ -156,6 +156,10 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		if sum.Triage.Category == "" {
 			in.lapsedTriage(p)
 		}
+		in.returnOnTag(p)
+		in.guessedReturn(p.passage())
+	} else if sum.Discharged != OutcomeDied {
+		in.treatedOnTag(p)
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))

@@ -6,41 +6,96 @@ import (
 	"slices"
 )
 
-// impliedArrivals stands in for the registration of a merged wristband that has none, and was triaged after the patient
-// had left. It does so only until a real arrival, move or discharge says more. Any other record on such a wristband may
-// only have been a slip in the number.
-func (s Site) impliedArrivals(p *person) history {
-	merges := tail(p.of(KindMerge), leastReach)
+// A tag is a merged wristband that had no registration, move or discharge of its own. Care on it may be a patient's return,
+// or only a slip in the number. So a triage or an order stands in for an arrival, other treatment is raised, and a
+// reading or a note says nothing. A stay that staff have seen on the merged chart is never taken back by what they go on to write.
+
+// onTags gives the records of some kinds, struck ones too, that were written on a tag by someone who had not seen it merged.
+func (p person) onTags(kinds ...string) (found history) {
+	merges := map[string]history{}
+	for _, merge := range tail(p.of(KindMerge), leastReach) {
+		from, into := merge.Merged()
+		merges[KeyOf(from)] = append(merges[KeyOf(from)], merge)
+		merges[KeyOf(into)] = append(merges[KeyOf(into)], merge)
+	}
 	if len(merges) == 0 {
 		return nil
 	}
-	comings := slices.DeleteFunc(p.of(KindRegister, KindMove, KindDischarge), func(r *Record) bool { return r.Kind != KindDischarge && !r.arrives(false) })
-	if len(comings) == 0 || slices.ContainsFunc(comings, (*Record).Died) {
-		return nil
+	knewMerge := func(r *Record) bool { return slices.ContainsFunc(merges[r.band()], r.goesBy) }
+	placed := map[string]bool{}
+	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
+		placed[r.band()] = placed[r.band()] || !knewMerge(r)
 	}
-	left := slices.MaxFunc(comings, byTime)
-	if left.Kind != KindDischarge {
-		return nil
-	}
-	written := slices.MaxFunc(comings, func(a, b *Record) int { return cmp.Compare(a.Written(), b.Written()) }).Written()
-	for _, r := range tail(p.of(KindTriage), leastReach) {
-		if r.careTime() >= left.careTime() && r.Written() >= written && p.wasUnregistered(r, merges) {
-			return history{r.asArrival(s.ward(r.ID))}
+	for _, r := range p.history {
+		if slices.Contains(kinds, r.Kind) && !r.Missing && !placed[r.band()] && !r.stops() && !knewMerge(r) {
+			found = append(found, r)
 		}
 	}
-	return nil
+	return tail(found, leastReach)
 }
 
-// wasUnregistered reports whether a record is on a wristband that its author had not seen merged, and that had no record of place.
-func (p person) wasUnregistered(r *Record, merges history) bool {
-	knewMerge := func(by *Record) bool {
-		return slices.ContainsFunc(merges, func(merge *Record) bool {
-			from, into := merge.Merged()
-			return (KeyOf(from) == r.band() || KeyOf(into) == r.band()) && by.goesBy(merge)
-		})
+func (r *Record) stops() bool { return r.Kind == KindOrder && r.Field("stop") != "" }
+
+// impliedArrivals stands in for the registration of each tag that a patient came back under.
+func (s Site) impliedArrivals(p *person) (implied history) {
+	signs := p.onTags(KindTriage, KindOrder)
+	if len(signs) == 0 {
+		return nil
 	}
-	placed := func(other *Record) bool { return other.band() == r.band() && !knewMerge(other) }
-	return !knewMerge(r) && !slices.ContainsFunc(p.of(KindRegister, KindMove, KindDischarge), placed)
+	k := p.knowledge()
+	comings := slices.DeleteFunc(p.of(KindRegister, KindMove, KindDischarge), func(r *Record) bool { return r.Kind != KindDischarge && !r.arrives(false) })
+	for i, r := range signs {
+		if k.beginsStay(r, comings) && (!r.Struck || p.borneOut(k, r)) {
+			implied = append(implied, r.asArrival(s.wardOfTag(signs[i:])))
+			comings = append(comings, implied.last())
+		}
+	}
+	return implied
+}
+
+// beginsStay reports whether the patient had left before some care on a tag, and whoever next said where they were had
+// the tag on their chart. One who had not was speaking of the real arrival, or of the last stay.
+func (k knowledge) beginsStay(r *Record, comings history) bool {
+	var last, next *Record
+	for _, other := range comings {
+		// What is typed after the care, and dated shortly before it, may be from the same paper.
+		earlier := other.careTime() <= r.careTime() && other.Written() <= r.Written() || other.careTime() < r.careTime()-beforeArrival.Milliseconds()
+		later := other.careTime() >= r.careTime() && other.Written() >= r.Written()
+		switch {
+		case other.Died() && (earlier || !k.isAbout(other, r.band())):
+			return false
+		case earlier && (last == nil || byTime(other, last) > 0):
+			last = other
+		case earlier:
+		case !later:
+			return false
+		case next == nil || byTime(other, next) < 0:
+			next = other
+		}
+	}
+	return last != nil && last.Kind == KindDischarge && (next == nil || k.isAbout(next, r.band()))
+}
+
+// borneOut reports whether care went on, on the merged chart, after a tag's record that has since been struck.
+func (p person) borneOut(k knowledge, struck *Record) bool {
+	corrections := p.of(KindCorrection)
+	i := slices.IndexFunc(corrections, func(r *Record) bool { return r.Ref("target") == struck.ID })
+	merged := func(r *Record) bool {
+		return slices.ContainsFunc(tail(k.merges, leastReach), r.goesBy) && k.isAbout(r, struck.band())
+	}
+	return i >= 0 && slices.ContainsFunc(p.of(KindTriage, KindOrder), func(r *Record) bool {
+		return r.careTime() > struck.careTime() && r.Written() <= corrections[i].Written()+beforeArrival.Milliseconds() && !r.stops() && merged(r)
+	})
+}
+
+// wardOfTag is that of whoever triaged the first of some records' tag or, failing that, wrote the record.
+func (s Site) wardOfTag(signs history) string {
+	for _, r := range signs.of(KindTriage) {
+		if r.band() == signs[0].band() {
+			return cmp.Or(s.ward(r.ID), s.ward(signs[0].ID))
+		}
+	}
+	return s.ward(signs[0].ID)
 }
 
 // asArrival gives a registration with a record's author and time of care.
@@ -50,6 +105,8 @@ func (r *Record) asArrival(ward string) *Record {
 	arrival.Kind = KindRegister
 	arrival.Body, _ = json.Marshal(Place{Ward: ward}) // it cannot fail
 	arrival.searched, arrival.index = false, nil
+	arrival.Struck = false
+	arrival.implied = true
 	return &arrival
 }
 
@@ -61,4 +118,44 @@ func (p person) comings() history {
 // impliedReturns are those of the implied arrivals that follow a discharge.
 func (p person) impliedReturns() history {
 	return slices.DeleteFunc(slices.Clone(p.implied), func(r *Record) bool { return !slices.Contains(p.passage().changes, r) })
+}
+
+// returnOnTag raises a stay that rests only on a tag, if that has no triage or the last discharge was typed after it began.
+// Its orders may be for drugs to take home, and its triage may be the last stay's, from paper.
+func (in *inbox) returnOnTag(p person) {
+	w := p.passage()
+	arrival := w.changes.last()
+	if arrival == nil || !arrival.implied || len(w.returns) == 0 || w.returns[len(w.returns)-1].arrival != arrival {
+		return
+	}
+	discharge := w.returns[len(w.returns)-1].discharge
+	triaged := func(r *Record) bool { return r.careTime() >= arrival.careTime() && r.Written() >= discharge.Written() }
+	if !slices.ContainsFunc(p.triages(), triaged) {
+		sign := p.history[slices.IndexFunc(p.history, func(r *Record) bool { return r.ID == arrival.ID })]
+		in.raise(AlertStay, "Care under a wristband that was never registered is taken for a return. If they have not come back, discharge them",
+			history{discharge, sign}, (*Record).Describe)
+	}
+}
+
+// treatedOnTag raises the last treatment on a tag that no discharge accounts for, of a patient who is said to have left.
+func (in *inbox) treatedOnTag(p person) {
+	kinds := []string{KindTriage, KindOrder, KindTransfusion, KindSurgery, KindDose}
+	treatment := p.onTags(kinds...).of(kinds...)
+	if len(treatment) == 0 {
+		return
+	}
+	w := p.passage()
+	discharges := tail(w.changes.of(KindDischarge), leastReach)
+	r := slices.MaxFunc(treatment, byTime)
+	// A discharge with no time, of a stay that had long been quiet, may have been forgotten until the patient came back.
+	quiet := !slices.ContainsFunc(p.of(KindRegister, KindMove, KindTriage, KindOrder, KindDose, KindTransfusion, KindSurgery), func(other *Record) bool {
+		return other.band() != r.band() && other.careTime() > r.careTime()-beforeArrival.Milliseconds()
+	})
+	ends := func(discharge *Record) bool {
+		return discharge.careTime() > r.careTime() && (discharge.doneEarlier() || !quiet) || r.Written() <= discharge.Written() && w.isAbout(discharge, r.band())
+	}
+	if !slices.ContainsFunc(discharges, ends) {
+		in.raise(AlertStay, "Care under a wristband that was never registered may have been given after this patient left. If they are here, register them",
+			history{discharges.last(), r}, (*Record).Describe)
+	}
 }

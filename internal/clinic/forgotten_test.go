@@ -1,0 +1,56 @@
+package clinic_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/clinictest"
+)
+
+func forgottenDischarge() *clinictest.Story {
+	s := admitted()
+	s.Now = s.Now.Add(day)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	return s
+}
+
+func TestAnOutsideSystemsRecordsFollowAReturnFromPaper(t *testing.T) {
+	s := forgottenDischarge()
+	s.Offline(0)
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 5*time.Hour))
+	s.Write(0, "P", "move", `{"ward":"B","at":%d}`, ago(s, 2*time.Hour))
+	equal(t, "the ward", patient(t, s, "P").Place.Ward, "B")
+	s.Write(0, "P", "discharge", `{"outcome":"left","at":%d}`, ago(s, time.Hour))
+	equal(t, "gone again", []any{patient(t, s, "P").Discharged, len(staysOf(t, s, "P"))}, []any{"left", 2})
+}
+
+func TestAReturnFromPaperAdmitsThoughTheForgottenDischargeWasWrittenTwice(t *testing.T) {
+	for name, at := range map[string]time.Duration{"with no time": 0, "with its time": 20 * time.Hour} {
+		s := forgottenDischarge()
+		s.Write(2, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, at))
+		s.Write(2, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
+		equal(t, name, []any{patient(t, s, "P").InCare(), len(staysOf(t, s, "P"))}, []any{true, 2})
+	}
+}
+
+func TestARegistrationFromPaperThatMayBeOfAFinishedStayIsRaised(t *testing.T) {
+	for before, want := range map[time.Duration][]string{time.Hour: nil, 12 * time.Hour: {"stay"}, 23 * time.Hour: {"stay"}} {
+		s := forgottenDischarge()
+		paper := s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, before))
+		equal(t, before.String(), openKinds(patient(t, s, "P").Alerts), want)
+		s.Write(1, "P", "correction", `{"target":%q}`, paper)
+		equal(t, "corrected", []any{patient(t, s, "P").Discharged, len(patient(t, s, "P").Alerts)}, []any{"home", 0})
+	}
+	s := forgottenDischarge()
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 23*time.Hour))
+	s.Write(1, "P", "discharge", `{"outcome":"home","at":%d}`, ago(s, time.Hour))
+	equal(t, "with its discharge too", []any{patient(t, s, "P").InCare(), len(staysOf(t, s, "P"))}, []any{false, 1})
+}
+
+func TestAReturnFromPaperBeforeADeathSuggestsNoLife(t *testing.T) {
+	s := forgottenDischarge()
+	s.Write(1, "P", "discharge", `{"outcome":"died","at":%d}`, ago(s, time.Hour))
+	s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, 5*time.Hour))
+	p := patient(t, s, "P")
+	equal(t, "dead", []any{p.Discharged, len(p.Alerts), len(staysOf(t, s, "P"))}, []any{"died", 0, 2})
+}

@@ -1,0 +1,77 @@
+package clinic_test
+
+import (
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
+)
+
+// backOnATag is a patient who left two days ago, and has been in another ward for seven hours, with one order.
+func backOnATag() (_ *clinictest.Story, triage event.ID) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Now = s.Now.Add(2 * day)
+	triage = s.Write(2, "T", "triage", `{"category":"yellow"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	s.Write(2, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
+	s.Now = s.Now.Add(7 * time.Hour)
+	return s, triage
+}
+
+func TestAStayThatBeganOnATagGoesOnAsAnyOther(t *testing.T) {
+	for _, c := range []struct {
+		kind, body string
+		place      clinic.Place
+	}{
+		{"register", `{"admit":true,"ward":"w3","bed":"1"}`, clinic.Place{Ward: "w3", Bed: "1"}},
+		{"register", `{"admit":true}`, clinic.Place{Ward: "w2"}},
+		{"move", `{"bed":"4"}`, clinic.Place{Ward: "w2", Bed: "4"}},
+	} {
+		s, _ := backOnATag()
+		s.Write(2, "P", c.kind, "%s", c.body)
+		p := patient(t, s, "P")
+		equal(t, c.body, []any{p.Place, p.Triage.Category, len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{c.place, "yellow", 1, 0, 2})
+	}
+}
+
+func TestCorrectingATagsTriageEndsNoStayThatHasOtherCare(t *testing.T) {
+	s, triage := backOnATag()
+	s.Write(2, "P", "triage", `{"category":"red"}`)
+	s.Write(2, "T", "correction", `{"target":%q}`, triage)
+	p := patient(t, s, "P")
+	equal(t, "in care", []any{p.InCare(), p.Place.Ward, p.Triage.Category, len(p.Due), len(p.Alerts)}, []any{true, "w2", "red", 1, 0})
+
+	s = admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	triage = s.Write(2, "T", "triage", `{"category":"yellow"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	s.Write(2, "T", "correction", `{"target":%q}`, triage)
+	s.Now = s.Now.Add(day)
+	s.Write(2, "P", "drug_order", `{"drug":"cefazolin"}`)
+	equal(t, "in care with no other", patient(t, s, "P").InCare(), false)
+}
+
+func TestAMergeTakesNoTagOffTheBoardsWithoutAWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind, discharge string
+		inCare          bool
+	}{
+		"the last stay is closed with its time": {"triage", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, true},
+		"it is closed with no time":             {"triage", `{"outcome":"home"}`, false},
+		"the tag has only a dose":               {"drug_dose", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, false},
+	} {
+		s := admitted()
+		s.Now = s.Now.Add(3 * day)
+		s.Write(2, "T", c.kind, `{"category":"red","drug":"morphine"}`)
+		s.Write(1, "P", "discharge", "%s", c.discharge)
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		p := patient(t, s, "P")
+		equal(t, name, []any{p.InCare(), openKinds(p.Alerts)}, []any{c.inCare, []string{"stay"}})
+		s.Write(2, "P", "register", `{"admit":true}`)
+		p = patient(t, s, "P")
+		equal(t, name+", and then registered", []any{p.InCare(), p.Orders[0].Lapsed, len(p.Alerts)}, []any{true, true, 0})
+	}
+}
