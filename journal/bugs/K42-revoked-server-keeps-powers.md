@@ -12,6 +12,12 @@
 
 **What is left.** A forged part of a page is believed until the rest of that page comes, and the site has gaps meanwhile. Nothing can vouch for what the revoking server lacked, or took in forged. A rescue with no kit heeds a recorded forgery, and does not look for one. `TestAForgedPartOfAPageIsNotShownWhileTheRestIsMissing` is expected to fail.
 
+**A second attempt** excluded only those of the revoked key's seals that were not vouched for and did not span the page. That test then passed. But the two saved entries of an honest phone that had been away
+went to review and left its chart empty, and seed 9101686 lost a write from the history again. A phone's small run and a thief's are both that key's seal on part of a page, and a fingerprint of the whole page cannot tell them apart.
+Only a hash of every entry could, which at 8 bytes each is 10 MB on every phone after a mission of 1.3 million.
+
+**What the server now says.** `except` counts the entries of an incomplete page that are under any seal that was not vouched for (`TestAPartOfAPageThatCannotBeCheckedIsAnExceptionUntilTheRestComes`).
+
 **No fix is possible** for its certificates, short of a new kit: a browser that has installed the site's authority asks nobody about revocations on a network with no internet. The app still refuses a server whose revocation it knows.
 
 **Nor for an archive's checker.** It has two files. A thief who writes both leaves the revocation out, and they are then what that server could have written the day before it was stolen. Both checkers now name the signer, and say that they cannot tell.

@@ -57,10 +57,15 @@ func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCach
 	return h
 }
 
-// NoteRoster has the extent take in what the roster says is archived or lost. Once the phones that had any of that have
+// NoteRoster has the extent take in what the roster says is archived, lost or vouched for. Once the phones that had any of that have
 // gone, nothing else tells a server that it existed.
 func (h *History) NoteRoster() {
-	h.ExtendOnClaim(h.Roster.Archived().Union(h.Roster.WrittenOff()).Union(h.Roster.Reached()))
+	h.ExtendOnClaim(h.Roster.Archived().Union(h.recorded()))
+}
+
+// recorded is the positions that a sound server has found missing, or has vouched for.
+func (h *History) recorded() event.Spans {
+	return h.Roster.WrittenOff().Union(h.Roster.Reached()).Union(h.Roster.Vouched())
 }
 
 // LostEnds is the terms whose last known entries are not held, as far as they came, unless the roster says so already.

@@ -25,7 +25,7 @@ func (h *History) voidGaps() event.Spans {
 	if len(h.Void) == 0 {
 		return nil
 	}
-	gaps := h.Roster.Reached().Union(h.Roster.WrittenOff()).FromStart().Intersect(h.Void)
+	gaps := h.recorded().FromStart().Intersect(h.Void)
 	if h.Only != nil {
 		gaps = gaps.Intersect(h.Only)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -23,9 +24,17 @@ func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 		return errors.New("wait for the rebuild to end, so that all that the server had validly stamped is known")
 	}
 	s.announceLostEnds() // the revocation may make them void
+	held := s.heldSoFar()
+	s.makeRoom(len(held.Append(nil)))
 	revocation := &roster.Revocation{Key: key, Positions: s.borneOut(key), Roster: s.roster.Vector()}
 	revocation.Sign(root)
-	return s.announce(roster.Change{RevokeServer: revocation})
+	return s.announce(roster.Change{RevokeServer: revocation, Stamped: held, Bounded: true})
+}
+
+// heldSoFar is the positions whose bodies are here. A page that is in too many stretches to list goes by its index.
+func (s *Server) heldSoFar() event.Spans {
+	scattered := s.history.Scattered(history.FewSpans)
+	return s.ledger.Held(s.history.Extent.Minus(scattered)).Union(s.ledger.Known().Intersect(scattered))
 }
 
 // borneOut is the extent, less what rests on one phone's word, or on a server's about the terms of others. That server

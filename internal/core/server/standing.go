@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/rollcall"
 )
@@ -60,7 +62,7 @@ func (s *Server) standing() Standing {
 		Roll:      s.rollCall(),
 		Shortfall: s.shortfall(),
 		Voided:    s.rebuild.salvager.Voided().Len(),
-		Review:    append(s.rebuild.review.Exceptions(), s.members.desk.Exceptions()...),
+		Review:    slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
 		HeldBack:  s.holdingBack(),
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 )
 
 // A revocation names positions, and not what is at them, so a thief could seal something else there. A sound server therefore
@@ -52,6 +53,35 @@ func (v *vouched) noteForgery(at event.Position, found event.Term) {
 
 // Vouchings is the roster's own list, to be read and not kept.
 func (r *Roster) Vouchings() []Vouching { return slices.Clip(r.vouchings) }
+
+// Vouched is their positions.
+func (r *Roster) Vouched() event.Spans { return r.settled }
+
+// AllowedUnseen is the positions that a revoked server's key may seal, and that no server had when it revoked that key.
+// A revocation from before 0.6.0 does not say which those are.
+func (r *Roster) AllowedUnseen() (unseen event.Spans) {
+	had := map[trust.Key]event.Spans{}
+	for _, act := range r.acts {
+		if c := act.Change; c.RevokeServer != nil && c.Bounded {
+			had[c.RevokeServer.Key] = had[c.RevokeServer.Key].Union(c.Stamped)
+		}
+	}
+	for key, its := range had {
+		revocation := r.revoked[key]
+		var last event.Term // it can seal nothing of a later one
+		for _, log := range revocation.Roster {
+			if opener, _ := r.ServerOf(log.Term); opener == key {
+				last = log.Term
+			}
+		}
+		for _, span := range revocation.Positions.Minus(its) {
+			if span.Term <= last {
+				unseen = unseen.Union(event.Spans{span})
+			}
+		}
+	}
+	return unseen
+}
 
 // Unvouched is the positions at which a revoked server's seals are valid, and for which nobody has vouched.
 func (r *Roster) Unvouched() (open event.Spans) {
