@@ -14,6 +14,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -251,6 +252,22 @@ func TestOneHungHandshakeDoesNotKeepAPhoneFromALiveServer(t *testing.T) {
 		if f.linked() == nil {
 			t.Errorf("after 5 s it has dialled %d times", f.count("home"))
 		}
+	})
+}
+
+func TestTwoHungHandshakesDoNotKeepAPhoneFromALiveServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, engine := newFixture(t)
+		f.answer = func(ctx context.Context, _ string) error {
+			if f.count("home") <= 2 {
+				wake.After(ctx, 10*time.Second)
+				return context.DeadlineExceeded
+			}
+			return nil
+		}
+		f.start(t, engine, Config{})
+		time.Sleep(10 * time.Second)
+		knownbug.Expect(t, "K35", f.linked() != nil, "after 10 s it has dialled %d times", f.count("home"))
 	})
 }
 
