@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -10,6 +11,9 @@ import (
 
 // Lines is the whole timeline of a chart that was abridged. Its chains are read again, side by side, each time that it is visited.
 type Lines struct {
+	// Share, if set, is the most memory that each chain may keep, beyond one record. Otherwise each keeps a page.
+	Share int
+
 	site     Site
 	reread   func(event.Entity, event.Thinner) error
 	chains   chains
@@ -109,9 +113,13 @@ func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*Record] {
 	if abridged == nil {
 		return slices.Values(l.chains[entity])
 	}
+	reread := l.reread
+	if l.Share > 0 {
+		reread = l.rereadInShares
+	}
 	return func(yield func(*Record) bool) {
 		wanted := true
-		err := l.reread(entity, func(entries []event.Entry) []event.Entry {
+		err := reread(entity, func(entries []event.Entry) []event.Entry {
 			for i := 0; wanted && i < len(entries); i++ {
 				r := NewRecord(&entries[i])
 				r.zone = l.site.Zone
@@ -122,6 +130,35 @@ func (l *Lines) chain(entity event.Entity, failed *error) iter.Seq[*Record] {
 		})
 		*failed = cmp.Or(*failed, err)
 	}
+}
+
+// rereadInShares reads a chain once for each share of it, so that no page is in memory while the share is shown.
+func (l *Lines) rereadInShares(entity event.Entity, show event.Thinner) error {
+	for shown, more := 0, true; more; {
+		var share []event.Entry
+		passed, weight := 0, 0
+		more = false
+		err := l.reread(entity, func(entries []event.Entry) []event.Entry {
+			for _, e := range entries {
+				if passed++; passed <= shown {
+					continue
+				}
+				if more = weight >= l.Share; more {
+					break
+				}
+				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer
+				share = append(share, e)
+				weight += e.Weight()
+			}
+			return entries[:0]
+		})
+		if err != nil {
+			return err
+		}
+		shown += len(share)
+		show(share)
+	}
+	return nil
 }
 
 // weaveStreams is weaveAll for histories that are too long to keep, except that a record in two appears twice.

@@ -1,6 +1,6 @@
 # K31. Very long charts could not be read or exported
 
-**Found in** the project's own records. **Ending:** fixed.
+**Found in** the project's own records. **Ending:** fixed, but for two cases that get a clear refusal.
 
 | What failed | Now |
 | --- | --- |
@@ -11,6 +11,12 @@
 **The third.** One chain was streamed by reading it a second time. Several are now read side by side, and woven as the fold weaves them. We had thought that this needed
 the whole fold in memory. But merges, splits and corrections are among what an abridged fold keeps, so it can say whose each old note is, and whether it is struck.
 
-**What still gets 507.** Such a chart while a rebuild lends it entries or holds some back, which passes. And one of more than twelve chains of 28 MiB each, whose pages do not fit in memory together.
+**Two more.** A chart to which a snapshot lent entries got 507, and for good if its old pages were lost. They are now put back into the second reading:
+`TestAHugeChartHasWhatASnapshotLendsIt`. More than twelve chains of 28 MiB had no room for a page each. Each now keeps a share of the room, and is read once for
+each share: `TestAChartOfManyLongWristbandsCanBeReadWhole`.
 
-**Cost.** Such a chart is read three times, once to count it. None for other charts.
+**What still gets 507.** A chart of so many such chains that one would be read over eight times, as at about fifty of 28 MiB. Without that bound the work
+grows with the square of their number, while the request holds all the memory of exports. `TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole` is expected to fail.
+And a chart of over 288 MiB while a rebuild holds back some of its entries, which passes: only entries that are kept can be told to be in doubt. That has no test.
+
+**Cost.** Such a chart is read three times, once to count it, and up to seventeen if it has over twelve long chains. None for other charts.

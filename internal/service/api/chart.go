@@ -171,7 +171,7 @@ func (c *chart) startStream(ctx context.Context, site clinic.Site, read reading)
 	kept := func(e event.Entity) []event.Entry { return read[e].Entries }
 	c.stream, err = site.Lines(c.Entity, kept, func(e event.Entity, thin event.Thinner) error { return c.again[e](thin) })
 	if err == nil {
-		err = c.room.admitStream(ctx, c.stream.Reread())
+		c.stream.Share, err = c.room.admitStream(ctx, c.stream.Reread())
 	}
 	if err != nil || read.plain(c.Entity) {
 		return err

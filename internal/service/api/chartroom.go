@@ -10,19 +10,26 @@ import (
 	"lifeboat/internal/service/api/reply"
 )
 
-// mostStreamed is how many long chains there is room to read side by side.
-const mostStreamed = 12
+const (
+	// mostStreamed is how many pages there is room for, as long chains are read side by side.
+	mostStreamed = 12
+	// A page has room for at least so many of the largest records.
+	largestInPage = 12
+	// mostReadings bounds the work on a chain that is read once for each share of it.
+	mostReadings = 8
+)
 
 // A chartRoom is the room that one request has for the chains of its chart.
 type chartRoom struct {
 	large, huge *bound.Claim
 	largest     int64
+	page        int64
 	weights     map[event.Entity]int64
 	total       int64 // of the chains, if they were read whole
 }
 
 func (l lanes) newChartRoom() *chartRoom {
-	return &chartRoom{large: l.largeCharts.Claim(), huge: bound.Bulk.Claim(), largest: l.largestChart, weights: map[event.Entity]int64{}}
+	return &chartRoom{large: l.largeCharts.Claim(), huge: bound.Bulk.Claim(), largest: l.largestChart, page: l.chainPage, weights: map[event.Entity]int64{}}
 }
 
 // admit finds room for one more entity's chain before it is read.
@@ -49,17 +56,23 @@ func (room *chartRoom) admit(ctx context.Context, a *api, e event.Entity, abridg
 func (room *chartRoom) fitsWhole() bool { return room.total <= room.largest }
 
 // admitStream trades the room of an abridged chart for room in which to send all of it, which may take minutes.
-func (room *chartRoom) admitStream(ctx context.Context, chains []event.Entity) error {
-	const page = 28 << 20 // the most of a chain that is read at once
-	var pages int64
+// If that is too little for a page of each chain, it gives the share that each may keep.
+func (room *chartRoom) admitStream(ctx context.Context, chains []event.Entity) (share int, _ error) {
+	var pages, heaviest int64
 	for _, e := range chains {
-		pages += min(room.weights[e], page)
+		pages += min(room.weights[e], room.page)
+		heaviest = max(heaviest, room.weights[e])
 	}
-	if pages > mostStreamed*page {
-		return room.tooLarge()
+	if pages > mostStreamed*room.page {
+		pages = mostStreamed * room.page
+		// One chain at a time has a page, and each may pass its share by a record.
+		share = int((pages-room.page)/int64(len(chains))) - int(room.page)/largestInPage
+		if heaviest > mostReadings*int64(share) {
+			return 0, room.tooLarge()
+		}
 	}
 	defer room.large.Release()
-	return room.huge.Raise(ctx, min(room.total, abridgedChartBytes+pages))
+	return share, room.huge.Raise(ctx, min(room.total, abridgedChartBytes+pages))
 }
 
 func (room *chartRoom) tooLarge() error {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
 )
 
 // siteOfSmallRooms reads no chart of over 1 MiB whole.
@@ -75,6 +76,40 @@ func TestAHugeMergedChartCanBeReadWhole(t *testing.T) {
 	s.write(0, line("P-1", "correction", `{"target":`+old+`}`))
 	s.await(v1+"charts/patient/P-2", fields{"records": "34"})
 	s.expectSameWhenHuge(fields{"partial": "false", "timeline.4.struck": "true"}, "P-1", "P-2")
+}
+
+// joinLongWristbands merges so many into P-0, and has each take more than the server reads of a chain at once.
+func (s *site) joinLongWristbands(n, notes, bytes int) {
+	s.api.lanes.chainPage = int64(notes * bytes)
+	var lines []string
+	for i := range n * notes {
+		lines = append(lines, line(fmt.Sprint("P-", i%n), "note", photo(bytes)))
+	}
+	for i := 1; i < n; i++ {
+		lines = append(lines, fmt.Sprintf(`{"type":"patient","key":"P-%d","also":[{"type":"patient","key":"P-0"}],"kind":"merge","body":{"into":"P-0"}}`, i))
+	}
+	s.write(0, lines...)
+	s.await(v1+"charts/patient/P-0?last=1", fields{"records": fmt.Sprint(len(lines))})
+}
+
+func TestAChartOfManyLongWristbandsCanBeReadWhole(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{PageSize: 8})
+	s.joinLongWristbands(30, 6, 30_000)
+	s.expectSameWhenHuge(nil, "P-0")
+}
+
+func TestAChartOfAnyNumberOfLongWristbandsCanBeReadWhole(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{})
+	s.joinLongWristbands(80, 6, 10_000)
+	s.api.lanes.abridgedWeight = 200_000
+	s.api.lanes.largestChart = 1 << 20
+	answer := s.do(request{path: v1 + "charts/patient/P-0"})
+	if answer.Code != http.StatusOK && answer.Code != http.StatusInsufficientStorage {
+		t.Fatalf("status %d: %s", answer.Code, answer.Body)
+	}
+	knownbug.Expect(t, "K31", answer.Code == http.StatusOK, "it is refused: %s", answer.Body)
 }
 
 func TestAHugeChartThatWasSplitHasOnlyItsOwnRecords(t *testing.T) {

@@ -34,6 +34,8 @@ const (
 	abridgedChartBytes = 36 << 20
 	// Whole charts of more than that take their room from bound.Bulk, so that no other waits behind them.
 	largestChart = 288 << 20
+	// chainPage is the most of a chain that is read at once.
+	chainPage = 28 << 20
 
 	longestWork  = time.Minute
 	longestStall = bound.Stall
@@ -49,6 +51,7 @@ type lanes struct {
 	largeCharts, largeWrites             *bound.Lane // in bytes
 	abridgedWeight                       int         // that the fold of the end of a chart may keep
 	largestChart                         int64       // in bytes, that is read whole
+	chainPage                            int64       // in bytes
 }
 
 func newLanes() lanes {
@@ -64,6 +67,7 @@ func newLanes() lanes {
 		largeWrites: bound.NewLane("large writes", largeWriteBytes),
 
 		largestChart:   largestChart,
+		chainPage:      chainPage,
 		abridgedWeight: abridgedChartBytes * 2 / 3,
 	}
 }
