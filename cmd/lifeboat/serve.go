@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/api"
+	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/kit"
@@ -79,7 +80,7 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	cfg.Release = versionText()
 	cfg.Mount = func(host *serverhost.Host) http.Handler { return mount(cmd.Context(), host, cfg.Log) }
 	cfg.Server.Essential = clinic.EssentialKinds
-	cfg.Server.Care = clinic.Care{}
+	cfg.Server.Care = cases.Care()
 	cfg.Log = newLog(cmd)
 	if o.logJSON {
 		cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))

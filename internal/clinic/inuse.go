@@ -2,16 +2,20 @@ package clinic
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
 
 // Care tells a server which charts are in use, and what of each the phones need.
-type Care struct{}
+type Care struct {
+	// ZoneNamed loads the site's time zone, for its judges. Without it they go by UTC.
+	ZoneNamed func(string) *time.Location
+}
 
 // NewJudge implements census.Care.
-func (Care) NewJudge() census.Judge { return &judge{} }
+func (c Care) NewJudge() census.Judge { return &judge{zoneNamed: c.ZoneNamed} }
 
 // Kinship implements census.Care. Phones store hashes of what it gives, so a change to it needs a new kind of volume
 // in the directory.
@@ -45,7 +49,10 @@ func (Care) Attachment(kind string) bool {
 	return !known || KindOf(kind) == KindNote
 }
 
-type judge struct{ index Index }
+type judge struct {
+	index     Index
+	zoneNamed func(string) *time.Location
+}
 
 func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }
 
@@ -53,6 +60,9 @@ func (j *judge) Meet(entity event.Entity) { j.index.Add(entity) }
 // must be read with theirs. The alerts of a patient who has left do not count, or the list would grow for ever.
 func (j *judge) Use(entity event.Entity, history census.History) (census.Use, error) {
 	site := Site{Kin: j.index.Kin, Ward: history.Ward, Staffed: Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
+	if j.zoneNamed != nil {
+		site.Zone = j.zoneNamed(history.Zone)
+	}
 	switch TypeOf(entity) {
 	case PatientType:
 		site, _ = site.Within(history.Read, Need{Kinds: useKinds})

@@ -22,9 +22,10 @@ type Basis struct {
 	known, held event.Spans
 	version     uint64
 	shared      charts.SharedVersion
-	wards       []string         // that have phones; a patient who is moved to any other stays on the last one's board
-	authors     int              // how much is known of them, since a patient whose records name no ward is in their author's
-	unheard     string           // the terms that only clocks put in order
+	wards       []string // that have phones; a patient who is moved to any other stays on the last one's board
+	authors     int      // how much is known of them, since a patient whose records name no ward is in their author's
+	unheard     string   // the terms that only clocks put in order
+	zone        string
 	versions    *charts.Versions // from the last time that they were compared; nil if every chart must be read again
 }
 
@@ -35,7 +36,8 @@ func (l *Lister) Basis(asOf int64, shared charts.SharedVersion) Basis {
 	b.wards = roster.Wards(slices.Values(l.history.Roster.Members()))
 	b.authors = l.history.Roster.AuthorFacts()
 	b.unheard = fmt.Sprint(l.history.Roster.Unheard())
-	if slices.Equal(b.wards, l.basis.wards) && b.authors == l.basis.authors && b.unheard == l.basis.unheard {
+	b.zone = l.history.Roster.Setting(roster.SettingZone)
+	if slices.Equal(b.wards, l.basis.wards) && b.authors == l.basis.authors && b.unheard == l.basis.unheard && b.zone == l.basis.zone {
 		b.versions = l.basis.versions
 	}
 	return b

@@ -113,6 +113,24 @@ func TestAListThatIsAddedToEqualsOneMadeAfreshAndCrossesAsChanges(t *testing.T) 
 	}
 }
 
+func TestUndoingAMergeListsTheUnitThatWentToBothPatients(t *testing.T) {
+	s := newSite(t)
+	s.Write(1, "G1", "blood_receive", `{}`)
+	merge := s.Write(1, "P-1 P-2", "merge", `{"into":"P-2"}`)
+	s.Write(1, "P-1 G1", "transfusion", `{}`)
+	s.Write(1, "P-2 G1", "transfusion", `{}`)
+	listed := func(list *census.List) bool {
+		return slices.ContainsFunc(list.Lines, func(line census.Line) bool { return line.Entity.Key == "G1" })
+	}
+	if listed(s.next()) {
+		t.Fatal("a unit that one patient was given is in use")
+	}
+	s.Write(1, "P-1 P-2", "correction", `{"target":"%s"}`, merge)
+	if !listed(s.next()) {
+		t.Error("a unit that two patients were given is not in use")
+	}
+}
+
 func TestAListNamesPatientsInCareAndUnitsInStock(t *testing.T) {
 	s := newSite(t)
 	s.Write(1, "P-1", "register", `{"ward":"A"}`)

@@ -57,6 +57,7 @@ type History struct {
 	Read   event.ChartReader     // in history order
 	Ward   func(event.ID) string // of an event's author
 	Wards  []string              // that have phones
+	Zone   string                // the site's, in which a date alone is read
 	// Copied and Unheard say which writes may not have seen each other, though they seem to. A patient whose place is
 	// in dispute is in use in each of the wards.
 	Copied  func(event.PhoneID) bool
@@ -81,7 +82,8 @@ type Taker struct {
 	chains map[event.Entity]*chain // of the last list
 }
 
-// A verdict is the use of an entity that has one, and the charts that were read to decide it.
+// A verdict is the use of an entity, and the charts that were read to decide it. It is kept if there is a use, or if a
+// change to another chart could give it one.
 type verdict struct {
 	Use
 	read []event.Entity
@@ -162,7 +164,7 @@ func (t *Taker) rejudge(stirred map[event.Entity]bool, history History) error {
 			return err
 		}
 		delete(t.uses, entity)
-		if len(v.Charts) > 0 {
+		if len(v.Charts) > 0 || slices.ContainsFunc(v.read, func(read event.Entity) bool { return read != entity }) {
 			t.uses[entity] = v
 		}
 		for _, other := range v.read {

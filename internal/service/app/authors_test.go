@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/cases"
 )
 
 // imports has the server take a write about P-1 from one boot of another site's phone 7.
@@ -54,6 +55,26 @@ func TestTheBoardShowsADisputeOnceAPhoneIsKnownToBeCopied(t *testing.T) {
 		a.use(listHolds, onScreen)
 		if board := ask[[]clinic.Summary](a, "board", "null"); len(board) != 1 || !board[0].Triage.Disputed {
 			t.Errorf("the board is %+v", board)
+		}
+	})
+}
+
+func TestTheListOfChartsReadsADateInTheSitesZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		s.cfg.Care = cases.Care()
+		s.stop()
+		s.start()
+		a := s.enrol("nurse", "A")
+		s.write(patient("P-1"), "register", `{"ward":"A","admit":true,"at":"1999-12-30T20:00:00-05:00"}`)
+		s.write(patient("P-1"), "discharge", `{"at":"1999-12-30T21:00:00-05:00"}`)
+		s.write(patient("P-1"), "register", `{"ward":"A","admit":true,"at":"1999-12-31"}`)
+		for lines, zone := range []string{"UTC", "America/Lima"} {
+			s.do(func(srv *server.Server) { must(0, srv.Set(roster.SettingZone, zone)) })
+			a.use(listHolds, onScreen)
+			if list, _ := a.files().List(); len(list.Lines) != lines {
+				t.Errorf("in %s the list is %+v", zone, list.Lines)
+			}
 		}
 	})
 }

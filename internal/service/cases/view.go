@@ -89,11 +89,16 @@ func KinOf(entities []event.Entity) *clinic.Index {
 var loadedZones sync.Map
 
 // ZoneOf is the site's time zone or, until it has one, the server's.
-func ZoneOf(site Roster) *time.Location {
-	if zone, loaded := loadedZones.Load(site.Zone()); loaded {
+func ZoneOf(site Roster) *time.Location { return zoneNamed(site.Zone()) }
+
+func zoneNamed(name string) *time.Location {
+	if zone, loaded := loadedZones.Load(name); loaded {
 		return zone.(*time.Location)
 	}
-	zone := cmp.Or(zones.Load(site.Zone()), time.Local)
-	loadedZones.Store(site.Zone(), zone)
+	zone := cmp.Or(zones.Load(name), time.Local)
+	loadedZones.Store(name, zone)
 	return zone
 }
+
+// Care is a server's, which reads dates as its folds do.
+func Care() clinic.Care { return clinic.Care{ZoneNamed: zoneNamed} }
