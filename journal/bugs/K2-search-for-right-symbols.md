@@ -1,6 +1,6 @@
 # K2. The search for a spoiled share's right symbols was incomplete
 
-**Ending:** fixed, but for many spoiled shares of one small block. For those the attempt failed, and a test is expected to fail.
+**Ending:** fixed, but for many shares of one small block that end in noise. For those the attempt failed, and a test is expected to fail.
 
 **Found by** the project's own records.
 
@@ -12,6 +12,8 @@ With more wrong symbols than a symbol has bytes, the errors are themselves relat
 
 **Test.** `TestUnequalStartsOfSeveralSharesAreFound`, `TestUnequalStartsAreFoundInASmallBlock`, `TestOneWrongByteCostsAShareOneSymbol`.
 
-**What failed.** The choices grow as a power of the number of shares, and at most 400 are tried. Seven shares of a block of 5 KB would take billions, so it stays missing, and is listed as missing: `TestUnequalStartsOfManySharesAreFoundInASmallBlock`. Nothing tells a choice that is nearly right from any other, so we know of no shorter search. A tag for each symbol would do it, but not for the shares that phones have now. It takes several phones whose shares are wrong in many places, with the sound ones away. Since K6 such shares are replaced soon after their phone starts.
+**A second attempt.** The choices grow as a power of the number of shares, and at most 400 are tried. But each byte of a symbol is coded apart from the others. `share/columns.go` solves from random starts of the shares until one column agrees with the other symbols. That column shows wrong symbols in every share, which is cut there, and so on. With seven shares of a block of 5 KB, and one wrong bit in each wrong symbol, it decoded 37 of 40 draws: `TestUnequalStartsOfManySharesAreFoundInASmallBlock`.
 
-**Cost.** One more elimination for each try that the guesses fail, and in a small block up to 400 more, which is about a second. All is off the server's thread.
+**What failed.** Where the wrong symbols are noise, no column is right until all are. Nothing then tells a choice that is nearly right from any other, and seven shares would take millions. The block stays missing, and is listed as missing: `TestUnequalStartsOfManySharesAreFoundBeforeNoiseInASmallBlock`. A tag for each symbol would do it, but not for the shares that phones have now. It takes several phones whose shares read well and are wrong, with the sound ones away. Since K6 such shares are replaced soon after their phone starts.
+
+**Cost.** One more elimination for each try that the guesses fail, and in a small block up to 400 more, and 200 for the columns, which is about two seconds. All is off the server's thread.

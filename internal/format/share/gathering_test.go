@@ -112,5 +112,20 @@ func TestUnequalStartsAreFoundInASmallBlock(t *testing.T) {
 
 func TestUnequalStartsOfManySharesAreFoundInASmallBlock(t *testing.T) {
 	_, err := spoiledFrom(NewCoder(pageOf(1, 5000), Rest), rand.New(rand.NewPCG(1, 2)), 5, 110, 15, 60, 20, 25, 25).Decode()
+	if err != nil {
+		t.Errorf("260 symbols are right, and decoding gives: %v", err)
+	}
+}
+
+func TestUnequalStartsOfManySharesAreFoundBeforeNoiseInASmallBlock(t *testing.T) {
+	coder, dice := NewCoder(pageOf(1, 5000), Rest), rand.New(rand.NewPCG(1, 2))
+	starts := []int{5, 110, 15, 60, 20, 25, 25}
+	g := spoiledFrom(coder, dice, starts...)
+	for i, h := range g.Doubted {
+		for j := starts[i] * coder.Width(); j < len(h.Share.Symbols); j++ {
+			h.Share.Symbols[j] = byte(dice.Uint32())
+		}
+	}
+	_, err := g.Decode()
 	knownbug.Expect(t, "K2", err == nil, "260 symbols are right, and decoding gives: %v", err)
 }

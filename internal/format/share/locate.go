@@ -1,6 +1,7 @@
 package share
 
 import (
+	"iter"
 	"slices"
 
 	"lifeboat/internal/format/run"
@@ -9,7 +10,7 @@ import (
 
 // Any K+1 right symbols are linearly dependent, bytes and all. A wrong one is in no such relation, unless its error is a
 // sum of other errors. So elimination over whole symbols tells the right ones, wherever they are. That needs one right
-// symbol more than decodes, and fewer wrong ones than a symbol has bytes. Where they may be more, see cuts.go.
+// symbol more than decodes, and fewer wrong ones than a symbol has bytes. Where they may be more, see cuts.go and columns.go.
 
 // mostDoubted bounds the doubted symbols that are looked at, since the work grows with the square of their number.
 const mostDoubted = 4 * K
@@ -18,11 +19,15 @@ const mostDoubted = 4 * K
 func (g Gathering) locate() (run.Run, error) {
 	symbols, of := g.candidates()
 	r, err := g.locateAmong(symbols, of)
-	for cut := range g.cuts(symbols, of.Width) {
+	for _, search := range []iter.Seq[[]symbol]{g.cuts(symbols, of.Width), g.narrowings(symbols, of.Width)} {
 		if err == nil {
 			break
 		}
-		r, err = g.locateAmong(cut, of)
+		for fewer := range search {
+			if r, err = g.locateAmong(fewer, of); err == nil {
+				break
+			}
+		}
 	}
 	return r, err
 }
