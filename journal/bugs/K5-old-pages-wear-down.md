@@ -24,4 +24,4 @@ So pages get thinner, and `status` counts them and warns. With three days' overl
 
 **Test.** `TestOldPagesStayThickWhenLeaversOverlapForDays` demands the warning, and that old pages outlive two phones. Its demand for 516 symbols is expected to fail.
 
-**Not tried.** Essentials have twice the symbols of the other bodies, and could give some of that room up. That would soften a small loss. The drill of twelve weeks was not run again.
+**Measured, and not built.** Essentials have twice the symbols of the other bodies, and could give that room up. At the end of that test the twelve phones have 2.73 MB of symbols, and 516 of every block would take 2.78 MB. So all of that surplus would about cover this loss of a fifth, at the price of the essentials' smaller number of phones, and no larger one: a site can gain and lose any number. The drill of twelve weeks was not run again.
