@@ -7,20 +7,21 @@ import (
 	"lifeboat/internal/format/roster"
 )
 
-// pendingClose is Pending for a mission's closing. A phone forgets that when it erases itself, so it would be undone
-// until enough of the phones that are left hold it, or none is left.
+// pendingClose is Pending for a closed mission. A phone forgets the closing when it erases itself, so that would be undone
+// until enough of the phones that are left hold it, or none is left. It takes all earlier acts with it. A later act needs
+// its phones like any other, but for the end of a retirement, which nobody waits for.
 func (d *Desk) pendingClose(witnesses admission.Witnesses) []string {
-	if d.clients.ExpectedLines() == 0 {
-		return []string{}
-	}
+	pending := []string{}
 	for _, act := range slices.Backward(d.history.Roster.Acts()) {
-		if act.Change.Close == nil {
-			continue
+		closing := act.Change.Close != nil
+		needless := act.Change.Erased || closing && d.clients.ExpectedLines() == 0
+		if !needless && len(witnesses.Safe(roster.Vector{act.Record.Span()})) == 0 {
+			pending = append(pending, d.describe(act.Change))
 		}
-		if len(witnesses.Safe(roster.Vector{act.Record.Span()})) == 0 {
-			return []string{d.describe(act.Change)}
+		if closing {
+			break
 		}
-		break
 	}
-	return []string{}
+	slices.Reverse(pending)
+	return slices.Compact(pending)
 }

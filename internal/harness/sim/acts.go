@@ -26,9 +26,9 @@ func (l *leader) checkActs(standing server.Standing) error {
 	acts := l.core.Roster().Acts()
 	for _, act := range acts {
 		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.Record == act.Record })
-		// No phone is left to hold what follows a closing, nor a second closing once all have erased themselves.
-		lasts := !l.core.Roster().Closed() || act.Change.Close != nil && slices.ContainsFunc(l.core.Roster().Members(), func(m roster.Member) bool { return !m.Revoked })
-		if !noted && lasts && len(l.core.Pending()) == 0 {
+		// A closed site does not wait for phones to hold the ends of their own retirements, nor a closing once all have ended.
+		awaited := !l.core.Roster().Closed() || !act.Change.Erased && (act.Change.Close == nil || l.core.Roster().Phones() > 0)
+		if !noted && awaited && len(l.core.Pending()) == 0 {
 			w.doneActs = append(w.doneActs, doneAct{Act: act, at: w.now})
 		}
 	}
