@@ -1,17 +1,15 @@
-# N132. Phones with too few shares of a revoked server's page do not erase themselves at the close
+# N132. Phones with a trace of a revoked server's entries did not erase themselves at the close
 
-**Found by** the simulator, seed 1762, once it drew closings. **Open.**
+**Found by** the simulator, seed 1762, once it drew closings. **Fixed.**
 
-**It shows** as phones that stay "Not erased yet". Nothing is lost. It takes a page that a revoked server stamped unseen, that is left only as shares, and the loss of so many phones that those do not decode.
+**It showed** as phones that stayed "Not erased yet". Nothing was lost. It took entries that a revoked server stamped unseen, of which only an index was left (seeds 70003128 and 70003218), or too few shares.
 
-**Cause.** Such positions are void. They cannot be written off, and their events cannot be reviewed, so nothing releases them.
+**Cause.** Such positions are void. They cannot be written off, and their events cannot be reviewed, so nothing released them. Their symbols were gathered in memory only, so to release them would have destroyed what a late phone could complete.
 
-**What a fix needs.** N131's fix does not carry over. It lets a phone go once the server has its symbols on its disk, but the symbols of void pages are gathered in memory only. To release these would destroy what a late phone could complete, and those may be saved writes. They need a place on the server's disk first. That has not been tried.
+**Fix.** After a closing the server stores such a trace, and then releases it (`review/traces.go`). As in [N99](N99-closing-splits-shares-between-servers.md), only the server that first closed the mission takes over shares. It loads them at each start, so a late phone's symbols still complete them, and `except` still counts them. A phone still keeps any body that is in review.
 
-**Test.** `TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose`, which is expected to fail.
+**The same mistake elsewhere.** An excluded run that was forged or damaged on its phone was never examined, and so never released. The phone now holds it to its seal when it is asked for it, and deletes it as it would any other. See also [N281](N281-forged-run-blocks-erasure.md).
 
-**A like case.** A phone that has the only copy of records whose term's opening is lost does not erase itself either. No server can check them, so no archive can have them (seed 26000210).
+**Tests.** `closing_void_test.go`, and the story `closing-with-too-few-void-shares`. The simulator has lost its excuses for void shares, void indexes, forgers, and shares of a term with no opening. One is left: [N280](N280-term-with-no-opening-at-the-close.md).
 
-So it is with a phone that has only the index of void records whose bodies are gone (seeds 70003128 and 70003218).
-
-**The simulator excuses these phones alone**, and those with void traces only once the review is empty and the history has all that any phone can give. The expected-to-fail story turns that excuse off.
+**Cost.** Those symbols and indexes are on the server alone, and in no archive or copy. The store has a new key, `sv`. The server keeps in memory each excluded run that lacks bodies.

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"errors"
 	"slices"
 
 	"lifeboat/internal/format/roster"
@@ -8,6 +9,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/store"
 )
 
 const (
@@ -62,9 +64,17 @@ func (p *Phone) onAskExcluded(now clock.Now, m *wire.AskExcluded) {
 		if size >= excludedBytes || !slices.Contains(m.Marks, it.Mark()) {
 			continue
 		}
-		if r, err := p.runStore.Read(it); err == nil {
+		r, err := p.runStore.Read(it)
+		if err == nil {
+			err = r.Verify(roster.EverSealed{Roster: p.roster})
+		}
+		if err == nil {
 			answer.Runs = append(answer.Runs, r)
 			size += it.Size
+		} else if !errors.Is(err, store.ErrUnreadable) { // no server would ever release it
+			p.runStore.DeleteWithheld([]runstore.Mark{it.Mark()})
+			p.noteDamage(it.Fault(err))
+			p.reportSoon()
 		}
 	}
 	p.answer(now, m.Read, &answer)

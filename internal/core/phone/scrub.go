@@ -16,11 +16,23 @@ func (p *Phone) scrub() {
 			p.checkRun(it)
 		}
 	}
+	if p.roster.Closed() {
+		p.checkUnarchived()
+	}
 	if shares := p.shares.Items(); len(shares) > 0 {
 		p.checkShare(shares[(p.faults.scrubs+int(p.outbox.next.Boot>>16&0xffff))%len(shares)]) // each boot starts elsewhere
 	}
 	if p.mirror == nil && p.faults.scrubs%16 == 1 {
 		p.store.Put(identityKeys[p.faults.scrubs/16%len(identityKeys)], pack.Record(p.id))
+	}
+}
+
+// checkUnarchived checks every run that keeps the phone from erasing itself. No server would take a bad one.
+func (p *Phone) checkUnarchived() {
+	for _, it := range p.runStore.Items() {
+		if it.Parts.Has(run.Whole) && len(it.Carries().Minus(p.roster.Archived())) > 0 {
+			p.checkRun(it)
+		}
 	}
 }
 

@@ -135,6 +135,7 @@ func (s *Salvager) Examine(r OpenRun) {
 		}
 	}
 	s.examined[runstore.MarkOf(r.run)] = ids
+	s.noteNamesOnly(r)
 	if r.run.Parts().Has(run.Whole) {
 		s.coded.noteExamined(runstore.ItemOf(r.run).Carries())
 	}

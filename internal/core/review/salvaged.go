@@ -15,7 +15,7 @@ func (s *Salvager) Voided() event.Spans {
 	if len(s.history.Void) == 0 {
 		return nil
 	}
-	var own []event.Span
+	own := slices.Collect(maps.Values(s.left))
 	for _, it := range s.history.Runs.Withheld() {
 		own = append(own, it.Span)
 	}

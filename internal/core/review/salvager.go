@@ -33,6 +33,8 @@ type Salvager struct {
 	examining  bool                         // a job is under way
 	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
 	coded      excludedShares
+	namesOnly  map[runstore.Mark]naming // the examined runs that lack bodies
+	left       map[string]event.Span    // the blocks of the shares that phones have left on the disk, by key
 	releasedAt time.Duration
 	retriedAt  time.Duration
 }
@@ -73,7 +75,10 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 
 // NewSalvager returns a Salvager that puts what is not valid in a queue.
 func NewSalvager(h *history.History, table *clients.Table, queue *Queue) *Salvager {
-	return &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}, unsalvaged: map[event.Position]event.ID{}}
+	s := &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}, unsalvaged: map[event.Position]event.ID{}}
+	s.namesOnly = map[runstore.Mark]naming{}
+	s.loadTraces()
+	return s
 }
 
 // Quarantine takes this server's excluded runs out of the history, and holds their events. The runs stay in the store,
@@ -233,8 +238,8 @@ func (s *Salvager) Due(now time.Duration) bool {
 	return true
 }
 
-// Releases is the excluded runs that nothing depends on any more. The function that it is given says which of some
-// positions are not yet safe.
+// Releases is the excluded runs that nothing depends on any more, once it has stored those that are traces. The function
+// that it is given says which of some positions are not yet safe.
 func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans) (releases []Release) {
 	needless := map[runstore.Mark]bool{}
 	for _, c := range s.clients.Seated() {
@@ -243,6 +248,9 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans) (releases []Re
 			if _, judged := needless[mark]; !judged {
 				stamps, all := s.stampsOf(mark)
 				needless[mark] = all && len(unsafe(stamps)) == 0
+				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id) }) {
+					s.history.Runs.AddWithheld(s.namesOnly[mark].run)
+				}
 			}
 			if needless[mark] {
 				release.Marks = append(release.Marks, mark)
@@ -256,9 +264,13 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans) (releases []Re
 }
 
 // stampsOf is where the events of an excluded run are in the history, if it has been examined and they all are.
+// It passes over those of which the run is only a trace.
 func (s *Salvager) stampsOf(mark runstore.Mark) (_ event.Spans, all bool) {
 	var positions []event.Span
 	for _, id := range s.examined[mark] {
+		if s.isTrace(mark, id) {
+			continue
+		}
 		stamps := s.history.Provable(id)
 		if len(stamps) == 0 {
 			return nil, false

@@ -10,7 +10,7 @@ import (
 )
 
 // excludedShares gathers the symbols of pages that a revocation excludes. An old page has no other form, so without
-// them its events could never be reviewed. They are kept only in memory, since no phone is released from them.
+// them its events could never be reviewed. They are kept only in memory, until a closing releases phones from them (traces.go).
 type excludedShares struct {
 	symbols    map[share.Block]share.Gathering
 	sealedLate event.Spans // pages that have no void position, and have decoded to a seal that was made too late

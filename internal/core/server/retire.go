@@ -37,11 +37,13 @@ func (s *Server) releaseLeavers() {
 		broughtBack := s.ledger.Held(writtenOff.Intersect(h.Holdings.Essential.Union(bodies)))
 		// Where it keeps the server's own remnants, a slice is no sign of other bodies.
 		bodies = bodies.Minus(s.history.InRemnants(h.Remnants).Minus(h.Holdings.Whole).Minus(h.Shares.Spans()))
+		givenUp := writtenOff
 		if s.roster.Closed() { // the phone checks its slices against the archive
 			bodies = h.Holdings.Whole.Union(s.awaitScraps(c))
+			givenUp = givenUp.Union(s.history.Void.Minus(h.Holdings.Index)) // it has those only as shares
 			s.ParkSymbols()
 		}
-		hopeless := writtenOff.Minus(bodies).Minus(broughtBack)
+		hopeless := givenUp.Minus(bodies).Minus(broughtBack)
 		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
 			s.send(c, &wire.Erase{Release: held, Last: true})
 		}

@@ -22,12 +22,18 @@ func (s *Server) keepsScraps() bool {
 	return false
 }
 
-// awaitScraps gives the positions whose symbols a phone must keep, and asks for the next unless some are on their way.
+// awaitScraps gives the written-off and void positions whose symbols a phone must keep. It asks for the next of the
+// former unless some are on their way.
 func (s *Server) awaitScraps(c *session) (left event.Spans) {
 	asked := s.uploading(func(u *upload) bool { return u.scraps && u.session == c })
 	keeps := s.keepsScraps()
 	for _, holding := range c.Client.Shares {
-		wanted := holding.Spans.Intersect(s.roster.WrittenOff())
+		rest := holding.Spans
+		if keeps {
+			rest = rest.Minus(s.rebuild.salvager.KeepShares(c.Client, holding))
+		}
+		left = left.Union(rest.Intersect(s.history.Void))
+		wanted := rest.Intersect(s.roster.WrittenOff()).Minus(s.history.Void)
 		for _, page := range wanted.Pages() {
 			its := wanted.Within(page)
 			its = its.Minus(s.ledger.Held(its))

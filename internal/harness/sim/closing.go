@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
 )
@@ -72,29 +71,10 @@ func (c *client) checkErasure() {
 	}
 }
 
-func (d *device) withholdsForgery() bool {
-	return slices.ContainsFunc(d.app.engine.RunStore().Withheld(), func(it runstore.Item) bool { return d.world.library.forged[it.Seal] })
-}
-
-// hasWhatNoArchiveCan is the limit in docs/closing.md. The phone has records of a term whose opening is lost, or the
-// shares or the index of void ones, when all that the phones can give has been through the review.
+// hasWhatNoArchiveCan is the limit in docs/closing.md: the phone has the bodies of a term whose opening is lost.
 func (d *device) hasWhatNoArchiveCan(chief *leader) bool {
-	w := d.world
-	known := chief.core.Roster()
-	coded := d.app.engine.Shares().Holdings().Spans()
-	held := d.app.engine.RunStore().Holdings().Whole.Union(coded).Minus(known.Archived())
-	if slices.ContainsFunc(held, func(span event.Span) bool { return w.forgotten(span.Term) }) {
-		return true
-	}
-	named := coded
-	for _, it := range d.app.engine.RunStore().Withheld() {
-		named = named.Union(event.Spans{it.Span})
-	}
-	if len(named.Intersect(known.Void()).Minus(known.Salvaged())) == 0 || len(chief.core.ForReview()) > 0 {
-		return false
-	}
-	history, err := historyOf(chief.committed().Snapshot())
-	return err == nil && chief.core.Unarchived(known.Archived()) == 0 && chief.reviewHasTheRest(history) == nil
+	held := d.app.engine.RunStore().Holdings().Whole.Minus(chief.core.Roster().Archived())
+	return slices.ContainsFunc(held, func(span event.Span) bool { return d.world.forgotten(span.Term) })
 }
 
 // finishClosing ends every fault, and has the operator go through the steps again until every phone has erased itself.
@@ -110,8 +90,8 @@ func (w *World) finishClosing() error {
 			w.replaceServer()
 			return fmt.Errorf("%w: no server is stamping", check.ErrWaited)
 		}
-		// A copy is not retired with its original. Nothing can show that a forger's excluded run has no record that the archive lacks.
-		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] || d.withholdsForgery() })
+		// A copy is not retired with its original.
+		left := slices.DeleteFunc(w.members(chief), func(d *device) bool { return w.copied[d.id] })
 		left = slices.DeleteFunc(left, func(d *device) bool { return !w.excusesNone && d.hasWhatNoArchiveCan(chief) })
 		if len(left) == 0 {
 			return nil

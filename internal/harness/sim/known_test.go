@@ -2,7 +2,9 @@ package sim_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"lifeboat/internal/harness/knownbug"
@@ -10,14 +12,14 @@ import (
 	"lifeboat/internal/harness/sim/check"
 )
 
-func TestPhonesWithTooFewSharesOfAVoidPageEraseThemselvesAtTheClose(t *testing.T) {
+func TestAPhoneWithRecordsOfATermWithNoOpeningErasesItselfAtTheClose(t *testing.T) {
 	t.Parallel()
-	story, err := os.ReadFile("testdata/known/closing-with-too-few-void-shares.txt")
-	if err == nil {
-		_, err = sim.Play(string(story), nil)
+	story, err := os.ReadFile("testdata/known/closing-with-records-of-a-term-with-no-opening.txt")
+	for seed := 1; seed <= 40 && err == nil; seed++ { // the seed picks which piece of the roster rots
+		_, err = sim.Play(strings.Replace(string(story), "seed=1", fmt.Sprint("seed=", seed), 1), nil)
 	}
 	if err != nil && !errors.Is(err, check.ErrWaited) {
 		t.Fatal(err)
 	}
-	knownbug.Sometimes(t, "N132", err == nil, "%v", err)
+	knownbug.Expect(t, "N280", err == nil, "%v", err)
 }
