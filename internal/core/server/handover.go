@@ -102,6 +102,9 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 		if s.rebuild.salvager.ReceiveShare(phone, sh) {
 			return nil, ErrExcluded
 		}
+		if !s.history.Void.Overlaps(sh.Block.Span) {
+			s.rebuild.fetcher.Pile.DoubtFromFile(phone, sh)
+		}
 		return nil, ErrNotSealed
 	}
 	s.history.Extend(event.Spans{sh.Block.Span})

@@ -11,8 +11,37 @@ import (
 // the shares are soon found that are right in one column. That column then shows wrong symbols in every share, and what
 // is left before those is a better place to look.
 
-// mostMisses is how many draws in a row may show nothing. Each takes a few milliseconds.
+// mostMisses is how many draws in a row may show nothing. Each takes a few milliseconds in a small block, and ten times
+// that in a usual one.
 const mostMisses = 200
+
+// siftings yields the symbols less more and more of the wrong ones, wherever those are. Two that are wrong in one and the
+// same byte seem to bear each other out, and this tells them. It yields nothing unless some are plainly wrong, and
+// enough seem right.
+func siftings(symbols []symbol, width int) iter.Seq[[]symbol] {
+	return func(yield func([]symbol) bool) {
+		if len(symbols) <= K {
+			return
+		}
+		if related := len(relatedAmong(symbols, width)); related <= K || related == len(symbols) {
+			return
+		}
+		dice := rand.New(rand.NewPCG(1, 1))
+		left := symbols
+		drawn := slices.Clone(symbols) // a wrong one stays, since it is right in the other columns
+		for misses := 0; misses < mostMisses; misses++ {
+			dice.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+			wrong := wrongInAColumn(drawn, width)
+			if fewer := slices.DeleteFunc(slices.Clone(left), func(s symbol) bool { return wrong[s.name] }); len(fewer) < len(left) {
+				left = fewer
+				misses = 0
+				if len(left) <= K || !yield(left) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // narrowings yields ever shorter starts of the doubted shares, with the proved symbols. It yields nothing if there are few
 // enough to be told apart as they are.

@@ -129,3 +129,19 @@ func TestUnequalStartsOfManySharesAreFoundBeforeNoiseInASmallBlock(t *testing.T)
 	_, err := g.Decode()
 	knownbug.Expect(t, "K2", err == nil, "260 symbols are right, and decoding gives: %v", err)
 }
+
+func TestFlippedBitsInTheSameColumnsAreFound(t *testing.T) {
+	coder := NewCoder(pageOf(1, 79_000), Rest)
+	for seed := range uint64(16) {
+		dice := rand.New(rand.NewPCG(seed, 2))
+		g := Gathering{Doubted: sharesOf(coder, 1, Half, Half, Half)}
+		for _, h := range g.Doubted {
+			for range 20 {
+				h.Share.Symbols[dice.IntN(len(h.Share.Symbols))] ^= 1 << dice.IntN(8)
+			}
+		}
+		if _, err := g.Decode(); err != nil {
+			t.Errorf("with seed %d: %v", seed, err)
+		}
+	}
+}

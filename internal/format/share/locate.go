@@ -19,7 +19,7 @@ const mostDoubted = 4 * K
 func (g Gathering) locate() (run.Run, error) {
 	symbols, of := g.candidates()
 	r, err := g.locateAmong(symbols, of)
-	for _, search := range []iter.Seq[[]symbol]{g.cuts(symbols, of.Width), g.narrowings(symbols, of.Width)} {
+	for _, search := range []iter.Seq[[]symbol]{siftings(symbols, of.Width), g.cuts(symbols, of.Width), g.narrowings(symbols, of.Width)} {
 		if err == nil {
 			break
 		}

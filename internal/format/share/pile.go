@@ -66,8 +66,9 @@ type heap struct {
 
 	// doubted is the length of each share that has failed its proof. Those wait on the disk, as a last resort.
 	doubted  map[event.PhoneID]int
-	guessing bool // the last try had too few symbols without them
-	untried  bool // a share has come since that try began
+	filed    []Held // those that came in files, which are only in memory
+	guessing bool   // the last try had too few symbols without them
+	untried  bool   // a share has come since that try began
 }
 
 type piled struct {
@@ -115,6 +116,9 @@ func (h *heap) worthTrying() bool {
 	if h.untried {
 		for _, count := range h.doubted {
 			lacks -= count
+		}
+		for _, filed := range h.filed {
+			lacks -= filed.Share.Count()
 		}
 	}
 	return lacks <= 0
@@ -253,6 +257,13 @@ func (p *Pile) AddFromFile(now time.Duration, phone event.PhoneID, s Share, keys
 	added := p.add(now, phone, s, keys)
 	p.of(s.Block).unasked[phone] = true
 	return added
+}
+
+// DoubtFromFile takes a valid share in a phone's file whose proof fails, as a last resort. It casts no doubt on the others.
+func (p *Pile) DoubtFromFile(phone event.PhoneID, s Share) {
+	_, h := p.heapFor(s.Block)
+	h.filed = withLongest(h.filed, Held{Phone: phone, Share: s})
+	p.grown(h)
 }
 
 func (p *Pile) add(now time.Duration, phone event.PhoneID, s Share, keys run.Sealers) bool {
@@ -400,8 +411,10 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 		}
 	}
 	var doubted []Held
+	var filed []Held
 	doubtedKeys := map[int]string{}
 	if h.guessing {
+		filed = h.filed
 		for i, phone := range slices.Sorted(maps.Keys(h.doubted)) {
 			doubtedKeys[i] = h.doubtedKey(phone)
 			doubted = append(doubted, Held{Phone: phone})
@@ -415,6 +428,9 @@ func (p *Pile) Decoder(block Block) func() (run.Run, error) {
 			return run.Run{}, unread
 		}
 		g.Doubted, unread.doubted = p.readBack(doubted, doubtedKeys)
+		for _, given := range filed {
+			g = g.With(given, false)
+		}
 		r, err := g.Decode()
 		if err != nil && len(unread.doubted) > 0 {
 			return run.Run{}, unread
@@ -435,7 +451,7 @@ func (p *Pile) Decoded(block Block, err error) {
 		h.untried = true
 	case someUnread:
 		p.shelve(g, h, unread)
-	case h.unproved && (failedGuess || errors.Is(err, ErrSpoiled)):
+	case h.unproved && (failedGuess && len(h.doubted) > 0 || errors.Is(err, ErrSpoiled)):
 		g.suspect = true
 		p.askAgain(g, h)
 	case failedGuess: // it waits for another share
