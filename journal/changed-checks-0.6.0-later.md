@@ -10,8 +10,8 @@ The browser tests and the outside check were read, and not run.
 | --- | --- |
 | `sim/client.go`, `enough.go` (`ran`) | Stricter. A pause had been meant to excuse a phone for good. Seed 62004744 passes. |
 | `spoiled_test.go` | Stricter: 2 s for 3. The new case fails without its fix. |
-| `sim/acts.go` | Looser, and left: phones that erase themselves cannot keep an act. Demanding every act while any phone is left passed schedules 1 to 450, with 124 closings. That asks more than is promised, so it was not kept. |
-| `sim/closing.go`, `check/copies.go` | Each erasure is held to the archive with no excuse for N132. The demand that a phone does erase itself has three excuses beside a restored copy, and only the one for void shares has an expected-to-fail story. **None shows the one for a lost opening, or for a forger's withheld run.** The manual does not name the last. |
+| `sim/acts.go` | Looser, and left: phones that erase themselves cannot keep an act. Demanding every act while any phone is left passed schedules 1 to 450, with 124 closings. That was not kept then. It is now, and found [N282](bugs/N282-acts-after-a-closing-not-pending.md). |
+| `sim/closing.go`, `check/copies.go` | Each erasure is held to the archive with no excuse for N132. The demand that a phone does erase itself has three excuses beside a restored copy, and only the one for void shares has an expected-to-fail story. **None shows the one for a lost opening, or for a forger's withheld run.** The manual does not name the last. Since then only [the lost opening](bugs/N280-term-with-no-opening-at-the-close.md) is excused, and it has a story. |
 | `check/judge/rows.go` | Sound. It passes over only what an earlier release showed. |
 | Safari's test (K51) | Looser: it may retry. That is the manual's promise, and `leaves_test.go` holds it to six tries. `TestSafariFailsSixTimesAndNeverAgain` has since done so with real handshakes. |
 | A revoked server's forgery (K42), unequal starts (K2) | The old cases are ordinary tests now. What is left of each is expected to fail. |

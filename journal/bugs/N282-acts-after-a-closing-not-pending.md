@@ -8,6 +8,6 @@
 
 **Fix.** Each act after the last closing is pending until enough of the phones that are left hold it. With none left it stays pending, as at a new site with no phone.
 
-**Test.** `TestAnActAfterTheClosingIsPendingUntilPhonesHoldIt`. The simulator now demands every act after a closing as it does before one, but for two that the site does not wait for: the end of a phone's own retirement, and a closing once no phone is left.
+**Test.** `TestAnActAfterTheClosingIsPendingUntilPhonesHoldIt`. The simulator now demands every act after a closing as it does before one, but for two that the site does not wait for: the end of a phone's own retirement, and a closing once no phone is left but those that are written off (seed 81011502).
 
 **Cost.** Such an act answers 202, and a site whose phones have all erased themselves lists it as pending for good.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/harness/sim/check"
@@ -26,8 +27,9 @@ func (l *leader) checkActs(standing server.Standing) error {
 	acts := l.core.Roster().Acts()
 	for _, act := range acts {
 		noted := slices.ContainsFunc(w.doneActs, func(done doneAct) bool { return done.Record == act.Record })
-		// A closed site does not wait for phones to hold the ends of their own retirements, nor a closing once all have ended.
-		awaited := !l.core.Roster().Closed() || !act.Change.Erased && (act.Change.Close == nil || l.core.Roster().Phones() > 0)
+		// A closed site does not wait for phones to hold the ends of their own retirements, nor a closing once all have
+		// ended or are written off.
+		awaited := !l.core.Roster().Closed() || !act.Change.Erased && (act.Change.Close == nil || slices.ContainsFunc(l.core.Roster().Members(), clients.Expected))
 		if !noted && awaited && len(l.core.Pending()) == 0 {
 			w.doneActs = append(w.doneActs, doneAct{Act: act, at: w.now})
 		}
