@@ -26,3 +26,6 @@ corruption and nowhere else. The simulator now demands that a server knows every
 `TestAListIsMadeAgainOnceAnAuthorIsKnown`, `TestTheBoardShowsADisputeOnceAPhoneIsKnownToBeCopied`. The last three bring the author by an import, and not by a mended roster.
 
 **Cost.** One more look at the server for each chart. Each enrolment has the boards folded again, on the server and on every phone.
+
+**One more place,** which an independent tester (a model) saw in the code: the daily report's index kept its families in the same way. Test: `TestTheReportDoubtsADischargeOnceItsPhoneIsKnownToBeCopied`.
+An enrolment now has the report read every chart again.

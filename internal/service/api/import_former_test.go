@@ -46,6 +46,21 @@ func TestTheBoardPlacesAPatientOnceTheirAuthorsWardIsKnown(t *testing.T) {
 	s.expect(request{path: v1 + "board?ward=1"}, 200, fields{"patients.#.place.ward": `["1"]`})
 }
 
+func TestTheReportDoubtsADischargeOnceItsPhoneIsKnownToBeCopied(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(
+		formerLine(7, 1, 1, "register", `{"ward":"1"}`, ""),
+		formerLine(7, 1, 2, "move", `{"ward":"2"}`, ""),
+		strings.Replace(formerLine(7, 1, 3, "discharge", `{"outcome":"home"}`, ""), "000000000001-3", "000000000002-1", 1),
+	)
+	report := "/report?day=" + time.Now().Format(time.DateOnly)
+	doubts := `uncounted.#(label%"Records disagree*")#|#`
+	s.gives(report, doubts, "0")
+	check(s.api.do(t.Context(), func(srv *server.Server) { check(srv.ImportCopied([]event.PhoneID{7})) }))
+	s.gives(report, doubts, "1")
+}
+
 func TestWhatARevokedPhoneHandedInStillAwaitsReviewAfterAnImport(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})

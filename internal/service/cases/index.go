@@ -81,12 +81,20 @@ type Index struct {
 	latest  *refresh // that succeeded
 
 	// The rest belongs to the running refresh.
-	term     event.Term
-	zone     *time.Location // in which the families' dates were read
+	basis    basis
 	versions server.Versions
 	kin      *clinic.Index
 	byBand   map[string]*family
 	queue    []event.Entity // those to fold, in the order that the ledger met them, so that neighbours share files
+}
+
+// A basis is what every family depends on.
+type basis struct {
+	term    event.Term // versions are only comparable within one
+	zone    string     // in which the families' dates were read
+	authors int        // how much is known of them
+	unheard string     // the terms that only clocks put in order
+	wards   string     // that have phones
 }
 
 // A refresh outlives the request that began it, so that asking again finds it further on.
@@ -192,7 +200,10 @@ func (x *Index) refresh(ctx context.Context) (*reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	x.noteChanges(term, made.Now.Location(), versions)
+	x.noteChanges(basis{
+		term: term, zone: made.Now.Location().String(), authors: made.AuthorFacts(),
+		unheard: fmt.Sprint(made.Unheard()), wards: fmt.Sprintf("%q", made.Wards()),
+	}, versions)
 	if err := x.foldQueue(ctx, made.View); err != nil {
 		return nil, err
 	}
@@ -210,16 +221,15 @@ func (x *Index) refresh(ctx context.Context) (*reading, error) {
 }
 
 // noteChanges drops the families that are out of date, and queues their keys and the new ones.
-func (x *Index) noteChanges(term event.Term, zone *time.Location, versions server.Versions) {
+func (x *Index) noteChanges(b basis, versions server.Versions) {
 	changed, all := versions.Since(x.versions)
-	if all || term == 0 || term != x.term || zone.String() != x.zone.String() { // versions are only comparable within one term
+	if all || b.term == 0 || b != x.basis {
 		changed, _ = versions.Since(server.Versions{})
 		x.kin = &clinic.Index{}
 		x.byBand = map[string]*family{}
 		x.queue = nil
 	}
-	x.term = term
-	x.zone = zone
+	x.basis = b
 	x.versions = versions
 	for entity := range changed {
 		if !clinic.Folded(entity) {
