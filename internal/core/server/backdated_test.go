@@ -41,6 +41,34 @@ func importBehindADose(t *testing.T, termAge, importAge time.Duration) {
 	}
 }
 
+func TestAChartWithADoseJustBeforeAnImportDoesNotWaitForTheImport(t *testing.T) {
+	s := newSite(t, shortPaged, slices.Repeat([]phone.Config{{}}, 3)...)
+	write := func(kind string) {
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{longStay}, Kind: kind, Body: []byte(`{}`)}))
+		s.run(time.Second)
+	}
+	write("allergy")
+	write("drug_dose")
+	stamped := s.now.Wall/1000 - 365*24*3600
+	for n := range uint32(longPages*shortPage - 3) {
+		former := event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: n + 1}, Entities: []event.Entity{shortStay}, Kind: "note", Body: []byte(`{}`)}
+		must(s.server.Import(former, stamped))
+	}
+	write("note")
+	s.syncAll()
+	s.replace()
+	var events int
+	s.rebuildUntil(func() bool {
+		chart := must(s.server.EarlyChart(longStay, nil)())
+		s.server.HurryInUse(longStay, chart)
+		events = s.server.Snapshot().Events()
+		return chart.Early != nil || !chart.Standing.Unsettled() && len(chart.Entries) == 3
+	})
+	if events > longPages*shortPage/2 {
+		t.Errorf("it waited for %d of %d events", events, longPages*shortPage)
+	}
+}
+
 func TestASiteOfTwoPhonesSignsNoCheckpointOfAPhoto(t *testing.T) {
 	s := newSite(t, server.Config{}, make([]phone.Config, 2)...)
 	s.photograph(1)

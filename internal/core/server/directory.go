@@ -167,6 +167,26 @@ func (s *Server) Hurry(entity event.Entity, whole bool) {
 	}
 }
 
+// HurryInUse is Hurry for a chart in use that could not be given early. Its recent records come with the recent pages,
+// but for those in a page that looks old because it ends with imported ones.
+func (s *Server) HurryInUse(entity event.Entity, chart Chart) {
+	if !chart.Spared {
+		s.Hurry(entity, false)
+	}
+	since := s.directory.opened.RecentSince(s.clock.Wall())
+	var passedOver event.Spans
+	for i := range chart.Entries {
+		if e := &chart.Entries[i]; e.Body == nil && e.Stamped >= since {
+			if end, known := s.history.StampedAt(e.Position.Page()); known && end < since {
+				passedOver = passedOver.Union(event.Spans{e.Position.Span()})
+			}
+		}
+	}
+	if s.directory.opened.Await(passedOver, run.Whole, s.rebuild.fetcher.Has) {
+		s.rebuild.fetcher.Resurvey()
+	}
+}
+
 // EarlyChart is ThinChart for a reader who can be told that a chart has only what care needs, while the site is
 // rebuilding or has gaps.
 func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Chart, error) {

@@ -68,8 +68,12 @@ func (a *api) hurry(ctx context.Context, c *chart, read reading) error {
 	whole := c.Records > 0 && (!c.inUse() || !c.stayKnownSince(time.Now()))
 	return a.peek(ctx, func(s *server.Server) {
 		for entity, part := range read {
-			if part.Standing.Unsettled() && (whole || !part.Spared) && clinic.TypeOf(entity) == clinic.TypeOf(c.Entity) {
-				s.Hurry(entity, whole)
+			switch {
+			case !part.Standing.Unsettled() || clinic.TypeOf(entity) != clinic.TypeOf(c.Entity):
+			case whole:
+				s.Hurry(entity, true)
+			default:
+				s.HurryInUse(entity, part)
 			}
 		}
 	})
