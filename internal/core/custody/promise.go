@@ -159,7 +159,7 @@ func (t *Tally) stretches(phones []Candidate, sets ...event.Spans) (firsts []int
 // symbolsOf is the size of each phone's share of a block, for those that have one.
 func symbolsOf(phones []Candidate, page event.Span, layer share.Layer) (symbols []int) {
 	for _, c := range phones {
-		if count := c.Shares.Count(event.Spans{page}, layer); count > 0 {
+		if count := c.Shares.OfBlock(page, layer); count > 0 {
 			symbols = append(symbols, count)
 		}
 	}
@@ -172,7 +172,7 @@ func worstCase(phones []Candidate, page event.Span, layer share.Layer) int {
 	var symbols []int
 	for _, c := range phones {
 		if !c.Whole.Covers(page) {
-			symbols = append(symbols, c.Shares.Count(event.Spans{page}, layer))
+			symbols = append(symbols, c.Shares.OfBlock(page, layer))
 		}
 	}
 	return fewest(symbols)

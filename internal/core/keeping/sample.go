@@ -11,7 +11,6 @@ import (
 	"lifeboat/internal/core/delivery"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/model/event"
 )
 
 const (
@@ -62,7 +61,7 @@ func pageSample(phone *account, pages custody.Pages, which uint32, layer share.L
 		return sampleAsked{}
 	}
 	page := pages[which%uint32(len(pages))]
-	return sampleAsked{page: page, layer: layer, count: phone.shares.After(phone.trims).Count(event.Spans{page.Span}, layer)}
+	return sampleAsked{page: page, layer: layer, count: phone.shares.After(phone.trims).OfBlock(page.Span, layer)}
 }
 
 // largeSample is the same for a large body.
@@ -74,7 +73,7 @@ func (s *Shares) largeSample(phone *account, which uint32) sampleAsked {
 		return sampleAsked{}
 	}
 	body := bodies[held[which%uint32(len(held))]]
-	return sampleAsked{page: custody.Page{Item: body}, layer: share.Large, count: phone.large.shares.Count(event.Spans{body.Span}, share.Large)}
+	return sampleAsked{page: custody.Page{Item: body}, layer: share.Large, count: phone.large.shares.OfBlock(body.Span, share.Large)}
 }
 
 // Sampled is the result of comparing a phone's symbol with the page.

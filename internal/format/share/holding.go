@@ -46,6 +46,17 @@ func (all Holdings) Count(of event.Spans, layer Layer) (count int) {
 	return min(count, Half)
 }
 
+// OfBlock is how many symbols are held of the block with some positions. Two parts of a page can have positions in common,
+// so a share of its neighbour does not count.
+func (all Holdings) OfBlock(block event.Span, layer Layer) (count int) {
+	for _, h := range all {
+		if h.Layer == layer && h.Count > count && h.Spans.Covers(block) {
+			count = h.Count
+		}
+	}
+	return min(count, Half)
+}
+
 // Overlaps reports whether any symbol is held of a span.
 func (all Holdings) Overlaps(span event.Span) bool {
 	return slices.ContainsFunc(all, func(h Holding) bool { return h.Spans.Overlaps(span) })
