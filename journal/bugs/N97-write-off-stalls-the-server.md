@@ -12,7 +12,7 @@
 **The first fix** left those entries, the *gleanings*, on the server as they were sealed, where a page has over 16 such stretches. Writes were safe in 0.2 s again.
 But the gleanings got no copies, and `phones_needed` left them out. It also missed a page whose index had survived.
 
-**Fix.** Gleanings are never made into pages, with or without an index. Three phones keep each run as it is stored, 256 to a delivery, in room to spare.
+**Fix.** Gleanings are never made into pages, with or without an index, nor once the write-off is undone. Three phones keep each run as it is stored, 256 to a delivery, in room to spare.
 A phone is sent none once its duty has 16,384 stretches, which bounds its report at about 200 KB. What then has no keeper is counted as thin, with the warning.
 `phones_needed` counts all that is left of pages with many holes. A rehearsal plans such a page as one; each stretch had been a want of its own.
 

@@ -31,5 +31,5 @@ func (h *History) Gleanings(page event.Span) event.Spans {
 // IsGleaned reports whether a stored run may be one of a page's gleanings.
 func (h *History) IsGleaned(it runstore.Item) bool {
 	small := it.Parts.Has(run.Whole) && !it.Parts.Has(run.Paged) && !it.IsLarge()
-	return small && it.Signer != it.Span.Term && h.Roster.WrittenOff().Covers(it.Span)
+	return small && it.Signer != it.Span.Term && h.Roster.OnceWrittenOff().Covers(it.Span)
 }

@@ -18,7 +18,7 @@ const (
 // gleanings is the part of a set that only a snapshot had, in too many stretches to be made into pages.
 func (r *Replicator) gleanings(set event.Spans) event.Spans {
 	var all []event.Span
-	for _, page := range set.Intersect(r.history.Roster.WrittenOff()).Pages() {
+	for _, page := range set.Intersect(r.history.Roster.OnceWrittenOff()).Pages() {
 		all = append(all, r.history.Gleanings(page)...)
 	}
 	return set.Intersect(event.SpansOf(all...))

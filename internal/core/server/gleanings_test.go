@@ -102,16 +102,21 @@ func (s *site) heldWithin(lost event.Span) (n int) {
 	return n
 }
 
+func (s *site) expectNoPagesOf(lost event.Span) {
+	s.t.Helper()
+	for _, p := range s.phones {
+		if slices.ContainsFunc(p.RunStore().InPage(lost), func(it runstore.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }) {
+			s.t.Errorf("%s has them as pages", p.Status().Self.Name)
+		}
+	}
+	if n := len(s.gleanersOf(lost)); n > event.SafeCopies {
+		s.t.Errorf("%d phones have them", n)
+	}
+}
+
 func TestManyGleaningsDoNotBecomeManyPages(t *testing.T) {
 	eachSparseLoss(t, func(t *testing.T, s *site, lost event.Span) {
-		for _, p := range s.phones {
-			if slices.ContainsFunc(p.RunStore().InPage(lost), func(it runstore.Item) bool { return it.Parts.Has(run.Whole | run.Paged) }) {
-				t.Errorf("%s has them as pages", p.Status().Self.Name)
-			}
-		}
-		if n := len(s.gleanersOf(lost)); n > event.SafeCopies {
-			t.Errorf("%d phones have them", n)
-		}
+		s.expectNoPagesOf(lost)
 		archived := s.archive()
 		if n := archived.Within(lost).Len(); n != gleanings {
 			t.Errorf("%d of them are archived", n)
@@ -184,5 +189,26 @@ func TestARehearsalPlansAPageOfGleaningsAsOne(t *testing.T) {
 	planned := s.rebuildFrom(s.phones...).Positions
 	if got := s.server.Rehearsed(); !slices.Equal(got.Held, saved) || got.Working || planned != saved.Len()+gleanings-1 {
 		t.Errorf("of %d saved entries %d came back, among %d positions", saved.Len(), got.Held.Len(), planned)
+	}
+}
+
+func TestGleaningsDoNotBecomePagesWhenTheWriteOffIsUndone(t *testing.T) {
+	s, lost := sparseLosses["shares"].writtenOff(t)
+	check(t, s.server.WriteOffGap(event.Spans{lost}, false))
+	s.run(time.Second)
+	s.restart()
+	s.connect(s.phones...)
+	s.run(10 * time.Second)
+	s.syncAll()
+	s.expectNoPagesOf(lost)
+}
+
+func TestGleaningsOutliveTheRevocationOfTheServerThatSealedThem(t *testing.T) {
+	s, lost := sparseLosses["shares"].writtenOff(t)
+	s.cfg.Care = nil
+	s.replaceAndRevoke(s.phones)
+	s.run(15 * time.Second)
+	if n, x := s.heldWithin(lost), s.server.Exposure(); n != gleanings || x.TwoPhones > 0 {
+		t.Errorf("%d are back, and %d at risk", n, x.TwoPhones)
 	}
 }

@@ -22,6 +22,7 @@ type state struct {
 	servers      []Sighting
 	settings     map[string]string
 	writtenOff   event.Spans
+	givenUp      event.Spans
 	closed       bool
 	archived     event.Spans
 	salvaged     event.Spans
@@ -136,6 +137,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.reached = r.reached.Union(c.Reached)
 	case len(c.Found) > 0:
 		r.writtenOff = r.writtenOff.Minus(c.Found)
+		r.givenUp = r.givenUp.Minus(c.Found)
 	case c.Standby != nil:
 		r.noteStandby(*c.Standby)
 	case c.Set != nil:
@@ -193,6 +195,7 @@ func (r *Roster) writeOff(w WriteOff) {
 		r.writtenOff = r.writtenOff.Minus(w.Gap)
 	} else {
 		r.writtenOff = r.writtenOff.Union(w.Gap)
+		r.givenUp = r.givenUp.Union(w.Gap)
 	}
 }
 
@@ -235,6 +238,9 @@ func (r *Roster) Addresses() []string { return slices.Clone(r.addresses) }
 
 // WrittenOff is the positions that the operator has stopped waiting for.
 func (r *Roster) WrittenOff() event.Spans { return r.writtenOff }
+
+// OnceWrittenOff is WrittenOff, with the positions whose write-off an operator has undone.
+func (r *Roster) OnceWrittenOff() event.Spans { return r.givenUp }
 
 // Reached is the positions that exist in terms whose last entries a server has found missing.
 func (r *Roster) Reached() event.Spans { return r.reached }
