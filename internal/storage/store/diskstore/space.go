@@ -7,6 +7,8 @@ const (
 	maxSegment        = 4 << 20
 	// worthMoving is the most that compaction will read for each byte that it frees.
 	worthMoving = 24
+	// livePercent is how much of the budget live records may take, if the folder is to stay within it.
+	livePercent = 85
 )
 
 // SetBudget changes Options.Budget.
@@ -40,10 +42,14 @@ func (s *Store) over(adding int64) bool {
 	return budget > 0 && s.size()+adding+2*s.segmentSize() > budget
 }
 
-// makeRoom compacts until a write fits the budget. It has work only if writes have outrun tidy.
+// excess is the live bytes beyond those that the budget is for, as when a phone's outbox has passed it.
+func (s *Store) excess() int64 { return max(0, s.index.live-s.budget.Load()*livePercent/100) }
+
+// makeRoom compacts until a write fits the budget and any excess, without which each sync of an overfull store would
+// copy most of its log. It has work only if writes have outrun tidy.
 // A compaction that fails must not stop the write.
 func (s *Store) makeRoom(first int64) {
-	for s.over(max(first, s.segmentSize())) {
+	for s.over(max(first, s.segmentSize()) - s.excess()) {
 		if progress, err := s.compact(true); !progress || err != nil {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/store/storetest"
 )
@@ -133,6 +134,40 @@ func TestTheBudgetHoldsAt85Percent(t *testing.T) {
 	if now, peak := s.Size(); peak > budget || folderSize(t, dir) > now+manifestSize(2) {
 		t.Errorf("the peak was %d; Size says %d, and the files take %d", peak, now, folderSize(t, dir))
 	}
+}
+
+// overfill puts over a megabyte in a store, and then a tenth of it again, as receipts do to an outbox. It gives the segments
+// that each step wrote.
+func overfill(t *testing.T, budget int64) (first, again uint32) {
+	const records = 5000
+	s := open(t, t.TempDir(), Options{Budget: budget, NoSync: true})
+	s.writing.Lock() // so that tidy does none of the work
+	defer s.writing.Unlock()
+	r := rand.New(rand.NewPCG(1, 0))
+	put := func(n int) uint32 {
+		before := s.number
+		for _, i := range r.Perm(records)[:n] {
+			s.Put(fmt.Sprint(i), make([]byte, 200))
+		}
+		must(t, s.flush(s.queued()))
+		return s.number - before
+	}
+	first, again = put(records), put(records/10)
+	if _, peak := s.Size(); peak > s.index.live+budget {
+		t.Errorf("with %d bytes live, the peak was %d", s.index.live, peak)
+	}
+	return first, again
+}
+
+func TestASyncOfAnOverfullStoreDoesNotCopyItsLogOverAndOver(t *testing.T) {
+	if first, again := overfill(t, 1<<20); again > first/5 {
+		t.Errorf("all the records took %d segments, and a tenth of them %d", first, again)
+	}
+}
+
+func TestASyncOfAStoreOfManyTimesItsBudgetDoesNotCopyItsLog(t *testing.T) {
+	first, again := overfill(t, 128<<10)
+	knownbug.Expect(t, "N327", again <= first/5, "all the records took %d segments, and a tenth of them %d", first, again)
 }
 
 func TestASqueezeFreesTheSpace(t *testing.T) {
