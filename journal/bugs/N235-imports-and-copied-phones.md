@@ -13,4 +13,13 @@
 **What failed first.** That alone. A second tester showed the same mark after importing a server's own export, and on every former phone at a second rescue.
 So two beginnings no longer count as a fork: only two starts that go on from one event do.
 
-**Still open.** A backup from before a phone's first write has no such event. `TestAFileShowsACopyThatWasMadeBeforeThePhonesFirstWrite` is expected to fail. 0.5.0 missed that too.
+**That missed a backup from before a phone's first write,** which has no such event, as 0.5.0 did. The cause was that an import looked like a beginning.
+So an import now gives a first event with no link a mark in its place, `event.Unlinked`, and `phone export` says when a write really is its disk's first.
+What earlier releases imported has no mark, so each term's opening says whether its imports do. Two unmarked beginnings are a fork if either is in such a term, or is unsent in a rescue.
+That goes by the history and the roster alone, so it holds though no one server stamped both.
+
+**Tests of that.** `TestAFileShowsACopyThatWasMadeBeforeThePhonesFirstWrite`, the one after it, `TestTwoBeginningsAreAForkUnlessEitherMayBeAnImport`, and two more in `e2e/rescuedboots_test.go`.
+
+**Cost.** Roster key 110, three bytes in each term. A phone that has lost every trace of its last write begins again, and is marked too.
+
+**What cannot be told.** Two beginnings that 0.5.0 or earlier stamped are the same bytes as one beginning and an import, which the manual asked for. They stay as they read then.

@@ -9,14 +9,15 @@ import (
 
 // A boot is the earliest stamps of what one phone wrote between two starts of its app.
 type boot struct {
-	id      event.ID // with no counter
-	after   event.ID // the phone's last event before it
-	bases   []uint32 // the first counter of each chunk, in order
-	chunks  []*chunk
-	recent  int    // the chunk last added to
-	highest uint32 // counter
-	latest  event.Position
-	tip     bool // a next event stamped after latest would change no exception
+	id       event.ID // with no counter
+	after    event.ID // the phone's last event before it
+	unlinked bool     // an import has lost its link, if it had one
+	bases    []uint32 // the first counter of each chunk, in order
+	chunks   []*chunk
+	recent   int    // the chunk last added to
+	highest  uint32 // counter
+	latest   event.Position
+	tip      bool // a next event stamped after latest would change no exception
 	// The stamps rise with the counters, as far as the chunks that are not listed here by their bases go.
 	changed []uint32
 }

@@ -87,7 +87,11 @@ func (x *Index) Link(id, after event.ID) {
 		x.noteKeyCheck(id, after.Boot)
 		return
 	}
-	if b := x.boot(id); after.Counter != 0 && after.Phone == id.Phone && b.after != after {
+	switch b := x.boot(id); {
+	case after == event.Unlinked && !b.unlinked:
+		b.unlinked = true
+		x.touch(id.Phone)
+	case after.Counter != 0 && after.Phone == id.Phone && b.after != after:
 		b.after = after
 		x.touch(id.Phone)
 	}
@@ -151,8 +155,8 @@ func (x *Index) Order() *Order {
 		}
 		for _, phone := range slices.Sorted(maps.Keys(x.found)) {
 			found := x.found[phone]
-			if found.forked {
-				x.frozen.Forked = append(x.frozen.Forked, phone)
+			if found.forked || len(found.beginnings) > 0 {
+				x.frozen.forks = append(x.frozen.forks, fork{phone, found.forked, found.beginnings})
 			}
 			maps.Copy(x.frozen.Moves, found.moves)
 			maps.Copy(x.frozen.Unplaced, found.unplaced)

@@ -28,12 +28,29 @@ type Order struct {
 	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
 	// Up to the given position, their events are listed before others that they may follow.
 	Unplaced map[event.ID]event.Position
-	// Forked is the phones, in order, with two boots of which neither follows all of the other.
-	Forked   []event.PhoneID
 	Revision uint64 // rises whenever Moves or Unplaced changes
 
 	// roots has, for each of those boots, the first that it is known to follow from. Boots with one root are in order.
 	roots map[event.ID]uint64
+	forks []fork // by phone
+}
+
+// A fork is what suggests that a phone has been on two disks.
+type fork struct {
+	phone      event.PhoneID
+	certain    bool
+	beginnings []event.Term
+}
+
+// Forked is the phones, in order, with two boots of which neither follows all of the other. Two boots that each begin a
+// disk show that only if one began in a term whose imports are marked as event.Unlinked. In any other, either may be an import.
+func (o *Order) Forked(marksUnlinked func(event.Term) bool) (phones []event.PhoneID) {
+	for _, f := range o.forks {
+		if f.certain || slices.ContainsFunc(f.beginnings, marksUnlinked) {
+			phones = append(phones, f.phone)
+		}
+	}
+	return phones
 }
 
 // Place is where the entry at a position goes.

@@ -18,10 +18,13 @@ type exceptions struct {
 	unplaced map[event.ID]event.Position
 	roots    map[event.ID]uint64 // for each unplaced boot, the first of its line
 	forked   bool
+	// beginnings has the term of each boot that begins a disk, in order, if there are several.
+	beginnings []event.Term
 }
 
 func (x exceptions) equal(y exceptions) bool {
-	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots) && x.forked == y.forked
+	return maps.Equal(x.moves, y.moves) && maps.Equal(x.unplaced, y.unplaced) && maps.Equal(x.roots, y.roots) &&
+		x.forked == y.forked && slices.Equal(x.beginnings, y.beginnings)
 }
 
 // A line is a boot that is linked to no known one, with all the boots that are linked after it. A phone whose links are
@@ -57,6 +60,7 @@ func exceptionsOf(boots []*boot) exceptions {
 	}
 	found := exceptions{moves: w.moves, unplaced: unplaced(lines), roots: map[event.ID]uint64{}}
 	found.forked = forks(boots, w.children)
+	found.beginnings = beginnings(boots)
 	for _, l := range lines {
 		for _, b := range l.boots {
 			if _, doubtful := found.unplaced[b.id]; doubtful {
@@ -68,7 +72,6 @@ func exceptionsOf(boots []*boot) exceptions {
 }
 
 // forks reports whether a phone's events go on from one point in two ways, as they do not on one sound disk.
-// Two beginnings do not show that, since an imported event may have lost its link.
 func forks(boots []*boot, children map[event.ID][]*boot) bool {
 	for _, b := range boots {
 		if next := children[b.id]; len(next) > 1 || len(next) == 1 && next[0].after.Counter < b.highest {
@@ -76,6 +79,19 @@ func forks(boots []*boot, children map[event.ID][]*boot) bool {
 		}
 	}
 	return false
+}
+
+func beginnings(boots []*boot) (terms []event.Term) {
+	for _, b := range boots {
+		if b.beginsDisk() && !b.unlinked {
+			terms = append(terms, b.first(1).Term)
+		}
+	}
+	if len(terms) < 2 {
+		return nil
+	}
+	slices.Sort(terms)
+	return terms
 }
 
 // unplaced finds the lines whose link is missing. Positions cannot say where such a line belongs, since any stamp may be

@@ -8,7 +8,7 @@ func (s *Server) noteForks() {
 	if s.rebuild.planner.Busy() || s.writes.outboxes.BacklogComing() || s.roster.ServerRevoked(s.cfg.Identity.Cert.Key) {
 		return
 	}
-	for _, phone := range s.ledger.Order().Forked {
+	for _, phone := range s.ledger.Order().Forked(s.roster.MarksUnlinked) {
 		if m, listed := s.roster.Member(phone); listed && !m.Copied {
 			_ = s.announce(roster.Change{Forked: phone}) // it is tried again with the next input
 		}

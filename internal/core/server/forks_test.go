@@ -1,12 +1,12 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -56,5 +56,28 @@ func TestAFileShowsACopyThatWasMadeBeforeThePhonesFirstWrite(t *testing.T) {
 	s.run(time.Second)
 	check(t, s.server.ReceiveWrites(absent.Key(), []event.Event{absent.Outbox()[0].Event}, &server.ReceivedWrites{}))
 	s.run(time.Second)
-	knownbug.Expect(t, "N235", len(s.server.Snapshot().CopiedPhones()) == 1, "its writes are taken to have seen each other")
+	if len(s.server.Snapshot().CopiedPhones()) != 1 {
+		t.Error("its writes are taken to have seen each other")
+	}
+}
+
+func TestTwoFirstWritesOfOnePhoneShowACopyThoughNoServerStampedBoth(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "d", "e", "f", "g")
+	night, day := phones[:3:3], phones[3:6:6]
+	original, absent := s.copied(phones[6])
+	s.putAway(day...)
+	check(t, s.server.ReceiveWrites(absent.Key(), []event.Event{absent.Outbox()[0].Event}, &server.ReceivedWrites{}))
+	s.run(5 * time.Second)
+	s.putAway(night...)
+	s.replace()
+	s.wake(append(day, original)...)
+	s.allergy(original)
+	s.run(5 * time.Second)
+	s.expectNoCopies()
+	s.replace()
+	s.wake(slices.Concat(night, day)...)
+	s.run(10 * time.Second)
+	if len(s.server.Snapshot().CopiedPhones()) != 1 {
+		t.Errorf("the writes of %q are taken to have seen each other", s.history())
+	}
 }

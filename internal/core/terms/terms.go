@@ -134,7 +134,7 @@ func (t *Terms) Begin() bool {
 		return false
 	}
 	term := event.NewTerm(t.nextNumber(), binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(t.cfg.PageSize)
-	opening := roster.Change{Open: &roster.Opening{Cert: t.cfg.Identity.Cert, Time: t.clock.Believed() / 1000}}
+	opening := roster.Change{Open: &roster.Opening{Cert: t.cfg.Identity.Cert, Time: t.clock.Believed() / 1000}, MarksUnlinked: true}
 	if t.roster.Append(term, t.cfg.Identity.Secret, opening) != nil {
 		return false
 	}

@@ -57,6 +57,9 @@ type Change struct {
 
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
+	// MarksUnlinked goes with an Opening: what is imported in the term without its link has event.Unlinked. Releases up to
+	// 0.5.0 gave it none.
+	MarksUnlinked bool `cbor:"110,keyasint,omitempty"`
 	// Override goes with an Enrolment that the operator let through before other phones held it.
 	Override bool `cbor:"31,keyasint,omitempty"`
 	// Joined goes with an Enrolment: its time, in Unix milliseconds.

@@ -10,3 +10,9 @@ func (r *Roster) OpenedAt(term event.Term) int64 {
 	}
 	return decode(records[0]).Open.Time
 }
+
+// MarksUnlinked reports whether a term's opening says that. A boot's first event that has no link is then its disk's first.
+func (r *Roster) MarksUnlinked(term event.Term) bool {
+	records := r.logOf(term).records
+	return len(records) > 0 && decode(records[0]).MarksUnlinked
+}

@@ -68,3 +68,48 @@ func TestARescueOfAMovedSiteCallsNoFormerPhoneACopy(t *testing.T) {
 		t.Errorf("the export is %s", export)
 	}
 }
+
+func TestARescueAndAnImportShowACopyFromBeforeThePhonesFirstWrite(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	phones := site.enrol(server, "amal", "bea", "chen", "dara")
+	phones[0].stop()
+	server.stop()
+	site.copyFolder("amal", "restored")
+	site.writeAlone("amal", triage("green"))
+	site.writeAlone("restored", triage("red"))
+	if export := run(t, "phone", "export", "--partial", site.path("amal"), site.path("restored")); !strings.Contains(export, `"author_copied":true`) {
+		t.Errorf("the export is %s", export)
+	}
+
+	server = site.serve(filepath.Base(server.dir), server.address())
+	for _, name := range []string{"restored", "amal"} {
+		file := site.path(name + ".jsonl")
+		check(t, os.WriteFile(file, []byte(run(t, "phone", "export", "--partial", site.path(name))), 0o600))
+		run(t, "import", "--data", server.dir, file)
+	}
+	eventually(t, "the site knows of the copy", func() bool {
+		return strings.Contains(run(t, "export", "--data", server.dir, "--partial"), `"author_copied":true`)
+	})
+}
+
+func TestAnImportWithNoLinksMakesNoPhoneACopy(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	phones := site.enrol(server, "amal", "bea", "chen", "dara")
+	phones[0].input(triage("red"))
+	awaitAll("safe", phones[0])
+	phones[0].stop()
+	server.stop()
+	site.writeAlone("amal", triage("green"))
+	file := site.path("rescued.jsonl")
+	unlinked := strings.ReplaceAll(run(t, "phone", "export", "--partial", site.path("amal")), `"after"`, `"other"`) // as a server's export is
+	check(t, os.WriteFile(file, []byte(unlinked), 0o600))
+
+	server = site.serve(filepath.Base(server.dir), server.address())
+	run(t, "import", "--data", server.dir, file)
+	write("safe", 1, phones[1])
+	if export := run(t, "export", "--data", server.dir, "--partial"); !strings.Contains(export, "green") || strings.Contains(export, "author_copied") {
+		t.Errorf("the export is %s", export)
+	}
+}

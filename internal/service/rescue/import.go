@@ -127,9 +127,8 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	im.wards = nil
 	for i, line := range batch {
 		isNew := !s.Has(line.ID)
-		if _, listed := s.Roster().Member(line.ID.Phone); listed { // so that it follows that phone's earlier starts
-			line.After = line.after
-		}
+		_, listed := s.Roster().Member(line.ID.Phone)
+		line.After = line.link(listed)
 		if isNew {
 			line.Seen.All = im.places.restate(line, line.seen.All, own)
 			line.Seen.Essential = im.places.restate(line, line.seen.Essential, own)

@@ -37,7 +37,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
 		line = bytes.TrimSuffix(line, []byte("}\n"))
-		if e.ID.Phone != 0 && e.After != (event.ID{}) {
+		if e.ID.Phone != 0 && (e.After != event.ID{} || e.ID.Counter == 1 && h.showsBeginnings(e.Position.Term)) {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
 		line = append(line, end...)
@@ -60,12 +60,23 @@ type Line struct {
 	ForReview bool
 	// Flagged is set if its phone had been revoked, and no operator has accepted it.
 	Flagged bool
-	Ward    string   // its author's first
-	Copied  bool     // its author has been on more than one device
-	after   event.ID // its link to its phone's earlier starts, if the export gives that
+	Ward    string    // its author's first
+	Copied  bool      // its author has been on more than one device
+	after   *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
 	seen    seen
 	again   []event.Position // its later stamps
 	seenAll bool             // the export does not say what was seen
+}
+
+// link is the After that a line's event gets. Only a site that has its phone can follow that phone's earlier starts.
+func (l Line) link(listed bool) event.ID {
+	switch {
+	case listed && l.after != nil:
+		return *l.after
+	case l.ID.Phone != 0 && l.ID.Counter == 1:
+		return event.Unlinked
+	}
+	return event.ID{}
 }
 
 // Lines reads an export in JSON Lines. It ends with an error that names the first line that is not from one.
@@ -92,7 +103,8 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, err
 	}
 	var in struct {
-		ID, After event.ID
+		ID        event.ID
+		After     *event.ID
 		Position  event.Position
 		Time      int64
 		Stamped   int64

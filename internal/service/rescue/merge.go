@@ -24,6 +24,12 @@ type History struct {
 	forked []event.PhoneID // whose events show two devices, whether or not a server has seen that
 	roster *roster.Roster
 	review []event.Entry
+	unsent event.Term // of the writes that no server stamped
+}
+
+// showsBeginnings reports whether a boot's first event in a term is the first of its disk, if it has no link.
+func (h *History) showsBeginnings(term event.Term) bool {
+	return term == h.unsent || h.roster.MarksUnlinked(term)
 }
 
 // Merge ends a pool, to which at least one phone must have been added. Each event counts once. Writes that
@@ -46,14 +52,16 @@ func (p *Pool) Merge() (*History, error) {
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0
 	}
-	l.OpenTerm(event.NewTerm(p.roster.Highest().Number()+1, 0).WithPageSize(event.MaxPageSize))
+	unsent := event.NewTerm(p.roster.Highest().Number()+1, 0).WithPageSize(event.MaxPageSize)
+	l.OpenTerm(unsent)
 	for _, e := range waiting {
 		if len(l.Stamps(e.ID)) == 0 {
 			l.Stamp(e, 0, false)
 			p.report.Unstamped++
 		}
 	}
-	h := &History{Report: p.report, view: l.View(), forked: l.Order().Forked, roster: p.roster}
+	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent}
+	h.forked = l.Order().Forked(h.showsBeginnings)
 	h.Events = h.view.Events()
 	h.review = notIn(l, doubtful)
 	h.ForReview = len(h.review)
