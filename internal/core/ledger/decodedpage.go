@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"lifeboat/internal/core/order"
@@ -123,19 +124,32 @@ func (s *summary) supplementDraft(b *base, page event.Span, items []runstore.Ite
 	return d
 }
 
-func (d *draft) eachStamp(stamps *order.Index) {
-	for _, a := range d.authors {
+// stamps yields the boot's events with their positions, given the page's term.
+func (a *author) stamps(term event.Term) iter.Seq2[event.ID, event.Position] {
+	return func(yield func(event.ID, event.Position) bool) {
 		id := a.First
-		at := event.Position{Term: d.decodedPage.page.Term}
+		at := event.Position{Term: term}
 		for rest := a.Stamps; len(rest) > 0; {
 			counter, n := binary.Varint(rest)
 			seq, m := binary.Uvarint(rest[n:])
 			rest = rest[n+m:]
 			id.Counter += uint32(counter)
 			at.Seq += uint32(seq)
-			stamps.Add(id, at)
+			if !yield(id, at) {
+				return
+			}
 		}
-		stamps.Link(id, a.After)
+	}
+}
+
+func (d *draft) eachStamp(stamps *order.Index) {
+	for _, a := range d.authors {
+		last := a.First
+		for id, at := range a.stamps(d.decodedPage.page.Term) {
+			stamps.Add(id, at)
+			last = id
+		}
+		stamps.Link(last, a.After)
 	}
 }
 

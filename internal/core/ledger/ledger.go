@@ -44,6 +44,7 @@ type Ledger struct {
 	sorted       []*decodedPage // cached
 	known        event.Spans
 	stamps       *order.Index
+	writers      writers
 	versions     []uint64 // of each chart, by number; zero while it has no entries
 	open         *openTerm
 	unfiled      int // the bytes of stamped entries that are only in memory
@@ -70,7 +71,7 @@ type retiredFile struct {
 func Open(st *runstore.Store, fileCache store.FileCache) *Ledger {
 	l := &Ledger{
 		runStore: st, files: &files{fileCache: fileCache, runStore: st, charts: numbers{byEntity: map[event.Entity]chartNumber{}}}, stamps: order.NewIndex(),
-		decodedPages: map[event.Span]*decodedPage{}, undecoded: map[event.Span]*work{},
+		decodedPages: map[event.Span]*decodedPage{}, undecoded: map[event.Span]*work{}, writers: writers{},
 	}
 	unused := fileCache.List()
 	for _, page := range st.Pages() {
@@ -102,6 +103,7 @@ func (l *Ledger) install(d *draft) {
 	old := l.decodedPages[s.page]
 	if old == nil || !slices.Equal(old.known, s.known) { // bodies alone bring no stamps
 		d.eachStamp(l.stamps)
+		l.writers.addPage(d)
 	}
 	if old != nil {
 		l.unfiled -= old.stampedBytes

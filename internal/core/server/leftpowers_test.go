@@ -45,6 +45,8 @@ func TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst(t *testing.T) {
 	s, phones := working(t, "n1", "n2", "n3", "d1", "d2", "d3", "d4")
 	night, day := phones[:3:3], phones[3:]
 	leaked := event.Hash{1}
+	must(s.server.SubmitAs(leaked, "before", pressure(120)))
+	s.syncAll()
 	s.putAway(phones...)
 	older := s.server
 	s.replace()
@@ -57,6 +59,7 @@ func TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst(t *testing.T) {
 	s.server = older // it has gone on leading
 	s.wake(night...)
 	stolen := must(older.SubmitAs(leaked, "after", pressure(999)))
+	must(older.SubmitAs(event.Hash{2}, "other", pressure(80)))
 	s.run(3 * time.Second)
 	s.putAway(night...)
 	s.replace()
@@ -65,5 +68,7 @@ func TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst(t *testing.T) {
 	if !s.server.Has(stolen) {
 		t.Fatal("the write was not rebuilt")
 	}
-	knownbug.Expect(t, "K44", len(must(s.server.Intruded())) == 1, "it is in the history with no flag")
+	if flagged := must(s.server.Intruded()); len(flagged) != 1 || flagged[0].ID != stolen {
+		t.Errorf("%v are flagged", flagged)
+	}
 }

@@ -153,7 +153,7 @@ func (s *Server) loadReview() {
 	r := &s.rebuild
 	r.review = review.OpenQueue(s.history, s.store)
 	r.voucher = review.NewVoucher(s.history)
-	r.writers = review.OpenWriters(s.history, s.store)
+	r.writers = review.NewWriters(s.history)
 	r.salvager = review.NewSalvager(s.history, s.clients, r.review)
 	r.salvager.Quarantine(&s.damage)
 }

@@ -95,10 +95,18 @@ func (s *Server) Commit() {
 
 // Submit records a write that no phone authored. The same key and write always give the same event, on any server.
 func (s *Server) Submit(key string, w event.Write) (event.ID, error) {
+	return s.SubmitAs(event.Hash{}, key, w)
+}
+
+// SubmitAs is Submit for the holder of a token, if one is given. The write is flagged if the token proves to have been revoked.
+func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID, error) {
 	if err := w.Check(); err != nil {
 		return event.ID{}, err
 	}
 	e := sequencer.KeyedEvent(key, w)
+	if token != (event.Hash{}) {
+		e.After.Counter = uint32(event.TagOf(token))
+	}
 	if s.terms.Open() == 0 {
 		return e.ID, ErrNotStamping
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -21,16 +20,6 @@ func (s *Server) RecordToken(token roster.Token) error {
 // RecordSignOut is RecordToken for a revocation that ends all of its name that the roster lacks, and was asked for some time ago.
 func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
-}
-
-// SubmitAs is Submit for the holder of a token, if one is given. The write is flagged if the token proves to have been revoked.
-func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID, error) {
-	repeated := s.Has(sequencer.KeyedEvent(key, w).ID)
-	id, err := s.Submit(key, w)
-	if err == nil && !repeated && token != (event.Hash{}) {
-		s.rebuild.writers.Note(token, s.history.Provable(id)[0])
-	}
-	return id, err
 }
 
 // doubt flags some writes on the roster, which outlives this server. The term must be open.
