@@ -55,7 +55,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&o.dates, "dates", "", "day-first or month-first, for a list whose dates could be read either way")
 	flags.DurationVar(&o.wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
 	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, as when staff began here before the import")
-	flags.BoolVar(&o.asNew, "as-new", false, "take this site's own records of lost pages, though later records will no longer replace them")
+	flags.BoolVar(&o.asNew, "as-new", false, "take this site's own records of lost pages, at new positions; the gap stays")
 	return cmd
 }
 

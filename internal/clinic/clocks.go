@@ -32,7 +32,7 @@ func (c *clockCheck) detach() {
 // add takes the chart's next entry. It calls wrong for that entry, or for earlier ones, once their clock is shown wrong.
 func (c *clockCheck) add(e *event.Entry, wrong func(event.ID)) {
 	margin := lateAfter.Milliseconds()
-	term := e.Position.Term
+	term := e.FirstPlace().Term
 	lead := e.Time - e.Stamped*1000
 	switch {
 	case term == 0:
@@ -41,7 +41,7 @@ func (c *clockCheck) add(e *event.Entry, wrong func(event.ID)) {
 		if datedBefore(e, c.last) || datedBefore(e, c.first) {
 			wrong(e.ID)
 		}
-	case lead > margin && c.last != nil && c.last.Position.Term == term:
+	case lead > margin && c.last != nil && c.last.FirstPlace().Term == term:
 		wrong(e.ID)
 	case lead > margin:
 		c.fast = append(c.fast, fastEntry{e.ID, term, e.Time})
@@ -65,7 +65,7 @@ func datedBefore(e, agreed *event.Entry) bool {
 
 // writtenDuringItsTerm is false of a backlog, which can agree with a server whose clock is behind.
 func writtenDuringItsTerm(e *event.Entry) bool {
-	return slices.ContainsFunc(e.Seen.All, func(held event.Span) bool { return held.Term == e.Position.Term })
+	return slices.ContainsFunc(e.Seen.All, func(held event.Span) bool { return held.Term == e.FirstPlace().Term })
 }
 
 // wrongClocks gives the records of a chain whose authors' clocks were wrong, even those that were left out of it.

@@ -17,15 +17,18 @@ func (s Site) read(entity event.Entity) (history, error) {
 	for i := range entries {
 		records[i] = recordOf(&entries[i])
 		records[i].zone = s.Zone
-		records[i].first = i == 0
 		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
 		if r := &records[i]; s.Unheard != nil && r.byOutsider() && !r.dated() {
-			r.unheard = s.Unheard(r.Position.Term)
+			r.unheard = s.Unheard(r.place().Term)
 		}
 		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
 			records[i].boot = s.BootOrder(entries[i].ID.Boot)
 		}
 		h[i] = &records[i]
+	}
+	h = h.inFormerPlaces()
+	if len(h) > 0 {
+		h[0].first = true
 	}
 	h.strike()
 	if wrong := s.wrongClocks(entity, h); len(wrong) > 0 {
@@ -96,7 +99,7 @@ func (r *Record) before(other *Record) bool {
 	otherStamped := other.Position.Seq != 0
 	switch {
 	case stamped && otherStamped:
-		return r.Position.Before(other.Position)
+		return r.place().Before(other.place())
 	case !stamped && !otherStamped && r.ID.Boot == other.ID.Boot:
 		return r.ID.Counter < other.ID.Counter
 	case !stamped && !otherStamped:

@@ -45,7 +45,7 @@ func (in *inbox) lateArrivals(k knowledge, h history) {
 func (k knowledge) late(h history) (late history) {
 	var next, nextTerm *Record // the next order or dose, and the first one of a later term
 	for _, r := range slices.Backward(h.of(KindAllergy, KindOrder, KindDose)) {
-		if next != nil && next.Position.Term > r.Position.Term {
+		if next != nil && next.place().Term > r.place().Term {
 			nextTerm = next
 		}
 		if r.Kind != KindOrder && r.Position.Seq != 0 && (r.slowToArrive() || k.missed(nextTerm, r)) {

@@ -8,10 +8,10 @@ import "slices"
 // overlap reports whether two records are of different terms, and the one in the lower term was both written and
 // stamped later. Their order in history then says nothing.
 func overlap(a, b *Record) bool {
-	if b.Position.Term < a.Position.Term {
+	if b.place().Term < a.place().Term {
 		return overlap(b, a)
 	}
-	return a.Position.Seq != 0 && a.Position.Term < b.Position.Term && a.Time > b.Time && a.entry.Stamped >= b.entry.Stamped
+	return a.Position.Seq != 0 && a.place().Term < b.place().Term && a.Time > b.Time && a.entry.Stamped >= b.entry.Stamped
 }
 
 // dated reports whether the record is an outside system's, and says how far its server knew the history to have come.
@@ -20,7 +20,7 @@ func (r *Record) dated() bool { return r.byOutsider() && len(r.entry.Seen.Essent
 
 // strangerTo reports whether an undated outside write's server had not heard of the term of one that is listed before it.
 func (r *Record) strangerTo(other *Record) bool {
-	return slices.Contains(r.unheard, other.Position.Term)
+	return slices.Contains(r.unheard, other.place().Term)
 }
 
 // followsOutsider reports whether an outside system's record is known to have been sent after another's.
@@ -28,14 +28,14 @@ func (r *Record) followsOutsider(other *Record) bool {
 	if !r.dated() {
 		return !overlap(other, r) && !r.strangerTo(other)
 	}
-	return r.entry.Postdates(other.entry) || r.entry.Seen.Outdistances(other.Position.Term) && !overlap(other, r)
+	return r.entry.Postdates(other.entry) || r.entry.Seen.Outdistances(other.place().Term) && !overlap(other, r)
 }
 
 // mayPrecede reports whether a record that is taken to be later than one of another term could be the earlier.
 func (k knowledge) mayPrecede(r, other *Record) bool {
-	term := other.Position.Term
+	term := other.place().Term
 	switch {
-	case term == r.Position.Term || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
+	case term == r.place().Term || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
 		return false
 	case k.saw(r, other) || r.doneEarlier() || other.doneEarlier():
 		return false
@@ -68,7 +68,7 @@ func (k knowledge) inDoubt(ordered history, facts ...func(*Record) string) histo
 }
 
 func (h history) inOneTerm() bool {
-	return !slices.ContainsFunc(h, func(r *Record) bool { return r.Position.Term != h[0].Position.Term })
+	return !slices.ContainsFunc(h, func(r *Record) bool { return r.place().Term != h[0].place().Term })
 }
 
 const twoServers = "Two servers took these, so it is not certain which is the later"

@@ -88,8 +88,8 @@ func (p person) unawareOf(split *Record) func(*Record) bool {
 	joins := func(links *Links, r *Record) bool { return links.Survivor(r.band()) == links.Survivor(KeyOf(from)) }
 	var newestShown event.Position // of the observations
 	for _, r := range p.history {
-		if Observation(r.Kind) && split.entry.Seen.All.Has(r.Position) {
-			newestShown = r.Position
+		if Observation(r.Kind) && (split.entry.Seen.All.Has(r.Position) || split.entry.Seen.All.Has(r.place())) {
+			newestShown = r.place()
 		}
 	}
 	return func(r *Record) bool {
@@ -102,7 +102,7 @@ func (p person) unawareOf(split *Record) func(*Record) bool {
 			return !r.knew(split)
 		}
 		// An outside system names nothing that it had seen, and a phone lets old observations go.
-		letGo := Observation(r.Kind) && (r.Position.Term != split.Position.Term || r.Position.Before(newestShown))
+		letGo := Observation(r.Kind) && (r.place().Term != split.place().Term || r.place().Before(newestShown))
 		return joins(&seen, r) && !split.byOutsider() && !letGo && !split.knew(r)
 	}
 }

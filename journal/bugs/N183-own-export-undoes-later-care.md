@@ -1,20 +1,19 @@
 # N183. The site's own export, imported over absent pages, made replaced records current
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Fixed,** in the site that imports it. For a further move, see [N270](N270-records-imported-as-new-and-moved.md).
 
 **It showed** when a rebuild lacked old pages and the operator imported last night's export. A patient who was triaged red and later green read red, with an alert. `import` had reported plain success.
 
 **Cause.** With no index of a page, the server does not know where an event was, and stamps it afresh. Its successors name only the old position in `seen`, and they are sealed.
 
-**Fix.** `import` refuses such a file before it takes any of it, and says why. If the pages are lost for good, the export may be the only copy, so `--as-new` takes it as before, and each dispute is an alert.
+**Fix.** Such an event now has its old position in its `after`, for which a server's export gives nothing (`event/former.go`). That counts as one of its stamps, and the fold takes the record in its old place.
+It is in the entry, so phones and replacements need nothing more. `import` still asks for `--as-new`, since the phones that have the pages would do better.
 
-**What was ruled out.**
+**Why the gap stays, and the positions are new.** A line has no seal, lacks the link between a phone's starts, and may have been edited. To put it at its old position, the server would sign other bytes than a late phone or a checkpoint has there.
+Nor can the file show that it has all that the page had. So the site goes on saying that those positions are missing.
 
-- *Sealing a line at its old position.* A line lacks the link between a phone's starts, and a file may have been edited. The server would sign other bytes than a late phone or a checkpoint has for that position.
-- *Noting the old position in the event.* A signed event cannot gain a field, and no form of `seen` is free to mean that: phones already write sets that overlap.
+**Wrong guesses.** The first fix only refused the file. We took it that an event had no field free for the old position, having looked only at `seen`, and that it would take a record on the roster.
 
-A record on the roster could give each such event its old position as a further stamp. Every reader of history, on phones too, would have to take stamps from there. That was not tried.
+**Tests.** `TestRecordsThatAreImportedAsNewAreStillReplaced`, the one after it, and `TestAChartReadsAsItDidOnceALostStretchIsImported`, which holds drawn charts to what they were.
 
-**Test.** `TestTheSitesOwnExportIsNotImportedOverAbsentPagesUnasked`. For what remains with the flag, `TestRecordsThatAreImportedAsNewAreStillReplaced` is expected to fail.
-
-**Cost.** An import that 0.5.0 took now needs the flag.
+**Cost.** An import that 0.5.0 took now needs the flag. About 14 bytes of index for each such event. What 0.5.0 imported so has no old position, and keeps its alerts.

@@ -71,7 +71,7 @@ type author struct {
 }
 
 func (a *author) add(e *event.Entry) {
-	if e.After.Counter != 0 && (e.After != event.Unlinked || a.After.Counter == 0) {
+	if e.After.Counter != 0 && (!event.LostLink(e.ID, e.After) || a.After.Counter == 0) {
 		a.After = e.After
 	}
 	a.Stamps = binary.AppendVarint(a.Stamps, int64(e.ID.Counter)-int64(a.counter))

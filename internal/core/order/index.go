@@ -84,11 +84,13 @@ func (x *Index) addLater(id event.ID, at event.Position) {
 // Link notes that the boot of an event began after another event of the same phone.
 func (x *Index) Link(id, after event.ID) {
 	if id.Phone == 0 {
-		x.noteKeyCheck(id, after.Boot)
+		if !event.LostLink(id, after) {
+			x.noteKeyCheck(id, after.Boot)
+		}
 		return
 	}
 	switch b := x.boot(id); {
-	case after == event.Unlinked && !b.unlinked:
+	case event.LostLink(id, after) && !b.unlinked:
 		b.unlinked = true
 		x.touch(id.Phone)
 	case after.Counter != 0 && after.Phone == id.Phone && b.after != after:

@@ -88,6 +88,9 @@ func (q *Queue) Accept(events []event.Event, place func(event.Event) event.Posit
 		switch {
 		case e.ID.Phone != 0 || foreign[old.Term]:
 			e.Seen = event.Seen{All: restate(e.Seen.All, now, foreign), Essential: restate(e.Seen.Essential, now, foreign)}
+			if e.ID.Phone == 0 && len(e.Seen.Essential) == 0 {
+				e.Seen.Essential = q.history.FollowingNone()
+			}
 		case stamped && len(e.Seen.All) == 0:
 			e.Seen.All = event.Spans{old.Span()} // its successors name that, and may be in the history already
 			if len(e.Seen.Essential) == 0 {      // as up to 0.5.0. It would be taken to follow all that is listed before it.

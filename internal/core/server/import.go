@@ -107,6 +107,9 @@ func (s *Server) ImportForReview(e event.Event) error {
 	return nil
 }
 
+// FollowingNone is the history's.
+func (s *Server) FollowingNone() event.Spans { return s.history.FollowingNone() }
+
 // Has reports whether an event has been stamped.
 func (s *Server) Has(id event.ID) bool { return len(s.history.Provable(id)) > 0 }
 

@@ -21,6 +21,8 @@ func (s Seen) reaches(at Position) bool {
 	return s.All.Overlaps(onward) || s.Essential.Overlaps(onward)
 }
 
+func (s Seen) has(at Position) bool { return s.All.Has(at) || s.Essential.Has(at) }
+
 // Outdistances reports whether a term is too old for its absence to mean that the author had not heard of it.
 func (s Seen) Outdistances(term Term) bool {
 	newer := func(set Spans) (terms int) {
@@ -46,8 +48,12 @@ func (e *Event) Saw(other *Entry) bool {
 
 // Postdates reports whether other is known, with no clock, to have been stamped before e was written.
 func (e *Event) Postdates(other *Entry) bool {
+	knewOf := e.Seen.reaches
+	if e.ID.Phone == 0 {
+		knewOf = e.Seen.has // an import's new positions say nothing of the others in their term
+	}
 	void, had := other.VoidStamp()
-	return other.hasStamp(e.Seen.reaches) || had && e.Seen.reaches(void)
+	return other.hasStamp(knewOf) || had && knewOf(void)
 }
 
 // VoidStamp is where a revoked server had stamped an outside write, if that has been accepted since.
@@ -60,5 +66,6 @@ func (e *Event) VoidStamp() (at Position, had bool) {
 }
 
 func (e *Entry) hasStamp(such func(Position) bool) bool {
-	return such(e.Position) || slices.ContainsFunc(e.Again, such)
+	former, had := e.Former()
+	return such(e.Position) || had && such(former) || slices.ContainsFunc(e.Again, such)
 }

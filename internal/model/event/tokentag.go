@@ -11,5 +11,5 @@ func TagOf(token Hash) TokenTag { return TokenTag(max(2, binary.BigEndian.Uint32
 
 // TagIn takes an event's id and its After.
 func TagIn(id, after ID) (_ TokenTag, ok bool) {
-	return TokenTag(after.Counter), id.Phone == 0 && after.Counter > 1
+	return TokenTag(after.Counter), id.Phone == 0 && after.Phone == 0 && after.Counter > 1
 }

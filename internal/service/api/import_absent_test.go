@@ -22,6 +22,11 @@ func withAnAbsentPage(t *testing.T) (_ *site, export string) {
 	s.write(0, slices.Repeat([]string{line("P-1", "triage", `{"category":"red"}`)}, page)...)
 	s.syncAll()
 	s.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page)...)
+	return s, s.loseFirstPage(page)
+}
+
+// loseFirstPage rebuilds a site of two pages without the first, and gives an export from before that.
+func (s *site) loseFirstPage(page uint32) (export string) {
 	s.await(v1+"status", fields{"events": "8", "unsafe": "0"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
 	export = s.do(request{path: v1 + "export"}).Body.String()
@@ -37,7 +42,7 @@ func withAnAbsentPage(t *testing.T) (_ *site, export string) {
 	}
 	s.replace()
 	s.await(v1+"status", fields{"state": "gaps", "events": "4", "missing": "4"})
-	return s, export
+	return export
 }
 
 func (s *site) importOwn(export string, asNew bool) error {
@@ -62,9 +67,43 @@ func TestRecordsThatAreImportedAsNewAreStillReplaced(t *testing.T) {
 	t.Parallel()
 	s, export := withAnAbsentPage(t)
 	check(s.importOwn(export, true))
-	chart := s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, nil)
+	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)
+	s.stop()
+	s.replace()
+	s.await(v1+"status", fields{"events": "8"})
+	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)
+}
+
+func TestAnOutsideWriteThatIsImportedAsNewIsStillReplacedAndKeepsItsKey(t *testing.T) {
+	t.Parallel()
+	const page = 4
+	s := newSite(t, 4, server.Config{PageSize: page})
+	for _, category := range []string{"black", "green", "yellow", "red"} {
+		s.triageFromOutside(category)
+	}
+	s.await(v1+"status", fields{"events": "4", "unsafe": "0"})
+	s.syncAll()
+	for _, category := range []string{"Red", "Yellow", "Black", "Green"} {
+		s.triageFromOutside(category)
+	}
+	check(s.importOwn(s.loseFirstPage(page), true))
+	s.triageFromOutside("red")
+	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
+	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)
+}
+
+func TestRecordsThatWereImportedAsNewAreStillReplacedInAnotherSite(t *testing.T) {
+	t.Parallel()
+	s, export := withAnAbsentPage(t)
+	check(s.importOwn(export, true))
+	moved := newSite(t, 3, server.Config{})
+	moved.importLines(s.do(request{path: v1 + "export?partial"}).Body.String())
+	chart := moved.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, nil)
 	problem := mismatch(chart, 200, settledGreen)
-	knownbug.Expect(t, "N183", problem == "", "%.100s", problem)
+	if problem != "" && mismatch(chart, 200, redInDispute) != "" {
+		t.Errorf("the chart is wrong, and has no alert: %.100s", problem)
+	}
+	knownbug.Expect(t, "N270", problem == "", "%.100s", problem)
 }
 
 func TestImportedRecordsFromBeforeARevocationAreNotFlagged(t *testing.T) {

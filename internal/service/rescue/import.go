@@ -129,16 +129,21 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 		isNew := !s.Has(line.ID)
 		_, listed := s.Roster().Member(line.ID.Phone)
 		line.After = line.link(listed)
+		returned := isNew && !line.ForReview && len(s.Absent(event.Spans{line.Position.Span()})) > 0
+		if returned {
+			line.After = event.FormerlyAt(line.Position)
+		}
+		if line.ForReview {
+			im.places.hold(line)
+		}
 		if isNew {
-			line.Seen.All = im.places.restate(line, line.seen.All, own)
-			line.Seen.Essential = im.places.restate(line, line.seen.Essential, own)
+			line.Seen = im.seenHere(s, line, own)
 		}
 		if line.ForReview {
 			if err := s.ImportForReview(line.Event); err != nil {
 				return batch[i:], err
 			}
 			s.HeldForReview().NoteVoid(line.Position, line.ID)
-			im.places.hold(line)
 			continue
 		}
 		// A chart tells by their terms which records were written without those of an earlier server.
@@ -155,11 +160,27 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 		if isNew && predatesRevocation(s, line) {
 			im.trusted = append(im.trusted, line.ID)
 		}
-		im.places.follow(line, at)
+		if !returned { // or its old position stands for it
+			im.places.follow(line, at)
+		}
 		im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
 		im.events++
 	}
 	return nil, nil
+}
+
+// seenHere restates what a line's author had seen. An outside write that named nothing would be taken to follow all that
+// is listed before it, as those of 0.5.0 are.
+func (im *importer) seenHere(s *server.Server, line Line, own func(event.Term) bool) event.Seen {
+	outside, essential := line.ID.Phone == 0, line.seen.Essential
+	if outside && line.ForReview && len(essential) == 0 {
+		essential = [][2]event.Position{{{Term: line.Position.Term, Seq: 1}, line.Position}}
+	}
+	here := event.Seen{All: im.places.restate(line, line.seen.All, own), Essential: im.places.restate(line, essential, own)}
+	if outside && len(essential) > 0 && len(here.Essential) == 0 {
+		here.Essential = s.FollowingNone()
+	}
+	return here
 }
 
 // predatesRevocation reports whether a line is of a revoked or retired phone of this site, at a position that is trusted.

@@ -118,12 +118,12 @@ func (c *Cache) unname(card *Card) {
 func (card *Card) notePlace(e *event.Entry) {
 	r := clinic.NewRecord(e)
 	left := r.Kind == clinic.KindDischarge
-	if ward := r.Place().Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.Position.Before(card.Placed)) {
+	if ward := r.Place().Ward; (left || ward != "") && (e.Position.Seq == 0 || !e.FirstPlace().Before(card.Placed)) {
 		card.Ward = ward
 		if left {
 			card.Ward = ""
 		}
-		card.Placed = cmp.Or(e.Position, card.Placed)
+		card.Placed = cmp.Or(e.FirstPlace(), card.Placed)
 	}
 }
 

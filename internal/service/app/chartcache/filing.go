@@ -195,7 +195,7 @@ func (c *Cache) file(card *Card, e *event.Entry) {
 	}
 	card.count(e)
 	kept := *e
-	if e.ID.Phone == 0 {
+	if _, returned := e.Former(); e.ID.Phone == 0 && !returned {
 		kept.After = event.ID{} // it is a hash that only servers use, and would not deflate
 	}
 	tray := c.trays[card.Entity]
