@@ -18,6 +18,9 @@ func overlap(a, b *Record) bool {
 // Those of releases up to 0.5.0 do not.
 func (r *Record) dated() bool { return r.byOutsider() && len(r.entry.Seen.Essential) > 0 }
 
+// resent reports whether the record is an outside system's that servers of more than one term have stamped.
+func (r *Record) resent() bool { return len(r.entry.SeenAgain) > 0 }
+
 // strangerTo reports whether an undated outside write's server had not heard of the term of one that is listed before it.
 func (r *Record) strangerTo(other *Record) bool {
 	return slices.Contains(r.unheard, other.place().Term)
@@ -35,7 +38,7 @@ func (r *Record) followsOutsider(other *Record) bool {
 func (k knowledge) mayPrecede(r, other *Record) bool {
 	term := other.place().Term
 	switch {
-	case term == r.place().Term || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
+	case r == other || term == r.place().Term && !r.resent() || other.Position.Seq == 0 || r.Position.Seq == 0 || r.entry.Postdates(other.entry):
 		return false
 	case k.saw(r, other) || r.doneEarlier() || other.doneEarlier():
 		return false
@@ -68,7 +71,7 @@ func (k knowledge) inDoubt(ordered history, facts ...func(*Record) string) histo
 }
 
 func (h history) inOneTerm() bool {
-	return !slices.ContainsFunc(h, func(r *Record) bool { return r.place().Term != h[0].place().Term })
+	return !slices.ContainsFunc(h, func(r *Record) bool { return r.place().Term != h[0].place().Term || r.resent() })
 }
 
 const twoServers = "Two servers took these, so it is not certain which is the later"

@@ -20,6 +20,16 @@
 
 Where it has no phones I tried opening a new term before such a write, as a leader that has lost its spare does. `TestASafeWriteThatIsSentAgainToAnOlderLeaderKeepsItsPlace` then passed, and I did not keep it. It fails again if the replacement starts after that term. And a lone server would open a term, and lose its roll call, each time that its phones slept and a monitor wrote, which soon uses up the eight terms that a write can name. That test is still expected to fail.
 
+**Why no rule can keep its place.** Leaders A and B each have three phones, and have not heard of each other. A has the lower term. They end with one event X at each, and P before it at B.
+Either the caller sent P and X to B, and then X again to A; or X to A, and then P and X again to B. Every write was safe before the next was sent. The order is P, X in the first, and X, P in the second.
+With A's clock shifted to match, each server and phone has the same inputs in both, so any rule lists them the same way and is wrong once. Nor can A refuse X, which for all it knows is new.
+Where A has no phones it could refuse every API write, but that would break promise 5 and leave this case as it is.
+
+**That resend could also undo a later write in silence,** as a review of this proof showed. If the older leader had meanwhile taken a red triage, the green that was sent again followed it there, and replaced it.
+A write with several stamps is now taken to follow another only if the server of each stamp knew of that. Otherwise the chart has an alert: `TestAWriteThatIsSentAgainToAnOlderLeaderUndoesNoLaterOneInSilence`.
+An ordinary failover has none (`TestAWriteThatIsSentAgainAfterAFailoverStillReplacesTheOneBefore`), unless the new server has heard of neither write. Stored charts cannot gain one, since 0.5.0's writes do not say what was known.
+An export has only the first stamp's `seen`, so a site that imports one loses that alert.
+
 **What is left.** Clocks still decide for a record over eight terms or 32 readings back. An event has room to name only so many terms, and a long chart is folded from its latest readings. So they do for stored API writes in terms of 0.3.0, or of two leaders of which the newer had heard of the older, since nothing stored says more.
 
 **K55.** The simulator's excuse trusted the product's term number once any clock had been wrong. It now bounds each number from the clocks alone, so two equally fast servers, or a number that is ahead for no reason, are not excused.

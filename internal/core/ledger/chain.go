@@ -94,6 +94,7 @@ func (c chain) historyByPage(thin event.Thinner, watch watcher) (_ []event.Entry
 			watch(entries[from:], decodedPage)
 		}
 		if len(order.Seconds)+len(order.Moves) > 0 {
+			order.NoteResent(entries[:from], entries[from:])
 			due := moved
 			moved = nil
 			if decodedPage < len(c.decodedPages) {

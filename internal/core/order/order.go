@@ -93,6 +93,7 @@ func (o *Order) Doubts(history []event.Entry) event.Spans {
 // Arrange turns entries in position order into history. It reuses the slice.
 func (o *Order) Arrange(entries []event.Entry) []event.Entry {
 	if len(o.Seconds) > 0 {
+		o.NoteResent(entries, entries)
 		entries = slices.DeleteFunc(entries, func(e event.Entry) bool { return o.Seconds[e.Position] })
 		for i := range entries {
 			entries[i].Again = o.Again[entries[i].Position]

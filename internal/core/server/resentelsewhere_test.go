@@ -61,3 +61,70 @@ func TestAWriteThatHasMovedBeforeItsPredecessorRaisesAnAlert(t *testing.T) {
 		t.Errorf("the alerts are %+v", alerts)
 	}
 }
+
+func outsideTriage(category string) event.Write {
+	return clinical("triage", `{"category":"`+category+`"}`, event.Entity{Type: "patient", Key: "P-1"})
+}
+
+// sentAgainAfterALaterOne has a write made safe at one leader, and a later one at an older leader. The first is then
+// sent again to that, which has not heard of it.
+func sentAgainAfterALaterOne(t *testing.T, earlier, later event.Write) *site {
+	s, phones := working(t, "n1", "n2", "n3", "d1", "d2", "d3", "d4")
+	night, day := phones[:3:3], phones[3:]
+	s.putAway(phones...)
+	older, events := s.server, s.server.Status().Events
+	s.replace()
+	s.wake(day...)
+	s.run(3 * time.Second)
+	must(s.server.Submit("earlier", earlier))
+	s.run(3 * time.Second)
+	s.expectAllSafe()
+	s.putAway(day...)
+
+	s.server = older
+	s.wake(night...)
+	must(older.Submit("later", later))
+	s.run(3 * time.Second)
+	must(older.Submit("earlier", earlier))
+	s.run(time.Minute)
+	s.wake(day...)
+	s.run(10 * time.Second)
+	s.expect(server.Whole, events+2)
+	return s
+}
+
+func TestAWriteThatIsSentAgainToAnOlderLeaderUndoesNoLaterOneInSilence(t *testing.T) {
+	for kind, writes := range map[string][2]event.Write{"triage": {outsideTriage("green"), outsideTriage("red")}, "vitals": {pressure(125), pressure(70)}} {
+		s := sentAgainAfterALaterOne(t, writes[0], writes[1])
+		byPage, _ := clinic.Site{}.Within(s.server.Charts(), clinic.Need{})
+		for _, p := range []*clinic.Patient{s.patient(), must(byPage.Patient("P-1"))} {
+			if len(p.Alerts) != 1 || len(p.Alerts[0].Events) != 2 {
+				t.Errorf("of the %s, the alerts are %+v", kind, p.Alerts)
+			}
+		}
+	}
+}
+
+func TestAWriteThatIsSentAgainAfterAFailoverStillReplacesTheOneBefore(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "d", "e")
+	green := outsideTriage("green")
+	must(s.server.Submit("red", outsideTriage("red")))
+	s.syncAll()
+	s.putAway(phones[3:]...)
+	id := must(s.server.Submit("green", green))
+	s.run(3 * time.Second)
+	s.putAway(phones...)
+	s.replace()
+	s.wake(phones[3:]...)
+	s.run(5 * time.Second)
+	must(s.server.Submit("green", green))
+	s.wake(phones[:3]...)
+	s.run(10 * time.Second)
+	chart := must(s.server.Charts()(green.Entities[0], nil))
+	if last := chart[len(chart)-1]; last.ID != id || len(last.SeenAgain) != 1 {
+		t.Fatalf("the write was not stamped twice: %+v", last)
+	}
+	if p := s.patient(); p.Triage.Category != "green" || len(p.Alerts) > 0 {
+		t.Errorf("the triage is %+v, with %+v", p.Triage, p.Alerts)
+	}
+}

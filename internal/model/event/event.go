@@ -94,6 +94,9 @@ type Entry struct {
 	Essential bool     // the kind was an essential one when the entry was stamped
 	// Again is the event's later stamps, in order. It is not stored: an entry gets it when it is put in history order.
 	Again []Position
+	// SeenAgain is, for an outside write in a chart's history, the Seen of each of those stamps. Any of its stamps may
+	// be the one that was made first.
+	SeenAgain []Seen
 }
 
 // Pointers points to each of some entries.

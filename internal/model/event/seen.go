@@ -47,13 +47,18 @@ func (e *Event) Saw(other *Entry) bool {
 }
 
 // Postdates reports whether other is known, with no clock, to have been stamped before e was written.
-func (e *Event) Postdates(other *Entry) bool {
-	knewOf := e.Seen.reaches
-	if e.ID.Phone == 0 {
-		knewOf = e.Seen.has // an import's new positions say nothing of the others in their term
+func (e *Entry) Postdates(other *Entry) bool {
+	if e.ID.Phone != 0 {
+		return other.wasAt(e.Seen.reaches)
 	}
-	void, had := other.VoidStamp()
-	return other.hasStamp(knewOf) || had && knewOf(void)
+	// An outside write names every position that its server knew of. After an import, those say nothing of others in their term.
+	return other.wasAt(e.Seen.has) && !slices.ContainsFunc(e.SeenAgain, func(s Seen) bool { return !other.wasAt(s.has) })
+}
+
+// wasAt is hasStamp, with a void stamp too.
+func (e *Entry) wasAt(such func(Position) bool) bool {
+	void, had := e.VoidStamp()
+	return e.hasStamp(such) || had && such(void)
 }
 
 // VoidStamp is where a revoked server had stamped an outside write, if that has been accepted since.
