@@ -1,6 +1,6 @@
 # N183. The site's own export, imported over absent pages, made replaced records current
 
-**Found by** an independent tester (a model). **Fixed,** in the site that imports it. For a further move, see [N270](N270-records-imported-as-new-and-moved.md).
+**Found by** an independent tester (a model). **Fixed.** For a further move, see [N270](N270-records-imported-as-new-and-moved.md).
 
 **It showed** when a rebuild lacked old pages and the operator imported last night's export. A patient who was triaged red and later green read red, with an alert. `import` had reported plain success.
 

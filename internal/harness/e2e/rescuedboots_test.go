@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,5 +112,24 @@ func TestAnImportWithNoLinksMakesNoPhoneACopy(t *testing.T) {
 	write("safe", 1, phones[1])
 	if export := run(t, "export", "--data", server.dir, "--partial"); !strings.Contains(export, "green") || strings.Contains(export, "author_copied") {
 		t.Errorf("the export is %s", export)
+	}
+}
+
+func TestAnImportPutsRecordsOfALostPageWhereTheyFirstWere(t *testing.T) {
+	t.Parallel()
+	site, server := newSite(t)
+	site.enrol(server, "amal", "bea", "chen")
+	const line = `{"type":"patient","key":"P-1","kind":"note","body":{"text":%q},"id":"0000000%d-000000000001-1","position":%q,"time":1,"seen":{}%s}` + "\n"
+	export := fmt.Sprintf(line, "first", 1, "1.c66939bd:1", "") + fmt.Sprintf(line, "third", 3, "1.c66939bd:3", "") +
+		fmt.Sprintf(line, "second", 2, "2.c66939bd:1", `,"formerly_at":"1.c66939bd:2"`)
+	file := site.path("moved.jsonl")
+	check(t, os.WriteFile(file, []byte(strings.TrimSpace(export)), 0o600))
+	run(t, "import", "--data", server.dir, file)
+	var texts []string
+	for _, e := range decodeLines[struct{ Body struct{ Text string } }](t, server.export()) {
+		texts = append(texts, e.Body.Text)
+	}
+	if got := strings.Join(texts, " "); got != "first second third" {
+		t.Errorf("the history is %s", got)
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +9,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/service/rescue"
 )
@@ -96,14 +96,15 @@ func TestRecordsThatWereImportedAsNewAreStillReplacedInAnotherSite(t *testing.T)
 	t.Parallel()
 	s, export := withAnAbsentPage(t)
 	check(s.importOwn(export, true))
+	export = s.do(request{path: v1 + "export?partial"}).Body.String()
 	moved := newSite(t, 3, server.Config{})
-	moved.importLines(s.do(request{path: v1 + "export?partial"}).Body.String())
-	chart := moved.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, nil)
-	problem := mismatch(chart, 200, settledGreen)
-	if problem != "" && mismatch(chart, 200, redInDispute) != "" {
-		t.Errorf("the chart is wrong, and has no alert: %.100s", problem)
-	}
-	knownbug.Expect(t, "N270", problem == "", "%.100s", problem)
+	moved.importLines(string(must(io.ReadAll(must(rescue.InFormerOrder(strings.NewReader(export)))))))
+	moved.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
+	moved.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
+
+	// Its own site takes the same file with no flag, and finds nothing new in it.
+	check(s.importOwn(export, false))
+	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
 }
 
 func TestImportedRecordsFromBeforeARevocationAreNotFlagged(t *testing.T) {

@@ -59,6 +59,9 @@ func AppendLine(b []byte, e *event.Entry, author Author) []byte {
 		}
 		b[len(b)-1] = ']'
 	}
+	if former, had := e.Former(); had {
+		b = jsontext.AppendPosition(append(b, `,"formerly_at":`...), former)
+	}
 	if author.Ward != "" {
 		b = jsontext.AppendString(append(b, `,"author_ward":`...), author.Ward)
 	}

@@ -126,6 +126,10 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 	}
 	im.wards = nil
 	for i, line := range batch {
+		if line.wasReturned() {
+			line.again = append(slices.Clip(line.again), line.Position)
+			line.Position = line.former
+		}
 		isNew := !s.Has(line.ID)
 		_, listed := s.Roster().Member(line.ID.Phone)
 		line.After = line.link(listed)

@@ -65,6 +65,7 @@ type Line struct {
 	after   *event.ID // its link to its phone's earlier starts, if the export gives that; zero for a disk's first write
 	seen    seen
 	again   []event.Position // its later stamps
+	former  event.Position   // where it was, if its site took it in again over a lost page
 	seenAll bool             // the export does not say what was seen
 }
 
@@ -110,6 +111,7 @@ func parseLine(raw lines.Line) (Line, error) {
 		Stamped   int64
 		Seen      *seen
 		Again     []event.Position `json:"stamped_again_at"`
+		Former    event.Position   `json:"formerly_at"`
 		ForReview bool             `json:"for_review"`
 		Author    string
 		Ward      string `json:"author_ward"`
@@ -124,6 +126,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	line := Line{Event: event.Event{ID: in.ID, Time: in.Time, Kind: w.Kind, Entities: w.Entities, Body: w.Body}, Position: in.Position}
 	line.Stamped = in.Stamped / 1000
 	line.again = in.Again
+	line.former = in.Former
 	line.after = in.After
 	line.ForReview = in.ForReview
 	line.Flagged = strings.HasSuffix(in.Author, report.AfterRevocation)
