@@ -14,6 +14,9 @@
 
 **The first fix** kept each write's token on the disk of the server that took it. If that died, or became a spare, before it heard of the revocation, nothing was flagged. With the token in the write, any leader flags it: `TestARevokedTokensWriteIsFlaggedThoughItsServerDiedFirst`.
 
+**A console's sign-in** is ended by name, and its hash was on no roster, so its writes were never flagged. Before its first write the roster now gets its hash, its name and the sign-outs that its server knew of, under key 111.
+Any other sign-out of that name counts as its revocation: `TestABrowsersWriteAfterASignOutIsFlaggedThoughItsServerDiedFirst`, `TestTheRosterNamesABrowserThatWrites`.
+
 **Tests.** `TestAnOldDiskServesNoRecordToAnOlderTokenUntilAPhoneHasCome`, `TestWhatARevokedTokenWritesToAnOldDiskIsFlagged`, `TestOnlyWhatATokenWroteUnknownToItsRevokerIsFlagged`, `TestAnOldDiskThatServesARevokedPhoneIsNotWholeAndFlagsItLater`.
 
 **Cost.** A server cannot tell an old disk from a restart. So after any restart with no phone in reach, programs cannot read until one comes. With phones awake, that is the second or two that they take to reconnect, for which a request is held. Each API write has about 4 more bytes of index, and takes up to 16 of memory.

@@ -1,6 +1,8 @@
 package review
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/history"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
@@ -10,34 +12,67 @@ import (
 // another has revoked their token. Each names its token, so whichever server comes to know of both flags them.
 type Writers struct {
 	history     *history.History
-	acts        int // how many the roster had at the last look
+	signIns     map[event.Hash]string // the names of the browsers' tokens that are about to write
+	records     int                   // how many acts and sign-ins the roster had at the last look
 	revocations []tokenRevocation
 }
 
 type tokenRevocation struct {
 	roster.Act
+	tag    event.TokenTag
 	judged int // the revision of its token's writes that has been held to it
 }
 
 // NewWriters has judged nothing yet.
-func NewWriters(h *history.History) *Writers { return &Writers{history: h} }
+func NewWriters(h *history.History) *Writers {
+	return &Writers{history: h, signIns: map[event.Hash]string{}}
+}
+
+// NoteSignIn says that a token is a browser's.
+func (w *Writers) NoteSignIn(token event.Hash, name string) { w.signIns[token] = name }
+
+// Unrecorded is what the roster needs before a token writes, or nil.
+func (w *Writers) Unrecorded(token event.Hash) *roster.SignIn {
+	r := w.history.Roster
+	name, signedIn := w.signIns[token]
+	if !signedIn || slices.ContainsFunc(r.SignIns(), func(in roster.SignIn) bool { return in.Hash == token }) {
+		return nil
+	}
+	in := &roster.SignIn{Hash: token, Name: name}
+	for _, act := range r.Acts() {
+		if act.SignsOut(name) {
+			in.Knew = in.Knew.Union(event.Spans{act.Record.Span()})
+		}
+	}
+	return in
+}
+
+// revocationsOn gives each act that ends a token, once for each token that it ends.
+func revocationsOn(r *roster.Roster) (all []tokenRevocation) {
+	for _, act := range r.Acts() {
+		if token := act.Change.Token; token != nil && token.Revoked {
+			all = append(all, tokenRevocation{Act: act, tag: event.TagOf(token.Hash)})
+		}
+		for _, in := range r.SignIns() {
+			if act.SignsOut(in.Name) && !in.Knew.Has(act.Record) {
+				all = append(all, tokenRevocation{Act: act, tag: event.TagOf(in.Hash)})
+			}
+		}
+	}
+	return all
+}
 
 // Judge hands flag the writes that a token's revocation did not know of. Every revocation of a token counts, since a
 // second may be by the very server that took them.
 func (w *Writers) Judge(flag func(event.Spans)) {
 	r := w.history.Roster
-	if w.acts != r.CountActs() {
-		w.acts = r.CountActs()
-		w.revocations = nil
-		for _, act := range r.Acts() {
-			if token := act.Change.Token; token != nil && token.Revoked {
-				w.revocations = append(w.revocations, tokenRevocation{Act: act})
-			}
-		}
+	if records := r.CountActs() + len(r.SignIns()); records != w.records {
+		w.records = records
+		w.revocations = revocationsOn(r)
 	}
 	for i := range w.revocations {
 		v := &w.revocations[i]
-		wrote, revision := w.history.Ledger.WrittenBy(event.TagOf(v.Change.Token.Hash))
+		wrote, revision := w.history.Ledger.WrittenBy(v.tag)
 		if revision == v.judged {
 			continue
 		}

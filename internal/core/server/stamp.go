@@ -113,6 +113,9 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 	if err := s.writes.sequencer.CheckKey(&e); err != nil {
 		return e.ID, err
 	}
+	if err := s.recordSignIn(token); err != nil {
+		return e.ID, err
+	}
 	e.Time = s.clock.Believed()
 	switch {
 	case s.terms.MayBeReplaced():

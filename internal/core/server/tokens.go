@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 )
 
 // mostDoubted is how many spans one record of the roster flags.
@@ -20,6 +21,19 @@ func (s *Server) RecordToken(token roster.Token) error {
 // RecordSignOut is RecordToken for a revocation that ends all of its name that the roster lacks, and was asked for some time ago.
 func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
+}
+
+// NoteSignIn says that a token which is about to write is a browser's, of some name.
+func (s *Server) NoteSignIn(token event.Hash, name string) { s.rebuild.writers.NoteSignIn(token, name) }
+
+// recordSignIn lets any server hold a browser's writes to a sign-out that this one has not heard of.
+func (s *Server) recordSignIn(token event.Hash) error {
+	in := s.rebuild.writers.Unrecorded(token)
+	if in == nil {
+		return nil
+	}
+	s.makeRoom(len(pack.Record(in)))
+	return s.announce(roster.Change{SignIn: in})
 }
 
 // doubt flags some writes on the roster, which outlives this server. The term must be open.

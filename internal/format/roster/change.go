@@ -40,6 +40,8 @@ type Change struct {
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.
 	Doubted event.Spans `cbor:"65,keyasint,omitzero"`
+	// SignIn goes before the first write of a token that is on no roster.
+	SignIn *SignIn `cbor:"111,keyasint,omitempty"`
 	// Vouch says what is at positions that a revoked server's key may seal.
 	Vouch []Vouching `cbor:"66,keyasint,omitempty"`
 	// Forgery is a position in a page where a server was given something else.

@@ -64,6 +64,7 @@ type decisions struct {
 	cancelled map[SlipID]bool
 	renewals  map[string][]Moment // by name
 	signOuts  map[string][]int64
+	signIns   []SignIn
 }
 
 func (d *decisions) apply(at event.Position, c Change) {
@@ -84,6 +85,9 @@ func (d *decisions) apply(at event.Position, c Change) {
 	}
 	if c.Token != nil && c.SignedOut != 0 {
 		d.signOuts[c.Token.Name] = append(d.signOuts[c.Token.Name], c.SignedOut)
+	}
+	if c.SignIn != nil {
+		d.signIns = append(d.signIns, *c.SignIn)
 	}
 	if c.Cancel != nil && c.Cancel.Slip == (SlipID{}) {
 		d.renewals[c.Cancel.Name] = append(d.renewals[c.Cancel.Name], Moment{Term: at.Term, Time: c.Renewed})

@@ -45,6 +45,8 @@ func (r *Roster) applyVoid(at event.Position, c Change) {
 		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut, Stamped: c.Stamped, Bounded: c.Bounded})
 	case len(c.Doubted) > 0:
 		r.decisions.apply(at, Change{Doubted: c.Doubted})
+	case c.SignIn != nil:
+		r.decisions.apply(at, Change{SignIn: c.SignIn})
 	case c.Enrol != nil:
 		e := c.Enrol
 		id := IDOf(e.Key)

@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/patientlist"
-	"lifeboat/internal/storage/token"
 )
 
 // importPatients says what it understands of a list of patients and, unless ?dry_run is given, registers the new ones.
@@ -19,9 +18,13 @@ func (a *api) importPatients(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	by, err := a.writer(r)
+	if err != nil {
+		return err
+	}
 	dates := patientlist.DateOrder(r.URL.Query().Get("dates"))
 	result, err := patientlist.Import(r.Context(), a.host, patientlist.Request{
-		Text: text, Dates: dates, DryRun: dryRun, Patience: a.waits.safe, By: token.HashOf(token.Presented(r)),
+		Text: text, Dates: dates, DryRun: dryRun, Patience: a.waits.safe, By: by,
 	})
 	switch {
 	case errors.As(err, new(patientlist.Unreadable)):

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/api/reply"
@@ -47,6 +48,16 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 		return token.Token{}, err
 	}
 	return who, refusal
+}
+
+// writer is the token of a request that writes.
+func (a *api) writer(r *http.Request) (token.Hash, error) {
+	secret := token.Presented(r)
+	hash := token.HashOf(secret)
+	if file, err := a.tokens.Check(secret); err == nil && file.SignIn {
+		return hash, a.peek(r.Context(), func(s *server.Server) { s.NoteSignIn(hash, file.Name) })
+	}
+	return hash, nil
 }
 
 func (a *api) withRoster(ctx context.Context, f func(*roster.Roster, time.Time)) error {

@@ -31,7 +31,11 @@ func (a *api) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	id, err := a.submit(r.Context(), token.HashOf(token.Presented(r)), key, write, after)
+	by, err := a.writer(r)
+	if err != nil {
+		return err
+	}
+	id, err := a.submit(r.Context(), by, key, write, after)
 	if err != nil {
 		return err
 	}
