@@ -49,3 +49,17 @@ func TestAChartReadsAsItDidOnceALostStretchIsImported(t *testing.T) {
 		}
 	}
 }
+
+func TestADoseThatIsImportedFromALostPageIsNotTakenForOneSinceTheLoss(t *testing.T) {
+	s := clinictest.New()
+	order := s.Write(1, "P", clinic.KindOrder, `{"drug":"morphine","every_h":4}`)
+	s.Write(1, "P", clinic.KindDose, `{"drug":"morphine","order":%q}`, order)
+	dose := &s.Entries[1]
+	lost := event.Spans{{Term: dose.Position.Term, From: 2, To: 9}} // the export was made before the rest
+	dose.After = event.FormerlyAt(dose.Position)
+	dose.Position = event.Position{Term: event.NewTerm(1000, 0), Seq: 1}
+	p, err := clinic.Site{Read: s.Read, WrittenOff: lost}.Patient("P")
+	if err != nil || !p.Orders[0].DosesUnknown {
+		t.Errorf("the orders are %+v, %v", p.Orders, err)
+	}
+}

@@ -42,13 +42,13 @@ func (c *drugChart) doubtLostDoses(f *family) {
 	for _, d := range c.byTime {
 		lastDose[d.Order] = d.record
 	}
-	sinceLoss := func(r *Record) bool { return r.Position.Seq == 0 || !r.Position.Before(f.lastLoss) }
+	sinceLoss := func(r *Record) bool { return r.Position.Seq == 0 || !r.place().Before(f.lastLoss) }
 	for i, r := range c.records {
 		known := history{r}
 		if dose := lastDose[r.ID]; dose != nil {
 			known = append(known, dose)
 		}
-		outlived := len(known) == 1 && f.writtenOff.Has(r.Position)
+		outlived := len(known) == 1 && f.writtenOff.Has(r.place())
 		if o := &c.orders[i]; o.Open() && (outlived || !slices.ContainsFunc(known, sinceLoss)) {
 			o.DosesUnknown = true
 			o.DueAt = 0
