@@ -70,6 +70,7 @@ type Change struct {
 	// Its line starts as written off.
 	Superseded bool `cbor:"32,keyasint,omitempty"`
 	// Stamped goes with a Revoke, or a Token's revocation: every position that the server knew of.
+	// With a RevokeServer it is those that the server held, and counts only if Bounded is set.
 	Stamped event.Spans `cbor:"33,keyasint,omitempty"`
 	// Bounded goes with Stamped: no position beyond that is trusted. Without it, as before 0.6.0, the record's own term
 	// is too, and an empty Stamped stands for all of the earlier terms.
