@@ -26,6 +26,7 @@ func (s Site) read(entity event.Entity) (history, error) {
 		}
 		h[i] = &records[i]
 	}
+	h.noteListing()
 	h = h.inFormerPlaces()
 	if len(h) > 0 {
 		h[0].first = true
@@ -93,15 +94,15 @@ func weave(a, b history) history {
 	return append(out, a...)
 }
 
-// before orders by position, with unstamped writes last, as their one phone wrote them.
+// before orders as the site's history does, with unstamped writes last, as their one phone wrote them.
 func (r *Record) before(other *Record) bool {
 	stamped := r.Position.Seq != 0
 	otherStamped := other.Position.Seq != 0
 	switch {
-	case stamped && otherStamped:
-		return r.place().Before(other.place())
-	case !stamped && !otherStamped && r.ID.Boot == other.ID.Boot:
+	case stamped == otherStamped && r.ID.OfBoot() == other.ID.OfBoot() && !r.byOutsider():
 		return r.ID.Counter < other.ID.Counter
+	case stamped && otherStamped:
+		return r.listed().Compare(other.listed()) < 0
 	case !stamped && !otherStamped:
 		return cmp.Or(cmp.Compare(r.boot, other.boot), cmp.Compare(r.Time, other.Time)) < 0
 	}

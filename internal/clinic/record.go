@@ -25,6 +25,7 @@ type Record struct {
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
 
 	entry      *event.Entry
+	ahead      *event.Place   // where its chain lists it, if that is sooner than its entry says
 	zone       *time.Location // of the times in its line; nil is UTC
 	wrongClock bool           // its author's clock was plainly wrong
 	first      bool           // of its chain

@@ -44,14 +44,14 @@ func TestALongBootMovesWhatAPlainWalkWould(t *testing.T) {
 	}
 }
 
-func plainMoves(stamps map[uint32]event.Position) map[event.Position]Place {
-	moves := map[event.Position]Place{}
+func plainMoves(stamps map[uint32]event.Position) map[event.Position]event.Place {
+	moves := map[event.Position]event.Place{}
 	floor := never
 	for _, counter := range slices.Backward(slices.Sorted(maps.Keys(stamps))) {
 		if at := stamps[counter]; at.Before(floor) {
 			floor = at
 		} else {
-			moves[at] = Place{Position: floor, rank: uint64(counter)}
+			moves[at] = event.Place{Position: floor, Rank: uint64(counter)}
 		}
 	}
 	return moves

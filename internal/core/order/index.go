@@ -145,7 +145,7 @@ func (x *Index) Order() *Order {
 	clear(x.dirty)
 	if x.frozen == nil {
 		x.frozen = &Order{
-			Seconds: map[event.Position]bool{}, Moves: map[event.Position]Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
+			Seconds: map[event.Position]bool{}, Moves: map[event.Position]event.Place{}, Unplaced: map[event.ID]event.Position{}, Revision: x.revision,
 			Again: map[event.Position][]event.Position{}, roots: map[event.ID]uint64{},
 		}
 		for id := range x.later {

@@ -1,28 +1,15 @@
 package order
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"lifeboat/internal/model/event"
 )
 
-// A Place is where an entry goes in history: at a position, or just before the entry that is there.
-type Place struct {
-	Position event.Position
-	rank     uint64 // among the events moved before that entry: the depth of the boot, then the counter
-}
-
-// Compare orders places.
-func (p Place) Compare(q Place) int {
-	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(p.rank, q.rank))
-}
-
 // An Order is the exceptions to position order.
 type Order struct {
-	Seconds map[event.Position]bool  // these apply nothing
-	Moves   map[event.Position]Place // these go before a later event of their phone that was stamped earlier
+	Seconds map[event.Position]bool        // these apply nothing
+	Moves   map[event.Position]event.Place // these go before a later event of their phone that was stamped earlier
 	// Again has the later stamps of each event that has any, in order, by its first.
 	Again map[event.Position][]event.Position
 	// Unplaced has the boots, by an id with no counter, whose link to the rest of their phone's events is missing.
@@ -54,11 +41,11 @@ func (o *Order) Forked(marksUnlinked func(event.Term) bool) (phones []event.Phon
 }
 
 // Place is where the entry at a position goes.
-func (o *Order) Place(at event.Position) Place {
+func (o *Order) Place(at event.Position) event.Place {
 	if place, moved := o.Moves[at]; moved {
 		return place
 	}
-	return Place{Position: at, rank: math.MaxUint64}
+	return event.PlaceAt(at)
 }
 
 // Placed reports whether an entry is certain to come after every earlier event of its author.
@@ -100,6 +87,11 @@ func (o *Order) Arrange(entries []event.Entry) []event.Entry {
 		}
 	}
 	if len(o.Moves) > 0 {
+		for i := range entries {
+			if place, moved := o.Moves[entries[i].Position]; moved {
+				entries[i].Moved = &place
+			}
+		}
 		slices.SortFunc(entries, func(a, b event.Entry) int { return o.Place(a.Position).Compare(o.Place(b.Position)) })
 	}
 	return entries

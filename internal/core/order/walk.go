@@ -14,7 +14,7 @@ var never = event.Position{Term: math.MaxUint64}
 
 // exceptions is one phone's share of an Order.
 type exceptions struct {
-	moves    map[event.Position]Place
+	moves    map[event.Position]event.Place
 	unplaced map[event.ID]event.Position
 	roots    map[event.ID]uint64 // for each unplaced boot, the first of its line
 	forked   bool
@@ -37,7 +37,7 @@ type line struct {
 // exceptionsOf walks each line of a phone's boots from its newest event back, carrying the earliest stamp met so far.
 // An event stamped after that has to move.
 func exceptionsOf(boots []*boot) exceptions {
-	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]Place{}}
+	w := walk{children: map[event.ID][]*boot{}, moves: map[event.Position]event.Place{}}
 	known := map[event.ID]bool{}
 	for _, b := range boots {
 		known[b.id] = true
@@ -115,7 +115,7 @@ func unplaced(lines []*line) map[event.ID]event.Position {
 // A walk is what exceptionsOf has found so far.
 type walk struct {
 	children map[event.ID][]*boot
-	moves    map[event.Position]Place
+	moves    map[event.Position]event.Place
 	line     *line
 }
 
@@ -165,7 +165,7 @@ func (w *walk) earliest(b *boot, depth uint64) event.Position {
 			if at.Before(floor) {
 				floor = at
 			} else {
-				w.moves[at] = Place{Position: floor, rank: depth<<32 | uint64(counter)}
+				w.moves[at] = event.Place{Position: floor, Rank: depth<<32 | uint64(counter)}
 			}
 		}
 	}

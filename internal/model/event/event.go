@@ -97,6 +97,8 @@ type Entry struct {
 	// SeenAgain is, for an outside write in a chart's history, the Seen of each of those stamps. Any of its stamps may
 	// be the one that was made first.
 	SeenAgain []Seen
+	// Moved is where the entry is listed, if that is before a later event of its phone. It is not stored either.
+	Moved *Place
 }
 
 // Pointers points to each of some entries.

@@ -1,0 +1,38 @@
+package clinic
+
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
+
+// listed is where a stamped record is in the site's history. One that was stamped after a later event of its phone
+// goes before that event.
+func (r *Record) listed() event.Place {
+	switch {
+	case r.returned() || r.entry == nil:
+		return event.PlaceAt(r.place())
+	case r.ahead != nil:
+		return *r.ahead
+	case r.entry.Moved != nil:
+		return *r.entry.Moved
+	}
+	return event.PlaceAt(r.Position)
+}
+
+// noteListing has a chain's records keep their order when it is woven with others. An app is told the order of each
+// chain, but not where each record is among the whole site's.
+func (h history) noteListing() {
+	var next *Record
+	for _, r := range slices.Backward(h) {
+		if r.Position.Seq == 0 || r.returned() {
+			continue
+		}
+		if next != nil && next.listed().Compare(r.listed()) < 0 {
+			place := next.listed()
+			place.Rank = max(place.Rank, 1) - 1
+			r.ahead = &place
+		}
+		next = r
+	}
+}

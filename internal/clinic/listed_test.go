@@ -1,0 +1,74 @@
+package clinic_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/core/order"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
+)
+
+// A lateStamp has a phone write a record, then green on P-1, and then red on p1. The first is stamped last.
+type lateStamp struct {
+	kind, key       string
+	restarts, onApp bool
+}
+
+func (c lateStamp) fault() string {
+	s := clinictest.New()
+	s.Write(1, "P-1", "triage", `{"category":"green"}`)
+	s.Write(1, "p1", "triage", `{"category":"red"}`)
+	s.Write(1, c.key, c.kind, `{"category":"yellow"}`)
+	var written []event.ID
+	for n, i := range []int{2, 0, 1} {
+		e := &s.Entries[i]
+		e.ID = event.ID{Phone: 1, Boot: 9, Counter: uint32(n + 1)}
+		if c.restarts {
+			e.ID = event.ID{Phone: 1, Boot: uint64(9 - n), Counter: 1}
+		}
+		if c.restarts && n > 0 {
+			e.After = written[n-1]
+		}
+		written = append(written, e.ID)
+	}
+	s.Entries[2].Seen = event.Seen{}
+	s.Entries = order.Arrange(s.Entries)
+	if c.onApp {
+		for i := range s.Entries {
+			s.Entries[i].Moved = nil
+		}
+	}
+	p, _ := clinic.Site{Read: s.Read, Kin: s.Kin()}.Patient("P-1")
+	var listed []event.ID
+	for _, r := range p.Timeline {
+		listed = append(listed, r.ID)
+	}
+	if slices.Equal(listed, written) && p.Triage.Category == "red" && len(p.Alerts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("it is %s, with %v in the order %v", p.Triage.Category, p.Alerts, listed)
+}
+
+func TestARecordThatWasStampedLateKeepsItsPlaceAmongTwoSpellings(t *testing.T) {
+	for _, c := range []lateStamp{
+		{kind: "note", key: "P-1"},
+		{kind: "note", key: "P-1", onApp: true},
+		{kind: "note", key: "P-1", onApp: true, restarts: true},
+		{kind: "triage", key: "P1"},
+		{kind: "triage", key: "P1", onApp: true},
+		{kind: "triage", key: "P1", restarts: true},
+	} {
+		if fault := c.fault(); fault != "" {
+			t.Errorf("%+v: %s", c, fault)
+		}
+	}
+}
+
+func TestAnAppPlacesALateRecordThatIsAloneInItsChain(t *testing.T) {
+	fault := lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true}.fault()
+	knownbug.Expect(t, "N329", fault == "", "%s", fault)
+}

@@ -1,0 +1,20 @@
+package event
+
+import (
+	"cmp"
+	"math"
+)
+
+// A Place is where an entry goes in history: at a position, or just before the entry that is there.
+type Place struct {
+	Position Position
+	Rank     uint64 // among the events moved before that entry: the depth of the boot, then the counter
+}
+
+// PlaceAt is that of an entry which goes by its position.
+func PlaceAt(at Position) Place { return Place{Position: at, Rank: math.MaxUint64} }
+
+// Compare orders places.
+func (p Place) Compare(q Place) int {
+	return cmp.Or(p.Position.Compare(q.Position), cmp.Compare(p.Rank, q.Rank))
+}

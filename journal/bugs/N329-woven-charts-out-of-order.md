@@ -1,0 +1,16 @@
+# N329. A chart with two spellings showed an old triage as current
+
+**Found by** an independent tester (a model), whose checker saw a chart and the export disagree.
+
+**It showed** after `review accept` put an old note of a phone into the history. That phone had since written green on `P-1`, and then red on `p1`. The chart said green, with no alert.
+A merged chart was out of order in the same way, with needless disputes.
+
+**Cause.** An event that is stamped after a later one of its phone is listed before that one. Chains were woven by position all the same, so the note's late position held back all of its chain.
+
+**Fix.** An entry that the site's order moves now carries its place, and the fold compares places. An app knows only each chain's own order, so it infers the places from that, and puts one boot's writes in the order of their counters.
+
+**Test.** `TestARecordThatWasStampedLateKeepsItsPlaceAmongTwoSpellings`.
+
+**Cost.** Stored charts with several chains and such an event can read differently.
+
+**What is left.** An app cannot place an event that is the last of its chain, if the phone that wrote it had restarted since. `TestAnAppPlacesALateRecordThatIsAloneInItsChain` is expected to fail.
