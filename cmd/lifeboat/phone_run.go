@@ -72,7 +72,8 @@ func (o phoneRunOptions) config() (phone.Config, error) {
 		return phone.Config{}, fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.period)
 	}
 	return phone.Config{
-		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Recalls: clinic.RelatedKinds, Random: rand.Reader,
+		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Random: rand.Reader,
+		Recalls: clinic.RelatedKinds, Ties: clinic.TyingKinds,
 		KeepAll: o.keepAll, FormsOutliveBoots: true,
 	}, nil
 }

@@ -34,6 +34,8 @@ type abridger struct {
 	cut          bool
 	// omittedCare is the first of them that say something of a patient, since corrections may strike them all.
 	omittedCare []event.ID
+	// omittedAmended is those of them that a split may have moved, and whether each is missing.
+	omittedAmended map[event.ID]bool
 
 	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
 	clocks  clockCheck
@@ -103,6 +105,12 @@ func (a *abridger) omit(e *event.Entry) {
 	a.omitted++
 	if e.Body == nil {
 		a.omittedHoles++
+	}
+	if a.amended[e.ID] && NewRecord(e).movable() {
+		if a.omittedAmended == nil {
+			a.omittedAmended = map[event.ID]bool{}
+		}
+		a.omittedAmended[e.ID] = e.Body == nil
 	}
 	if len(a.omittedCare) <= mostNamedCare && NewRecord(e).movable() {
 		a.omittedCare = append(a.omittedCare, e.ID)

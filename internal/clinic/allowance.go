@@ -103,10 +103,25 @@ func (a *Allowance) countOmitted(p person, sum *Summary) {
 		return
 	}
 	own := p.family.wearer(p.survivor)
+	moved := p.family.all.moves()
 	for _, entity := range p.family.chains {
-		if chain := a.abridged[entity]; chain != nil && p.family.wearer(entity.Key) == own {
+		chain := a.abridged[entity]
+		if chain == nil {
+			continue
+		}
+		ours, by := p.family.wearer(entity.Key) == own, 1
+		if ours {
 			sum.Records += chain.omitted
 			sum.Missing += chain.omittedHoles
+			by = -1
+		}
+		for id, missing := range chain.omittedAmended {
+			if key, named := moved[id]; named && (p.family.wearer(key) == own) != ours {
+				sum.Records += by
+				if missing {
+					sum.Missing += by
+				}
+			}
 		}
 	}
 }

@@ -13,6 +13,9 @@ var RelatedKinds = [][]string{
 	custodyKinds,
 }
 
+// TyingKinds are those that put any write in doubt whose author had not seen them, or had seen one and not its undoing.
+var TyingKinds = []string{KindMerge, KindSplit, KindCorrection}
+
 // weighedAgainst gives, for each kind of write on a patient, the records that raise an alert if its author had not
 // seen them.
 var weighedAgainst = map[string]func(knowledge, person) history{

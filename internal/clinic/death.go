@@ -2,6 +2,7 @@ package clinic
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -23,6 +24,9 @@ var (
 	deadThings = strings.Fields("bowel gut intestine tissue skin muscle bone flap graft limb leg arm foot hand toe toes finger fingers space fetus foetus baby")
 )
 
+// sentenceEnd is a full stop before a space or between two words, and not one in 0.30 or n.o.s.
+var sentenceEnd = regexp.MustCompile(`(\.) |\pL\pL(\.)\pL`)
+
 // Died reports whether the record is of a death. Only correcting it undoes that.
 func (r *Record) Died() bool {
 	return r.Kind == KindDischarge && saysDied(Fold(r.Field("outcome")))
@@ -42,7 +46,9 @@ func saysDied(outcome string) bool {
 		return true
 	}
 	onForm := strings.HasSuffix(first, ":") || strings.HasPrefix(rest, ":") // elsewhere "unknown" may be said of the cause
-	rest, _, _ = strings.Cut(rest, ". ")
+	if end := sentenceEnd.FindStringSubmatchIndex(rest); end != nil {
+		rest = rest[:max(end[2], end[4])]
+	}
 	if end := strings.IndexAny(rest, ",;("); end >= 0 {
 		rest = rest[:end]
 	}

@@ -150,7 +150,7 @@ func TestAnOutcomeThatOnlyStartsLikeADeathIsNone(t *testing.T) {
 		"Dead bowel, transferred": false, "Deceased: unknown": false, "Died?": false,
 		"Deceased: yes": true, "Died: no pulse on arrival": true, "Dead, no relatives": true, "Dead on arrival": true, "Died peacefully": true,
 		"Dead prior to arrival": true, "Dead despite CPR": true, "Dead yesterday, sepsis": true, "Died - unknown": true, "Died. No. 12": true, "Died 0.30": true,
-		"Death ruled out. Sent home": false, "Deceased N/A": false,
+		"Death ruled out. Sent home": false, "Deceased N/A": false, "Deceased: No.Went home": false, "Deceased: yes.No relatives": true, "Died n.o.s.": true,
 		"Dead 14:30": true, "Dead (sepsis)": true, "Death due to sepsis": true, "Died at home": true, "Patient died": true, "Patient deceased: no": false,
 	} {
 		s := admitted()

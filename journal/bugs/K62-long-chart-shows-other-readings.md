@@ -16,4 +16,4 @@
 
 **Cost.** Such a chart is read twice for each fold. Other charts are read once, as before.
 
-**What is left.** Agreement is still tested, and not proved. By reading, an old note or attachment that a split moved is still counted in its first chart's `records`.
+**What is left.** Agreement is still tested, and not proved.

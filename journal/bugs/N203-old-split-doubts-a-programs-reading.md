@@ -1,11 +1,15 @@
-# N203. An old split doubts a command-line phone's readings and doses
+# N203. An old split doubted a command-line phone's readings and doses
 
-**Open. Found by** the project's own records, as what the fix of N116 had left.
+**Found by** the project's own records, as what the fix of N116 had left.
 
-**It shows** as a needless `unsorted`, once a split is over eight terms old.
+**It showed** as a needless `unsorted`, once a split was over eight terms old. A triage raised it too after a merge that had been undone as long ago.
 
-**Cause.** Such a write names only the last eight terms, so the fold cannot tell whether its author had the split.
+**Cause.** Such a write named only the last eight terms, and old records of related kinds. A triage named an old merge, and not its correction.
 
-**No fix was tried.** Believing every such write would hide the alert where a phone really lacked the split. The phone would have to name it, as the app does.
+**Fix.** Every write of such a phone names its key's merges, splits and corrections, as far as the phone holds them and the write has room.
 
-**Test.** `TestAReadingWithNoBasisIsNotDoubtedByASplitOfManyTermsAgo`, expected to fail. It cuts the write's terms by hand, so a fix in the phone needs another.
+**Not chosen.** Believing every such write. That would hide the alert where a phone really lacked the split.
+
+**Test.** `TestAProgramHasSeenASplitOrAnUndoneMergeOfManyTermsAgo`, with real phones. It replaces one that cut a write's terms by hand, which no fix in the phone could pass.
+
+**Cost.** A boot's first write of any kind reads the indexes of old terms, where only some kinds did. Stored writes read as before.

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
+import { commandLinePhone, load } from "./ward.js";
 
 const amount = "Amount, with its unit";
 const every = "Every how many hours (empty for once)";
@@ -91,4 +92,32 @@ test("stays, deaths and lists", async (t) => {
   });
 
   assert.deepEqual(a.errors, []);
+});
+
+test("a merge shows the chart of a patient who left before the phone joined", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const writer = await commandLinePhone(site, "writer");
+  t.after(() => writer.kill());
+  /** @type {(key: string, kind: string, body: object) => string} */
+  const line = (key, kind, body) => JSON.stringify({ type: "patient", key, kind, body });
+  // The list of charts in use comes before a long page is read, so the phone keeps only a card for this patient.
+  await load(site, writer.stdin, [
+    line("P-1", "register", { name: "Bashir", age: "70" }),
+    line("P-1", "allergy", { substance: "latex" }),
+    line("P-1", "discharge", { outcome: "home" }),
+    ...Array(5000).fill(line("P-2", "vitals", {})),
+  ]);
+  const b = await Phone.enrol(site, { name: "phone-1", carer: "Bo", ward: "B" });
+  t.after(() => b.close());
+  await b.record("Register", { Wristband: "T-9", Name: "Imani", Age: "8" });
+  const find = `import("/app/engine.js").then(({ call }) => call("find", "P-1")).then(({ exact }) => exact)`;
+  await eventually(async () => assert.ok(await b.page.evaluate(find)));
+  await b.press("Merge");
+  await b.fill({ "The wristband that stays": "P-1" });
+  await b.press("Compare");
+  await b.sees("The chart that stays");
+  assert.match(await shown(b), /The chart that stays[^]*Bashir/);
+  await b.press("Record");
+  await b.sees("They differ in name (Imani; Bashir), age (8; 70)");
 });

@@ -42,6 +42,8 @@ type Config struct {
 	// Recalls is groups of kinds, such as those that say where a patient is. A write of such a kind says that it has seen
 	// the entity's old entries of the same group, so that it replaces them and raises no conflict.
 	Recalls [][]string
+	// Ties is the kinds that join or part charts, or undo that. A write of any kind says that it has seen its entity's old ones.
+	Ties []string
 	// LeaveUnreadableWrites has Open go on without those of the outbox that the disk cannot read, instead of failing.
 	// They stay on the disk, and the next boot that can read them sends them.
 	LeaveUnreadableWrites bool

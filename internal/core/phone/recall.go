@@ -17,11 +17,14 @@ type recall struct {
 	synced     event.Spans             // the positions that the phone had in an index when its last sync ended
 }
 
-// A subject is one entity's entries of one of the groups of kinds in Config.Recalls.
+// A subject is one entity's entries of one of the groups of kinds in Config.Recalls, or of Config.Ties.
 type subject struct {
 	entity event.Entity
 	group  int
 }
+
+// tiesGroup stands for Config.Ties.
+const tiesGroup = -2
 
 func (p *Phone) groupOf(kind string) int {
 	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
@@ -29,9 +32,10 @@ func (p *Phone) groupOf(kind string) int {
 
 // recalled gives the entries of a write's subjects that lie outside the stretches which it names anyway, the newest
 // first. They are of older terms, or on the far side of something that the phone lacks and a sync has not brought.
-func (p *Phone) recalled(w event.Write, named event.Spans) (positions []event.Position) {
+// The ties come last, since a write has room for only so many.
+func (p *Phone) recalled(w event.Write, named event.Spans) []event.Position {
 	group := p.groupOf(w.Kind)
-	if group < 0 {
+	if group < 0 && len(p.cfg.Ties) == 0 {
 		return nil
 	}
 	for _, it := range p.runStore.Items() {
@@ -42,8 +46,12 @@ func (p *Phone) recalled(w event.Write, named event.Spans) (positions []event.Po
 			p.search(it)
 		}
 	}
-	for _, entity := range w.Entities {
-		positions = append(positions, p.recall.found[subject{entity, group}]...)
+	return slices.Concat(p.recall.of(w.Entities, group), p.recall.of(w.Entities, tiesGroup))
+}
+
+func (r *recall) of(entities []event.Entity, group int) (positions []event.Position) {
+	for _, entity := range entities {
+		positions = append(positions, r.found[subject{entity, group}]...)
 	}
 	slices.SortFunc(positions, func(a, b event.Position) int { return b.Compare(a) })
 	return positions
@@ -74,10 +82,20 @@ func (p *Phone) search(it runstore.Item) {
 	for i := range entries {
 		e := &entries[i]
 		held := e.Body != nil || e.Essential && it.Parts.Has(run.Essential) || it.Parts.Has(run.Whole)
-		if group := p.groupOf(e.Kind); group >= 0 && held && !omitted.Has(e.Position) {
-			for _, entity := range e.Entities {
-				p.recall.found[subject{entity, group}] = append(p.recall.found[subject{entity, group}], e.Position)
-			}
+		if !held || omitted.Has(e.Position) {
+			continue
 		}
+		if group := p.groupOf(e.Kind); group >= 0 {
+			p.recall.note(e, group)
+		}
+		if slices.Contains(p.cfg.Ties, e.Kind) {
+			p.recall.note(e, tiesGroup)
+		}
+	}
+}
+
+func (r *recall) note(e *event.Entry, group int) {
+	for _, entity := range e.Entities {
+		r.found[subject{entity, group}] = append(r.found[subject{entity, group}], e.Position)
 	}
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,36 @@ func TestAStayCanEndAfterManyRestarts(t *testing.T) {
 	s.admit(s.phones[0])
 	s.restartOften(s.phones...)
 	s.expectDischarge(s.phones[1], s.treat)
+}
+
+func TestAProgramHasSeenASplitOrAnUndoneMergeOfManyTermsAgo(t *testing.T) {
+	other := event.Entity{Type: "patient", Key: "R"}
+	for name, tie := range map[string]func(write func(kind, body string, entities ...event.Entity) event.ID){
+		"a split": func(write func(string, string, ...event.Entity) event.ID) {
+			write("split", fmt.Sprintf(`{"into":"R","records":[%q]}`, write("note", `{}`, inpatient)), inpatient, other)
+		},
+		"an undone merge": func(write func(string, string, ...event.Entity) event.ID) {
+			write("correction", fmt.Sprintf(`{"target":%q}`, write("merge", `{"into":"Q"}`, other, inpatient)), other, inpatient)
+		},
+	} {
+		s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Recalls: clinic.RelatedKinds, Ties: clinic.TyingKinds}}, 3)...)
+		s.admit(s.phones[0])
+		tie(func(kind, body string, entities ...event.Entity) event.ID {
+			s.restart()
+			s.connect(s.phones...)
+			s.syncAll()
+			id := must(s.phones[0].Write(s.now, clinical(kind, body, entities...)))
+			s.syncAll()
+			return id
+		})
+		s.restartOften(s.phones...)
+		for _, kind := range []string{"vitals", "drug_dose", "triage"} {
+			s.treat(s.phones[1], kind, `{}`)
+			if got := s.summary().Alerts; len(got) > 0 {
+				t.Errorf("after %s, %s raised %+v", name, kind, got)
+			}
+		}
+	}
 }
 
 func TestAStayCanEndFromItsChartAfterManyRestarts(t *testing.T) {

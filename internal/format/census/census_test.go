@@ -32,7 +32,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) round() census.Round {
 	edition := census.Edition{Term: s.Entries[len(s.Entries)-1].Position.Term, Number: uint32(len(s.Entries))}
-	return census.Round{History: census.History{Stamps: s.Thin, Read: s.Thin, Wards: []string{"A", "B"}}, Edition: edition}
+	return census.Round{History: census.History{Stamps: s.Thin, Read: s.Thin, Ward: s.Ward, Wards: []string{"A", "B"}}, Edition: edition}
 }
 
 func (s *site) take(taker *census.Taker, round census.Round) *census.List {
@@ -181,5 +181,20 @@ func TestEveryWardThatClaimsAPatientIsOnTheirLine(t *testing.T) {
 	s.Write(2, "P-1", "move", `{"ward":"B"}`)
 	if got := s.afresh().Lines[0].Wards; !slices.Equal(got, []string{"A", "B"}) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestATriageThatComesLateFromATagMovesItsLine(t *testing.T) {
+	s := newSite(t)
+	s.PhoneWards = map[event.PhoneID]string{1: "A", 2: "B"}
+	s.Offline(2)
+	s.Write(1, "P", "register", `{"ward":"A"}`)
+	s.Write(1, "P", "discharge", `{}`)
+	s.Write(1, "T", "drug_order", `{}`)
+	s.Write(1, "T P", "merge", `{"into":"P"}`)
+	s.next()
+	s.Write(2, "T", "triage", `{"category":"red"}`)
+	if got := s.next().Lines[0].Wards; !slices.Equal(got, []string{"B"}) {
+		t.Errorf("the wards are %q", got)
 	}
 }

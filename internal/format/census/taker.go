@@ -20,7 +20,7 @@ type Care interface {
 	Essential(kind string) bool
 	// Edition goes up whenever Essential comes to be true of more. A snapshot of an earlier edition may lack those entries.
 	Edition() int
-	// Routine reports whether an entry of a kind leaves a chart that is in use as it was: in use, and in its wards.
+	// Routine reports whether an entry of a kind leaves a chart that is in use, and tied to no other, as it was: in use, and in its wards.
 	Routine(kind string) bool
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
 	Attachment(kind string) bool
@@ -131,7 +131,7 @@ func (t *Taker) Take(round Round, secret trust.Secret) (*List, error) {
 func (t *Taker) extend(e *event.Entry, stirred map[event.Entity]bool) {
 	for _, entity := range e.Entities {
 		c := t.chains[entity]
-		if c == nil || !t.care.Routine(e.Kind) {
+		if c == nil || !t.care.Routine(e.Kind) || t.tied(entity) {
 			stirred[entity] = true
 		}
 		if c != nil {
@@ -139,6 +139,11 @@ func (t *Taker) extend(e *event.Entry, stirred map[event.Entity]bool) {
 			c.fingerprint.Add(e)
 		}
 	}
+}
+
+// tied reports whether an entity's use rests on another chart of its type.
+func (t *Taker) tied(entity event.Entity) bool {
+	return slices.ContainsFunc(t.uses[entity].Charts, func(other event.Entity) bool { return other.Type == entity.Type && other != entity })
 }
 
 // rejudge decides again on some entities, on those whose use rested on them, and on those that they turn out to be one with.

@@ -149,6 +149,9 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 		return false, nil
 	}
 	c.Records += omitted
+	if c.Patient != nil { // which leaves out those of the patients that it was split from
+		c.Records = c.Patient.Records
+	}
 	if streamed {
 		if err := c.startStream(ctx, site, read); err != nil {
 			return false, err

@@ -69,7 +69,7 @@ func (a *App) unitChart(q Query) UnitChart {
 	a.fetch(a.open.entities)
 	page := a.page(a.open.entities, &u.Timeline, q.Lines)
 	if len(u.Patients) > 1 && slices.ContainsFunc(u.PatientChains, a.files().Behind) {
-		page.Lacks = "This phone has not checked whether this unit's wristbands are one patient's. " + page.Lacks
+		page.Lacks = bandsUnchecked + " " + page.Lacks
 		page.Complete = false
 	}
 	return UnitChart{Bag: a.bag(u), Page: page}

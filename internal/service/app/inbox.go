@@ -10,6 +10,9 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// bandsUnchecked is said of a unit that went to two wristbands, by a phone that may lack their merge.
+const bandsUnchecked = "This phone has not checked whether this unit's wristbands are one patient's."
+
 // A Notice is one thing in the inbox: an alert, or a write of this phone's that the server refused.
 type Notice struct {
 	Alert   *clinic.Alert `json:"alert,omitempty"`
@@ -25,6 +28,9 @@ func (a *App) inbox() []Notice {
 	notices := a.refusals()
 	for entity, l := range a.board.Lines {
 		for _, alert := range l.Alerts {
+			if alert.Kind == clinic.AlertUnit && slices.ContainsFunc(l.patientChains(), a.files().Behind) {
+				alert.Text += " " + bandsUnchecked
+			}
 			notices = append(notices, Notice{Alert: &alert, About: a.about(entity), Entity: alert.Entity, Text: alert.Text, Time: alert.Time})
 		}
 	}

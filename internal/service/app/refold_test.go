@@ -3,6 +3,7 @@ package app
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -181,4 +182,40 @@ func TestAMergeInAnotherWardEndsAUnitsAlert(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAUnitsAlertSaysIfThePhoneLacksTheChartsThatMayHaveEndedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 1024)
+		s.enrol("other", "B")
+		a := s.enrol("nurse", "A")
+		s.write(unit(redCells), "blood_receive", `{"group":"O-"}`)
+		for _, key := range []string{"P-1", "P-2"} {
+			s.write(patient(key), "register", `{"ward":"B"}`)
+			s.write(patient(key), "transfusion", `{}`, unit(redCells))
+		}
+		expect := func(when string, unchecked bool) {
+			for _, n := range ask[[]Notice](a, "inbox", "null") {
+				if strings.Contains(n.Text, "has not checked") != unchecked {
+					t.Errorf("%s, the inbox says %q", when, n.Text)
+				}
+			}
+		}
+		a.use(2*listHolds, onScreen)
+		expect("before the merge", false)
+		s.write(patient("P-1"), "merge", `{"into":"P-2"}`, patient("P-2"))
+		s.write(patient("P-2"), "discharge", `{"outcome":"died"}`)
+		a.use(2*listHolds, onScreen)
+		s.stop()
+		a.mu.Lock()
+		a.saving.abandon()
+		for range a.files().Tidy(now()+(48*time.Hour).Milliseconds(), a.need()) {
+			continue
+		}
+		a.mu.Unlock()
+		a.use(listHolds, onScreen)
+		ask[UnitChart](a, "unit", fmt.Sprintf(`{"key":%q}`, redCells))
+		a.use(listHolds, onScreen)
+		expect("two days later, with no server", true)
+	})
 }

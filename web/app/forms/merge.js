@@ -1,7 +1,7 @@
 // Joins the charts of a patient who was registered twice. Both are shown before anything is written.
 import { fill, h } from "../../common/dom.js";
 import { call } from "../engine.js";
-import { leave } from "../navigation.js";
+import { current, leave } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
 import { count, dotted, reason } from "../words.js";
 import { read, required, text } from "./fields.js";
@@ -42,22 +42,43 @@ function differences(a, b) {
     .map(([fact, of]) => `${fact} (${of(a)}; ${of(b)})`);
 }
 
+/** How long the server is given to send a chart, in milliseconds. */
+const patience = 3000;
+
+/**
+ * A chart, once the server has sent it. The phone may have had only a card, if the patient had left.
+ * @param {string} key
+ */
+async function fetched(key) {
+  for (const until = performance.now() + patience; ;) {
+    const chart = await call("chart", { key, lines: 0 });
+    if (chart.complete || performance.now() > until || !(await call("status")).online) return chart;
+    await new Promise((resolve) => setTimeout(resolve, 100));
+  }
+}
+
 /**
  * @param {Chart} duplicate
  * @param {Chart} stays
  */
 function confirmForm(duplicate, stays) {
-  const into = stays.merged_into ?? stays.key;
-  const differing = differences(duplicate, stays);
+  const staying = h("div", {}, ...side("The chart that stays", stays));
   /** @param {Body} body */
-  const prepare = (body) => ({
-    body: { ...body, into },
-    also: [patient(into)],
-    warnings: differing.length > 0 ? [`They differ in ${differing.join(", ")}. Be sure that they are one person.`] : [],
-  });
+  const prepare = async (body) => {
+    const now = await call("chart", { key: stays.key, lines: 0 });
+    fill(staying, ...side("The chart that stays", now));
+    const into = now.merged_into ?? now.key;
+    const differing = differences(duplicate, now);
+    const warnings = [];
+    if (!stays.complete && now.records > stays.records)
+      warnings.push("More of the chart that stays has come. Read it.");
+    if (differing.length > 0)
+      warnings.push(`They differ in ${differing.join(", ")}. Be sure that they are one person.`);
+    return { body: { ...body, into }, also: [patient(into)], warnings };
+  };
   const fields = [
     ...side("This chart", duplicate),
-    ...side("The chart that stays", stays),
+    staying,
     h("p", {}, "These will share one chart, and both wristbands will open it. To undo that, correct the merge."),
     text("reason", "How you know"),
   ];
@@ -81,7 +102,8 @@ export function mergeForm(chart) {
     const other = await wearer(typed);
     if (!other) throw new Error(`This phone knows no wristband ${typed}. Open it under Find first`);
     if (chart.keys.includes(other.key)) throw new Error(`${other.key} is this chart already`);
-    await leave(confirmForm(chart, await call("chart", { key: other.key, lines: 0 })));
+    const stays = await fetched(other.key);
+    if (current() === screen) await leave(confirmForm(chart, stays));
   }
   /** @param {Event} event */
   const onsubmit = (event) => {
@@ -97,5 +119,6 @@ export function mergeForm(chart) {
     h("button", { class: "primary wide" }, "Compare"),
   );
   const split = button("Two people on this chart? Split it", async () => leave(await splitForm(chart)), "wide");
-  return { title: "Merge", draw: () => [patientHeading(chart), form, split] };
+  const screen = { title: "Merge", draw: () => [patientHeading(chart), form, split] };
+  return screen;
 }
