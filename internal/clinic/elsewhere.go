@@ -1,6 +1,10 @@
 package clinic
 
-import "slices"
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
 
 // A stay's second registration that admits the patient to another ward may be a transfer, a slip, or a return whose
 // discharge was forgotten. Records cannot tell, so it is a claim on the patient until a change of place is written knowing it.
@@ -48,12 +52,24 @@ func (c *rearrivals) noteChange(k knowledge, r *Record) {
 
 func (c *rearrivals) settle(k knowledge, r *Record) {
 	c.open = slices.DeleteFunc(c.open, func(one rearrival) bool {
-		// Earlier releases did not name such a registration, so whoever had anything later is taken to have had it.
-		seen := r.entry.Seen.All
-		hadLater := one.arrival.Position.Seq != 0 && len(seen) > 0 && !seen[len(seen)-1].Last().Before(one.arrival.Position)
-		return hadLater || k.wroteAfter(r, one.arrival) || k.outdates(r, one.arrival) || r.byOutsider() && !one.disputed ||
+		return r.hadNoRoomFor(one.arrival) || k.wroteAfter(r, one.arrival) || k.outdates(r, one.arrival) || r.byOutsider() && !one.disputed ||
 			SameWard(r.Field("ward"), one.arrival.Field("ward"))
 	})
+}
+
+// hadNoRoomFor reports whether a record is older than something that a write names of its term, or than all the
+// terms that it can name. Earlier releases did not name such a registration, so the author is taken to have had it.
+func (r *Record) hadNoRoomFor(old *Record) bool {
+	laterTerms := map[event.Term]bool{}
+	for _, span := range r.entry.Seen.All {
+		if span.Term == old.Position.Term && span.To >= old.Position.Seq {
+			return true
+		}
+		if span.Term > old.Position.Term {
+			laterTerms[span.Term] = true
+		}
+	}
+	return old.Position.Seq != 0 && len(laterTerms) >= event.SeenTerms
 }
 
 func (c *rearrivals) arrivals() (all history) {

@@ -3,6 +3,8 @@ package clinic_test
 import (
 	"fmt"
 	"testing"
+
+	"lifeboat/internal/model/event"
 )
 
 func TestAnArrivalInAnotherWardStandsUntilSomebodyHasSeenIt(t *testing.T) {
@@ -31,4 +33,18 @@ func TestEachWardThatRegistersAPatientWhoHasMovedHasThem(t *testing.T) {
 	s.Write(2, "P", "register", `{"admit":true,"ward":"2"}`)
 	s.Write(3, "P", "register", `{"admit":true,"ward":"3"}`)
 	equal(t, "wards", patient(t, s, "P").Claimed, []string{"1", "2", "3"})
+}
+
+func TestAnArrivalInAnotherWardIsNotSeenForBeingOfAnEarlierTerm(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "move", `{"ward":"1","bed":"4"}`)
+	s.Write(2, "P", "register", `{"admit":true,"ward":"2"}`)
+	arrival := s.Entries[len(s.Entries)-1].Position
+	s.NewTerm()
+	s.Write(1, "Q", "note", `{}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	seen := &s.Entries[len(s.Entries)-1].Seen
+	seen.All = seen.All.Minus(event.Spans{arrival.Span()})
+	p := patient(t, s, "P")
+	equal(t, "in dispute", []any{p.InCare(), alertKinds(p)}, []any{true, []string{"place"}})
 }

@@ -17,8 +17,16 @@ func (w *passage) holdBackReturns() (moved bool) {
 		if at < 0 {
 			continue
 		}
+		typedAfter := func(r *Record) bool { return r.admits() && w.isSequel(r, discharge) }
 		back := comeback{discharge: discharge, arrival: stay[at]}
-		if !back.isPlain(placed) || len(stay.of(KindDischarge)) > 0 {
+		registered := func(r *Record) bool { return r.Kind == KindRegister && !r.implied && w.wroteAfter(discharge, r) }
+		if !slices.ContainsFunc(stay[:at], registered) { // then it is the stay's own
+			if back.isPlain(placed) {
+				w.passedOver = back
+			}
+			continue
+		}
+		if !back.isPlain(placed) || len(stay.of(KindDischarge)) > 0 || slices.ContainsFunc(stay[:at], typedAfter) {
 			for _, r := range stay[at:].of(KindRegister) {
 				w.guessed = append(tail(w.guessed, leastReach), comeback{discharge: discharge, arrival: r})
 			}
@@ -50,7 +58,7 @@ func (w *passage) stayEndedBy(discharge *Record, before history) history {
 // the last arrival or move that the discharge's author could have seen.
 func (w *passage) returnAmong(stay history, discharge *Record) (at int, placed *Record) {
 	var opening *Record
-	seen, settled := false, false
+	seen, settled := false, false // an arrival of the stay, and a return that is apart from it
 	at = -1
 	for i, r := range stay {
 		switch sequel := w.isSequel(r, discharge); {
@@ -63,12 +71,9 @@ func (w *passage) returnAmong(stay history, discharge *Record) (at int, placed *
 		case !sequel || !seen || settled:
 		case r.Kind == KindRegister && r.admits() && !r.byOutsider() && w.isAbout(r, discharge.band()):
 			at = i
-		case r.Kind == KindDischarge && at >= 0:
-			// An admission and a discharge that begin with the stay are its own paperwork.
-			settled = stay[at].At()-opening.careTime() > beforeArrival.Milliseconds()
-			if !settled {
-				at = -1
-			}
+			settled = r.At()-opening.careTime() > beforeArrival.Milliseconds()
+		case r.Kind == KindDischarge: // with an admission that begins with the stay, it is the stay's own paperwork
+			at = -1
 		}
 	}
 	return at, placed
@@ -88,5 +93,13 @@ func (in *inbox) guessedReturn(w *passage) {
 				history{back.discharge, back.arrival}, (*Record).Describe)
 			return
 		}
+	}
+}
+
+// passedOverReturn raises the only registration of a stay that has ended, if it is dated as a return would be.
+func (in *inbox) passedOverReturn(w *passage) {
+	if back := w.passedOver; back.arrival != nil && back.discharge == w.changes.last() {
+		in.raise(AlertStay, "A registration is dated before the discharge was typed, and is taken for that stay's. If they have come back, register them with no When",
+			history{back.discharge, back.arrival}, (*Record).Describe)
 	}
 }

@@ -54,3 +54,27 @@ func TestAReturnFromPaperBeforeADeathSuggestsNoLife(t *testing.T) {
 	p := patient(t, s, "P")
 	equal(t, "dead", []any{p.Discharged, len(p.Alerts), len(staysOf(t, s, "P"))}, []any{"died", 0, 2})
 }
+
+func TestAStaysOnlyRegistrationIsNoReturnHoweverTheStayBegan(t *testing.T) {
+	onTag, _ := backOnATag()
+	byMove := forgottenDischarge()
+	byMove.Write(1, "P", "move", `{"ward":"2"}`)
+	byMove.Now = byMove.Now.Add(7 * time.Hour)
+	for name, s := range map[string]*clinictest.Story{"on a tag": onTag, "by a move": byMove} {
+		s.Write(1, "P", "discharge", `{"outcome":"left"}`)
+		s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
+		p := patient(t, s, "P")
+		equal(t, name, []any{p.Discharged, openKinds(p.Alerts)}, []any{"left", []string{"stay"}})
+	}
+}
+
+func TestASecondRegistrationFromPaperEndsNoOrderOfAReturn(t *testing.T) {
+	for before, due := range map[time.Duration]int{10 * time.Hour: 1, 23 * time.Hour: 0} {
+		s := forgottenDischarge()
+		s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, before))
+		s.Write(1, "P", "drug_order", `{"drug":"aspirin","every_h":8,"at":%d}`, ago(s, 9*time.Hour))
+		s.Write(1, "P", "register", `{"admit":true,"at":%d}`, ago(s, time.Hour))
+		p := patient(t, s, "P")
+		equal(t, before.String(), []any{len(p.Due), openKinds(p.Alerts)}, []any{due, []string{"stay"}})
+	}
+}

@@ -46,7 +46,9 @@ type passage struct {
 	// doubtful are the discharges that may be of an earlier stay than the one that their authors saw.
 	doubtful history
 	// guessed are the returns that are dated before a discharge was typed, and may instead be paperwork of the stay that it ended.
-	guessed    []comeback
+	guessed []comeback
+	// passedOver is the last that is taken for such paperwork, and may be a return.
+	passedOver comeback
 	rearrivals rearrivals
 	lastFor    map[string]*comeback // by band, once worked out
 	// named has the moves whose bodies are missing too, if there are any. Where they led is not known, but when they came is.

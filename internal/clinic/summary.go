@@ -160,6 +160,7 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		in.guessedReturn(p.passage())
 	} else if sum.Discharged != OutcomeDied {
 		in.treatedOnTag(p)
+		in.passedOverReturn(p.passage())
 	}
 	in.doubleDoses(k, drugs)
 	in.untimedDoses(p.of(KindDose))

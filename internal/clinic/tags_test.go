@@ -75,3 +75,42 @@ func TestAMergeTakesNoTagOffTheBoardsWithoutAWord(t *testing.T) {
 		equal(t, name+", and then registered", []any{p.InCare(), p.Orders[0].Lapsed, len(p.Alerts)}, []any{true, true, 0})
 	}
 }
+
+func TestATagsAlertOutlastsLaterCare(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(3 * day)
+	s.Write(2, "T", "triage", `{"category":"red"}`)
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	s.Write(2, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
+	equal(t, "alerts", openKinds(patient(t, s, "P").Alerts), []string{"stay"})
+	s.Write(2, "P", "discharge", `{"outcome":"home"}`)
+	equal(t, "once the merged chart is discharged", openKinds(patient(t, s, "P").Alerts), nil)
+}
+
+func TestRetypingTheLastDischargeLeavesAReturnOnATagInCare(t *testing.T) {
+	s := admitted()
+	s.Now = s.Now.Add(day)
+	left := s.Now.UnixMilli()
+	discharge := s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Now = s.Now.Add(4 * time.Hour)
+	s.Write(2, "T", "triage", `{"category":"red"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	s.Write(1, "P", "correction", `{"target":%q}`, discharge)
+	s.Write(1, "P", "discharge", `{"outcome":"left","at":%d}`, left)
+	p := patient(t, s, "P")
+	equal(t, "in care", []any{p.InCare(), openKinds(p.Alerts)}, []any{true, []string{"place", "stay"}})
+}
+
+func TestARegistrationThatMissedTheMergeEndsNoOrderOfATagsStay(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Offline(3)
+	s.Write(2, "T", "triage", `{"category":"yellow"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	s.Write(2, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
+	s.Now = s.Now.Add(7 * time.Hour)
+	s.Write(3, "P", "register", `{"admit":true,"ward":"w2"}`)
+	p := patient(t, s, "P")
+	equal(t, "the stay", []any{len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{1, 0, 2})
+}

@@ -53,13 +53,15 @@ func (s Site) impliedArrivals(p *person) (implied history) {
 	return implied
 }
 
-// beginsStay reports whether the patient had left before some care on a tag, and whoever next said where they were had
-// the tag on their chart. One who had not was speaking of the real arrival, or of the last stay.
+// beginsStay reports whether the patient had left before some care on a tag, and nobody said where they were again until
+// the tag was on their chart. One who did was speaking of the real arrival, or of the last stay.
 func (k knowledge) beginsStay(r *Record, comings history) bool {
 	var last, next *Record
 	for _, other := range comings {
-		// What is typed after the care, and dated shortly before it, may be from the same paper.
-		earlier := other.careTime() <= r.careTime() && other.Written() <= r.Written() || other.careTime() < r.careTime()-beforeArrival.Milliseconds()
+		// A discharge that is typed after the care, and dated shortly before it, may be from the same paper.
+		samePaper := other.Kind == KindDischarge && other.Written() > r.Written() && !k.isAbout(other, r.band()) &&
+			other.careTime() >= r.careTime()-beforeArrival.Milliseconds()
+		earlier := other.careTime() <= r.careTime() && !samePaper
 		later := other.careTime() >= r.careTime() && other.Written() >= r.Written()
 		switch {
 		case other.Died() && (earlier || !k.isAbout(other, r.band())):
@@ -73,7 +75,11 @@ func (k knowledge) beginsStay(r *Record, comings history) bool {
 			next = other
 		}
 	}
-	return last != nil && last.Kind == KindDischarge && (next == nil || k.isAbout(next, r.band()))
+	mergedFirst := func(merge *Record) bool {
+		from, into := merge.Merged()
+		return (KeyOf(from) == r.band() || KeyOf(into) == r.band()) && merge.before(next)
+	}
+	return last != nil && last.Kind == KindDischarge && (next == nil || k.isAbout(next, r.band()) || slices.ContainsFunc(tail(k.merges, leastReach), mergedFirst))
 }
 
 // borneOut reports whether care went on, on the merged chart, after a tag's record that has since been struck.
@@ -147,12 +153,13 @@ func (in *inbox) treatedOnTag(p person) {
 	w := p.passage()
 	discharges := tail(w.changes.of(KindDischarge), leastReach)
 	r := slices.MaxFunc(treatment, byTime)
-	// A discharge with no time, of a stay that had long been quiet, may have been forgotten until the patient came back.
-	quiet := !slices.ContainsFunc(p.of(KindRegister, KindMove, KindTriage, KindOrder, KindDose, KindTransfusion, KindSurgery), func(other *Record) bool {
-		return other.band() != r.band() && other.careTime() > r.careTime()-beforeArrival.Milliseconds()
+	nearby := slices.DeleteFunc(p.of(KindRegister, KindMove, KindTriage, KindOrder, KindDose, KindTransfusion, KindSurgery), func(other *Record) bool {
+		return other.band() == r.band() || other.careTime() <= r.careTime()-beforeArrival.Milliseconds()
 	})
 	ends := func(discharge *Record) bool {
-		return discharge.careTime() > r.careTime() && (discharge.doneEarlier() || !quiet) || r.Written() <= discharge.Written() && w.isAbout(discharge, r.band())
+		// One with no time, of a stay that had long been quiet, may have been forgotten until the patient came back.
+		active := slices.ContainsFunc(nearby, func(other *Record) bool { return other.Written() <= discharge.Written() })
+		return discharge.careTime() > r.careTime() && (discharge.doneEarlier() || active) || r.Written() <= discharge.Written() && w.isAbout(discharge, r.band())
 	}
 	if !slices.ContainsFunc(discharges, ends) {
 		in.raise(AlertStay, "Care under a wristband that was never registered may have been given after this patient left. If they are here, register them",
