@@ -222,7 +222,7 @@ const (
 
 func rankOf(e *event.Entry) int {
 	switch kind := KindOf(e.Kind); {
-	case kind == KindAllergy || kind != KindOrder && slices.Contains(whereaboutsKinds, kind):
+	case kind == KindAllergy || kind == KindTriage || slices.Contains(whereaboutsKinds, kind) && !slices.Contains(treatmentKinds, kind):
 		return rankWhoAndWhere
 	case slices.Contains(EssentialKinds, kind):
 		return rankEssential

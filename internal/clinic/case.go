@@ -7,7 +7,7 @@ import (
 )
 
 // CaseKinds are the records that a Case rests on, apart from its Timeline.
-var CaseKinds = slices.Concat(whereaboutsKinds, []string{KindAllergy, KindSurgery})
+var CaseKinds = slices.Concat(whereaboutsKinds, []string{KindAllergy})
 
 // A Case is one patient, as a list of many patients needs them. It rests on no blood unit's chart.
 type Case struct {

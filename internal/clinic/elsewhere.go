@@ -60,16 +60,17 @@ func (c *rearrivals) settle(k knowledge, r *Record) {
 // hadNoRoomFor reports whether a record is older than something that a write names of its term, or than all the
 // terms that it can name. Earlier releases did not name such a registration, so the author is taken to have had it.
 func (r *Record) hadNoRoomFor(old *Record) bool {
+	at := old.place()
 	laterTerms := map[event.Term]bool{}
 	for _, span := range r.entry.Seen.All {
-		if span.Term == old.Position.Term && span.To >= old.Position.Seq {
+		if span.Term == at.Term && span.To >= at.Seq {
 			return true
 		}
-		if span.Term > old.Position.Term {
+		if span.Term > at.Term {
 			laterTerms[span.Term] = true
 		}
 	}
-	return old.Position.Seq != 0 && len(laterTerms) >= event.SeenTerms
+	return at.Seq != 0 && len(laterTerms) >= event.SeenTerms
 }
 
 func (c *rearrivals) arrivals() (all history) {

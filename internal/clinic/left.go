@@ -7,8 +7,11 @@ import (
 )
 
 // whereaboutsKinds are the records that say who a patient is, where they are, and whether they are still in care.
-// A triage or an order does only on a tag.
-var whereaboutsKinds = []string{KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge, KindTriage, KindOrder}
+// The last four do only on a tag.
+var whereaboutsKinds = []string{
+	KindRegister, KindMove, KindDischarge, KindMerge, KindSplit, KindCorrection, KindAcknowledge,
+	KindTriage, KindOrder, KindTransfusion, KindSurgery,
+}
 
 // Whereabouts is all that AnyInCare needs.
 var Whereabouts = Need{Kinds: whereaboutsKinds}
@@ -40,6 +43,7 @@ func (s Site) stayOf(p person) (Summary, *inbox) {
 		sum.Identity = eitherOf(sum.Rivals)
 	}
 	in.place(k, p, &sum)
+	in.treatedOnTag(p, &sum)
 	sum.Alerts = in.alerts
 	return sum, in
 }

@@ -1,10 +1,6 @@
 package clinic
 
-import (
-	"slices"
-
-	"lifeboat/internal/model/event"
-)
+import "lifeboat/internal/model/event"
 
 // An order can outlive the pages that had its doses, and its own too, among the essentials or in a snapshot.
 // So it may have been carried out since the last dose that is here.
@@ -49,12 +45,24 @@ func (c *drugChart) doubtLostDoses(f *family) {
 			known = append(known, dose)
 		}
 		outlived := len(known) == 1 && f.writtenOff.Has(r.place())
-		if o := &c.orders[i]; o.Open() && (outlived || !slices.ContainsFunc(known, sinceLoss)) {
+		o := &c.orders[i]
+		dosedSince := sinceLoss(known.last()) && o.leavesNoRoom(known.last(), f.lastLoss)
+		if o.Open() && (outlived || !sinceLoss(r) && !dosedSince) {
 			o.DosesUnknown = true
 			o.DueAt = 0
 			c.doubted = append(c.doubted, known)
 		}
 	}
+}
+
+// leavesNoRoom reports whether a dose that is later in the history than a loss rules out another there since. One from paper,
+// or from a phone that was away, does only if it was given within half an interval of its stamp.
+func (o *Order) leavesNoRoom(dose *Record, lost event.Position) bool {
+	seen := dose.entry.Seen.All
+	if !dose.doneEarlier() && len(seen) > 0 && lost.Before(seen[len(seen)-1].Last()) {
+		return true
+	}
+	return max(dose.entry.Stamped*1000, dose.Written())-dose.At() < max(o.every()/2, closeCare.Milliseconds())
 }
 
 // lostDoses raises those orders, since no board shows them as due. A loss after another dose is another alert.

@@ -2,6 +2,7 @@ package clinic_test
 
 import (
 	"testing"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
@@ -72,4 +73,18 @@ func TestACourseIsDoubtedOnlyWhileALostEntryMayBeItsLastDose(t *testing.T) {
 	s.Write(1, "P", "drug_order", `{"stop":%q}`, order)
 	s.Write(1, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
 	expect("ordered afresh", 1)
+}
+
+func TestAnOlderDoseFromPaperDoesNotRuleOutALostOne(t *testing.T) {
+	for before, due := range map[time.Duration]int{9 * time.Hour: 0, 5 * time.Hour: 0, time.Hour: 1} {
+		s := clinictest.New()
+		order := s.Write(1, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+		s.Now = s.Now.Add(day)
+		s.Write(1, "P", "drug_dose", "")
+		s.Write(1, "P", "drug_dose", `{"order":%q,"at":%d}`, order, ago(s, before))
+		at := site(s)
+		at.WrittenOff = event.Spans{s.Entries[1].Position.Span()}
+		p, err := at.Patient("P")
+		equal(t, before.String(), []any{err, len(p.Due), len(p.Alerts)}, []any{nil, due, 1 - due})
+	}
 }

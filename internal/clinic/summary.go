@@ -28,6 +28,8 @@ type Summary struct {
 	GroupWithheld bool `json:"group_withheld,omitempty"`
 	// Discharged is how the stay ended, and is empty while it lasts.
 	Discharged string `json:"discharged,omitempty"`
+	// Awaited says that the patient may have come back on another wristband, and that nobody has looked into it.
+	Awaited bool `json:"-" cbor:"awaited,omitempty"`
 	// Withdrawn says that every record of care on the chart is struck, so that it stands for nobody.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// MergedInto is the key that stands for this patient, if it is not Key. Keys lists all of the patient's.
@@ -112,10 +114,10 @@ func (sum Summary) Wards() []string {
 }
 
 // InCare reports whether the patient is on the boards. A wristband that may be on two people stays there after a
-// discharge, which may be only one's, until somebody has looked.
+// discharge, which may be only one's, until somebody has looked. So does a patient who may be back.
 func (sum Summary) InCare() bool {
 	open := func(a Alert) bool { return a.Kind == AlertIdentity && !a.Acknowledged }
-	return sum.Records > 0 && !sum.Withdrawn && (sum.Discharged == "" || slices.ContainsFunc(sum.Alerts, open))
+	return sum.Records > 0 && !sum.Withdrawn && (sum.Discharged == "" || sum.Awaited || slices.ContainsFunc(sum.Alerts, open))
 }
 
 func (s Site) summarise(key string, p person) (Summary, error) {
@@ -159,7 +161,8 @@ func (s Site) summariseWith(key string, p person, drugs *drugChart) (Summary, er
 		in.returnOnTag(p)
 		in.guessedReturn(p.passage())
 	} else if sum.Discharged != OutcomeDied {
-		in.treatedOnTag(p)
+		in.treatedOnTag(p, &sum)
+		in.dosedOnTag(p)
 		in.passedOverReturn(p.passage())
 	}
 	in.doubleDoses(k, drugs)

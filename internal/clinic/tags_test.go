@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -60,7 +61,9 @@ func TestAMergeTakesNoTagOffTheBoardsWithoutAWord(t *testing.T) {
 		inCare          bool
 	}{
 		"the last stay is closed with its time": {"triage", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, true},
-		"it is closed with no time":             {"triage", `{"outcome":"home"}`, false},
+		"it is closed with no time":             {"triage", `{"outcome":"home"}`, true},
+		"it is closed with a time just before":  {"triage", `{"outcome":"home","at":"2026-03-04T00:00:00Z"}`, true},
+		"the tag has only a transfusion":        {"transfusion", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, true},
 		"the tag has only a dose":               {"drug_dose", `{"outcome":"home","at":"2026-03-02T02:00:00Z"}`, false},
 	} {
 		s := admitted()
@@ -69,7 +72,7 @@ func TestAMergeTakesNoTagOffTheBoardsWithoutAWord(t *testing.T) {
 		s.Write(1, "P", "discharge", "%s", c.discharge)
 		s.Write(2, "T P", "merge", `{"into":"P"}`)
 		p := patient(t, s, "P")
-		equal(t, name, []any{p.InCare(), openKinds(p.Alerts)}, []any{c.inCare, []string{"stay"}})
+		equal(t, name, []any{p.InCare() && p.InWard("w2"), openKinds(p.Alerts)}, []any{c.inCare, []string{"stay"}})
 		s.Write(2, "P", "register", `{"admit":true}`)
 		p = patient(t, s, "P")
 		equal(t, name+", and then registered", []any{p.InCare(), p.Orders[0].Lapsed, len(p.Alerts)}, []any{true, true, 0})
@@ -84,8 +87,10 @@ func TestATagsAlertOutlastsLaterCare(t *testing.T) {
 	s.Write(2, "T P", "merge", `{"into":"P"}`)
 	s.Write(2, "P", "drug_order", `{"drug":"cefazolin","every_h":8}`)
 	equal(t, "alerts", openKinds(patient(t, s, "P").Alerts), []string{"stay"})
+	s.Write(2, "P", "acknowledge", `{"alert":%q}`, patient(t, s, "P").Alerts[0].ID)
+	equal(t, "in care once somebody has looked", patient(t, s, "P").InCare(), false)
 	s.Write(2, "P", "discharge", `{"outcome":"home"}`)
-	equal(t, "once the merged chart is discharged", openKinds(patient(t, s, "P").Alerts), nil)
+	equal(t, "once the merged chart is discharged", alertKinds(patient(t, s, "P")), nil)
 }
 
 func TestRetypingTheLastDischargeLeavesAReturnOnATagInCare(t *testing.T) {
@@ -113,4 +118,36 @@ func TestARegistrationThatMissedTheMergeEndsNoOrderOfATagsStay(t *testing.T) {
 	s.Write(3, "P", "register", `{"admit":true,"ward":"w2"}`)
 	p := patient(t, s, "P")
 	equal(t, "the stay", []any{len(p.Due), len(p.Alerts), len(staysOf(t, s, "P"))}, []any{1, 0, 2})
+}
+
+func TestAMoveOrARetypedTriageBearsOutATagsTriageThatIsStruck(t *testing.T) {
+	for _, kind := range []string{"triage", "move"} {
+		s := admitted()
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = s.Now.Add(day)
+		at := ago(s, time.Hour)
+		triage := s.Write(2, "T", "triage", `{"category":"yellow","at":%d}`, at)
+		s.Write(2, "T P", "merge", `{"into":"P"}`)
+		s.Write(2, "P", kind, `{"category":"red","bed":"4","at":%d}`, at)
+		s.Write(2, "T", "correction", `{"target":%q}`, triage)
+		p := patient(t, s, "P")
+		equal(t, kind, []any{p.InCare(), p.Place.Ward}, []any{true, "w2"})
+	}
+}
+
+func TestATagIsStillOneOnceItIsMergedWithAnother(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "U T", "merge", `{"into":"T"}`)
+	s.Write(2, "T", "triage", `{"category":"red"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	equal(t, "in care", patient(t, s, "P").InCare(), true)
+}
+
+func TestAMergeLeavesOnTheBoardsATagThatHasOnlyDoses(t *testing.T) {
+	s := admitted()
+	s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+	s.Write(2, "T", "drug_dose", `{"drug":"morphine"}`)
+	s.Write(2, "T P", "merge", `{"into":"P"}`)
+	knownbug.Expect(t, "N269", patient(t, s, "P").InCare(), "the patient is on no board, and only the chart has an alert")
 }

@@ -3,14 +3,20 @@ package clinic
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
+	"time"
 )
 
 // A tag is a merged wristband that had no registration, move or discharge of its own. Care on it may be a patient's return,
 // or only a slip in the number. So a triage or an order stands in for an arrival, other treatment is raised, and a
 // reading or a note says nothing. A stay that staff have seen on the merged chart is never taken back by what they go on to write.
 
-// onTags gives the records of some kinds, struck ones too, that were written on a tag by someone who had not seen it merged.
+// treatmentKinds are the records on a tag that can keep a patient on the boards.
+var treatmentKinds = []string{KindTriage, KindOrder, KindTransfusion, KindSurgery}
+
+// onTags gives the records of some kinds, struck ones too, that were written on a tag by someone who had not seen it merged
+// with a wristband that is none.
 func (p person) onTags(kinds ...string) (found history) {
 	merges := map[string]history{}
 	for _, merge := range tail(p.of(KindMerge), leastReach) {
@@ -26,8 +32,13 @@ func (p person) onTags(kinds ...string) (found history) {
 	for _, r := range p.of(KindRegister, KindMove, KindDischarge) {
 		placed[r.band()] = placed[r.band()] || !knewMerge(r)
 	}
+	k := p.knowledge()
+	known := slices.DeleteFunc(slices.Sorted(maps.Keys(placed)), func(band string) bool { return !placed[band] })
+	hadChart := func(r *Record) bool {
+		return knewMerge(r) && (len(known) == 0 || slices.ContainsFunc(tail(known, leastReach), func(band string) bool { return k.isAbout(r, band) }))
+	}
 	for _, r := range p.history {
-		if slices.Contains(kinds, r.Kind) && !r.Missing && !placed[r.band()] && !r.stops() && !knewMerge(r) {
+		if slices.Contains(kinds, r.Kind) && !r.Missing && !placed[r.band()] && !r.stops() && !hadChart(r) {
 			found = append(found, r)
 		}
 	}
@@ -57,11 +68,12 @@ func (s Site) impliedArrivals(p *person) (implied history) {
 // the tag was on their chart. One who did was speaking of the real arrival, or of the last stay.
 func (k knowledge) beginsStay(r *Record, comings history) bool {
 	var last, next *Record
+	paperwork := amidPaperwork(r, comings)
 	for _, other := range comings {
 		// A discharge that is typed after the care, and dated shortly before it, may be from the same paper.
-		samePaper := other.Kind == KindDischarge && other.Written() > r.Written() && !k.isAbout(other, r.band()) &&
+		samePaper := paperwork && other.Kind == KindDischarge && other.Written() > r.Written() && !k.isAbout(other, r.band()) &&
 			other.careTime() >= r.careTime()-beforeArrival.Milliseconds()
-		earlier := other.careTime() <= r.careTime() && !samePaper
+		earlier := cmp.Or(cmp.Compare(other.careTime(), r.careTime()), cmp.Compare(other.Written(), r.Written())) <= 0 && !samePaper
 		later := other.careTime() >= r.careTime() && other.Written() >= r.Written()
 		switch {
 		case other.Died() && (earlier || !k.isAbout(other, r.band())):
@@ -89,8 +101,10 @@ func (p person) borneOut(k knowledge, struck *Record) bool {
 	merged := func(r *Record) bool {
 		return slices.ContainsFunc(tail(k.merges, leastReach), r.goesBy) && k.isAbout(r, struck.band())
 	}
-	return i >= 0 && slices.ContainsFunc(p.of(KindTriage, KindOrder), func(r *Record) bool {
-		return r.careTime() > struck.careTime() && r.Written() <= corrections[i].Written()+beforeArrival.Milliseconds() && !r.stops() && merged(r)
+	return i >= 0 && slices.ContainsFunc(p.history, func(r *Record) bool {
+		near := beforeArrival.Milliseconds()
+		care := r.stands() && (slices.Contains(treatmentKinds, r.Kind) && !r.stops() || r.arrives(false))
+		return care && r.careTime() > struck.careTime()-near && r.Written() <= corrections[i].Written()+near && merged(r)
 	})
 }
 
@@ -143,17 +157,46 @@ func (in *inbox) returnOnTag(p person) {
 	}
 }
 
-// treatedOnTag raises the last treatment on a tag that no discharge accounts for, of a patient who is said to have left.
-func (in *inbox) treatedOnTag(p person) {
-	kinds := []string{KindTriage, KindOrder, KindTransfusion, KindSurgery, KindDose}
-	treatment := p.onTags(kinds...).of(kinds...)
-	if len(treatment) == 0 {
+// treatedOnTag raises treatment on a tag that no discharge accounts for, of a patient who is said to have left. They stay
+// on the tag's board until somebody has looked, unless it was typed with the last stay's paperwork.
+func (in *inbox) treatedOnTag(p person, sum *Summary) {
+	if sum.Discharged == "" || sum.Discharged == OutcomeDied {
 		return
 	}
+	r := p.unaccounted(treatmentKinds...)
+	if r == nil || in.raiseUnaccounted(p, r).Acknowledged {
+		return
+	}
+	if p.passage().changes.last().doneEarlier() && amidPaperwork(r, p.of(KindRegister, KindMove)) {
+		return
+	}
+	sum.Awaited = true
+	if ward := in.site.ward(r.ID); ward != "" {
+		sum.Claimed = append(sum.Claimed, ward)
+	}
+}
+
+// dosedOnTag is the same for a tag that has only doses. It keeps nobody on a board, since the folds that make those read none.
+func (in *inbox) dosedOnTag(p person) {
+	if r := p.unaccounted(KindDose); r != nil && p.unaccounted(treatmentKinds...) == nil {
+		in.raiseUnaccounted(p, r)
+	}
+}
+
+func (in *inbox) raiseUnaccounted(p person, r *Record) *Alert {
+	return in.raise(AlertStay, "Care under a wristband that was never registered may have been given after this patient left. If they are here, register them",
+		history{p.passage().changes.of(KindDischarge).last(), r}, (*Record).Describe)
+}
+
+// unaccounted gives the last record of some kinds on a tag, unless a discharge ended that care.
+func (p person) unaccounted(kinds ...string) *Record {
+	treatment := p.onTags(kinds...).of(kinds...)
+	if len(treatment) == 0 {
+		return nil
+	}
 	w := p.passage()
-	discharges := tail(w.changes.of(KindDischarge), leastReach)
 	r := slices.MaxFunc(treatment, byTime)
-	nearby := slices.DeleteFunc(p.of(KindRegister, KindMove, KindTriage, KindOrder, KindDose, KindTransfusion, KindSurgery), func(other *Record) bool {
+	nearby := slices.DeleteFunc(p.of(append([]string{KindRegister, KindMove}, treatmentKinds...)...), func(other *Record) bool {
 		return other.band() == r.band() || other.careTime() <= r.careTime()-beforeArrival.Milliseconds()
 	})
 	ends := func(discharge *Record) bool {
@@ -161,8 +204,16 @@ func (in *inbox) treatedOnTag(p person) {
 		active := slices.ContainsFunc(nearby, func(other *Record) bool { return other.Written() <= discharge.Written() })
 		return discharge.careTime() > r.careTime() && (discharge.doneEarlier() || active) || r.Written() <= discharge.Written() && w.isAbout(discharge, r.band())
 	}
-	if !slices.ContainsFunc(discharges, ends) {
-		in.raise(AlertStay, "Care under a wristband that was never registered may have been given after this patient left. If they are here, register them",
-			history{discharges.last(), r}, (*Record).Describe)
+	if slices.ContainsFunc(tail(w.changes.of(KindDischarge), leastReach), ends) {
+		return nil
 	}
+	return r
+}
+
+// amidPaperwork reports whether a record that gives no time was typed soon after an arrival or a move that was from paper.
+func amidPaperwork(r *Record, comings history) bool {
+	return !r.doneEarlier() && slices.ContainsFunc(comings, func(other *Record) bool {
+		since := r.Written() - other.Written()
+		return other.Kind != KindDischarge && other.doneEarlier() && since >= 0 && since <= time.Hour.Milliseconds()
+	})
 }
