@@ -128,3 +128,16 @@ func TestAWriteThatIsSentAgainAfterAFailoverStillReplacesTheOneBefore(t *testing
 		t.Errorf("the triage is %+v, with %+v", p.Triage, p.Alerts)
 	}
 }
+
+func TestTheHistoryThatIsExportedKeepsTheDisputeOfAWriteThatWasSentAgain(t *testing.T) {
+	red := outsideTriage("red")
+	var exported []event.Entry
+	check(t, sentAgainAfterALaterOne(t, outsideTriage("green"), red).server.Snapshot().History(func(e *event.Entry) error {
+		if e.Entities[0] == red.Entities[0] {
+			exported = append(exported, *e)
+		}
+		return nil
+	}))
+	p := must(clinic.Site{Read: func(event.Entity) ([]event.Entry, error) { return exported, nil }}.Patient("P-1"))
+	knownbug.Expect(t, "N272", len(p.Alerts) == 1, "the triage is %s, with no alert", p.Triage.Category)
+}
