@@ -3,6 +3,8 @@ package clinic
 import (
 	"cmp"
 	"slices"
+
+	"lifeboat/internal/model/event"
 )
 
 // KnownSince takes out of a chart what could be wrong because doses from before a time, in Unix milliseconds, are not
@@ -10,13 +12,22 @@ import (
 func (p *Patient) KnownSince(since int64) {
 	p.Due = nil
 	orderedBefore := map[string]bool{} // by drug, whose doses under any order bear on the next
-	for _, r := range p.Timeline {
-		if r.Kind == KindOrder && min(r.At(), r.Written(), cmp.Or(r.entry.Stamped*1000, since)) < since {
+	old := map[event.ID]bool{}
+	for _, r := range p.ordered {
+		if min(r.At(), r.Written(), cmp.Or(r.entry.Stamped*1000, since)) < since {
 			orderedBefore[drugKey(r.Drug())] = true
+			old[r.ID] = true
 		}
 	}
+	strayed := p.dosesThatMayHaveStrayed(old)
 	for i := range p.Orders {
 		o := &p.Orders[i]
+		if at, found := strayed[drugKey(o.Drug)]; found && o.DueAt != 0 && o.ownDose < at && (o.Repeats() || o.Time < at+atTheTime.Milliseconds()) {
+			o.Due = 0 // that dose may be its own
+			o.DueAt = 0
+			o.Withheld = nil
+			o.DosesUnknown = true
+		}
 		// The first dose of a course is often given before the course is written up.
 		mayBePutOff := o.EveryH > 0 && o.DueAt != 0 && o.DueAt < since+o.every()
 		if o.Time >= since && !mayBePutOff && (o.LastDose >= since || !orderedBefore[drugKey(o.Drug)]) {
@@ -35,6 +46,25 @@ func (p *Patient) KnownSince(since int64) {
 	if p.Discharged == "" {
 		p.Due = dueOf(p.Orders)
 	}
+}
+
+// dosesThatMayHaveStrayed gives, by drug, the time of the last dose that names no order and was counted against an old order
+// for one dose. If that order's own dose is among those that are not here, this one is another order's.
+func (p *Patient) dosesThatMayHaveStrayed(old map[event.ID]bool) map[string]int64 {
+	single := map[event.ID]string{}
+	for i := range p.Orders {
+		if o := &p.Orders[i]; old[o.ID] && !o.Repeats() {
+			single[o.ID] = drugKey(o.Drug)
+		}
+	}
+	last := map[string]int64{}
+	for i := range p.Doses {
+		d := &p.Doses[i]
+		if drug, counted := single[d.Order]; counted && d.record.Ref("order") != d.Order {
+			last[drug] = max(last[drug], d.At)
+		}
+	}
+	return last
 }
 
 // StayKnownSince reports whether a chart that lacks the moves from before a time, in Unix milliseconds, can tell which

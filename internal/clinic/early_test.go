@@ -28,3 +28,24 @@ func TestNothingIsDueOnTheStrengthOfDosesThatMayBeMissing(t *testing.T) {
 		t.Errorf("the orders are %+v", p.Orders)
 	}
 }
+
+func TestADoseThatNamesNoOrderIsNotLeftToAnOldOrderWhoseOwnDoseIsMissing(t *testing.T) {
+	for named, due := range map[bool]int{false: 0, true: 1} {
+		s := clinictest.New()
+		old := s.Write(0, "P", "drug_order", `{"drug":"morphine","dose":"10 mg"}`)
+		s.Write(0, "P", "drug_dose", "")
+		s.Now = s.Now.Add(6 * time.Hour)
+		s.Write(0, "P", "drug_order", `{"drug":"morphine","dose":"10 mg"}`)
+		if named {
+			s.Write(0, "P", "drug_dose", `{"drug":"morphine","dose":"10 mg","order":"%s"}`, old)
+		} else {
+			s.Write(0, "P", "drug_dose", `{"drug":"morphine","dose":"10 mg"}`)
+		}
+		p := patient(t, s, "P")
+		p.Timeline = nil // as the API has it
+		p.KnownSince(s.Now.Add(-4 * time.Hour).UnixMilli())
+		if len(p.Due) != due || p.Orders[1].DosesUnknown == named {
+			t.Errorf("with the old order named %v, %v is due, of %+v", named, p.Due, p.Orders)
+		}
+	}
+}

@@ -23,6 +23,7 @@ type Patient struct {
 	Courses []Course `json:"-"`
 
 	movesMatterFrom int64
+	ordered         history // every order's record, struck ones too, since a reader may take Timeline away
 }
 
 // Patient folds a patient's chart, with the charts merged into it and the conflicts of the blood units it names.
@@ -47,6 +48,11 @@ func (s Site) Patient(key string) (*Patient, error) {
 		ReportItems:  who.reportItems(),
 	}
 	p.movesMatterFrom = who.movesMatterFrom()
+	for _, r := range who.history {
+		if r.Kind == KindOrder {
+			p.ordered = append(p.ordered, r)
+		}
+	}
 	vitals := who.passage().inCareOrder(who.ofThisStay(who.of(KindVitals)))
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {

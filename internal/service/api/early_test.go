@@ -38,13 +38,13 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	time.Sleep(3 * time.Second) // so that the phones keep only the index of all that, and a snapshot
 	s.syncAll()
 	s.phones[0].Close() // its outbox has everything
-	s.write(1, line("in", "note", `{"text":"awake"}`))
+	s.write(1, line("in", "note", `{"text":"awake"}`), line("in", "drug_order", `{"drug":"morphine"}`))
 	s.stop()
 	s.replace()
 
 	s.await("/api/v1/charts/patient/in", fields{
 		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "3", "patient.allergies": "penicillin", "timeline": "awake",
-		"patient.orders.0.doses_unknown": "true", "lacks": "Earlier doses",
+		"patient.orders.0.doses_unknown": "true", "patient.orders.1.doses_unknown": "true", "lacks": "Earlier doses",
 	})
 	s.expect(request{path: "/api/v1/charts/patient/in?complete"}, http.StatusServiceUnavailable, nil)
 	s.expect(request{path: "/api/v1/charts/patient/out"}, http.StatusServiceUnavailable, nil)
