@@ -1,6 +1,10 @@
 package clinic
 
-import "lifeboat/internal/model/event"
+import (
+	"slices"
+
+	"lifeboat/internal/model/event"
+)
 
 // An order can outlive the pages that had its doses, and its own too, among the essentials or in a snapshot.
 // So it may have been carried out since the last dose that is here.
@@ -46,8 +50,8 @@ func (c *drugChart) doubtLostDoses(f *family) {
 		}
 		outlived := len(known) == 1 && f.writtenOff.Has(r.place())
 		o := &c.orders[i]
-		dosedSince := sinceLoss(known.last()) && o.leavesNoRoom(known.last(), f.lastLoss)
-		if o.Open() && (outlived || !sinceLoss(r) && !dosedSince) {
+		rulesOut := func(r *Record) bool { return sinceLoss(r) && o.leavesNoRoom(r, f.lastLoss) }
+		if o.Open() && (outlived || f.lastLoss.Seq != 0 && !slices.ContainsFunc(known, rulesOut)) {
 			o.DosesUnknown = true
 			o.DueAt = 0
 			c.doubted = append(c.doubted, known)
@@ -55,14 +59,16 @@ func (c *drugChart) doubtLostDoses(f *family) {
 	}
 }
 
-// leavesNoRoom reports whether a dose that is later in the history than a loss rules out another there since. One from paper,
-// or from a phone that was away, does only if it was given within half an interval of its stamp.
-func (o *Order) leavesNoRoom(dose *Record, lost event.Position) bool {
-	seen := dose.entry.Seen.All
-	if !dose.doneEarlier() && len(seen) > 0 && lost.Before(seen[len(seen)-1].Last()) {
+// leavesNoRoom reports whether an order or a dose that is later in the history than a loss rules out a dose there since.
+// A dose from paper, or either from a phone that was away, does only if it is dated within half an interval of its stamp.
+func (o *Order) leavesNoRoom(r *Record, lost event.Position) bool {
+	at := r.Written()
+	if r.Kind == KindDose && r.doneEarlier() {
+		at = r.At()
+	} else if seen := r.entry.Seen.All; len(seen) > 0 && lost.Before(seen[len(seen)-1].Last()) {
 		return true
 	}
-	return max(dose.entry.Stamped*1000, dose.Written())-dose.At() < max(o.every()/2, closeCare.Milliseconds())
+	return max(r.entry.Stamped*1000, r.Written())-at < max(o.every()/2, closeCare.Milliseconds())
 }
 
 // lostDoses raises those orders, since no board shows them as due. A loss after another dose is another alert.

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -87,4 +88,30 @@ func TestAnOlderDoseFromPaperDoesNotRuleOutALostOne(t *testing.T) {
 		p, err := at.Patient("P")
 		equal(t, before.String(), []any{err, len(p.Due), len(p.Alerts)}, []any{nil, due, 1 - due})
 	}
+}
+
+func TestAnOrderThatIsStampedLongAfterALossIsDoubtedOnlyIfItWasWrittenBefore(t *testing.T) {
+	for _, away := range []bool{true, false} {
+		s := clinictest.New()
+		s.Write(1, "P", "register", `{"name":"Omar"}`)
+		if away {
+			s.Offline(1)
+		}
+		s.Write(2, "P", "drug_dose", "")
+		s.Write(2, "Q", "note", `{}`)
+		s.Write(1, "P", "drug_order", `{"drug":"insulin","every_h":8}`)
+		s.Entries[3].Stamped += int64(day.Seconds())
+		at := site(s)
+		at.WrittenOff = event.Spans{s.Entries[1].Position.Span()}
+		p, err := at.Patient("P")
+		equal(t, "doubted", []any{err, p.Orders[0].DosesUnknown}, []any{nil, away})
+	}
+}
+
+func TestAnOrderWhoseDoseIsMissingIsNotSaidToBeDueBeforeAWriteOff(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "drug_order", `{"drug":"insulin"}`)
+	s.Write(1, "P", "drug_dose", "")
+	p := patient(t, s, "P")
+	knownbug.Expect(t, "N315", len(p.Due) == 0, "%v is due", p.Due)
 }

@@ -12,7 +12,7 @@
 | N310 | A second registration from paper ended the return's orders, with no alert. | The last one was taken for the return. | The first is, unless it is within six hours of the stay's own. Either way it raises `stay`. | `TestASecondRegistrationFromPaperEndsNoOrderOfAReturn` |
 | N311 | The `stay` alert of a discharged chart was in no inbox, and the tag left its board. | Only charts in care are on the list. | The patient stays on the boards until it is acknowledged. | `TestAMergeTakesNoTagOffTheBoardsWithoutAWord` |
 | N312 | N302 still showed if the right triage had the same When, or only a move had followed. | Only a later triage or order bore the stay out. | A move or other treatment does too, from six hours before. | `TestAMoveOrARetypedTriageBearsOutATagsTriageThatIsStruck` |
-| N313 | An older dose from paper ended `lost`, and the drug was overdue. | N236's fix went by the dose's position. | It must have been given since, or within half an interval of its stamp. | `TestAnOlderDoseFromPaperDoesNotRuleOutALostOne` |
+| N313 | An older dose, from paper or stamped late, ended `lost`, and the drug was overdue. | N236's fix went by the dose's position. | It must have been given since, or within half an interval of its stamp. An order that is stamped late is weighed likewise. | `TestAnOlderDoseFromPaperDoesNotRuleOutALostOne` |
 | N314 | A patient with two tags was discharged by the merge. | Any merge made a tag none. | Only one with a registered wristband does. | `TestATagIsStillOneOnceItIsMergedWithAnother` |
 
 **Cost.** More of these charts raise `stay` or `place`, and some stored ones are back on a board. Folds of where patients are read transfusions and operations too.
